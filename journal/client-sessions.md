@@ -15,6 +15,7 @@ output with PostgreSQL's. It found what assertions would have missed:
 | Liquibase | Ignored the 0A000 of `pg_identify_object`, and wrote its changelog in another order |
 | Drizzle | Needs `identity_start` |
 | SQLAlchemy 2 | Needs `pg_collation_is_visible` |
+| Sequelize | Finds the comments of columns through `pg_statio_all_tables` |
 | pgJDBC | Sends the result of `{? = call f(?)}` as a parameter of type `void`, which the server must drop |
 | pg_restore | A dump of TallyDB granted a privilege on `pg_catalog`, because `pg_init_privs` was empty, and so did not load into TallyDB |
 

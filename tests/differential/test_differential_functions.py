@@ -121,7 +121,7 @@ def test_pgcrypto(servers, single_node_group, postgresql):
         "decrypt(encrypt('card', 'key', 'aes'), 'other', 'aes')",
     ]:
         servers.compare(f"SELECT {expression}")
-    for options in ("", ", 'cipher-algo=aes256'"):
+    for options in ("", ", 'compress-algo=1, cipher-algo=aes256'", ", 'compress-algo=2'"):
         for text in ("''", "'é'", "repeat('x', 300)", "repeat('x', 70000)"):
             for server in (single_node_group, postgresql):
                 with server.connect() as connection:

@@ -1,9 +1,10 @@
 // pgp_sym_encrypt and pgp_sym_decrypt: the messages of RFC 4880 that pgcrypto writes by default,
-// with AES, an iterated SHA-1 key derivation, a modification detection code and no compression.
+// with AES, an iterated SHA-1 key derivation and a modification detection code.
 
 #include <openssl/crypto.h>
 #include <openssl/evp.h>
 #include <re2/re2.h>
+#include <zlib.h>
 
 #include "base/coding.h"
 #include "base/scram.h"
@@ -40,7 +41,7 @@ Status MakeDecryptionError() {
 
 Status MakeUnsupportedMessageError() {
   return {StatusCode::kFeatureNotSupported,
-          "a PGP option other than an AES cipher-algo is not supported"};
+          "a PGP option other than compress-algo and an AES cipher-algo is not supported"};
 }
 
 // Hashes `zero_count` zeros and then `size_bytes` bytes of repetitions of `bytes`.
@@ -108,8 +109,7 @@ std::string MakePacket(PacketTag tag, Text body) {
 Result<std::string> ReadPacket(ByteReader& reader, PacketTag expected_tag) {
   const PacketTag tag{reader.ReadBigEndian<uint8_t>()};
   const bool has_old_format = static_cast<uint8_t>(tag) >> 6 == 2;
-  if (has_old_format || tag == PacketTag::kCompressed || tag == PacketTag::kUnprotected)
-    return MakeUnsupportedMessageError();
+  if (has_old_format || tag == PacketTag::kUnprotected) return MakeUnsupportedMessageError();
   std::string body;
   for (bool is_partial = true; is_partial && !reader.HasFailed();) {
     size_t length = reader.ReadBigEndian<uint8_t>();
@@ -126,34 +126,88 @@ Result<std::string> ReadPacket(ByteReader& reader, PacketTag expected_tag) {
   return body;
 }
 
-// Returns the identifier of the cipher.
-Result<char> ParsePgpOptions(Text options) {
-  static const RE2 kOption(
-      R"(\s*(?:cipher-algo\s*=\s*aes(128|192|256)?|compress-algo\s*=\s*0)\s*(?:,|$))");
-  const std::string text = ConvertToLowercase(options);
-  char cipher_id = kAes128Id;
-  std::string key_bits;
-  for (re2::StringPiece remaining(text); !remaining.empty();) {
-    if (!RE2::Consume(&remaining, kOption, &key_bits)) return MakeUnsupportedMessageError();
-    if (!key_bits.empty())
-      cipher_id = static_cast<char>(kAes128Id + (std::stoi(key_bits) - 128) / 64);
+Result<std::string> ApplyCompression(const EvaluationContext& context, char compression_id,
+                                     bool is_compressing, Text input) {
+  constexpr char kRawDeflateId = 1;
+  constexpr char kZlibId = 2;
+  if (compression_id != kRawDeflateId && compression_id != kZlibId)
+    return MakeUnsupportedMessageError();
+  const int window_bits = compression_id == kRawDeflateId ? -MAX_WBITS : MAX_WBITS;
+  z_stream stream{.next_in = reinterpret_cast<Bytef*>(const_cast<char*>(input.data())),
+                  .avail_in = static_cast<uInt>(input.size())};
+  int code = is_compressing ? deflateInit2(&stream, Z_DEFAULT_COMPRESSION, Z_DEFLATED, window_bits,
+                                           MAX_MEM_LEVEL, Z_DEFAULT_STRATEGY)
+                            : inflateInit2(&stream, window_bits);
+  const std::unique_ptr<z_stream, decltype(&inflateEnd)> cleanup(
+      &stream, is_compressing ? deflateEnd : inflateEnd);
+  WorkMeter meter(context);
+  std::string output;
+  while (code == Z_OK) {
+    Bytef buffer[4096];
+    stream.next_out = buffer;
+    stream.avail_out = sizeof(buffer);
+    code = is_compressing ? deflate(&stream, Z_FINISH) : inflate(&stream, Z_NO_FLUSH);
+    output.append(buffer, stream.next_out);
+    RETURN_IF_ERROR(CheckValueSize(output.size()));
+    RETURN_IF_ERROR(meter.AddSteps(sizeof(buffer)));
   }
-  return cipher_id;
+  if (code != Z_STREAM_END) return MakeDecryptionError();
+  return output;
+}
+
+Result<std::string> ReadLiteralPacket(const EvaluationContext& context, ByteReader& reader) {
+  if (!reader.GetRemaining().starts_with(static_cast<char>(PacketTag::kCompressed)))
+    return ReadPacket(reader, PacketTag::kLiteral);
+  ASSIGN_OR_RETURN(const std::string body, ReadPacket(reader, PacketTag::kCompressed));
+  if (body.empty()) return MakeDecryptionError();
+  ASSIGN_OR_RETURN(
+      const std::string packet,
+      ApplyCompression(context, body[0], /*is_compressing=*/false, Text(body).substr(1)));
+  ByteReader packet_reader(packet);
+  return ReadPacket(packet_reader, PacketTag::kLiteral);
+}
+
+struct PgpOptions {
+  char cipher_id = kAes128Id;
+  char compression_id = 0;
+};
+
+Result<PgpOptions> ParsePgpOptions(Text options) {
+  static const RE2 kOption(
+      R"(\s*(?:cipher-algo\s*=\s*aes(128|192|256)?|compress-algo\s*=\s*([012]))\s*(?:,|$))");
+  const std::string text = ConvertToLowercase(options);
+  PgpOptions parsed;
+  std::string key_bits;
+  std::string compression;
+  for (re2::StringPiece remaining(text); !remaining.empty();) {
+    if (!RE2::Consume(&remaining, kOption, &key_bits, &compression))
+      return MakeUnsupportedMessageError();
+    if (!key_bits.empty())
+      parsed.cipher_id = static_cast<char>(kAes128Id + (std::stoi(key_bits) - 128) / 64);
+    if (!compression.empty()) parsed.compression_id = static_cast<char>(std::stoi(compression));
+  }
+  return parsed;
 }
 
 Result<std::string> EncryptMessage(const EvaluationContext& context, const Value& plaintext,
                                    Text password, Text options) {
   constexpr char kCodedCount = 0x70;  // 128 KiB, in the range from which pgcrypto draws it.
   if (password.empty()) return Status(MakeDecryptionError().GetCode(), "the password is empty");
-  ASSIGN_OR_RETURN(const char cipher_id, ParsePgpOptions(options));
-  const std::string key_packet = std::string{kKeyPacketVersion, cipher_id}.append(kIteratedSha1) +
-                                 GenerateRandomBytes(kSaltSizeBytes) + kCodedCount;
+  ASSIGN_OR_RETURN(const PgpOptions parsed, ParsePgpOptions(options));
+  const std::string key_packet =
+      std::string{kKeyPacketVersion, parsed.cipher_id}.append(kIteratedSha1) +
+      GenerateRandomBytes(kSaltSizeBytes) + kCodedCount;
   std::string data = GenerateRandomBytes(kRandomPrefixSizeBytes - 2);
   data += data.substr(data.size() - 2);
   // The literal has neither a file name nor a time.
   std::string literal = {plaintext.GetType() == TypeId::kText ? 't' : 'b', 0, 0, 0, 0, 0};
-  data += MakePacket(PacketTag::kLiteral, literal.append(plaintext.GetBytes()))
-              .append(kDetectionCodeHeader);
+  std::string content = MakePacket(PacketTag::kLiteral, literal.append(plaintext.GetBytes()));
+  if (parsed.compression_id != 0) {
+    ASSIGN_OR_RETURN(content, ApplyCompression(context, parsed.compression_id,
+                                               /*is_compressing=*/true, content));
+    content = MakePacket(PacketTag::kCompressed, parsed.compression_id + content);
+  }
+  data += content.append(kDetectionCodeHeader);
   ASSIGN_OR_RETURN(const std::string digest, HashRepeatedBytes(context, data, data.size()));
   RETURN_IF_ERROR(
       ApplyPasswordCipher(context, key_packet, password, /*is_encrypting=*/true, data += digest));
@@ -177,7 +231,7 @@ Result<std::string> DecryptMessage(const EvaluationContext& context, Arguments a
   if (CRYPTO_memcmp(digest.data(), covered.end(), kSha1SizeBytes) != 0)
     return MakeDecryptionError();
   ByteReader content_reader(covered.substr(kRandomPrefixSizeBytes));
-  ASSIGN_OR_RETURN(const std::string literal, ReadPacket(content_reader, PacketTag::kLiteral));
+  ASSIGN_OR_RETURN(const std::string literal, ReadLiteralPacket(context, content_reader));
   ByteReader literal_reader(literal);
   const bool is_binary = literal_reader.ReadBytes(1) == "b";
   literal_reader.ReadBytes(literal_reader.ReadBigEndian<uint8_t>() + sizeof(uint32_t));

@@ -1,5 +1,6 @@
 #include "sql/ddl/extension_statements.h"
 #include "sql/system/definitions.h"
+#include "sql/system/name_resolver.h"
 #include "sql/system/table_builder.h"
 
 namespace tallydb::sql {
@@ -41,6 +42,11 @@ void ProduceAvailableExtensions(RowWriter& writer) {
 void ProduceInitialPrivileges(RowWriter& writer) {
   writer.AddRow({kCatalogSchemaOid,
                  MakeObjectAccessList(writer.GetCatalog(), kCatalogSchemaOid, writer.GetArena())});
+}
+
+void ProduceTableNames(RowWriter& writer) {
+  for (const auto& [id, table] : writer.GetCatalog().GetTables())
+    writer.AddRow({id, GetSchemaName(writer.GetCatalog(), table->schema_id), table->name});
 }
 
 void ProduceTablespaces(RowWriter& writer) {
@@ -149,6 +155,13 @@ void AddCatalogTables(TableBuilder& builder) {
   builder.AddTable("pg_init_privs", 3394,
                    "objoid:oid classoid:oid=2615 objsubid:int4=0 privtype:char=i initprivs:_text",
                    ProduceInitialPrivileges);
+  // Sequelize finds the OID of a table here. Blocks are not counted for each table.
+  for (const std::string_view name : {"pg_statio_all_tables", "pg_statio_user_tables"}) {
+    builder.AddTable(name, 0,
+                     "relid:oid schemaname:name relname:name heap_blks_read:int8=null "
+                     "heap_blks_hit:int8=null idx_blks_read:int8=null idx_blks_hit:int8=null",
+                     ProduceTableNames);
+  }
   builder.AddTable("pg_default_acl", 826,
                    "oid:oid defaclrole:oid defaclnamespace:oid defaclobjtype:char defaclacl:_text",
                    ProduceDefaultPrivileges);
