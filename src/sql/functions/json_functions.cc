@@ -125,7 +125,7 @@ void RegisterExtraction(FunctionRegistry& registry, const std::string& prefix) {
   registry.Add<kResultType>("-" + arrow, {kType, kText}, extract_member);
   registry.Add<kResultType>("-" + arrow, {kType, kInt4}, extract_member);
   const auto extract_path = [](EvaluationContext& context, Text json, Arguments path) {
-    const std::vector<Value> steps = IsArrayType(path[0].GetType())
+    const std::vector<Value> steps = !path.empty() && IsArrayType(path[0].GetType())
                                          ? GetElements(path[0])
                                          : std::vector(path.begin(), path.end());
     return MakeExtractedValue(kResultType, FollowPath(json, steps, *context.arena), *context.arena);

@@ -28,7 +28,7 @@ constexpr bool IsPseudoType(TypeId type) { return type >= kAny && type <= kAnyAr
 struct FunctionDefinition {
   ResolvedFunction function;                         // Its types can be pseudo-types.
   std::span<const NamedParameter> named_parameters;  // Only on the overload that has them all.
-  bool is_variadic = false;                          // The last parameter can be repeated.
+  bool is_variadic = false;                          // Repeats its last parameter, even 0 times.
   // If set, it replaces function.scalar with an implementation for the actual argument types.
   ScalarFunction (*select_scalar)(std::span<const TypeId> argument_types) = nullptr;
   std::span<const size_t> domain_indexes;  // From a UserOverload.
