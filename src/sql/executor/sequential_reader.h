@@ -35,7 +35,7 @@ class SequentialReader {
 
  private:
   // A short statement never opens the cursor.
-  static constexpr int kInitialDeclinedCount = 16;
+  static constexpr int kInitialDeclinedCount = 32;
 
   Result<bool> SeekOrDecline(std::string_view key, int lookup_cost);
   Status AdvanceCursor();

@@ -60,7 +60,6 @@ bool TryDecodeAscendingInteger(std::string_view& key, TypeId type, Value& result
   return true;
 }
 
-// The bytes 0 and 1 become kEscape followed by 1 and 2.
 // Returns the first byte that is 0 or 1, or the end.
 const char* FindEscapedByte(std::string_view bytes) {
   constexpr uint64_t kOnes = 0x0101010101010101;
@@ -71,6 +70,7 @@ const char* FindEscapedByte(std::string_view bytes) {
   return std::ranges::find_if(bytes, [](char byte) { return static_cast<uint8_t>(byte) <= 1; });
 }
 
+// The bytes 0 and 1 become kEscape followed by 1 and 2.
 void AppendTerminated(std::string& key, std::string_view bytes) {
   while (true) {
     const char* const special = FindEscapedByte(bytes);
