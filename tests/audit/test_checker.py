@@ -31,9 +31,9 @@ def record_pickled_history(group, row_locking):
     return pickle.dumps(record_history(group.get_connection_options(), targets, arguments, wait_for_commits))
 
 
-@pytest.fixture(scope="module")
-def pickled_history(start_module_group):
-    return record_pickled_history(start_module_group(node_count=2), "exclusive")
+@pytest.fixture(scope="module", params=["exclusive", "escrow"])
+def pickled_history(request, start_module_group):
+    return record_pickled_history(start_module_group(node_count=2), request.param)
 
 
 def list_commits(transactions):
@@ -84,11 +84,6 @@ def reveal_lost_commit(transactions, records):
 
 def test_recorded_history_has_no_violation(pickled_history):
     assert HistoryChecker(*pickle.loads(pickled_history)).find_violations() == []
-
-
-def test_history_under_escrow_has_no_violation(start_group):
-    history = pickle.loads(record_pickled_history(start_group(node_count=2), "escrow"))
-    assert HistoryChecker(*history).find_violations() == []
 
 
 @pytest.mark.parametrize(

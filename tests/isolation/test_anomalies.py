@@ -24,6 +24,10 @@ def write(row_id, value):
     return f"UPDATE items SET value = {value} WHERE id = {row_id}"
 
 
+def add(row_id, delta):
+    return f"UPDATE items SET value = value + {delta} WHERE id = {row_id}"
+
+
 def insert(row_id, value):
     return f"INSERT INTO items VALUES ({row_id}, {value})"
 
@@ -177,22 +181,64 @@ def run_schedule(server, level, steps, gid_prefix):
                        [row[0] for row in observer.execute(READ_ALL)])
 
 
-@pytest.fixture(scope="module", params=["tallydb", "postgresql"])
-def server(request, start_module_group):
-    return start_module_group() if request.param == "tallydb" else request.getfixturevalue("postgresql")
+@pytest.fixture(scope="module")
+def group(start_module_group):
+    return start_module_group()
+
+
+@pytest.fixture(params=["exclusive", "escrow", "postgresql"])
+def row_locking(request):
+    return request.param
+
+
+@pytest.fixture
+def server(request, row_locking):
+    return request.getfixturevalue("postgresql" if row_locking == "postgresql" else "group")
+
+
+def create_items(server, row_locking, has_index=False):
+    with server.connect() as connection:
+        connection.execute("""DROP TABLE IF EXISTS items; CREATE TABLE items (id int PRIMARY KEY, value int);
+            INSERT INTO items VALUES (1, 10), (2, 20)""")
+        if has_index:
+            connection.execute("CREATE INDEX ON items (value)")
+        if row_locking == "escrow":
+            connection.execute("ALTER TABLE items SET (row_locking = 'escrow')")
 
 
 @pytest.mark.parametrize("anomaly", ANOMALIES, ids=lambda anomaly: anomaly.name)
-def test_anomaly_occurs_exactly_at_its_documented_levels(server, anomaly):
+def test_anomaly_occurs_exactly_at_its_documented_levels(server, row_locking, anomaly):
     for has_index in (False, True):
         for level in LEVELS:
-            with server.connect() as connection:
-                connection.execute(
-                    """DROP TABLE IF EXISTS items; CREATE TABLE items (id int PRIMARY KEY, value int);
-                                      INSERT INTO items VALUES (1, 10), (2, 20)""")
-                if has_index:
-                    connection.execute("CREATE INDEX ON items (value)")
-            history = run_schedule(server, level, anomaly.steps, f"{anomaly.name}-{level}-{has_index}")
+            create_items(server, row_locking, has_index)
+            gid_prefix = f"{anomaly.name}-{level}-{has_index}-{row_locking}"
+            history = run_schedule(server, level, anomaly.steps, gid_prefix)
             assert anomaly.has_occurred(history) == (level
                                                      in anomaly.possible_levels), (level, has_index, history)
             assert len(history.aborted_numbers) <= 1, (level, has_index, history)
+
+
+LOCK_FIRST_ROW = read(1) + " FOR UPDATE"
+ESCROW_ANOMALIES = [
+    Anomaly("read_of_own_row_is_not_repeatable",
+            [(1, add(1, 1)), (1, read(1)), (2, add(1, 5)), (2, "COMMIT"), (1, read(1)), (1, "COMMIT")],
+            lambda history: history.reads[1] == [11, 16], (READ_COMMITTED, )),
+    Anomaly("increment_is_no_mutex_for_another_row",
+            [(1, add(1, 1)), (2, add(1, 5)), (2, read(2)), (1, write(2, 21)), (1, "COMMIT"), (2, "COMMIT")],
+            lambda history: history.has_no_abort() and history.reads[2] == [20], (READ_COMMITTED, )),
+    Anomaly("two_holders_deadlock_in_their_upgrades",
+            [(1, add(1, 1)), (2, add(1, 5)), (2, read(2)), (1, LOCK_FIRST_ROW), (2, LOCK_FIRST_ROW),
+             (1, "COMMIT"), (2, "COMMIT")],
+            lambda history: bool(history.reads[2] and history.aborted_numbers), (READ_COMMITTED, )),
+]
+
+
+@pytest.mark.parametrize("anomaly", ESCROW_ANOMALIES, ids=lambda anomaly: anomaly.name)
+def test_anomaly_occurs_only_under_escrow_and_loses_no_increment(server, row_locking, anomaly):
+    for level in LEVELS:
+        create_items(server, row_locking)
+        history = run_schedule(server, level, anomaly.steps, anomaly.name)
+        is_possible = row_locking == "escrow" and level in anomaly.possible_levels
+        assert anomaly.has_occurred(history) == is_possible, (level, history)
+        deltas = [delta for number, delta in [(1, 1), (2, 5)] if number not in history.aborted_numbers]
+        assert history.final_values[0] == 10 + sum(deltas), (level, history)
