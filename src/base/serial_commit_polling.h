@@ -35,7 +35,7 @@ class EventSequence {
 // One for each node. Thread-safe.
 class SerialCommitPolling {
  public:
-  static constexpr size_t kMaximumSerialRecordCount = 12;
+  static constexpr size_t kMaximumSerialRecordCount = 3;
 
   // `clock` must outlive the object.
   explicit SerialCommitPolling(const Clock& clock);
