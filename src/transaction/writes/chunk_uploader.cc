@@ -9,6 +9,8 @@ namespace {
 
 constexpr size_t kMinimumCompressedSizeBytes = kChunkSizeBytes / 4;
 constexpr int kCompressionBackoffCount = 15;
+constexpr Duration kMaximumChunkPause = std::chrono::milliseconds(100);
+constexpr int kChunkPauseFactor = 3;
 constexpr size_t kIdleInFlightChunkCount = 8;
 constexpr Duration kMinimumIdleDuration = std::chrono::milliseconds(20);
 
@@ -18,6 +20,8 @@ struct ChunkUploader::Window {
   Mutex mutex;
   size_t in_flight_count ABSL_GUARDED_BY(mutex) = 0;
   Status status ABSL_GUARDED_BY(mutex);
+  Duration last_latency ABSL_GUARDED_BY(mutex){};
+  Duration minimum_latency ABSL_GUARDED_BY(mutex) = kMaximumChunkPause;
   Waiter completion;
 };
 
@@ -34,6 +38,16 @@ Status ChunkUploader::WaitForChunks(size_t maximum_in_flight_count) {
     const MutexLock lock(window_->mutex);
     if (window_->in_flight_count <= maximum_in_flight_count) return window_->status;
   }
+}
+
+// A chunk takes the same path as a small commit, so a latency above twice the minimum shows that
+// those are queueing; see journal/large-transactions.md.
+void ChunkUploader::YieldToOtherCommits() {
+  MutexLock lock(window_->mutex);
+  const Duration queueing_delay = window_->last_latency - 2 * window_->minimum_latency;
+  lock.Unlock();
+  if (queueing_delay > Duration::zero())
+    SleepFor(std::min(kChunkPauseFactor * queueing_delay, kMaximumChunkPause));
 }
 
 void ChunkUploader::CompressChunk(std::string& mutation_list) {
@@ -56,21 +70,24 @@ Status ChunkUploader::AppendChunk(std::string mutation_list) {
   if (std::exchange(observed_index_, last_index) != last_index) other_commit_time_ = now;
   const bool is_idle = now - other_commit_time_ >= kMinimumIdleDuration;
   RETURN_IF_ERROR(WaitForChunks(is_idle ? kIdleInFlightChunkCount - 1 : 0));
+  if (!is_idle) YieldToOtherCommits();
   {
     const MutexLock lock(window_->mutex);
     ++window_->in_flight_count;
   }
   AddFiberHeapBytes(-static_cast<int64_t>(mutation_list.capacity()));
-  primary_.commit_service.AppendChunk(id_, std::move(mutation_list),
-                                      [window = window_](Status status) {
-                                        {
-                                          const MutexLock lock(window->mutex);
-                                          --window->in_flight_count;
-                                          if (window->status.IsOk())
-                                            window->status = std::move(status);
-                                        }
-                                        window->completion.Signal();
-                                      });
+  primary_.commit_service.AppendChunk(
+      id_, std::move(mutation_list),
+      [window = window_, &clock = clock_, send_time = clock_.GetMonotonicTime()](Status status) {
+        {
+          const MutexLock lock(window->mutex);
+          --window->in_flight_count;
+          window->last_latency = clock.GetMonotonicTime() - send_time;
+          window->minimum_latency = std::min(window->minimum_latency, window->last_latency);
+          if (window->status.IsOk()) window->status = std::move(status);
+        }
+        window->completion.Signal();
+      });
   return {};
 }
 

@@ -21,6 +21,7 @@ class ChunkUploader {
  private:
   struct Window;
 
+  void YieldToOtherCommits();
   void CompressChunk(std::string& mutation_list);
   Status WaitForChunks(size_t maximum_in_flight_count);
 
