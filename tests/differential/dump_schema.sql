@@ -78,15 +78,7 @@ GRANT SELECT ON ledger.accounts, ledger.totals, ledger.batch_numbers TO ledger_r
 REVOKE ALL ON FUNCTION ledger.list_accounts FROM PUBLIC;
 ALTER DEFAULT PRIVILEGES FOR ROLE ledger_owner IN SCHEMA ledger GRANT SELECT ON TABLES TO ledger_reader;
 
-INSERT INTO ledger.accounts (name, credits, tags) VALUES ('cash', 10, '{a,"b c"}'), (E'tab\there', 0, NULL);
-INSERT INTO "Ledger Entries" (account, value, history, signature, rate, duration)
-    VALUES (1, '(2.5,EUR)', '{held,"won''t post"}', digest('a', 'md5'), 0.1, '1 day 2.5 seconds');
-SELECT nextval('ledger.batch_numbers');
-INSERT INTO postings (day, account, amount) VALUES ('2023-01-01', 1, 1), ('2025-01-01', 2, -1);
-INSERT INTO requests SELECT generate_series(1, 20);
-
 CREATE TABLE tenant_steps (id integer PRIMARY KEY, tenant text, position integer UNIQUE DEFERRABLE INITIALLY DEFERRED, metadata jsonb);
-INSERT INTO tenant_steps VALUES (1, 'a', 1, '{"x": 1}'), (2, 'b', 2, '{"y": 2}');
 ALTER TABLE tenant_steps ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
 CREATE AGGREGATE merge_objects(jsonb) (sfunc = jsonb_concat, stype = jsonb, initcond = '{}');
 CREATE FUNCTION keep_first(anyelement, anyelement) RETURNS anyelement LANGUAGE sql STRICT AS 'SELECT $1';
@@ -101,3 +93,15 @@ CREATE VIEW first_steps WITH (security_barrier = true) AS SELECT id, position FR
 CREATE FUNCTION ignore_command() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN END';
 CREATE EVENT TRIGGER on_drop ON ddl_command_start WHEN TAG IN ('DROP TABLE') EXECUTE FUNCTION ignore_command();
 ALTER EVENT TRIGGER on_drop DISABLE;
+GRANT SELECT (id, tenant), UPDATE (tenant) ON tenant_steps TO ledger_reader;
+CREATE FUNCTION ignore_rows() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+CREATE TRIGGER updated AFTER UPDATE ON tenant_steps REFERENCING OLD TABLE old_rows NEW TABLE new_rows EXECUTE FUNCTION ignore_rows();
+CREATE VIEW step_counts AS SELECT tenant, grouping(tenant) AS is_total, count(*) FROM tenant_steps GROUP BY ROLLUP (tenant);
+
+INSERT INTO ledger.accounts (name, credits, tags) VALUES ('cash', 10, '{a,"b c"}'), (E'tab\there', 0, NULL);
+INSERT INTO "Ledger Entries" (account, value, history, signature, rate, duration)
+    VALUES (1, '(2.5,EUR)', '{held,"won''t post"}', digest('a', 'md5'), 0.1, '1 day 2.5 seconds');
+SELECT nextval('ledger.batch_numbers');
+INSERT INTO postings (day, account, amount) VALUES ('2023-01-01', 1, 1), ('2025-01-01', 2, -1);
+INSERT INTO requests SELECT generate_series(1, 20);
+INSERT INTO tenant_steps VALUES (1, 'a', 1, '{"x": 1}'), (2, 'b', 2, '{"y": 2}');

@@ -63,6 +63,8 @@ DerivedName DeriveName(const ParseNode& node) {
       return {"row", true};
     case PG_QUERY__NODE__NODE_COALESCE_EXPR:
       return {"coalesce", true};
+    case PG_QUERY__NODE__NODE_GROUPING_FUNC:
+      return {"grouping", true};
     case PG_QUERY__NODE__NODE_MIN_MAX_EXPR:
       return {node.min_max_expr->op == PG_QUERY__MIN_MAX_OP__IS_GREATEST ? "greatest" : "least",
               true};

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/analyzer/properties.h"
+#include "sql/analyzer/query_analyzer.h"
 #include "sql/analyzer/record_analyzer.h"
 #include "sql/analyzer/schema_expressions.h"
 #include "sql/analyzer/variable_references.h"
@@ -390,6 +391,8 @@ Result<Expression*> AnalyzeNode(Scope& scope, const ParseNode& node, int& locati
       return AnalyzeIndirection(scope, *node.a_indirection);
     case PG_QUERY__NODE__NODE_COLLATE_CLAUSE:
       return AnalyzeCollation(scope, locate(node.collate_clause));
+    case PG_QUERY__NODE__NODE_GROUPING_FUNC:
+      return AnalyzeGroupingCall(scope, *node.grouping_func);
     case PG_QUERY__NODE__NODE_SUB_LINK:
       return AnalyzeSubLink(scope, locate(node.sub_link));
     case PG_QUERY__NODE__NODE_SET_TO_DEFAULT:

@@ -4,7 +4,9 @@
 #include "sql/analyzer/properties.h"
 #include "sql/analyzer/query_analyzer.h"
 #include "sql/analyzer/user_type_coercion.h"
+#include "sql/analyzer/variable_references.h"
 #include "sql/analyzer/view_access.h"
+#include "sql/executor/transition_tables.h"
 #include "sql/functions/row_list.h"
 #include "sql/parser/offloading.h"
 #include "sql/system/name_resolver.h"
@@ -135,11 +137,36 @@ class FromAnalyzer {
     return AddSource(source, columns, node.alias);
   }
 
+  Result<bool> TryAddTransitionTable(const PgQuery__RangeVar& node) {
+    if (scope_.variables == nullptr) return false;
+    const auto [table_id, trigger_id] = scope_.variables->GetTransitionTrigger();
+    const Table* table = builder_.GetCatalog().FindTable(table_id);
+    const Trigger* trigger = table != nullptr ? table->FindTrigger(trigger_id) : nullptr;
+    if (trigger == nullptr ||
+        (trigger->old_table_name != node.relname && trigger->new_table_name != node.relname))
+      return false;
+    std::vector<ResultColumn> columns;
+    for (const Field& field : table->row_type.descriptor->fields)
+      columns.push_back({field.name, field.type});
+    Source* source = MakeLeaf(SourceKind::kFunctions, GetRelationAlias(node), columns);
+    source->calls.push_back(
+        {.name = builder_.CopyText(node.relname),
+         .create_generator = OpenTransitionTable,
+         .arguments = {builder_.MakeConstant(Value::MakeInteger(TypeId::kOid, trigger_id)),
+                       builder_.MakeConstant(
+                           Value::MakeBool(trigger->new_table_name == node.relname))},
+         .slots = source->columns});
+    RETURN_IF_ERROR(AddSource(source, columns, node.alias));
+    return true;
+  }
+
   Status AnalyzeNamedRelation(const PgQuery__RangeVar& node) {
     if (*node.schemaname == '\0') {
       if (CommonTable* table = scope_.FindCommonTable(node.relname)) {
         return AddCommonTable(*table, node);
       }
+      ASSIGN_OR_RETURN(const bool is_transition_table, TryAddTransitionTable(node));
+      if (is_transition_table) return {};
     }
     ASSIGN_OR_RETURN(const Relation named, ResolveRelation(builder_.GetCatalog(),
                                                            QualifiedName::FromRangeVariable(node)));
@@ -174,6 +201,8 @@ class FromAnalyzer {
     named_relation.presence_slot = relation.presence_slot;
     RestoreViewColumnNames(FindEnclosingView(builder_), table, named_relation);
     builder_.RecordSourceBinding(table, relation.source->columns);
+    if (table.has_column_grants && !UsesOwnerPrivileges(FindEnclosingView(builder_)))
+      builder_.RecordReadableRow(table, relation.source->columns);
     return scope_.AddRelation(std::move(named_relation), node.alias);
   }
 

@@ -1,7 +1,12 @@
 #include <algorithm>
+#include <numeric>
 
+#include "base/fiber.h"
+#include "sql/analyzer/expression_analyzer.h"
 #include "sql/analyzer/expression_rewriter.h"
+#include "sql/analyzer/properties.h"
 #include "sql/analyzer/query_analyzer.h"
+#include "sql/types/array.h"
 
 namespace tallydb::sql {
 namespace {
@@ -53,6 +58,11 @@ Status CheckNodeIsGrouped(Scope& scope, const Expression& node) {
     return CheckSlotIsGrouped(scope, node.index, node.location);
   if (node.subquery == nullptr) return {};
   for (const SlotIndex slot : node.subquery->outer_slots) {
+    if (!IsGrouped(*scope.query, slot) &&
+        std::ranges::any_of(scope.query->group_keys,
+                            [&](const GroupKey& key) { return key.value->IsSlot(slot); }) &&
+        !scope.grouping_sets.empty())
+      return MakeUnsupportedError("a subquery that reads a column of a grouping set");
     RETURN_IF_ERROR(CheckSlotIsGrouped(scope, slot, node.location));
   }
   return {};
@@ -61,11 +71,12 @@ Status CheckNodeIsGrouped(Scope& scope, const Expression& node) {
 Status ReplaceGroupKeys(Scope& scope, Expression*& expression) {
   Status status;
   expression = RewriteExpression(scope.builder, expression, [&](Expression* node) -> Expression* {
-    if (node->IsConstant() || !status.IsOk()) return node;
+    if ((node->IsConstant() && scope.grouping_sets.empty()) || !status.IsOk()) return node;
     // Equal volatile keys have different values, so an output that is a key reads its own.
     const std::vector<GroupKey>& keys = scope.query->group_keys;
     const auto own_key = std::ranges::find(keys, node, &GroupKey::value);
     if (own_key != keys.end()) return scope.builder.MakeSlot(own_key->slot);
+    if (node->IsConstant()) return node;
     for (const GroupKey& key : keys) {
       if (AreExpressionsEqual(*key.value, *node)) return scope.builder.MakeSlot(key.slot);
     }
@@ -75,15 +86,118 @@ Status ReplaceGroupKeys(Scope& scope, Expression*& expression) {
   return status;
 }
 
+bool HasEqualKey(const Query& query, const std::vector<size_t>& key_indexes,
+                 const Expression& value) {
+  return std::ranges::any_of(key_indexes, [&](size_t index) {
+    return AreExpressionsEqual(*query.group_keys[index].value, value);
+  });
+}
+
+// Returns the result of GROUPING: one bit for each of `values` that the set `set_index` lacks.
+Expression* MakeGroupingMask(Scope& scope, const ExpressionList& values, Expression* set_index) {
+  std::vector<Value> masks;
+  for (const std::vector<size_t>& set : scope.grouping_sets) {
+    int32_t mask = 0;
+    for (const Expression* value : values)
+      mask = mask * 2 + (HasEqualKey(*scope.query, set, *value) ? 0 : 1);
+    masks.push_back(Value::MakeInt4(mask));
+  }
+  YieldIfTimeSliceExpired();
+  StatementBuilder& builder = scope.builder;
+  const Value array =
+      MakeArray(MakeArrayType(TypeId::kInt4), masks, builder.GetStatement().constants);
+  return builder.MakeExpression(ExpressionKind::kSubscript, {TypeId::kInt4},
+                                {builder.MakeConstant(array), set_index});
+}
+
+// Joins each input row with the index, from 1, of each set, and makes the keys outside it NULL.
+Status ExpandGroupingSets(Scope& scope, const ExpressionList& original_outputs) {
+  Query& query = *scope.query;
+  StatementBuilder& builder = scope.builder;
+  if (!CanInline(query)) return MakeUnsupportedError("grouping sets with a volatile function");
+  if (scope.grouping_sets.empty()) {
+    std::vector<size_t>& all_keys = scope.grouping_sets.emplace_back(query.group_keys.size());
+    std::iota(all_keys.begin(), all_keys.end(), 0);
+  }
+  std::vector<ExpressionList> rows;
+  for (int index = 1; const std::vector<size_t>& set : scope.grouping_sets) {
+    if (set.empty()) query.empty_set_indexes.push_back(index);
+    rows.push_back({builder.MakeConstant(Value::MakeInt4(index++))});
+  }
+  const ResultColumn column{"index", {TypeId::kInt4}};
+  Source* sets = MakeRowSource(builder, "grouping sets", {&column, 1}, std::move(rows), {},
+                               builder.GetSlotCount());
+  query.from = builder.MakeJoin(SourceKind::kInnerJoin, query.from, sets, nullptr);
+  Expression* set_index = builder.MakeSlot(sets->columns.begin);
+  for (const GroupKey& key : query.group_keys) {
+    const auto is_equal_output = [&](const GroupKey& other) {
+      return other.value != key.value && AreExpressionsEqual(*other.value, *key.value) &&
+             std::ranges::count(original_outputs, key.value) > 0;
+    };
+    if (std::ranges::any_of(query.group_keys, is_equal_output))
+      return MakeUnsupportedError("grouping sets of two equal result columns");
+  }
+  std::vector<GroupKey> keys = query.group_keys;
+  for (GroupKey& key : keys) {
+    if (key.value->IsSlot(key.slot)) continue;  // Every set has it.
+    ASSIGN_OR_RETURN(Expression* const is_in_set,
+                     builder.MakeOperator("=", {MakeGroupingMask(scope, {key.value}, set_index),
+                                                builder.MakeConstant(Value::MakeInt4(0))}));
+    const Type& type = key.value->type;
+    key.value = builder.MakeExpression(ExpressionKind::kCase, type,
+                                       {is_in_set, key.value, builder.MakeConstant(Value(), type)});
+  }
+  for (const auto& [slot, arguments] : scope.grouping_calls) {
+    for (const Expression* argument : arguments) {
+      if (std::ranges::none_of(scope.grouping_sets,
+                               [&](const auto& set) { return HasEqualKey(query, set, *argument); }))
+        return {StatusCode::kGroupingError, "arguments to GROUPING must be grouping expressions"};
+    }
+    keys.push_back({MakeGroupingMask(scope, arguments, set_index), slot, /*is_dependent=*/true});
+  }
+  keys.push_back({set_index, set_index->index});
+  query.group_keys = std::move(keys);
+  query.has_grouping_sets = true;
+  return {};
+}
+
 }  // namespace
+
+Result<Expression*> AnalyzeGroupingCall(Scope& scope, const PgQuery__GroupingFunc& node) {
+  constexpr size_t kMaximumGroupingArgumentCount = 31;
+  if (node.n_args > kMaximumGroupingArgumentCount)
+    return Status(StatusCode::kTooManyArguments, "GROUPING must have fewer than 32 arguments");
+  ASSIGN_OR_RETURN(ExpressionList arguments, AnalyzeExpressions(scope, PARSE_LIST(node, args)));
+  const SlotRange own_slots = scope.query != nullptr && scope.query->from != nullptr
+                                  ? scope.query->from->extent
+                                  : SlotRange();
+  if (!std::ranges::all_of(
+          arguments, [&](Expression* argument) { return ReadsOnlySlotsIn(*argument, own_slots); }))
+    return MakeUnsupportedError("GROUPING of a column of an enclosing query");
+  if (!scope.clause.allows_aggregates)
+    return MakeError(StatusCode::kGroupingError, "grouping operations are not allowed in {}",
+                     scope.clause.name);
+  for (const auto& [slot, other_arguments] : scope.grouping_calls) {
+    if (std::ranges::equal(arguments, other_arguments, [](Expression* left, Expression* right) {
+          return AreExpressionsEqual(*left, *right);
+        }))
+      return scope.builder.MakeSlot(slot);
+  }
+  const SlotIndex slot = scope.builder.AddSlot("", "grouping", {TypeId::kInt4});
+  scope.grouping_calls.emplace_back(slot, std::move(arguments));
+  return scope.builder.MakeSlot(slot);
+}
 
 Status ApplyGrouping(Scope& scope) {
   Query& query = *scope.query;
   if (!query.is_grouped) return {};
+  const ExpressionList original_outputs = query.outputs;
   for (Expression** expression : ListUpperExpressions(query)) {
     RETURN_IF_ERROR(ReplaceGroupKeys(scope, *expression));
   }
-  return {};
+  return scope.grouping_sets.empty() && scope.grouping_calls.empty()
+             ? Status()
+             : ExpandGroupingSets(scope, original_outputs);
 }
 
 }  // namespace tallydb::sql

@@ -57,8 +57,10 @@ class ModificationAnalyzer {
       std::vector<ParseNodeList> rows;
       for (const ParseNode* row : PARSE_LIST(select, values_lists))
         rows.push_back(PARSE_LIST(*row->list, items));
-      RETURN_IF_ERROR(IsPlainValues(select) ? AnalyzeInsertValues(rows)
+      RETURN_IF_ERROR(IsPlainValues(select) ? AnalyzeInsertValues(rows, rows.size() == 1)
                                             : AnalyzeInsertSelect(select));
+    } else {
+      insert_columns_.clear();
     }
     RETURN_IF_ERROR(CompleteInsertedRow(builder_, modification_));
     RETURN_IF_ERROR(AddTargetRelation());
@@ -99,8 +101,14 @@ class ModificationAnalyzer {
       ASSIGN_OR_RETURN(const MergeAction action, AnalyzeWhenClause(*item->merge_when_clause));
       modification_.merge_actions.push_back(action);
     }
+    RETURN_IF_ERROR(ApplyAccessRules());
+    for (const MergeAction& action : modification_.merge_actions) {
+      if (action.write == nullptr) continue;
+      RETURN_IF_ERROR(AttachWriteRules(builder_, *action.write));
+      action.write->locked_sources.clear();  // The match query locks the row.
+    }
     modification_.target->lock = RowLock{RowLockMode::kNoKeyUpdate};
-    return ApplyAccessRules();
+    return {};
   }
 
  private:
@@ -163,12 +171,11 @@ class ModificationAnalyzer {
       modification_.command = CommandKind::kInsert;
       overriding_ = node.override;
       RETURN_IF_ERROR(ResolveInsertColumns(PARSE_LIST(node, target_list)));
-      if (node.n_values > 0) RETURN_IF_ERROR(AnalyzeInsertValues({PARSE_LIST(node, values)}));
+      RETURN_IF_ERROR(AnalyzeInsertValues({PARSE_LIST(node, values)}));
       RETURN_IF_ERROR(CompleteInsertedRow(builder_, modification_));
     }
     builder_.RecordTableUse(*table_, privilege, /*is_written=*/true);
-    RETURN_IF_ERROR(AttachWriteRules(builder_, query_));
-    query_.locked_sources.clear();  // The match query locks the row.
+    RecordColumnUses();
     return {};
   }
 
@@ -298,7 +305,6 @@ class ModificationAnalyzer {
 
   // Returns null for each DEFAULT.
   Result<ExpressionList> AnalyzeInsertedRow(ParseNodeList items) {
-    const ScopedValue clause(scope_.clause, Clause{"VALUES"});
     ExpressionList row;
     for (ParseNode* const& item : items) {
       ASSIGN_OR_RETURN(const ExpressionList values, IsDefaultKeyword(*item)
@@ -329,7 +335,10 @@ class ModificationAnalyzer {
     }
   }
 
-  Status AnalyzeInsertValues(const std::vector<ParseNodeList>& item_lists) {
+  Status AnalyzeInsertValues(const std::vector<ParseNodeList>& item_lists,
+                             bool allows_set_functions = false) {
+    const ScopedValue clause(
+        scope_.clause, Clause{.name = "VALUES", .allows_set_functions = allows_set_functions});
     const SlotIndex first_slot = builder_.GetSlotCount();
     std::vector<ExpressionList> rows;
     for (const ParseNodeList items : item_lists) {
@@ -406,24 +415,6 @@ class ModificationAnalyzer {
     return node.source->row_expr->args[node.colno - 1];
   }
 
-  // Returns the part of SET (a, b) = (SELECT x, y) that belongs to one column. Each part runs the
-  // subquery.
-  Result<Expression*> SelectSubqueryField(const PgQuery__MultiAssignRef& node) {
-    const PgQuery__SubLink& link = *node.source->sub_link;
-    if (link.sub_link_type != PG_QUERY__SUB_LINK_TYPE__EXPR_SUBLINK)
-      return MakeUnsupportedError("assignment of this expression to several columns");
-    ASSIGN_OR_RETURN(Query* const subquery, AnalyzeSubquery(scope_, *link.subselect));
-    if (std::ssize(subquery->outputs) != node.ncolumns)
-      return Status(StatusCode::kSyntaxError, "number of columns does not match number of values");
-    if (!CanInline(*subquery))
-      return MakeUnsupportedError("assignment of a volatile subquery to several columns");
-    return builder_.Add({.kind = ExpressionKind::kScalarSubquery,
-                         .volatility = Volatility::kStable,
-                         .type = subquery->outputs[node.colno - 1]->type,
-                         .index = node.colno - 1,
-                         .subquery = subquery});
-  }
-
   Result<Expression*> AnalyzeAssignedValue(const ParseNode* node, int column_index) {
     const Column& column = table_->columns[column_index];
     if (node->node_case == PG_QUERY__NODE__NODE_MULTI_ASSIGN_REF &&
@@ -436,7 +427,9 @@ class ModificationAnalyzer {
     if (IsDefaultKeyword(*node)) return GetDefaultValue(column_index);
     ASSIGN_OR_RETURN(Expression* const value,
                      node->node_case == PG_QUERY__NODE__NODE_MULTI_ASSIGN_REF
-                         ? SelectSubqueryField(*node->multi_assign_ref)
+                         ? AnalyzeSubqueryField(scope_, *node->multi_assign_ref->source->sub_link,
+                                                node->multi_assign_ref->colno - 1,
+                                                node->multi_assign_ref->ncolumns)
                          : AnalyzeExpression(scope_, *node, {"UPDATE"}));
     if (column.identity == IdentityKind::kAlways || column.is_generated) {
       return MakeError(StatusCode::kGeneratedAlways, "column \"{}\" can only be updated to DEFAULT",
@@ -468,8 +461,26 @@ class ModificationAnalyzer {
     return AttachWriteRules(builder_, query_);
   }
 
+  void RecordColumnUses() {
+    if (!table_->has_column_grants || relation_.FindInnermostView() != nullptr) return;
+    builder_.RecordUsedColumns(*table_, modification_.target->columns);
+    builder_.RecordUsedColumns(*table_, modification_.inserted_slots);
+    for (const int index : insert_columns_)
+      builder_.RecordColumnUse(*table_, index, kPrivilegeInsert);
+    for (const Assignment& assignment : modification_.assignments)
+      builder_.RecordColumnUse(*table_, assignment.column_index, kPrivilegeUpdate);
+    if (!modification_.on_conflict || !modification_.on_conflict->has_target) return;
+    for (const Index* arbiter : modification_.on_conflict->arbiters) {
+      for (const IndexColumn& column : arbiter->columns) {
+        if (!column.IsExpression())
+          builder_.RecordColumnUse(*table_, column.column_index, kPrivilegeSelect);
+      }
+    }
+  }
+
   // Call after every expression of the statement is analyzed.
   Status ApplyAccessRules() {
+    RecordColumnUses();
     const auto is_used = [&](SlotRange range) {
       return std::ranges::any_of(
           std::span(builder_.GetStatement().slots).subspan(range.begin, range.GetSize()),

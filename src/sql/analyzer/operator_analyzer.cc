@@ -382,6 +382,7 @@ Result<Expression*> AnalyzeNewSubLink(Scope& scope, const PgQuery__SubLink& node
     return MakeSubquery(builder, ExpressionKind::kScalarSubquery, type, query);
   }
   if (IsArrayType(type.id)) return MakeUnsupportedError("a multidimensional array");
+  query->is_read_to_end = true;
   return MakeSubquery(builder, ExpressionKind::kArraySubquery, MakeArrayType(type), query);
 }
 
@@ -410,7 +411,13 @@ Result<Expression*> AnalyzeOperator(Scope& scope, const PgQuery__AExpr& node) {
   }
   if (node.kind == PG_QUERY__A__EXPR__KIND__AEXPR_OP && IsRow(node.lexpr)) {
     if (node.rexpr->node_case == PG_QUERY__NODE__NODE_SUB_LINK) {
-      return MakeUnsupportedError("a comparison of a row with a single-row subquery");
+      ASSIGN_OR_RETURN(const ExpressionList left, AnalyzeRowFields(scope, *node.lexpr));
+      ExpressionList right(left.size());
+      for (size_t index = 0; index < left.size(); ++index) {
+        ASSIGN_OR_RETURN(right[index],
+                         AnalyzeSubqueryField(scope, *node.rexpr->sub_link, index, left.size()));
+      }
+      return CompareRows(builder, name, left, right);
     }
     if (IsRow(node.rexpr)) {
       ASSIGN_OR_RETURN(const ExpressionList left, AnalyzeRowFields(scope, *node.lexpr));
@@ -454,6 +461,30 @@ Result<Expression*> AnalyzeSubLink(Scope& scope, const PgQuery__SubLink& node) {
   ASSIGN_OR_RETURN(Expression* const subquery, AnalyzeNewSubLink(scope, node));
   if (CanRepeat(subquery)) scope.shared_subqueries->emplace(key, subquery);
   return subquery;
+}
+
+Result<Expression*> AnalyzeSubqueryField(Scope& scope, const PgQuery__SubLink& node, size_t index,
+                                         size_t field_count) {
+  constexpr size_t kMaximumRepeatedQueryCount = 2000;
+  StatementBuilder& builder = scope.builder;
+  if (node.sub_link_type != PG_QUERY__SUB_LINK_TYPE__EXPR_SUBLINK ||
+      !scope.clause.allows_subqueries)
+    return MakeUnsupportedError("this subquery in place of a row");
+  if (builder.GetStatement().queries.size() > kMaximumRepeatedQueryCount)
+    return MakeError(StatusCode::kStatementTooComplex,
+                     "row subqueries expand to more than {} queries", kMaximumRepeatedQueryCount);
+  const ScopedValue nesting(scope.nesting, Nesting::kSubLink);
+  ASSIGN_OR_RETURN(Query* const query, AnalyzeSubquery(scope, *node.subselect));
+  if (query->outputs.size() != field_count)
+    return MakeError(StatusCode::kSyntaxError, "subquery must return {} columns", field_count);
+  if (!CanInline(*query))
+    return MakeUnsupportedError("a volatile or locking subquery in place of a row");
+  return builder.Add({.kind = ExpressionKind::kScalarSubquery,
+                      .volatility = Volatility::kStable,
+                      .collation = query->outputs[index]->collation,
+                      .type = query->outputs[index]->type,
+                      .index = static_cast<int>(index),
+                      .subquery = query});
 }
 
 }  // namespace tallydb::sql

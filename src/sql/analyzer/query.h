@@ -235,6 +235,9 @@ struct TriggerGroup {
   SlotRange new_slots;
   Level statement;
   Level row;
+  // For the transition tables of its triggers.
+  bool stores_old_rows = false;
+  bool stores_new_rows = false;
 };
 
 struct Assignment {
@@ -330,6 +333,7 @@ struct Query {
   // A subquery with side effects that runs again only when its `outer_slots` have changed.
   bool runs_once_per_invocation = false;
   bool is_existence_test = false;    // The subquery of EXISTS.
+  bool is_read_to_end = false;       // The subquery of ARRAY.
   bool is_set_difference = false;    // The grouping that implements EXCEPT.
   bool is_security_barrier = false;  // No condition that can fail may see a row that it hides.
 
@@ -342,6 +346,10 @@ struct Query {
   std::optional<Modification> modification;
   bool is_grouped = false;
   std::vector<GroupKey> group_keys;
+  // With several grouping sets, the last key is the index of the set. The sets without keys have a
+  // group even if there is no input row.
+  bool has_grouping_sets = false;
+  std::vector<int> empty_set_indexes;
   std::vector<AggregateCall> aggregates;
   Expression* having = nullptr;
   std::vector<WindowCall> window_calls;
@@ -361,7 +369,8 @@ struct Query {
   // Returns true if no result row depends on input rows outside its own group.
   bool CommutesWithFilter() const {
     return limit == nullptr && offset == nullptr && !modification && !is_distinct_on &&
-           set_calls.empty() && window_calls.empty() && (!is_grouped || !group_keys.empty());
+           !has_grouping_sets && set_calls.empty() && window_calls.empty() &&
+           (!is_grouped || !group_keys.empty());
   }
 };
 
@@ -385,7 +394,8 @@ struct SlotDescription {
   std::string relation_name;
   std::string name;
   Type type;
-  bool is_used = false;  // Some expression reads it.
+  bool is_used = false;          // Some expression reads it.
+  bool needs_privilege = false;  // An expression outside a policy reads it.
   Collation collation = Collation::kDefault;
   Expression* definition =
       nullptr;  // Replaces each reference: a computed column of a written view.

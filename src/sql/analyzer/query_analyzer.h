@@ -45,6 +45,8 @@ Status AnalyzeSelectClauses(Scope& scope, const PgQuery__SelectStmt& node);
 // column that is not grouped.
 Status ApplyGrouping(Scope& scope);
 
+Result<Expression*> AnalyzeGroupingCall(Scope& scope, const PgQuery__GroupingFunc& node);
+
 // modification_analyzer.cc
 
 // Analyzes an INSERT, UPDATE, DELETE or MERGE.

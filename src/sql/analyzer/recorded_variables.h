@@ -13,12 +13,15 @@ namespace tallydb::sql {
 class RecordedVariables final : public VariableResolver {
  public:
   explicit RecordedVariables(VariableResolver& source)
-      : source_(&source), conflict_rule_(source.GetConflictRule()) {}
+      : source_(&source),
+        conflict_rule_(source.GetConflictRule()),
+        transition_trigger_(source.GetTransitionTrigger()) {}
 
   // From this call on, the object does not change.
   void StopRecording() { source_ = nullptr; }
 
   NameConflictRule GetConflictRule() const override { return conflict_rule_; }
+  TransitionTrigger GetTransitionTrigger() const override { return transition_trigger_; }
 
   Result<Expression*> ResolveName(StatementBuilder& builder,
                                   std::span<const std::string_view> names) override {
@@ -35,6 +38,7 @@ class RecordedVariables final : public VariableResolver {
  private:
   VariableResolver* source_;
   const NameConflictRule conflict_rule_;
+  const TransitionTrigger transition_trigger_;
   std::map<std::vector<std::string>, Expression*> variables_;
 };
 

@@ -61,6 +61,10 @@ struct Scope {
   bool is_insert_result = false;     // The RETURNING list of an INSERT is being analyzed.
   ParseNodeList window_definitions;  // The WINDOW clause.
   std::vector<const PgQuery__WindowDef*> used_windows;
+  // The indexes of the group keys of each grouping set. Empty without GROUPING SETS, ROLLUP and
+  // CUBE.
+  std::vector<std::vector<size_t>> grouping_sets;
+  std::vector<std::pair<SlotIndex, ExpressionList>> grouping_calls;  // Results and arguments.
   Clause clause;
   // If set, the subqueries of the select list and of the keys, by their serialized parse tree.
   std::optional<std::map<std::string, Expression*>> shared_subqueries;

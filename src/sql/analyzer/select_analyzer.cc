@@ -340,6 +340,7 @@ Status AnalyzeStatement(StatementBuilder& builder, const ParseNode& node,
   for (ResultColumn& column : description.result_columns) {  // Hides kMixedRecordModifier.
     if (GetElementType(column.type.id) == TypeId::kRecord) column.type.modifier = kNoTypeModifier;
   }
+  builder.FinishColumnUses();
   const auto unknown = std::ranges::find(description.parameter_types, TypeId::kUnknown, &Type::id);
   if (unknown != description.parameter_types.end()) {
     return MakeError(StatusCode::kIndeterminateDatatype,

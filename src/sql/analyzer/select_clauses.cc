@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <numeric>
 
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/analyzer/query_analyzer.h"
@@ -68,9 +69,7 @@ std::optional<size_t> FindOutputIndex(const Query& query, Expression* key) {
 
 Status AnalyzeGroupKey(Scope& scope, const ParseNode& node) {
   Query& query = *scope.query;
-  if (node.node_case == PG_QUERY__NODE__NODE_GROUPING_SET) {
-    return MakeUnsupportedError("GROUPING SETS, ROLLUP or CUBE");
-  }
+
   if (node.node_case == PG_QUERY__NODE__NODE_ROW_EXPR &&
       node.row_expr->row_format == PG_QUERY__COERCION_FORM__COERCE_IMPLICIT_CAST) {
     for (const ParseNode* field : PARSE_LIST(*node.row_expr, args)) {
@@ -89,16 +88,88 @@ Status AnalyzeGroupKey(Scope& scope, const ParseNode& node) {
     if (!ReadsSlotIn(*value, {window.call.result_slot, window.call.result_slot + 1})) continue;
     return MakeError(StatusCode::kWindowingError, "window functions are not allowed in GROUP BY");
   }
+  for (const auto& [slot, arguments] : scope.grouping_calls) {
+    if (ReadsSlotIn(*value, {slot, slot + 1}))
+      return {StatusCode::kGroupingError, "grouping operations are not allowed in GROUP BY"};
+  }
   for (const SetCall& call : query.set_calls) {
     if (ReadsSlotIn(*value, call.slots)) {
       return MakeUnsupportedError("a set-returning function in GROUP BY");
     }
   }
-  const bool is_column = value->kind == ExpressionKind::kSlot && query.from != nullptr &&
-                         query.from->extent.Contains(value->index);
+  // A key that a grouping set can replace with NULL must not overwrite the input of an aggregate.
+  const bool is_column = scope.grouping_sets.empty() && value->kind == ExpressionKind::kSlot &&
+                         query.from != nullptr && query.from->extent.Contains(value->index);
   query.group_keys.push_back(
       {value, is_column ? value->index : scope.builder.AddSlot("", "group key", value->type)});
   if (!is_column) scope.builder.InheritCollation(query.group_keys.back().slot, *value);
+  return {};
+}
+
+using GroupingSets = std::vector<std::vector<size_t>>;
+
+Status CheckGroupingSetCount(size_t count) {
+  constexpr size_t kMaximumGroupingSetCount = 4096;
+  if (count <= kMaximumGroupingSetCount) return {};
+  return MakeError(StatusCode::kStatementTooComplex, "too many grouping sets present (maximum {})",
+                   kMaximumGroupingSetCount);
+}
+
+Result<GroupingSets> MultiplyGroupingSets(const GroupingSets& left, const GroupingSets& right) {
+  RETURN_IF_ERROR(CheckGroupingSetCount(left.size() * right.size()));
+  GroupingSets product;
+  for (const std::vector<size_t>& left_set : left) {
+    for (const std::vector<size_t>& right_set : right)
+      std::ranges::copy(right_set, std::back_inserter(product.emplace_back(left_set)));
+  }
+  return product;
+}
+
+// Adds the keys of one item of GROUP BY, and returns its sets.
+Result<GroupingSets> AnalyzeGroupingItem(Scope& scope, const ParseNode& node) {
+  RETURN_IF_ERROR(CheckStackDepth());
+  GroupingSets sets(1);
+  if (node.node_case != PG_QUERY__NODE__NODE_GROUPING_SET) {
+    size_t key_index = scope.query->group_keys.size();
+    RETURN_IF_ERROR(AnalyzeGroupKey(scope, node));
+    while (key_index < scope.query->group_keys.size()) sets[0].push_back(key_index++);
+    return sets;
+  }
+  const PgQuery__GroupingSetKind kind = node.grouping_set->kind;
+  if (kind == PG_QUERY__GROUPING_SET_KIND__GROUPING_SET_SETS) sets.clear();
+  for (const ParseNode* item : PARSE_LIST(*node.grouping_set, content)) {
+    ASSIGN_OR_RETURN(GroupingSets added_sets, AnalyzeGroupingItem(scope, *item));
+    if (kind != PG_QUERY__GROUPING_SET_KIND__GROUPING_SET_SETS) {
+      ASSIGN_OR_RETURN(added_sets,
+                       MultiplyGroupingSets(kind == PG_QUERY__GROUPING_SET_KIND__GROUPING_SET_CUBE
+                                                ? sets
+                                                : GroupingSets{sets.back()},
+                                            added_sets));
+    }
+    std::ranges::move(added_sets, std::back_inserter(sets));
+    RETURN_IF_ERROR(CheckGroupingSetCount(sets.size()));
+  }
+  return sets;
+}
+
+Status AnalyzeGroupBy(Scope& scope, const PgQuery__SelectStmt& node) {
+  const ParseNodeList items = PARSE_LIST(node, group_clause);
+  // The other items are in every set.
+  for (const ParseNode* item : items) {
+    if (item->node_case != PG_QUERY__NODE__NODE_GROUPING_SET)
+      RETURN_IF_ERROR(AnalyzeGroupKey(scope, *item));
+  }
+  for (const ParseNode* item : items) {
+    if (item->node_case != PG_QUERY__NODE__NODE_GROUPING_SET) continue;
+    if (node.group_distinct) return MakeUnsupportedError("GROUP BY DISTINCT with grouping sets");
+    if (scope.grouping_sets.empty()) {
+      std::vector<size_t>& common_keys =
+          scope.grouping_sets.emplace_back(scope.query->group_keys.size());
+      std::iota(common_keys.begin(), common_keys.end(), 0);
+    }
+    ASSIGN_OR_RETURN(const GroupingSets sets, AnalyzeGroupingItem(scope, *item));
+    ASSIGN_OR_RETURN(scope.grouping_sets, MultiplyGroupingSets(scope.grouping_sets, sets));
+  }
   return {};
 }
 
@@ -273,13 +344,12 @@ Status AnalyzeSelectClauses(Scope& scope, const PgQuery__SelectStmt& node) {
   Query& query = *scope.query;
   RETURN_IF_ERROR(CheckListSize(std::max(node.n_sort_clause, node.n_distinct_clause), "sort keys"));
   RETURN_IF_ERROR(AnalyzeOrderBy(scope, node));
-  for (const ParseNode* item : PARSE_LIST(node, group_clause)) {
-    RETURN_IF_ERROR(AnalyzeGroupKey(scope, *item));
-  }
+  RETURN_IF_ERROR(AnalyzeGroupBy(scope, node));
   RETURN_IF_ERROR(AnalyzeDistinct(scope, PARSE_LIST(node, distinct_clause)));
   RETURN_IF_ERROR(CheckWindowDefinitions(scope));
-  query.is_grouped =
-      !query.group_keys.empty() || !query.aggregates.empty() || query.having != nullptr;
+  query.is_grouped = node.n_group_clause > 0 || !scope.grouping_calls.empty() ||
+                     !query.group_keys.empty() || !query.aggregates.empty() ||
+                     query.having != nullptr;
   if (node.limit_option == PG_QUERY__LIMIT_OPTION__LIMIT_OPTION_WITH_TIES) {
     return MakeUnsupportedError("FETCH FIRST ... WITH TIES");
   }

@@ -130,7 +130,27 @@ SlotRange StatementBuilder::AddTableSlots(std::string_view relation_name, const 
   return {begin, GetSlotCount()};
 }
 
+void StatementBuilder::RecordColumnUse(const Table& table, int column_index,
+                                       PrivilegeSet privileges) {
+  if (!table.has_column_grants) return;
+  std::vector<PrivilegeSet>& columns =
+      RecordTableUse(table, 0, /*is_written=*/false).column_privileges;
+  columns.resize(table.columns.size());
+  columns[column_index] |= privileges;
+}
+
+void StatementBuilder::RecordUsedColumns(const Table& table, SlotRange slots) {
+  for (int index = 0; table.has_column_grants && index < slots.GetSize(); ++index)
+    RecordColumnUse(table, index,
+                    statement_.slots[slots.begin + index].needs_privilege ? kPrivilegeSelect : 0);
+}
+
+void StatementBuilder::FinishColumnUses() {
+  for (const auto& [table, slots] : readable_rows_) RecordUsedColumns(*table, slots);
+}
+
 void StatementBuilder::RecordSlotUse(SlotIndex slot) {
+  statement_.slots[slot].needs_privilege |= policy_table_ids_.empty();
   statement_.slots[slot].is_used = true;
   for (auto open = open_queries_.rbegin(); open != open_queries_.rend() && slot < open->first_slot;
        ++open) {

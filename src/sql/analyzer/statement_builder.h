@@ -58,6 +58,14 @@ class StatementBuilder {
   // The result is valid until the next call.
   TableUse& RecordTableUse(const Table& table, PrivilegeSet privileges, bool is_written);
   void RecordImplicitTableUse(const Table& table);
+  // These fill TableUse::column_privileges. `slots` hold a row of `table`.
+  void RecordColumnUse(const Table& table, int column_index, PrivilegeSet privileges);
+  void RecordUsedColumns(const Table& table, SlotRange slots);
+  // Delays RecordUsedColumns until FinishColumnUses, which follows the analysis.
+  void RecordReadableRow(const Table& table, SlotRange slots) {
+    readable_rows_.emplace_back(&table, slots);
+  }
+  void FinishColumnUses();
   // The tables whose policies are being analyzed.
   std::vector<ObjectId>& GetPolicyTableIds() { return policy_table_ids_; }
 
@@ -134,6 +142,7 @@ class StatementBuilder {
   std::string_view text_;
   std::vector<OpenQuery> open_queries_;
   std::vector<ObjectId> policy_table_ids_;
+  std::vector<std::pair<const Table*, SlotRange>> readable_rows_;
 
   std::optional<EvaluationContext> literal_context_;
   bool has_resolved_literals_ = false;

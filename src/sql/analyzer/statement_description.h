@@ -28,6 +28,8 @@ struct TableUse {
   bool has_row_locks = false;
   // Only foreign key queries use the table. They lock it when they run.
   bool is_implicit = false;
+  // By column: the privileges that can replace those on the whole table. If empty, none can.
+  std::vector<PrivilegeSet> column_privileges;
 
   TableLockMode GetLockMode() const {
     if (is_written) return TableLockMode::kRowExclusive;

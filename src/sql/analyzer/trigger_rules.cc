@@ -45,6 +45,11 @@ Result<const TriggerGroup*> MakeTriggerGroup(StatementBuilder& builder,
     statement.needs_snapshot |= function.volatility != Volatility::kVolatile ||
                                 (trigger.is_before && !trigger.is_row_level &&
                                  modification.command != CommandKind::kInsert);
+    // A row that moves to another partition is in the transition tables of the update.
+    if (modification.command != CommandKind::kUpdate || event == TriggerEvent::kUpdate) {
+      group.stores_old_rows |= !trigger.old_table_name.empty();
+      group.stores_new_rows |= !trigger.new_table_name.empty();
+    }
     TriggerGroup::Level& level = trigger.is_row_level ? group.row : group.statement;
     (trigger.is_before ? level.before : level.after).push_back({&trigger, condition});
   }

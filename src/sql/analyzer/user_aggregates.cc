@@ -74,7 +74,9 @@ Status BindAggregateFunctions(const SchemaContext& context, ObjectId role_id, Ro
     if (call.kind != ExpressionKind::kCall)
       return MakeUnsupportedError(fmt::format("function {} in an aggregate", name));
     if (std::ranges::any_of(call.arguments, [](Expression* argument) {
-          return StripOrderPreservingCasts(argument)->kind == ExpressionKind::kCast;
+          return argument->kind == ExpressionKind::kArray ||
+                 (argument->kind == ExpressionKind::kCast &&
+                  argument->arguments[0]->type.id != TypeId::kVarchar);
         }))
       return MakeError(StatusCode::kDatatypeMismatch, "function {} requires run-time type coercion",
                        name);

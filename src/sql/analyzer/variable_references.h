@@ -12,9 +12,16 @@ namespace tallydb::sql {
 // What a name means if it matches both a variable and a column.
 enum class NameConflictRule : uint8_t { kError, kUseVariable, kUseColumn };
 
+// The trigger whose transition tables a routine can name. Both members are 0 if there is none.
+struct TransitionTrigger {
+  ObjectId table_id = kNoObjectId;
+  ObjectId trigger_id = kNoObjectId;
+};
+
 class VariableResolver {
  public:
   virtual NameConflictRule GetConflictRule() const = 0;
+  virtual TransitionTrigger GetTransitionTrigger() const = 0;
   // Returns the variable or field that the dotted name `names` refers to, or null. A last name of
   // "*" selects a whole row variable. Fails with kUndefinedColumn for an unknown field.
   virtual Result<Expression*> ResolveName(StatementBuilder& builder,

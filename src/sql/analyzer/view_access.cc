@@ -128,11 +128,18 @@ Result<WrittenRelation> WrittenRelation::Resolve(const Catalog& catalog,
 
 Status WrittenRelation::RequirePrivileges(StatementBuilder& builder,
                                           PrivilegeSet privileges) const {
-  const Table* outer_view = nullptr;
-  for (const auto& [view, tree] : views_)
-    RETURN_IF_ERROR(RecordAccess(builder, std::exchange(outer_view, view), *view, privileges,
-                                 /*is_written=*/true));
-  return RecordAccess(builder, outer_view, *table_, privileges, /*is_written=*/true);
+  if (views_.empty())
+    return RecordAccess(builder, nullptr, *table_, privileges, /*is_written=*/true);
+  for (size_t level = 0; level <= views_.size(); ++level) {
+    const Table* outer_view = level > 0 ? views_[level - 1].first : nullptr;
+    const Table& relation = level < views_.size() ? *views_[level].first : *table_;
+    RETURN_IF_ERROR(RecordAccess(builder, outer_view, relation, privileges, /*is_written=*/true));
+    // The columns are not traced through views, so each of them needs the privileges.
+    for (int index = 0; !UsesOwnerPrivileges(outer_view) && index < std::ssize(relation.columns);
+         ++index)
+      builder.RecordColumnUse(relation, index, privileges);
+  }
+  return {};
 }
 
 Result<WrittenRelation::Row> WrittenRelation::MapRow(StatementBuilder& builder,

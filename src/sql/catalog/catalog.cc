@@ -375,7 +375,9 @@ void Catalog::BindTypes(CatalogObject& object) {
     descriptor.sql_name.insert(0, QuoteIdentifier(schema->name) + '.');
   }
   if (table != nullptr) {
+    table->has_column_grants = false;
     for (const Column& column : table->columns) {
+      table->has_column_grants |= !column.grants.empty();
       if (!column.is_dropped) descriptor.fields.push_back({column.name, column.type});
     }
   } else {

@@ -160,6 +160,10 @@ class Catalog {
   bool HasPrivilegesOfRole(ObjectId role_id, ObjectId other_role_id) const;
   bool AppliesPolicies(ObjectId role_id, const Table& table) const;
   PrivilegeSet GetPrivileges(ObjectId role_id, const AccessControl& access) const;
+  // Omits the privileges on the whole table.
+  PrivilegeSet GetColumnPrivileges(ObjectId role_id, const Column& column) const {
+    return GetPrivileges(role_id, {.grants = column.grants});
+  }
 
   // Adds the object, or replaces the one with the same id. Gives its types, and the objects that
   // use the type that it defines, the current descriptors.

@@ -39,7 +39,8 @@ void from_json(const nlohmann::json& input, Type& type) {
 
 DEFINE_STORED_FIELDS(AccessControl, owner_id, grants)
 DEFINE_STORED_FIELDS(Column, name, type, is_not_null, is_dropped, default_expression, identity,
-                     missing_value_row, comment, has_c_collation, is_generated, statistics_target)
+                     missing_value_row, comment, has_c_collation, is_generated, statistics_target,
+                     grants)
 DEFINE_STORED_FIELDS(IndexColumn, column_index, is_descending, is_nulls_first, expression,
                      expression_type, operator_class, extension_id)
 DEFINE_STORED_FIELDS(Index, id, is_deferrable, is_initially_deferred, method, is_replica_identity,
@@ -51,9 +52,10 @@ DEFINE_STORED_FIELDS(CheckConstraint, id, name, expression, is_validated, commen
 DEFINE_STORED_FIELDS(ForeignKey, id, name, column_indexes, parent_column_indexes, parent_table_id,
                      parent_index_id, inherited_id, on_update, on_delete, comment, is_validated,
                      is_deferrable, is_initially_deferred)
-DEFINE_STORED_FIELDS(Trigger, id, name, routine_id, arguments, is_before, is_row_level, events,
-                     updated_column_indexes, condition, constraint_id, is_deferrable,
-                     is_initially_deferred, firing_mode, inherited_id, comment)
+DEFINE_STORED_FIELDS(Trigger, id, name, old_table_name, new_table_name, routine_id, arguments,
+                     is_before, is_row_level, events, updated_column_indexes, condition,
+                     constraint_id, is_deferrable, is_initially_deferred, firing_mode, inherited_id,
+                     comment)
 DEFINE_STORED_FIELDS(SignatureType, type, pseudo_type)
 DEFINE_STORED_FIELDS(RoutineParameter, name, mode, type, default_expression)
 DEFINE_STORED_FIELDS(Extension, id, name, version, schema_id, access, comment)
@@ -132,6 +134,7 @@ std::string FindNewFeature(const Table& table) {
     if (index.has_equal_nulls) return "NULLS NOT DISTINCT";
   }
   for (const Column& column : table.columns) {
+    if (!column.grants.empty()) return "a column privilege";
     if (column.is_generated) return "a generated column";
     if (column.type.descriptor || GetElementType(column.type.id) >= TypeId::kRecord) {
       return "a column of type " + FormatType(column.type);

@@ -64,6 +64,9 @@ inline constexpr PrivilegeSet kPrivilegeExecute = 1 << 9;
 inline constexpr PrivilegeSet kPrivilegeConnect = 1 << 10;
 inline constexpr PrivilegeSet kPrivilegeTemporary = 1 << 11;
 
+inline constexpr PrivilegeSet kColumnPrivileges =
+    kPrivilegeSelect | kPrivilegeInsert | kPrivilegeUpdate | kPrivilegeReferences;
+
 struct AccessControl {
   ObjectId owner_id = kBootstrapRoleId;
   std::map<ObjectId, PrivilegeSet> grants;  // By grantee; includes the owner's privileges.
@@ -89,6 +92,7 @@ struct Column {
   bool has_c_collation = false;  // Declared with a collation that has only ASCII letters.
   bool is_generated = false;   // Every write computes `default_expression` from the other columns.
   int statistics_target = -1;  // Only reported.
+  std::map<ObjectId, PrivilegeSet> grants;  // By grantee, in addition to those of the table.
 };
 
 // The names that PostgreSQL reserves for the system columns of every table.
@@ -235,6 +239,11 @@ struct Trigger {
   ObjectId inherited_id = kNoObjectId;  // In a partition, the row trigger of its parent.
   std::string comment;
 
+  // REFERENCING. Each can be empty.
+  std::string old_table_name;
+  std::string new_table_name;
+
+  bool HasTransitionTable() const { return !old_table_name.empty() || !new_table_name.empty(); }
   bool HasEvent(TriggerEvent event) const { return (events & static_cast<uint8_t>(event)) != 0; }
   bool IsEnabled() const { return firing_mode == 'O' || firing_mode == 'A'; }
 };
@@ -345,6 +354,7 @@ struct Table {
   bool has_row_security = false;
   bool forces_row_security = false;  // The policies also apply to the owner.
   std::vector<Policy> policies;
+  bool has_column_grants = false;  // Not stored: Catalog::Put derives it.
 
   bool IsStored() const { return kind == TableKind::kTable; }
   bool IsMaterializedView() const { return IsStored() && !view_query.empty(); }

@@ -50,6 +50,7 @@ Result<Index> MakeIndex(const Table& table, const PgQuery__IndexStmt& statement,
     IndexColumn& column = index.columns.emplace_back();
     ASSIGN_OR_RETURN(column, MakeIndexColumn(table, element, editor));
     if (element.n_collation != 0) RETURN_IF_ERROR(CheckCollatable(table.GetKeyType(column).id));
+    if (element.n_opclassopts != 0) return MakeUnsupportedError("a parameter of an operator class");
     if (element.n_opclass != 0)
       column.operator_class = GetStringValue(*PARSE_LIST(element, opclass).back());
     column.is_descending = element.ordering == PG_QUERY__SORT_BY_DIR__SORTBY_DESC;

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "sql/analyzer/scope.h"
 #include "sql/ddl/object_lookup.h"
 #include "sql/parser/option_list.h"
 
@@ -22,7 +23,10 @@ Result<PrivilegeSet> ReadPrivileges(const PgQuery__GrantStmt& statement,
   if (statement.n_privileges == 0) return valid_privileges;
   PrivilegeSet privileges = 0;
   for (const ParseNode* node : PARSE_LIST(statement, privileges)) {
-    if (node->access_priv->n_cols != 0) return MakeUnsupportedError("a column privilege");
+    if (node->access_priv->n_cols != 0 && valid_privileges != kColumnPrivileges)
+      return Status(StatusCode::kInvalidGrantOperation,
+                    "column privileges are only valid for relations");
+    if (*node->access_priv->priv_name == '\0') return valid_privileges;  // ALL (columns)
     const auto entry = kPrivilegesByName.find(node->access_priv->priv_name);
     if (entry == kPrivilegesByName.end() || (entry->second & valid_privileges) == 0) {
       return MakeError(StatusCode::kInvalidGrantOperation,
@@ -41,12 +45,10 @@ const PrivilegeClass& GetNamedPrivilegeClass(PgQuery__ObjectType type) {
 }
 
 Status ApplyGrant(SchemaEditor& editor, const PgQuery__GrantStmt& statement,
-                  const PrivilegeClass& privilege_class, AccessControl& access) {
+                  PrivilegeSet valid_privileges, std::map<ObjectId, PrivilegeSet>& grants) {
   if (statement.grant_option || statement.grantor != nullptr)
     return MakeUnsupportedError("GRANT OPTION or GRANTED BY");
-  ASSIGN_OR_RETURN(const PrivilegeSet privileges,
-                   ReadPrivileges(statement, privilege_class.all_privileges));
-  auto& grants = access.grants;
+  ASSIGN_OR_RETURN(const PrivilegeSet privileges, ReadPrivileges(statement, valid_privileges));
   for (const ParseNode* grantee : PARSE_LIST(statement, grantees)) {
     ASSIGN_OR_RETURN(const ObjectId id, editor.ResolveRole(*grantee->role_spec));
     grants[id] = statement.is_grant ? grants[id] | privileges : grants[id] & ~privileges;
@@ -55,11 +57,46 @@ Status ApplyGrant(SchemaEditor& editor, const PgQuery__GrantStmt& statement,
   return MakeOkStatus();
 }
 
+// `statement` names one privilege, or ALL.
+Status ApplyTableGrant(SchemaEditor& editor, const PgQuery__GrantStmt& statement, Table& table) {
+  const ParseNodeList column_names = statement.n_privileges > 0
+                                         ? PARSE_LIST(*statement.privileges[0]->access_priv, cols)
+                                         : ParseNodeList();
+  for (const ParseNode* name : column_names) {
+    RETURN_IF_ERROR(RefuseSystemColumn(GetStringValue(*name)));
+    ASSIGN_OR_RETURN(const int index, table.ResolveColumn(GetStringValue(*name)));
+    RETURN_IF_ERROR(ApplyGrant(editor, statement, kColumnPrivileges, table.columns[index].grants));
+  }
+  if (!column_names.empty()) return {};
+  for (Column& column : table.columns) {
+    if (!statement.is_grant && !column.grants.empty())
+      RETURN_IF_ERROR(
+          ApplyGrant(editor, statement, kTablePrivileges.all_privileges, column.grants));
+  }
+  return ApplyGrant(editor, statement, kTablePrivileges.all_privileges, table.access.grants);
+}
+
+Status ChangeTablePrivileges(SchemaEditor& editor, const PgQuery__GrantStmt& statement,
+                             Table table) {
+  if (statement.n_privileges == 0) RETURN_IF_ERROR(ApplyTableGrant(editor, statement, table));
+  for (size_t index = 0; index < statement.n_privileges; ++index) {
+    PgQuery__GrantStmt part = statement;
+    part.privileges += index;
+    part.n_privileges = 1;
+    RETURN_IF_ERROR(ApplyTableGrant(editor, part, table));
+  }
+  editor.Put(std::move(table));
+  return {};
+}
+
 Status ChangeObjectPrivileges(SchemaEditor& editor, const PgQuery__GrantStmt& statement,
                               ObjectId id) {
   const CatalogObject& object = *editor.GetCatalog().FindObject(id);
+  if (&GetPrivilegeClass(object) == &kTablePrivileges)
+    return ChangeTablePrivileges(editor, statement, std::get<Table>(object));
   AccessControl access = *FindObjectAccess(object);
-  RETURN_IF_ERROR(ApplyGrant(editor, statement, GetPrivilegeClass(object), access));
+  RETURN_IF_ERROR(
+      ApplyGrant(editor, statement, GetPrivilegeClass(object).all_privileges, access.grants));
   ModifyObject(editor, id, [&](auto& fields) {
     if constexpr (requires { fields.access; }) fields.access = access;
   });
@@ -119,7 +156,8 @@ Status ChangeRoleDefaults(SchemaEditor& editor, const PgQuery__GrantStmt& statem
   } else {
     ASSIGN_OR_RETURN(defaults.id, editor.AllocateId());
   }
-  RETURN_IF_ERROR(ApplyGrant(editor, statement, privilege_class, defaults.access));
+  RETURN_IF_ERROR(
+      ApplyGrant(editor, statement, privilege_class.all_privileges, defaults.access.grants));
   defaults.access == builtin_access ? editor.Remove(defaults.id) : editor.Put(defaults);
   return MakeOkStatus();
 }

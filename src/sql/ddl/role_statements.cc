@@ -126,7 +126,10 @@ std::optional<ObjectAddress> FindDependentObject(const Catalog& catalog, ObjectI
     if (access != nullptr && (access->owner_id == role_id || access->grants.contains(role_id)))
       return ObjectAddress{id};
   }
-  for (const auto& [id, table] : catalog.GetTables()) {
+  for (const auto& [id, table] : catalog.GetTablesOfAllKinds()) {
+    for (const Column& column : table->columns) {
+      if (column.grants.contains(role_id)) return ObjectAddress{id};
+    }
     for (const Policy& policy : table->policies) {
       if (std::ranges::count(policy.role_ids, role_id) > 0)
         return ObjectAddress{id, ObjectPart::kPolicy, policy.id};

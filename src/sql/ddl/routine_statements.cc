@@ -429,6 +429,8 @@ Status CreateUserAggregate(SchemaEditor& editor, const PgQuery__DefineStmt& stat
     RETURN_IF_ERROR(AddParameter(editor, *parameter->function_parameter, routine));
   for (const ParseNode* option : PARSE_LIST(statement, definition))
     RETURN_IF_ERROR(ApplyAggregateOption(editor.GetCatalog(), *option->def_elem, routine));
+  if (routine.parameters.back().mode == ParameterMode::kVariadic)
+    return MakeUnsupportedError("a VARIADIC aggregate");
   const SignatureType& state_type = routine.aggregate.state_type;
   if (routine.aggregate.transition_function.empty() ||
       (!state_type.IsPolymorphic() && !IsStorableType(state_type.type)))

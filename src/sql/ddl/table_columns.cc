@@ -483,9 +483,13 @@ Status TableEditor::SetNotNull(int column_index, bool is_not_null) {
   column.is_not_null = is_not_null;
   if (!is_not_null) {
     RETURN_IF_ERROR(CheckIsNotIdentity(column_index));
-    if (table.primary_key && table.primary_key->HasColumn(column_index)) {
-      return MakeError(StatusCode::kInvalidTableDefinition, "column \"{}\" is in a primary key",
-                       column.name);
+    const auto is_replica_identity = [&](const Index& index) {
+      return index.is_replica_identity && index.HasColumn(column_index);
+    };
+    if ((table.primary_key && table.primary_key->HasColumn(column_index)) ||
+        std::ranges::any_of(table.indexes, is_replica_identity)) {
+      return MakeError(StatusCode::kInvalidTableDefinition,
+                       "column \"{}\" is in a primary key or replica identity", column.name);
     }
   } else if (!is_new_) {
     RETURN_IF_ERROR(ValidateNotNull(table, column_index, editor_.GetEnvironment()));

@@ -358,6 +358,13 @@ Status TableEditor::AddForeignKey(const PgQuery__Constraint& constraint,
   if (table.IsTemporary() != parent.table->IsTemporary())
     return {StatusCode::kInvalidTableDefinition,
             "a foreign key cannot connect a temporary and a permanent table"};
+  if (parent.table->is_unlogged && !table.is_unlogged)
+    return {StatusCode::kInvalidTableDefinition,
+            "a logged table cannot reference an unlogged table"};
+  if (parent.table->commit_action == CommitAction::kDeleteRows &&
+      table.commit_action != CommitAction::kDeleteRows)
+    return MakeUnsupportedError(
+        "a foreign key to a table with ON COMMIT DELETE ROWS from one without it");
   key.parent_table_id = parent.table->id;
   key.on_update = ReferentialAction{*constraint.fk_upd_action};
   key.on_delete = ReferentialAction{*constraint.fk_del_action};

@@ -140,6 +140,7 @@ bool CanInheritForeignKey(const ForeignKey& parent_key, const ForeignKey& own) {
 Column MakeInheritedColumn(const Column& parent_column) {
   Column column = parent_column;
   column.comment.clear();
+  column.grants.clear();
   if (std::exchange(column.identity, IdentityKind::kNone) != IdentityKind::kNone)
     column.default_expression.clear();
   return column;

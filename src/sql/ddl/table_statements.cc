@@ -90,6 +90,20 @@ Status SetStatisticsTarget(SchemaEditor& editor, Table table, int column_index, 
 }
 
 Status SetUnlogged(SchemaEditor& editor, Table table, bool is_unlogged) {
+  if (table.IsTemporary())
+    return {StatusCode::kInvalidTableDefinition,
+            "cannot change the logged status of a temporary table"};
+  const Catalog& catalog = editor.GetCatalog();
+  const auto is_unlogged_parent = [&](const ForeignKey& key) {
+    return key.parent_table_id != table.id && catalog.FindTable(key.parent_table_id)->is_unlogged;
+  };
+  const auto is_logged_child = [&](const ReferencingKey& key) {
+    return key.child_table->id != table.id && !key.child_table->is_unlogged;
+  };
+  if (is_unlogged ? std::ranges::any_of(catalog.ListReferencingKeys(table.id), is_logged_child)
+                  : std::ranges::any_of(table.foreign_keys, is_unlogged_parent))
+    return {StatusCode::kInvalidTableDefinition,
+            "a logged table cannot reference an unlogged table"};
   table.is_unlogged = is_unlogged;
   editor.Put(std::move(table));
   return {};

@@ -1,6 +1,7 @@
 #include "sql/ddl/trigger_statements.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "sql/analyzer/schema_expressions.h"
 #include "sql/ddl/stored_expression.h"
@@ -53,11 +54,25 @@ Status CheckTriggerKind(const PgQuery__CreateTrigStmt& statement, const Relation
     return MakeError(StatusCode::kWrongObjectType,
                      "relation \"{}\" cannot have this kind of trigger", relation.GetName());
   }
-  if (statement.n_transition_rels > 0) return MakeUnsupportedError("REFERENCING in a trigger");
+  if (statement.n_transition_rels > 0 && statement.row)
+    return MakeUnsupportedError("REFERENCING in a row trigger");
   if (statement.constrrel != nullptr) return MakeUnsupportedError("FROM in a constraint trigger");
   if (statement.row && (statement.events & static_cast<int>(TriggerEvent::kTruncate)) != 0) {
     return MakeUnsupportedError("a TRUNCATE trigger FOR EACH ROW");
   }
+  return {};
+}
+
+Status AddTransitionTable(const PgQuery__TriggerTransition& clause, Trigger& trigger) {
+  if (!clause.is_table || trigger.HasEvent(TriggerEvent::kTruncate) ||
+      !std::has_single_bit(trigger.events) || !trigger.updated_column_indexes.empty())
+    return MakeUnsupportedError("REFERENCING with ROW, TRUNCATE, several events or a column list");
+  std::string& name = clause.is_new ? trigger.new_table_name : trigger.old_table_name;
+  if (trigger.is_before ||
+      trigger.HasEvent(clause.is_new ? TriggerEvent::kDelete : TriggerEvent::kInsert) ||
+      !std::exchange(name, clause.name).empty() || trigger.old_table_name == trigger.new_table_name)
+    return MakeError(StatusCode::kInvalidObjectDefinition,
+                     "this trigger cannot have the transition table \"{}\"", clause.name);
   return {};
 }
 
@@ -80,6 +95,8 @@ Result<Trigger> DescribeTrigger(SchemaEditor& editor, const PgQuery__CreateTrigS
     }
     trigger.updated_column_indexes.push_back(index);
   }
+  for (const ParseNode* clause : PARSE_LIST(statement, transition_rels))
+    RETURN_IF_ERROR(AddTransitionTable(*clause->trigger_transition, trigger));
   if (statement.when_clause != nullptr) {
     ASSIGN_OR_RETURN(
         const SchemaExpressionProperties properties,

@@ -9,6 +9,8 @@
 namespace tallydb::sql {
 
 // One firing of a trigger.
+struct TransitionTables;  // sql/executor/transition_tables.h
+
 struct TriggerCall {
   const Table* table = nullptr;
   const Trigger* trigger = nullptr;
@@ -16,6 +18,7 @@ struct TriggerCall {
   // Values of table->row_type, or NULL if the event has no such row.
   Value old_row;
   Value new_row;
+  std::shared_ptr<const TransitionTables> transition_tables;
 };
 
 // Where a call of a table function is. In a select list, PostgreSQL computes each row of a SQL
@@ -37,6 +40,8 @@ class RoutineCaller {
   virtual Status CheckExecutePrivileges(std::span<const Routine* const> routines) = 0;
   // Returns the row that the trigger function returns, in `arena`, or NULL.
   virtual Result<Value> CallTrigger(const TriggerCall& call, Arena& arena) = 0;
+  // Returns the call of the innermost running trigger, or null.
+  virtual const TriggerCall* FindTriggerCall() const = 0;
   // Runs `action` with `role_id` as the current role. It counts as a running trigger.
   virtual Status RunReferentialAction(ObjectId role_id, absl::FunctionRef<Status()> action) = 0;
   // Runs `action` with `role_id` as the current role, as a SECURITY DEFINER function does.

@@ -41,7 +41,20 @@ class Aggregate final : public BasicOperator<AggregatePlan> {
     }
     RETURN_IF_ERROR(VisitRows(*input_, [this] { return AddRow(); }));
     RETURN_IF_ERROR(overflow_rows_.Finish());
+
     ASSIGN_OR_RETURN(has_overflow_row_, overflow_rows_.ReadNext(overflow_row_));
+    if (has_overflow_row_ || !group_key_rows_.empty()) return {};
+    for (const int set_index : node_.empty_set_indexes) {
+      for (const SlotIndex slot : key_slots_) evaluator_.GetSlot(slot) = {};
+      evaluator_.GetSlot(key_slots_.back()) = Value::MakeInt4(set_index);
+      evaluator_.ResetArena(arena_);
+      for (const GroupKey& key :
+           node_.group_keys) {  // The dependent keys are the results of GROUPING.
+        if (key.is_dependent)
+          RETURN_IF_ERROR(evaluator_.Evaluate(*key.value, evaluator_.GetSlot(key.slot)));
+      }
+      AddGroup();
+    }
     return {};
   }
 

@@ -172,6 +172,10 @@ class Modify : public BasicOperator<ModifyPlan> {
     RETURN_IF_ERROR(triggers_.WriteAndQueueEvents(deletions, old_table, row_, {}, [&] {
       return is_inserted ? Status() : source.writer.Delete(key, row_);
     }));
+    if (const TriggerGroup* updates = modification_.change_triggers;
+        updates != nullptr && (updates->stores_old_rows || updates->stores_new_rows))
+      RETURN_IF_ERROR(triggers_.StoreTransitionRows(*updates, row_,
+                                                    is_inserted ? RowView(new_row_) : RowView()));
     if (!is_inserted) return false;
     // The events of foreign keys follow those of the insertion.
     RETURN_IF_ERROR(triggers_.WriteAndQueueEvents(insertions, *new_target_->rules.table, {},

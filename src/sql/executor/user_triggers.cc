@@ -6,6 +6,7 @@
 #include "sql/catalog/transaction_catalog.h"
 #include "sql/executor/deferred_checks.h"
 #include "sql/executor/execution.h"
+#include "sql/executor/transition_tables.h"
 #include "sql/types/array.h"
 #include "sql/types/session_services.h"
 
@@ -13,8 +14,12 @@ namespace tallydb::sql {
 
 Status UserTriggers::BeginWrite(const Modification& modification) {
   for (const TriggerGroup* group : {modification.insert_triggers, modification.change_triggers}) {
-    if (group == nullptr || !write_counts_->try_emplace({group->table->id, group->event}).second)
-      continue;
+    if (group == nullptr) continue;
+    const auto [write, is_first] = writes_->try_emplace({group->table->id, group->event});
+    if (auto& tables = write->second.transition_tables;
+        (group->stores_old_rows || group->stores_new_rows) && (!tables || tables->has_fired))
+      tables = std::make_shared<TransitionTables>(execution_.GetEnvironment());
+    if (!is_first) continue;
     for (const ConditionalTrigger& trigger : group->statement.before) {
       ASSIGN_OR_RETURN(const bool is_fired, TestCondition(*group, trigger, {}, {}));
       if (is_fired)
@@ -27,8 +32,8 @@ Status UserTriggers::BeginWrite(const Modification& modification) {
 Status UserTriggers::EndWrite(const Modification& modification) {
   for (const TriggerGroup* group : {modification.change_triggers, modification.insert_triggers}) {
     if (group == nullptr) continue;
-    RETURN_IF_ERROR(QueueEvents(*group, *group->table,
-                                ++(*write_counts_)[{group->table->id, group->event}], {}, {}));
+    RETURN_IF_ERROR(QueueEvents(
+        *group, *group->table, ++(*writes_)[{group->table->id, group->event}].write_count, {}, {}));
   }
   return {};
 }
@@ -81,6 +86,17 @@ Status UserTriggers::QueueEvents(const TriggerGroup& group, const Table& table,
   return {};
 }
 
+Status UserTriggers::StoreTransitionRows(const TriggerGroup& group, RowView old_row,
+                                         RowView new_row) {
+  TransitionTables& tables = *(*writes_)[{group.table->id, group.event}].transition_tables;
+  const absl::Cleanup free_records = [&] { arena_.Reset(); };
+  if (group.stores_old_rows)
+    RETURN_IF_ERROR(
+        tables.old_rows.Append({{}, MakeRecord(*group.table, old_row, arena_).GetBytes()}));
+  if (!group.stores_new_rows || new_row.data() == nullptr) return {};
+  return tables.new_rows.Append({{}, MakeRecord(*group.table, new_row, arena_).GetBytes()});
+}
+
 bool UserTriggers::SelectDeferredTriggers() {
   deferred_triggers_.clear();
   const DeferredChecks* checks = execution_.GetEnvironment().deferred_checks;
@@ -95,7 +111,7 @@ bool UserTriggers::SelectDeferredTriggers() {
 Status UserTriggers::RunEvent(const TriggerGroup& group, std::string_view payload, Pass pass) {
   ByteReader reader(payload);
   const uint64_t write_number = reader.ReadVarint();
-  if (write_number != 0 && write_number != (*write_counts_)[{group.table->id, group.event}])
+  if (write_number != 0 && write_number != (*writes_)[{group.table->id, group.event}].write_count)
     return {};
   const Trigger& trigger =
       *(write_number == 0 ? group.row : group.statement).after[reader.ReadVarint()].trigger;
@@ -105,6 +121,11 @@ Status UserTriggers::RunEvent(const TriggerGroup& group, std::string_view payloa
   Value records[2];
   RETURN_IF_ERROR(DecodeRow(reader.GetRemaining(), records).GetStatus());
   TriggerCall call{group.table, &trigger, group.event, records[0], records[1]};
+  if (trigger.HasTransitionTable()) {
+    const auto& tables = (*writes_)[{group.table->id, group.event}].transition_tables;
+    tables->has_fired = true;
+    call.transition_tables = tables;
+  }
   if (table_id != group.table->id) {
     call.table = execution_.GetEnvironment().catalog->Get()->FindTable(table_id);
     call.trigger = call.table != nullptr ? call.table->FindInheritedTrigger(trigger.id) : nullptr;

@@ -26,7 +26,7 @@ class UserTriggers {
   Status BeginWrite(const Modification& modification);
   Status EndWrite(const Modification& modification);
   // Makes this execution a part of the statement of `other`, which must outlive it.
-  void JoinStatement(UserTriggers& other) { write_counts_ = other.write_counts_; }
+  void JoinStatement(UserTriggers& other) { writes_ = other.writes_; }
 
   // Returns false if a trigger skips the row. Otherwise updates `new_row`, with data in `arena`.
   Result<bool> FireBeforeRow(const TriggerGroup& group, const Table& table, RowView old_row,
@@ -37,11 +37,16 @@ class UserTriggers {
   Status WriteAndQueueEvents(const TriggerGroup* group, const Table& table, RowView old_row,
                              RowView new_row, Write write) {
     if (group == nullptr) return write();
+    if (group->stores_old_rows || group->stores_new_rows)
+      RETURN_IF_ERROR(StoreTransitionRows(*group, old_row, new_row));
     RETURN_IF_ERROR(QueueEvents(*group, table, /*write_number=*/0, old_row, new_row,
                                 /*precedes_foreign_keys=*/true));
     RETURN_IF_ERROR(write());
     return QueueEvents(*group, table, /*write_number=*/0, old_row, new_row);
   }
+  // WriteAndQueueEvents calls this. An empty row is not stored.
+  Status StoreTransitionRows(const TriggerGroup& group, RowView old_row, RowView new_row);
+
   // Each batch of queued events is read twice, so that its deferred events precede those that its
   // other triggers add.
   enum class Pass : uint8_t { kDefer, kFire };
@@ -49,12 +54,17 @@ class UserTriggers {
   bool SelectDeferredTriggers();
   Status RunEvent(const TriggerGroup& group, std::string_view payload, Pass pass);
   void Clear() {
-    own_write_counts_.clear();
+    own_writes_.clear();
     TrimBuffer(payload_);
   }
 
  private:
   using WriteKey = std::pair<ObjectId, TriggerEvent>;
+
+  struct WriteState {
+    uint64_t write_count = 0;
+    std::shared_ptr<TransitionTables> transition_tables;
+  };
 
   Result<bool> TestCondition(const TriggerGroup& group, const ConditionalTrigger& trigger,
                              RowView old_row, RowView new_row);
@@ -66,8 +76,8 @@ class UserTriggers {
 
   Execution& execution_;
   // Has an entry from BeginWrite on. Only the statement events of the last EndWrite fire.
-  std::map<WriteKey, uint64_t> own_write_counts_;
-  std::map<WriteKey, uint64_t>* write_counts_ = &own_write_counts_;
+  std::map<WriteKey, WriteState> own_writes_;
+  std::map<WriteKey, WriteState>* writes_ = &own_writes_;
   std::vector<const Trigger*> deferred_triggers_;
   Arena arena_;
   std::string payload_;

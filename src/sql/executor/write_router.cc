@@ -73,7 +73,7 @@ Result<WriteTarget*> WriteRouter::GetTarget(const Table& partition) {
   ASSIGN_OR_RETURN(WriteRules rules,
                    AssembleRules(execution_.GetPlan().statement, *modification_.rules, partition));
   for (const ForeignKey& key : partition.foreign_keys) {
-    if (key.inherited_id == kNoObjectId &&
+    if (key.inherited_id == kNoObjectId && modification_.command != CommandKind::kDelete &&
         std::ranges::count(modification_.known_foreign_key_ids, key.id) == 0)
       return MakePartitionChangedError(partition);
   }

@@ -93,22 +93,47 @@ Status TestPrivilege(EvaluationContext& context, Arguments arguments, Value& res
   return MakeOkStatus();
 }
 
-// Privileges are granted on whole tables, so the column only has to exist.
+// `arguments` are those of has_table_privilege. A privilege on one of `columns` suffices too.
+Status TestTableOrColumns(EvaluationContext& context, Arguments arguments,
+                          std::span<const Column> columns, Value& result) {
+  RETURN_IF_ERROR((TestPrivilege<kRegclass, kTablePrivileges>(context, arguments, result)));
+  ASSIGN_OR_RETURN(const ObjectId role_id, GetTestedRole(context, arguments));
+  ASSIGN_OR_RETURN(const PrivilegeSet privileges,
+                   ParsePrivilegeList(arguments.back().GetBytes(), kColumnPrivileges));
+  for (const Column& column : columns) {
+    if ((context.session->GetCatalog().GetColumnPrivileges(role_id, column) & privileges) != 0)
+      result = Value::MakeBool(true);
+  }
+  return {};
+}
+
+Status TestAnyColumnPrivilege(EvaluationContext& context, Arguments arguments, Value& result) {
+  const Catalog& catalog = context.session->GetCatalog();
+  ASSIGN_OR_RETURN(const Oid oid, ResolveObjectArgument(catalog, kRegclass, arguments.end()[-2]));
+  const Table* table = catalog.FindTable(oid);
+  return TestTableOrColumns(context, arguments,
+                            table != nullptr ? table->columns : std::span<const Column>(), result);
+}
+
 Status TestColumnPrivilege(EvaluationContext& context, Arguments arguments, Value& result) {
   const Catalog& catalog = context.session->GetCatalog();
   const Value& column = arguments.end()[-2];
   ASSIGN_OR_RETURN(const Oid oid, ResolveObjectArgument(catalog, kRegclass, arguments.end()[-3]));
+  std::span<const Column> columns;
   result = Value();
   if (const Table* table = catalog.FindTable(oid); table != nullptr && column.HasBytes()) {
-    if (!IsSystemColumnName(column.GetBytes()))
-      RETURN_IF_ERROR(table->ResolveColumn(column.GetBytes()).GetStatus());
+    if (!IsSystemColumnName(column.GetBytes())) {
+      ASSIGN_OR_RETURN(const int index, table->ResolveColumn(column.GetBytes()));
+      columns = {&table->columns[index], 1};
+    }
   } else if (const int64_t number = column.GetInteger(); table != nullptr && number >= 0) {
     if (number == 0 || number > std::ssize(table->columns) || table->columns[number - 1].is_dropped)
       return MakeOkStatus();
+    columns = {&table->columns[number - 1], 1};
   }
   std::vector<Value> table_arguments(arguments.begin(), arguments.end());
   table_arguments.erase(table_arguments.end() - 2);
-  return TestPrivilege<kRegclass, kTablePrivileges>(context, table_arguments, result);
+  return TestTableOrColumns(context, table_arguments, columns, result);
 }
 
 // MEMBER and USAGE are equivalent, because every member inherits the privileges of its roles.
@@ -147,7 +172,7 @@ void RegisterPrivilegeFunctions(FunctionRegistry& registry) {
     }
   };
   add_test("has_table_privilege", kText, TestPrivilege<kRegclass, kTablePrivileges>);
-  add_test("has_any_column_privilege", kText, TestPrivilege<kRegclass, kTablePrivileges>);
+  add_test("has_any_column_privilege", kText, TestAnyColumnPrivilege);
   add_test("has_sequence_privilege", kText, TestPrivilege<kRegclass, kSequencePrivileges>);
   add_test("has_schema_privilege", kText, TestPrivilege<kRegnamespace, kSchemaPrivileges>);
   add_test("has_function_privilege", kText, TestPrivilege<kRegprocedure, kRoutinePrivileges>);

@@ -208,7 +208,8 @@ struct FullJoinPlan {
 struct AggregatePlan {
   std::vector<GroupKey> group_keys;
   std::vector<AggregateCall> aggregates;
-  bool is_input_sorted = false;  // By `group_keys`, each of which is a slot of the input.
+  bool is_input_sorted = false;        // By `group_keys`, each of which is a slot of the input.
+  std::vector<int> empty_set_indexes;  // As in Query.
   std::vector<SlotIndex> stored_slots;
 };
 

@@ -282,7 +282,8 @@ class QueryPlanner {
     if (!query_.is_grouped) return;
     AddNode(AggregatePlan{.group_keys = query_.group_keys,
                           .aggregates = query_.aggregates,
-                          .is_input_sorted = is_group_input_sorted_});
+                          .is_input_sorted = is_group_input_sorted_ && !query_.has_grouping_sets,
+                          .empty_set_indexes = query_.empty_set_indexes});
     ExpressionList conditions;
     AppendConjuncts(query_.having, conditions);
     node_ = planner_.MakeFilter(node_, std::move(conditions));
@@ -326,8 +327,10 @@ class QueryPlanner {
   void AddSetCalls() {
     if (query_.set_calls.empty()) return;
     query_.set_calls[0].is_read_at_once =
-        query_.set_calls.size() == 1 && &query_ == builder_.GetStatement().root &&
-        query_.limit == nullptr && std::ranges::all_of(query_.outputs, CanRepeat);
+        query_.set_calls.size() == 1 &&
+        (&query_ == builder_.GetStatement().root || query_.is_read_to_end) &&
+        !query_.modification && query_.limit == nullptr &&
+        std::ranges::all_of(query_.outputs, CanRepeat);
     node_ = planner_.MakeNode(
         JoinPlan{}, {node_, planner_.MakeNode(FunctionScanPlan{.calls = query_.set_calls})});
   }
@@ -458,7 +461,8 @@ class QueryPlanner {
   }
 
   Status AddModification() {
-    if (query_.from == nullptr) ConvertInsertedConstantsFirst();
+    if (query_.from == nullptr && query_.set_calls.empty()) ConvertInsertedConstantsFirst();
+    AddSetCalls();
     if (ShouldFindRowsBeforeLocks()) AddNode(SortPlan{});
     AddRowLocks();
     if (query_.modification->command == CommandKind::kMerge &&

@@ -122,7 +122,12 @@ class PlpgsqlRoutine final : public CompiledRoutine {
 
   Status Run(Frame& frame, const Invocation& invocation) override {
     frame.SetView(layout_.found_variable, Value::MakeBool(false));
-    if (properties_.is_trigger) SetTriggerVariables(frame, *invocation.trigger);
+    if (properties_.is_trigger) {
+      const TriggerCall& call = *invocation.trigger;
+      SetTriggerVariables(frame, call);
+      if (call.transition_tables)
+        GetVariables().SetTransitionTrigger({call.table->id, call.trigger->id});
+    }
     for (VariableIndex variable = layout_.found_variable;
          const Value& value : invocation.event_values)
       frame.SetView(++variable, value);

@@ -76,6 +76,7 @@ Status Interpreter::VisitQueries(
     RETURN_IF_ERROR(frame_.Evaluate(source.parameters[index], parameters[index]));
   }
   ASSIGN_OR_RETURN(const auto statements, ParseDynamicText(source, text.GetBytes()));
+  statements->variables.SetTransitionTrigger(frame_.GetTransitionTrigger());
   const auto frame = std::make_unique<Frame>(statements->variables);
   frame->BeginCall(host_, {.is_read_only = frame_.IsReadOnly()});
   for (VariableIndex index = 0; const TypedValue& parameter : parameters) {

@@ -54,6 +54,9 @@ class EmbeddedVariableResolver final : public VariableResolver {
                            EmbeddedPlan& plan)
       : query_(query), variables_(variables), get_type_(get_type), plan_(plan) {}
 
+  TransitionTrigger GetTransitionTrigger() const override {
+    return variables_.GetTransitionTrigger();
+  }
   NameConflictRule GetConflictRule() const override { return variables_.GetConflictRule(); }
 
   Result<Expression*> ResolveName(StatementBuilder& builder,

@@ -54,6 +54,7 @@ class Frame {
   // Returns `status`, with the location in the context of an error.
   Status EndCall(Status status);
 
+  TransitionTrigger GetTransitionTrigger() const { return variables_.GetTransitionTrigger(); }
   RoutineHost& GetHost() const { return *host_; }
   bool IsReadOnly() const { return options_.is_read_only; }
   bool CanEndTransaction() const { return options_.can_end_transaction; }

@@ -46,6 +46,7 @@ class Frame::ExecutionRows final : public RowSource {
     return command == CommandKind::kSelect ? Kind::kSelect : Kind::kModification;
   }
   bool ReturnsRows() const override { return plan_.statement->returns_rows; }
+  void SetReadToEnd() override { execution_.SetReadToEnd(); }
   const Type& GetRowType() const override { return plan_.row_type; }
   uint64_t GetRowCount() const override { return execution_.GetRowCount(); }
 

@@ -38,11 +38,13 @@ Status Invoke(RoutineHost& host, ObjectId routine_id, const RoutineCall* planned
   }
   // CREATE TRIGGER has checked the privilege on a trigger function.
   const ObjectId caller_role_id = planned_call == nullptr ? kNoObjectId : host.GetRoleId();
-  const ObjectId table_id =
-      invocation.trigger != nullptr ? invocation.trigger->table->id : kNoObjectId;
+  ObjectId owner_id = kNoObjectId;
+  if (const TriggerCall* trigger_call = invocation.trigger)
+    owner_id =
+        trigger_call->transition_tables ? trigger_call->trigger->id : trigger_call->table->id;
   const auto call = [&]() -> Status {
     ASSIGN_OR_RETURN(const auto compiled,
-                     GetCompiledRoutine(host.GetCatalog(), {*routine, parameter_types, table_id},
+                     GetCompiledRoutine(host.GetCatalog(), {*routine, parameter_types, owner_id},
                                         caller_role_id));
     return compiled->Call(host, invocation);
   };
@@ -94,6 +96,7 @@ Status RoutineHost::CheckExecutePrivileges(std::span<const Routine* const> routi
 
 Result<Value> RoutineHost::CallTrigger(const TriggerCall& call, Arena& arena) {
   const ScopedValue depth(trigger_depth_, trigger_depth_ + 1);
+  const ScopedValue innermost_call(trigger_call_, &call);
   RoutineResult result(call.table->row_type, arena);
   RETURN_IF_ERROR(
       Invoke(*this, call.trigger->routine_id, /*planned_call=*/nullptr, {{}, result, &call}));

@@ -67,7 +67,7 @@ class RoutineCache {
   };
 
   static Key MakeKey(const RoutineVariant& variant) {
-    return {variant.routine.id, variant.trigger_table_id};
+    return {variant.routine.id, variant.trigger_owner_id};
   }
 
   absl::flat_hash_map<const Catalog*, Version> versions_;

@@ -12,7 +12,8 @@ struct RoutineVariant {
   const Routine& routine;
   // The types of all parameters if they differ between calls, and otherwise empty.
   std::span<const Type> parameter_types;
-  ObjectId trigger_table_id = kNoObjectId;
+  // Of a trigger function: its table or, if that has transition tables, its trigger.
+  ObjectId trigger_owner_id = kNoObjectId;
 };
 
 // Returns the body of `variant`, whose routine is in `catalog`, from a cache of the calling thread.

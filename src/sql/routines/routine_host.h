@@ -40,7 +40,10 @@ class RowSource {
       RETURN_IF_ERROR(visit(row));
     }
   }
+  // Promises that the caller runs nothing else before it has fetched every row.
+  virtual void SetReadToEnd() {}
   Status DiscardRows() {
+    SetReadToEnd();
     return VisitRows([](std::span<const Value>) { return MakeOkStatus(); });
   }
 
@@ -74,6 +77,7 @@ class RoutineHost : public RoutineCaller {
   Result<Value> CallTrigger(const TriggerCall& call, Arena& arena) final;
   Status CallEventTrigger(const EventTrigger& trigger, std::string_view command_tag);
   Status RunReferentialAction(ObjectId role_id, Action action) final;
+  const TriggerCall* FindTriggerCall() const final { return trigger_call_; }
   int GetTriggerDepth() const final { return trigger_depth_; }
 
   // Returns the previous one, or null.
@@ -133,6 +137,7 @@ class RoutineHost : public RoutineCaller {
  private:
   const Frame* innermost_frame_ = nullptr;
   int trigger_depth_ = 0;
+  const TriggerCall* trigger_call_ = nullptr;
   Type last_record_type_;
 };
 

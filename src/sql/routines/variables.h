@@ -70,6 +70,8 @@ class VariableTable {
   size_t AddQuery() { return query_count_++; }
   size_t GetQueryCount() const { return query_count_; }
 
+  TransitionTrigger GetTransitionTrigger() const { return transition_trigger_; }
+  void SetTransitionTrigger(TransitionTrigger trigger) { transition_trigger_ = trigger; }
   NameConflictRule GetConflictRule() const { return conflict_rule_; }
   void SetConflictRule(NameConflictRule rule) { conflict_rule_ = rule; }
 
@@ -78,6 +80,7 @@ class VariableTable {
   std::deque<NameEntry> entries_;
   const NameEntry* current_names_ = nullptr;
   size_t query_count_ = 0;
+  TransitionTrigger transition_trigger_;
   NameConflictRule conflict_rule_ = NameConflictRule::kError;
 };
 

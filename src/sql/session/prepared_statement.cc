@@ -25,6 +25,18 @@ bool HasSameTables(const CompiledStatement& plan, const Catalog& catalog) {
          });
 }
 
+// A statement that names no column, such as SELECT count(*), needs the privilege on any column.
+bool HasColumnPrivileges(SessionContext& context, const TableUse& use, PrivilegeSet privileges) {
+  PrivilegeSet any_column_privileges = 0;
+  for (size_t index = 0; index < use.column_privileges.size(); ++index) {
+    const PrivilegeSet granted_privileges =
+        context.GetCatalog().GetColumnPrivileges(context.GetRoleId(), use.table->columns[index]);
+    if ((use.column_privileges[index] & privileges & ~granted_privileges) != 0) return false;
+    any_column_privileges |= granted_privileges;
+  }
+  return (privileges & ~any_column_privileges) == 0;
+}
+
 // Returns the query that determines the parameter types of a utility statement, or nullptr.
 const ParseNode* FindParameterizedQuery(const ParseNode& statement) {
   if (statement.node_case != PG_QUERY__NODE__NODE_DECLARE_CURSOR_STMT &&
@@ -121,7 +133,7 @@ Status PreparedStatement::LockAndAuthorize(SessionContext& context) {
   for (bool is_plan_current = false; !is_plan_current;) {
     RETURN_IF_ERROR(UpdatePlan(context));
     if (!plan_->write_command_name.empty()) {
-      RETURN_IF_ERROR(context.GetBlock().CheckWritable(plan_->write_command_name));
+      RETURN_IF_ERROR(context.GetBlock().CheckPlanIsWritable(*plan_));
     }
     if (authorized_role_id_ != context.GetRoleId())
       RETURN_IF_ERROR(CheckTablePrivileges(context, plan_->tables));
@@ -172,7 +184,8 @@ Status CheckTablePrivileges(SessionContext& context, std::span<const TableUse> t
   for (const TableUse& use : tables) {
     const PrivilegeSet privileges =
         context.GetCatalog().GetPrivileges(context.GetRoleId(), use.table->access);
-    if ((use.required_privileges & ~privileges) != 0) {
+    const PrivilegeSet missing_privileges = use.required_privileges & ~privileges;
+    if (missing_privileges != 0 && !HasColumnPrivileges(context, use, missing_privileges)) {
       return MakeError(StatusCode::kInsufficientPrivilege, "permission denied for table {}",
                        use.table->name);
     }

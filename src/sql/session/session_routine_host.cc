@@ -109,7 +109,7 @@ Status SessionRoutineHost::RunStatement(bool is_read_only, Action action) {
 Result<bool> SessionRoutineHost::LockAndAuthorize(const CompiledStatement& plan,
                                                   bool is_authorized) {
   if (!plan.write_command_name.empty()) {
-    RETURN_IF_ERROR(context_.GetBlock().CheckWritable(plan.write_command_name));
+    RETURN_IF_ERROR(context_.GetBlock().CheckPlanIsWritable(plan));
   }
   for (const TableUse& use : plan.tables) {
     if (use.table->id != context_.GetAlteredTableId()) continue;

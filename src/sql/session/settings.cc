@@ -228,6 +228,8 @@ const SettingDefinition kDefinitions[] = {
     {"array_nulls", "on", RequireDefaultValue},
     {"autovacuum", "off"},
     {"autovacuum_naptime", "1min"},
+    {"autovacuum_vacuum_scale_factor", "0.2"},
+    {"autovacuum_vacuum_threshold", "50"},
     {"backslash_quote", "safe_encoding", RequireDefaultValue},
     {"block_size", "8192"},
     {"bytea_output", "hex", RequireDefaultValue},

@@ -83,6 +83,15 @@ Result<std::string> StoreViewResult(SessionContext& context, PortalTable& portal
   return tag.starts_with("CREATE") ? fmt::format("SELECT {}", *row_count) : tag;
 }
 
+bool IsExistingRelation(const Catalog& catalog, const PgQuery__RangeVar& new_table) {
+  QualifiedName name = QualifiedName::FromRangeVariable(new_table);
+  if (*new_table.relpersistence == 't' ||
+      (name.schema.empty() && catalog.GetSearchPath().creates_temporary_objects))
+    name.schema = kTemporarySchemaAlias;
+  const Result<const Schema*> schema = FindCreationSchema(catalog, name);
+  return schema.IsOk() && catalog.FindRelation((*schema)->id, name.name).Exists();
+}
+
 std::vector<Column> ListResultColumns(const CompiledStatement& query) {
   const AnalyzedStatement& statement = query.plan->statement;
   std::vector<Column> columns;
@@ -111,6 +120,14 @@ Result<std::string> StoreQueryResult(SessionContext& context, PortalTable& porta
   std::shared_ptr<const CompiledStatement> plan = portal.source_plan;
   ScopedStatement execution(context);
   RETURN_IF_ERROR(execution.Begin());
+  if (statement.if_not_exists && IsExistingRelation(context.GetCatalog(), *statement.into->rel)) {
+    RETURN_IF_ERROR(context.GetBlock().CheckWritable("CREATE TABLE AS"));
+    context.SendNotice(
+        NoticeSeverity::kNotice,
+        MakeError(StatusCode::kDuplicateTable, "relation \"{}\" already exists, skipping",
+                  statement.into->rel->relname));
+    return "CREATE TABLE AS";
+  }
   if (!plan) {
     PreparedStatement query;
     query.Reset(parsed.GetInnerQuery(*statement.query, portal.statement->GetParameterTypes()));

@@ -220,6 +220,15 @@ Status TransactionBlock::CheckWritable(std::string_view command_name) const {
                                             : "This node is a replica; connect to the primary.");
 }
 
+Status TransactionBlock::CheckPlanIsWritable(const CompiledStatement& plan) const {
+  const auto is_allowed = [](const TableUse& use) {
+    return use.table->IsTemporary() || (!use.is_written && !use.has_row_locks);
+  };
+  if (is_read_only_ && transactions_.IsOnPrimary() && std::ranges::all_of(plan.tables, is_allowed))
+    return {};
+  return CheckWritable(plan.write_command_name);
+}
+
 void TransactionBlock::RecordSuspendedWrites(std::span<const TableUse> tables) {
   for (const TableUse& use : tables) {
     if (use.is_written) suspended_write_table_ids_.push_back(use.table->id);

@@ -84,6 +84,8 @@ class TransactionBlock {
   Status SetIsolationLevel(IsolationLevel level);
   // Fails in a read-only transaction and on a replica. `command_name` is for the message.
   Status CheckWritable(std::string_view command_name) const;
+  // As CheckWritable, but a read-only transaction on the primary can write temporary tables.
+  Status CheckPlanIsWritable(const CompiledStatement& plan) const;
 
   // PostgreSQL hides the writes of a portal that has reached its row limit until a command
   // completes. Here they are visible at once, so a statement that could see them gets 0A000.

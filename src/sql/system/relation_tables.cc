@@ -152,15 +152,34 @@ void ProduceClasses(RowWriter& writer) {
 void AddAttribute(RowWriter& writer, Oid relation_oid, size_t column_index, const Column& column,
                   bool is_inherited = false) {
   const int16_t size_bytes = GetTypeSizeBytes(column.type.id);
+  const Catalog& catalog = writer.GetCatalog();
+  const Value access_list =
+      column.grants.empty()
+          ? Value()
+          : MakeAccessList(catalog,
+                           {catalog.FindTable(relation_oid)->access.owner_id, column.grants},
+                           writer.GetArena());
   constexpr char kIdentityCodes[] = {'\0', 'd', 'a'};
-  writer.AddRow({relation_oid, column.name, column.is_dropped ? 0 : GetTypeOid(column.type),
-                 column.statistics_target, size_bytes, column_index + 1,
-                 IsArrayType(column.type.id) ? 1 : 0, GetDeclaredModifier(column.type),
-                 size_bytes > 0 && size_bytes <= 8, GetTypeAlignment(column.type.id),
-                 GetTypeStorage(column.type.id), column.is_not_null, HasVisibleDefault(column),
+  writer.AddRow({relation_oid,
+                 column.name,
+                 column.is_dropped ? 0 : GetTypeOid(column.type),
+                 column.statistics_target,
+                 size_bytes,
+                 column_index + 1,
+                 IsArrayType(column.type.id) ? 1 : 0,
+                 GetDeclaredModifier(column.type),
+                 size_bytes > 0 && size_bytes <= 8,
+                 GetTypeAlignment(column.type.id),
+                 GetTypeStorage(column.type.id),
+                 column.is_not_null,
+                 HasVisibleDefault(column),
                  kIdentityCodes[static_cast<int>(column.identity)],
-                 column.is_generated ? 's' : '\0', column.is_dropped, !is_inherited,
-                 is_inherited ? 1 : 0, GetCollationOid(column)});
+                 column.is_generated ? 's' : '\0',
+                 column.is_dropped,
+                 !is_inherited,
+                 is_inherited ? 1 : 0,
+                 GetCollationOid(column),
+                 access_list});
 }
 
 void ProduceAttributes(RowWriter& writer) {
@@ -298,7 +317,7 @@ void ProduceConstraints(RowWriter& writer) {
          constraint.kind == 'f' ? 's' : ' ',
          is_local,
          is_local ? 0 : 1,
-         constraint.kind != 'c',
+         constraint.check == nullptr || !constraint.check->is_inheritable,
          MakeColumnNumbers(writer, *column_indexes),
          MakeColumnNumbers(writer, key.parent_column_indexes),
          MakeNullIfEmpty(constraint.check != nullptr ? constraint.check->expression : "")});
@@ -489,7 +508,7 @@ void AddRelationTables(TableBuilder& builder) {
                 "attalign:char attstorage:char attcompression:char= attnotnull:bool "
                 "atthasdef:bool atthasmissing:bool=f attidentity:char attgenerated:char "
                 "attisdropped:bool attislocal:bool attinhcount:int4 attcollation:oid "
-                "attacl:_text=null attoptions:_text=null attfdwoptions:_text=null "
+                "attacl:_text attoptions:_text=null attfdwoptions:_text=null "
                 "attmissingval:text=null",
                 ProduceAttributes)
       .lookup_column_index = 0;

@@ -130,6 +130,11 @@ std::string FormatTriggerDefinition(const SchemaContext& context, const Table& t
     text += fmt::format("{}DEFERRABLE INITIALLY {} ", trigger.is_deferrable ? "" : "NOT ",
                         trigger.is_initially_deferred ? "DEFERRED" : "IMMEDIATE");
   }
+  if (trigger.HasTransitionTable()) text += "REFERENCING ";
+  if (!trigger.old_table_name.empty())
+    text += fmt::format("OLD TABLE AS {} ", QuoteIdentifier(trigger.old_table_name));
+  if (!trigger.new_table_name.empty())
+    text += fmt::format("NEW TABLE AS {} ", QuoteIdentifier(trigger.new_table_name));
   text += trigger.is_row_level ? "FOR EACH ROW " : "FOR EACH STATEMENT ";
   if (!trigger.condition.empty())
     text +=

@@ -138,7 +138,9 @@ void ProduceTriggers(RowWriter& writer) {
                      trigger.firing_mode, trigger.constraint_id, trigger.is_deferrable,
                      trigger.is_initially_deferred, trigger.arguments.size(),
                      writer.MakeIntegerArray(TypeId::kInt2Vector, column_numbers), arguments,
-                     trigger.condition.empty() ? Cell(std::nullopt) : trigger.condition});
+                     trigger.condition.empty() ? Cell(std::nullopt) : trigger.condition,
+                     MakeNullIfEmpty(trigger.old_table_name),
+                     MakeNullIfEmpty(trigger.new_table_name)});
     }
   }
 }
@@ -186,7 +188,8 @@ void ProduceStandardTriggers(RowWriter& writer) {
                                                       {table.get(), ExpressionOwner::kTrigger},
                                                       trigger.condition)),
              FormatTriggerAction(catalog, trigger), trigger.is_row_level ? "ROW" : "STATEMENT",
-             trigger.is_before ? "BEFORE" : "AFTER"});
+             trigger.is_before ? "BEFORE" : "AFTER", MakeNullIfEmpty(trigger.old_table_name),
+             MakeNullIfEmpty(trigger.new_table_name)});
       }
     }
   }
@@ -225,8 +228,8 @@ void AddRoutineTables(TableBuilder& catalog_builder, TableBuilder& information_s
       "tgisinternal:bool=f tgconstrrelid:oid=0 tgconstrindid:oid=0 tgconstraint:oid "
       "tgdeferrable:bool "
       "tginitdeferred:bool tgnargs:int2 tgattr:int2vector tgargs:bytea tgqual:text "
-      "tgoldtable:name=null "
-      "tgnewtable:name=null",
+      "tgoldtable:name "
+      "tgnewtable:name",
       ProduceTriggers);
   catalog_builder.AddTable(
       "pg_event_trigger", 3466,
@@ -247,8 +250,8 @@ void AddRoutineTables(TableBuilder& catalog_builder, TableBuilder& information_s
       "event_manipulation:varchar event_object_catalog:name "
       "event_object_schema:name event_object_table:name "
       "action_order:int4 action_condition:varchar action_statement:varchar "
-      "action_orientation:varchar action_timing:varchar action_reference_old_table:name=null "
-      "action_reference_new_table:name=null",
+      "action_orientation:varchar action_timing:varchar action_reference_old_table:name "
+      "action_reference_new_table:name",
       ProduceStandardTriggers);
 }
 

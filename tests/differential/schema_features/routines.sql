@@ -40,3 +40,6 @@ CREATE TABLE unrecorded ();
 SELECT description FROM commands ORDER BY id;
 !DROP FUNCTION record_command;
 ROLLBACK;
+CREATE FUNCTION allocate_ids() RETURNS SETOF bigint LANGUAGE sql AS $$ SELECT nextval('commands_id_seq') FROM generate_series(1, 2) $$;
+DO $$ BEGIN PERFORM allocate_ids(); END $$;
+SELECT ARRAY(SELECT allocate_ids());

@@ -1,0 +1,13 @@
+CREATE TABLE sales (id integer PRIMARY KEY, region text, product varchar(9), amount integer);
+SELECT region, grouping(region, product), count(*) FROM sales GROUP BY GROUPING SETS ((region, product), (), ());
+INSERT INTO sales VALUES (1, 'east', 'a', 1), (2, 'east', 'b', 2), (3, 'west', 'a', 4), (4, NULL, 'a', 8);
+SELECT region, product, sum(amount), count(region), grouping(region, product) FROM sales GROUP BY ROLLUP (region, product) ORDER BY grouping(region, product), 1, 2;
+SELECT region, product, string_agg(DISTINCT product, ',') FROM sales GROUP BY CUBE (1, 2) HAVING grouping(region) = 1 OR sum(amount) > 2;
+SELECT id, amount, upper(region), max(amount) FROM sales GROUP BY id, ROLLUP (upper(region));
+SELECT region, product, id % 2, rank() OVER (ORDER BY sum(amount)) FROM sales GROUP BY GROUPING SETS (ROLLUP ((region, product)), id % 2);
+SELECT * FROM (SELECT region, sum(amount) FROM sales GROUP BY ROLLUP (region)) totals WHERE region IS NULL;
+SELECT id, (SELECT count(*) FROM (SELECT FROM sales s WHERE s.id < o.id GROUP BY ROLLUP (region)) g) FROM sales o;
+SELECT region, grouping(region) FROM sales GROUP BY region;
+SELECT 1 GROUP BY ();
+!SELECT grouping(product) FROM sales GROUP BY ROLLUP (region);
+!SELECT amount FROM sales GROUP BY ROLLUP (id);
