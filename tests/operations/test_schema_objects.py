@@ -24,6 +24,8 @@ def test_temporary_objects_are_private_and_end_with_their_session(single_node_gr
             schema_name = query_value(owner, "SELECT pg_my_temp_schema()::regnamespace::text")
             with pytest.raises(psycopg.errors.FeatureNotSupported):
                 observer.execute(f"TABLE {schema_name}.scratch")
+            owner.execute("BEGIN; CREATE TABLE permanent (); PREPARE TRANSACTION 'permanent'")
+            observer.execute("COMMIT PREPARED 'permanent'")
             owner.execute("BEGIN; DELETE FROM scratch; DECLARE rows CURSOR FOR TABLE scratch")
             owner.close()
         observer.execute("DISCARD ALL")
@@ -66,7 +68,7 @@ def test_concurrent_commits_cannot_duplicate_a_deferred_key(group):
     with group.connect() as connection, concurrent.futures.ThreadPoolExecutor(6) as pool:
         connection.execute("CREATE TABLE deferred_keys (key int UNIQUE DEFERRABLE INITIALLY DEFERRED)")
         list(pool.map(insert_keys, range(6)))
-        assert query_value(connection, "SELECT array_agg(key ORDER BY key) FROM deferred_keys") == [*range(150)]
+        assert sorted(key for key, in connection.execute("TABLE deferred_keys")) == [*range(150)]
 
 
 def test_large_prepared_transaction_survives_a_failover(start_group):

@@ -90,6 +90,10 @@ Result<Expression*> MakeTableOid(Scope& scope, ParseNodeList fields) {
     relation = &*std::ranges::find_if(scope.relations, get_oid);
   }
   if (relation == nullptr || get_oid(*relation) == 0) return nullptr;
+  // A written view has the source of its table.
+  if (const Table* table = relation->source->table;
+      table != nullptr && GetTypeOid(table->row_type) != GetTypeOid(relation->row_type))
+    return nullptr;
   StatementBuilder& builder = scope.builder;
   Expression* oid = builder.MakeConstant(Value::MakeInteger(TypeId::kOid, get_oid(*relation)));
   if (const Table* table = relation->source->table; table != nullptr && table->IsPartitioned()) {

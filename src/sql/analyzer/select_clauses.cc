@@ -289,6 +289,9 @@ Status LockSource(Scope& scope, Source& source, RowLock lock) {
   }
   if (source.kind == SourceKind::kValues) return MakeUnsupportedError("FOR UPDATE on VALUES");
   if (source.kind != SourceKind::kTable) return {};
+  if (source.table->IsMaterializedView())
+    return MakeError(StatusCode::kWrongObjectType, "cannot lock rows in materialized view \"{}\"",
+                     source.table->name);
   if (IsOnNullableSide(*query.from, source)) {
     return MakeError(StatusCode::kFeatureNotSupported,
                      "FOR UPDATE cannot be applied to the nullable side of an outer join");

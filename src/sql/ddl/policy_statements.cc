@@ -6,6 +6,7 @@
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/view_statement.h"
 #include "sql/system/definitions.h"
+#include "sql/types/strings.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {

@@ -3,6 +3,7 @@
 #include "sql/executor/constraint_checks.h"
 #include "sql/executor/table_layout.h"
 #include "sql/types/key_codec.h"
+#include "transaction/statement_scope.h"
 
 namespace tallydb::sql {
 
