@@ -13,7 +13,8 @@ class RocksDbEngineFactory final : public EngineFactory {
 
   Result<std::unique_ptr<Engine>> OpenEngine(const std::string& directory,
                                              EngineOpenMode mode) override {
-    return rocks::OpenEngine(directory, mode, rocks::MakeOptions(options_));
+    return rocks::OpenEngine(directory, mode, rocks::MakeOptions(options_),
+                             rocksdb::FileSystem::Default(), options_.machine_memory_bytes);
   }
 
   Status VerifyInternalChecksums(const std::string& path) override {

@@ -17,6 +17,8 @@ struct RocksDbOptions {
   // A node with few point reads, such as a replica, keeps about this much of filters and indexes in
   // memory, however large its data.
   size_t unread_filter_limit_bytes = size_t{32} << 20;
+  // If the table files far exceed this size, cold point reads bypass the page cache. 0: never.
+  uint64_t machine_memory_bytes = 0;
   // Can shrink the block cache. If not null, it must outlive the engines.
   MemoryGovernor* memory_governor = nullptr;
 };

@@ -108,6 +108,7 @@ Result<ComponentOptions> MakeComponentOptions(const NodeConfig& config,
   options.large_value_memory_bytes =
       std::max(3 * options.wire.maximum_message_size_bytes, budget_bytes / 8);
   options.engine.memory_budget_bytes = budget_bytes / 100 * kEnginePercent;
+  options.engine.machine_memory_bytes = machine.memory_size_bytes;
   // An eighth of a memtable.
   options.commit.maximum_ingestion_batch_bytes =
       std::min<uint64_t>(options.engine.memory_budget_bytes / 64, ConvertMebibytes(8));

@@ -276,16 +276,14 @@ class StatementGenerator:
 
     def generate_report(self):
         """The first plan of each query reads so many rows that the server plans it again by cost."""
-        accounts = self._accounts
-        template = self._generator.choice([
-            f"SELECT count(*), sum(balance) FROM {accounts} WHERE id >= 0 AND branch BETWEEN {{0}} AND {{1}}",
-            f"SELECT count(*), sum(a.balance + b.version) FROM {accounts} a JOIN {accounts} b "
-            "ON b.id = a.code WHERE a.id >= 0 AND b.branch BETWEEN {0} AND {1}",
-            f"SELECT count(*), sum(amount + balance) FROM {accounts} a JOIN {self._prefix}_holds h "
-            "ON h.account_id = a.id WHERE a.id >= 0 AND a.branch NOT IN ({0}, {1})",
+        select = f"SELECT count(*), sum(a.balance + b.id) FROM {self._accounts} a JOIN"
+        condition = self._generator.choice([
+            f"{self._accounts} b ON b.id = a.id WHERE a.branch <= {{0}}",
+            f"{self._accounts} b ON b.id = a.code WHERE b.branch <= {{0}}",
+            f"{self._prefix}_holds b ON b.account_id = a.id WHERE b.amount >= {{0}}",
         ])
-        branch = self._choose_account([CHURN_ACCOUNTS, WARM_ACCOUNTS])
-        return Statement(Kind.READ, template, (branch, branch + 1))
+        template = f"{select} {condition} AND a.id BETWEEN 0 AND {COLD_ACCOUNTS.stop}"
+        return Statement(Kind.READ, template, (self._generator.randrange(4),))
 
     def generate_mix(self, account_ranges):
         statements = []

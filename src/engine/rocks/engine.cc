@@ -20,6 +20,7 @@
 #include "engine/rocks/empty_range_cache.h"
 #include "engine/rocks/file_checksums.h"
 #include "engine/rocks/guarded_file_system.h"
+#include "engine/rocks/keyspace_reclaimer.h"
 #include "engine/rocks/metadata.h"
 #include "engine/rocks/snapshot.h"
 #include "engine/rocks/space_reclamation.h"
@@ -60,14 +61,16 @@ Status AppendToBatch(rocksdb::WriteBatch& batch, std::span<const Mutation> mutat
 class RocksDbEngine final : public Engine {
  public:
   RocksDbEngine(const std::string& directory, rocksdb::Options options,
-                const std::shared_ptr<rocksdb::FileSystem>& base_file_system)
+                const std::shared_ptr<rocksdb::FileSystem>& base_file_system,
+                uint64_t memory_size_bytes)
       : directory_(directory),
-        environment_(
-            rocksdb::NewCompositeEnv(CreateGuardedFileSystem(base_file_system, latch_, damage_))),
+        environment_(rocksdb::NewCompositeEnv(
+            CreateGuardedFileSystem(base_file_system, latch_, damage_, memory_size_bytes))),
         options_(AddEnvironment(std::move(options))),
         staging_(JoinPath(directory, kStagingDirectoryName), options_, *latch_) {}
 
   ~RocksDbEngine() override {
+    reclaimer_.reset();
     table_opener_.reset();
     readers_->Close();
     prepared_.clear();  // Leaves the branches prepared in the write-ahead log.
@@ -196,6 +199,7 @@ class RocksDbEngine final : public Engine {
     RETURN_IF_ERROR(CheckIsWritable());
     Result<std::vector<FileSetMember>> files = staging_.ListVerifiedFiles(id);
     if (!files.IsOk()) return MakeStagedFilesError(files.GetStatus());
+    const auto paused_reclamation = reclaimer_->PauseWrites();
     RETURN_IF_ERROR(Sync());
     const EmptyRangeCache::WriteScope scope(*empty_ranges_, /*batch=*/nullptr);
     Status status = staging_.Ingest(*database_, index, id, *std::move(files), mutations);
@@ -321,6 +325,7 @@ class RocksDbEngine final : public Engine {
       transaction->SetWriteOptions({});  // Recovery enables a sync for each decision.
       prepared_[*id].transaction.reset(transaction);
     }
+    reclaimer_.emplace(*database_->GetRootDB(), *latch_, [this] { return Sync(); });
     table_opener_.emplace(*database_, *readers_, *latch_);
     RETURN_IF_ERROR(latch_->GetStatus());
     RETURN_IF_ERROR(staging_.Recover());
@@ -346,14 +351,9 @@ class RocksDbEngine final : public Engine {
       highest_written_index_ = std::max(highest_written_index_, metadata.highest_written_index);
       dropped_keyspaces_ = std::make_shared<const KeyspaceList>(metadata.dropped_keyspaces);
     }
-    if (transactions_ == nullptr || metadata.unreclaimed_keyspaces.empty()) return metadata;
-    rocksdb::WriteBatch batch;
-    for (const KeyspaceId keyspace : metadata.unreclaimed_keyspaces) {
-      const KeyRange range = MakeKeyspaceRange(keyspace);
-      RETURN_IF_ERROR(ConvertStatus(batch.DeleteRange(range.begin, range.end)));
-      RETURN_IF_ERROR(ConvertStatus(batch.Put(MakeDroppedKeyspaceKey(keyspace), "reclaimed")));
-    }
-    RETURN_IF_ERROR(CheckWrite(WriteUnlogged(batch)));
+    if (!reclaimer_) return metadata;
+    for (const KeyspaceId keyspace : metadata.unreclaimed_keyspaces)
+      RETURN_IF_ERROR(latch_->Update(reclaimer_->ReclaimKeyspace(keyspace)));
     return metadata;
   }
 
@@ -429,6 +429,7 @@ class RocksDbEngine final : public Engine {
   std::unique_ptr<rocksdb::DB> database_;
   rocksdb::TransactionDB* transactions_ = nullptr;  // database_, unless that is read-only.
   std::optional<TableOpener> table_opener_;
+  std::optional<KeyspaceReclaimer> reclaimer_;
 
   std::mutex reload_mutex_;  // Acquired before mutex_.
   mutable std::mutex mutex_;
@@ -443,8 +444,9 @@ class RocksDbEngine final : public Engine {
 
 Result<std::unique_ptr<Engine>> OpenEngine(
     const std::string& directory, EngineOpenMode mode, rocksdb::Options options,
-    const std::shared_ptr<rocksdb::FileSystem>& base_file_system) {
-  auto engine = std::make_unique<RocksDbEngine>(directory, std::move(options), base_file_system);
+    const std::shared_ptr<rocksdb::FileSystem>& base_file_system, uint64_t memory_size_bytes) {
+  auto engine = std::make_unique<RocksDbEngine>(directory, std::move(options), base_file_system,
+                                                memory_size_bytes);
   RETURN_IF_ERROR(engine->Open(mode));
   return engine;
 }

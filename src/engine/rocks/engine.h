@@ -13,6 +13,7 @@ namespace tallydb::rocks {
 // `options` comes from MakeOptions. Tests pass a `base_file_system` that injects write errors.
 Result<std::unique_ptr<Engine>> OpenEngine(
     const std::string& directory, EngineOpenMode mode, rocksdb::Options options,
-    const std::shared_ptr<rocksdb::FileSystem>& base_file_system = rocksdb::FileSystem::Default());
+    const std::shared_ptr<rocksdb::FileSystem>& base_file_system = rocksdb::FileSystem::Default(),
+    uint64_t memory_size_bytes = 0);
 
 }  // namespace tallydb::rocks

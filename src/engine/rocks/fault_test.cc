@@ -177,7 +177,8 @@ class RocksFaultTest : public ::testing::Test {
  protected:
   Status Open(const std::shared_ptr<rocksdb::FileSystem>& base = rocksdb::FileSystem::Default()) {
     engine_.reset();
-    ASSIGN_OR_RETURN(engine_, OpenEngine(path_, EngineOpenMode::kCreate, options_, base));
+    ASSIGN_OR_RETURN(
+        engine_, OpenEngine(path_, EngineOpenMode::kCreate, options_, base, memory_size_bytes_));
     return MakeOkStatus();
   }
 
@@ -259,6 +260,7 @@ class RocksFaultTest : public ::testing::Test {
 
   TemporaryDirectory directory_;
   const std::string path_ = directory_.GetChildPath("engine");
+  uint64_t memory_size_bytes_ = 0;
   rocksdb::Options options_ = MakeOptions({.memory_budget_bytes = size_t{1} << 20});
   std::unique_ptr<Engine> engine_;
 };
@@ -403,7 +405,12 @@ TEST_F(RocksFaultTest, ReadsAreCompleteAfterPageCacheMisses) {
     ASSERT_EQ(GetValueOrAbort(ReadRow(*snapshot, key)), value);
 }
 
-TEST_F(RocksFaultTest, ConcurrentFibersReadColdRowsWithoutAnotherThread) {
+// With a memory of one byte, the first read of a block bypasses the page cache.
+class ColdReadTest : public RocksFaultTest, public testing::WithParamInterface<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(MemorySizes, ColdReadTest, testing::Values(0, 1));
+
+TEST_P(ColdReadTest, ConcurrentFibersReadColdRowsWithoutAnotherThread) {
+  memory_size_bytes_ = GetParam();
   io_uring ring{};
   if (io_uring_queue_init(1, &ring, IORING_SETUP_COOP_TASKRUN) != 0) GTEST_SKIP() << "no io_uring";
   io_uring_queue_exit(&ring);
@@ -508,6 +515,33 @@ TEST_F(RocksFaultTest, ReclaimsTheSpaceOfDeletedRowsAndDroppedKeyspaces) {
 
     EXPECT_TRUE(WaitUntil(
         [&] { return engine_->GetStatistics().table_file_bytes < full_size_bytes / 10; }));
+  }
+}
+
+TEST_F(RocksFaultTest, DeletesTheFilesOfADroppedKeyspaceAfterItsLastSnapshotWithoutReadingThem) {
+  for (const bool reopens : {false, true}) {
+    SCOPED_TRACE(reopens);
+    engine_.reset();
+    ASSERT_OK(GetPosixFileSystem().Remove(path_));
+    CreateSortedRun();
+    options_.level0_file_num_compaction_trigger = 8;
+    ASSERT_OK(Open());
+    const std::string path = ListFiles(".sst")[2];
+    auto snapshot = engine_->TakeSnapshot();
+    MutationBuffer drop;
+    drop.DropKeyspace(kTable);
+    ASSERT_OK(engine_->Write(LogIndex{151}, drop.GetMutations()));
+    if (reopens) ASSERT_OK(engine_->Sync());
+    std::this_thread::sleep_for(std::chrono::milliseconds(300));
+    EXPECT_TRUE(GetValueOrAbort(ScanRows(*snapshot)) == ReplayInModel(150));
+
+    Overwrite(path, 10, "damage");
+    if (reopens) ASSERT_OK(Open());
+    snapshot.reset();
+    EXPECT_TRUE(WaitUntil([&] { return !std::filesystem::exists(path); }));
+    EXPECT_OK(engine_->GetBackgroundError());
+    ASSERT_OK(Open());
+    EXPECT_TRUE(GetValueOrAbort(ScanRows(*engine_->TakeSnapshot())).empty());
   }
 }
 

@@ -14,6 +14,7 @@
 #include "base/file_system.h"
 #include "engine/rocks/conversions.h"
 #include "engine/rocks/manifest_size_file.h"
+#include "engine/rocks/page_cache_admission.h"
 #include "engine/rocks/valid_prefix_reader.h"
 
 namespace tallydb::rocks {
@@ -115,17 +116,21 @@ bool SupportsNonblockingReads(int descriptor) {
 class TableFile final : public rocksdb::FSRandomAccessFile {
  public:
   TableFile(int descriptor, std::string path, std::shared_ptr<ErrorLatch> latch,
-            std::shared_ptr<DamageTracker> damage)
+            std::shared_ptr<DamageTracker> damage, std::shared_ptr<PageCacheAdmission> admission)
       : descriptor_(descriptor),
         path_(std::move(path)),
         latch_(std::move(latch)),
-        damage_(std::move(damage)) {}
+        damage_(std::move(damage)),
+        admission_(std::move(admission)) {
+    admission_->AddFile(initial_size_bytes_);
+  }
+  ~TableFile() override { admission_->RemoveFile(initial_size_bytes_); }
 
   IOStatus Read(uint64_t offset, size_t size_bytes, const IOOptions& /*options*/, Slice* result,
                 char* buffer, IODebugContext* /*debug*/) const override {
-    if (completed_read != nullptr && completed_read->file == descriptor_owner_ &&
-        completed_read->offset == offset && completed_read->bytes.size() == size_bytes) {
-      *result = Slice(buffer, completed_read->bytes.copy(buffer, size_bytes));
+    if (completed_read != nullptr &&
+        completed_read->IsReadOf(*descriptor_owner_, offset, size_bytes)) {
+      *result = Slice(buffer, completed_read->GetBytes().copy(buffer, size_bytes));
       return IOStatus::OK();
     }
     if (repeatable_reads == nullptr) [[likely]] {
@@ -146,6 +151,14 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
     int failure_count = 0;
     *result = Slice();
     if (stops_at_cache_miss && has_cache_miss) return IOStatus::Busy();
+    const bool can_wait_in_fiber = is_cache_only && stops_at_cache_miss &&
+                                   !is_page_cache_inaccessible &&
+                                   size_bytes <= kMaximumMissedReadBytes;
+    if (can_wait_in_fiber && ShouldBypassPageCache(offset, size_bytes)) {
+      has_cache_miss = true;
+      missed_read = {descriptor_owner_, direct_descriptor_, offset, size_bytes};
+      return IOStatus::Busy();
+    }
     if (current_readahead_bytes > 0 && !is_page_cache_inaccessible) {
       posix_fadvise(descriptor_, offset, size_bytes + current_readahead_bytes, POSIX_FADV_WILLNEED);
     }
@@ -157,10 +170,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
         total_bytes += read_bytes;
       } else if (is_cache_only) {
         has_cache_miss = true;
-        if (stops_at_cache_miss && !is_page_cache_inaccessible &&
-            size_bytes <= kMaximumMissedReadBytes) {
-          missed_read = {descriptor_owner_, offset, std::string(size_bytes, '\0')};
-        }
+        if (can_wait_in_fiber) missed_read = {descriptor_owner_, {}, offset, size_bytes};
         return IOStatus::Busy();
       } else if (read_bytes == 0) {
         if (std::cmp_greater_equal(offset + total_bytes, initial_size_bytes_)) break;
@@ -186,6 +196,16 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
   }
 
  private:
+  bool ShouldBypassPageCache(uint64_t offset, size_t size_bytes) const {
+    if (!admission_->IsSelective() || !IsMissingFromPageCache(descriptor_, offset, size_bytes) ||
+        admission_->RecordMiss(descriptor_, offset)) {
+      return false;
+    }
+    std::call_once(direct_open_flag_,
+                   [this] { direct_descriptor_ = ReopenForDirectReads(descriptor_); });
+    return direct_descriptor_.file != nullptr;
+  }
+
   // Returns OK if the read can be repeated.
   IOStatus HandleReadError(int error_number, int failure_count) const {
     const Status error = MakeSystemError(error_number, "read", path_);
@@ -207,13 +227,20 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
   const std::string path_;
   const std::shared_ptr<ErrorLatch> latch_;
   const std::shared_ptr<DamageTracker> damage_;
+  const std::shared_ptr<PageCacheAdmission> admission_;
+  mutable std::once_flag direct_open_flag_;
+  mutable DirectDescriptor direct_descriptor_;
 };
 
 class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
  public:
   GuardedFileSystem(const std::shared_ptr<rocksdb::FileSystem>& base,
-                    std::shared_ptr<ErrorLatch> latch, std::shared_ptr<DamageTracker> damage)
-      : FileSystemWrapper(base), latch_(std::move(latch)), damage_(std::move(damage)) {}
+                    std::shared_ptr<ErrorLatch> latch, std::shared_ptr<DamageTracker> damage,
+                    uint64_t memory_size_bytes)
+      : FileSystemWrapper(base),
+        latch_(std::move(latch)),
+        damage_(std::move(damage)),
+        admission_(std::make_shared<PageCacheAdmission>(memory_size_bytes)) {}
 
   const char* Name() const override { return "GuardedFileSystem"; }
 
@@ -253,7 +280,7 @@ class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
     }
     posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM);
     if (!SupportsNonblockingReads(descriptor)) is_page_cache_inaccessible = true;
-    *file = std::make_unique<TableFile>(descriptor, path, latch_, damage_);
+    *file = std::make_unique<TableFile>(descriptor, path, latch_, damage_, admission_);
     return IOStatus::OK();
   }
 
@@ -309,14 +336,16 @@ class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
 
   const std::shared_ptr<ErrorLatch> latch_;
   const std::shared_ptr<DamageTracker> damage_;
+  const std::shared_ptr<PageCacheAdmission> admission_;
 };
 
 }  // namespace
 
 std::shared_ptr<rocksdb::FileSystem> CreateGuardedFileSystem(
     const std::shared_ptr<rocksdb::FileSystem>& base, std::shared_ptr<ErrorLatch> latch,
-    std::shared_ptr<DamageTracker> damage) {
-  return std::make_shared<GuardedFileSystem>(base, std::move(latch), std::move(damage));
+    std::shared_ptr<DamageTracker> damage, uint64_t memory_size_bytes) {
+  return std::make_shared<GuardedFileSystem>(base, std::move(latch), std::move(damage),
+                                             memory_size_bytes);
 }
 
 ReadTierScope::ReadTierScope(ReadTier tier, size_t readahead_bytes) {

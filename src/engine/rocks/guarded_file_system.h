@@ -7,9 +7,9 @@
 #include <string>
 #include <tuple>
 
-#include "base/socket.h"
 #include "engine/rocks/damage_tracker.h"
 #include "engine/rocks/error_latch.h"
+#include "engine/rocks/missed_read.h"
 #include "engine/snapshot.h"
 
 namespace tallydb::rocks {
@@ -22,19 +22,12 @@ namespace tallydb::rocks {
 //   therefore checks `latch` after every call.
 // - Torn write-ahead and MANIFEST records are hidden, and CURRENT is replaced between directory
 // syncs.
-// - Table reads honor ReadTierScope.
+// - Table reads honor ReadTierScope. `memory_size_bytes` is that of a PageCacheAdmission.
 // - A failed table read is reported to `damage` and repeated. If it keeps failing, it fails its
 //   ReadTierScope or, without one, sets `latch`: RocksDB ignores some read errors.
 std::shared_ptr<rocksdb::FileSystem> CreateGuardedFileSystem(
     const std::shared_ptr<rocksdb::FileSystem>& base, std::shared_ptr<ErrorLatch> latch,
-    std::shared_ptr<DamageTracker> damage);
-
-// A read that the page cache could not serve.
-struct MissedRead {
-  std::shared_ptr<const UniqueDescriptor> file;  // Stays open although a compaction deletes it.
-  uint64_t offset = 0;
-  std::string bytes;  // Has the size of the read. The caller fills it.
-};
+    std::shared_ptr<DamageTracker> damage, uint64_t memory_size_bytes = 0);
 
 // With kCacheOnly, the calling thread's table reads fail unless the page cache holds the data.
 // Unlike RocksDB's kBlockCacheTier, this serves page cache hits without a change of thread.
@@ -55,7 +48,7 @@ class ReadTierScope {
 
   // True if a read failed because of kCacheOnly; the operation's result must then be discarded.
   bool NeedsDisk() const;
-  // Requires a PointRead for which NeedsDisk is true. `file` is null if waiting would not help.
+  // Requires a PointRead for which NeedsDisk is true. It is empty if waiting would not help.
   MissedRead TakeMissedRead() const;
   // The error of a read that failed on the disk, whatever RocksDB has made of it, or OK.
   Status GetReadError() const;

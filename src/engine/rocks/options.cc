@@ -10,6 +10,7 @@
 #include <tuple>
 
 #include "base/executor.h"
+#include "engine/rocks/compaction_pacer.h"
 #include "engine/rocks/file_checksums.h"
 #include "engine/rocks/space_reclamation.h"
 #include "engine/rocks/table_factory.h"
@@ -109,6 +110,7 @@ rocksdb::Options MakeOptions(const RocksDbOptions& settings) {
   options.compression_per_level = {rocksdb::kNoCompression, rocksdb::kNoCompression,
                                    rocksdb::kNoCompression, rocksdb::kLZ4Compression};
   options.compression = rocksdb::kLZ4Compression;
+  EnableCompactionPacing(options);
   EnableSpaceReclamation(options);
   EnableFileChecksums(options);
   return options;

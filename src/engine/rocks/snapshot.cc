@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <array>
 
-#include "base/fiber_read.h"
 #include "engine/engine_common.h"
 #include "engine/rocks/guarded_file_system.h"
 #include "engine/rocks/tree_memtable.h"
@@ -399,9 +398,8 @@ class Snapshot final : public EngineSnapshot, private Reader {
     for (int read_count = 0;; ++read_count) {
       Result<ReadOutcome> outcome =
           LookUpKey(key, can_suspend ? ReadTier::kCacheOnly : tier, value, miss);
-      if (!outcome.IsOk() || *outcome != ReadOutcome::kNeedsDisk || !miss.file || !can_suspend ||
-          read_count == kMaximumSuspensionCount ||
-          !TryReadInFiber(miss.file->Get(), miss.offset, miss.bytes)) {
+      if (!outcome.IsOk() || *outcome != ReadOutcome::kNeedsDisk || !can_suspend ||
+          read_count == kMaximumSuspensionCount || !miss.TryComplete()) {
         return outcome;
       }
     }

@@ -14,13 +14,25 @@ namespace {
 
 using rocksdb::BlockBasedTableOptions;
 
+// Whole filters and indexes take about a fortieth of a file, and can have a third of the cache.
+constexpr uint64_t kMaximumPinnedDataToCacheRatio = 16;
+
 thread_local bool is_writing_flush_output = false;
+// The size of all table files, while the thread compacts into the last level; otherwise 0.
+thread_local uint64_t last_level_database_bytes = 0;
 
 // The type that tells NewTableBuilder the purpose of its file is not in RocksDB's public headers.
-class FlushListener final : public rocksdb::EventListener {
+class FilePurposeListener final : public rocksdb::EventListener {
  public:
   void OnTableFileCreationStarted(const rocksdb::TableFileCreationBriefInfo& file) override {
     is_writing_flush_output = file.reason == rocksdb::TableFileCreationReason::kFlush;
+  }
+  void OnCompactionBegin(rocksdb::DB* database,
+                         const rocksdb::CompactionJobInfo& compaction) override {
+    last_level_database_bytes = 0;
+    if (compaction.output_level + 1 < database->NumberLevels()) return;
+    database->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize,
+                             &last_level_database_bytes);
   }
 };
 
@@ -38,7 +50,11 @@ std::unique_ptr<rocksdb::TableFactory> CreateBlockBasedFactory(
   table.index_type = is_partitioned ? BlockBasedTableOptions::kTwoLevelIndexSearch
                                     : BlockBasedTableOptions::kBinarySearch;
   table.partition_filters = is_partitioned;
-  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  // A Ribbon filter has the same false positives in 30% less memory, and is slower to build.
+  table.filter_policy.reset(is_partitioned ? rocksdb::NewRibbonFilterPolicy(10)
+                                           : rocksdb::NewBloomFilterPolicy(10));
+  // With its trailer, a partition then fits the allocator's size class of 4 KiB.
+  table.metadata_block_size = 4000;
   table.enable_index_compression = false;
   table.checksum = rocksdb::kXXH3;
   table.format_version = 5;
@@ -106,6 +122,8 @@ class AdaptiveTableFactory final : public rocksdb::TableFactory {
   size_t GetWholeFilterLimitBytes() const {
     // Every lookup probes every file of level 0, and RocksDB always prefetches their partitions.
     if (is_writing_flush_output) return cache_size_bytes_ / 2;
+    // Every lookup probes the upper levels too, and they need an eighth of the memory.
+    if (last_level_database_bytes > kMaximumPinnedDataToCacheRatio * cache_size_bytes_) return 0;
     const size_t limit_bytes = cache_size_bytes_ / 3;
     return readers_->HadFrequentPointReads() ? limit_bytes
                                              : std::min(limit_bytes, unread_filter_limit_bytes_);
@@ -127,7 +145,7 @@ void InstallTableFactory(rocksdb::Options& options, size_t cache_size_bytes,
                          size_t unread_filter_limit_bytes) {
   options.table_factory = std::make_shared<AdaptiveTableFactory>(
       rocksdb::NewLRUCache(cache_size_bytes), unread_filter_limit_bytes);
-  options.listeners.push_back(std::make_shared<FlushListener>());
+  options.listeners.push_back(std::make_shared<FilePurposeListener>());
 }
 
 void ObservePointReads(const rocksdb::Options& options,

@@ -156,17 +156,6 @@ class TableVerifier {
   std::vector<Value> key_values_;
 };
 
-Result<Catalog> ReadSnapshotCatalog(const EngineSnapshot& snapshot) {
-  Catalog catalog;
-  RETURN_IF_ERROR(VisitKeyspace(
-      snapshot, kCatalogKeyspace, [&](std::string_view, std::string_view value) -> Status {
-        ASSIGN_OR_RETURN(CatalogObject object, DecodeCatalogObject(value));
-        catalog.Put(std::move(object));
-        return {};
-      }));
-  return catalog;
-}
-
 Result<bool> HasExpectedEntries(const EngineSnapshot& snapshot, const Table& table,
                                 const Index& index) {
   ASSIGN_OR_RETURN(const Catalog catalog, ReadSnapshotCatalog(snapshot));
@@ -180,6 +169,17 @@ Result<bool> HasExpectedEntries(const EngineSnapshot& snapshot, const Table& tab
 }
 
 }  // namespace
+
+Result<Catalog> ReadSnapshotCatalog(const EngineSnapshot& snapshot) {
+  Catalog catalog;
+  RETURN_IF_ERROR(VisitKeyspace(
+      snapshot, kCatalogKeyspace, [&](std::string_view, std::string_view value) -> Status {
+        ASSIGN_OR_RETURN(CatalogObject object, DecodeCatalogObject(value));
+        catalog.Put(std::move(object));
+        return {};
+      }));
+  return catalog;
+}
 
 Status CheckIndexIsTrusted(StatementScope& statement, const Table& table, const Index& index) {
   const auto compare_entries = [&]() -> Result<bool> {

@@ -3,10 +3,12 @@
 #include <cstdint>
 
 #include "engine/snapshot.h"
-#include "sql/catalog/schema_objects.h"
+#include "sql/catalog/catalog.h"
 #include "transaction/statement_scope.h"
 
 namespace tallydb::sql {
+
+Result<Catalog> ReadSnapshotCatalog(const EngineSnapshot& snapshot);
 
 // Compares the entries of each valid index with the rows of its table, and checks the rows against
 // NOT NULL and the validated CHECK constraints that are immutable and name no other object. Returns

@@ -26,10 +26,13 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
-from harness.clients import Result, Run, check_equal, find_number, run_bench
+from harness.clients import Result, Run, check_equal, find_number, ingest_ledger, run_bench
+from harness.monitoring import compute_steal_percent, read_steal_seconds
+from harness.options import parse_assignment
 from harness.servers import (
     HOST,
     INITIAL_BALANCE,
+    WORKLOAD_DIRECTORY,
     PostgresqlProtocolServer,
     PostgresqlServer,
     format_settings,
@@ -41,8 +44,6 @@ ROWS_PER_INSERT = 10_000
 INSERTS_PER_PROCESS = 20
 # The loaded ledger ids are spread evenly over the range from which the workload draws its ids.
 ID_RANGE = 2**62
-# The load outruns the compactions, and would fill a disk that the loaded data almost fills.
-PENDING_COMPACTION_LIMIT_BYTES = 4 << 30
 ROWS_PER_DELETE = 300_000
 POLL_INTERVAL_SECONDS = 0.01
 SECTOR_SIZE_BYTES = 512
@@ -87,6 +88,7 @@ class TallydbNode(PostgresqlProtocolServer):
     def __init__(self, arguments: argparse.Namespace) -> None:
         settings: dict[str, object] = {"memory_budget_mb": arguments.memory_mb // 2, "tls_mode": '"off"'}
         settings.update(log_retention_size_mb="256", seed_rate_mb_per_second=str(arguments.seed_rate_mb))
+        settings.update(arguments.set)
         super().__init__(arguments.tallydb, arguments.directory.resolve(), settings, 1)
         self.ports = range(arguments.port, arguments.port + 1)  # The same on every machine.
         self.hosts: list[str] = arguments.hosts
@@ -156,9 +158,14 @@ class TallydbNode(PostgresqlProtocolServer):
         ) as response:
             return find_number(rf"\ntallydb_{name}", response.read().decode())
 
-    def wait_for_compactions(self, pending_limit_bytes: int) -> None:
-        while self.read_metric("engine_pending_compaction_bytes") > pending_limit_bytes:
-            time.sleep(1)
+    def start_with_purged_log(self) -> None:
+        """The log lacks the ingested rows, so a node that joins must need a seed."""
+        self.start()
+        self.wait_for_statement("SELECT 1", self.host)
+        self.run_sql("CREATE TABLE padding (content text)")
+        while self.read_metric("log_purged_segments_total") == 0:
+            self.run_sql(*["INSERT INTO padding VALUES (repeat('x', 1000000))"] * 16)
+        self.run_sql("DROP TABLE padding")
 
     def measure_event_loop_disk_wait_percent(self, stop_event: threading.Event) -> float:
         """Samples the event loops, and returns how often they were in uninterruptible sleep."""
@@ -249,7 +256,7 @@ class Measurement:
         """Without the ledger check, whose scans would dominate the disk counters."""
         command = [str(self.arguments.tallydb), "bench", "--json", "--no-check", "--warmup=0"]
         command += [f"--duration={seconds}", f"--accounts={self.account_count}"]
-        command += [f"--connections={connection_count}", f"--rate={rate}", "--progress-interval=100000"]
+        command += [f"--connections={connection_count}", f"--rate={rate}", "--progress-interval=30"]
         environment = {**os.environ, **self.server.get_client_variables()}
         return subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, text=True)
 
@@ -258,10 +265,8 @@ class Measurement:
         self.expected_row_count += report["commit_count"]
         return report
 
-    def load(self) -> None:
+    def load_postgresql(self) -> None:
         def insert_rows(first_row: int) -> None:
-            if not self.arguments.postgresql:
-                self.node.wait_for_compactions(PENDING_COMPACTION_LIMIT_BYTES)
             end_row = min(first_row + ROWS_PER_INSERT * INSERTS_PER_PROCESS, self.arguments.rows)
             self.server.run_sql(
                 *(
@@ -273,32 +278,30 @@ class Measurement:
                 )
             )
 
-        start_time = time.monotonic()
-        if not self.arguments.postgresql:
-            self.server.settings["sql_thread_count"] = str(os.cpu_count())
         self.server.start()
         run_bench(self.server, Run(self.arguments.tallydb, "transfer", self.account_count, 8, 0, 0, 0))
-        account_bytes = self.get_stored_bytes()
         with concurrent.futures.ThreadPoolExecutor(os.cpu_count()) as pool:
             list(pool.map(insert_rows, range(0, self.arguments.rows, ROWS_PER_INSERT * INSERTS_PER_PROCESS)))
+        self.server.run_sql("VACUUM (FREEZE, ANALYZE)", "CHECKPOINT")
+        self.server.stop()
+
+    def load(self) -> None:
+        start_time = time.monotonic()
         if self.arguments.postgresql:
-            self.server.run_sql("VACUUM (FREEZE, ANALYZE)", "CHECKPOINT")
+            self.load_postgresql()
         else:
-            self.node.wait_for_compactions(0)
-        print_result(
-            "load",
-            seconds=time.monotonic() - start_time,
-            stored_bytes=self.get_stored_bytes(),
-            stored_bytes_per_transfer=(self.get_stored_bytes() - account_bytes) / self.arguments.rows,
-        )
+            self.node.start_with_purged_log()
+            self.node.run_sql((WORKLOAD_DIRECTORY / "schema.sql").read_text())
+            self.node.stop()
+            ingest_ledger(self.arguments.tallydb, self.node.data_directory, self.arguments.rows)
+        self.expected_row_count = self.arguments.rows
+        print_result("load", seconds=time.monotonic() - start_time, stored_bytes=self.get_stored_bytes())
 
     def start_with_memory_limit(self) -> None:
         limit_mb = self.arguments.memory_mb
         if self.arguments.postgresql:
             self.server.settings.update(shared_buffers=f"{limit_mb // 4}MB", max_connections="300")
             self.server.settings.update(max_prepared_transactions="0", wal_buffers="16MB")
-        else:
-            self.server.settings["sql_thread_count"] = "0"
         drop_page_cache(self.arguments.directory)
         self.cgroup.run_inside(self.server.resume)
 
@@ -307,7 +310,7 @@ class Measurement:
             signal.pause()
         if not self.arguments.postgresql:
             self.node.become_primary()
-        self.expected_row_count = self.check_ledger()
+        self.expected_row_count = self.expected_row_count or self.check_ledger()
         for step in self.arguments.steps:
             getattr(self, f"measure_{step}")()
         check_equal("the number of ledger rows", self.check_ledger(), self.expected_row_count)
@@ -320,7 +323,7 @@ class Measurement:
 
     def measure_transfers(self) -> None:
         arguments = self.arguments
-        self.finish_transfers(self.start_transfers(arguments.seconds, arguments.connections[0], 0))
+        self.finish_transfers(self.start_transfers(arguments.warmup, arguments.connections[0], 0))
         for connection_count in arguments.connections * arguments.runs:
             if arguments.schedule:
                 period_seconds, offset_seconds = arguments.schedule
@@ -332,6 +335,7 @@ class Measurement:
         stop_event = threading.Event()
         before = read_disk_counters(self.arguments.directory)
         stored_bytes = self.get_stored_bytes()
+        steal_seconds = read_steal_seconds()
         with concurrent.futures.ThreadPoolExecutor(1) as pool:
             if not self.arguments.postgresql:
                 disk_wait = pool.submit(self.node.measure_event_loop_disk_wait_percent, stop_event)
@@ -343,6 +347,8 @@ class Measurement:
                 stop_event.set()
         after = read_disk_counters(self.arguments.directory)
         fields = {name: report[name] for name in ("commits_per_second", "p50_ms", "p99_ms", "maximum_ms")}
+        fields["interval_p99_ms"] = [round(interval["p99_ms"]) for interval in report["intervals"]]
+        fields["steal_percent"] = compute_steal_percent(steal_seconds, self.arguments.seconds)
         for name in after:
             fields[f"{name}_per_commit"] = (after[name] - before[name]) / report["commit_count"]
         fields.update(stored_bytes=stored_bytes, anonymous_mb=self.cgroup.get_anonymous_bytes() >> 20)
@@ -442,6 +448,8 @@ def parse_arguments() -> argparse.Namespace:
         help="start each run when the Unix time modulo PERIOD is OFFSET, to alternate machines",
     )
     parser.add_argument("--memory-mb", type=int, default=1024, help="for each node, page cache included")
+    parser.add_argument("--set", type=parse_assignment, action="append", default=[], metavar="KEY=VALUE")
+    parser.add_argument("--warmup", type=int, default=20, help="seconds before the first run")
     parser.add_argument("--connections", type=int, nargs="+", default=[256], help="one run for each")
     parser.add_argument("--rate", type=int, default=0, help="of the transfers step; 0 is a closed loop")
     parser.add_argument("--background-rate", type=int, default=5000, help="transfers/s in the other steps")
@@ -462,7 +470,6 @@ def main() -> None:
         try:
             if arguments.host_index == 0 and not arguments.directory.exists():
                 measurement.load()
-                measurement.server.stop()
             measurement.start_with_memory_limit()
             if arguments.steps:
                 measurement.run_steps()

@@ -75,6 +75,16 @@ def check_ledger(server: PostgresqlProtocolServer, run: Run, commit_count: int) 
     check_equal("the number of account updates", version_sum - previous_version_sum, 2 * commit_count)
 
 
+def ingest_ledger(tallydb_path: Path, node_directory: Path, row_count: int, outcome_count: int = 0) -> None:
+    """Fills the empty tables of workloads/schema.sql in a stopped node, with one account for five rows."""
+    run_command(
+        tallydb_path.resolve().with_name("ledger_load_benchmark"),
+        f"--engine-directory={node_directory / 'engine'}",
+        f"--rows={row_count}",
+        f"--outcomes={outcome_count}",
+    )
+
+
 def make_bench_command(run: Run) -> list[str]:
     return [
         str(run.tallydb_path),

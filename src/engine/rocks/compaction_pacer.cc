@@ -1,0 +1,98 @@
+#include "engine/rocks/compaction_pacer.h"
+
+#include <rocksdb/db.h>
+#include <rocksdb/listener.h>
+#include <rocksdb/rate_limiter.h>
+
+#include <algorithm>
+#include <atomic>
+#include <cmath>
+#include <mutex>
+#include <thread>
+
+#include "base/clock.h"
+
+namespace tallydb::rocks {
+namespace {
+
+constexpr uint64_t kMinimumCompactionBytesPerSecond = 64 << 20;
+constexpr uint64_t kCompactionBacklogSeconds = 20;
+constexpr double kLevel0FilesPerDoubling = 4;
+
+// Spaces the writes evenly. RocksDB's own limiter releases them in bursts, and delays flushes too.
+class CompactionRateLimiter final : public rocksdb::RateLimiter {
+ public:
+  void SetBytesPerSecond(int64_t bytes_per_second) override {
+    bytes_per_second_ = bytes_per_second;
+  }
+  int64_t GetBytesPerSecond() const override { return bytes_per_second_; }
+  int64_t GetSingleBurstBytes() const override { return INT32_MAX; }
+  int64_t GetTotalBytesThrough(rocksdb::Env::IOPriority /*priority*/) const override { return 0; }
+  int64_t GetTotalRequests(rocksdb::Env::IOPriority /*priority*/) const override { return 0; }
+
+  // A compaction has a higher priority while writes are stalled.
+  using RateLimiter::Request;
+  void Request(int64_t size_bytes, rocksdb::Env::IOPriority priority,
+               rocksdb::Statistics* /*statistics*/) override {
+    if (priority != rocksdb::Env::IO_LOW) return;
+    std::unique_lock lock(mutex_);
+    const MonotonicTime now = GetSystemMonotonicTime();
+    const MonotonicTime write_time = std::max(next_write_time_, now);
+    next_write_time_ =
+        write_time + Duration(std::chrono::seconds(1)) * size_bytes / bytes_per_second_.load();
+    lock.unlock();
+    std::this_thread::sleep_for(write_time - now);
+  }
+
+ private:
+  std::atomic<int64_t> bytes_per_second_ = kMinimumCompactionBytesPerSecond;
+  std::mutex mutex_;
+  MonotonicTime next_write_time_;
+};
+
+class CompactionBacklogListener final : public rocksdb::EventListener {
+ public:
+  explicit CompactionBacklogListener(const rocksdb::Options& options)
+      : limiter_(options.rate_limiter),
+        level0_trigger_count_(options.level0_file_num_compaction_trigger) {}
+
+  void OnFlushCompleted(rocksdb::DB* database, const rocksdb::FlushJobInfo& /*flush*/) override {
+    UpdateRate(*database);
+  }
+  void OnCompactionBegin(rocksdb::DB* database,
+                         const rocksdb::CompactionJobInfo& /*compaction*/) override {
+    UpdateRate(*database);
+  }
+
+ private:
+  void UpdateRate(rocksdb::DB& database) {
+    using Properties = rocksdb::DB::Properties;
+    uint64_t pending_bytes = 0;
+    std::string level0_file_count;
+    if (database.GetIntProperty(Properties::kEstimatePendingCompactionBytes, &pending_bytes) &&
+        database.GetProperty(Properties::kNumFilesAtLevelPrefix + "0", &level0_file_count)) {
+      limiter_->SetBytesPerSecond(static_cast<int64_t>(ComputeCompactionRate(
+          pending_bytes, std::stoll(level0_file_count) - level0_trigger_count_)));
+    }
+  }
+
+  const std::shared_ptr<rocksdb::RateLimiter> limiter_;
+  const int level0_trigger_count_;
+};
+
+}  // namespace
+
+uint64_t ComputeCompactionRate(uint64_t pending_bytes, int64_t excess_level0_file_count) {
+  const auto rate = static_cast<double>(
+      std::max(kMinimumCompactionBytesPerSecond, pending_bytes / kCompactionBacklogSeconds));
+  const auto file_count = static_cast<double>(std::clamp<int64_t>(excess_level0_file_count, 0, 32));
+  return static_cast<uint64_t>(rate * std::exp2(file_count / kLevel0FilesPerDoubling));
+}
+
+void EnableCompactionPacing(rocksdb::Options& options) {
+  options.soft_pending_compaction_bytes_limit = 0;  // Always allows parallel compactions.
+  options.rate_limiter = std::make_shared<CompactionRateLimiter>();
+  options.listeners.push_back(std::make_shared<CompactionBacklogListener>(options));
+}
+
+}  // namespace tallydb::rocks

@@ -1,0 +1,83 @@
+#include "engine/rocks/keyspace_reclaimer.h"
+
+#include <rocksdb/convenience.h>
+
+#include "base/executor.h"
+#include "engine/rocks/conversions.h"
+#include "engine/rocks/metadata.h"
+
+namespace tallydb::rocks {
+namespace {
+
+constexpr Duration kSnapshotPollInterval = std::chrono::milliseconds(200);
+
+}  // namespace
+
+KeyspaceReclaimer::KeyspaceReclaimer(rocksdb::DB& database, ErrorLatch& latch,
+                                     std::function<Status()> flush_memtable)
+    : database_(database),
+      latch_(latch),
+      flush_memtable_(std::move(flush_memtable)),
+      minimum_deleted_size_bytes_(2 * database.GetOptions().target_file_size_base) {}
+
+Status KeyspaceReclaimer::ReclaimKeyspace(KeyspaceId keyspace) {
+  const std::lock_guard lock(mutex_);
+  if (drop_sequences_.contains(keyspace)) return MakeOkStatus();
+  const KeyRange keys = MakeKeyspaceRange(keyspace);
+  const rocksdb::Range range(keys.begin, keys.end);
+  uint64_t size_bytes = 0;
+  RETURN_IF_ERROR(ConvertStatus(database_.GetApproximateSizes(&range, 1, &size_bytes)));
+  if (size_bytes < minimum_deleted_size_bytes_) return WriteRangeTombstone(keyspace);
+  drop_sequences_[keyspace] = database_.GetLatestSequenceNumber();
+  drop_added_.notify_one();
+  return MakeOkStatus();
+}
+
+void KeyspaceReclaimer::Run(const std::stop_token& stop_token) {
+  SetThreadName("drop-files");
+  std::unique_lock lock(mutex_);
+  while (drop_added_.wait(lock, stop_token, [this] { return !drop_sequences_.empty(); }) &&
+         !stop_token.stop_requested()) {
+    uint64_t oldest_sequence = 1;  // Becomes 0 if there is no snapshot.
+    database_.GetIntProperty(rocksdb::DB::Properties::kOldestSnapshotSequence, &oldest_sequence);
+    std::vector<KeyspaceId> keyspaces;
+    for (const auto& [keyspace, sequence] : drop_sequences_) {
+      if (oldest_sequence == 0 || oldest_sequence >= sequence) keyspaces.push_back(keyspace);
+    }
+    if (keyspaces.empty()) {
+      drop_added_.wait_for(lock, stop_token, kSnapshotPollInterval, [] { return false; });
+      continue;
+    }
+    lock.unlock();
+    if (!latch_.Update(DeleteFiles(keyspaces)).IsOk()) return;
+    lock.lock();
+    for (const KeyspaceId keyspace : keyspaces) drop_sequences_.erase(keyspace);
+  }
+}
+
+Status KeyspaceReclaimer::DeleteFiles(const std::vector<KeyspaceId>& keyspaces) {
+  // Neither a crash nor a checkpoint may keep the deletion without the row that hides the keyspace.
+  RETURN_IF_ERROR(flush_memtable_());
+  for (const KeyspaceId keyspace : keyspaces) {
+    const KeyRange keys = MakeKeyspaceRange(keyspace);
+    const rocksdb::Slice begin(keys.begin);
+    const rocksdb::Slice end(keys.end);
+    RETURN_IF_ERROR(ConvertStatus(rocksdb::DeleteFilesInRange(
+        &database_, database_.DefaultColumnFamily(), &begin, &end, /*include_end=*/false)));
+    const std::lock_guard lock(write_mutex_);
+    RETURN_IF_ERROR(WriteRangeTombstone(keyspace));
+  }
+  return flush_memtable_();  // Starts the compactions of the files that hold other keyspaces too.
+}
+
+Status KeyspaceReclaimer::WriteRangeTombstone(KeyspaceId keyspace) {
+  const KeyRange keys = MakeKeyspaceRange(keyspace);
+  rocksdb::WriteBatch batch;
+  RETURN_IF_ERROR(ConvertStatus(batch.DeleteRange(keys.begin, keys.end)));
+  RETURN_IF_ERROR(ConvertStatus(batch.Put(MakeDroppedKeyspaceKey(keyspace), "reclaimed")));
+  rocksdb::WriteOptions options;
+  options.disableWAL = true;
+  return ConvertStatus(database_.Write(options, &batch));
+}
+
+}  // namespace tallydb::rocks
