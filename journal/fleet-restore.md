@@ -31,3 +31,9 @@ The model also shows why coordinators' logs must be discarded after a restore: r
 [The manual](../docs/fleet.md#payments-across-groups) has the figures. A point raises the p99 of decisions by 6 to 10 ms, and that of other commits by 2 to 5 ms;
 the command shared its machine with the measuring clients. The maxima are the same with and without a point. One machine lost 15% of its CPU time to steal.
 The steps ran on the thread of `member replace`, which would have made points fail during a replacement; they now have their own.
+
+## Bitronix
+
+Eight threads of Bitronix 2.1 inserted a row into each of two servers, and were killed at a random time and recovered, repeatedly. On PostgreSQL 15, 60 kills left
+6 payments in only one server. On TallyDB, one series of 60 left none, and one of about 112 left 35. No prepare stayed open. The failures began only after 47 and 84 kills, so
+the single recovery in our test cannot find them. I suspect the rotation of its journal, and did not confirm that.

@@ -9,6 +9,7 @@
 #include "base/socket.h"
 #include "cli/command.h"
 #include "cli/settings_inheritance.h"
+#include "server/monitoring.h"
 #include "server/node.h"
 #include "server/node_directory.h"
 #include "server/pid_file.h"
@@ -76,6 +77,11 @@ Result<bool> WaitForGroupSettings(const std::string& data_directory,
   if (!is_pending) return true;
   ASSIGN_OR_RETURN(const PidFile pid_file, PidFile::Acquire(data_directory));
   RETURN_IF_ERROR(pid_file.WriteProcessId());
+  ASSIGN_OR_RETURN(const NodeConfig config, LoadNodeConfig(data_directory));
+  std::unique_ptr<HttpServer> http_server;
+  if (!config.http_address.empty()) {
+    ASSIGN_OR_RETURN(http_server, HttpServer::Start(config.http_address, HandleRequestBeforeStart));
+  }
   for (int attempt = 0;; ++attempt) {
     const Status status = InheritGroupSettings(data_directory);
     if (status.IsOk()) return true;

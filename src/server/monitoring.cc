@@ -65,12 +65,15 @@ class MetricList {
   std::vector<prometheus::MetricFamily> families_;
 };
 
+void AddRoleMetrics(std::string_view own_role, MetricList& metrics) {
+  for (const std::string_view role : {kPrimaryRoleName, kReplicaRoleName, kUnavailableRoleName}) {
+    metrics.Add("role", "1 for the node's role.", own_role == role, {{"role", std::string(role)}});
+  }
+}
+
 void AddReplicationMetrics(const NodeReport& report, MetricList& metrics) {
   metrics.Add("build_info", "Always 1.", 1, {{"version", report.version}});
-  for (const std::string_view role : {kPrimaryRoleName, kReplicaRoleName, kUnavailableRoleName}) {
-    metrics.Add("role", "1 for the node's role.", report.role == role,
-                {{"role", std::string(role)}});
-  }
+  AddRoleMetrics(report.role, metrics);
   metrics.Add("epoch", "The current epoch.", report.epoch);
   for (const auto& [position, index] : {std::pair{"first", report.first_log_index},
                                         {"last", report.last_log_index},
@@ -252,6 +255,13 @@ std::string CollectMetrics(const NodeComponents& node) {
 }
 
 }  // namespace
+
+HttpResponse HandleRequestBeforeStart(std::string_view path) {
+  if (path != "/metrics") return {503, fmt::format("{}\n", kUnavailableRoleName)};
+  MetricList metrics;
+  AddRoleMetrics(kUnavailableRoleName, metrics);
+  return {200, metrics.Serialize()};
+}
 
 HttpResponse HandleMonitoringRequest(const NodeComponents& node, std::string_view path) {
   if (path == "/metrics") return {200, CollectMetrics(node)};

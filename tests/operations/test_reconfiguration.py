@@ -3,6 +3,7 @@
 import json
 import signal
 import subprocess
+from types import SimpleNamespace
 
 import psycopg
 import pytest
@@ -119,6 +120,7 @@ def test_node_that_is_created_while_its_group_is_down_waits_for_the_settings(
                           stderr=subprocess.PIPE) as server:
         try:
             assert b"cannot copy the group's settings" in server.stderr.readline()
+            assert fetch_metrics(SimpleNamespace(sql_port=base_port))['tallydb_role{role="unavailable"}'] == 1
             group.start()
             wait_until(lambda: len(group.get_node_status(group.nodes[0])["members"]) == 2, "the node joins")
         finally:
