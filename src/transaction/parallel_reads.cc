@@ -29,8 +29,8 @@ bool TryStartRead(std::function<void()> read) {
 }
 
 void ReadRowsInParallel(const EngineSnapshot& snapshot, std::span<PrefetchedRow* const> rows) {
-  constexpr size_t kMaximumThreadCount = 4;
-  constexpr size_t kMinimumRowsPerThread = 32;  // They take longer than its wakeup.
+  constexpr size_t kMaximumThreadCount = 5;
+  constexpr size_t kMinimumRowsPerThread = 24;  // They take longer than its wakeup.
   constexpr size_t kMaximumSizeBytes = 512 << 10;
   std::atomic<size_t> next_index = 0;
   std::atomic<size_t> running_count = 1;

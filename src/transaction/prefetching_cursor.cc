@@ -38,8 +38,7 @@ struct ScanSegment {
       const std::string_view value = cursor->GetValue();
       const size_t required_bytes =
           size_bytes + key.size() + value.size() + kMaximumLengthsSizeBytes;
-      if (required_bytes > rows.size())
-        rows.resize(std::max(required_bytes, kMaximumSegmentSizeBytes + 4096));
+      if (required_bytes > rows.size()) rows.resize(required_bytes + (16 << 10));
       char* output = rows.data() + size_bytes;
       for (const std::string_view bytes : {key, value}) {
         output = WriteVarint(output, bytes.size());
@@ -143,8 +142,8 @@ class PrefetchingCursor final : public EngineCursor {
     const double factor =
         sample_.size_bytes == 0
             ? kEmptySegmentGrowthFactor
-            : std::min(kMaximumGrowthFactor,
-                       kTargetSegmentSizeBytes / static_cast<double>(sample_.size_bytes));
+            : std::min(kMaximumGrowthFactor, static_cast<double>(target_size_bytes_) /
+                                                 static_cast<double>(sample_.size_bytes));
     const std::string end = AddKeyDistance(unassigned_keys_.begin, sample_.keys, factor);
     return end > unassigned_keys_.begin ? std::min(end, unassigned_keys_.end)
                                         : unassigned_keys_.end;
@@ -156,6 +155,7 @@ class PrefetchingCursor final : public EngineCursor {
       const auto segment = segments_.emplace_back(std::make_shared<ScanSegment>());
       segment->snapshot = snapshot_;
       segment->range.end = GuessSegmentEnd();
+      target_size_bytes_ = std::min(kTargetSegmentSizeBytes, target_size_bytes_ * 9 / 8);
       segment->range.begin = std::exchange(unassigned_keys_.begin, segment->range.end);
       segment->tier = is_sequential_ ? ReadTier::kAllowDisk : ReadTier::kCacheOnly;
       segment->rows.swap(spare_buffer_);
@@ -185,6 +185,7 @@ class PrefetchingCursor final : public EngineCursor {
   std::unique_ptr<EngineCursor> sequential_cursor_;
   std::deque<std::shared_ptr<ScanSegment>> segments_;  // Adjacent, and in scan order.
   size_t depth_ = 3;
+  size_t target_size_bytes_ = 10 << 10;  // The caller waits for the first segment.
   size_t read_row_count_ = 0;
   size_t read_size_bytes_ = 0;
   Status error_;  // Follows the current rows.

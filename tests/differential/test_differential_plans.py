@@ -110,6 +110,17 @@ def test_a_restart_repeats_no_side_effect_or_row(ledger):
     ledger.assert_no_differences(minimum_success_count=5 * len(STATEMENTS_WITH_EFFECTS))
 
 
+def test_long_sequences_of_lookups(ledger):
+    ledger.execute("CREATE INDEX ON entries (transfer, id); CREATE INDEX ON entries (account, id)")
+    queries = [
+        f"SELECT t.id, e.* FROM transfers t, LATERAL (SELECT * FROM entries WHERE {column} = t.id "
+        f"ORDER BY id {direction} LIMIT {limit}) e ORDER BY t.id"
+        for column in ["transfer", "account"] for direction in ["ASC", "DESC"] for limit in [1, 100]]
+    for query in queries:
+        ledger.compare(query)
+    ledger.assert_no_differences(minimum_success_count=len(queries))
+
+
 def test_full_joins(ledger):
     queries = [
         "SELECT * FROM accounts FULL JOIN transfers USING (id)",

@@ -18,6 +18,8 @@ class RecordIndex {
       : environment_(environment), sorter_(environment) {}
 
   Status Add(Record record);
+  // Can return false for a spilled record.
+  bool HasKey(std::string_view key) const { return table_.Find(key) != nullptr; }
   // Call once, between the last Add and the first Seek.
   Status Finish();
   // Selects the records with `key`, in the order of their addition, or every record if `key` is

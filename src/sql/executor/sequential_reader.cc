@@ -26,6 +26,41 @@ Status SequentialReader::Advance() {
   return AdvanceCursor();
 }
 
+bool SequentialReader::ShouldOpenCursor(std::string_view key) {
+  // Adjacent integers differ in their last byte. For other keys, only a trial can tell.
+  constexpr int kDistantKeysPerTrial = 256;
+  if (key < lower_bound_) return false;
+  if (!lower_bound_.starts_with(key.substr(0, key.size() - 1)) &&
+      ++distant_key_count_ < kDistantKeysPerTrial)
+    return false;
+  distant_key_count_ = 0;
+  return true;
+}
+
+void SequentialReader::DeclineNextLookups() {
+  cursor_.reset();
+  saved_cost_ = 0;
+  declined_count_ = backoff_count_ = std::min(backoff_count_ * 2, kMaximumBackoffCount);
+}
+
+Result<bool> SequentialReader::TryReadRange(const KeyRange& range, Arena& arena,
+                                            std::vector<Record>& entries) {
+  constexpr size_t kMaximumEntrySizeBytes = 1024;
+  ASSIGN_OR_RETURN(const bool is_sequential, TrySeek(range.begin, kSeekCost));
+  if (!is_sequential) return false;
+  while (has_entry_ && cursor_->GetKey() < range.end) {
+    if (entries.size() == kSeekCost || cursor_->GetValue().size() > kMaximumEntrySizeBytes) {
+      entries.clear();
+      DeclineNextLookups();
+      return false;
+    }
+    entries.push_back({arena.CopyBytes(cursor_->GetKey()), arena.CopyBytes(cursor_->GetValue())});
+    RETURN_IF_ERROR(AdvanceCursor());
+  }
+  lower_bound_ = std::max(range.begin, range.end);
+  return true;
+}
+
 Result<bool> SequentialReader::SeekOrDecline(std::string_view key, int lookup_cost) {
   if (cursor_ != nullptr) {
     const bool is_ascending = key >= lower_bound_;
@@ -43,11 +78,12 @@ Result<bool> SequentialReader::SeekOrDecline(std::string_view key, int lookup_co
     // A new cursor also reads ahead, so it loses even if it replaces another cursor.
     saved_cost_ -= step_cost + kSeekCost;
     if (saved_cost_ < 0) {
-      cursor_.reset();
-      saved_cost_ = 0;
-      declined_count_ = backoff_count_ = std::min(backoff_count_ * 2, kMaximumBackoffCount);
+      DeclineNextLookups();
       return false;
     }
+  } else if (!ShouldOpenCursor(key)) {
+    lower_bound_ = key;
+    return false;
   }
   lower_bound_ = key;
   execution_.AddReadCost(kSeekCost);
@@ -64,6 +100,8 @@ void SequentialReader::Close() {
   cursor_.reset();
   saved_cost_ = 0;
   declined_count_ = backoff_count_ = kInitialDeclinedCount;
+  distant_key_count_ = 0;
+  lower_bound_.clear();
 }
 
 }  // namespace tallydb::sql

@@ -22,15 +22,18 @@ class SequentialReader {
     --declined_count_;
     return false;
   }
-  bool IsDeclining() const { return declined_count_ > 0; }
+  bool IsDeclining() const { return cursor_ == nullptr; }
   // Counts lookups that the caller has made without TrySeek.
   void SkipLookups(int lookup_count) {
     declined_count_ = std::max(0, declined_count_ - lookup_count);
+    distant_key_count_ = std::min(distant_key_count_ + lookup_count, INT16_MAX);
   }
   // These require that the last TrySeek has returned true. The cursor is null after the last entry.
   const RowCursor* FindEntry() const { return has_entry_ ? cursor_.get() : nullptr; }
   // Moves past the current entry, which must exist.
   Status Advance();
+  // Returns false, like TrySeek, unless it can append the few entries of `range` to `entries`.
+  Result<bool> TryReadRange(const KeyRange& range, Arena& arena, std::vector<Record>& entries);
   void Close();
 
  private:
@@ -38,6 +41,9 @@ class SequentialReader {
   static constexpr int kInitialDeclinedCount = 32;
 
   Result<bool> SeekOrDecline(std::string_view key, int lookup_cost);
+  // Without a cursor: returns true if one seems worth its seek.
+  bool ShouldOpenCursor(std::string_view key);
+  void DeclineNextLookups();
   Status AdvanceCursor();
 
   Execution& execution_;
@@ -48,6 +54,7 @@ class SequentialReader {
   int saved_cost_ = 0;       // Of the recent lookups.
   int declined_count_ = kInitialDeclinedCount;  // Of the next lookups.
   int backoff_count_ = kInitialDeclinedCount;
+  int distant_key_count_ = 0;  // Ascending ones, since the last cursor.
 };
 
 }  // namespace tallydb::sql

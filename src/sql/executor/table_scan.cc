@@ -24,8 +24,9 @@ class TableScan final : public BasicOperator<TableScanPlan> {
     usage_->Add(UsageCounter::kScans);
     has_open_range_ = false;
     batch_size_ = next_batch_index_ = 0;
+    reversed_entries_.clear();
     if (!std::exchange(has_ended_, false))
-      row_lookup_count_ = 0;  // A LIMIT would waste the batches.
+      row_lookup_count_ = batched_lookup_count_ = 0;  // A LIMIT would waste the batches.
     const StatementScope& statement = execution_.GetStatement();
     scope_ = GetReadScope(source_, statement);
     sees_reused_keys_ = scope_ != ReadScope::kLatest && statement.HasReusedKeys();
@@ -61,8 +62,9 @@ class TableScan final : public BasicOperator<TableScanPlan> {
       usage_->Add(UsageCounter::kReadRows, std::exchange(unreported_row_count_, 0));
     cursor_.reset();
     entry_reader_.Close();
+    entry_arena_.Reset();
     row_reader_.Close();
-    row_lookup_count_ = 0;
+    row_lookup_count_ = batched_lookup_count_ = 0;
     if (!batch_.empty()) batch_ = std::vector<PrefetchedRow>();
     ranges_.Clear();
     TrimBuffer(point_value_);
@@ -118,8 +120,11 @@ class TableScan final : public BasicOperator<TableScanPlan> {
   // True once the scan of a secondary index has looked up many scattered rows.
   bool ShouldFetchBatch() const {
     constexpr size_t kUnbatchedLookupCount = 96;
-    return row_lookup_count_ >= kUnbatchedLookupCount && can_read_sequentially_ &&
-           row_reader_.IsDeclining();
+    // The single lookups between batches let row_reader_ notice adjacent rows.
+    constexpr size_t kLookupsBetweenBatches = 2;
+    return row_lookup_count_ >=
+               std::max(kUnbatchedLookupCount, batched_lookup_count_ + kLookupsBetweenBatches) &&
+           can_read_sequentially_ && row_reader_.IsDeclining();
   }
 
   Status FetchBatch() {
@@ -132,7 +137,7 @@ class TableScan final : public BasicOperator<TableScanPlan> {
       RETURN_IF_ERROR(DecodeRowKey(table_, *access_.index, entry_.key, entry_.payload, row.key));
       row.is_found = false;
     }
-    row_lookup_count_ += batch_size_;
+    batched_lookup_count_ = row_lookup_count_ += batch_size_;
     row_reader_.SkipLookups(static_cast<int>(batch_size_));
     return execution_.GetStatement().PrefetchRows(std::span(batch_).first(batch_size_));
   }
@@ -167,6 +172,11 @@ class TableScan final : public BasicOperator<TableScanPlan> {
       if (AcceptSequentialEntry()) return true;
     }
     while (true) {
+      if (!reversed_entries_.empty()) {
+        entry_ = reversed_entries_.back();
+        reversed_entries_.pop_back();
+        return true;
+      }
       if (!has_open_range_) {
         if (!ranges_.Advance()) return false;
         RETURN_IF_ERROR(CheckInterrupts());
@@ -178,6 +188,11 @@ class TableScan final : public BasicOperator<TableScanPlan> {
             if (AcceptSequentialEntry()) return true;
             continue;
           }
+        } else if (can_read_sequentially_) {
+          entry_arena_.Reset();
+          ASSIGN_OR_RETURN(const bool is_read,
+                           entry_reader_.TryReadRange(range, entry_arena_, reversed_entries_));
+          if (is_read) continue;
         }
         execution_.AddReadCost(kSeekCost);
         RETURN_IF_ERROR(OpenRange(std::move(range)));
@@ -261,11 +276,15 @@ class TableScan final : public BasicOperator<TableScanPlan> {
                                table_.keyspace};  // For the entries of a secondary index.
   bool is_in_sequential_range_ = false;  // entry_reader_ replaces cursor_ for the current range.
   std::string sequential_range_end_;
+  std::vector<Record>
+      reversed_entries_;  // The rest of a backward range that entry_reader_ has read.
+  Arena entry_arena_;
   Record entry_;  // The current row or index entry.
   std::string point_value_;
   std::string row_key_;
   std::string row_value_;
-  size_t row_lookup_count_ = 0;  // Since the last run that has stopped early.
+  size_t row_lookup_count_ = 0;      // Since the last run that has stopped early.
+  size_t batched_lookup_count_ = 0;  // Its value after the last batch.
   bool has_ended_ = false;
   std::vector<PrefetchedRow> batch_;  // Starts with the rows of the last `batch_size_` entries.
   size_t batch_size_ = 0;

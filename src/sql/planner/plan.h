@@ -185,7 +185,8 @@ struct HashLookupPlan {
   std::vector<SortKey> keys;
   ExpressionList values;
   ExpressionList conditions;
-  bool is_lazy = false;        // The first time, it passes its input through.
+  bool is_lazy = false;  // The first time, it passes its input through.
+  bool needs_one_row_per_key = false;
   bool matches_nulls = false;  // A NULL on either side matches every key.
   // If set, it is expected to be opened once per row of this table. Only a cost hint.
   const Table* driving_table = nullptr;

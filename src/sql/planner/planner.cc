@@ -135,8 +135,13 @@ class StatementPlanner {
       ExpressionList tests;
       AppendConjuncts(expression.arguments[0], tests);
       PlanNode*& node = plan_.query_plans[query->index];
-      node = planner_.MakeHashLookup(planner_.MakeDistinct(node, query->output_slots), tests,
-                                     query->output_slots);
+      // With one key that is the whole test, the lookup removes the duplicates itself.
+      const bool is_keyed =
+          tests.size() == 1 && !MatchHashKeys(tests, query->output_slots).keys.empty();
+      node = planner_.MakeHashLookup(
+          is_keyed ? node : planner_.MakeDistinct(node, query->output_slots), tests,
+          query->output_slots);
+      node->As<HashLookupPlan>().needs_one_row_per_key = is_keyed;
       node->As<HashLookupPlan>().matches_nulls = true;
       hashed_tests_[query] = &expression;
     }
