@@ -158,6 +158,9 @@ Result<LogIndex> PrimaryState::Sequence(const TransactionRecord& record,
                                         RemovalList* row_removals) {
   ASSIGN_OR_RETURN(const LogIndex index, pending_records.Sequence(epoch, record, row_removals));
   RaiseAtomicIndex(last_sequenced_index, index);
+  if (write_watches.IsActive()) [[unlikely]] {
+    write_watches.RecordMutations(record.mutation_list);
+  }
   return index;
 }
 

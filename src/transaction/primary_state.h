@@ -18,6 +18,7 @@
 #include "transaction/two_phase/transaction_ids.h"
 #include "transaction/two_phase/two_phase_rows.h"
 #include "transaction/writes/sequenced_prefix.h"
+#include "transaction/writes/write_watches.h"
 
 namespace tallydb {
 
@@ -95,6 +96,7 @@ struct PrimaryState {
   TransactionIds transaction_ids;
   RemovalHistory removals;
   KeyspaceChecks keyspace_checks;
+  WriteWatches write_watches;
   PendingRecords pending_records{commit_service, publications};
   GroupUptimeClock uptime_clock;
   // Serializes deadlock searches, so that each cycle has one victim.

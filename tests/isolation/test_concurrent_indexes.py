@@ -126,13 +126,16 @@ def test_serializable_read_of_a_new_index_conflicts_with_an_older_prepare(single
 
 
 @pytest.mark.parametrize("code, is_duplicate", [(2, True), (1, False)])
-def test_unique_build_checks_the_rows_of_an_earlier_writer(single_node_group, connection, code, is_duplicate):
+@pytest.mark.parametrize("added_count", [0, 20_000], ids=["watched_keys", "scan"])
+def test_unique_build_checks_the_rows_of_an_earlier_writer(single_node_group, connection, code, is_duplicate,
+                                                           added_count):
     with concurrent.futures.ThreadPoolExecutor() as executor, single_node_group.connect() as writer:
         writer.execute(f"BEGIN; DELETE FROM entries WHERE id = 1; INSERT INTO entries VALUES (0, {code})")
         build = executor.submit(connection.execute,
                                 "CREATE UNIQUE INDEX CONCURRENTLY by_code ON entries (code)")
         wait_for_lock_waiter(writer)
-        writer.execute("COMMIT")
+        writer.execute("INSERT INTO entries SELECT id, id "
+                       f"FROM generate_series(9001, 9000 + {added_count}) id; COMMIT")
     if is_duplicate:
         assert build.exception().diag.message_detail == "Key (code)=(2) is duplicated."
     else:

@@ -51,25 +51,26 @@ class ConcurrentBuild {
     ASSIGN_OR_RETURN(const Relation relation, LockTable());
     // TRUNCATE, a rewrite and REINDEX give the index a new keyspace with every entry.
     if (relation.index->keyspace != keyspace_) return true;
-    if (snapshots_.loaded && relation.index->is_unmaintained) return MakeIndexDroppedError();
+    if (changed_entries_ && relation.index->is_unmaintained) return MakeIndexDroppedError();
     IndexBuilder builder(editor_.GetCatalog(), *relation.table, *relation.index);
     RETURN_IF_ERROR(builder.Start(editor_.GetEnvironment()));
     return (this->*step)(builder);
   }
 
-  Result<std::shared_ptr<const EngineSnapshot>> TakeLatestSnapshot() {
-    ASSIGN_OR_RETURN(const auto view, editor_.GetStatement().ReadLatestView());
-    return view->snapshot;
+  Status StartDifference(std::optional<SnapshotDifference>& difference, KeyspaceId keyspace) {
+    StatementScope& statement = editor_.GetStatement();
+    return difference.emplace(statement.GetConnection().GetPrimary(), table_id_, keyspace)
+        .TakeOldSnapshot(statement);
   }
 
   Result<bool> LoadEntries(IndexBuilder& builder) {
+    RETURN_IF_ERROR(StartDifference(changed_rows_, builder.GetTable().keyspace));
     RETURN_IF_ERROR(builder.LoadEntries(ReadScope::kSnapshotOnly));
-    snapshots_.source = editor_.GetStatement().FindSnapshot()->snapshot;
     return true;
   }
 
   Result<bool> EnableMaintenance(IndexBuilder& /*builder*/) {
-    ASSIGN_OR_RETURN(snapshots_.loaded, TakeLatestSnapshot());
+    RETURN_IF_ERROR(StartDifference(changed_entries_, keyspace_));
     SetIndexFlag(editor_, index_id_, &Index::is_unmaintained, false);
     return true;
   }
@@ -84,8 +85,9 @@ class ConcurrentBuild {
                 return ComputeIndexAmendment(builder, record, snapshot);
               });
         }));
-    ASSIGN_OR_RETURN(snapshots_.maintained, TakeLatestSnapshot());
-    catch_up_.emplace(snapshots_, builder.GetTable().keyspace, keyspace_);
+    RETURN_IF_ERROR(changed_rows_->TakeNewSnapshot());
+    RETURN_IF_ERROR(changed_entries_->TakeNewSnapshot());
+    catch_up_.emplace(*changed_rows_, *changed_entries_);
     return true;
   }
 
@@ -95,7 +97,8 @@ class ConcurrentBuild {
   const ObjectId table_id_;
   const ObjectId index_id_;
   const KeyspaceId keyspace_;
-  IndexCatchUp::Snapshots snapshots_;
+  std::optional<SnapshotDifference> changed_rows_;
+  std::optional<SnapshotDifference> changed_entries_;
   std::optional<IndexCatchUp> catch_up_;
 };
 

@@ -47,11 +47,6 @@ Result<bool> ClaimEntryKey(IndexBuilder& builder, const IndexEntry& entry,
 
 }  // namespace
 
-IndexCatchUp::IndexCatchUp(const Snapshots& snapshots, KeyspaceId table_keyspace,
-                           KeyspaceId index_keyspace)
-    : changed_rows_(snapshots.source, snapshots.maintained, table_keyspace),
-      changed_entries_(snapshots.loaded, snapshots.maintained, index_keyspace) {}
-
 Result<bool> IndexCatchUp::RunStep(IndexBuilder& builder) {
   StatementScope& statement = builder.GetStatement();
   std::vector<IndexEntry> entries = std::exchange(unverified_entries_, {});

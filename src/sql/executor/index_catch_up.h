@@ -14,13 +14,10 @@ namespace tallydb::sql {
 
 class IndexCatchUp {
  public:
-  struct Snapshots {
-    std::shared_ptr<const EngineSnapshot> source;      // The loaded entries are those of its rows.
-    std::shared_ptr<const EngineSnapshot> loaded;      // The index has exactly those entries.
-    std::shared_ptr<const EngineSnapshot> maintained;  // Every later commit maintains the index.
-  };
-
-  IndexCatchUp(const Snapshots& snapshots, KeyspaceId table_keyspace, KeyspaceId index_keyspace);
+  // The differences start at the loaded rows and entries, and end when every later commit maintains
+  // the index.
+  IndexCatchUp(SnapshotDifference& changed_rows, SnapshotDifference& changed_entries)
+      : changed_rows_(changed_rows), changed_entries_(changed_entries) {}
 
   // Writes some corrections, which the caller commits before the next call. Returns true, without a
   // write, once the index is right. Fails with 23505 if two committed rows have one unique key.
@@ -31,8 +28,8 @@ class IndexCatchUp {
   Result<bool> CorrectEntry(IndexBuilder& builder, const EngineSnapshot& snapshot,
                             const IndexEntry& entry);
 
-  SnapshotDifference changed_rows_;
-  SnapshotDifference changed_entries_;
+  SnapshotDifference& changed_rows_;
+  SnapshotDifference& changed_entries_;
   std::vector<IndexEntry> unverified_entries_;
 };
 

@@ -184,6 +184,8 @@ Status FinishCommit(TransactionConnection& connection, LockOwner& owner,
       return MakeUnknownOutcomeError();
     }
   }
+  if (owner.compacted_lock_count > 0 || owner.has_unlocked_writes)
+    primary.write_watches.RecordLargeCommit(owner);
   if (owner.has_unlocked_writes) primary.rows.RaiseWriteBounds(index);
   primary.removals.AddCommit(owner.removals, index);
   primary.rows.CommitAndRelease(owner, mutations, index);
