@@ -19,13 +19,13 @@ DEFINITION = "CREATE TABLE notes (id int, body text)"
 def copy_rows(connection, extra_lines=()):
     row_ids = random.sample(range(ROW_COUNT), ROW_COUNT)
     with connection.cursor().copy("COPY notes FROM STDIN") as copy:
-        copy.write("".join([f"{row_id}\t{row_id * 7919 % ROW_COUNT:0100}\n" for row_id in row_ids]))
+        copy.write("".join([f"{row_id}\t{row_id * 7919 % ROW_COUNT:0400}\n" for row_id in row_ids]))
         copy.write("".join(extra_lines))
 
 
 def assert_rows_are_indexed(connection):
     assert query_value(connection, "SELECT count(DISTINCT id) FROM notes WHERE id >= 0") == ROW_COUNT
-    assert query_value(connection, f"SELECT id FROM notes WHERE body = '{7919:0100}'") == 1
+    assert query_value(connection, f"SELECT id FROM notes WHERE body = '{7919:0400}'") == 1
 
 
 def test_one_transaction_loads_indexes_and_changes_a_table(start_group):
@@ -33,13 +33,13 @@ def test_one_transaction_loads_indexes_and_changes_a_table(start_group):
     with group.connect() as connection:
         connection.execute(DEFINITION)
         connection.execute("BEGIN")
-        copy_rows(connection, [f"5\t{0:0100}\n"])
+        copy_rows(connection, [f"5\t{0:0400}\n"])
         for column, key in (("id", "PRIMARY KEY"), ("body", "UNIQUE")):
             connection.execute("SAVEPOINT attempt")
             with pytest.raises(psycopg.errors.UniqueViolation, match=rf"Key \({column}\)=\((5|0+)\) is dup"):
                 connection.execute(f"ALTER TABLE notes ADD {key} ({column})")
             connection.execute("ROLLBACK TO attempt")
-        assert connection.execute(f"DELETE FROM notes WHERE id = 5 AND body = '{0:0100}'").rowcount == 1
+        assert connection.execute(f"DELETE FROM notes WHERE id = 5 AND body = '{0:0400}'").rowcount == 1
         connection.execute("CREATE UNIQUE INDEX ON notes (body); ALTER TABLE notes ADD PRIMARY KEY (id)")
         assert connection.execute("INSERT INTO notes VALUES (7) ON CONFLICT DO NOTHING").rowcount == 0
         connection.execute("UPDATE notes SET body = 'changed' WHERE id = 7; PREPARE TRANSACTION 'load'")
@@ -76,8 +76,8 @@ def test_each_statement_is_atomic_when_every_node_is_killed(start_group):
     for run_statement, query, old_value, new_value in steps:
         with (group.connect() as connection, group.connect() as observer,
               concurrent.futures.ThreadPoolExecutor() as executor):
-            # Each statement logs about 14 chunks.
-            kill_index = query_value(observer, "SELECT tallydb_applied_index()") + random.randrange(2, 18)
+            # Each statement logs about 48 chunks, the last of which are compressed.
+            kill_index = query_value(observer, "SELECT tallydb_applied_index()") + random.randrange(2, 54)
             print(f"kill_index={kill_index}")
             result = executor.submit(run_statement, connection)
             while not result.done() and query_value(observer, "SELECT tallydb_applied_index()") < kill_index:
@@ -97,3 +97,15 @@ def test_each_statement_is_atomic_when_every_node_is_killed(start_group):
     run_tallydb("compare", "--dir", group.directory)
     group.stop()
     run_tallydb("verify", "--data-dir", group.nodes[0].data_directory)
+
+
+def test_log_dump_prints_every_row_of_compressed_chunks(start_group):
+    group = start_group(node_count=1)
+    with group.connect() as connection:
+        connection.execute(DEFINITION)
+        copy_rows(connection)
+    group.stop()
+
+    records = run_tallydb("log", "dump", "--data-dir", group.nodes[0].data_directory, "--json").stdout
+
+    assert records.count('{"table":"notes"') == ROW_COUNT

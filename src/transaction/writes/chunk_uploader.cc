@@ -7,7 +7,8 @@
 namespace tallydb {
 namespace {
 
-constexpr size_t kMinimumCompressedSizeBytes = kChunkSizeBytes / 4;
+// A write of at most this many chunks can be applied from them while all other commits wait.
+constexpr int kUncompressedChunkCount = 32;
 constexpr int kCompressionBackoffCount = 15;
 constexpr Duration kMaximumChunkPause = std::chrono::milliseconds(100);
 constexpr int kChunkPauseFactor = 3;
@@ -31,7 +32,8 @@ ChunkUploader::ChunkUploader(const PrimaryState& primary, const Clock& clock, La
       id_(id),
       window_(std::make_shared<Window>()),
       observed_index_(primary.last_sequenced_index.load()),
-      other_commit_time_(clock.GetMonotonicTime()) {}
+      other_commit_time_(clock.GetMonotonicTime()),
+      skipped_chunk_count_(kUncompressedChunkCount) {}
 
 Status ChunkUploader::WaitForChunks(size_t maximum_in_flight_count) {
   for (;; window_->completion.Wait()) {
@@ -51,9 +53,7 @@ void ChunkUploader::YieldToOtherCommits() {
 }
 
 void ChunkUploader::CompressChunk(std::string& mutation_list) {
-  if (primary_.commit_service.GetGroupFormat() < GroupFormat::kVersion2 ||
-      mutation_list.size() < kMinimumCompressedSizeBytes)
-    return;
+  if (primary_.commit_service.GetGroupFormat() < GroupFormat::kVersion2) return;
   if (skipped_chunk_count_ > 0) {
     --skipped_chunk_count_;
     return;

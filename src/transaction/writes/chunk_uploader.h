@@ -31,7 +31,7 @@ class ChunkUploader {
   const std::shared_ptr<Window> window_;  // Shared with the callbacks.
   LogIndex observed_index_;
   MonotonicTime other_commit_time_;
-  int skipped_chunk_count_ = 0;  // Of the next chunks, after an incompressible one.
+  int skipped_chunk_count_;  // The next chunks that are not compressed.
 };
 
 }  // namespace tallydb
