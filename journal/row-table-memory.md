@@ -31,3 +31,13 @@ allocator's classes above 128 bytes are coarser, so the cache also exceeded its 
 | Abseil's table | Not tried: a resize reads every entry, and the clock needs stable positions |
 | Linear probing, with 20 bits of the hash in each pointer | Chosen. The header has 56 bytes |
 | Huge pages for the whole heap | 32 cores, two runs each: `transfer_pipelined` 66 to 70 µs against 71 to 80; `mix` 195 and 199 against 198 and 211. Not adopted: the kernel refills freed parts of huge pages, which the memory budget cannot see |
+
+## Result
+
+Both changes together, on one 8-core machine with 10,000,000 accounts, in three alternating runs of `transfer_pipelined`. Its four event loops
+rarely contend, so this is mostly the cache's gain.
+
+| | Commits/s | SQL threads, µs per commit |
+|---|--:|--:|
+| Before | 57,789; 56,899; 54,337 | 56, 56, 58 |
+| After | 61,288; 57,681; 63,038 | 55, 55, 52 |
