@@ -59,3 +59,26 @@ PostgreSQL's names now give 0A000, and a test compares the lists with a running 
 largest kinds are extreme or rare date, interval and number forms (31), relations that the suite could not create or that `LIKE` did
 not find (17), wrong object kinds such as `LOCK TABLE` of a view (21), internal functions and attribute notation (25), and constants
 that fail earlier than in PostgreSQL (11). Two joins exceeded the 5 s timeout in an unoptimized build.
+
+### Every remaining difference
+
+A later run, after the features in [schema features](schema-features.md), compared 42,640 statements. 23,920 had the same result, 5,636
+failed with 0A000, and 106 failed with another SQLSTATE.
+
+| Different results | Count |
+|---|--:|
+| The text or the estimates of `EXPLAIN` | 407 |
+| Windows and `DISTINCT ON` over ties or unordered rows; row order after a refused `CLUSTER` | 33 |
+| `FORCE ROW LEVEL SECURITY`: the comparison's role is a superuser only in TallyDB | 21 |
+| Cursors after a backward `FETCH` that only PostgreSQL ran | 19 |
+| OIDs, transaction identifiers, `log_cnt`, the list of databases | 15 |
+
+| Accepted only by TallyDB | Count |
+|---|--:|
+| Limits that it lacks: the size of a regular expression, grouping sets of `xid` and `bit`, a partition that a trigger creates | 4 |
+| `ANALYZE` evaluates no index expression; `pg_stats` has no histograms | 3 |
+| Effects of an earlier statement: a failed concurrent build drops its index, and a temporary operator was refused | 2 |
+| Another victim of a serialization conflict; a trigger that changes a row which comes later only in PostgreSQL's scan order | 2 |
+
+Another 19 results order their ties differently. 133 differ only in the OID of a user-defined type, and 6 have `text`, `text[]` or
+`bigint` in place of an internal type.

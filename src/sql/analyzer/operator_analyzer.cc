@@ -5,6 +5,7 @@
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/analyzer/properties.h"
 #include "sql/analyzer/query_analyzer.h"
+#include "sql/analyzer/record_comparison.h"
 #include "sql/analyzer/user_type_coercion.h"
 #include "sql/parser/offloading.h"
 #include "sql/parser/tree_walker.h"

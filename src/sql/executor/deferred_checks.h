@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "sql/catalog/catalog.h"
 #include "sql/evaluator/routine_caller.h"
 #include "sql/executor/deferred_events.h"
 

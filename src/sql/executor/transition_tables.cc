@@ -2,6 +2,8 @@
 
 #include "sql/evaluator/routine_caller.h"
 #include "sql/executor/execution.h"
+#include "sql/parser/parser.h"
+#include "sql/types/row_codec.h"
 #include "sql/types/session_services.h"
 
 namespace tallydb::sql {

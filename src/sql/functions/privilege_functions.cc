@@ -119,6 +119,12 @@ Status TestColumnPrivilege(EvaluationContext& context, Arguments arguments, Valu
   const Catalog& catalog = context.session->GetCatalog();
   const Value& column = arguments.end()[-2];
   ASSIGN_OR_RETURN(const Oid oid, ResolveObjectArgument(catalog, kRegclass, arguments.end()[-3]));
+  if (const SystemTable* table = FindVirtualTable(oid);
+      table != nullptr && column.HasBytes() &&
+      std::ranges::count(table->columns, column.GetBytes(), &VirtualTable::Column::name) == 0)
+    return MakeError(StatusCode::kUndefinedColumn,
+                     "column \"{}\" of relation \"{}\" does not exist", column.GetBytes(),
+                     table->name);
   std::span<const Column> columns;
   result = Value();
   if (const Table* table = catalog.FindTable(oid); table != nullptr && column.HasBytes()) {

@@ -265,7 +265,12 @@ class QueryPlanner {
     // As in PostgreSQL, EXISTS is a semi-join, whose inner side is the FROM clause.
     if (query_.is_existence_test && query_.from != nullptr && !outer_slots_.empty())
       MarkReopened(*query_.from);
-    if (!CanReuseForEqualOuterValues(query_) || !query_.locked_sources.empty())
+    // The match query of a MERGE searches one snapshot for every source row.
+    const bool searches_merge_target = query_.modification &&
+                                       query_.modification->command == CommandKind::kMerge &&
+                                       CanChoosePlanByCost(query_);
+    if (!searches_merge_target &&
+        (!CanReuseForEqualOuterValues(query_) || !query_.locked_sources.empty()))
       outer_slots_.clear();
     ASSIGN_OR_RETURN(node_,
                      query_.is_grouped ? PlanGroupedRows(sources) : PlanUngroupedRows(sources));

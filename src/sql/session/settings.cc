@@ -134,6 +134,12 @@ Status ApplyRowSecuritySetting(SettingAssignment& assignment) {
   return MakeOkStatus();
 }
 
+Status AcceptCost(SettingAssignment& assignment) {
+  if (double cost = 0; absl::SimpleAtod(assignment.text, &cost) && cost >= 0) return MakeOkStatus();
+  return MakeError(StatusCode::kInvalidParameterValue, "invalid value for parameter \"{}\": \"{}\"",
+                   assignment.name, assignment.text);
+}
+
 Status ApplyDefaultReadOnly(SettingAssignment& assignment) {
   RETURN_IF_ERROR(ApplyBoolean(assignment));
   assignment.values.is_read_only_by_default = assignment.text == "on";
@@ -274,7 +280,7 @@ const SettingDefinition kDefinitions[] = {
     {"transform_null_equals", "off", RequireDefaultValue},
     // Drivers and pg_dump scripts set these. They have no effect; docs/sql-sessions.md says why.
     {"check_function_bodies", "on", ApplyBoolean},
-    {"cpu_tuple_cost", "0.01", AcceptAnyValue},
+    {"cpu_tuple_cost", "0.01", AcceptCost},
     {"cursor_tuple_fraction", "0.1", AcceptAnyValue},
     {"deadlock_timeout", "1s", AcceptAnyValue},
     {"default_statistics_target", "100", AcceptAnyValue},
@@ -301,10 +307,10 @@ const SettingDefinition kDefinitions[] = {
     {"max_parallel_maintenance_workers", "0", AcceptAnyValue},
     {"max_parallel_workers_per_gather", "0", AcceptAnyValue},
     {"plan_cache_mode", "auto", AcceptAnyValue},
-    {"random_page_cost", "4", AcceptAnyValue},
+    {"random_page_cost", "4", AcceptCost},
     {"synchronize_seqscans", "on", ApplyBoolean},
     {"row_security", "on", ApplyRowSecuritySetting},
-    {"seq_page_cost", "1", AcceptAnyValue},
+    {"seq_page_cost", "1", AcceptCost},
     {"synchronous_commit", "on", AcceptAnyValue},
     {"temp_buffers", "8MB", AcceptAnyValue},
     {"transaction_deferrable", "off", ApplyBoolean},

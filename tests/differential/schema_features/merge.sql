@@ -33,3 +33,8 @@ SELECT add_event(1), add_event(1), add_event(2), add_event(11);
 SELECT * FROM late_events;
 MERGE INTO events e USING events other ON e.day = other.day + 1 WHEN NOT MATCHED THEN INSERT VALUES (other.day + 1, 0);
 SELECT * FROM events ORDER BY day;
+-- Without an index, the target is hashed.
+CREATE TABLE unindexed AS SELECT id, 'key' || id AS key FROM generate_series(1, 10000) id;
+MERGE INTO unindexed USING generate_series(2, 20000, 2) n ON key = 'key' || n WHEN MATCHED AND n % 4 = 0 THEN DELETE WHEN MATCHED THEN UPDATE SET key = 'key' || n + 2 WHEN NOT MATCHED THEN INSERT VALUES (n, 'key' || n + 2);
+SELECT count(*), sum(id), sum(hashtext(key)) FROM unindexed;
+!MERGE INTO unindexed USING (VALUES (1), (3), (3)) v (n) ON id = n WHEN MATCHED THEN DELETE;
