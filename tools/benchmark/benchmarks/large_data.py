@@ -23,6 +23,7 @@ import threading
 import time
 import urllib.request
 from collections.abc import Callable, Iterator
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -44,6 +45,7 @@ ROWS_PER_INSERT = 10_000
 INSERTS_PER_PROCESS = 20
 # The loaded ledger ids are spread evenly over the range from which the workload draws its ids.
 ID_RANGE = 2**62
+SCAN_COUNT = 32
 ROWS_PER_DELETE = 300_000
 POLL_INTERVAL_SECONDS = 0.01
 SECTOR_SIZE_BYTES = 512
@@ -243,14 +245,15 @@ class Measurement:
                 run_command("psql", "-XAtc", statement, environment=self.server.get_client_variables())
             )
 
-        statements = ["SELECT sum(balance) FROM accounts"] + [
-            f"SELECT count(*) FROM transfers WHERE id BETWEEN {first_id} AND {first_id + ID_RANGE // 8 - 1}"
-            for first_id in range(0, 2**63, ID_RANGE // 8)
-        ]
-        with concurrent.futures.ThreadPoolExecutor(os.cpu_count()) as pool:
-            balance, *row_counts = pool.map(query_integer, statements)
+        def sum_ranges(query: str, end_id: int) -> int:
+            bounds = [0, *range(end_id // SCAN_COUNT, end_id, end_id // SCAN_COUNT), 2**63]
+            queries = [f"{query} WHERE id BETWEEN {begin} AND {end - 1}" for begin, end in pairwise(bounds)]
+            with concurrent.futures.ThreadPoolExecutor(os.cpu_count()) as pool:
+                return sum(pool.map(query_integer, queries))
+
+        balance = sum_ranges("SELECT coalesce(sum(balance), 0) FROM accounts", self.account_count)
         check_equal("the sum of the balances", balance, self.account_count * INITIAL_BALANCE)
-        return sum(row_counts)
+        return sum_ranges("SELECT count(*) FROM transfers", ID_RANGE)
 
     def start_transfers(self, seconds: int, connection_count: int, rate: int) -> subprocess.Popen[str]:
         """Without the ledger check, whose scans would dominate the disk counters."""
