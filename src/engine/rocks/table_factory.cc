@@ -51,8 +51,10 @@ std::unique_ptr<rocksdb::TableFactory> CreateBlockBasedFactory(
                                     : BlockBasedTableOptions::kBinarySearch;
   table.partition_filters = is_partitioned;
   // A Ribbon filter has the same false positives in 30% less memory, and is slower to build.
-  table.filter_policy.reset(is_partitioned ? rocksdb::NewRibbonFilterPolicy(10)
-                                           : rocksdb::NewBloomFilterPolicy(10));
+  const int last_level = rocksdb::AdvancedColumnFamilyOptions().num_levels - 1;
+  table.filter_policy.reset(
+      is_partitioned ? rocksdb::NewRibbonFilterPolicy(10, /*bloom_before_level=*/last_level)
+                     : rocksdb::NewBloomFilterPolicy(10));
   // With its trailer, a partition then fits the allocator's size class of 4 KiB.
   table.metadata_block_size = 4000;
   table.enable_index_compression = false;
