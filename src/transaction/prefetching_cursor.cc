@@ -76,7 +76,7 @@ class PrefetchingCursor final : public EngineCursor {
         sample_(std::move(sample)) {}
   ~PrefetchingCursor() override { CancelSegments(); }
 
-  Result<ReadOutcome> Advance(ReadTier /*tier*/) override {
+  [[gnu::flatten]] Result<ReadOutcome> Advance(ReadTier /*tier*/) override {
     while (row_reader_.IsAtEnd()) [[unlikely]] {
       RETURN_IF_ERROR(error_);
       if (!TakeSegment()) return ReadOutcome::kNotFound;

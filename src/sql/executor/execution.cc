@@ -232,10 +232,8 @@ void Execution::EncodeSlots(std::span<const SlotIndex> slots, std::string& paylo
 }
 
 void Execution::DecodeSlots(std::span<const SlotIndex> slots, std::string_view payload) {
-  for (const SlotIndex slot : slots) {
-    const bool is_valid = ReadRowValue(payload, evaluator_.GetSlot(slot));
-    CHECK(is_valid, "stored row ends before slot {}", slot);
-  }
+  const bool is_valid = DecodeRowAt(payload, slots, evaluator_.GetSlots({}).data());
+  CHECK(is_valid, "stored row has fewer than {} values", slots.size());
 }
 
 Result<bool> Execution::EncodeKey(std::span<const SortKey> keys, std::string& key) {

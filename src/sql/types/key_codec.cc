@@ -272,6 +272,8 @@ Value ReadAscending(ByteReader& reader, TypeId type, Arena& arena, int depth) {
 }  // namespace
 
 void AppendKeyValue(std::string& key, const Value& value, KeyOrder order) {
+  if (IsIntegerType(value.GetType()) && !order.is_descending)
+    return AppendInteger(key, value.GetInteger());
   if (value.IsNull()) {
     key += order.has_nulls_first ? kNullsFirstKeyByte : kNullsLastKeyByte;
     return;

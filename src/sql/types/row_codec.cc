@@ -89,7 +89,7 @@ char* WriteValue(char* output, const Value& value) {
   }
 }
 
-[[gnu::cold]] Status MakeCorruptRowError(size_t row_size_bytes) {
+[[gnu::cold, gnu::noinline]] Status MakeCorruptRowError(size_t row_size_bytes) {
   return MakeError(StatusCode::kDataCorrupted, "malformed row of {} bytes", row_size_bytes);
 }
 
@@ -107,12 +107,20 @@ void AppendRow(std::string& row, std::span<const Value> values) {
   row.erase(output - row.data());
 }
 
-Result<size_t> DecodeRow(std::string_view row, std::span<Value> values) {
+// A call that is not inlined would keep the reader in memory.
+[[gnu::flatten]] Result<size_t> DecodeRow(std::string_view row, std::span<Value> values) {
   ByteReader reader(row);
   size_t count = 0;
   while (count < values.size() && !reader.IsAtEnd()) ReadValue(reader, values[count++]);
   if (reader.HasFailed()) return MakeCorruptRowError(row.size());
   return count;
+}
+
+[[gnu::flatten]] bool DecodeRowAt(std::string_view row, std::span<const int> indexes,
+                                  Value* values) {
+  ByteReader reader(row);
+  for (const int index : indexes) ReadValue(reader, values[index]);
+  return !reader.HasFailed();
 }
 
 Result<std::vector<Value>> DecodeEntireRow(std::string_view row) {

@@ -21,6 +21,10 @@ inline void AppendRowValue(std::string& row, const Value& value) { AppendRow(row
 // views into `row`. Fails with XX001.
 Result<size_t> DecodeRow(std::string_view row, std::span<Value> values);
 
+// Decodes one leading value for each of `indexes` into that element of `values`. Returns false if
+// `row` is shorter or malformed.
+bool DecodeRowAt(std::string_view row, std::span<const int> indexes, Value* values);
+
 // Decodes every value of `row`.
 Result<std::vector<Value>> DecodeEntireRow(std::string_view row);
 
