@@ -26,6 +26,10 @@ So the wait is gone, and with it two acquisitions of one global mutex in every `
 
 The model also shows why coordinators' logs must be discarded after a restore: replaying one commits a payment whose other branch follows the point.
 
+The model restores the records before the marker, but the code restored the marker's whole entry. A decision after the hold can join that commit group,
+and was then restored without its sibling's prepare. Fifty points under load missed it; pausing two replicas keeps the group open and reproduces it.
+The point is now the preceding index. Holding until the marker is published would also work, but would delay decisions by one more commit.
+
 ## 60 groups
 
 [The manual](../docs/fleet.md#payments-across-groups) has the figures. A point raises the p99 of decisions by 6 to 10 ms, and that of other commits by 2 to 5 ms;

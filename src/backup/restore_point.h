@@ -1,7 +1,7 @@
 #pragma once
 
 // A named restore point is one row of kGroupStateKeyspace, which is written twice: as the marker,
-// and with the marker's index once the markers of all groups have committed.
+// and with the index before the marker's entry once the markers of all groups have committed.
 
 #include <span>
 #include <string>
@@ -13,13 +13,13 @@ namespace tallydb::backup {
 
 // Fails unless `name` has 1 to 100 bytes.
 Result<std::string> MakeRestorePointKey(std::string_view name);
-// `marker_index` is zero in the marker.
-std::string EncodeRestorePoint(uint64_t attempt_id, LogIndex marker_index);
+// `point_index` is zero in the marker.
+std::string EncodeRestorePoint(uint64_t attempt_id, LogIndex point_index);
 
 // Adds a file to `archive` for each restore point that `entries` declare valid.
 Status ArchiveRestorePoints(const Repository& archive, std::span<const LogEntry> entries,
                             NodeId writer_id);
-// Returns the index of the marker of a valid, archived restore point.
+// Returns the last index of a valid, archived restore point.
 Result<LogIndex> FindRestorePoint(const Repository& archive, std::string_view name);
 // Returns the index of each valid point, by name.
 Result<std::map<std::string, LogIndex>> ListRestorePoints(const Repository& archive);

@@ -232,9 +232,16 @@ Status ReconcilePayments(const FleetOptions& options) {
   PrintFleetOutput(options, output, rows);
   const auto opposite_count =
       std::ranges::count(payments, PaymentState::kOppositeDecisions, &PaymentReport::state);
-  if (opposite_count == 0) return MakeOkStatus();
-  return MakeError(StatusCode::kObjectNotInPrerequisiteState, "{} payments have opposite decisions",
-                   opposite_count);
+  if (opposite_count > 0) {
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "{} payments have opposite decisions", opposite_count);
+  }
+  const auto open_count = std::ranges::count_if(
+      payments, [](const PaymentReport& payment) { return !payment.applied_decision; });
+  if (open_count == 0 || !reconciliation.rolls_back_branches) return MakeOkStatus();
+  return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                   "{} payments stay prepared, so a total over the groups can be wrong", open_count)
+      .WithHint("Repeat the command with another --match or a higher --maximum-age-seconds.");
 }
 
 FleetOptions& BindFleetCommand(CLI::App& command, Status (*run)(const FleetOptions&)) {
@@ -288,7 +295,9 @@ void RegisterFleetCommand(CLI::App& app) {
 
   CLI::App& reconcile =
       *fleet.add_subcommand("reconcile", "Match the prepares and outcomes of all groups");
-  reconcile.footer("The exit code is 1 if a payment has opposite decisions.");
+  reconcile.footer(
+      "The exit code is 1 if a payment has opposite decisions, or if --after-restore leaves it "
+      "prepared.");
   FleetOptions& options = BindFleetCommand(reconcile, ReconcilePayments);
   reconcile
       .add_option("--match", options.matching_rule,

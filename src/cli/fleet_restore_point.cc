@@ -12,15 +12,15 @@ Result<std::vector<uint64_t>> CreateFleetRestorePoint(const Topology& topology,
                                                       Duration timeout) {
   ASSIGN_OR_RETURN(const auto primaries, ConnectToPrimaries(topology, timeout));
   const uint64_t attempt_id = ToInteger(GenerateNodeId());
-  std::vector<uint64_t> marker_indexes(primaries.size());
+  std::vector<uint64_t> point_indexes(primaries.size());
   const auto run_step = [&](RestorePointStep step) {
     return RunForEachGroup(topology, [&](size_t index) -> Status {
       const GroupPrimary& primary = *primaries[index];
-      const RestorePointRequest request{step, name, attempt_id, hold_ms, marker_indexes[index]};
+      const RestorePointRequest request{step, name, attempt_id, hold_ms, point_indexes[index]};
       ASSIGN_OR_RETURN(
           const IndexMessage entry,
           primary.client.Call(primary.report.peer_address, kRestorePointMethod, request, timeout));
-      if (step == RestorePointStep::kMark) marker_indexes[index] = entry.index;
+      if (step == RestorePointStep::kMark) point_indexes[index] = entry.index;
       return MakeOkStatus();
     });
   };
@@ -31,7 +31,7 @@ Result<std::vector<uint64_t>> CreateFleetRestorePoint(const Topology& topology,
   Status status = run_step(RestorePointStep::kMark);
   if (status.IsOk()) status = run_step(RestorePointStep::kValidate);
   if (!status.IsOk()) return std::move(status).WithHint("Repeat the command with another name.");
-  return marker_indexes;
+  return point_indexes;
 }
 
 }  // namespace tallydb::cli

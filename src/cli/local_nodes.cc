@@ -18,6 +18,7 @@
 #include "cli/admin_client.h"
 #include "cli/client_environment.h"
 #include "cli/ownership.h"
+#include "cli/repository_creation.h"
 #include "cli/systemd_units.h"
 #include "server/node_directory.h"
 #include "server/pid_file.h"
@@ -152,6 +153,7 @@ Status FoundLocalNodes(const GroupSpec& group, BootstrapMode mode) {
       return CreateNodeDirectory(node.data_directory, MakeNodeSettings(group, node), credentials,
                                  bootstrap);
     }));
+    RETURN_IF_ERROR(CreateNodeArchive(node.data_directory));
   }
   return MakeOkStatus();
 }

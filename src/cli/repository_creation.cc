@@ -2,6 +2,7 @@
 
 #include "backup/repository.h"
 #include "cli/ownership.h"
+#include "cli/repository_options.h"
 #include "server/node_directory.h"
 
 namespace tallydb::cli {
@@ -26,6 +27,20 @@ Status CreateNodeArchive(const std::string& data_directory) {
       !status.IsOk()) {
     fmt::print(stderr, "The log is not archived until `tallydb repository create` succeeds: {}\n",
                status.GetMessage());
+  }
+  return MakeOkStatus();
+}
+
+Status WarnIfArchiveIsMissing(const std::string& data_directory) {
+  ASSIGN_OR_RETURN(const NodeConfig config, LoadNodeConfig(data_directory));
+  if (config.log_archive_directory.empty()) return MakeOkStatus();
+  const auto archive = OpenRepository(JoinPath(data_directory, config.log_archive_directory),
+                                      config.GetRepositoryKeyPath(data_directory));
+  if (!archive.IsOk()) {
+    fmt::print(stderr,
+               "The node purges no log until its archive is mounted, or created with `tallydb "
+               "repository create`: {}\n",
+               archive.GetStatus().GetMessage());
   }
   return MakeOkStatus();
 }

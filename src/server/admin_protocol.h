@@ -75,10 +75,10 @@ struct RestorePointRequest {
   std::string name;
   uint64_t attempt_id = 0;
   int64_t hold_ms = 0;
-  uint64_t marker_index = 0;  // Only for kValidate.
+  uint64_t point_index = 0;  // Only for kValidate.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RestorePointRequest, step, name, attempt_id,
-                                                hold_ms, marker_index)
+                                                hold_ms, point_index)
 
 struct PasswordRequest {
   std::string role;

@@ -24,7 +24,7 @@ Result<LogIndex> SequencePointRow(PrimaryState& primary, const std::string& key,
   std::string mutation_list;
   AppendMutation(mutation_list,
                  {MutationType::kPut, key,
-                  backup::EncodeRestorePoint(request.attempt_id, LogIndex{request.marker_index})});
+                  backup::EncodeRestorePoint(request.attempt_id, LogIndex{request.point_index})});
   return primary.Sequence({.mutation_list = mutation_list});
 }
 
@@ -54,7 +54,8 @@ Result<LogIndex> RunRestorePointStep(const TransactionManager& manager,
   }
   RETURN_IF_ERROR(index.GetStatus());
   RETURN_IF_ERROR(primary->WaitForPublication(*index));
-  return *index;
+  // A restore replays whole entries, and a decision after the hold can join the marker's entry.
+  return *index - 1;
 }
 
 }  // namespace tallydb

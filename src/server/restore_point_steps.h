@@ -5,8 +5,8 @@
 
 namespace tallydb {
 
-// Runs one step of `fleet restore-point` on the primary. Returns the index of the entry that it has
-// committed, if any. Blocks.
+// Runs one step of `fleet restore-point` on the primary. The step kMark returns the index
+// of the point. Blocks.
 Result<LogIndex> RunRestorePointStep(const TransactionManager& manager,
                                      const RestorePointRequest& request);
 

@@ -3,19 +3,22 @@
 import contextlib
 import itertools
 import json
+import os
 import random
 import shutil
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import psycopg
 import pytest
 
-from operations.node_service import stop_server
+from operations.node_service import read_pid, stop_server
 from operations.runbooks import run_runbook
 from support.clock_offsets import ClockOffsets
 from support.commands import run_tallydb
+from support.http_endpoints import fetch_metrics
 from support.ports import PortBlock
 from support.replica_group import HOST, query_value
 from support.waiting import wait_until
@@ -25,14 +28,15 @@ MACHINES = {"a": "127.0.0.1", "b": "127.0.0.2", "c": "127.0.0.3"}
 
 
 class Fleet:
-    def __init__(self, directory, machines):
+    def __init__(self, directory, machines, **settings):
         self.repositories = directory / "repositories"
         self.repositories.mkdir(parents=True)
         self.clocks = {}  # The ClockOffsets of some machines.
         self.directory, self.machines, self.ports = directory, machines, PortBlock()
         self.topology_path = directory / "fleet.toml"
         lines = ['data_directory = "data"', 'secrets_directory = "secrets"',
-                 "settings = { memory_budget_mb = 128, log_segment_size_mb = 4 }", "[machines]",
+                 "[settings]", "memory_budget_mb = 128", "log_segment_size_mb = 4",
+                 *(f"{name} = {value}" for name, value in settings.items()), "[machines]",
                  *(f'{machine} = "{MACHINES[machine]}"' for machine in machines), "[groups]",
                  *(f'{name} = {{ port = {self.get_port(name)}, machines = {json.dumps(machines)},'
                    f' settings = {{ log_archive_directory = "{self.repositories / name}" }} }}'
@@ -60,8 +64,7 @@ class Fleet:
         for machine in self.machines:
             self.start(machine, "--create")
         for name in GROUP_NAMES:
-            run_tallydb("repository", "create", "--data-dir", self.directory / "data" / f"{name}@a",
-                        "--repository", self.repositories / name)
+            assert (self.repositories / name / "group").exists()
             self.execute(name, "CREATE TABLE IF NOT EXISTS accounts (id text PRIMARY KEY, balance int)")
 
     def start(self, machine, *arguments):
@@ -99,6 +102,17 @@ class Fleet:
 
         wait_until(try_statement, statement, ignored_errors=psycopg.OperationalError)
 
+    def get_metric(self, name, metric_name):
+        """Of the node on machine a."""
+        return fetch_metrics(SimpleNamespace(sql_port=self.get_port(name)))[f"tallydb_{metric_name}"]
+
+    @contextlib.contextmanager
+    def wait_for_record(self, name):
+        """Waits until the primary on machine a has sequenced a record since the start of the block."""
+        record_count = self.get_metric(name, "commit_records_total")
+        yield
+        wait_until(lambda: self.get_metric(name, "commit_records_total") > record_count, "a sequenced record")
+
     def reconcile(self, *arguments):
         """Returns the exit code, and the state and action of each payment by its first gid."""
         result = self.run("reconcile", "--json", *arguments, check=False)
@@ -109,6 +123,18 @@ class Fleet:
 
 def make_prepare(gid, amount=0):
     return f"BEGIN; INSERT INTO accounts VALUES ('{gid}', {amount}); PREPARE TRANSACTION '{gid}'"
+
+
+@contextlib.contextmanager
+def restore_fleet(fleet, directory, point):
+    with Fleet(directory, ["a"]) as restored:
+        shutil.copytree(fleet.directory / "secrets", directory / "secrets")
+        for name in GROUP_NAMES:
+            run_runbook(restored, "Restore a fleet", directory / "data" / f"{name}@a", 2,
+                        REPOSITORY=fleet.repositories / name, POINT=point, GROUP=name, HOST=HOST,
+                        PORT=restored.get_port(name))
+        run_runbook(restored, "Restore a fleet", directory, 3, MATCH="gid")
+        yield restored
 
 
 def run_payments(fleet, gids, committed_gids, is_stopping):
@@ -162,14 +188,7 @@ def test_restored_fleet_has_no_half_applied_payment(tmp_path, round_count):
     newest_point = run_runbook(fleet, "Restore a fleet", tmp_path, 1, REPOSITORIES=fleet.repositories)
     assert json.loads(newest_point) == list(gids_by_point)[-1]
     for number, (point, earlier_gids) in enumerate(gids_by_point.items()):
-        with Fleet(tmp_path / f"restored-{number}", ["a"]) as restored:
-            shutil.copytree(fleet.directory / "secrets", restored.directory / "secrets")
-            for name in GROUP_NAMES:
-                run_runbook(restored, "Restore a fleet", restored.directory / "data" / f"{name}@a", 2,
-                            REPOSITORY=fleet.repositories / name, POINT=point, GROUP=name, HOST=HOST,
-                            PORT=restored.get_port(name))
-            run_runbook(restored, "Restore a fleet", tmp_path, 3, MATCH="gid")
-
+        with restore_fleet(fleet, tmp_path / f"restored-{number}", point) as restored:
             assert sum(map(int, run_runbook(restored, "Total over several groups", tmp_path).split())) == 0
             payments = []
             for name in GROUP_NAMES:
@@ -179,6 +198,37 @@ def test_restored_fleet_has_no_half_applied_payment(tmp_path, round_count):
                     assert query_value(connection, "SELECT count(*) FROM pg_prepared_xacts") == 0
                     payments.append(set(query_value(connection, "SELECT array_agg(id) FROM accounts")))
             assert payments[0] == payments[1] >= earlier_gids
+
+
+def test_point_excludes_a_decision_in_the_commit_group_of_its_marker(tmp_path):
+    with (Fleet(tmp_path / "live", list(MACHINES), election_timeout_ms=10_000) as fleet,
+          contextlib.ExitStack() as connections, ThreadPoolExecutor(20) as executor):
+        fleet.create()
+        nodes = fleet.directory / "data"
+        for name in GROUP_NAMES:
+            run_tallydb("promote", "--data-dir", nodes / f"{name}@a")
+            run_tallydb("backup", "--data-dir", nodes / f"{name}@a",
+                        "--repository", fleet.repositories / name)
+        fleet.execute("wallets", make_prepare("p", -5))
+        coordinator, *writers = [connections.enter_context(fleet.connect("wallets")) for _ in range(17)]
+        with contextlib.ExitStack() as paused_replicas:
+            for machine in "bc":
+                pid = read_pid(nodes / f"wallets@{machine}")
+                os.kill(pid, signal.SIGSTOP)
+                paused_replicas.callback(os.kill, pid, signal.SIGCONT)
+            # With eight entries in flight, all further records join one commit group.
+            for number, writer in enumerate(writers):
+                with fleet.wait_for_record("wallets"):
+                    executor.submit(writer.execute, f"INSERT INTO accounts VALUES ('{number}', 0)")
+            with fleet.wait_for_record("wallets"), fleet.wait_for_record("merchants"):
+                point = executor.submit(fleet.run, "restore-point", "--name", "point", "--hold-ms", 60_000)
+            fleet.execute("merchants", make_prepare("p", 5))
+            with fleet.wait_for_record("wallets"):
+                executor.submit(coordinator.execute, "COMMIT PREPARED 'p'")
+        point.result()
+
+    with restore_fleet(fleet, tmp_path / "restored", "point") as restored:
+        assert run_runbook(restored, "Total over several groups", tmp_path).split() == ["0"]
 
 
 def test_decision_during_an_expired_hold_invalidates_the_point(tmp_path):
@@ -232,7 +282,7 @@ def test_xa_matching_does_not_decide_other_gids(tmp_path):
         for gid in ("pay_eu_1", "pay_eu_2"):
             fleet.execute("wallets", make_prepare(gid))
         fleet.execute("wallets", "COMMIT PREPARED 'pay_eu_1'")
-        assert fleet.reconcile("--match", "xa", "--after-restore") == (0, {"pay_eu_2": ("undecided", "none")})
+        assert fleet.reconcile("--match", "xa", "--after-restore") == (1, {"pay_eu_2": ("undecided", "none")})
 
 
 def test_rollback_of_another_role_is_no_opposite_decision(tmp_path):

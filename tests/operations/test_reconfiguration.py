@@ -129,6 +129,13 @@ def test_node_that_is_created_while_its_group_is_down_waits_for_the_settings(
     assert (settings["memory_budget_mb"], settings["lock_timeout"]) == (200, "4s")
 
 
+def test_joining_node_reports_a_missing_archive(start_group, work_directory, base_port):
+    group = start_group(1, log_archive_directory="archive")
+    result = run_tallydb("init", "--data-dir", work_directory / "joiner", "--port", base_port, "--join",
+                         f"{HOST}:{group.base_port + 10}", "--credentials", group.directory / "group.pem")
+    assert "tallydb repository create" in result.stderr
+
+
 def test_preferred_primary_regains_its_role(start_group):
     group = start_group(3, election_timeout_ms=300)
     preferred = group.get_replicas()[0]
