@@ -90,6 +90,11 @@ Table files are not compressed again: their large levels already use LZ4, and a 
 |---|---|
 | Download, verify, then encrypt with an external tool | Needs 2 TB of plaintext scratch space. Not built |
 | RocksDB's encrypted environment | Does not cover the archive, nor the files that the engine reads itself. Not built |
-| A `FileSystem` with AES-256-CTR and a key for each file | Chosen. Random access keeps resumed downloads and hard links working |
+| A `FileSystem` with AES-256-CTR and a key for each file | Built first. Random access keeps resumed downloads and hard links working. But nothing was authenticated, and descriptions and restore points were plaintext |
+| The same with one HMAC for each file | A read of a file's last 4 KiB would need all of it. Not built |
+| The same with AES-256-GCM in segments of 64 KiB | Chosen; the tags add 0.024%. A `File` has no close operation, so each append encrypts the last segment again. Its size is part of the nonce, which therefore never repeats for another plaintext |
+
+A file's key covers its group and its name, because a fleet can share one key, and a restore to a time trusts the times in names. Without state
+outside the repository, the deletion of its newest files cannot be detected.
 
 The engine cannot open such a backup, so `verify` checks each file's checksum, only a restore checks the structure, and `log dump` needs a node for the table names.

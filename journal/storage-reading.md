@@ -82,3 +82,29 @@ Unchecked: a gid such as `2027_01_15` looks like an XA id. A role's rollback sti
 Three fault tests had been corrected. `!IsJoint()` is stricter. `StartLoadOnEqualMachines` keeps its assertions, and excludes slow
 processes and the hold-down, where the expected result differs. The hour of stalls had lost all overlapping pauses; a new test has
 those that keep a majority.
+
+## Operations and the last repair changes
+
+A reading of the log discard, the recheck of damaged files, restore points, reconciliation, repositories, reader credentials, reloads and
+diagnosis. The first pass had five findings, one of them a wrong answer. The second, on the runbooks' failure cases, had one.
+
+| Shortcut | Precondition | Without it | Now |
+|---|---|---|---|
+| A restore point is its marker's entry | No later record shares that entry | **A restored fleet had a debit without its credit** | [The preceding index](fleet-restore.md#the-model) |
+| Checksums protect an encrypted repository | Nobody modifies it deliberately | Descriptions, restore points and names were unprotected. Only read | [AES-GCM](backup.md#encryption) |
+| Lock views show keys to a role with `SELECT` | No row security | They showed other tenants' keys. Only read | NULL |
+| A reader can register a backup | Its index exists, and paths are few | A future index suppressed the gap alert, and the registry had no bound. Only read | Both are checked |
+| Only commands create an archive | Each founding command does | A new fleet neither archived nor purged before its first backup, and `init --join` was silent | Created; a warning |
+| `reconcile --after-restore` exits with 0 | It has decided every payment | Old or unmatched prepares stayed, and so were missing from a total | Exit code 1 |
+
+| Shortcut or retained state | Why it is safe |
+|---|---|
+| Two nodes ask to discard their logs at once | A node without a pipeline or with lost entries refuses, so two of four logs remain |
+| A refuted report reopens an old engine | A restart of the log discards the engine first, and recovery checks the durable point |
+| A reader's certificate is checked once per handshake | Peers use no session tickets |
+| Two attempts use one point name | The steps of a node run on one thread, which waits for the marker's publication |
+
+Unchecked: corrupted logs on two voters, with an old disk on a third and a lagging fourth, can lose a commit. Export ids are consecutive, so a
+modified reader program could cancel another client's seed or backup, and nothing limits its open snapshots or exports.
+
+The fault tests' log comparison ignores `resume_token`. It is as strict as before: the field is new, and only `--follow` prints it.

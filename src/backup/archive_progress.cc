@@ -18,12 +18,13 @@ Status WriteArchiveProgress(const Repository& repository, NodeId node_id,
   AppendBigEndian<int64_t>(payload, progress.confirmed_time.time_since_epoch().count());
   AppendVarint(payload, ToInteger(progress.diverged_index));
   const std::string name = fmt::format("node-{}{}", node_id, kProgressSuffix);
-  return WriteStateFile(GetPosixFileSystem(), JoinPath(repository.GetArchivePath(), name),
-                        kProgressFormatVersion, payload);
+  return WriteStateFile(repository.GetKey().GetFileSystem(),
+                        JoinPath(repository.GetArchivePath(), name), kProgressFormatVersion,
+                        payload);
 }
 
 Result<std::vector<ArchiveProgress>> ListArchiveProgress(const Repository& repository) {
-  FileSystem& file_system = GetPosixFileSystem();
+  FileSystem& file_system = repository.GetKey().GetFileSystem();
   ASSIGN_OR_RETURN(const auto names, ListIfPresent(file_system, repository.GetArchivePath()));
   std::vector<ArchiveProgress> records;
   for (const std::string& name : names) {

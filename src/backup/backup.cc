@@ -160,7 +160,9 @@ class BackupRun {
       const FileFingerprint fingerprint{file.size_bytes, file.tail_checksum};
       report_.description.engine_files[file.name] = fingerprint;
       const auto reusable = reusable_paths.find(fingerprint);
-      const bool is_reused = reusable != reusable_paths.end();
+      // An encrypted file is valid only under its own name.
+      const bool is_reused =
+          reusable != reusable_paths.end() && reusable->second.ends_with("/" + file.name);
       if (is_reused) link_sources[file.name] = reusable->second;
       (is_reused ? report_.reused_bytes : report_.copied_bytes) += file.size_bytes;
       return is_reused;

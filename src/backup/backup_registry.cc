@@ -1,5 +1,6 @@
 #include "backup/backup_registry.h"
 
+#include <climits>
 #include <thread>
 
 #include "base/format_version.h"
@@ -10,6 +11,7 @@ namespace tallydb::backup {
 namespace {
 
 constexpr uint8_t kRegistryFormatVersion = 1;
+constexpr size_t kMaximumRepositoryCount = 1000;
 constexpr Duration kRegistrationPollInterval = std::chrono::milliseconds(5);
 
 // A restored group has the rows of its origin, but another id.
@@ -19,8 +21,27 @@ std::string MakeRegistryPrefix(const std::string& group_id) {
 
 }  // namespace
 
+Status CheckRegistration(const std::map<std::string, LogIndex>& registered_backups,
+                         LogIndex commit_index, const std::string& repository_path,
+                         LogIndex end_index) {
+  if (end_index > commit_index) {
+    return MakeError(StatusCode::kInvalidParameterValue,
+                     "the backup ends at index {}, but the log is committed up to {}", end_index,
+                     commit_index);
+  }
+  if (repository_path.size() < PATH_MAX && (registered_backups.size() < kMaximumRepositoryCount ||
+                                            registered_backups.contains(repository_path)))
+    return MakeOkStatus();
+  return MakeError(StatusCode::kProgramLimitExceeded,
+                   "a group records at most {} repositories, with paths below {} bytes",
+                   kMaximumRepositoryCount, PATH_MAX);
+}
+
 Status RegisterBackup(CommitNode& node, const std::string& group_id,
                       const std::string& repository_path, LogIndex end_index) {
+  ASSIGN_OR_RETURN(const auto backups, ListRegisteredBackups(node, group_id));
+  RETURN_IF_ERROR(
+      CheckRegistration(backups, node.GetStatus().commit_index, repository_path, end_index));
   std::string value = {kRegistryFormatVersion};
   AppendVarint(value, ToInteger(end_index));
   std::string mutation_list;

@@ -14,15 +14,19 @@ class RepositoryKey {
   RepositoryKey() = default;
   // The file has 64 hexadecimal digits. An empty `path` gives no key.
   static Result<RepositoryKey> Load(const std::string& path);
+  // Returns the same key, with a file system that accepts no file of another group.
+  RepositoryKey BindToGroup(const std::string& group_id) const;
 
   bool IsEmpty() const { return fingerprint_.empty(); }
   // Identifies the key without revealing it.
   const std::string& GetFingerprint() const { return fingerprint_; }
-  // The POSIX file system, with the content of each file encrypted. No byte may be overwritten.
+  // The POSIX file system, with each file encrypted, and authenticated together with its name.
+  // Files are append-only, and a rename may only remove the suffix ".tmp" or ".partial".
   // Lives as long as any copy of the key.
   FileSystem& GetFileSystem() const { return file_system_ ? *file_system_ : GetPosixFileSystem(); }
 
  private:
+  std::string secret_;
   std::string fingerprint_;
   std::shared_ptr<FileSystem> file_system_;
 };

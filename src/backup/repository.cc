@@ -36,8 +36,8 @@ Status CreateGroupFile(const std::string& directory, const std::string& content)
   return file_system.SyncDirectory(directory);
 }
 
-Status WriteDescriptionFile(const std::string& path, const BackupDescription& description,
-                            GroupFormat format) {
+Status WriteDescriptionFile(FileSystem& file_system, const std::string& path,
+                            const BackupDescription& description, GroupFormat format) {
   std::string payload;
   AppendVarint(payload, ToInteger(description.checkpoint_index));
   AppendVarint(payload, ToInteger(description.end_position.epoch));
@@ -52,7 +52,7 @@ Status WriteDescriptionFile(const std::string& path, const BackupDescription& de
     AppendVarint(payload, fingerprint.size_bytes);
     AppendBigEndian(payload, fingerprint.tail_checksum);
   }
-  return WriteStateFile(GetPosixFileSystem(), path, ToInteger(format), payload);
+  return WriteStateFile(file_system, path, ToInteger(format), payload);
 }
 
 }  // namespace
@@ -68,18 +68,19 @@ LogIndex BackupDirectory::GetEndIndex() const {
 
 Status BackupDirectory::WriteDescription(const BackupDescription& description) const {
   if (description.group_format < GroupFormat::kVersion2) {
-    RETURN_IF_ERROR(WriteDescriptionFile(JoinPath(path, kFullDescriptionFileName), description,
+    RETURN_IF_ERROR(WriteDescriptionFile(key.GetFileSystem(),
+                                         JoinPath(path, kFullDescriptionFileName), description,
                                          GroupFormat::kVersion2));
   }
-  return WriteDescriptionFile(JoinPath(path, kDescriptionFileName), description,
-                              description.group_format);
+  return WriteDescriptionFile(key.GetFileSystem(), JoinPath(path, kDescriptionFileName),
+                              description, description.group_format);
 }
 
 Result<BackupDescription> BackupDirectory::ReadDescription() const {
   std::string file_path = JoinPath(path, kFullDescriptionFileName);
   ASSIGN_OR_RETURN(const bool has_full_description, GetPosixFileSystem().HasPath(file_path));
   if (!has_full_description) file_path = JoinPath(path, kDescriptionFileName);
-  ASSIGN_OR_RETURN(const std::string content, ReadWholeFile(GetPosixFileSystem(), file_path));
+  ASSIGN_OR_RETURN(const std::string content, ReadWholeFile(key.GetFileSystem(), file_path));
   ASSIGN_OR_RETURN(const auto payload, DecodeState(file_path, kLatestBackupFormatVersion, content));
   ByteReader reader(payload);
   BackupDescription description{
@@ -97,8 +98,11 @@ Result<BackupDescription> BackupDirectory::ReadDescription() const {
     if (name.find('/') != std::string::npos) reader.MarkFailed();
     description.engine_files[name] = {reader.ReadVarint(), reader.ReadBigEndian<uint64_t>()};
   }
-  if (!reader.HasFailed()) return description;
-  return MakeError(StatusCode::kDataCorrupted, "{} is malformed", file_path);
+  if (reader.HasFailed())
+    return MakeError(StatusCode::kDataCorrupted, "{} is malformed", file_path);
+  if (description.end_position.index == GetEndIndex()) return description;
+  return MakeError(StatusCode::kDataCorrupted, "backup {} was renamed: it ends at index {}", path,
+                   description.end_position.index);
 }
 
 Result<Repository> Repository::OpenExisting(const std::string& path, const RepositoryKey& key) {
@@ -108,7 +112,8 @@ Result<Repository> Repository::OpenExisting(const std::string& path, const Repos
   if (!content)
     return MakeError(StatusCode::kUndefinedFile, "\"{}\" is not a backup repository", path);
   const std::string group_id = content->substr(0, kGroupIdSizeBytes);
-  if (*content == group_id + key.GetFingerprint()) return Repository(path, group_id, key);
+  if (*content == group_id + key.GetFingerprint())
+    return Repository(path, group_id, key.BindToGroup(group_id));
   return MakeError(StatusCode::kInvalidParameterValue, "repository \"{}\" {}", path,
                    key.IsEmpty()
                        ? "is encrypted: it needs --key-file, or repository_key_file on a node"

@@ -22,14 +22,14 @@ std::string MakePointFilePrefix(std::string_view name) {
   return absl::BytesToHexString(std::string(name)) + "-";
 }
 
-Result<LogIndex> DecodeMarkerIndex(std::string_view value) {
+Result<LogIndex> DecodePointIndex(std::string_view value) {
   ByteReader reader(value);
   RETURN_IF_ERROR(CheckFormatVersion("restore point", reader.ReadBigEndian<uint8_t>(),
                                      kRestorePointFormatVersion));
   return LogIndex{reader.ReadVarint()};
 }
 
-// Returns the marker index of each file whose name starts with `prefix`.
+// Returns the point index of each file whose name starts with `prefix`.
 Result<std::map<std::string, LogIndex>> ReadPointFiles(const Repository& archive,
                                                        std::string_view prefix) {
   const std::string directory = GetRestorePointsPath(archive);
@@ -38,10 +38,10 @@ Result<std::map<std::string, LogIndex>> ReadPointFiles(const Repository& archive
   for (const std::string& file_name : file_names) {
     if (!file_name.starts_with(prefix) || !file_name.ends_with(".point")) continue;
     ASSIGN_OR_RETURN(const auto value,
-                     ReadStateFile(GetPosixFileSystem(), JoinPath(directory, file_name),
+                     ReadStateFile(archive.GetKey().GetFileSystem(), JoinPath(directory, file_name),
                                    kRestorePointFormatVersion));
     if (!value) continue;
-    ASSIGN_OR_RETURN(indexes[file_name], DecodeMarkerIndex(*value));
+    ASSIGN_OR_RETURN(indexes[file_name], DecodePointIndex(*value));
   }
   return indexes;
 }
@@ -55,9 +55,9 @@ Result<std::string> MakeRestorePointKey(std::string_view name) {
                    "the name of a restore point needs 1 to {} bytes", kMaximumPointNameSizeBytes);
 }
 
-std::string EncodeRestorePoint(uint64_t attempt_id, LogIndex marker_index) {
+std::string EncodeRestorePoint(uint64_t attempt_id, LogIndex point_index) {
   std::string value = {kRestorePointFormatVersion};
-  AppendVarint(value, ToInteger(marker_index));
+  AppendVarint(value, ToInteger(point_index));
   AppendBigEndian(value, attempt_id);
   return value;
 }
@@ -69,13 +69,13 @@ Status ArchiveRestorePoints(const Repository& archive, std::span<const LogEntry>
     ByteReader reader(record.mutation_list);
     const std::optional<Mutation> row = ReadMutation(reader);
     if (!row || !row->key.starts_with(prefix)) return MakeOkStatus();
-    ASSIGN_OR_RETURN(const LogIndex marker_index, DecodeMarkerIndex(row->value));
-    if (marker_index == LogIndex{}) return MakeOkStatus();
+    ASSIGN_OR_RETURN(const LogIndex point_index, DecodePointIndex(row->value));
+    if (point_index == LogIndex{}) return MakeOkStatus();
     const std::string directory = GetRestorePointsPath(archive);
     const std::string name =
         fmt::format("{}{}.point", MakePointFilePrefix(row->key.substr(prefix.size())), writer_id);
     RETURN_IF_ERROR(CreateDurableDirectory(GetPosixFileSystem(), directory));
-    return WriteStateFile(GetPosixFileSystem(), JoinPath(directory, name),
+    return WriteStateFile(archive.GetKey().GetFileSystem(), JoinPath(directory, name),
                           kRestorePointFormatVersion, row->value);
   };
   for (const LogEntry& entry : entries) RETURN_IF_ERROR(VisitRecords(entry, archive_point));
@@ -92,8 +92,8 @@ Result<std::map<std::string, LogIndex>> ListRestorePoints(const Repository& arch
 
 Status RemoveRestorePointsBefore(const Repository& archive, LogIndex index) {
   ASSIGN_OR_RETURN(const auto files, ReadPointFiles(archive, ""));
-  for (const auto& [file_name, marker_index] : files) {
-    if (marker_index < index)
+  for (const auto& [file_name, point_index] : files) {
+    if (point_index < index)
       RETURN_IF_ERROR(
           GetPosixFileSystem().Remove(JoinPath(GetRestorePointsPath(archive), file_name)));
   }

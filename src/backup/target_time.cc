@@ -32,6 +32,20 @@ Result<TimeSplit> SplitAtTime(const EntryFiles& files, WallTime target_time) {
   return split;
 }
 
+// `split` comes from the names of files, which only a read authenticates.
+Status AuthenticateSplit(EntryFiles files, const TimeSplit& split, WallTime target_time) {
+  for (const LogIndex index : {split.last_earlier_index, split.first_later_index}) {
+    if (index == LogIndex{}) continue;
+    ASSIGN_OR_RETURN(const auto entries, files.ReadEntries(index, kUnknownChecksum));
+    if (entries.empty() ||
+        (entries.front().GetTime() > target_time) != (index == split.first_later_index)) {
+      return MakeError(StatusCode::kDataCorrupted,
+                       "the name of an archive file has a wrong time for entry {}", index);
+    }
+  }
+  return MakeOkStatus();
+}
+
 // The entries before a backup can have been removed from the archive, with a step of the clock.
 Status AddBackupTimes(const Repository& repository, WallTime target_time, TimeSplit& split) {
   ASSIGN_OR_RETURN(const std::vector<BackupDirectory> backups, repository.ListBackups());
@@ -83,6 +97,8 @@ Result<LogIndex> FindIdleEnd(const Repository& archive, const TimeSplit& split,
 Result<LogIndex> ResolveTargetTime(const Repository& repository, const Repository& archive,
                                    WallTime target_time) {
   ASSIGN_OR_RETURN(TimeSplit split, SplitAtTime(archive.GetArchive(), target_time));
+  if (!archive.GetKey().IsEmpty())
+    RETURN_IF_ERROR(AuthenticateSplit(archive.GetArchive(), split, target_time));
   RETURN_IF_ERROR(AddBackupTimes(repository, target_time, split));
   const LogIndex earlier_index = split.last_earlier_index;
   const LogIndex later_index = split.first_later_index;

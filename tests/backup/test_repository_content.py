@@ -2,6 +2,7 @@
 
 import json
 import secrets
+import shutil
 
 from support.commands import run_tallydb
 from support.replica_group import query_value
@@ -74,4 +75,37 @@ def test_encrypted_repository_needs_its_key_and_has_no_plaintext(start_archiving
     verification = ["repository", "verify", "--repository", repository, *key_option]
     run_tallydb(*verification)
     invert_middle_byte(next(repository.glob("backups/*/engine/*.sst")))
-    assert "checksum mismatch" in run_tallydb(*verification, check=False).stderr
+    assert "authentication of" in run_tallydb(*verification, check=False).stderr
+
+
+def test_encrypted_repository_refuses_modified_renamed_and_foreign_files(
+        start_archiving_group, start_group, repository, tmp_path):
+    key_path = tmp_path / "key"
+    key_path.write_text(secrets.token_hex(32))
+    key_option = ["--key-file", key_path]
+    group = start_archiving_group(repository_key_file=key_path)
+    create_backup(start_group(1).nodes[0], tmp_path / "foreign", *key_option)
+    with group.connect() as connection:
+        commit_event(connection, 1)
+        create_backup(group.nodes[0], repository, *key_option)
+        for number in (2, 3):
+            wait_until_archived(repository, commit_event(connection, number))
+        target_time = query_value(connection, "SELECT now()::text")
+    group.stop()
+
+    backup, = repository.glob("backups/0*")
+    for path in [path for path in backup.rglob("*") if path.is_file()]:
+        invert_middle_byte(path)
+        assert f"authentication of {path}" in get_restore_error(group, repository, *key_option)
+        invert_middle_byte(path)
+
+    _, _, path = list_archive_files(repository)[-1]
+    path.rename(path.with_name(f"{path.name.rsplit('_', 2)[0]}_{2**53}_{2**53}.entries"))
+    assert "authentication of" in get_restore_error(group, repository, *key_option, "--to-time", target_time)
+
+    backup = backup.rename(backup.with_name(f"{10**6:014}"))
+    assert "was renamed" in get_restore_error(group, repository, *key_option)
+
+    shutil.rmtree(backup)
+    shutil.move(next(tmp_path.glob("foreign/backups/0*")), backup.parent)
+    assert "description failed" in get_restore_error(group, repository, *key_option)

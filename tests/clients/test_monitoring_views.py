@@ -93,6 +93,24 @@ def test_lock_wait_shows_its_key_only_to_a_role_that_can_read_the_table(single_n
             assert deletion.result().rowcount == 1
 
 
+def test_lock_views_hide_keys_from_a_role_under_row_security(single_node_group):
+    with single_node_group.connect() as owner, single_node_group.connect() as waiter:
+        owner.execute("""
+            CREATE USER tenant PASSWORD 'secret'; CREATE TABLE tokens (number text PRIMARY KEY);
+            ALTER TABLE tokens ENABLE ROW LEVEL SECURITY; GRANT SELECT ON tokens TO tenant;
+            INSERT INTO tokens VALUES ('4111')""")
+        owner.execute("BEGIN; DELETE FROM tokens; PREPARE TRANSACTION 'token-1'")
+        query = "SELECT key FROM tallydb_lock_{} WHERE relation = 'tokens' AND key IS NOT NULL"
+        with (single_node_group.connect(user="tenant", password="secret") as tenant,
+              ThreadPoolExecutor() as executor):
+            deletion = executor.submit(waiter.execute, "DELETE FROM tokens")
+            wait_until(lambda: fetch_rows(owner, query.format("waits")), "a lock wait")
+            assert fetch_rows(tenant, query.format("waits")) == []
+            owner.execute("ROLLBACK PREPARED 'token-1'")
+            deletion.result()
+            assert fetch_rows(tenant, query.format("contention")) == []
+
+
 def test_prepare_of_a_dropped_role_does_not_fail_a_recovery_scan(single_node_group):
     with single_node_group.connect() as connection:
         connection.execute("CREATE USER teller PASSWORD 'secret'")

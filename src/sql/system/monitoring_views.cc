@@ -106,11 +106,12 @@ std::string FormatKey(std::string_view key) {
   return fmt::format("({})", fmt::join(texts, ", "));
 }
 
-// A key consists of column values, so it needs the SELECT privilege. `table` can be null.
+// A key consists of column values, so it needs the SELECT privilege on all rows. `table` can be
+// null.
 bool CanReadKeys(RowWriter& writer, const Table* table) {
   const Catalog& catalog = writer.GetCurrentCatalog();
   const Role* role = catalog.FindRole(writer.GetContext().session->GetUserName());
-  return table != nullptr && role != nullptr &&
+  return table != nullptr && role != nullptr && !catalog.AppliesPolicies(role->id, *table) &&
          (catalog.GetPrivileges(role->id, table->access) & kPrivilegeSelect) != 0;
 }
 
