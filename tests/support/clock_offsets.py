@@ -13,7 +13,9 @@ class ClockOffsets:
         self.offset_count = offset_count
         self._path = directory / "clock-offsets"
         self._path.write_bytes(bytes(8 * offset_count))
-        self.environment = {**os.environ, "LD_PRELOAD": str(BUILD_DIRECTORY / "libclock_offset.so"),
+        # The dynamic loader ignores a missing library.
+        library_path = (BUILD_DIRECTORY / "libclock_offset.so").resolve(strict=True)
+        self.environment = {**os.environ, "LD_PRELOAD": str(library_path),
                             "CLOCK_OFFSET_PATH": str(self._path), "ASAN_OPTIONS": "verify_asan_link_order=0"}
 
     def set_offsets(self, offsets_seconds):
