@@ -86,7 +86,8 @@ those that keep a majority.
 ## Operations and the last repair changes
 
 A reading of the log discard, the recheck of damaged files, restore points, reconciliation, repositories, reader credentials, reloads and
-diagnosis. The first pass had five findings, one of them a wrong answer. The second, on the runbooks' failure cases, had one.
+diagnosis. The first pass had five findings, one of them a wrong answer. The second, on the runbooks' failure cases, had one. The third ran the
+commands of the 0.1.0 manual, and found that a new member lacked an archive inside its own directory.
 
 | Shortcut | Precondition | Without it | Now |
 |---|---|---|---|

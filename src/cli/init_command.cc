@@ -82,6 +82,7 @@ Status InitializeNode(const InitOptions& options) {
   const Status status = InheritGroupSettings(options.data_directory);
   if (status.GetCode() != StatusCode::kConnectionFailure) RETURN_IF_ERROR(status);
   fmt::print("Created a node that joins the group when `tallydb server` starts it.\n");
+  RETURN_IF_ERROR(CreateArchiveIfInsideNode(options.data_directory));
   return WarnIfArchiveIsMissing(options.data_directory);
 }
 

@@ -173,6 +173,7 @@ Result<std::vector<StartedNode>> StartLocalNodes(const GroupSpec& group, bool pr
         return CreateNodeDirectory(node.data_directory, MakeNodeSettings(group, node), credentials,
                                    /*bootstrap=*/std::nullopt);
       }));
+      RETURN_IF_ERROR(CreateArchiveIfInsideNode(node.data_directory));
     }
     if (prefers_systemd && HasSystemdUnit(node)) {
       RETURN_IF_ERROR(StartSystemdUnit(node));

@@ -31,6 +31,13 @@ Status CreateNodeArchive(const std::string& data_directory) {
   return MakeOkStatus();
 }
 
+Status CreateArchiveIfInsideNode(const std::string& data_directory) {
+  ASSIGN_OR_RETURN(const NodeConfig config, LoadNodeConfig(data_directory));
+  const std::string& path = config.log_archive_directory;
+  if (path.starts_with('/') || path.find("..") != std::string::npos) return MakeOkStatus();
+  return CreateNodeArchive(data_directory);
+}
+
 Status WarnIfArchiveIsMissing(const std::string& data_directory) {
   ASSIGN_OR_RETURN(const NodeConfig config, LoadNodeConfig(data_directory));
   if (config.log_archive_directory.empty()) return MakeOkStatus();

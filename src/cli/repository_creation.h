@@ -14,6 +14,9 @@ Status CreateRepository(const std::string& path, const std::string& group_id,
 // that setting. Call it only if the group cannot have archived to that path yet.
 Status CreateNodeArchive(const std::string& data_directory);
 
+// For a new member: creates its archive if that is inside `data_directory`, and so is new too.
+Status CreateArchiveIfInsideNode(const std::string& data_directory);
+
 // Prints a warning if the node in `data_directory` has a log_archive_directory that it cannot use.
 Status WarnIfArchiveIsMissing(const std::string& data_directory);
 

@@ -129,11 +129,15 @@ def test_node_that_is_created_while_its_group_is_down_waits_for_the_settings(
     assert (settings["memory_budget_mb"], settings["lock_timeout"]) == (200, "4s")
 
 
-def test_joining_node_reports_a_missing_archive(start_group, work_directory, base_port):
-    group = start_group(1, log_archive_directory="archive")
-    result = run_tallydb("init", "--data-dir", work_directory / "joiner", "--port", base_port, "--join",
+@pytest.mark.parametrize("path, is_created", [("archive", True), ("../archive", False)])
+def test_joiner_creates_or_reports_its_archive(start_group, work_directory, base_port, path, is_created):
+    group = start_group(1, log_archive_directory=path)
+    directory = work_directory / "machine" / "nodes" / "joiner"
+    directory.mkdir(parents=True)
+    result = run_tallydb("init", "--data-dir", directory, "--port", base_port, "--join",
                          f"{HOST}:{group.base_port + 10}", "--credentials", group.directory / "group.pem")
-    assert "tallydb repository create" in result.stderr
+    assert (directory / path / "group").exists() == is_created
+    assert ("tallydb repository create" in result.stderr) != is_created
 
 
 def test_preferred_primary_regains_its_role(start_group):
