@@ -531,12 +531,16 @@ TEST_F(RocksFaultTest, DeletesTheFilesOfADroppedKeyspaceAfterItsLastSnapshotWith
     MutationBuffer drop;
     drop.DropKeyspace(kTable);
     ASSERT_OK(engine_->Write(LogIndex{151}, drop.GetMutations()));
-    if (reopens) ASSERT_OK(engine_->Sync());
+    if (reopens) {
+      ASSERT_OK(engine_->Sync());
+    }
     std::this_thread::sleep_for(std::chrono::milliseconds(300));
     EXPECT_TRUE(GetValueOrAbort(ScanRows(*snapshot)) == ReplayInModel(150));
 
     Overwrite(path, 10, "damage");
-    if (reopens) ASSERT_OK(Open());
+    if (reopens) {
+      ASSERT_OK(Open());
+    }
     snapshot.reset();
     EXPECT_TRUE(WaitUntil([&] { return !std::filesystem::exists(path); }));
     EXPECT_OK(engine_->GetBackgroundError());
