@@ -143,6 +143,27 @@ def test_unique_build_checks_the_rows_of_an_earlier_writer(single_node_group, co
         assert_index_matches_table(connection)
 
 
+def test_stale_entry_of_an_unfinished_index_refuses_no_key(single_node_group, connection):
+    with (concurrent.futures.ThreadPoolExecutor() as executor, single_node_group.connect() as writer,
+          single_node_group.connect() as blocker):
+        blocker.execute("BEGIN; LOCK entries IN ROW EXCLUSIVE MODE")
+        writer.execute("BEGIN; DELETE FROM entries WHERE id = 1;"
+                       "UPDATE entries SET code = -code WHERE id IN (2, 3)")
+        build = executor.submit(connection.execute,
+                                "CREATE UNIQUE INDEX CONCURRENTLY by_code ON entries (code)")
+        wait_for_lock_waiter(writer)
+        writer.execute("COMMIT")
+
+        writer.execute("INSERT INTO entries VALUES (-1, 1), (-2, 2);"
+                       "UPDATE entries SET code = 3 WHERE id = 3")
+        with pytest.raises(psycopg.errors.UniqueViolation, match=r"\(code\)=\(4\)"):
+            writer.execute("INSERT INTO entries VALUES (-4, 4)")
+
+        blocker.execute("COMMIT")
+        build.result()
+    assert_index_matches_table(connection)
+
+
 @pytest.mark.parametrize("command", ["DROP", "REINDEX"])
 def test_open_cursor_keeps_its_index_without_an_exclusive_lock(single_node_group, connection, command):
     connection.execute("CREATE UNIQUE INDEX by_code ON entries (code)")

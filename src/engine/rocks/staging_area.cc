@@ -24,14 +24,16 @@ constexpr std::string_view kRecordSuffix = ".files";
 constexpr uint64_t kMaximumVerifiedSizeBytes = 32 << 20;
 
 // Writes ascending mutations to table files that each hold one keyspace, so that a file overlaps
-// no more of the database than it must.
+// no more of the database than it must. The system keyspaces share one, which goes to level 0
+// anyway.
 class TableSequenceWriter {
  public:
   TableSequenceWriter(std::string path_prefix, const rocksdb::Options& options)
       : path_prefix_(std::move(path_prefix)), options_(options) {}
 
   Status Append(const Mutation& mutation) {
-    const KeyspaceId keyspace = GetKeyspace(mutation.key);
+    KeyspaceId keyspace = GetKeyspace(mutation.key);
+    if (keyspace < kFirstUserKeyspace) keyspace = kEngineMetadataKeyspace;
     if (!table_ || keyspace != keyspace_ || table_->FileSize() >= options_.target_file_size_base) {
       RETURN_IF_ERROR(Finish());
       keyspace_ = keyspace;

@@ -40,7 +40,7 @@ class Client:
         self._program_directory = program_directory
         self.connection = self.connect()
 
-    def connect(self) -> psycopg.Connection:
+    def connect(self) -> psycopg.Connection[tuple[object, ...]]:
         return psycopg.connect(
             " ".join(
                 f"{'dbname' if name == 'PGDATABASE' else name[2:].lower()}={value}"
