@@ -45,7 +45,8 @@ class LoadRun {
   using WorkerCondition = bool (Worker::*)() const;
 
   void CreateWorkers(int64_t merchant_count) {
-    const int default_thread_count = static_cast<int>(std::thread::hardware_concurrency() + 3) / 4;
+    const int default_thread_count =
+        std::max(static_cast<int>(std::thread::hardware_concurrency()) / 3, 1);
     const int thread_count =
         std::min(options_.thread_count > 0 ? options_.thread_count : default_thread_count,
                  options_.connection_count);

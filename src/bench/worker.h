@@ -48,7 +48,9 @@ class Worker {
   std::mutex statistics_mutex_;
   Statistics statistics_;
 
-  EventLoop loop_{"bench-worker"};
+  // On loopback, the server would pay for each wakeup of this thread (journal/cpu-budget.md).
+  static constexpr Duration kBusyPollDuration = std::chrono::microseconds(100);
+  EventLoop loop_{"bench-worker", kBusyPollDuration};
 };
 
 }  // namespace tallydb::bench

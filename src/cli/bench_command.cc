@@ -74,7 +74,7 @@ void AddWorkloadOptions(CLI::App& command, bench::BenchmarkOptions& options) {
                    "Skip the ledger check, for use beside other clients");
   command.add_option("--connections", options.connection_count, "Concurrent connections")
       ->check(CLI::Range(1, 1'000'000));
-  command.add_option("--threads", options.thread_count, "0: a quarter of the cores")
+  command.add_option("--threads", options.thread_count, "0: a third of the cores")
       ->check(CLI::Range(0, 1024));
   command.add_option("--rate", options.rate_per_second, "Transfers per second; 0: closed loop")
       ->check(CLI::Range(0.0, 1e9));
