@@ -78,3 +78,25 @@ def test_listener_that_does_not_read_is_disconnected_and_delays_nobody(start_gro
             listener.execute("SELECT pg_sleep(30)")
         with pytest.raises(psycopg.errors.ProgramLimitExceeded):
             writer.execute(notify, [100_000])
+
+
+def test_idle_listener_is_disconnected_when_its_node_stops_being_the_primary(start_group):
+    group = start_group()
+    with group.connect() as listener:
+        listener.execute("LISTEN jobs")
+        for node in group.get_replicas():
+            node.kill()
+
+        assert select.select([listener], [], [], DEFAULT_TIMEOUT_SECONDS)[0]
+        with pytest.raises(psycopg.OperationalError):
+            listener.execute("SELECT 1")
+
+
+def test_payload_outside_the_client_encoding_disconnects_the_listener(module_group):
+    with module_group.connect(client_encoding="LATIN1") as listener, module_group.connect() as writer:
+        listener.execute("LISTEN prices")
+        writer.execute("NOTIFY prices, '5 €'")
+
+        with pytest.raises(psycopg.OperationalError):
+            for _ in range(3):
+                assert receive_payloads(listener) == []

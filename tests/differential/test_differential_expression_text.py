@@ -71,3 +71,17 @@ def test_expression_text(servers):
                     "WHERE constraint_schema = 'public'")
     servers.execute("DROP TABLE items; DROP TYPE mood, cents; DROP FUNCTION fee, pass")
     servers.assert_no_differences(minimum_success_count=len(CONDITIONS) + len(DEFAULTS) + 4)
+
+
+def test_printed_expression_keeps_its_value(single_node_group):
+    with single_node_group.connect() as connection:
+        for expression in ["'(1,)'::two_numbers IS DISTINCT FROM NULL",
+                           "NULL IS NOT DISTINCT FROM '(,)'::two_numbers",
+                           "extract('day FROM now()) + extract(day' FROM NULL::date)"]:
+            connection.execute("BEGIN; CREATE TYPE two_numbers AS (a int, b int);"
+                               f"CREATE TABLE printed (a text DEFAULT {expression})")
+            text, = connection.execute("SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef "
+                                       "WHERE adrelid = 'printed'::regclass").fetchone()
+            actual, expected = connection.execute(f"SELECT {text}, {expression}").fetchone()
+            assert actual == expected, text
+            connection.execute("ROLLBACK")

@@ -151,6 +151,13 @@ def test_settings_of_text_forms(servers):
     servers.assert_no_differences(minimum_success_count=60)
 
 
+def test_boundary_arguments(servers):
+    servers.compare("""SELECT n, exponent, power(('1e' || n)::numeric, exponent)
+        FROM generate_series(-30, 30) n, unnest('{0.5, -0.5, 0.25, 1.5, 0.1}'::numeric[]) exponent""")
+    servers.compare("SELECT '4294967295'::xid = -1, to_regclass('1259'), to_regrole('10'), to_regclass('-')")
+    servers.assert_no_differences(minimum_success_count=2)
+
+
 def test_unaccent_and_trigrams(servers):
     servers.compare("SELECT 'a'::text % 'b'")
     servers.execute("CREATE EXTENSION unaccent; CREATE EXTENSION pg_trgm")

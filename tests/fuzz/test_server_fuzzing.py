@@ -10,6 +10,7 @@ import psycopg
 import pytest
 
 from differential.message_sequences import MessageSequenceGenerator
+from fuzz.builtin_calls import SETUP, generate_calls
 from fuzz.frame_relay import FrameRelay
 from fuzz.statement_mutator import StatementMutator
 from support.paths import REPOSITORY_DIRECTORY
@@ -86,6 +87,17 @@ def test_mutated_statements(node, seed):
                     if client.run_query("ROLLBACK TO before_mutation").sqlstate:
                         client.run_query("ROLLBACK; BEGIN")
     assert success_count > 100
+
+
+def test_builtin_calls_with_boundary_values(node, seed):
+    success_count = 0
+    with node.connect() as connection, ProtocolClient(node) as client:
+        connection.execute(f"SET statement_timeout = 0; {SETUP}")
+        for call in generate_calls(connection, Random(seed), count_per_signature=10):
+            reply = client.run_query(f"SELECT {call} LIMIT 20")
+            check_reply(reply, call)
+            success_count += reply.sqlstate is None
+    assert success_count > 5000
 
 
 def test_concurrent_message_sequences(node, seed):

@@ -84,3 +84,40 @@ def test_failover_keeps_prepared_definitions_and_an_unfinished_index(start_group
         connection.execute("REINDEX INDEX unfinished")
         with pytest.raises(psycopg.errors.UniqueViolation):
             connection.execute("INSERT INTO t VALUES (2, 2)")
+
+
+UNIQUE_INDEX = "CREATE UNIQUE INDEX first_index ON parent (a, b)"
+# By name: the initial indexes, the first transaction, and the statement that waits for it.
+PARTITION_CHANGES = {
+    "attached_index": ("CREATE UNIQUE INDEX ON child (a, b)", "CREATE INDEX ON child (b)", UNIQUE_INDEX),
+    "attached_twice": ("CREATE UNIQUE INDEX ON child (a, b)", UNIQUE_INDEX,
+                       "CREATE UNIQUE INDEX second_index ON parent (a, b); DROP INDEX second_index"),
+    "inherited_index": ("", f"{UNIQUE_INDEX}; DELETE FROM child", "CREATE INDEX ON parent (b)"),
+    "trigger": ("", "CREATE INDEX ON child (b)",
+                "CREATE TRIGGER t BEFORE INSERT ON parent FOR EACH ROW EXECUTE FUNCTION reject_row()"),
+}
+
+
+@pytest.mark.parametrize("name", PARTITION_CHANGES)
+def test_index_creation_reverts_no_concurrent_change_of_a_partition(single_node_group, name):
+    indexes, change, statement = PARTITION_CHANGES[name]
+    options = f"-c search_path=partition_{name}"
+    with (concurrent.futures.ThreadPoolExecutor() as executor,
+          single_node_group.connect(options=options) as second,
+          single_node_group.connect(options=options) as first):
+        first.execute(f"""CREATE SCHEMA partition_{name};
+            CREATE TABLE parent (a int, b int) PARTITION BY RANGE (a);
+            CREATE TABLE child PARTITION OF parent DEFAULT; {indexes};
+            CREATE FUNCTION reject_row() RETURNS trigger LANGUAGE plpgsql
+                AS 'BEGIN RAISE unique_violation; END'""")
+        first.execute(f"BEGIN; {change}")
+        result = executor.submit(second.execute, statement)
+        wait_until(lambda: result.done() or query_value(first, "SELECT bool_or(NOT granted) FROM pg_locks"),
+                   "the statement waits or completes")
+        first.execute("COMMIT")
+        result.result()
+
+        assert query_value(first, """SELECT count(*) FROM pg_index WHERE indrelid = 'parent'::regclass
+            AND indexrelid NOT IN (SELECT inhparent FROM pg_inherits)""") == 0
+        with pytest.raises(psycopg.errors.UniqueViolation):
+            first.execute("INSERT INTO child VALUES (1, 1), (1, 1)")

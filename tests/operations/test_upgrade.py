@@ -3,10 +3,12 @@
 import contextlib
 import json
 import os
+from random import Random
 
 import psycopg
 import pytest
 
+from fuzz.builtin_calls import generate_calls
 from support.benchmark_process import BenchmarkProcess
 from support.commands import run_command, run_tallydb
 from support.paths import BUILD_DIRECTORY, REPOSITORY_DIRECTORY, TALLYDB_EXECUTABLE
@@ -26,6 +28,8 @@ VERSION_2_OBJECTS = [
     "TABLE u (a text DEFAULT substring('a', 'a', '#'))", "TEMP TABLE u (a int)",
     "TABLE u (a int UNIQUE DEFERRABLE)", "TABLE u (a jsonb); CREATE INDEX ON u USING gin (a)",
     "TABLE u (a int); ALTER TABLE u ENABLE ROW LEVEL SECURITY", "TABLE u (); CREATE POLICY p ON u",
+    "TABLE u (a int[] CHECK (a[1:2] IS NULL))", "TABLE u (a int DEFAULT B'1'::int)",
+    "TABLE u (a text DEFAULT LOCALTIME)",
     "MATERIALIZED VIEW v AS SELECT 1", "AGGREGATE g(jsonb) (sfunc = jsonb_concat, stype = jsonb)"]
 
 
@@ -258,3 +262,46 @@ def test_outdated_unique_index_admits_no_duplicate(old_executable, tmp_path, is_
                 connection.execute(f"REINDEX TABLE CONCURRENTLY {table}")
                 with pytest.raises(psycopg.errors.UniqueViolation):
                     connection.execute(insertion)
+
+
+def test_old_release_accepts_every_expression_stored_before_the_finalization(old_executable, tmp_path):
+    def is_accepted(connection, call):
+        result = connection.pgconn.exec_(f"BEGIN; CREATE TABLE t (a text DEFAULT ({call})::text)".encode())
+        connection.execute("ROLLBACK")
+        return result.status == psycopg.pq.ExecStatus.COMMAND_OK
+
+    with contextlib.closing(ReplicaGroup(tmp_path / "group")) as group:
+        start_nodes(group, old_executable)
+        group.stop()
+        start_nodes(group, TALLYDB_EXECUTABLE)
+        with group.connect() as connection:
+            calls = [call for call in generate_calls(connection, Random(0), 2)
+                     if is_accepted(connection, call)]
+        assert len(calls) > 800
+        group.stop()
+        start_nodes(group, old_executable)
+        with group.connect() as connection:
+            rejected_calls = [call for call in calls if not is_accepted(connection, call)]
+        assert not rejected_calls, "\n".join(rejected_calls)
+
+
+@pytest.mark.parametrize("column_type, text, setting", [
+    ("interval", "1 day", "IntervalStyle = iso_8601"), ("float8", "1.25", "extra_float_digits = -14")])
+def test_partial_index_of_the_old_release_ignores_output_settings(old_executable, tmp_path, column_type, text,
+                                                                  setting):
+    predicate = f"value::text = '{text}'"
+    with contextlib.closing(ReplicaGroup(tmp_path / "group")) as group:
+        start_nodes(group, old_executable)
+        with group.connect() as connection:
+            connection.execute(f"""CREATE TABLE t (code int, value {column_type});
+                CREATE UNIQUE INDEX ON t (code) WHERE {predicate}; INSERT INTO t VALUES (1, '{text}')""")
+        group.stop()
+        start_nodes(group, TALLYDB_EXECUTABLE)
+
+        with group.connect() as connection:
+            connection.execute(f"SET {setting}")
+            assert query_value(connection, f"SELECT count(*) FROM t WHERE code = 1 AND {predicate}") == 0
+            for statement in ("REINDEX TABLE t", f"DELETE FROM t; INSERT INTO t VALUES (1, '{text}')"):
+                with pytest.raises(psycopg.errors.UniqueViolation):
+                    connection.execute("INSERT INTO t TABLE t")
+                connection.execute(statement)

@@ -251,7 +251,10 @@ struct IndexExpressions {
   ExpressionList keys;  // Parallel to Index::columns if one of them is an expression, else empty.
   bool calls_routine = false;  // If so, they need a session, and run as the role `owner_id`.
   ObjectId owner_id = kNoObjectId;
-  bool needs_verification = false;  // A unique index for which HasOutdatedEntries holds.
+  // The predicate converts an interval or a float to text, which release 0.1.0 allowed. Writers use
+  // the default IntervalStyle and extra_float_digits, and no plan reads the index.
+  bool depends_on_text_styles = false;
+  bool needs_verification = false;  // A unique index whose entries can differ from this release's.
 };
 
 // The compiled constraints of a table that a statement writes.

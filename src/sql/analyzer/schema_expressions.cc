@@ -10,6 +10,29 @@
 namespace tallydb::sql {
 namespace {
 
+// Complements FindVersion2Name, which does not know the types. Returns an empty string if release
+// 0.1.0 has every type and overload of `statement`.
+std::string FindVersion2TypeOrOverload(const AnalyzedStatement& statement) {
+  using enum TypeId;
+  for (const Expression& node : statement.expressions) {
+    if (GetElementType(node.type.id) > kRecord) return "type " + FormatType(node.type);
+    if (node.arguments.empty()) continue;
+    const TypeId first = node.arguments.front()->type.id;
+    const TypeId last = node.arguments.back()->type.id;
+    if (node.type.id == kBool && first == kXid && GetElementType(last) == kInt4)
+      return "a comparison of xid and integer";
+    if ((node.name == "to_char" && (first == kInterval || IsFloatType(first))) ||
+        (node.name.ends_with("_privilege") && node.arguments.size() == 3 && first == kOid) ||
+        (node.name == "pg_has_role" && (first == kOid || node.arguments[1]->type.id == kOid)) ||
+        (node.name == "pg_get_viewdef" && (first == kText || last == kInt4)) ||
+        (node.name == "isfinite" && first == kInterval) ||
+        (node.name == "shobj_description" && node.arguments.size() == 1) ||
+        (node.name == "substring" && node.arguments.size() == 3 && last == kText))
+      return fmt::format("this form of {}", node.name);
+  }
+  return "";
+}
+
 // `table` is null for the default of `column`, and `column` is null for a condition on `table`.
 Result<SchemaExpressionProperties> AnalyzeSchemaExpression(const ParseNode& node,
                                                            std::string_view clause_name,
@@ -45,6 +68,7 @@ Result<SchemaExpressionProperties> AnalyzeSchemaExpression(const ParseNode& node
                    : column != nullptr
                        ? builder.CoerceToColumn(*value, *column)
                        : builder.CoerceArgument(*value, TypeId::kBool, clause_name));
+  bindings.version2_feature = FindVersion2TypeOrOverload(statement);
   std::set<int> column_indexes;
   VisitSlots(*converted, [&](SlotIndex slot) { column_indexes.insert(slot); });
   return SchemaExpressionProperties{converted->volatility,
@@ -172,10 +196,6 @@ Result<SchemaExpressionProperties> AnalyzeTriggerCondition(const ParseNode& expr
       return Status(StatusCode::kInvalidObjectDefinition,
                     "BEFORE trigger's WHEN condition cannot reference NEW generated columns");
     }
-    if (!is_old && trigger.is_before && table.columns[slot - group.new_slots.begin].is_generated)
-      return Status(StatusCode::kInvalidObjectDefinition,
-                    "BEFORE trigger's WHEN condition cannot reference NEW generated columns");
-
     const TriggerEvent event_without_row = is_old ? TriggerEvent::kInsert : TriggerEvent::kDelete;
     if (trigger.is_row_level && !trigger.HasEvent(event_without_row)) continue;
     return MakeError(StatusCode::kInvalidObjectDefinition,

@@ -33,10 +33,14 @@ bool IsTrigramOperator(std::string_view name, const ResolvedFunction& function) 
   return (name == "%" || name == "<->") && function.argument_types[0] == TypeId::kText;
 }
 
-Status CheckHasTrigramExtension(const Catalog& catalog, std::string_view operator_name) {
+Status CheckHasTrigramExtension(const Catalog& catalog, std::string_view operator_name,
+                                std::span<const TypeId> operand_types) {
   if (std::ranges::any_of(catalog.GetExtensions(),
                           [](const auto& entry) { return entry.second->name == "pg_trgm"; }))
     return {};
+  if (operand_types[0] == TypeId::kUnknown && operand_types[1] == TypeId::kUnknown)
+    return MakeError(StatusCode::kAmbiguousFunction, "operator unknown {} unknown is not unique",
+                     operator_name);
   return MakeError(StatusCode::kUndefinedFunction,
                    "operator text {} text needs the extension pg_trgm", operator_name);
 }
@@ -293,11 +297,14 @@ Result<Expression*> StatementBuilder::MakeParameter(int number) {
 Result<Expression*> StatementBuilder::MakeOperator(std::string_view name, ExpressionList operands) {
   ASSIGN_OR_RETURN(const ResolvedFunction function, ResolveOperator(name, GetTypeIds(operands)));
   if (IsTrigramOperator(name, function))
-    RETURN_IF_ERROR(CheckHasTrigramExtension(GetCatalog(), name));
+    RETURN_IF_ERROR(CheckHasTrigramExtension(GetCatalog(), name, GetTypeIds(operands)));
   // A stored expression has no text. Release 0.1.0 accepted such comparisons in it.
   if (!text_.empty()) RETURN_IF_ERROR(CheckArrayComparison(name, operands));
   const Comparison comparison = FindComparison(name);
-  if (comparison == Comparison::kNone) return MakeCall(name, function, std::move(operands));
+  // CompareValues would not convert a negative integer to an xid.
+  if (comparison == Comparison::kNone ||
+      (function.argument_types[0] == TypeId::kXid && function.argument_types[1] == TypeId::kInt4))
+    return MakeCall(name, function, std::move(operands));
   RETURN_IF_ERROR(CoerceArguments(function, operands));
   ASSIGN_OR_RETURN(operands[0], GuardRecordComparison(*this, operands[0], operands[1]));
   return Add({.kind = ExpressionKind::kCompare,

@@ -152,6 +152,14 @@ Status AnalyzeParentTrigger(StatementBuilder& builder, ReferentialTrigger& trigg
   return {};
 }
 
+bool DependsOnTextStyles(const Expression& node) {
+  return IsStringType(GetElementType(node.type.id)) && node.volatility != Volatility::kImmutable &&
+         std::ranges::any_of(node.arguments, [](const Expression* argument) {
+           const TypeId type = GetElementType(argument->type.id);
+           return type == TypeId::kInterval || IsFloatType(type);
+         });
+}
+
 }  // namespace
 
 // A trigger is registered before its queries are built, which ends cycles of cascading actions.
@@ -220,8 +228,12 @@ Result<IndexExpressions> AnalyzeIndexExpressions(StatementBuilder& builder, cons
       .calls_routine = !ListIndexRoutines(builder.GetCatalog(), index).empty(),
       .owner_id = table.access.owner_id};
   if (!index.predicate.empty()) {
+    const auto& nodes = builder.GetStatement().expressions;
+    const auto earlier_node_count = std::ssize(nodes);
     ASSIGN_OR_RETURN(expressions.predicate,
                      AnalyzeStoredCondition(builder, index.predicate, table, row_slots));
+    expressions.depends_on_text_styles =
+        std::any_of(nodes.begin() + earlier_node_count, nodes.end(), DependsOnTextStyles);
   }
   if (!index.HasExpression()) return expressions;
   for (const IndexColumn& column : index.columns) {
@@ -281,7 +293,10 @@ Result<const WriteRules*> GetWriteRules(StatementBuilder& builder, const Table& 
                                     : Collation::kImplicitC);
     ASSIGN_OR_RETURN(rules.indexes.emplace_back(),
                      AnalyzeIndexExpressions(builder, table, index, rules.row_slots));
-    rules.indexes.back().needs_verification = index.is_unique && HasOutdatedEntries(index);
+    rules.indexes.back().needs_verification =
+        index.is_unique &&
+        (HasOutdatedEntries(index) ||
+         (rules.indexes.back().depends_on_text_styles && !index.has_version2_entries));
   }
   for (int index = 0; index < std::ssize(table.columns); ++index) {
     const Column& column = table.columns[index];

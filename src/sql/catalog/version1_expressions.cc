@@ -94,13 +94,9 @@ bool IsVersion2Node(const ParseNode& node) {
     return node.a_const->val_case == PG_QUERY__A__CONST__VAL_BSVAL;
   if (node.node_case != PG_QUERY__NODE__NODE_FUNC_CALL) return false;
   const PgQuery__FuncCall& call = *node.func_call;
-  const bool has_escape_argument = call.n_args == 3 &&
-                                   call.args[2]->node_case == PG_QUERY__NODE__NODE_A_CONST &&
-                                   call.args[2]->a_const->val_case == PG_QUERY__A__CONST__VAL_SVAL;
   return !ContainsLastName(kVersion1FunctionNames, PARSE_LIST(call, funcname)) ||
-         CanCallVersion2Overload(call) ||
-         contains_kind(PARSE_LIST(call, args), PG_QUERY__NODE__NODE_ROW_EXPR) ||
-         (has_escape_argument && CanBePatternSubstring(call));
+         call.func_variadic || CanCallVersion2Overload(call) ||
+         contains_kind(PARSE_LIST(call, args), PG_QUERY__NODE__NODE_ROW_EXPR);
 }
 
 bool HasChangedResult(const ParseNode& node) {
@@ -128,6 +124,8 @@ std::string FindVersion2Name(const ParseNode& expression) {
       RunInlineIf(false, [&] { return FindParseNode(expression, IsVersion2Node); });
   if (node == nullptr) return "";
   if (node->node_case == PG_QUERY__NODE__NODE_A_INDIRECTION) return "a field selection";
+  if (node->node_case == PG_QUERY__NODE__NODE_A_INDICES) return "an array slice";
+  if (node->node_case == PG_QUERY__NODE__NODE_A_CONST) return "a bit string";
   const ParseNodeList parts = node->node_case == PG_QUERY__NODE__NODE_FUNC_CALL
                                   ? PARSE_LIST(*node->func_call, funcname)
                                   : PARSE_LIST(*node->type_cast->type_name, names);

@@ -269,7 +269,9 @@ const Table* SchemaEditor::FindOriginalTable(ObjectId id) const {
 Result<std::string> SchemaEditor::FormatExpression(const ParseNode& expression,
                                                    const NameBindings& bindings) const {
   if (GetGroupFormat() < GroupFormat::kVersion2) {
-    if (const std::string name = FindVersion2Name(expression); !name.empty())
+    std::string name = FindVersion2Name(expression);
+    if (name.empty()) name = bindings.version2_feature;
+    if (!name.empty())
       return RequireGroupFormat(GetGroupFormat(), GroupFormat::kVersion2,
                                 name + " in a stored expression");
   }

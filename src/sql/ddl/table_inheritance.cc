@@ -54,8 +54,9 @@ std::optional<TableLockMode> GetInheritanceLockMode(const Table& old_parent, con
       old_parent.primary_key.has_value() != parent.primary_key.has_value()) {
     return TableLockMode::kAccessExclusive;
   }
-  if (has_changed(&Table::indexes, &Index::id) || !HaveEqualRowTriggers(old_parent, parent))
-    return TableLockMode::kShare;
+  if (!HaveEqualRowTriggers(old_parent, parent)) return TableLockMode::kShareRowExclusive;
+  // kShare admits other holders, and a commit merges only their new indexes.
+  if (has_changed(&Table::indexes, &Index::id)) return TableLockMode::kShare;
   if (has_changed(&Table::checks, &CheckConstraint::is_validated) ||
       has_changed(&Table::foreign_keys, &ForeignKey::is_validated))
     return TableLockMode::kShareUpdateExclusive;
@@ -233,7 +234,8 @@ Status TableEditor::UpdatePartitions(bool has_only_keyword) {
   ASSIGN_OR_RETURN(const auto partition_ids, LockPartitions(editor_, table_id_, *mode));
   for (const ObjectId id : partition_ids) {
     TableEditor partition(editor_, id);
-    RETURN_IF_ERROR(partition.RemoveDisinheritedParts(parent));
+    // Unlike `parent`, the current definition has the indexes that others have committed meanwhile.
+    RETURN_IF_ERROR(partition.RemoveDisinheritedParts(GetTable()));
     RETURN_IF_ERROR(partition.InheritColumns(*old_parent, parent));
     RETURN_IF_ERROR(partition.InheritConstraints(parent));
     RETURN_IF_ERROR(partition.InheritTriggers(parent));
@@ -374,8 +376,15 @@ Status TableEditor::InheritTriggers(const Table& parent) {
 }
 
 Status TableEditor::InheritIndex(const Table& parent, const Index& parent_index) {
+  if (GetTable().FindInheritedIndex(parent_index.id) != nullptr) return MakeOkStatus();
+  const auto can_attach = [&](const Index* own) {
+    return CanInheritIndex({&parent, &parent_index}, {&GetTable(), own});
+  };
+  // The commit of a concurrent CREATE INDEX would revert the change of an existing index.
+  if (std::ranges::any_of(GetTable().ListIndexes(), can_attach))
+    RETURN_IF_ERROR(editor_.LockObject(table_id_, TableLockMode::kShareUpdateExclusive));
   for (const Index* own : GetTable().ListIndexes()) {
-    if (!CanInheritIndex({&parent, &parent_index}, {&GetTable(), own})) continue;
+    if (!can_attach(own)) continue;
     Table table = GetTable();
     table.GetMutableIndex(own->id).inherited_id = parent_index.id;
     editor_.Put(std::move(table));

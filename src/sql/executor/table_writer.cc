@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/analyzer/scope.h"
 #include "sql/evaluator/routine_caller.h"
 #include "sql/executor/constraint_checks.h"
 #include "sql/executor/table_verification.h"
@@ -201,6 +202,9 @@ Result<bool> TableWriter::EvaluateIndexExpressions(const IndexExpressions& expre
   Evaluator& evaluator = execution_.GetEvaluator();
   std::ranges::copy(row, evaluator.GetSlots(rules_.row_slots).begin());
   if (expressions.predicate != nullptr) {
+    // See IndexExpressions::depends_on_text_styles.
+    const ScopedValue styles(evaluator.GetContext().styles, TextStyles{});
+    const ScopedValue float_digits(evaluator.GetContext().extra_float_digits, 1);
     ASSIGN_OR_RETURN(const bool is_indexed, evaluator.TestConditions({&expressions.predicate, 1}));
     if (!is_indexed) return false;
   }

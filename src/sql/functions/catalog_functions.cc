@@ -99,16 +99,20 @@ Result<OptionalText> FindSerialSequence(const Catalog& catalog, Text table_name,
 
 template <TypeId kAliasType>
 void AddNameLookup(FunctionRegistry& registry) {
-  AddStable<kAliasType>(registry, "to_" + FormatType(kAliasType), {{kText}},
-                        [](Context& context, Text name) -> Result<std::optional<Oid>> {
-                          const Result<Oid> oid =
-                              ResolveObjectName(GetCatalog(context), kAliasType, name);
-                          // PostgreSQL has the object, so NULL would be wrong.
-                          if (oid.GetStatus().GetCode() == StatusCode::kFeatureNotSupported ||
-                              oid.GetStatus().GetCode() == StatusCode::kInvalidName)
-                            return oid.GetStatus();
-                          return oid.IsOk() ? std::optional(*oid) : std::nullopt;
-                        });
+  AddStable<kAliasType>(
+      registry, "to_" + FormatType(kAliasType), {{kText}},
+      [](Context& context, Text name) -> Result<std::optional<Oid>> {
+        // Unlike the input of the type, the function does not accept an OID.
+        if (name == "-" ||
+            (!name.empty() && name.find_first_not_of("0123456789") == std::string_view::npos))
+          return std::optional<Oid>();
+        const Result<Oid> oid = ResolveObjectName(GetCatalog(context), kAliasType, name);
+        // PostgreSQL has the object, so NULL would be wrong.
+        if (oid.GetStatus().GetCode() == StatusCode::kFeatureNotSupported ||
+            oid.GetStatus().GetCode() == StatusCode::kInvalidName)
+          return oid.GetStatus();
+        return oid.IsOk() ? std::optional(*oid) : std::nullopt;
+      });
 }
 
 // TallyDB has no rules, publications or extended statistics.

@@ -28,7 +28,9 @@ void RegisterRelation(FunctionRegistry& registry, std::string_view name) {
   }
   if (name == "=" || name == "<>") {
     registry.Add<kBool>(name, {kXid, kXid}, compare_integers);
-    registry.Add<kBool>(name, {kXid, kInt4}, compare_integers);
+    registry.Add<kBool>(name, {kXid, kInt4}, [](int64_t left, int64_t right) {
+      return Relation()(left, static_cast<uint32_t>(right));
+    });
   }
   for (const auto& [first, second] : {std::pair(kFloat4, kFloat8), std::pair(kName, kText)}) {
     registry.Add<kBool>(name, {first, second}, compare_values);

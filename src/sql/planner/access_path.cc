@@ -418,7 +418,7 @@ std::vector<ScanChoice> ListAccessPaths(const Source& source, const ExpressionLi
     Expression* predicate = indexes[position].predicate;
     if (!table.indexes[position].is_valid || table.indexes[position].is_newer_than_snapshot ||
         (predicate != nullptr && !ImpliesPredicate(conditions, *predicate)) ||
-        HasOutdatedEntries(table.indexes[position])) {
+        HasOutdatedEntries(table.indexes[position]) || indexes[position].depends_on_text_styles) {
       continue;
     }
     if (table.indexes[position].IsInverted()) {

@@ -1,6 +1,7 @@
 #include "sql/session/session_notifications.h"
 
 #include "sql/session/session_context.h"
+#include "sql/types/character_encoding.h"
 #include "sql/types/strings.h"
 
 namespace tallydb::sql {
@@ -128,9 +129,19 @@ void SessionNotifications::SendReceivedNotifications() {
   ReplyBarrier& barrier = context_.GetTransactionConnection().GetReplyBarrier();
   barrier.AddDependency(delivery.commit_index);
   barrier.Raise();
-  for (const auto& notification : delivery.notifications)
+  const CharacterEncoding* encoding = context_.GetEvaluationContext().client_encoding;
+  for (const auto& notification : delivery.notifications) {
+    if (encoding != nullptr) {
+      std::string text = notification->channel + notification->payload;
+      if (const Status status = EncodeTextSuffix(*encoding, text); !status.IsOk()) {
+        DiscardChannels();
+        return context_.TerminateConnection(fmt::format(
+            "terminating connection because of a notification: {}", status.GetMessage()));
+      }
+    }
     context_.GetConnection().SendNotification(notification->sender_process_id,
                                               notification->channel, notification->payload);
+  }
 }
 
 }  // namespace tallydb::sql

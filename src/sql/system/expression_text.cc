@@ -263,7 +263,9 @@ class ExpressionPrinter {
   Result<Printed> PrintDistinct(bool is_negated, PrintedList operands) {
     for (const size_t index : {1, 0}) {
       const Expression& value = *operands[index].value;
-      if (value.type.id == TypeId::kUnknown && value.constant.IsNull())
+      // IS NULL on a record would test its fields.
+      if (value.type.id == TypeId::kUnknown && value.constant.IsNull() &&
+          operands[1 - index].value->type.id != TypeId::kRecord)
         return syntax_.PrintPostfix(operands[1 - index], PrintedKind::kTest,
                                     is_negated ? "IS NULL" : "IS NOT NULL");
     }
@@ -306,9 +308,14 @@ class ExpressionPrinter {
         text += fmt::format(" {} {}", separators.begin()[i - 1], arguments[i].text);
       return text;
     };
-    if (name == "extract")
-      return fmt::format("EXTRACT({} FROM {})", arguments[0].value->constant.GetBytes(),
+    if (name == "extract") {
+      const std::string_view field = arguments[0].value->constant.GetBytes();
+      const bool is_word = !field.empty() && std::ranges::all_of(field, [](char character) {
+        return absl::ascii_isalpha(character) || character == '_';
+      });
+      return fmt::format("EXTRACT({} FROM {})", is_word ? std::string(field) : QuoteLiteral(field),
                          arguments[1].text);
+    }
     if (name == "timezone") {
       return fmt::format("({} AT TIME ZONE {})", syntax_.FormatOperand(arguments[1]),
                          syntax_.FormatOperand(arguments[0]));

@@ -113,7 +113,8 @@ Status ReadRecord(EvaluationContext& context, const Type& type, ByteReader& read
 Status ReadArray(EvaluationContext& context, const Type& type, ByteReader& reader, Value& result) {
   const Type element_type = GetElementType(type);
   const auto dimension_count = reader.ReadBigEndian<int32_t>();
-  reader.ReadBigEndian<int32_t>();  // The "has nulls" flag is redundant.
+  // The only flag, "has nulls", is redundant.
+  if (reader.ReadBigEndian<uint32_t>() > 1) return MakeBinaryError(type.id, "invalid array flags");
   const Oid element_oid = reader.ReadBigEndian<uint32_t>();
   if (reader.HasFailed()) return MakeOkStatus();
   if (dimension_count < 0) return MakeBinaryError(type.id, "invalid number of dimensions");

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <boost/multiprecision/cpp_bin_float.hpp>
 #include <cmath>
-#include <numbers>
 
 #include "sql/types/big_decimal.h"
 #include "sql/types/integer.h"
@@ -60,11 +59,16 @@ int EstimateLogarithmWeight(const BigFloat& number) {
   return static_cast<int>(floor(log10(abs(number - 1) + BigFloat(1e-97))));
 }
 
-Status StoreExponential(const BigFloat& argument, int sign, const Value& first, const Value& second,
-                        Arena& arena, Value& result) {
+// As in PostgreSQL, `estimated_argument` determines the scale.
+Status StoreExponential(const BigFloat& argument, const BigFloat& estimated_argument, int sign,
+                        const Value& first, const Value& second, Arena& arena, Value& result) {
+  constexpr double kRoundedLog10OfE = 0.434294481903252;
   if (argument >= kMaximumExponentialArgument) return MakeNumericOverflowError();
   const BigFloat bounded = std::max(argument, BigFloat(-kMaximumExponentialArgument));
-  const auto weight = static_cast<int>(static_cast<double>(bounded) * std::numbers::log10e);
+  const auto weight = static_cast<int>(
+      static_cast<double>(std::clamp(estimated_argument, BigFloat(-kMaximumExponentialArgument),
+                                     BigFloat(kMaximumExponentialArgument))) *
+      kRoundedLog10OfE);
   return StoreRounded(exp(bounded) * sign, SelectScale(weight, first, second), arena, result);
 }
 
@@ -141,13 +145,18 @@ Status RaiseNumeric(const Value& base, const Value& exponent, Arena& arena, Valu
   }
   if (base_float == 0) return StoreRounded(0, kMinimumSignificantDigitCount, arena, result);
   const bool is_negative = base_float < 0 && LoadBigDecimal(trimmed).coefficient % 2 != 0;
-  return StoreExponential(log(abs(base_float)) * exponent_float, is_negative ? -1 : 1, base,
+  const BigFloat logarithm = log(abs(base_float));
+  constexpr int kEstimateDigitCount = 8;
+  const BigFloat factor =
+      pow(BigFloat(10), kEstimateDigitCount - EstimateLogarithmWeight(abs(base_float)));
+  const BigFloat estimate = round(round(logarithm * factor) * exponent_float) / factor;
+  return StoreExponential(logarithm * exponent_float, estimate, is_negative ? -1 : 1, base,
                           exponent, arena, result);
 }
 
 Status GetNumericExponential(const Value& value, Arena& arena, Value& result) {
   ASSIGN_OR_RETURN(const BigFloat number, LoadFloat(value));
-  return StoreExponential(number, 1, value, value, arena, result);
+  return StoreExponential(number, number, 1, value, value, arena, result);
 }
 
 Status GetNumericNaturalLogarithm(const Value& value, Arena& arena, Value& result) {
