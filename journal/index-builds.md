@@ -35,6 +35,8 @@ One run each, in seconds. Each row includes the previous ones; the changes withi
 | LZ4 chunks; `memchr` in the parser; parallel scan | 3.7 | 10.4 | 1.4 | 2.5 | 7.8 |
 | Watched keys instead of four scans | 4.0 | 11.6 | 1.6 | 1.5 | 8.1 |
 
+Ingesting the system rows of a commit as one file, instead of four, puts fewer files into level 0, but the restore did not get faster.
+
 A trace of the MANIFEST showed that RocksDB 7.8 rewrites each ingested bottom-level file to clear its sequence number. Ingesting without one
 would show the rows to older snapshots, so the compaction stays.
 

@@ -140,3 +140,25 @@ One run each, on a loaded 32-core machine:
 
 Two bulk deletions beside 5,000 transfers/s had stalled commits for 4.3 s. With admission the slowest commit took 434 ms, because the new check of a staged file's first
 and last key iterated over all its deletions. With a limit on skipped keys it took 104 ms (one run each, 4 cores).
+
+## Faster uploads
+
+Nodes now build their files while the chunks arrive, and an idle primary has eight chunks in flight. A 500 MB `COPY` alone went from 14.4 to 15.1 s
+to 8.1 to 9.3 s (`bulk_operations`, three alternating runs, four nodes on 8 cores). Beside 5,000 `mix` commits/s it gains almost nothing, because
+each faster variant delayed them. One run on each of two machines, except the first two rows, which alternated on one:
+
+| Variant | Seconds | p99 ms |
+|---|---|---|
+| Before (ba76142) | 26, 29 | 10, 12 |
+| No pause between chunks | 17, 15 | 133, 109 |
+| Pause for three times the latency above twice its minimum (chosen) | 27, 20 | 14, 12 |
+| The same with a factor of one | 22, 25 | 41, 177 |
+| Chosen, with two chunks in flight | 26, 33 (7% steal) | 17, 89 |
+| Chosen, and flushed chunk rows are dropped from the page cache | 30, 24 | 14, 14 |
+| No pause, and staged files are dropped too | 19, 17 | 37, 23 |
+
+Six later pairs, with 0.5 to 25% steal, gave 26 to 53 s and a p99 of 21 to 942 ms for the chosen variant, against 30 to 70 s and 13 to 6,652 ms before.
+
+**Wrong guess:** that the page cache was the limit. A third of the CPU time of the bulk work was the kernel's first touch of new pages, but dropping them behind the
+writers did not restore the p99, so that code was removed. Each node still writes the data five times: log, flush, compaction, staged file, and
+the rewrite of that file. Keeping the chunks outside the engine would save two of them. That, and separate machines, remain untried.

@@ -121,7 +121,9 @@ def test_chunks_that_a_crash_interrupts_are_aborted(start_group):
 
     def insert_rows():
         with pytest.raises(psycopg.OperationalError), group.connect() as connection:
-            connection.execute("CREATE TABLE a AS SELECT repeat('x', 100000) FROM generate_series(1, 2000)")
+            # Each row has 100,000 bytes that LZ4 cannot compress.
+            connection.execute("CREATE TABLE a AS SELECT (SELECT string_agg(md5(i::text), '') "
+                               "FROM generate_series(1, 3125) i) FROM generate_series(1, 2000)")
 
     with StreamConsumer("--dir", group.directory) as consumer:
         consumer.start()
