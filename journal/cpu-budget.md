@@ -3,7 +3,7 @@
 ## Problem
 
 The target is 80,000 commits/s of `mix` over TLS with a p99 of 20 ms, with four nodes and the client on 32 cores. At 80% utilization
-that allows 320 µs per commit. **The target is missed:** a commit takes about 400 µs.
+that allows 320 µs per commit. **The target is missed:** a commit takes about 400 µs. [cache-misses.md](cache-misses.md) continues from here.
 
 Unless a row says otherwise, the figures are from `tools/benchmark/run.py cpu_budget` on a 32-core AMD EPYC virtual machine (family 25) that ran
 nothing else, with 10,000,000 accounts and 3,000 connections. Each variant ran once, so differences below about 3% mean nothing.

@@ -48,7 +48,7 @@ class Worker {
   std::mutex statistics_mutex_;
   Statistics statistics_;
 
-  // On loopback, the server would pay for each wakeup of this thread (journal/cpu-budget.md).
+  // On loopback, the server would pay for each wakeup of this thread (journal/cache-misses.md).
   static constexpr Duration kBusyPollDuration = std::chrono::microseconds(100);
   EventLoop loop_{"bench-worker", kBusyPollDuration};
 };
