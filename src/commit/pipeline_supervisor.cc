@@ -103,6 +103,7 @@ Status PipelineSupervisor::OpenPipeline(std::optional<LogFault> permitted_fault)
   const auto can_discard = [&](LogFault fault, const Membership& membership) {
     if (permitted_fault >= fault) return true;
     log_fault_ = fault;
+    can_have_old_voters_ = membership.group_format < GroupFormat::kVersion2;
     log_discard_voter_addresses_ = ListOtherVoterAddresses(context_, membership);
     return log_discard_voter_addresses_.empty();  // Recovery refuses to start the only voter.
   };
@@ -189,11 +190,12 @@ void PipelineSupervisor::ReopenPipeline() {
   DiscardCoordinator& coordinator = log_fault_ == LogFault::kUnreadable
                                         ? unreadable_log_coordinator_
                                         : corrupted_log_coordinator_;
-  coordinator.RequestPermission(log_discard_voter_addresses_,
-                                (log_discard_voter_addresses_.size() - 1) / 2,
-                                [reopen, fault = log_fault_](const Status& permission) {
-                                  reopen(permission.IsOk() ? std::optional(fault) : std::nullopt);
-                                });
+  coordinator.RequestPermission(
+      log_discard_voter_addresses_, (log_discard_voter_addresses_.size() - 1) / 2,
+      [reopen, fault = log_fault_](const Status& permission) {
+        reopen(permission.IsOk() ? std::optional(fault) : std::nullopt);
+      },
+      /*accepts_old_release=*/can_have_old_voters_ && log_fault_ == LogFault::kCorrupted);
 }
 
 bool PipelineSupervisor::HasCompleteLog() const {

@@ -74,6 +74,7 @@ class PipelineSupervisor final : private SeedReceiver {
   // The other voters, if the last recovery needed their permission to discard a file.
   std::vector<std::string> log_discard_voter_addresses_;
   LogFault log_fault_ = LogFault::kCorrupted;
+  bool can_have_old_voters_ = false;
   MonotonicTime open_time_;
   MonotonicTime donor_search_start_time_;
   MonotonicTime committed_point_time_;

@@ -130,6 +130,21 @@ def test_backup_before_the_finalization_records_a_separate_archive(old_executabl
                     "--data-dir", group.directory / "old")
 
 
+def test_voters_of_the_old_release_repair_a_corrupted_log(old_executable, tmp_path):
+    with contextlib.closing(ReplicaGroup(tmp_path / "group")) as group:
+        start_nodes(group, old_executable)
+        with group.connect() as connection:
+            commit_event(connection, 0)
+        node = group.nodes[0]
+        node.kill()
+        (node.data_directory / "log/manifest").write_text("corrupted")
+
+        start_nodes(group, TALLYDB_EXECUTABLE)
+
+        with node.connect() as connection:
+            assert list_events(connection) == [0]
+
+
 def test_each_release_seeds_the_other(old_executable, tmp_path):
     settings = {"log_segment_size_mb": 1, "log_retention_seconds": 0}
     with contextlib.closing(ReplicaGroup(tmp_path / "group", **settings)) as group:

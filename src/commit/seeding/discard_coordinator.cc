@@ -21,9 +21,10 @@ DiscardCoordinator::~DiscardCoordinator() {
 }
 
 void DiscardCoordinator::RequestPermission(std::vector<std::string> voter_addresses,
-                                           size_t tolerated_refusal_count,
-                                           StatusCallback callback) {
+                                           size_t tolerated_refusal_count, StatusCallback callback,
+                                           bool accepts_old_release) {
   if (callback_) return;
+  accepts_old_release_ = accepts_old_release;
   callback_ = std::move(callback);
   remaining_addresses_ = std::move(voter_addresses);
   tolerated_refusal_count_ = tolerated_refusal_count;
@@ -31,7 +32,9 @@ void DiscardCoordinator::RequestPermission(std::vector<std::string> voter_addres
 }
 
 void DiscardCoordinator::AskNextVoter(const Status& previous_answer) {
-  if (!previous_answer.IsOk()) {
+  const bool is_old_release =
+      previous_answer.GetMessage().find("does not serve method") != std::string_view::npos;
+  if (!previous_answer.IsOk() && !(is_old_release && accepts_old_release_)) {
     if (tolerated_refusal_count_ == 0) return std::exchange(callback_, nullptr)(previous_answer);
     --tolerated_refusal_count_;
   }

@@ -25,8 +25,9 @@ class DiscardCoordinator {
   // Call on the executor, which also runs `callback`. Its status is OK if at most
   // `tolerated_refusal_count` voters refuse or do not answer. The data can then be discarded before
   // the callback returns. Does nothing while another request runs.
+  // With `accepts_old_release`, a voter that answers but lacks the method counts as permitting.
   void RequestPermission(std::vector<std::string> voter_addresses, size_t tolerated_refusal_count,
-                         StatusCallback callback);
+                         StatusCallback callback, bool accepts_old_release = false);
 
  private:
   void AskNextVoter(const Status& previous_answer);
@@ -38,6 +39,7 @@ class DiscardCoordinator {
   const std::function<Result<bool>()> has_own_copy_;
   std::vector<std::string> remaining_addresses_;
   size_t tolerated_refusal_count_ = 0;
+  bool accepts_old_release_ = false;
   StatusCallback callback_;  // Set while this node has the intent.
 };
 

@@ -159,21 +159,14 @@ Status OpenOrRepairLog(NodeContext& context, absl::FunctionRef<bool(LogFault)> c
     return RepeatAfterReadErrors(context, can_report_damage,
                                  [&] { return OpenLog(context, discards_damaged_suffix, state); });
   };
-  const auto require_permission = [&](Status damage) {
-    if (can_discard(LogFault::kCorrupted)) return MakeOkStatus();
-    return std::move(damage).WithHint(std::string(kKeptFileHint));
-  };
   Status status = open_log(/*discards_damaged_suffix=*/false);
   if (status.GetCode() == StatusCode::kDataCorrupted) {
-    // Voters of release 0.1.0 give no permission.
-    if (state.durable_point.membership.membership.group_format >= GroupFormat::kVersion2) {
-      RETURN_IF_ERROR(require_permission(status));
-    }
+    if (!can_discard(LogFault::kCorrupted))
+      return std::move(status).WithHint(std::string(kKeptFileHint));
     RETURN_IF_ERROR(MarkEntriesLost(context, std::move(status), state));
     status = open_log(/*discards_damaged_suffix=*/true);
     if (status.GetCode() != StatusCode::kDataCorrupted) return status;
     // The manifest is damaged, or a segment is unreadable.
-    RETURN_IF_ERROR(require_permission(status));
     state.storage.log = nullptr;
     RETURN_IF_ERROR(context.directory.ReplaceLog(state.durable_point.position).GetStatus());
     return open_log(/*discards_damaged_suffix=*/false);

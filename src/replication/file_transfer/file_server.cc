@@ -4,7 +4,9 @@
 #include <utility>
 
 #include "base/checksum.h"
+#include "base/coding.h"
 #include "base/file_set.h"
+#include "base/scram.h"
 #include "replication/file_transfer/file_transfer.h"
 #include "replication/wire_format.h"
 
@@ -49,9 +51,8 @@ struct FileServer::State {
   const uint64_t server_id;
   const std::function<void(const std::string&)> handle_suspect_file;
   DirectReader reader;  // Used on `executor`.
-  std::mutex mutex;     // Guards the next two fields.
+  std::mutex mutex;     // Guards `exports`.
   absl::btree_map<uint64_t, std::unique_ptr<Export>> exports;
-  uint64_t last_export_id = 0;
   const std::unique_ptr<Executor> executor;
 };
 
@@ -177,8 +178,11 @@ Result<std::string> FileServer::ExportDirectory(const std::string& directory, Du
     if (member.checksum) description.set_checksum(*member.checksum);
   }
 
+  // A holder of reader credentials must not guess, and then release, the export of another caller.
+  // The top bit gives the id a constant encoded size, which keeps the simulator deterministic.
+  manifest.set_export_id(LoadBigEndian<uint64_t>(GenerateRandomBytes(sizeof(uint64_t)).data()) |
+                         uint64_t{1} << 63);
   const std::lock_guard lock(state_->mutex);
-  manifest.set_export_id(++state_->last_export_id);
   state_->exports[manifest.export_id()] = std::make_unique<State::Export>(
       State::Export{directory, manifest, idle_timeout, state_->clock.GetMonotonicTime(),
                     std::move(release), removes_copied_files});
