@@ -29,6 +29,29 @@ STATEMENTS_BEFORE_BACKUP = [
     "COMMIT PREPARED 'decided'",
     "BEGIN; UPDATE accounts SET balance = balance - 30 WHERE owner = 'a'; PREPARE TRANSACTION 'open'",
 ]
+VERSION_2_STATEMENTS = [
+    """CREATE SCHEMA books; CREATE TYPE books.side AS ENUM ('debit', 'credit');
+    CREATE DOMAIN books.amount AS bigint CHECK (VALUE > 0);
+    CREATE TABLE books.totals (id int PRIMARY KEY, total bigint) WITH (row_locking = 'escrow');
+    INSERT INTO books.totals VALUES (1, 0);
+    CREATE TABLE books.entries (id int PRIMARY KEY, side books.side, amount books.amount, tags jsonb,
+                                doubled bigint GENERATED ALWAYS AS (amount * 2) STORED)
+        PARTITION BY HASH (id);
+    CREATE TABLE books.even PARTITION OF books.entries FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+    CREATE TABLE books.odd PARTITION OF books.entries FOR VALUES WITH (MODULUS 2, REMAINDER 1);
+    CREATE INDEX ON books.entries USING gin (tags);
+    CREATE VIEW books.credits AS SELECT * FROM books.entries WHERE side = 'credit';
+    CREATE FUNCTION books.add_entry() RETURNS trigger LANGUAGE plpgsql
+        AS 'BEGIN UPDATE books.totals SET total = total + NEW.amount WHERE id = 1; RETURN NULL; END';
+    CREATE TRIGGER add_entry AFTER INSERT ON books.entries FOR EACH ROW EXECUTE FUNCTION books.add_entry();
+    INSERT INTO books.entries VALUES (1, 'credit', 10, '{"card": 1}'), (2, 'debit', 20, '{"card": 2}');
+    CREATE TABLE books.documents (id int PRIMARY KEY, body text)""",
+    "CREATE TABLE books.transaction_ids AS SELECT pg_current_xact_id()::text AS id",
+    """BEGIN; INSERT INTO books.entries VALUES (3, 'credit', 40, '{"card": 1}');
+    PREPARE TRANSACTION 'reserved'""",
+    """BEGIN; INSERT INTO books.documents SELECT id, repeat('x', 1000) FROM generate_series(1, 5000) id;
+    PREPARE TRANSACTION 'spilled'""",
+]
 STATEMENT_AFTER_BACKUP = "INSERT INTO accounts (owner, balance) VALUES ('c', 5)"
 
 
@@ -43,7 +66,7 @@ def create_fixture(directory, archive_path):
     with StandaloneNode(directory / "node", PASSWORD) as node:
         initialize_node(node, f"--set=log_archive_directory={repository}")
         connection = node.start()
-        for statement in STATEMENTS_BEFORE_BACKUP:
+        for statement in STATEMENTS_BEFORE_BACKUP + VERSION_2_STATEMENTS:
             connection.execute(statement)
         run_tallydb("backup", "--data-dir", node.data_directory, "--repository", repository)
         connection.execute(STATEMENT_AFTER_BACKUP)

@@ -14,9 +14,14 @@ from support.repository import invert_middle_byte
 from support.standalone_node import StandaloneNode
 
 
-@pytest.fixture(params=["version-1"])
-def stored_directory(request, tmp_path):
-    with tarfile.open(FIXTURE_DIRECTORY / f"{request.param}.tar.gz") as archive:
+@pytest.fixture
+def fixture_name():
+    return "version-1"
+
+
+@pytest.fixture
+def stored_directory(fixture_name, tmp_path):
+    with tarfile.open(FIXTURE_DIRECTORY / f"{fixture_name}.tar.gz") as archive:
         archive.extractall(tmp_path / "stored")
     return tmp_path / "stored"
 
@@ -57,6 +62,31 @@ def test_opens_stored_data_directory(stored_directory, node):
 
     with node.start() as connection:
         check_content(connection)
+    node.stop_and_verify()
+
+
+@pytest.mark.parametrize("fixture_name", ["version-2"])
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_opens_the_objects_of_version_2(stored_directory, node, is_restored):
+    if is_restored:
+        node.create("restore", "--repository", stored_directory / "repository")
+    else:
+        install_stored_data(stored_directory, node)
+
+    with node.start() as connection:
+        connection.execute("SET search_path = books, public")
+        connection.execute("INSERT INTO entries VALUES (4, 'debit', 80, '{}')")  # Beside the reservation.
+        connection.execute("COMMIT PREPARED 'reserved'")
+        connection.execute("COMMIT PREPARED 'spilled'")
+        check_content(connection)
+        with pytest.raises(psycopg.errors.CheckViolation):
+            connection.execute("INSERT INTO entries VALUES (5, 'debit', 0)")
+        assert connection.execute("""
+            SELECT (SELECT total FROM totals), (SELECT count(*) FROM documents),
+                   (SELECT sum(doubled) FROM credits WHERE tags @> '{"card": 1}'),
+                   (SELECT amount FROM entries WHERE id = 2),
+                   (SELECT pg_xact_status(id::xid8) FROM transaction_ids)
+            """).fetchone() == (150, 5000, 100, 20, "committed")
     node.stop_and_verify()
 
 
