@@ -70,3 +70,40 @@ message, and any path outside one takes a fresh round.
 The first timing is from an overloaded machine, where polling turns itself off: 4,850 reads/s on one connection and
 27,919 on 16, against 15,700 and 170,573 with the lease.
 [Later runs](../docs/replication.md#reads), with 7 to 20% CPU steal, gave 16 to 20% of the lease's rate on 16 connections. No gain is shown yet.
+
+## Probes from the event loops
+
+The rounds above still crossed four threads: event loop, the replica's transport, the primary's transport, event loop. On a virtual machine
+a wakeup of a halted core costs 50 to 300 µs, more than the rest of a read. The polling that should hide it was bistable: it began after 32
+messages at most 600 µs apart, which a path of sleeping threads never reached.
+
+| Option | Result |
+|---|---|
+| No confirmation for later statements of a transaction block | At READ COMMITTED each statement promises every earlier commit. Above that level it is safe for snapshot reads only, which would need a second exemption from the reply barrier. Not built |
+| Each loop reads the primary's shared peer connections | Needs a mutex around each TLS session, and wakes every loop for every response. Not built |
+| **Each loop has its own connection to one replica** | No thread switch and no Raft mutex on either node. The replica returns its epoch and boot nonce, and the primary compares them with its `ReadWitness` list |
+
+The model got the rule first; `weakened/probe_ignores_nonce` finds the stale read in 15 steps. The simulator detects the two planted probe bugs
+at seeds 1,236 and 4,494. Rounds remain for five or more voters, for a silent or failed probe, and for replicas of release 0.1.0.
+
+pgbench's `select-only` with four nodes on one 8-core machine, medians of three alternating runs of 1 s:
+
+| Connections | Rounds | Probes | Lease | PostgreSQL 18 |
+|--:|--:|--:|--:|--:|
+| 1 | 1,418 | 6,161 | 12,041 | 5,081 |
+| 16 | 16,923 | 85,310 | 153,150 | 87,777 |
+| 256 | 71,397 | 133,627 | 206,030 | 39,844 |
+
+That column includes the [new polling thresholds](commit-latency.md). Without them, on another machine, probes took one connection from 3,718
+to 7,596, 16 from 77,996 to 78,532, and 256 from 114,474 to 155,753. So at 16 connections, rounds were as fast whenever their polling had started.
+Across a network of 2 to 5 ms, probes and rounds are equal.
+
+Variants at 16 connections, switched every 200 ms in one run of 20 s, relative to the chosen design:
+
+| Variant | Point reads | sysbench's read-only statements | TPC-C-like |
+|---|--:|--:|--:|
+| Send the probe at the first reply, not after the poll | 0.96 | 1.04 | 1.00 |
+| Overlap probes after 25 µs, not 250 | 0.94 | 1.05 | 0.99 |
+| Each loop asks another replica, not four loops the same | 0.87 | 0.90 | 0.94 |
+
+Wrong guess: spreading the loops over all replicas would be best. It only makes three threads poll or wake instead of one.

@@ -2,6 +2,7 @@
 
 Servers are written as for `run.py compare`, and alternate. The case open_prepares compares no open prepare
 with 1,000 that have survived a failover. Prints one line for each run, and checks the ledger of every node.
+The pgbench cases ignore --merchants: 1% of their accounts are merchants.
 """
 
 import argparse
@@ -96,12 +97,13 @@ def measure_server(
 
 
 def main() -> None:
-    parser = create_parser(__doc__, accounts=10_000_000, runs=3, warmup=1, duration=4)
+    parser = create_parser(__doc__, accounts=10_000_000, merchants=100_000, runs=3, warmup=1, duration=4)
     parser.add_argument("servers", type=parse_server, nargs="+", metavar="SERVER")
     names = sorted({*TALLYDB_CASES, *POSTGRESQL_CASES, "open_prepares"})
     parser.add_argument("--cases", nargs="+", choices=names, default=names)
     arguments = parser.parse_args()
     run = Run(arguments.tallydb, "transfer", arguments.accounts, 8, 0, arguments.warmup, arguments.duration)
+    run.merchant_count = arguments.merchants
     run_indexes = itertools.count()
     with launch_servers(arguments, arguments.servers) as launched_servers:
         servers = []

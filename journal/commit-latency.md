@@ -1,0 +1,63 @@
+# Commits of a few connections
+
+## Problem
+
+With one node and 16 connections, sysbench's `oltp_insert` and `oltp_update_index` made 0.8 and 0.7 times the rate of PostgreSQL 18, and
+one connection of `ledger_interactive` as little as half. A commit group woke the prepare, log and apply threads in turn, and
+the next group waited for all three. [Polling](event-loop-polling.md#one-connection) covered only log writes of at most 1 KiB.
+
+All figures are from 8-core AMD EPYC virtual machines that also ran the client.
+
+## Threads
+
+| Option | Result |
+|---|---|
+| The event loop runs the stages itself | A sync or a write stall would block its other connections. Not built |
+| A stage borrows the next stage's queue, and keeps its own thread | The apply thread could then sync a later entry while an earlier one waits for it. Not built |
+| **`StagePool`: the stages share threads, and the first idle stage to which a task posts runs next on that thread** | `oltp_insert` at 16 connections: from 16,949 (16,527 to 18,483) to 25,669 (23,482 to 26,707); PostgreSQL 15,315. The simulator's executors are unchanged |
+
+## Each change by itself
+
+Separate runs of one binary differed by up to a factor of two, and led me to a wrong conclusion below. So one binary switched between the
+variants every 200 ms, for 20 to 25 s, and each transaction counted for the variant at its end. Differences under about 5% are noise.
+Each cell is the rate **without** the change, relative to the rate with all changes.
+
+| Change | One node, 1 connection | 16 connections | Four nodes, 1 | 16 |
+|---|--:|--:|--:|--:|
+| The next stage continues on the same thread | 0.91 | 0.79 | 0.97 | 1.04 |
+| One thread of the pool polls | 0.90 | 0.99 | 0.87 | 1.03 |
+| Up to two event loops with few clients poll for 1 ms | 0.85 | 0.96 | 0.99 | 0.98 |
+| Polling ends at the third yield that ran another thread, not the first | 1.01 | 1.03 | 0.85 | 1.03 |
+
+The workload is `single_statement`. These runs polled up to 12 records in a log write. With four nodes on eight cores, a limit of 3 was
+better at 16 and 64 connections (0.88 to 1.25, median 1.12, over six cases), so that is the limit.
+
+## A commit that a locking read awaits
+
+`SELECT ... FOR UPDATE` gets its lock when the previous holder is sequenced, but its reply waits for that holder's publication. One row's
+cycle therefore cannot be shorter than the statements after the read plus one commit. An open group used to wait for the previous
+entry's publication, or for 1 ms. Now a connection that waits for another's entry expedites it: the group is taken as soon as the local log has
+synced the previous one, before which the disk could not write it anyway.
+
+One row, `SELECT ... FOR UPDATE`, `UPDATE`, `COMMIT`, with each node and the client on its own machine. Milliseconds in three runs:
+
+| | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|
+| Limit: `UPDATE` and `COMMIT` of a single connection | 2.6 + 7.8 | 2.7 + 7.5 | 2.5 + 7.2 |
+| The same statements, with 8 connections queued on the row | 2.8 + 6.8 | 2.8 + 7.0 | 2.9 + 7.3 |
+| Their cycle, from one holder to the next | 9.9 | 10.3 | 10.6 |
+
+The handoff and the read's reply add 0.3 to 0.5 ms, and the cycle is within a tenth of its limit. PostgreSQL has the same limit. So across that
+network `ledger_interactive` cannot be much faster than on PostgreSQL, and is not: 544 against 526 commits/s at 64 connections (medians of five).
+
+| `ledger_interactive`, 64 connections | No expediting | **After the local sync** | At once |
+|---|--:|--:|--:|
+| Four nodes on one machine, switched every 200 ms | 0.95 | 1 | 1.02 |
+| Separate machines, medians of five runs | 523 | 544 | 524 |
+
+The gain is at the edge of the noise, because the delay was at most 1 ms of a longer cycle. With one node, taking the group at once cost
+`card_authorization` 8%: it wakes a second thread for an entry that must wait for the disk.
+
+Wrong guess: the first alternating runs, of two servers, showed a *loss* of 5 to 20% from expediting. It did not reproduce within one server.
+
+Not built: holding the next group back until the busiest row's holder commits. It could save up to half a commit per cycle, but delays every other commit.
