@@ -39,6 +39,9 @@ The `escrow` runs used the last handoff variant of [transaction-scheduling.md](t
 The fault audit ran for 70 s in each mode without a violation: 15,479 acknowledged commits and 911 `COMMIT PREPARED` under `escrow`, and
 10,987 and 663 under `exclusive`.
 
+A fee account that every transfer credits keeps 69% of the rate per round trip on 32 cores (52,333/s in six round trips, against 91,246/s in five);
+the target was 80%. Its script also writes a second ledger row. Every such commit sequences under that row's shard mutex, which is the likely limit; it was not profiled.
+
 ## Wrong guesses
 
 - No table can be in `escrow` before an upgrade is finalized. The parameter was accepted earlier, and a prepare record in the old format

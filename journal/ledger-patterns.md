@@ -78,7 +78,24 @@ correlated `EXISTS` that should drive the outer table.
 
 ## Result
 
-docs/sql.md has the comparison at c6a0c7f. The goal was 3 times PostgreSQL 18 on each pattern. Eight of the 14 exceed it, and
+| Pattern | Script | TallyDB | Connections | PostgreSQL 18 | Connections | Ratio |
+|---|---|--:|--:|--:|--:|--:|
+| `double_entry` | Payment with an idempotency key, two postings, two balances | 13,692 (12,930 to 14,630) | 1,024 | 2,410 (2,299 to 2,801) | 16 | 5.7 |
+| `foreign_keys` | Debit, postings, credit | 18,531 (17,604 to 20,747) | 1,024 | 1,396 (1,158 to 1,932) | 16 | 13.3 |
+| `account_numbers` | The same through a unique text index | 18,935 (12,652 to 20,798) | 1,024 | 1,356 (1,258 to 1,470) | 16 | 14.0 |
+| `balances_first` | Debit, credit, postings | 13,954 (13,436 to 15,962) | 128 | 1,144 (909 to 1,168) | 16 | 12.2 |
+| `single_statement` | A transfer as one `WITH` statement | 39,948 (27,497 to 48,245) | 1,024 | 1,238 (1,196 to 1,348) | 16 | 32.3 |
+| `ordered_locks` | `FOR UPDATE` on two wallets, then a transfer | 16,096 (15,999 to 18,927) | 1,024 | 6,684 (6,080 to 7,082) | 96 | 2.4 |
+| `repeatable_read` | Read, then a transfer between wallets | 15,961 (14,719 to 17,080) | 128 | 6,587 (5,930 to 6,632) | 96 | 2.4 |
+| `serializable` | The same at SERIALIZABLE | 15,732 (14,605 to 16,276) | 128 | 5,963 (5,380 to 5,985) | 96 | 2.6 |
+| `batch_insert` | 20 postings in one `INSERT` | 8,935 (7,885 to 9,597) | 1,024 | 2,431 (1,738 to 2,554) | 16 | 3.7 |
+| `hold_and_release` | Two transactions on a partial index | 12,894 (12,825 to 14,337) | 1,024 | 4,303 (3,909 to 5,086) | 96 | 3.0 |
+| `outbox_queue` | Enqueue, then dequeue with `SKIP LOCKED` | 20,573 (17,659 to 21,139) | 128 | 5,776 (5,600 to 6,191) | 96 | 3.6 |
+| `recent_postings` | Read an account's last 20 postings | 62,618 (47,686 to 71,937) | 1,024 | 56,428 (51,973 to 57,696) | 32 | 1.1 |
+| `tpcb` | pgbench's built-in script, scale 20 | 19,097 (15,966 to 19,220) | 128 | 6,107 (5,920 to 6,223) | 32 | 3.1 |
+| `oltp_read_write` | sysbench, 1,000,000 rows | 3,040 (2,249 to 3,119) | 128 | 2,805 (2,486 to 3,294) | 32 | 1.1 |
+
+This is the comparison at c6a0c7f. The goal was 3 times PostgreSQL 18 on each pattern. Eight of the 14 exceed it, and
 `hold_and_release` is at it. `ordered_locks` and the two higher isolation levels reach 2.4 to 2.6: they have no busy row, and take five
 or six round trips on cores that the client and the replicas share. The history read and sysbench reach 1.1.
 

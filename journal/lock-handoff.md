@@ -42,6 +42,15 @@ ledger check, so **these runs are unchecked**. The same variants passed that che
 | `plain_select` | 25 + 187 µs | Threads sleep on the mutexes of the sequenced prefix. In 2 s on the loaded machine, calls slept 10,400 times on a segment's index and 4,900 times on that of `PendingRecords`. An index with lock-free reads is the next step |
 | `transfer`, `exclusive` | 12 + 147 µs, so 76,000/s at the row's share of 8.3% | The hold includes the client's turn between `UPDATE` and `COMMIT`. 85,000/s allow 142 µs, less than the hold alone |
 
+## Later attempts
+
+- **Lock-free reads of the sequenced prefix.** A segment is now an append-only hash table, which sequencing fills from hashes computed outside
+  its mutex. A scan filters the 16-byte key prefixes of the unpublished writes into a heap. A skip list would serve scans better, but every
+  commit would pay for its insertions under the row lock; it was not built. `plain_select` made 50,230, 56,827 and 68,198/s with a correct
+  ledger, against 47,135 to 50,296 above. The two series are from different machines and builds, so the gain of this change alone is unknown.
+- **Spinning on the holder's socket** for up to 60 µs, instead of testing it between other work. Exclusive `transfer` made 77,054, 77,431 and
+  76,002/s against 70,053, 74,447 and 73,779 in alternation. Dropped: 4% does not reach 85,000/s, and its cost to the loop's other clients was not measured.
+
 ## Wrong guesses
 
 The engine reads of the postings' absent keys were the first suspect. They take about 7 µs of the hold with 200,000 accounts, so a cache of

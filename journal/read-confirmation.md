@@ -22,7 +22,7 @@ none, because a majority accepts the commit after its reads. Neither does a grou
 
 ## Measurement
 
-`tools/benchmark/run.py read_confirmation`: pgbench and four nodes on one 8-core AMD EPYC virtual machine,
+pgbench and four nodes on one 8-core AMD EPYC virtual machine,
 200,000 accounts, three alternating runs of 4 s. Transactions per second.
 
 | Script | Connections | Lease | Confirmation |
@@ -107,3 +107,4 @@ Variants at 16 connections, switched every 200 ms in one run of 20 s, relative t
 | Each loop asks another replica, not four loops the same | 0.87 | 0.90 | 0.94 |
 
 Wrong guess: spreading the loops over all replicas would be best. It only makes three threads poll or wake instead of one.
+The opposite is wrong too: with 16 loops on 32 cores, one replica for all gave 50,466 reads/s against 104,358.
