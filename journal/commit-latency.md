@@ -32,6 +32,19 @@ Each cell is the rate **without** the change, relative to the rate with all chan
 The workload is `single_statement`. These runs polled up to 12 records in a log write. With four nodes on eight cores, a limit of 3 was
 better at 16 and 64 connections (0.88 to 1.25, median 1.12, over six cases), so that is the limit.
 
+## Threads for sysbench's reads
+
+sysbench has a thread for each connection. A profile of `oltp_read_only` at 16 connections had 28% of all samples in wakeups and switches, against
+9% for PostgreSQL, whose backend can share a core with its client. Transactions/s, medians of three or four alternating runs:
+
+| `sql_thread_count` | 4 (default) | 8 | 16, without polling | PostgreSQL |
+|---|--:|--:|--:|--:|
+| One node | 4,745 | 5,569 | 4,803 | 7,717 |
+| One node, a later build on another machine | 4,571 | 5,348 | 8,871 | 7,433 |
+| Four nodes | 4,189 | 3,814 | 2,455 | 8,816 |
+
+A thread for each connection can win, but then no two reads share a confirmation. The default stays.
+
 ## A commit that a locking read awaits
 
 `SELECT ... FOR UPDATE` gets its lock when the previous holder is sequenced, but its reply waits for that holder's publication. One row's

@@ -40,7 +40,8 @@ The fault audit ran for 70 s in each mode without a violation: 15,479 acknowledg
 10,987 and 663 under `exclusive`.
 
 A fee account that every transfer credits keeps 69% of the rate per round trip on 32 cores (52,333/s in six round trips, against 91,246/s in five);
-the target was 80%. Its script also writes a second ledger row. Every such commit sequences under that row's shard mutex, which is the likely limit; it was not profiled.
+the target was 80%. Its script also writes a second ledger row. I suspected the row's shard mutex, under which every such commit sequences. But 8 cores give 67% too, and
+there the profile is flat, with 0.7% in mutex waits and 36% in pgbench. The cause is unknown.
 
 ## Wrong guesses
 
