@@ -10,6 +10,7 @@ notifications, binary `COPY`, encodings, `bit`, pgcrypto, many functions and the
 | 1 | Reading, with a test on the server for each unchecked precondition | 1 to 8 |
 | 2 | Generated input, compared with PostgreSQL 15 and release 0.1.0 | 9 to 14 |
 | 3 | 3,379 new schedules, with a list of the differences that the schedule test accepts | 15, 16 |
+| 4 | Further schedules of `CREATE INDEX` beside other DDL and prepares, and of `KEY SHARE` after key changes | No wrong result. `GRANT` and renames wait for the index, unlike in PostgreSQL |
 
 | | Defect | Fix |
 |---|---|---|
