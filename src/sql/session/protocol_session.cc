@@ -156,7 +156,7 @@ class ProtocolSession final : public Session {
   void ListHotMemory(PrefetchList& list) const override {
     list.AddObject(this);
     list.AddObject(context_.get());
-    list.AddObject(context_->GetOpenStatements().data());
+    list.AddRange(context_->GetOpenStatements().data(), sizeof(void*));
     context_->GetTransactionConnection().ListHotMemory(list);
     runner_.ListHotMemory(list);
   }
