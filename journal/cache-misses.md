@@ -50,6 +50,7 @@ above can resolve its gain.
 | Stages: read all ready sockets, run all statements, then send all replies | 31.2 against 31.5 µs. The guess that the instruction cache is the limit was wrong |
 | Opening a transaction only after a poll without events; two commit replies per poll; prefetching all polled handlers | Each within 2.5% |
 | System calls without glibc's cancellation points | Within 3% of the CPU time |
+| `reno` instead of `bbr`, in two groups side by side | 128 against 130 µs per commit in the SQL threads, and 93 in both clients |
 
 **Wrong guess: one client thread and one loop pinned to each core,** with connections assigned by `SO_INCOMING_CPU`, so that no socket moves
 between cores. Each core then holds both sides' state and switches context twice per round trip. On a quiet 32-core machine (family 25),
@@ -64,6 +65,20 @@ with 3,000,000 accounts, before the changes above; single runs of 4 s:
 
 **More threads** did not help either. On a slower host of that type, with 10,000,000 accounts, 16, 20 and 32 loops all gave 60,000 to 70,000/s in their
 last closed-loop run, and 16 client threads usually gave less than 10. Threads that are not saturated sleep more often, and each wakeup costs both sides.
+
+## The latency tail
+
+p99 in ms at 12,000/s on machine B, in three rounds of 18 s with small memtables. The host's drift exceeds every difference, so nothing was adopted.
+
+| Variant | p99 |
+|---|---|
+| Default | 23, 19, 12 |
+| All nodes in one scheduling group (no `setsid`), and flushes at a lower priority | 21, 16, 29 |
+| The same with 100 µs time slices for the commit threads | 28, 12, 22 |
+| The same with `SCHED_IDLE` for background threads instead | 26, 12, 31 |
+| Memtables that differ by 7% between nodes, to stagger flushes | 21, 11, 422 |
+
+Data in `tmpfs` gave 23 and 18, against 30 on the disk at equal steal: most of the tail is waiting for a core, not for a sync.
 
 ## Exclusive locks when CPU is short
 
