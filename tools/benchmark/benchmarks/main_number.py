@@ -16,6 +16,7 @@ from harness.servers import TallydbServer, run_command
 LATENCY_LIMIT_MS = 20
 LAG_LIMIT_MS = 1000
 MAXIMUM_UTILIZATION = 0.95
+MINIMUM_COMMITTED_SHARE = 0.97  # 2% of the offered transfers are declines and duplicates.
 MIX_VARIANTS = {
     "tls": ["--sslmode=require"],
     "plaintext": ["--sslmode=disable"],
@@ -51,6 +52,8 @@ class Measurement:
         closed_loop_rate = self.run_workload(variant, "mix", 0, options)["commits_per_second"]
         for rate in range(int(MAXIMUM_UTILIZATION * closed_loop_rate) // step * step, 0, -step):
             result = self.run_workload(variant, "mix", rate, options)
+            if result["commits_per_second"] < MINIMUM_COMMITTED_SHARE * rate:
+                continue
             if result["p99_ms"] <= LATENCY_LIMIT_MS and result["replica_lag_ms"] < LAG_LIMIT_MS:
                 return rate
         return 0
