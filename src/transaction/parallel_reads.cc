@@ -28,6 +28,12 @@ bool TryStartRead(std::function<void()> read) {
   return is_started;
 }
 
+bool PrefetchPermit::TryAcquire() {
+  for (unsigned count = held_count_; !is_held_ && count < kMaximumCount;)
+    is_held_ = held_count_.compare_exchange_weak(count, count + 1);
+  return is_held_;
+}
+
 void ReadRowsInParallel(const EngineSnapshot& snapshot, std::span<PrefetchedRow* const> rows) {
   constexpr size_t kMaximumThreadCount = 5;
   constexpr size_t kMinimumRowsPerThread = 24;  // They take longer than its wakeup.

@@ -8,6 +8,7 @@
 #include "base/coding.h"
 #include "engine/key_distance.h"
 #include "engine/testing/engine_test_support.h"
+#include "transaction/parallel_reads.h"
 
 namespace tallydb {
 namespace {
@@ -99,6 +100,16 @@ TEST(PrefetchingCursorTest, ReturnsEachRowInOrderUpToAnError) {
     }
     EXPECT_LT(snapshot->read_row_count, 2 * kRowCount);
   }
+}
+
+TEST(PrefetchingCursorTest, PermitsAreLimitedUntilOneIsReleased) {
+  std::vector<PrefetchPermit> permits(PrefetchPermit::kMaximumCount);
+  for (PrefetchPermit& permit : permits) ASSERT_TRUE(permit.TryAcquire());
+  EXPECT_TRUE(permits[0].TryAcquire());
+  PrefetchPermit further_permit;
+  EXPECT_FALSE(further_permit.TryAcquire());
+  permits[0].Release();
+  EXPECT_TRUE(further_permit.TryAcquire());
 }
 
 TEST(PrefetchingCursorTest, KeyDistanceCarriesAndSaturates) {

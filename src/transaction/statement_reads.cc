@@ -56,7 +56,8 @@ class MergedCursor final : public RowCursor {
       if (std::exchange(is_engine_row_consumed_, false)) {
         if (++engine_row_count_ == kUnprefetchedRowCount / 2)
           sample_ = {{std::string(engine_cursor_->GetKey())}};
-        if (engine_row_count_ == kUnprefetchedRowCount && !prefix_ && IsInFiber())
+        if (engine_row_count_ % kUnprefetchedRowCount == 0 && !is_prefetching_ && !prefix_ &&
+            IsInFiber() && prefetch_permit_.TryAcquire())
           StartPrefetching();
         if (is_prefetching_) {
           ASSIGN_OR_RETURN(const ReadOutcome outcome,
@@ -135,6 +136,7 @@ class MergedCursor final : public RowCursor {
   bool is_write_consumed_ = true;
   bool is_on_row_ = false;
   bool is_prefetching_ = false;
+  PrefetchPermit prefetch_permit_;
   std::string far_bound_;  // Of the range, in scan order.
   ScanSample sample_;
   std::optional<KeyRange> recorded_range_;

@@ -2,6 +2,7 @@
 
 from random import Random
 
+import psycopg
 import pytest
 
 from differential.expressions import expand_template
@@ -61,6 +62,15 @@ REFERENCE_STATEMENTS = [
     "DELETE FROM entries_<0|1|2|3> WHERE (id, day) IN (SELECT entry, day FROM <notes|disputes>)",
     "TRUNCATE entries_<0|1>",
 ]
+DEDUPLICATED_TRANSFERS = """
+CREATE TABLE transfers (id int, day int, PRIMARY KEY (id, day)) PARTITION BY LIST (day);
+CREATE TABLE first_transfers PARTITION OF transfers FOR VALUES IN (1);
+CREATE TABLE other_transfers PARTITION OF transfers DEFAULT;
+INSERT INTO transfers VALUES (1, 1), (2, 1);
+CREATE OR REPLACE FUNCTION skip_duplicate() RETURNS trigger LANGUAGE plpgsql AS
+    'BEGIN RETURN CASE WHEN NOT EXISTS (SELECT FROM transfers WHERE id = NEW.id) THEN NEW END; END';
+CREATE TRIGGER deduplicate BEFORE INSERT ON transfers FOR EACH ROW EXECUTE FUNCTION skip_duplicate();
+"""
 CHOICES = {
     "DIGIT": [str(number) for number in range(10)],
     "NUMBER": [str(number) for number in range(-2, 62)],
@@ -109,7 +119,10 @@ def generate_partition_change(random):
 @pytest.mark.parametrize("extra_schema, extra_statements", [
     pytest.param("", [], id="plain"),
     pytest.param(TRIGGERS, TRIGGER_STATEMENTS, id="triggers"),
-    pytest.param(REFERENCES, REFERENCE_STATEMENTS, id="references")])
+    pytest.param(REFERENCES, REFERENCE_STATEMENTS, id="references"),
+    # PostgreSQL violates the keys if a trigger skips the insertion of a moved row.
+    pytest.param(TRIGGERS.replace("NEW.day % 13 = 0", "false") + REFERENCES,
+                 TRIGGER_STATEMENTS + REFERENCE_STATEMENTS, id="triggers_and_references")])
 def test_random_statements_on_partitions(servers, seed, extra_schema, extra_statements):
     random = Random(seed)
     servers.execute(SCHEMA + extra_schema)
@@ -119,3 +132,29 @@ def test_random_statements_on_partitions(servers, seed, extra_schema, extra_stat
                      else expand_template(random, random.choice(templates), None, CHOICES))
         servers.compare(statement, is_ordered="ORDER BY" in statement, ignores_violation_kind=True)
     servers.assert_no_differences(minimum_success_count=1000)
+
+
+def test_insert_trigger_does_not_see_the_old_version_of_a_moved_row(servers):
+    servers.execute(DEDUPLICATED_TRANSFERS)
+    servers.compare("UPDATE transfers SET day = 2 WHERE id = 1")
+    assert len(servers.compare("SELECT * FROM transfers").rows) == 2
+    servers.assert_no_differences(minimum_success_count=2)
+
+
+def test_insert_trigger_cannot_skip_a_moved_row_of_a_referenced_table(servers, single_node_group):
+    servers.execute(DEDUPLICATED_TRANSFERS)
+    servers.execute("CREATE TABLE disputes (id int, day int, FOREIGN KEY (id, day) REFERENCES transfers);"
+                    "INSERT INTO disputes VALUES (1, 1)")
+    with single_node_group.connect() as connection, pytest.raises(psycopg.errors.FeatureNotSupported):
+        connection.execute("UPDATE transfers SET id = 2, day = 2 WHERE id = 1")
+    servers.compare("SELECT * FROM transfers")
+    servers.assert_no_differences(minimum_success_count=1)
+
+
+def test_partition_cannot_be_detached_before_a_deferred_check_of_its_rows(servers, single_node_group):
+    """PostgreSQL commits the row without a parent."""
+    servers.execute(DEDUPLICATED_TRANSFERS)
+    servers.execute("CREATE TABLE days (day int PRIMARY KEY); INSERT INTO days VALUES (1);"
+                    "ALTER TABLE transfers ADD FOREIGN KEY (day) REFERENCES days INITIALLY DEFERRED")
+    with single_node_group.connect() as connection, pytest.raises(psycopg.errors.ObjectInUse):
+        connection.execute("DELETE FROM days; ALTER TABLE transfers DETACH PARTITION first_transfers")

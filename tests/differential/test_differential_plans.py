@@ -121,6 +121,21 @@ def test_long_sequences_of_lookups(ledger):
     ledger.assert_no_differences(minimum_success_count=len(queries))
 
 
+def test_more_open_scans_than_prefetch_buffers(ledger):
+    ledger.execute("BEGIN")
+    cursor_names = [f"scan_{index}" for index in range(70)]
+    for name in cursor_names:
+        ledger.execute(f"DECLARE {name} NO SCROLL CURSOR FOR "
+                       "SELECT * FROM transfers WHERE merchant > 0 ORDER BY merchant DESC, id")
+        ledger.compare(f"FETCH 520 {name}", is_ordered=True)
+    ledger.execute("DELETE FROM transfers WHERE id % 2 = 0")
+    for name in cursor_names[:-2]:
+        ledger.execute(f"CLOSE {name}")
+    for name in cursor_names[-2:]:
+        ledger.compare(f"FETCH ALL {name}", is_ordered=True)
+    ledger.assert_no_differences(minimum_success_count=len(cursor_names) + 2)
+
+
 def test_full_joins(ledger):
     queries = [
         "SELECT * FROM accounts FULL JOIN transfers USING (id)",

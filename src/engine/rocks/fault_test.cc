@@ -549,6 +549,24 @@ TEST_F(RocksFaultTest, DeletesTheFilesOfADroppedKeyspaceAfterItsLastSnapshotWith
   }
 }
 
+// RocksDB then reports the same oldest sequence number as without a snapshot.
+TEST_F(RocksFaultTest, KeepsTheFilesOfADroppedKeyspaceBesideASnapshotOfTheEmptyDatabase) {
+  options_.target_file_size_base = 32 << 10;
+  options_.level0_file_num_compaction_trigger = 1;
+  ASSERT_OK(Open());
+  const auto empty_snapshot = engine_->TakeSnapshot();
+  CommitEntries(150);
+  ASSERT_OK(engine_->Sync());
+  ASSERT_TRUE(WaitUntil([&] { return engine_->GetStatistics().level0_file_count == 0; }));
+  const auto snapshot = engine_->TakeSnapshot();
+  MutationBuffer drop;
+  drop.DropKeyspace(kTable);
+  ASSERT_OK(engine_->Write(LogIndex{151}, drop.GetMutations()));
+  std::this_thread::sleep_for(std::chrono::milliseconds(300));
+
+  EXPECT_TRUE(GetValueOrAbort(ScanRows(*snapshot)) == ReplayInModel(150));
+}
+
 TEST_F(RocksFaultTest, OpensAndServesBeforeAllTableFilesAreOpen) {
   CreateSortedRun();
   ASSERT_GT(ListFiles(".sst").size(), 8);

@@ -38,11 +38,13 @@ void KeyspaceReclaimer::Run(const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
   while (drop_added_.wait(lock, stop_token, [this] { return !drop_sequences_.empty(); }) &&
          !stop_token.stop_requested()) {
-    uint64_t oldest_sequence = 1;  // Becomes 0 if there is no snapshot.
+    uint64_t snapshot_count = 1;
+    uint64_t oldest_sequence = 0;  // 0 without a snapshot, and for one of an empty database.
+    database_.GetIntProperty(rocksdb::DB::Properties::kNumSnapshots, &snapshot_count);
     database_.GetIntProperty(rocksdb::DB::Properties::kOldestSnapshotSequence, &oldest_sequence);
     std::vector<KeyspaceId> keyspaces;
     for (const auto& [keyspace, sequence] : drop_sequences_) {
-      if (oldest_sequence == 0 || oldest_sequence >= sequence) keyspaces.push_back(keyspace);
+      if (snapshot_count == 0 || oldest_sequence >= sequence) keyspaces.push_back(keyspace);
     }
     if (keyspaces.empty()) {
       drop_added_.wait_for(lock, stop_token, kSnapshotPollInterval, [] { return false; });

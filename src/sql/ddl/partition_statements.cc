@@ -196,7 +196,7 @@ Status DetachTable(SchemaEditor& editor, const Table& parent, Table table) {
   for (CheckConstraint& check : table.checks) check.inherited_id = kNoObjectId;
   for (ForeignKey& key : table.foreign_keys) {
     // The writers of the referenced table must compile their statements again.
-    RETURN_IF_ERROR(editor.LockObject(key.parent_table_id, TableLockMode::kShareRowExclusive));
+    RETURN_IF_ERROR(LockAgainstWriters(editor, key.parent_table_id));
     key.inherited_id = kNoObjectId;
   }
   std::erase_if(table.triggers,
@@ -324,6 +324,11 @@ Result<std::vector<ObjectId>> LockPartitions(SchemaEditor& editor, ObjectId tabl
     if (editor.GetCatalog().FindTable(partition->id) != nullptr) ids.push_back(partition->id);
   }
   return ids;
+}
+
+Status LockAgainstWriters(SchemaEditor& editor, ObjectId table_id) {
+  RETURN_IF_ERROR(editor.LockObject(table_id, TableLockMode::kShareRowExclusive));
+  return LockPartitions(editor, table_id, TableLockMode::kShareRowExclusive).GetStatus();
 }
 
 }  // namespace tallydb::sql

@@ -21,5 +21,7 @@ Status ApplyPartitionCommand(SchemaEditor& editor, const Relation& parent,
 Result<std::vector<ObjectId>> LockPartitions(SchemaEditor& editor, ObjectId table_id,
                                              TableLockMode mode,
                                              WaitPolicy wait_policy = WaitPolicy::kWait);
+// Blocks the writers of the table and of its partitions, who do not lock the partitioned table.
+Status LockAgainstWriters(SchemaEditor& editor, ObjectId table_id);
 
 }  // namespace tallydb::sql

@@ -548,10 +548,8 @@ Status TableEditor::RevalidateForeignKeys(int column_index) {
 Status TableEditor::LockAndValidateKeys(
     absl::FunctionRef<std::vector<ReferencingKey>()> list_keys) {
   for (const auto& [child, key] : list_keys()) {
-    RETURN_IF_ERROR(editor_.LockObject(child->id, TableLockMode::kShareRowExclusive));
-    RETURN_IF_ERROR(
-        LockPartitions(editor_, child->id, TableLockMode::kShareRowExclusive).GetStatus());
-    RETURN_IF_ERROR(editor_.LockObject(key->parent_table_id, TableLockMode::kShareRowExclusive));
+    RETURN_IF_ERROR(LockAgainstWriters(editor_, child->id));
+    RETURN_IF_ERROR(LockAgainstWriters(editor_, key->parent_table_id));
   }
   const Catalog& catalog = editor_.GetCatalog();
   for (const auto& [child, key] : list_keys()) {

@@ -336,7 +336,7 @@ Status TableEditor::InheritConstraints(const Table& parent) {
     ASSIGN_OR_RETURN(ForeignKey* const own, inherit(key, table.foreign_keys, can_adopt));
     // Until the commit, the writers of the referenced table do not check the rows of this table.
     if (!is_new_ && table.foreign_keys.size() > key_count)
-      RETURN_IF_ERROR(editor_.LockObject(key.parent_table_id, TableLockMode::kShareRowExclusive));
+      RETURN_IF_ERROR(LockAgainstWriters(editor_, key.parent_table_id));
     own->is_deferrable = key.is_deferrable;
     own->is_initially_deferred = key.is_initially_deferred;
   }

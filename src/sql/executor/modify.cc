@@ -158,7 +158,6 @@ class Modify : public BasicOperator<ModifyPlan> {
                        triggers_.FireBeforeRow(*deletions, old_table, row_, {}, arena_));
       if (!is_deleted) return false;
     }
-    ASSIGN_OR_RETURN(const bool is_inserted, FireBeforeInsert(insertions, *new_target_, new_row_));
     StatementScope& statement = execution_.GetStatement();
     ASSIGN_OR_RETURN(const bool is_replaced, statement.IsWrittenSince(key, write_count));
     if (is_replaced) {
@@ -166,12 +165,20 @@ class Modify : public BasicOperator<ModifyPlan> {
       return false;
     }
     evaluator_.SetArena(arena_);
+    RETURN_IF_ERROR(triggers_.WriteAndQueueEvents(deletions, old_table, row_, {}, [&] {
+      return source.writer.DeleteMovedRow(key, row_, *new_target_->rules.table);
+    }));
+    ASSIGN_OR_RETURN(const bool is_inserted, FireBeforeInsert(insertions, *new_target_, new_row_));
+    // PostgreSQL runs no referential action then, and leaves the referencing rows without a parent.
+    if (!is_inserted &&
+        !std::ranges::all_of(modification_.triggers, &ReferentialTrigger::IsOnChild))
+      return Status(StatusCode::kFeatureNotSupported,
+                    "a BEFORE INSERT trigger cannot skip a row that an UPDATE moves between the "
+                    "partitions of a referenced table");
+    evaluator_.SetArena(arena_);
     if (is_inserted && has_before_move_triggers_)
       RETURN_IF_ERROR(CheckConstraintsAndPolicies(new_target_->rules, new_row_,
                                                   RowCheck::Subject::kUpdatedRow));
-    RETURN_IF_ERROR(triggers_.WriteAndQueueEvents(deletions, old_table, row_, {}, [&] {
-      return is_inserted ? Status() : source.writer.Delete(key, row_);
-    }));
     if (const TriggerGroup* updates = modification_.change_triggers;
         updates != nullptr && (updates->stores_old_rows || updates->stores_new_rows))
       RETURN_IF_ERROR(triggers_.StoreTransitionRows(*updates, row_,
@@ -180,7 +187,7 @@ class Modify : public BasicOperator<ModifyPlan> {
     // The events of foreign keys follow those of the insertion.
     RETURN_IF_ERROR(triggers_.WriteAndQueueEvents(insertions, *new_target_->rules.table, {},
                                                   new_row_, MakeOkStatus));
-    RETURN_IF_ERROR(source.writer.Move(key, row_, new_row_, new_target_->writer));
+    RETURN_IF_ERROR(new_target_->writer.InsertMovedRow(row_, new_row_));
     std::ranges::copy(new_row_, row_.begin());
     return true;
   }

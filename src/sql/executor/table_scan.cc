@@ -41,7 +41,8 @@ class TableScan final : public BasicOperator<TableScanPlan> {
   Result<bool> Next() override {
     while (true) {
       RETURN_IF_ERROR(execution_.CheckReadCost());
-      if (next_batch_index_ == batch_size_ && ShouldFetchBatch()) RETURN_IF_ERROR(FetchBatch());
+      if (next_batch_index_ == batch_size_ && ShouldFetchBatch() && batch_permit_.TryAcquire())
+        RETURN_IF_ERROR(FetchBatch());
       if (next_batch_index_ < batch_size_) return ProduceBatchRow();
       ASSIGN_OR_RETURN(const bool has_entry, ReadNextEntry());
       has_ended_ = !has_entry;
@@ -66,6 +67,7 @@ class TableScan final : public BasicOperator<TableScanPlan> {
     row_reader_.Close();
     row_lookup_count_ = batched_lookup_count_ = 0;
     if (!batch_.empty()) batch_ = std::vector<PrefetchedRow>();
+    batch_permit_.Release();
     ranges_.Clear();
     TrimBuffer(point_value_);
     TrimBuffer(row_value_);
@@ -287,6 +289,7 @@ class TableScan final : public BasicOperator<TableScanPlan> {
   size_t batched_lookup_count_ = 0;  // Its value after the last batch.
   bool has_ended_ = false;
   std::vector<PrefetchedRow> batch_;  // Starts with the rows of the last `batch_size_` entries.
+  PrefetchPermit batch_permit_;
   size_t batch_size_ = 0;
   size_t next_batch_index_ = 0;
 };

@@ -128,7 +128,7 @@ Status TableWriter::Update(std::string_view key, RowView old_row, RowView new_ro
   usage_->Add(UsageCounter::kUpdatedRows);
   if (assigns_primary_key_) {
     EncodeIndexColumns(*table_.primary_key, new_row, key_);
-    if (key_ != key) return Move(key, old_row, new_row, *this);
+    if (key_ != key) return UpdatePrimaryKey(key, old_row, new_row);
   }
   for (const Index* index : updated_indexes_) {
     if (index->IsInverted()) [[unlikely]] {
@@ -151,15 +151,24 @@ Status TableWriter::Update(std::string_view key, RowView old_row, RowView new_ro
   return QueueTriggers(key, old_row, new_row, is_own_row);
 }
 
-Status TableWriter::Move(std::string_view key, RowView old_row, RowView new_row,
-                         TableWriter& destination) {
-  RETURN_IF_ERROR(destination.AssignKey(new_row));
+Status TableWriter::UpdatePrimaryKey(std::string_view key, RowView old_row, RowView new_row) {
   ASSIGN_OR_RETURN(const bool is_own_row, execution_.GetStatement().IsWrittenSince(key, 0));
-  execution_.GetStatement().RecordRowRemoval(key, destination.key_);
+  execution_.GetStatement().RecordRowRemoval(key, key_);
   RETURN_IF_ERROR(DeleteRowAndEntries(key, old_row));
-  RETURN_IF_ERROR(destination.InsertRowAndEntries(new_row));
-  return destination.QueueTriggers(destination.key_, old_row, new_row,
-                                   is_own_row || &destination != this);
+  RETURN_IF_ERROR(InsertRowAndEntries(new_row));
+  return QueueTriggers(key_, old_row, new_row, is_own_row);
+}
+
+Status TableWriter::DeleteMovedRow(std::string_view key, RowView row, const Table& destination) {
+  // A trigger can still change the new key, but no lock follows a row to another keyspace.
+  execution_.GetStatement().RecordRowRemoval(key, MakeKeyspaceRange(destination.keyspace).begin);
+  return DeleteRowAndEntries(key, row);
+}
+
+Status TableWriter::InsertMovedRow(RowView old_row, RowView new_row) {
+  RETURN_IF_ERROR(AssignKey(new_row));
+  RETURN_IF_ERROR(InsertRowAndEntries(new_row));
+  return QueueTriggers(key_, old_row, new_row, /*is_own_row=*/true);
 }
 
 Status TableWriter::Delete(std::string_view key, RowView row) {

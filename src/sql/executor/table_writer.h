@@ -34,9 +34,10 @@ class TableWriter {
   Status Update(std::string_view key, RowView old_row, RowView new_row);
   Status Delete(std::string_view key, RowView row);
 
-  // As Update, for a row that gets another key. `destination` is this writer or that of another
-  // partition.
-  Status Move(std::string_view key, RowView old_row, RowView new_row, TableWriter& destination);
+  // The two steps of an update that moves a row to the partition `destination`, whose writer takes
+  // the second. Only that step queues the events of foreign keys.
+  Status DeleteMovedRow(std::string_view key, RowView row, const Table& destination);
+  Status InsertMovedRow(RowView old_row, RowView new_row);
 
   // Returns the primary key of `row`, or a new generated key. Valid until the next write.
   Result<std::string_view> ComputeRowKey(RowView row);
@@ -68,6 +69,8 @@ class TableWriter {
   Status VerifyIndexIfOutdated(const Index& index);
 
   Status AssignKey(RowView row);  // Sets key_.
+  // As Update, for a row whose new primary key is in key_.
+  Status UpdatePrimaryKey(std::string_view key, RowView old_row, RowView new_row);
 
   Result<bool> InsertRow();  // Writes key_ and value_. Returns false for a duplicate.
   Status InsertRowAndEntries(RowView row);

@@ -36,11 +36,15 @@ class OpenTableGuard {
          context.GetBlock().GetDeferredChecks().GetEvents().ListPendingHandlers()) {
       const std::shared_ptr<const Table>& table =
           context.GetCatalog().GetTables().at(handler.table_id);
-      const bool retains_foreign_key =
-          !can_change_pending_table && handler.IsForeignKey() &&
-          context.GetCatalog().FindConstraintTable(handler.id) != nullptr;
-      pending_tables_.push_back(
-          {table, retains_foreign_key ? handler.id : kNoObjectId, CountPartitions(table->id)});
+      PendingTable& pending =
+          pending_tables_.emplace_back(PendingTable{table, CountPartitions(table->id)});
+      const Table* child = !can_change_pending_table && handler.IsForeignKey()
+                               ? context.GetCatalog().FindConstraintTable(handler.id)
+                               : nullptr;
+      if (child != nullptr) {
+        pending.required_foreign_key_id = handler.id;
+        pending.child_partition_count = CountPartitions(child->id);
+      }
       // A pending check of a deferrable key has the keyspace of its index.
       if (!can_change_pending_table || context.GetCatalog().FindRelation(handler.id).Exists())
         AddTables({{TableUse{table.get()}}});
@@ -80,19 +84,23 @@ class OpenTableGuard {
   // A table with deferred events, before the command.
   struct PendingTable {
     std::shared_ptr<const Table> table;
-    ObjectId required_foreign_key_id = kNoObjectId;
     size_t partition_count = 0;
+    ObjectId required_foreign_key_id = kNoObjectId;
+    size_t child_partition_count = 0;  // The check of that key would omit a detached partition.
   };
 
   bool CanRunEvents(const PendingTable& pending) const {
     const Catalog& catalog = *catalog_.Get();
     const Table* table = catalog.FindTable(pending.table->id);
+    if (pending.required_foreign_key_id != kNoObjectId) {
+      const Table* child = catalog.FindConstraintTable(pending.required_foreign_key_id);
+      if (child == nullptr || CountPartitions(child->id) < pending.child_partition_count)
+        return false;
+    }
     return table != nullptr && table->keyspace == pending.table->keyspace &&
            std::ranges::equal(table->columns, pending.table->columns, {}, &Column::is_dropped,
                               &Column::is_dropped) &&
-           CountPartitions(table->id) == pending.partition_count &&
-           (pending.required_foreign_key_id == kNoObjectId ||
-            catalog.FindConstraintTable(pending.required_foreign_key_id) != nullptr);
+           CountPartitions(table->id) == pending.partition_count;
   }
 
   size_t CountPartitions(ObjectId table_id) const {
