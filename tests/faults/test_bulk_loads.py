@@ -9,6 +9,7 @@ import pytest
 
 from support.commands import run_tallydb
 from support.replica_group import query_value
+from support.repository import create_backup, purge_log_beyond, restore_and_connect
 
 ROW_COUNT = 30_000
 # With this budget, a sort has many runs.
@@ -109,3 +110,30 @@ def test_log_dump_prints_every_row_of_compressed_chunks(start_group):
     records = run_tallydb("log", "dump", "--data-dir", group.nodes[0].data_directory, "--json").stdout
 
     assert records.count('{"table":"notes"') == ROW_COUNT
+
+
+def test_compressed_prepare_survives_a_seed_and_a_restore(start_archiving_group, repository):
+    group = start_archiving_group(node_count=4)
+    primary, replica = group.wait_for_primary(), group.get_replicas()[0]
+    replica.stop()
+    with group.connect() as connection:
+        connection.execute(f"BEGIN; {DEFINITION}; CREATE INDEX ON notes (body)")
+        copy_rows(connection)
+        connection.execute("PREPARE TRANSACTION 'load'")
+        prepare_index = query_value(connection, "SELECT tallydb_applied_index()")
+    for node in set(group.nodes) - {replica}:
+        purge_log_beyond(group, prepare_index, node)
+    create_backup(primary, repository)
+    with restore_and_connect(group, repository) as connection:
+        connection.execute("COMMIT PREPARED 'load'")
+        assert_rows_are_indexed(connection)
+    group.stop()
+    assert sum(line.count(b'{"table":"notes"') for line in primary.iterate_log_lines()) == ROW_COUNT
+
+    group.start()
+    group.wait_for_replicas()
+    group.wait_for_voters()
+    group.promote_node(replica)
+    with replica.connect() as connection:
+        connection.execute("COMMIT PREPARED 'load'")
+        assert_rows_are_indexed(connection)

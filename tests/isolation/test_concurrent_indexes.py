@@ -182,3 +182,95 @@ def test_open_cursor_keeps_its_index_without_an_exclusive_lock(single_node_group
 
     connection.execute(f"COMMIT PREPARED '{command}'")
     assert query_value(connection, "SELECT count(*) FROM entries WHERE code IN (1, 2, 9)") == 1
+
+
+@pytest.mark.parametrize("table", ["entries", "all_entries"])
+def test_do_nothing_uses_only_the_current_entries_of_an_unfinished_index(single_node_group, connection,
+                                                                         table):
+    if table == "all_entries":
+        connection.execute("""
+            ALTER TABLE entries RESET (row_locking);
+            CREATE TABLE all_entries (LIKE entries INCLUDING ALL) PARTITION BY RANGE (id);
+            ALTER TABLE all_entries ATTACH PARTITION entries DEFAULT""")
+    with (concurrent.futures.ThreadPoolExecutor() as executor, single_node_group.connect() as writer,
+          single_node_group.connect() as blocker):
+        blocker.execute("BEGIN; LOCK entries IN ROW EXCLUSIVE MODE")
+        writer.execute("BEGIN; DELETE FROM entries WHERE id IN (1, 3);"
+                       "UPDATE entries SET code = -2 WHERE id = 2")
+        build = executor.submit(connection.execute,
+                                "CREATE UNIQUE INDEX CONCURRENTLY by_code ON entries (code)")
+        wait_for_lock_waiter(writer)
+        writer.execute("COMMIT")
+
+        inserted_rows = writer.execute(
+            f"INSERT INTO {table} VALUES (-1, 1), (-2, 2), (3, 3), (-4, 4), (-5, 1) "
+            "ON CONFLICT DO NOTHING RETURNING id").fetchall()
+
+        blocker.execute("COMMIT")
+        build.result()
+    assert inserted_rows == [(-1,), (-2,), (3,)]
+    assert_index_matches_table(connection)
+
+
+@pytest.mark.parametrize("timing", ["IMMEDIATE", "DEFERRED"])
+@pytest.mark.parametrize("begins_before_build", [False, True])
+def test_deferrable_key_stays_unique_across_a_rebuild(single_node_group, connection, timing,
+                                                      begins_before_build):
+    connection.execute("ALTER TABLE entries ADD CONSTRAINT by_code UNIQUE (code) "
+                       f"DEFERRABLE INITIALLY {timing}")
+    gid = f"{timing} {begins_before_build}"
+    prepare = f"BEGIN; INSERT INTO entries VALUES (0, 0); PREPARE TRANSACTION '{gid}'"
+    with (concurrent.futures.ThreadPoolExecutor() as executor, single_node_group.connect() as writer,
+          single_node_group.connect() as blocker):
+        blocker.execute("BEGIN; LOCK entries IN ROW EXCLUSIVE MODE")
+        if begins_before_build:
+            writer.execute(prepare)
+        build = executor.submit(connection.execute, "REINDEX INDEX CONCURRENTLY by_code")
+        wait_for_lock_waiter(writer)
+        if not begins_before_build:
+            writer.execute(prepare)
+        blocker.execute("COMMIT")
+        build.result()
+
+    try:
+        with pytest.raises(psycopg.errors.LockNotAvailable):
+            connection.execute("SET LOCAL lock_timeout = 50; INSERT INTO entries VALUES (-1, 0)")
+    finally:
+        connection.execute(f"COMMIT PREPARED '{gid}'")
+    with pytest.raises(psycopg.errors.UniqueViolation, match='"by_code"'):
+        connection.execute("INSERT INTO entries VALUES (-1, 0)")
+
+
+@pytest.mark.parametrize("value, definition", [
+    ("ARRAY[repeat('x', 70000)]", "((tags[1]))"),
+    ("ARRAY(SELECT number::text FROM generate_series(1, 40000) number)",
+     "USING gin (tags, tags, tags, tags)")],
+    ids=["long_key", "many_entries"])
+def test_prepare_gets_no_oversized_entries(connection, value, definition):
+    connection.execute("ALTER TABLE entries ADD tags text[]")
+    connection.execute(f"BEGIN; INSERT INTO entries VALUES (0, 0, 0, {value});"
+                       f"PREPARE TRANSACTION '{definition}'")
+    connection.execute("SET lock_timeout = 500")
+    try:
+        with pytest.raises(psycopg.errors.LockNotAvailable):
+            connection.execute(f"CREATE INDEX CONCURRENTLY ON entries {definition}")
+    finally:
+        connection.execute(f"COMMIT PREPARED '{definition}'")
+        assert connection.execute("DELETE FROM entries WHERE id = 0").rowcount == 1
+
+
+def test_added_entries_count_toward_the_memory_of_prepares(start_group):
+    with start_group(node_count=1, memory_budget_mb=32).connect() as connection:
+        connection.execute("CREATE TABLE notes (id serial, body text); SET lock_timeout = 500")
+        insertion = "INSERT INTO notes (body) SELECT repeat('x', 10000) FROM generate_series(1, 50)"
+        with pytest.raises(psycopg.errors.OutOfMemory, match="cannot prepare"):
+            for gid in range(1000):
+                connection.execute(f"BEGIN; {insertion}; PREPARE TRANSACTION '{gid}'")
+
+        with pytest.raises(psycopg.errors.LockNotAvailable):
+            connection.execute("CREATE INDEX CONCURRENTLY ON notes (body)")
+
+        for decided_gid in range(gid * 2 // 3):
+            connection.execute(f"ROLLBACK PREPARED '{decided_gid}'")
+        connection.execute("SET lock_timeout = '30s'")
+        connection.execute("CREATE INDEX CONCURRENTLY ON notes (body)")

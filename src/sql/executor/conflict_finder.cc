@@ -61,10 +61,32 @@ Result<ConflictFinder::Finding> ConflictFinder::SearchArbiter(const Index& index
     RETURN_IF_ERROR(writer_.ComputeEntry(index, conflicting_row, row_key_, conflicting_entry_));
     if (conflicting_entry_.key == inserted_entry_.key) return Finding::kConflict;
   }
+  if (!index.is_valid && finding != Finding::kRetry)
+    return LockStaleEntry(index, wait_policy, conflicting_row);
   // In a valid index, each mismatch needs a commit between the two reads.
   constexpr int kMaximumMismatchCount = 10'000;
   if (++mismatch_count_ < kMaximumMismatchCount) return Finding::kRetry;
   return MakeDanglingEntryError(table_, index);
+}
+
+Result<ConflictFinder::Finding> ConflictFinder::LockStaleEntry(const Index& index,
+                                                               WaitPolicy wait_policy,
+                                                               std::span<Value> row) {
+  StatementScope& statement = execution_.GetStatement();
+  const RowLockRequest request{
+      .mode = RowLockMode::kUpdate, .wait_policy = wait_policy, .check_snapshot = false};
+  ASSIGN_OR_RETURN(const LockedRowState state,
+                   statement.LockRow(inserted_entry_.key, request, value_));
+  if (!HasValue(state) || value_ != GetRowLocator(row_key_)) return Finding::kRetry;
+  // The row can have got the key again before this lock.
+  RemovalPosition unused_position;
+  ASSIGN_OR_RETURN(const bool has_row,
+                   statement.ReadNewestVersion(row_key_, value_, unused_position));
+  if (!has_row) return Finding::kAbsentKeyLocked;
+  RETURN_IF_ERROR(DecodeTableRow(table_, value_, row));
+  RETURN_IF_ERROR(writer_.ComputeEntry(index, row, row_key_, conflicting_entry_));
+  return conflicting_entry_.key == inserted_entry_.key ? Finding::kRetry
+                                                       : Finding::kAbsentKeyLocked;
 }
 
 Result<ConflictFinder::Finding> ConflictFinder::ReadRow(bool locks_absent_key,

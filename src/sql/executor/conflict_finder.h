@@ -28,6 +28,8 @@ class ConflictFinder {
 
   Result<Finding> SearchArbiter(const Index& index, RowView inserted_row,
                                 std::span<Value> conflicting_row, WaitPolicy wait_policy);
+  // Locks the entry of an invalid index that wrongly refers to `row_key_`. The insert replaces it.
+  Result<Finding> LockStaleEntry(const Index& index, WaitPolicy wait_policy, std::span<Value> row);
   // Reads the row `row_key_`, and locks it for DO UPDATE.
   Result<Finding> ReadRow(bool locks_absent_key, WaitPolicy wait_policy, std::span<Value> row);
 

@@ -44,16 +44,18 @@ Status CheckEntriesAreDistinct(const Table& table, const Index& index, KeyRange 
 Status CheckDeferrableKey(const Table& table, const Index& index, std::string_view key,
                           const ExecutionEnvironment& environment) {
   StatementScope& statement = *environment.statement;
+  const std::string_view columns = key.substr(kKeyspacePrefixSizeBytes);
   std::string unused_value;
+  // The lock has the id of the index, because REINDEX replaces the keyspace beside open writers.
   RETURN_IF_ERROR(
       statement
-          .LockRow(key,
+          .LockRow(MakeKey(KeyspaceId{index.id}, columns),
                    {.mode = RowLockMode::kUpdate, .lock_absent_key = true, .check_snapshot = false},
                    unused_value)
           .GetStatus());
-  // No entry has exactly this key. The write makes the next holder of the lock read this commit.
-  RETURN_IF_ERROR(statement.Delete(key));
-  return CheckEntriesAreDistinct(table, index, MakePrefixRange(key), environment);
+  // The scan includes the commit of the previous holder, which the lock has made a dependency.
+  return CheckEntriesAreDistinct(table, index, MakePrefixRange(MakeKey(index.keyspace, columns)),
+                                 environment);
 }
 
 Status ValidateDeferrableKeys(const Table& table, const ExecutionEnvironment& environment) {

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "transaction/engine_reads.h"
+#include "transaction/node_context.h"
 
 namespace tallydb::sql {
 namespace {
@@ -31,6 +32,17 @@ bool ReservesIndexedColumn(const IndexBuilder& builder, const PrepareRecord& rec
     return GetKeyspace(row.first) == builder.GetTable().keyspace &&
            std::ranges::any_of(row.second.columns, is_indexed);
   });
+}
+
+// Returns false if a key is too long, or if `entries` exceed `available_bytes`, which it reduces.
+bool TryAddEntries(std::vector<IndexEntry> entries, size_t& available_bytes,
+                   std::set<IndexEntry>& output) {
+  for (IndexEntry& entry : entries) {
+    const size_t size_bytes = entry.key.size() + entry.value.size();
+    if (entry.key.size() > kMaximumKeySizeBytes || size_bytes > available_bytes) return false;
+    if (output.insert(std::move(entry)).second) available_bytes -= size_bytes;
+  }
+  return true;
 }
 
 // Adds a deletion of the key of `entry` to `amendment`, unless it has that key. Returns false if
@@ -120,6 +132,9 @@ Result<std::optional<PrepareAmendment>> ComputeIndexAmendment(IndexBuilder& buil
   PrepareAmendment amendment{builder.GetIndex().keyspace};
   std::set<IndexEntry> old_entries;
   std::set<IndexEntry> new_entries;
+  // The amended record and its decision must each fit one log entry.
+  size_t available_bytes =
+      builder.GetStatement().GetConnection().GetNode().options.large_write_threshold_bytes;
   for (ByteReader reader(record.mutation_list); const auto mutation = ReadMutation(reader);) {
     RETURN_IF_ERROR(builder.GetStatement().CheckInterrupts());
     // Its later statements can have known the index. It holds the locks of those writes.
@@ -127,10 +142,10 @@ Result<std::optional<PrepareAmendment>> ComputeIndexAmendment(IndexBuilder& buil
       amendment.writes.try_emplace(std::string(mutation->key));
     if (GetKeyspace(mutation->key) != builder.GetTable().keyspace) continue;
     ASSIGN_OR_RETURN(auto entries, builder.ReadEntries(snapshot, mutation->key));
-    old_entries.insert(entries.begin(), entries.end());
+    if (!TryAddEntries(std::move(entries), available_bytes, old_entries)) return std::nullopt;
     if (mutation->type != MutationType::kPut) continue;
     ASSIGN_OR_RETURN(entries, builder.ListEntries(mutation->key, mutation->value));
-    new_entries.insert(entries.begin(), entries.end());
+    if (!TryAddEntries(std::move(entries), available_bytes, new_entries)) return std::nullopt;
   }
   std::vector<IndexEntry> changed_entries;
   // The removed entries are first, because an added one can take the key of one.

@@ -35,7 +35,8 @@ class IndexCatchUp {
 
 // Returns the writes to the index that a prepared transaction would have made if it had known the
 // index, after locking their unique keys. Returns nullopt if its commit could then cause a
-// duplicate, if such a lock is held, or if it has reserved a column that the index reads.
+// duplicate, if such a lock is held, if its entries are too large, or if it has reserved a column
+// that the index reads.
 Result<std::optional<PrepareAmendment>> ComputeIndexAmendment(IndexBuilder& builder,
                                                               const PrepareRecord& record,
                                                               const EngineSnapshot& snapshot);

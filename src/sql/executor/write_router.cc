@@ -33,7 +33,7 @@ Result<WriteRules> AssembleRules(const AnalyzedStatement& statement, const Write
   }
   for (const Index& index : partition.indexes) {
     if (!append_compiled(index, source.table->indexes, source.indexes, rules.indexes) &&
-        (index.HasExpression() || !index.predicate.empty()))
+        !index.is_unmaintained && (index.HasExpression() || !index.predicate.empty()))
       return MakePartitionChangedError(partition);
   }
   return rules;
@@ -81,9 +81,10 @@ Result<WriteTarget*> WriteRouter::GetTarget(const Table& partition) {
   const std::vector<const Index*> parent_arbiters =
       std::exchange(clause.arbiters, partition.ListIndexes());
   std::erase_if(clause.arbiters, [&](const Index* index) {
-    return !index->is_unique || !index->is_valid ||
+    return !index->is_unique ||
            (clause.has_target &&
-            std::ranges::count(parent_arbiters, index->inherited_id, &Index::id) == 0);
+            (!index->is_valid ||
+             std::ranges::count(parent_arbiters, index->inherited_id, &Index::id) == 0));
   });
   Partition& entry = partitions_[&partition];
   entry = {execution_.GetEnvironment().catalog->Get()->GetTables().at(partition.id),

@@ -21,14 +21,15 @@ size_t EstimateKeySetSizeBytes(const KeySet& set) {
 
 }  // namespace
 
-size_t EstimatePrepareSizeBytes(const PrepareRecord& record, const LockOwner& owner) {
+size_t EstimatePrepareSizeBytes(const PrepareRecord& record, const LockOwner& owner,
+                                size_t added_lock_count) {
   constexpr size_t kUsualRowSizeBytes = 64;
   constexpr size_t kRowLockSizeBytes =
       sizeof(RowLock) + sizeof(HeldRowLock) + sizeof(RowEntry) + kUsualRowSizeBytes;
   constexpr size_t kCompactLockSizeBytes = 20;
   size_t size_bytes =
       sizeof(record) + sizeof(owner) + record.mutation_list.size() +
-      owner.row_locks.size() * kRowLockSizeBytes +
+      (owner.row_locks.size() + added_lock_count) * kRowLockSizeBytes +
       owner.compacted_lock_count * kCompactLockSizeBytes +
       owner.reservations.size() *
           (kRowLockSizeBytes + sizeof(RowLock::SharedState) + sizeof(HeldReservation)) +

@@ -11,7 +11,8 @@ struct LockOwner;
 struct PrepareRecord;
 
 // Returns the memory that an open prepare needs on a primary.
-size_t EstimatePrepareSizeBytes(const PrepareRecord& record, const LockOwner& owner);
+size_t EstimatePrepareSizeBytes(const PrepareRecord& record, const LockOwner& owner,
+                                size_t added_lock_count = 0);
 
 // Limits the memory of the open prepares, so that a node with the same budget can restore them.
 // Thread-safe.

@@ -4,6 +4,7 @@
 
 #include "commit/large_write/large_write_rows.h"
 #include "transaction/engine_reads.h"
+#include "transaction/node_context.h"
 #include "transaction/two_phase/gid_lock.h"
 #include "transaction/two_phase/two_phase_rows.h"
 
@@ -81,6 +82,13 @@ Result<bool> AmendPreparedTransaction(StatementScope& statement, std::string_vie
     record.row_locks.push_back({locked_key, RowLockMode::kUpdate});
   for (const auto& [written_key, written_value] : amendment->writes) {
     if (record.read_write_set) record.read_write_set->writes.AddKey(written_key);
+  }
+  const size_t size_bytes =
+      EstimatePrepareSizeBytes(record, *transaction->owner, amendment->locked_keys.size());
+  if (!amendment->writes.empty() && size_bytes > transaction->memory_size_bytes) {
+    const size_t limit_bytes = connection.GetNode().options.prepare_memory_size_bytes;
+    if (!primary.prepare_memory.Reserve(size_bytes, limit_bytes).IsOk()) return false;
+    primary.prepare_memory.Release(std::exchange(transaction->memory_size_bytes, size_bytes));
   }
 
   std::string mutation_list;

@@ -36,8 +36,9 @@ void WriteWatches::RecordLargeCommit(const LockOwner& owner) {
   const MutexLock lock(mutex_);
   for (Watch& watch : watches_) {
     for (const HeldTableLock& held : owner.table_locks) {
-      if (held.table_id == watch.table_id && held.mode == TableLockMode::kRowExclusive)
-        MarkIncomplete(watch);
+      const bool can_write =
+          held.mode == TableLockMode::kRowExclusive || held.mode > TableLockMode::kShare;
+      if (held.table_id == watch.table_id && can_write) MarkIncomplete(watch);
     }
   }
 }

@@ -14,7 +14,7 @@ namespace tallydb {
 class WriteWatches {
  public:
   struct Watch {
-    uint32_t table_id;  // Every writer of the keyspace holds kRowExclusive on it.
+    uint32_t table_id;  // Each writer locks it with kRowExclusive, or more than kShare.
     KeyspaceId keyspace;
     std::optional<std::string> keys = "";  // Length-prefixed; nullopt if incomplete.
   };
