@@ -91,6 +91,10 @@ class ServerPair:
         self._postgresql.execute(statement)
         self._tallydb.execute(statement)
 
+    def disable_reference_pruning(self):
+        """PostgreSQL 15 can prune a default range partition that has matching rows."""
+        self._postgresql.execute("SET enable_partition_pruning = off")
+
     def assert_no_differences(self, minimum_success_count):
         """`minimum_success_count` detects a generator whose statements all fail on both servers."""
         shortest = sorted(self.differences, key=len)[:MAXIMUM_REPORTED_DIFFERENCE_COUNT]

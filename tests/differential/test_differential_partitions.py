@@ -158,3 +158,47 @@ def test_partition_cannot_be_detached_before_a_deferred_check_of_its_rows(server
                     "ALTER TABLE transfers ADD FOREIGN KEY (day) REFERENCES days INITIALLY DEFERRED")
     with single_node_group.connect() as connection, pytest.raises(psycopg.errors.ObjectInUse):
         connection.execute("DELETE FROM days; ALTER TABLE transfers DETACH PARTITION first_transfers")
+
+
+BOUNDARY_KEYS = {
+    "bigint": ["-9223372036854775808", "-1", "0", "255", "256", "9223372036854775807"],
+    "text": ["", "a", "a ", "ab", "b", "\U0010FFFF"],
+    "bytea": [r"\x", r"\x00", r"\x00ff", r"\x01", r"\xff", r"\xffff"],
+    "date": ["-infinity", "1999-12-31", "2000-01-01", "2000-09-12", "2024-02-29", "infinity"],
+    "uuid": [digit * 32 for digit in "0178ef"],
+}
+KEY_TESTS = ["key = <KEY>", "key > <KEY>", "key >= <KEY>", "<KEY> > key", "<KEY> >= key", "key != <KEY>",
+             "key IS NULL", "key IS NOT NULL", "key IN (<KEY>, <KEY>)", "key IS NOT DISTINCT FROM <KEY>"]
+PRUNED_STATEMENTS = [
+    "INSERT INTO items VALUES (<KEY>), (<KEY>)",
+    "UPDATE items SET key = <KEY> WHERE <TEST> AND <TEST>",
+    "DELETE FROM items WHERE <TEST> AND <TEST>",
+    "SELECT tableoid::regclass, key FROM items WHERE <CONDITION>",
+    "SELECT key FROM items WHERE <CONDITION> ORDER BY key <ASC|DESC> LIMIT 5",
+    "SELECT count(*) FROM items a WHERE EXISTS (SELECT FROM items WHERE key = a.key AND <TEST>)",
+]
+
+
+@pytest.mark.parametrize("strategy", ["LIST", "HASH", "RANGE"])
+@pytest.mark.parametrize("key_type", BOUNDARY_KEYS)
+def test_pruning_with_null_and_boundary_keys(servers, seed, strategy, key_type):
+    random = Random(seed)
+    keys = [f"'{key}'::{key_type}" for key in BOUNDARY_KEYS[key_type]] + [f"NULL::{key_type}"]
+    listed_keys = random.sample(keys, 6)
+    bounds = {
+        "LIST": [f"IN ({listed_keys[index]}, {listed_keys[index + 3]})" for index in range(3)],
+        "HASH": [f"WITH (MODULUS {modulus}, REMAINDER {remainder})"
+                 for modulus, remainder in [(2, 0), (4, 1), (4, 3)]],
+        "RANGE": [f"FROM ({keys[index]}) TO ({keys[index + 1]})" for index in random.sample(range(5), 3)]}
+    servers.execute(f"CREATE TABLE items (key {key_type}) PARTITION BY {strategy} (key)")
+    for number, bound in enumerate(bounds[strategy]):
+        servers.execute(f"CREATE TABLE items_{number} PARTITION OF items FOR VALUES {bound}")
+    servers.compare("CREATE TABLE other_items PARTITION OF items DEFAULT")
+    if seed % 2:
+        servers.execute("CREATE INDEX ON items (key)")
+    servers.disable_reference_pruning()
+    choices = {"KEY": keys, "TEST": KEY_TESTS, "CONDITION": CHOICES["CONDITION"]}
+    for _ in range(150):
+        statement = expand_template(random, random.choice(PRUNED_STATEMENTS), None, choices)
+        servers.compare(statement, is_ordered="ORDER BY" in statement)
+    servers.assert_no_differences(minimum_success_count=150)

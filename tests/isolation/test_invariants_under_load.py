@@ -143,3 +143,17 @@ def test_foreign_key_never_has_an_orphan(module_group, connection, level, mode):
             client.execute(statement, (generator.randrange(2),))
 
     run_clients(module_group, level, change_parent_or_child, (psycopg.errors.ForeignKeyViolation,))
+
+
+@pytest.mark.parametrize("level", ["READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"])
+def test_deferred_unique_key_is_never_duplicated(module_group, connection, level):
+    def move_hold(client, generator):
+        assert query_value(client, "SELECT count(*) - count(DISTINCT account_id) FROM holds") == 0
+        client.execute("""
+            MERGE INTO holds USING (VALUES (%s, %s)) source (old_id, new_id) ON account_id = old_id
+            WHEN MATCHED AND new_id < 2 THEN DELETE
+            WHEN MATCHED THEN UPDATE SET account_id = new_id
+            WHEN NOT MATCHED THEN INSERT (account_id) VALUES (old_id)""", generator.choices(range(6), k=2))
+
+    connection.execute("ALTER TABLE holds ADD UNIQUE (account_id) DEFERRABLE INITIALLY DEFERRED")
+    run_clients(module_group, level, move_hold, (psycopg.errors.UniqueViolation,))

@@ -138,13 +138,8 @@ class FromAnalyzer {
   }
 
   Result<bool> TryAddTransitionTable(const PgQuery__RangeVar& node) {
-    if (scope_.variables == nullptr) return false;
-    const auto [table_id, trigger_id] = scope_.variables->GetTransitionTrigger();
-    const Table* table = builder_.GetCatalog().FindTable(table_id);
-    const Trigger* trigger = table != nullptr ? table->FindTrigger(trigger_id) : nullptr;
-    if (trigger == nullptr ||
-        (trigger->old_table_name != node.relname && trigger->new_table_name != node.relname))
-      return false;
+    const auto [table, trigger] = FindTransitionTable(scope_, node);
+    if (trigger == nullptr) return false;
     std::vector<ResultColumn> columns;
     for (const Field& field : table->row_type.descriptor->fields)
       columns.push_back({field.name, field.type});
@@ -152,7 +147,7 @@ class FromAnalyzer {
     source->calls.push_back(
         {.name = builder_.CopyText(node.relname),
          .create_generator = OpenTransitionTable,
-         .arguments = {builder_.MakeConstant(Value::MakeInteger(TypeId::kOid, trigger_id)),
+         .arguments = {builder_.MakeConstant(Value::MakeInteger(TypeId::kOid, trigger->id)),
                        builder_.MakeConstant(
                            Value::MakeBool(trigger->new_table_name == node.relname))},
          .slots = source->columns});
@@ -465,6 +460,18 @@ class FromAnalyzer {
 };
 
 }  // namespace
+
+std::pair<const Table*, const Trigger*> FindTransitionTable(const Scope& scope,
+                                                            const PgQuery__RangeVar& name) {
+  if (scope.variables == nullptr || *name.schemaname != '\0') return {};
+  const auto [table_id, trigger_id] = scope.variables->GetTransitionTrigger();
+  const Table* table = scope.builder.GetCatalog().FindTable(table_id);
+  const Trigger* trigger = table != nullptr ? table->FindTrigger(trigger_id) : nullptr;
+  if (trigger == nullptr ||
+      (trigger->old_table_name != name.relname && trigger->new_table_name != name.relname))
+    return {};
+  return {table, trigger};
+}
 
 Status AnalyzeFromList(Scope& scope, ParseNodeList items, size_t hidden_count) {
   FromAnalyzer analyzer(scope, hidden_count);

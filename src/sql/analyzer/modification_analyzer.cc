@@ -195,6 +195,8 @@ class ModificationAnalyzer {
 
   Status ResolveWrittenRelation(const PgQuery__RangeVar& node, CommandKind command,
                                 PrivilegeSet privilege, std::string_view command_name) {
+    if (FindTransitionTable(scope_, node).second != nullptr)
+      return MakeUnsupportedError(fmt::format("writing to transition table \"{}\"", node.relname));
     const auto relation = WrittenRelation::Resolve(builder_.GetCatalog(), node);
     RETURN_IF_ERROR(builder_.AttachLocation(relation.GetStatus(), node.location));
     relation_ = *relation;

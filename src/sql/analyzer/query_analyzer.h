@@ -55,4 +55,8 @@ Result<Query*> AnalyzeModification(Scope& parent, const ParseNode& node);
 Result<Query*> AnalyzeBulkInsert(StatementBuilder& builder, const Table& table,
                                  std::span<const int> column_indexes);
 
+// Returns the table and the trigger of the transition table `name`, or two null pointers.
+std::pair<const Table*, const Trigger*> FindTransitionTable(const Scope& scope,
+                                                            const PgQuery__RangeVar& name);
+
 }  // namespace tallydb::sql

@@ -75,6 +75,7 @@ class TablePolicies {
                        kMaximumPolicyQueryCount);
     table_ids.push_back(table_.id);
     const absl::Cleanup remove_table = [&] { table_ids.pop_back(); };
+    const ScopedValue exempt_slots(builder_.GetPrivilegeExemptSlots(), row);
     // A subquery reads with the privileges of the same role.
     const Table owner_view{.access = {role_id_}};
     const StoredDefinitionScope definition(builder_, is_view_owner_ ? &owner_view : nullptr);

@@ -154,7 +154,7 @@ void StatementBuilder::FinishColumnUses() {
 }
 
 void StatementBuilder::RecordSlotUse(SlotIndex slot) {
-  statement_.slots[slot].needs_privilege |= policy_table_ids_.empty();
+  statement_.slots[slot].needs_privilege |= !privilege_exempt_slots_.Contains(slot);
   statement_.slots[slot].is_used = true;
   for (auto open = open_queries_.rbegin(); open != open_queries_.rend() && slot < open->first_slot;
        ++open) {

@@ -68,6 +68,8 @@ class StatementBuilder {
   void FinishColumnUses();
   // The tables whose policies are being analyzed.
   std::vector<ObjectId>& GetPolicyTableIds() { return policy_table_ids_; }
+  // The row of the policy or index that is being analyzed, which reads it without privileges.
+  SlotRange& GetPrivilegeExemptSlots() { return privilege_exempt_slots_; }
 
   SlotIndex GetSlotCount() const { return static_cast<SlotIndex>(statement_.slots.size()); }
   SlotIndex AddSlot(std::string_view relation_name, std::string_view name, Type type);
@@ -142,6 +144,7 @@ class StatementBuilder {
   std::string_view text_;
   std::vector<OpenQuery> open_queries_;
   std::vector<ObjectId> policy_table_ids_;
+  SlotRange privilege_exempt_slots_;
   std::vector<std::pair<const Table*, SlotRange>> readable_rows_;
 
   std::optional<EvaluationContext> literal_context_;

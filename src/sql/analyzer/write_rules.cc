@@ -249,6 +249,7 @@ Result<IndexExpressions> AnalyzeIndexExpressions(StatementBuilder& builder, cons
 
 Result<IndexExpressions> AnalyzeAndFoldIndexExpressions(StatementBuilder& builder,
                                                         const Source& source, const Index& index) {
+  const ScopedValue exempt_slots(builder.GetPrivilegeExemptSlots(), source.columns);
   ASSIGN_OR_RETURN(IndexExpressions expressions,
                    AnalyzeIndexExpressions(builder, *source.table, index, source.columns));
   ASSIGN_OR_RETURN(expressions.predicate, FoldConstants(builder, expressions.predicate));

@@ -74,7 +74,7 @@ bool PartitionSet::AppendHashPartitions(const KeyRange& keys,
   Arena arena;
   Value value;
   if (std::string_view key = keys.begin;
-      !key.empty() && MakePrefixRange(key).end == keys.end &&
+      !key.empty() && key[0] != kNullsLastKeyByte && MakePrefixRange(key).end == keys.end &&
       DecodeKeyValue(key, first.columns[first.partition_column_index].type.id, arena, value)
           .IsOk() &&
       EncodePartitionKey(value) == keys.begin) {

@@ -699,6 +699,10 @@ bool TransformExpressions(Table& table,
     for (IndexColumn& column : index.columns) apply(column.expression);
   }
   for (Trigger& trigger : table.triggers) apply(trigger.condition);
+  for (Policy& policy : table.policies) {
+    apply(policy.using_condition.text);
+    apply(policy.check_condition.text);
+  }
   apply(table.view_query);
   return has_changed;
 }

@@ -4,11 +4,17 @@
 
 #include "sql/catalog/schema_objects.h"
 #include "sql/executor/execution_environment.h"
+#include "transaction/statement_scope.h"
 
 namespace tallydb::sql {
 
-// Fails with 23505 if several entries of `index` start with `key`, a result of EncodeIndexColumns.
-// Locks `key`, so that the check of another transaction waits for the end of this one.
+// Locks `key`, a result of EncodeIndexColumns. Returns false if `wait_policy` skips it. A writer
+// calls it without waiting, so that the first writer of a key is the one that keeps it.
+Result<bool> LockDeferrableKey(const Index& index, std::string_view key, WaitPolicy wait_policy,
+                               StatementScope& statement);
+
+// Fails with 23505 if several entries of `index` start with `key`. Waits for the lock of `key`,
+// and for the writers of the rows that have it.
 Status CheckDeferrableKey(const Table& table, const Index& index, std::string_view key,
                           const ExecutionEnvironment& environment);
 

@@ -80,6 +80,8 @@ Status TriggerQueue::AddUserEvent(const TriggerGroup& group, std::string_view pa
 }
 
 Status TriggerQueue::AddKeyCheck(const Index& index, std::string_view key) {
+  RETURN_IF_ERROR(LockDeferrableKey(index, key, WaitPolicy::kSkipLocked, execution_.GetStatement())
+                      .GetStatus());
   const AnalyzedStatement& statement = execution_.GetPlan().statement;
   payload_.clear();
   AppendVarint(payload_, statement.triggers.size() + statement.trigger_groups.size());

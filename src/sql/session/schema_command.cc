@@ -5,6 +5,7 @@
 
 #include "sql/analyzer/scope.h"
 #include "sql/ddl/schema_statements.h"
+#include "sql/session/restricted_operation.h"
 #include "sql/session/transaction_statements.h"
 
 namespace tallydb::sql {
@@ -138,6 +139,14 @@ ObjectId FindAlteredTable(SessionContext& context, const ParseNode& node) {
   return FindTableId(context, *node.alter_table_stmt->relation);
 }
 
+// True if the only functions that the statement calls are those of the indexes that it builds.
+bool CallsOnlyIndexFunctions(const ParseNode& node) {
+  return node.node_case == PG_QUERY__NODE__NODE_INDEX_STMT ||
+         node.node_case == PG_QUERY__NODE__NODE_REINDEX_STMT ||
+         node.node_case == PG_QUERY__NODE__NODE_ALTER_ENUM_STMT ||
+         node.node_case == PG_QUERY__NODE__NODE_CREATE_FUNCTION_STMT;
+}
+
 }  // namespace
 
 Result<std::string> RunSchemaCommand(SessionContext& context, PortalTable& portals,
@@ -153,17 +162,20 @@ Result<std::string> RunSchemaCommand(SessionContext& context, PortalTable& porta
   }
   const OpenTableGuard guard(context, portals, node);
   ScopedStatement statement(context);
+  std::optional<RestrictedOperation> index_build;
   const auto begin_statement = [&]() -> Status {
     RETURN_IF_ERROR(block.EnsureStarted());
     if (command.is_nontransactional) {
       RETURN_IF_ERROR(block.SetIsolationLevel(IsolationLevel::kReadCommitted));
     }
     if (command.is_write) RETURN_IF_ERROR(block.CheckWritable(command.tag));
+    if (CallsOnlyIndexFunctions(node)) index_build.emplace(context, portals);
     // LOCK TABLE takes no snapshot, so that the first query sees what the lock waited for.
     return is_lock_table ? context.GetTransactionCatalog().RefreshCatalog() : statement.Begin();
   };
   const auto restart_transaction = [&](bool should_commit) -> Status {
     statement.End();
+    if (should_commit && index_build) RETURN_IF_ERROR(index_build->Finish());
     if (should_commit) RETURN_IF_ERROR(CommitTransaction(context, portals));
     if (!should_commit) RollbackTransaction(context, portals);
     return begin_statement();
@@ -191,6 +203,7 @@ Result<std::string> RunSchemaCommand(SessionContext& context, PortalTable& porta
                        restart_transaction, &context.GetRoutineHost(), query_target});
   RETURN_IF_ERROR(command.execute(editor, node));
   RETURN_IF_ERROR(editor.FinishStatement());
+  if (index_build) RETURN_IF_ERROR(index_build->Finish());
   RETURN_IF_ERROR(guard.CheckTablesAreUnchanged(command.tag));
   context.GetTransactionCatalog().SetSchemaWriteCount(statement.GetScope().GetWriteCount());
   statement.End();

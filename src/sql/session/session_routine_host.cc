@@ -126,6 +126,15 @@ Result<bool> SessionRoutineHost::LockAndAuthorize(const CompiledStatement& plan,
 Status SessionRoutineHost::RunUtility(const std::shared_ptr<const ParseTree>& tree,
                                       const ParseNode& node, const SourceQuery& source,
                                       RowConsumer consume) {
+  // The functions that DDL calls as another role must not replace the statements of the session.
+  if (context_.GetAlteredTableId() && context_.GetDefinerRoleId() != kNoObjectId &&
+      (node.node_case == PG_QUERY__NODE__NODE_PREPARE_STMT ||
+       node.node_case == PG_QUERY__NODE__NODE_DEALLOCATE_STMT ||
+       node.node_case == PG_QUERY__NODE__NODE_LISTEN_STMT ||
+       node.node_case == PG_QUERY__NODE__NODE_UNLISTEN_STMT))
+    return {StatusCode::kInsufficientPrivilege,
+            "cannot execute PREPARE, DEALLOCATE, LISTEN or UNLISTEN within a security-restricted "
+            "operation"};
   if (node.node_case == PG_QUERY__NODE__NODE_TRANSACTION_STMT) {
     return MakeUnsupportedError("this transaction command in a routine");
   }

@@ -8,6 +8,7 @@
 #include "sql/catalog/bound_text.h"
 #include "sql/executor/table_operations.h"
 #include "sql/planner/plan.h"
+#include "sql/session/restricted_operation.h"
 #include "sql/session/schema_command.h"
 
 namespace tallydb::sql {
@@ -61,25 +62,15 @@ Result<std::string> StoreViewResult(SessionContext& context, PortalTable& portal
   ASSIGN_OR_RETURN(std::string tag, RunSchemaCommand(context, portals, node, &target));
   if (target.table_id == kNoObjectId) return tag;
   const std::shared_ptr<const Table> view = context.GetCatalog().GetTables().at(target.table_id);
-  // The owner's functions must leave nothing that runs with the privileges of the session's role:
-  // no setting, temporary object or deferred trigger.
-  const SessionSettings::State settings = context.GetSettings().GetState();
+  const RestrictedOperation operation(context, portals);
   const ScopedValue<std::optional<ObjectId>> refuse_definitions(context.GetAlteredTableId(),
                                                                 view->id);
-  const DeferredEvents& events = context.GetBlock().GetDeferredChecks().GetEvents();
-  const auto count_deferred_work = [&] {
-    return events.GetEventCount() + portals.ListUncommittedCursorPlans().size();
-  };
-  const uint64_t deferred_work_count = count_deferred_work();
   Result<uint64_t> row_count = uint64_t{0};
   RETURN_IF_ERROR(context.GetRoutineHost().RunAsRole(view->access.owner_id, [&] {
     row_count = FillMaterializedView(context, *view);
     return row_count.GetStatus();
   }));
-  context.GetSettings().RestoreState(settings);
-  if (count_deferred_work() != deferred_work_count)
-    return Status(StatusCode::kInsufficientPrivilege,
-                  "the query of a materialized view cannot defer a trigger or leave a cursor open");
+  RETURN_IF_ERROR(operation.Finish());
   return tag.starts_with("CREATE") ? fmt::format("SELECT {}", *row_count) : tag;
 }
 

@@ -62,6 +62,23 @@ bool IsAccessible(const RowWriter& writer, const AccessControl& access,
          (writer.GetCatalog().GetPrivileges(role_id, access) & privileges) != 0;
 }
 
+bool HasColumnPrivilege(const RowWriter& writer, const Column& column,
+                        PrivilegeSet privileges = kAnyPrivilege) {
+  const ObjectId role_id = writer.GetContext().session->GetCurrentRoleId();
+  return (writer.GetCatalog().GetColumnPrivileges(role_id, column) & privileges) != 0;
+}
+
+bool IsAnyColumnAccessible(const RowWriter& writer, const Table& table, PrivilegeSet privileges) {
+  return IsAccessible(writer, table.access, privileges) ||
+         std::ranges::any_of(table.columns, [&](const Column& column) {
+           return HasColumnPrivilege(writer, column, privileges);
+         });
+}
+
+bool IsColumnAccessible(const RowWriter& writer, const Table& table, const Column& column) {
+  return IsAccessible(writer, table.access) || HasColumnPrivilege(writer, column);
+}
+
 std::vector<const Table*> ListAccessibleTables(const RowWriter& writer,
                                                PrivilegeSet privileges = kAnyPrivilege) {
   std::vector<const Table*> tables;
@@ -70,7 +87,8 @@ std::vector<const Table*> ListAccessibleTables(const RowWriter& writer,
         (writer.GetCatalog().IsTemporarySchema(table->schema_id) &&
          table->schema_id != writer.GetCurrentCatalog().GetSearchPath().temporary_schema_id))
       continue;
-    if (table->kind != TableKind::kCompositeType && IsAccessible(writer, table->access, privileges))
+    if (table->kind != TableKind::kCompositeType &&
+        IsAnyColumnAccessible(writer, *table, privileges))
       tables.push_back(table.get());
   }
   return tables;
@@ -80,7 +98,7 @@ std::vector<Constraint> ListAccessibleConstraints(const RowWriter& writer,
                                                   PrivilegeSet privileges = kAnyPrivilege) {
   std::vector<Constraint> constraints = ListConstraints(writer.GetCatalog());
   std::erase_if(constraints, [&](const Constraint& constraint) {
-    return !IsAccessible(writer, constraint.table->access, privileges);
+    return !IsAnyColumnAccessible(writer, *constraint.table, privileges);
   });
   return constraints;
 }
@@ -135,7 +153,7 @@ void ProduceColumns(RowWriter& writer) {
   for (const Table* table : ListAccessibleTables(writer)) {
     for (size_t index = 0; index < table->columns.size(); ++index) {
       const Column& column = table->columns[index];
-      if (column.is_dropped) continue;
+      if (column.is_dropped || !IsColumnAccessible(writer, *table, column)) continue;
       const bool is_domain = IsDomainType(column.type);
       const TypeNames domain = is_domain ? GetTypeNames(catalog, column.type) : TypeNames{""};
       const TypeNames type =
@@ -257,6 +275,8 @@ void ProduceKeyColumns(RowWriter& writer) {
   for (const Constraint& constraint : ListAccessibleConstraints(writer)) {
     const std::string_view schema_name = GetSchemaNameOf(writer, *constraint.table);
     for (size_t index = 0; index < constraint.column_indexes.size(); ++index) {
+      const Column& column = constraint.table->columns[constraint.column_indexes[index]];
+      if (!IsColumnAccessible(writer, *constraint.table, column)) continue;
       std::optional<int64_t> parent_position;
       if (const ForeignKey* key = constraint.foreign_key) {
         const std::vector<int> columns =
@@ -265,9 +285,7 @@ void ProduceKeyColumns(RowWriter& writer) {
             std::ranges::find(columns, key->parent_column_indexes[index]) - columns.begin() + 1;
       }
       writer.AddRow({GetDatabaseName(writer), schema_name, constraint.name, GetDatabaseName(writer),
-                     schema_name, constraint.table->name,
-                     constraint.table->columns[constraint.column_indexes[index]].name, index + 1,
-                     parent_position});
+                     schema_name, constraint.table->name, column.name, index + 1, parent_position});
     }
   }
 }

@@ -39,3 +39,18 @@ RESET ROLE;
 REVOKE SELECT ON cards FROM feature_user;
 SELECT attname, split_part(attacl[1]::text, '/', 1) FROM pg_attribute WHERE attrelid = 'cards'::regclass AND attnum > 0 ORDER BY attnum;
 SELECT * FROM cards ORDER BY id;
+
+-- An index that is no arbiter needs no privilege.
+RESET ROLE;
+CREATE TABLE tokens (id integer PRIMARY KEY, use_count integer, secret text UNIQUE);
+CREATE UNIQUE INDEX ON tokens (lower(secret));
+GRANT SELECT (id), INSERT (id), UPDATE (use_count) ON tokens TO PUBLIC;
+CREATE ROLE feature_owner;
+GRANT USAGE ON SCHEMA feature TO feature_owner;
+SET ROLE feature_owner;
+INSERT INTO tokens VALUES (1) ON CONFLICT (id) DO UPDATE SET use_count = 1;
+!INSERT INTO tokens VALUES (2) ON CONFLICT (lower(secret)) DO UPDATE SET use_count = 1;
+SELECT column_name::text FROM information_schema.columns WHERE table_name = 'tokens';
+SELECT column_name::text FROM information_schema.key_column_usage WHERE table_name = 'tokens';
+SELECT constraint_type::text FROM information_schema.table_constraints WHERE table_name = 'tokens';
+SELECT count(*) FROM information_schema.tables WHERE table_name = 'tokens';

@@ -28,3 +28,13 @@ INSERT INTO split_postings VALUES (unnest(ARRAY[5, 6]), unnest(ARRAY[3, -3]));
 UPDATE split_postings SET amount = -amount WHERE (id, amount) >= (SELECT min(id), 3 FROM split_postings);
 DELETE FROM split_postings;
 SELECT description FROM audit ORDER BY id;
+
+-- A transition table also hides a stored table from a write.
+CREATE TABLE shadowed AS SELECT 1 AS id;
+CREATE TABLE arrivals (id integer);
+CREATE FUNCTION delete_shadowed() RETURNS trigger LANGUAGE plpgsql AS
+    $$ BEGIN DELETE FROM shadowed; RETURN NULL; END $$;
+CREATE TRIGGER on_arrival AFTER INSERT ON arrivals REFERENCING NEW TABLE shadowed
+    EXECUTE FUNCTION delete_shadowed();
+!INSERT INTO arrivals VALUES (1);
+TABLE shadowed;

@@ -1,0 +1,42 @@
+# Reading the schema features
+
+An independent reading of row security, column privileges, `MERGE`, deferrable keys, index methods, list and hash partitions, temporary
+objects, views, grouping sets, aggregates, event triggers and transition tables. Each suspicion ran on PostgreSQL 15 and on TallyDB, with
+several sessions where it needed them.
+
+| Pass | Question | Defects |
+|--:|---|--:|
+| 1 | Which paths reach a row or column? Which keys and schedules are extreme? | 7 |
+| 2 | Which later DDL invalidates a stored definition? | 1 |
+| 3 | Can a name resolve to something else? What happens after a lock wait? | 2 |
+
+## Preconditions that did not hold
+
+| Pass | Shortcut or retained state | Precondition | Defect | Fix |
+|--:|---|---|---|---|
+| 1 | Hash pruning compares a range with the successor of its first key | Every key has a successor | `key IS NULL` crashed the server: NULL is the byte 0xFF | Test for it; a generator of NULL and boundary keys |
+| 1 | A deferrable key counts the newest entries | No open transaction is deleting one | 23505 where PostgreSQL waits and succeeds | Wait for the writers of both rows, and count again |
+| 1 | Only the check locks a deferrable key | Nobody relies on the order of the writes | The first writer failed at `COMMIT` | A write takes the lock if it is free |
+| 1 | A policy reads columns without privileges | They are columns of its own table | Its subquery read ungranted columns of another | Exempt only its own row |
+| 1 | Each analyzed column needs a privilege | The statement names it | An unrelated expression index gave an upsert 42501 | The same exemption |
+| 1 | Index functions run as the owner | They leave nothing in the session | An owner changed the `search_path` of a superuser who ran `REINDEX` | `RestrictedOperation`, shared with `REFRESH` |
+| 1 | `information_schema` filters by table privileges | There are no others | Tables with only column grants were missing | Filter by both |
+| 2 | `TransformExpressions` visits the stored expressions | It knows every kind | After two enum labels were renamed, a policy showed the hidden rows and hid the others | Visit policies |
+| 3 | A written name is a stored table | No transition table has that name | `DELETE` emptied the stored table | 0A000, as in PostgreSQL |
+| 3 | An aggregate expands to calls | The caller may execute them | 42501, where PostgreSQL tests the aggregate's owner | Not fixed; documented |
+
+## The order of writers of a deferrable key
+
+PostgreSQL checks a key again only if its insertion saw another entry, and then waits for every other open writer. Shared locks for the
+later writers would reproduce that, including its deadlock between the second and third writer when the first rolls back. We chose one
+exclusive lock that a write tries to take without waiting. Two writers behave as in PostgreSQL. In the case of three, the next holder of the
+lock keeps the key and the other gets 23505.
+
+## Wrong guesses
+
+We expected a planner rewrite to pass a hidden row to a function. About 50 statement shapes, on a table and four views and with up to three
+kinds of policy, found none. Three differences were on PostgreSQL's side:
+
+- It passes hidden rows of a `security_barrier` view with `UNION ALL` to the outer conditions.
+- `key IN (...) AND key IS NOT NULL` loses a row of a range-partitioned table. The generator therefore turns its pruning off.
+- `WHERE a = 1 GROUP BY ROLLUP (a) ORDER BY a NULLS FIRST` does not return the total first.
