@@ -1,0 +1,307 @@
+// ALTER TABLE: the order, locks and dispatch of its commands.
+
+#include <algorithm>
+
+#include "sql/ddl/drop_statement.h"
+#include "sql/ddl/object_statements.h"
+#include "sql/ddl/partition_statements.h"
+#include "sql/ddl/policy_statements.h"
+#include "sql/ddl/storage_parameters.h"
+#include "sql/ddl/table_editor.h"
+#include "sql/ddl/table_statements.h"
+#include "sql/ddl/trigger_statements.h"
+
+namespace tallydb::sql {
+namespace {
+
+Status MakeUnsupportedCommandError(const PgQuery__AlterTableCmd& command) {
+  const std::string_view name =
+      protobuf_c_enum_descriptor_get_value(&pg_query__alter_table_type__descriptor, command.subtype)
+          ->name;
+  return MakeUnsupportedError(fmt::format("the ALTER action {}", name.substr(name.find('_') + 1)));
+}
+
+Status SetStatisticsTarget(SchemaEditor& editor, Table table, int column_index, int target) {
+  constexpr int kMaximumStatisticsTarget = 10'000;
+  if (target < -1)
+    return MakeError(StatusCode::kInvalidParameterValue, "statistics target {} is too low", target);
+  table.columns[column_index].statistics_target = std::min(target, kMaximumStatisticsTarget);
+  editor.Put(std::move(table));
+  return {};
+}
+
+Status SetUnlogged(SchemaEditor& editor, Table table, bool is_unlogged) {
+  if (table.IsTemporary())
+    return {StatusCode::kInvalidTableDefinition,
+            "cannot change the logged status of a temporary table"};
+  const Catalog& catalog = editor.GetCatalog();
+  const auto is_unlogged_parent = [&](const ForeignKey& key) {
+    return key.parent_table_id != table.id && catalog.FindTable(key.parent_table_id)->is_unlogged;
+  };
+  const auto is_logged_child = [&](const ReferencingKey& key) {
+    return key.child_table->id != table.id && !key.child_table->is_unlogged;
+  };
+  if (is_unlogged ? std::ranges::any_of(catalog.ListReferencingKeys(table.id), is_logged_child)
+                  : std::ranges::any_of(table.foreign_keys, is_unlogged_parent))
+    return {StatusCode::kInvalidTableDefinition,
+            "a logged table cannot reference an unlogged table"};
+  table.is_unlogged = is_unlogged;
+  editor.Put(std::move(table));
+  return {};
+}
+
+Status SetReplicaIdentity(SchemaEditor& editor, Table table,
+                          const PgQuery__ReplicaIdentityStmt& identity) {
+  table.replica_identity = *identity.identity_type;
+  bool is_index_missing = *identity.name != '\0';
+  for (const Index* index : table.ListIndexes()) {
+    table.GetMutableIndex(index->id).is_replica_identity = index->name == identity.name;
+    if (!index->is_replica_identity) continue;
+    is_index_missing = false;
+    const auto is_nullable = [&](int column_index) {
+      return column_index < 0 || !table.columns[column_index].is_not_null;
+    };
+    if (!index->is_unique || !index->predicate.empty() ||
+        std::ranges::any_of(index->ListColumnIndexes(), is_nullable))
+      return MakeError(
+          StatusCode::kWrongObjectType,
+          "replica identity \"{}\" must be a complete unique index on NOT NULL columns",
+          index->name);
+  }
+  if (is_index_missing)
+    return MakeError(StatusCode::kUndefinedObject, "index \"{}\" for table \"{}\" does not exist",
+                     identity.name, table.name);
+  editor.Put(std::move(table));
+  return {};
+}
+
+Status AlterColumn(SchemaEditor& editor, TableEditor& table,
+                   const PgQuery__AlterTableCmd& command) {
+  Result<int> column = table.GetTable().ResolveColumn(command.name);
+  if (!column.IsOk() && command.missing_ok &&
+      command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_DropColumn) {
+    editor.SendNotice(fmt::format("{}, skipping", column.GetStatus().GetMessage()));
+    return MakeOkStatus();
+  }
+  ASSIGN_OR_RETURN(const int index, std::move(column));
+  switch (command.subtype) {
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropColumn:
+      return DropObjects(editor, {MakeColumnAddress(table.GetTable().id, index)},
+                         IsCascade(command.behavior));
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault:
+      return table.SetDefault(index, command.def);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetNotNull:
+      return table.SetNotNull(index, true);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropNotNull:
+      return table.SetNotNull(index, false);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AddIdentity:
+      return table.AddIdentity(index, *command.def->constraint);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetIdentity:
+      return table.ChangeIdentity(index, PARSE_LIST(*command.def->list, items));
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropIdentity:
+      return table.DropIdentity(index, command.missing_ok);
+
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropExpression:
+      return table.DropGeneration(index, command.missing_ok);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetStatistics:
+      return SetStatisticsTarget(editor, table.GetTable(), index, command.def->integer->ival);
+    default:
+      return MakeUnsupportedCommandError(command);
+  }
+}
+
+Status ApplyCommand(SchemaEditor& editor, TableEditor& table,
+                    const PgQuery__AlterTableCmd& command) {
+  if (IsTriggerModeCommand(command)) return SetTriggerMode(editor, table.GetTable(), command);
+  switch (command.subtype) {
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_EnableRowSecurity:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DisableRowSecurity:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ForceRowSecurity:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_NoForceRowSecurity:
+      SetRowSecurity(editor, table.GetTable(), command.subtype);
+      return {};
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AddColumn:
+      if (const char* name = command.def->column_def->colname;
+          command.missing_ok && table.GetTable().FindColumn(name)) {
+        editor.SendNotice(fmt::format("column \"{}\" of relation \"{}\" already exists, skipping",
+                                      name, table.GetTable().name),
+                          StatusCode::kDuplicateColumn);
+        return MakeOkStatus();
+      }
+      RETURN_IF_ERROR(table.AddColumn(*command.def->column_def));
+      RETURN_IF_ERROR(table.AddConstraints({&command.def, 1}));
+      // The partitions must fill the column before a later command replaces its default.
+      return table.GetTable().IsPartitioned() ? editor.FinishStatement() : MakeOkStatus();
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AddConstraint:
+      return table.AddConstraints({&command.def, 1});
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropConstraint:
+      return table.DropConstraint(command.name, command.missing_ok, IsCascade(command.behavior));
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ValidateConstraint:
+      return table.ValidateConstraint(command.name);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AlterConstraint:
+      return table.ChangeDeferral(*command.def->constraint);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions:
+      return table.ChangeStorageParameters(
+          PARSE_LIST(*command.def->list, items),
+          command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropColumn:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetNotNull:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropNotNull:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AddIdentity:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetIdentity:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropIdentity:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropExpression:
+
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetStatistics:
+      return AlterColumn(editor, table, command);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetLogged:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetUnLogged:
+      return SetUnlogged(editor, table.GetTable(),
+                         command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_SetUnLogged);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ReplicaIdentity:
+      return SetReplicaIdentity(editor, table.GetTable(), *command.def->replica_identity_stmt);
+    default:
+      return MakeUnsupportedCommandError(command);
+  }
+}
+
+// Returns the step in which a command runs. As in PostgreSQL, what a statement drops does not
+// constrain its type changes, and what it adds sees the new types.
+int GetCommandStep(const ParseNode* node) {
+  const PgQuery__AlterTableCmd& command = *node->alter_table_cmd;
+  switch (command.subtype) {
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault:
+      return command.def == nullptr ? 0 : 4;
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropColumn:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropConstraint:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropIdentity:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropNotNull:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropExpression:
+      return 0;
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType:
+      return 1;
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AddColumn:
+      return 2;
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetNotNull:
+      return 3;
+    default:
+      return 4;
+  }
+}
+
+TableLockMode GetCommandLockMode(const ParseNode* node) {
+  const PgQuery__AlterTableCmd& command = *node->alter_table_cmd;
+  if (IsPartitionCommand(command)) return TableLockMode::kShareUpdateExclusive;
+
+  if (IsTriggerModeCommand(command)) return TableLockMode::kShareRowExclusive;
+  switch (command.subtype) {
+    // Writers already obey a constraint that is not validated, and both kinds of row lock can be
+    // held on one table.
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ValidateConstraint:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions:
+      return TableLockMode::kShareUpdateExclusive;
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AddConstraint:
+      if (command.def->constraint->contype != PG_QUERY__CONSTR_TYPE__CONSTR_FOREIGN) break;
+      return TableLockMode::kShareRowExclusive;
+    default:
+      break;
+  }
+  return TableLockMode::kAccessExclusive;
+}
+
+Status ApplyTypeChanges(TableEditor& table, ParseNodeList commands) {
+  std::map<int, const PgQuery__ColumnDef*> definitions_by_column;
+  for (const ParseNode* node : commands) {
+    const PgQuery__AlterTableCmd& command = *node->alter_table_cmd;
+    if (command.subtype != PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType) continue;
+    ASSIGN_OR_RETURN(const int column_index, table.GetTable().ResolveColumn(command.name));
+    if (!definitions_by_column.emplace(column_index, command.def->column_def).second) {
+      return MakeUnsupportedError("changing the type of a column twice");
+    }
+  }
+  return table.SetTypes(definitions_by_column);
+}
+
+// ALTER TABLE accepts every kind of relation.
+std::optional<RelationKind> GetRequiredKind(PgQuery__ObjectType type) {
+  if (type == PG_QUERY__OBJECT_TYPE__OBJECT_INDEX) return RelationKind::kIndex;
+  if (type == PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE) return RelationKind::kSequence;
+  if (type == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE) return std::nullopt;
+  if (type == PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW) return RelationKind::kMaterializedView;
+  return type == PG_QUERY__OBJECT_TYPE__OBJECT_VIEW ? RelationKind::kView
+                                                    : RelationKind::kCompositeType;
+}
+
+bool ChangesStorageParameters(const PgQuery__AlterTableCmd& command) {
+  return command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions ||
+         command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions;
+}
+
+// The grammar of ALTER TYPE has only the commands that a composite type accepts.
+Status CheckCommandAppliesTo(const Relation& relation, const PgQuery__AlterTableCmd& command,
+                             PgQuery__ObjectType statement_type) {
+  const RelationKind kind = GetRelationKind(relation);
+  if (kind == RelationKind::kTable ||
+      (kind == RelationKind::kIndex && IsPartitionCommand(command)) ||
+      statement_type == PG_QUERY__OBJECT_TYPE__OBJECT_TYPE ||
+      (ChangesStorageParameters(command) &&
+       (kind == RelationKind::kView || kind == RelationKind::kMaterializedView ||
+        kind == RelationKind::kIndex)) ||
+      (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner &&
+       (kind == RelationKind::kView || kind == RelationKind::kMaterializedView ||
+        kind == RelationKind::kSequence))) {
+    return MakeOkStatus();
+  }
+  if (statement_type != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE ||
+      command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault)
+    return MakeUnsupportedCommandError(command);
+  return MakeError(StatusCode::kWrongObjectType, "\"{}\" is not a table", relation.GetName());
+}
+
+}  // namespace
+
+Status AlterTable(SchemaEditor& editor, const PgQuery__AlterTableStmt& statement) {
+  std::vector<ParseNode*> commands(statement.cmds, statement.cmds + statement.n_cmds);
+  std::ranges::stable_sort(commands, {}, GetCommandStep);
+  const RelationRequest request{
+      .kind = GetRequiredKind(statement.objtype),
+      .lock_mode = GetCommandLockMode(std::ranges::max(commands, {}, GetCommandLockMode)),
+      .is_missing_ok = statement.missing_ok != 0};
+  ASSIGN_OR_RETURN(
+      const Relation relation,
+      editor.LockRelation(QualifiedName::FromRangeVariable(*statement.relation), request));
+  if (!relation.Exists()) return MakeOkStatus();
+  if (!statement.relation->inh) editor.SetOnlyKeyword();
+
+  bool has_changed_types = false;
+  for (const ParseNode* node : commands) {
+    const PgQuery__AlterTableCmd& command = *node->alter_table_cmd;
+    RETURN_IF_ERROR(CheckCommandAppliesTo(relation, command, statement.objtype));
+    if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner) {
+      RETURN_IF_ERROR(ChangeOwner(editor, relation.GetId(), *command.newowner));
+    } else if (IsPartitionCommand(command)) {
+      RETURN_IF_ERROR(ApplyPartitionCommand(editor, relation, command));
+    } else if (relation.IsTable()) {
+      TableEditor table(editor, relation.table->id);
+      if (command.subtype != PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType) {
+        RETURN_IF_ERROR(ApplyCommand(editor, table, command));
+      } else if (!std::exchange(has_changed_types, true)) {
+        RETURN_IF_ERROR(ApplyTypeChanges(table, commands));
+      }
+    } else {
+      Table table = *editor.GetCatalog().FindTable(relation.table->id);
+      auto& parameters = table.GetMutableIndex(relation.index->id).storage_parameters;
+      const ParseNodeList options = PARSE_LIST(*command.def->list, items);
+      RETURN_IF_ERROR(command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions
+                          ? SetStorageParameters(RelationKind::kIndex, options, parameters)
+                          : ResetStorageParameters(options, parameters));
+      editor.Put(std::move(table));
+    }
+  }
+  return MakeOkStatus();
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,92 @@
+// The methods of TableEditor that copy the definition of another table.
+
+#include <algorithm>
+
+#include "sql/ddl/sequence_statements.h"
+#include "sql/ddl/table_columns.h"
+#include "sql/ddl/table_editor.h"
+
+namespace tallydb::sql {
+namespace {
+
+// The bits of TableLikeClause.options. The others include what TallyDB's tables do not have.
+constexpr uint32_t kLikeComments = 1 << 0;
+constexpr uint32_t kLikeChecks = 1 << 2;
+constexpr uint32_t kLikeDefaults = 1 << 3;
+constexpr uint32_t kLikeGenerated = 1 << 4;
+constexpr uint32_t kLikeIdentity = 1 << 5;
+constexpr uint32_t kLikeIndexes = 1 << 6;
+
+}  // namespace
+
+Status TableEditor::CopyDefinition(const Table& source, uint32_t options) {
+  for (size_t i = 0; i < source.columns.size(); ++i) {
+    if (!source.columns[i].is_dropped) RETURN_IF_ERROR(CopyColumn(source, i, options));
+  }
+  if ((options & kLikeChecks) != 0) {
+    for (CheckConstraint check : source.checks) {
+      RETURN_IF_ERROR(CheckConstraintNameIsUnused(check.name));
+      check.is_validated = true;
+      check.inherited_id = kNoObjectId;
+      if ((options & kLikeComments) == 0) check.comment.clear();
+      RETURN_IF_ERROR(StoreCheck(std::move(check)));
+    }
+  }
+  return MakeOkStatus();
+}
+
+Status TableEditor::CopyIndexes(const Table& source, uint32_t options) {
+  if ((options & kLikeIndexes) == 0) return MakeOkStatus();
+  const auto translate = [&](int& column_index) {
+    if (column_index >= 0) column_index = *GetTable().FindColumn(source.columns[column_index].name);
+  };
+  for (const Index* source_index : source.ListIndexes()) {
+    Index index = *source_index;
+    index.inherited_id = kNoObjectId;
+
+    if ((options & kLikeComments) == 0) index.comment.clear();
+    for (IndexColumn& column : index.columns) translate(column.column_index);
+    std::ranges::for_each(index.included_column_indexes, translate);
+    RETURN_IF_ERROR(AddIndexCopy(source, std::move(index)));
+  }
+  return MakeOkStatus();
+}
+
+Status TableEditor::AddIndexCopy(const Table& source, Index index) {
+  index.name.clear();
+  index.is_valid = true;
+  index.is_unmaintained = false;
+  index.constraint_comment.clear();
+  index.is_replica_identity = false;
+  const bool is_key = index.constraint_id != kNoObjectId;
+  if (is_key) {
+    ASSIGN_OR_RETURN(index.constraint_id, editor_.AllocateId());
+  }
+  if (index.keyspace == source.keyspace) return AddPrimaryKey(std::move(index));
+  return AddIndex(std::move(index), is_key ? "key" : "idx").GetStatus();
+}
+
+Status TableEditor::CopyColumn(const Table& source, int column_index, uint32_t options) {
+  const Column& original = source.columns[column_index];
+  Table table = GetTable();
+  RETURN_IF_ERROR(CheckCanAddColumn(table, original.name));
+  const int new_index = table.columns.size();
+  Column& column =
+      table.columns.emplace_back(Column{original.name, original.type, original.is_not_null});
+  column.has_c_collation = original.has_c_collation;
+  if ((options & kLikeComments) != 0) column.comment = original.comment;
+  if (original.is_generated) {
+    column.is_generated = (options & kLikeGenerated) != 0;
+    if (column.is_generated) column.default_expression = original.default_expression;
+  } else if (original.identity == IdentityKind::kNone) {
+    if ((options & kLikeDefaults) != 0) column.default_expression = original.default_expression;
+  } else if ((options & kLikeIdentity) != 0) {
+    column.identity = original.identity;
+    ASSIGN_OR_RETURN(column.default_expression,
+                     CopyColumnSequence(editor_, source, column_index, table, new_index));
+  }
+  editor_.Put(std::move(table));
+  return MakeOkStatus();
+}
+
+}  // namespace tallydb::sql
