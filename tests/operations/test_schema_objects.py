@@ -110,3 +110,37 @@ def test_large_prepared_transaction_survives_a_failover(start_group):
     run_tallydb("compare", "--dir", group.directory)
     group.stop()
     group.nodes[0].verify()
+
+
+def test_access_rules_apply_on_replicas_and_after_a_failover(start_group):
+    def check_access(connection):
+        connection.execute("SET ROLE teller")
+        assert query_value(connection, "SELECT total(id) FROM cards") == 4
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            connection.execute("SELECT holder FROM cards")
+
+    group = start_group(election_timeout_ms=500)
+    with group.connect() as connection:
+        connection.execute("""
+            CREATE ROLE teller;
+            CREATE TABLE cards (id, holder) AS VALUES (1, 'teller'), (2, 'other'), (3, 'teller');
+            GRANT SELECT (id) ON cards TO teller;
+            CREATE FUNCTION add(int, int) RETURNS int STRICT LANGUAGE sql AS 'SELECT $1 + $2';
+            CREATE AGGREGATE total(int) (SFUNC = add, STYPE = int);
+            CREATE FUNCTION refuse() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN RAISE ''no''; END'""")
+        connection.execute("""
+            BEGIN;
+            ALTER TABLE cards ENABLE ROW LEVEL SECURITY;
+            CREATE POLICY own_cards ON cards TO teller USING (holder = current_user);
+            CREATE EVENT TRIGGER refuse ON ddl_command_start EXECUTE FUNCTION refuse();
+            PREPARE TRANSACTION 'rules'""")
+        connection.execute("COMMIT PREPARED 'rules'")
+    group.wait_for_replicas()
+    with group.get_replicas()[0].connect() as connection:
+        check_access(connection)
+    group.wait_for_primary().kill()
+    group.wait_for_primary()
+    with group.connect() as connection:
+        with pytest.raises(psycopg.errors.RaiseException):
+            connection.execute("DROP POLICY own_cards ON cards")
+        check_access(connection)
