@@ -54,5 +54,5 @@ absent one. The operator instead drives the row lock operator for each source ro
 
 ## Deferrable unique constraints
 
-The index has the layout of a non-unique one. A check locks the key without a row suffix, writes a tombstone there, and counts the newest
-entries. The tombstone makes the lock part of a prepared transaction. `schema-reading.md` adds the waits for other writers.
+The index has the layout of a non-unique one. A check locks the key without a row suffix, and counts the newest
+entries. The first version also wrote a tombstone there, which proved unnecessary. `schema-reading.md` adds the waits for other writers.

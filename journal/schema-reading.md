@@ -9,6 +9,10 @@ several sessions where it needed them.
 | 1 | Which paths reach a row or column? Which keys and schedules are extreme? | 7 |
 | 2 | Which later DDL invalidates a stored definition? | 1 |
 | 3 | Can a name resolve to something else? What happens after a lock wait? | 2 |
+| 4 | Does each command work on each kind of relation? What selects columns without naming them? | 2 |
+| 5 | Does a printed view definition restore the same view after its table has changed? | 2 |
+
+No pass has come back empty.
 
 ## Preconditions that did not hold
 
@@ -24,6 +28,10 @@ several sessions where it needed them.
 | 2 | `TransformExpressions` visits the stored expressions | It knows every kind | After two enum labels were renamed, a policy showed the hidden rows and hid the others | Visit policies |
 | 3 | A written name is a stored table | No transition table has that name | `DELETE` emptied the stored table | 0A000, as in PostgreSQL |
 | 3 | An aggregate expands to calls | The caller may execute them | 42501, where PostgreSQL tests the aggregate's owner | Not fixed; documented |
+| 4 | A view restores the column names of its creation | Dropping an unused column changes nothing | With `FROM t q (x, y)`, the view read and updated the next column | A dropped column keeps its position |
+| 4 | A policy's subquery is stored as text | It names every column that it uses | After `ADD` or `DROP COLUMN`, `NATURAL` or column aliases showed hidden rows | 0A000 for the change |
+| 5 | `pg_get_viewdef` omits dropped columns | No alias applies by position | The restored view read the next column | Print a NULL column in that position |
+| 5 | It wraps a changed table in a subquery | The view is only read | After `ADD COLUMN`, no restored view was updatable | Only if the change can affect the query. A renamed column still needs it |
 
 ## The order of writers of a deferrable key
 

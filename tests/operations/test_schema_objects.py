@@ -144,3 +144,22 @@ def test_access_rules_apply_on_replicas_and_after_a_failover(start_group):
         with pytest.raises(psycopg.errors.RaiseException):
             connection.execute("DROP POLICY own_cards ON cards")
         check_access(connection)
+
+
+@pytest.mark.parametrize("query, change", [
+    ("SELECT id FROM members NATURAL JOIN bans", "ADD reason text"),
+    ("SELECT 1 FROM members JOIN bans USING (id)", "RENAME id TO member_id"),
+    ("SELECT second FROM members renamed (first, second)", "DROP name"),
+    ("SELECT count(*) FROM (SELECT DISTINCT * FROM members) different", "ADD reason text")])
+def test_change_of_the_implicit_columns_of_a_policy_is_refused(single_node_group, query, change):
+    with contextlib.closing(single_node_group.connect()) as connection:
+        connection.execute(f"""
+            BEGIN;
+            CREATE TABLE members (name text, id int);
+            CREATE TABLE bans (id int, reason text);
+            CREATE TABLE secured (key int);
+            CREATE POLICY by_member ON secured USING (EXISTS (SELECT * FROM members));
+            ALTER TABLE members ADD level int;
+            ALTER POLICY by_member ON secured USING (key IN ({query}))""")
+        with pytest.raises(psycopg.errors.FeatureNotSupported):
+            connection.execute(f"ALTER TABLE members {change}")

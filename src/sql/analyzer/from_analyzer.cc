@@ -194,7 +194,7 @@ class FromAnalyzer {
         MakeTableRelation(relation.source->alias, table, relation.source->columns);
     named_relation.source = relation.source;
     named_relation.presence_slot = relation.presence_slot;
-    RestoreViewColumnNames(FindEnclosingView(builder_), table, named_relation);
+    RestoreViewColumnNames(builder_, FindEnclosingView(builder_), table, named_relation);
     builder_.RecordSourceBinding(table, relation.source->columns);
     if (table.has_column_grants && !UsesOwnerPrivileges(FindEnclosingView(builder_)))
       builder_.RecordReadableRow(table, relation.source->columns);

@@ -36,7 +36,7 @@ Status MapRowToView(StatementBuilder& builder, const Table& view, const PgQuery_
   Scope root{builder};
   Scope scope = root.MakeChild(&query);
   row.relation.name = GetRelationAlias(*node.from_clause[0]->range_var);
-  RestoreViewColumnNames(&view, source, row.relation);
+  RestoreViewColumnNames(builder, &view, source, row.relation);
   RETURN_IF_ERROR(scope.AddRelation(row.relation, node.from_clause[0]->range_var->alias));
   RETURN_IF_ERROR(AnalyzeTargetList(scope, PARSE_LIST(node, target_list),
                                     {.name = "SELECT",
@@ -83,7 +83,8 @@ Status RecordAccess(StatementBuilder& builder, const Table* view, const Table& t
                    table.name);
 }
 
-void RestoreViewColumnNames(const Table* view, const Table& table, ScopeRelation& relation) {
+void RestoreViewColumnNames(StatementBuilder& builder, const Table* view, const Table& table,
+                            ScopeRelation& relation) {
   if (view == nullptr || view->view_sources.empty()) return;
   const std::vector<std::string>& names =
       std::ranges::find(view->view_sources, table.id, &ViewSource::table_id)->column_names;
@@ -92,6 +93,17 @@ void RestoreViewColumnNames(const Table* view, const Table& table, ScopeRelation
   });
   for (ScopeColumn& column : relation.columns)
     column.description.name = names[column.description.column_number - 1];
+  // Column aliases apply by position, so a column that has since been dropped keeps its position.
+  // The view cannot read it.
+  auto position = relation.columns.begin();
+  for (size_t index = 0; index < names.size(); ++index) {
+    if (names[index].empty()) continue;
+    if (table.columns[index].is_dropped)
+      position = relation.columns.insert(
+          position,
+          ScopeColumn{{names[index], kBoolType}, builder.AddSlot("", names[index], kBoolType)});
+    ++position;
+  }
 }
 
 Result<WrittenRelation> WrittenRelation::Resolve(const Catalog& catalog,

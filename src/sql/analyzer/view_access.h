@@ -20,7 +20,8 @@ bool UsesOwnerPrivileges(const Table* view);
 Status RecordAccess(StatementBuilder& builder, const Table* view, const Table& table,
                     PrivilegeSet privileges, bool is_written);
 // Gives `relation` the columns that `table` had when `view` was created.
-void RestoreViewColumnNames(const Table* view, const Table& table, ScopeRelation& relation);
+void RestoreViewColumnNames(StatementBuilder& builder, const Table* view, const Table& table,
+                            ScopeRelation& relation);
 
 // The relation that a statement writes: a table, or a chain of views that each select from the
 // next.

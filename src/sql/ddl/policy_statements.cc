@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "sql/catalog/bound_text.h"
 #include "sql/ddl/object_lookup.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/view_statement.h"
+#include "sql/parser/tree_walker.h"
 #include "sql/system/definitions.h"
 #include "sql/types/strings.h"
 #include "sql/types/text_format.h"
@@ -45,6 +47,44 @@ Status ApplyPolicyClauses(SchemaEditor& editor, const Table& table, const auto& 
   return SetPolicyCondition(editor, table, statement.with_check, policy.check_condition);
 }
 
+// True if `expression` selects columns by position, by * or by a join, in a way that the change
+// from `old_table` to `table` can affect.
+bool HasAffectedImplicitColumns(const ParseNode& expression, const Table& old_table,
+                                const Table& table) {
+  bool is_affected = false;
+  int64_t star_count = 0;
+  const auto is_star_target = [](const ParseNode* target) {
+    const ParseNode& value = *target->res_target->val;
+    return value.node_case == PG_QUERY__NODE__NODE_COLUMN_REF &&
+           PARSE_LIST(*value.column_ref, fields).back()->node_case == PG_QUERY__NODE__NODE_A_STAR;
+  };
+  VisitParseMessages(expression.base, [&](const ProtobufCMessage& message) {
+    if (message.descriptor == &pg_query__a__star__descriptor) {
+      ++star_count;
+    } else if (message.descriptor == &pg_query__sub_link__descriptor) {
+      const auto& link = reinterpret_cast<const PgQuery__SubLink&>(message);
+      const PgQuery__SelectStmt& query = *link.subselect->select_stmt;
+      if (link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK &&
+          query.n_group_clause == 0 && query.n_distinct_clause == 0)
+        star_count -= std::ranges::count_if(PARSE_LIST(query, target_list), is_star_target);
+    } else if (message.descriptor == &pg_query__alias__descriptor) {
+      is_affected |= reinterpret_cast<const PgQuery__Alias&>(message).n_colnames > 0;
+    } else if (message.descriptor == &pg_query__join_expr__descriptor) {
+      const auto& join = reinterpret_cast<const PgQuery__JoinExpr&>(message);
+      is_affected |= join.is_natural != 0;
+      for (const ParseNode* name : PARSE_LIST(join, using_clause))
+        is_affected |=
+            old_table.FindColumn(GetStringValue(*name)) != table.FindColumn(GetStringValue(*name));
+    }
+  });
+  return is_affected || star_count > 0;
+}
+
+bool HaveEqualColumnNames(const Table& left, const Table& right) {
+  const auto get_name = [](const Column& column) { return column.is_dropped ? "" : column.name; };
+  return std::ranges::equal(left.columns, right.columns, {}, get_name, get_name);
+}
+
 Result<bool> ResolvesEqually(const PolicyCondition& condition, ObjectId policy_table_id,
                              const Table& old_table, const Table& table) {
   if (!condition.has_subquery ||
@@ -52,6 +92,11 @@ Result<bool> ResolvesEqually(const PolicyCondition& condition, ObjectId policy_t
     return true;
   if (policy_table_id == table.id && old_table.name != table.name &&
       condition.text.find(QuoteIdentifier(old_table.name) + '.') != std::string::npos)
+    return false;
+  ASSIGN_OR_RETURN(const auto tree, ParseTree::ParseExpression(condition.text));
+  if (!HaveEqualColumnNames(old_table, table) &&
+      std::ranges::count(ListBoundReferences(condition.text), table.id) > 0 &&
+      HasAffectedImplicitColumns(tree->GetExpression(), old_table, table))
     return false;
   ASSIGN_OR_RETURN(const auto old_column_indexes, ListUsedColumns(old_table, condition.text));
   ASSIGN_OR_RETURN(const auto column_indexes, ListUsedColumns(table, condition.text));
@@ -107,18 +152,17 @@ Status CheckPolicyNameIsUnused(const Table& table, std::string_view name) {
 
 Status CheckPolicyNamesAreUnchanged(const Catalog& catalog, const Table& old_table,
                                     const Table& table) {
-  if (old_table.name == table.name &&
-      std::ranges::equal(old_table.columns, table.columns, {}, &Column::name, &Column::name))
-    return {};
+  if (old_table.name == table.name && HaveEqualColumnNames(old_table, table)) return {};
   for (const auto& [id, policy_table] : catalog.GetTables()) {
     for (const Policy& policy : policy_table->policies) {
       for (const PolicyCondition* condition : {&policy.using_condition, &policy.check_condition}) {
         ASSIGN_OR_RETURN(const bool is_unchanged,
                          ResolvesEqually(*condition, id, old_table, table));
         if (is_unchanged) continue;
-        return MakeUnsupportedError(fmt::format("changing or adding a name that policy \"{}\" on "
-                                                "table \"{}\" uses with a subquery",
-                                                policy.name, policy_table->name))
+        return MakeUnsupportedError(
+                   fmt::format("changing, adding or removing a name that policy \"{}\" on "
+                               "table \"{}\" uses with a subquery",
+                               policy.name, policy_table->name))
             .WithHint("Drop the policy and create it again in the same transaction.");
       }
     }

@@ -4,10 +4,13 @@
 
 #include <algorithm>
 #include <charconv>
+#include <set>
 
 #include "sql/catalog/bound_text.h"
 #include "sql/catalog/search_path.h"
 #include "sql/functions/unsupported_builtins.h"
+#include "sql/parser/offloading.h"
+#include "sql/parser/tree_walker.h"
 #include "sql/system/builtin_functions.h"
 #include "sql/system/name_resolver.h"
 #include "sql/system/routine_names.h"
@@ -173,13 +176,82 @@ std::string FormatReferencedName(const Catalog& catalog, const BoundReference& r
   return reference.is_literal ? QuoteLiteral(name) : name;
 }
 
+// How the query of a view selects columns.
+struct ColumnSelection {
+  std::set<std::string, std::less<>> names;
+  bool has_column_aliases = false;
+  bool has_unnamed_columns = false;  // By *, NATURAL or a whole-row reference.
+};
+
+ColumnSelection InspectColumnSelection(const std::string& query) {
+  const auto tree = ParseTree::Parse(query);
+  if (!tree.IsOk()) return {.has_column_aliases = true};
+  ColumnSelection selection;
+  std::vector<std::string_view> aliases;
+  const auto visit = [&](const ProtobufCMessage& message) {
+    if (message.descriptor == &pg_query__a__star__descriptor) {
+      selection.has_unnamed_columns = true;
+    } else if (message.descriptor == &pg_query__alias__descriptor) {
+      const auto& alias = reinterpret_cast<const PgQuery__Alias&>(message);
+      aliases.emplace_back(alias.aliasname);
+      selection.has_column_aliases |= alias.n_colnames > 0;
+    } else if (message.descriptor == &pg_query__join_expr__descriptor) {
+      const auto& join = reinterpret_cast<const PgQuery__JoinExpr&>(message);
+      selection.has_unnamed_columns |= join.is_natural != 0;
+      for (const ParseNode* name : PARSE_LIST(join, using_clause))
+        selection.names.emplace(GetStringValue(*name));
+    } else if (message.descriptor == &pg_query__column_ref__descriptor) {
+      const auto& reference = reinterpret_cast<const PgQuery__ColumnRef&>(message);
+      selection.names.emplace(GetStringValue(*PARSE_LIST(reference, fields).back()));
+    }
+  };
+  RunBlocking([&] { VisitParseMessages((*tree)->GetStatement(0).base, visit); });
+  for (const std::string_view alias : aliases)
+    selection.has_unnamed_columns |= selection.names.contains(alias);
+  return selection;
+}
+
+// Replaces the * of "SELECT * FROM table" if `table` has more columns than its view knows.
+void ExpandLeadingStar(const Table& table, const ViewSource& source, std::string& query) {
+  const RE2 pattern(RE2::QuoteMeta("SELECT * FROM " + FormatBoundReference(table.id)) +
+                    R"( (\w+|"[^"]+")(?s: (WHERE|ORDER BY) .*)?)");
+  if (table.columns.size() == source.column_names.size() || !RE2::FullMatch(query, pattern)) return;
+  std::vector<std::string> names;
+  for (const std::string& name : source.column_names) {
+    if (!name.empty()) names.push_back(QuoteIdentifier(name));
+  }
+  query.replace(query.find('*'), 1, fmt::format("{}", fmt::join(names, ", ")));
+}
+
+// Applies to `source` the added and dropped columns of `table` that cannot affect the query. These
+// then need no subquery, with which a restored view would not be updatable.
+void ApplyIrrelevantChanges(const Table& table, const ColumnSelection& selection,
+                            ViewSource& source) {
+  if (selection.has_column_aliases) return;
+  const size_t known_count = source.column_names.size();
+  source.column_names.resize(table.columns.size());
+  for (size_t index = 0; index < table.columns.size(); ++index) {
+    const Column& column = table.columns[index];
+    if (column.is_dropped) {
+      source.column_names[index].clear();
+    } else if (index >= known_count && !selection.has_unnamed_columns &&
+               !selection.names.contains(column.name)) {
+      source.column_names[index] = column.name;
+    }
+  }
+}
+
 // Returns a FROM item that has the columns that `source` had when its view was created.
 std::string FormatViewSource(const Table& table, const ViewSource& source, std::string name) {
   std::vector<std::string> columns;
   bool is_unchanged = true;
   for (size_t i = 0; i < table.columns.size(); ++i) {
-    if (table.columns[i].is_dropped) continue;
-    const bool is_known = i < source.column_names.size();
+    const bool is_known = i < source.column_names.size() && !source.column_names[i].empty();
+    if (table.columns[i].is_dropped) {
+      if (is_known) columns.push_back("NULL AS " + QuoteIdentifier(source.column_names[i]));
+      is_unchanged &= !is_known;
+      continue;
+    }
     const bool has_same_name = is_known && source.column_names[i] == table.columns[i].name;
     is_unchanged &= has_same_name;
     if (is_known) {
@@ -283,12 +355,19 @@ std::string FormatStoredText(const Catalog& catalog, std::string_view text) {
 
 std::string FormatViewQuery(const Catalog& catalog, const Table& view) {
   std::string text = view.view_query;
-  for (const ViewSource& source : view.view_sources)
-    RemoveRedundantAlias(*catalog.FindTable(source.table_id), source, text);
+  std::vector<ViewSource> sources = view.view_sources;
+  for (const ViewSource& source : sources)
+    ExpandLeadingStar(*catalog.FindTable(source.table_id), source, text);
+  const ColumnSelection selection = InspectColumnSelection(text);
+  for (ViewSource& source : sources) {
+    const Table& table = *catalog.FindTable(source.table_id);
+    ApplyIrrelevantChanges(table, selection, source);
+    RemoveRedundantAlias(table, source, text);
+  }
   const std::string query = ReplaceBoundReferences(text, [&](const BoundReference& reference) {
     std::string name = FormatReferencedName(catalog, reference);
-    const auto source = std::ranges::find(view.view_sources, reference.oid, &ViewSource::table_id);
-    if (reference.is_literal || source == view.view_sources.end()) return name;
+    const auto source = std::ranges::find(sources, reference.oid, &ViewSource::table_id);
+    if (reference.is_literal || source == sources.end()) return name;
     return FormatViewSource(*catalog.FindTable(reference.oid), *source, std::move(name));
   });
   return fmt::format(" {};", query);
