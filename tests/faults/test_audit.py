@@ -18,9 +18,9 @@ VARIANTS = {
 @pytest.mark.long
 @pytest.mark.parametrize("row_locking", ["exclusive", "escrow"])
 @pytest.mark.parametrize("seed, variant", enumerate(VARIANTS, start=1))
-def test_audit_finds_no_violation(work_directory, seed, variant, row_locking):
+def test_audit_finds_no_violation(tmp_path, seed, variant, row_locking):
     result = run_command(
-        sys.executable, "-m", "audit.run_audit", "--directory", work_directory / "audit", "--extended",
+        sys.executable, "-m", "audit.run_audit", "--directory", tmp_path / "audit", "--extended",
         "--seed", seed, "--row-locking", row_locking, *VARIANTS[variant],
         cwd=REPOSITORY_DIRECTORY / "tests", timeout_seconds=1200, check=False)
 
