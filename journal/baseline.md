@@ -5,7 +5,7 @@ It is not an untuned system: it already has early lock release, deferred increme
 row cache, the B+tree memtable and the unsynced engine prepare, so the gains of those are in their own entries and not below.
 
 Commits/s in alternating runs of 5 s on 32 cores, 10,000,000 accounts, 3,000 connections; the method is in
-[docs/performance.md](../docs/performance.md).
+[performance-0.1.0.md](performance-0.1.0.md#method).
 
 | Workload | Baseline, three runs | `0707f30`, three runs | Ratio of medians |
 |---|--:|--:|--:|
@@ -28,7 +28,7 @@ all of a PostgreSQL run just after a checkpoint. The plan was stopped at its tim
 
 ## The second comparison
 
-Commit `c6a0c7f`, with runs of 8 s and at most 1.5% CPU steal; [docs/performance.md](../docs/performance.md) has the ranges. Ratios of medians to the baseline:
+Commit `c6a0c7f`, with runs of 8 s and at most 1.5% CPU steal; [performance-0.1.0.md](performance-0.1.0.md) has the ranges. Ratios of medians to the baseline:
 
 | Workload | `tallydb bench` | pgbench |
 |---|--:|--:|

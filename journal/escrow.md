@@ -49,3 +49,18 @@ there the profile is flat, with 0.7% in mutex waits and 36% in pgbench. The caus
   then lost its reservations. Such updates now take the exclusive lock until the finalization.
 - Reservations in the write set need nothing at `ROLLBACK TO SAVEPOINT`. The row's totals must be reduced too, or the undone debit keeps
   others waiting.
+
+## Against PostgreSQL, with 2,000,000 accounts
+
+On one 32-core machine with four nodes, the client and 2,000,000 accounts: the median and range of three alternating runs of 2 s (pgbench: 3 s).
+TallyDB has 3,000 connections, and PostgreSQL the better of 32 and 256, with one synchronous replica.
+
+| Workload | Mode | TallyDB | PostgreSQL 18 | Ratio |
+|---|---|--:|--:|--:|
+| `transfer` | `exclusive` | 80,490 (74,176 to 83,484) | 6,697 (6,541 to 7,240) | 12 |
+| `transfer` | `escrow` | 119,611 (117,762 to 123,801) | The same | 18 |
+| The same after a failover, with 1,000 open prepares on the five busiest rows | `escrow` | 121,594 (112,342 to 124,356) | | |
+| `transfer_credit_first` | `escrow` | 124,184 (114,594 to 124,822) | | |
+| `transfer_two_phase_hot` | `escrow` | 74,510 (73,405 to 75,478) | 3,702 (3,494 to 4,014) | 20 |
+| `transfer` from pgbench; PostgreSQL splits each balance over 32 rows | `escrow` | 91,246 (84,428 to 101,994) | 21,303 (19,928 to 21,971) | 4.3 |
+| `transfer_with_fee` from pgbench: every transfer also credits one fee account | `escrow` | 52,333 (52,330 to 54,871) | | |

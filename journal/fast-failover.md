@@ -45,7 +45,7 @@ the gap in every run; its effect on the slowest transfer is within the noise.
 | Paced | 257, 243, 239; 239, 251, 390 | 5.8, 5.1, 5.1; 1.4, 1.1, 1.2 | 20 to 29% |
 | Not paced | 659, 454, 410; 499, 654, 417 | 9.9, 3.4, 3.0; 4.4, 0.8, 0.5 | 5 to 35% |
 
-[docs/guarantees.md](../docs/guarantees.md#time-lost-to-a-failure) has the paced runs with little steal.
+[docs/performance.md](../docs/performance.md#failover) has the paced runs with little steal.
 
 ## Wrong guesses
 
@@ -53,3 +53,20 @@ the gap in every run; its effect on the slowest transfer is within the noise.
   detect that changed nothing and was removed: the test paused two replicas at once, so the primary rightly stepped down.
 - A node whose prepare thread hangs looks healthy as a replica. One seed in 2,500 elected it three times, once as the
   chosen successor. A primary that has stalled now campaigns after the others for five disk timeouts.
+
+## Elections in simulated time
+
+| Event | What happens | Median | Maximum |
+|---|---|---|---|
+| The primary's process ends | Its port refuses a reconnection, and the replicas elect the one with the newest log | 10 ms | 18 ms |
+| The primary pauses, is isolated or loses power | The replicas elect after 0.4 timeouts of silence | 0.41 s | 0.42 s |
+| The primary can send but not receive | It resigns after one timeout | 1.09 s | 1.10 s |
+| The primary's disk fails | It resigns at once | 7 ms | 15 ms |
+| `tallydb promote`, or a clean shutdown | The successor campaigns at once | 3 ms | 0.35 s |
+| Every node restarts | Each waits one timeout before it votes | 1.01 s | 1.20 s |
+| A replica fails | Commits continue | 0 | 0 |
+
+The times run until the new primary has committed its first entry. They come from 5,000 elections
+each in simulated time, with a 1 ms round trip and syncs of at most 0.2 ms
+(`build/raft_failover_benchmark`). A real node adds its syncs and the time to apply its backlog, and
+a client the time to reconnect.

@@ -31,7 +31,7 @@ the commit, replication or transaction logic.
 | 5 | Scanning 500 MB took minutes on FUSE under load | The 500 MB cuts | Without `RWF_NOWAIT`, each block cost a new iterator and a thread change |
 | 6 | `log dump` names a dropped table's rows differently depending on where it starts | The log comparison | It decodes with the catalog that it has seen. The comparison now omits that table |
 
-Bugs 3 and 4 were rare, so `test_file_operation_cuts.py` aims cuts at flush, recovery and seeding. No run lost an acknowledged
+Bugs 3 and 4 were rare, so `test_file_operation_power_cuts.py` aims cuts at flush, recovery and seeding. No run lost an acknowledged
 commit.
 
 ## Wrong guesses and harness faults

@@ -32,7 +32,17 @@ The point is now the preceding index. Holding until the marker is published woul
 
 ## 60 groups
 
-[The manual](../docs/fleet.md#payments-across-groups) has the figures. A point raises the p99 of decisions by 6 to 10 ms, and that of other commits by 2 to 5 ms;
+On 60 groups (240 nodes on ten 8-core AMD EPYC virtual machines), all 96 points of four runs of `tools/benchmark/run.py fleet_restore_point` were valid.
+A command took 0.5 s. These are whole latencies as p99 / maximum in ms, with a median of 12 to 14 ms:
+
+| `mix` load of the fleet | `COMMIT PREPARED` during a command | Between commands | Other commits during a command | Between commands |
+|---|--:|--:|--:|--:|
+| 12,000/s | 43 / 133 | 32 / 117 | 36 / 132 | 31 / 127 |
+| 12,000/s | 38 / 110 | 32 / 151 | 33 / 138 | 32 / 113 |
+| 12,000/s | 39 / 157 | 31 / 111 | 34 / 135 | 30 / 119 |
+| Closed loop, 31,000/s | 37 / 90 | 29 / 115 | 32 / 92 | 29 / 166 |
+
+A point raises the p99 of decisions by 6 to 10 ms, and that of other commits by 2 to 5 ms;
 the command shared its machine with the measuring clients. The maxima are the same with and without a point. One machine lost 15% of its CPU time to steal.
 The steps ran on the thread of `member replace`, which would have made points fail during a replacement; they now have their own.
 

@@ -16,7 +16,7 @@ look alike from that machine, but must differ: a new group needs founding member
 
 ## The first 1,000-node run found two client faults
 
-The setup is in `docs/fleet.md`. The first power-loss run lost nothing (1,678,162 transfers and 27,571 payments checked), but:
+The setup is in [fleet-0.1.0.md](fleet-0.1.0.md). The first power-loss run lost nothing (1,678,162 transfers and 27,571 payments checked), but:
 
 - Eight of the 20 example orchestrators hung until they were restarted, each leaving a prepare open in the other group. `ss` showed a
   connection to a machine that had lost power, with its keepalive due in two hours.
@@ -45,6 +45,6 @@ larger at 60 groups than at 250, and each size had run on different machines, so
 
 **The method.** 17 disjoint sets of four machines gave 1,056 to 1,424 commits/s for the same 15 groups, so a baseline from a few sets can be
 15% off in either direction. The primaries were also wherever the elections had put them. With all 17 sets as the baseline, the primaries spread
-with `tallydb promote`, and the sizes alternating, the ratios are 89% and 94% (`docs/fleet.md`). I did not separate these changes. The four fleets of 60 groups
+with `tallydb promote`, and the sizes alternating, the ratios are 89% and 94% ([fleet-0.1.0.md](fleet-0.1.0.md#scaling)). I did not separate these changes. The four fleets of 60 groups
 reached 73.8 per group one at a time and 77.8 when loaded together, which shows that about 5% is still noise. Another benchmark of mine ran on seven other machines during
 part of this measurement.

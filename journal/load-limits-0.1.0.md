@@ -2,7 +2,7 @@
 
 Four nodes, the client and the backup shared one 8-core AMD EPYC virtual machine and its disk, so the costs are upper bounds.
 The load was `transfer` on 10,000,000 accounts from 3,000 connections, in runs of 6 s with the ledger check. The three modes alternated.
-The build was 0.1.0; TLS now [costs less](../docs/deployment.md#cost-of-client-tls).
+The build was 0.1.0; TLS now [costs less](../docs/performance.md#cost-of-features).
 
 ```sh
 tallydb cluster start --dir DIR --set memory_budget_mb=4000 --set tls_mode=optional --set log_retention_seconds=60
@@ -31,3 +31,7 @@ not the cause. Here the backup and its replica compete with the primary for core
 | 100,000/s offered to 3,000 connections | 20,947, 16,501, 21,252 | The excess waits at the client |
 
 After these runs the primary had 3,067 MB of private memory and each replica at most 2,193 MB, of a budget of 4,000 MB.
+
+## Duration of a backup
+
+On a 4-core virtual machine, a backup of 1.4 GB took 7.0 to 7.5 s with its verification, and its restore 4.7 to 6.0 s (three runs).

@@ -55,3 +55,22 @@ take 71 s. The other fault tests passed in every rehearsal.
 The first whole run, at c6a0c7f on 32 cores, passed: 166 jobs in 62.4 minutes. The 1,000 cuts acknowledged 2,535,365 transfers.
 While the simulator ran, the cores were saturated, and the first 500 MB tests took 250 s against 110 to 130 s alone. We had
 expected `SCHED_IDLE` to prevent that; the simulator and the compiler still used 8 cores.
+
+## Durations in release 0.1.0
+
+In release 0.1.0, `make test-long` took 62 minutes on a 32-core virtual machine with 125 GB, a time that the one-hour test determined. It used
+at most 53 GB of memory and 4 GB of disk, because the nodes' disks are in memory. The times below are from that run.
+
+| Test | Extent | Seconds per job |
+|---|---|--:|
+| `test_prepares_outlive_the_log` | One hour of load with open prepares, in cycles of power cut, seeding and promotion, with log segments of 1 MB | 3,744 |
+| `simulator_long` | 100,000 simulator seeds | 868 |
+| `simulator_planted_bugs` | Bugs that the simulator must detect | 941 |
+| `test_cut_in_a_500_mb_transaction` | A power cut in each of ten phases, on one replica and on all nodes | 124 to 260 |
+| `test_twenty_random_cuts` | 1,000 power cuts in 50 jobs with 3,000 committers, and more during recovery | 77 to 91 |
+| `test_combined_faults` | 15 rounds per job, each with one to three simultaneous faults | 103 to 256 |
+| `test_one_error_on_a_random_file_then_a_power_cut` | Eight rounds on a single node, for each of seven disk operations | 96 to 122 |
+| `test_file_operation_power_cuts.py` | Cuts at the file operations of flush, purge, recovery and seeding | 45 to 73 |
+| `test_orchestrator.py` | 100 rounds in which two groups lose power and the orchestrator is killed | 247 |
+| Other fault tests | Further variants of tests in `make test` | 7 to 100 |
+| `tests/differential`, `test_schema_changes.py` | Random statements and DDL, compared with PostgreSQL 15 | 148 to 272 |

@@ -158,7 +158,7 @@ tools/benchmark/endurance.py --directory /var/tmp/kill --duration 12 --kill-afte
 PYTHONPATH=tests python3 -m faults.measure_failover --directory /var/tmp/failover
 ```
 
-`PEER_BIN` holds the peers' programs, here conda-forge's, and `BASELINE` is the baseline's executable. pgbench is version 15. The plan takes
+`PEER_BIN` holds the peers' programs, and `BASELINE` is the baseline's executable. pgbench is version 15. The plan takes
 about 50 minutes; its parts were run separately, each on newly loaded servers. [results.jsonl](performance-0.1.0/results.jsonl) has every run of it, with rounded values.
 
 ## Time lost to a failure
@@ -222,3 +222,68 @@ runs that did record it, steal time was at most 2% of the cores, and all met the
 - The large transaction yields to small commits, and takes 18 to 37 s in the runs that meet the targets.
 - Its commit stalls all other commits once, for 20 to 65 ms, while the engine ingests the table files.
 - The primary's figure includes the caches that the small commits fill meanwhile, about 2 MB/s within `memory_budget_mb`.
+
+## Latency of each kind of statement
+
+Microseconds per prepared statement on one connection over loopback: the median of three alternating
+one-second runs. The small tables have 1,000 entries and 100 accounts, the large ones 1,000,000 and 100,000.
+Each write is a durable commit. The ratio is PostgreSQL's time divided by TallyDB's.
+
+| Statement | Small: TallyDB | PostgreSQL | Ratio | Large: TallyDB | PostgreSQL | Ratio |
+|---|--:|--:|--:|--:|--:|--:|
+| Primary key lookup | 51 | 122 | 2.39 | 59 | 127 | 2.14 |
+| Unique index lookup | 48 | 98 | 2.03 | 69 | 132 | 1.92 |
+| Five keys (`IN`) | 55 | 136 | 2.49 | 80 | 145 | 1.81 |
+| Key range, 100 rows | 168 | 214 | 1.27 | 117 | 199 | 1.70 |
+| Key range, sum of 100 | 121 | 153 | 1.26 | 116 | 179 | 1.54 |
+| Index range, 10 rows | 87 | 174 | 1.99 | 191 | 197 | 1.03 |
+| Index range, newest row | 69 | 134 | 1.94 | 71 | 121 | 1.72 |
+| Index range, count | 74 | 173 | 2.33 | 66 | 142 | 2.15 |
+| Index range, 1,000 rows | 454 | 285 | 0.63 | 6,183 | 2,718 | 0.44 |
+| `max` of the key | 65 | 156 | 2.40 | 48 | 100 | 2.07 |
+| Join of one account | 81 | 213 | 2.63 | 144 | 166 | 1.15 |
+| `FOR UPDATE` | 42 | 547 | 12.94 | 46 | 380 | 8.35 |
+| Scan: count | 377 | 195 | 0.52 | 301,460 | 92,009 | 0.31 |
+| Scan: filter and sum | 491 | 252 | 0.51 | 413,043 | 120,731 | 0.29 |
+| Scan: top 10 | 479 | 303 | 0.63 | 359,489 | 165,412 | 0.46 |
+| Scan: sort | 612 | 517 | 0.85 | 545,952 | 1,328,498 | 2.43 |
+| Scan: `GROUP BY` | 513 | 371 | 0.72 | 557,499 | 2,223,611 | 3.99 |
+| Scan: count `DISTINCT` | 607 | 464 | 0.76 | 611,800 | 628,175 | 1.03 |
+| Scan: join | 773 | 462 | 0.60 | 853,475 | 637,830 | 0.75 |
+| Scan: `NOT EXISTS` | 637 | 207 | 0.32 | 232,964 | 68,096 | 0.29 |
+| Scan: all rows | 901 | 872 | 0.97 | 763,085 | 1,088,949 | 1.43 |
+| `UPDATE` by key | 333 | 359 | 1.08 | 380 | 396 | 1.04 |
+| `UPDATE` by unique index | 402 | 405 | 1.01 | 334 | 384 | 1.15 |
+| `UPDATE` of 100 rows | 1,407 | 684 | 0.49 | 1,390 | 1,761 | 1.27 |
+| `INSERT` with foreign key | 322 | 363 | 1.13 | 444 | 446 | 1.00 |
+| `INSERT` of 100 rows | 961 | 701 | 0.73 | 1,344 | 884 | 0.66 |
+| Upsert | 284 | 329 | 1.16 | 786 | 596 | 0.76 |
+| `INSERT` and `DELETE` by key | 594 | 661 | 1.11 | 1,433 | 990 | 0.69 |
+| `UPDATE` of every account | 1,156 | 647 | 0.56 | 522,074 | 853,092 | 1.63 |
+
+Point reads and short ranges are faster than PostgreSQL's. Single-row writes run at 1.0 to 1.2 times its speed, except the upsert
+and the `INSERT` and `DELETE` on the large tables. Also slower are:
+
+- Most full scans. RocksDB's iterator takes about 70% of a count.
+- Fetching many rows through a secondary index. A row costs about 6 µs until it is in the primary's row cache, which a
+  statement fills with at most 2,048 rows.
+- Inserting 100 rows, and updating the same 100 rows of the small table again and again.
+
+The machine was an otherwise idle 8-core AMD EPYC virtual machine. Times vary up to twofold between measurements.
+TallyDB ran as one node with
+`memory_budget_mb=4000`. PostgreSQL 15 ran with `shared_buffers=4000MB` and `random_page_cost=1.1`, without JIT or parallel workers.
+
+```sh
+tools/benchmark/run.py time_statements --tallydb "$TALLYDB" --postgresql "$POSTGRESQL" --entry-count 1000000
+```
+
+## TLS between nodes
+
+| Message | CPU of both ends, plaintext | With TLS |
+|---|---|---|
+| 300 B | 9 µs | 10 µs |
+| 16 kB | 9 µs | 18 µs |
+| 1 MB | 0.16 ms | 1.3 ms |
+
+Medians of nine runs of `build/group_tls_benchmark` on loopback, on an 8-core AMD EPYC virtual machine, with release 0.1.0,
+which used OpenSSL instead of GnuTLS. At 1.2 µs per kB, TLS costs a group of four about 3.5 µs for each kB of log.

@@ -115,7 +115,7 @@ table and the data block.
 | PostgreSQL 15 | 2,878, 2,483, 2,761 | 182, 172, 153 |
 
 None is outside the noise. The 10-row figure of PostgreSQL was 70 µs in another measurement, against 179 µs
-for TallyDB, so the ratio of 1.49 in docs/sql.md is no gain: that path did not change. `MultiGet` is excluded
+for TallyDB, so the ratio of 1.49 in the first comparison of statements is no gain: that path did not change. `MultiGet` is excluded
 by hazard H38. Reads fill the row cache since [ledger-patterns.md](ledger-patterns.md), which helps from the second read of a row on.
 
 ## What remains

@@ -40,7 +40,7 @@ pgbench and four nodes on one 8-core AMD EPYC virtual machine,
 The run with 311/s made me suspect a second round or a timer. `pgbench -r` on another machine showed
 neither: the `SELECT` takes 0.29 ms instead of about 0.06 ms, and the other statements do not change.
 
-A repetition on the final code was noisier; `docs/replication.md` has its ranges. One connection made
+A repetition on the final code was noisier; [performance-0.1.0.md](performance-0.1.0.md#read-confirmation) has its ranges. One connection made
 1,500 to 5,073 reads/s against 21,664 to 30,057. At 512 connections, each pair of runs differed by 0 to
 23% for point reads and by 6 to 15% for a read with a transfer.
 
@@ -69,7 +69,7 @@ message, and any path outside one takes a fresh round.
 
 The first timing is from an overloaded machine, where polling turns itself off: 4,850 reads/s on one connection and
 27,919 on 16, against 15,700 and 170,573 with the lease.
-[Later runs](../docs/replication.md#reads), with 7 to 20% CPU steal, gave 16 to 20% of the lease's rate on 16 connections. No gain is shown yet.
+Later runs, with 7 to 20% CPU steal, gave 16 to 20% of the lease's rate on 16 connections. No gain is shown yet.
 
 ## Probes from the event loops
 

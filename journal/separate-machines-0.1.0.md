@@ -13,7 +13,7 @@ socket_io_benchmark serve 3000 4 0.0.0.0:15050      # the network's limit; clien
 **The network limits direct connections.** It is a tunnel in which one thread carries all of a machine's packets. An idle round trip takes
 1.8 to 2.3 ms, so 1 ms between replicas was not available. A server that only echoes reaches 68,000 to 93,000 round trips/s on 3,000 connections,
 which is 13,600 to 18,500 transfers/s. The hosts are shared, and equal runs differ by up to a factor of two; the last slow-disk round and the direct fault
-run overlapped with the [fleet measurement](../docs/fleet.md).
+run overlapped with the [fleet measurement](fleet-0.1.0.md).
 
 ## Throughput
 
