@@ -21,6 +21,6 @@ output with PostgreSQL's. It found what assertions would have missed:
 
 ## COPY input
 
-Of 72 variants of a small CSV file, 32 loaded as the original did, 32 were rejected with their line, and 6 kept a value as typed or
+Of 72 differently formatted copies of a small CSV file, 32 loaded as the original did, 32 were rejected with their line, and 6 kept a value as typed or
 followed a deliberate change. A space after the separator became part of the text, and a line of only commas a row of NULLs. CSV defines
 both, and PostgreSQL does the same, so they stay. Day-first dates now load with `DateStyle = DMY`, and the error's hint says so.

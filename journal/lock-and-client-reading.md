@@ -1,6 +1,6 @@
 # Reading of the lock changes and the client features
 
-**Problem.** Two sets of changes had no second reader. One removed the last silent differences of locks, routines and sessions. The other added
+**Problem.** Two sets of changes had had no independent reading. One removed the last silent differences of locks, routines and sessions. The other added
 notifications, binary `COPY`, encodings, `bit`, pgcrypto, many functions and the printed form of expressions, and had never run under a sanitizer.
 
 ## Findings

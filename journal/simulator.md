@@ -44,3 +44,8 @@ All four are liveness or space bugs. No seed has shown a lost commit or a wrong 
 
 A wrong guess of the checker: it first required the last view to hold no chunk rows, but a node
 deletes them just after it publishes that view. It now logs one more entry and checks the next view.
+
+## Extent in release 0.1.0
+
+100,000 seeds took 6.8 minutes on an 8-core virtual machine, and covered about 55 million acknowledged transactions, 500,000 elections and
+1.1 million power losses.

@@ -48,7 +48,7 @@ from the log. The damage tests have single bad sectors, and the upgrade tests se
 
 ## A second reading: read confirmation, GnuTLS, caches, memory and fleets
 
-Another reader took what had landed since, and had 8 findings. Each has a test. Five were reproduced with the running program, and the
+Another reading covered the later changes, and had 8 findings. Each has a test. Five were reproduced with the running program, and the
 planted bug by matching its pattern; the two marked "only read" were not reproduced.
 
 | Shortcut or retained state | Precondition | Effect without it | Fix |

@@ -41,7 +41,7 @@ The last finding came from seed 18,104 of the transaction simulator.
 | 25 | The same | The index is not an own later one | The same | Yes |
 | 26 | A probe reads its version, and then the row | No commit in between, which a probe does not prevent | A duplicate key that the snapshot lacks gave no 40001 | Yes |
 
-Three more were fixed by their authors during the reading: `COPY TO` read the table of that name in `public`, errors named that schema,
+Three more were fixed independently during the reading: `COPY TO` read the table of that name in `public`, errors named that schema,
 and a prepared statement kept its authorization for another role.
 
 ## Preconditions that hold
