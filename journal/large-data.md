@@ -120,6 +120,26 @@ lookup now takes the block from the read's buffer. At 10 GB, in three alternatin
 Ribbon filters in the last level, with `optimize_filters_for_memory`, were tried after a full compaction, with 6 event loops. They lowered the reads from 1.22-1.30 to
 1.07-1.16, but gave 18,700-20,900 commits/s against 18,100-23,000. Not adopted; they would help where disk operations, not cores, are the limit.
 
+## Keeping cold blocks out of the page cache
+
+At 10 GB in 530 MiB, lookups were 26% of the server's time, and the buffered read 16%. A failed `RWF_NOWAIT` read already starts that read, so
+`cachestat` now asks first, and a first miss uses `O_DIRECT`. Direct reads alone would lose the page cache for filters and warm rows; a block
+that misses twice is therefore admitted. The machines' speed changed twofold between runs, so small differences mean nothing.
+
+| Change | Result |
+|---|---|
+| Direct first miss; `transfer_pipelined`, six runs each in three alternations | 26,900-29,600 commits/s against 23,900-27,300; 181-200 µs against 198-240; 7 kB read against 10.5. Adopted |
+| Ribbon filters, and no pinned filters in the last level | 1.20 reads against 1.26-1.31, on data from different loaders. Adopted for the 7 GB that it saves at 2 TB |
+| One `io_uring_submit` for up to eight reads | Device notifications fell from 3.2% to 1.6% of the profile, with no visible gain. Dropped |
+| Evicting the output of deep compactions; 256 KiB of compaction readahead; 90% of the cache for filters | Within the noise. Dropped |
+| Compaction writes paced by the backlog | p99 12-17 ms against 14-25 at 20,000/s: within the noise. Kept, because it bounds the burst of up to 15 compactions, which these runs never reached |
+
+**Wrong guesses.** That direct reads would save reads by protecting the filters: they saved bytes and CPU, but hardly a read. That
+`soft_pending_compaction_bytes_limit=0` always allows parallel compactions: `SanitizeOptions` replaces it with the hard limit. The runs had that
+value, with backlogs too small for it to matter. And that cold reads explained the 12,000 commits/s: the same code gives 22,000 on 8 cores and 63,000 on 32.
+
+Loading 100 million rows through SQL took 461 s. `ledger_load_benchmark` ingests them in 35 s, which made 46 GB practical.
+
 ## Compaction debt in a bulk load
 
 Eight loaders wrote 300,000 rows/s and left 22 GB on disk for 13 GB of data. RocksDB runs one compaction until level 0 has 14 files

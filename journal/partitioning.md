@@ -10,7 +10,7 @@ partition must not wait for prepared transactions on the others.
 | **Plan against the partitioned table, and select partitions during execution** | The planner is unchanged but for the pruning conditions. A partition is locked at its first use |
 
 The cost of the third: a partition needs the same column positions as its parent, and the plan has the parent's triggers. So another
-column order and row triggers are refused.
+column order, and row triggers that differ between partitions, are refused.
 
 A transfer of two updates and two inserted rows (pgbench, 32 clients, one node, development build on a machine with load 50, four runs of 4 s
 each) took 321 to 339 µs of server CPU with a plain table, and 360 to 377 µs with 365 partitions: 89% of the rate by the medians.
@@ -33,3 +33,11 @@ rejected: the engine requires its caller to order the writes of each key.
 
 The partitions of the plan's catalog seemed sufficient. But READ COMMITTED takes its snapshot later, so a sum could have seen half of a
 transaction that also created a partition. A scan now takes its snapshot first and then reads the newest list.
+
+## Returning the space
+
+A dropped keyspace had only a range tombstone, and compactions read every row under it: 300 GB for a day's partition. `DeleteFilesInRange` reads
+nothing, but ignores snapshots and is durable at once. So it waits for the last older snapshot and for a flush of the row that hides the keyspace.
+The tombstone comes last, because its compaction would claim the files. 1.7 and 2.5 GB were each unlinked after 0.5 s; the old way was not timed.
+
+The 89% above came from the development build. A release build keeps 99% of the rate with 365 partitions.

@@ -90,7 +90,6 @@ uint64_t ComputeCompactionRate(uint64_t pending_bytes, int64_t excess_level0_fil
 }
 
 void EnableCompactionPacing(rocksdb::Options& options) {
-  options.soft_pending_compaction_bytes_limit = 0;  // Always allows parallel compactions.
   options.rate_limiter = std::make_shared<CompactionRateLimiter>();
   options.listeners.push_back(std::make_shared<CompactionBacklogListener>(options));
 }

@@ -9,8 +9,8 @@ namespace tallydb::rocks {
 uint64_t ComputeCompactionRate(uint64_t pending_bytes, int64_t excess_level0_file_count);
 
 // By default RocksDB alternates between one compaction and, once that has fallen behind, as many
-// as it has threads, which saturate the disk and delay the log. This runs them in parallel at a
-// steady rate instead; see journal/large-data.md. Flushes are not paced.
+// as it has threads, which saturate the disk and delay the log. This limits their total
+// rate; see journal/large-data.md. Flushes are not paced.
 void EnableCompactionPacing(rocksdb::Options& options);
 
 }  // namespace tallydb::rocks
