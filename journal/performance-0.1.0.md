@@ -287,3 +287,52 @@ tools/benchmark/run.py time_statements --tallydb "$TALLYDB" --postgresql "$POSTG
 
 Medians of nine runs of `build/group_tls_benchmark` on loopback, on an 8-core AMD EPYC virtual machine, with release 0.1.0,
 which used OpenSSL instead of GnuTLS. At 1.2 µs per kB, TLS costs a group of four about 3.5 µs for each kB of log.
+
+## Large data
+
+The [method](../docs/performance.md#data-larger-than-memory) is the current one, on 8-core machines whose speed varied by a factor of up to three. That release
+waited a whole election timeout before a failover. The deletion from 20 million rows is from a later build.
+
+```sh
+alias measure='sudo tools/benchmark/run.py large_data --memory-mb 950 --directory DIR'
+measure --rows 205000000 --seconds 20 --steps restart restart restart restart restart
+# A group: load on db1, copy SECRETS to db2 and db3, serve there, and measure on db1.
+measure --rows 205000000 --secrets-directory SECRETS --hosts db1 --steps
+measure --rows 205000000 --secrets-directory SECRETS --hosts db1 db2 db3 --host-index 1 --steps serve
+measure --rows 205000000 --secrets-directory SECRETS --hosts db1 db2 db3 --delete-percent 15 --steps failover seed delete
+```
+
+A restart after `kill -9` at 5,000 transfers/s, with a cold page cache, commits again after 0.6 to 1.3 s at every size from 0.2 to 20 GB.
+
+Short runs contain fewer compactions than a steady state does. `engine_benchmark --transfers 60000000 --group-size 400` measures
+those: while random transfers grow the data to 4 GB, each costs 790 bytes of flushes and compactions, and 10 µs of CPU for them.
+
+### Three nodes on three machines
+
+Transfers run at 5,000/s meanwhile, and every node has the same memory limit. The machines are connected by a software tunnel.
+
+| | 2 million rows | 20 million rows | 205 million rows |
+|---|---|---|---|
+| Data | 0.3 GB | 2.5 GB | 20.8 GB |
+| Time without a commit after the primary is killed (s), three runs | 1.16-1.27 | 1.15-1.26 | 1.17-1.27 |
+| Rows deleted, in statements of about 300,000 (one run) | 1.3 million | 10.2 million | 32.1 million |
+| Concurrent `DELETE` statements | 2 | 2, on a single 4-core node | 1 |
+| Duration (s) | 14 | 142 | 1,158 |
+| p99 of the transfers meanwhile (ms) | 11 | 41 | 61 |
+| Longest time without a commit (ms) | 19 | 53 | 46 |
+| Data before and after, new transfers included (GB) | 0.29, 0.25 | 2.45, 1.29 | 20.79, 18.70 |
+
+The space returns within two minutes, without `VACUUM`: a bulk deletion or a dropped table starts its own compactions.
+
+### Restart with many files
+
+A node commits before it has opened its table files, and opens and checks them in the background. Until then, every read that
+misses the row cache moves to another thread. `sudo build/engine_open_benchmark --files N --drop-caches`, three runs:
+
+| Table files | As many as in | First read (ms) | All files open (ms) |
+|---|---|---|---|
+| 200 | 13 GB | 14-16 | 31-38 |
+| 2,000 | 130 GB | 32-36 | 156-170 |
+| 19,000 | 1.2 TB | 247-367 | 1,490-1,730 |
+
+The files are small, so the last column omits the time to read filters. The machine's descriptor limit allowed no more files.

@@ -29,7 +29,7 @@ installation. The voter now catches up at the start of its seed.
 
 ## Yielding to commits
 
-[docs/capacity.md](../docs/capacity.md#seeding) describes the machines. The donor now is a replica, and reads with `O_DIRECT`. Which of these changes removed the
+[docs/performance.md](../docs/performance.md#seeding) describes the machines. The donor now is a replica, and reads with `O_DIRECT`. Which of these changes removed the
 18 s was not isolated. Under load a request is 128 KiB, and the receiver syncs each MiB. The first two rows rebuilt a voter that kept its log, against 14 ms
 (19 ms with both limits) for four healthy voters.
 
@@ -53,3 +53,8 @@ A checkpoint can hold parts of entries after its index. One simulator seed in 10
 had just lost its disk. Recovery took the engine as evidence of lost entries, the node stopped voting, and the last of three voters could never be elected.
 Exempting a new seed from that check needs a stored marker, and a vote from a node whose engine is ahead of its log. Instead the installation waits for the entries,
 and the node votes meanwhile. Before `upgrade finalize` a receiver stores no log, so it still installs at once and needs a primary or a donor before it votes.
+
+## Interruptions of a large seed
+
+The seed of 15.7 GB finished on a volume of 1.4 times the data. It lasted 450 s, against `log_retention_seconds=20` and `log_retention_size_mb=32`, through six kills of
+the receiver, one of the donor and one of the primary. It resumed each time, and the ledger check passed on all four nodes.

@@ -1,4 +1,4 @@
-"""Measures one server on a ledger that is far larger than its memory. See docs/capacity.md.
+"""Measures one server on a ledger that is far larger than its memory. See docs/performance.md.
 
 Loads the ledger without a limit, then restarts the server in a new memory cgroup with an empty page
 cache. Prints one JSON line for each measurement. Needs root, and a disk without other activity.

@@ -1,4 +1,4 @@
-"""Measures each way of removing data beside open-loop transfers. See docs/partitioning.md.
+"""Measures each way of removing data beside open-loop transfers. See docs/performance.md.
 
 Each step starts a new group, prints JSON lines, and checks the row counts.
 """
