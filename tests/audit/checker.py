@@ -228,6 +228,10 @@ class HistoryChecker:
                     self.counts[f"SQLSTATE {statement.sqlstate}"] += 1
                     is_stale_plan = "cached plan must not change result type" in statement.reply
                     is_state_error = statement.model_template and statement.sqlstate in PARTITION_SQLSTATES
+                    if statement.sqlstate == "55000" and statement.template.startswith("ALTER INDEX"):
+                        # After a failed DROP INDEX, the partition still has its attached index.
+                        is_state_error = any(other.sqlstate and other.template.startswith("DROP INDEX")
+                                             for other in transaction.statements)
                     if not (statement.sqlstate.startswith(allowed) or is_stale_plan or is_state_error):
                         self._report("unexpected error", statement, transaction)
             for decision in transaction.decisions:

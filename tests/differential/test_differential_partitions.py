@@ -134,6 +134,13 @@ def test_random_statements_on_partitions(servers, seed, extra_schema, extra_stat
     servers.assert_no_differences(minimum_success_count=1000)
 
 
+def test_partition_cannot_have_two_indexes_attached_to_one(servers):
+    servers.execute(DEDUPLICATED_TRANSFERS)
+    servers.execute("CREATE INDEX by_day ON transfers (day); CREATE INDEX second ON first_transfers (day)")
+    assert servers.compare("ALTER INDEX by_day ATTACH PARTITION second").sqlstate == "55000"
+    servers.assert_no_differences(minimum_success_count=0)
+
+
 def test_insert_trigger_does_not_see_the_old_version_of_a_moved_row(servers):
     servers.execute(DEDUPLICATED_TRANSFERS)
     servers.compare("UPDATE transfers SET day = 2 WHERE id = 1")
