@@ -81,6 +81,9 @@ At first every voter without `has_lost_entries` confirmed. A voter with an old d
 and an acknowledged commit was lost. Now a voter must also have caught up with a primary. The cost: if a restarted group needs the vote of the node
 with the unreadable log, it waits until that log is readable or an absent voter returns.
 
+The node first asked the voters of its durable point. After a recent membership change, with another voter dead, no majority of those could answer,
+and 9 of 100,800 simulator seeds stayed down. It now takes the membership of the peer with the newest log.
+
 ## What the fault tests found
 
 Failing about 2,300 file operations in turn found nothing. Damaging files found two defects. The scrub forgot a failure when it read the file again, so it

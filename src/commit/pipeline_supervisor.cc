@@ -10,12 +10,6 @@ constexpr int kDonorSearchTimeoutFactor = 10;
 
 Status KeepStorage(Pipeline& /*pipeline*/) { return MakeOkStatus(); }
 
-std::vector<std::string> ListOtherVoterAddresses(const NodeContext& context,
-                                                 Membership membership) {
-  std::erase_if(membership.members, [](const Member& member) { return !member.IsVoter(); });
-  return ListPeerAddresses(context, membership);
-}
-
 // Fails unless `pipeline` needs a checkpoint at `position`, and its log can follow it.
 Status CheckCheckpointIsUseful(const NodeContext& context, const Pipeline& pipeline,
                                LogPosition position) {
@@ -62,7 +56,7 @@ PipelineSupervisor::~PipelineSupervisor() {
 Status PipelineSupervisor::Start() {
   ASSIGN_OR_RETURN(context_.node_id, context_.directory.ReadNodeId());
   if (Status status = OpenPipeline(); !status.IsOk()) {
-    if (log_discard_voter_addresses_.empty()) return status;
+    if (!needed_permission_) return status;
     ScheduleReopen(status);
   }
   executor_->Post([this] {
@@ -99,13 +93,14 @@ void PipelineSupervisor::FillStatus(CommitNodeStatus& status) const {
 
 Status PipelineSupervisor::OpenPipeline(std::optional<LogFault> permitted_fault) {
   const std::lock_guard opening_lock(opening_mutex_);
-  log_discard_voter_addresses_.clear();
-  const auto can_discard = [&](LogFault fault, const Membership& membership) {
-    if (permitted_fault >= fault) return true;
-    log_fault_ = fault;
-    can_have_old_voters_ = membership.group_format < GroupFormat::kVersion2;
-    log_discard_voter_addresses_ = ListOtherVoterAddresses(context_, membership);
-    return log_discard_voter_addresses_.empty();  // Recovery refuses to start the only voter.
+  needed_permission_.reset();
+  const auto can_discard = [&](LogFault fault, const DurablePoint& point) {
+    // Recovery refuses to start the only voter.
+    if (permitted_fault >= fault ||
+        ListOtherVoterAddresses(context_, point.membership.membership).empty())
+      return true;
+    needed_permission_ = {fault, point};
+    return false;
   };
   ASSIGN_OR_RETURN(RecoveredState state,
                    RecoverNode(context_, accepts_damaged_engine_, can_discard));
@@ -178,37 +173,18 @@ void PipelineSupervisor::ScheduleReopen(const Status& cause) {
   executor_->PostAfter(context_.options.reopen_delay, [this] { ReopenPipeline(); });
 }
 
-// A fault can be transient and affect every node. A majority of the other voters intersects every
-// commit quorum, so it can restore this node's log.
 void PipelineSupervisor::ReopenPipeline() {
   const auto reopen = [this](std::optional<LogFault> permitted_fault) {
     ++reopen_count_;
     const Status status = OpenPipeline(permitted_fault);
     if (!status.IsOk()) ScheduleReopen(status);
   };
-  if (log_discard_voter_addresses_.empty()) return reopen(std::nullopt);
-  DiscardCoordinator& coordinator = log_fault_ == LogFault::kUnreadable
-                                        ? unreadable_log_coordinator_
-                                        : corrupted_log_coordinator_;
-  coordinator.RequestPermission(
-      log_discard_voter_addresses_, (log_discard_voter_addresses_.size() - 1) / 2,
-      [reopen, fault = log_fault_](const Status& permission) {
+  if (!needed_permission_) return reopen(std::nullopt);
+  log_discard_coordinator_.RequestPermission(
+      needed_permission_->fault, needed_permission_->durable_point,
+      [reopen, fault = needed_permission_->fault](const Status& permission) {
         reopen(permission.IsOk() ? std::optional(fault) : std::nullopt);
-      },
-      /*accepts_old_release=*/can_have_old_voters_ && log_fault_ == LogFault::kCorrupted);
-}
-
-bool PipelineSupervisor::HasCompleteLog() const {
-  // Until it has caught up with a primary, the node cannot know whether its disk is an older copy.
-  return context_.publisher.GetRoleAndEpoch().first != NodeRole::kUnavailable && HasIntactLog();
-}
-
-bool PipelineSupervisor::HasIntactLog() const {
-  const std::shared_ptr<Pipeline> pipeline = GetPipeline();
-  bool is_intact = false;
-  return pipeline && pipeline->GetDriver().HandleInput([&](Raft& raft, MonotonicTime) {
-    is_intact = raft.GetMembership().IsVoter(context_.node_id) && !raft.HasLostEntries();
-  }) && is_intact;
+      });
 }
 
 Result<bool> PipelineSupervisor::HasEngineFiles() const {

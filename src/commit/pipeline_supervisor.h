@@ -8,6 +8,7 @@
 
 #include "commit/pipeline/pipeline.h"
 #include "commit/seeding/discard_coordinator.h"
+#include "commit/seeding/log_discard_coordinator.h"
 #include "commit/seeding/seeder.h"
 
 namespace tallydb {
@@ -30,6 +31,11 @@ class PipelineSupervisor final : private SeedReceiver {
  private:
   using ExportedCheckpoint = CommitNode::ExportedCheckpoint;
 
+  struct NeededPermission {
+    LogFault fault;
+    DurablePoint durable_point;
+  };
+
   // Except at the start and the end, the remaining methods run on the executor.
   // The permission for an unreadable log includes that for a corrupted one.
   Status OpenPipeline(std::optional<LogFault> permitted_fault = std::nullopt);
@@ -40,8 +46,6 @@ class PipelineSupervisor final : private SeedReceiver {
   void HandlePipelineFailure(const Status& status);
   void ScheduleReopen(const Status& cause);
   void ReopenPipeline();
-  bool HasIntactLog() const;
-  bool HasCompleteLog() const;
   Result<bool> HasEngineFiles() const;
 
   void CheckPeriodically();
@@ -71,10 +75,7 @@ class PipelineSupervisor final : private SeedReceiver {
   bool is_damage_stored_ = false;
   uint64_t required_seed_space_bytes_ = 0;
   bool is_discard_refused_ = false;  // No seed starts meanwhile, because it would fill the disk.
-  // The other voters, if the last recovery needed their permission to discard a file.
-  std::vector<std::string> log_discard_voter_addresses_;
-  LogFault log_fault_ = LogFault::kCorrupted;
-  bool can_have_old_voters_ = false;
+  std::optional<NeededPermission> needed_permission_;  // By the last recovery.
   MonotonicTime open_time_;
   MonotonicTime donor_search_start_time_;
   MonotonicTime committed_point_time_;
@@ -89,10 +90,8 @@ class PipelineSupervisor final : private SeedReceiver {
   Seeder seeder_;
   DiscardCoordinator engine_discard_coordinator_{context_, executor_, "permit_engine_discard",
                                                  [this] { return HasEngineFiles(); }};
-  DiscardCoordinator unreadable_log_coordinator_{
-      context_, executor_, "permit_unreadable_log_discard", [this] { return HasCompleteLog(); }};
-  DiscardCoordinator corrupted_log_coordinator_{context_, executor_, "permit_corrupted_log_discard",
-                                                [this] { return HasIntactLog(); }};
+  LogDiscardCoordinator log_discard_coordinator_{context_, executor_,
+                                                 [this] { return GetPipeline(); }};
 };
 
 }  // namespace tallydb

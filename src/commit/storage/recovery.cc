@@ -244,6 +244,12 @@ std::vector<std::string> ListPeerAddresses(const NodeContext& context,
   return addresses;
 }
 
+std::vector<std::string> ListOtherVoterAddresses(const NodeContext& context,
+                                                 Membership membership) {
+  std::erase_if(membership.members, [](const Member& member) { return !member.IsVoter(); });
+  return ListPeerAddresses(context, membership);
+}
+
 Result<RecoveredState> RecoverNode(NodeContext& context, bool accepts_damaged_engine,
                                    DiscardPermission can_discard) {
   const DataDirectory& directory = context.directory;
@@ -256,7 +262,7 @@ Result<RecoveredState> RecoverNode(NodeContext& context, bool accepts_damaged_en
   RecoveredState state{.prepared_groups = std::make_unique<PreparedGroups>()};
   ASSIGN_OR_RETURN(state.durable_point, directory.ReadDurablePoint());
   const auto can_discard_file = [&](LogFault fault) {
-    return can_discard(fault, state.durable_point.membership.membership);
+    return can_discard(fault, state.durable_point);
   };
   RETURN_IF_ERROR(ReadOrResetRaftState(context, can_discard_file, state));
   RETURN_IF_ERROR(OpenEngineUnlessDamaged(context, accepts_damaged_engine, state));

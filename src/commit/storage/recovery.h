@@ -22,9 +22,8 @@ struct RecoveredState {
 
 enum class LogFault : uint8_t { kCorrupted, kUnreadable };
 
-// Returns whether the other voters of the membership at the durable point permit the node to
-// discard a file with that fault.
-using DiscardPermission = absl::FunctionRef<bool(LogFault, const Membership&)>;
+// Returns whether the other voters permit the node to discard a file with that fault.
+using DiscardPermission = absl::FunctionRef<bool(LogFault, const DurablePoint&)>;
 
 // The first step of recovery: opens the log and the engine, and checks each prepared engine
 // transaction against the log by (epoch, index). One whose entry is absent is rolled back. The
@@ -45,5 +44,6 @@ Status RepairStateFiles(NodeContext& context);
 // Returns the peer addresses of the other members or, before the node has joined, of its group.
 std::vector<std::string> ListPeerAddresses(const NodeContext& context,
                                            const Membership& membership);
+std::vector<std::string> ListOtherVoterAddresses(const NodeContext& context, Membership membership);
 
 }  // namespace tallydb

@@ -248,6 +248,24 @@ TEST_F(RecoveryTest, RepairsACorruptedManifestInARestartedGroupWithADeadVoter) {
   EXPECT_EQ(ReadValue(0, "a"), "1");
 }
 
+TEST_F(RecoveryTest, RepairsACorruptedLogThatHoldsTheNewestMembership) {
+  options_.engine_sync_interval = 1h;
+  const size_t primary = StartGroup(5);
+  const size_t removed = (primary + 1) % 5;
+  ASSERT_OK(RunRequest([&](StatusCallback callback) {
+    GetNode(primary).RemoveMember(GetStatus(removed).node_id, 5s, std::move(callback));
+  }));
+  ASSERT_OK(CommitPut(primary, "a", "1"));
+  KillNode(removed);
+  KillNode((primary + 2) % 5);
+  CutPower(primary, PowerLossMode::kDropUnsynced);
+  ASSERT_OK(
+      WriteSyncedFile(GetFileSystem(primary), JoinPath(kDirectory, "log/manifest"), "corrupted"));
+  ASSERT_OK(OpenNode(primary));
+  ASSERT_TRUE(WaitUntilConverged());
+  EXPECT_EQ(ReadValue(primary, "a"), "1");
+}
+
 TEST_F(RecoveryTest, ReplacesAnUnreadableLogWhileAnotherVoterIsDown) {
   const size_t primary = StartGroup(4);
   ASSERT_OK(CommitPut(primary, "a", "1"));
