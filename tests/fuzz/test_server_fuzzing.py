@@ -47,6 +47,9 @@ def send_statement(client, text, random):
                                      else encode_query(text), final_message_types=b"ZG")
     if reply.last_message_type == b"G":
         reply = client.exchange_messages(encode_message(b"d", b"1\t2\n"), COPY_DONE, SYNC * is_extended)
+        # As in PostgreSQL, a COPY that fails before it reads the first Sync answers both.
+        client.exchange_messages(encode_query(""), final_message_types=b"I")
+        client.exchange_messages()
     check_reply(reply, text)
     return reply
 
