@@ -11,6 +11,7 @@ several sessions where it needed them.
 | 3 | Can a name resolve to something else? What happens after a lock wait? | 2 |
 | 4 | Does each command work on each kind of relation? What selects columns without naming them? | 2 |
 | 5 | Does a printed view definition restore the same view after its table has changed? | 2 |
+| 6 | The same, for 17 forms of view and 7 changes | 2 |
 
 No pass has come back empty.
 
@@ -32,6 +33,11 @@ No pass has come back empty.
 | 4 | A policy's subquery is stored as text | It names every column that it uses | After `ADD` or `DROP COLUMN`, `NATURAL` or column aliases showed hidden rows | 0A000 for the change |
 | 5 | `pg_get_viewdef` omits dropped columns | No alias applies by position | The restored view read the next column | Print a NULL column in that position |
 | 5 | It wraps a changed table in a subquery | The view is only read | After `ADD COLUMN`, no restored view was updatable | Only if the change can affect the query. A renamed column still needs it |
+| 6 | That subquery restores the old column names | The view shows none | After a rename, a restored `to_jsonb(t)` had the old keys | 0A000 for the rename |
+| 6 | The same | The view needs no primary key | A restored `GROUP BY id` that reads other columns fails with 42803 | Not fixed; documented |
+
+The defects of passes 4 to 6 have one cause: stored queries name their columns. Binding each reference to a column number, as is done
+for tables and functions, would remove those refusals.
 
 ## The order of writers of a deferrable key
 

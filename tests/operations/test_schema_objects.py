@@ -163,3 +163,14 @@ def test_change_of_the_implicit_columns_of_a_policy_is_refused(single_node_group
             ALTER POLICY by_member ON secured USING (key IN ({query}))""")
         with pytest.raises(psycopg.errors.FeatureNotSupported):
             connection.execute(f"ALTER TABLE members {change}")
+
+
+@pytest.mark.parametrize("row", ["exported", "exported.*"])
+def test_rename_under_a_view_of_the_whole_row_is_refused(single_node_group, row):
+    with contextlib.closing(single_node_group.connect()) as connection:
+        connection.execute(f"""
+            BEGIN;
+            CREATE TABLE exported (amount int);
+            CREATE VIEW documents AS SELECT to_jsonb({row}) FROM exported""")
+        with pytest.raises(psycopg.errors.FeatureNotSupported):
+            connection.execute("ALTER TABLE exported RENAME amount TO total")

@@ -6,6 +6,7 @@
 #include "sql/ddl/object_lookup.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/view_statement.h"
+#include "sql/parser/column_selection.h"
 #include "sql/parser/tree_walker.h"
 #include "sql/system/definitions.h"
 #include "sql/types/strings.h"
@@ -53,11 +54,6 @@ bool HasAffectedImplicitColumns(const ParseNode& expression, const Table& old_ta
                                 const Table& table) {
   bool is_affected = false;
   int64_t star_count = 0;
-  const auto is_star_target = [](const ParseNode* target) {
-    const ParseNode& value = *target->res_target->val;
-    return value.node_case == PG_QUERY__NODE__NODE_COLUMN_REF &&
-           PARSE_LIST(*value.column_ref, fields).back()->node_case == PG_QUERY__NODE__NODE_A_STAR;
-  };
   VisitParseMessages(expression.base, [&](const ProtobufCMessage& message) {
     if (message.descriptor == &pg_query__a__star__descriptor) {
       ++star_count;
@@ -66,7 +62,7 @@ bool HasAffectedImplicitColumns(const ParseNode& expression, const Table& old_ta
       const PgQuery__SelectStmt& query = *link.subselect->select_stmt;
       if (link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__EXISTS_SUBLINK &&
           query.n_group_clause == 0 && query.n_distinct_clause == 0)
-        star_count -= std::ranges::count_if(PARSE_LIST(query, target_list), is_star_target);
+        star_count -= CountStarTargets(query);
     } else if (message.descriptor == &pg_query__alias__descriptor) {
       is_affected |= reinterpret_cast<const PgQuery__Alias&>(message).n_colnames > 0;
     } else if (message.descriptor == &pg_query__join_expr__descriptor) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sql/ddl/table_editor.h"
+#include "sql/parser/column_selection.h"
 #include "sql/system/dependencies.h"
 
 namespace tallydb::sql {
@@ -50,6 +51,16 @@ std::string JoinStoredExpressions(CatalogObject object) {
   return output;
 }
 
+// The printed definition of such a view would keep the old field names after a rename.
+bool CanViewReadWholeRow(const Table* view, const Table& table) {
+  if (view == nullptr) return false;
+  const auto source = std::ranges::find(view->view_sources, table.id, &ViewSource::table_id);
+  return source != view->view_sources.end() &&
+         std::ssize(source->used_column_indexes) + std::ranges::count(source->column_names, "") ==
+             std::ssize(source->column_names) &&
+         InspectColumnSelection(view->view_query).can_read_whole_row;
+}
+
 Status MakeRowTypeUseError(const Catalog& catalog, const Table& table,
                            const ObjectAddress& dependent) {
   return MakeError(StatusCode::kFeatureNotSupported, "cannot alter {} because {} uses its row type",
@@ -78,7 +89,8 @@ Status CheckFieldNameIsUnused(const Catalog& catalog, const Table& table, std::s
     const bool selects_field = has_row_value || text.find(").") != std::string::npos ||
                                text.find("].") != std::string::npos ||
                                ContainsIdentifier(text, "unnest");
-    if (selects_field && ContainsIdentifier(text, word))
+    if ((selects_field && ContainsIdentifier(text, word)) ||
+        CanViewReadWholeRow(catalog.FindTable(dependency.dependent.id), table))
       return MakeRowTypeUseError(catalog, table, {dependency.dependent.id});
   }
   return MakeOkStatus();

@@ -4,13 +4,11 @@
 
 #include <algorithm>
 #include <charconv>
-#include <set>
 
 #include "sql/catalog/bound_text.h"
 #include "sql/catalog/search_path.h"
 #include "sql/functions/unsupported_builtins.h"
-#include "sql/parser/offloading.h"
-#include "sql/parser/tree_walker.h"
+#include "sql/parser/column_selection.h"
 #include "sql/system/builtin_functions.h"
 #include "sql/system/name_resolver.h"
 #include "sql/system/routine_names.h"
@@ -176,41 +174,6 @@ std::string FormatReferencedName(const Catalog& catalog, const BoundReference& r
   return reference.is_literal ? QuoteLiteral(name) : name;
 }
 
-// How the query of a view selects columns.
-struct ColumnSelection {
-  std::set<std::string, std::less<>> names;
-  bool has_column_aliases = false;
-  bool has_unnamed_columns = false;  // By *, NATURAL or a whole-row reference.
-};
-
-ColumnSelection InspectColumnSelection(const std::string& query) {
-  const auto tree = ParseTree::Parse(query);
-  if (!tree.IsOk()) return {.has_column_aliases = true};
-  ColumnSelection selection;
-  std::vector<std::string_view> aliases;
-  const auto visit = [&](const ProtobufCMessage& message) {
-    if (message.descriptor == &pg_query__a__star__descriptor) {
-      selection.has_unnamed_columns = true;
-    } else if (message.descriptor == &pg_query__alias__descriptor) {
-      const auto& alias = reinterpret_cast<const PgQuery__Alias&>(message);
-      aliases.emplace_back(alias.aliasname);
-      selection.has_column_aliases |= alias.n_colnames > 0;
-    } else if (message.descriptor == &pg_query__join_expr__descriptor) {
-      const auto& join = reinterpret_cast<const PgQuery__JoinExpr&>(message);
-      selection.has_unnamed_columns |= join.is_natural != 0;
-      for (const ParseNode* name : PARSE_LIST(join, using_clause))
-        selection.names.emplace(GetStringValue(*name));
-    } else if (message.descriptor == &pg_query__column_ref__descriptor) {
-      const auto& reference = reinterpret_cast<const PgQuery__ColumnRef&>(message);
-      selection.names.emplace(GetStringValue(*PARSE_LIST(reference, fields).back()));
-    }
-  };
-  RunBlocking([&] { VisitParseMessages((*tree)->GetStatement(0).base, visit); });
-  for (const std::string_view alias : aliases)
-    selection.has_unnamed_columns |= selection.names.contains(alias);
-  return selection;
-}
-
 // Replaces the * of "SELECT * FROM table" if `table` has more columns than its view knows.
 void ExpandLeadingStar(const Table& table, const ViewSource& source, std::string& query) {
   const RE2 pattern(RE2::QuoteMeta("SELECT * FROM " + FormatBoundReference(table.id)) +
@@ -235,7 +198,7 @@ void ApplyIrrelevantChanges(const Table& table, const ColumnSelection& selection
     if (column.is_dropped) {
       source.column_names[index].clear();
     } else if (index >= known_count && !selection.has_unnamed_columns &&
-               !selection.names.contains(column.name)) {
+               !selection.can_read_whole_row && !selection.names.contains(column.name)) {
       source.column_names[index] = column.name;
     }
   }
