@@ -31,11 +31,15 @@ class LoadRun {
     CollectInterval(start_time, report_.total);
     Measure();
 
+    const MonotonicTime end_time = GetSystemMonotonicTime();
     context_.is_stopping = true;
     WaitForWorkers(&Worker::IsFinished, "the outcome of some transfers is still unknown");
     while (!AreAllWorkers(&Worker::IsFinished)) SleepFor(kPollInterval);
     for (Worker& worker : workers_) worker.DrainStatistics(report_.measured);
-    report_.summary.SetLatencies(report_.measured.commit_latency);
+    // Without the backlog, a stall at the end would count only once for each connection.
+    LatencyHistogram latencies = report_.measured.commit_latency;
+    for (const Worker& worker : workers_) worker.RecordBacklog(end_time, latencies);
+    report_.summary.SetLatencies(latencies);
     report_.total.Merge(report_.measured);
     RETURN_IF_ERROR(context_.history.Flush());
     return context_.GetStatus();

@@ -8,12 +8,12 @@ namespace tallydb::bench {
 
 using std::chrono::microseconds;
 
-void LatencyHistogram::Record(Duration latency) {
+void LatencyHistogram::Record(Duration latency, uint64_t sample_count) {
   const uint64_t value = std::clamp<int64_t>(std::chrono::floor<microseconds>(latency).count(), 0,
                                              (int64_t{1} << kValueBitCount) - 1);
   const int shift = std::max(static_cast<int>(std::bit_width(value)) - kMantissaBitCount - 1, 0);
-  ++buckets_[(shift << kMantissaBitCount) + (value >> shift)];
-  ++count_;
+  buckets_[(shift << kMantissaBitCount) + (value >> shift)] += sample_count;
+  count_ += sample_count;
   maximum_ = std::max(maximum_, latency);
 }
 

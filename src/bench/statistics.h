@@ -10,7 +10,7 @@ namespace tallydb::bench {
 // Counts durations in buckets of at most 1/128 relative width, with a resolution of 1 microsecond.
 class LatencyHistogram {
  public:
-  void Record(Duration latency);
+  void Record(Duration latency, uint64_t sample_count = 1);
   void Merge(const LatencyHistogram& other);
 
   uint64_t GetCount() const { return count_; }

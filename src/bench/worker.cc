@@ -36,6 +36,21 @@ void Worker::DrainStatistics(Statistics& total) {
   statistics_ = {};
 }
 
+void Worker::RecordBacklog(MonotonicTime end_time, LatencyHistogram& ages) const {
+  for (const MonotonicTime arrival_time : abandoned_arrival_times_) {
+    if (arrival_time < end_time) ages.Record(end_time - arrival_time);
+  }
+  // The later arrivals were never drawn. They are spaced evenly, and recorded in batches.
+  constexpr int64_t kBatchCount = 1000;
+  const double seconds = ConvertToSeconds(end_time - last_arrival_time_.value_or(end_time));
+  const auto arrival_count = static_cast<int64_t>(seconds * rate_per_second_);
+  const int64_t batch_size = arrival_count / kBatchCount + 1;
+  for (int64_t count = arrival_count; count > 0; count -= batch_size) {
+    ages.Record(ConvertSecondsToDuration(static_cast<double>(count) / rate_per_second_),
+                std::min(count, batch_size));
+  }
+}
+
 Status Worker::RunConnection(TransferClient& client) {
   RETURN_IF_ERROR(client.EnsureConnected());
   ++connected_count_;
@@ -79,6 +94,8 @@ void Worker::RecordTransfer(const Transfer& transfer, const TransferReport& repo
   statistics_.unknown_outcome_count += report.unknown_outcome_count;
   statistics_.decline_count += report.result == TransferResult::kDeclined;
   statistics_.duplicate_count += report.result == TransferResult::kDuplicate;
+  if (report.result == TransferResult::kAbandoned)
+    abandoned_arrival_times_.push_back(scheduled_time);
   if (report.result != TransferResult::kCommitted) return;
   const MonotonicTime now = GetSystemMonotonicTime();
   statistics_.commit_latency.Record(now - scheduled_time);

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <deque>
 #include <mutex>
+#include <vector>
 
 #include "base/event_loop.h"
 #include "bench/run_context.h"
@@ -26,6 +27,8 @@ class Worker {
 
   // Adds the statistics since the previous call to `total`.
   void DrainStatistics(Statistics& total);
+  // Records the age at `end_time` of each arrival that has got no answer. Requires IsFinished.
+  void RecordBacklog(MonotonicTime end_time, LatencyHistogram& ages) const;
 
  private:
   Status RunConnection(TransferClient& client);
@@ -41,6 +44,7 @@ class Worker {
   std::deque<std::optional<TransferClient>> clients_;
   const double rate_per_second_;
   std::optional<MonotonicTime> last_arrival_time_;
+  std::vector<MonotonicTime> abandoned_arrival_times_;
   std::atomic<size_t> connected_count_ = 0;
   std::atomic<size_t> running_fiber_count_;
   std::atomic<bool> is_started_ = false;

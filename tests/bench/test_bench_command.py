@@ -2,6 +2,7 @@
 
 import collections
 import csv
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -92,18 +93,31 @@ def test_each_transfer_commits_once_although_connections_break(postgresql, tmp_p
     assert 0 <= report["commit_count"] - outcome_counts["succeeded"] <= outcome_counts["unknown"]
 
 
+def wait_for_transfers(connection, transfer_count):
+    query = "SELECT count(*) FROM transfers"
+    expected_count = query_value(connection, query) + transfer_count
+    wait_until(lambda: query_value(connection, query) > expected_count, f"{transfer_count} transfers commit")
+
+
 def test_open_loop_latency_includes_the_wait_for_a_connection(postgresql):
     options = {**SMALL_RUN, "connections": 1, "rate": 500}
     with BenchmarkProcess(postgresql, **options) as benchmark, postgresql.connect() as connection:
         benchmark.wait_for_commits()
         connection.execute("BEGIN; LOCK TABLE transfers; SELECT pg_sleep(1); COMMIT")
-        expected_count = query_value(connection, "SELECT count(*) + 400 FROM transfers")
-        wait_until(
-            lambda: query_value(connection, "SELECT count(*) FROM transfers") > expected_count,
-            "the delayed transfers commit",
-        )
+        wait_for_transfers(connection, 400)
         # Measured from its actual start, only one of the transfers would be slow.
         assert benchmark.finish()["p99_ms"] > 500
+
+
+def test_open_loop_latency_includes_the_backlog_at_the_end(postgresql):
+    options = {**SMALL_RUN, "connections": 1, "rate": 500}
+    with BenchmarkProcess(postgresql, **options) as benchmark, postgresql.connect() as connection:
+        benchmark.wait_for_commits()
+        wait_for_transfers(connection, 200)
+        connection.execute("BEGIN; LOCK TABLE transfers; SELECT pg_sleep(1)")
+        with ThreadPoolExecutor() as executor:
+            executor.submit(connection.execute, "SELECT pg_sleep(0.3); COMMIT")
+            assert benchmark.finish()["p99_ms"] > 500
 
 
 def test_verifies_the_server_certificate(postgresql):
