@@ -14,6 +14,7 @@ class StagePool::Stage final : public Executor {
     std::unique_lock lock(pool_.mutex_);
     is_stopping_ = true;
     pool_.stop_condition_.wait(lock, [this] { return !is_active_; });
+    --pool_.stage_count_;
   }
 
   void Post(Task task) override {
@@ -77,14 +78,16 @@ StagePool::~StagePool() {
   for (std::thread& thread : threads_) thread.join();
 }
 
-std::unique_ptr<Executor> StagePool::CreateStage() { return std::make_unique<Stage>(*this); }
+// A thread inherits the priority of its creator, so Post, which background threads call too, must
+// not start one.
+std::unique_ptr<Executor> StagePool::CreateStage() {
+  const std::lock_guard lock(mutex_);
+  if (++stage_count_ > threads_.size()) threads_.emplace_back([this] { RunThread(); });
+  return std::make_unique<Stage>(*this);
+}
 
 void StagePool::ScheduleStageAndUnlock(Stage& stage, std::unique_lock<std::mutex>& lock) {
   ready_stages_.push_back(&stage);
-  if (ready_stages_.size() > idle_thread_count_) {
-    ++idle_thread_count_;
-    threads_.emplace_back([this] { RunThread(); });
-  }
   const bool needs_wakeup = ready_stages_.size() > (has_polling_thread_ ? 1 : 0);
   lock.unlock();
   ++schedule_count_;
@@ -97,11 +100,9 @@ void StagePool::RunThread() {
   while (true) {
     work_condition_.wait(lock, [this] { return is_stopping_ || !ready_stages_.empty(); });
     if (is_stopping_) return;
-    --idle_thread_count_;
     Stage* stage = ready_stages_.front();
     ready_stages_.pop_front();
     while (stage != nullptr) stage = stage->RunTask(lock);
-    ++idle_thread_count_;
     if (serial_polling_ != nullptr && ready_stages_.empty() && !has_polling_thread_)
       PollForStage(lock);
   }

@@ -39,7 +39,7 @@ class StagePool {
   std::condition_variable stop_condition_;
   std::deque<Stage*> ready_stages_;
   std::vector<std::thread> threads_;
-  size_t idle_thread_count_ = 0;
+  size_t stage_count_ = 0;  // At most the number of threads.
   bool has_polling_thread_ = false;
   bool is_stopping_ = false;
 };

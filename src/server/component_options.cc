@@ -53,6 +53,15 @@ CommitOptions MakeCommitOptions(const NodeConfig& config) {
   return options;
 }
 
+// Under a low limit, the event loops and the peer connections alone would take a quarter.
+uint64_t GetReservedDescriptorCount(uint64_t descriptor_limit, uint64_t event_loop_count) {
+  constexpr uint64_t kFixedDescriptorCount = 32;
+  constexpr uint64_t kDescriptorCountPerLoop = 4;
+  return std::clamp(
+      descriptor_limit / 8 + kFixedDescriptorCount + kDescriptorCountPerLoop * event_loop_count,
+      descriptor_limit / 4, descriptor_limit / 4 * 3);
+}
+
 pgwire::WireOptions MakeWireOptions(const NodeConfig& config, const MachineResources& machine,
                                     uint64_t memory_budget_bytes) {
   pgwire::WireOptions options;
@@ -62,7 +71,9 @@ pgwire::WireOptions MakeWireOptions(const NodeConfig& config, const MachineResou
   options.lock_holder_priority_duration = microseconds(config.lock_holder_priority_us);
   options.maximum_session_count = config.max_connections;
   options.maximum_pending_login_count = config.max_pending_logins;
-  options.maximum_socket_count = machine.descriptor_limit - machine.descriptor_limit / 4;
+  options.maximum_socket_count =
+      machine.descriptor_limit -
+      GetReservedDescriptorCount(machine.descriptor_limit, options.event_loop_count);
   options.maximum_message_size_bytes = ConvertMebibytes(config.max_message_size_mb);
   options.input_memory_limit_bytes =
       std::max(2 * options.maximum_message_size_bytes, memory_budget_bytes / 8);

@@ -11,7 +11,7 @@ from faults.peer_proxy import PeerProxy
 from support.power_loss_disk import PowerLossDisk
 from support.replica_group import HOST, ReplicaGroup, signal_nodes, wait_for_exit
 
-FIRST_PEER_LISTEN_PORT_OFFSET = 24
+FIRST_PEER_LISTEN_PORT_OFFSET = 25
 RAPID_PURGE_SETTINGS = {"log_segment_size_mb": 1, "log_retention_seconds": 1, "engine_sync_interval_ms": 500}
 CONFIGURATION_FILES = ["tallydb.toml", "group.pem"]
 LOG_FILES = "log/*"

@@ -1,5 +1,8 @@
 #include "replication/transport/loop_caller.h"
 
+#include <unistd.h>
+
+#include <atomic>
 #include <list>
 #include <utility>
 
@@ -11,6 +14,11 @@ namespace {
 constexpr Duration kLoopReconnectDelay = std::chrono::milliseconds(100);
 // Calls have no timeout, so this bounds those to a paused peer.
 constexpr size_t kMaximumPendingCallCount = 64;
+// These sockets, and their other ends on the peers, come from the descriptors that are reserved for
+// the log and the engine. So a process opens at most this fraction of its limit.
+constexpr int kLoopDescriptorLimitDivisor = 128;
+
+std::atomic<int> loop_connection_count = 0;
 
 }  // namespace
 
@@ -23,9 +31,17 @@ LoopCaller& LoopCaller::GetCurrent(const std::shared_ptr<TlsContext>& tls_contex
   return callers.emplace_back(tls_context, peer_address);
 }
 
+LoopCaller::~LoopCaller() {
+  if (connection_) --loop_connection_count;
+}
+
 void LoopCaller::Connect(const std::vector<SocketAddress>& addresses) {
   reconnect_time_ = GetSystemMonotonicTime() + kLoopReconnectDelay;
   if (addresses.empty()) return;
+  if (++loop_connection_count > getdtablesize() / kLoopDescriptorLimitDivisor) {
+    --loop_connection_count;
+    return;
+  }
   Observer& observer = *this;
   const auto connection = std::make_shared<PeerConnection>(*EventLoop::GetCurrent(), observer,
                                                            peer_address_, TlsRole::kClient);
@@ -61,6 +77,7 @@ Status LoopCaller::HandleFrame(PeerConnection& /*connection*/, Frame frame) {
 
 void LoopCaller::HandleClose(PeerConnection& /*connection*/, const Status& cause) {
   connection_ = nullptr;
+  --loop_connection_count;
   for (auto& [call_id, callback] : std::exchange(callbacks_, {})) callback(cause);
 }
 

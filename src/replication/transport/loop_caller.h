@@ -21,9 +21,12 @@ class LoopCaller final : private PeerConnection::Observer {
 
   LoopCaller(std::shared_ptr<TlsContext> tls_context, std::string_view peer_address)
       : tls_context_(std::move(tls_context)), peer_address_(peer_address) {}
+  LoopCaller(const LoopCaller&) = delete;
+  ~LoopCaller();
 
   // False while connected, and shortly after an attempt.
   bool ShouldConnect() const { return !connection_ && GetSystemMonotonicTime() >= reconnect_time_; }
+  // Does nothing if the callers of the process have used up their descriptors.
   void Connect(const std::vector<SocketAddress>& addresses);
   // As Transport::CallFromLoop.
   void Call(std::string_view method, RpcCallback callback);
