@@ -41,6 +41,7 @@ FaultSchedule::FaultSchedule(SimulationContext& context, std::deque<Machine>& ma
                                       &Self::StallThread,
                                       &Self::ShiftWallClock,
                                       &Self::IsolateMachine,
+                                      &Self::IsolatePrimaryWithOneReplica,
                                       &Self::BlockRandomLinks,
                                       &Self::DegradeNetwork,
                                       &Self::RefuseConnectionsToPrimary,
@@ -200,6 +201,24 @@ void FaultSchedule::ShiftWallClock() {
 
 void FaultSchedule::IsolateMachine() {
   BlockLinksOf(DrawMachine());
+  ScheduleNetworkRepair();
+}
+
+// With five voters, or if the replica is no voter, the others commit in a later epoch while the
+// primary's clock is stopped. The replica is still in the primary's epoch afterwards.
+void FaultSchedule::IsolatePrimaryWithOneReplica() {
+  Machine* primary = FindPrimary(machines_);
+  if (primary == nullptr) return;
+  const Machine& replica = machines_[random_.DrawBelow(machines_.size())];
+  context_.TraceEvent("{} and {} are isolated together", primary->GetName(), replica.GetName());
+  for (const Machine& other : machines_) {
+    if (&other == primary || &other == &replica) continue;
+    for (const std::string& name : {primary->GetName(), replica.GetName()}) {
+      context_.network.BlockLink(name, other.GetName());
+      context_.network.BlockLink(other.GetName(), name);
+    }
+  }
+  if (!context_.uses_read_lease) primary->GetProcess()->Suspend(2 * election_timeout_);
   ScheduleNetworkRepair();
 }
 

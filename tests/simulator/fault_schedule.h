@@ -57,6 +57,7 @@ class FaultSchedule {
   void StallThread();
   void ShiftWallClock();
   void IsolateMachine();
+  void IsolatePrimaryWithOneReplica();
   void BlockLinksOf(const Machine& machine);
   void BlockRandomLinks();
   void DegradeNetwork();

@@ -5,6 +5,7 @@
 
 #include "base/fiber.h"
 #include "statement_runner.h"
+#include "transaction/primary_state.h"
 #include "transaction/two_phase/transaction_ids.h"
 #include "transaction/two_phase/two_phase.h"
 
@@ -35,14 +36,18 @@ Workload::Workload(SeededRandom& random)
       increment_percent(DrawElement(random, {20, 60, 90})),
       escrow_percent(DrawElement(random, {0, 80, 100, 100})),
       prepare_percent(DrawElement(random, {0, 10, 50})),
-      lock_timeout(milliseconds(DrawElement(random, {0, 0, 5, 300}))) {}
+      nested_percent(DrawElement(random, {10, 10, 60})),
+      idle_percent(DrawElement(random, {0, 0, 40})),
+      lock_timeout(milliseconds(DrawElement(random, {0, 0, 5, 300}))),
+      shares_confirmations(random.DrawPercent(50)) {}
 
 Client::Client(SimulationContext& context, Model& model, const Workload& workload,
-               Managers& managers, ConnectionId id)
+               Managers& managers, SimulatedLoop& reply_loop, ConnectionId id)
     : context_(context),
       model_(model),
       workload_(workload),
       managers_(managers),
+      reply_loop_(reply_loop),
       id_(id),
       loop_(context) {
   loop_.Post([this] { StartFiber([this] { Run(); }); });
@@ -54,10 +59,22 @@ void Client::Interrupt() {
 
 void Client::Pause(Duration typical_delay) { SleepFor(DrawDelay(random_, typical_delay)); }
 
+Status Client::WaitForReplyBarrier() {
+  ReplyBarrier& barrier = connection_->GetReplyBarrier();
+  if (!workload_.shares_confirmations || !connection_->IsOnPrimary()) return barrier.Wait();
+  return AwaitCallback([&](StatusCallback callback) {
+    reply_loop_.Post([&barrier, callback = std::move(callback)]() mutable {
+      barrier.Notify(std::move(callback));
+    });
+  });
+}
+
 void Client::Run() {
   for (int count = 0; count < kTransactionCount; ++count) {
     if (!connection_ || !connection_->IsOnPrimary() || random_.DrawPercent(10))
       Connect(/*requires_primary=*/random_.DrawPercent(80));
+    // An idle connection can send its next request to a primary that was deposed meanwhile.
+    if (random_.DrawPercent(workload_.idle_percent)) Pause(kStepDownDelay);
     RunTransaction();
   }
   connection_.reset();
@@ -126,7 +143,7 @@ Status Client::RunStep() {
   if (random_.DrawPercent(3)) return RunLockStatement(statement);
   if (!random_.DrawPercent(5)) return RunRowStatement(statement);
   ASSIGN_OR_RETURN(const uint64_t transaction_id, AssignTransactionId(statement));
-  RETURN_IF_ERROR(connection_->GetReplyBarrier().Wait());
+  RETURN_IF_ERROR(WaitForReplyBarrier());
   transaction_->assigned_id = transaction_id;
   return {};
 }
@@ -184,7 +201,7 @@ Status Client::RunRowStatement(StatementScope& statement) {
     if (is_present) return {};
   }
   StatementScope nested_statement(*connection_);
-  const bool is_nested = random_.DrawPercent(10);
+  const bool is_nested = random_.DrawPercent(workload_.nested_percent);
   if (is_nested)
     RETURN_IF_ERROR(nested_statement.BeginNested(statement, NestedSnapshot::kNewSnapshot));
   ASSIGN_OR_RETURN(const auto lock_mode,
@@ -195,13 +212,8 @@ Status Client::RunRowStatement(StatementScope& statement) {
   if (lock_mode) model_.AddLock(*transaction_, {operation.row_index, *lock_mode});
   operation.is_valid_until_commit = lock_mode.has_value();
   IndexRange read_range;
-  if (operation.kind == Operation::Kind::kRead && statement.FindSnapshot()) {
-    read_range.first = statement.FindSnapshot()->applied_index;
-    // A nested statement can read a sequenced prefix, which extends its snapshot.
-    read_range.last = is_nested && transaction_->isolation_level == IsolationLevel::kReadCommitted
-                          ? std::max(read_range.first, connection_->GetLastPrefixIndex())
-                          : read_range.first;
-  }
+  if (operation.kind == Operation::Kind::kRead && statement.FindSnapshot())
+    read_range = GetSnapshotRange(statement, is_nested);
 
   // The scope itself must deny the exemption to a write that has changed nothing.
   if (is_write) statement.EndSuccessfulWrite();
@@ -209,19 +221,34 @@ Status Client::RunRowStatement(StatementScope& statement) {
   if (operation.effect != Effect::kWritten || is_nested)
     return CheckFinalReplies({&operation, 1}, read_range);
   transaction_->operations.push_back(operation);
-  return connection_->GetReplyBarrier().Wait();
+  return WaitForReplyBarrier();
+}
+
+Client::IndexRange Client::GetSnapshotRange(const StatementScope& statement, bool is_nested) const {
+  const LogIndex view_index = statement.FindSnapshot()->applied_index;
+  // A nested statement can read a sequenced prefix, which ends within its last entry.
+  const LogIndex prefix_index = connection_->GetLastPrefixIndex();
+  if (is_nested && transaction_->isolation_level == IsolationLevel::kReadCommitted &&
+      prefix_index > view_index) {
+    return {prefix_index - 1, prefix_index};
+  }
+  return {view_index, view_index};
 }
 
 Status Client::RunScan(StatementScope& statement) {
-  ASSIGN_OR_RETURN(auto reads,
-                   ScanRows(statement, static_cast<ScanDirection>(random_.DrawBelow(2))));
-  const LogIndex snapshot_index = statement.FindSnapshot()->applied_index;
-  return CheckFinalReplies(reads, {snapshot_index, snapshot_index});
+  StatementScope nested_statement(*connection_);
+  const bool is_nested = random_.DrawPercent(workload_.nested_percent);
+  if (is_nested)
+    RETURN_IF_ERROR(nested_statement.BeginNested(statement, NestedSnapshot::kNewSnapshot));
+  ASSIGN_OR_RETURN(auto reads, ScanRows(is_nested ? nested_statement : statement,
+                                        static_cast<ScanDirection>(random_.DrawBelow(2))));
+  nested_statement.End();
+  return CheckFinalReplies(reads, GetSnapshotRange(statement, is_nested));
 }
 
 // A committed state in `read_range` must explain each of `operations`.
 Status Client::CheckFinalReplies(std::span<Operation> operations, IndexRange read_range) {
-  RETURN_IF_ERROR(connection_->GetReplyBarrier().Wait());
+  RETURN_IF_ERROR(WaitForReplyBarrier());
   const bool are_reads_protected =
       workload_.is_serializable ||
       (transaction_->isolation_level == IsolationLevel::kReadCommitted &&
@@ -249,7 +276,7 @@ Status Client::RunLockStatement(StatementScope& statement) {
                        DrawElement(random_, {WaitPolicy::kWait, WaitPolicy::kNoWait})));
   if (is_granted)
     model_.AddLock(*transaction_, {ModelLock::kAdvisory, is_shared ? Mode::kShare : Mode::kUpdate});
-  return connection_->GetReplyBarrier().Wait();
+  return WaitForReplyBarrier();
 }
 
 Status Client::LookUpOutcome(StatementScope& statement) {
@@ -262,7 +289,7 @@ Status Client::LookUpOutcome(StatementScope& statement) {
   ModelTransaction& target = *other;
   ASSIGN_OR_RETURN(const TransactionOutcome outcome,
                    FindTransactionOutcome(statement, *target.assigned_id));
-  RETURN_IF_ERROR(connection_->GetReplyBarrier().Wait());
+  RETURN_IF_ERROR(WaitForReplyBarrier());
   CHECK(outcome != TransactionOutcome::kUnknown, "the id of T{} is unknown", target.number);
   if (outcome == TransactionOutcome::kInProgress) return {};
   context_.AddCount(Counter::kResolvedOutcomes);
@@ -293,7 +320,7 @@ Status Client::Commit() {
   transaction_->may_commit = true;
   Status status = connection_->Commit();
   if (status.IsOk()) {
-    RETURN_IF_ERROR(connection_->GetReplyBarrier().Wait());
+    RETURN_IF_ERROR(WaitForReplyBarrier());
     model_.AcknowledgeCommit(*transaction_);
     context_.AddCount(Counter::kCommits);
   } else if (status.GetCode() != StatusCode::kTransactionResolutionUnknown) {

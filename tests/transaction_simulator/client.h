@@ -17,7 +17,10 @@ struct Workload {
   double increment_percent;
   double escrow_percent;  // Of the increments. Both modes coexist while ALTER TABLE changes it.
   double prepare_percent;
+  double nested_percent;  // Of the statements, as in a function.
+  double idle_percent;    // Of the transactions, which follow a long pause.
   Duration lock_timeout;
+  bool shares_confirmations;  // All clients wait for their replies on one loop.
 };
 
 // Above the thresholds for spilling and for large writes.
@@ -29,7 +32,7 @@ using Managers = std::vector<std::unique_ptr<TransactionManager>>;
 class Client {
  public:
   Client(SimulationContext& context, Model& model, const Workload& workload, Managers& managers,
-         ConnectionId id);
+         SimulatedLoop& reply_loop, ConnectionId id);
 
   bool IsFinished() const { return is_finished_; }
   void Interrupt();
@@ -48,12 +51,14 @@ class Client {
   void Run();
   void Connect(bool requires_primary);
   void Pause(Duration typical_delay);
+  Status WaitForReplyBarrier();
   void RunTransaction();
   Status RunStep();
   void RollBackToSavepoint();
   bool HoldsLock(size_t resource, ModelLock::Mode mode) const;
 
   Operation DrawOperation();
+  IndexRange GetSnapshotRange(const StatementScope& statement, bool is_nested) const;
   // Each of these is one client statement. An error other than kConnectionFailure aborts it.
   Status RunRowStatement(StatementScope& statement);
   Status RunScan(StatementScope& statement);
@@ -69,6 +74,7 @@ class Client {
   Model& model_;
   const Workload& workload_;
   Managers& managers_;
+  SimulatedLoop& reply_loop_;
   const ConnectionId id_;
   SimulatedLoop loop_;
   SeededRandom& random_ = loop_.GetRandom();

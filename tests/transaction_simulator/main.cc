@@ -35,9 +35,10 @@ std::vector<uint64_t> RunSeed(uint64_t seed) {
   group.FailOver();
 
   const Workload workload(random);
+  SimulatedLoop reply_loop(context);
   std::deque<Client> clients;
   for (ConnectionId id = 2 + random.DrawBelow(11); id > 0; --id) {
-    clients.emplace_back(context, model, workload, managers, id);
+    clients.emplace_back(context, model, workload, managers, reply_loop, id);
   }
   const auto are_finished = [&] { return std::ranges::all_of(clients, &Client::IsFinished); };
   // The faults end, because each of them would also resolve a lost wakeup or a missed deadlock.

@@ -28,6 +28,7 @@ Result<LogIndex> ModelNode::Sequence(Epoch epoch, const TransactionRecord& recor
     uncommitted_entries_.push_back({epoch});
     ++last_index_;
   }
+  uncommitted_entries_.back().round = next_round_++;
   std::string& mutation_list =
       uncommitted_entries_.back().mutation_lists.emplace_back(record.mutation_list);
   if (record.large_write_id &&
@@ -67,9 +68,16 @@ bool ModelNode::ProbeEpoch(Epoch epoch, size_t /*selector*/, ProbeCallback callb
   if (random.DrawPercent(20)) return false;
   if (random.DrawPercent(5)) return true;  // The replica is silent.
   const bool is_confirmed = epoch == group_.epoch_ && random.DrawPercent(95);
-  FiberScheduler::GetCurrent()->PostAfter(
-      DrawDelay(random, group_.step_interval_),
-      [is_confirmed, callback = std::move(callback)]() mutable { callback(is_confirmed); });
+  Task respond = std::bind_front(std::move(callback), is_confirmed);
+  FiberScheduler::GetCurrent()->PostAfter(DrawDelay(random, group_.step_interval_),
+                                          [this, epoch, respond = std::move(respond)]() mutable {
+                                            if (epoch == group_.epoch_) return respond();
+                                            // The fault that has deposed this primary also delays
+                                            // the response.
+                                            FiberScheduler::GetCurrent()->PostAfter(
+                                                DrawDelay(context_.GetRandom(), kStepDownDelay),
+                                                std::move(respond));
+                                          });
   return true;
 }
 
@@ -131,6 +139,10 @@ void ModelGroup::CommitEntry(LogEntry entry) {
 }
 
 void ModelGroup::CommitNextEntry() {
+  if (context_.GetRandom().DrawPercent(80)) {
+    primary_->confirmed_round_ =
+        std::max(primary_->confirmed_round_, primary_->uncommitted_entries_.front().round);
+  }
   CommitEntry(std::move(primary_->uncommitted_entries_.front()));
   primary_->uncommitted_entries_.pop_front();
 }
@@ -142,7 +154,9 @@ void ModelGroup::RunStep() {
   while (!primary_->uncommitted_entries_.empty() && random.DrawPercent(50)) CommitNextEntry();
   bool has_work = !primary_->uncommitted_entries_.empty();
   for (ModelNode& node : nodes_) {
-    while (random.DrawPercent(50) && node.PublishNextEntry()) {
+    const bool is_delayed = &node != primary_ && node.role_ == NodeRole::kPrimary &&
+                            context_.GetMonotonicTime() < node.publication_resume_time_;
+    while (!is_delayed && random.DrawPercent(50) && node.PublishNextEntry()) {
     }
     has_work |= ToInteger(node.view_->applied_index) < committed_entries_.size();
   }
@@ -160,7 +174,9 @@ void ModelGroup::FailOver() {
   if (primary_) {
     context_.AddCount(Counter::kFailovers);
     while (!primary_->uncommitted_entries_.empty() && random.DrawPercent(30)) CommitNextEntry();
-    context_.GetScheduler().ScheduleAfter(DrawDelay(random, std::chrono::milliseconds(20)),
+    primary_->publication_resume_time_ =
+        context_.GetMonotonicTime() + DrawDelay(random, kStepDownDelay);
+    context_.GetScheduler().ScheduleAfter(DrawDelay(random, kStepDownDelay),
                                           [node = primary_, epoch = epoch_] {
                                             if (node->epoch_ == epoch)
                                               node->ChangeRole(NodeRole::kReplica, epoch);

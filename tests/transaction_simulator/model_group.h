@@ -14,9 +14,13 @@ namespace tallydb::transaction_simulator {
 
 class ModelGroup;
 
+// The typical time until a deposed primary learns of its successor.
+inline constexpr Duration kStepDownDelay = std::chrono::milliseconds(40);
+
 struct LogEntry {
   Epoch epoch{};
   std::vector<std::string> mutation_lists;  // One for each record.
+  uint64_t round = 0;  // The confirmation round that starts after its last record.
 };
 
 class ModelNode final : public CommitService {
@@ -64,6 +68,7 @@ class ModelNode final : public CommitService {
   uint64_t confirmed_round_ = 0;
   // While it is a primary.
   LogIndex last_index_{};
+  MonotonicTime publication_resume_time_;  // After it was deposed.
   std::deque<LogEntry> uncommitted_entries_;
   std::vector<StatusCallback> unanswered_confirmations_;
 };

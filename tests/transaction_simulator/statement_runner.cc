@@ -1,5 +1,6 @@
 #include "statement_runner.h"
 
+#include "base/fiber.h"
 #include "transaction/testing/text_column_codec.h"
 
 namespace tallydb::transaction_simulator {
@@ -75,6 +76,8 @@ Result<KeptLock> RunOperation(StatementScope& statement, Operation& operation, b
 Result<std::vector<Operation>> ScanRows(StatementScope& statement, ScanDirection direction) {
   std::vector<Operation> reads(kMaximumRowCount);
   for (size_t index = 0; index < reads.size(); ++index) reads[index].row_index = index;
+  RETURN_IF_ERROR(statement.TakeSnapshot());
+  SleepFor(std::chrono::microseconds(200));  // The scan must not see the commits of this time.
   ASSIGN_OR_RETURN(const auto cursor, statement.Scan(MakeKeyspaceRange(kRowKeyspace), direction));
   while (true) {
     ASSIGN_OR_RETURN(const bool has_row, cursor->Advance());
