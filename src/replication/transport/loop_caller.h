@@ -22,7 +22,7 @@ class LoopCaller final : private PeerConnection::Observer {
   LoopCaller(std::shared_ptr<TlsContext> tls_context, std::string_view peer_address)
       : tls_context_(std::move(tls_context)), peer_address_(peer_address) {}
   LoopCaller(const LoopCaller&) = delete;
-  ~LoopCaller();
+  ~LoopCaller() override;
 
   // False while connected, and shortly after an attempt.
   bool ShouldConnect() const { return !connection_ && GetSystemMonotonicTime() >= reconnect_time_; }
