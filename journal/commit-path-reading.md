@@ -23,6 +23,11 @@ The first five passed 3,000 seeds of the transaction simulator, and the last pas
 | A prefix ignores omitted records; it includes later ones | The model accepted any state since the published view, and no scan was nested | A nested read must lie within the prefix's last entry |
 | Any replica is a witness | No fault left a deposed primary connected to one replica | `IsolatePrimaryWithOneReplica` |
 
+All six are now detected, the rarest at seed 6,940.
+
+One seed failed to replace a degraded primary. The scenario was wrong: an earlier handover ended during its pause, so the new fault
+began within the successor's hold-down. The pause now covers that handover too, and the deadline is unchanged.
+
 ## Preconditions that hold
 
 | Shortcut or retained state | Why it is safe |

@@ -149,7 +149,9 @@ class Simulation {
   void StartLoadOnEqualMachines() {
     for (Machine& machine : machines_)
       machine.GetProcess()->SetMaximumTaskDelay(kElectionTimeout / 400);
-    // Ends the hold-down that follows an earlier handover.
+    // A handover that the slow threads have caused can still be draining, for two timeouts.
+    context_.scheduler.RunFor(3 * kElectionTimeout);
+    // Ends the hold-down that follows a handover.
     context_.scheduler.RunFor(11 * kElectionTimeout);
     context_.accepts_new_work = true;
   }
