@@ -28,8 +28,8 @@ notifications, binary `COPY`, encodings, `bit`, pgcrypto, many functions and the
 | 12 | `xid = -1` did not wrap | It does |
 | 13 | A binary array with unknown flags was accepted | 22P03 |
 | 14 | `NULL % NULL` gave 42883 | 42725 |
-| 15 | A key update waits for `KEY SHARE` holders last, which delays a deadlock | Documented |
-| 16 | A queued request that must fail with 40001 keeps waiting, which can cause a deadlock | Documented. Waking it needs a scan of the waiters at each commit of a busy row |
+| 15 | A key update waits for `KEY SHARE` holders last, which delays a deadlock | [Fixed later](lock-differences.md#late-failures-and-victims) |
+| 16 | A queued request that must fail with 40001 keeps waiting, which can cause a deadlock | The same |
 
 Findings 1 to 3 share one precondition: a commit merges only the *new* indexes of others, so nothing else in a table may change under `SHARE`.
 

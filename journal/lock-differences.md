@@ -50,6 +50,19 @@ before it waits.
 lazy in PostgreSQL. A suspended nested statement would have to survive savepoints of its caller's cursor, so the cases in which laziness
 is observable fail with 0A000 instead.
 
+## Late failures and victims
+
+- A queued request above READ COMMITTED got its 40001 only in its turn, and could deadlock until then. A commit now rejects such waiters.
+  Wrong guess: that this needs a scan of a busy row's queue. A count skips the scan, and they have all arrived since the previous
+  commit, so a scan from the end stops early. Rejecting `KEY SHARE` after a key write was built too, and removed: PostgreSQL follows the
+  update and waits for the next holder.
+- A key update took the weaker lock first. It now computes the new row from the snapshot before it waits, which selects the mode.
+  `MERGE` also kept the weaker lock during its wait, a deadlock that PostgreSQL lacks. It now releases it.
+- A statement that has passed waiting DDL can deadlock with it. Passing only DDL that waits for a prepare would remove most such cycles,
+  but one idle transaction and one `ALTER TABLE` would then stop a table until `lock_timeout`. Passing stays, and the DDL is the victim.
+  The cost: a migration that locks several busy tables in one transaction needs more retries.
+- A restored prepare counted `UPDATE` followed by `FOR UPDATE` as a key write. Its record now lists both locks, which needs no new format.
+
 ## PostgreSQL's isolation suite
 
 Of 1,377 permutations of the development branch's 110 specifications, run against PostgreSQL 15: 1,013 are equal (972 before), 242 differ

@@ -20,6 +20,7 @@ struct LockWait {
   std::string key;  // Empty for a table lock.
   uint32_t table_id = 0;
   uint16_t conflicting_modes = 0;
+  bool is_schema_change = false;  // It requests a strong table lock, and polls.
   MonotonicTime start_time;
   uint64_t wait_number = 0;  // Distinguishes the waits of one connection.
 };
@@ -41,6 +42,11 @@ class SharedConnection {
   void BeginLockWait(LockWait wait);
   void EndLockWait();
   std::optional<LockWait> GetLockWait() const;
+  // True from the rejection of a queued request until after its EndLockWait.
+  bool IsLockRejected() const { return is_lock_rejected_.load(); }
+  void SetLockRejected(bool is_rejected) { is_lock_rejected_.store(is_rejected); }
+  void RequestDeadlockSearch() { needs_deadlock_search_.store(true); }
+  bool TakeDeadlockSearchRequest() { return needs_deadlock_search_.exchange(false); }
 
  private:
   Status TakePendingInterrupt();
@@ -48,6 +54,8 @@ class SharedConnection {
   const ConnectionId id_;
   Waiter waiter_;
   std::atomic<bool> has_interrupt_ = false;
+  std::atomic<bool> is_lock_rejected_ = false;
+  std::atomic<bool> needs_deadlock_search_ = false;
   mutable Mutex mutex_;
   Status interrupt_ ABSL_GUARDED_BY(mutex_);
   std::optional<LockWait> lock_wait_ ABSL_GUARDED_BY(mutex_);

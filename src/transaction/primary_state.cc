@@ -108,7 +108,7 @@ Status PrimaryState::RestorePreparedTransactions(const ReadView& view) {
       attempt.owner = &owner;
       attempt.key = lock.key;
       attempt.mode = ToModeSet(lock.mode);
-      attempt.is_write = written_keys.contains(lock.key);
+      attempt.is_write = written_keys.erase(lock.key) > 0;
       if (lacks_removals && attempt.is_write && lock.mode == RowLockMode::kUpdate) {
         owner.removals.Add(RowRemoval::Kind::kUnknown, lock.key);
       }

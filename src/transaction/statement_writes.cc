@@ -102,7 +102,10 @@ Result<LockedRowState> StatementScope::AcquireAndReadRow(Transaction& transactio
 
   const size_t lock_count = owner.row_locks.size();
   std::optional<RowLockAttempt> attempt;
-  const auto acquire = [&](bool requires_row, bool can_wait) {
+  // If the key has changed since the snapshot, the result does not depend on its current holder.
+  const bool checks_before_wait =
+      checks_snapshot && !request.rejects_new_row && !request.lock_absent_key;
+  const auto acquire_once = [&](bool requires_row, bool can_wait) {
     attempt.emplace();
     attempt->key = key;
     attempt->mode = read.is_probe ? kProbeMode : ToModeSet(request.mode);
@@ -112,12 +115,23 @@ Result<LockedRowState> StatementScope::AcquireAndReadRow(Transaction& transactio
     attempt->can_wait = can_wait;
     attempt->requires_row = requires_row;
     attempt->value = &value;
+    attempt->is_rejectable = checks_snapshot && !request.is_increment;
+    if (checks_before_wait) attempt->maximum_write_index = transaction.GetSnapshot().applied_index;
     return locks.AcquireRowLock(waiter_, owner, *attempt);
   };
+  // A rejected request has the result that a grant at that time would give.
+  const auto acquire = [&](bool requires_row, bool can_wait) -> Result<Outcome> {
+    while (true) {
+      ASSIGN_OR_RETURN(const Outcome outcome, acquire_once(requires_row, can_wait));
+      if (outcome != Outcome::kRejected) return outcome;
+      ASSIGN_OR_RETURN(const bool has_changed,
+                       HasChangedSinceSnapshot(transaction.GetSnapshot(), key, attempt->version));
+      if (has_changed && checks_before_wait) return Outcome::kAbsent;
+      if (has_changed && attempt->version.presence == RowPresence::kPresent)
+        return MakeConcurrentUpdateError(transaction, /*is_present=*/true);
+    }
+  };
   const bool can_wait = request.wait_policy == WaitPolicy::kWait;
-  // If the key has changed since the snapshot, the result does not depend on its current holder.
-  const bool checks_before_wait =
-      checks_snapshot && !request.rejects_new_row && !request.lock_absent_key;
   ASSIGN_OR_RETURN(Outcome outcome, acquire(!request.lock_absent_key && !request.expects_row,
                                             can_wait && !checks_before_wait));
   if (checks_before_wait && outcome != Outcome::kGranted && outcome != Outcome::kAbsent) {

@@ -41,8 +41,6 @@ CAUSES = [
     Cause("internal error of PostgreSQL", "XX000", "", statement=f"^{DDL}"),
     Cause("changed row fails without a wait", "waits|55P03", "40001 row",
           own_transaction="REPEATABLE READ|SERIALIZABLE", other_transactions="KEY SHARE|postings"),
-    Cause("key update waits for a KEY SHARE holder last", "40P01", "waits",
-          other_transactions="KEY SHARE|postings", statement="^UPDATE accounts SET (id|code) = "),
     Cause("IF NOT EXISTS skips a concurrent creation", "23505", "CREATE INDEX",
           statement="^CREATE INDEX IF NOT EXISTS"),
     Cause("misplaced DECLARE fails before its lock", "waits", "25P01", statement="^DECLARE"),

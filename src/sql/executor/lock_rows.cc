@@ -192,10 +192,10 @@ Result<bool> LockRows::RecheckChangedRows(std::string_view original_key) {
 }
 
 Result<bool> LockRows::MustReadBeforeWait(std::string_view recent_value) {
-  if (node_.has_filter || !can_fail_ || recent_value.empty()) return true;
+  if (node_.has_filter || !needs_read_ || recent_value.empty()) return true;
   const Source& source = *sources_[0];
   RETURN_IF_ERROR(DecodeTableRow(*source.table, recent_value, evaluator_.GetSlots(source.columns)));
-  return can_fail_();
+  return needs_read_();
 }
 
 Result<LockRows::Outcome> LockRows::LockDirectly(RowLockMode minimum_mode) {
@@ -222,7 +222,7 @@ Result<LockRows::Outcome> LockRows::LockDirectly(RowLockMode minimum_mode) {
   // A row whose committed version fails the conditions, or the update, must not cause a wait.
   // After a wait, FOR KEY SHARE can return the version of the snapshot.
   const bool needs_snapshot = request.mode == RowLockMode::kKeyShare && !source.reads_latest;
-  const bool defers_wait = node_.has_filter || can_fail_ || needs_snapshot;
+  const bool defers_wait = node_.has_filter || needs_read_ || needs_snapshot;
   RowLockRequest first_request = request;
   if (defers_wait) first_request.wait_policy = WaitPolicy::kSkipLocked;
   row.value.clear();

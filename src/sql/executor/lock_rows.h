@@ -34,10 +34,11 @@ class LockRows final : public BasicOperator<LockRowsPlan> {
   // Can be repeated for one candidate. Sets the key slots to the keys of the locked versions.
   Result<Outcome> LockCandidate(RowLockMode minimum_mode = RowLockMode::kKeyShare);
   bool CanReserve() const { return escrow_writer_.has_value(); }
-  // Before a wait for a candidate that is not read, `can_fail` gets a recent version in its slots.
-  // If it returns true, the candidate is skipped, and FindCandidate reads it from the snapshot.
-  void SetFailurePredicate(std::function<Result<bool>()> can_fail) {
-    can_fail_ = std::move(can_fail);
+  // Before a wait for a candidate that is not read, `needs_read` gets a recent version in its
+  // slots. If it returns true, the candidate is skipped, and FindCandidate reads it from the
+  // snapshot.
+  void SetReadPredicate(std::function<Result<bool>()> needs_read) {
+    needs_read_ = std::move(needs_read);
   }
 
  private:
@@ -77,7 +78,7 @@ class LockRows final : public BasicOperator<LockRowsPlan> {
   std::optional<KeyRanges> direct_keys_;
   std::shared_ptr<RelationUsage> direct_usage_;
   std::optional<EscrowWriter> escrow_writer_;
-  std::function<Result<bool>()> can_fail_;
+  std::function<Result<bool>()> needs_read_;
   std::string direct_row_key_;
   bool is_direct_ = false;
   std::vector<LockedRow> rows_;                                 // Parallel to sources_.

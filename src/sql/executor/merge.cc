@@ -29,9 +29,12 @@ class Merge final : public BasicOperator<ModifyPlan> {
       if (std::exchange(is_source_row_matched_, true) && !has_match) continue;
       ASSIGN_OR_RETURN(const Query* write,
                        has_match ? LockMatchAndSelectWrite() : SelectWrite(/*is_matched=*/false));
-      if (write == nullptr) continue;
-      ASSIGN_OR_RETURN(Operator* const writer, execution_.OpenQuery(*write));
-      ASSIGN_OR_RETURN(is_written, writer->Next());
+      while (write != nullptr) {
+        ASSIGN_OR_RETURN(Operator* const writer, execution_.OpenQuery(*write));
+        ASSIGN_OR_RETURN(is_written, writer->Next());
+        if (is_written || !NeedsKeyLock(*writer)) break;
+        ASSIGN_OR_RETURN(write, LockMatch(write, RowLockMode::kUpdate));
+      }
     }
     return true;
   }
@@ -75,10 +78,14 @@ class Merge final : public BasicOperator<ModifyPlan> {
   Result<const Query*> LockMatchAndSelectWrite() {
     ASSIGN_OR_RETURN(const Query* write, SelectWrite(/*is_matched=*/true));
     if (write == nullptr) return nullptr;
-    ASSIGN_OR_RETURN(const LockRows::Outcome outcome,
-                     matches_->LockCandidate(write->modification->command == CommandKind::kDelete
-                                                 ? RowLockMode::kUpdate
-                                                 : RowLockMode::kNoKeyUpdate));
+    return LockMatch(write, write->modification->command == CommandKind::kDelete
+                                ? RowLockMode::kUpdate
+                                : RowLockMode::kNoKeyUpdate);
+  }
+
+  // Returns `write` if the row is unchanged, and otherwise the write for its locked version.
+  Result<const Query*> LockMatch(const Query* write, RowLockMode mode) {
+    ASSIGN_OR_RETURN(const LockRows::Outcome outcome, matches_->LockCandidate(mode));
     if (outcome == LockRows::Outcome::kUnchanged) return write;
     return SelectWrite(/*is_matched=*/outcome == LockRows::Outcome::kChanged);
   }

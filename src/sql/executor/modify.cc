@@ -219,7 +219,7 @@ class Modify : public BasicOperator<ModifyPlan> {
 class UpdateOrDelete final : public Modify {
  public:
   UpdateOrDelete(const PlanNode& node, Execution& execution) : Modify(node, execution) {
-    if (computes_before_lock_) rows_.SetFailurePredicate([this] { return CanUpdateFail(); });
+    if (computes_before_lock_) rows_.SetReadPredicate([this] { return NeedsSnapshotRow(); });
   }
 
   Result<bool> WriteNextRow() override {
@@ -233,20 +233,26 @@ class UpdateOrDelete final : public Modify {
   }
 
  private:
-  // Runs the parts of ComputeNewRow that have no side effect, and returns true if one fails.
-  Result<bool> CanUpdateFail() {
+  // Runs the parts of ComputeNewRow that have no side effect, and returns true if one fails
+  // or if the update can need kUpdate.
+  Result<bool> NeedsSnapshotRow() {
     evaluator_.SetArena(arena_);
     std::ranges::copy(row_, new_row_.begin());
+    const TableWriter& writer = router_.GetNamedTarget().writer;
     Status status;
     for (const Assignment& assignment : modification_.assignments) {
-      if (status.IsOk() && CanRepeatCheaply(assignment.value))
+      if (!CanRepeatCheaply(assignment.value)) {
+        if (writer.AssignsKey()) return true;
+      } else if (status.IsOk()) {
         status = evaluator_.Evaluate(*assignment.value, new_row_[assignment.column_index]);
+        if (IsInterrupt(status)) return status;
+      }
     }
     const WriteRules& rules = *modification_.rules;
     if (status.IsOk() && !has_before_triggers_ && std::ranges::all_of(rules.checks, CanRepeat))
       status = CompleteAndCheckRow(rules, new_row_, evaluator_);
     if (IsInterrupt(status)) return status;
-    return !status.IsOk();
+    return !status.IsOk() || writer.ChangesKey(row_, new_row_);
   }
 
   Result<bool> WriteCandidate() {
@@ -254,7 +260,11 @@ class UpdateOrDelete final : public Modify {
     const bool is_update = modification_.command == CommandKind::kUpdate;
     bool is_computed = computes_before_lock_ && rows_.IsCandidateRead();
     if (is_computed) RETURN_IF_ERROR(ComputeNewRow());
-    const bool locks_key = has_before_triggers_ && router_.GetNamedTarget().writer.AssignsKey();
+    bool locks_key = has_before_triggers_ && router_.GetNamedTarget().writer.AssignsKey();
+    if (is_computed && !has_before_triggers_) {
+      ASSIGN_OR_RETURN(const WriteTarget* target, router_.FindTarget(row_));
+      locks_key = ChangesKey(*target);
+    }
     for (auto mode = locks_key ? RowLockMode::kUpdate : RowLockMode::kNoKeyUpdate;;
          mode = RowLockMode::kUpdate) {
       const uint64_t write_count = statement.GetWriteCount();
@@ -286,17 +296,29 @@ class WriteMatchedRow final : public Modify {
  public:
   using Modify::Modify;
 
+  bool NeedsKeyLock() const { return needs_key_lock_; }
+
   Result<bool> WriteNextRow() override {
     arena_.Reset();
+    needs_key_lock_ = false;
     const uint64_t write_count = execution_.GetStatement().GetWriteCount();
     const std::string_view key = evaluator_.GetSlot(modification_.target->key_slot).GetBytes();
     const bool is_update = modification_.command == CommandKind::kUpdate;
     if (is_update) RETURN_IF_ERROR(ComputeNewRow());
     ASSIGN_OR_RETURN(WriteTarget* const target, router_.FindTarget(row_));
-    if (!has_before_triggers_ && (!is_update || ChangesKey(*target)))
+    if (!has_before_triggers_ && !is_update) {
       RETURN_IF_ERROR(target->writer.LockForWrite(key, RowLockMode::kUpdate));
+    } else if (!has_before_triggers_ && ChangesKey(*target)) {
+      ASSIGN_OR_RETURN(const bool is_upgraded,
+                       execution_.GetStatement().UpgradeOrUndoLastRowLock(key));
+      needs_key_lock_ = !is_upgraded;
+      if (needs_key_lock_) return false;
+    }
     return WriteTestedVersion(key, write_count);
   }
+
+ private:
+  bool needs_key_lock_ = false;
 };
 
 class Insert final : public Modify {
@@ -394,6 +416,11 @@ class Insert final : public Modify {
 };
 
 }  // namespace
+
+bool NeedsKeyLock(const Operator& writer) {
+  const auto* const matched_writer = dynamic_cast<const WriteMatchedRow*>(&writer);
+  return matched_writer != nullptr && matched_writer->NeedsKeyLock();
+}
 
 OperatorPointer CreateModify(const PlanNode& node, Execution& execution) {
   const Query& query = *node.As<ModifyPlan>().query;

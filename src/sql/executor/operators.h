@@ -62,6 +62,8 @@ OperatorPointer CreateWindow(const PlanNode& node, Execution& execution);
 OperatorPointer CreateRecursiveUnion(const PlanNode& node, Execution& execution);
 OperatorPointer CreateLockRows(const PlanNode& node, Execution& execution);
 OperatorPointer CreateModify(const PlanNode& node, Execution& execution);
+// True if the last Next of the MERGE action `writer` has released its row because it needs kUpdate.
+bool NeedsKeyLock(const Operator& writer);
 OperatorPointer CreateMerge(const PlanNode& node, Execution& execution);
 
 // profiler.cc. Returns an operator that records the runs of `measured` in execution.GetProfile().

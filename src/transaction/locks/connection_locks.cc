@@ -166,7 +166,7 @@ Status ConnectionLocks::WaitForLock(StatementWaiter& waiter, LockWait wait,
                                      std::min({timeout_time, search_time, now + poll_interval})));
     if (has_lock) return {};
     now = node_.clock.GetMonotonicTime();
-    if (now >= search_time) {
+    if (connection_->TakeDeadlockSearchRequest() || now >= search_time) {
       search_time = now + kDeadlockSearchInterval;
       if (Status status = DetectDeadlock(primary_, node_.connections, *connection_);
           !status.IsOk()) {
@@ -197,16 +197,18 @@ Result<RowTable::Outcome> ConnectionLocks::AcquireRowLock(StatementWaiter& waite
         waiter, {.key = std::string(attempt.key), .conflicting_modes = attempt.conflicting_modes},
         [&] {
           return can_be_held_back ? primary_.rows.PollWait(attempt)
-                                  : attempt.is_granted.load(std::memory_order_acquire);
+                                  : attempt.is_granted.load(std::memory_order_acquire) ||
+                                        attempt.is_rejected.load();
         },
         can_be_held_back ? kSharedLockPollInterval : kDeadlockSearchInterval);
     const size_t lock_count = lock_owner.GetRowLockCount();
     const bool is_granted = primary_.rows.FinishWait(attempt);
+    if (!is_granted) connection_->SetLockRejected(false);
     if (!status.IsOk()) {
       if (is_granted) primary_.rows.ReleaseLocks(lock_owner, lock_count);
       return status;
     }
-    outcome = RowTable::Outcome::kGranted;
+    outcome = is_granted ? RowTable::Outcome::kGranted : RowTable::Outcome::kRejected;
     holds_contended_lock_ |= attempt.has_waiters;
   }
   if (outcome != RowTable::Outcome::kBlocked)
@@ -294,8 +296,11 @@ Status ConnectionLocks::LockTable(StatementWaiter& waiter, HeldTableLock lock,
     }
     tables.AddWaiter(lock);
     Status status = WaitForLock(
-        waiter, {.table_id = table_id, .conflicting_modes = GetConflictingModes(mode)}, try_acquire,
-        IsWeakMode(mode) ? kDeadlockSearchInterval : kStrongLockPollInterval);
+        waiter,
+        {.table_id = table_id,
+         .conflicting_modes = GetConflictingModes(mode),
+         .is_schema_change = !IsWeakMode(mode)},
+        try_acquire, IsWeakMode(mode) ? kDeadlockSearchInterval : kStrongLockPollInterval);
     tables.RemoveWaiter(lock);
     if (!status.IsOk()) {
       tables.WithdrawClaim(owner);
@@ -338,9 +343,11 @@ Status ConnectionLocks::WaitForEarlierHolders(
                                   std::ranges::any_of(blockers, can_attempt));
     };
     if (!can_proceed()) {
-      RETURN_IF_ERROR(WaitForLock(
-          waiter, {.table_id = lock.table_id, .conflicting_modes = GetConflictingModes(lock.mode)},
-          can_proceed, kPollInterval));
+      RETURN_IF_ERROR(WaitForLock(waiter,
+                                  {.table_id = lock.table_id,
+                                   .conflicting_modes = GetConflictingModes(lock.mode),
+                                   .is_schema_change = true},
+                                  can_proceed, kPollInterval));
     }
     if (blockers.empty()) break;
     for (const LockHolderInfo& blocker : blockers) {

@@ -53,6 +53,7 @@ bool ConfirmCycle(PrimaryState& primary, const std::vector<SearchNode>& cycle) {
     successor_id = node.id;
   }
   return std::all_of(cycle.begin(), cycle.end(), [](const SearchNode& node) {
+    if (node.connection->IsLockRejected()) return false;
     const std::optional<LockWait> wait = node.connection->GetLockWait();
     return wait && wait->wait_number == node.wait.wait_number;
   });
@@ -76,6 +77,13 @@ Status DetectDeadlock(PrimaryState& primary, const ConnectionRegistry& connectio
       FindCycle(primary, connections,
                 {{connections.FindConnection(id), id, *connection.GetLockWait(), kNoPredecessor}});
   if (cycle.empty()) return {};
+  // Statements pass a waiting schema change, and must not fail because they did.
+  const auto schema_change =
+      std::ranges::find_if(cycle, &LockWait::is_schema_change, &SearchNode::wait);
+  if (schema_change != cycle.end() && !cycle.back().wait.is_schema_change) {
+    schema_change->connection->RequestDeadlockSearch();
+    return {};
+  }
   const MutexLock lock(primary.deadlock_mutex);
   if (!ConfirmCycle(primary, cycle)) return {};
   connection.EndLockWait();

@@ -11,7 +11,7 @@ std::vector<LockHolderInfo> ListBlockers(PrimaryState& primary, ConnectionId con
                                          const LockWait& wait, bool includes_prepared = true);
 
 // Returns kDeadlockDetected, after ending the lock wait of `connection`, if that wait is part of a
-// cycle.
+// cycle. If only other members of the cycle are schema changes, one of them is the victim instead.
 Status DetectDeadlock(PrimaryState& primary, const ConnectionRegistry& connections,
                       SharedConnection& connection);
 

@@ -124,20 +124,23 @@ TEST_F(LockingTest, ThrottledWriterHonorsItsDeadlineAndResumesLater) {
   EXPECT_EQ(value.get(), "1");
 }
 
-TEST_F(LockingTest, DeadlockAcrossRowAndTableLockHasOneVictim) {
+TEST_F(LockingTest, SchemaChangeIsTheVictimOfADeadlockWithAStatementThatPassedIt) {
   const auto first = Begin();
   const auto second = Begin();
   ASSERT_EQ(LockRow(*first, "a"), "1");
-  ASSERT_OK(second->LockTable(7, TableLockMode::kRowExclusive));
+  const auto idle_holder = Begin();
+  ASSERT_OK(idle_holder->LockTable(7, TableLockMode::kRowExclusive));
   auto first_state = RunAsync([&] {
     const Status status = first->LockTable(7, TableLockMode::kAccessExclusive);
     first->Rollback();
     return FormatSqlState(status.GetCode());
   });
-  const std::string second_state = LockRow(*second, "a");
+  WaitForLockWaiters(1);
+  EXPECT_OK(second->LockTable(7, TableLockMode::kRowExclusive));
+  EXPECT_EQ(LockRow(*second, "a"), "1");
   second->Rollback();
-  const std::string states = first_state.get() + " " + second_state;
-  EXPECT_TRUE(states == "40P01 1" || states == "00000 40P01") << states;
+  idle_holder->Rollback();
+  EXPECT_EQ(first_state.get(), "40P01");
 }
 
 TEST_F(LockingTest, RollbackToSavepointRestoresWritesAndLockModes) {

@@ -142,6 +142,23 @@ void RowShard::InstallVersion(RowLock& lock, std::optional<std::string_view> val
   if (!value) version.deletion_index = index;
   version.is_write_index_exact = true;
   version.AddDependency(index);
+  if (value) RejectWaiters(lock);
+}
+
+void RowShard::RejectWaiters(RowLock& lock) {
+  // These waiters have arrived since the previous update, so they are near the end of a long queue.
+  for (auto end = lock.waiters.end(); lock.rejectable_waiter_count > 0;) {
+    RowLockAttempt& attempt = *std::prev(end);
+    if (!attempt.is_rejectable) {
+      --end;
+      continue;
+    }
+    RemoveWaiter(lock, attempt);
+    attempt.version = lock.entry->version;
+    (*attempt.connection)->SetLockRejected(true);
+    granted_connections_.push_back(*attempt.connection);
+    attempt.is_rejected.store(true, std::memory_order_release);
+  }
 }
 
 // Requires that no holder blocks `attempt`.
@@ -197,6 +214,8 @@ void RowShard::AddWaiter(RowLock& lock, RowLockAttempt& attempt) {
   }
   GetCurrentLoopQueue(lock).waiters.push_back(attempt);
   ++lock.waiter_counts[std::countr_zero(attempt.mode)];
+  if (attempt.is_rejectable) ++lock.rejectable_waiter_count;
+  attempt.key_hash = lock.hash;
 }
 
 void RowShard::RemoveWaiter(RowLock& lock, RowLockAttempt& attempt) {
@@ -207,6 +226,7 @@ void RowShard::RemoveWaiter(RowLock& lock, RowLockAttempt& attempt) {
   lock.waiters.erase(position);
   attempt.loop_hook.unlink();
   --lock.waiter_counts[std::countr_zero(attempt.mode)];
+  if (attempt.is_rejectable) --lock.rejectable_waiter_count;
   if (!lock.HasWaiters()) locks_with_waiters.erase(&lock);
 }
 

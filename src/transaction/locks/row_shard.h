@@ -53,6 +53,7 @@ struct RowLock {
   std::vector<LoopQueue> loop_queues;
   RowLockAttempt* last_upgrade = nullptr;
   std::array<uint32_t, 6> waiter_counts{};  // By mode.
+  uint32_t rejectable_waiter_count = 0;
   std::unique_ptr<SharedState> shared_state;
 };
 
@@ -127,6 +128,8 @@ class alignas(64) RowShard {
   bool TryGrant(RowLock& lock, const RowLockAttempt& attempt) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
   void AddWaiter(RowLock& lock, RowLockAttempt& attempt) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
   void RemoveWaiter(RowLock& lock, RowLockAttempt& attempt) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
+  // Ends the waits of the rejectable attempts.
+  void RejectWaiters(RowLock& lock) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
   // Call after every change of the holders or of the newest version.
   void GrantWaiters(RowLock& lock) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
   // Reduces the modes of `owner`, except kReservationFlag. Can delete `lock`.

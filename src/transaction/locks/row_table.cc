@@ -76,6 +76,9 @@ RowTable::Outcome RowTable::Acquire(RowLockAttempt& attempt) {
     return Outcome::kGranted;
   } else if (requires_row && presence != RowPresence::kPresent) {
     outcome = Outcome::kBlockedOnUnknownRow;
+  } else if (entry->version.is_write_index_exact &&
+             entry->version.write_index > attempt.maximum_write_index) {
+    outcome = Outcome::kRejected;
   } else if (attempt.can_wait) {
     CHECK(lock.HasWaiters() ||
               (shard.GetOtherModes(lock, *attempt.owner) & attempt.conflicting_modes) != 0,
@@ -89,9 +92,10 @@ RowTable::Outcome RowTable::Acquire(RowLockAttempt& attempt) {
 }
 
 bool RowTable::FinishWait(RowLockAttempt& attempt) {
-  RowLock& lock = *attempt.lock;
-  RowShard& shard = GetShard(lock.hash);
+  RowShard& shard = GetShard(attempt.key_hash);
   const ShardGuard guard(shard);
+  if (attempt.is_rejected.load()) return false;
+  RowLock& lock = *attempt.lock;
   if (attempt.is_granted.load()) {
     ReadVersion(*lock.entry, attempt);
     attempt.has_waiters = !lock.waiters.empty() && attempt.mode != kIncrementMode;
@@ -228,8 +232,11 @@ std::vector<ExportedRowLock> RowTable::ExportLocks(const LockOwner& owner) {
     if (previous_modes != 0) continue;
     RowShard& shard = GetShard(lock->hash);
     const ShardGuard guard(shard);
-    locks.push_back(
-        {std::string(lock->entry->GetKey()), GetStrongestMode(lock->holders.GetModes(owner))});
+    const RowModeSet modes = lock->holders.GetModes(owner);
+    const RowLockMode mode = GetStrongestMode(modes);
+    if (mode == RowLockMode::kUpdate && (modes & kWriteFlags) == (kWriterFlag | kNonKeyWriteFlag))
+      locks.push_back({std::string(lock->entry->GetKey()), RowLockMode::kNoKeyUpdate});
+    locks.push_back({std::string(lock->entry->GetKey()), mode});
   }
   return locks;
 }

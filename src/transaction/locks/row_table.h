@@ -24,7 +24,14 @@ class RowShard;
 
 // One request for a row lock. Lives on the requester's stack.
 struct RowLockAttempt : boost::intrusive::list_base_hook<> {
-  enum class Outcome : uint8_t { kGranted, kQueued, kBlocked, kAbsent, kBlockedOnUnknownRow };
+  enum class Outcome : uint8_t {
+    kGranted,
+    kQueued,
+    kBlocked,
+    kAbsent,
+    kBlockedOnUnknownRow,
+    kRejected
+  };
 
   bool IsUpgrade() const { return (connection_modes & conflicting_modes) != 0; }
   // Returns the flags that the grant adds to `mode`.
@@ -47,6 +54,9 @@ struct RowLockAttempt : boost::intrusive::list_base_hook<> {
   // row that may be absent.
   bool requires_row = false;
   std::string* value = nullptr;  // Optional; receives the newest value.
+  bool is_rejectable = false;    // The commit of a new version ends the wait with kRejected.
+  // Return kRejected instead of waiting for a row that a later entry is known to have written.
+  LogIndex maximum_write_index{UINT64_MAX};
 
   // Outputs.
   RowLock* lock = nullptr;
@@ -58,11 +68,13 @@ struct RowLockAttempt : boost::intrusive::list_base_hook<> {
   bool was_held = false;     // The owner already had a lock on the key, so it may have written it.
   bool has_waiters = false;  // Set by FinishWait.
   std::atomic<bool> is_granted = false;
+  std::atomic<bool> is_rejected = false;  // If so, `lock` can have been deleted.
 
   // While queued.
   using LoopHook = boost::intrusive::list_member_hook<
       boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
   LoopHook loop_hook;
+  uint64_t key_hash = 0;
   int bypass_count = 0;  // The grants to later waiters while this was the first.
 };
 
@@ -111,6 +123,7 @@ class RowTable {
   // Ends the wait of a queued attempt. Returns whether it was granted, with Acquire's effects.
   bool FinishWait(RowLockAttempt& attempt);
   // Returns whether a queued attempt is granted, which it can be after a PriorityWindow.
+  // Requires that it is not rejectable.
   bool PollWait(RowLockAttempt& attempt);
   // True if a request waits for one of the most recent row locks of `owner`.
   bool HasWaiters(const LockOwner& owner);
@@ -166,6 +179,7 @@ class RowTable {
   Status ExportCompactLocks(const LockOwner& owner, GroupFormat format,
                             absl::FunctionRef<Status(std::span<const uint64_t>)> consume);
   void RestoreCompactLock(LockOwner& owner, uint64_t compact_lock, GroupFormat format);
+  // A key that occurs twice was written under its first mode.
   std::vector<ExportedRowLock> ExportLocks(const LockOwner& owner);
 
   // Returns the holders that a request waits for now. As in PostgreSQL, it waits for the holders of

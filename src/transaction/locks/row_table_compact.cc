@@ -111,6 +111,8 @@ void RowTable::ReleaseCompactLocks(LockOwner& owner, std::optional<LogIndex> wri
     const ShardGuard guard(shard);
     const auto set = FindCompactSet(shard.compact_sets, owner);
     if (set == shard.compact_sets.end()) continue;
+    const std::vector<RowLock*> locks(shard.locks_with_waiters.begin(),
+                                      shard.locks_with_waiters.end());
     if (written_index) {
       CHECK(*written_index <= shard.publications->GetPublishedIndex(),
             "compact locks end before entry {} is published", *written_index);
@@ -119,11 +121,15 @@ void RowTable::ReleaseCompactLocks(LockOwner& owner, std::optional<LogIndex> wri
         if (!HasWriteMode(compact_lock)) continue;
         shard.cache.InvalidateEntries(compact_lock, *written_index);
       }
+      for (RowLock* lock : locks) {
+        if ((set->GetModes(lock->hash) & kWriterFlag) != 0) shard.RejectWaiters(*lock);
+      }
     }
     shard.compact_sets.erase(set);
-    const std::vector<RowLock*> locks(shard.locks_with_waiters.begin(),
-                                      shard.locks_with_waiters.end());
-    for (RowLock* lock : locks) shard.GrantWaiters(*lock);
+    for (RowLock* lock : locks) {
+      shard.GrantWaiters(*lock);
+      shard.DeleteLockIfUnused(*lock);
+    }
   }
 }
 

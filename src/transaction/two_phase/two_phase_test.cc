@@ -154,6 +154,30 @@ TEST_F(TwoPhaseTest, CompactLocksSurvivePromotionAndTheirRowsAreDeleted) {
   EXPECT_FALSE(GetValueOrAbort(cursor->Advance()));
 }
 
+TEST_F(TwoPhaseTest, RestoredUpdateIsAKeyWriteOnlyIfItFollowedTheUpdateLock) {
+  const auto writer = Begin();
+  const RowLockRequest update_lock{.mode = RowLockMode::kUpdate, .is_lock_only = true};
+  ASSERT_OK(WriteRow(*writer, "a", "10"));
+  ASSERT_OK(writer->Begin({}));
+  ASSERT_EQ(LockRow(*writer, "a", update_lock), "10");
+  ASSERT_EQ(LockRow(*writer, "b", update_lock), "2");
+  ASSERT_OK(WriteRow(*writer, "b", "20"));
+  ASSERT_OK(writer->Prepare("gid"));
+  database_.ChangeRole(NodeRole::kPrimary);
+
+  const auto reader = Begin();
+  const RemovalPosition position = GetValueOrAbort(reader->GetSnapshotPosition());
+  ASSERT_EQ(DecidePrepared("gid", Decision::kCommit), "0");
+  for (const std::string_view name : {"a", "b"}) {
+    std::string value;
+    std::string moved_key;
+    RowChanges changes;
+    ASSERT_OK(reader->LockAndFollowRow(MakeRowKey(name), position, {RowLockMode::kKeyShare}, value,
+                                       moved_key, &changes));
+    EXPECT_EQ(changes.can_have_key_write, name == "b") << name;
+  }
+}
+
 TEST_F(TwoPhaseTest, RestoredCompactLockDelaysAProbeOnlyIfItsRowIsWritten) {
   {
     const auto transaction = Begin();
