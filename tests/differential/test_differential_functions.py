@@ -155,7 +155,20 @@ def test_boundary_arguments(servers):
     servers.compare("""SELECT n, exponent, power(('1e' || n)::numeric, exponent)
         FROM generate_series(-30, 30) n, unnest('{0.5, -0.5, 0.25, 1.5, 0.1}'::numeric[]) exponent""")
     servers.compare("SELECT '4294967295'::xid = -1, to_regclass('1259'), to_regrole('10'), to_regclass('-')")
-    servers.assert_no_differences(minimum_success_count=2)
+    for expression in [
+            "width_bucket(0.99999999999999999999, 0, 1.00000000000000000000, 3)",
+            "width_bucket(1e30 - 1, 0, 1e30, 7)", "width_bucket(1, 1e30, 0, 7)", "to_regtype('a b')",
+            "to_regtype('23')", "to_regtype('')", "to_regtype('absent')", "to_regtype('absent.absent')",
+            "to_regprocedure('abs')", "to_regprocedure('1')", "to_regprocedure('absent(int)')",
+            "to_json(NULL)", "to_jsonb('a')", "to_json(NULL::int)", "'0'::text::regclass",
+            "'-'::varchar::regclass", "'1259'::regclass", "'1259'::name::regclass", "regclass('1259')",
+            """quote_literal('a'::"char")""", "quote_literal('a'::name)", "quote_literal('a '::char(3))",
+            "quote_nullable(NULL)", "quote_nullable(1)", "array_position('1 2'::int2vector, 2::int2)",
+            "percentile_cont(2) WITHIN GROUP (ORDER BY 1.5) WHERE false",
+            "percentile_disc(-1) WITHIN GROUP (ORDER BY NULL::int)",
+            "percentile_disc(ARRAY[2]) WITHIN GROUP (ORDER BY 1.5) WHERE false"]:
+        servers.compare(f"SELECT {expression}")
+    servers.assert_no_differences(minimum_success_count=17)
 
 
 def test_unaccent_and_trigrams(servers):

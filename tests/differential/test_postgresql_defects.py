@@ -4,9 +4,18 @@ import psycopg
 import pytest
 
 
-def test_inet_minus_smallest_bigint_is_refused(single_node_group):
+@pytest.mark.parametrize("expression", [
+    "'1::'::inet - (-9223372036854775808)::int8",
+    "right('abc', (-2147483648)::int)",
+    "timestamp '294276-12-30' - timestamp '4713-11-25 BC'",
+    "time '23:00' + interval '2562047788 hours'",
+    "interval '-2562047788 hours'::time",
+    "'1 2'::int2vector || 3::int2",
+    "array_position('1 2'::int2vector, 2)",
+])
+def test_overflow_or_zero_based_array_is_refused(single_node_group, expression):
     with single_node_group.connect() as connection, pytest.raises(psycopg.errors.FeatureNotSupported):
-        connection.execute("SELECT '1::'::inet - (-9223372036854775808)::int8")
+        connection.execute(f"SELECT {expression}")
 
 
 def test_join_on_distinct_key_keeps_rows_of_set_returning_function(single_node_group):

@@ -22,6 +22,10 @@ inline Status AdvanceAggregate(const AggregateCall& call, Evaluator& evaluator, 
 // `result` can be a view into `state` or the arena of `evaluator`.
 inline Status FinishAggregate(const AggregateCall& call, Evaluator& evaluator,
                               const AggregateState& state, Value& result) {
+  if (call.function.check_direct_argument != nullptr && state.row_count == 0) {
+    RETURN_IF_ERROR(evaluator.Evaluate(*call.arguments[0], result));
+    RETURN_IF_ERROR(call.function.check_direct_argument(result));
+  }
   return call.steps
              ? FinishUserAggregate(*call.steps, evaluator, state, result)
              : call.function.finalize(evaluator.GetContext(), state, call.result_type.id, result);

@@ -103,14 +103,21 @@ void AddNameLookup(FunctionRegistry& registry) {
       registry, "to_" + FormatType(kAliasType), {{kText}},
       [](Context& context, Text name) -> Result<std::optional<Oid>> {
         // Unlike the input of the type, the function does not accept an OID.
-        if (name == "-" ||
-            (!name.empty() && name.find_first_not_of("0123456789") == std::string_view::npos))
-          return std::optional<Oid>();
+        const bool is_parsed = kAliasType == kRegtype || kAliasType == kRegprocedure;
+        if (name == "-" || ((is_parsed || !name.empty()) &&
+                            name.find_first_not_of("0123456789") == std::string_view::npos)) {
+          if (!is_parsed) return std::optional<Oid>();
+          return MakeError(kAliasType == kRegtype ? StatusCode::kSyntaxError
+                                                  : StatusCode::kInvalidTextRepresentation,
+                           "invalid name \"{}\"", name);
+        }
         const Result<Oid> oid = ResolveObjectName(GetCatalog(context), kAliasType, name);
-        // PostgreSQL has the object, so NULL would be wrong.
-        if (oid.GetStatus().GetCode() == StatusCode::kFeatureNotSupported ||
-            oid.GetStatus().GetCode() == StatusCode::kInvalidName)
-          return oid.GetStatus();
+        // PostgreSQL has the object or rejects the text, so NULL would be wrong.
+        for (const StatusCode code :
+             {StatusCode::kFeatureNotSupported, StatusCode::kInvalidName, StatusCode::kSyntaxError,
+              StatusCode::kInvalidTextRepresentation, StatusCode::kInvalidParameterValue}) {
+          if (oid.GetStatus().GetCode() == code) return oid.GetStatus();
+        }
         return oid.IsOk() ? std::optional(*oid) : std::nullopt;
       });
 }

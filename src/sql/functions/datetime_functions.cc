@@ -40,6 +40,13 @@ Result<__int128> SubtractFinite(const Value& left, const Value& right) {
   return __int128{left.GetInteger()} - right.GetInteger();
 }
 
+// PostgreSQL 15 returns a result that has overflowed.
+Status CheckMicrosecondRange(__int128 microseconds) {
+  if (microseconds == static_cast<int64_t>(microseconds)) return {};
+  return {StatusCode::kFeatureNotSupported,
+          "time arithmetic beyond 2^63 microseconds is not supported"};
+}
+
 // Moves whole days out of `microseconds`, so that both fields have the same sign.
 Result<Interval> JustifyHours(int32_t months, __int128 microseconds) {
   return BuildInterval(months, microseconds / kMicrosecondsPerDay,
@@ -189,6 +196,7 @@ void RegisterTimestampFunctions(FunctionRegistry& registry) {
   registry.Add<kInterval>(
       "-", {kType, kType}, [](const Value& left, const Value& right) -> Result<Interval> {
         ASSIGN_OR_RETURN(const __int128 difference, SubtractFinite(left, right));
+        RETURN_IF_ERROR(CheckMicrosecondRange(difference));
         return JustifyHours(0, difference);
       });
   registry
@@ -226,7 +234,8 @@ void RegisterTimestampFunctions(FunctionRegistry& registry) {
   }
 }
 
-int64_t WrapTime(__int128 microseconds) {
+Result<int64_t> WrapTime(__int128 microseconds) {
+  RETURN_IF_ERROR(CheckMicrosecondRange(microseconds));
   return static_cast<int64_t>(GetFloorRemainder(microseconds, kMicrosecondsPerDay));
 }
 

@@ -42,6 +42,8 @@ struct AggregateFunction {
   // have one scale. The caller must reset a state whose row_count has returned to 0.
   Status (*remove)(EvaluationContext& context, Arguments arguments,
                    AggregateState& state) = nullptr;
+  // If set, the first argument reads no row, and this validates it for a group without input.
+  Status (*check_direct_argument)(const Value& argument) = nullptr;
 };
 
 // The rows of one call of a set-returning function.

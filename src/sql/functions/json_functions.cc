@@ -183,7 +183,8 @@ void RegisterCommonFunctions(FunctionRegistry& registry, const std::string& pref
                     RETURN_IF_ERROR(AppendJsonValue(context, value, json));
                     return StoreJson(context, kType, json, result);
                   })
-      .MarkStable();
+      .MarkStable()
+      .RequireKnownTypes();
 }
 
 Result<bool> ContainsNested(Text json, Text probe, WorkMeter& meter) {

@@ -6,6 +6,7 @@
 #include "sql/functions/function.h"
 #include "sql/functions/registry.h"
 #include "sql/functions/unsupported_builtins.h"
+#include "sql/types/array.h"
 
 namespace tallydb::sql {
 namespace {
@@ -149,7 +150,7 @@ Candidates SelectCandidates(std::string_view name, ArgumentTypes types, bool is_
 Result<ResolvedFunction> InstantiateFunction(const FunctionDefinition& definition,
                                              ArgumentTypes types) {
   ASSIGN_OR_RETURN(const TypeId element_type, BindElementType(definition, types));
-  bool is_valid = true;
+  bool is_valid = !definition.requires_known_types || std::ranges::count(types, kUnknown) == 0;
   const auto bind_type = [&](TypeId declared, TypeId actual) {
     if (declared == kAny || declared == kAnyNonArray) return actual == kUnknown ? kText : actual;
     if (declared == kAnyArray && IsArrayType(actual) && GetElementType(actual) == element_type) {
@@ -164,6 +165,12 @@ Result<ResolvedFunction> InstantiateFunction(const FunctionDefinition& definitio
   function.argument_types.clear();
   for (size_t index = 0; index < types.size(); ++index) {
     function.argument_types.push_back(bind_type(GetParameterType(definition, index), types[index]));
+    if (GetParameterType(definition, index) == kAnyArray && GetLowerBound(types[index]) == 0 &&
+        (function.result_type == kAnyArray || function.argument_types.back() != types[index])) {
+      return MakeError(StatusCode::kFeatureNotSupported,
+                       "converting {} to an array whose first subscript is 0 is not supported",
+                       FormatType(types[index]));
+    }
     if (const TypeId type = GetParameterType(definition, index);
         type == kAnyElement || type == kAnyArray || type == kEnum) {
       function.polymorphic_argument_indexes.push_back(index);

@@ -95,11 +95,18 @@ Result<Value> InterpolateValues(const Value& low, const Value& high, double shar
   return MakeInterval(interval, arena);
 }
 
+// Accepts NULL and any array.
+Status CheckPercentile(const Value& fraction) {
+  if (fraction.IsNull() || fraction.HasBytes() ||
+      (fraction.GetFloat() >= 0 && fraction.GetFloat() <= 1))
+    return {};
+  return MakeError(StatusCode::kNumericValueOutOfRange,
+                   "percentile value {} is not between 0 and 1", fraction.GetFloat());
+}
+
 Result<Value> SelectPercentile(const AggregateState& state, double fraction, bool is_continuous,
                                Arena& arena) {
-  if (!(fraction >= 0 && fraction <= 1))
-    return MakeError(StatusCode::kNumericValueOutOfRange,
-                     "percentile value {} is not between 0 and 1", fraction);
+  RETURN_IF_ERROR(CheckPercentile(Value::MakeFloat8(fraction)));
   const auto get_input = [&](double index) {
     return GetElementAt(GetStateRow(state), static_cast<int64_t>(index) + 2);
   };
@@ -175,7 +182,8 @@ Status SelectBucket(EvaluationContext& context, Arguments arguments, Value& resu
     RETURN_IF_ERROR(SubtractNumerics(last, first, arena, width));
     RETURN_IF_ERROR(SubtractNumerics(value, first, arena, bucket));
     RETURN_IF_ERROR(MultiplyNumerics(bucket, Value::MakeNumeric(count), arena, bucket));
-    RETURN_IF_ERROR(DivideNumericsTruncated(bucket, width, arena, bucket));
+    RETURN_IF_ERROR(DivideNumerics(bucket, width, arena, bucket));  // Rounds, as in PostgreSQL 15.
+    RETURN_IF_ERROR(DivideNumericsTruncated(bucket, Value::MakeNumeric(1), arena, bucket));
     RETURN_IF_ERROR(AddNumerics(bucket, Value::MakeNumeric(1), arena, bucket));
   }
   return CastValue(context, bucket, {kInt4}, CastContext::kExplicit, result);
@@ -202,14 +210,14 @@ void RegisterStatisticalFunctions(FunctionRegistry& registry) {
   constexpr TypeId kFractions = MakeArrayType(kFloat8);
   for (const TypeId type : {kFloat8, kInterval}) {
     registry.AddAggregate("percentile_cont", {kFloat8, type}, type,
-                          {AccumulateSorted, FinalizePercentiles<true>});
+                          {AccumulateSorted, FinalizePercentiles<true>, nullptr, CheckPercentile});
     registry.AddAggregate("percentile_cont", {kFractions, type}, MakeArrayType(type),
-                          {AccumulateSorted, FinalizePercentiles<true>});
+                          {AccumulateSorted, FinalizePercentiles<true>, nullptr, CheckPercentile});
   }
   registry.AddAggregate("percentile_disc", {kFloat8, kAnyElement}, kAnyElement,
-                        {AccumulateSorted, FinalizePercentiles<false>});
+                        {AccumulateSorted, FinalizePercentiles<false>, nullptr, CheckPercentile});
   registry.AddAggregate("percentile_disc", {kFractions, kAnyElement}, kAnyArray,
-                        {AccumulateSorted, FinalizePercentiles<false>});
+                        {AccumulateSorted, FinalizePercentiles<false>, nullptr, CheckPercentile});
   registry.AddAggregate("mode", {kAnyElement}, kAnyElement, {AccumulateSorted, FinalizeMode});
   for (const TypeId type : {kFloat8, kNumeric})
     registry.AddScalar("width_bucket", {type, type, type, kInt4}, kInt4, SelectBucket);

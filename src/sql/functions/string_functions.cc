@@ -415,7 +415,10 @@ void RegisterStringFunctions(FunctionRegistry& registry) {
   registry.Add<kText>("left", {kText, kInt4}, [](Text text, int64_t count) {
     return GetPrefix(kText, text, count < 0 ? GetLength(kText, text) + count : count);
   });
-  registry.Add<kText>("right", {kText, kInt4}, [](Text text, int64_t count) {
+  registry.Add<kText>("right", {kText, kInt4}, [](Text text, int64_t count) -> Result<Text> {
+    if (count == INT32_MIN)  // PostgreSQL's negation overflows.
+      return MakeError(StatusCode::kFeatureNotSupported, "right with count {} is not supported",
+                       count);
     return text.substr(
         GetPrefix(kText, text, count < 0 ? -count : GetLength(kText, text) - count).size());
   });
@@ -434,8 +437,10 @@ void RegisterStringFunctions(FunctionRegistry& registry) {
     ASSIGN_OR_RETURN(const Text text, CastToText(context, value));
     return value.IsNull() ? "NULL" : QuoteLiteral(text);
   };
-  registry.Add<kText>("quote_literal", {kAny}, quote_value).MarkStable();
-  registry.Add<kText>("quote_nullable", {kAny}, quote_value).MarkStable().AcceptNulls();
+  for (const TypeId type : {kText, kAny}) {
+    registry.Add<kText>("quote_literal", {type}, quote_value).MarkStable();
+    registry.Add<kText>("quote_nullable", {type}, quote_value).MarkStable().AcceptNulls();
+  }
 }
 
 }  // namespace tallydb::sql

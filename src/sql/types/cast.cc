@@ -139,6 +139,17 @@ Value ConvertNetworkAddress(const Value& value, TypeId target, Arena& arena) {
 Status ConvertScalar(EvaluationContext& context, const Value& value, const Type& target,
                      Value& result) {
   const TypeId source = value.GetType();
+  if (target.id == kRegclass && (source == kText || source == kVarchar)) {
+    // Unlike the input of the type, this cast reads an OID as a name.
+    const std::string_view name = value.GetBytes();
+    if (!name.empty() && name.find_first_not_of("-0123456789") == std::string_view::npos)
+      return ParseText(context, target, fmt::format("\"{}\"", name), result);
+  }
+  if (source == kInterval && target.id == kTime &&
+      GetInterval(value).microseconds < INT64_MIN + kMicrosecondsPerDay) {  // PostgreSQL overflows.
+    return {StatusCode::kFeatureNotSupported,
+            "a cast to time of an interval within a day of -2^63 microseconds is not supported"};
+  }
   if (source == kUnknown || IsStringType(source) || (IsJsonType(source) && IsJsonType(target.id))) {
     // Only the input of an interval depends on the modifier; the caller applies the others.
     const int32_t modifier = target.id == kInterval ? target.modifier : kNoTypeModifier;
