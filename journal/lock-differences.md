@@ -79,6 +79,10 @@ but have a serial order, 85 use unsupported SQL (145 before), and 37 differ (18 
 | `eval-plan-qual`, `eval-plan-qual-resjunk` | 2 results | The text of `EXPLAIN`; the rows are equal | Describes the plan |
 | `rowtypes-alter` | 3 results | PostgreSQL 15 prints a computed `bytea` field as `text` after a concurrent type change | Kept: the value keeps its type |
 
+A later run had 1,015 equal permutations, 243 with a serial order, 80 unsupported and 39 different. In two of
+`insert-conflict-specconflict`, which suspends two upserts inside an index expression, the other upsert is first. Both orders are valid.
+`multiple-cic` lacked one wait and had equal results, and `prepared-transactions-cic` was equal.
+
 ## Generated schedules
 
 Of 2,800 further schedules, 2,622 were equal and 178 had a documented difference. Four more stopped their batches. Three followed from
