@@ -113,3 +113,9 @@ time: seeds 1 to 28 and 32 to 39, of which 11 to 20 had `--client-proxy`. The ot
 
 The log rotates at 1 MB and is purged after 20 s (60 s on separate machines). The load is a few hundred commits/s with heavy
 contention; thousands of connections are left to `tests/faults`. Two earlier runs with AddressSanitizer and UBSan were clean too.
+
+## The extended audit
+
+With client TLS, clock steps, damaged files and longer faults, the first runs found one defect, which none of those faults had caused. A SERIALIZABLE
+transaction inserted a key that another had deleted, and then updated it. The scan marks the deleted row by omitting its stored bytes, so the
+constraint check before the lock saw undecoded columns as NULL, and gave 23502 instead of 40001.

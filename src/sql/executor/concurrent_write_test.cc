@@ -123,6 +123,23 @@ TEST_F(ConcurrentWriteTest, UpsertInsertsIfTheConflictingKeyIsChangedConcurrentl
               ElementsAre("4|2"));
 }
 
+TEST_F(ConcurrentWriteTest, WriteToTheDeletedRowOfAReusedKeyIsASerializationFailure) {
+  ASSERT_OK(
+      holder_.Query("ALTER TABLE accounts ALTER note TYPE text USING '', ALTER note SET NOT NULL")
+          .error);
+  for (const char* text :
+       {"UPDATE accounts SET code = 'x' WHERE id = 2", "DELETE FROM accounts WHERE id = 2",
+        "UPDATE accounts SET code = 'x' FROM holds WHERE accounts.id = account_id + 1",
+        "MERGE INTO accounts USING (SELECT 2 n) s ON id = n WHEN MATCHED THEN UPDATE SET code = "
+        "'x'"}) {
+    ASSERT_OK(waiter_.Query("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").error);
+    ASSERT_OK(holder_.Query("DELETE FROM accounts WHERE id = 2").error);
+    ASSERT_OK(waiter_.Query("INSERT INTO accounts VALUES (2, 'c', 1, '')").error);
+    EXPECT_THAT(waiter_.Query(text).lines, ElementsAre("ERROR 40001")) << text;
+    ASSERT_OK(waiter_.Query("ROLLBACK; INSERT INTO accounts VALUES (2, 'b', 1, '')").error);
+  }
+}
+
 TEST_F(ConcurrentWriteTest, ForeignKeyHoldsInBothOrders) {
   EXPECT_THAT(RunBehind("INSERT INTO holds VALUES (11, 2)", "DELETE FROM accounts WHERE id = 2"),
               ElementsAre("ERROR 23503"));

@@ -86,12 +86,14 @@ Result<bool> LockRows::FindCandidate() {
     evaluator_.ResetArena(arena_);
     ASSIGN_OR_RETURN(is_match, evaluator_.TestConditions(node_.conditions));
   }
+  if (!node_.query->modification) return true;
   // A write needs every column, and the scan decodes only those that expressions read.
   const Source& target = *sources_[0];
-  const Value& row = evaluator_.GetSlot(target.row_slot);
-  if (node_.query->modification && !row.IsNull()) {
+  if (const Value& row = evaluator_.GetSlot(target.row_slot); !row.IsNull()) {
     RETURN_IF_ERROR(
         DecodeTableRow(*target.table, row.GetBytes(), evaluator_.GetSlots(target.columns)));
+  } else if (!evaluator_.GetSlot(target.key_slot).IsNull()) {  // The deleted row of a reused key.
+    return execution_.GetStatement().ReportConcurrentWrite(/*is_present=*/false);
   }
   return true;
 }
