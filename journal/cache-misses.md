@@ -95,3 +95,21 @@ A failover adds a backlog, which keeps every connection in that queue.
 | Time slices of 400 µs through `sched_setattr` | None |
 
 The client's wait is out of the server's reach. Only `escrow`, a function or a pipeline takes it out of the lock's cycle.
+
+## At full size, and the distance to the limit
+
+32 cores (family 25), 10,000,000 accounts, single runs of 4 s just after the load. The build before these changes did not run on this host,
+so **their gain at full size is not shown**. The client's CPU time includes its polling.
+
+| Variant | Closed loop | Primary, client µs | p99 ms at 60,000; 70,000; 80,000/s | CPU steal, % |
+|---|--:|--:|--:|--:|
+| Default | 60,533 | 272, 141 | 43; 549; 672 | 2.7 to 3.4 |
+| Default | 59,551 | 275, 142 | 65; 889; 1,475 | 2.4 to 10.9 |
+| One scheduling group, short slices for the commit threads | 66,539 | 254, 139 | 37; 104; 385 | 0.8 to 2.6 |
+| One scheduling group, `SCHED_IDLE` for background threads | 63,977 | 264, 145 | 50; 88; 614 | 0.9 to 1.8 |
+| 18 cores for the primary, 10 for the client, 4 for the replicas | 73,207 | 235, 134 | 15.6; 20.0; 65 | 0.3 to 1.0 |
+
+The last row (`run.py main_number --partition-cores`) is nearer to a deployment, where no replica's compaction takes an event loop's core. It also had the least steal.
+
+At 80,000/s its SQL threads took 195 µs per commit. The kernel's work for 5.3 round trips is about 30 µs with warm caches and 70 between two
+cores. In a profile of the SQL threads, the kernel has 48%, GnuTLS about 7%, engine reads 8%, and the prefetch itself 4%.

@@ -6,6 +6,7 @@ of --rate-step, until a run has a p99 within 20 ms and a replica lag below 1 s. 
 """
 
 import argparse
+import os
 
 from benchmarks.cpu_budget import measure_run
 from harness.clients import Result, Run, check_ledger, run_bench
@@ -59,12 +60,26 @@ class Measurement:
         return 0
 
 
+def partition_cores(server: TallydbServer) -> None:
+    """Gives the primary 9/16 of the cores, the client 5/16, and the replicas the rest."""
+    cores = sorted(os.sched_getaffinity(0))
+    client_index, replica_index = len(cores) * 9 // 16, len(cores) * 14 // 16
+    primary = server.group.wait_for_primary()
+    for node in server.group.nodes:
+        node_cores = cores[:client_index] if node is primary else cores[replica_index:]
+        run_command("taskset", "-apc", ",".join(map(str, node_cores)), node.get_pid())
+    os.sched_setaffinity(0, cores[client_index:replica_index])
+    for options in MIX_VARIANTS.values():
+        options.append(f"--threads={replica_index - client_index}")
+
+
 def main() -> None:
     parser = create_parser(
         __doc__, accounts=10_000_000, connections=3000, warmup=2, duration=10, rate_step=10_000
     )
     row_names = [*CLOSED_LOOP_WORKLOADS, *MIX_VARIANTS]
     parser.add_argument("--rows", nargs="+", choices=row_names, default=row_names)
+    parser.add_argument("--partition-cores", action="store_true", help=partition_cores.__doc__)
     arguments = parser.parse_args()
     has_row_locking = "--row-locking" in run_command(arguments.tallydb, "bench", "--help")
     with launch_tallydb(arguments, {"tls_mode": "optional"}) as server:
@@ -72,6 +87,8 @@ def main() -> None:
         # Loads the tables, and fills the caches.
         warmup_run = Run(arguments.tallydb, "transfer", arguments.accounts, 256, 0, 0, arguments.duration)
         measurement.commit_count = run_bench(server, warmup_run, checks_ledger=False)["commit_count"]
+        if arguments.partition_cores:
+            partition_cores(server)
         rates = {}
         for name in arguments.rows:
             if name in CLOSED_LOOP_WORKLOADS:
