@@ -3,7 +3,7 @@
 A model that had written none of this code read the parallel scans, learned plans, direct reads, compaction pacing, the deletion of
 dropped keyspaces, and triggers and foreign keys on partitioned tables. The references were the source of RocksDB 7.8.3 and a running PostgreSQL 15.
 
-The first pass found 5 defects and the second 2. The third found one in the audit, and none in the server.
+The first pass found 5 defects and the second 2. The third found one in the audit, and none in the server. The long differential tests found the ninth.
 
 | | Unchecked precondition | Effect | Fix |
 |--:|---|---|---|
@@ -15,6 +15,7 @@ The first pass found 5 defects and the second 2. The third found one in the audi
 | 6 | A deferred check reaches every referencing row | **Rows without a parent** after a `DELETE` and a `DETACH` in one transaction, as in PostgreSQL | 55006 |
 | 7 | Few scans are open | 300 cursors held 91 MB outside every budget, and 165 MB more on a secondary index | 64 permits for each process: 31 and 7 MB |
 | 8 | The audit's `DROP INDEX` succeeds | A correct 55000 from the later `ALTER INDEX ... ATTACH` counted as a violation | Accepted only after that failure |
+| 9 | A moved row needs its new partition before its triggers run | 23514 although a `BEFORE DELETE` trigger would have skipped the row | Routing follows that trigger |
 
 For 7, a charge to the memory budget would refuse queries for an optional buffer. With permits, idle cursors can instead make other scans slower.
 

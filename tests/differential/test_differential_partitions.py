@@ -127,7 +127,10 @@ def test_random_statements_on_partitions(servers, seed, extra_schema, extra_stat
     random = Random(seed)
     servers.execute(SCHEMA + extra_schema)
     templates = STATEMENTS + extra_statements
-    for _ in range(1500):
+    for statement_count in range(2000):
+        # References make many statements fail, so such a seed needs more of them.
+        if statement_count >= 1500 and servers.success_count >= 1000:
+            break
         statement = (generate_partition_change(random) if random.random() < 0.1
                      else expand_template(random, random.choice(templates), None, CHOICES))
         servers.compare(statement, is_ordered="ORDER BY" in statement, ignores_violation_kind=True)

@@ -6,6 +6,7 @@
 #include "sql/executor/conflict_finder.h"
 #include "sql/executor/constraint_checks.h"
 #include "sql/executor/lock_rows.h"
+#include "sql/executor/partition_access.h"
 #include "sql/executor/write_router.h"
 #include "transaction/errors.h"
 
@@ -50,11 +51,14 @@ class Modify : public BasicOperator<ModifyPlan> {
   }
 
   Status CheckNewRow() {
-    ASSIGN_OR_RETURN(new_target_, router_.FindTarget(new_row_));
     if (has_before_move_triggers_) {
       ASSIGN_OR_RETURN(const WriteTarget* old_target, router_.FindTarget(row_));
-      if (ChangesPartition(*old_target)) return {};  // MoveRow checks the result of the triggers.
+      ASSIGN_OR_RETURN(const bool is_in_bounds,
+                       router_.IsInBounds(*old_target->rules.table, new_row_));
+      new_target_ = nullptr;
+      if (!is_in_bounds) return {};  // MoveRow routes and checks it, unless a trigger skips it.
     }
+    ASSIGN_OR_RETURN(new_target_, router_.FindTarget(new_row_));
     evaluator_.SetArena(arena_);
     return CheckConstraintsAndPolicies(new_target_->rules, new_row_,
                                        RowCheck::Subject::kUpdatedRow);
@@ -83,7 +87,7 @@ class Modify : public BasicOperator<ModifyPlan> {
 
   // These two require CheckNewRow.
   bool ChangesPartition(const WriteTarget& old_target) const {
-    return new_target_->rules.table->id != old_target.rules.table->id;
+    return new_target_ == nullptr || new_target_->rules.table->id != old_target.rules.table->id;
   }
   bool ChangesKey(const WriteTarget& old_target) const {
     return ChangesPartition(old_target) || old_target.writer.ChangesKey(row_, new_row_);
@@ -164,6 +168,11 @@ class Modify : public BasicOperator<ModifyPlan> {
       RETURN_IF_ERROR(CheckRepeatedWrite(statement, key));
       return false;
     }
+    if (new_target_ == nullptr) {
+      ASSIGN_OR_RETURN(new_target_, router_.FindTarget(new_row_));
+      // The default partition can have gained the bounds of a dropped one.
+      if (!ChangesPartition(source)) return MakePartitionChangedError(old_table);
+    }
     evaluator_.SetArena(arena_);
     RETURN_IF_ERROR(triggers_.WriteAndQueueEvents(deletions, old_table, row_, {}, [&] {
       return source.writer.DeleteMovedRow(key, row_, *new_target_->rules.table);
@@ -202,7 +211,7 @@ class Modify : public BasicOperator<ModifyPlan> {
   const std::span<Value> row_ = evaluator_.GetSlots(modification_.target->columns);
   std::vector<Value> new_row_ = std::vector<Value>(row_.size());
   WriteRouter router_{execution_, modification_};
-  WriteTarget* new_target_ = nullptr;  // Of new_row_.
+  WriteTarget* new_target_ = nullptr;  // Of new_row_; null until MoveRow has routed it.
 
  private:
   std::vector<int> ListDroppedColumns() const {
