@@ -14,6 +14,7 @@
 #include "base/status.h"
 #include "base/wait_event.h"
 #include "engine/keyspace.h"
+#include "sql/types/type.h"
 #include "transaction/types.h"
 
 namespace tallydb::sql {
