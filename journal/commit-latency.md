@@ -45,6 +45,32 @@ sysbench has a thread for each connection. A profile of `oltp_read_only` at 16 c
 
 A thread for each connection can win, but then no two reads share a confirmation. The default stays.
 
+A second series asked whether one node, which needs no confirmation, should have a loop for each connection. It should not. The rates of 16 loops
+without polling, relative to the default, at 16 connections (medians of three alternating runs of 1 s):
+
+| `oltp_point_select` | `oltp_read_only` | `oltp_read_write` | `oltp_insert` | `select_only` | `tpcb_like` | `ledger_interactive` | `card_authorization` |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1.32 | 1.70 | 1.47 | 0.63 | 0.71 | 0.56 | 0.64 | 0.63 |
+
+In `oltp_read_only` the four loops never sleep, while 26% of the machine is idle. Their largest item, at 23%, is the kernel's wakeup of the
+client; no function of ours or of RocksDB reaches 2%. Four nodes confirm each of the 14 queries, and neither `BEGIN` nor `COMMIT`. Nothing else helped:
+
+| Variant, relative to the default | Nodes | Point reads | Read-only | Read-write |
+|---|--:|--:|--:|--:|
+| Five loops | 4 | 0.89 | 1.14 | 0.85 |
+| Six loops | 4 | 0.88 | 1.09 | 0.81 |
+| Eight loops, each pinned to a core | 1 | 0.87 | 1.19 | |
+| `SCHED_BATCH` for the loops | 4 | 0.99 | 0.96 | |
+| No serial polling | 1 | 1.03 | 1.03 | |
+| All loops may poll for 1 ms | 1 | 1.02 | 1.01 | 1.01 |
+| Send confirmed replies before the next poll | 4 | 0.99 | 0.98 | 0.98 |
+| Send the probe before the next poll | 4 | 0.94 | 0.94 | 1.00 |
+| Prefetch memtable entries after skipped versions | 4 | | | 1.04 |
+| `read_lease = true`, the limit of any cheaper confirmation | 4 | 1.75 | 1.38 | |
+
+Not built: one pinned loop for each core, and moving an idle connection to the loop of its `SO_INCOMING_CPU`. That would make wakeups local and keep
+replies batched, but the reply barrier requires that a connection never changes loops.
+
 ## A commit that a locking read awaits
 
 `SELECT ... FOR UPDATE` gets its lock when the previous holder is sequenced, but its reply waits for that holder's publication. One row's
@@ -74,3 +100,24 @@ The gain is at the edge of the noise, because the delay was at most 1 ms of a lo
 Wrong guess: the first alternating runs, of two servers, showed a *loss* of 5 to 20% from expediting. It did not reproduce within one server.
 
 Not built: holding the next group back until the busiest row's holder commits. It could save up to half a commit per cycle, but delays every other commit.
+
+## Deletes of 100 rows
+
+`bulk_operations` suggested a regression since ba76142, from 58,000 to 72,000 rows/s down to 39,000 to 52,000. Those figures came from two machines. The
+unchanged 602192e makes 55,000 to 73,000 on one machine and 35,000 to 51,000 on another of the same type. Alternating runs, in ms per statement:
+
+| Time of the deletes | ba76142 | 602192e |
+|---|--:|--:|
+| Directly after the `COPY`, four runs | 2.0 to 2.2 | 2.2 to 3.5, with more steal |
+| The same on another machine, three runs | 2.8 to 3.2 | 2.2 to 3.8 |
+| There after the compaction, six samples | 2.4 to 4.5 | 1.6 to 2.7 |
+
+The statement has not become slower. But the `COPY` now takes half as long, and leaves 93% of its compaction's CPU time to the next steps, instead of 58%.
+
+Wrong guess: serial polling makes that overlap expensive, because a yield waits for the compaction's time slice. Beside six CPU-bound processes on eight cores,
+one connection does commit 13 to 47% faster without it; beside four it does not. But `busy_poll_us = 0` did not speed up these deletes, and neither remedy was kept:
+
+| Suspend a node's polling after yields of 1 ms | Result |
+|---|---|
+| For 100 ms, after two within 20 ms | 1 to 27% faster beside those six processes, but 4 to 15% slower without them |
+| For 500 ms, only during a compaction | The deletes were slower in seven of eleven pairs of runs |

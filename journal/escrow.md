@@ -41,7 +41,11 @@ The fault audit ran for 70 s in each mode without a violation: 15,479 acknowledg
 
 A fee account that every transfer credits keeps 69% of the rate per round trip on 32 cores (52,333/s in six round trips, against 91,246/s in five);
 the target was 80%. Its script also writes a second ledger row. I suspected the row's shard mutex, under which every such commit sequences. But 8 cores give 67% too, and
-there the profile is flat, with 0.7% in mutex waits and 36% in pgbench. The cause is unknown.
+there the profile is flat, with 0.7% in mutex waits and 36% in pgbench.
+
+On 8 cores the busy row is not the cause. With 512 connections, the medians of five alternating runs were 24,763/s for `transfer`, 17,896 with the fee,
+18,238 with the fees spread over 5,000 accounts, and 18,868 without the second ledger row. The machine is CPU-bound, and the script writes five rows
+instead of three. Six runs of `busy_rows` there, in both orders, gave 81% at 512 connections and 82% at 3,000. The control with spread fees has not run on 32 cores.
 
 ## Wrong guesses
 
