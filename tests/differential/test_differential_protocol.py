@@ -160,6 +160,21 @@ def test_read_directly_after_suspended_write_is_refused(single_node_group):
     assert (b"E", "0A000") in replies
 
 
+def test_function_directly_after_suspended_write(single_node_group, postgresql):
+    definitions = encode_query("""
+        CREATE OR REPLACE FUNCTION count_stable() RETURNS bigint STABLE LANGUAGE plpgsql
+            AS 'BEGIN RETURN (SELECT count(*) FROM items); END';
+        CREATE OR REPLACE FUNCTION count_volatile() RETURNS bigint LANGUAGE plpgsql
+            AS 'BEGIN RETURN count_stable(); END'""")
+
+    def call_function(server, name):
+        call = encode_run(f"SELECT {name}()")
+        return exchange_messages(server, [definitions, encode_run(INSERT, 1), call, SYNC])
+
+    assert (b"E", "0A000") in call_function(single_node_group, "count_stable")
+    assert call_function(single_node_group, "count_volatile") == call_function(postgresql, "count_volatile")
+
+
 def normalize_reply(reply):
     """Also removes the partial result of a statement that fails, which depends on buffering."""
     messages = []

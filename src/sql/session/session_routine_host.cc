@@ -103,6 +103,8 @@ Status SessionRoutineHost::RunStatement(bool is_read_only, Action action) {
   ScopedStatement statement(context_);
   RETURN_IF_ERROR(statement.Begin(is_read_only ? NestedSnapshot::kParentSnapshot
                                                : NestedSnapshot::kNewSnapshot));
+  const ScopedValue<std::optional<bool>> snapshot_scope(
+      shares_client_snapshot_, is_read_only && shares_client_snapshot_.value_or(true));
   return action();
 }
 
@@ -118,6 +120,8 @@ Result<bool> SessionRoutineHost::LockAndAuthorize(const CompiledStatement& plan,
                      use.table->name);
   }
   if (!is_authorized) RETURN_IF_ERROR(CheckTablePrivileges(context_, plan.tables));
+  if (shares_client_snapshot_.value_or(false))
+    RETURN_IF_ERROR(context_.GetBlock().CheckSuspendedWrites(plan));
   ASSIGN_OR_RETURN(const bool is_current, LockTables(context_, *plan.catalog, plan.tables));
   if (is_current) context_.GetCurrentStatement()->SetUsedTables(plan.tables);
   return is_current;

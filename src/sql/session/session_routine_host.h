@@ -66,6 +66,8 @@ class SessionRoutineHost final : public RoutineHost {
   SessionContext& context_;
   StatementRunner& runner_;
   const ActiveStatement* outermost_call_ = nullptr;  // The statement of a client's CALL or DO.
+  // Whether every running statement of a routine reads its parent's snapshot; empty without one.
+  std::optional<bool> shares_client_snapshot_;
   std::shared_ptr<const AppliedSettings> last_applied_settings_;
   std::vector<std::shared_ptr<Portal>> loop_cursors_;  // Of the running calls of RunCursorLoop.
   uint64_t cursor_count_ = 0;
