@@ -2,7 +2,10 @@
 
 Epoch probes, the stage pool, expedited groups, lock-free prefixes and prefetch lists had passed their tests. A model that had written none
 of them listed each shortcut with its precondition. The first pass found three defects and six planted bugs that the simulators missed. No
-defect lost data or gave a wrong answer. A second pass found nothing.
+defect lost data or gave a wrong answer. A second pass over these paths found nothing.
+
+Next to them, one answer differed from PostgreSQL's: a `STABLE` function saw the rows of a write that had just reached the row limit of its
+Execute message. It now gets 0A000, as a direct read does.
 
 ## Preconditions that nothing checked
 
@@ -27,6 +30,16 @@ All six are now detected, the rarest at seed 6,940.
 
 One seed failed to replace a degraded primary. The scenario was wrong: an earlier handover ended during its pause, so the new fault
 began within the successor's hold-down. The pause now covers that handover too, and the deadline is unchanged.
+
+## Planted bugs in the fault audit
+
+Its checker had only been tested with falsified histories. These are audits of 50 s, with one seed, of servers that had one bug each:
+
+| Bug | Result |
+|---|---|
+| `promotion_omits_row_locks` (`exclusive`) | 1,249 violations |
+| `holder_bounds_ignore_new_delta` (`escrow`) | None, because busy balances were rarely near a bound. With the new `payer` clients, 102 |
+| `promotion_omits_deltas` (`escrow`) | None; not repeated with those clients. `test_prepared_reservations.py` missed it too, and now detects it |
 
 ## Preconditions that hold
 

@@ -42,6 +42,8 @@ SINGLE_ROLES = [
     *[Role("cold_mix", mean_prepared_seconds=1.4)] * 2,
     Role("serial", maximum_pause_seconds=2, mean_prepared_seconds=0.5),
     Role("guarded", maximum_pause_seconds=1, mean_prepared_seconds=1.4),
+    *[Role("payer", maximum_pause_seconds=0.01, lock_timeout_ms=30)] * 4,
+    *[Role("payer", mean_prepared_seconds=0.3, lock_timeout_ms=30)] * 2,
     # While the other clients wait for a paused primary, these commit on its successor and query it.
     *[Role("transfer", maximum_pause_seconds=1, transactions_per_connection=1)] * 4,
     *[Role("reader", maximum_pause_seconds=5)] * 12,
@@ -219,6 +221,7 @@ class Client:
             "mix": lambda: statements.generate_mix(contended_ranges),
             "serial": lambda: statements.generate_mix(contended_ranges),
             "cold_mix": lambda: statements.generate_mix([workload.WARM_ACCOUNTS]),
+            "payer": statements.generate_bounded_payment,
             "queue": statements.generate_queue_access,
             "guarded": statements.generate_guarded_access,
             "bulk_update": statements.generate_bulk_update,

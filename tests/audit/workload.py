@@ -12,6 +12,7 @@ HOT_ACCOUNTS = range(3)
 CHURN_ACCOUNTS = range(3, 15)  # The only accounts that are deleted, inserted and renumbered.
 WARM_ACCOUNTS = range(15, 55)
 COLD_ACCOUNTS = range(55, 3_000)
+PAYER_ACCOUNTS = COLD_ACCOUNTS[-2:]
 BULK_ROW_COUNT = 18_000  # Above the threshold of compact locks, and larger than a small row cache.
 BRANCH_COUNT = 200
 DAY_COUNT = 6
@@ -220,6 +221,14 @@ class StatementGenerator:
             drain = f"UPDATE {self._accounts} SET balance = {{1}} WHERE id = {{0}}"
             statements.append(Statement(Kind.UPDATE, drain, (accounts[1], balance), always_writes=True))
         return statements
+
+    def generate_bounded_payment(self):
+        """Keeps a balance near its bounds, where concurrent reservations decide each other's results."""
+        amount = self._generator.randint(-80, 60)
+        minimum_balance = self._generator.choice([0, 80, 150]) if amount < 0 else 0
+        update = f"UPDATE {self._accounts} SET balance = balance + {{1}} WHERE id = {{0}}"
+        parameters = self._generator.choice(PAYER_ACCOUNTS), amount
+        return [Statement(Kind.UPDATE, f"{update} AND balance >= {minimum_balance}", parameters)]
 
     def generate_queue_access(self):
         """At SERIALIZABLE. Leaves long runs of tombstones, and inserts rows into them."""

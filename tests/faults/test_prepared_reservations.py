@@ -14,6 +14,10 @@ def check_reservations(connection, expected_balance):
     debit = "UPDATE accounts SET balance = balance - %s WHERE id = 1"
     with pytest.raises(psycopg.errors.LockNotAvailable):
         connection.execute(debit, [expected_balance - 79])
+    # Only the deltas of the open debit and of the open credit make these two results uncertain.
+    for minimum_balance in (50, 500):
+        with pytest.raises(psycopg.errors.LockNotAvailable):
+            connection.execute(f"{debit} AND balance >= {minimum_balance}", [1])
     with connection.transaction(force_rollback=True):
         connection.execute(debit, [expected_balance - 80])
     connection.execute(debit, [-1])
