@@ -39,7 +39,12 @@ class Log::Implementation {
       RETURN_IF_ERROR(file_system_.SyncDirectory(options_.directory));
       RETURN_IF_ERROR(directory_.ReleaseUnlistedFiles(*manifest));
     }
-    ASSIGN_OR_RETURN(report_, RecoverSegments(file_system_, options_, directory_, *manifest));
+    const Segment last_segment = manifest->segments.back();
+    Result<LogRecoveryReport> report =
+        RecoverSegments(file_system_, options_, directory_, *manifest);
+    if (!report.IsOk())
+      RETURN_IF_ERROR(CheckSegmentIsListed(last_segment, last_segment.first_index));
+    ASSIGN_OR_RETURN(report_, std::move(report));
     manifest_ = *std::move(manifest);
     if (!options_.is_read_only) return StartSegmentAfter(manifest_.GetLastIndex());
     write_error_ = MakeError(StatusCode::kReadOnlySqlTransaction, "log {} is open read-only",
@@ -125,12 +130,27 @@ class Log::Implementation {
                                std::min(last_index, segment.last_index), size_limit_bytes);
     if (entries.IsOk()) return entries;
     // A purge or a truncation can have recycled the file during the read.
+    RETURN_IF_ERROR(CheckSegmentIsListed(segment, first_index));
     ASSIGN_OR_RETURN(const auto current_location, LocateEntry(first_index));
     if (current_location.first.number == segment.number) return entries;
     return ReadEntries(first_index, last_index, size_limit_bytes);
   }
 
  private:
+  // The manifest_ of a read-only log does not follow the writer. Fails if the writer has removed
+  // `segment`, from which `index` could not be read.
+  Status CheckSegmentIsListed(const Segment& segment, LogIndex index) const {
+    if (!options_.is_read_only) return MakeOkStatus();
+    ASSIGN_OR_RETURN(const auto manifest, ReadLogManifest(file_system_, options_.directory));
+    if (!manifest || std::ranges::count(manifest->segments, segment.number, &Segment::number) > 0) {
+      return MakeOkStatus();
+    }
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "the running node {} log index {} during the read: the log now starts at {}",
+                     index <= manifest->start.index ? "purged" : "truncated", index,
+                     manifest->start.index + 1);
+  }
+
   Status CreateEmptyLog() {
     if (options_.is_read_only) return MakeSystemError(ENOENT, "open the log", options_.directory);
     RETURN_IF_ERROR(CreateDurableDirectory(file_system_, options_.directory));

@@ -215,6 +215,20 @@ TEST_F(LogTest, ReadOnlyOpenChangesNoFile) {
   EXPECT_EQ(log_->Rotate().GetCode(), StatusCode::kReadOnlySqlTransaction);
 }
 
+TEST_F(LogTest, ReadOnlyLogReportsConcurrentPurge) {
+  AppendEntries(1, 20);
+  ASSERT_OK(log_->Rotate());
+  options_.is_read_only = true;
+  const auto reader = GetValueOrAbort(Log::Open(file_system_, options_));
+
+  ASSERT_OK(log_->PurgeThrough(LogIndex{20}));
+
+  const Status error = reader->ReadEntries(LogIndex{1}, LogIndex{20}, 1).GetStatus();
+  EXPECT_EQ(error.GetCode(), StatusCode::kObjectNotInPrerequisiteState);
+  EXPECT_THAT(error.ToString(),
+              HasSubstr("purged log index 1 during the read: the log now starts at 21"));
+}
+
 // Runs a random writing method. `expected` becomes the content that follows its success, except
 // that a purge leaves it unchanged.
 Status RunRandomWrite(Log& log, LogContent& expected, Epoch epoch, std::mt19937_64& random) {
