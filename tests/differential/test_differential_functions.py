@@ -171,6 +171,41 @@ def test_boundary_arguments(servers):
     servers.assert_no_differences(minimum_success_count=17)
 
 
+@pytest.mark.parametrize("vector_type, element_type", [("int2vector", "int2"), ("oidvector", "oid")])
+def test_vector_cast_keeps_lower_bound_or_is_refused(servers, vector_type, element_type):
+    element_uses = ["unnest(?)", "array_to_string(?, ',')", "array_length(?, 1)", "array_ndims(?)",
+                    "cardinality(?)", "to_json(?)", "to_jsonb(?)", "5 = ANY(?)", "5 <> ALL(?)", "? @> '{5}'",
+                    "'{5}' <@ ?", "? && ?"]
+    subscript_uses = ["(?)[0]", "(?)[1]", "(?)[0:1]", "(?)[1:]", "array_lower(?, 1)", "array_upper(?, 1)",
+                      "array_dims(?)", "array_position(?, '5')", "array_positions(?, '5')",
+                      "generate_subscripts(?, 1)"]
+    other_uses = ["?", "?::text", "? = '{5,6,7}'", "? || ?", "(SELECT ?)[0]", "ROW(?)",
+                  "array_remove(?, '6')", "coalesce(NULL::int8[], vector)", "(coalesce(?))[0]",
+                  "(SELECT coalesce(?))[0]", "coalesce(?)::text"]
+    source = f"FROM (VALUES ('5 6 7'::{vector_type}), (''), (NULL)) source (vector)"
+    for use, target in itertools.product(element_uses + subscript_uses + other_uses, [element_type, "int8"]):
+        query = f"SELECT {use.replace('?', f'vector::{target}[]')} AS result {source}"
+        if use in element_uses or (use in subscript_uses and target == element_type):
+            servers.compare(query)
+            servers.execute(f"CREATE VIEW vector_use AS {query}")
+            servers.compare("SELECT *, pg_get_viewdef('vector_use') IS NULL FROM vector_use")
+            servers.execute("DROP VIEW vector_use")
+        else:
+            servers.compare_if_supported(query)
+    vector = f"'5 6'::{vector_type}"
+    coalesced = f"coalesce({vector}::int8[])"
+    servers.execute("CREATE TEMP TABLE arrays (value int8[])")
+    for statement in [
+            f"INSERT INTO arrays VALUES ({vector}) RETURNING value[0]",
+            f"INSERT INTO arrays SELECT {coalesced} RETURNING value[0]",
+            f"SELECT {coalesced} UNION SELECT '{{5,6}}'",
+            f"DO $$ DECLARE a int8[] := {vector}; BEGIN ASSERT a[0] = 5; END $$",
+            f"DO $$ DECLARE a int8[] := {coalesced}; BEGIN ASSERT a[0] = 5; END $$",
+            f"CREATE TEMP TABLE copied ON COMMIT DROP AS SELECT {coalesced} a; SELECT a[0] FROM copied"]:
+        servers.compare_if_supported(statement)
+    servers.assert_no_differences(minimum_success_count=68)
+
+
 def test_unaccent_and_trigrams(servers):
     servers.compare("SELECT 'a'::text % 'b'")
     servers.execute("CREATE EXTENSION unaccent; CREATE EXTENSION pg_trgm")

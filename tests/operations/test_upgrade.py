@@ -300,6 +300,37 @@ def test_old_release_accepts_every_expression_stored_before_the_finalization(old
         assert not rejected_calls, "\n".join(rejected_calls)
 
 
+def test_stored_expressions_that_are_now_rejected_keep_working(old_executable, tmp_path):
+    expressions = ["to_json('a')", "to_jsonb('a')", "to_json(NULL)", """quote_literal('a'::"char")""",
+                   """quote_nullable('a'::"char")""", "'1 2'::int2vector || 3::int2",
+                   "array_append('1 2'::int2vector, 3)", "'1 2'::oidvector::oid[]", "isfinite('infinity')",
+                   "substring('abc', '2', '1')", "pg_get_viewdef('0', 'f')",
+                   """lower('A' COLLATE "POSIX")""", """lower('A' COLLATE "ucs_basic")"""]
+    insertion = "INSERT INTO t DEFAULT VALUES RETURNING *"
+    with contextlib.closing(ReplicaGroup(tmp_path / "group")) as group:
+        start_nodes(group, old_executable)
+        with group.connect() as connection:
+            connection.execute('CREATE TABLE t (id int, name text COLLATE "POSIX")')
+            for index, expression in enumerate(expressions):
+                connection.execute(f"ALTER TABLE t ADD c{index} text DEFAULT ({expression})::text "
+                                   f"CHECK (c{index} = ({expression})::text)")
+            expected_row = connection.execute(insertion).fetchone()
+        group.stop()
+        start_nodes(group, TALLYDB_EXECUTABLE)
+
+        with group.connect() as connection:
+            assert connection.execute(insertion).fetchone() == expected_row
+            finalize_upgrade(group)
+            connection.execute("ALTER TABLE t ALTER id TYPE bigint")
+            assert connection.execute(insertion).fetchone() == expected_row
+            defaults = query_value(connection, "SELECT string_agg(pg_get_expr(adbin, adrelid), ', ' "
+                                               "ORDER BY adnum) FROM pg_attrdef WHERE adnum <= 4")
+            assert connection.execute(f"SELECT {defaults}").fetchone() == expected_row[2:4]
+        group.wait_for_replicas()
+        group.stop()
+        run_tallydb("verify", "--data-dir", group.nodes[0].data_directory)
+
+
 @pytest.mark.parametrize("column_type, text, setting", [
     ("interval", "1 day", "IntervalStyle = iso_8601"), ("float8", "1.25", "extra_float_digits = -14")])
 def test_partial_index_of_the_old_release_ignores_output_settings(old_executable, tmp_path, column_type, text,

@@ -62,7 +62,7 @@ Result<Expression*> AnalyzeArray(Scope& scope, const PgQuery__AArrayExpr& node,
                                       std::move(elements));
 }
 
-Result<Expression*> AnalyzeCast(Scope& scope, const PgQuery__TypeCast& node) {
+Result<Expression*> AnalyzeCast(Scope& scope, const PgQuery__TypeCast& node, ArrayUse array_use) {
   ASSIGN_OR_RETURN(const Type type, ResolveTypeNode(scope.builder.GetCatalog(), *node.type_name));
   if (type.descriptor) {
     scope.builder.RecordBinding(node.type_name->location, node.type_name->n_array_bounds > 0
@@ -72,6 +72,15 @@ Result<Expression*> AnalyzeCast(Scope& scope, const PgQuery__TypeCast& node) {
   Expression* value = nullptr;
   if (node.arg->node_case == PG_QUERY__NODE__NODE_A_ARRAY_EXPR && IsArrayType(type.id)) {
     ASSIGN_OR_RETURN(value, AnalyzeArray(scope, *node.arg->a_array_expr, GetElementType(type)));
+  } else if (array_use != ArrayUse::kWholeValue && IsArrayType(type.id) &&
+             GetLowerBound(type.id) != 0 && !type.descriptor) {
+    ASSIGN_OR_RETURN(value, AnalyzeExpression(scope, *node.arg, array_use));
+    if (array_use == ArrayUse::kCoalescedClientResult)
+      value = scope.builder.ConvertVectorToArray(value);
+    if (array_use != ArrayUse::kClientResult && GetLowerBound(value->type.id) == 0 &&
+        GetElementType(value->type.id) == GetElementType(type.id))
+      return value;
+    if (array_use == ArrayUse::kElements) value = scope.builder.ConvertVectorToArray(value);
   } else {
     ASSIGN_OR_RETURN(value, AnalyzeExpression(scope, *node.arg));
   }
@@ -193,9 +202,14 @@ Result<Expression*> AnalyzeCase(Scope& scope, const PgQuery__CaseExpr& node) {
                      [&](Expression* bound) { return AnalyzeCaseBranches(scope, node, bound); });
 }
 
-Result<Expression*> AnalyzeCoalesce(Scope& scope, const PgQuery__CoalesceExpr& node) {
+Result<Expression*> AnalyzeCoalesce(Scope& scope, const PgQuery__CoalesceExpr& node,
+                                    ArrayUse array_use) {
   const ScopedValue clause(scope.clause, ForbidSetFunctions(scope.clause, "COALESCE"));
-  ASSIGN_OR_RETURN(ExpressionList values, AnalyzeExpressions(scope, PARSE_LIST(node, args)));
+  const ArrayUse operand_use = array_use == ArrayUse::kClientResult
+                                   ? ArrayUse::kCoalescedClientResult
+                                   : ArrayUse::kWholeValue;
+  ASSIGN_OR_RETURN(ExpressionList values,
+                   AnalyzeExpressions(scope, PARSE_LIST(node, args), operand_use));
   ASSIGN_OR_RETURN(const Type type, scope.builder.CoerceToCommonType(values, "COALESCE"));
   return scope.builder.MakeExpression(ExpressionKind::kCoalesce, type, std::move(values));
 }
@@ -295,7 +309,8 @@ Result<Expression*> ApplySubscript(Scope& scope, Expression* value, const PgQuer
 
 Result<Expression*> AnalyzeIndirection(Scope& scope, const PgQuery__AIndirection& node) {
   const ParseNodeList steps = PARSE_LIST(node, indirection);
-  ASSIGN_OR_RETURN(Expression * value, AnalyzeExpression(scope, *node.arg));
+  ASSIGN_OR_RETURN(Expression * value,
+                   AnalyzeExpression(scope, *node.arg, ArrayUse::kElementsAndSubscripts));
   bool follows_array_subscript = false;
   for (const ParseNode* step : steps) {
     if (step->node_case != PG_QUERY__NODE__NODE_A_INDICES) {
@@ -350,7 +365,8 @@ Result<Expression*> RefuseMissingSystemColumn(const Scope& scope, const PgQuery_
 }
 
 // Sets `location` to that of the node, if it has one.
-Result<Expression*> AnalyzeNode(Scope& scope, const ParseNode& node, int& location) {
+Result<Expression*> AnalyzeNode(Scope& scope, const ParseNode& node, ArrayUse array_use,
+                                int& location) {
   const auto locate = [&](const auto* message) -> const auto& {
     location = message->location;
     return *message;
@@ -370,7 +386,7 @@ Result<Expression*> AnalyzeNode(Scope& scope, const ParseNode& node, int& locati
     case PG_QUERY__NODE__NODE_SQLVALUE_FUNCTION:
       return AnalyzeValueFunction(scope, locate(node.sqlvalue_function));
     case PG_QUERY__NODE__NODE_TYPE_CAST:
-      return AnalyzeCast(scope, locate(node.type_cast));
+      return AnalyzeCast(scope, locate(node.type_cast), array_use);
     case PG_QUERY__NODE__NODE_BOOL_EXPR:
       return AnalyzeConnective(scope, locate(node.bool_expr));
     case PG_QUERY__NODE__NODE_NULL_TEST:
@@ -380,7 +396,7 @@ Result<Expression*> AnalyzeNode(Scope& scope, const ParseNode& node, int& locati
     case PG_QUERY__NODE__NODE_CASE_EXPR:
       return AnalyzeCase(scope, locate(node.case_expr));
     case PG_QUERY__NODE__NODE_COALESCE_EXPR:
-      return AnalyzeCoalesce(scope, locate(node.coalesce_expr));
+      return AnalyzeCoalesce(scope, locate(node.coalesce_expr), array_use);
     case PG_QUERY__NODE__NODE_MIN_MAX_EXPR:
       return AnalyzeExtremum(scope, locate(node.min_max_expr));
     case PG_QUERY__NODE__NODE_A_ARRAY_EXPR:
@@ -418,10 +434,10 @@ Status CheckRecordTypeSize(const Type& type) {
 
 }  // namespace
 
-Result<Expression*> AnalyzeExpression(Scope& scope, const ParseNode& node) {
+Result<Expression*> AnalyzeExpression(Scope& scope, const ParseNode& node, ArrayUse array_use) {
   RETURN_IF_ERROR(CheckStackDepth());
   int location = -1;
-  Result<Expression*> result = AnalyzeNode(scope, node, location);
+  Result<Expression*> result = AnalyzeNode(scope, node, array_use, location);
   if (!result.IsOk()) return scope.builder.AttachLocation(std::move(result).GetStatus(), location);
   Expression* expression = *result;
   if (expression->node_count > kMaximumNodeCount) {
@@ -440,10 +456,10 @@ Result<Expression*> AnalyzeExpression(Scope& scope, const ParseNode& node, Claus
   return AnalyzeExpression(scope, node);
 }
 
-Result<ExpressionList> AnalyzeExpressions(Scope& scope, ParseNodeList nodes) {
+Result<ExpressionList> AnalyzeExpressions(Scope& scope, ParseNodeList nodes, ArrayUse array_use) {
   ExpressionList expressions;
   for (const ParseNode* node : nodes) {
-    ASSIGN_OR_RETURN(expressions.emplace_back(), AnalyzeExpression(scope, *node));
+    ASSIGN_OR_RETURN(expressions.emplace_back(), AnalyzeExpression(scope, *node, array_use));
   }
   return expressions;
 }

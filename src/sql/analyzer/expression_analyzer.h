@@ -10,10 +10,23 @@ namespace tallydb::sql {
 
 // expression_analyzer.cc
 
+// What the parent of an expression reads from it if it is an array. No array value has lower bound
+// 0, so this decides whether a cast of an int2vector or oidvector to an array is supported.
+enum class ArrayUse : uint8_t {
+  kWholeValue,
+  kElementsAndSubscripts,
+  kElements,
+  kClientResult,  // As kWholeValue, for a result column of the outermost query.
+  // An operand of COALESCE in a kClientResult, as pgcli sends it. The result has lower bound 1.
+  kCoalescedClientResult,
+};
+
 // A literal or parameter can have the type kUnknown, until the caller coerces it.
-Result<Expression*> AnalyzeExpression(Scope& scope, const ParseNode& node);
+Result<Expression*> AnalyzeExpression(Scope& scope, const ParseNode& node,
+                                      ArrayUse array_use = ArrayUse::kWholeValue);
 Result<Expression*> AnalyzeExpression(Scope& scope, const ParseNode& node, Clause clause);
-Result<ExpressionList> AnalyzeExpressions(Scope& scope, ParseNodeList nodes);
+Result<ExpressionList> AnalyzeExpressions(Scope& scope, ParseNodeList nodes,
+                                          ArrayUse array_use = ArrayUse::kWholeValue);
 // Analyzes a Boolean expression. Returns null if `node` is null.
 Result<Expression*> AnalyzeCondition(Scope& scope, const ParseNode* node, Clause clause);
 // Returns the fields of a row constructor, or else the one value of `node`.

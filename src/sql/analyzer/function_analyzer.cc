@@ -24,6 +24,18 @@ struct AnalyzedCall {
   RoutineCall* routine = nullptr;  // Replaces `function`.
 };
 
+ArrayUse GetArrayUse(std::string_view function_name) {
+  for (const std::string_view name : {"unnest", "array_to_string", "array_length", "array_ndims",
+                                      "cardinality", "to_json", "to_jsonb"}) {
+    if (name == function_name) return ArrayUse::kElements;
+  }
+  for (const std::string_view name : {"array_lower", "array_upper", "array_dims", "array_position",
+                                      "array_positions", "generate_subscripts"}) {
+    if (name == function_name) return ArrayUse::kElementsAndSubscripts;
+  }
+  return ArrayUse::kWholeValue;
+}
+
 // Puts named arguments at their positions, and the defaults at the positions that they skip.
 Result<ExpressionList> AnalyzeArguments(Scope& scope, std::string_view name, ParseNodeList nodes) {
   const auto is_named = [](const ParseNode* node) {
@@ -31,7 +43,7 @@ Result<ExpressionList> AnalyzeArguments(Scope& scope, std::string_view name, Par
   };
   const size_t positional_count = std::ranges::find_if(nodes, is_named) - nodes.begin();
   ASSIGN_OR_RETURN(ExpressionList arguments,
-                   AnalyzeExpressions(scope, nodes.first(positional_count)));
+                   AnalyzeExpressions(scope, nodes.first(positional_count), GetArrayUse(name)));
   if (positional_count == nodes.size()) return arguments;
   const std::span<const NamedParameter> parameters = GetNamedParameters(name);
   if (parameters.empty()) return MakeUnsupportedError(fmt::format("a named argument of {}", name));
@@ -55,6 +67,31 @@ Result<ExpressionList> AnalyzeArguments(Scope& scope, std::string_view name, Par
       arguments[index] = scope.builder.MakeConstant(parameters[index].default_value);
   }
   return arguments;
+}
+
+// Release 0.1.0 stored literals without their types. Gives them the types of the overload that it
+// selected, if a later overload also accepts them.
+Status ApplyVersion1LiteralTypes(StatementBuilder& builder, const PgQuery__FuncCall& node,
+                                 AnalyzedCall& call) {
+  // Later releases also store untyped literals in a call with SQL syntax.
+  if (!builder.GetCatalog().GetSearchPath().accepts_object_ids ||
+      node.funcformat == PG_QUERY__COERCION_FORM__COERCE_SQL_SYNTAX)
+    return {};
+  const auto is_untyped = [&](size_t index) {
+    return index < call.arguments.size() && call.arguments[index]->type.id == TypeId::kUnknown;
+  };
+  const auto coerce_argument = [&](size_t index, TypeId type) -> Status {
+    ASSIGN_OR_RETURN(call.arguments[index],
+                     builder.Coerce(call.arguments[index], {type}, CastContext::kImplicit));
+    return {};
+  };
+  if (call.name == "isfinite" && is_untyped(0)) return coerce_argument(0, TypeId::kTimestampTz);
+  if (call.name == "pg_get_viewdef" && is_untyped(0))
+    RETURN_IF_ERROR(coerce_argument(0, TypeId::kOid));
+  if (call.name == "pg_get_viewdef" && is_untyped(1)) return coerce_argument(1, TypeId::kBool);
+  if (call.name == "substring" && is_untyped(1) && is_untyped(2))
+    return coerce_argument(1, TypeId::kInt4);
+  return {};
 }
 
 Status RefuseAggregateClauses(const PgQuery__FuncCall& node) {
@@ -106,7 +143,9 @@ Result<AnalyzedCall> ResolveCall(Scope& scope, const PgQuery__FuncCall& node,
   }
   if (!column_definitions.empty())
     return MakeUnsupportedError("a column definition list for this function");
-  ASSIGN_OR_RETURN(call.function, ResolveFunction(call.name, GetTypeIds(call.arguments)));
+  RETURN_IF_ERROR(ApplyVersion1LiteralTypes(scope.builder, node, call));
+  ASSIGN_OR_RETURN(call.function,
+                   scope.builder.ResolveBuiltin(ResolveFunction, call.name, call.arguments));
   if (call.function.kind != FunctionKind::kAggregate) RETURN_IF_ERROR(RefuseAggregateClauses(node));
   RETURN_IF_ERROR(scope.builder.CoerceArguments(call.function, call.arguments));
   return call;

@@ -137,7 +137,8 @@ Result<Expression*> MakeQuantifiedComparison(StatementBuilder& builder, Expressi
   }
   if (operand_types[1] != function.argument_types[1]) {
     ASSIGN_OR_RETURN(
-        array, builder.Coerce(array, MakeArrayType(operands[1]->type), CastContext::kImplicit));
+        array, builder.Coerce(builder.ConvertVectorToArray(array), MakeArrayType(operands[1]->type),
+                              CastContext::kImplicit));
   }
   return builder.Add({.kind = kind,
                       .comparison = FindComparison(name),
@@ -429,7 +430,14 @@ Result<Expression*> AnalyzeOperator(Scope& scope, const PgQuery__AExpr& node) {
   ExpressionList operands;
   for (const ParseNode* operand : {node.lexpr, node.rexpr}) {
     if (operand == nullptr) continue;
-    ASSIGN_OR_RETURN(operands.emplace_back(), AnalyzeExpression(scope, *operand));
+    const bool reads_only_elements = node.kind == PG_QUERY__A__EXPR__KIND__AEXPR_OP_ANY ||
+                                             node.kind == PG_QUERY__A__EXPR__KIND__AEXPR_OP_ALL
+                                         ? operand == node.rexpr
+                                         : name == "@>" || name == "<@" || name == "&&";
+    ASSIGN_OR_RETURN(
+        operands.emplace_back(),
+        AnalyzeExpression(scope, *operand,
+                          reads_only_elements ? ArrayUse::kElements : ArrayUse::kWholeValue));
   }
   switch (node.kind) {
     case PG_QUERY__A__EXPR__KIND__AEXPR_OP_ANY:

@@ -393,17 +393,22 @@ Status AnalyzeWithClause(Scope& scope, const PgQuery__WithClause* node) {
 
 Status AnalyzeTargetList(Scope& scope, ParseNodeList targets, Clause clause) {
   Query& query = *scope.query;
+  const bool is_client_result =
+      query.index == 0 && scope.variables == nullptr && !scope.builder.IsCheckingDefinition();
   for (const ParseNode* item : targets) {
     const PgQuery__ResTarget& target = *item->res_target;
+    const ScopedValue current_clause(scope.clause, clause);
     if (IsExpandable(*target.val)) {
-      const ScopedValue current_clause(scope.clause, clause);
       ASSIGN_OR_RETURN(const std::vector<ExpandedField> fields, ExpandFields(scope, *target.val));
       for (const ExpandedField& field : fields) {
         query.outputs.push_back(field.value);
         query.output_columns.push_back(field.description);
       }
     } else {
-      ASSIGN_OR_RETURN(query.outputs.emplace_back(), AnalyzeExpression(scope, *target.val, clause));
+      ASSIGN_OR_RETURN(
+          query.outputs.emplace_back(),
+          AnalyzeExpression(scope, *target.val,
+                            is_client_result ? ArrayUse::kClientResult : ArrayUse::kWholeValue));
       query.output_columns.push_back(DescribeOutput(scope, target, *query.outputs.back()));
     }
     RETURN_IF_ERROR(CheckListSize(query.outputs.size(), "result columns"));

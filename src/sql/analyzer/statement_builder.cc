@@ -9,6 +9,7 @@
 #include "sql/catalog/bound_text.h"
 #include "sql/parser/parser.h"
 #include "sql/system/object_names.h"
+#include "sql/types/array.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {
@@ -294,8 +295,25 @@ Result<Expression*> StatementBuilder::MakeParameter(int number) {
       *this, Add({.kind = ExpressionKind::kParameter, .type = type, .index = number - 1}), type);
 }
 
+Result<ResolvedFunction> StatementBuilder::ResolveBuiltin(decltype(&ResolveFunction) resolve,
+                                                          std::string_view name,
+                                                          ExpressionList& arguments) {
+  Result<ResolvedFunction> function = resolve(name, GetTypeIds(arguments));
+  if (function.IsOk() || !GetCatalog().GetSearchPath().accepts_object_ids) return function;
+  for (Expression*& argument : arguments) {
+    argument = ConvertVectorToArray(argument);
+    const TypeId type = argument->type.id;
+    // Such as to_json('a') and quote_literal('a'::"char").
+    if (arguments.size() == 1 && (type == TypeId::kUnknown || type == TypeId::kInternalChar)) {
+      ASSIGN_OR_RETURN(argument, Coerce(argument, {TypeId::kText}, CastContext::kImplicit));
+    }
+  }
+  return resolve(name, GetTypeIds(arguments));
+}
+
 Result<Expression*> StatementBuilder::MakeOperator(std::string_view name, ExpressionList operands) {
-  ASSIGN_OR_RETURN(const ResolvedFunction function, ResolveOperator(name, GetTypeIds(operands)));
+  ASSIGN_OR_RETURN(const ResolvedFunction function,
+                   ResolveBuiltin(ResolveOperator, name, operands));
   if (IsTrigramOperator(name, function))
     RETURN_IF_ERROR(CheckHasTrigramExtension(GetCatalog(), name, GetTypeIds(operands)));
   // A stored expression has no text. Release 0.1.0 accepted such comparisons in it.
@@ -369,6 +387,11 @@ Expression* StatementBuilder::MakeCast(Expression* value, Type target, CastConte
               .type = target,
               .arguments = {value},
               .location = value->location});
+}
+
+Expression* StatementBuilder::ConvertVectorToArray(Expression* value) {
+  if (GetLowerBound(value->type.id) != 0) return value;
+  return MakeCast(value, MakeArrayType(GetElementType(value->type)), CastContext::kExplicit);
 }
 
 Result<Expression*> StatementBuilder::CoerceParameter(const Expression& parameter,
@@ -460,6 +483,11 @@ Result<Expression*> StatementBuilder::CoerceRepresentation(Expression* value, co
   if (!CanCoerce(value->type, target, cast_context)) {
     return MakeError(StatusCode::kCannotCoerce, "cannot cast type {} to {}",
                      FormatTypeName(value->type), FormatTypeName(target));
+  }
+  // Release 0.1.0 accepted this conversion in stored expressions.
+  if (Status status = CheckLowerBoundIsKept(value->type.id, target.id);
+      !status.IsOk() && !GetCatalog().GetSearchPath().accepts_object_ids) {
+    return status;
   }
   return MakeCast(value, target, cast_context);
 }

@@ -111,6 +111,10 @@ class StatementBuilder {
   Result<Expression*> MakeOperator(std::string_view name, ExpressionList operands);
   Result<Expression*> MakeCall(std::string_view name, const ResolvedFunction& function,
                                ExpressionList arguments);
+  // Calls `resolve`, which is ResolveFunction or ResolveOperator. In a stored definition, converts
+  // the `arguments` that only release 0.1.0 accepted without a cast.
+  Result<ResolvedFunction> ResolveBuiltin(decltype(&ResolveFunction) resolve, std::string_view name,
+                                          ExpressionList& arguments);
   // Can also wrap and append arguments; see ResolvedFunction.
   Status CoerceArguments(const ResolvedFunction& function, ExpressionList& arguments);
 
@@ -122,6 +126,9 @@ class StatementBuilder {
   Result<Expression*> CoerceToColumn(Expression* value, const Column& column);
   // Converts a value of unknown type to text, and returns any other unchanged.
   Result<Expression*> ResolveUnknown(Expression* value);
+  // Converts an int2vector or oidvector to an array with lower bound 1, where PostgreSQL keeps 0.
+  // Returns any other `value` unchanged.
+  Expression* ConvertVectorToArray(Expression* value);
   // Converts each of `values` to their common type, which it returns.
   Result<Type> CoerceToCommonType(std::span<Expression*> values, std::string_view construct_name);
 

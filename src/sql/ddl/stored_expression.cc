@@ -188,6 +188,8 @@ class StoredExpression::Binder {
                element == TypeId::kInterval) {
       // The deparser prints a keyword without quotes only if it has this schema.
       SetNames(name.names, name.n_names, {"pg_catalog", GetTypeProperties(element).catalog_name});
+    } else if (type.id == TypeId::kInt2Vector || type.id == TypeId::kOidVector) {
+      SetNames(name.names, name.n_names, {GetTypeProperties(type.id).catalog_name});
     } else {
       SetNames(name.names, name.n_names, {GetTypeProperties(element).catalog_name});
     }

@@ -11,9 +11,11 @@ namespace {
 
 using enum TypeId;
 
-// Returns nothing for an empty array and for a dimension other than 1.
+// Returns nothing for an empty array and for a dimension other than 1. As in PostgreSQL, an empty
+// int2vector or oidvector has one dimension of length 0.
 std::optional<int64_t> GetDimensionLength(const Value& array, int64_t dimension) {
-  if (dimension != 1 || array.GetBytes().empty()) return std::nullopt;
+  if (dimension != 1 || (array.GetBytes().empty() && GetLowerBound(array.GetType()) != 0))
+    return std::nullopt;
   return std::ssize(GetElements(array));
 }
 
@@ -163,7 +165,7 @@ void RegisterArrayFunctions(FunctionRegistry& registry) {
   registry.Add<kInt4>("cardinality", {kAnyArray},
                       [](const Value& array) { return GetElements(array).size(); });
   registry.Add<kInt4>("array_ndims", {kAnyArray}, [](const Value& array) {
-    return array.GetBytes().empty() ? Value() : Value::MakeInt4(1);
+    return GetDimensionLength(array, 1) ? Value::MakeInt4(1) : Value();
   });
   registry.Add<kInt4>("array_length", {kAnyArray, kInt4}, [](const Value& array, int dimension) {
     return GetDimensionLength(array, dimension);

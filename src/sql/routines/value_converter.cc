@@ -87,6 +87,7 @@ Result<Value> ValueConverter::ConvertBaseValue(RoutineHost& host, const Value& v
     return ConvertRow(host, GetElements(value),
                       *FindFields(source.descriptor ? source : inferred_type), target);
   }
+  RETURN_IF_ERROR(CheckLowerBoundIsKept(source.id, target.id));
   if (IsArrayType(source.id) && IsArrayOfDescribedType(target)) {
     const Type source_element = GetElementType(source);
     const Type target_element = GetElementType(target);

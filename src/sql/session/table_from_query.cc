@@ -10,6 +10,7 @@
 #include "sql/planner/plan.h"
 #include "sql/session/restricted_operation.h"
 #include "sql/session/schema_command.h"
+#include "sql/types/array.h"
 
 namespace tallydb::sql {
 
@@ -83,8 +84,22 @@ bool IsExistingRelation(const Catalog& catalog, const PgQuery__RangeVar& new_tab
   return schema.IsOk() && catalog.FindRelation((*schema)->id, name.name).Exists();
 }
 
-std::vector<Column> ListResultColumns(const CompiledStatement& query) {
+// A table must not store the conversion that ArrayUse::kCoalescedClientResult permits.
+Status CheckCoalescedLowerBounds(const AnalyzedStatement& statement) {
+  for (const Expression& node : statement.expressions) {
+    if (node.kind != ExpressionKind::kCoalesce) continue;
+    for (Expression* operand : node.arguments) {
+      while (operand->kind == ExpressionKind::kCast && IsArrayType(operand->arguments[0]->type.id))
+        operand = operand->arguments[0];
+      RETURN_IF_ERROR(CheckLowerBoundIsKept(operand->type.id, node.type.id));
+    }
+  }
+  return {};
+}
+
+Result<std::vector<Column>> ListResultColumns(const CompiledStatement& query) {
   const AnalyzedStatement& statement = query.plan->statement;
+  RETURN_IF_ERROR(CheckCoalescedLowerBounds(statement));
   std::vector<Column> columns;
   columns.reserve(query.result_columns.size());
   for (SlotIndex slot = statement.root->output_slots.begin;
@@ -129,7 +144,8 @@ Result<std::string> StoreQueryResult(SessionContext& context, PortalTable& porta
       return MakeError(StatusCode::kUndefinedParameter, "there is no parameter ${}",
                        plan->parameter_types.size());
   }
-  QueryTarget target{ListResultColumns(*plan)};
+  ASSIGN_OR_RETURN(std::vector<Column> columns, ListResultColumns(*plan));
+  QueryTarget target{std::move(columns)};
   ASSIGN_OR_RETURN(std::string tag, RunSchemaCommand(context, portals, node, &target));
   if (target.table_id == kNoObjectId) return tag;
   ASSIGN_OR_RETURN(const uint64_t row_count, FillTableFromQuery(context, execution, target.table_id,

@@ -31,6 +31,14 @@ Status CheckElementLimits(std::span<const Value> elements) {
   return CheckValueSize(size_bytes);
 }
 
+Status CheckLowerBoundIsKept(TypeId source, TypeId target) {
+  if (GetLowerBound(source) != 0 || !IsArrayType(target) || GetLowerBound(target) == 0) return {};
+  return MakeError(StatusCode::kFeatureNotSupported,
+                   "this conversion of {} to an array with lower bound 0 is not supported",
+                   FormatType(source))
+      .WithHint("Use a slice such as indkey[:], whose subscripts start at 1.");
+}
+
 Value MakeArray(TypeId type, std::span<const Value> elements, Arena& arena) {
   std::string bytes;
   AppendRow(bytes, elements);

@@ -34,6 +34,8 @@ std::vector<Value> GetElements(const Value& array);
 constexpr int GetLowerBound(TypeId array_type) {
   return array_type == TypeId::kInt2Vector || array_type == TypeId::kOidVector ? 0 : 1;
 }
+// Fails with 0A000 if `source` is int2vector or oidvector and `target` is an ordinary array type.
+Status CheckLowerBoundIsKept(TypeId source, TypeId target);
 
 // Evaluates array[subscript]: NULL if `subscript` is out of bounds.
 Value GetElementAt(const Value& array, int64_t subscript);
