@@ -13,7 +13,7 @@ several sessions where it needed them.
 | 5 | Does a printed view definition restore the same view after its table has changed? | 2 |
 | 6 | The same, for 17 forms of view and 7 changes | 2 |
 
-No pass has come back empty.
+None of these passes came back empty. [A second reading](#where-features-meet) followed.
 
 ## Preconditions that did not hold
 
@@ -54,3 +54,28 @@ kinds of policy, found none. Three differences were on PostgreSQL's side:
 - It passes hidden rows of a `security_barrier` view with `UNION ALL` to the outer conditions.
 - `key IN (...) AND key IS NOT NULL` loses a row of a range-partitioned table. The generator therefore turns its pruning off.
 - `WHERE a = 1 GROUP BY ROLLUP (a) ORDER BY a NULLS FIRST` does not return the total first.
+
+## Where features meet
+
+| Pass | Question | Defects |
+|--:|---|--:|
+| 7 | 32 stored definitions under 11 changes; random transactions of `MERGE`, view writes, GIN reads, deferrable keys, `REFRESH` and transition tables on escrow, temporary and partitioned tables | 2 |
+| 8 | Cached plans of two sessions, under temporary objects, `DISCARD`, roles and policies | 0 |
+| 9 | Policies and views over 13 kinds of source under 13 changes; a group that is not finalized, and its return to 0.1.0 | 0 |
+| 10 | Large and repeated `REFRESH`, event triggers, temporary tables behind PgBouncer | 0 |
+
+| Shortcut | Precondition | Defect | Fix |
+|---|---|---|---|
+| An increment is a reservation unless it fires a row trigger | Statement triggers need no rows | Transition tables omitted incremented rows, so an audit trigger recorded nothing | Such an update locks the row; the escrow generator creates these triggers |
+| A rename is safe if a policy's names give the same column indexes | The policy does not contain both names | After `id` became `level`, `id = documents.level` read the outer `id` and showed hidden rows | Compare the names too (0A000) |
+
+Three known differences were also removed:
+
+- `LOCK TABLE` accepted more privileges than PostgreSQL 15 does in its two weakest modes.
+- `REFRESH` took its snapshot after the wait for the view's lock. It now takes it before. That alone would give 40001 at `READ COMMITTED`
+  when a source is refreshed during the wait, so in that case it takes a new snapshot.
+- The validation of a foreign key ignored the parent's forced policies. It gives 0A000, except for an empty table, which migrations need.
+  We still validate the referencing rows that a policy hides, because skipping them would mark a violated key as valid.
+
+Two differences were on PostgreSQL's side: its `MERGE` omits a row that changes partition from the transition tables, and a function
+kept a plan that a temporary table or a role change had outdated.

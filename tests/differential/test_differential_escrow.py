@@ -2,6 +2,8 @@
 
 from random import Random
 
+import pytest
+
 from differential.expressions import expand_template
 from support.http_endpoints import fetch_metrics
 
@@ -27,7 +29,9 @@ END $$;
 CREATE FUNCTION add_entry() RETURNS trigger LANGUAGE plpgsql
   AS 'BEGIN UPDATE totals SET exact = exact + NEW.amount WHERE id = NEW.id; RETURN NEW; END';
 CREATE FUNCTION record_total() RETURNS trigger LANGUAGE plpgsql
-  AS 'BEGIN PERFORM record_entry(read_total()); RETURN NEW; END'"""
+  AS 'BEGIN PERFORM record_entry(read_total()); RETURN NEW; END';
+CREATE FUNCTION record_changes() RETURNS trigger LANGUAGE plpgsql
+  AS 'BEGIN INSERT INTO entries SELECT NULL, whole + cents FROM changes; RETURN NULL; END'"""
 ASSIGNMENTS = ["whole = totals.whole <+|-> <1|7|0.5|read_total()>", "cents = totals.cents + <0.2|60|0.005>",
                "exact = totals.exact - <0.10|0.000|1e25>, memo = <'b'|'c'|'long'|NULL>"]
 UPDATES = ["UPDATE totals SET {} WHERE <id|code> = <1|2|3> <|AND memo = 'a'|AND whole BETWEEN 5 AND 20>",
@@ -53,6 +57,10 @@ OTHER_STATEMENTS = [
     "CREATE TRIGGER on_entry <BEFORE|AFTER> INSERT ON entries FOR EACH ROW EXECUTE FUNCTION add_entry()",
     "CREATE TRIGGER on_total AFTER UPDATE OF <whole|cents> ON totals FOR EACH <ROW|STATEMENT> "
     "EXECUTE FUNCTION record_total()"]
+TRANSITION_TABLE_STATEMENTS = """
+CREATE TRIGGER on_changes AFTER UPDATE ON totals REFERENCING {} TABLE changes
+  EXECUTE FUNCTION record_changes();
+UPDATE totals SET whole = whole + 1 WHERE id = 1; TABLE entries"""
 
 
 def generate_statement(random):
@@ -85,6 +93,9 @@ def test_reservations_are_invisible_to_one_session(servers, single_node_group, p
             statement = "SAVEPOINT step; " + generate_statement(random)
             if servers.compare(statement).sqlstate:
                 servers.execute("ROLLBACK TO step")
+        # The trigger is rolled back, because it would prevent every later reservation.
+        servers.compare("SAVEPOINT step; " + TRANSITION_TABLE_STATEMENTS.format(["OLD", "NEW"][index % 2]))
+        servers.execute("ROLLBACK TO step")
         gid = f"'escrow-{seed}-{index}'"
         two_phase_commit = [f"PREPARE TRANSACTION {gid}", f"COMMIT PREPARED {gid}"]
         for statement in random.choice([["COMMIT"], two_phase_commit]):
@@ -97,3 +108,20 @@ def test_reservations_are_invisible_to_one_session(servers, single_node_group, p
     servers.assert_no_differences(minimum_success_count=TRANSACTION_COUNT * 6)
     final_count = fetch_metrics(single_node_group.nodes[0])["tallydb_reservations_total"]
     assert final_count - initial_count > TRANSACTION_COUNT // 2
+
+
+@pytest.mark.parametrize("trigger_table", ["balances", "balances_0"])
+@pytest.mark.parametrize("row_version", ["OLD", "NEW"])
+def test_transition_tables_contain_incremented_rows(servers, single_node_group, trigger_table, row_version):
+    servers.execute(f"""{SCHEMA};
+        CREATE TABLE balances (id int PRIMARY KEY, whole int, cents numeric) PARTITION BY LIST (id);
+        CREATE TABLE balances_0 PARTITION OF balances DEFAULT;
+        INSERT INTO balances VALUES (1, 10, 0);
+        CREATE TRIGGER on_changes AFTER UPDATE ON {trigger_table} REFERENCING {row_version} TABLE changes
+          EXECUTE FUNCTION record_changes()""")
+    with single_node_group.connect() as connection:
+        connection.execute("ALTER TABLE escrow.balances_0 SET (row_locking = 'escrow')")
+    servers.compare(f"UPDATE {trigger_table} SET whole = whole + 1 WHERE id = 1")
+    assert len(servers.compare("TABLE entries").rows) == 1
+    servers.execute("DROP SCHEMA escrow CASCADE")
+    servers.assert_no_differences(minimum_success_count=2)

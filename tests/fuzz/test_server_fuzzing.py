@@ -48,8 +48,8 @@ def send_statement(client, text, random):
     if reply.last_message_type == b"G":
         reply = client.exchange_messages(encode_message(b"d", b"1\t2\n"), COPY_DONE, SYNC * is_extended)
         # As in PostgreSQL, a COPY that fails before it reads the first Sync answers both.
-        client.exchange_messages(encode_query(""), final_message_types=b"I")
-        client.exchange_messages()
+        check_reply(client.exchange_messages(encode_query(""), final_message_types=b"I"), text)
+        check_reply(client.exchange_messages(), text)
     check_reply(reply, text)
     return reply
 

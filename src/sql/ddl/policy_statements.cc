@@ -96,7 +96,11 @@ Result<bool> ResolvesEqually(const PolicyCondition& condition, ObjectId policy_t
     return false;
   ASSIGN_OR_RETURN(const auto old_column_indexes, ListUsedColumns(old_table, condition.text));
   ASSIGN_OR_RETURN(const auto column_indexes, ListUsedColumns(table, condition.text));
-  return old_column_indexes == column_indexes;
+  // A rename keeps the indexes if the condition contains both the old and the new name.
+  return old_column_indexes == column_indexes &&
+         std::ranges::all_of(column_indexes, [&](int index) {
+           return old_table.columns[index].name == table.columns[index].name;
+         });
 }
 
 }  // namespace

@@ -153,6 +153,23 @@ Status CheckForeignKeyTypes(const Table& child, const Table& parent, const Forei
   return MakeOkStatus();
 }
 
+// PostgreSQL applies the forced policies of the parent's owner to this validation, although not to
+// later checks of `key`. They cannot affect an empty `table`.
+Status ValidateReferencingRows(SchemaEditor& editor, const Table& table, const ForeignKey& key) {
+  const Catalog& catalog = editor.GetCatalog();
+  const Table& parent = *catalog.FindTable(key.parent_table_id);
+  if (!catalog.AppliesPolicies(editor.GetRoleId(), parent) ||
+      !catalog.InheritsRole(editor.GetRoleId(), parent.access.owner_id))
+    return ValidateForeignKey(catalog, table, key, editor.GetEnvironment());
+  return VisitTableRows(table, editor.GetEnvironment(), [&](std::span<const Value>) -> Status {
+    return MakeUnsupportedError(
+               fmt::format(
+                   "validating a foreign key to table \"{}\" under FORCE ROW LEVEL SECURITY",
+                   parent.name))
+        .WithHint("Use NO FORCE ROW LEVEL SECURITY, and restore FORCE in the same transaction.");
+  });
+}
+
 }  // namespace
 
 Status TableEditor::AddConstraints(ParseNodeList elements) {
@@ -376,7 +393,7 @@ Status TableEditor::AddForeignKey(const PgQuery__Constraint& constraint,
   RETURN_IF_ERROR(CheckForeignKeyTypes(table, *parent.table, key));
   ASSIGN_OR_RETURN(key.id, editor_.AllocateId());
   if (!is_new_ && key.is_validated) {
-    RETURN_IF_ERROR(ValidateForeignKey(editor_.GetCatalog(), table, key, editor_.GetEnvironment()));
+    RETURN_IF_ERROR(ValidateReferencingRows(editor_, table, key));
   }
   table.foreign_keys.push_back(std::move(key));
   editor_.Put(std::move(table));
@@ -436,8 +453,7 @@ Status TableEditor::ValidateConstraint(std::string_view name) {
     check->is_validated = true;
   } else if (ForeignKey* key = FindByName(table.foreign_keys, name)) {
     RETURN_IF_ERROR(editor_.LockObject(key->parent_table_id, TableLockMode::kRowShare));
-    RETURN_IF_ERROR(
-        ValidateForeignKey(editor_.GetCatalog(), table, *key, editor_.GetEnvironment()));
+    RETURN_IF_ERROR(ValidateReferencingRows(editor_, table, *key));
     key->is_validated = true;
   } else if (FindConstraintIndex(table, name) != nullptr) {
     return MakeError(
@@ -557,7 +573,7 @@ Status TableEditor::LockAndValidateKeys(
     if (!key->is_validated) continue;
     for (const Table* table :
          child->IsPartitioned() ? catalog.GetPartitions(child->id).ListAll() : std::vector{child})
-      RETURN_IF_ERROR(ValidateForeignKey(catalog, *table, *key, editor_.GetEnvironment()));
+      RETURN_IF_ERROR(ValidateReferencingRows(editor_, *table, *key));
   }
   return MakeOkStatus();
 }

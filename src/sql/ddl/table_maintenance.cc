@@ -106,11 +106,11 @@ Status LockListedTables(SchemaEditor& editor, const PgQuery__LockStmt& statement
       .lock_mode = static_cast<TableLockMode>(statement.mode - 1),
       .wait_policy = statement.nowait ? WaitPolicy::kNoWait : WaitPolicy::kWait,
       .accepted_privileges = kPrivilegeUpdate | kPrivilegeDelete | kPrivilegeTruncate};
-  if (request.lock_mode <= TableLockMode::kRowExclusive) {
+  if (request.lock_mode == TableLockMode::kRowExclusive) {
     request.accepted_privileges |= kPrivilegeInsert;
   }
   if (request.lock_mode == TableLockMode::kAccessShare) {
-    request.accepted_privileges |= kPrivilegeSelect;
+    request.accepted_privileges = kPrivilegeSelect;
   }
   for (const ParseNode* node : PARSE_LIST(statement, relations)) {
     ASSIGN_OR_RETURN(

@@ -152,6 +152,10 @@ std::shared_ptr<const CommutingUpdate> MatchCommutingUpdate(const Query& query,
       !std::ranges::all_of(modification.rules->checks, CanRepeat)) {
     return nullptr;
   }
+  // A reservation has no old or new row to store in a transition table.
+  if (const TriggerGroup* triggers = modification.change_triggers;
+      triggers != nullptr && (triggers->stores_old_rows || triggers->stores_new_rows))
+    return nullptr;
   auto update = std::make_shared<CommutingUpdate>();
   for (const Assignment& assignment : modification.assignments) {
     if (!AddAssignment(query, assignment, conditions, *update)) return nullptr;

@@ -41,24 +41,45 @@ Result<uint64_t> FillTableFromQuery(SessionContext& context, ActiveStatement& ex
   }
 }
 
-// Requires that the owner of `view` is the current role.
-Result<uint64_t> FillMaterializedView(SessionContext& context, const Table& view) {
+Result<std::shared_ptr<const CompiledStatement>> CompileAndLockViewQuery(SessionContext& context,
+                                                                         const Table& view) {
   // This statement compiles to the query of the view.
   ASSIGN_OR_RETURN(const auto tree,
                    ParseTree::Parse("REFRESH MATERIALIZED VIEW " + FormatBoundReference(view.id)));
   std::shared_ptr<const CompiledStatement> plan;
-  ScopedStatement execution(context);
-  RETURN_IF_ERROR(execution.Begin());
   for (bool is_current = false; !is_current;) {
     ASSIGN_OR_RETURN(
         plan, CompileStatement(tree->GetStatement(0), tree, context.GetTransactionCatalog().Get()));
     ASSIGN_OR_RETURN(is_current, LockTables(context, *plan->catalog, plan->tables));
   }
-  return FillTableFromQuery(context, execution, view.id, *plan, {});
+  return plan;
+}
+
+// Requires that the owner of `view` is the current role. Reads the snapshot of the current
+// statement.
+Result<uint64_t> FillMaterializedView(SessionContext& context, const Table& view) {
+  // The plan must outlive its execution.
+  Result<std::shared_ptr<const CompiledStatement>> plan =
+      std::shared_ptr<const CompiledStatement>();
+  ScopedStatement execution(context);
+  RETURN_IF_ERROR(execution.Begin(NestedSnapshot::kParentSnapshot));
+  plan = CompileAndLockViewQuery(context, view);
+  if (!plan.IsOk() && plan.GetStatus().GetCode() == StatusCode::kSerializationFailure) {
+    // A source was rewritten after the snapshot. Only READ COMMITTED gets a newer one.
+    RETURN_IF_ERROR(execution.Begin(NestedSnapshot::kNewSnapshot));
+    plan = CompileAndLockViewQuery(context, view);
+  }
+  RETURN_IF_ERROR(plan.GetStatus());
+  return FillTableFromQuery(context, execution, view.id, **plan, {});
 }
 
 Result<std::string> StoreViewResult(SessionContext& context, PortalTable& portals,
                                     const ParseNode& node) {
+  // As in PostgreSQL, the snapshot precedes the wait for the view's lock.
+  ScopedStatement statement(context);
+  RETURN_IF_ERROR(statement.Begin());
+  if (node.node_case == PG_QUERY__NODE__NODE_REFRESH_MAT_VIEW_STMT)
+    RETURN_IF_ERROR(statement.GetScope().TakeSnapshot());
   QueryTarget target;
   ASSIGN_OR_RETURN(std::string tag, RunSchemaCommand(context, portals, node, &target));
   if (target.table_id == kNoObjectId) return tag;
