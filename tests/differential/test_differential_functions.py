@@ -160,7 +160,7 @@ def test_boundary_arguments(servers):
             "width_bucket(1e30 - 1, 0, 1e30, 7)", "width_bucket(1, 1e30, 0, 7)", "to_regtype('a b')",
             "to_regtype('23')", "to_regtype('')", "to_regtype('absent')", "to_regtype('absent.absent')",
             "to_regprocedure('abs')", "to_regprocedure('1')", "to_regprocedure('absent(int)')",
-            "to_json(NULL)", "to_jsonb('a')", "to_json(NULL::int)", "'0'::text::regclass",
+            "to_json(NULL::int)", "'0'::text::regclass",
             "'-'::varchar::regclass", "'1259'::regclass", "'1259'::name::regclass", "regclass('1259')",
             """quote_literal('a'::"char")""", "quote_literal('a'::name)", "quote_literal('a '::char(3))",
             "quote_nullable(NULL)", "quote_nullable(1)", "array_position('1 2'::int2vector, 2::int2)",
@@ -204,6 +204,12 @@ def test_vector_cast_keeps_lower_bound_or_is_refused(servers, vector_type, eleme
             f"CREATE TEMP TABLE copied ON COMMIT DROP AS SELECT {coalesced} a; SELECT a[0] FROM copied"]:
         servers.compare_if_supported(statement)
     servers.assert_no_differences(minimum_success_count=68)
+
+
+def test_to_json_reads_untyped_argument_as_text(single_node_group):
+    with single_node_group.connect() as connection:
+        row = connection.execute("SELECT to_json(NULL), to_jsonb('1'), to_jsonb(%s)", ["2"]).fetchone()
+    assert row == (None, "1", "2")
 
 
 def test_unaccent_and_trigrams(servers):

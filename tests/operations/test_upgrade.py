@@ -324,8 +324,8 @@ def test_stored_expressions_that_are_now_rejected_keep_working(old_executable, t
             connection.execute("ALTER TABLE t ALTER id TYPE bigint")
             assert connection.execute(insertion).fetchone() == expected_row
             defaults = query_value(connection, "SELECT string_agg(pg_get_expr(adbin, adrelid), ', ' "
-                                               "ORDER BY adnum) FROM pg_attrdef WHERE adnum <= 4")
-            assert connection.execute(f"SELECT {defaults}").fetchone() == expected_row[2:4]
+                                               "ORDER BY adnum) FROM pg_attrdef WHERE adnum <= 5")
+            assert connection.execute(f"SELECT {defaults}").fetchone() == expected_row[2:5]
         group.wait_for_replicas()
         group.stop()
         run_tallydb("verify", "--data-dir", group.nodes[0].data_directory)

@@ -302,9 +302,8 @@ Result<ResolvedFunction> StatementBuilder::ResolveBuiltin(decltype(&ResolveFunct
   if (function.IsOk() || !GetCatalog().GetSearchPath().accepts_object_ids) return function;
   for (Expression*& argument : arguments) {
     argument = ConvertVectorToArray(argument);
-    const TypeId type = argument->type.id;
-    // Such as to_json('a') and quote_literal('a'::"char").
-    if (arguments.size() == 1 && (type == TypeId::kUnknown || type == TypeId::kInternalChar)) {
+    // Such as quote_literal('a'::"char").
+    if (arguments.size() == 1 && argument->type.id == TypeId::kInternalChar) {
       ASSIGN_OR_RETURN(argument, Coerce(argument, {TypeId::kText}, CastContext::kImplicit));
     }
   }

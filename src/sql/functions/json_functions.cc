@@ -183,8 +183,7 @@ void RegisterCommonFunctions(FunctionRegistry& registry, const std::string& pref
                     RETURN_IF_ERROR(AppendJsonValue(context, value, json));
                     return StoreJson(context, kType, json, result);
                   })
-      .MarkStable()
-      .RequireKnownTypes();
+      .MarkStable();
 }
 
 Result<bool> ContainsNested(Text json, Text probe, WorkMeter& meter) {

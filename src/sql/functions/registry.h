@@ -29,7 +29,6 @@ struct FunctionDefinition {
   ResolvedFunction function;                         // Its types can be pseudo-types.
   std::span<const NamedParameter> named_parameters;  // Only on the overload that has them all.
   bool is_variadic = false;                          // Repeats its last parameter, even 0 times.
-  bool requires_known_types = false;  // kAny does not read an untyped literal as text.
   // If set, it replaces function.scalar with an implementation for the actual argument types.
   ScalarFunction (*select_scalar)(std::span<const TypeId> argument_types) = nullptr;
   std::span<const size_t> domain_indexes;  // From a UserOverload.
@@ -46,10 +45,6 @@ struct FunctionDefinition {
   }
   FunctionDefinition& RequireComparableElements() {
     function.compares_elements = true;
-    return *this;
-  }
-  FunctionDefinition& RequireKnownTypes() {
-    requires_known_types = true;
     return *this;
   }
   FunctionDefinition& MarkVariadic() {

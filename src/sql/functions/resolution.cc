@@ -150,7 +150,7 @@ Candidates SelectCandidates(std::string_view name, ArgumentTypes types, bool is_
 Result<ResolvedFunction> InstantiateFunction(const FunctionDefinition& definition,
                                              ArgumentTypes types) {
   ASSIGN_OR_RETURN(const TypeId element_type, BindElementType(definition, types));
-  bool is_valid = !definition.requires_known_types || std::ranges::count(types, kUnknown) == 0;
+  bool is_valid = true;
   const auto bind_type = [&](TypeId declared, TypeId actual) {
     if (declared == kAny || declared == kAnyNonArray) return actual == kUnknown ? kText : actual;
     if (declared == kAnyArray && IsArrayType(actual) && GetElementType(actual) == element_type) {
