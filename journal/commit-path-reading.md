@@ -26,7 +26,8 @@ The first five passed 3,000 seeds of the transaction simulator, and the last pas
 | A prefix ignores omitted records; it includes later ones | The model accepted any state since the published view, and no scan was nested | A nested read must lie within the prefix's last entry |
 | Any replica is a witness | No fault left a deposed primary connected to one replica | `IsolatePrimaryWithOneReplica` |
 
-All six are now detected, the rarest at seed 6,940.
+All six are now detected. The rarest, a read that an earlier entry confirms, escaped 20,000 seeds again after an unrelated change. So 30% of the
+failovers now stall the old primary's apply until after its successor has committed, and 5 of 6,000 seeds detect it.
 
 One seed failed to replace a degraded primary. The scenario was wrong: an earlier handover ended during its pause, so the new fault
 began within the successor's hold-down. The pause now covers that handover too, and the deadline is unchanged.

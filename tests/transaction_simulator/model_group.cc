@@ -173,14 +173,18 @@ void ModelGroup::FailOver() {
   SeededRandom& random = context_.GetRandom();
   if (primary_) {
     context_.AddCount(Counter::kFailovers);
-    while (!primary_->uncommitted_entries_.empty() && random.DrawPercent(30)) CommitNextEntry();
-    primary_->publication_resume_time_ =
-        context_.GetMonotonicTime() + DrawDelay(random, kStepDownDelay);
-    context_.GetScheduler().ScheduleAfter(DrawDelay(random, kStepDownDelay),
-                                          [node = primary_, epoch = epoch_] {
-                                            if (node->epoch_ == epoch)
-                                              node->ChangeRole(NodeRole::kReplica, epoch);
-                                          });
+    // With a stalled apply, the old primary publishes its last commits after its successor's.
+    const bool is_apply_stalled = random.DrawPercent(30);
+    while (!primary_->uncommitted_entries_.empty() && (is_apply_stalled || random.DrawPercent(30)))
+      CommitNextEntry();
+    const Duration resume_delay =
+        is_apply_stalled ? kStepDownDelay : DrawDelay(random, kStepDownDelay);
+    primary_->publication_resume_time_ = context_.GetMonotonicTime() + resume_delay;
+    const Duration step_down_delay =
+        DrawDelay(random, kStepDownDelay) + (is_apply_stalled ? resume_delay : Duration());
+    context_.GetScheduler().ScheduleAfter(step_down_delay, [node = primary_, epoch = epoch_] {
+      if (node->epoch_ == epoch) node->ChangeRole(NodeRole::kReplica, epoch);
+    });
   }
   epoch_ = Epoch{ToInteger(epoch_) + 1};
   primary_ = &nodes_[random.DrawBelow(nodes_.size())];
