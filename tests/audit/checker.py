@@ -127,11 +127,12 @@ class Model:
 class HistoryChecker:
     """Call `find_violations` once. `records` is the log since the creation of the tables."""
 
-    def __init__(self, transactions, records):
+    def __init__(self, transactions, records, damaged_paths=()):
         self.counts = collections.Counter()
         self._violations = []
         self._transactions = transactions
         self._records = records
+        self._damaged_paths = damaged_paths
         self._indexes = [record.index for record in records]
         self._commit_positions = {}  # By receipt id.
         self._committed = {}  # Transactions by position.
@@ -232,7 +233,10 @@ class HistoryChecker:
                         # After a failed DROP INDEX, the partition still has its attached index.
                         is_state_error = any(other.sqlstate and other.template.startswith("DROP INDEX")
                                              for other in transaction.statements)
-                    if not (statement.sqlstate.startswith(allowed) or is_stale_plan or is_state_error):
+                    is_injected_damage = statement.sqlstate == "XX001" and any(
+                        path in statement.reply for path in self._damaged_paths)
+                    if not (statement.sqlstate.startswith(allowed) or is_stale_plan or is_state_error
+                            or is_injected_damage):
                         self._report("unexpected error", statement, transaction)
             for decision in transaction.decisions:
                 if decision.sqlstate and not decision.sqlstate.startswith("08"):

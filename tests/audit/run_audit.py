@@ -224,6 +224,7 @@ def audit_local_group(arguments, fault_counts):
     durations_seconds = FAULT_DURATIONS_SECONDS * 3 + [12] if arguments.extended else FAULT_DURATIONS_SECONDS
     repository.mkdir()
     backup_indexes = []
+    damaged_paths = []
 
     def inject_faults(wait_for_group):
         end_time = time.monotonic() + arguments.seconds
@@ -244,6 +245,8 @@ def audit_local_group(arguments, fault_counts):
                         f"{time.monotonic():.3f} primary={primary} {fault.__name__} {description}", flush=True
                     )
                     fault_counts[fault.__name__] += 1
+                    if fault is damage_node_file and description:
+                        damaged_paths.append(str(description))
                     time.sleep(generator.choice(durations_seconds))
             if proxy and generator.random() < 0.2:
                 proxy.kill()
@@ -283,7 +286,7 @@ def audit_local_group(arguments, fault_counts):
         run_tallydb("compare", "--dir", group.directory)
         group.stop()
         group.verify_nodes(group.nodes)
-    return transactions, records
+    return transactions, records, damaged_paths
 
 
 def audit_running_group(arguments):
