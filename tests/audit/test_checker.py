@@ -102,3 +102,12 @@ def test_falsified_history_has_a_violation(pickled_history, falsify_history, exp
     history = pickle.loads(pickled_history)
     falsify_history(*history)
     assert expected_rule in dict(HistoryChecker(*history).find_violations())
+
+
+def test_corruption_error_must_name_a_damaged_file(pickled_history):
+    for damaged_path, is_accepted in [("node0/1.sst", True), ("node1/1.sst", False)]:
+        transactions, records = pickle.loads(pickled_history)
+        read = next(each for each in transactions[-1].statements if each.kind == Kind.READ)
+        read.sqlstate, read.reply = "XX001", "node0/1.sst was truncated"
+        violations = dict(HistoryChecker(transactions, records, [damaged_path]).find_violations())
+        assert ("unexpected error" not in violations) == is_accepted
