@@ -127,12 +127,12 @@ class Model:
 class HistoryChecker:
     """Call `find_violations` once. `records` is the log since the creation of the tables."""
 
-    def __init__(self, transactions, records, damaged_paths=()):
+    def __init__(self, transactions, records, damages=()):
         self.counts = collections.Counter()
         self._violations = []
         self._transactions = transactions
         self._records = records
-        self._damaged_paths = damaged_paths
+        self._damages = damages  # (path, time by which the file was repaired)
         self._indexes = [record.index for record in records]
         self._commit_positions = {}  # By receipt id.
         self._committed = {}  # Transactions by position.
@@ -234,7 +234,8 @@ class HistoryChecker:
                         is_state_error = any(other.sqlstate and other.template.startswith("DROP INDEX")
                                              for other in transaction.statements)
                     is_injected_damage = statement.sqlstate == "XX001" and any(
-                        path in statement.reply for path in self._damaged_paths)
+                        path in statement.reply and statement.start_time <= repair_time
+                        for path, repair_time in self._damages)
                     if not (statement.sqlstate.startswith(allowed) or is_stale_plan or is_state_error
                             or is_injected_damage):
                         self._report("unexpected error", statement, transaction)

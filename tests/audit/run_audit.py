@@ -224,7 +224,7 @@ def audit_local_group(arguments, fault_counts):
     durations_seconds = FAULT_DURATIONS_SECONDS * 3 + [12] if arguments.extended else FAULT_DURATIONS_SECONDS
     repository.mkdir()
     backup_indexes = []
-    damaged_paths = []
+    damages = []
 
     def inject_faults(wait_for_group):
         end_time = time.monotonic() + arguments.seconds
@@ -238,6 +238,7 @@ def audit_local_group(arguments, fault_counts):
             if not backup_indexes or generator.random() < 0.2:
                 command = ["backup", "--dir", group.directory, "--repository", repository]
                 backup = run_tallydb(*command, "--node", generator.randrange(len(group.nodes)), check=False)
+            damaged_paths = []
             with contextlib.ExitStack() as active_faults:
                 for fault in faults:
                     description = active_faults.enter_context(fault(group, primary, generator))
@@ -255,6 +256,7 @@ def audit_local_group(arguments, fault_counts):
             group.start()
             index = wait_for_group()
             group.wait_for_voters()
+            damages.extend((path, time.monotonic()) for path in damaged_paths)
             if backup and backup.returncode == 0:
                 backup_indexes.append(index)
 
@@ -286,7 +288,7 @@ def audit_local_group(arguments, fault_counts):
         run_tallydb("compare", "--dir", group.directory)
         group.stop()
         group.verify_nodes(group.nodes)
-    return transactions, records, damaged_paths
+    return transactions, records, damages
 
 
 def audit_running_group(arguments):

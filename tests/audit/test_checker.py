@@ -105,9 +105,10 @@ def test_falsified_history_has_a_violation(pickled_history, falsify_history, exp
 
 
 def test_corruption_error_must_name_a_damaged_file(pickled_history):
-    for damaged_path, is_accepted in [("node0/1.sst", True), ("node1/1.sst", False)]:
+    for damage, is_accepted in [(("node0/1.sst", float("inf")), True), (("node0/1.sst", 0), False),
+                                (("node1/1.sst", float("inf")), False)]:
         transactions, records = pickle.loads(pickled_history)
         read = next(each for each in transactions[-1].statements if each.kind == Kind.READ)
         read.sqlstate, read.reply = "XX001", "node0/1.sst was truncated"
-        violations = dict(HistoryChecker(transactions, records, [damaged_path]).find_violations())
+        violations = dict(HistoryChecker(transactions, records, [damage]).find_violations())
         assert ("unexpected error" not in violations) == is_accepted

@@ -304,7 +304,8 @@ def test_stored_expressions_that_are_now_rejected_keep_working(old_executable, t
     expressions = ["to_json('a')", "to_jsonb('a')", "to_json(NULL)", """quote_literal('a'::"char")""",
                    """quote_nullable('a'::"char")""", "'1 2'::int2vector || 3::int2",
                    "array_append('1 2'::int2vector, 3)", "'1 2'::oidvector::oid[]", "isfinite('infinity')",
-                   "substring('abc', '2', '1')", "pg_get_viewdef('0', 'f')",
+                   "substring('abc', '2', '1')", "SUBSTRING('abc' FROM '2' FOR '1')",
+                   "pg_get_viewdef('0', 'f')",
                    """lower('A' COLLATE "POSIX")""", """lower('A' COLLATE "ucs_basic")"""]
     insertion = "INSERT INTO t DEFAULT VALUES RETURNING *"
     with contextlib.closing(ReplicaGroup(tmp_path / "group")) as group:
@@ -326,6 +327,15 @@ def test_stored_expressions_that_are_now_rejected_keep_working(old_executable, t
             defaults = query_value(connection, "SELECT string_agg(pg_get_expr(adbin, adrelid), ', ' "
                                                "ORDER BY adnum) FROM pg_attrdef WHERE adnum <= 5")
             assert connection.execute(f"SELECT {defaults}").fetchone() == expected_row[2:5]
+            connection.execute("""ALTER TABLE t ADD new text DEFAULT SUBSTRING('abc' FROM 'a#"b#"c' FOR '#'),
+                ADD other text DEFAULT SUBSTRING('abc' SIMILAR 'a#"b#"c' ESCAPE '#'),
+                ADD head text DEFAULT SUBSTRING('bc' FOR '1'),
+                ADD tail text DEFAULT SUBSTRING('abc' FROM 'b')""")
+            assert connection.execute(insertion).fetchone()[-4:] == ("b",) * 4
+            defaults = query_value(connection, """
+                SELECT string_agg(pg_get_expr(adbin, adrelid), ', ') FROM pg_attrdef
+                WHERE pg_get_expr(adbin, adrelid) ILIKE '%substring%'""")
+            assert connection.execute(f"SELECT {defaults}").fetchone() == ("b",) * 6
         group.wait_for_replicas()
         group.stop()
         run_tallydb("verify", "--data-dir", group.nodes[0].data_directory)

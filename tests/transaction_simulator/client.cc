@@ -290,7 +290,8 @@ Status Client::LookUpOutcome(StatementScope& statement) {
   ASSIGN_OR_RETURN(const TransactionOutcome outcome,
                    FindTransactionOutcome(statement, *target.assigned_id));
   RETURN_IF_ERROR(WaitForReplyBarrier());
-  CHECK(outcome != TransactionOutcome::kUnknown, "the id of T{} is unknown", target.number);
+  CHECK(outcome != TransactionOutcome::kUnknown, "the id of T{} is unknown in epoch {}",
+        target.number, connection_->GetEpoch());
   if (outcome == TransactionOutcome::kInProgress) return {};
   context_.AddCount(Counter::kResolvedOutcomes);
   if (outcome == TransactionOutcome::kCommitted) {

@@ -43,8 +43,9 @@ class HandlerRegistry : public Transport {
     const std::lock_guard lock(mutex_);
     const auto iterator = rpc_handlers_.find(method);
     if (iterator == rpc_handlers_.end() || !iterator->second) {
+      // DiscardCoordinator recognizes release 0.1.0 by its different text for this error.
       respond(MakeError(StatusCode::kCannotConnectNow,
-                        "the node does not serve method \"{}\" at present", method));
+                        "the node has no handler for method \"{}\" at present", method));
       return;
     }
     iterator->second(std::move(request), std::move(respond));

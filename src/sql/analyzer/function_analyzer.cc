@@ -69,31 +69,6 @@ Result<ExpressionList> AnalyzeArguments(Scope& scope, std::string_view name, Par
   return arguments;
 }
 
-// Release 0.1.0 stored literals without their types. Gives them the types of the overload that it
-// selected, if a later overload also accepts them.
-Status ApplyVersion1LiteralTypes(StatementBuilder& builder, const PgQuery__FuncCall& node,
-                                 AnalyzedCall& call) {
-  // Later releases also store untyped literals in a call with SQL syntax.
-  if (!builder.GetCatalog().GetSearchPath().accepts_object_ids ||
-      node.funcformat == PG_QUERY__COERCION_FORM__COERCE_SQL_SYNTAX)
-    return {};
-  const auto is_untyped = [&](size_t index) {
-    return index < call.arguments.size() && call.arguments[index]->type.id == TypeId::kUnknown;
-  };
-  const auto coerce_argument = [&](size_t index, TypeId type) -> Status {
-    ASSIGN_OR_RETURN(call.arguments[index],
-                     builder.Coerce(call.arguments[index], {type}, CastContext::kImplicit));
-    return {};
-  };
-  if (call.name == "isfinite" && is_untyped(0)) return coerce_argument(0, TypeId::kTimestampTz);
-  if (call.name == "pg_get_viewdef" && is_untyped(0))
-    RETURN_IF_ERROR(coerce_argument(0, TypeId::kOid));
-  if (call.name == "pg_get_viewdef" && is_untyped(1)) return coerce_argument(1, TypeId::kBool);
-  if (call.name == "substring" && is_untyped(1) && is_untyped(2))
-    return coerce_argument(1, TypeId::kInt4);
-  return {};
-}
-
 Status RefuseAggregateClauses(const PgQuery__FuncCall& node) {
   if (!node.agg_star && !node.agg_distinct && node.n_agg_order == 0 && node.agg_filter == nullptr &&
       node.over == nullptr)
@@ -143,9 +118,10 @@ Result<AnalyzedCall> ResolveCall(Scope& scope, const PgQuery__FuncCall& node,
   }
   if (!column_definitions.empty())
     return MakeUnsupportedError("a column definition list for this function");
-  RETURN_IF_ERROR(ApplyVersion1LiteralTypes(scope.builder, node, call));
+  const bool is_stored = scope.builder.GetCatalog().GetSearchPath().accepts_object_ids;
   ASSIGN_OR_RETURN(call.function,
-                   scope.builder.ResolveBuiltin(ResolveFunction, call.name, call.arguments));
+                   scope.builder.ResolveBuiltin(is_stored ? ResolveStoredFunction : ResolveFunction,
+                                                call.name, call.arguments));
   if (call.function.kind != FunctionKind::kAggregate) RETURN_IF_ERROR(RefuseAggregateClauses(node));
   RETURN_IF_ERROR(scope.builder.CoerceArguments(call.function, call.arguments));
   return call;

@@ -150,8 +150,10 @@ class StoredExpression::Binder {
     if (const Oid oid = FindUserObject(call.location)) {
       SetNames(call.funcname, call.n_funcname, {kObjectIdSchemaName, std::to_string(oid)});
     }
-    // Syntax such as EXTRACT(year FROM value) does not accept a cast.
-    if (call.funcformat == PG_QUERY__COERCION_FORM__COERCE_SQL_SYNTAX) {
+    // Syntax such as EXTRACT(year FROM value) does not accept a cast. SUBSTRING does, and needs it
+    // for ResolveStoredFunction.
+    if (call.funcformat == PG_QUERY__COERCION_FORM__COERCE_SQL_SYNTAX &&
+        GetStringValue(*PARSE_LIST(call, funcname).back()) != "substring") {
       typed_nodes_.insert(call.args, call.args + call.n_args);
     }
   }

@@ -95,6 +95,10 @@ struct ResolvedFunction {
 // 42883, 42725, or 0A000 for a PostgreSQL function that is not supported.
 Result<ResolvedFunction> ResolveFunction(std::string_view name,
                                          std::span<const TypeId> argument_types);
+// For a stored expression. Only release 0.1.0 stored untyped literals for the functions whose later
+// overloads also accept them, so this selects the overload of that release.
+Result<ResolvedFunction> ResolveStoredFunction(std::string_view name,
+                                               std::span<const TypeId> argument_types);
 
 // A function of the catalog that accepts the arguments of a call.
 struct UserOverload {

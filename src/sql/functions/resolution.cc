@@ -221,6 +221,19 @@ Status MakeResolutionError(std::string_view name, ArgumentTypes types, const Can
 
 }  // namespace
 
+Result<ResolvedFunction> ResolveStoredFunction(std::string_view name,
+                                               ArgumentTypes argument_types) {
+  std::vector<TypeId> types(argument_types.begin(), argument_types.end());
+  const auto is_untyped = [&](size_t index) {
+    return index < types.size() && types[index] == TypeId::kUnknown;
+  };
+  if (name == "isfinite" && is_untyped(0)) types[0] = TypeId::kTimestampTz;
+  if (name == "pg_get_viewdef" && is_untyped(0)) types[0] = TypeId::kOid;
+  if (name == "pg_get_viewdef" && is_untyped(1)) types[1] = TypeId::kBool;
+  if (name == "substring" && is_untyped(1) && is_untyped(2)) types[1] = TypeId::kInt4;
+  return ResolveFunction(name, types);
+}
+
 Result<ResolvedFunction> ResolveFunction(std::string_view name, ArgumentTypes argument_types) {
   if (argument_types.size() > kMaximumArgumentCount) {
     return MakeError(StatusCode::kTooManyArguments,

@@ -358,7 +358,7 @@ class ExpressionPrinter {
     if (value.routine != nullptr && name != "date")
       return PrintRoutineCall(value, std::move(arguments));
     ASSIGN_OR_RETURN(const ResolvedFunction function,
-                     ResolveFunction(name, GetTypeIds(ListValues(arguments))));
+                     ResolveStoredFunction(name, GetTypeIds(ListValues(arguments))));
     PrintedList converted = arguments;
     RETURN_IF_ERROR(ConvertArguments(function, converted));
     if (const auto overloads = GetFunctionRegistry().FindOverloads(name);
