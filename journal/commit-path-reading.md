@@ -27,7 +27,8 @@ The first five passed 3,000 seeds of the transaction simulator, and the last pas
 | Any replica is a witness | No fault left a deposed primary connected to one replica | `IsolatePrimaryWithOneReplica` |
 
 All six are now detected. The rarest, a read that an earlier entry confirms, escaped 20,000 seeds again after an unrelated change. So 30% of the
-failovers now stall the old primary's apply until after its successor has committed, and 5 of 6,000 seeds detect it.
+failovers now stall the old primary's apply until after its successor has committed, and 5 of 6,000 seeds detect it. Seed 3091 then failed through a defect
+of the client model: a request that had arrived before the failover chose its transaction id after it.
 
 One seed failed to replace a degraded primary. The scenario was wrong: an earlier handover ended during its pause, so the new fault
 began within the successor's hold-down. The pause now covers that handover too, and the deadline is unchanged.

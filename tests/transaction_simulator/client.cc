@@ -134,11 +134,14 @@ Status Client::RunStep() {
     RollBackToSavepoint();
     return {};
   }
+  // A request can name only an id that was assigned before it, and Begin can wait.
+  ModelTransaction* const lookup_target =
+      random_.DrawPercent(5) ? DrawTransactionWithId() : nullptr;
   connection_->GetReplyBarrier().BeginRequest();
   const absl::Cleanup end_request = [this] { connection_->GetReplyBarrier().EndRequest(); };
   StatementScope statement(*connection_);
   RETURN_IF_ERROR(statement.Begin({.lock_timeout = workload_.lock_timeout}));
-  if (random_.DrawPercent(5)) return LookUpOutcome(statement);
+  if (lookup_target) return LookUpOutcome(statement, *lookup_target);
   if (!connection_->IsOnPrimary() || random_.DrawPercent(4)) return RunScan(statement);
   if (random_.DrawPercent(3)) return RunLockStatement(statement);
   if (!random_.DrawPercent(5)) return RunRowStatement(statement);
@@ -279,14 +282,16 @@ Status Client::RunLockStatement(StatementScope& statement) {
   return WaitForReplyBarrier();
 }
 
-Status Client::LookUpOutcome(StatementScope& statement) {
+ModelTransaction* Client::DrawTransactionWithId() {
   auto& transactions = model_.GetTransactions();
   const auto other = std::find_if(transactions.rbegin(), transactions.rend(),
                                   [&](const ModelTransaction& candidate) {
                                     return candidate.assigned_id && random_.DrawPercent(50);
                                   });
-  if (other == transactions.rend()) return {};
-  ModelTransaction& target = *other;
+  return other == transactions.rend() ? nullptr : &*other;
+}
+
+Status Client::LookUpOutcome(StatementScope& statement, ModelTransaction& target) {
   ASSIGN_OR_RETURN(const TransactionOutcome outcome,
                    FindTransactionOutcome(statement, *target.assigned_id));
   RETURN_IF_ERROR(WaitForReplyBarrier());

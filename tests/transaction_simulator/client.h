@@ -63,7 +63,8 @@ class Client {
   Status RunRowStatement(StatementScope& statement);
   Status RunScan(StatementScope& statement);
   Status RunLockStatement(StatementScope& statement);
-  Status LookUpOutcome(StatementScope& statement);
+  ModelTransaction* DrawTransactionWithId();
+  Status LookUpOutcome(StatementScope& statement, ModelTransaction& target);
   Status CheckFinalReplies(std::span<Operation> operations, IndexRange read_range);
 
   Status WriteMarker();
