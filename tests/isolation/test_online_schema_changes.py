@@ -175,3 +175,24 @@ def test_retention_example_of_the_manual(single_node_group):
 
         assert query_value(connection, "SELECT count(*) FROM transfers") == 0
         assert query_value(connection, "SELECT count(*) FROM transfer_keys") == 0
+
+
+def test_scan_passes_schema_changes_that_wait_for_two_partitions(single_node_group, connection):
+    connection.execute("""
+        CREATE TABLE entries (day int) PARTITION BY LIST (day);
+        CREATE TABLE entries_1 PARTITION OF entries FOR VALUES IN (1);
+        CREATE TABLE entries_2 PARTITION OF entries FOR VALUES IN (2);
+        INSERT INTO entries VALUES (1), (2)""")
+
+    def lock_partition(name):
+        with single_node_group.connect() as locker:
+            locker.execute(f"BEGIN; SET lock_timeout = 0; LOCK {name}; COMMIT")
+
+    with concurrent.futures.ThreadPoolExecutor() as executor, single_node_group.connect() as holder:
+        holder.execute("BEGIN; SELECT FROM entries")
+        results = executor.map(lock_partition, ["entries_1", "entries_2"])
+        wait_until(lambda: query_value(connection, "SELECT count(*) FROM tallydb_lock_waits") == 2,
+                   "both schema changes wait")
+        connection.execute("SET statement_timeout = '20s'")
+        assert query_value(connection, "SELECT count(*) FROM entries") == 2
+    list(results)

@@ -22,10 +22,11 @@ Result<bool> TryLockPartitions(Execution& execution, const TableScanPlan& scan,
                    GetCurrentPartitions(execution, scan.source->table->id));
   const TableLockMode mode = GetPartitionLockMode(execution.GetPlan().statement, *scan.source);
   for (const Table* partition : ListOverlappingPartitions(*all, ranges)) {
-    const Status status = statement.LockTable(partition->id, mode, WaitPolicy::kNoWait);
+    const Status status = statement.LockTable(partition->id, mode, WaitPolicy::kSkipLocked);
     if (status.IsOk()) continue;
     if (status.GetCode() != StatusCode::kLockNotAvailable) return status;
     statement.ReleaseUnusedTableLocks(retained_lock_count);
+    RETURN_IF_ERROR(statement.CheckInterrupts());
     RETURN_IF_ERROR(statement.LockTable(partition->id, mode));
     return false;
   }

@@ -288,7 +288,8 @@ Status ConnectionLocks::LockTable(StatementWaiter& waiter, HeldTableLock lock,
                             : tables.TryAcquireStrong(owner, lock, node_.clock.GetMonotonicTime(),
                                                       strong_request);
   };
-  if ((!can_wait && tables.HasConflictingWaiter(lock)) || !try_acquire()) {
+  // kSkipLocked fails exactly if kWait would wait. kNoWait also does not pass a waiter.
+  if ((wait_policy == WaitPolicy::kNoWait && tables.HasConflictingWaiter(lock)) || !try_acquire()) {
     if (!can_wait) {
       tables.WithdrawClaim(owner);
       return MakeError(StatusCode::kLockNotAvailable, "could not obtain lock on relation {}",
