@@ -119,3 +119,8 @@ contention; thousands of connections are left to `tests/faults`. Two earlier run
 With client TLS, clock steps, damaged files and longer faults, the first runs found one defect, which none of those faults had caused. A SERIALIZABLE
 transaction inserted a key that another had deleted, and then updated it. The scan marks the deleted row by omitting its stored bytes, so the
 constraint check before the lock saw undecoded columns as NULL, and gave 23502 instead of 40001.
+
+A later run left a primary without replies for a minute. Repeating its first round on 23 machines reproduced that after about 500 rounds: a scan locked
+its partitions first with `NOWAIT`, which does not pass waiting DDL, and then with a wait, which passes it at once. With DDL waiting on two partitions,
+it released and took their locks forever. Each rule was right alone. The primary also kept its role while three of its four event loops were in that
+busy loop, which remains to be fixed.
