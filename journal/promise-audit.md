@@ -123,4 +123,4 @@ constraint check before the lock saw undecoded columns as NULL, and gave 23502 i
 A later run left a primary without replies for a minute. Repeating its first round on 23 machines reproduced that after about 500 rounds: a scan locked
 its partitions first with `NOWAIT`, which does not pass waiting DDL, and then with a wait, which passes it at once. With DDL waiting on two partitions,
 it released and took their locks forever. Each rule was right alone. The primary also kept its role while three of its four event loops were in that
-busy loop, which remains to be fixed.
+busy loop, because a thread that uses the CPU does not count as blocked. That limit remains.
