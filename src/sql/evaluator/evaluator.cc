@@ -9,6 +9,7 @@
 #include "sql/types/array.h"
 #include "sql/types/comparison.h"
 #include "sql/types/session_services.h"
+#include "transaction/errors.h"
 
 namespace tallydb::sql {
 namespace {
@@ -38,6 +39,28 @@ void Evaluator::Begin(const EvaluationContext& context, std::span<const Value> p
   context_ = context;
   parameters_ = parameters;
   has_side_effects_ = false;
+}
+
+void Evaluator::RecordSideEffect() {
+  has_side_effects_ = true;
+  if (context_.session != nullptr) context_.session->GetRoutineCaller().RecordSideEffect();
+}
+
+Result<bool> Evaluator::RunSpeculatively(absl::FunctionRef<Status()> evaluate) {
+  const bool had_side_effects = std::exchange(has_side_effects_, false);
+  Status status = evaluate();
+  const bool can_discard_error = !has_side_effects_ && !IsInterrupt(status);
+  has_side_effects_ |= had_side_effects;
+  if (status.IsOk() || can_discard_error) return status.IsOk();
+  return status;
+}
+
+Status Evaluator::RunRoutineCall(absl::FunctionRef<Status(RoutineCaller&)> call) {
+  RoutineCaller& caller = context_.session->GetRoutineCaller();
+  const uint64_t initial_count = caller.GetSideEffectCount();
+  Status status = call(caller);
+  has_side_effects_ |= caller.GetSideEffectCount() != initial_count;
+  return status;
 }
 
 void Evaluator::End() {
@@ -127,11 +150,12 @@ Status Evaluator::EvaluateCall(const Expression& expression, Value& result) {
   }
   result = {};
   if (has_null && expression.is_strict) return {};
-  has_side_effects_ |= expression.volatility == Volatility::kVolatile;
+  if (expression.volatility == Volatility::kVolatile) RecordSideEffect();
   context_.collation = expression.collation;
   if (expression.routine != nullptr) {
-    return context_.session->GetRoutineCaller().CallFunction(*expression.routine, arguments,
-                                                             *context_.arena, result);
+    return RunRoutineCall([&](RoutineCaller& caller) {
+      return caller.CallFunction(*expression.routine, arguments, *context_.arena, result);
+    });
   }
   RETURN_IF_ERROR(expression.function(context_, arguments, result));
   // NULL has no type, so a polymorphic function cannot always derive that of its result.

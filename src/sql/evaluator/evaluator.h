@@ -8,6 +8,8 @@
 
 namespace tallydb::sql {
 
+class RoutineCaller;
+
 // Evaluates expressions on the slots and parameters of one execution. Not thread-safe.
 class Evaluator {
  public:
@@ -38,9 +40,9 @@ class Evaluator {
   // Its content lasts until End is called.
   Arena& GetExecutionArena() { return execution_arena_; }
 
-  // True if a volatile function or a trigger has run since Begin.
+  // True if a volatile function or a trigger has run since Begin, in a nested statement too.
   bool HasSideEffects() const { return has_side_effects_; }
-  void RecordSideEffect() { has_side_effects_ = true; }
+  void RecordSideEffect();
 
   Value& GetSlot(SlotIndex slot) { return slots_[slot]; }
   std::span<Value> GetSlots(SlotRange range) {
@@ -69,6 +71,13 @@ class Evaluator {
   Status EvaluateAll(const ExpressionList& expressions, Value* results);
   // Returns whether every one of `conditions` is true.
   Result<bool> TestConditions(std::span<Expression* const> conditions);
+
+  // Runs `evaluate`, whose error the statement may never reach, and returns whether it has
+  // succeeded. Fails if the error is an interrupt or follows a side effect, which needs a rollback.
+  Result<bool> RunSpeculatively(absl::FunctionRef<Status()> evaluate);
+  // Runs `call`, which calls one routine, and records its side effects: even a STABLE routine can
+  // call a volatile function.
+  Status RunRoutineCall(absl::FunctionRef<Status(RoutineCaller&)> call);
 
  private:
   struct Cache {

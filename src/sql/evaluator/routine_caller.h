@@ -49,8 +49,15 @@ class RoutineCaller {
   // The number of running triggers.
   virtual int GetTriggerDepth() const = 0;
 
+  // Counts the calls of volatile functions and triggers in all statements of the session.
+  void RecordSideEffect() { ++side_effect_count_; }
+  uint64_t GetSideEffectCount() const { return side_effect_count_; }
+
  protected:
   ~RoutineCaller() = default;
+
+ private:
+  uint64_t side_effect_count_ = 0;
 };
 
 }  // namespace tallydb::sql

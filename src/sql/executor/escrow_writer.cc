@@ -30,9 +30,10 @@ EscrowWriter::EscrowWriter(const RowAccessPlan& plan, Execution& execution)
       new_row_(row_.size()) {}
 
 bool EscrowWriter::TryEvaluate(const Expression& expression, Value& value) {
-  Status status = evaluator_.Evaluate(expression, value);
-  if (status.IsOk()) return true;
-  if (IsInterrupt(status)) interrupt_ = std::move(status);
+  Result<bool> is_evaluated =
+      evaluator_.RunSpeculatively([&] { return evaluator_.Evaluate(expression, value); });
+  if (is_evaluated.IsOk()) return *is_evaluated;
+  interrupt_ = std::move(is_evaluated).GetStatus();
   return false;
 }
 

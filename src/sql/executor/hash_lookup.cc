@@ -149,11 +149,14 @@ class HashLookup final : public BasicOperator<HashLookupPlan> {
         build_state_ = BuildState::kComplete;
         return rows_.Finish();
       }
-      Status status = StoreRow();
-      // The build evaluates conditions on rows that the lookups may never read.
       if (index_scan_ == nullptr) {
-        RETURN_IF_ERROR(std::move(status));
-      } else if (!status.IsOk() || rows_.IsFull()) {
+        RETURN_IF_ERROR(StoreRow());
+        continue;
+      }
+      // The build evaluates conditions on rows that the lookups may never read.
+      ASSIGN_OR_RETURN(const bool is_stored,
+                       evaluator_.RunSpeculatively([&] { return StoreRow(); }));
+      if (!is_stored || rows_.IsFull()) {
         build_state_ = BuildState::kAbandoned;
         rows_.Clear();
       }

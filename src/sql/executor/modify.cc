@@ -248,20 +248,20 @@ class UpdateOrDelete final : public Modify {
     evaluator_.SetArena(arena_);
     std::ranges::copy(row_, new_row_.begin());
     const TableWriter& writer = router_.GetNamedTarget().writer;
-    Status status;
-    for (const Assignment& assignment : modification_.assignments) {
-      if (!CanRepeatCheaply(assignment.value)) {
-        if (writer.AssignsKey()) return true;
-      } else if (status.IsOk()) {
-        status = evaluator_.Evaluate(*assignment.value, new_row_[assignment.column_index]);
-        if (IsInterrupt(status)) return status;
+    if (writer.AssignsKey() &&
+        !std::ranges::all_of(modification_.assignments, CanRepeatCheaply, &Assignment::value))
+      return true;
+    const auto compute_row = [&]() -> Status {
+      for (const Assignment& assignment : modification_.assignments) {
+        if (!CanRepeatCheaply(assignment.value)) continue;
+        RETURN_IF_ERROR(evaluator_.Evaluate(*assignment.value, new_row_[assignment.column_index]));
       }
-    }
-    const WriteRules& rules = *modification_.rules;
-    if (status.IsOk() && !has_before_triggers_ && std::ranges::all_of(rules.checks, CanRepeat))
-      status = CompleteAndCheckRow(rules, new_row_, evaluator_);
-    if (IsInterrupt(status)) return status;
-    return !status.IsOk() || writer.ChangesKey(row_, new_row_);
+      const WriteRules& rules = *modification_.rules;
+      if (has_before_triggers_ || !std::ranges::all_of(rules.checks, CanRepeat)) return {};
+      return CompleteAndCheckRow(rules, new_row_, evaluator_);
+    };
+    ASSIGN_OR_RETURN(const bool is_computed, evaluator_.RunSpeculatively(compute_row));
+    return !is_computed || writer.ChangesKey(row_, new_row_);
   }
 
   Result<bool> WriteCandidate() {

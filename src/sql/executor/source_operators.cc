@@ -60,11 +60,15 @@ class FunctionScan final : public BasicOperator<FunctionScanPlan> {
       RETURN_IF_ERROR(evaluator_.EvaluateAll(call.arguments, arguments_.data()));
       if (call.is_strict && std::ranges::any_of(arguments_, &Value::IsNull)) continue;
       if (call.is_volatile) evaluator_.RecordSideEffect();
-      EvaluationContext& context = evaluator_.GetContext();
-      ASSIGN_OR_RETURN(generator, call.routine == nullptr
-                                      ? call.create_generator(context, arguments_)
-                                      : context.session->GetRoutineCaller().CallTableFunction(
-                                            *call.routine, arguments_, GetCallSite(call)));
+      if (call.routine == nullptr) {
+        ASSIGN_OR_RETURN(generator, call.create_generator(evaluator_.GetContext(), arguments_));
+        continue;
+      }
+      RETURN_IF_ERROR(evaluator_.RunRoutineCall([&](RoutineCaller& caller) -> Status {
+        ASSIGN_OR_RETURN(generator,
+                         caller.CallTableFunction(*call.routine, arguments_, GetCallSite(call)));
+        return {};
+      }));
     }
     return {};
   }

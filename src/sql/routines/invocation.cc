@@ -46,7 +46,11 @@ Status Invoke(RoutineHost& host, ObjectId routine_id, const RoutineCall* planned
     ASSIGN_OR_RETURN(const auto compiled,
                      GetCompiledRoutine(host.GetCatalog(), {*routine, parameter_types, owner_id},
                                         caller_role_id));
-    return compiled->Call(host, invocation);
+    const bool can_write = routine->volatility == Volatility::kVolatile;
+    if (can_write) host.RecordSideEffect();  // The caller's plan can have a STABLE definition.
+    Status status = compiled->Call(host, invocation);
+    if (!status.IsOk() && can_write) host.RecordFailedCall();
+    return status;
   };
   if (!routine->is_security_definer && routine->settings.empty()) return call();
   invocation.can_end_transaction = false;

@@ -107,6 +107,9 @@ class RoutineHost : public RoutineCaller {
 
   // Undoes the effects of `action` if it fails.
   virtual Status RunSubtransaction(Action action) = 0;
+  // Call when an error leaves a volatile routine. The transaction cannot commit until a rollback
+  // has undone the call.
+  virtual void RecordFailedCall() = 0;
   // True for an error that ends the session, which no exception handler may catch.
   virtual bool IsFatal(const Status& error) = 0;
   // Ends the transaction and starts another. Requires that no execution is open.

@@ -34,6 +34,7 @@ class SessionRoutineHost final : public RoutineHost {
   Status RunUtility(const std::shared_ptr<const ParseTree>& tree, const ParseNode& node,
                     const SourceQuery& source, RowConsumer consume) override;
   Status RunSubtransaction(Action action) override;
+  void RecordFailedCall() override { context_.GetBlock().RecordFailedCall(); }
   bool IsFatal(const Status& error) override;
   Status RestartTransaction(bool should_commit, bool is_chained) override;
   Status RunWithRoutineSettings(const Routine& routine, Action action) override;

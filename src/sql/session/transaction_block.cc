@@ -92,6 +92,8 @@ Status TransactionBlock::FinishWrites(bool is_prepare) {
   if (catalog_.GetTemporarySchema().id != kNoObjectId) [[unlikely]]
     RETURN_IF_ERROR(is_prepare ? CheckNoTemporaryObjectIsUsed(context_)
                                : FinishTemporaryObjects(context_));
+  if (has_failed_call_) [[unlikely]]
+    return {StatusCode::kInternalError, "the error of a routine was discarded without a rollback"};
   context_.StartTimeout();  // For the waits of the commit, which PostgreSQL does not have.
   if (catalog_.GetChanges().objects.empty()) return MakeOkStatus();
   return catalog_.WriteChanges(context_.MakeStatementOptions());
@@ -118,7 +120,7 @@ void TransactionBlock::Finish(bool is_committed) {
   deferred_checks_.Clear();
   if (notifications_) notifications_->RollbackToSavepoint({});
   state_ = BlockState::kIdle;
-  has_statement_ = has_executed_ = false;
+  has_statement_ = has_executed_ = has_failed_call_ = false;
 }
 
 void TransactionBlock::Abort() {
@@ -141,6 +143,7 @@ Status TransactionBlock::CreateSavepoint(std::string_view name) {
   savepoints_.push_back({std::string(name), savepoint_number_++, position, catalog_.GetChanges(),
                          settings_.GetState(), is_read_only_, deferred_checks_.CreateSavepoint()});
   if (notifications_) savepoints_.back().notifications = notifications_->CreateSavepoint();
+  savepoints_.back().has_failed_call = has_failed_call_;
   return MakeOkStatus();
 }
 
@@ -185,6 +188,7 @@ void TransactionBlock::RestoreLastSavepoint() {
   catalog_.RestoreChanges(savepoint.catalog_changes);
   settings_.RestoreState(savepoint.settings);
   is_read_only_ = savepoint.is_read_only;
+  has_failed_call_ = savepoint.has_failed_call;
   deferred_checks_.RollbackToSavepoint(savepoint.deferred_checks);
   if (notifications_) notifications_->RollbackToSavepoint(savepoint.notifications);
 }

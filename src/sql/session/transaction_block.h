@@ -58,6 +58,8 @@ class TransactionBlock {
 
   // After an error: undoes the work since the last savepoint, or all of it.
   void Abort();
+  // Makes Commit and Prepare fail, unless a rollback to an earlier savepoint precedes them.
+  void RecordFailedCall() { has_failed_call_ = state_ != BlockState::kIdle; }
 
   Status CreateSavepoint(std::string_view name);
   Status ReleaseSavepoint(std::string_view name);
@@ -118,6 +120,7 @@ class TransactionBlock {
     bool is_read_only = false;
     DeferredChecks::Savepoint deferred_checks;
     SessionNotifications::Savepoint notifications;
+    bool has_failed_call = false;
   };
 
   Result<size_t> FindSavepoint(std::string_view name) const;
@@ -137,6 +140,7 @@ class TransactionBlock {
   bool is_read_only_ = false;
   bool has_statement_ = false;
   bool has_executed_ = false;
+  bool has_failed_call_ = false;
   bool is_in_multi_statement_query_ = false;
   uint64_t savepoint_number_ = 1;
   std::vector<NamedSavepoint> savepoints_;
