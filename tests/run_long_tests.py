@@ -91,10 +91,10 @@ class Job:
 
 
 def collect_jobs() -> list[Job]:
-    """A job is one CTest test, one fault test, or any other pytest module, whose tests share servers."""
+    """A job is a CTest test, a fault test, a reproduction, or a pytest module, whose tests share servers."""
     pytest_output = run_command(*PYTEST_COMMAND, "--collect-only", cwd=REPOSITORY_DIRECTORY).stdout
     pytest_names = dict.fromkeys(
-        line if line.startswith("tests/faults/") else line.partition("::")[0]
+        line if line.startswith(("tests/faults/", "tests/bugs/")) else line.partition("::")[0]
         for line in pytest_output.splitlines() if "::" in line)
     ctest_names = re.findall(r"Test +#\d+: (\S+)", run_command(*CTEST_COMMAND, "--show-only").stdout)
     jobs = [Job(name, [*PYTEST_COMMAND, "-rP", name]) for name in pytest_names] + [

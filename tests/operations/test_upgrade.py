@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import os
 from random import Random
 
 import psycopg
@@ -11,12 +10,12 @@ import pytest
 from fuzz.builtin_calls import generate_calls
 from support.benchmark_process import BenchmarkProcess
 from support.commands import run_command, run_tallydb
-from support.paths import BUILD_DIRECTORY, REPOSITORY_DIRECTORY, TALLYDB_EXECUTABLE
+from support.paths import TALLYDB_EXECUTABLE
+from support.releases import get_release_executable
 from support.replica_group import ReplicaGroup, query_value
 from support.repository import commit_event, create_backup, list_events, purge_log_beyond, restore_and_connect
 
 pytestmark = pytest.mark.long
-RELEASE_COMMIT = "fe199cd"
 LARGE_INSERT = "INSERT INTO documents SELECT repeat('x', 1000) FROM generate_series(1, 5000)"
 VERSION_2_OBJECTS = [
     "FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT 1'", "SCHEMA s", "VIEW v AS SELECT 1", "DOMAIN d int",
@@ -35,13 +34,7 @@ VERSION_2_OBJECTS = [
 
 @pytest.fixture(scope="module")
 def old_executable():
-    if path := os.environ.get("TALLYDB_RELEASE_EXECUTABLE"):
-        return path
-    directory = BUILD_DIRECTORY / "release-0.1.0"
-    directory.mkdir(exist_ok=True)
-    run_command("sh", "-c", f'git archive {RELEASE_COMMIT} | tar -x -C "$0" && make -C "$0"', directory,
-                cwd=REPOSITORY_DIRECTORY, timeout_seconds=1800)
-    return directory / "build/tallydb"
+    return get_release_executable("0.1.0")
 
 
 def start_nodes(group, executable):
