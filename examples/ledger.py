@@ -8,10 +8,12 @@ import pathlib
 import time
 import uuid
 from decimal import Decimal
+from fractions import Fraction
 
 import psycopg
 from psycopg.types.json import Jsonb
 
+CENT = Fraction(1, 100)
 RETRY_TIMEOUT_SECONDS = 60
 RETRY_INTERVAL_SECONDS = 0.05
 
@@ -44,12 +46,11 @@ class Ledger:
 
     def post_entry(self, entry_id, amounts_by_account, details=None):
         """Posts the entry exactly once, however often it is repeated."""
-        if sum(amounts_by_account.values()) != 0:
-            raise ValueError(f"amounts_by_account={amounts_by_account} does not sum to zero")
         self._run_transaction(
             lambda connection: insert_entry(connection, entry_id, amounts_by_account, details or {}))
 
     def place_hold(self, hold_id, payer_id, payee_id, amount):
+        check_amount(amount)
         self._run_transaction(lambda connection: connection.execute(
             """WITH hold AS (
                    INSERT INTO ledger_holds (id, payer_id, payee_id, amount) VALUES (%s, %s, %s, %s)
@@ -72,7 +73,9 @@ class Ledger:
             for hold_id, payer_id, payee_id, amount in holds:
                 connection.execute("UPDATE ledger_accounts SET held_amount = held_amount - %s WHERE id = %s",
                                    (amount, payer_id))
-                insert_entry(connection, hold_id, {payer_id: -amount, payee_id: amount}, {"kind": "payout"})
+                # The entry has a new id, because another entry can have that of the hold.
+                insert_entry(connection, uuid.uuid4(), {payer_id: -amount, payee_id: amount},
+                             {"kind": "payout", "hold_id": str(hold_id)})
             return len(holds)
 
         return self._run_transaction(capture)
@@ -115,7 +118,17 @@ class Ledger:
                 time.sleep(RETRY_INTERVAL_SECONDS)
 
 
+def check_amount(amount):
+    """Each posting and each balance would round a fraction of a cent separately."""
+    if not isinstance(amount, (int, Decimal)) or not Decimal(amount).is_finite() or Fraction(amount) % CENT:
+        raise ValueError(f"amount={amount!r} is not an int or Decimal with a whole number of cents")
+
+
 def insert_entry(connection, entry_id, amounts_by_account, details):
+    for amount in amounts_by_account.values():
+        check_amount(amount)
+    if sum(map(Fraction, amounts_by_account.values())) != 0:
+        raise ValueError(f"amounts_by_account={amounts_by_account} does not sum to zero")
     if connection.execute("INSERT INTO ledger_entries (id, details) VALUES (%s, %s) ON CONFLICT DO NOTHING",
                           (entry_id, Jsonb(details))).rowcount == 0:
         return

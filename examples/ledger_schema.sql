@@ -4,7 +4,7 @@ CREATE TABLE ledger_accounts (
     id              bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
     name            text NOT NULL UNIQUE,
     can_be_negative boolean NOT NULL DEFAULT false,
-    balance         numeric(18, 2) NOT NULL DEFAULT 0,
+    balance         numeric(18, 2) NOT NULL DEFAULT 0 CHECK (balance <> 'NaN'),
     held_amount     numeric(18, 2) NOT NULL DEFAULT 0 CHECK (held_amount >= 0),
     CONSTRAINT has_funds CHECK (can_be_negative OR balance >= held_amount)
 );
@@ -28,8 +28,9 @@ CREATE TABLE ledger_holds (
     id          uuid PRIMARY KEY,
     payer_id    bigint NOT NULL REFERENCES ledger_accounts,
     payee_id    bigint NOT NULL REFERENCES ledger_accounts,
-    amount      numeric(18, 2) NOT NULL CHECK (amount > 0),
+    amount      numeric(18, 2) NOT NULL CHECK (amount > 0 AND amount <> 'NaN'),
     is_captured boolean NOT NULL DEFAULT false,
-    created_at  timestamptz NOT NULL DEFAULT now()
+    created_at  timestamptz NOT NULL DEFAULT now(),
+    CHECK (payer_id <> payee_id)
 );
 CREATE INDEX ON ledger_holds (created_at) WHERE NOT is_captured;

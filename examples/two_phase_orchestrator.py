@@ -5,7 +5,8 @@ Usage: two_phase_orchestrator.py STATE_FILE WALLET_CONNINFO MERCHANT_CONNINFO < 
 
 Each input line is "PAYMENT_ID WALLET_ID MERCHANT_ID AMOUNT". The answer is "PAYMENT_ID committed" or
 "PAYMENT_ID aborted". A caller that has lost an answer submits the same line again; a payment is applied at
-most once. Both groups need these tables:
+most once, also if another orchestrator receives it. An aborted payment can commit when it is submitted again.
+Both groups need these tables:
 
     CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint NOT NULL CHECK (balance >= 0));
     CREATE TABLE payments (id bigint PRIMARY KEY, account_id bigint NOT NULL, amount bigint NOT NULL);
@@ -61,17 +62,32 @@ class Participant:
     def send_decision(self, gid, is_commit):
         """Repeating a decision is safe, because it is idempotent."""
         statement = sql.SQL("COMMIT PREPARED {}" if is_commit else "ROLLBACK PREPARED {}")
-        self._execute_until_acknowledged(statement.format(gid))
+        try:
+            self._execute_until_acknowledged(statement.format(gid))
+        except psycopg.errors.UndefinedObject:
+            # The outcome of an earlier COMMIT PREPARED can have expired. The payment's row shows it.
+            query = "SELECT FROM payments WHERE id = %s"
+            if self._execute_until_acknowledged(query, (gid.partition(":")[2] or None,)).rowcount == 0:
+                raise
 
     def has_payment(self, payment_id, account_id, amount):
+        """Waits for the decision of an attempt that another orchestrator has prepared."""
+        key_probe = sql.SQL("BEGIN; INSERT INTO payments VALUES ({}, 0, 0) ON CONFLICT DO NOTHING; ROLLBACK")
+        self._execute_until_acknowledged(key_probe.format(payment_id))
         query = "SELECT FROM payments WHERE id = %s AND account_id = %s AND amount = %s"
         return self._execute_until_acknowledged(query, (payment_id, account_id, amount)).rowcount == 1
 
     def _execute_until_acknowledged(self, statement, parameters=None):
+        last_message = None
         while True:
             try:
                 return self._get_connection().execute(statement, parameters)
-            except psycopg.OperationalError:
+            except psycopg.errors.ObjectNotInPrerequisiteState:
+                raise  # The gid has the opposite outcome, which is permanent.
+            except psycopg.OperationalError as error:
+                if str(error) != last_message:
+                    last_message = str(error)
+                    print(f"retrying after: {error}", file=sys.stderr)
                 self._disconnect()
                 time.sleep(RETRY_DELAY_SECONDS)
 
@@ -99,7 +115,7 @@ class Orchestrator:
 
     def run_payment(self, payment_id, wallet_id, merchant_id, amount):
         """Returns whether the payment was committed, now or by an earlier call."""
-        gid = f"payment-{uuid.uuid4()}"
+        gid = f"payment-{uuid.uuid4()}:{payment_id}"
         # The decision is "roll back" until both groups have prepared.
         self._state.execute("INSERT INTO decisions VALUES (?, false)", (gid,))
         is_commit = self._wallets.prepare_payment(
@@ -108,7 +124,6 @@ class Orchestrator:
         if is_commit:
             self._state.execute("UPDATE decisions SET is_commit = true WHERE gid = ?", (gid,))
         self.finish_transactions()
-        # Every attempt has been decided in both groups, so an absent row is final.
         return is_commit or (
             self._wallets.has_payment(payment_id, wallet_id, -amount)
             and self._merchants.has_payment(payment_id, merchant_id, amount)
@@ -117,8 +132,12 @@ class Orchestrator:
     def finish_transactions(self):
         # ROLLBACK PREPARED of an unknown gid succeeds, and makes a delayed PREPARE of that gid fail.
         for gid, is_commit in self._state.execute("SELECT gid, is_commit FROM decisions").fetchall():
-            self._wallets.send_decision(gid, is_commit)
-            self._merchants.send_decision(gid, is_commit)
+            try:
+                self._wallets.send_decision(gid, is_commit)
+                self._merchants.send_decision(gid, is_commit)
+            except psycopg.Error as error:
+                sys.exit(f"cannot apply is_commit={is_commit} to gid {gid}: {error}\n"
+                         "Settle it in both groups, then delete its row from the state file.")
             self._state.execute("DELETE FROM decisions WHERE gid = ?", (gid,))
 
 
@@ -132,6 +151,8 @@ def main():
             payment_id, wallet_id, merchant_id, amount = map(int, line.split())
         except ValueError:
             sys.exit(f"expected four integers, received {line!r}")
+        if max(map(abs, (payment_id, wallet_id, merchant_id, amount))) >= 2**63:
+            sys.exit(f"a number exceeds the range of bigint, received {line!r}")
         if amount <= 0:
             sys.exit(f"amount must be positive, received {line!r}")
         is_commit = orchestrator.run_payment(payment_id, wallet_id, merchant_id, amount)

@@ -36,7 +36,7 @@ CREATE TABLE ledger_accounts (
 CREATE TABLE ledger_transfers (
     id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
     idempotency_key uuid NOT NULL UNIQUE,
-    amount numeric(20, 2) NOT NULL CHECK (amount > 0),
+    amount numeric NOT NULL CHECK (amount > 0 AND amount <> 'NaN' AND amount = round(amount, 2)),
     created_at timestamptz NOT NULL DEFAULT now()
 );
 CREATE TABLE ledger_postings (

@@ -8,6 +8,8 @@ import threading
 import uuid
 from decimal import Decimal
 
+import pytest
+
 from support.commands import run_command
 from support.waiting import wait_until
 
@@ -70,3 +72,20 @@ def test_each_payment_is_posted_once_through_a_failover(module_group, fail_over)
     assert [balances[f"wallet{index}"] for index in range(5)] == list(expected_balances.values())
     assert ledger.list_inconsistencies() == []
     ledger.close()
+
+
+def test_invalid_amounts_and_reused_ids_move_no_money(start_group):
+    options = start_group(node_count=1).get_connection_options()
+    with contextlib.closing(runpy.run_path(str(EXAMPLE_PATH))["Ledger"](**options)) as ledger:
+        ledger.create_schema()
+        bank, shop = ledger.open_account("bank", can_be_negative=True), ledger.open_account("shop")
+        for amount in (Decimal("NaN"), Decimal("Infinity"), Decimal("0.015"), 0.125, float("nan")):
+            with pytest.raises(ValueError):
+                ledger.place_hold(uuid.uuid4(), bank, shop, amount)
+            with pytest.raises(ValueError):
+                ledger.post_entry(uuid.uuid4(), {bank: -amount, shop: amount})
+        order_id = uuid.uuid4()
+        ledger.post_entry(order_id, {bank: -1, shop: 1})
+        ledger.place_hold(order_id, bank, shop, Decimal("2.500"))
+        assert ledger.capture_holds() == 1
+        assert ledger.get_balances() == {"bank": Decimal("-3.50"), "shop": Decimal("3.50")}

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "sql/analyzer/properties.h"
+#include "sql/types/numeric.h"
 #include "sql/types/row_codec.h"
 
 namespace tallydb::sql {
@@ -88,12 +89,23 @@ std::optional<ColumnBound> MatchBound(const Expression& condition, SlotIndex slo
   return std::nullopt;
 }
 
+// Matches `slot <> 'NaN'`. Only finite numbers are reserved, so no reservation can fail it.
+bool IsNanExclusion(const Expression& condition, SlotIndex slot) {
+  if (condition.kind != ExpressionKind::kCompare || condition.comparison != Comparison::kNotEqual)
+    return false;
+  const Expression& operand = *StripWideningCasts(condition.arguments[1]);
+  return StripWideningCasts(condition.arguments[0])->IsSlot(slot) && operand.IsConstant() &&
+         operand.type.id == TypeId::kNumeric && !operand.constant.IsNull() &&
+         GetNumericKind(operand.constant) == NumericKind::kNaN;
+}
+
 // Adds the bounds that `conditions` give `column`. Returns false if one reads it in another way.
 bool CollectBounds(const ExpressionList& conditions, SlotRange row, bool is_constraint,
                    IncrementedColumn& column) {
   const SlotIndex slot = row.begin + column.column_index;
   for (Expression* condition : conditions) {
     if (!ReadsSlotIn(*condition, {slot, slot + 1})) continue;
+    if (is_constraint && IsNanExclusion(*condition, slot)) continue;
     const std::optional<ColumnBound> bound = MatchBound(*condition, slot, row);
     if (!bound) return false;
     column.bounds.emplace_back(*bound).is_constraint = is_constraint;
