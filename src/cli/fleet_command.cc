@@ -161,6 +161,19 @@ void PrintFleetOutput(const FleetOptions& options, const nlohmann::json& json,
   }
 }
 
+// Clients have the address of such a node, and can commit to the wrong group there.
+Status RejectNodesOfOtherGroups(const GroupReports& group) {
+  for (size_t index = 0; index < group.reports.size(); ++index) {
+    const Result<NodeReport>& report = group.reports[index];
+    if (!report.IsOk() &&
+        report.GetStatus().GetCode() == StatusCode::kInvalidAuthorizationSpecification) {
+      return MakeError(StatusCode::kObjectNotInPrerequisiteState, "node {}: {}", group.names[index],
+                       report.GetStatus().GetMessage());
+    }
+  }
+  return MakeOkStatus();
+}
+
 Status PrintFleetStatus(const FleetOptions& options) {
   RaiseDescriptorLimit();
   ASSIGN_OR_RETURN(const Topology topology, LoadTopology(options));
@@ -178,8 +191,10 @@ Status PrintFleetStatus(const FleetOptions& options) {
     rows.push_back(SummarizeGroup(group, reports[index].reports));
   }
   PrintFleetOutput(options, groups, rows);
-  return RunForEachGroup(topology,
-                         [&](size_t index) { return RequirePrimary(reports[index].reports); });
+  return RunForEachGroup(topology, [&](size_t index) {
+    RETURN_IF_ERROR(RejectNodesOfOtherGroups(reports[index]));
+    return RequirePrimary(reports[index].reports);
+  });
 }
 
 Status CreateRestorePoint(const FleetOptions& options) {
@@ -204,7 +219,8 @@ std::string GetDecisionName(std::optional<Decision> decision, const char* undeci
 
 Status ReconcilePayments(const FleetOptions& options) {
   static constexpr const char* kStateNames[] = {
-      "undecided", "partly committed", "partly rolled back", "opposite decisions", "too old"};
+      "undecided", "partly committed",          "partly rolled back",        "opposite decisions",
+      "too old",   "committed by another role", "committed with another gid"};
   ASSIGN_OR_RETURN(const Topology topology, LoadTopology(options));
   ReconciliationOptions reconciliation = options.reconciliation;
   reconciliation.matches_xa_ids = options.matching_rule == "xa";
@@ -236,12 +252,17 @@ Status ReconcilePayments(const FleetOptions& options) {
     return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                      "{} payments have opposite decisions", opposite_count);
   }
-  const auto open_count = std::ranges::count_if(
-      payments, [](const PaymentReport& payment) { return !payment.applied_decision; });
-  if (open_count == 0 || !reconciliation.rolls_back_branches) return MakeOkStatus();
+  const auto open_count = std::ranges::count_if(payments, [&](const PaymentReport& payment) {
+    const bool is_ambiguous = payment.state >= PaymentState::kCommittedByOtherRole;
+    return !payment.applied_decision && (reconciliation.rolls_back_branches ||
+                                         (reconciliation.commits_branches && is_ambiguous));
+  });
+  if (open_count == 0) return MakeOkStatus();
   return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                    "{} payments stay prepared, so a total over the groups can be wrong", open_count)
-      .WithHint("Repeat the command with another --match or a higher --maximum-age-seconds.");
+      .WithHint(
+          "fleet.md says for each state whether --match, --coordinator-role or "
+          "--maximum-age-seconds can decide it.");
 }
 
 FleetOptions& BindFleetCommand(CLI::App& command, Status (*run)(const FleetOptions&)) {
@@ -280,7 +301,7 @@ void RegisterFleetCommand(CLI::App& app) {
   AddMachineOptions(reload, BindFleetCommand(reload, ReloadFleet));
 
   CLI::App& status = *fleet.add_subcommand("status", "Print the state of every group");
-  status.footer("The exit code is 1 if a group has no primary.");
+  status.footer("The exit code is 1 if a group has no primary, or lists a node of another group.");
   AddJsonFlag(status, BindFleetCommand(status, PrintFleetStatus).prints_json);
 
   CLI::App& point = *fleet.add_subcommand(
@@ -315,6 +336,8 @@ void RegisterFleetCommand(CLI::App& app) {
                   "A payment with an older prepare is only reported; default: the shortest outcome "
                   "retention")
       ->check(CLI::Range(0, 1'000'000'000));
+  reconcile.add_option("--coordinator-role", options.reconciliation.coordinator_roles,
+                       "Every role that coordinators use; outcomes of other roles are ignored");
   AddTimeoutOption(reconcile, options.timeout_seconds);
   AddJsonFlag(reconcile, options.prints_json);
 }

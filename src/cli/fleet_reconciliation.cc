@@ -1,9 +1,12 @@
 #include "cli/fleet_reconciliation.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/str_replace.h>
 
 #include <algorithm>
+#include <charconv>
 #include <map>
+#include <set>
 
 #include "cli/client_environment.h"
 #include "cli/fleet_groups.h"
@@ -11,6 +14,7 @@
 #include "server/change_stream/snapshot_service.h"
 #include "server/node_directory.h"
 #include "transaction/engine_reads.h"
+#include "transaction/two_phase/outcome_expiry.h"
 #include "transaction/two_phase/two_phase_rows.h"
 
 namespace tallydb::cli {
@@ -19,13 +23,29 @@ namespace {
 using Snapshots = std::vector<std::unique_ptr<EngineSnapshot>>;
 using Payments = std::map<std::string, std::vector<PaymentBranch>>;  // By payment id.
 
-// Returns the size of "FORMAT_GLOBALID_", where FORMAT is an integer, or 0 if `gid` is no XA id.
+// pgJDBC encodes each part of an XA id as Base64 with padding.
+bool IsCanonicalBase64(std::string_view text) {
+  std::string bytes;
+  return absl::Base64Unescape({text.data(), text.size()}, &bytes) &&
+         absl::Base64Escape(bytes) == text;
+}
+
+// Returns the size of "FORMAT_GLOBALID_", or 0 if `gid` does not start as an XA id.
 size_t GetXaPrefixSize(std::string_view gid) {
-  const size_t format_size = gid.find_first_not_of("-0123456789");
-  if (format_size == 0 || format_size == std::string_view::npos || gid[format_size] != '_')
+  int32_t format = 0;
+  std::from_chars(gid.data(), gid.data() + gid.size(), format);
+  const std::string format_prefix = fmt::format("{}_", format);
+  if (!gid.starts_with(format_prefix)) return 0;
+  gid.remove_prefix(format_prefix.size());
+  const size_t global_id_size = gid.find('_');
+  if (global_id_size == std::string_view::npos || !IsCanonicalBase64(gid.substr(0, global_id_size)))
     return 0;
-  const size_t separator_offset = gid.find('_', format_size + 1);
-  return separator_offset == std::string_view::npos ? 0 : separator_offset + 1;
+  return format_prefix.size() + global_id_size + 1;
+}
+
+bool HasXaId(const PaymentBranch& branch) {
+  const size_t prefix_size = GetXaPrefixSize(branch.gid);
+  return prefix_size > 0 && IsCanonicalBase64(std::string_view(branch.gid).substr(prefix_size));
 }
 
 // The id is a prefix of `gid`, and ascends with it.
@@ -34,15 +54,26 @@ std::string GetPaymentId(const std::string& gid, const ReconciliationOptions& op
   return prefix_size == 0 ? gid : gid.substr(0, prefix_size);
 }
 
-// A role's rollback of a gid that it did not prepare says nothing about another role's branch.
-void EraseForeignRollbacks(std::vector<PaymentBranch>& branches) {
-  if (std::ranges::none_of(branches, &PaymentBranch::is_role_rollback)) return;
-  std::erase_if(branches, [all_branches = branches](const PaymentBranch& branch) {
-    return branch.is_role_rollback &&
-           std::ranges::any_of(all_branches, [&](const PaymentBranch& other) {
-             return !other.is_role_rollback && other.group_index == branch.group_index &&
-                    other.gid == branch.gid;
-           });
+bool HasTrustedOwner(const PaymentBranch& branch, const ReconciliationOptions& options) {
+  return branch.owner.empty() || branch.owner == kAdministratorName ||
+         std::ranges::count(options.coordinator_roles, branch.owner) > 0;
+}
+
+// Every role can read a gid, and store an outcome for it in a group that has no branch of it.
+// Removes the outcomes that are certainly not the coordinator's.
+void EraseForeignOutcomes(std::vector<PaymentBranch>& branches,
+                          const ReconciliationOptions& options) {
+  std::set<std::string> preparing_roles;
+  bool has_trusted_branch = false;
+  for (const PaymentBranch& branch : branches) {
+    if (branch.is_role_rollback) continue;
+    preparing_roles.insert(branch.owner);
+    has_trusted_branch |= HasTrustedOwner(branch, options);
+  }
+  std::erase_if(branches, [&](const PaymentBranch& branch) {
+    if (!branch.decision || HasTrustedOwner(branch, options)) return false;
+    return !preparing_roles.contains(branch.owner) ||
+           (has_trusted_branch && !options.coordinator_roles.empty());
   });
 }
 
@@ -50,16 +81,54 @@ bool HasDecision(const std::vector<PaymentBranch>& branches, std::optional<Decis
   return std::ranges::count(branches, decision, &PaymentBranch::decision) > 0;
 }
 
-PaymentState ClassifyPayment(const std::vector<PaymentBranch>& branches, Duration maximum_age) {
-  const bool has_commit = HasDecision(branches, Decision::kCommit);
-  const bool has_rollback = HasDecision(branches, Decision::kRollback);
-  if (has_commit && has_rollback) return PaymentState::kOppositeDecisions;
+bool HasOppositeDecisions(const std::vector<PaymentBranch>& branches) {
+  return HasDecision(branches, Decision::kCommit) && HasDecision(branches, Decision::kRollback);
+}
+
+// Each XA branch has its own qualifier, so these are plain gids that only have the form of XA ids.
+bool HasRepeatedAndDistinctGids(const std::vector<PaymentBranch>& branches) {
+  std::set<std::string_view> gids;
+  bool has_repeated_gid = false;
   for (const PaymentBranch& branch : branches) {
-    if (!branch.decision && GetSystemWallTime() - branch.time > maximum_age)
-      return PaymentState::kTooOld;
+    if (branch.decision != Decision::kRollback) has_repeated_gid |= !gids.insert(branch.gid).second;
   }
-  if (has_commit) return PaymentState::kPartlyCommitted;
-  return has_rollback ? PaymentState::kPartlyRolledBack : PaymentState::kUndecided;
+  return has_repeated_gid && gids.size() > 1;
+}
+
+// An outcome of a payment with a prepare before `expiry_bound` can have expired.
+PaymentState ClassifyPayment(const std::vector<PaymentBranch>& branches, WallTime expiry_bound,
+                             const ReconciliationOptions& options) {
+  if (HasOppositeDecisions(branches)) return PaymentState::kOppositeDecisions;
+  for (const PaymentBranch& branch : branches) {
+    if (!branch.decision && branch.time < expiry_bound) return PaymentState::kTooOld;
+  }
+  if (HasDecision(branches, Decision::kRollback)) return PaymentState::kPartlyRolledBack;
+  if (!HasDecision(branches, Decision::kCommit)) return PaymentState::kUndecided;
+  for (const PaymentBranch& branch : branches) {
+    const auto proves_commit = [&](const PaymentBranch& other) {
+      return other.decision && (other.owner == branch.owner || HasTrustedOwner(other, options));
+    };
+    if (!branch.decision && std::ranges::none_of(branches, proves_commit))
+      return PaymentState::kCommittedByOtherRole;
+  }
+  return HasRepeatedAndDistinctGids(branches) ? PaymentState::kCommittedWithOtherGid
+                                              : PaymentState::kPartlyCommitted;
+}
+
+// Returns whether `gid`, if it is an XA id, belongs to a payment with a committed branch.
+Result<bool> HasCommittedXaBranch(const Snapshots& snapshots, std::string_view gid) {
+  const KeyRange range =
+      MakePrefixRange(MakeKey(kOutcomeKeyspace, gid.substr(0, GetXaPrefixSize(gid))));
+  for (const auto& snapshot : snapshots) {
+    const auto cursor = snapshot->OpenCursor(range, ScanDirection::kForward);
+    while (true) {
+      ASSIGN_OR_RETURN(const bool has_row, AdvanceEngineCursor(*cursor));
+      if (!has_row) break;
+      ASSIGN_OR_RETURN(const auto outcome, DecodeOutcomeRow(cursor->GetKey(), cursor->GetValue()));
+      if (outcome.decision == Decision::kCommit) return true;
+    }
+  }
+  return false;
 }
 
 // The snapshot has every commit that was acknowledged before the call.
@@ -85,10 +154,11 @@ Status VisitDecidedBranches(
     if (!has_row) return MakeOkStatus();
     ASSIGN_OR_RETURN(const OutcomeInfo outcome,
                      DecodeOutcomeRow(cursors[index]->GetKey(), cursors[index]->GetValue()));
-    next_branches.emplace(GetPaymentId(outcome.gid, options),
-                          PaymentBranch{index, outcome.gid, outcome.decision, outcome.decided_at,
-                                        cursors[index]->GetKey().size() >
-                                            kKeyspacePrefixSizeBytes + outcome.gid.size()});
+    next_branches.emplace(
+        GetPaymentId(outcome.gid, options),
+        PaymentBranch{
+            index, outcome.gid, outcome.decision, outcome.decided_at, outcome.owner,
+            cursors[index]->GetKey().size() > kKeyspacePrefixSizeBytes + outcome.gid.size()});
     return MakeOkStatus();
   };
   for (const auto& snapshot : snapshots) {
@@ -102,7 +172,6 @@ Status VisitDecidedBranches(
       branches.push_back(std::move(next_branches.extract(next_branches.begin()).mapped()));
       RETURN_IF_ERROR(advance(branches.back().group_index));
     }
-    EraseForeignRollbacks(branches);
     visit(id, branches);
   }
   return MakeOkStatus();
@@ -112,18 +181,17 @@ Result<Payments> FindUnsettledPayments(const Snapshots& snapshots,
                                        const ReconciliationOptions& options) {
   Payments payments;
   for (size_t index = 0; index < snapshots.size(); ++index) {
-    RETURN_IF_ERROR(
-        VisitKeyspace(*snapshots[index], kPreparedKeyspace,
-                      [&](std::string_view, std::string_view value) -> Status {
-                        ASSIGN_OR_RETURN(const PrepareRecord record, DecodePrepareRecord(value));
-                        payments[GetPaymentId(record.info.gid, options)].push_back(
-                            {index, record.info.gid, std::nullopt, record.info.prepared_at});
-                        return MakeOkStatus();
-                      }));
+    RETURN_IF_ERROR(VisitKeyspace(
+        *snapshots[index], kPreparedKeyspace,
+        [&](std::string_view, std::string_view value) -> Status {
+          ASSIGN_OR_RETURN(const PrepareRecord record, DecodePrepareRecord(value));
+          payments[GetPaymentId(record.info.gid, options)].push_back(
+              {index, record.info.gid, std::nullopt, record.info.prepared_at, record.info.owner});
+          return MakeOkStatus();
+        }));
   }
   const auto add_branches = [&](const std::string& id, const std::vector<PaymentBranch>& branches) {
-    if (payments.contains(id) ||
-        ClassifyPayment(branches, Duration::max()) == PaymentState::kOppositeDecisions) {
+    if (payments.contains(id) || HasOppositeDecisions(branches)) {
       std::ranges::copy(branches, std::back_inserter(payments[id]));
     }
   };
@@ -184,21 +252,34 @@ Result<std::vector<PaymentReport>> ReconcileFleet(const Topology& topology,
     return MakeOkStatus();
   }));
   ASSIGN_OR_RETURN(Payments payments, FindUnsettledPayments(snapshots, options));
-  snapshots.clear();
   Duration retention = Duration::max();
   for (const auto& primary : primaries) {
     retention = std::min<Duration>(retention,
                                    std::chrono::seconds(primary->report.outcome_retention_seconds));
   }
+  // Release 0.2.0 stored no bound when it deleted outcomes, so the age is a limit too.
+  WallTime expiry_bound = GetSystemWallTime() - std::chrono::floor<WallTime::duration>(
+                                                    options.maximum_age.value_or(retention));
+  for (const auto& snapshot : snapshots) {
+    ASSIGN_OR_RETURN(const std::optional<WallTime> bound, ReadOutcomeExpiryBound(*snapshot));
+    if (bound) expiry_bound = std::max(expiry_bound, *bound);
+  }
   std::vector<PaymentReport> reports;
   for (auto& [id, branches] : payments) {
-    EraseForeignRollbacks(branches);
-    const PaymentState state = ClassifyPayment(branches, options.maximum_age.value_or(retention));
+    EraseForeignOutcomes(branches, options);
+    if (!HasDecision(branches, std::nullopt) && !HasOppositeDecisions(branches)) continue;
+    PaymentState state = ClassifyPayment(branches, expiry_bound, options);
+    const bool has_xa_ids = std::ranges::all_of(branches, HasXaId);
+    if (!options.matches_xa_ids && has_xa_ids && !HasDecision(branches, Decision::kCommit)) {
+      ASSIGN_OR_RETURN(const bool has_commit, HasCommittedXaBranch(snapshots, id));
+      if (has_commit) state = PaymentState::kCommittedWithOtherGid;
+    }
     // The other branches of a gid in another format are unknown.
-    const bool is_matched = !options.matches_xa_ids || GetXaPrefixSize(id) > 0;
+    const bool is_matched = !options.matches_xa_ids || has_xa_ids;
     reports.push_back(
         {std::move(branches), state, is_matched ? ChooseDecision(state, options) : std::nullopt});
   }
+  snapshots.clear();
   RETURN_IF_ERROR(RunForEachGroup(topology, [&](size_t index) {
     return ApplyDecisions(topology.groups[index], index, primaries[index]->report.sql_address,
                           reports);

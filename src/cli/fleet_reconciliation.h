@@ -19,6 +19,8 @@ struct ReconciliationOptions {
   // An outcome of a payment with an older prepare can have expired, so it is only reported. The
   // default is the shortest outcome retention.
   std::optional<Duration> maximum_age;
+  // If not empty, every role with which a coordinator prepares a branch.
+  std::vector<std::string> coordinator_roles;
   Duration timeout{};
 };
 
@@ -27,6 +29,7 @@ struct PaymentBranch {
   std::string gid;
   std::optional<Decision> decision;  // Empty while it is prepared.
   WallTime time;                     // Of the decision, or else of the prepare.
+  std::string owner;                 // Empty if the outcome belongs to every role.
   bool is_role_rollback = false;     // Of an unknown gid; it binds only the role that sent it.
 };
 
@@ -35,7 +38,10 @@ enum class PaymentState : uint8_t {
   kPartlyCommitted,
   kPartlyRolledBack,
   kOppositeDecisions,
-  kTooOld
+  kTooOld,
+  // A committed branch may or may not belong to the payment.
+  kCommittedByOtherRole,
+  kCommittedWithOtherGid
 };
 
 struct PaymentReport {

@@ -47,6 +47,20 @@ Status WriteGroupSettings(const GroupSpec& group, const NodeSpec& node) {
                             {std::string(kConfigFileName)});
 }
 
+// The nodes from before a restore would elect a second primary at the same addresses.
+Status CheckNodeCredentials(const GroupSpec& group, const NodeSpec& node,
+                            const GroupCredentials& expected_credentials) {
+  const std::string path = JoinPath(node.data_directory, kCredentialsFileName);
+  ASSIGN_OR_RETURN(const auto credentials, LoadGroupCredentials(path));
+  if (credentials.pem_text == expected_credentials.pem_text) return MakeOkStatus();
+  return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                   R"({} belongs to another replica group: "{}" differs from "{}")", node.name,
+                   path, group.credentials_path)
+      .WithHint(
+          "Stop an outdated node and move its directory aside, or copy the credentials of a "
+          "restored one over the second file.");
+}
+
 Result<pid_t> SpawnServer(const NodeSpec& node) {
   posix_spawn_file_actions_t actions;
   posix_spawnattr_t attributes;
@@ -163,9 +177,10 @@ Result<std::vector<StartedNode>> StartLocalNodes(const GroupSpec& group, bool pr
   std::vector<StartedNode> started_nodes;
   for (const NodeSpec& node : group.nodes) {
     if (!node.IsLocal()) continue;
+    ASSIGN_OR_RETURN(const bool exists, HasNodeConfig(node.data_directory));
+    if (exists) RETURN_IF_ERROR(CheckNodeCredentials(group, node, credentials));
     ASSIGN_OR_RETURN(const PidFile pid_file, PidFile::OpenForObservation(node.data_directory));
     if (pid_file.FindOwner()) continue;
-    ASSIGN_OR_RETURN(const bool exists, HasNodeConfig(node.data_directory));
     if (exists) {
       RETURN_IF_ERROR(WriteGroupSettings(group, node));
     } else {

@@ -1,5 +1,6 @@
 """Restore points and the reconciliation of payments between two groups."""
 
+import base64
 import contextlib
 import itertools
 import json
@@ -119,6 +120,10 @@ class Fleet:
         return result.returncode, {
             min(branch["gid"] for branch in payment["branches"]): (payment["state"], payment["action"])
             for payment in json.loads(result.stdout)}
+
+
+def make_xa_gid(global_id, qualifier):
+    return "_".join(["7", *(base64.b64encode(part.encode()).decode() for part in (global_id, qualifier))])
 
 
 def make_prepare(gid, amount=0):
@@ -255,7 +260,7 @@ def test_decision_during_an_expired_hold_invalidates_the_point(tmp_path):
 @pytest.mark.parametrize("matching_rule", ["gid", "xa"])
 def test_reconciliation_reports_and_commits_but_does_not_roll_back(tmp_path, matching_rule):
     def make_gid(payment, name="merchants"):
-        return f"7_{payment}_{name}" if matching_rule == "xa" else payment
+        return make_xa_gid(payment, name) if matching_rule == "xa" else payment
 
     with Fleet(tmp_path / "live", ["a"]) as fleet:
         fleet.create()
@@ -299,3 +304,69 @@ def test_rollback_of_another_role_is_no_opposite_decision(tmp_path):
         fleet.execute("wallets", "COMMIT PREPARED 'p'")
         assert fleet.reconcile("--match", "gid", "--commit") == (0, {"p": ("partly committed", "committed")})
         assert fleet.reconcile("--match", "gid") == (0, {})
+
+
+def test_commit_of_another_role_counts_only_if_it_is_a_coordinator_role(tmp_path):
+    with Fleet(tmp_path / "live", ["a"]) as fleet:
+        fleet.create()
+        for name, role, gid, is_committed in [("wallets", "debits", "p", True),
+                                              ("wallets", "other", "q", True),
+                                              ("merchants", "credits", "p", False),
+                                              ("merchants", "refunds", "q", False)]:
+            with fleet.connect(name) as connection:
+                connection.execute(f"CREATE ROLE {role}")
+                connection.execute(f"SET ROLE {role}")
+                connection.execute(f"BEGIN; PREPARE TRANSACTION '{gid}'")
+                if is_committed:
+                    connection.execute(f"COMMIT PREPARED '{gid}'")
+        for action in ("--commit", "--after-restore"):
+            assert fleet.reconcile("--match", "gid", action) == (
+                1, dict.fromkeys("pq", ("committed by another role", "none")))
+        role_arguments = ["--coordinator-role", "debits", "credits", "refunds"]
+        assert fleet.reconcile("--match", "gid", "--after-restore", *role_arguments) == (
+            0, {"p": ("partly committed", "committed"), "q": ("undecided", "rolled back")})
+
+
+def test_each_rule_leaves_the_payments_of_the_other_rule_prepared(tmp_path):
+    with Fleet(tmp_path / "live", ["a"]) as fleet:
+        fleet.create()
+        for name in GROUP_NAMES:
+            fleet.execute(name, make_prepare("2027_0115_0001"))
+            fleet.execute(name, "COMMIT PREPARED '2027_0115_0001'")
+        fleet.execute("wallets", make_prepare("2027_0115_0002"))
+        refusal = ("committed with another gid", "none")
+        assert fleet.reconcile("--match", "xa", "--commit") == (1, {"2027_0115_0001": refusal})
+        fleet.execute("wallets", "ROLLBACK PREPARED '2027_0115_0002'")
+
+        gids = {name: make_xa_gid("payment", name) for name in GROUP_NAMES}
+        for name, gid in gids.items():
+            fleet.execute(name, make_prepare(gid))
+        fleet.execute("wallets", f"COMMIT PREPARED '{gids['wallets']}'")
+        assert fleet.reconcile("--match", "gid", "--after-restore") == (1, {gids["merchants"]: refusal})
+
+
+def test_maximum_age_does_not_override_a_deleted_outcome(tmp_path):
+    with Fleet(tmp_path / "live", ["a"], outcome_retention_seconds=1) as fleet:
+        fleet.create()
+        for name in GROUP_NAMES:
+            fleet.execute(name, make_prepare("p"))
+        fleet.execute("wallets", "COMMIT PREPARED 'p'")
+        with fleet.connect("wallets") as connection:
+            wait_until(lambda: query_value(connection, "SELECT count(*) FROM tallydb_gid_outcomes") == 0,
+                       "the outcome expires")
+        fleet.execute("merchants", make_prepare("q"))
+        assert fleet.reconcile("--match", "gid", "--after-restore", "--maximum-age-seconds", 10**6) == (
+            1, {"p": ("too old", "none"), "q": ("undecided", "rolled back")})
+
+
+def test_fleet_commands_refuse_a_node_of_another_group(tmp_path):
+    with Fleet(tmp_path / "live", ["a"]) as fleet:
+        fleet.create()
+        (fleet.directory / "secrets/wallets.pem").unlink()
+        fleet.run("init")
+        assert "another replica group" in fleet.run("status", check=False).stderr
+        fleet.stop()
+        result = fleet.run("start", "--machine", "a", "--timeout", 5, check=False)
+        assert result.returncode == 1 and "wallets.pem" in result.stderr
+        with pytest.raises(psycopg.OperationalError, match="Connection refused"):
+            fleet.connect("wallets")

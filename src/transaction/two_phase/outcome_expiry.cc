@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <tuple>
 
 #include "base/format_version.h"
 #include "transaction/engine_reads.h"
@@ -19,11 +20,30 @@ constexpr Duration kSweepBatchInterval = std::chrono::milliseconds(50);
 // Every commit can store one of these.
 constexpr Duration kCommitOutcomeBatchInterval = std::chrono::milliseconds(5);
 
+constexpr Duration kMaximumClockMargin = std::chrono::hours(1);
+
 // In the order of a sweep.
 constexpr std::array kExpiringKeyspaces = {kTransactionRangeKeyspace, kCommitOutcomeKeyspace,
                                            kOutcomeKeyspace};
 
 std::string MakeUptimeKey() { return MakeKey(kGroupStateKeyspace, "uptime"); }
+
+// The row has the format of an outcome: the newest deleted one, with the margin added to its time.
+std::string MakeExpiryBoundKey() { return MakeKey(kGroupStateKeyspace, "outcome_expiry_bound"); }
+
+Result<std::optional<OutcomeInfo>> ReadExpiryBoundRow(const EngineSnapshot& snapshot) {
+  std::string value;
+  ASSIGN_OR_RETURN(const bool is_stored, ReadEngineRow(snapshot, MakeExpiryBoundKey(), value));
+  if (!is_stored) return std::optional<OutcomeInfo>();
+  ASSIGN_OR_RETURN(OutcomeInfo bound, DecodeOutcomeRow(MakeExpiryBoundKey(), value));
+  return std::optional(std::move(bound));
+}
+
+// The uptime comes first, so that one step of a wall clock does not stay in the bound.
+bool IsNewerOutcome(const OutcomeInfo& outcome, const std::optional<OutcomeInfo>& other) {
+  return !other ||
+         std::tie(outcome.uptime, outcome.decided_at) > std::tie(other->uptime, other->decided_at);
+}
 
 // A group without outcomes logs nothing.
 Status StoreUptime(PrimaryState& primary, GroupUptime uptime) {
@@ -43,6 +63,11 @@ Status StoreUptime(PrimaryState& primary, GroupUptime uptime) {
 }
 
 }  // namespace
+
+Result<std::optional<WallTime>> ReadOutcomeExpiryBound(const EngineSnapshot& snapshot) {
+  ASSIGN_OR_RETURN(const std::optional<OutcomeInfo> bound, ReadExpiryBoundRow(snapshot));
+  return bound ? std::optional(bound->decided_at) : std::nullopt;
+}
 
 Status GroupUptimeClock::Load(const ReadView& view, const Clock& clock) {
   clock_ = &clock;
@@ -112,14 +137,20 @@ Status OutcomeExpiry::DeleteExpiredOutcomes(PrimaryState& primary) {
   range.begin = std::exchange(next_key_, {});
   const auto cursor = view->snapshot->OpenCursor(std::move(range), ScanDirection::kForward);
   std::string deletions;
+  ASSIGN_OR_RETURN(std::optional<OutcomeInfo> bound, ReadExpiryBoundRow(*view->snapshot));
+  const auto margin =
+      std::chrono::ceil<WallTime::duration>(std::min(retention_ / 2, kMaximumClockMargin));
   for (size_t row_count = 0; next_key_.empty(); ++row_count) {
     ASSIGN_OR_RETURN(const bool has_row, AdvanceEngineCursor(*cursor));
     if (!has_row) break;
-    ASSIGN_OR_RETURN(const auto outcome, DecodeOutcomeRow(cursor->GetKey(), cursor->GetValue()));
+    ASSIGN_OR_RETURN(auto outcome, DecodeOutcomeRow(cursor->GetKey(), cursor->GetValue()));
     if (row_count == kSweepBatchRowCount) {
       next_key_ = cursor->GetKey();
     } else if (sweep_uptime_ - outcome.uptime > retention_) {
       AppendMutation(deletions, {MutationType::kDelete, cursor->GetKey()});
+      outcome.decided_at += margin;
+      if (keyspace == kOutcomeKeyspace && IsNewerOutcome(outcome, bound))
+        bound = std::move(outcome);
     } else if (keyspace == kCommitOutcomeKeyspace) {
       break;  // Ids ascend with time, so the later rows can wait for another sweep.
     }
@@ -128,6 +159,11 @@ Status OutcomeExpiry::DeleteExpiredOutcomes(PrimaryState& primary) {
     next_key_ = MakeKey(*std::next(std::ranges::find(kExpiringKeyspaces, keyspace)));
   }
   if (deletions.empty()) return {};
+  if (keyspace == kOutcomeKeyspace) {
+    AppendMutation(deletions,
+                   {MutationType::kPut, MakeExpiryBoundKey(),
+                    EncodeOutcomeValue(bound->decision, bound->decided_at, bound->uptime)});
+  }
   // Nothing rewrites an outcome while it exists, so the deletion needs no lock, provided that the
   // next batch sees it.
   ASSIGN_OR_RETURN(const LogIndex index, primary.Sequence({.mutation_list = deletions}));

@@ -32,6 +32,10 @@ class GroupUptimeClock {
   std::atomic<MonotonicTime> start_time_ = kNoDeadline;
 };
 
+// Returns a time after which every decision still has its outcome, or nullopt if no sweep has
+// recorded a deletion. It includes a margin for the clocks of other groups.
+Result<std::optional<WallTime>> ReadOutcomeExpiryBound(const EngineSnapshot& snapshot);
+
 // Stores the uptime and deletes expired outcomes, in small steps. Not thread-safe.
 class OutcomeExpiry {
  public:
