@@ -1,0 +1,25 @@
+"""Runs the general checkers, each of which has its own load and its own model."""
+
+import pytest
+
+from bugs.runner import BUG_DIRECTORY, run_script
+
+pytestmark = pytest.mark.long
+
+
+@pytest.mark.parametrize("isolation", ["read-committed", "mixed"])
+def test_constraints_hold_under_concurrent_writers(isolation):
+    run_script([BUG_DIRECTORY / "constraints/check_constraints.py", "--isolation", isolation],
+               timeout_seconds=1800)
+
+
+@pytest.mark.parametrize("variants", ["", "unique_id,partitioned,escrow"])
+def test_client_record_with_cascading_keys_matches_the_model(variants):
+    # The ignored violation is the open bug history/notifications_leave_commit_order.
+    run_script([BUG_DIRECTORY / "history/check_history.py", "--variants", variants,
+                "--ignored-violations", "notification_order_in_entry"])
+
+
+@pytest.mark.parametrize("mode", ["mixed", "seed"])
+def test_power_cuts_in_upgrades_and_seeds_lose_nothing(mode):
+    run_script([BUG_DIRECTORY / "recovery/check_recovery.py", mode, 1, 90], releases=["0.1.0"])
