@@ -103,7 +103,14 @@ Result<int> Table::ResolveColumn(std::string_view column_name) const {
 }
 
 std::string Table::FormatStreamName() const {
-  return schema_name.empty() ? name : QuoteIdentifier(schema_name) + '.' + QuoteIdentifier(name);
+  if (!schema_name.empty()) return QuoteIdentifier(schema_name) + '.' + QuoteIdentifier(name);
+  // The name must differ from every qualified or quoted one, and from those of schema changes and
+  // unknown keyspaces.
+  if (name.find_first_of(".\"") != std::string::npos) return QuoteIdentifier(name);
+  const bool is_reserved =
+      name == "pg_catalog" ||
+      (name.starts_with("keyspace_") && name.find_last_not_of("0123456789") == name.find('_'));
+  return is_reserved ? '"' + name + '"' : name;
 }
 
 std::vector<const Index*> Table::ListIndexes() const {
