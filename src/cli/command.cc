@@ -32,6 +32,22 @@ void RefuseEmptyValues(CLI::App& command) {
   for (CLI::App* subcommand : command.get_subcommands({})) RefuseEmptyValues(*subcommand);
 }
 
+void RequireDecimalIntegers(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    const std::string type_name = option->get_type_name();
+    const bool is_signed = type_name.starts_with("INT");
+    if (!is_signed && !type_name.starts_with("UINT")) continue;
+    option->transform([is_signed](std::string text) {
+      const size_t start = is_signed && text.starts_with('-') ? 1 : 0;
+      if (text.find_first_not_of("0123456789", start) != std::string::npos)
+        throw CLI::ValidationError(fmt::format("\"{}\" is not a valid decimal number", text));
+      while (text.size() > start + 1 && text[start] == '0') text.erase(start, 1);
+      return text;
+    });
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) RequireDecimalIntegers(*subcommand);
+}
+
 CLI::Option* AddPathOption(CLI::App& command, const std::string& name, std::string& path,
                            const std::string& description) {
   const auto make_absolute = [](const std::string& text) {

@@ -26,6 +26,9 @@ Options& BindCommand(CLI::App& command, Status (*run)(const Options&)) {
 // Makes an empty value an error for every option of `command` and its subcommands. It usually comes
 // from an unset shell variable, and must not select the option's default.
 void RefuseEmptyValues(CLI::App& command);
+// Makes every integer option of `command` and its subcommands decimal. CLI11 reads a leading zero
+// as octal, and the file names of a repository have zero-padded indexes.
+void RequireDecimalIntegers(CLI::App& command);
 
 // Adds an option whose value becomes an absolute path without symbolic links.
 CLI::Option* AddPathOption(CLI::App& command, const std::string& name, std::string& path,

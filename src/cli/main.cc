@@ -39,6 +39,7 @@ int main(int argument_count, char** arguments) {
   RegisterRestoreCommand(app);
   RegisterRepositoryCommand(app);
   RefuseEmptyValues(app);
+  RequireDecimalIntegers(app);
   CLI11_PARSE(app, argument_count, arguments);
   if (!app.get_subcommands().empty()) return EXIT_SUCCESS;
   fmt::print(stderr, "{}", app.help());
