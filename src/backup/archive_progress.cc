@@ -8,6 +8,28 @@ namespace {
 constexpr uint32_t kProgressFormatVersion = 1;
 constexpr std::string_view kProgressSuffix = ".progress";
 
+std::string GetProgressPath(const Repository& repository, NodeId node_id) {
+  return JoinPath(repository.GetArchivePath(), fmt::format("node-{}{}", node_id, kProgressSuffix));
+}
+
+Result<ArchiveProgress> ReadProgressFile(const Repository& repository, const std::string& path) {
+  ASSIGN_OR_RETURN(
+      const std::optional<std::string> payload,
+      ReadStateFile(repository.GetKey().GetFileSystem(), path, kProgressFormatVersion));
+  if (!payload) return ArchiveProgress();
+  ByteReader reader(*payload);
+  ArchiveProgress progress{
+      .archived_index = LogIndex{reader.ReadVarint()},
+      .confirmed_index = LogIndex{reader.ReadVarint()},
+      .confirmed_time = WallTime(WallTime::duration(reader.ReadBigEndian<int64_t>())),
+      .diverged_index = LogIndex{reader.ReadVarint()}};
+  if (reader.IsAtEnd()) return progress;
+  progress.successor.path = reader.ReadLengthPrefixed();
+  progress.successor.id = reader.ReadLengthPrefixed();
+  progress.change_index = LogIndex{reader.ReadVarint()};
+  return progress;
+}
+
 }  // namespace
 
 Status WriteArchiveProgress(const Repository& repository, NodeId node_id,
@@ -17,27 +39,27 @@ Status WriteArchiveProgress(const Repository& repository, NodeId node_id,
   AppendVarint(payload, ToInteger(progress.confirmed_index));
   AppendBigEndian<int64_t>(payload, progress.confirmed_time.time_since_epoch().count());
   AppendVarint(payload, ToInteger(progress.diverged_index));
-  const std::string name = fmt::format("node-{}{}", node_id, kProgressSuffix);
-  return WriteStateFile(repository.GetKey().GetFileSystem(),
-                        JoinPath(repository.GetArchivePath(), name), kProgressFormatVersion,
+  // Release 0.2.0 ignores these fields.
+  AppendLengthPrefixed(payload, progress.successor.path);
+  AppendLengthPrefixed(payload, progress.successor.id);
+  AppendVarint(payload, ToInteger(progress.change_index));
+  FileSystem& file_system = repository.GetKey().GetFileSystem();
+  RETURN_IF_ERROR(CreateDurableDirectory(file_system, repository.GetArchivePath()));
+  return WriteStateFile(file_system, GetProgressPath(repository, node_id), kProgressFormatVersion,
                         payload);
 }
 
-Result<std::vector<ArchiveProgress>> ListArchiveProgress(const Repository& repository) {
-  FileSystem& file_system = repository.GetKey().GetFileSystem();
-  ASSIGN_OR_RETURN(const auto names, ListIfPresent(file_system, repository.GetArchivePath()));
-  std::vector<ArchiveProgress> records;
+Result<ArchiveProgress> ReadArchiveProgress(const Repository& repository, NodeId node_id) {
+  return ReadProgressFile(repository, GetProgressPath(repository, node_id));
+}
+
+Result<std::vector<Result<ArchiveProgress>>> ListArchiveProgress(const Repository& repository) {
+  const std::string directory = repository.GetArchivePath();
+  ASSIGN_OR_RETURN(const auto names, ListIfPresent(GetPosixFileSystem(), directory));
+  std::vector<Result<ArchiveProgress>> records;
   for (const std::string& name : names) {
-    if (!name.ends_with(kProgressSuffix)) continue;
-    const auto payload = ReadStateFile(file_system, JoinPath(repository.GetArchivePath(), name),
-                                       kProgressFormatVersion);
-    if (payload.GetStatus().GetCode() == StatusCode::kDataCorrupted) continue;
-    RETURN_IF_ERROR(payload.GetStatus());
-    if (!*payload) continue;
-    ByteReader reader(**payload);
-    records.push_back({LogIndex{reader.ReadVarint()}, LogIndex{reader.ReadVarint()},
-                       WallTime(WallTime::duration(reader.ReadBigEndian<int64_t>())),
-                       LogIndex{reader.ReadVarint()}});
+    if (name.ends_with(kProgressSuffix))
+      records.push_back(ReadProgressFile(repository, JoinPath(directory, name)));
   }
   return records;
 }

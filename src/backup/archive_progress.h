@@ -14,11 +14,15 @@ struct ArchiveProgress {
   WallTime confirmed_time{};
   // If not zero, the node's entry at this index differs from the archive's.
   LogIndex diverged_index{};
+  // If it has a path, the node archives there instead, since `change_index` at the latest.
+  ArchiveReference successor;
+  LogIndex change_index{};
 };
 
 Status WriteArchiveProgress(const Repository& repository, NodeId node_id,
                             const ArchiveProgress& progress);
-// Omits damaged records.
-Result<std::vector<ArchiveProgress>> ListArchiveProgress(const Repository& repository);
+Result<ArchiveProgress> ReadArchiveProgress(const Repository& repository, NodeId node_id);
+// Returns an error for each record that cannot be read.
+Result<std::vector<Result<ArchiveProgress>>> ListArchiveProgress(const Repository& repository);
 
 }  // namespace tallydb::backup

@@ -58,9 +58,25 @@ Result<std::optional<LogEntry>> FetchEntry(Transport& transport, const std::stri
   return std::optional<LogEntry>();
 }
 
+// A group that has returned to a state before a backup has also lost its record of that backup.
+Status CheckGroupRecordsBackups(std::span<const BackupDirectory> backups,
+                                LogIndex registered_index) {
+  for (const BackupDirectory& backup : backups) {
+    if (backup.GetEndIndex() <= registered_index) continue;
+    const Result<BackupDescription> description = backup.ReadDescription();
+    if (!description.IsOk() || !description->archives.is_registered) continue;
+    return MakeHistoryError(backup.GetEndIndex(),
+                            fmt::format("backup {} and the group", backup.path))
+        .WithDetail("The group had recorded that backup, and no longer has the record.")
+        .WithHint("Move the repository aside, and run `backup --create`.");
+  }
+  return MakeOkStatus();
+}
+
 // A restore takes the backup with the highest index, so a new backup must continue that one.
 Status CheckNodeContinuesBackups(const Repository& repository, Transport& transport,
-                                 const std::string& peer_address) {
+                                 const BackupOptions& options) {
+  const std::string& peer_address = options.peer_address;
   ASSIGN_OR_RETURN(const std::vector<BackupDirectory> backups, repository.ListBackups());
   if (backups.empty()) return MakeOkStatus();
   const BackupDirectory& newest = backups.back();
@@ -72,7 +88,10 @@ Status CheckNodeContinuesBackups(const Repository& repository, Transport& transp
   }
   RETURN_IF_ERROR(entry.GetStatus());
   const Result<BackupDescription> description = newest.ReadDescription();
-  if (!*entry || !description.IsOk()) return MakeOkStatus();
+  if (!*entry || !description.IsOk() || description->end_checksum == kUnknownChecksum) {
+    return options.registered_index ? CheckGroupRecordsBackups(backups, *options.registered_index)
+                                    : MakeOkStatus();
+  }
   return CheckSameHistory(newest.GetEndIndex(), description->end_checksum, (*entry)->GetChecksum(),
                           "the newest backup and the node");
 }
@@ -103,6 +122,7 @@ class BackupRun {
     report_.description.end_position = checkpoint.point.position;
     report_.description.group_format = checkpoint.point.membership.membership.group_format;
     report_.description.separate_archive_path = options_.separate_archive_path;
+    report_.description.archives = options_.archives;
     // The entries come first, because the node can purge them during a long download.
     RETURN_IF_ERROR(DownloadEntries());
     return DownloadEngine(checkpoint.manifest, reusable_paths);
@@ -219,8 +239,23 @@ Result<UniqueDescriptor> LockBackups(const Repository& repository) {
                    repository.GetPath());
 }
 
+Status CheckEngineFileSize(const std::string& path, uint64_t size_bytes,
+                           const FileFingerprint& expected) {
+  if (size_bytes == expected.size_bytes) return MakeOkStatus();
+  return MakeError(StatusCode::kDataCorrupted, "{} has {} bytes, expected {}", path, size_bytes,
+                   expected.size_bytes);
+}
+
 Status VerifyBackup(const BackupDirectory& directory, const BackupDescription& description,
                     EngineFactory& engine_factory) {
+  // A restore copies these files. The checkpoint's own list is one of them.
+  for (const auto& [name, fingerprint] : description.engine_files) {
+    const std::string path = JoinPath(directory.GetEnginePath(), name);
+    ASSIGN_OR_RETURN(const auto file,
+                     directory.key.GetFileSystem().OpenFile(path, OpenMode::kReadOnly));
+    ASSIGN_OR_RETURN(const uint64_t size_bytes, file->GetSizeBytes());
+    RETURN_IF_ERROR(CheckEngineFileSize(path, size_bytes, fingerprint));
+  }
   EntryFiles entry_files = directory.GetEntryFiles();
   for (LogIndex index = description.checkpoint_index; index < description.end_position.index;) {
     ASSIGN_OR_RETURN(const std::vector<LogEntry> entries,
@@ -250,7 +285,7 @@ Status VerifyBackupEngine(const std::string& engine_path, const BackupDescriptio
 Result<BackupReport> CreateBackup(const Repository& repository, const BackupOptions& options,
                                   Transport& transport, EngineFactory& engine_factory) {
   ASSIGN_OR_RETURN(const UniqueDescriptor lock, LockBackups(repository));
-  RETURN_IF_ERROR(CheckNodeContinuesBackups(repository, transport, options.peer_address));
+  RETURN_IF_ERROR(CheckNodeContinuesBackups(repository, transport, options));
   BackupReport report{
       .directory = {JoinPath(repository.GetBackupsPath(), "incomplete"), repository.GetKey()}};
   RETURN_IF_ERROR(PrepareIncompleteDirectory(report.directory));

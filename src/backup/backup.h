@@ -19,6 +19,10 @@ struct BackupOptions {
   uint64_t rate_limit_bytes_per_second = 0;  // Zero is unlimited.
   bool is_incremental = true;                // Shares unchanged table files with the newest backup.
   std::string separate_archive_path;         // As in BackupDescription.
+  BackupArchives archives;
+  // The end of the repository's latest backup in the group's registry, or 0. Unset if no node knows
+  // repository ids.
+  std::optional<LogIndex> registered_index;
   ProgressCallback report_progress;
 };
 
@@ -38,6 +42,9 @@ Result<BackupReport> CreateBackup(const Repository& repository, const BackupOpti
 // Excludes other commands that change the backups, as long as the result lives.
 Result<UniqueDescriptor> LockBackups(const Repository& repository);
 
+// RocksDB accepts a truncated MANIFEST, and would then open an older state.
+Status CheckEngineFileSize(const std::string& path, uint64_t size_bytes,
+                           const FileFingerprint& expected);
 // Reads every file of the backup.
 Status VerifyBackup(const BackupDirectory& directory, const BackupDescription& description,
                     EngineFactory& engine_factory);

@@ -12,11 +12,61 @@ namespace {
 
 constexpr uint8_t kRegistryFormatVersion = 1;
 constexpr size_t kMaximumRepositoryCount = 1000;
+constexpr size_t kMaximumIdSizeBytes = 64;
 constexpr Duration kRegistrationPollInterval = std::chrono::milliseconds(5);
 
 // A restored group has the rows of its origin, but another id.
 std::string MakeRegistryPrefix(const std::string& group_id) {
   return MakeKey(kGroupStateKeyspace, fmt::format("backup:{}:", group_id));
+}
+
+// Releases up to 0.2.0 ignore these rows.
+std::string MakeRepositoryIdPrefix(const std::string& group_id) {
+  return MakeKey(kGroupStateKeyspace, fmt::format("repository:{}:", group_id));
+}
+
+Result<std::map<std::string, BackupRegistration>> ReadRegistrations(const CommitNode& node,
+                                                                    const std::string& prefix) {
+  const std::shared_ptr<const ReadView> view = node.GetReadView();
+  if (!view) return MakeUnavailableError();
+  const auto cursor = view->snapshot->OpenCursor(MakePrefixRange(prefix), ScanDirection::kForward);
+  std::map<std::string, BackupRegistration> registrations;
+  while (true) {
+    ASSIGN_OR_RETURN(const ReadOutcome outcome, cursor->Advance(ReadTier::kAllowDisk));
+    if (outcome != ReadOutcome::kFound) return registrations;
+    ByteReader value(cursor->GetValue());
+    RETURN_IF_ERROR(CheckFormatVersion("backup record", value.ReadBigEndian<uint8_t>(),
+                                       kRegistryFormatVersion));
+    BackupRegistration& registration =
+        registrations[std::string(cursor->GetKey().substr(prefix.size()))];
+    registration.end_index = LogIndex{value.ReadVarint()};
+    if (value.IsAtEnd()) continue;
+    registration.node_id = NodeId{value.ReadVarint()};
+    registration.archive_id = value.ReadLengthPrefixed();
+  }
+}
+
+Result<std::map<std::string, LogIndex>> ReadEndIndexes(const CommitNode& node,
+                                                       const std::string& prefix) {
+  ASSIGN_OR_RETURN(const auto registrations, ReadRegistrations(node, prefix));
+  std::map<std::string, LogIndex> end_indexes;
+  for (const auto& [name, registration] : registrations) end_indexes[name] = registration.end_index;
+  return end_indexes;
+}
+
+Result<LogIndex> SequenceRegistration(CommitNode& node, Epoch epoch, const std::string& prefix,
+                                      const std::string& name,
+                                      const BackupRegistration& registration) {
+  ASSIGN_OR_RETURN(const auto end_indexes, ReadEndIndexes(node, prefix));
+  RETURN_IF_ERROR(
+      CheckRegistration(end_indexes, node.GetStatus().commit_index, name, registration.end_index));
+  std::string value = {kRegistryFormatVersion};
+  AppendVarint(value, ToInteger(registration.end_index));
+  AppendVarint(value, ToInteger(registration.node_id));
+  AppendLengthPrefixed(value, registration.archive_id);
+  std::string mutation_list;
+  AppendMutation(mutation_list, {MutationType::kPut, prefix + name, value});
+  return node.Sequence(epoch, {.mutation_list = mutation_list});
 }
 
 }  // namespace
@@ -38,17 +88,20 @@ Status CheckRegistration(const std::map<std::string, LogIndex>& registered_backu
 }
 
 Status RegisterBackup(CommitNode& node, const std::string& group_id,
-                      const std::string& repository_path, LogIndex end_index) {
-  ASSIGN_OR_RETURN(const auto backups, ListRegisteredBackups(node, group_id));
-  RETURN_IF_ERROR(
-      CheckRegistration(backups, node.GetStatus().commit_index, repository_path, end_index));
-  std::string value = {kRegistryFormatVersion};
-  AppendVarint(value, ToInteger(end_index));
-  std::string mutation_list;
-  AppendMutation(mutation_list,
-                 {MutationType::kPut, MakeRegistryPrefix(group_id) + repository_path, value});
+                      const std::string& repository_path, const std::string& repository_id,
+                      const BackupRegistration& registration) {
+  if (std::max(repository_id.size(), registration.archive_id.size()) > kMaximumIdSizeBytes) {
+    return MakeError(StatusCode::kInvalidParameterValue, "a repository id has at most {} bytes",
+                     kMaximumIdSizeBytes);
+  }
   const Epoch epoch = node.GetStatus().epoch;
-  ASSIGN_OR_RETURN(const LogIndex index, node.Sequence(epoch, {.mutation_list = mutation_list}));
+  // The change stream omits only records with one row of kGroupStateKeyspace.
+  ASSIGN_OR_RETURN(LogIndex index, SequenceRegistration(node, epoch, MakeRegistryPrefix(group_id),
+                                                        repository_path, registration));
+  if (!repository_id.empty()) {
+    ASSIGN_OR_RETURN(index, SequenceRegistration(node, epoch, MakeRepositoryIdPrefix(group_id),
+                                                 repository_id, registration));
+  }
   // A primary that cannot commit steps down.
   for (;; std::this_thread::sleep_for(kRegistrationPollInterval)) {
     const CommitNodeStatus status = node.GetStatus();
@@ -60,19 +113,12 @@ Status RegisterBackup(CommitNode& node, const std::string& group_id,
 
 Result<std::map<std::string, LogIndex>> ListRegisteredBackups(const CommitNode& node,
                                                               const std::string& group_id) {
-  const std::shared_ptr<const ReadView> view = node.GetReadView();
-  if (!view) return MakeUnavailableError();
-  const std::string prefix = MakeRegistryPrefix(group_id);
-  const auto cursor = view->snapshot->OpenCursor(MakePrefixRange(prefix), ScanDirection::kForward);
-  std::map<std::string, LogIndex> end_indexes;
-  while (true) {
-    ASSIGN_OR_RETURN(const ReadOutcome outcome, cursor->Advance(ReadTier::kAllowDisk));
-    if (outcome != ReadOutcome::kFound) return end_indexes;
-    ByteReader value(cursor->GetValue());
-    RETURN_IF_ERROR(CheckFormatVersion("backup record", value.ReadBigEndian<uint8_t>(),
-                                       kRegistryFormatVersion));
-    end_indexes.emplace(cursor->GetKey().substr(prefix.size()), LogIndex{value.ReadVarint()});
-  }
+  return ReadEndIndexes(node, MakeRegistryPrefix(group_id));
+}
+
+Result<std::map<std::string, BackupRegistration>> ListBackupsByRepositoryId(
+    const CommitNode& node, const std::string& group_id) {
+  return ReadRegistrations(node, MakeRepositoryIdPrefix(group_id));
 }
 
 }  // namespace tallydb::backup

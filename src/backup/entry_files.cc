@@ -5,6 +5,7 @@
 #include <zstd.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/state_file.h"
 
@@ -77,22 +78,31 @@ Result<std::vector<std::string>> ListIfPresent(FileSystem& file_system, const st
   return names;
 }
 
+bool IsFileDamage(const Status& status) {
+  return status.GetCode() == StatusCode::kDataCorrupted ||
+         status.GetCode() == StatusCode::kUndefinedFile || IsReadError(status);
+}
+
 Status CheckSameHistory(LogIndex index, EntryChecksum left, EntryChecksum right,
                         std::string_view subject) {
   if (left == right || left == kUnknownChecksum || right == kUnknownChecksum) return MakeOkStatus();
+  return MakeHistoryError(index, subject);
+}
+
+Status MakeHistoryError(LogIndex index, std::string_view subject) {
   return MakeError(StatusCode::kDataCorrupted,
                    "{} have different histories at index {}: the group has returned to an older "
                    "state since one of them was written",
                    subject, index);
 }
 
-std::string EntryFiles::GetBucketPath(uint64_t bucket) const {
-  return JoinPath(path_, fmt::format("{:014}", bucket * kBucketIndexCount));
+std::string EntryFiles::GetBucketPath(uint64_t bucket, size_t path_number) const {
+  return JoinPath(paths_[path_number], fmt::format("{:014}", bucket * kBucketIndexCount));
 }
 
 Status EntryFiles::AddFile(std::span<const LogEntry> entries, EntryChecksum previous_checksum,
                            NodeId writer_id, GroupFormat format) const {
-  RETURN_IF_ERROR(CreateDurableDirectory(file_system_, path_));
+  RETURN_IF_ERROR(CreateDurableDirectory(file_system_, paths_.front()));
   while (!entries.empty()) {
     const LogIndex first_index = entries.front().GetIndex();
     const size_t entry_count = std::min<size_t>(
@@ -113,35 +123,48 @@ Status EntryFiles::AddFile(std::span<const LogEntry> entries, EntryChecksum prev
   return MakeOkStatus();
 }
 
+Status EntryFiles::SyncFileNames(LogIndex first_index, LogIndex last_index) const {
+  for (uint64_t bucket = GetBucket(first_index); bucket <= GetBucket(last_index); ++bucket)
+    RETURN_IF_ERROR(file_system_.SyncDirectory(GetBucketPath(bucket)));
+  RETURN_IF_ERROR(file_system_.SyncDirectory(paths_.front()));
+  return file_system_.SyncDirectory(GetParentDirectory(paths_.front()));
+}
+
 Result<std::vector<uint64_t>> EntryFiles::ListBuckets() const {
-  ASSIGN_OR_RETURN(const auto names, ListIfPresent(file_system_, path_));
-  std::vector<uint64_t> buckets;
-  for (const std::string& name : names) {
-    if (uint64_t index = 0; absl::SimpleAtoi(name, &index)) {
-      buckets.push_back(GetBucket(LogIndex{index}));
+  std::set<uint64_t> buckets;
+  for (const std::string& path : paths_) {
+    ASSIGN_OR_RETURN(const auto names, ListIfPresent(file_system_, path));
+    for (const std::string& name : names) {
+      if (uint64_t index = 0; absl::SimpleAtoi(name, &index))
+        buckets.insert(GetBucket(LogIndex{index}));
     }
   }
-  return buckets;
+  return std::vector(buckets.begin(), buckets.end());
 }
 
 Result<std::vector<EntryFiles::FileSummary>> EntryFiles::ListFiles(uint64_t bucket) const {
-  const std::string bucket_path = GetBucketPath(bucket);
-  ASSIGN_OR_RETURN(const auto names, ListIfPresent(file_system_, bucket_path));
   std::vector<FileSummary> files;
-  for (const std::string& name : names) {
-    std::vector<uint64_t> numbers = ParseFileName(name);
-    if (numbers.size() != 3 && numbers.size() != 7) continue;
-    numbers.resize(7);
-    files.push_back({{LogIndex{numbers[0]}, LogIndex{numbers[1]}, DecodeTime(numbers[5]),
-                      DecodeTime(numbers[6])},
-                     JoinPath(bucket_path, name),
-                     numbers[3],
-                     numbers[4]});
+  for (size_t path_number = 0; path_number < paths_.size(); ++path_number) {
+    const std::string bucket_path = GetBucketPath(bucket, path_number);
+    ASSIGN_OR_RETURN(const auto names, ListIfPresent(file_system_, bucket_path));
+    for (const std::string& name : names) {
+      std::vector<uint64_t> numbers = ParseFileName(name);
+      if (numbers.size() != 3 && numbers.size() != 7) continue;
+      numbers.resize(7);
+      files.push_back({{LogIndex{numbers[0]}, LogIndex{numbers[1]}, DecodeTime(numbers[5]),
+                        DecodeTime(numbers[6])},
+                       JoinPath(bucket_path, name),
+                       numbers[3],
+                       numbers[4],
+                       path_number});
+    }
   }
+  std::ranges::stable_sort(files, {}, &FileSummary::first_index);
   return files;
 }
 
 Result<size_t> EntryFiles::RemoveFilesBefore(LogIndex index) const {
+  CHECK(paths_.size() == 1, "path_count={}", paths_.size());
   ASSIGN_OR_RETURN(const LogIndex last_index, FindLastIndex());
   index = std::min(index, last_index);
   ASSIGN_OR_RETURN(const std::vector<uint64_t> buckets, ListBuckets());
@@ -187,6 +210,17 @@ Result<LogIndex> EntryFiles::FindContiguousEnd(LogIndex index) const {
     for (const FileSummary& file : files) {
       if (file.first_index <= index + 1) index = std::max(index, file.last_index);
     }
+  }
+  return index;
+}
+
+Result<LogIndex> EntryFiles::FindIntactEnd(LogIndex index, LogIndex limit_index) {
+  while (index < limit_index) {
+    const auto entries = ReadEntries(index + 1, kUnknownChecksum);
+    if (IsFileDamage(entries.GetStatus())) break;
+    RETURN_IF_ERROR(entries.GetStatus());
+    if (entries->empty()) break;
+    index = entries->back().GetIndex();
   }
   return index;
 }
@@ -268,6 +302,7 @@ Result<std::vector<LogEntry>> EntryFiles::ReadEntries(LogIndex first_index,
                                                       EntryChecksum previous_checksum) {
   if (listed_files_.empty() || GetBucket(listed_files_[0].first_index) != GetBucket(first_index)) {
     ASSIGN_OR_RETURN(listed_files_, ListFiles(GetBucket(first_index)));
+    std::ranges::stable_sort(listed_files_, {}, &FileSummary::path_number);
   }
   return ReadAnyFile(listed_files_, first_index, previous_checksum);
 }

@@ -24,10 +24,14 @@ inline constexpr size_t kEntryFileSizeBytes = size_t{4} << 20;
 using EntryChecksum = uint64_t;
 inline constexpr EntryChecksum kUnknownChecksum = 0;
 
+Status MakeHistoryError(LogIndex index, std::string_view subject);
 // Fails with kDataCorrupted if both checksums of the entry at `index` are known and differ.
 // `subject` names the two holders.
 Status CheckSameHistory(LogIndex index, EntryChecksum left, EntryChecksum right,
                         std::string_view subject);
+
+// True if `status` shows that one file is corrupted, unreadable or missing.
+bool IsFileDamage(const Status& status);
 
 // Consecutive entries.
 struct EntryTimeRange {
@@ -42,12 +46,18 @@ struct EntryTimeRange {
 class EntryFiles {
  public:
   EntryFiles(FileSystem& file_system, std::string path)
-      : file_system_(file_system), path_(std::move(path)) {}
+      : file_system_(file_system), paths_{std::move(path)} {}
+
+  // Reads also see the files in `path`, and prefer those of the earlier directories.
+  void AddReadPath(std::string path) { paths_.push_back(std::move(path)); }
 
   // Durably adds the consecutive `entries`, which follow the entry with `previous_checksum`.
   // Concurrent writers must differ in `writer_id`.
   Status AddFile(std::span<const LogEntry> entries, EntryChecksum previous_checksum,
                  NodeId writer_id, GroupFormat format) const;
+
+  // Makes the names of the files from `first_index` to `last_index` durable.
+  Status SyncFileNames(LogIndex first_index, LogIndex last_index) const;
 
   // Removes the files that end before `index`, but never the last one. Returns their count.
   Result<size_t> RemoveFilesBefore(LogIndex index) const;
@@ -58,6 +68,8 @@ class EntryFiles {
   Result<LogIndex> FindNextIndex(LogIndex index) const;
   // Returns the highest index such that files hold every entry after `index` up to it.
   Result<LogIndex> FindContiguousEnd(LogIndex index) const;
+  // As FindContiguousEnd, but reads the files, and stops after the one that holds `limit_index`.
+  Result<LogIndex> FindIntactEnd(LogIndex index, LogIndex limit_index);
   // Returns kUnknownChecksum if no file holds `index`.
   Result<EntryChecksum> FindChecksum(LogIndex index) const;
   // Calls `visit` for ranges that together cover every entry. Each has times on only one side of
@@ -75,11 +87,12 @@ class EntryFiles {
     EntryChecksum previous_checksum = kUnknownChecksum;
     // Unknown, as are the times, for a file of release 0.1.0.
     EntryChecksum last_checksum = kUnknownChecksum;
+    size_t path_number = 0;  // In `paths_`.
   };
 
   Result<std::vector<uint64_t>> ListBuckets() const;
   Result<std::vector<FileSummary>> ListFiles(uint64_t bucket) const;
-  std::string GetBucketPath(uint64_t bucket) const;
+  std::string GetBucketPath(uint64_t bucket, size_t path_number = 0) const;
   Result<std::vector<LogEntry>> ReadFile(const FileSummary& file, LogIndex first_index,
                                          EntryChecksum previous_checksum = kUnknownChecksum) const;
   Result<std::vector<LogEntry>> ReadAnyFile(std::span<const FileSummary> files,
@@ -87,7 +100,7 @@ class EntryFiles {
                                             EntryChecksum previous_checksum) const;
 
   FileSystem& file_system_;
-  const std::string path_;
+  std::vector<std::string> paths_;         // Only the first one is written.
   std::vector<FileSummary> listed_files_;  // The bucket of the last ReadEntries call.
 };
 

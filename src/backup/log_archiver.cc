@@ -6,8 +6,12 @@
 #include <condition_variable>
 #include <mutex>
 
+#include "backup/archive_marker.h"
 #include "backup/archive_progress.h"
+#include "backup/archive_scrubber.h"
 #include "backup/backup_registry.h"
+#include "backup/history_check.h"
+#include "backup/log_service.h"
 #include "backup/restore_point.h"
 #include "base/wait_for_callback.h"
 #include "commit/pipeline/publisher.h"
@@ -18,13 +22,38 @@ namespace {
 constexpr int kReplicaTakeoverRoundCount = 5;
 constexpr Duration kProgressInterval = std::chrono::seconds(1);
 constexpr Duration kArchiverStopTimeout = std::chrono::seconds(3);
+constexpr Duration kRepositoryReadTimeout = std::chrono::seconds(2);
+constexpr Duration kMemberRequestTimeout = std::chrono::seconds(30);
+constexpr Duration kMaximumScrubInterval = std::chrono::hours(1);
+constexpr Duration kGapRepairStepDuration = std::chrono::milliseconds(250);
+
+// Returns about one file's size of entries from `first_index`, or none if the archive lacks it.
+Result<std::vector<LogEntry>> ReadArchivedBatch(EntryFiles archive, LogIndex first_index,
+                                                EntryChecksum previous_checksum,
+                                                LogIndex last_index) {
+  const MonotonicTime deadline = GetSystemMonotonicTime() + kRepositoryReadTimeout / 4;
+  std::vector<LogEntry> batch;
+  for (size_t size_bytes = 0; size_bytes < kEntryFileSizeBytes;) {
+    const auto entries = archive.ReadEntries(first_index + batch.size(), previous_checksum);
+    if (batch.empty()) RETURN_IF_ERROR(entries.GetStatus());
+    if (!entries.IsOk() || entries->empty()) break;
+    for (const LogEntry& entry : *entries) {
+      if (entry.GetIndex() > last_index) return batch;
+      batch.push_back(entry);
+      size_bytes += entry.GetEncoded().size();
+    }
+    previous_checksum = batch.back().GetChecksum();
+    if (GetSystemMonotonicTime() >= deadline) break;
+  }
+  return batch;
+}
 
 }  // namespace
 
 class LogArchiver::Worker {
  public:
-  Worker(LogArchiverOptions archiver_options, CommitNode& node)
-      : options(std::move(archiver_options)), node_(&node) {}
+  Worker(LogArchiverOptions archiver_options, CommitNode& node, Transport& transport)
+      : options(std::move(archiver_options)), node_(&node), transport_(transport) {}
 
   void Run(const std::stop_token& stop_token) {
     SetThreadName("log-archiver");
@@ -45,20 +74,40 @@ class LogArchiver::Worker {
     }
   }
 
-  // After this call, the worker uses neither the node nor `options.fetch_read_index`.
+  // After this call, the worker does not use the node, the transport or `options.fetch_read_index`.
   void ReleaseNode() {
     const std::lock_guard lock(node_mutex_);
     node_ = nullptr;
   }
 
-  Result<bool> HasUsedRepository() const {
-    const Result<std::string> marker = ReadWholeFile(GetPosixFileSystem(), options.marker_path);
-    if (marker.GetStatus().GetCode() == StatusCode::kUndefinedFile) return false;
-    RETURN_IF_ERROR(marker.GetStatus());
-    return *marker == MakeMarker();
+  ArchiveState GetArchiveState() const {
+    const std::lock_guard lock(state_mutex_);
+    return {repository_id_, archived_index, diverged_index_ != LogIndex{}};
+  }
+
+  // A node never creates a repository. A missing one can be on an unmounted file system, and a new
+  // one below the mount point would split the archive.
+  Result<Repository> OpenExistingRepository() const {
+    return Repository::OpenForGroup(options.repository_path, options.group_id, options.key,
+                                    /*can_create=*/false);
+  }
+
+  // Serves kReadArchivedEntriesMethod, on any thread.
+  Result<std::string> AnswerReadRequest(std::string_view request) const {
+    ByteReader reader(request);
+    const LogIndex first_index{reader.ReadVarint()};
+    const EntryChecksum previous =
+        reader.IsAtEnd() ? kUnknownChecksum : reader.ReadBigEndian<uint64_t>();
+    const LogIndex last_index = archived_index;
+    ASSIGN_OR_RETURN(const Repository repository, OpenExistingRepository());
+    return EncodeEntriesResponse(
+        last_index, ReadArchivedBatch(repository.GetArchive(), first_index, previous, last_index));
   }
 
   const LogArchiverOptions options;
+  ArchiveMarker marker{options.marker_path, options.group_id, options.repository_path};
+  const TimedTaskRunner id_task_runner{};
+  const TimedTaskRunner read_task_runner{};
   std::atomic<LogIndex> archived_index{};
   std::atomic<uint64_t> gap_entry_count = 0;
 
@@ -81,30 +130,39 @@ class LogArchiver::Worker {
     return entries;
   }
 
-  std::string MakeMarker() const {
-    return fmt::format("{}\n{}\n", options.group_id, options.repository_path);
+  Result<CommitNodeStatus> GetNodeStatus() {
+    return CallNode<CommitNodeStatus>([](CommitNode& node) { return node.GetStatus(); });
   }
 
-  // A node never creates a repository. A missing one can be on an unmounted file system, and a new
-  // one below the mount point would split the archive.
-  Result<Repository> OpenRepository() const {
-    ASSIGN_OR_RETURN(const bool has_used_repository, HasUsedRepository());
-    ASSIGN_OR_RETURN(Repository repository, Repository::OpenForGroup(options.repository_path,
-                                                                     options.group_id, options.key,
-                                                                     /*can_create=*/false));
-    if (!has_used_repository) {
-      RETURN_IF_ERROR(
-          ReplaceFileAtomically(GetPosixFileSystem(), options.marker_path, MakeMarker()));
+  Result<LogIndex> FetchReadIndex() {
+    return CallNode<LogIndex>([&](CommitNode&) { return options.fetch_read_index(); });
+  }
+
+  Result<Repository> OpenRepository() {
+    ASSIGN_OR_RETURN(Repository repository, OpenExistingRepository());
+    RETURN_IF_ERROR(marker.RecordRepositoryUse());
+    ASSIGN_OR_RETURN(const std::string id, repository.ReadOrCreateId());
+    if (id != repository_id_) {
+      ResetProgress();
+      const std::lock_guard lock(state_mutex_);
+      repository_id_ = id;
     }
     return repository;
+  }
+
+  // For a repository that has been replaced.
+  void ResetProgress() {
+    SetArchivedEntry(LogIndex{}, kUnknownChecksum);
+    unchecked_ends_.reset();
+    member_response_ = {};
+    scrubber_.RestartScrub();
   }
 
   Status RunRound(bool is_stopping) {
     const MonotonicTime now = GetSystemMonotonicTime();
     const bool is_progress_due = now >= next_progress_time_;
     if (is_progress_due) next_progress_time_ = now + kProgressInterval;
-    ASSIGN_OR_RETURN(const CommitNodeStatus status,
-                     CallNode<CommitNodeStatus>([](CommitNode& node) { return node.GetStatus(); }));
+    ASSIGN_OR_RETURN(const CommitNodeStatus status, GetNodeStatus());
     if (status.role == NodeRole::kUnavailable) return MakeOkStatus();
     ArchiveProgress progress = progress_;
     // The times of entries are from the primary's clock, so no other clock is comparable.
@@ -113,21 +171,26 @@ class LogArchiver::Worker {
     const bool stores_progress = is_progress_due || is_stopping;
     if (!stores_progress && status.applied_index <= archived_index) return MakeOkStatus();
 
+    const bool is_first_use = repository_id_.empty();
     ASSIGN_OR_RETURN(const Repository repository, OpenRepository());
+    if (is_first_use || (is_progress_due && !is_stopping)) {
+      RETURN_IF_ERROR(marker.UpdateFormerArchives(repository, repository_id_, status.node_id,
+                                                  status.last_log_index));
+    }
     Status outcome = CopyMissingEntries(repository, status, is_stopping);
     if (!stores_progress || (!outcome.IsOk() && diverged_index_ == LogIndex{})) return outcome;
     if (progress.confirmed_index <= archived_index) progress_ = progress;
     progress_.archived_index = archived_index;
     progress_.diverged_index = diverged_index_;
-    if (std::max(progress_.archived_index, diverged_index_) != LogIndex{}) {
+    if (std::max(progress_.archived_index, progress_.diverged_index) != LogIndex{}) {
       RETURN_IF_ERROR(WriteArchiveProgress(repository, status.node_id, progress_));
     }
-    return outcome.IsOk() ? MeasureGap(repository) : outcome;
+    return outcome.IsOk() && !is_stopping ? MeasureGap(repository, status) : outcome;
   }
 
   void ConfirmCurrentTime(ArchiveProgress& progress) {
     const WallTime time = GetSystemWallTime();
-    const auto index = CallNode<LogIndex>([&](CommitNode&) { return options.fetch_read_index(); });
+    const Result<LogIndex> index = FetchReadIndex();
     if (!index.IsOk()) return;
     progress.confirmed_index = *index;
     progress.confirmed_time = time;
@@ -140,7 +203,7 @@ class LogArchiver::Worker {
       // The repository can have been replaced.
       ASSIGN_OR_RETURN(const LogIndex present_index,
                        archive.FindNextIndex(archived_index.load() - 1));
-      if (present_index != archived_index) SetArchivedEntry(LogIndex{}, kUnknownChecksum);
+      if (present_index != archived_index) ResetProgress();
     }
     LogIndex index = std::max(archived_index.load(), status.first_log_index - 1);
     if (index < status.applied_index && stalled_round_count_ < kReplicaTakeoverRoundCount) {
@@ -156,39 +219,97 @@ class LogArchiver::Worker {
           stalled_round_count_ < kReplicaTakeoverRoundCount) {
         break;
       }
+      ASSIGN_OR_RETURN(const bool is_own_history,
+                       CheckRepositoryHistory(repository, status, is_stopping));
+      if (!is_own_history) break;
       ASSIGN_OR_RETURN(const auto entries, ReadOwnEntries(index + 1, kEntryFileSizeBytes));
-      ASSIGN_OR_RETURN(const GroupFormat format, CallNode<GroupFormat>([](CommitNode& node) {
-                         return node.GetGroupFormat();
-                       }));
-      const EntryChecksum previous =
-          index == archived_index ? archived_checksum_ : kUnknownChecksum;
-      RETURN_IF_ERROR(ArchiveRestorePoints(repository, entries, status.node_id));
-      RETURN_IF_ERROR(archive.AddFile(entries, previous, status.node_id, format));
+      RETURN_IF_ERROR(WriteEntries(repository, entries,
+                                   index == archived_index ? archived_checksum_ : kUnknownChecksum,
+                                   status.node_id));
       SetArchivedEntry(entries.back().GetIndex(), entries.back().GetChecksum());
     }
     return MakeOkStatus();
   }
 
-  // Advances over the entries after `index` that the archive already holds, if they are those of
-  // this node. Returns whether there were any.
-  Result<bool> AdoptEntries(const EntryFiles& archive, LogIndex index, LogIndex applied_index) {
-    ASSIGN_OR_RETURN(const LogIndex contiguous_index, archive.FindContiguousEnd(index));
-    // A known difference is tested again first, which keeps the error message the same.
-    const LogIndex end_index =
-        std::min(contiguous_index, diverged_index_ > index ? diverged_index_ : applied_index);
-    if (end_index == index) return false;
-    const Result<EntryChecksum> checksum = archive.FindChecksum(end_index);
-    if (checksum.GetStatus().GetCode() == StatusCode::kDataCorrupted) return false;
-    RETURN_IF_ERROR(checksum.GetStatus());
-    if (*checksum == kUnknownChecksum) return false;
-    ASSIGN_OR_RETURN(const auto entries, ReadOwnEntries(end_index, /*size_limit_bytes=*/1));
-    if (Status status = CheckSameHistory(end_index, *checksum, entries.front().GetChecksum(),
-                                         "the archive and this node");
-        !status.IsOk()) {
-      diverged_index_ = end_index;
-      return status;
+  Status WriteEntries(const Repository& repository, std::span<const LogEntry> entries,
+                      EntryChecksum previous_checksum, NodeId node_id) {
+    ASSIGN_OR_RETURN(const GroupFormat format,
+                     CallNode<GroupFormat>([](CommitNode& node) { return node.GetGroupFormat(); }));
+    RETURN_IF_ERROR(ArchiveRestorePoints(repository, entries, node_id));
+    Status status = repository.GetArchive().AddFile(entries, previous_checksum, node_id, format);
+    has_failed_write_ = !status.IsOk();
+    return status;
+  }
+
+  Status CompareWithOwnEntry(LogIndex index, EntryChecksum checksum) {
+    ASSIGN_OR_RETURN(const auto entries, ReadOwnEntries(index, /*size_limit_bytes=*/1));
+    const bool is_same = checksum == kUnknownChecksum || checksum == entries.front().GetChecksum();
+    return is_same ? MakeOkStatus() : RecordDivergence(index);
+  }
+
+  Status RecordDivergence(LogIndex index) {
+    diverged_index_ = index;
+    unchecked_ends_.reset();
+    return MakeHistoryError(index, "the archive and this node");
+  }
+
+  // The repository need not have the entry that follows this node's, so its last entries are
+  // compared before the first write. Returns false until the node has applied them.
+  Result<bool> CheckRepositoryHistory(const Repository& repository, const CommitNodeStatus& status,
+                                      bool is_stopping) {
+    if (!unchecked_ends_) {
+      ASSIGN_OR_RETURN(unchecked_ends_, ListHistoryEnds(repository));
     }
-    SetArchivedEntry(end_index, *checksum);
+    bool has_applied_all = true;
+    for (const HistoryEnd& end : unchecked_ends_.value_or(std::vector<HistoryEnd>())) {
+      if (end.position.index > status.applied_index) {
+        has_applied_all = false;
+        if (!is_stopping) RETURN_IF_ERROR(CheckGroupHasReached(end));
+      } else if (end.position.index >= status.first_log_index) {
+        RETURN_IF_ERROR(CompareWithOwnEntry(end.position.index, end.checksum));
+      }
+    }
+    if (has_applied_all) unchecked_ends_.emplace();
+    return has_applied_all;
+  }
+
+  // `end` was read before this call, so a group with its history has committed it.
+  Status CheckGroupHasReached(const HistoryEnd& end) {
+    const Result<LogIndex> read_index = FetchReadIndex();
+    ASSIGN_OR_RETURN(const CommitNodeStatus status, GetNodeStatus());
+    if (!read_index.IsOk() || end.position.index <= std::max(*read_index, status.last_log_index))
+      return MakeOkStatus();
+    // The read index need not cover an entry whose commit is not acknowledged yet, and only the
+    // primary's log is sure to have it.
+    if (status.role != NodeRole::kPrimary) {
+      ASSIGN_OR_RETURN(const auto entries,
+                       ReadOwnEntries(status.applied_index, /*size_limit_bytes=*/1));
+      if (!GetHistoryEnd(entries.front()).IsLaterThan(end)) return MakeOkStatus();
+    }
+    return RecordDivergence(end.position.index);
+  }
+
+  // Advances over the entries after `index` that the archive already holds in intact and durable
+  // files, if they are those of this node. Returns whether there were any.
+  Result<bool> AdoptEntries(EntryFiles archive, LogIndex index, LogIndex applied_index) {
+    ASSIGN_OR_RETURN(const LogIndex contiguous_index, archive.FindContiguousEnd(index));
+    LogIndex end_index = std::min(contiguous_index, applied_index);
+    // A known difference is tested again first, which keeps the error message the same.
+    if (diverged_index_ > index) end_index = std::min(end_index, diverged_index_.load());
+    if (end_index == index) return false;
+    if (const auto checksum = archive.FindChecksum(end_index); checksum.IsOk())
+      RETURN_IF_ERROR(CompareWithOwnEntry(end_index, *checksum));
+    // After a failed sync, a second one can succeed without having stored the name.
+    if (has_failed_write_) return false;
+    ASSIGN_OR_RETURN(const LogIndex intact_index, archive.FindIntactEnd(index, end_index));
+    end_index = std::min(end_index, intact_index);
+    if (end_index == index) return false;
+    ASSIGN_OR_RETURN(const EntryChecksum checksum, archive.FindChecksum(end_index));
+    if (checksum == kUnknownChecksum) return false;
+    RETURN_IF_ERROR(CompareWithOwnEntry(end_index, checksum));
+    // The writer of a file can have failed between its rename and its sync.
+    RETURN_IF_ERROR(archive.SyncFileNames(index + 1, end_index));
+    SetArchivedEntry(end_index, checksum);
     return true;
   }
 
@@ -197,49 +318,144 @@ class LogArchiver::Worker {
     archived_index = index;
     archived_checksum_ = checksum;
     diverged_index_ = LogIndex{};
-    if (index == LogIndex{}) restorable_index_ = LogIndex{};
     const std::lock_guard lock(node_mutex_);
     if (node_ != nullptr) node_->SetPurgeLimit(std::max(index, LogIndex{1}) - 1);
   }
 
-  Status MeasureGap(const Repository& repository) {
-    using EndIndexes = std::map<std::string, LogIndex>;
-    ASSIGN_OR_RETURN(const EndIndexes end_indexes, CallNode<EndIndexes>([&](CommitNode& node) {
-                       return ListRegisteredBackups(node, options.group_id);
-                     }));
-    LogIndex index = restorable_index_;
-    for (const auto& [path, end_index] : end_indexes) index = std::max(index, end_index);
+  // Returns the end of the newest backup that a restore continues with this archive, or 0.
+  Result<LogIndex> FindContinuedBackup(
+      const Repository& repository,
+      const std::map<std::string, BackupRegistration>& registrations) const {
     ASSIGN_OR_RETURN(const std::vector<BackupDirectory> backups, repository.ListBackups());
-    if (!backups.empty()) index = std::max(index, backups.back().GetEndIndex());
-    const EntryFiles archive = repository.GetArchive();
-    if (index == LogIndex{}) {
-      ASSIGN_OR_RETURN(index, archive.FindNextIndex(index));
+    LogIndex index = backups.empty() ? LogIndex{} : backups.back().GetEndIndex();
+    for (const auto& [id, registration] : registrations) {
+      if (registration.archive_id == repository_id_)
+        index = std::max(index, registration.end_index);
     }
-    ASSIGN_OR_RETURN(restorable_index_, archive.FindContiguousEnd(index));
-    ASSIGN_OR_RETURN(const LogIndex next_index, archive.FindNextIndex(restorable_index_));
-    const uint64_t entry_count = next_index == LogIndex{} ? 0 : next_index - restorable_index_ - 1;
-    if (gap_entry_count.exchange(entry_count) == 0 && entry_count > 0) {
-      spdlog::warn(
-          "the archive lacks entries {} to {}; unless another node supplies them, a restore "
-          "to a later index needs a new backup",
-          restorable_index_ + 1, next_index - 1);
+    return index;
+  }
+
+  Status MeasureGap(const Repository& repository, const CommitNodeStatus& status) {
+    using Registrations = std::map<std::string, BackupRegistration>;
+    ASSIGN_OR_RETURN(const Registrations registrations,
+                     CallNode<Registrations>([&](CommitNode& node) {
+                       return ListBackupsByRepositoryId(node, options.group_id);
+                     }));
+    ASSIGN_OR_RETURN(LogIndex start_index, FindContinuedBackup(repository, registrations));
+    if (start_index == LogIndex{}) {
+      for (const auto& [id, registration] : registrations) {
+        if (registration.node_id != status.node_id || registration.end_index >= archived_index)
+          continue;
+        if (gap_entry_count.exchange(archived_index.load() - registration.end_index) == 0) {
+          spdlog::warn("no backup of this node records the archive {}; take a new backup",
+                       options.repository_path);
+        }
+        return MakeOkStatus();
+      }
+      ASSIGN_OR_RETURN(start_index, repository.GetArchive().FindNextIndex(start_index));
+    }
+    const MonotonicTime deadline = GetSystemMonotonicTime() + kGapRepairStepDuration;
+    for (bool has_advanced = true; has_advanced;) {
+      ASSIGN_OR_RETURN(const ArchiveGap gap,
+                       scrubber_.FindGap(repository.GetArchive(), start_index));
+      if (gap_entry_count.exchange(gap.entry_count) == 0 && gap.entry_count > 0) {
+        spdlog::warn(
+            "the archive lacks entries {} to {}, or the first of their files is damaged; unless a "
+            "node supplies them, a restore to a later index needs a new backup",
+            gap.previous_index + 1, gap.previous_index + gap.entry_count);
+      }
+      // CopyMissingEntries supplies the entries after `archived_index`.
+      if (gap.entry_count == 0 || gap.previous_index >= archived_index) break;
+      ASSIGN_OR_RETURN(has_advanced, FillGap(repository, gap.previous_index, status, deadline));
+      has_advanced &= GetSystemMonotonicTime() < deadline;
     }
     return MakeOkStatus();
   }
 
+  // Adds entries after `index` from this node's log or another member's archive. Returns whether
+  // there were any.
+  Result<bool> FillGap(const Repository& repository, LogIndex index, const CommitNodeStatus& status,
+                       MonotonicTime deadline) {
+    const Result<EntryChecksum> checksum = repository.GetArchive().FindChecksum(index);
+    const EntryChecksum previous = checksum.IsOk() ? *checksum : kUnknownChecksum;
+    ASSIGN_OR_RETURN(const std::vector<LogEntry> entries,
+                     index + 1 >= status.first_log_index
+                         ? ReadOwnEntries(index + 1, kEntryFileSizeBytes)
+                         : FetchArchivedEntries(index + 1, previous, status, deadline));
+    if (entries.empty()) return false;
+    RETURN_IF_ERROR(WriteEntries(repository, entries, previous, status.node_id));
+    return true;
+  }
+
+  // Asks one member, and after a failure the next one. Returns no entry if there is no response by
+  // `deadline`; the next call then waits for the same request.
+  Result<std::vector<LogEntry>> FetchArchivedEntries(LogIndex first_index,
+                                                     EntryChecksum previous_checksum,
+                                                     const CommitNodeStatus& status,
+                                                     MonotonicTime deadline) {
+    std::vector<LogEntry> entries;
+    std::vector<Member> members = status.membership.members;
+    std::erase_if(members, [&](const Member& member) { return member.id == status.node_id; });
+    if (members.empty()) return entries;
+    if (!member_response_.valid()) {
+      const std::lock_guard lock(node_mutex_);
+      if (node_ == nullptr) return entries;
+      // The worker shares the promise, because a transport that is destroyed drops the callback.
+      member_promise_ = std::make_shared<std::promise<Result<std::string>>>();
+      member_response_ = member_promise_->get_future();
+      transport_.Call(members[member_number_ % members.size()].peer_address,
+                      kReadArchivedEntriesMethod,
+                      EncodeEntriesRequest(first_index, previous_checksum), kMemberRequestTimeout,
+                      [promise = member_promise_](Result<std::string> response) {
+                        promise->set_value(std::move(response));
+                      });
+    }
+    if (member_response_.wait_for(deadline - GetSystemMonotonicTime()) != std::future_status::ready)
+      return entries;
+    if (Result<std::string> response = member_response_.get(); response.IsOk()) {
+      Result<RemoteEntries> batch = DecodeEntriesResponse(std::move(*response));
+      if (batch.IsOk() && !batch->entries.empty() &&
+          batch->entries.front().GetIndex() == first_index)
+        entries = std::move(batch->entries);
+    }
+    if (entries.empty()) ++member_number_;
+    return entries;
+  }
+
   std::mutex node_mutex_;  // Never held during I/O on the repository.
   CommitNode* node_;
+  Transport& transport_;
+
+  mutable std::mutex state_mutex_;  // For other threads that read `repository_id_`.
+  std::string repository_id_;
 
   EntryChecksum archived_checksum_ = kUnknownChecksum;
-  LogIndex diverged_index_{};
-  LogIndex restorable_index_{};  // The end of the contiguous entries after the newest backup.
+  std::atomic<LogIndex> diverged_index_{};
+  // The last entries of the repository. Unset until they are read, and empty once they matched.
+  std::optional<std::vector<HistoryEnd>> unchecked_ends_;
+  bool has_failed_write_ = false;
+  ArchiveScrubber scrubber_{std::min(options.scrub_interval, kMaximumScrubInterval)};
+  std::shared_ptr<std::promise<Result<std::string>>> member_promise_;
+  std::future<Result<std::string>> member_response_;
+  size_t member_number_ = 0;
   int stalled_round_count_ = 0;  // Rounds with missing entries in which no other node added any.
   ArchiveProgress progress_;
   MonotonicTime next_progress_time_{};
 };
 
-LogArchiver::LogArchiver(LogArchiverOptions options, CommitNode& node)
-    : worker_(std::make_shared<Worker>(std::move(options), node)) {
+LogArchiver::LogArchiver(LogArchiverOptions options, CommitNode& node, Transport& transport)
+    : worker_(std::make_shared<Worker>(std::move(options), node, transport)),
+      transport_(transport),
+      read_executor_(GetThreadExecutorFactory().CreateExecutor("archive-reader")) {
+  transport_.SetRpcHandler(
+      kReadArchivedEntriesMethod, [this](std::string request, RpcCallback respond) {
+        read_executor_->Post([worker = worker_, request = std::move(request),
+                              respond = std::move(respond)]() mutable {
+          respond(worker->read_task_runner.RunTask<std::string>(
+              kRepositoryReadTimeout,
+              [worker, request] { return worker->AnswerReadRequest(request); }));
+        });
+      });
   std::packaged_task<void(std::stop_token)> task(
       [worker = worker_](const std::stop_token& stop_token) { worker->Run(stop_token); });
   completion_ = task.get_future();
@@ -247,6 +463,7 @@ LogArchiver::LogArchiver(LogArchiverOptions options, CommitNode& node)
 }
 
 LogArchiver::~LogArchiver() {
+  transport_.SetRpcHandler(kReadArchivedEntriesMethod, nullptr);
   thread_.request_stop();
   if (completion_.wait_for(kArchiverStopTimeout) == std::future_status::ready) return;
   spdlog::warn("the archive does not respond; the node stops with the log archived up to index {}",
@@ -260,11 +477,21 @@ const std::string& LogArchiver::GetRepositoryPath() const {
 }
 
 bool LogArchiver::HasUsedRepository() const {
-  const Result<bool> has_used_repository = worker_->HasUsedRepository();
+  const Result<bool> has_used_repository = worker_->marker.HasUsedRepository();
   return !has_used_repository.IsOk() || *has_used_repository;
 }
 
 LogIndex LogArchiver::GetArchivedIndex() const { return worker_->archived_index; }
+
+ArchiveState LogArchiver::ReadArchiveState() const {
+  const Result<std::string> id = worker_->id_task_runner.RunTask<std::string>(
+      kRepositoryReadTimeout, [worker = worker_]() -> Result<std::string> {
+        ASSIGN_OR_RETURN(const Repository repository, worker->OpenExistingRepository());
+        return repository.ReadOrCreateId();
+      });
+  ArchiveState state = worker_->GetArchiveState();
+  return !id.IsOk() || *id == state.repository_id ? state : ArchiveState{.repository_id = *id};
+}
 
 uint64_t LogArchiver::GetGapEntryCount() const { return worker_->gap_entry_count; }
 

@@ -9,6 +9,7 @@
 #include "backup/repository.h"
 #include "base/clock.h"
 #include "commit/commit_node.h"
+#include "replication/transport/transport.h"
 
 namespace tallydb::backup {
 
@@ -21,6 +22,13 @@ struct LogArchiverOptions {
   // Returns an index that covers every commit that the group acknowledged before the call.
   std::function<Result<LogIndex>()> fetch_read_index;
   RepositoryKey key;
+  Duration scrub_interval = std::chrono::hours(1);  // At most one hour takes effect.
+};
+
+struct ArchiveState {
+  std::string repository_id;  // Empty if unknown.
+  LogIndex archived_index{};  // In the repository with that id.
+  bool is_diverged = false;   // The repository holds another history than the node.
 };
 
 // Copies committed entries to a repository on its own thread, and lets `node` purge only what the
@@ -29,7 +37,7 @@ struct LogArchiverOptions {
 class LogArchiver {
  public:
   // `node` must have been opened with an initial_purge_limit of 0.
-  LogArchiver(LogArchiverOptions options, CommitNode& node);
+  LogArchiver(LogArchiverOptions options, CommitNode& node, Transport& transport);
   // Copies the remaining entries. If the repository hangs, abandons the thread after a timeout.
   ~LogArchiver();
 
@@ -38,13 +46,18 @@ class LogArchiver {
   bool HasUsedRepository() const;
   // The repository holds every entry of this node's log up to this index.
   LogIndex GetArchivedIndex() const;
-  // The size of the first gap in the archive after the group's newest backup, or 0.
+  // Reads the id of the repository that is at the path now, or else returns the last known one.
+  // Blocks for a bounded time.
+  ArchiveState ReadArchiveState() const;
+  // The size of the first gap after the newest backup that this archive continues, or 0.
   uint64_t GetGapEntryCount() const;
 
  private:
   class Worker;
 
   const std::shared_ptr<Worker> worker_;
+  Transport& transport_;
+  const std::unique_ptr<Executor> read_executor_;
   std::future<void> completion_;
   std::jthread thread_;
 };

@@ -9,21 +9,12 @@ namespace {
 
 constexpr Duration kReadTimeout = std::chrono::seconds(30);
 
-Result<std::string> EncodeResponse(LogIndex commit_index,
-                                   const Result<std::vector<LogEntry>>& entries) {
-  RETURN_IF_ERROR(entries.GetStatus());
-  std::string response;
-  AppendVarint(response, ToInteger(commit_index));
-  for (const LogEntry& entry : *entries) response += entry.GetEncoded();
-  return response;
-}
-
 void SendEntries(CommitNode& node, LogIndex first_index, RpcCallback respond) {
   node.ReadCommittedEntries(
       first_index, kEntryFileSizeBytes,
       [commit_index = node.GetStatus().commit_index,
        respond = std::move(respond)](const Result<std::vector<LogEntry>>& entries) mutable {
-        respond(EncodeResponse(commit_index, entries));
+        respond(EncodeEntriesResponse(commit_index, entries));
       });
 }
 
@@ -45,7 +36,7 @@ void AnswerReadRequest(CommitNode& node, std::string_view request, RpcCallback r
   const LogIndex first_index{reader.ReadVarint()};
   if (reader.IsAtEnd()) return SendEntries(node, first_index, std::move(respond));
   if (const CommitNodeStatus status = node.GetStatus(); status.applied_index < first_index) {
-    return respond(EncodeResponse(status.commit_index, std::vector<LogEntry>()));
+    return respond(EncodeEntriesResponse(status.commit_index, std::vector<LogEntry>()));
   }
   Status status = CheckOwnEntry(node, first_index - 1, reader.ReadBigEndian<uint64_t>());
   if (!status.IsOk()) return respond(std::move(status));
@@ -66,18 +57,36 @@ LogService::LogService(Transport& transport, CommitNode& node)
 
 LogService::~LogService() { transport_.SetRpcHandler(kReadEntriesMethod, nullptr); }
 
-Result<RemoteEntries> ReadRemoteEntries(Transport& transport, const std::string& peer_address,
-                                        LogIndex first_index, EntryChecksum previous_checksum) {
+std::string EncodeEntriesRequest(LogIndex first_index, EntryChecksum previous_checksum) {
   std::string request;
   AppendVarint(request, ToInteger(first_index));
   if (previous_checksum != kUnknownChecksum) AppendBigEndian(request, previous_checksum);
-  ASSIGN_OR_RETURN(std::string response,
-                   CallAndWait(transport, peer_address, kReadEntriesMethod, request, kReadTimeout));
+  return request;
+}
+
+Result<std::string> EncodeEntriesResponse(LogIndex commit_index,
+                                          const Result<std::vector<LogEntry>>& entries) {
+  RETURN_IF_ERROR(entries.GetStatus());
+  std::string response;
+  AppendVarint(response, ToInteger(commit_index));
+  for (const LogEntry& entry : *entries) response += entry.GetEncoded();
+  return response;
+}
+
+Result<RemoteEntries> DecodeEntriesResponse(std::string response) {
   const auto owner = std::make_shared<const std::string>(std::move(response));
   ByteReader reader(*owner);
   RemoteEntries result{.commit_index = LogIndex{reader.ReadVarint()}};
   RETURN_IF_ERROR(LogEntry::DecodeEntries(owner, reader.GetRemaining(), result.entries));
   return result;
+}
+
+Result<RemoteEntries> ReadRemoteEntries(Transport& transport, const std::string& peer_address,
+                                        LogIndex first_index, EntryChecksum previous_checksum) {
+  ASSIGN_OR_RETURN(std::string response,
+                   CallAndWait(transport, peer_address, kReadEntriesMethod,
+                               EncodeEntriesRequest(first_index, previous_checksum), kReadTimeout));
+  return DecodeEntriesResponse(std::move(response));
 }
 
 }  // namespace tallydb::backup

@@ -12,6 +12,8 @@
 namespace tallydb::backup {
 
 inline constexpr std::string_view kReadEntriesMethod = "read_entries";
+// As above, but from the node's archive. LogArchiver serves it.
+inline constexpr std::string_view kReadArchivedEntriesMethod = "read_archived_entries";
 
 // Serves the RPC until it is destroyed. `node` must be destroyed before `transport`.
 class LogService {
@@ -30,6 +32,11 @@ struct RemoteEntries {
   // Empty if the node has not applied `first_index` yet.
   std::vector<LogEntry> entries;
 };
+
+std::string EncodeEntriesRequest(LogIndex first_index, EntryChecksum previous_checksum);
+Result<std::string> EncodeEntriesResponse(LogIndex commit_index,
+                                          const Result<std::vector<LogEntry>>& entries);
+Result<RemoteEntries> DecodeEntriesResponse(std::string response);
 
 // Blocks. Fails with kDataCorrupted if the node holds another entry than that of
 // `previous_checksum` before `first_index`.

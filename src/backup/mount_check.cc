@@ -1,11 +1,15 @@
 #include "backup/mount_check.h"
 
+#include <absl/strings/ascii.h>
 #include <mntent.h>
 
 #include <array>
 #include <filesystem>
+#include <fstream>
+#include <map>
 #include <memory>
 #include <set>
+#include <sstream>
 
 namespace tallydb::backup {
 namespace {
@@ -29,12 +33,58 @@ std::set<std::string> ListMountPoints(const std::string& table_path) {
   return mount_points;
 }
 
+// These two add to `sources` each mount point, with the path of the file that declares it.
+
+void AddUnitMountPoints(const std::string& directory, std::map<std::string, std::string>& sources) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
+       entry.increment(error)) {
+    if (entry->path().extension() != ".mount") continue;
+    std::ifstream file(entry->path());
+    for (std::string line; std::getline(file, line);) {
+      const size_t separator_index = line.find('=');
+      std::string name = line.substr(0, separator_index);
+      std::string value = line.substr(separator_index + 1);
+      absl::StripAsciiWhitespace(&name);
+      absl::StripAsciiWhitespace(&value);
+      if (name == "Where" && value.starts_with('/'))
+        sources.emplace(std::filesystem::path(value) / "", entry->path());
+    }
+  }
+}
+
+// The key "/-" of the master map names a direct map, whose keys are mount points.
+void AddAutofsMountPoints(const std::string& master_path,
+                          std::map<std::string, std::string>& sources) {
+  std::vector<std::string> map_paths = {master_path};
+  for (size_t i = 0; i < map_paths.size(); ++i) {
+    std::ifstream file(map_paths[i]);
+    for (std::string line; std::getline(file, line);) {
+      std::string key;
+      std::string value;
+      std::istringstream(line) >> key >> value;
+      if (key == "/-") {
+        if (i == 0) map_paths.push_back(std::filesystem::path(master_path).parent_path() / value);
+      } else if (key.starts_with('/')) {
+        sources.emplace(std::filesystem::path(key) / "", map_paths[i]);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 Status CheckVolumeIsMounted(const std::string& path, const std::string& configured_table_path,
-                            const std::string& mounted_table_path) {
+                            const std::string& mounted_table_path,
+                            const MountDeclarations& declarations) {
   const std::set<std::string> mounted_paths = ListMountPoints(mounted_table_path);
-  for (const std::string& configured_path : ListMountPoints(configured_table_path)) {
+  std::map<std::string, std::string> sources;
+  for (const std::string& configured_path : ListMountPoints(configured_table_path))
+    sources.emplace(configured_path, configured_table_path);
+  for (const std::string& directory : declarations.unit_directories)
+    AddUnitMountPoints(directory, sources);
+  AddAutofsMountPoints(declarations.autofs_master_path, sources);
+  for (const auto& [configured_path, source_path] : sources) {
     // A mounted volume is not accessed, because its server can hang.
     if (configured_path == "/" || mounted_paths.contains(configured_path)) continue;
     const std::string mount_point = ResolveDirectoryPath(configured_path);
@@ -42,7 +92,7 @@ Status CheckVolumeIsMounted(const std::string& path, const std::string& configur
         ResolveDirectoryPath(path).starts_with(mount_point)) {
       return MakeError(StatusCode::kUndefinedFile,
                        "cannot create repository \"{}\": {} of {} is not mounted", path,
-                       mount_point, configured_table_path);
+                       mount_point, source_path);
     }
   }
   return MakeOkStatus();

@@ -26,5 +26,26 @@ TEST(MountCheckTest, RefusesOnlyPathsBelowAnUnmountedVolume) {
   EXPECT_TRUE(is_accepted("/archive/wallets"));
 }
 
+TEST(MountCheckTest, KnowsSystemdUnitsAndAutofsMaps) {
+  const TemporaryDirectory directory;
+  const std::string& root = directory.GetPath();
+  std::ofstream(root + "/backup.mount") << "[Mount]\nWhat=nas:/a\nWhere = /backup\n";
+  std::ofstream(root + "/archive.mount") << "[Mount]\nWhat=nas:/b\nWhere=/archive\n#Where=/local\n";
+  std::ofstream(root + "/auto.master") << "# /local none\n/nas auto.nas\n/- auto.direct\n";
+  std::ofstream(root + "/auto.direct") << "/direct -rw nas:/c\n";
+  std::ofstream(root + "/mounts") << "nas:/b /archive nfs rw 0 0\n";
+  const auto is_accepted = [&](const std::string& path) {
+    return CheckVolumeIsMounted(path, root + "/fstab", root + "/mounts",
+                                {{root}, root + "/auto.master"})
+        .IsOk();
+  };
+
+  EXPECT_FALSE(is_accepted("/backup/wallets"));
+  EXPECT_FALSE(is_accepted("/nas/backup/wallets"));
+  EXPECT_FALSE(is_accepted("/direct/wallets"));
+  EXPECT_TRUE(is_accepted("/archive/wallets"));
+  EXPECT_TRUE(is_accepted("/local/wallets"));
+}
+
 }  // namespace
 }  // namespace tallydb::backup

@@ -1,13 +1,16 @@
 #include "backup/repository.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <cstdlib>
+#include <filesystem>
 
 #include "backup/mount_check.h"
 #include "base/coding.h"
+#include "base/scram.h"
 #include "base/state_file.h"
 
 namespace tallydb::backup {
@@ -19,17 +22,23 @@ constexpr std::string_view kGroupFileName = "group";
 constexpr std::string_view kDescriptionFileName = "description";
 // Beside a description of version 1, the same one in version 2. Release 0.1.0 ignores it.
 constexpr std::string_view kFullDescriptionFileName = "description.2";
+// Releases up to 0.2.0 ignore these files.
+constexpr std::string_view kIdFileName = "id";
+constexpr std::string_view kArchivesFileName = "archives";
+constexpr uint32_t kIdFileFormatVersion = 1;
+constexpr uint32_t kArchivesFileFormatVersion = 1;
+constexpr size_t kRepositoryIdSizeBytes = 16;
 
 // Nodes on several machines can create one repository at the same time, so each writes its own
 // temporary file, and link() lets only the first one through.
-Status CreateGroupFile(const std::string& directory, const std::string& content) {
+Status CreateFileOnce(const std::string& directory, std::string_view name, uint32_t format_version,
+                      const std::string& content) {
   FileSystem& file_system = GetPosixFileSystem();
-  RETURN_IF_ERROR(CreateDurableDirectory(file_system, directory));
-  const std::string path = JoinPath(directory, kGroupFileName);
+  const std::string path = JoinPath(directory, name);
   const std::string temporary_path = fmt::format(
       "{}.{}.{}.tmp", path, getpid(), GetSystemMonotonicTime().time_since_epoch().count());
   RETURN_IF_ERROR(
-      WriteSyncedFile(file_system, temporary_path, EncodeState(kGroupFileFormatVersion, content)));
+      WriteSyncedFile(file_system, temporary_path, EncodeState(format_version, content)));
   const Status link_status = CreateHardLink(temporary_path, path);
   RETURN_IF_ERROR(file_system.Remove(temporary_path));
   if (link_status.GetCode() != StatusCode::kDuplicateFile) RETURN_IF_ERROR(link_status);
@@ -55,7 +64,41 @@ Status WriteDescriptionFile(FileSystem& file_system, const std::string& path,
   return WriteStateFile(file_system, path, ToInteger(format), payload);
 }
 
+Status WriteArchivesFile(const BackupDirectory& backup, const BackupArchives& archives) {
+  std::string payload;
+  AppendLengthPrefixed(payload, archives.node_archive_id);
+  AppendVarint(payload, ToInteger(archives.minimum_end_index));
+  AppendVarint(payload, archives.is_registered ? 1 : 0);
+  for (const ArchiveReference& reference : archives.member_archives) {
+    AppendLengthPrefixed(payload, reference.path);
+    AppendLengthPrefixed(payload, reference.id);
+  }
+  return WriteStateFile(backup.key.GetFileSystem(), JoinPath(backup.path, kArchivesFileName),
+                        kArchivesFileFormatVersion, payload);
+}
+
+Result<BackupArchives> ReadArchivesFile(const BackupDirectory& backup) {
+  ASSIGN_OR_RETURN(
+      const std::optional<std::string> payload,
+      ReadStateFile(backup.key.GetFileSystem(), JoinPath(backup.path, kArchivesFileName),
+                    kArchivesFileFormatVersion));
+  if (!payload) return BackupArchives();
+  ByteReader reader(*payload);
+  BackupArchives archives{.node_archive_id = std::string(reader.ReadLengthPrefixed()),
+                          .minimum_end_index = LogIndex{reader.ReadVarint()},
+                          .is_registered = reader.ReadVarint() != 0};
+  while (!reader.IsAtEnd() && !reader.HasFailed()) {
+    archives.member_archives.push_back(
+        {std::string(reader.ReadLengthPrefixed()), std::string(reader.ReadLengthPrefixed())});
+  }
+  return archives;
+}
+
 }  // namespace
+
+Status MakeNoBackupError(const Repository& repository) {
+  return MakeError(StatusCode::kUndefinedFile, "\"{}\" holds no backup", repository.GetPath());
+}
 
 Status MakeMissingEntryError(LogIndex index) {
   return MakeError(StatusCode::kDataCorrupted, "log entry {} is missing from the repository", index)
@@ -67,6 +110,7 @@ LogIndex BackupDirectory::GetEndIndex() const {
 }
 
 Status BackupDirectory::WriteDescription(const BackupDescription& description) const {
+  RETURN_IF_ERROR(WriteArchivesFile(*this, description.archives));
   if (description.group_format < GroupFormat::kVersion2) {
     RETURN_IF_ERROR(WriteDescriptionFile(key.GetFileSystem(),
                                          JoinPath(path, kFullDescriptionFileName), description,
@@ -100,9 +144,16 @@ Result<BackupDescription> BackupDirectory::ReadDescription() const {
   }
   if (reader.HasFailed())
     return MakeError(StatusCode::kDataCorrupted, "{} is malformed", file_path);
+  ASSIGN_OR_RETURN(description.archives, ReadArchivesFile(*this));
   if (description.end_position.index == GetEndIndex()) return description;
   return MakeError(StatusCode::kDataCorrupted, "backup {} was renamed: it ends at index {}", path,
                    description.end_position.index);
+}
+
+Status BackupDirectory::MarkRegistered() const {
+  ASSIGN_OR_RETURN(BackupArchives archives, ReadArchivesFile(*this));
+  archives.is_registered = true;
+  return WriteArchivesFile(*this, archives);
 }
 
 Result<Repository> Repository::OpenExisting(const std::string& path, const RepositoryKey& key) {
@@ -132,11 +183,35 @@ Result<Repository> Repository::OpenForGroup(const std::string& path, const std::
           path);
     }
     RETURN_IF_ERROR(CheckVolumeIsMounted(path));
-    RETURN_IF_ERROR(CreateGroupFile(path, group_id + key.GetFingerprint()));
+    RETURN_IF_ERROR(CreateDurableDirectory(GetPosixFileSystem(), path));
+    RETURN_IF_ERROR(Repository(path, group_id, key).ReadOrCreateId().GetStatus());
+    RETURN_IF_ERROR(CreateFileOnce(path, kGroupFileName, kGroupFileFormatVersion,
+                                   group_id + key.GetFingerprint()));
     repository = OpenExisting(path, key);
   }
   if (repository.IsOk()) RETURN_IF_ERROR(repository->CheckGroupId(group_id));
   return repository;
+}
+
+Result<std::string> Repository::ReadId() const {
+  ASSIGN_OR_RETURN(
+      const std::optional<std::string> id,
+      ReadStateFile(GetPosixFileSystem(), JoinPath(path_, kIdFileName), kIdFileFormatVersion));
+  return id.value_or("");
+}
+
+Result<std::string> Repository::ReadOrCreateId() const {
+  ASSIGN_OR_RETURN(std::string id, ReadId());
+  if (!id.empty()) return id;
+  RETURN_IF_ERROR(
+      CreateFileOnce(path_, kIdFileName, kIdFileFormatVersion,
+                     absl::BytesToHexString(GenerateRandomBytes(kRepositoryIdSizeBytes))));
+  return ReadId();
+}
+
+bool Repository::IsSameDirectory(const Repository& other) const {
+  std::error_code error;
+  return path_ == other.path_ || std::filesystem::equivalent(path_, other.path_, error);
 }
 
 Status Repository::CheckGroupId(const std::string& group_id) const {

@@ -26,6 +26,22 @@ struct FileFingerprint {
   auto operator<=>(const FileFingerprint&) const = default;
 };
 
+// A path can name different directories on different machines, or at different times.
+struct ArchiveReference {
+  std::string path;  // On the node that archives there.
+  std::string id;    // Of the repository; empty if unknown.
+};
+
+// Where the group archived at the time of a backup.
+struct BackupArchives {
+  // These two describe the archive of the backup's node. The id is empty if unknown.
+  std::string node_archive_id;
+  LogIndex minimum_end_index{};
+  // The group's registry (backup_registry.h) has had this backup under the repository's id.
+  bool is_registered = false;
+  std::vector<ArchiveReference> member_archives;  // The other archives of the group.
+};
+
 struct BackupDescription {
   LogIndex checkpoint_index{};  // The engine holds every entry up to it, and parts of later ones.
   LogPosition end_position;     // The first state that this backup can restore.
@@ -36,6 +52,7 @@ struct BackupDescription {
   EntryChecksum end_checksum = kUnknownChecksum;
   std::string separate_archive_path;  // Empty unless the group archives to another repository.
   bool is_archive_path_known = true;  // False for a backup of release 0.1.0.
+  BackupArchives archives;            // Empty for a backup of release 0.2.0 or earlier.
 };
 
 // The directory of one backup.
@@ -47,6 +64,8 @@ struct BackupDirectory {
   LogIndex GetEndIndex() const;
   Status WriteDescription(const BackupDescription& description) const;
   Result<BackupDescription> ReadDescription() const;
+  // Sets BackupArchives::is_registered.
+  Status MarkRegistered() const;
 
   std::string path;
   RepositoryKey key;
@@ -63,6 +82,11 @@ class Repository {
   const std::string& GetPath() const { return path_; }
   const std::string& GetGroupId() const { return group_id_; }
   const RepositoryKey& GetKey() const { return key_; }
+  // Returns the random id, which a copy shares. It is empty if only release 0.2.0 or an earlier one
+  // has written to the repository.
+  Result<std::string> ReadId() const;
+  Result<std::string> ReadOrCreateId() const;
+  bool IsSameDirectory(const Repository& other) const;
   Status CheckGroupId(const std::string& group_id) const;
   std::string GetArchivePath() const { return JoinPath(path_, "archive"); }
   EntryFiles GetArchive() const { return {key_.GetFileSystem(), GetArchivePath()}; }
@@ -81,6 +105,7 @@ class Repository {
   RepositoryKey key_;
 };
 
+Status MakeNoBackupError(const Repository& repository);
 // The error for an entry that a restore needs from the archive.
 Status MakeMissingEntryError(LogIndex index);
 

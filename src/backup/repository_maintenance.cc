@@ -2,17 +2,18 @@
 
 #include <map>
 
+#include "backup/history_check.h"
 #include "backup/restore.h"
 #include "backup/restore_point.h"
 
 namespace tallydb::backup {
 
-Result<RepositorySummary> VerifyRepository(const Repository& repository, const Repository& archive,
+Result<RepositorySummary> VerifyRepository(const Repository& repository,
+                                           const std::vector<Repository>& named_archives,
                                            EngineFactory& engine_factory,
                                            const ProgressCallback& report_progress) {
   ASSIGN_OR_RETURN(const std::vector<BackupDirectory> backups, repository.ListBackups());
-  if (backups.empty())
-    return MakeError(StatusCode::kUndefinedFile, "\"{}\" holds no backup", repository.GetPath());
+  if (backups.empty()) return MakeNoBackupError(repository);
   std::map<LogIndex, EntryChecksum> end_checksums;
   for (const BackupDirectory& backup : backups) {
     report_progress("verifying backups",
@@ -21,14 +22,23 @@ Result<RepositorySummary> VerifyRepository(const Repository& repository, const R
     RETURN_IF_ERROR(VerifyBackup(backup, description, engine_factory));
     end_checksums[description.end_position.index] = description.end_checksum;
   }
-  ASSIGN_OR_RETURN(const LogIndex end_index, FindArchiveEnd(archive, {}));
+  RETURN_IF_ERROR(PlanRestore(repository, {.archives = named_archives}).GetStatus());
+  ASSIGN_OR_RETURN(const ArchiveSet archives,
+                   ArchiveSet::Open(repository, backups, named_archives));
+  ASSIGN_OR_RETURN(const BackupDescription newest, backups.back().ReadDescription());
+  RETURN_IF_ERROR(archives.CheckCurrentHistory(newest));
+  RETURN_IF_ERROR(ListRestorePoints(archives.GetRepositories()).GetStatus());
+  ASSIGN_OR_RETURN(const LogIndex end_index, archives.FindEndIndex());
   const LogIndex newest_index = end_checksums.rbegin()->first;
   LogIndex index = end_checksums.begin()->first;
   const LogIndex first_index = end_index < newest_index ? newest_index : index;
-  EntryFiles files = archive.GetArchive();
+  EntryFiles files = archives.GetFiles();
   for (EntryChecksum checksum = end_checksums[index]; index < end_index;) {
     ASSIGN_OR_RETURN(const std::vector<LogEntry> entries, files.ReadEntries(index + 1, checksum));
-    if (entries.empty()) return MakeMissingEntryError(index + 1);
+    if (entries.empty()) {
+      RETURN_IF_ERROR(archives.CheckAvailable());
+      return MakeMissingEntryError(index + 1);
+    }
     for (const LogEntry& entry : entries) {
       index = entry.GetIndex();
       checksum = entry.GetChecksum();
@@ -44,14 +54,14 @@ Result<RepositorySummary> VerifyRepository(const Repository& repository, const R
 }
 
 Result<std::multimap<LogIndex, std::string>> ListRestorablePoints(const Repository& repository,
-                                                                  const Repository& archive) {
+                                                                  const ArchiveSet& archive) {
   ASSIGN_OR_RETURN(const std::vector<BackupDirectory> backups, repository.ListBackups());
-  ASSIGN_OR_RETURN(const auto points, ListRestorePoints(archive));
+  ASSIGN_OR_RETURN(const auto points, ListRestorePoints(archive.GetRepositories()));
   std::multimap<LogIndex, std::string> names;
   LogIndex end_index{};
   for (const BackupDirectory& backup : backups) {
     if (backup.GetEndIndex() <= end_index) continue;
-    ASSIGN_OR_RETURN(end_index, archive.GetArchive().FindContiguousEnd(backup.GetEndIndex()));
+    ASSIGN_OR_RETURN(end_index, archive.GetFiles().FindContiguousEnd(backup.GetEndIndex()));
     for (const auto& [name, index] : points) {
       if (index >= backup.GetEndIndex() && index <= end_index) names.emplace(index, name);
     }
@@ -59,8 +69,9 @@ Result<std::multimap<LogIndex, std::string>> ListRestorablePoints(const Reposito
   return names;
 }
 
-Result<ExpiryReport> ExpireBackups(const Repository& repository, const Repository& archive,
-                                   size_t kept_backup_count, EngineFactory& engine_factory) {
+Result<ExpiryReport> ExpireBackups(const Repository& repository,
+                                   std::span<const Repository> archives, size_t kept_backup_count,
+                                   EngineFactory& engine_factory) {
   CHECK(kept_backup_count > 0, "kept_backup_count={}", kept_backup_count);
   ASSIGN_OR_RETURN(const UniqueDescriptor lock, LockBackups(repository));
   ASSIGN_OR_RETURN(const std::vector<BackupDirectory> backups, repository.ListBackups());
@@ -69,6 +80,13 @@ Result<ExpiryReport> ExpireBackups(const Repository& repository, const Repositor
   const BackupDirectory& oldest_kept = backups[report.backup_count];
   ASSIGN_OR_RETURN(const BackupDescription description, oldest_kept.ReadDescription());
   RETURN_IF_ERROR(VerifyBackup(oldest_kept, description, engine_factory));
+  // The backups with the highest indexes can be those of an abandoned history.
+  for (const Repository& archive : archives) {
+    RETURN_IF_ERROR(archive.CheckGroupId(repository.GetGroupId()));
+    RETURN_IF_ERROR(CheckFilesShareHistory(
+        archive.GetArchive(), GetHistoryEnd(description),
+        fmt::format("the archive in {} and backup {}", archive.GetPath(), oldest_kept.path)));
+  }
 
   // The rename keeps a partly deleted backup from being listed.
   FileSystem& file_system = GetPosixFileSystem();
@@ -79,14 +97,17 @@ Result<ExpiryReport> ExpireBackups(const Repository& repository, const Repositor
     RETURN_IF_ERROR(file_system.SyncDirectory(repository.GetBackupsPath()));
     RETURN_IF_ERROR(file_system.Remove(expired_path));
   }
-  // A separate archive can be a repository with older backups of its own.
-  ASSIGN_OR_RETURN(const std::vector<BackupDirectory> archive_backups, archive.ListBackups());
-  LogIndex first_needed_index = description.end_position.index;
-  if (!archive_backups.empty())
-    first_needed_index = std::min(first_needed_index, archive_backups.front().GetEndIndex());
-  RETURN_IF_ERROR(RemoveRestorePointsBefore(archive, first_needed_index));
-  ASSIGN_OR_RETURN(report.archive_file_count,
-                   archive.GetArchive().RemoveFilesBefore(first_needed_index));
+  for (const Repository& archive : archives) {
+    // A separate archive can be a repository with older backups of its own.
+    ASSIGN_OR_RETURN(const std::vector<BackupDirectory> archive_backups, archive.ListBackups());
+    LogIndex first_needed_index = description.end_position.index;
+    if (!archive_backups.empty())
+      first_needed_index = std::min(first_needed_index, archive_backups.front().GetEndIndex());
+    RETURN_IF_ERROR(RemoveRestorePointsBefore(archive, first_needed_index));
+    ASSIGN_OR_RETURN(const size_t file_count,
+                     archive.GetArchive().RemoveFilesBefore(first_needed_index));
+    report.archive_file_count += file_count;
+  }
   return report;
 }
 

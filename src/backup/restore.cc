@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "backup/archive_progress.h"
 #include "backup/encrypted_checkpoint.h"
 #include "backup/restore_point.h"
 #include "commit/storage/data_directory.h"
@@ -17,8 +16,7 @@ namespace {
 Result<std::pair<BackupDirectory, BackupDescription>> SelectBackup(
     const Repository& repository, std::optional<LogIndex> target_index) {
   ASSIGN_OR_RETURN(std::vector<BackupDirectory> backups, repository.ListBackups());
-  Status error =
-      MakeError(StatusCode::kUndefinedFile, "\"{}\" holds no backup", repository.GetPath());
+  Status error = MakeNoBackupError(repository);
   for (; !backups.empty(); backups.pop_back()) {
     if (target_index && backups.back().GetEndIndex() > *target_index && backups.size() > 1)
       continue;
@@ -42,11 +40,7 @@ Status CopyEngineFiles(const BackupDirectory& backup, const BackupDescription& d
   for (const auto& [name, fingerprint] : description.engine_files) {
     const std::string source_path = JoinPath(backup.GetEnginePath(), name);
     ASSIGN_OR_RETURN(const uint64_t size_bytes, ExtractEngineFile(backup, name, engine_path));
-    // RocksDB accepts a truncated MANIFEST, and would then open an older state.
-    if (size_bytes != fingerprint.size_bytes) {
-      return MakeError(StatusCode::kDataCorrupted, "{} has {} bytes, expected {}", source_path,
-                       size_bytes, fingerprint.size_bytes);
-    }
+    RETURN_IF_ERROR(CheckEngineFileSize(source_path, size_bytes, fingerprint));
     report_progress("copying", ++copied_count / description.engine_files.size());
   }
   return file_system.SyncDirectory(engine_path);
@@ -126,61 +120,77 @@ Status CheckArchiveIsIdentified(const Repository& repository, LogIndex archive_e
           end_index));
 }
 
-}  // namespace
-
-Result<Repository> SelectArchive(const Repository& repository, const RestoreOptions& options) {
-  if (options.archive) return *options.archive;
-  ASSIGN_OR_RETURN(const auto selected, SelectBackup(repository, options.target_index));
-  const BackupDescription& description = selected.second;
-  if (description.separate_archive_path.empty() ||
-      options.target_index == description.end_position.index) {
-    return repository;
+Result<LogIndex> FindNewestIndex(const Repository& repository, const ArchiveSet& archives,
+                                 const BackupDescription& newest, bool are_archives_named) {
+  ASSIGN_OR_RETURN(const LogIndex archive_end_index, archives.FindEndIndex());
+  const LogIndex end_index = std::max(archive_end_index, newest.end_position.index);
+  Status status = archives.CheckAvailable();
+  if (status.IsOk() && !are_archives_named) {
+    RETURN_IF_ERROR(CheckArchiveIsIdentified(repository, archive_end_index));
+    if (archive_end_index < newest.archives.minimum_end_index) {
+      status = MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                         "the group's archive is not available: the one that was found ends at "
+                         "index {}, but the newest backup expects at least index {}",
+                         archive_end_index, newest.archives.minimum_end_index);
+    }
   }
-  Result<Repository> archive =
-      Repository::OpenExisting(description.separate_archive_path, repository.GetKey());
-  if (archive.IsOk()) return archive;
-  return MakeError(archive.GetStatus().GetCode(), "the group's archive is not available: {}",
-                   archive.GetStatus().GetMessage())
-      .WithHint(
-          fmt::format("Name it with --archive, or restore only the backup with --to-index {}.",
-                      description.end_position.index));
+  if (status.IsOk()) return end_index;
+  return std::move(status).WithHint(fmt::format(
+      "Name it with --archive, or restore without its commits with --to-index {}.", end_index));
 }
 
-Result<LogIndex> FindArchiveEnd(const Repository& archive, const RestoreOptions& options) {
-  ASSIGN_OR_RETURN(const std::vector<ArchiveProgress> records, ListArchiveProgress(archive));
-  ASSIGN_OR_RETURN(LogIndex end_index, archive.GetArchive().FindLastIndex());
-  for (const ArchiveProgress& record : records) {
-    end_index = std::max(end_index, record.archived_index);
-    if (record.diverged_index == LogIndex{} || options.target_index) continue;
-    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
-                     "the group has abandoned the history in \"{}\": they differ at index {}",
-                     archive.GetPath(), record.diverged_index)
-        .WithHint("--to-index restores a state of the abandoned history.");
+Result<RestorePlan> PlanRestoreToIndex(const Repository& repository,
+                                       std::span<const BackupDirectory> backups,
+                                       const RestoreOptions& options, LogIndex target_index) {
+  while (backups.size() > 1 && backups[1].GetEndIndex() <= target_index)
+    backups = backups.subspan(1);
+  const LogIndex backup_index = backups.front().GetEndIndex();
+  if (target_index <= backup_index) return RestorePlan{ArchiveSet(repository), target_index};
+  ASSIGN_OR_RETURN(ArchiveSet archives, ArchiveSet::Open(repository, backups, options.archives));
+  ASSIGN_OR_RETURN(const LogIndex contiguous_index,
+                   archives.GetFiles().FindContiguousEnd(backup_index));
+  if (contiguous_index < target_index) RETURN_IF_ERROR(archives.CheckAvailable());
+  ASSIGN_OR_RETURN(const LogIndex end_index, archives.FindEndIndex());
+  if (target_index > end_index && options.node_log == nullptr) {
+    return MakeError(StatusCode::kInvalidParameterValue,
+                     "the repository ends before the target, at index {}",
+                     std::max(end_index, backup_index));
   }
-  return end_index;
+  return RestorePlan{std::move(archives), target_index};
+}
+
+}  // namespace
+
+Result<RestorePlan> PlanRestore(const Repository& repository, const RestoreOptions& options) {
+  ASSIGN_OR_RETURN(const std::vector<BackupDirectory> backups, repository.ListBackups());
+  if (backups.empty()) return MakeNoBackupError(repository);
+  if (options.target_index)
+    return PlanRestoreToIndex(repository, backups, options, *options.target_index);
+  const bool has_target = options.target_time || options.target_name;
+  ASSIGN_OR_RETURN(const BackupDescription newest, backups.back().ReadDescription());
+  ASSIGN_OR_RETURN(
+      ArchiveSet archives,
+      ArchiveSet::Open(repository, std::span(backups).last(has_target ? backups.size() : 1),
+                       options.archives));
+  RETURN_IF_ERROR(archives.CheckCurrentHistory(newest));
+  const Result<LogIndex> end_index =
+      options.target_time ? ResolveTargetTime(repository, archives, *options.target_time)
+      : options.target_name
+          ? FindRestorePoint(archives.GetRepositories(), *options.target_name)
+          : FindNewestIndex(repository, archives, newest, !options.archives.empty());
+  if (end_index.IsOk()) return RestorePlan{std::move(archives), *end_index};
+  if (Status availability = archives.CheckAvailable(); has_target && !availability.IsOk()) {
+    return std::move(availability)
+        .WithDetail(fmt::format("Without it, {}.", end_index.GetStatus().GetMessage()));
+  }
+  return end_index.GetStatus();
 }
 
 Result<RestoreReport> RestoreEngine(const Repository& repository, const RestoreOptions& options,
                                     EngineFactory& engine_factory, const std::string& engine_path) {
-  ASSIGN_OR_RETURN(const Repository archive, SelectArchive(repository, options));
-  RETURN_IF_ERROR(archive.CheckGroupId(repository.GetGroupId()));
-  ASSIGN_OR_RETURN(const LogIndex archive_end_index, FindArchiveEnd(archive, options));
-  if (!options.archive && !options.target_index)
-    RETURN_IF_ERROR(CheckArchiveIsIdentified(repository, archive_end_index));
-  std::optional<LogIndex> target_index = options.target_index;
-  if (options.target_time) {
-    ASSIGN_OR_RETURN(target_index, ResolveTargetTime(repository, archive, *options.target_time));
-  }
-  if (options.target_name) {
-    ASSIGN_OR_RETURN(target_index, FindRestorePoint(archive, *options.target_name));
-  }
-  ASSIGN_OR_RETURN(const auto selected, SelectBackup(repository, target_index));
+  ASSIGN_OR_RETURN(const RestorePlan plan, PlanRestore(repository, options));
+  ASSIGN_OR_RETURN(const auto selected, SelectBackup(repository, plan.end_index));
   const auto& [backup, description] = selected;
-  const LogIndex end_index = std::max(archive_end_index, description.end_position.index);
-  if (target_index > end_index && options.node_log == nullptr) {
-    return MakeError(StatusCode::kInvalidParameterValue,
-                     "the repository ends before the target, at index {}", end_index);
-  }
 
   RETURN_IF_ERROR(CopyEngineFiles(backup, description, engine_path, options.report_progress));
   options.report_progress("verifying", 0);
@@ -191,9 +201,11 @@ Result<RestoreReport> RestoreEngine(const Repository& repository, const RestoreO
   }
   ASSIGN_OR_RETURN(const std::unique_ptr<Engine> engine,
                    engine_factory.OpenEngine(engine_path, EngineOpenMode::kReadWrite));
-  EntrySources sources(backup.GetEntryFiles(), archive.GetArchive(), options.node_log);
-  RestoreReport report{backup, description.end_position, description.end_time};
-  RETURN_IF_ERROR(ReplayToIndex(*engine, sources, description, target_index.value_or(end_index),
+  EntrySources sources(backup.GetEntryFiles(), plan.archives.GetFiles(), options.node_log);
+  RestoreReport report{backup, description.end_position, description.end_time, {}};
+  if (!options.target_index && !options.target_time && !options.target_name)
+    report.unread_archive_paths = plan.archives.GetUnreadPaths();
+  RETURN_IF_ERROR(ReplayToIndex(*engine, sources, description, plan.end_index,
                                 options.report_progress, report));
   RETURN_IF_ERROR(engine->Sync());
   return report;

@@ -12,7 +12,7 @@
 namespace tallydb::backup {
 
 struct RestoreOptions {
-  std::optional<Repository> archive;  // Default: the one that the group used at the backup.
+  std::vector<Repository> archives;  // Default: those that the group used at the backup.
   // At most one of these. Without any, the restore ends at the last archived entry.
   std::optional<LogIndex> target_index;
   std::optional<WallTime> target_time;     // See ResolveTargetTime.
@@ -25,11 +25,18 @@ struct RestoreReport {
   BackupDirectory backup;
   LogPosition position;  // The engine holds exactly the entries up to it.
   WallTime time{};
+  // Without a target: archives of other members that can hold later entries.
+  std::vector<std::string> unread_archive_paths;
 };
 
-Result<Repository> SelectArchive(const Repository& repository, const RestoreOptions& options);
-// Returns the highest index that `archive` holds or once held.
-Result<LogIndex> FindArchiveEnd(const Repository& archive, const RestoreOptions& options);
+struct RestorePlan {
+  ArchiveSet archives;
+  LogIndex end_index{};
+};
+
+// Finds the last entry to restore, and the archives that lead to it. Without a target, fails unless
+// that is the newest archived entry of the group's current history.
+Result<RestorePlan> PlanRestore(const Repository& repository, const RestoreOptions& options);
 
 // Creates an engine at `engine_path` from the newest backup at or before the target, and the
 // archived entries after it. Fails if the target cannot be reached exactly. Changes no file of a

@@ -82,11 +82,13 @@ Status ArchiveRestorePoints(const Repository& archive, std::span<const LogEntry>
   return MakeOkStatus();
 }
 
-Result<std::map<std::string, LogIndex>> ListRestorePoints(const Repository& archive) {
-  ASSIGN_OR_RETURN(const auto files, ReadPointFiles(archive, ""));
+Result<std::map<std::string, LogIndex>> ListRestorePoints(std::span<const Repository> archives) {
   std::map<std::string, LogIndex> points;
-  for (const auto& [file_name, index] : files)
-    points[absl::HexStringToBytes(file_name.substr(0, file_name.find('-')))] = index;
+  for (const Repository& archive : archives) {
+    ASSIGN_OR_RETURN(const auto files, ReadPointFiles(archive, ""));
+    for (const auto& [file_name, index] : files)
+      points.emplace(absl::HexStringToBytes(file_name.substr(0, file_name.find('-'))), index);
+  }
   return points;
 }
 
@@ -100,11 +102,13 @@ Status RemoveRestorePointsBefore(const Repository& archive, LogIndex index) {
   return MakeOkStatus();
 }
 
-Result<LogIndex> FindRestorePoint(const Repository& archive, std::string_view name) {
-  ASSIGN_OR_RETURN(const auto files, ReadPointFiles(archive, MakePointFilePrefix(name)));
-  if (!files.empty()) return files.begin()->second;
+Result<LogIndex> FindRestorePoint(std::span<const Repository> archives, std::string_view name) {
+  for (const Repository& archive : archives) {
+    ASSIGN_OR_RETURN(const auto files, ReadPointFiles(archive, MakePointFilePrefix(name)));
+    if (!files.empty()) return files.begin()->second;
+  }
   return MakeError(StatusCode::kUndefinedObject, "\"{}\" holds no valid restore point \"{}\"",
-                   archive.GetPath(), name);
+                   archives.front().GetPath(), name);
 }
 
 }  // namespace tallydb::backup

@@ -20,9 +20,9 @@ std::string EncodeRestorePoint(uint64_t attempt_id, LogIndex point_index);
 Status ArchiveRestorePoints(const Repository& archive, std::span<const LogEntry> entries,
                             NodeId writer_id);
 // Returns the last index of a valid, archived restore point.
-Result<LogIndex> FindRestorePoint(const Repository& archive, std::string_view name);
+Result<LogIndex> FindRestorePoint(std::span<const Repository> archives, std::string_view name);
 // Returns the index of each valid point, by name.
-Result<std::map<std::string, LogIndex>> ListRestorePoints(const Repository& archive);
+Result<std::map<std::string, LogIndex>> ListRestorePoints(std::span<const Repository> archives);
 Status RemoveRestorePointsBefore(const Repository& archive, LogIndex index);
 
 }  // namespace tallydb::backup

@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "backup/archive_progress.h"
-
 namespace tallydb::backup {
 namespace {
 
@@ -76,11 +74,10 @@ Result<LogIndex> FindBackupBeforeArchive(const Repository& repository, LogIndex 
 }
 
 // For a target after the last archived entry.
-Result<LogIndex> FindIdleEnd(const Repository& archive, const TimeSplit& split,
+Result<LogIndex> FindIdleEnd(const ArchiveSet& archive, const TimeSplit& split,
                              WallTime target_time) {
-  ASSIGN_OR_RETURN(const std::vector<ArchiveProgress> records, ListArchiveProgress(archive));
   WallTime end_time = split.latest_time;
-  for (const ArchiveProgress& record : records) {
+  for (const ArchiveProgress& record : archive.GetProgressRecords()) {
     // The clock of an earlier record can have been ahead of that of the last entry.
     if (record.confirmed_index == split.last_earlier_index) {
       end_time = std::max(end_time, record.confirmed_time);
@@ -94,18 +91,18 @@ Result<LogIndex> FindIdleEnd(const Repository& archive, const TimeSplit& split,
 
 }  // namespace
 
-Result<LogIndex> ResolveTargetTime(const Repository& repository, const Repository& archive,
+Result<LogIndex> ResolveTargetTime(const Repository& repository, const ArchiveSet& archive,
                                    WallTime target_time) {
-  ASSIGN_OR_RETURN(TimeSplit split, SplitAtTime(archive.GetArchive(), target_time));
-  if (!archive.GetKey().IsEmpty())
-    RETURN_IF_ERROR(AuthenticateSplit(archive.GetArchive(), split, target_time));
+  ASSIGN_OR_RETURN(TimeSplit split, SplitAtTime(archive.GetFiles(), target_time));
+  if (!repository.GetKey().IsEmpty())
+    RETURN_IF_ERROR(AuthenticateSplit(archive.GetFiles(), split, target_time));
   RETURN_IF_ERROR(AddBackupTimes(repository, target_time, split));
   const LogIndex earlier_index = split.last_earlier_index;
   const LogIndex later_index = split.first_later_index;
   if (earlier_index == LogIndex{} && later_index == LogIndex{}) {
     return MakeError(StatusCode::kInvalidParameterValue,
                      "a restore to a time needs an archive, but \"{}\" holds none",
-                     archive.GetPath());
+                     archive.GetRepositories().front().GetPath());
   }
   if (earlier_index == LogIndex{})
     return FindBackupBeforeArchive(repository, later_index, target_time);

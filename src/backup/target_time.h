@@ -2,13 +2,13 @@
 
 #include <string>
 
-#include "backup/repository.h"
+#include "backup/archive_set.h"
 
 namespace tallydb::backup {
 
 // Returns the last index of the state at `target_time`. Fails unless `archive` proves it: every
 // entry up to that index has that time or an earlier one, and every other entry a later one.
-Result<LogIndex> ResolveTargetTime(const Repository& repository, const Repository& archive,
+Result<LogIndex> ResolveTargetTime(const Repository& repository, const ArchiveSet& archive,
                                    WallTime target_time);
 
 std::string FormatUtcTime(WallTime time);

@@ -91,12 +91,12 @@ Status DumpArchive(const ArchiveDumpOptions& options, const AdminTarget* target,
                    OutputWriter write_output) {
   ASSIGN_OR_RETURN(const auto repositories, OpenRepositories(options.source));
   const auto& [repository, archive] = repositories;
-  if (target != nullptr) RETURN_IF_ERROR(archive.CheckGroupId(target->client.GetGroupId()));
-  backup::EntryFiles files = archive.GetArchive();
+  if (target != nullptr) RETURN_IF_ERROR(repository.CheckGroupId(target->client.GetGroupId()));
+  backup::EntryFiles files = archive.GetFiles();
   ASSIGN_OR_RETURN(const IndexRange range, ResolveDumpRange(options, files));
   if (range.first_index == LogIndex{})
     return MakeError(StatusCode::kUndefinedFile, "\"{}\" holds no archived entry",
-                     archive.GetPath());
+                     archive.GetRepositories().front().GetPath());
   LogFormatter formatter(format, /*is_resumed=*/false);
   ASSIGN_OR_RETURN(const LogIndex catalog_index,
                    target != nullptr ? LoadGroupCatalog(*target, range.first_index, formatter)

@@ -1,3 +1,4 @@
+#include "backup/archive_progress.h"
 #include "backup/backup.h"
 #include "cli/admin_target.h"
 #include "cli/command.h"
@@ -19,32 +20,76 @@ struct BackupCommandOptions {
   bool prints_json = false;
 };
 
-// One volume can have different paths on the node and on this machine.
-Result<std::string> FindSeparateArchive(const backup::Repository& repository,
-                                        const RepositoryReport& report) {
-  if (report.archive_path == repository.GetPath()) return std::string();
+// One volume can have different paths on the node and on this machine, and the reverse.
+Result<bool> IsArchiveOfNode(const backup::Repository& repository, const std::string& repository_id,
+                             const RepositoryReport& report) {
+  // A restore checks this guess against BackupArchives::minimum_end_index.
+  if (report.archive_id.empty()) return report.archive_path == repository.GetPath();
+  if (report.archive_id != repository_id) return false;
+  // A copy of the archive has the same id.
+  const auto progress = backup::ReadArchiveProgress(repository, NodeId{report.node_id});
+  if (progress.IsOk() && progress->successor.id == repository_id) return false;
   ASSIGN_OR_RETURN(const LogIndex last_index, repository.GetArchive().FindLastIndex());
-  return report.archived_index != 0 && last_index >= LogIndex{report.archived_index}
-             ? std::string()
-             : report.archive_path;
+  return last_index >= LogIndex{report.archived_index};
 }
 
-Status RegisterBackup(const AdminTarget& target, const BackupRequest& request) {
+// Adds to `options` what the backup's node and the other members know about the repositories.
+Status DescribeArchives(const backup::Repository& repository, const std::string& repository_id,
+                        const RepositoryReport& node, const std::vector<RepositoryReport>& members,
+                        backup::BackupOptions& options) {
+  ASSIGN_OR_RETURN(const bool is_archive, IsArchiveOfNode(repository, repository_id, node));
+  if (!is_archive) options.separate_archive_path = node.archive_path;
+  options.archives.node_archive_id = node.archive_id;
+  const bool is_unidentified = !node.archive_path.empty() && node.archive_id.empty();
+  options.archives.minimum_end_index =
+      LogIndex{std::max<uint64_t>(node.archived_index, is_unidentified ? 1 : 0)};
+  if (node.node_id != 0) options.registered_index = LogIndex{node.registered_index};
+  std::set<std::string> archive_ids = {"", node.archive_id};
+  for (const RepositoryReport& member : members) {
+    if (member.node_id != 0) {
+      options.registered_index = std::max(options.registered_index.value_or(LogIndex{}),
+                                          LogIndex{member.registered_index});
+    }
+    if (!member.is_archive_diverged && archive_ids.insert(member.archive_id).second)
+      options.archives.member_archives.push_back({member.archive_path, member.archive_id});
+  }
+  return MakeOkStatus();
+}
+
+Status RegisterBackup(const AdminTarget& target, const BackupRequest& request,
+                      const backup::BackupDirectory& directory) {
   ASSIGN_OR_RETURN(const NodeReport primary,
                    target.client.WaitForPrimary(target.group_addresses, kPrimaryTimeout));
-  return target.client.Call(primary.peer_address, kRegisterBackupMethod, request, kPrimaryTimeout)
-      .GetStatus();
+  RETURN_IF_ERROR(
+      target.client.Call(primary.peer_address, kRegisterBackupMethod, request, kPrimaryTimeout)
+          .GetStatus());
+  // A primary of release 0.2.0 records only the path.
+  const auto report =
+      target.client.Call(primary.peer_address, kDescribeRepositoryMethod, request, kPrimaryTimeout);
+  return report.IsOk() && report->registered_index >= request.end_index ? directory.MarkRegistered()
+                                                                        : MakeOkStatus();
+}
+
+// Returns the reports of the members that answer, except the node at `peer_address`.
+Result<std::vector<RepositoryReport>> FetchMemberReports(const AdminTarget& target,
+                                                         const std::string& peer_address,
+                                                         const BackupRequest& request) {
+  ASSIGN_OR_RETURN(const NodeReport node, target.client.GetReport(peer_address, kPrimaryTimeout));
+  std::vector<RepositoryReport> reports;
+  for (const MemberReport& member : node.members) {
+    if (member.node_id == node.node_id) continue;
+    const auto report =
+        target.client.Call(member.peer_address, kDescribeRepositoryMethod, request, kStatusTimeout);
+    if (report.IsOk()) reports.push_back(*report);
+  }
+  return reports;
 }
 
 // A new node has not used the archive yet, and release 0.1.0 registered no backups.
 bool HasAnyMemberUsed(const AdminTarget& target, const std::string& peer_address,
                       const std::string& repository_path) {
-  const Result<NodeReport> report = target.client.GetReport(peer_address, kPrimaryTimeout);
-  return !report.IsOk() || std::ranges::any_of(report->members, [&](const MemberReport& member) {
-    const auto usage = target.client.Call(member.peer_address, kDescribeRepositoryMethod,
-                                          BackupRequest{repository_path}, kStatusTimeout);
-    return usage.IsOk() && usage->was_used;
-  });
+  const auto reports = FetchMemberReports(target, peer_address, {repository_path});
+  return !reports.IsOk() || std::ranges::any_of(*reports, &RepositoryReport::was_used);
 }
 
 Status TakeBackup(const BackupCommandOptions& options) {
@@ -69,19 +114,28 @@ Status TakeBackup(const BackupCommandOptions& options) {
   ASSIGN_OR_RETURN(const auto repository,
                    backup::Repository::OpenForGroup(options.repository_path,
                                                     target.client.GetGroupId(), key, can_create));
-  ASSIGN_OR_RETURN(const std::string separate_archive_path, FindSeparateArchive(repository, usage));
-  const backup::BackupOptions backup_options{
+  backup::BackupOptions backup_options{
       .peer_address = peer_address,
       .rate_limit_bytes_per_second = uint64_t{options.rate_mb_per_second} << 20,
       .is_incremental = !options.is_full,
-      .separate_archive_path = separate_archive_path,
       .report_progress = MakeProgressCallback()};
+  // The repository can be the node's archive, and be newer than `usage`.
+  BackupRequest request{options.repository_path};
+  ASSIGN_OR_RETURN(request.repository_id, repository.ReadOrCreateId());
+  ASSIGN_OR_RETURN(
+      const RepositoryReport node,
+      target.client.Call(peer_address, kDescribeRepositoryMethod, request, kPrimaryTimeout));
+  ASSIGN_OR_RETURN(const auto members, FetchMemberReports(target, peer_address, request));
+  RETURN_IF_ERROR(
+      DescribeArchives(repository, request.repository_id, node, members, backup_options));
   ASSIGN_OR_RETURN(const backup::BackupReport report,
                    CreateBackup(repository, backup_options, target.client.GetTransport(),
                                 *CreateRocksDbEngineFactory({})));
   const LogIndex end_index = report.description.end_position.index;
-  if (const Status status = RegisterBackup(target, {options.repository_path, ToInteger(end_index)});
-      !status.IsOk()) {
+  request.end_index = ToInteger(end_index);
+  request.node_id = node.node_id;
+  request.archive_id = node.archive_id;
+  if (const Status status = RegisterBackup(target, request, report.directory); !status.IsOk()) {
     fmt::print(stderr, "The backup is complete, but the group has no record of it: {}\n",
                status.GetMessage());
   }

@@ -57,10 +57,12 @@ Status RunRepositoryList(const RepositoryCommandOptions& options) {
 }
 
 Status RunRepositoryVerify(const RepositoryCommandOptions& options) {
-  ASSIGN_OR_RETURN(const auto repositories, OpenRepositories(options.source));
+  ASSIGN_OR_RETURN(const auto repository,
+                   OpenRepository(options.source.repository_path, options.source.key_path));
+  ASSIGN_OR_RETURN(const backup::RestoreOptions source, MakeRestoreOptions(options.source));
   ASSIGN_OR_RETURN(const backup::RepositorySummary summary,
-                   VerifyRepository(repositories.first, repositories.second,
-                                    *CreateRocksDbEngineFactory({}), MakeProgressCallback()));
+                   VerifyRepository(repository, source.archives, *CreateRocksDbEngineFactory({}),
+                                    MakeProgressCallback()));
   if (options.prints_json) {
     fmt::print("{}\n", FormatJson(nlohmann::json{{"backup_count", summary.backup_count},
                                                  {"first_index", summary.first_index},
@@ -73,12 +75,13 @@ Status RunRepositoryVerify(const RepositoryCommandOptions& options) {
 }
 
 Status RunRepositoryExpire(const RepositoryCommandOptions& options) {
+  ASSIGN_OR_RETURN(const auto repository,
+                   OpenRepository(options.source.repository_path, options.source.key_path));
+  ASSIGN_OR_RETURN(backup::RestoreOptions source, MakeRestoreOptions(options.source));
   // The backups of another repository can need a separate archive, so it must be named.
-  RepositoryOptions source = options.source;
-  if (source.archive_path.empty()) source.archive_path = source.repository_path;
-  ASSIGN_OR_RETURN(const auto repositories, OpenRepositories(source));
+  if (source.archives.empty()) source.archives.push_back(repository);
   ASSIGN_OR_RETURN(const backup::ExpiryReport report,
-                   ExpireBackups(repositories.first, repositories.second, options.kept_backup_count,
+                   ExpireBackups(repository, source.archives, options.kept_backup_count,
                                  *CreateRocksDbEngineFactory({})));
   if (options.prints_json) {
     fmt::print("{}\n",

@@ -13,7 +13,7 @@ namespace tallydb::cli {
 
 struct RepositoryOptions {
   std::string repository_path;
-  std::string archive_path;
+  std::vector<std::string> archive_paths;
   std::string key_path;
 };
 
@@ -25,8 +25,13 @@ inline CLI::Option* AddKeyFileOption(CLI::App& command, std::string& key_path) {
 inline CLI::Option* AddRepositoryOptions(CLI::App& command, RepositoryOptions& options) {
   CLI::Option* repository = AddPathOption(command, "--repository", options.repository_path,
                                           "The directory that `tallydb backup` wrote");
-  AddPathOption(command, "--archive", options.archive_path,
-                "The group's log_archive_directory, if it is not the repository")
+  command
+      .add_option(
+          "--archive", options.archive_paths,
+          "A log_archive_directory of the group, if it is not the repository; can be repeated")
+      ->type_name("PATH")
+      ->default_str("")
+      ->allow_extra_args(false)
       ->needs(repository);
   AddKeyFileOption(command, options.key_path)->needs(repository);
   return repository;
@@ -44,20 +49,30 @@ inline Result<backup::Repository> OpenRepository(const std::string& path,
 
 inline Result<backup::RestoreOptions> MakeRestoreOptions(const RepositoryOptions& options) {
   backup::RestoreOptions restore{.report_progress = MakeProgressCallback()};
-  if (!options.archive_path.empty()) {
-    ASSIGN_OR_RETURN(restore.archive, OpenRepository(options.archive_path, options.key_path));
+  for (const std::string& path : options.archive_paths) {
+    ASSIGN_OR_RETURN(backup::Repository archive, OpenRepository(path, options.key_path));
+    restore.archives.push_back(std::move(archive));
   }
   return restore;
 }
 
-// Returns the repository of the backups and that of the archive.
-inline Result<std::pair<backup::Repository, backup::Repository>> OpenRepositories(
+// Returns the repository of the backups and the archives that continue them.
+inline Result<std::pair<backup::Repository, backup::ArchiveSet>> OpenRepositories(
     const RepositoryOptions& options) {
   ASSIGN_OR_RETURN(const auto repository,
                    OpenRepository(options.repository_path, options.key_path));
   ASSIGN_OR_RETURN(const backup::RestoreOptions restore_options, MakeRestoreOptions(options));
-  ASSIGN_OR_RETURN(const auto archive, backup::SelectArchive(repository, restore_options));
-  RETURN_IF_ERROR(archive.CheckGroupId(repository.GetGroupId()));
+  ASSIGN_OR_RETURN(const auto backups, repository.ListBackups());
+  if (backups.empty() && restore_options.archives.empty())
+    return backup::MakeNoBackupError(repository);
+  // Only the archives of older backups can be absent: a reader notices their missing entries.
+  ASSIGN_OR_RETURN(
+      const auto newest_archives,
+      backup::ArchiveSet::Open(repository, std::span(backups).last(backups.empty() ? 0 : 1),
+                               restore_options.archives));
+  RETURN_IF_ERROR(newest_archives.CheckAvailable());
+  ASSIGN_OR_RETURN(const auto archive,
+                   backup::ArchiveSet::Open(repository, backups, restore_options.archives));
   return std::pair(repository, archive);
 }
 

@@ -61,6 +61,12 @@ Result<backup::RestoreReport> RestoreNode(const RestoreCommandOptions& options) 
 Status RestoreAndReport(const RestoreCommandOptions& options) {
   ASSIGN_OR_RETURN(const backup::RestoreReport report, RestoreNode(options));
   const std::string time = backup::FormatUtcTime(report.time);
+  for (const std::string& path : report.unread_archive_paths) {
+    fmt::print(stderr,
+               "Another member's archive {} is not available here. If that member ran longer, "
+               "restore again and name all archives with --archive.\n",
+               path);
+  }
   if (options.prints_json) {
     fmt::print("{}\n", FormatJson(nlohmann::ordered_json{{"backup", report.backup.path},
                                                          {"index", report.position.index},

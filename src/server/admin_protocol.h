@@ -54,18 +54,29 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(KeyspaceSummary, keyspace, row_c
 
 struct BackupRequest {
   std::string repository_path;
-  uint64_t end_index = 0;  // Only for kRegisterBackupMethod.
+  std::string repository_id;
+  // Only for kRegisterBackupMethod; see backup::BackupRegistration.
+  uint64_t end_index = 0;
+  uint64_t node_id = 0;
+  std::string archive_id;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BackupRequest, repository_path, end_index)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BackupRequest, repository_path, repository_id,
+                                                end_index, node_id, archive_id)
 
 struct RepositoryReport {
   bool was_used = false;     // The group has had a backup or its archive at the requested path.
   std::string archive_path;  // Empty if the node does not archive.
   uint64_t archived_index = 0;
   bool requires_encryption = false;
+  // Releases up to 0.2.0 omit these.
+  uint64_t node_id = 0;
+  std::string archive_id;  // Empty if unknown.
+  bool is_archive_diverged = false;
+  uint64_t registered_index = 0;  // The end of the latest backup with the requested repository_id.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RepositoryReport, was_used, archive_path,
-                                                archived_index, requires_encryption)
+                                                archived_index, requires_encryption, node_id,
+                                                archive_id, is_archive_diverged, registered_index)
 
 // Each of the first three steps runs on all groups before the next. kRelease cancels a hold.
 enum class RestorePointStep : uint8_t { kHold = 1, kMark = 2, kValidate = 3, kRelease = 4 };

@@ -49,16 +49,26 @@ Result<std::vector<KeyspaceSummary>> SummarizeKeyspaces(CommitNode& node, LogInd
   return summaries;
 }
 
-Result<RepositoryReport> DescribeRepository(const NodeComponents& node, const std::string& path) {
+Result<RepositoryReport> DescribeRepository(const NodeComponents& node,
+                                            const BackupRequest& request) {
+  const std::string& path = request.repository_path;
   ASSIGN_OR_RETURN(const auto backups,
                    backup::ListRegisteredBackups(node.commit_node, node.group_id));
   RepositoryReport report{.was_used = backups.contains(path),
-                          .requires_encryption = !node.config.repository_key_file.empty()};
+                          .requires_encryption = !node.config.repository_key_file.empty(),
+                          .node_id = ToInteger(node.commit_node.GetStatus().node_id)};
+  ASSIGN_OR_RETURN(const auto registrations,
+                   backup::ListBackupsByRepositoryId(node.commit_node, node.group_id));
+  if (const auto entry = registrations.find(request.repository_id); entry != registrations.end())
+    report.registered_index = ToInteger(entry->second.end_index);
   if (node.log_archiver) {
     report.archive_path = (std::filesystem::path(node.log_archiver->GetRepositoryPath()) / "")
                               .lexically_normal()
                               .parent_path();
-    report.archived_index = ToInteger(node.log_archiver->GetArchivedIndex());
+    const backup::ArchiveState archive = node.log_archiver->ReadArchiveState();
+    report.archive_id = archive.repository_id;
+    report.archived_index = ToInteger(archive.archived_index);
+    report.is_archive_diverged = archive.is_diverged;
     report.was_used |= report.archive_path == path && node.log_archiver->HasUsedRepository();
   }
   return report;
@@ -145,14 +155,13 @@ AdminService::AdminService(Transport& transport, const NodeComponents& node,
                               RunRestorePointStep(node_.transaction_manager, request));
              return IndexMessage{ToInteger(index)};
            });
-  Register(kDescribeRepositoryMethod, *backup_executor_, [this](const BackupRequest& request) {
-    return DescribeRepository(node_, request.repository_path);
-  });
+  Register(kDescribeRepositoryMethod, *backup_executor_,
+           [this](const BackupRequest& request) { return DescribeRepository(node_, request); });
   Register(kRegisterBackupMethod, *backup_executor_,
            [this](const BackupRequest& request) -> Result<EmptyMessage> {
-             RETURN_IF_ERROR(backup::RegisterBackup(node_.commit_node, node_.group_id,
-                                                    request.repository_path,
-                                                    LogIndex{request.end_index}));
+             RETURN_IF_ERROR(backup::RegisterBackup(
+                 node_.commit_node, node_.group_id, request.repository_path, request.repository_id,
+                 {LogIndex{request.end_index}, NodeId{request.node_id}, request.archive_id}));
              return EmptyMessage{};
            });
 }

@@ -234,8 +234,9 @@ class ServerNode final : public Node {
           backup::LogArchiverOptions{JoinPath(data_directory_, config_.log_archive_directory),
                                      group_id_, JoinPath(data_directory_, kArchiveMarkerFileName),
                                      std::chrono::milliseconds(config_.log_archive_interval_ms),
-                                     [this] { return read_index_service_->FetchReadIndex(); }, key},
-          *commit_node_);
+                                     [this] { return read_index_service_->FetchReadIndex(); }, key,
+                                     std::chrono::seconds(config_.scrub_interval_seconds)},
+          *commit_node_, *transport_);
     }
     return MakeOkStatus();
   }

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "backup/entry_files.h"
+#include "base/clock.h"
+
+namespace tallydb::backup {
+
+struct ArchiveGap {
+  LogIndex previous_index{};  // The last entry that a restore reaches.
+  // Zero if there is no gap. For a damaged file, all entries from it to the next missing one.
+  uint64_t entry_count = 0;
+};
+
+// Finds the first missing or damaged entries of an archive. Not thread-safe.
+class ArchiveScrubber {
+ public:
+  // `interval` is the time between two reads of all files.
+  explicit ArchiveScrubber(Duration interval) : interval_(interval) {}
+
+  // Returns the first known gap after `start_index`. Each call reads files for a bounded time.
+  Result<ArchiveGap> FindGap(EntryFiles archive, LogIndex start_index);
+  // The next FindGap starts again with the first file.
+  void RestartScrub();
+
+ private:
+  const Duration interval_;
+  LogIndex contiguous_index_{};  // The names of files cover every entry up to it.
+  LogIndex verified_index_{};
+  std::optional<MonotonicTime> next_scrub_time_;  // Unset during a scrub.
+};
+
+}  // namespace tallydb::backup

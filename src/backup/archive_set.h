@@ -1,0 +1,56 @@
+#pragma once
+
+// Finds the archives that continue backups: those that the backups record, and their successors.
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "backup/archive_progress.h"
+#include "backup/repository.h"
+
+namespace tallydb::backup {
+
+class ArchiveSet {
+ public:
+  // Has only the archive of `repository`, and reads no file.
+  explicit ArchiveSet(const Repository& repository) : repositories_{repository} {}
+  // `backups` are of `repository`, oldest first. `named_archives`, if any, replace the separate
+  // archives that they record.
+  static Result<ArchiveSet> Open(const Repository& repository,
+                                 std::span<const BackupDirectory> backups,
+                                 std::span<const Repository> named_archives);
+
+  // Never empty. Where the archives differ, an earlier one has precedence.
+  std::span<const Repository> GetRepositories() const { return repositories_; }
+  // The entries of all archives.
+  EntryFiles GetFiles() const;
+  const std::vector<ArchiveProgress>& GetProgressRecords() const { return records_; }
+  // The paths of other members' own archives that are not available.
+  const std::vector<std::string>& GetUnreadPaths() const { return unread_paths_; }
+  // Returns the highest index that an archive holds or once held.
+  Result<LogIndex> FindEndIndex() const;
+
+  // Fails if the archive of a backup's node, or a successor of it, is not available.
+  Status CheckAvailable() const { return availability_; }
+  // Fails unless the archives and `newest_backup` hold one history, which no node has abandoned.
+  Status CheckCurrentHistory(const BackupDescription& newest_backup) const;
+
+ private:
+  ArchiveSet() = default;
+
+  void AddRepository(const Repository& archive);
+  void AddRequiredArchive(const Result<Repository>& archive);
+  // Reads the records of the archives from `first_number` on, and adds the successors to which
+  // nodes have changed at or after `first_index`.
+  Status ReadRecords(size_t first_number, LogIndex first_index,
+                     std::span<const Repository> candidates, bool are_successors_required);
+
+  std::vector<Repository> repositories_;
+  std::vector<ArchiveProgress> records_;
+  std::vector<std::string> unread_paths_;
+  Status availability_;
+  Status record_error_;  // A record is damaged, or reports a divergence.
+};
+
+}  // namespace tallydb::backup
