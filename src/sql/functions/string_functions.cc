@@ -351,7 +351,7 @@ void RegisterCharacterFunctions(FunctionRegistry& registry) {
     return ConvertLetterCase(text, LetterCase::kInitialUpper, context.collation);
   });
   registry.Add<kInt4>("ascii", {kText}, [](Text text) {
-    return text.empty() ? 0 : utf8::unchecked::peek_next(text.begin());
+    return text.empty() ? 0 : uint32_t{GetFirstCodePoint(text)};
   });
   registry.Add<kText>("chr", {kInt4}, [](int code_point) -> Result<std::string> {
     if (code_point <= 0 || code_point > 0x10FFFF ||

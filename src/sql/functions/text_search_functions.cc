@@ -51,8 +51,8 @@ std::map<char32_t, std::string> BuildUnaccentRules() {
 Result<std::string> RemoveAccents(Text text) {
   static const std::map<char32_t, std::string> kRules = BuildUnaccentRules();
   std::string output;
-  for (const char* position = text.begin(); position != text.end();) {
-    const char32_t character = utf8::unchecked::next(position);
+  while (!text.empty()) {
+    const char32_t character = ConsumeCodePoint(text);
     if (std::ranges::any_of(kUnchangedRanges, [&](const auto& range) {
           return character >= range.first && character <= range.second;
         })) {
@@ -77,8 +77,8 @@ Result<std::vector<uint64_t>> ListTrigrams(Text text) {
   ASSIGN_OR_RETURN(auto* const locale, GetCharacterLocale(Collation::kDefault));
   std::vector<uint64_t> trigrams;
   uint64_t window = 0;
-  for (const char* position = text.begin(); position != text.end() || window != 0;) {
-    const char32_t character = position == text.end() ? ' ' : utf8::unchecked::next(position);
+  while (!text.empty() || window != 0) {
+    const char32_t character = text.empty() ? ' ' : ConsumeCodePoint(text);
     const bool is_in_word = iswalnum_l(character, locale) != 0;
     window = (window << 21 | (is_in_word ? towlower_l(character, locale) : 0)) & INT64_MAX;
     if (window != 0) trigrams.push_back(window);

@@ -2,6 +2,8 @@
 
 #include <utf8cpp/utf8/unchecked.h>
 
+#include "sql/types/strings.h"
+
 namespace tallydb::sql {
 
 Result<locale_t> GetCharacterLocale(Collation collation) {
@@ -19,8 +21,8 @@ Result<std::string> ConvertLetterCase(std::string_view text, LetterCase letter_c
   std::string converted;
   converted.reserve(text.size());
   bool is_upper = letter_case != LetterCase::kLower;
-  for (const char* next = text.begin(); next < text.end();) {
-    wint_t character = utf8::unchecked::next(next);
+  while (!text.empty()) {
+    wint_t character = ConsumeCodePoint(text);
     character = is_upper ? towupper_l(character, locale) : towlower_l(character, locale);
     utf8::unchecked::append(character, std::back_inserter(converted));
     if (letter_case == LetterCase::kInitialUpper) is_upper = iswalnum_l(character, locale) == 0;

@@ -1,8 +1,7 @@
 #include "sql/regex/regex_matcher.h"
 
-#include <utf8cpp/utf8/unchecked.h>
-
 #include "base/fiber.h"
+#include "sql/types/strings.h"
 
 namespace tallydb::sql {
 
@@ -14,11 +13,13 @@ bool RegexMatcher::TestAssertion(RegexAssertion assertion) const {
   if (assertion == kTextEnd) return is_end;
   if (assertion == kLineStart) return is_start || text_[offset_ - 1] == '\n';
   if (assertion == kLineEnd) return is_end || text_[offset_] == '\n';
-  const char* position = text_.data() + offset_;
   const bool precedes_word =
-      !is_end && IsWordCharacter(utf8::unchecked::peek_next(position), program_.locale);
+      !is_end && IsWordCharacter(GetFirstCodePoint(text_.substr(offset_)), program_.locale);
   const bool follows_word =
-      !is_start && IsWordCharacter(utf8::unchecked::prior(position), program_.locale);
+      !is_start &&
+      IsWordCharacter(
+          GetFirstCodePoint(text_.substr(DropLastCharacter(text_.substr(0, offset_)).size())),
+          program_.locale);
   if (precedes_word == follows_word) return assertion == kNoWordBoundary;
   return assertion == kWordBoundary || assertion == (precedes_word ? kWordStart : kWordEnd);
 }
@@ -59,10 +60,10 @@ void RegexMatcher::AddThreads(int state, uint32_t start_offset) {
 }
 
 Status RegexMatcher::ConsumeNextCharacter() {
-  const char* position = text_.data() + offset_;
-  const char32_t character = direction_ == kRegexForward ? utf8::unchecked::next(position)
-                                                         : utf8::unchecked::prior(position);
-  offset_ = position - text_.data();
+  if (direction_ != kRegexForward) offset_ = DropLastCharacter(text_.substr(0, offset_)).size();
+  std::string_view remaining = text_.substr(offset_);
+  const char32_t character = ConsumeCodePoint(remaining);
+  if (direction_ == kRegexForward) offset_ = text_.size() - remaining.size();
   ++step_;
   accepted_start_.reset();
   previous_threads_.assign(threads_.begin(), threads_.end());

@@ -1,7 +1,6 @@
 #include "sql/regex/regex_parser.h"
 
 #include <absl/strings/ascii.h>
-#include <utf8cpp/utf8/unchecked.h>
 
 #include <charconv>
 
@@ -57,11 +56,7 @@ class RegexParser {
   }
 
   // Returns 0 at the end of the pattern.
-  char32_t ReadCharacter() {
-    const std::string_view bytes = GetCharacterPrefix(remaining_, 1);
-    remaining_.remove_prefix(bytes.size());
-    return bytes.empty() ? 0 : utf8::unchecked::peek_next(bytes.begin());
-  }
+  char32_t ReadCharacter() { return remaining_.empty() ? 0 : ConsumeCodePoint(remaining_); }
 
   std::optional<uint32_t> ReadNumber(int base, size_t minimum_digit_count,
                                      size_t maximum_digit_count) {
@@ -276,7 +271,7 @@ class RegexParser {
     }
     if (name.empty()) return MakeRegexError("invalid collating element");
     if (CountCharacters(name) > 1) return MakeUnsupportedRegexError("a named collating element");
-    character = utf8::unchecked::peek_next(name.begin());
+    character = GetFirstCodePoint(name);
     if (delimiter == '=') set.AddCharacter(*std::exchange(character, std::nullopt));
     return character;
   }

@@ -217,6 +217,14 @@ Status RequireDefaultValue(SettingAssignment& assignment) {
   return RequireValue(assignment, default_text, {ConvertToLowercase(default_text)});
 }
 
+// As in PostgreSQL, it is printable ASCII: a startup message has no known encoding.
+Status ApplyApplicationName(SettingAssignment& assignment) {
+  assignment.text.resize(TruncateName(assignment.text).size());
+  std::ranges::replace_if(
+      assignment.text, [](char byte) { return byte < ' ' || byte > '~'; }, '?');
+  return MakeOkStatus();
+}
+
 Status ApplySearchPath(SettingAssignment& assignment) {
   if (!SplitIdentifiers(assignment.text, ',')) {
     return MakeError(StatusCode::kInvalidParameterValue,
@@ -230,7 +238,7 @@ Status ApplySearchPath(SettingAssignment& assignment) {
 constexpr bool kReported = true;
 
 const SettingDefinition kDefinitions[] = {
-    {"application_name", "", AcceptAnyValue, kReported},
+    {"application_name", "", ApplyApplicationName, kReported},
     {"array_nulls", "on", RequireDefaultValue},
     {"autovacuum", "off"},
     {"autovacuum_naptime", "1min"},
@@ -358,6 +366,10 @@ Status SettingValues::Set(std::string_view name, std::string_view text) {
   }
   SettingAssignment assignment{name, std::string(text), *this};
   const SettingDefinition* definition = FindDefinition(name);
+  // A startup message or a file can have any bytes, and current_setting returns them as text.
+  RETURN_IF_ERROR(ValidateUtf8(name));
+  if (definition == nullptr || definition->apply != ApplyApplicationName)
+    RETURN_IF_ERROR(ValidateUtf8(text));
   if (definition == nullptr) {
     if (!IsCustomSetting(name)) return MakeUnknownSettingError(name);
     RETURN_IF_ERROR(CheckCustomSettingName(name));

@@ -64,6 +64,23 @@ std::string ConvertToLowercase(std::string_view text);
 
 constexpr bool IsContinuationByte(char byte) { return (byte & 0xC0) == 0x80; }
 
+// Returns the code point of `bytes`, one character that is not ASCII. Returns U+FFFD for invalid
+// UTF-8, which release 0.2.0 could store.
+char32_t DecodeMultibyteCharacter(std::string_view bytes);
+
+// Removes the first byte of `text` and the continuation bytes after it, and returns their code
+// point. Requires !text.empty().
+inline char32_t ConsumeCodePoint(std::string_view& text) {
+  size_t size_bytes = 1;
+  while (size_bytes < text.size() && IsContinuationByte(text[size_bytes])) ++size_bytes;
+  const std::string_view bytes(text.data(), size_bytes);
+  text.remove_prefix(size_bytes);
+  return size_bytes == 1 && (bytes[0] & 0x80) == 0 ? static_cast<uint8_t>(bytes[0])
+                                                   : DecodeMultibyteCharacter(bytes);
+}
+
+inline char32_t GetFirstCodePoint(std::string_view text) { return ConsumeCodePoint(text); }
+
 inline size_t CountCharacters(std::string_view text) {
   return text.size() - std::ranges::count_if(text, IsContinuationByte);
 }
