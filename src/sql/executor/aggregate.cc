@@ -33,7 +33,7 @@ class Aggregate final : public BasicOperator<AggregatePlan> {
     is_table_full_ = has_ordered_call_;
     if (node_.is_input_sorted) return ReadSortedRow();
     if (node_.group_keys.empty()) {
-      AddGroup();
+      RETURN_IF_ERROR(AddGroup().GetStatus());
       return VisitRows(*input_, [this] {
         evaluator_.ResetArena(arena_);
         return AccumulateRow(/*group_index=*/0);
@@ -53,7 +53,7 @@ class Aggregate final : public BasicOperator<AggregatePlan> {
         if (key.is_dependent)
           RETURN_IF_ERROR(evaluator_.Evaluate(*key.value, evaluator_.GetSlot(key.slot)));
       }
-      AddGroup();
+      RETURN_IF_ERROR(AddGroup().GetStatus());
     }
     return {};
   }
@@ -105,8 +105,8 @@ class Aggregate final : public BasicOperator<AggregatePlan> {
   }
 
   // Adds a group whose keys are in their slots, but not to the slots of groups_.
-  RecordTable::Entry* AddGroup(std::string_view key = {}) {
-    execution_.EncodeSlots(key_slots_, payload_);
+  Result<RecordTable::Entry*> AddGroup(std::string_view key = {}) {
+    RETURN_IF_ERROR(execution_.EncodeSlots(key_slots_, payload_));
     RecordTable::Entry* group = groups_.CreateEntry({key, payload_});
     group->index = group_key_rows_.size();
     group_key_rows_.push_back(group->GetPayload());
@@ -120,6 +120,7 @@ class Aggregate final : public BasicOperator<AggregatePlan> {
       Value& value = evaluator_.GetSlot(key.slot);
       RETURN_IF_ERROR(evaluator_.Evaluate(*key.value, value));
       if (!key.is_dependent) AppendKeyValue(key_, value);
+      RETURN_IF_ERROR(CheckRecordPartSize(key_.size()));
     }
     return {};
   }
@@ -130,11 +131,12 @@ class Aggregate final : public BasicOperator<AggregatePlan> {
     if (const RecordTable::Slot* slot = groups_.Find(key_))
       return AccumulateRow(slot->entry->index);
     if (is_table_full_) {
-      execution_.EncodeSlots(node_.stored_slots, payload_);
+      RETURN_IF_ERROR(execution_.EncodeSlots(node_.stored_slots, payload_));
       return overflow_rows_.Add({key_, payload_});
     }
     const size_t group_index = group_key_rows_.size();
-    groups_.Insert(AddGroup(key_));
+    ASSIGN_OR_RETURN(RecordTable::Entry* const group, AddGroup(key_));
+    groups_.Insert(group);
     ReserveTableMemory();
     return AccumulateRow(group_index);
   }
@@ -161,7 +163,7 @@ class Aggregate final : public BasicOperator<AggregatePlan> {
     key_ = overflow_row_.key;
     while (has_overflow_row_ && overflow_row_.key == key_) {
       execution_.DecodeSlots(node_.stored_slots, overflow_row_.payload);
-      if (group_key_rows_.empty()) AddGroup();
+      if (group_key_rows_.empty()) RETURN_IF_ERROR(AddGroup().GetStatus());
       evaluator_.ResetArena(arena_);
       RETURN_IF_ERROR(AccumulateRow(/*group_index=*/0));
       ASSIGN_OR_RETURN(has_overflow_row_, overflow_rows_.ReadNext(overflow_row_));
@@ -182,7 +184,7 @@ class Aggregate final : public BasicOperator<AggregatePlan> {
     ClearGroups();
     for (size_t index = 0; index < key_slots_.size(); ++index)
       evaluator_.GetSlot(key_slots_[index]) = sorted_row_keys_[index];
-    AddGroup();
+    RETURN_IF_ERROR(AddGroup().GetStatus());
     sorted_group_key_.swap(key_);
     do {
       evaluator_.ResetArena(arena_);
@@ -202,6 +204,7 @@ class Aggregate final : public BasicOperator<AggregatePlan> {
         RETURN_IF_ERROR(evaluator_.Evaluate(*key.value, value));
       }
       AppendKeyValue(argument_key_, value, key.order);
+      RETURN_IF_ERROR(CheckRecordPartSize(argument_key_.size()));
     }
     return {};
   }

@@ -223,12 +223,17 @@ Status Execution::EvaluateSubquery(const Expression& expression, Value& result) 
   return {};
 }
 
-void Execution::EncodeSlots(std::span<const SlotIndex> slots, std::string& payload) {
+Status Execution::EncodeSlots(std::span<const SlotIndex> slots, std::string& payload) {
   payload.clear();
   absl::FixedArray<Value, 16> values(slots.size());
-  for (size_t index = 0; index < slots.size(); ++index)
+  size_t size_bytes = 0;
+  for (size_t index = 0; index < slots.size(); ++index) {
     values[index] = evaluator_.GetSlot(slots[index]);
+    if (values[index].HasBytes()) size_bytes += values[index].GetBytes().size();
+  }
+  RETURN_IF_ERROR(CheckRecordPartSize(size_bytes));
   AppendRow(payload, values);
+  return {};
 }
 
 void Execution::DecodeSlots(std::span<const SlotIndex> slots, std::string_view payload) {
@@ -243,6 +248,7 @@ Result<bool> Execution::EncodeKey(std::span<const SortKey> keys, std::string& ke
     Value value;
     RETURN_IF_ERROR(evaluator_.Evaluate(*part.value, value));
     AppendKeyValue(key, value, part.order);
+    RETURN_IF_ERROR(CheckRecordPartSize(key.size()));
     has_null |= value.IsNull();
   }
   return !has_null;
@@ -252,7 +258,7 @@ bool Execution::RefreshSlotValues(std::span<const SlotIndex> slots,
                                   std::optional<std::string>& values) {
   if (values && slots.empty()) return false;
   std::string current;
-  EncodeSlots(slots, current);
+  for (const SlotIndex slot : slots) AppendRowValue(current, evaluator_.GetSlot(slot));
   if (values == current) return false;
   values = std::move(current);
   return true;

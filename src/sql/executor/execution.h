@@ -104,7 +104,7 @@ class Execution final : private Evaluator::SubqueryRunner {
   Status FinishWrites();
 
   // These convert between slots and the payload of a stored row.
-  void EncodeSlots(std::span<const SlotIndex> slots, std::string& payload);
+  Status EncodeSlots(std::span<const SlotIndex> slots, std::string& payload);
   void DecodeSlots(std::span<const SlotIndex> slots, std::string_view payload);
   // Sets `key` to the order-preserving encoding of `keys`. Returns false if one is NULL.
   Result<bool> EncodeKey(std::span<const SortKey> keys, std::string& key);

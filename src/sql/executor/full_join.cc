@@ -56,7 +56,7 @@ class FullJoin final : public BasicOperator<FullJoinPlan> {
   Status StoreRightRow() {
     evaluator_.ResetArena(arena_);
     RETURN_IF_ERROR(execution_.EncodeKey(node_.keys, key_).GetStatus());
-    execution_.EncodeSlots(node_.stored_slots, payload_);
+    RETURN_IF_ERROR(execution_.EncodeSlots(node_.stored_slots, payload_));
     AppendBigEndian(payload_, uint64_t{is_matched_.size()});
     is_matched_.push_back(false);
     return right_rows_.Add({key_, payload_});

@@ -171,7 +171,7 @@ class HashLookup final : public BasicOperator<HashLookupPlan> {
     if (!is_complete && !node_.matches_nulls) return {};
     has_null_key_ |= !is_complete;
     if (node_.needs_one_row_per_key && rows_.HasKey(key_)) return {};
-    execution_.EncodeSlots(node_.stored_slots, payload_);
+    RETURN_IF_ERROR(execution_.EncodeSlots(node_.stored_slots, payload_));
     return rows_.Add({is_complete ? key_ : kNullKey, payload_});
   }
 

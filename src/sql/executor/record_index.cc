@@ -11,6 +11,7 @@ constexpr size_t kLookupBlockSizeBytes = 4 << 10;
 }  // namespace
 
 Status RecordIndex::Add(Record record) {
+  RETURN_IF_ERROR(CheckRecordPartSize(std::max(record.key.size(), record.payload.size())));
   if (is_full_ && spilled_records_ == nullptr) RETURN_IF_ERROR(MoveEntriesToSorter());
   if (is_full_) return sorter_.Add(record);
   Entry* const entry = table_.CreateEntry(record);

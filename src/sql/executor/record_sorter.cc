@@ -79,6 +79,7 @@ void RecordSorter::StoreEntry(Record record) {
 
 Status RecordSorter::Add(Record record) {
   constexpr size_t kMinimumDiscardedCount = 64;
+  RETURN_IF_ERROR(CheckRecordPartSize(std::max(record.key.size(), record.payload.size())));
   StoreEntry(record);
   if (entries_.size() / 2 > read_limit_ && entries_.size() > kMinimumDiscardedCount) {
     DiscardEntriesPastLimit();

@@ -31,7 +31,7 @@ Status RowSorter::AddRow() {
   execution_.GetEvaluator().ResetArena(arena_);
   RETURN_IF_ERROR(execution_.EncodeKey(node_.keys, key_).GetStatus());
   if (!records_.IsCandidate(key_)) return {};
-  execution_.EncodeSlots(node_.stored_slots, payload_);
+  RETURN_IF_ERROR(execution_.EncodeSlots(node_.stored_slots, payload_));
   return records_.Add({key_, payload_});
 }
 

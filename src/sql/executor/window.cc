@@ -56,7 +56,7 @@ class Window final : public BasicOperator<WindowPlan> {
   Status ReadAhead() {
     ASSIGN_OR_RETURN(has_next_row_, input_->Next());
     if (!has_next_row_) return {};
-    execution_.EncodeSlots(node_.stored_slots, next_row_);
+    RETURN_IF_ERROR(execution_.EncodeSlots(node_.stored_slots, next_row_));
     evaluator_.ResetArena(arena_);
     ASSIGN_OR_RETURN(is_new_partition_, RefreshKey(window_.partition_keys, partition_key_));
     ASSIGN_OR_RETURN(is_new_peer_group_, RefreshKey(window_.order_keys, order_key_));
