@@ -242,7 +242,7 @@ void CommandProcessor::SendFinalReplies(const Status& reason) {
     if (!status.IsOk()) HandleBarrierFailure(std::move(status));
   }
   // An unknown commit outcome takes precedence: `reason` could imply a rollback.
-  const Status& error = has_barrier_failed_ ? connection_error_ : reason;
+  Status error = has_barrier_failed_ ? connection_error_ : reason;
   std::string& output = stream_.GetOutput();
   if (has_barrier_failed_ || error.GetCode() == StatusCode::kTransactionResolutionUnknown) {
     output.clear();
@@ -251,6 +251,10 @@ void CommandProcessor::SendFinalReplies(const Status& reason) {
     // A client would take the result of an implicit transaction for that of a commit.
     output.resize(std::min(output.size(), tentative_output_offset_));
   }
+  // Without ReadyForQuery, a driver reports only this error, and any class but 08 means a rollback.
+  if (error.GetCode() != StatusCode::kSuccessfulCompletion && session_ != nullptr &&
+      session_->HasCommittedInCycle() && !FormatSqlState(error.GetCode()).starts_with("08"))
+    error.GetMutableFields().code = StatusCode::kConnectionFailure;
   if (error.GetCode() != StatusCode::kSuccessfulCompletion) AppendFatalError(output, error);
   stream_.FlushWithoutWaiting();
 }

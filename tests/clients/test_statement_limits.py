@@ -46,6 +46,39 @@ def test_too_deep_statement_is_refused(single_node_group, name):
         assert connection.execute("SELECT 1").fetchall() == [(1,)]
 
 
+def test_depth_that_analysis_adds_is_limited(start_group):
+    with start_group(node_count=1).connect() as connection:
+        connection.execute(f"CREATE TABLE wide ({', '.join(f'c{index} int' for index in range(400))})")
+        joins = " ".join(f"NATURAL FULL JOIN wide w{index}" for index in range(60))
+        connection.execute("CREATE TABLE v0 AS SELECT 1 AS id, 0 AS x")
+        for index in range(60):
+            connection.execute(f"CREATE VIEW v{index + 1} AS SELECT id, {'abs(' * 200}x{')' * 200} AS x "
+                               f"FROM v{index}")
+        for statement in ["UPDATE v60 SET id = 2 WHERE x = 0", f"SELECT 1 FROM wide {joins}"]:
+            with pytest.raises(psycopg.errors.StatementTooComplex):
+                connection.execute(statement)
+        for index in range(5, 22):
+            with contextlib.suppress(psycopg.errors.StatementTooComplex):
+                connection.execute(f"EXPLAIN ANALYZE UPDATE v{index} SET id = 2 WHERE x = 0")
+        for statement in ["SELECT id FROM v60 WHERE x = 0", "UPDATE v4 SET id = 2 WHERE x = 0"]:
+            assert connection.execute(statement).rowcount == 1
+            assert connection.execute("EXPLAIN " + statement).rowcount > 0
+
+
+@pytest.mark.parametrize("clause", ["ORDER BY id", "GROUP BY " + ", ".join(map(str, range(1, 1102)))],
+                         ids=["sort", "group"])
+def test_intermediate_row_above_one_gibibyte_is_refused(start_group, clause):
+    copies = ", ".join(f"payload AS c{index}" for index in range(1100))
+    sizes = ", ".join(f"octet_length(c{index})" for index in range(1100))
+    with start_group(node_count=1).connect() as connection:
+        with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="intermediate row"):
+            connection.execute(f"""
+                SELECT greatest({sizes}) FROM (SELECT * FROM (SELECT id, {copies} FROM (
+                    SELECT id, repeat('x', 1000000 + id) AS payload
+                    FROM generate_series(1, 1) id) narrow) wide
+                {clause}) stored""")
+
+
 def test_statement_with_too_many_tokens_is_refused_before_it_is_scanned(start_group):
     group = start_group(node_count=1)
     with group.connect() as connection:

@@ -90,6 +90,14 @@ struct ExpressionNode {
   std::string_view name;  // Of the function or operator.
   int location = -1;      // Byte offset in the statement text, for errors.
   size_t node_count = 1;  // Of the subtree, counting a shared node once per parent.
+  int depth = 1;          // Of the subtree.
+  // Grows with each enclosing policy or security barrier. A condition that could reveal a row must
+  // follow the conditions of higher levels.
+  uint16_t security_level = 0;
+  // It is a part of the expansion of NULLIF or the like, which PostgreSQL has as one node.
+  bool is_synthesized = false;
+  // Of a kCast that a comparison has applied to a date or timestamp; see CastComparedDateTime.
+  bool is_compared_datetime = false;
 
   bool IsConstant() const { return kind == ExpressionKind::kConstant; }
   // A routine can have the name of any built-in function or operator.

@@ -130,7 +130,9 @@ Result<Expression*> AnalyzeNullTest(Scope& scope, const PgQuery__NullTest& node)
   }
   for (Expression*& field : fields) {
     field = builder.MakeExpression(ExpressionKind::kIsNull, kBoolType, {field});
-    if (node.nulltesttype == PG_QUERY__NULL_TEST_TYPE__IS_NOT_NULL) field = builder.MakeNot(field);
+    if (node.nulltesttype == PG_QUERY__NULL_TEST_TYPE__IS_NOT_NULL)
+      field = builder.MakeNot(builder.MarkSynthesized(field));
+    if (fields.size() > 1) field = builder.MarkSynthesized(field);
   }
   if (fields.empty()) return builder.MakeConstant(Value::MakeBool(true));
   return builder.CombineConditions(ExpressionKind::kAnd, std::move(fields));
@@ -142,19 +144,23 @@ Result<Expression*> AnalyzeBooleanTest(Scope& scope, const PgQuery__BooleanTest&
   const auto make_is_true = [&](Expression* operand) {
     return builder.MakeExpression(ExpressionKind::kIsTrue, kBoolType, {operand});
   };
+  const auto make_is_false = [&] {
+    return make_is_true(builder.MarkSynthesized(builder.MakeNot(value)));
+  };
   switch (node.booltesttype) {
     case PG_QUERY__BOOL_TEST_TYPE__IS_TRUE:
       return make_is_true(value);
     case PG_QUERY__BOOL_TEST_TYPE__IS_NOT_TRUE:
-      return builder.MakeNot(make_is_true(value));
+      return builder.MakeNot(builder.MarkSynthesized(make_is_true(value)));
     case PG_QUERY__BOOL_TEST_TYPE__IS_FALSE:
-      return make_is_true(builder.MakeNot(value));
+      return make_is_false();
     case PG_QUERY__BOOL_TEST_TYPE__IS_NOT_FALSE:
-      return builder.MakeNot(make_is_true(builder.MakeNot(value)));
+      return builder.MakeNot(builder.MarkSynthesized(make_is_false()));
     case PG_QUERY__BOOL_TEST_TYPE__IS_UNKNOWN:
       return builder.MakeExpression(ExpressionKind::kIsNull, kBoolType, {value});
     default:
-      return builder.MakeNot(builder.MakeExpression(ExpressionKind::kIsNull, kBoolType, {value}));
+      return builder.MakeNot(builder.MarkSynthesized(
+          builder.MakeExpression(ExpressionKind::kIsNull, kBoolType, {value})));
   }
 }
 
@@ -168,6 +174,7 @@ Result<Expression*> AnalyzeCaseBranches(Scope& scope, const PgQuery__CaseExpr& n
     ASSIGN_OR_RETURN(Expression * condition, AnalyzeExpression(scope, *branch->case_when->expr));
     if (operand != nullptr) {
       ASSIGN_OR_RETURN(condition, builder.MakeOperator("=", {operand, condition}));
+      condition = builder.MarkSynthesized(condition);
     }
     ASSIGN_OR_RETURN(conditions.emplace_back(),
                      builder.CoerceArgument(condition, TypeId::kBool, "CASE/WHEN"));
@@ -444,6 +451,7 @@ Result<Expression*> AnalyzeExpression(Scope& scope, const ParseNode& node, Array
     return MakeError(StatusCode::kStatementTooComplex, "expression has more than {} nodes",
                      kMaximumNodeCount);
   }
+  RETURN_IF_ERROR(scope.builder.CheckTreeDepth());
   RETURN_IF_ERROR(CheckRecordTypeSize(expression->type));
   if (scope.builder.GetStoredDefinition() == nullptr)
     RETURN_IF_ERROR(CheckCollationsAgree(expression->arguments));

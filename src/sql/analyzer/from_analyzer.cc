@@ -186,9 +186,13 @@ class FromAnalyzer {
     if (table.IsStored()) {
       relation.source = builder_.MakeTableSource(table, GetRelationAlias(node));
     } else {
+      const bool is_barrier = IsBarrierView(table);
+      const ScopedValue level(builder_.GetSecurityLevel(),
+                              builder_.GetSecurityLevel() + (is_barrier ? 1 : 0));
       ASSIGN_OR_RETURN(relation, ExpandView(table, GetRelationAlias(node)));
-      relation.source->subqueries[0]->is_security_barrier |=
-          HasViewOption(table, "security_barrier=true");
+      Query& query = *relation.source->subqueries[0];
+      query.is_barrier_view = is_barrier;
+      query.is_security_barrier |= is_barrier;
     }
     ScopeRelation named_relation =
         MakeTableRelation(relation.source->alias, table, relation.source->columns);
@@ -219,10 +223,26 @@ class FromAnalyzer {
     });
   }
 
+  // In the recursive term of a WITH query, keeps the rows of `query` from being stored for the next
+  // iteration.
+  void RepeatInEachIteration(Query& query) {
+    const Scope* definer = &scope_;
+    while (definer != nullptr && definer->recursive_table == nullptr) {
+      if (definer->nesting == Nesting::kSubLink) return;
+      definer = definer->parent;
+    }
+    if (definer == nullptr || !definer->recursive_table->iteration_slot) return;
+    const SlotIndex slot = *definer->recursive_table->iteration_slot;
+    builder_.RecordSlotUse(slot);
+    query.outer_slots.push_back(slot);
+    query.counts_invocations = true;
+  }
+
   Result<ScopeRelation> AnalyzeQuerySource(Scope& parent, const ParseNode& node,
                                            std::string_view alias) {
     const SlotIndex first_slot = builder_.GetSlotCount();
     ASSIGN_OR_RETURN(Query* const query, AnalyzeSubquery(parent, node));
+    if (!CanReuseForEqualOuterValues(*query)) RepeatInEachIteration(*query);
     ExpressionList row;
     for (size_t index = 0; index < query->outputs.size(); ++index) {
       row.push_back(MakeOutputReference(builder_, *query, index));
@@ -439,6 +459,7 @@ class FromAnalyzer {
     for (Source* conversion : conversions) {
       result.source = builder_.MakeJoin(SourceKind::kInnerJoin, result.source, conversion, nullptr);
     }
+    RETURN_IF_ERROR(builder_.CheckTreeDepth());
     for (ScopeRelation& input : std::span(scope_.relations).subspan(first_relation)) {
       input.are_columns_visible = false;
       input.is_nullable |=

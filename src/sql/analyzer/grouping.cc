@@ -77,6 +77,8 @@ Status ReplaceGroupKeys(Scope& scope, Expression*& expression) {
     const auto own_key = std::ranges::find(keys, node, &GroupKey::value);
     if (own_key != keys.end()) return scope.builder.MakeSlot(own_key->slot);
     if (node->IsConstant()) return node;
+    // An equal key is NULL in the sets that lack it.
+    if (node->is_synthesized && !scope.grouping_sets.empty()) return nullptr;
     for (const GroupKey& key : keys) {
       if (AreExpressionsEqual(*key.value, *node)) return scope.builder.MakeSlot(key.slot);
     }
@@ -158,6 +160,8 @@ Status ExpandGroupingSets(Scope& scope, const ExpressionList& original_outputs) 
   keys.push_back({set_index, set_index->index});
   query.group_keys = std::move(keys);
   query.has_grouping_sets = true;
+  // With a parameter for each literal, a repetition of a key can match its finer key instead.
+  builder.GetStatement().description.distinguishes_literals = true;
   return {};
 }
 

@@ -62,6 +62,7 @@ Result<Expression*> CompareRows(StatementBuilder& builder, std::string_view name
   }
   // (a, b) > (x, y) becomes a >= x AND (a > x OR b > y), whose first part can bound an index scan.
   const bool is_less = comparison == Comparison::kLess || comparison == Comparison::kLessOrEqual;
+  for (Expression*& field : fields) field = builder.MarkSynthesized(field);
   Expression* result = fields.back();
   for (auto field = fields.rbegin() + 1; field != fields.rend(); ++field) {
     ExpressionNode exclusive = **field;
@@ -282,15 +283,21 @@ Result<Expression*> AnalyzeDistinct(Scope& scope, const PgQuery__AExpr& node, bo
 
 Result<Expression*> AnalyzeNullIf(StatementBuilder& builder, const ExpressionList& operands) {
   ASSIGN_OR_RETURN(Expression* const test, builder.MakeOperator("=", operands));
-  // The result has the type that the comparison gave to the first operand.
-  return BindOperand(builder, test->arguments[0], [&](Expression* value) -> Result<Expression*> {
-    ExpressionNode bound_test = *test;
-    bound_test.arguments[0] = value;
-    const Type& type = GetBaseType(value->type);  // A domain can forbid NULL.
-    return builder.MakeExpression(
-        ExpressionKind::kCase, type,
-        {builder.Add(std::move(bound_test)), builder.MakeConstant(Value(), type), value});
-  });
+  // The result has the type that the comparison gave to the first operand. PostgreSQL compares
+  // dates and timestamps without a conversion.
+  Expression* compared = test->arguments[0];
+  const bool keeps_type = compared->is_compared_datetime;
+  return BindOperand(
+      builder, keeps_type ? compared->arguments[0] : compared,
+      [&](Expression* value) -> Result<Expression*> {
+        ExpressionNode bound_test = *test;
+        bound_test.arguments[0] = keeps_type ? builder.ReplaceArguments(compared, {value}) : value;
+        bound_test.is_synthesized = true;
+        const Type& type = GetBaseType(value->type);  // A domain can forbid NULL.
+        return builder.MakeExpression(
+            ExpressionKind::kCase, type,
+            {builder.Add(std::move(bound_test)), builder.MakeConstant(Value(), type), value});
+      });
 }
 
 Expression* MakeSubquery(StatementBuilder& builder, ExpressionKind kind, Type type, Query* query,
@@ -306,9 +313,29 @@ Expression* MakeSubquery(StatementBuilder& builder, ExpressionKind kind, Type ty
        .subquery = query});
 }
 
+// The slot of an aggregate that a subquery adds to an enclosing query must not be in the extent
+// of one of the subquery's FROM items. A second analysis shares that slot, and has only later ones.
+Result<Query*> AnalyzeAfterOuterAggregates(Scope& scope, const ParseNode& node) {
+  constexpr size_t kMaximumQueryCount = 10'000;  // Nested repetitions grow exponentially.
+  const auto count_aggregates = [&] {
+    size_t count = 0;
+    for (const Scope* level = &scope; level != nullptr; level = level->parent)
+      count += level->query != nullptr ? level->query->aggregates.size() : 0;
+    return count;
+  };
+  const size_t aggregate_count = count_aggregates();
+  Result<Query*> query = AnalyzeSubquery(scope, node);
+  if (count_aggregates() == aggregate_count) return query;
+  if (scope.builder.GetStatement().queries.size() <= kMaximumQueryCount)
+    return AnalyzeSubquery(scope, node);
+  return MakeError(StatusCode::kStatementTooComplex,
+                   "aggregates of enclosing queries expand to more than {} queries",
+                   kMaximumQueryCount);
+}
+
 Result<Query*> AnalyzeSubLinkQuery(Scope& scope, const PgQuery__SubLink& node) {
   const ScopedValue nesting(scope.nesting, Nesting::kSubLink);
-  ASSIGN_OR_RETURN(Query* const query, AnalyzeSubquery(scope, *node.subselect));
+  ASSIGN_OR_RETURN(Query* const query, AnalyzeAfterOuterAggregates(scope, *node.subselect));
   // As PostgreSQL's InitPlan, it has one value in a run of an enclosing subquery whose rows it does
   // not read.
   const Scope* enclosing = &scope;
@@ -355,7 +382,8 @@ Result<Expression*> AnalyzeQuantifiedSubLink(Scope& scope, const PgQuery__SubLin
 void SimplifyExistenceTest(Query& query) {
   query.is_existence_test = true;
   if (!query.aggregates.empty() || !query.window_calls.empty() || !query.set_calls.empty() ||
-      !query.locked_sources.empty() || query.having != nullptr || query.offset != nullptr) {
+      !query.locked_sources.empty() || query.having != nullptr || query.offset != nullptr ||
+      query.has_grouping_sets) {
     return;
   }
   query.outputs.clear();
@@ -483,7 +511,7 @@ Result<Expression*> AnalyzeSubqueryField(Scope& scope, const PgQuery__SubLink& n
     return MakeError(StatusCode::kStatementTooComplex,
                      "row subqueries expand to more than {} queries", kMaximumRepeatedQueryCount);
   const ScopedValue nesting(scope.nesting, Nesting::kSubLink);
-  ASSIGN_OR_RETURN(Query* const query, AnalyzeSubquery(scope, *node.subselect));
+  ASSIGN_OR_RETURN(Query* const query, AnalyzeAfterOuterAggregates(scope, *node.subselect));
   if (query->outputs.size() != field_count)
     return MakeError(StatusCode::kSyntaxError, "subquery must return {} columns", field_count);
   if (!CanInline(*query))

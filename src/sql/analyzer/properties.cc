@@ -32,8 +32,22 @@ bool IsUncorrelatedCall(const SetCall& call) {
       call.arguments, [](const Expression* argument) { return ReadsOnlySlotsIn(*argument, {}); });
 }
 
+bool IsFallibleNode(const Expression& node) {
+  return node.kind == ExpressionKind::kCall || node.kind == ExpressionKind::kCast ||
+         node.subquery != nullptr ||
+         (node.function != nullptr && node.comparison == Comparison::kNone);
+}
+
+// Returns true if `query` can hide a row that has passed the filter of its scan.
+bool HidesRowsAfterScan(const Query& query) {
+  return query.is_barrier_view &&
+         (query.from == nullptr || query.from->kind != SourceKind::kTable || query.is_grouped ||
+          query.is_distinct || (query.where != nullptr && ContainsSubquery(*query.where)));
+}
+
 bool CanFailAfterPush(const Query& query, const Expression& condition, SlotRange columns) {
-  bool can_fail = CanFailForSomeRow(&condition, columns);
+  bool can_fail = HidesRowsAfterScan(query) ? CanRevealEvaluation(&condition)
+                                            : CanFailForSomeRow(&condition, columns);
   VisitSlots(condition, [&](SlotIndex slot) {
     const int index = slot - columns.begin;
     can_fail |= index >= 0 && index < std::ssize(query.outputs) &&
@@ -92,14 +106,24 @@ bool CanCacheForExecution(const AnalyzedStatement& statement, const Expression* 
 
 bool CanFailForSomeRow(const Expression* expression, SlotRange row) {
   expression = StripOrderPreservingCasts(expression);
-  const bool is_fallible =
-      expression->kind == ExpressionKind::kCall || expression->kind == ExpressionKind::kCast ||
-      expression->subquery != nullptr ||
-      (expression->function != nullptr && expression->comparison == Comparison::kNone);
-  if (is_fallible) return ReadsSlotIn(*expression, row);
+  if (IsFallibleNode(*expression)) return ReadsSlotIn(*expression, row);
+  // One argument of these decides whether another is evaluated, or supplies its operand.
+  if (const ExpressionKind kind = expression->kind;
+      kind == ExpressionKind::kAnd || kind == ExpressionKind::kOr ||
+      kind == ExpressionKind::kCase || kind == ExpressionKind::kCoalesce ||
+      kind == ExpressionKind::kLet)
+    return ReadsSlotIn(*expression, row) && CanRevealEvaluation(expression);
   return std::ranges::any_of(expression->arguments, [&](const Expression* argument) {
     return CanFailForSomeRow(argument, row);
   });
+}
+
+bool CanRevealEvaluation(const Expression* expression) {
+  expression = StripOrderPreservingCasts(expression);
+  // An array can exceed the size of a value, and records can have fields that are not comparable.
+  return IsFallibleNode(*expression) || expression->kind == ExpressionKind::kArray ||
+         GetElementType(expression->type.id) == TypeId::kRecord ||
+         std::ranges::any_of(expression->arguments, CanRevealEvaluation);
 }
 
 bool CanEvaluateBeforeExecution(const Expression* expression) {

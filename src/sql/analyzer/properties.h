@@ -26,6 +26,8 @@ bool CanCacheForExecution(const AnalyzedStatement& statement, const Expression* 
 // Returns true if some values in the slots `row` could make `expression` fail, so that it must not
 // see the rows that another condition rejects.
 bool CanFailForSomeRow(const Expression* expression, SlotRange row);
+// Returns true if a client could tell that `expression` was evaluated, by an error or a notice.
+bool CanRevealEvaluation(const Expression* expression);
 
 // Returns true if the planner can compute `expression` from the parameters, for an estimate.
 bool CanEvaluateBeforeExecution(const Expression* expression);

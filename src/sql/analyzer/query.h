@@ -190,6 +190,7 @@ struct Source {
   Source* left = nullptr;
   Source* right = nullptr;
   Expression* condition = nullptr;
+  int depth = 1;  // Of the tree of joins.
 
   bool IsJoin() const { return left != nullptr; }
 };
@@ -339,6 +340,7 @@ struct Query {
   bool is_read_to_end = false;       // The subquery of ARRAY.
   bool is_set_difference = false;    // The grouping that implements EXCEPT.
   bool is_security_barrier = false;  // No condition that can fail may see a row that it hides.
+  bool is_barrier_view = false;      // Its joins and its HAVING clause hide rows too.
 
   Source* from = nullptr;
   Expression* where = nullptr;

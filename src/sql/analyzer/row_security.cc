@@ -36,6 +36,7 @@ class TablePolicies {
       return MakeError(StatusCode::kInsufficientPrivilege,
                        "query would be affected by row-level security policy for table \"{}\"",
                        table_.name);
+    const ScopedValue level(builder_.GetSecurityLevel(), builder_.GetSecurityLevel() + 1);
     ExpressionList requirements;
     for (const PolicyCommand command : commands) {
       ExpressionList alternatives;
@@ -103,6 +104,7 @@ struct ConditionGuard {
   bool is_nullable = false;  // An outer join can replace the row with NULLs.
 
   Expression* GuardValue(Expression* value) const {
+    const ScopedValue<int> level(builder.GetSecurityLevel(), value->security_level);
     ExpressionList null_tests;
     if (is_nullable) {
       VisitSlots(*value, [&](SlotIndex slot) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/stack_usage.h"
 #include "engine/keyspace.h"
 #include "sql/analyzer/properties.h"
 #include "sql/analyzer/record_comparison.h"
@@ -16,6 +17,9 @@ namespace tallydb::sql {
 namespace {
 
 constexpr int kMaximumParameterCount = 65535;  // The limit of a Bind message.
+// Upper bounds on the stack of a walk without CheckStackDepth, for each level of the tree.
+constexpr size_t kExpressionFrameSizeBytes = 320;
+constexpr size_t kJoinFrameSizeBytes = 768;
 
 // Unlike ||, the operators that compare arrays convert no elements.
 Status CheckArrayComparison(std::string_view name, const ExpressionList& operands) {
@@ -63,6 +67,14 @@ std::vector<TypeId> GetTypeIds(std::span<Expression* const> expressions) {
 
 Status StatementBuilder::AttachLocation(Status error, int location) const {
   return AttachPosition(std::move(error), text_, location);
+}
+
+Status StatementBuilder::CheckTreeDepth() const {
+  // A statement that is analyzed on a thread runs on the smaller stack of a fiber.
+  constexpr size_t kMaximumWalkStackSizeBytes = 1280 << 10;
+  if (walk_stack_size_bytes_ <= std::min(kMaximumWalkStackSizeBytes, GetFreeStackSizeBytes()))
+    return {};
+  return {StatusCode::kStatementTooComplex, "an expression or a join is nested too deeply"};
 }
 
 Query* StatementBuilder::BeginQuery() {
@@ -185,6 +197,8 @@ Source* StatementBuilder::MakeJoin(SourceKind kind, Source* left, Source* right,
   join->left = left;
   join->right = right;
   join->condition = condition;
+  join->depth = std::max(left->depth, right->depth) + 1;
+  walk_stack_size_bytes_ = std::max(walk_stack_size_bytes_, join->depth * kJoinFrameSizeBytes);
   join->extent = {std::min(left->extent.begin, right->extent.begin),
                   std::max(left->extent.end, right->extent.end)};
   return join;
@@ -223,18 +237,29 @@ Expression* StatementBuilder::Add(ExpressionNode expression) {
   statement_.calls_locking_function |=
       expression.kind == ExpressionKind::kCall && expression.name.starts_with("pg_advisory_");
   expression.node_count = 1;
+  expression.depth = 1;
+  expression.security_level = std::max<int>(expression.security_level, security_level_);
   expression.collation = std::max(expression.collation, default_collation_);
   for (const Expression* argument : expression.arguments) {
     expression.volatility = std::max(expression.volatility, argument->volatility);
     expression.collation = std::max(expression.collation, GetResultCollation(*argument));
     expression.node_count += argument->node_count;
+    expression.depth = std::max(expression.depth, argument->depth + 1);
   }
+  walk_stack_size_bytes_ =
+      std::max(walk_stack_size_bytes_, expression.depth * kExpressionFrameSizeBytes);
   return &statement_.expressions.emplace_back(std::move(expression));
 }
 
 Expression* StatementBuilder::MakeExpression(ExpressionKind kind, Type type,
                                              ExpressionList arguments) {
   return Add({.kind = kind, .type = type, .arguments = std::move(arguments)});
+}
+
+Expression* StatementBuilder::MarkSynthesized(Expression* value) {
+  ExpressionNode& copy = statement_.expressions.emplace_back(*value);
+  copy.is_synthesized = true;
+  return &copy;
 }
 
 void StatementBuilder::RecordKeyDependence(SlotIndex slot) {
@@ -268,6 +293,7 @@ Expression* StatementBuilder::MakeConstant(const Value& value, Type type) {
 
 Expression* StatementBuilder::MakeSlot(SlotIndex slot) {
   if (Expression* definition = statement_.slots[slot].definition) {
+    statement_.slots[slot].is_used = true;
     VisitSlots(*definition, [&](SlotIndex input) { RecordSlotUse(input); });
     return definition;
   }
@@ -322,6 +348,13 @@ Result<Expression*> StatementBuilder::MakeOperator(std::string_view name, Expres
   if (comparison == Comparison::kNone ||
       (function.argument_types[0] == TypeId::kXid && function.argument_types[1] == TypeId::kInt4))
     return MakeCall(name, function, std::move(operands));
+  for (size_t index = 0; index < operands.size(); ++index) {
+    const TypeId source = operands[index]->type.id;
+    const TypeId target = function.argument_types[index];
+    if (source == target || (source != TypeId::kDate && source != TypeId::kTimestamp)) continue;
+    operands[index] = MakeCast(operands[index], {target}, CastContext::kImplicit);
+    statement_.expressions.back().is_compared_datetime = true;
+  }
   RETURN_IF_ERROR(CoerceArguments(function, operands));
   ASSIGN_OR_RETURN(operands[0], GuardRecordComparison(*this, operands[0], operands[1]));
   return Add({.kind = ExpressionKind::kCompare,
@@ -446,6 +479,13 @@ Result<Expression*> StatementBuilder::Coerce(Expression* value, Type target,
   RETURN_IF_ERROR(CheckStackDepth());
   if (value->type == target) return value;
   if (IsDomainType(target)) {
+    // The input of a parameter applies the modifier, and never truncates as a cast does.
+    if (value->kind == ExpressionKind::kParameter && value->type.id == TypeId::kUnknown &&
+        target.modifier != kNoTypeModifier &&
+        (cast_context == CastContext::kExplicit || target.id == TypeId::kInterval)) {
+      statement_.description.distinguishes_literals = true;
+      return CoerceParameter(*value, target);
+    }
     ASSIGN_OR_RETURN(value, Coerce(value, target.descriptor->base_type, cast_context));
     return ConvertToDomain(*this, value, target);
   }

@@ -70,6 +70,12 @@ class StatementBuilder {
   std::vector<ObjectId>& GetPolicyTableIds() { return policy_table_ids_; }
   // The row of the policy or index that is being analyzed, which reads it without privileges.
   SlotRange& GetPrivilegeExemptSlots() { return privilege_exempt_slots_; }
+  // The Expression::security_level of new expressions.
+  int& GetSecurityLevel() { return security_level_; }
+
+  // Most walks of expressions and joins recurse without a stack check. Fails with 54001 unless the
+  // free stack suffices for a walk of the deepest tree so far.
+  Status CheckTreeDepth() const;
 
   SlotIndex GetSlotCount() const { return static_cast<SlotIndex>(statement_.slots.size()); }
   SlotIndex AddSlot(std::string_view relation_name, std::string_view name, Type type);
@@ -103,6 +109,8 @@ class StatementBuilder {
   Expression* MakeNot(Expression* value) {
     return MakeExpression(ExpressionKind::kNot, kBoolType, {value});
   }
+  // Returns a copy of `value` that is_synthesized.
+  Expression* MarkSynthesized(Expression* value);
   // `kind` is kAnd or kOr. Returns a single operand itself, and null if there is none.
   Expression* CombineConditions(ExpressionKind kind, ExpressionList operands);
   Result<Expression*> MakeParameter(int number);
@@ -152,6 +160,8 @@ class StatementBuilder {
   std::vector<OpenQuery> open_queries_;
   std::vector<ObjectId> policy_table_ids_;
   SlotRange privilege_exempt_slots_;
+  int security_level_ = 0;
+  size_t walk_stack_size_bytes_ = 0;
   std::vector<std::pair<const Table*, SlotRange>> readable_rows_;
 
   std::optional<EvaluationContext> literal_context_;

@@ -103,7 +103,12 @@ Result<Expression*> CoerceRecord(StatementBuilder& builder, Expression* record, 
         }
         if (field->type == Type{TypeId::kText} && field->kind == ExpressionKind::kParameter &&
             !IsStringType(type.id)) {
-          return builder.Coerce(field, type, CastContext::kExplicit);
+          // Only the input conversion is explicit, because that of the modifier would truncate.
+          Type input_type = GetBaseType(type);
+          builder.GetStatement().description.distinguishes_literals |=
+              input_type.modifier != kNoTypeModifier;
+          if (input_type.id != TypeId::kInterval) input_type.modifier = kNoTypeModifier;
+          ASSIGN_OR_RETURN(field, builder.Coerce(field, input_type, CastContext::kExplicit));
         }
         if (CanCoerce(field->type, type, cast_context))
           return builder.Coerce(field, type, cast_context);

@@ -138,6 +138,12 @@ Result<WrittenRelation> WrittenRelation::Resolve(const Catalog& catalog,
   }
 }
 
+int WrittenRelation::CountBarriers(size_t view_count) const {
+  return static_cast<int>(
+      std::ranges::count_if(std::span(views_).first(std::min(view_count, views_.size())),
+                            [](const auto& entry) { return IsBarrierView(*entry.first); }));
+}
+
 Status WrittenRelation::RequirePrivileges(StatementBuilder& builder,
                                           PrivilegeSet privileges) const {
   if (views_.empty())
@@ -159,9 +165,13 @@ Result<WrittenRelation::Row> WrittenRelation::MapRow(StatementBuilder& builder,
                                                      SlotRange slots) const {
   Row row{MakeTableRelation(alias, *table_, slots)};
   const Table* source = table_;
-  for (auto level = views_.rbegin(); level != views_.rend(); source = level++->first)
+  for (auto level = views_.rbegin(); level != views_.rend(); source = level++->first) {
+    const ScopedValue security_level(
+        builder.GetSecurityLevel(),
+        builder.GetSecurityLevel() + CountBarriers(views_.rend() - level));
     RETURN_IF_ERROR(MapRowToView(builder, *level->first,
                                  *level->second->GetStatement(0).select_stmt, *source, row));
+  }
   row.relation.name = alias;
   // Only what the statement itself reads needs the SELECT privilege.
   for (SlotIndex slot = slots.begin; slot < slots.end; ++slot)
@@ -192,7 +202,10 @@ Status WrittenRelation::ApplyViewConditions(StatementBuilder& builder, const Row
     }
     if (modification.command == CommandKind::kInsert) continue;
     VisitSlots(*condition, [&](SlotIndex slot) { builder.RecordSlotUse(slot); });
-    if (HasViewOption(*view, "security_barrier=true")) {
+    // A barrier also hides the rows that the views below it reject.
+    if (const int barrier_count = CountBarriers(views_.size() - index); barrier_count > 0) {
+      const ScopedValue level(builder.GetSecurityLevel(),
+                              builder.GetSecurityLevel() + barrier_count);
       AddSecurityCondition(
           builder, query,
           ContainsSubquery(*condition)

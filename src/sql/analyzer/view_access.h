@@ -13,6 +13,9 @@ bool HasViewOption(const Table& view, std::string_view name_and_value);
 inline bool HasCheckOption(const Table& view) {
   return HasViewOption(view, "check_option=local") || HasViewOption(view, "check_option=cascaded");
 }
+inline bool IsBarrierView(const Table& view) {
+  return HasViewOption(view, "security_barrier=true");
+}
 
 // In the next three, `view` can be null.
 bool UsesOwnerPrivileges(const Table* view);
@@ -40,6 +43,8 @@ class WrittenRelation {
   const Table& GetTable() const { return *table_; }
   // Returns the view that reads the table, or null.
   const Table* FindInnermostView() const { return views_.empty() ? nullptr : views_.back().first; }
+  // Returns the number of security barriers among the first `view_count` views, from the named one.
+  int CountBarriers(size_t view_count = SIZE_MAX) const;
 
   Status RequirePrivileges(StatementBuilder& builder, PrivilegeSet privileges) const;
   // `slots` hold a row of the table, and are not used yet. The result does not mark them as used.

@@ -8,6 +8,7 @@
 #include "sql/evaluator/routine_caller.h"
 #include "sql/types/array.h"
 #include "sql/types/comparison.h"
+#include "sql/types/datetime.h"
 #include "sql/types/session_services.h"
 #include "transaction/errors.h"
 
@@ -33,10 +34,22 @@ Status CheckFieldTypes(const Value& left, const Value& right) {
 
 bool IsLess(const Value& left, const Value& right) { return CompareValues(left, right) < 0; }
 
+// A value beyond the range of `type` is between its finite values and its infinity.
+Status CastComparedDateTime(EvaluationContext& context, const Value& value, const Type& type,
+                            Value& result) {
+  Status status = CastValue(context, value, type, CastContext::kImplicit, result);
+  if (status.GetCode() != StatusCode::kDatetimeFieldOverflow) return status;
+  result = Value::MakeInteger(
+      type.id, value.GetInteger() > 0 ? kTimestampInfinity - 1 : kTimestampNegativeInfinity + 1);
+  return {};
+}
+
 }  // namespace
 
 void Evaluator::Begin(const EvaluationContext& context, std::span<const Value> parameters) {
   context_ = context;
+  literal_time_zone_ = context.time_zone;
+  literal_styles_ = context.styles;
   parameters_ = parameters;
   has_side_effects_ = false;
 }
@@ -164,12 +177,21 @@ Status Evaluator::EvaluateCall(const Expression& expression, Value& result) {
   return {};
 }
 
+Status Evaluator::EvaluateCast(const Expression& expression, const Value& value, Value& result) {
+  if (expression.is_compared_datetime)
+    return CastComparedDateTime(context_, value, expression.type, result);
+  if (expression.arguments[0]->type.id != TypeId::kUnknown)
+    return CastValue(context_, value, expression.type, expression.cast_context, result);
+  EvaluationContext context = context_;
+  context.time_zone = literal_time_zone_;
+  context.styles = literal_styles_;
+  return CastValue(context, value, expression.type, expression.cast_context, result);
+}
+
 Status Evaluator::EvaluateUnary(const Expression& expression, Value& result) {
   Value value;
   RETURN_IF_ERROR(Evaluate(*expression.arguments[0], value));
-  if (expression.kind == ExpressionKind::kCast) {
-    return CastValue(context_, value, expression.type, expression.cast_context, result);
-  }
+  if (expression.kind == ExpressionKind::kCast) return EvaluateCast(expression, value, result);
   if (expression.kind == ExpressionKind::kNot) {
     result = value.IsNull() ? value : Value::MakeBool(!value.GetBool());
   } else {

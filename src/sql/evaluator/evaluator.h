@@ -31,6 +31,12 @@ class Evaluator {
   void End();
 
   EvaluationContext& GetContext() { return context_; }
+  // A literal that analysis has not converted is read with the settings of Begin, however late it
+  // is evaluated. This takes them from the execution that this one replaces.
+  void CopyLiteralSettings(const Evaluator& other) {
+    literal_time_zone_ = other.literal_time_zone_;
+    literal_styles_ = other.literal_styles_;
+  }
   void SetArena(Arena& arena) { context_.arena = &arena; }
   // Frees the earlier results in `arena`, and directs new ones to it.
   void ResetArena(Arena& arena) {
@@ -87,6 +93,7 @@ class Evaluator {
 
   Status EvaluateComposite(const Expression& expression, Value& result);
   Status EvaluateCall(const Expression& expression, Value& result);
+  Status EvaluateCast(const Expression& expression, const Value& value, Value& result);
   Status EvaluateUnary(const Expression& expression, Value& result);
   Status EvaluateBinary(const Expression& expression, Value& result);
   Status EvaluateConnective(const Expression& expression, Value& result);
@@ -100,6 +107,8 @@ class Evaluator {
   Value SearchCachedArray(Cache& cache, const Value& left, bool is_any);
 
   EvaluationContext context_;
+  absl::TimeZone literal_time_zone_;
+  TextStyles literal_styles_;
   std::vector<Value> slots_;
   std::span<const Value> parameters_;
   Value operand_;

@@ -75,6 +75,7 @@ class StatementExecution::State {
     }
     successor->Begin(execution_.GetEnvironment(), execution_.GetEvaluator().GetParameters(),
                      execution_.IsReadToEnd());
+    successor->execution_.GetEvaluator().CopyLiteralSettings(execution_.GetEvaluator());
     successor->may_replan_ = false;
     return successor;
   }

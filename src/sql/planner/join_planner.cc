@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "sql/analyzer/properties.h"
+#include "sql/planner/lateral_order.h"
 #include "sql/planner/plan_builder.h"
 #include "sql/planner/row_lock_planner.h"
 
@@ -25,29 +26,6 @@ void FlattenInnerJoins(Source* source, std::vector<Source*>& inputs, ExpressionL
   AppendConjuncts(source->condition, conditions);
 }
 
-// Returns true if `source` has a lateral reference to the slots `range`.
-bool DependsOn(const Source& source, SlotRange range) {
-  const auto reads = [&](const Expression* expression) {
-    return expression != nullptr && ReadsSlotIn(*expression, range);
-  };
-  const auto query_reads = [&](const Query* query) {
-    return std::ranges::any_of(query->outer_slots,
-                               [&](SlotIndex slot) { return range.Contains(slot); });
-  };
-  if (source.IsJoin()) {
-    return reads(source.condition) || DependsOn(*source.left, range) ||
-           DependsOn(*source.right, range);
-  }
-  return std::ranges::any_of(source.subqueries, query_reads) ||
-         std::ranges::any_of(
-             source.calls,
-             [&](const SetCall& call) { return std::ranges::any_of(call.arguments, reads); }) ||
-         (source.kind == SourceKind::kValues &&
-          std::ranges::any_of(source.rows, [&](const ExpressionList& row) {
-            return std::ranges::any_of(row, reads);
-          }));
-}
-
 bool IsEquality(const Expression* condition) {
   return condition->kind == ExpressionKind::kCompare && condition->comparison == Comparison::kEqual;
 }
@@ -63,8 +41,9 @@ ExpressionList ExtractConditions(ExpressionList& conditions,
   ExpressionList extracted;
   ExpressionList remaining;
   for (Expression* condition : conditions) {
-    const bool must_wait =
-        !unavailable.empty() && (!CanRepeat(condition) || ReadsAny(*condition, unavailable));
+    // A volatile policy must not let a hidden row reach a join.
+    const bool runs_last = !CanRepeat(condition) && condition->security_level == 0;
+    const bool must_wait = !unavailable.empty() && (runs_last || ReadsAny(*condition, unavailable));
     (must_wait ? remaining : extracted).push_back(condition);
   }
   conditions = std::move(remaining);
@@ -129,6 +108,7 @@ class JoinPlanner {
                                       std::span<const SlotIndex> outer_slots) {
     std::vector<Source*> inputs;
     for (Source* source : sources) FlattenInnerJoins(source, inputs, conditions);
+    lateral_order_ = LateralOrder(planner_, inputs, sources.size() - 1, conditions);
     if (estimator_ != nullptr && !order_.sorted_row_count &&
         (order_.row_limit || !order_.keys.empty())) {
       const double row_count = std::max(
@@ -182,7 +162,9 @@ class JoinPlanner {
     if (inputs.size() > kMaximumExhaustiveInputCount) return best;
     const Source* cheapest_input = best[0].source;
     for (Source* first : inputs) {
-      if (first == cheapest_input || IsBlocked(*first, GetExtents(inputs, first))) continue;
+      if (first == cheapest_input || lateral_order_.MustWait(*first, inputs) ||
+          IsBlocked(*first, GetExtents(inputs, first)))
+        continue;
       std::vector<JoinStep> steps = OrderGreedily(inputs, conditions, first);
       if (steps.back().estimate.cost < best.back().estimate.cost) best = std::move(steps);
     }
@@ -260,7 +242,7 @@ class JoinPlanner {
       for (Source* input : inputs) {
         const std::vector<SlotRange> unavailable = GetExtents(inputs, input);
         if ((steps.empty() && first != nullptr && input != first) ||
-            IsBlocked(*input, unavailable)) {
+            IsBlocked(*input, unavailable) || lateral_order_.MustWait(*input, inputs)) {
           continue;
         }
         ExpressionList remaining = conditions;
@@ -300,8 +282,12 @@ class JoinPlanner {
 
   // The hash table is built from all rows, including those that the correlation always rejects.
   static void DeferFallibleConditions(JoinStep& step) {
+    // A policy stays before the conditions that it protects.
+    const int lowest_level =
+        std::ranges::min(step.conditions, {}, &Expression::security_level)->security_level;
     const auto can_fail = [&](const Expression* condition) {
-      return CanFailForSomeRow(condition, step.source->extent);
+      return condition->security_level == lowest_level &&
+             CanFailForSomeRow(condition, step.source->extent);
     };
     if (std::ranges::all_of(step.probe_conditions, [&](const Expression* condition) {
           return !IsEquality(condition) || can_fail(condition);
@@ -414,6 +400,7 @@ class JoinPlanner {
   PlanBuilder& planner_;
   Estimator* const estimator_ = planner_.FindEstimator();
   RequestedOrder order_;
+  LateralOrder lateral_order_;
 };
 
 }  // namespace

@@ -53,6 +53,13 @@ PlanNode* PlanBuilder::MakeFilter(PlanNode* input, ExpressionList conditions) {
   }
   // Subqueries and volatile functions run only for the rows that pass the other conditions.
   std::ranges::stable_partition(conditions, CanRepeatCheaply);
+  // Even a condition that reads no hidden value reveals that a row has passed the earlier ones.
+  if (std::ranges::adjacent_find(conditions, std::not_equal_to(), &Expression::security_level) !=
+      conditions.end()) {
+    const auto revealing_conditions =
+        std::ranges::stable_partition(conditions, std::not_fn(CanRevealEvaluation));
+    std::ranges::stable_sort(revealing_conditions, std::greater(), &Expression::security_level);
+  }
   return MakeNode(FilterPlan{std::move(conditions)}, {input});
 }
 

@@ -63,6 +63,8 @@ class PlanBuilder {
   Result<PlannedSource> PlanLeaf(Source& source, const ExpressionList& conditions,
                                  RequestedOrder order);
   Estimate EstimateLeaf(Source& source, const ExpressionList& conditions, RequestedOrder order);
+  // Returns true if `source` is a table, and `conditions` give one value of a unique key.
+  bool IsUniqueLookup(const Source& source, const ExpressionList& conditions);
 
  private:
   // scan_choice.cc

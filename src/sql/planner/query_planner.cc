@@ -500,6 +500,7 @@ class QueryPlanner {
 
 Result<PlanNode*> PlanBuilder::PlanQuery(Query& query, ExpressionList pushed_conditions) {
   RETURN_IF_ERROR(CheckStackDepth());
+  RETURN_IF_ERROR(builder_.CheckTreeDepth());
   YieldIfTimeSliceExpired();
   const ScopedValue method(chooses_by_cost_,
                            estimator_ != nullptr && !estimator_->GetInputs().keeps_rules &&

@@ -114,11 +114,19 @@ void RemoveUnreadValues(ProjectPlan& project, const SlotSet& live_slots) {
   project = std::move(remaining);
 }
 
+// The recheck of a row lock reads the inner row of an EXISTS, which another tree of nodes writes.
+void AddRecheckedInnerSlots(const PlanNode& node, SlotSet& slots) {
+  if (!node.Is<LockRowsPlan>() || !node.As<LockRowsPlan>().semi_joins) return;
+  for (const Expression* test : node.As<LockRowsPlan>().semi_joins->tests)
+    AddRange(slots, test->subquery->from->extent);
+}
+
 std::vector<SlotIndex> ListLookupOuterSlots(const PlanNode& node, size_t slot_count) {
   SlotSet read = CollectSlots(*node.inputs[0], slot_count, AddReadSlots);
   for (const Expression* condition : node.As<HashLookupPlan>().conditions) {
     VisitSlots(*condition, [&](SlotIndex slot) { read.set(slot); });
   }
+  read -= CollectSlots(*node.inputs[0], slot_count, AddRecheckedInnerSlots);
   return ListMembers(read - CollectSlots(*node.inputs[0], slot_count, AddWrittenSlots));
 }
 

@@ -23,10 +23,15 @@ Expression* ReplaceSlots(StatementBuilder& builder, Expression* expression,
                          absl::FunctionRef<Expression*(Expression*)> replace) {
   constexpr size_t kMaximumNodeCount = 10'000;
   if (expression == nullptr || ContainsSubquery(*expression)) return nullptr;
+  // Substitution adds up the depths of trees that were each checked alone.
+  constexpr int kMaximumDepth = 400;
   bool is_complete = true;
   Expression* result = RewriteExpression(builder, expression, [&](Expression* node) -> Expression* {
     if (node->kind != ExpressionKind::kSlot) return nullptr;
     Expression* replacement = replace(node);
+    if (replacement != nullptr && replacement->depth > 1 &&
+        expression->depth + replacement->depth > kMaximumDepth)
+      replacement = nullptr;
     is_complete &= replacement != nullptr;
     return replacement;
   });
@@ -206,6 +211,16 @@ Estimate PlanBuilder::EstimateSubquery(const Source& source, size_t index,
     row_count = std::min(row_count, 1.0);
   }
   return estimate;
+}
+
+bool PlanBuilder::IsUniqueLookup(const Source& source, const ExpressionList& conditions) {
+  if (source.kind != SourceKind::kTable) return false;
+  const std::vector<ScanChoice> scans = ChooseScans(source, conditions, {});
+  const auto has_one_value = [](const KeyEquality& equality) {
+    return equality.kind == KeyEquality::Kind::kValue;
+  };
+  return scans.size() == 1 && scans[0].path.is_point &&
+         std::ranges::all_of(scans[0].path.equalities, has_one_value);
 }
 
 Estimate PlanBuilder::EstimateLeaf(Source& source, const ExpressionList& conditions,

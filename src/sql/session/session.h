@@ -85,6 +85,8 @@ class Session {
   virtual bool HoldsContendedLock() const = 0;
   // True from the first statement of a transaction, implicit or not, until its end.
   virtual bool HasOpenTransaction() const = 0;
+  // True after a commit, a prepare or a decision, until FinishCommandCycle.
+  virtual bool HasCommittedInCycle() const { return false; }
 
   // If the next message is not complete within this time, send MakeIdleTimeoutError as FATAL
   // and close the connection. Zero is unlimited.

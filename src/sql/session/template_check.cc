@@ -166,10 +166,21 @@ class TemplateComparison {
   size_t parameter_count_ = 0;  // In the template so far.
 };
 
+bool IsPlainArgument(const ParseNode* argument) {
+  if (argument->node_case == PG_QUERY__NODE__NODE_A_EXPR && argument->a_expr->lexpr == nullptr)
+    argument = argument->a_expr->rexpr;
+  return argument->node_case == PG_QUERY__NODE__NODE_PARAM_REF ||
+         argument->node_case == PG_QUERY__NODE__NODE_A_CONST;
+}
+
 }  // namespace
 
 bool IsTemplateEquivalent(const StatementTemplate& statement, const ParseNode& parameterized,
                           const ParseNode& original) {
+  // EXECUTE has no plan that could tell whether a parameter differs from its literal.
+  if (parameterized.node_case == PG_QUERY__NODE__NODE_EXECUTE_STMT &&
+      !std::ranges::all_of(PARSE_LIST(*parameterized.execute_stmt, params), IsPlainArgument))
+    return false;
   return TemplateComparison(statement.literals)
       .CompareMessages(&parameterized.base, &original.base);
 }
