@@ -106,6 +106,7 @@ std::shared_ptr<const SequencedPrefix> TransactionConnection::TryTakePrefix() {
     return nullptr;
   auto prefix = primary_->pending_records.TryTakePrefix();
   if (!prefix) return nullptr;
+  primary_->RecordViewIndex(prefix->GetView()->applied_index);
   last_prefix_index_ = prefix->GetLastIndex();
   observed_catalog_version_ = prefix->GetView()->catalog_index;
   CHECK(last_prefix_index_ >= reply_barrier_.GetDependencyIndex(),

@@ -42,7 +42,8 @@ class SharedConnection {
   void BeginLockWait(LockWait wait);
   void EndLockWait();
   std::optional<LockWait> GetLockWait() const;
-  // True from the rejection of a queued request until after its EndLockWait.
+  // True from the rejection of a queued request until after its EndLockWait. Also after the grant
+  // of a probe and the decision of a reservation, which conflicting holders can outlast.
   bool IsLockRejected() const { return is_lock_rejected_.load(); }
   void SetLockRejected(bool is_rejected) { is_lock_rejected_.store(is_rejected); }
   void RequestDeadlockSearch() { needs_deadlock_search_.store(true); }

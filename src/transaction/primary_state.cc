@@ -180,13 +180,16 @@ Result<std::shared_ptr<const ReadView>> PrimaryState::GetReadView() const {
   std::shared_ptr<const ReadView> view = commit_service.GetReadView();
   // A view of a later epoch can precede the report of the step-down, and contradicts the row cache.
   if (!view || view->applied_epoch > epoch || publications.IsStopped()) return MakeStepDownError();
+  RecordViewIndex(view->applied_index);
   return view;
 }
 
 void PrimaryState::ReleaseAllLocks(LockOwner& owner) {
+  owner.transitions.BeginRelease();
   rows.ReleaseReservations(owner, 0);
   rows.ReleaseLocks(owner, 0);
   rows.ReleaseCompactLocks(owner, std::nullopt);
+  owner.transitions.EndRelease();
   tables.ReleaseLocks(owner, 0);
   owner.removals.Truncate(0);
   owner.has_savepoint = owner.has_unlocked_writes = false;

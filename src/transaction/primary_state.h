@@ -75,6 +75,14 @@ struct PrimaryState {
   // Returns the newest published state, or an error after the step-down.
   Result<std::shared_ptr<const ReadView>> GetReadView() const;
 
+  // Returns the last entry that any view can include. A view precedes the report to `publications`.
+  LogIndex GetVisibleIndex() const {
+    return std::max(publications.GetPublishedIndex(), unreported_view_index.load());
+  }
+  // Call before a view at `index` is read.
+  void RecordViewIndex(LogIndex index) const {
+    if (index > publications.GetPublishedIndex()) RaiseAtomicIndex(unreported_view_index, index);
+  }
   std::optional<GroupUptime> ReadUptime() {
     return uptime_clock.ReadUptime(commit_service.GetGroupFormat());
   }
@@ -101,6 +109,7 @@ struct PrimaryState {
   GroupUptimeClock uptime_clock;
   // Serializes deadlock searches, so that each cycle has one victim.
   Mutex deadlock_mutex;
+  alignas(64) mutable std::atomic<LogIndex> unreported_view_index{};
   alignas(64) std::atomic<LogIndex> last_sequenced_index;
   alignas(64) std::atomic<uint64_t> unique_id_count = 0;
 };

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "transaction/engine_reads.h"
+#include "transaction/isolation/locked_reads.h"
 #include "transaction/node_context.h"
 #include "transaction/parallel_reads.h"
 #include "transaction/prefetching_cursor.h"
@@ -218,7 +219,17 @@ Result<bool> StatementScope::ReadSnapshotRow(std::string_view key, std::string& 
   return write->type == MutationType::kPut;
 }
 
-Result<bool> StatementScope::ReadLatestRow(std::string_view key, std::string& value) {
+Result<LatestState> StatementScope::PinLatestState() {
+  RETURN_IF_ERROR(EnterTransaction().GetStatus());
+  ASSIGN_OR_RETURN(auto view, connection_.WaitForDependencies());
+  return LatestState{std::move(view), GetWriteLimit(ReadScope::kLatest)};
+}
+
+Result<bool> StatementScope::ReadLatestRow(std::string_view key, std::string& value,
+                                           const LatestState* pinned_state) {
+  if (LockedReads* locked_reads = connection_.GetTransaction().GetLockedReads())
+    locked_reads->AddKey(key);
+  if (pinned_state) return ReadCommittedRow(*pinned_state->view, key, value);
   ASSIGN_OR_RETURN(const auto view, connection_.WaitForDependencies());
   return ReadCommittedRow(*view, key, value);
 }
@@ -229,19 +240,20 @@ uint64_t StatementScope::GetWriteLimit(ReadScope scope) const {
   return scope == ReadScope::kSnapshotOnly ? 0 : GetWriteCount();
 }
 
-Result<bool> StatementScope::Get(std::string_view key, std::string& value, ReadScope scope) {
+Result<bool> StatementScope::Get(std::string_view key, std::string& value, ReadScope scope,
+                                 const LatestState* pinned_state) {
   ASSIGN_OR_RETURN(const Transaction* transaction, EnterTransaction());
   RETURN_IF_ERROR(CheckInterrupts());
   const absl::Cleanup record_size = [&] { waiter_.RecordRowSize(value.size()); };
   const bool is_latest = scope == ReadScope::kLatest;
   const bool is_parent_lookup = scope == ReadScope::kSnapshotAndAllWrites;
   progress_.has_revealed_read |= !is_latest && !is_parent_lookup;
-  ASSIGN_OR_RETURN(const auto write,
-                   transaction->GetWriteSet().FindWrite(key, GetWriteLimit(scope)));
+  const uint64_t write_limit = pinned_state ? pinned_state->write_limit : GetWriteLimit(scope);
+  ASSIGN_OR_RETURN(const auto write, transaction->GetWriteSet().FindWrite(key, write_limit));
   if (write && write->mutation.type == kReservationWrite) {
     const std::string reservation(write->mutation.value);
-    ASSIGN_OR_RETURN(const bool is_present,
-                     is_latest ? ReadLatestRow(key, value) : ReadSnapshotRow(key, value));
+    ASSIGN_OR_RETURN(const bool is_present, is_latest ? ReadLatestRow(key, value, pinned_state)
+                                                      : ReadSnapshotRow(key, value));
     if (is_present)
       RETURN_IF_ERROR(
           ApplyEncodedReservation(*connection_.GetNode().column_codec, reservation, value));
@@ -251,9 +263,9 @@ Result<bool> StatementScope::Get(std::string_view key, std::string& value, ReadS
     value.assign(write->mutation.value);
     return write->mutation.type == MutationType::kPut;
   }
-  if (is_latest) return ReadLatestRow(key, value);
+  if (is_latest) return ReadLatestRow(key, value, pinned_state);
   ASSIGN_OR_RETURN(const bool is_present, ReadSnapshotRow(key, value));
-  if (is_present && is_parent_lookup) return true;
+  if (is_present && is_parent_lookup) return true;  // The lock request records the read.
   progress_.has_revealed_read = true;
   if (ReadWriteSet* read_write_set = transaction->GetReadWriteSet())
     read_write_set->reads.AddKey(key);
@@ -283,15 +295,17 @@ Status StatementScope::PrefetchRows(std::span<PrefetchedRow> rows) {
 }
 
 Result<std::unique_ptr<RowCursor>> StatementScope::Scan(KeyRange range, ScanDirection direction,
-                                                        ReadScope scope) {
+                                                        ReadScope scope,
+                                                        const LatestState* pinned_state) {
   ASSIGN_OR_RETURN(const Transaction* transaction, EnterTransaction());
   std::shared_ptr<const ReadView> view;
   std::shared_ptr<const SequencedPrefix> prefix;
-  const uint64_t write_limit = GetWriteLimit(scope);
+  const uint64_t write_limit = pinned_state ? pinned_state->write_limit : GetWriteLimit(scope);
   const bool sees_reused_keys = scope != ReadScope::kLatest && transaction->HasReusedKeys();
   KeySet* recorded_reads = nullptr;
   if (scope == ReadScope::kLatest) {
-    ASSIGN_OR_RETURN(view, connection_.WaitForDependencies());
+    ASSIGN_OR_RETURN(view, pinned_state ? pinned_state->view : connection_.WaitForDependencies());
+    if (LockedReads* locked_reads = transaction->GetLockedReads()) locked_reads->AddRange(range);
   } else {
     RETURN_IF_ERROR(TakeSnapshot());
     prefix = progress_.prefix;

@@ -53,6 +53,12 @@ enum class ReadScope : uint8_t {
   kEstimate,
 };
 
+// Makes several kLatest reads see one state, such as those of an index entry and its row.
+struct LatestState {
+  std::shared_ptr<const ReadView> view;
+  uint64_t write_limit = 0;
+};
+
 struct RowLockRequest {
   RowLockMode mode = RowLockMode::kNoKeyUpdate;
   WaitPolicy wait_policy = WaitPolicy::kWait;
@@ -73,6 +79,9 @@ struct RowLockRequest {
   // The presence of the key only lets the statement proceed to another read; see
   // EndSuccessfulWrite.
   bool is_precondition = false;
+  // The caller tests the row, undoes the lock if it fails, and then calls EndTentativeLock. Until
+  // then, the lock makes no other request skip the row or fail.
+  bool is_tentative = false;
   // Only for ReserveRow: the increment lock replaces `mode`.
   bool is_increment = false;
   // The row as a kStatement read of this statement has returned it. Saves reading it again if it
@@ -203,11 +212,16 @@ class StatementScope {
   const ReadView* FindSnapshot() const { return progress_.snapshot.get(); }
   // Returns the log index of the statement's snapshot, which the call takes.
   Result<LogIndex> GetSnapshotIndex();
-  // Returns whether the key exists, and replaces `value` if it does.
+  // Returns what a kLatest read would see now.
+  Result<LatestState> PinLatestState();
+  // Returns whether the key exists, and replaces `value` if it does. With kLatest, these two read
+  // `pinned_state` unless it is null.
   Result<bool> Get(std::string_view key, std::string& value,
-                   ReadScope scope = ReadScope::kStatement);
+                   ReadScope scope = ReadScope::kStatement,
+                   const LatestState* pinned_state = nullptr);
   Result<std::unique_ptr<RowCursor>> Scan(KeyRange range, ScanDirection direction,
-                                          ReadScope scope = ReadScope::kStatement);
+                                          ReadScope scope = ReadScope::kStatement,
+                                          const LatestState* pinned_state = nullptr);
   // Does a kStatement Get for some of `rows`, in parallel. The caller reads the others itself.
   Status PrefetchRows(std::span<PrefetchedRow> rows);
   // Makes kLatest reads omit the writes that follow the first `write_count` of the transaction.
@@ -293,12 +307,14 @@ class StatementScope {
   // After kWrittenByStatement or kDeletedByStatement: true if the newest write of `key` is that of
   // a nested or later statement.
   Result<bool> IsWrittenByLaterStatement(std::string_view key);
-  // Releases the lock that the immediately preceding LockRow acquired, if it acquired one, for a
-  // row that fails the statement's filter. Does nothing if the transaction has locked or written
-  // since.
-  void UndoLastRowLock();
+  // Releases the lock that the immediately preceding request acquired, if it acquired one on `key`,
+  // for a row that fails the statement's filter. Does nothing if the transaction has locked or
+  // written since.
+  void UndoLastRowLock(std::string_view key);
+  // See RowLockRequest::is_tentative.
+  void EndTentativeLock();
   // Under the same conditions, keeps that lock as if it had been requested with is_lock_only.
-  void KeepLastRowLockWithoutWrite();
+  void KeepLastRowLockWithoutWrite(std::string_view key);
   // Raises the lock on `key` to kUpdate if that needs no wait. Otherwise acts as UndoLastRowLock,
   // and returns false.
   Result<bool> UpgradeOrUndoLastRowLock(std::string_view key);
@@ -356,7 +372,8 @@ class StatementScope {
   Result<bool> ReadCommittedRow(const ReadView& view, std::string_view key, std::string& value);
   void CacheCommittedRow(const ReadView& view, std::string_view key, std::string_view value);
   Result<bool> ReadSnapshotRow(std::string_view key, std::string& value);
-  Result<bool> ReadLatestRow(std::string_view key, std::string& value);
+  Result<bool> ReadLatestRow(std::string_view key, std::string& value,
+                             const LatestState* pinned_state);
   Result<LockedRowState> LockRowVersion(std::string_view key, const RowLockRequest& request,
                                         std::string& value, RowRead& read);
   Result<LockedRowState> AcquireAndReadRow(Transaction& transaction, std::string_view key,
@@ -364,7 +381,7 @@ class StatementScope {
                                            RowRead& read);
   Result<LockedRowState> LockKeyIfAbsent(std::string_view key, RowLockRequest request,
                                          std::string& value, RowRead& read);
-  bool CanUndoLastRowLock() const;
+  bool CanUndoLastRowLock(std::string_view key) const;
   uint64_t GetWriteLimit(ReadScope scope) const;
   Status AddWrite(const Mutation& mutation, bool is_limited = true);
 
@@ -386,6 +403,7 @@ class StatementScope {
     bool is_epoch_confirmed = false;
     // The transaction's operation that acquired a row lock for this statement most recently.
     uint64_t undoable_operation_number = 0;
+    uint64_t undoable_key_hash = 0;
     // These two decide whether EndSuccessfulWrite exempts the statement.
     bool has_revealed_read = false;
     absl::InlinedVector<uint64_t, 8> unwritten_key_hashes;

@@ -1,6 +1,9 @@
 // Locking reads and writes of StatementScope.
 
+#include <absl/cleanup/cleanup.h>
+
 #include "transaction/engine_reads.h"
+#include "transaction/isolation/locked_reads.h"
 #include "transaction/locks/connection_locks.h"
 #include "transaction/locks/row_cache_loader.h"
 #include "transaction/node_context.h"
@@ -25,18 +28,6 @@ Result<bool> ReadPublishedRow(TransactionConnection& connection, std::string_vie
         is_present ? std::optional<std::string_view>(value) : std::nullopt);
   }
   return is_present;
-}
-
-// A prefix can include an insertion whose transaction has not yet installed its version.
-Result<bool> IsRowVisible(TransactionConnection& connection, std::string_view key,
-                          std::string& value) {
-  PrimaryState& primary = connection.GetPrimary();
-  const bool is_prefix_published =
-      connection.GetLastPrefixIndex() <= primary.publications.GetPublishedIndex();
-  ASSIGN_OR_RETURN(const bool is_present, ReadPublishedRow(connection, key, value, nullptr));
-  if (is_present || is_prefix_published) return is_present;
-  RETURN_IF_ERROR(primary.WaitForPublication(connection.GetLastPrefixIndex()));
-  return ReadPublishedRow(connection, key, value, nullptr);
 }
 
 Result<bool> HasChangedSinceSnapshot(const ReadView& snapshot, std::string_view key,
@@ -98,7 +89,11 @@ Result<LockedRowState> StatementScope::AcquireAndReadRow(Transaction& transactio
   ReadWriteSet* read_write_set = transaction.GetReadWriteSet();
   const bool checks_snapshot =
       request.check_snapshot && transaction.GetIsolationLevel() != IsolationLevel::kReadCommitted;
-  if (checks_snapshot && read_write_set) read_write_set->reads.AddKey(key);
+  if (checks_snapshot && read_write_set) {
+    read_write_set->reads.AddKey(key);
+  } else if (LockedReads* locked_reads = transaction.GetLockedReads()) {
+    locked_reads->AddKey(key);
+  }
 
   const size_t lock_count = owner.row_locks.size();
   std::optional<RowLockAttempt> attempt;
@@ -112,6 +107,7 @@ Result<LockedRowState> StatementScope::AcquireAndReadRow(Transaction& transactio
     if (request.is_increment) attempt->mode = kIncrementMode;
     attempt->is_write = (attempt->mode & kWriteModes) != 0 && !request.is_lock_only;
     attempt->is_insertion = request.lock_absent_key && !read.is_probe;
+    attempt->is_tentative = request.is_tentative;
     attempt->can_wait = can_wait;
     attempt->requires_row = requires_row;
     attempt->value = &value;
@@ -146,7 +142,7 @@ Result<LockedRowState> StatementScope::AcquireAndReadRow(Transaction& transactio
   }
   if (outcome == Outcome::kBlockedOnUnknownRow) {
     // A row that another transaction is inserting is not waited for.
-    ASSIGN_OR_RETURN(const bool is_visible, IsRowVisible(connection_, key, value));
+    ASSIGN_OR_RETURN(const bool is_visible, ReadPublishedRow(connection_, key, value, nullptr));
     outcome = Outcome::kAbsent;
     if (is_visible) {
       ASSIGN_OR_RETURN(outcome, acquire(/*requires_row=*/false, can_wait));
@@ -158,7 +154,10 @@ Result<LockedRowState> StatementScope::AcquireAndReadRow(Transaction& transactio
     if (request.wait_policy == WaitPolicy::kSkipLocked) return LockedRowState::kSkipped;
     return MakeError(StatusCode::kLockNotAvailable, "could not obtain lock on row");
   }
-  if (owner.row_locks.size() > lock_count) progress_.undoable_operation_number = operation_number;
+  if (owner.row_locks.size() > lock_count) {
+    progress_.undoable_operation_number = operation_number;
+    progress_.undoable_key_hash = HashRowKey(key);
+  }
 
   if (attempt->was_held || owner.has_unlocked_writes) {
     ASSIGN_OR_RETURN(const auto write,
@@ -205,7 +204,7 @@ Result<LockedRowState> StatementScope::AcquireAndReadRow(Transaction& transactio
                      CheckAgainstSnapshot(transaction, key, request, version, is_present, value));
   }
   if (is_present) return LockedRowState::kPresent;
-  if (!request.lock_absent_key) UndoLastRowLock();
+  if (!request.lock_absent_key) UndoLastRowLock(key);
   return LockedRowState::kAbsent;
 }
 
@@ -242,7 +241,8 @@ Result<LockedRowState> StatementScope::LockAndFollowRow(std::string_view key,
                                                         std::string& moved_key,
                                                         RowChanges* changes) {
   moved_key.clear();
-  ASSIGN_OR_RETURN(const Transaction* transaction, EnterTransaction());
+  ASSIGN_OR_RETURN(Transaction* const transaction, EnterTransaction());
+  transaction->BeginOperation();  // Even if the row is gone, no earlier lock can be undone.
   const bool is_read_committed = transaction->GetIsolationLevel() == IsolationLevel::kReadCommitted;
   if (!is_read_committed) {
     if (request.check_snapshot) return LockRow(key, request, value);
@@ -279,7 +279,7 @@ Result<LockedRowState> StatementScope::LockAndFollowRow(std::string_view key,
         can_be_other_row = has_changed || (state == LockedRowState::kAbsent && request.expects_row);
         break;
       }
-      UndoLastRowLock();
+      UndoLastRowLock(key);
       state = LockedRowState::kAbsent;
     }
     connection_.GetReplyBarrier().AddDependency(position.index);
@@ -310,9 +310,9 @@ Result<RemovalPosition> StatementScope::GetSnapshotPosition() {
 RemovalPosition StatementScope::GetNewestKnownPosition() const {
   if (!connection_.IsOnPrimary()) return {};
   const PrimaryState& primary = connection_.GetPrimary();
-  const LogIndex published_index = primary.publications.GetPublishedIndex();
+  const LogIndex visible_index = primary.GetVisibleIndex();
   const LogIndex dependency_index = connection_.GetReplyBarrier().GetDependencyIndex();
-  if (dependency_index <= published_index) return {published_index};
+  if (dependency_index <= visible_index) return {visible_index};
   // Further commits can still join that log entry.
   return {dependency_index, primary.pending_records.GetRemovalCount()};
 }
@@ -325,7 +325,7 @@ Result<bool> StatementScope::ReadNewestVersion(std::string_view key, std::string
                                .is_precondition = true};
   ASSIGN_OR_RETURN(const LockedRowState state, LockRow(key, request, value));
   read_position = GetNewestKnownPosition();
-  UndoLastRowLock();  // Writers lock a row before its index entries.
+  UndoLastRowLock(key);  // Writers lock a row before its index entries.
   if (state != LockedRowState::kSkipped) return HasValue(state);
   ASSIGN_OR_RETURN(const auto view, ReadLatestView());
   read_position = {view->applied_index};
@@ -336,7 +336,7 @@ Result<LockedRowState> StatementScope::ProbeRow(std::string_view key, const RowL
                                                 std::string& value) {
   RowRead read{.is_probe = true};
   Result<LockedRowState> state = LockRowVersion(key, request, value, read);
-  UndoLastRowLock();
+  UndoLastRowLock(key);
   return state;
 }
 
@@ -344,18 +344,20 @@ Result<LockedRowState> StatementScope::LockKeyIfAbsent(std::string_view key, Row
                                                        std::string& value, RowRead& read) {
   request.mode = RowLockMode::kUpdate;
   request.lock_absent_key = true;
+  request.is_tentative = true;
+  const absl::Cleanup end_tentative_lock = [this] { EndTentativeLock(); };
   const WaitPolicy wait_policy = std::exchange(request.wait_policy, WaitPolicy::kSkipLocked);
   ASSIGN_OR_RETURN(LockedRowState state, LockRowVersion(key, request, value, read));
   if (state == LockedRowState::kSkipped) {
     request.wait_policy = wait_policy;
     read.is_probe = true;
     ASSIGN_OR_RETURN(state, LockRowVersion(key, request, value, read));
-    UndoLastRowLock();
+    UndoLastRowLock(key);
     if (state != LockedRowState::kAbsent) return state;
     read.is_probe = false;
     ASSIGN_OR_RETURN(state, LockRowVersion(key, request, value, read));
   }
-  if (HasValue(state)) UndoLastRowLock();
+  if (HasValue(state)) UndoLastRowLock(key);
   return state;
 }
 
@@ -391,23 +393,28 @@ Result<bool> StatementScope::IsWrittenByLaterStatement(std::string_view key) {
   return range == progress_.own_writes.end() || range->begin > write->number;
 }
 
-bool StatementScope::CanUndoLastRowLock() const {
+bool StatementScope::CanUndoLastRowLock(std::string_view key) const {
   const Transaction* transaction = connection_.FindTransaction(progress_.transaction_number);
-  return transaction && transaction->GetOperationNumber() == progress_.undoable_operation_number;
+  return transaction && transaction->GetOperationNumber() == progress_.undoable_operation_number &&
+         HashRowKey(key) == progress_.undoable_key_hash;
 }
 
-void StatementScope::UndoLastRowLock() {
-  if (CanUndoLastRowLock()) ReleaseUnwrittenRowLocks(GetRowLockCount() - 1);
+void StatementScope::EndTentativeLock() {
+  if (connection_.IsOnPrimary()) connection_.GetLocks().GetOwner().transitions.EndTentativeLock();
 }
 
-void StatementScope::KeepLastRowLockWithoutWrite() {
-  if (!CanUndoLastRowLock()) return;
+void StatementScope::UndoLastRowLock(std::string_view key) {
+  if (CanUndoLastRowLock(key)) ReleaseUnwrittenRowLocks(GetRowLockCount() - 1);
+}
+
+void StatementScope::KeepLastRowLockWithoutWrite(std::string_view key) {
+  if (!CanUndoLastRowLock(key)) return;
   connection_.GetPrimary().rows.UndoLastWriterFlag(connection_.GetLocks().GetOwner());
 }
 
 Result<bool> StatementScope::UpgradeOrUndoLastRowLock(std::string_view key) {
-  const size_t retained_count = GetRowLockCount() - (CanUndoLastRowLock() ? 1 : 0);
-  KeepLastRowLockWithoutWrite();  // The write belongs to the stronger lock.
+  const size_t retained_count = GetRowLockCount() - (CanUndoLastRowLock(key) ? 1 : 0);
+  KeepLastRowLockWithoutWrite(key);  // The write belongs to the stronger lock.
   const RowLockRequest request{.mode = RowLockMode::kUpdate,
                                .wait_policy = WaitPolicy::kSkipLocked,
                                .check_snapshot = false};

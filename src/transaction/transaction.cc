@@ -1,6 +1,7 @@
 #include "transaction/transaction.h"
 
 #include "transaction/connection.h"
+#include "transaction/isolation/locked_reads.h"
 #include "transaction/locks/connection_locks.h"
 #include "transaction/statement_waiter.h"
 #include "transaction/writes/transaction_buffers.h"
@@ -58,6 +59,11 @@ Result<Savepoint> Transaction::CreateSavepoint() {
     savepoint.removal_count = owner.removals.GetRemovals().size();
     savepoint.row_lock_count = owner.GetRowLockCount();
     savepoint.table_lock_count = owner.table_locks.size();
+    savepoint.reservation_count = owner.reservations.size();
+    if (isolation_level_ == IsolationLevel::kSerializable) {
+      if (!locked_reads_) locked_reads_ = std::make_unique<LockedReads>();
+      savepoint.locked_read_count = locked_reads_->GetCount();
+    }
   }
   return savepoint;
 }
@@ -68,9 +74,13 @@ void Transaction::RollbackToSavepoint(const Savepoint& savepoint) {
   dropped_keyspaces_.resize(savepoint.dropped_keyspace_count);
   if (!connection_.IsOnPrimary()) return;
   LockOwner& owner = connection_.GetLocks().GetOwner();
-  connection_.GetPrimary().rows.ReleaseReservations(owner, savepoint.write_count);
+  if (LockedReads* locked_reads = GetLockedReads())
+    locked_reads->MoveToReadSet(savepoint.locked_read_count, read_write_set_->reads);
+  owner.transitions.BeginRelease();
+  connection_.GetPrimary().rows.ReleaseReservations(owner, savepoint.reservation_count);
   connection_.GetPrimary().rows.ReleaseLocks(owner, savepoint.row_lock_count);
   connection_.GetPrimary().rows.UndoCompactLocks(owner, savepoint.row_lock_count);
+  owner.transitions.EndRelease();
   owner.removals.Truncate(savepoint.removal_count);
   connection_.GetPrimary().tables.ReleaseLocks(owner, savepoint.table_lock_count);
 }

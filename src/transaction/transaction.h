@@ -14,6 +14,7 @@
 
 namespace tallydb {
 
+class LockedReads;
 struct ReadWriteSet;
 struct TransactionBuffers;
 class TransactionConnection;
@@ -25,6 +26,8 @@ struct Savepoint {
   size_t table_lock_count = 0;
   size_t dropped_keyspace_count = 0;
   size_t removal_count = 0;
+  size_t reservation_count = 0;
+  size_t locked_read_count = 0;
 };
 
 // The state of one open transaction. TransactionConnection begins and ends it, and a StatementScope
@@ -58,6 +61,8 @@ class Transaction {
   const ReadView& GetSnapshot() const { return *snapshot_; }
   // Null unless a statement has begun at SERIALIZABLE on a primary.
   ReadWriteSet* GetReadWriteSet() const { return read_write_set_.get(); }
+  // Null until a serializable transaction on a primary has a savepoint.
+  LockedReads* GetLockedReads() const { return read_write_set_ ? locked_reads_.get() : nullptr; }
   // For the commit. At every level it includes the dropped keyspaces, because no later write would
   // meet the serializable reads in them.
   const ReadWriteSet* GetValidatedReadWriteSet();
@@ -94,6 +99,7 @@ class Transaction {
   uint64_t operation_number_ = 1;
   std::shared_ptr<const ReadView> snapshot_;
   std::unique_ptr<ReadWriteSet> read_write_set_;
+  std::unique_ptr<LockedReads> locked_reads_;
   std::optional<LogIndex> validator_reader_index_;
   std::vector<KeyspaceId> dropped_keyspaces_;
   std::set<KeyspaceId> private_keyspaces_;

@@ -67,7 +67,7 @@ Result<KeptLock> RunOperation(StatementScope& statement, Operation& operation, b
   if (operation.effect == Effect::kWritten) {
     RETURN_IF_ERROR(new_row ? statement.Put(key, EncodeRow(new_row)) : statement.Delete(key));
   } else if (!is_lock_only || !HasValue(state)) {
-    statement.UndoLastRowLock();
+    statement.UndoLastRowLock(key);
     return KeptLock();
   }
   return KeptLock(static_cast<ModelLock::Mode>(operation.lock_mode));

@@ -2,6 +2,7 @@
 
 #include "sql/ddl/object_lookup.h"
 #include "sql/ddl/table_editor.h"
+#include "sql/executor/partition_predicates.h"
 #include "sql/executor/table_operations.h"
 #include "sql/system/definitions.h"
 #include "sql/types/key_codec.h"
@@ -125,6 +126,7 @@ Status AddPartition(SchemaEditor& editor, const Table& parent, Table table,
   table.partition_strategy = parent.partition_strategy;
   ASSIGN_OR_RETURN(table.partition_bound, MakeBound(editor, parent, specification));
   const Table* default_partition = editor.GetCatalog().GetPartitions(parent.id).FindDefault();
+  if (!is_new) RecordPartitionWrite(*editor.GetEnvironment().statement, table);
   editor.Put(std::move(table));
   if (default_partition != nullptr) {
     RETURN_IF_ERROR(editor.LockObject(default_partition->id, TableLockMode::kAccessExclusive));

@@ -11,6 +11,14 @@ Result<bool> ConflictFinder::FindConflict(RowView inserted_row, std::span<Value>
   StatementScope& statement = execution_.GetStatement();
   const std::vector<const Index*>& arbiters = clause_.arbiters;
   const size_t initial_lock_count = statement.GetRowLockCount();
+  const uint64_t initial_write_count = statement.GetWriteCount();
+  const auto release_locks = [&]() -> Status {
+    if (statement.GetWriteCount() != initial_write_count)
+      return {StatusCode::kFeatureNotSupported,
+              "a function in an arbiter index of ON CONFLICT has written a row"};
+    statement.ReleaseUnwrittenRowLocks(initial_lock_count);
+    return {};
+  };
   WaitPolicy wait_policy = WaitPolicy::kWait;
   mismatch_count_ = 0;
   for (size_t position = 0; position < arbiters.size();) {
@@ -20,7 +28,7 @@ Result<bool> ConflictFinder::FindConflict(RowView inserted_row, std::span<Value>
     if (finding == Finding::kAbsentKeyLocked) wait_policy = WaitPolicy::kSkipLocked;
     if (finding == Finding::kAbsentKeyLocked || finding == Finding::kNoEntry) continue;
     if (std::exchange(wait_policy, WaitPolicy::kWait) != WaitPolicy::kWait) {
-      statement.ReleaseUnwrittenRowLocks(initial_lock_count);
+      RETURN_IF_ERROR(release_locks());
       ASSIGN_OR_RETURN(finding, SearchArbiter(index, inserted_row, conflicting_row, wait_policy));
     }
     if (finding == Finding::kConflict) {
@@ -29,7 +37,7 @@ Result<bool> ConflictFinder::FindConflict(RowView inserted_row, std::span<Value>
       }
       return MakeRepeatedUpsertError();
     }
-    statement.ReleaseUnwrittenRowLocks(initial_lock_count);
+    RETURN_IF_ERROR(release_locks());
     RETURN_IF_ERROR(statement.CheckInterrupts());
     position = 0;
   }

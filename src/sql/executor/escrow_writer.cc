@@ -135,7 +135,7 @@ Result<bool> EscrowWriter::MayMatch(std::string_view key) {
 }
 
 Result<ReserveOutcome> EscrowWriter::UpdateRow(std::string_view key, RemovalPosition read_position,
-                                               bool expects_row) {
+                                               bool expects_row, bool matches_snapshot) {
   if (!BuildRequest()) {
     RETURN_IF_ERROR(std::exchange(interrupt_, Status()));
     return ReserveOutcome::kNeedsExclusiveLock;
@@ -148,11 +148,11 @@ Result<ReserveOutcome> EscrowWriter::UpdateRow(std::string_view key, RemovalPosi
       usage_->Add(UsageCounter::kUpdatedRows);
     return outcome;
   };
-  if (!update_.other_conditions.empty()) {
+  if (!matches_snapshot && !update_.other_conditions.empty()) {
     ASSIGN_OR_RETURN(const ReserveOutcome outcome, reserve_row(/*can_wait=*/false));
     if (outcome != ReserveOutcome::kMustWait) return outcome;
     ASSIGN_OR_RETURN(const bool may_match, MayMatch(key));
-    if (!may_match) return ReserveOutcome::kSkipped;
+    if (!may_match) return ReserveOutcome::kMustWait;
   }
   return reserve_row(/*can_wait=*/true);
 }

@@ -12,11 +12,13 @@ class EscrowWriter {
   // `plan` must have a commuting_update.
   EscrowWriter(const RowAccessPlan& plan, Execution& execution);
 
-  // Updates the row that had `key` at `read_position`. Never returns kMustWait. After kReserved the
-  // target's slots hold the new row; otherwise their content is undefined. Uses the arena of the
-  // evaluator.
+  // Updates the row that had `key` at `read_position`. After kReserved the target's slots hold the
+  // new row; otherwise their content is undefined. Uses the arena of the evaluator.
+  //
+  // Unless the caller knows that the row `matches_snapshot`, it returns kMustWait instead of
+  // waiting for a key whose committed row fails the conditions. That can be another row by now.
   Result<ReserveOutcome> UpdateRow(std::string_view key, RemovalPosition read_position,
-                                   bool expects_row);
+                                   bool expects_row, bool matches_snapshot = false);
 
  private:
   // These return false if a value cannot be reserved, or if its evaluation fails. The ordinary

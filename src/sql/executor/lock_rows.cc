@@ -1,5 +1,7 @@
 #include "sql/executor/lock_rows.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "sql/executor/table_layout.h"
@@ -124,9 +126,8 @@ Result<bool> LockRows::IsUsable(const Source& source, LockedRowState state, cons
   if (state == LockedRowState::kPresent) return true;
   if (source.reads_latest) return state == LockedRowState::kWrittenByStatement;
   if (state >= LockedRowState::kWrittenByStatement && node_.query->modification) {
-    RETURN_IF_ERROR(CheckRepeatedWrite(
-        execution_.GetStatement(),
-        row.moved_key.empty() ? evaluator_.GetSlot(source.key_slot).GetBytes() : row.moved_key));
+    RETURN_IF_ERROR(CheckRepeatedWrite(execution_.GetStatement(),
+                                       row.GetKey(evaluator_.GetSlot(source.key_slot).GetBytes())));
     if (node_.query->modification->command == CommandKind::kMerge)
       return Status(StatusCode::kCardinalityViolation,
                     "MERGE command cannot affect row a second time");
@@ -200,6 +201,12 @@ Result<bool> LockRows::MustReadBeforeWait(std::string_view recent_value) {
   return needs_read_();
 }
 
+Result<LockRows::Outcome> LockRows::FallBackToScan() {
+  is_direct_ = false;
+  RETURN_IF_ERROR(input_->Open());
+  return Outcome::kSkipped;
+}
+
 Result<LockRows::Outcome> LockRows::LockDirectly(RowLockMode minimum_mode) {
   const Source& source = *sources_[0];
   StatementScope& statement = execution_.GetStatement();
@@ -227,19 +234,22 @@ Result<LockRows::Outcome> LockRows::LockDirectly(RowLockMode minimum_mode) {
   const bool defers_wait = node_.has_filter || needs_read_ || needs_snapshot;
   RowLockRequest first_request = request;
   if (defers_wait) first_request.wait_policy = WaitPolicy::kSkipLocked;
+  first_request.is_tentative = node_.has_filter;
+  const absl::Cleanup end_tentative_lock = [&] { statement.EndTentativeLock(); };
   row.value.clear();
   ASSIGN_OR_RETURN(
       LockedRowState state,
       statement.LockAndFollowRow(key, read_position, first_request, row.value, row.moved_key));
   if (state == LockedRowState::kSkipped && defers_wait) {
     ASSIGN_OR_RETURN(const bool must_read, MustReadBeforeWait(row.value));
-    if (must_read) {
-      is_direct_ = false;
-      RETURN_IF_ERROR(input_->Open());
-      return Outcome::kSkipped;
-    }
+    if (must_read) return FallBackToScan();
     ASSIGN_OR_RETURN(
         state, statement.LockAndFollowRow(key, read_position, request, row.value, row.moved_key));
+  }
+  // Only READ COMMITTED follows a moved row, so elsewhere its absence from this key proves nothing.
+  if (state == LockedRowState::kAbsent && request.expects_row &&
+      statement.GetIsolationLevel() != IsolationLevel::kReadCommitted) {
+    return statement.ReportConcurrentWrite(/*is_present=*/false);
   }
   ASSIGN_OR_RETURN(const bool is_usable, IsUsable(source, state, row));
   if (!is_usable) return Outcome::kSkipped;
@@ -247,9 +257,9 @@ Result<LockRows::Outcome> LockRows::LockDirectly(RowLockMode minimum_mode) {
   ASSIGN_OR_RETURN(const bool is_match, TestLockedVersions(key));
   if (is_match) return Outcome::kChanged;
   if (node_.has_filter) {
-    statement.UndoLastRowLock();
+    statement.UndoLastRowLock(row.GetKey(key));
   } else {
-    statement.KeepLastRowLockWithoutWrite();
+    statement.KeepLastRowLockWithoutWrite(row.GetKey(key));
   }
   return Outcome::kSkipped;
 }
@@ -258,8 +268,13 @@ Result<std::optional<LockRows::Outcome>> LockRows::TryReserve(std::string_view k
                                                               RemovalPosition read_position,
                                                               bool expects_row) {
   evaluator_.ResetArena(arena_);
-  ASSIGN_OR_RETURN(const ReserveOutcome outcome,
-                   escrow_writer_->UpdateRow(key, read_position, expects_row));
+  ASSIGN_OR_RETURN(
+      const ReserveOutcome outcome,
+      escrow_writer_->UpdateRow(key, read_position, expects_row, /*matches_snapshot=*/!is_direct_));
+  if (outcome == ReserveOutcome::kMustWait) {
+    ASSIGN_OR_RETURN(const Outcome fallback_outcome, FallBackToScan());
+    return std::optional(fallback_outcome);
+  }
   if (outcome == ReserveOutcome::kNeedsExclusiveLock) return std::optional<Outcome>();
   if (outcome == ReserveOutcome::kWrittenByStatement)
     RETURN_IF_ERROR(CheckRepeatedWrite(execution_.GetStatement(), key));
@@ -293,12 +308,23 @@ Result<LockRows::Outcome> LockRows::LockScannedRows(RowLockMode minimum_mode) {
     rows_[index].has_changed = outcome == Outcome::kChanged;
     has_changed |= rows_[index].has_changed;
   }
+  if (!has_changed && reads_latest) RETURN_IF_ERROR(VerifyScannedRow(first_key));
   if (!has_changed) return Outcome::kUnchanged;
   ASSIGN_OR_RETURN(const bool is_match, RecheckChangedRows(first_key));
   if (is_match) return Outcome::kChanged;
-  statement.KeepLastRowLockWithoutWrite();
+  statement.KeepLastRowLockWithoutWrite(rows_[0].GetKey(first_key));
   if (reads_latest) execution_.GetTriggerQueue().RequestQueryRestart();
   return Outcome::kSkipped;
+}
+
+Status LockRows::VerifyScannedRow(std::string_view key) {
+  RETURN_IF_ERROR(LoadRow(*sources_[0], rows_[0]));
+  ASSIGN_OR_RETURN(const bool is_match, TestLockedVersions(key));
+  if (is_match) return {};
+  return MakeError(StatusCode::kIndexCorrupted,
+                   "an index of table \"{}\" has an entry for a row with another key",
+                   sources_[0]->table->name)
+      .WithHint("Run REINDEX TABLE.");
 }
 
 Result<bool> LockRows::HasChangedKey(const Source& source, const LockedRow& row) {

@@ -43,6 +43,10 @@ class LockRows final : public BasicOperator<LockRowsPlan> {
 
  private:
   struct LockedRow {
+    std::string_view GetKey(std::string_view original_key) const {
+      return moved_key.empty() ? original_key : moved_key;
+    }
+
     std::string value;
     std::string moved_key;  // Empty unless the primary key has been updated concurrently.
     bool has_changed = false;
@@ -65,11 +69,15 @@ class LockRows final : public BasicOperator<LockRowsPlan> {
   bool CanLockDirectly() const;
   // `recent_value` is empty if it is unknown.
   Result<bool> MustReadBeforeWait(std::string_view recent_value);
+  // Makes FindCandidate read the candidate of a direct lock from the snapshot. Returns kSkipped.
+  Result<Outcome> FallBackToScan();
   Result<Outcome> LockDirectly(RowLockMode minimum_mode);
   Result<Outcome> LockScannedRows(RowLockMode minimum_mode);
   Result<Outcome> LockSnapshotRow(const Source& source, RowLockRequest request, LockedRow& row);
   Result<Outcome> LockLatestRow(const Source& source, const RowLockRequest& request,
                                 LockedRow& row);
+  // Fails unless the locked, unchanged row passes the conditions by which a scan has found it.
+  Status VerifyScannedRow(std::string_view key);
   Result<bool> HasChangedKey(const Source& source, const LockedRow& row);
   RowLockRequest MakeRequest(const Source& source, RowLockMode minimum_mode) const;
 

@@ -409,7 +409,7 @@ class Insert final : public Modify {
     if (clause.condition != nullptr) {
       ASSIGN_OR_RETURN(const bool is_match, evaluator_.TestConditions({&clause.condition, 1}));
       if (!is_match) {
-        statement.KeepLastRowLockWithoutWrite();
+        statement.KeepLastRowLockWithoutWrite(key);
         return false;
       }
     }

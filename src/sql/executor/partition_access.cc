@@ -62,16 +62,18 @@ Result<const PartitionSet*> GetCurrentPartitions(Execution& execution, ObjectId 
   return &catalog.Get()->GetPartitions(table_id);
 }
 
-std::vector<const Table*> ListOverlappingPartitions(const PartitionSet& all, KeyRanges& ranges) {
+std::vector<const Table*> ListOverlappingPartitions(const PartitionSet& all, KeyRanges& ranges,
+                                                    bool* has_gap) {
   std::vector<const Table*> partitions;
   bool needs_default = false;
   while (ranges.Advance()) {
     KeyRange keys = ranges.GetRange();
     keys.begin.erase(0, kKeyspacePrefixSizeBytes);
     keys.end.erase(0, kKeyspacePrefixSizeBytes);
-    needs_default |= !all.AppendOverlapping(keys, partitions) && all.FindDefault() != nullptr;
+    needs_default |= !all.AppendOverlapping(keys, partitions);
   }
-  if (needs_default) partitions.push_back(all.FindDefault());
+  if (has_gap != nullptr) *has_gap = needs_default;
+  if (needs_default && all.FindDefault() != nullptr) partitions.push_back(all.FindDefault());
   RemoveRepeatedPartitions(partitions);
   return partitions;
 }

@@ -14,8 +14,10 @@ namespace tallydb::sql {
 Result<const PartitionSet*> GetCurrentPartitions(Execution& execution, ObjectId table_id);
 
 // Returns the partitions that can have rows in the remaining `ranges` of a pruning path, in
-// ascending order and with the default partition last.
-std::vector<const Table*> ListOverlappingPartitions(const PartitionSet& all, KeyRanges& ranges);
+// ascending order and with the default partition last. Sets the optional `has_gap` if a part of
+// the ranges is within the bounds of no partition.
+std::vector<const Table*> ListOverlappingPartitions(const PartitionSet& all, KeyRanges& ranges,
+                                                    bool* has_gap = nullptr);
 
 // Locks the partitions that the partitioned_scans of the plan can read.
 Status LockScannedPartitions(Execution& execution);

@@ -8,6 +8,7 @@
 #include "sql/executor/key_ranges.h"
 #include "sql/executor/operators.h"
 #include "sql/executor/partition_access.h"
+#include "sql/executor/partition_predicates.h"
 
 namespace tallydb::sql {
 namespace {
@@ -80,7 +81,10 @@ class PartitionScan final : public BasicOperator<TableScanPlan> {
     ASSIGN_OR_RETURN(const PartitionSet* all, GetCurrentPartitions(execution_, table_.id));
     ASSIGN_OR_RETURN(const Catalog* old_catalog, FindSnapshotCatalog());
     if (old_catalog != nullptr) all = &old_catalog->GetPartitions(table_.id);
-    const std::vector<const Table*> partitions = ListOverlappingPartitions(*all, ranges_);
+    bool has_gap = false;
+    const std::vector<const Table*> partitions = ListOverlappingPartitions(*all, ranges_, &has_gap);
+    if (has_gap)
+      RecordFuturePartitionReads(execution_.GetStatement(), table_.id, *all, reads_snapshot_);
     const bool needs_default = !partitions.empty() && partitions.back() == all->FindDefault();
     remaining_ids_.clear();
     for (const Table* partition : partitions) remaining_ids_.push_back(partition->id);

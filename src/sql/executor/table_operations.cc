@@ -75,10 +75,12 @@ class PlannedBulkInserter final : public BulkInserter {
 };
 
 Status VisitKeyedRows(const Table& table, const ExecutionEnvironment& environment,
-                      absl::FunctionRef<Status(std::string_view key, RowView row)> visit) {
-  ASSIGN_OR_RETURN(const std::unique_ptr<RowCursor> cursor,
-                   environment.statement->Scan(MakeKeyspaceRange(table.keyspace),
-                                               ScanDirection::kForward, ReadScope::kLatest));
+                      absl::FunctionRef<Status(std::string_view key, RowView row)> visit,
+                      const LatestState* pinned_state = nullptr) {
+  ASSIGN_OR_RETURN(
+      const std::unique_ptr<RowCursor> cursor,
+      environment.statement->Scan(MakeKeyspaceRange(table.keyspace), ScanDirection::kForward,
+                                  ReadScope::kLatest, pinned_state));
   std::vector<Value> row(table.columns.size());
   while (true) {
     ASSIGN_OR_RETURN(const bool has_row, cursor->Advance());
@@ -165,9 +167,15 @@ Status ValidateForeignKey(const Catalog& catalog, const Table& table, const Fore
   MemoryReservation reservation;
   size_t checked_size_bytes = 0;
   std::string parent_key;
-  return VisitKeyedRows(table, environment, [&](std::string_view key, RowView row) -> Status {
+  // Children and parents are read from one state: a writer that keeps the foreign key of an orphan
+  // does not check it, so a later version of that row proves nothing.
+  ASSIGN_OR_RETURN(const LatestState state, environment.statement->PinLatestState());
+  const auto check_row = [&](std::string_view /*key*/, RowView row) -> Status {
     parent_key.clear();
-    for (const int index : foreign_key.column_indexes) AppendRowValue(parent_key, row[index]);
+    for (const int index : foreign_key.column_indexes) {
+      if (row[index].IsNull()) return {};
+      AppendRowValue(parent_key, row[index]);
+    }
     if (checked_keys.contains(parent_key)) return {};
     if (const size_t size_bytes = checked_size_bytes + parent_key.size() + kCheckedKeyOverheadBytes;
         size_bytes <= kMaximumCheckedKeysSizeBytes &&
@@ -180,12 +188,13 @@ Status ValidateForeignKey(const Catalog& catalog, const Table& table, const Fore
     std::ranges::transform(foreign_key.column_indexes,
                            execution.GetEvaluator().GetSlots(trigger->key_slots).begin(),
                            [&](int index) { return row[index]; });
+    queue.SetScanState(&state);
     ASSIGN_OR_RETURN(Operator* const parents, execution.OpenQuery(*lookup));
     ASSIGN_OR_RETURN(const bool has_parent, parents->Next());
-    if (has_parent) return {};
-    RETURN_IF_ERROR(queue.Add(*trigger, key, {}, row));
-    return queue.RunAll();
-  });
+    queue.SetScanState(nullptr);
+    return has_parent ? MakeOkStatus() : queue.RequireParent(*trigger);
+  };
+  return VisitKeyedRows(table, environment, check_row, &state);
 }
 
 Status RewriteTable(const Catalog& catalog, const Table& old_table, const Table& new_table,

@@ -27,8 +27,12 @@ class TableScan final : public BasicOperator<TableScanPlan> {
     reversed_entries_.clear();
     if (!std::exchange(has_ended_, false))
       row_lookup_count_ = batched_lookup_count_ = 0;  // A LIMIT would waste the batches.
-    const StatementScope& statement = execution_.GetStatement();
+    StatementScope& statement = execution_.GetStatement();
     scope_ = GetReadScope(source_, statement);
+    latest_state_.reset();
+    if (scope_ == ReadScope::kLatest) {
+      ASSIGN_OR_RETURN(latest_state_, execution_.GetTriggerQueue().PinScanState());
+    }
     sees_reused_keys_ = scope_ != ReadScope::kLatest && statement.HasReusedKeys();
     is_in_sequential_range_ = false;
     // A serializable transaction would conflict with writes to the rows between its keys.
@@ -62,6 +66,7 @@ class TableScan final : public BasicOperator<TableScanPlan> {
     if (unreported_row_count_ > 0)
       usage_->Add(UsageCounter::kReadRows, std::exchange(unreported_row_count_, 0));
     cursor_.reset();
+    latest_state_.reset();
     entry_reader_.Close();
     entry_arena_.Reset();
     row_reader_.Close();
@@ -75,6 +80,8 @@ class TableScan final : public BasicOperator<TableScanPlan> {
   }
 
  private:
+  const LatestState* FindLatestState() const { return latest_state_ ? &*latest_state_ : nullptr; }
+
   void SetBytesSlot(SlotIndex slot, std::string_view bytes) {
     evaluator_.GetSlot(slot) = Value::MakeBytes(TypeId::kBytea, bytes);
   }
@@ -99,7 +106,7 @@ class TableScan final : public BasicOperator<TableScanPlan> {
       }
     }
     execution_.AddReadCost(kLookupCost);
-    Result<bool> is_found = execution_.GetStatement().Get(key, buffer, scope);
+    Result<bool> is_found = execution_.GetStatement().Get(key, buffer, scope, FindLatestState());
     value = buffer;
     return is_found;
   }
@@ -218,7 +225,8 @@ class TableScan final : public BasicOperator<TableScanPlan> {
     cursor_.reset();
     const ScanDirection direction =
         access_.is_backward ? ScanDirection::kBackward : ScanDirection::kForward;
-    ASSIGN_OR_RETURN(cursor_, execution_.GetStatement().Scan(std::move(range), direction, scope_));
+    ASSIGN_OR_RETURN(cursor_, execution_.GetStatement().Scan(std::move(range), direction, scope_,
+                                                             FindLatestState()));
     return {};
   }
 
@@ -252,10 +260,7 @@ class TableScan final : public BasicOperator<TableScanPlan> {
         const bool is_found,
         ReadValue(row_reader_, row_key_, is_superseded ? ReadScope::kSnapshotOnly : scope_,
                   row_value_, value));
-    if (!is_found) {
-      if (scope_ == ReadScope::kLatest) return false;  // Deleted after the index entry was read.
-      return MakeDanglingEntryError(table_, index);
-    }
+    if (!is_found) return MakeDanglingEntryError(table_, index);
     RETURN_IF_ERROR(ProduceRow(row_key_, value, is_superseded));
     return true;
   }
@@ -264,6 +269,7 @@ class TableScan final : public BasicOperator<TableScanPlan> {
   const Table& table_;
   const AccessPath& access_;
   ReadScope scope_ = ReadScope::kStatement;
+  std::optional<LatestState> latest_state_;  // With kLatest: of every entry and row of one run.
   bool sees_reused_keys_ =
       false;  // A key can have two rows, so even a point is read with a cursor.
   const std::span<Value> columns_;

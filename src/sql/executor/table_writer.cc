@@ -5,6 +5,7 @@
 #include "sql/analyzer/scope.h"
 #include "sql/evaluator/routine_caller.h"
 #include "sql/executor/constraint_checks.h"
+#include "sql/executor/partition_predicates.h"
 #include "sql/executor/table_verification.h"
 #include "sql/types/row_codec.h"
 #include "sql/types/session_services.h"
@@ -100,6 +101,7 @@ Status TableWriter::Insert(RowView row) {
 }
 
 Status TableWriter::InsertRowAndEntries(RowView row) {
+  RecordPartitionWrite(execution_.GetStatement(), table_);
   value_.clear();
   AppendRow(value_, row);
   ASSIGN_OR_RETURN(const bool is_inserted, InsertRow());
@@ -126,6 +128,7 @@ Status TableWriter::LockForWrite(std::string_view key, RowLockMode mode) {
 
 Status TableWriter::Update(std::string_view key, RowView old_row, RowView new_row) {
   usage_->Add(UsageCounter::kUpdatedRows);
+  RecordPartitionWrite(execution_.GetStatement(), table_);
   if (assigns_primary_key_) {
     EncodeIndexColumns(*table_.primary_key, new_row, key_);
     if (key_ != key) return UpdatePrimaryKey(key, old_row, new_row);
@@ -180,6 +183,7 @@ Status TableWriter::Delete(std::string_view key, RowView row) {
 }
 
 Status TableWriter::DeleteRowAndEntries(std::string_view key, RowView row) {
+  RecordPartitionWrite(execution_.GetStatement(), table_);
   for (const Index& index : table_.indexes) {
     if (index.IsInverted()) [[unlikely]] {
       RETURN_IF_ERROR(ReplaceTokenEntries(index, key, row, {}));
@@ -370,11 +374,23 @@ Status TableWriter::DeleteEntry(const Index& index, const IndexEntry& entry) {
   if (index.is_unique) {
     // An invalid index can lack the entry, or have that of another row. The lock then keeps its
     // build from adding the entry.
-    const RowLockRequest request{
-        .mode = RowLockMode::kUpdate, .lock_absent_key = !index.is_valid, .check_snapshot = false};
+    const RowLockRequest request{.mode = RowLockMode::kUpdate,
+                                 .lock_absent_key = !index.is_valid,
+                                 .check_snapshot = false,
+                                 .expects_row = true};
     ASSIGN_OR_RETURN(const LockedRowState state,
                      execution_.GetStatement().LockRow(entry.key, request, locked_value_));
-    if (HasValue(state) ? locked_value_ != entry.value : index.is_valid) return {};
+    if (HasValue(state) ? locked_value_ != entry.value : index.is_valid) {
+      // CheckIndexIsTrusted keeps an index with outdated keys from being used.
+      if (!index.is_valid || rules_.indexes[&index - table_.indexes.data()].needs_verification)
+        return {};
+      return MakeError(StatusCode::kIndexCorrupted,
+                       "index \"{}\" has no entry for a row of table \"{}\"", index.name,
+                       table_.name)
+          .WithHint(
+              "Run REINDEX. If it finds duplicate keys, drop the index, correct the rows and "
+              "create it again.");
+    }
   }
   return execution_.GetStatement().Delete(entry.key);
 }

@@ -197,6 +197,11 @@ bool TriggerQueue::IsDeferred(const ReferentialTrigger& trigger) const {
          (trigger.IsOnChild() || action == ReferentialAction::kNoAction);
 }
 
+Result<LatestState> TriggerQueue::PinScanState() {
+  if (scan_state_ != nullptr) return *scan_state_;
+  return execution_.GetStatement().PinLatestState();
+}
+
 Result<bool> TriggerQueue::HasRow(const Query& query) {
   while (true) {
     should_restart_query_ = false;
@@ -248,12 +253,20 @@ Result<bool> TriggerQueue::IsStillReferencing(const ReferentialTrigger& trigger,
 Status TriggerQueue::CheckChildRow(const ReferentialTrigger& trigger, std::string_view row_key) {
   ASSIGN_OR_RETURN(const bool has_parent, HasRow(*trigger.parent_lookup));
   if (has_parent) return {};
+  ASSIGN_OR_RETURN(const bool is_referencing, IsStillReferencing(trigger, row_key));
+  return is_referencing ? MakeMissingParentError(trigger) : MakeOkStatus();
+}
+
+Status TriggerQueue::RequireParent(const ReferentialTrigger& trigger) {
+  ASSIGN_OR_RETURN(const bool has_parent, HasRow(*trigger.parent_lookup));
+  return has_parent ? MakeOkStatus() : MakeMissingParentError(trigger);
+}
+
+Status TriggerQueue::MakeMissingParentError(const ReferentialTrigger& trigger) {
   const Table& child = *trigger.child_table;
   const ForeignKey& key = *trigger.foreign_key;
   Evaluator& evaluator = execution_.GetEvaluator();
   const std::span<const Value> key_values = evaluator.GetSlots(trigger.key_slots);
-  ASSIGN_OR_RETURN(const bool is_referencing, IsStillReferencing(trigger, row_key));
-  if (!is_referencing) return {};
   return NameConstraint(
              MakeError(StatusCode::kForeignKeyViolation,
                        "insert or update on table \"{}\" violates foreign key constraint \"{}\"",

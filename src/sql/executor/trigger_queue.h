@@ -7,6 +7,7 @@
 #include "sql/executor/record_store.h"
 #include "sql/executor/table_layout.h"
 #include "sql/executor/user_triggers.h"
+#include "transaction/statement_scope.h"
 
 namespace tallydb::sql {
 
@@ -36,6 +37,13 @@ class TriggerQueue {
   Status RunAll() { return pending_events_ == nullptr ? MakeOkStatus() : RunPendingEvents(); }
   // Requires LockOtherTable. `can_be_outdated` is true if a later write can have replaced the row.
   Status RunTrigger(const ReferentialTrigger& trigger, Record event, bool can_be_outdated);
+  // Returns the state that a kLatest scan reads: the newest one, unless SetScanState has set
+  // another.
+  Result<LatestState> PinScanState();
+  // `state` must stay valid until a call with null.
+  void SetScanState(const LatestState* state) { scan_state_ = state; }
+  // Locks the parent of the key in the trigger's key_slots, or fails with 23503.
+  Status RequireParent(const ReferentialTrigger& trigger);
   // Makes the running trigger query start again after its last row, with a new snapshot.
   void RequestQueryRestart() { should_restart_query_ = true; }
   // The write count of the transaction when the running referential action began its scan.
@@ -68,6 +76,7 @@ class TriggerQueue {
   Status RunEvents(const RecordStore& events, UserTriggers::Pass pass);
   Status RunEvent(Record event, UserTriggers::Pass pass);
   Status CheckChildRow(const ReferentialTrigger& trigger, std::string_view row_key);
+  Status MakeMissingParentError(const ReferentialTrigger& trigger);
   Status HandleRemovedKey(const ReferentialTrigger& trigger);
   bool IsDeferred(const ReferentialTrigger& trigger) const;
   Result<bool> IsStillReferencing(const ReferentialTrigger& trigger, std::string_view row_key);
@@ -83,6 +92,7 @@ class TriggerQueue {
   std::vector<Binding> bindings_;  // By ReferentialTrigger::index, or empty.
   std::string child_bytes_;
   std::vector<Value> child_row_;
+  const LatestState* scan_state_ = nullptr;
   bool is_action_running_ = false;
   uint64_t action_write_count_ = 0;
   bool should_restart_query_ = false;

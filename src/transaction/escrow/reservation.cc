@@ -57,14 +57,17 @@ Status ApplyReservation(const ColumnCodec& codec, const Reservation& reservation
   size_t remaining_count = reservation.columns.size();
   for (uint16_t column_index = 0; remaining_count > 0; ++column_index) {
     const std::string_view default_value = codec.ReadColumn(default_row);
-    const std::string_view value = row.empty() ? default_value : codec.ReadColumn(row);
+    const bool is_stored = !row.empty();
+    const std::string_view value = is_stored ? codec.ReadColumn(row) : default_value;
     const ColumnReservation* column = reservation.FindColumn(column_index);
     const ColumnUses uses = column ? column->uses : 0;
     if (column) --remaining_count;
     bool is_valid = !value.empty();
     if (uses & kColumnAssigned) {
       result += column->assigned_value;
-    } else if (uses & kColumnIncremented) {
+    } else if ((uses & kColumnIncremented) &&
+               (is_stored || codec.DecodeAmount(value, column->scale))) {
+      // A default that is no number belongs to a column that was dropped after its increment.
       is_valid = codec.AppendSum(value, *column, result);
     } else {
       result += value;

@@ -1,5 +1,7 @@
 // The commutative writes of StatementScope.
 
+#include <absl/cleanup/cleanup.h>
+
 #include "transaction/locks/connection_locks.h"
 #include "transaction/node_context.h"
 #include "transaction/statement_scope.h"
@@ -21,7 +23,7 @@ Result<ReserveOutcome> StatementScope::ReserveRow(const RowReservationRequest& r
   if (connection_.GetGroupFormat() < GroupFormat::kVersion2 ||
       transaction->GetIsolationLevel() != IsolationLevel::kReadCommitted ||
       owner.reservations.size() >= node.options.maximum_reservation_count ||
-      (write && write->mutation.type != kReservationWrite)) {
+      owner.has_unwritten_reservation || (write && write->mutation.type != kReservationWrite)) {
     return ReserveOutcome::kNeedsExclusiveLock;
   }
   if (write && write->number >= progress_.visible_write_count)
@@ -34,23 +36,30 @@ Result<ReserveOutcome> StatementScope::ReserveRow(const RowReservationRequest& r
   }
 
   const uint64_t write_number = write_set.GetWriteCount();
+  const size_t retained_count = owner.reservations.size();
+  owner.has_unwritten_reservation = true;
+  const absl::Cleanup end_request = [&] {
+    owner.has_unwritten_reservation = false;
+    EndTentativeLock();
+  };
   size_t reserved_size_bytes = 0;
   ReservationDecision decision = ReservationDecision::kRowChanged;
   while (decision == ReservationDecision::kRowChanged) {
     const RowLockRequest lock_request{
         .wait_policy = request.can_wait ? WaitPolicy::kWait : WaitPolicy::kSkipLocked,
         .expects_row = request.expects_row,
+        .is_tentative = true,
         .is_increment = true};
     std::string moved_key;
     ASSIGN_OR_RETURN(
         const LockedRowState state,
         LockAndFollowRow(request.key, request.read_position, lock_request, value, moved_key));
-    if (state == LockedRowState::kSkipped) return ReserveOutcome::kMustWait;
+    if (state == LockedRowState::kSkipped && moved_key.empty()) return ReserveOutcome::kMustWait;
     reserved_size_bytes =
         (owner.reservations.empty() ? 0 : owner.reservations.back().total_size_bytes) +
         request.reservation->reservation.default_row.size() + (write ? 0 : value.size());
     if (!moved_key.empty() || reserved_size_bytes > node.options.maximum_reserved_size_bytes) {
-      UndoLastRowLock();
+      UndoLastRowLock(moved_key.empty() ? request.key : moved_key);
       return ReserveOutcome::kNeedsExclusiveLock;
     }
     if (state != LockedRowState::kPresent) return ReserveOutcome::kAbsent;
@@ -78,6 +87,9 @@ Result<ReserveOutcome> StatementScope::ReserveRow(const RowReservationRequest& r
     if (!is_match) return ReserveOutcome::kSkipped;
     // Only kMaximumAmount refuses a statement that succeeds.
     if (decision == ReservationDecision::kRefused) return ReserveOutcome::kNeedsExclusiveLock;
+    CHECK(owner.reservations.size() == retained_count + 1,
+          "a statement that began with {} reservations has {} before its write", retained_count,
+          owner.reservations.size());
     owner.reservations.back().total_size_bytes = reserved_size_bytes;
     buffer.clear();
     AppendReservation(buffer, owner.reservations.back().reservation);
@@ -88,7 +100,7 @@ Result<ReserveOutcome> StatementScope::ReserveRow(const RowReservationRequest& r
   Result<ReserveOutcome> outcome = write_reservation();
   if (!outcome.IsOk() || *outcome != ReserveOutcome::kReserved) {
     write_set.DiscardWrites(write_number);
-    connection_.GetPrimary().rows.ReleaseReservations(owner, write_number);
+    connection_.GetPrimary().rows.ReleaseReservations(owner, retained_count);
   }
   return outcome;
 }

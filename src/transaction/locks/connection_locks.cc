@@ -183,12 +183,24 @@ Status ConnectionLocks::WaitForLock(StatementWaiter& waiter, LockWait wait,
   }
 }
 
+Result<RowTable::Outcome> ConnectionLocks::AcquireAfterTransitions(StatementWaiter& waiter,
+                                                                   RowLockAttempt& attempt) {
+  owner_->transitions.EndTentativeLock();
+  attempt.observed_index =
+      std::max(primary_.GetVisibleIndex(), reply_barrier_.GetDependencyIndex());
+  while (true) {
+    const RowTable::Outcome outcome = primary_.rows.Acquire(attempt);
+    if (outcome != RowTable::Outcome::kHolderInTransition) return outcome;
+    RETURN_IF_ERROR(waiter.WaitUntil([&] { return attempt.transition->has_arrived.load(); }));
+  }
+}
+
 Result<RowTable::Outcome> ConnectionLocks::AcquireRowLock(StatementWaiter& waiter,
                                                           LockOwner& lock_owner,
                                                           RowLockAttempt& attempt) {
   attempt.owner = &lock_owner;
   attempt.connection = &connection_;
-  RowTable::Outcome outcome = primary_.rows.Acquire(attempt);
+  ASSIGN_OR_RETURN(RowTable::Outcome outcome, AcquireAfterTransitions(waiter, attempt));
   if (outcome == RowTable::Outcome::kQueued) {
     const bool can_be_held_back =
         attempt.mode == kIncrementMode ||
@@ -203,7 +215,7 @@ Result<RowTable::Outcome> ConnectionLocks::AcquireRowLock(StatementWaiter& waite
         can_be_held_back ? kSharedLockPollInterval : kDeadlockSearchInterval);
     const size_t lock_count = lock_owner.GetRowLockCount();
     const bool is_granted = primary_.rows.FinishWait(attempt);
-    if (!is_granted) connection_->SetLockRejected(false);
+    connection_->SetLockRejected(false);
     if (!status.IsOk()) {
       if (is_granted) primary_.rows.ReleaseLocks(lock_owner, lock_count);
       return status;
@@ -220,6 +232,7 @@ Result<ReservationDecision> ConnectionLocks::ReserveLockedRow(
     StatementWaiter& waiter, const RowReservationRequest& request, uint64_t write_number,
     std::optional<size_t> previous_position, std::string& value) {
   std::vector<HeldReservation>& reservations = owner_->reservations;
+  const size_t retained_count = reservations.size();
   HeldReservation& held = reservations.emplace_back();
   ReservationAttempt attempt;
   attempt.owner = owner_.get();
@@ -230,13 +243,21 @@ Result<ReservationDecision> ConnectionLocks::ReserveLockedRow(
   attempt.combined = &held.reservation;
   attempt.value = &value;
   Status status;
+  bool can_be_other_row = false;
   if (primary_.rows.Reserve(attempt, request.can_wait)) {
+    owner_->transitions.EndTentativeLock();
     const RowModeSet awaited_modes = GetConflictingRowModes(kIncrementMode) | kReservationFlag;
     status = WaitForLock(
         waiter, {.key = std::string(request.key), .conflicting_modes = awaited_modes},
         [&] { return primary_.rows.PollReservation(attempt, /*ends_wait=*/false); },
         kSharedLockPollInterval);
     primary_.rows.PollReservation(attempt, /*ends_wait=*/true);
+    connection_->SetLockRejected(false);
+    // The request has waited without a lock, so another row can have taken the key.
+    RemovalPosition position = request.read_position;
+    can_be_other_row = primary_.removals.FindNextRemoval(request.key, position) ||
+                       primary_.removals.IsIncomplete(request.key, position.GetCompleteIndex(),
+                                                      /*includes_deletions=*/true);
   }
   reply_barrier_.AddDependency(attempt.dependency_index);
   if (attempt.decision == ReservationDecision::kGranted) {
@@ -247,9 +268,10 @@ Result<ReservationDecision> ConnectionLocks::ReserveLockedRow(
   } else {
     reservations.pop_back();
   }
-  if (status.IsOk()) return attempt.decision;
-  primary_.rows.ReleaseReservations(*owner_, write_number);
-  return status;
+  if (status.IsOk() && !can_be_other_row) return attempt.decision;
+  primary_.rows.ReleaseReservations(*owner_, retained_count);
+  RETURN_IF_ERROR(status);
+  return ReservationDecision::kRowChanged;
 }
 
 Status ConnectionLocks::AdmitRowLock(StatementWaiter& waiter, std::string_view key) {
@@ -295,6 +317,7 @@ Status ConnectionLocks::LockTable(StatementWaiter& waiter, HeldTableLock lock,
       return MakeError(StatusCode::kLockNotAvailable, "could not obtain lock on relation {}",
                        table_id);
     }
+    owner.transitions.EndTentativeLock();
     tables.AddWaiter(lock);
     Status status = WaitForLock(
         waiter,

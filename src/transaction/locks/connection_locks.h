@@ -33,7 +33,7 @@ class ConnectionLocks {
 
   // Call before AcquireRowLock for the transaction. Applies the size limits and backpressure.
   Status AdmitRowLock(StatementWaiter& waiter, std::string_view key);
-  // Returns an outcome other than kQueued.
+  // Returns an outcome other than kQueued and kHolderInTransition.
   Result<RowTable::Outcome> AcquireRowLock(StatementWaiter& waiter, LockOwner& lock_owner,
                                            RowLockAttempt& attempt);
   // Replaces the transaction's last row lock, which is kIncrementMode, by a reservation that
@@ -68,6 +68,9 @@ class ConnectionLocks {
   Status WaitForLock(StatementWaiter& waiter, LockWait wait, absl::FunctionRef<bool()> is_granted,
                      Duration poll_interval);
   Status WaitUntilUnthrottled(StatementWaiter& waiter);
+  // Repeats RowTable::Acquire until its outcome is not kHolderInTransition.
+  Result<RowTable::Outcome> AcquireAfterTransitions(StatementWaiter& waiter,
+                                                    RowLockAttempt& attempt);
 
   TransactionNodeContext& node_;
   PrimaryState& primary_;

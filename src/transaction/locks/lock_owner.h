@@ -8,6 +8,7 @@
 
 #include "base/mutex.h"
 #include "transaction/escrow/reservation.h"
+#include "transaction/locks/lock_transitions.h"
 #include "transaction/locks/removal_history.h"
 #include "transaction/types.h"
 
@@ -86,6 +87,7 @@ struct LockOwner {
   // Orders the holders of a row, as the transaction id does in PostgreSQL.
   std::atomic<MonotonicTime> first_row_lock_time = MonotonicTime::min();
   std::string gid;  // Immutable once connection_id is 0.
+  mutable LockTransitions transitions;
 
   // Accessed only by the owner's current user.
   std::vector<HeldRowLock> row_locks;
@@ -97,6 +99,7 @@ struct LockOwner {
   bool has_unlocked_writes = false;
   RemovalList removals;
   std::vector<HeldReservation> reservations;  // Ordered by write_number.
+  bool has_unwritten_reservation = false;     // The last one is not yet in the write set.
 
   // Other threads read table_locks with table_lock_mutex; the owner's user writes it with the
   // mutex.

@@ -72,6 +72,7 @@ void PreferLocalWaiter(RowLock& lock) {
 void AddHolder(RowLock& lock, const RowLockAttempt& attempt) {
   const RowModeSet modes = attempt.mode | attempt.GetWriteFlags();
   lock.holders.SetModes(*attempt.owner, lock.holders.GetModes(*attempt.owner) | modes);
+  if (attempt.is_tentative) attempt.owner->transitions.BeginTentativeLock(lock.hash);
   const RowModeSet shared_mode = IsAdvisoryLock(lock) ? kShareMode : kIncrementMode;
   if (lock.shared_state && (attempt.conflicting_modes & shared_mode) != 0) {
     lock.shared_state->priority_window = {};
@@ -258,6 +259,8 @@ void RowShard::GrantWaiters(RowLock& lock) {
     }
     RemoveWaiter(lock, attempt);
     AddHolder(lock, attempt);
+    // A probe excludes no writer, and does not wait for one that follows it.
+    if (attempt.mode == kProbeMode) (*attempt.connection)->SetLockRejected(true);
     granted_connections_.push_back(*attempt.connection);
     attempt.is_granted.store(true, std::memory_order_release);
   }
@@ -318,6 +321,7 @@ void RowShard::DecideWaitingReservations(RowLock& lock) {
       lock.shared_state->priority_window = {};
     }
     RemoveUndecided(lock, attempt);
+    (*attempt.connection)->SetLockRejected(true);
     granted_connections_.push_back(*attempt.connection);
     attempt.is_decided.store(true, std::memory_order_release);
   }

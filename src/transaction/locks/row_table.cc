@@ -14,6 +14,29 @@ void ReadVersion(const RowEntry& entry, RowLockAttempt& attempt) {
   }
 }
 
+// Sets attempt.transition if the result of a request that does not join the queue would depend on a
+// holder in transition: on its conflicting lock, or on a version that it has not yet installed.
+void SubscribeToTransition(const RowShard& shard, const RowLock& lock, RowLockAttempt& attempt)
+    ABSL_EXCLUSIVE_LOCKS_REQUIRED(shard.mutex) {
+  attempt.transition.reset();
+  const RowModeSet relevant_modes = attempt.conflicting_modes | kWriteModes;
+  const RowModeSet other_modes = shard.GetOtherModes(lock, *attempt.owner);
+  if ((other_modes & relevant_modes) == 0) return;
+  const bool is_blocked = (other_modes & attempt.conflicting_modes) != 0;
+  if (is_blocked && attempt.can_wait &&
+      (!attempt.requires_row || lock.entry->version.presence == RowPresence::kPresent)) {
+    return;
+  }
+  const auto subscribe = [&](const LockOwner& holder, RowModeSet modes) {
+    if ((modes & relevant_modes) == 0 || attempt.transition || &holder == attempt.owner) return;
+    attempt.transition = holder.transitions.Subscribe(
+        attempt.observed_index, is_blocked ? lock.hash : LockTransitions::kNoKeyHash,
+        *attempt.connection);
+  };
+  for (const auto [holder, modes] : lock.holders.List()) subscribe(*holder, modes);
+  shard.VisitCompactHolders(lock.hash, subscribe);
+}
+
 // The waiters for a deleted row must skip it before an insertion of its key can delay them.
 void PreferWaitersForRow(RowLock& lock) {
   if (lock.last_upgrade != nullptr) return;
@@ -59,6 +82,11 @@ RowTable::Outcome RowTable::Acquire(RowLockAttempt& attempt) {
   attempt.was_held = attempt.connection_modes != 0;
   for (const LockOwner* owner : attempt.other_owners)
     attempt.connection_modes |= lock.holders.GetModes(*owner);
+  SubscribeToTransition(shard, lock, attempt);
+  if (attempt.transition) {
+    shard.DeleteLockIfUnused(lock);
+    return Outcome::kHolderInTransition;
+  }
   // The bit order of the four SQL modes is their order of strength. Advisory modes are independent.
   if ((own_modes & (kIncrementMode - 1U)) >= attempt.mode &&
       ((IsAdvisoryKey(attempt.key) ? attempt.mode : attempt.GetWriteFlags()) & ~own_modes) == 0) {

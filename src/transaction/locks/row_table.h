@@ -30,7 +30,8 @@ struct RowLockAttempt : boost::intrusive::list_base_hook<> {
     kBlocked,
     kAbsent,
     kBlockedOnUnknownRow,
-    kRejected
+    kRejected,
+    kHolderInTransition,  // Repeat the request after `transition` has arrived.
   };
 
   bool IsUpgrade() const { return (connection_modes & conflicting_modes) != 0; }
@@ -49,7 +50,9 @@ struct RowLockAttempt : boost::intrusive::list_base_hook<> {
   RowModeSet mode = 0;        // Exactly one bit.
   bool is_write = false;      // The grant includes kWriterFlag.
   bool is_insertion = false;  // The owner keeps the lock if the key is absent.
+  bool is_tentative = false;  // See LockTransitions.
   bool can_wait = true;
+  LogIndex observed_index{};  // The connection cannot have observed a later log entry.
   // Return kAbsent for a row known to be absent, and kBlockedOnUnknownRow instead of waiting for a
   // row that may be absent.
   bool requires_row = false;
@@ -61,6 +64,7 @@ struct RowLockAttempt : boost::intrusive::list_base_hook<> {
   // Outputs.
   RowLock* lock = nullptr;
   RowVersion version;
+  std::shared_ptr<TransitionNotification> transition;
   RowModeSet conflicting_modes = 0;
   RowModeSet previous_modes = 0;
   RowModeSet connection_modes = 0;  // Of `owner` and `other_owners`, before the request.
@@ -154,8 +158,8 @@ class RowTable {
   // Returns true if a queued attempt has left the queue, which `ends_wait` forces.
   bool PollReservation(ReservationAttempt& attempt, bool ends_wait);
   void RestoreReservation(LockOwner& owner, std::string key, Reservation reservation);
-  // Undoes the reservations whose write_number is at least `write_count`.
-  void ReleaseReservations(LockOwner& owner, uint64_t write_count, LogIndex dependency_index = {});
+  // Undoes the reservations of `owner` after its first `retained_count`.
+  void ReleaseReservations(LockOwner& owner, size_t retained_count, LogIndex dependency_index = {});
   // Keeps the reservations with is_final, which must be the last of their rows, and releases the
   // other rows. No savepoint is valid afterwards.
   void RetainFinalReservations(LockOwner& owner);

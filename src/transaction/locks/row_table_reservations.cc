@@ -56,11 +56,10 @@ void RowTable::ReplaceReservation(const LockOwner& owner, const HeldReservation&
   shard.ReplaceReservation(lock, owner, held.reservation, replacement);
 }
 
-void RowTable::ReleaseReservations(LockOwner& owner, uint64_t write_count,
+void RowTable::ReleaseReservations(LockOwner& owner, size_t retained_count,
                                    LogIndex dependency_index) {
   auto& reservations = owner.reservations;
-  for (; !reservations.empty() && reservations.back().write_number >= write_count;
-       reservations.pop_back()) {
+  for (; reservations.size() > retained_count; reservations.pop_back()) {
     const HeldReservation& held = reservations.back();
     ReplaceReservation(
         owner, held,

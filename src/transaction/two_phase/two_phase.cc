@@ -188,6 +188,7 @@ Status DecideOpenTransaction(TransactionConnection& connection, StatementWaiter&
   const absl::Cleanup remove_owner = [&] { primary.tables.RemoveOwner(owner); };
   if (request.decision == Decision::kRollback) {
     connection.RecordOwnEntry(index);
+    owner.transitions.SetReleaseIndex(index);
     // Until the rollback is published, a failover can bring the transaction back with its locks.
     primary.rows.ReleaseReservations(owner, 0, index);
     primary.rows.ReleaseLocks(owner, 0, index);

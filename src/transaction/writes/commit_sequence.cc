@@ -115,7 +115,7 @@ Result<LogIndex> SequenceTransaction(Transaction& transaction, StatementWaiter& 
   };
   const ReadWriteSet* read_write_set = transaction.GetValidatedReadWriteSet();
   return SequenceWithReservations(connection, owner, staged.mutation_list, [&] {
-    if (!read_write_set) return sequence();
+    if (!read_write_set || read_write_set->writes.IsEmpty()) return sequence();
     return CountSerializationFailure(
         node, primary.validator.SequenceCommit(*read_write_set, transaction.GetSnapshotIndex(),
                                                sequence));
@@ -165,9 +165,14 @@ void FlushBeforeLargeCommit(CommitService& commit_service, LargeWriteId id) {
 Result<LogIndex> SequenceWithReservations(TransactionConnection& connection, LockOwner& owner,
                                           std::string& mutation_list,
                                           absl::FunctionRef<Result<LogIndex>()> sequence) {
-  if (owner.reservations.empty()) return sequence();
-  return connection.GetPrimary().rows.CommitReservations(owner, *connection.GetNode().column_codec,
-                                                         mutation_list, sequence);
+  owner.transitions.BeginRelease();
+  Result<LogIndex> index =
+      owner.reservations.empty()
+          ? sequence()
+          : connection.GetPrimary().rows.CommitReservations(
+                owner, *connection.GetNode().column_codec, mutation_list, sequence);
+  if (!index.IsOk()) owner.transitions.EndRelease();
+  return index;
 }
 
 Status FinishCommit(TransactionConnection& connection, LockOwner& owner,
@@ -176,6 +181,7 @@ Status FinishCommit(TransactionConnection& connection, LockOwner& owner,
       std::any_of(owner.table_locks.begin(), owner.table_locks.end(),
                   [](const HeldTableLock& lock) { return !IsWeakMode(lock.mode); });
   PrimaryState& primary = connection.GetPrimary();
+  owner.transitions.SetReleaseIndex(index);
   connection.RecordOwnEntry(index);
   if (!connection.GetNode().options.releases_locks_early || has_schema_changes ||
       has_strong_table_lock || owner.compacted_lock_count > 0 || owner.has_unlocked_writes) {
@@ -190,6 +196,7 @@ Status FinishCommit(TransactionConnection& connection, LockOwner& owner,
   primary.removals.AddCommit(owner.removals, index);
   primary.rows.CommitAndRelease(owner, mutations, index);
   primary.rows.ReleaseCompactLocks(owner, index);
+  owner.transitions.EndRelease();
   primary.tables.ReleaseLocks(owner, 0);
   return {};
 }

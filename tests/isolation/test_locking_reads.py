@@ -1,0 +1,135 @@
+"""Foreign key checks and serializable reads stay correct when rows move, and when partitions appear."""
+
+import concurrent.futures
+import contextlib
+import uuid
+
+import psycopg
+import pytest
+
+from support.replica_group import query_value
+from support.waiting import wait_until
+
+BEGIN_SERIALIZABLE = "BEGIN ISOLATION LEVEL SERIALIZABLE"
+TRANSFERS = """
+CREATE TABLE transfers (day int, amount int) PARTITION BY RANGE (day);
+CREATE TABLE transfers_1 PARTITION OF transfers FOR VALUES FROM (1) TO (2);
+CREATE TABLE loaded (day int, amount int); INSERT INTO loaded VALUES (2, 0);
+"""
+ATTACH = "ALTER TABLE transfers ATTACH PARTITION loaded FOR VALUES FROM (2) TO (3)"
+READ_TOTAL = "SELECT sum(amount) FROM transfers"
+# By name: a READ COMMITTED transaction, and the writes of the serializable transaction that follows it.
+NEW_PARTITION_WRITES = {
+    "created": ("CREATE TABLE rest PARTITION OF transfers DEFAULT", "INSERT INTO rest VALUES (2, 100)"),
+    "attached": (ATTACH, "UPDATE transfers SET amount = 100 WHERE day = 2"),
+    "attached_by_writer": ("SELECT", f"INSERT INTO loaded VALUES (2, 100); {ATTACH}"),
+}
+POSTINGS = """
+CREATE TABLE accounts (id int PRIMARY KEY, balance int); INSERT INTO accounts VALUES (1, 0), (2, 0);
+CREATE TABLE postings (id int PRIMARY KEY, account int {} REFERENCES accounts);
+INSERT INTO postings VALUES (1, 1);
+CREATE TABLE notes (id int);
+"""
+# By name: a statement whose check is rolled back, and a write that changes the result of that check.
+PROBES = {
+    "child": ("DELETE FROM accounts WHERE id = 1", "DELETE FROM postings"),
+    "no_child": ("DELETE FROM accounts WHERE id = 2", "INSERT INTO postings VALUES (2, 2)"),
+    "parent": ("INSERT INTO postings VALUES (2, 2)", "DELETE FROM accounts WHERE id = 2"),
+    "no_duplicate": ("INSERT INTO accounts VALUES (3, 0)", "INSERT INTO accounts VALUES (3, 0)"),
+}
+
+
+@pytest.fixture
+def sessions(single_node_group):
+    """Two connections in a new schema."""
+    schema = f"test_{uuid.uuid4().hex}"
+    with single_node_group.connect() as first, single_node_group.connect() as second:
+        first.execute(f"CREATE SCHEMA {schema}; SET search_path = {schema}")
+        second.execute(f"SET search_path = {schema}")
+        yield first, second
+
+
+@pytest.mark.parametrize("is_prepared", [False, True])
+@pytest.mark.parametrize("name", NEW_PARTITION_WRITES)
+def test_scan_conflicts_with_write_in_later_partition(sessions, name, is_prepared):
+    first, second = sessions
+    definition, writes = NEW_PARTITION_WRITES[name]
+    first.execute(TRANSFERS)
+    first.execute(f"{BEGIN_SERIALIZABLE}; {READ_TOTAL}; INSERT INTO transfers VALUES (1, 100)")
+    with contextlib.ExitStack() as stack:
+        if is_prepared:
+            first.execute(f"PREPARE TRANSACTION '{name}'")
+            stack.callback(first.execute, f"COMMIT PREPARED '{name}'")
+        second.execute(definition)
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            second.execute(f"{BEGIN_SERIALIZABLE}; {READ_TOTAL}; {writes}; COMMIT")
+            first.execute("COMMIT")
+
+
+def test_scan_ignores_empty_and_pruned_partitions(sessions):
+    first, second = sessions
+    first.execute(f"{TRANSFERS}; {ATTACH}")
+    first.execute(f"{BEGIN_SERIALIZABLE}; {READ_TOTAL} WHERE day >= 2; INSERT INTO transfers VALUES (2, 1)")
+    second.execute("CREATE TABLE transfers_3 PARTITION OF transfers FOR VALUES FROM (3) TO (4)")
+    second.execute(f"{BEGIN_SERIALIZABLE}; INSERT INTO transfers VALUES (1, 1); COMMIT")
+    first.execute("COMMIT")
+    assert query_value(first, READ_TOTAL) == 2
+
+
+@pytest.mark.parametrize("constraint", ["", "UNIQUE"])
+@pytest.mark.parametrize("name", PROBES)
+def test_rolled_back_check_is_serializable_read(sessions, name, constraint):
+    first, second = sessions
+    probe, write = PROBES[name]
+    first.execute(POSTINGS.format(constraint))
+    first.execute(f"{BEGIN_SERIALIZABLE}; SAVEPOINT probe")
+    with contextlib.suppress(psycopg.errors.ForeignKeyViolation):
+        first.execute(probe)
+    first.execute("ROLLBACK TO probe; INSERT INTO notes VALUES (1)")
+    second.execute(f"{BEGIN_SERIALIZABLE}; SELECT count(*) FROM notes; {write}; COMMIT")
+    with pytest.raises(psycopg.errors.SerializationFailure):
+        first.execute("COMMIT")
+
+
+def test_retained_check_ignores_update_of_parent(sessions):
+    first, second = sessions
+    first.execute(POSTINGS.format(""))
+    first.execute(f"{BEGIN_SERIALIZABLE}; SAVEPOINT a; INSERT INTO postings VALUES (2, 2)")
+    first.execute("SAVEPOINT b; ROLLBACK TO b")
+    second.execute(f"{BEGIN_SERIALIZABLE}; UPDATE accounts SET balance = 1 WHERE id = 2; COMMIT")
+    first.execute("COMMIT")
+    assert query_value(first, "SELECT count(*) FROM postings") == 2
+
+
+@pytest.mark.parametrize("options", ["", "DEFERRABLE INITIALLY DEFERRED"])
+def test_validation_finds_orphan_that_moves(sessions, options):
+    first, second = sessions
+    first.execute(f"""
+        CREATE TABLE accounts (id int PRIMARY KEY) PARTITION BY RANGE (id);
+        CREATE TABLE all_accounts PARTITION OF accounts DEFAULT;
+        CREATE TABLE postings (id int PRIMARY KEY, account int); INSERT INTO postings VALUES (1, 1);
+        ALTER TABLE postings ADD CONSTRAINT k FOREIGN KEY (account) REFERENCES accounts {options}
+          NOT VALID""")
+    first.execute("BEGIN; LOCK TABLE all_accounts")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        validation = executor.submit(second.execute, "ALTER TABLE postings VALIDATE CONSTRAINT k")
+        wait_until(lambda: query_value(first, "SELECT bool_or(NOT granted) FROM pg_locks"), "VALIDATE waits")
+        first.execute("UPDATE postings SET id = 2; COMMIT")
+        with pytest.raises(psycopg.errors.ForeignKeyViolation):
+            validation.result()
+
+
+def test_deletion_fails_without_entry_of_unique_index(sessions):
+    first, _ = sessions
+    first.execute("""
+        SET test.key_offset = 0;
+        CREATE FUNCTION add_offset(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+          AS $$ BEGIN RETURN n + current_setting('test.key_offset')::int; END $$;
+        CREATE TABLE cards (number int); CREATE UNIQUE INDEX ON cards (add_offset(number));
+        INSERT INTO cards VALUES (1), (2)""")
+    first.execute("SET test.key_offset = 1")
+    for number in [1, 2]:  # The first finds the entry of another row, and the second none.
+        with pytest.raises(psycopg.errors.IndexCorrupted):
+            first.execute(f"DELETE FROM cards WHERE number = {number}")
+    first.execute("REINDEX TABLE cards")
+    assert first.execute("DELETE FROM cards").rowcount == 2
