@@ -2,6 +2,7 @@
 
 #include "../simulator/seed_runner.h"
 #include "client.h"
+#include "scenario.h"
 #include "transaction/testing/text_column_codec.h"
 
 namespace tallydb::transaction_simulator {
@@ -21,18 +22,43 @@ TransactionManagerOptions DrawOptions(SimulationContext& context) {
           .executor_factory = &context};
 }
 
-std::vector<uint64_t> RunSeed(uint64_t seed) {
-  SimulationContext context(seed);
-  SeededRandom& random = context.GetRandom();
-  Model model;
-  ModelGroup group(context, [&](const LogEntry& entry) { model.HandleCommit(entry); });
-  const TextColumnCodec codec;
+Managers StartManagers(SimulationContext& context, ModelGroup& group, const ColumnCodec& codec) {
   Managers managers;
   for (ModelNode& node : group.GetNodes()) {
     managers.push_back(std::make_unique<TransactionManager>(node, DrawOptions(context)));
     managers.back()->SetColumnCodec(codec);
   }
   group.FailOver();
+  return managers;
+}
+
+void StopGroup(SimulationContext& context, ModelGroup& group) {
+  group.Stop();
+  CHECK(context.GetScheduler().RunUntil([&] { return context.AreExecutorsIdle(); },
+                                        std::chrono::hours(1)),
+        "a task of a TransactionManager has not finished");
+}
+
+void RunScenarios(uint64_t seed) {
+  SimulationContext context(seed);
+  ModelGroup group(context, [](const LogEntry&) {});
+  const TextColumnCodec codec;
+  Managers managers = StartManagers(context, group, codec);
+  group.DelayPublicationReports();
+  std::deque<SimulatedLoop> loops;
+  for (const Scenario& scenario : {MakeVisibilityScenario(), MakeIdentityScenario()})
+    RunScenario(context, managers, loops, scenario);
+  StopGroup(context, group);
+}
+
+std::vector<uint64_t> RunSeed(uint64_t seed) {
+  RunScenarios(seed);
+  SimulationContext context(seed);
+  SeededRandom& random = context.GetRandom();
+  Model model;
+  ModelGroup group(context, [&](const LogEntry& entry) { model.HandleCommit(entry); });
+  const TextColumnCodec codec;
+  Managers managers = StartManagers(context, group, codec);
 
   const Workload workload(random);
   SimulatedLoop reply_loop(context);
@@ -52,11 +78,7 @@ std::vector<uint64_t> RunSeed(uint64_t seed) {
   }
   CHECK(context.GetScheduler().RunUntil(are_finished, std::chrono::hours(1)),
         "a client has not finished after one hour");
-
-  group.Stop();
-  CHECK(context.GetScheduler().RunUntil([&] { return context.AreExecutorsIdle(); },
-                                        std::chrono::hours(1)),
-        "a task of a TransactionManager has not finished");
+  StopGroup(context, group);
   for (const auto& manager : managers) {
     const TransactionStatistics statistics = manager->GetStatistics();
     context.AddCount(Counter::kReservations, statistics.reservation_count);

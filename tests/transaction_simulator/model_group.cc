@@ -107,8 +107,20 @@ bool ModelNode::PublishNextEntry() {
   for (const std::string& mutation_list : entry.mutation_lists)
     rows_->ApplyMutations(mutation_list);
   view_ = std::make_shared<ReadView>(ReadView{rows_->TakeSnapshot(), LogIndex{applied_count + 1}});
-  listener_->HandlePublication(view_->applied_index);
+  if (group_.delays_publication_reports_) {
+    context_.GetScheduler().ScheduleAfter(
+        DrawDelay(context_.GetRandom(), group_.step_interval_),
+        [this, index = view_->applied_index] { ReportPublication(index); });
+  } else {
+    ReportPublication(view_->applied_index);
+  }
   return true;
+}
+
+void ModelNode::ReportPublication(LogIndex index) {
+  if (index <= reported_index_) return;
+  reported_index_ = index;
+  listener_->HandlePublication(index);
 }
 
 void ModelNode::ChangeRole(NodeRole role, Epoch epoch) {

@@ -55,6 +55,7 @@ class ModelNode final : public CommitService {
   void CallAfterDelay(Epoch epoch, StatusCallback callback);
   // Returns false if no entry can be published.
   bool PublishNextEntry();
+  void ReportPublication(LogIndex index);
   void ChangeRole(NodeRole role, Epoch epoch);
 
   SimulationContext& context_;
@@ -64,6 +65,7 @@ class ModelNode final : public CommitService {
   Epoch epoch_{};
   const std::shared_ptr<VersionedMap> rows_ = std::make_shared<VersionedMap>();
   std::shared_ptr<const ReadView> view_;
+  LogIndex reported_index_{};
   uint64_t next_round_ = 1;
   uint64_t confirmed_round_ = 0;
   // While it is a primary.
@@ -81,6 +83,9 @@ class ModelGroup {
   std::deque<ModelNode>& GetNodes() { return nodes_; }
   // Elects a random node, which can be the current primary.
   void FailOver();
+  // Makes each new view available some time before the listener learns of it. No failover may
+  // follow.
+  void DelayPublicationReports() { delays_publication_reports_ = true; }
   // Ends the last epoch.
   void Stop();
 
@@ -102,6 +107,7 @@ class ModelGroup {
   std::map<LargeWriteId, std::string> staged_writes_;
   LogIndex large_write_count_{};
   bool is_step_scheduled_ = false;
+  bool delays_publication_reports_ = false;
 };
 
 }  // namespace tallydb::transaction_simulator
