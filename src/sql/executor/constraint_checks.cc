@@ -43,12 +43,16 @@ std::string DescribeFailingRow(const Table& table, RowView row, const Evaluation
 
 }  // namespace
 
-Status CompleteAndCheckRow(const WriteRules& rules, std::span<Value> row, Evaluator& evaluator) {
+Status CompleteAndCheckRow(const WriteRules& rules, std::span<Value> row, Evaluator& evaluator,
+                           const Modification* update) {
   const Table& table = *rules.table;
   if (!rules.generated_columns.empty())
     std::ranges::copy(row, evaluator.GetSlots(rules.row_slots).begin());
-  for (const Assignment& generated : rules.generated_columns)
-    RETURN_IF_ERROR(evaluator.Evaluate(*generated.value, row[generated.column_index]));
+  for (const Assignment& generated : rules.generated_columns) {
+    if (update == nullptr || std::ranges::count(update->assignments, generated.column_index,
+                                                &Assignment::column_index) > 0)
+      RETURN_IF_ERROR(evaluator.Evaluate(*generated.value, row[generated.column_index]));
+  }
   for (size_t index = 0; index < row.size(); ++index) {
     if (!row[index].IsNull()) continue;
     const Column& column = table.columns[index];

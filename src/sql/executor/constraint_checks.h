@@ -10,8 +10,10 @@
 namespace tallydb::sql {
 
 // Computes the generated columns of a new row, and checks its NOT NULL and CHECK constraints.
-// Overwrites rules.row_slots.
-Status CompleteAndCheckRow(const WriteRules& rules, std::span<Value> row, Evaluator& evaluator);
+// Overwrites rules.row_slots. `update` is null for an inserted row. Otherwise only the generated
+// columns among its assignments change, because only their keys and index entries are maintained.
+Status CompleteAndCheckRow(const WriteRules& rules, std::span<Value> row, Evaluator& evaluator,
+                           const Modification* update = nullptr);
 
 // Adds the fields that name a violated constraint to `error`.
 Status NameConstraint(Status error, const Table& table, std::string_view constraint_name);

@@ -120,7 +120,7 @@ Result<bool> EscrowWriter::RunStatement() {
   for (const Assignment& assignment : modification_.assignments) {
     RETURN_IF_ERROR(evaluator_.Evaluate(*assignment.value, new_row_[assignment.column_index]));
   }
-  RETURN_IF_ERROR(CompleteAndCheckRow(*modification_.rules, new_row_, evaluator_));
+  RETURN_IF_ERROR(CompleteAndCheckRow(*modification_.rules, new_row_, evaluator_, &modification_));
   std::ranges::copy(new_row_, row_.begin());
   return true;
 }

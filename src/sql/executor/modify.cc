@@ -60,13 +60,14 @@ class Modify : public BasicOperator<ModifyPlan> {
     }
     ASSIGN_OR_RETURN(new_target_, router_.FindTarget(new_row_));
     evaluator_.SetArena(arena_);
-    return CheckConstraintsAndPolicies(new_target_->rules, new_row_,
-                                       RowCheck::Subject::kUpdatedRow);
+    return CheckConstraintsAndPolicies(new_target_->rules, new_row_, RowCheck::Subject::kUpdatedRow,
+                                       &modification_);
   }
 
   Status CheckConstraintsAndPolicies(const WriteRules& rules, std::span<Value> row,
-                                     RowCheck::Subject subject) {
-    Status status = CompleteAndCheckRow(rules, row, evaluator_);
+                                     RowCheck::Subject subject,
+                                     const Modification* update = nullptr) {
+    Status status = CompleteAndCheckRow(rules, row, evaluator_, update);
     // A policy needs the generated columns, and its error precedes that of a constraint.
     if (has_row_checks_ && (status.IsOk() || status.GetCode() == StatusCode::kNotNullViolation ||
                             status.GetCode() == StatusCode::kCheckViolation))
@@ -258,7 +259,7 @@ class UpdateOrDelete final : public Modify {
       }
       const WriteRules& rules = *modification_.rules;
       if (has_before_triggers_ || !std::ranges::all_of(rules.checks, CanRepeat)) return {};
-      return CompleteAndCheckRow(rules, new_row_, evaluator_);
+      return CompleteAndCheckRow(rules, new_row_, evaluator_, &modification_);
     };
     ASSIGN_OR_RETURN(const bool is_computed, evaluator_.RunSpeculatively(compute_row));
     return !is_computed || writer.ChangesKey(row_, new_row_);
