@@ -174,7 +174,9 @@ class StatementScope {
   void CopyVisibility(const StatementScope& other) {
     progress_.snapshot = other.progress_.snapshot;
     progress_.prefix = other.progress_.prefix;
-    progress_.visible_write_count = other.progress_.visible_write_count;
+    // During a referential action, `other` also sees its own writes from before that action.
+    const uint64_t limit = other.progress_.latest_write_limit;
+    progress_.visible_write_count = limit != UINT64_MAX ? limit : other.GetVisibleWriteCount();
   }
   // Replaces the timeouts, for a portal that resumes or for a command that needs no Begin.
   void SetOptions(const StatementOptions& options) { waiter_.SetOptions(options); }
