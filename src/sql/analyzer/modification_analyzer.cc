@@ -102,9 +102,11 @@ class ModificationAnalyzer {
       modification_.merge_actions.push_back(action);
     }
     RETURN_IF_ERROR(ApplyAccessRules());
+    ASSIGN_OR_RETURN(const auto column_indexes,
+                     ListUpdatedColumns(builder_, modification_.merge_actions));
     for (const MergeAction& action : modification_.merge_actions) {
       if (action.write == nullptr) continue;
-      RETURN_IF_ERROR(AttachWriteRules(builder_, *action.write));
+      RETURN_IF_ERROR(AttachWriteRules(builder_, *action.write, column_indexes));
       action.write->locked_sources.clear();  // The match query locks the row.
     }
     modification_.target->lock = RowLock{RowLockMode::kNoKeyUpdate};

@@ -55,6 +55,8 @@ struct StatementDescription {
   const RoutineCall* procedure_call = nullptr;  // Of kCall.
   // One element per table, in the order of their first use, in which PostgreSQL locks them too.
   std::vector<TableUse> tables;
+  // The objects that define the composite types and enums in the signatures of called routines.
+  std::vector<ObjectId> routine_type_ids;
 };
 
 }  // namespace tallydb::sql

@@ -11,21 +11,25 @@ bool AssignsColumn(const Modification& modification, int column_index) {
   return std::ranges::count(modification.assignments, column_index, &Assignment::column_index) > 0;
 }
 
-bool IsFiredBy(const Trigger& trigger, TriggerEvent event, const Modification& modification) {
+bool IsFiredBy(const Trigger& trigger, TriggerEvent event, const Modification& modification,
+               std::span<const int> merge_column_indexes) {
   const std::vector<int>& columns = trigger.updated_column_indexes;
   return trigger.IsEnabled() && trigger.HasEvent(event) &&
          (event != TriggerEvent::kUpdate || columns.empty() ||
-          std::ranges::any_of(columns,
-                              [&](int index) { return AssignsColumn(modification, index); }));
+          std::ranges::any_of(columns, [&](int index) {
+            return AssignsColumn(modification, index) ||
+                   std::ranges::count(merge_column_indexes, index) > 0;
+          }));
 }
 
 // Returns null if `event` fires no trigger.
 Result<const TriggerGroup*> MakeTriggerGroup(StatementBuilder& builder,
-                                             const Modification& modification, TriggerEvent event) {
+                                             const Modification& modification, TriggerEvent event,
+                                             std::span<const int> merge_column_indexes = {}) {
   AnalyzedStatement& statement = builder.GetStatement();
   const Table& table = *modification.target->table;
   const auto is_fired = [&](const Trigger& trigger) {
-    return IsFiredBy(trigger, event, modification);
+    return IsFiredBy(trigger, event, modification, merge_column_indexes);
   };
   if (std::ranges::none_of(table.triggers, is_fired)) return nullptr;
   statement.calls_volatile_function = true;
@@ -67,7 +71,8 @@ void AssignRemainingColumns(StatementBuilder& builder, Modification& modificatio
 
 }  // namespace
 
-Status AttachTriggerGroups(StatementBuilder& builder, Modification& modification) {
+Status AttachTriggerGroups(StatementBuilder& builder, Modification& modification,
+                           std::span<const int> merge_column_indexes) {
   if (modification.command == CommandKind::kInsert) {
     ASSIGN_OR_RETURN(modification.insert_triggers,
                      MakeTriggerGroup(builder, modification, TriggerEvent::kInsert));
@@ -76,7 +81,8 @@ Status AttachTriggerGroups(StatementBuilder& builder, Modification& modification
   const bool is_delete = modification.command == CommandKind::kDelete;
   ASSIGN_OR_RETURN(const TriggerGroup* group,
                    MakeTriggerGroup(builder, modification,
-                                    is_delete ? TriggerEvent::kDelete : TriggerEvent::kUpdate));
+                                    is_delete ? TriggerEvent::kDelete : TriggerEvent::kUpdate,
+                                    merge_column_indexes));
   modification.change_triggers = group;
   if (is_delete) return {};
   if (group != nullptr && !group->row.before.empty()) AssignRemainingColumns(builder, modification);

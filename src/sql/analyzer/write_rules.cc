@@ -324,10 +324,35 @@ Result<Query*> MakeUnlockedParentLookup(StatementBuilder& builder,
   return query;
 }
 
-Status AttachWriteRules(StatementBuilder& builder, Query& query) {
+Status CheckPrimaryKeyIsUsable(const Catalog& catalog, const Table& table) {
+  for (const Table* partition : catalog.GetPartitions(table.id).ListAll())
+    RETURN_IF_ERROR(CheckPrimaryKeyIsUsable(catalog, *partition));
+  if (!table.HasMisplacedPrimaryKey()) return {};
+  return MakeError(StatusCode::kIndexCorrupted,
+                   "the primary key of table \"{}\" does not refer to its rows", table.name)
+      .WithHint("Drop the primary key constraint, and add it again.");
+}
+
+Result<std::vector<int>> ListUpdatedColumns(StatementBuilder& builder,
+                                            std::span<const MergeAction> actions) {
+  std::vector<int> column_indexes;
+  for (const MergeAction& action : actions) {
+    if (action.write == nullptr) continue;
+    Modification modification = *action.write->modification;
+    ASSIGN_OR_RETURN(modification.rules, GetWriteRules(builder, *modification.target->table));
+    AssignGeneratedColumns(builder, modification);
+    for (const Assignment& assignment : modification.assignments)
+      column_indexes.push_back(assignment.column_index);
+  }
+  return column_indexes;
+}
+
+Status AttachWriteRules(StatementBuilder& builder, Query& query,
+                        std::span<const int> merge_column_indexes) {
   Modification& modification = *query.modification;
   const CommandKind command = modification.command;
   const Table& table = *modification.target->table;
+  RETURN_IF_ERROR(CheckPrimaryKeyIsUsable(builder.GetCatalog(), table));
   ASSIGN_OR_RETURN(modification.rules, GetWriteRules(builder, table));
   for (const Table* partition : builder.GetCatalog().GetPartitions(table.id).ListAll()) {
     if (HasOwnExpressions(*partition))
@@ -336,7 +361,7 @@ Status AttachWriteRules(StatementBuilder& builder, Query& query) {
 
   AssignGeneratedColumns(builder, modification);
 
-  RETURN_IF_ERROR(AttachTriggerGroups(builder, modification));
+  RETURN_IF_ERROR(AttachTriggerGroups(builder, modification, merge_column_indexes));
   // An update that changes a key raises its lock to kUpdate when it does so.
   modification.target->lock =
       RowLock{command == CommandKind::kDelete ? RowLockMode::kUpdate : RowLockMode::kNoKeyUpdate};

@@ -42,7 +42,16 @@ Result<Query*> MakeUnlockedParentLookup(StatementBuilder& builder,
                                         const ReferentialTrigger& trigger);
 
 // Completes `query`, whose modification has its command, target and values: sets its rules and
-// triggers, and the row lock of an UPDATE or DELETE.
-Status AttachWriteRules(StatementBuilder& builder, Query& query);
+// triggers, and the row lock of an UPDATE or DELETE. For an action of MERGE, `merge_column_indexes`
+// is the result of ListUpdatedColumns.
+Status AttachWriteRules(StatementBuilder& builder, Query& query,
+                        std::span<const int> merge_column_indexes = {});
+// Returns the columns that any of `actions` updates, including the generated ones.
+Result<std::vector<int>> ListUpdatedColumns(StatementBuilder& builder,
+                                            std::span<const MergeAction> actions);
+
+// Fails if `table` or a partition of it HasMisplacedPrimaryKey: it would read as empty, and lose
+// writes.
+Status CheckPrimaryKeyIsUsable(const Catalog& catalog, const Table& table);
 
 }  // namespace tallydb::sql

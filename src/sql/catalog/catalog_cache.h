@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "sql/catalog/catalog.h"
+#include "sql/catalog/identifier_pool.h"
 #include "transaction/statement_scope.h"
 
 namespace tallydb::sql {
@@ -23,6 +24,7 @@ class CatalogCache {
  public:
   // Returns the committed catalog of the statement's snapshot (kStatement) or the newest one.
   Result<CatalogVersion> GetCatalog(StatementScope& statement, ReadScope scope);
+  IdentifierPool& GetIdentifierPool() { return identifier_pool_; }
 
  private:
   struct Entry {
@@ -33,6 +35,7 @@ class CatalogCache {
 
   static Result<std::shared_ptr<const Entry>> LoadEntry(RowCursor& cursor, const Entry& previous);
 
+  IdentifierPool identifier_pool_;
   std::mutex mutex_;
   absl::btree_map<LogIndex, std::shared_ptr<const Entry>> entries_;
 };

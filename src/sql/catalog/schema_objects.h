@@ -15,8 +15,8 @@
 
 namespace tallydb::sql {
 
-// The pg_catalog OID of an object, index or constraint. Object identifiers and user
-// keyspaces come from one counter, so neither is ever reused.
+// The pg_catalog OID of an object, index or constraint. That of a dropped object is reused
+// after a wraparound; see IdentifierAllocator.
 using ObjectId = uint32_t;
 
 inline constexpr ObjectId kNoObjectId = 0;
@@ -40,6 +40,8 @@ inline constexpr ObjectId kInformationSchemaOid = 13000;
 inline constexpr Oid kRowTypeOidFlag = 1 << 29;
 inline constexpr Oid kArrayTypeOidFlag = 1 << 30;
 inline constexpr ObjectId kMaximumObjectId = kRowTypeOidFlag - 1;
+// Marks an argument of LockTable that is not an object identifier.
+inline constexpr uint32_t kNameLockFlag = 1U << 31;
 
 // Returns the object that defines the type with `type_oid`.
 constexpr ObjectId GetTypeObjectId(Oid type_oid) { return type_oid & kMaximumObjectId; }
@@ -90,8 +92,8 @@ struct Column {
   std::string missing_value_row;
   std::string comment;
   bool has_c_collation = false;  // Declared with a collation that has only ASCII letters.
-  bool is_generated = false;   // Every write computes `default_expression` from the other columns.
-  int statistics_target = -1;  // Only reported.
+  bool is_generated = false;     // A write of an input column computes `default_expression`.
+  int statistics_target = -1;    // Only reported.
   std::map<ObjectId, PrivilegeSet> grants;  // By grantee, in addition to those of the table.
 };
 
@@ -360,6 +362,9 @@ struct Table {
   bool IsMaterializedView() const { return IsStored() && !view_query.empty(); }
   // Requires IsStored.
   bool IsTemporary() const { return schema_name.starts_with(kTemporarySchemaPrefix); }
+
+  // Only a table that release 0.2.0 has damaged can have one.
+  bool HasMisplacedPrimaryKey() const { return primary_key && primary_key->keyspace != keyspace; }
 
   bool IsPartition() const { return partition_bound.parent_id != kNoObjectId; }
   bool IsPartitioned() const { return partition_column_index >= 0 && !IsPartition(); }

@@ -10,7 +10,6 @@ namespace {
 using Position = SequenceAllocator::Position;
 
 constexpr uint8_t kCounterFormatVersion = 1;
-constexpr ObjectId kObjectCounterId = 1;
 
 // The size of a range grows while ranges last less than kRangeGrowthInterval, so that a busy
 // sequence seldom waits for a commit and an idle one leaves a small gap.
@@ -82,16 +81,6 @@ Result<int64_t> SequenceAllocator::AllocateValue(TransactionConnection& caller,
   };
   RETURN_IF_ERROR(RunCounterTransaction(caller, sequence, reserve_range));
   return *value;
-}
-
-Result<ObjectId> SequenceAllocator::AllocateObjectId(TransactionConnection& caller) {
-  // Larger identifiers name derived types and the locks on names.
-  const Sequence object_ids{.name = "object identifiers",
-                            .counter_id = kObjectCounterId,
-                            .first_value = ToInteger(kFirstUserKeyspace),
-                            .maximum_value = kMaximumObjectId};
-  ASSIGN_OR_RETURN(const int64_t id, AllocateValue(caller, object_ids));
-  return static_cast<ObjectId>(id);
 }
 
 Result<Position> SequenceAllocator::GetPosition(TransactionConnection& caller,

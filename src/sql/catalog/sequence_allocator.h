@@ -36,7 +36,6 @@ class SequenceAllocator {
       : next_connection_id_(next_connection_id) {}
 
   Result<int64_t> AllocateValue(TransactionConnection& caller, const Sequence& sequence);
-  Result<ObjectId> AllocateObjectId(TransactionConnection& caller);
   Result<Position> GetPosition(TransactionConnection& caller, const Sequence& sequence);
   Status SetPosition(TransactionConnection& caller, const Sequence& sequence, Position position);
 

@@ -108,6 +108,11 @@ Status TransactionCatalog::CheckSnapshotCoversTable(StatementScope& statement, O
 
 void TransactionCatalog::Put(CatalogObject object) {
   const ObjectId id = GetObjectId(object);
+  if (const Table* table = std::get_if<Table>(&object); table && table->HasMisplacedPrimaryKey()) {
+    const Table* old_table = catalog_->FindTable(id);
+    CHECK(old_table != nullptr && old_table->HasMisplacedPrimaryKey(),
+          "the primary key must have the keyspace of its table: table_id={}", id);
+  }
   ChangeObject(id, std::make_shared<const CatalogObject>(std::move(object)));
 }
 
@@ -184,6 +189,12 @@ void TransactionCatalog::MergeChanges() {
   catalog_ = std::move(merged);
 }
 
+void TransactionCatalog::ReleaseIdentifiers() {
+  allocated_ids_.clear();
+  for (const auto& [keyspace, epoch] : std::exchange(reusable_keyspaces_, {}))
+    GetIdentifierPool().AddUnusedKeyspace(keyspace, epoch);
+}
+
 Status TransactionCatalog::WriteChanges(const StatementOptions& options) {
   if (changes_.objects.empty()) return MakeOkStatus();
   StatementScope statement(connection_);
@@ -199,6 +210,8 @@ Status TransactionCatalog::WriteChanges(const StatementOptions& options) {
     const std::string key = MakeCatalogKey(id);
     RETURN_IF_ERROR(object ? statement.Put(key, EncodeCatalogObject(*object))
                            : statement.Delete(key));
+    for (const KeyspaceId keyspace : ListKeyspaces(catalog_->FindTable(id), true))
+      reusable_keyspaces_.erase(keyspace);
     const Table* old_table = committed_.catalog->FindTable(id);
     if (old_table != nullptr && !DescribesOldRows(*old_table, catalog_->FindTable(id))) {
       // The table's exclusive lock has waited for the publication of every write to it.
@@ -214,6 +227,7 @@ Status TransactionCatalog::WriteChanges(const StatementOptions& options) {
     RETURN_IF_ERROR(statement.Delete(key));
   }
   for (const KeyspaceId keyspace : changes_.dropped_keyspaces) {
+    reusable_keyspaces_.erase(keyspace);
     RETURN_IF_ERROR(statement.DropKeyspace(keyspace));
   }
   return MakeOkStatus();

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <functional>
 #include <map>
 #include <memory>
@@ -49,6 +51,8 @@ class TransactionCatalog {
             return NameSettings{kPublicSchemaName, kBootstrapRoleId};
           })
       : cache_(cache), connection_(connection), get_name_settings_(std::move(get_name_settings)) {}
+  TransactionCatalog(const TransactionCatalog&) = delete;
+  ~TransactionCatalog() { GetIdentifierPool().ReplaceSessionId(temporary_schema_.id, kNoObjectId); }
 
   // Requires an earlier RefreshCatalog. References to the Catalog and to its objects stay valid,
   // although they can become stale, until ReleaseStaleObjects. Put and Remove invalidate its
@@ -73,6 +77,11 @@ class TransactionCatalog {
   // Like RefreshCatalog, but a replica, which takes no locks, moves to the statement's snapshot.
   Status RefreshForStatement(StatementScope& statement);
 
+  // Returns the newest committed version without moving to it.
+  Result<CatalogVersion> ReadLatestVersion() {
+    StatementScope statement(connection_);
+    return cache_.GetCatalog(statement, ReadScope::kLatest);
+  }
   // Returns the committed catalog of the statement's snapshot, until the next call. Returns null if
   // that is the current version.
   Result<const Catalog*> FindOlderCatalog(StatementScope& statement);
@@ -95,8 +104,18 @@ class TransactionCatalog {
     return committed_table == nullptr || committed_table->keyspace != table.keyspace;
   }
 
+  // These three serve IdentifierAllocator.
+  IdentifierPool& GetIdentifierPool() { return cache_.GetIdentifierPool(); }
+  // Returns false if the transaction has already allocated `id`.
+  bool TryAddAllocatedId(ObjectId id) { return allocated_ids_.insert(id).second; }
+  // `keyspace` returns to the pool at the end of the transaction, unless WriteChanges names it.
+  void AddReusableKeyspace(KeyspaceId keyspace) {
+    reusable_keyspaces_[keyspace] = connection_.GetEpoch();
+  }
+
   const TemporarySchema& GetTemporarySchema() const { return temporary_schema_; }
   void SetTemporarySchema(TemporarySchema schema) {
+    GetIdentifierPool().ReplaceSessionId(temporary_schema_.id, schema.id);
     if (std::exchange(temporary_schema_, schema) != schema) ForgetSearchPaths();
   }
 
@@ -107,6 +126,7 @@ class TransactionCatalog {
   // Call when the transaction has ended.
   void DiscardChanges() {
     schema_write_count_ = 0;
+    if (!allocated_ids_.empty() || !reusable_keyspaces_.empty()) ReleaseIdentifiers();
     if (changes_.objects.empty() && hidden_index_ids_.empty()) return;
     changes_ = {};
     hidden_index_ids_.clear();
@@ -132,6 +152,7 @@ class TransactionCatalog {
   void ChangeObject(ObjectId id, std::shared_ptr<const CatalogObject> object);
   void AdoptCommittedIndexes();
   void MergeChanges();
+  void ReleaseIdentifiers();
   // `old_table` can be null.
   void HideNewIndexes(const Table* old_table, const Table& new_table);
 
@@ -141,6 +162,9 @@ class TransactionCatalog {
   CatalogVersion committed_;
   CatalogVersion snapshot_;  // The last one that CheckSnapshotCoversTable needed.
   Changes changes_;
+  // A rollback to a savepoint does not restore these two.
+  absl::btree_set<ObjectId> allocated_ids_;
+  std::map<KeyspaceId, Epoch> reusable_keyspaces_;
   TemporarySchema temporary_schema_;
   uint64_t schema_write_count_ = 0;
   std::set<ObjectId> hidden_index_ids_;  // From CheckSnapshotCoversTable.

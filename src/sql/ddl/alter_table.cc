@@ -75,6 +75,21 @@ Status SetReplicaIdentity(SchemaEditor& editor, Table table,
   return {};
 }
 
+// For a property in which a partition can differ from its partitioned table. UpdatePartitions
+// repeats only what has changed in that table.
+Status ApplyWithPartitions(SchemaEditor& editor, TableEditor& table,
+                           absl::FunctionRef<Status(TableEditor&)> apply) {
+  RETURN_IF_ERROR(apply(table));
+  if (editor.HasOnlyKeyword()) return {};
+  ASSIGN_OR_RETURN(const auto partition_ids,
+                   LockPartitions(editor, table.GetTable().id, TableLockMode::kAccessExclusive));
+  for (const ObjectId id : partition_ids) {
+    TableEditor partition(editor, id);
+    RETURN_IF_ERROR(apply(partition));
+  }
+  return {};
+}
+
 Status AlterColumn(SchemaEditor& editor, TableEditor& table,
                    const PgQuery__AlterTableCmd& command) {
   Result<int> column = table.GetTable().ResolveColumn(command.name);
@@ -89,11 +104,14 @@ Status AlterColumn(SchemaEditor& editor, TableEditor& table,
       return DropObjects(editor, {MakeColumnAddress(table.GetTable().id, index)},
                          IsCascade(command.behavior));
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault:
-      return table.SetDefault(index, command.def);
+      return ApplyWithPartitions(editor, table, [&](TableEditor& target) {
+        return target.SetDefault(index, command.def);
+      });
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetNotNull:
       return table.SetNotNull(index, true);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropNotNull:
-      return table.SetNotNull(index, false);
+      return ApplyWithPartitions(
+          editor, table, [&](TableEditor& target) { return target.SetNotNull(index, false); });
     case PG_QUERY__ALTER_TABLE_TYPE__AT_AddIdentity:
       return table.AddIdentity(index, *command.def->constraint);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetIdentity:

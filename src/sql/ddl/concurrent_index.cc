@@ -103,7 +103,9 @@ class ConcurrentBuild {
 };
 
 bool HasIndexDependents(const Catalog& catalog, const Relation& relation) {
+  const ObjectAddress address{relation.table->id, ObjectPart::kIndex, relation.index->id};
   return relation.index->inherited_id != kNoObjectId || relation.table->IsPartitioned() ||
+         std::ranges::count(ListAllDependencies(catalog), address, &Dependency::referenced) != 0 ||
          std::ranges::any_of(catalog.ListReferencingKeys(relation.table->id),
                              [&](const ReferencingKey& key) {
                                return key.foreign_key->parent_index_id == relation.index->id;
@@ -157,6 +159,7 @@ Status DropIndexConcurrently(SchemaEditor& editor, ObjectId table_id, ObjectId i
   while (true) {
     ASSIGN_OR_RETURN(const Relation relation,
                      LockIndex(editor, table_id, index_id, TableLockMode::kShareUpdateExclusive));
+    RETURN_IF_ERROR(CheckIndexHasNoConstraint(relation));
     if (HasIndexDependents(editor.GetCatalog(), relation))
       return DropObjects(editor, {{table_id, ObjectPart::kIndex, index_id}},
                          /*should_cascade=*/false);

@@ -156,6 +156,14 @@ Status DropObjects(SchemaEditor& editor, const std::vector<ObjectAddress>& targe
   return MakeOkStatus();
 }
 
+Status CheckIndexHasNoConstraint(const Relation& relation) {
+  if (relation.index->constraint_id == kNoObjectId) return {};
+  return MakeError(StatusCode::kDependentObjectsStillExist,
+                   "cannot drop index {0} because constraint {0} on table {1} requires it",
+                   relation.index->name, relation.table->name)
+      .WithHint("Drop the constraint instead.");
+}
+
 Status DropNamedObjects(SchemaEditor& editor, const PgQuery__DropStmt& statement) {
   if (statement.concurrent && (statement.n_objects > 1 || IsCascade(statement.behavior))) {
     return MakeUnsupportedError("DROP INDEX CONCURRENTLY with CASCADE or several indexes");
@@ -177,11 +185,7 @@ Status DropNamedObjects(SchemaEditor& editor, const PgQuery__DropStmt& statement
     const Relation relation = editor.GetCatalog().FindRelation(address.part_id);
     if (statement.concurrent && relation.table->IsPartitioned())
       return MakeUnsupportedError("DROP INDEX CONCURRENTLY on a partitioned table");
-    if (relation.index->constraint_id == kNoObjectId) continue;
-    return MakeError(StatusCode::kDependentObjectsStillExist,
-                     "cannot drop index {0} because constraint {0} on table {1} requires it",
-                     relation.index->name, relation.table->name)
-        .WithHint("Drop the constraint instead.");
+    RETURN_IF_ERROR(CheckIndexHasNoConstraint(relation));
   }
   if (statement.concurrent && !targets.empty())
     return DropIndexConcurrently(editor, targets[0].id, targets[0].part_id);

@@ -6,6 +6,9 @@
 
 namespace tallydb::sql {
 
+// Fails with 2BP01 if `relation`, which DROP INDEX names, implements a constraint.
+Status CheckIndexHasNoConstraint(const Relation& relation);
+
 Status DropNamedObjects(SchemaEditor& editor, const PgQuery__DropStmt& statement);
 
 // Drops `targets`, which the caller has locked exclusively, and what belongs to them. Other objects

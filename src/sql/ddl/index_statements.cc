@@ -2,6 +2,7 @@
 
 #include "sql/analyzer/schema_expressions.h"
 #include "sql/analyzer/write_rules.h"
+#include "sql/catalog/bound_text.h"
 #include "sql/ddl/concurrent_index.h"
 #include "sql/ddl/drop_statement.h"
 #include "sql/ddl/index_methods.h"
@@ -74,6 +75,32 @@ Result<Index> MakeIndex(const Table& table, const PgQuery__IndexStmt& statement,
   return index;
 }
 
+bool IsPrimaryKey(const Table& table, ObjectId index_id) {
+  return table.primary_key && table.primary_key->id == index_id;
+}
+
+// Gives the secondary index `index_id` the entries of its copy, which becomes invalid.
+void SwapIndexEntries(Table& table, ObjectId index_id, ObjectId copy_id) {
+  Index& index = table.GetMutableIndex(index_id);
+  Index& replaced = table.GetMutableIndex(copy_id);
+  std::swap(index.keyspace, replaced.keyspace);
+  std::swap(index.has_version2_entries, replaced.has_version2_entries);
+  std::swap(index.is_unmaintained, replaced.is_unmaintained);
+  index.is_newer_than_snapshot = replaced.is_newer_than_snapshot;
+  index.is_valid = true;
+  replaced.is_valid = false;
+}
+
+// A body resolves its calls when it runs, so any body that has the name can be a caller.
+bool CanCallRoutine(const Routine& caller, const Routine& callee) {
+  const auto calls_in_default = [&](const RoutineParameter& parameter) {
+    return std::ranges::count(ListBoundReferences(parameter.default_expression), callee.id) != 0;
+  };
+  return std::ranges::any_of(caller.parameters, calls_in_default) ||
+         ContainsIdentifier(' ' + ConvertToLowercase(caller.body) + ' ',
+                            ConvertToLowercase(callee.name));
+}
+
 // Builds a copy of a secondary index, and gives the index the keyspace of the copy.
 Status RebuildIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id,
                     bool is_concurrent) {
@@ -81,6 +108,8 @@ Status RebuildIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id,
                    LockIndex(editor, table_id, index_id,
                              is_concurrent ? TableLockMode::kShareUpdateExclusive
                                            : TableLockMode::kAccessExclusive));
+  // Between two transactions of a concurrent command, USING INDEX can adopt any valid index.
+  if (IsPrimaryKey(*relation.table, index_id)) return MakeOkStatus();
   Index copy = *relation.index;
   copy.name.clear();
   copy.constraint_id = kNoObjectId;
@@ -94,14 +123,11 @@ Status RebuildIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id,
   ASSIGN_OR_RETURN(const Relation locked,
                    LockIndex(editor, table_id, index_id, TableLockMode::kShareUpdateExclusive));
   Table table = *locked.table;
-  Index& index = table.GetMutableIndex(index_id);
-  Index& replaced = table.GetMutableIndex(copy_id);
-  std::swap(index.keyspace, replaced.keyspace);
-  std::swap(index.has_version2_entries, replaced.has_version2_entries);
-  std::swap(index.is_unmaintained, replaced.is_unmaintained);
-  index.is_newer_than_snapshot = replaced.is_newer_than_snapshot;
-  index.is_valid = true;
-  replaced.is_valid = false;
+  if (const Index& built = *table.FindIndex(copy_id); is_concurrent && built.is_valid) {
+    return MakeError(StatusCode::kObjectInUse,
+                     "index \"{}\" was made valid by another command during its build", built.name);
+  }
+  if (!IsPrimaryKey(table, index_id)) SwapIndexEntries(table, index_id, copy_id);
   if (!is_concurrent)
     std::erase_if(table.indexes, [&](const Index& other) { return other.id == copy_id; });
   editor.Put(std::move(table));
@@ -191,17 +217,13 @@ Status RebuildIndexes(SchemaEditor& editor, const PgQuery__ReindexStmt& statemen
 }
 
 Status RebuildIndexesOfRoutine(SchemaEditor& editor, ObjectId routine_id) {
-  // A body resolves its calls when it runs, so any immutable body that has the name can be a
-  // caller.
   std::vector<ObjectId> routine_ids = {routine_id};
   for (size_t i = 0; i < routine_ids.size(); ++i) {
     RETURN_IF_ERROR(editor.LockObject(routine_ids[i], TableLockMode::kAccessExclusive));
     const Routine* callee = editor.GetCatalog().FindRoutine(routine_ids[i]);
     for (const auto& [id, caller] : editor.GetCatalog().GetRoutines()) {
       if (callee != nullptr && caller->volatility == Volatility::kImmutable &&
-          std::ranges::count(routine_ids, id) == 0 &&
-          ContainsIdentifier(' ' + ConvertToLowercase(caller->body) + ' ',
-                             ConvertToLowercase(callee->name)))
+          std::ranges::count(routine_ids, id) == 0 && CanCallRoutine(*caller, *callee))
         routine_ids.push_back(id);
     }
   }

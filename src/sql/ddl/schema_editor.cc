@@ -20,8 +20,6 @@ namespace tallydb::sql {
 namespace {
 
 constexpr size_t kMaximumIdentifierSizeBytes = 63;
-// Marks an argument of LockTable that is not an object identifier.
-constexpr uint32_t kNameLockFlag = 1U << 31;
 
 std::string_view GetKindName(RelationKind kind) {
   static constexpr std::string_view kNames[] = {"table", "index",          "sequence",
@@ -82,6 +80,15 @@ bool HasTypeChanged(const Catalog& old_catalog, const Catalog& catalog, const Ty
          std::ranges::any_of(type.descriptor->fields, [&](const Field& field) {
            return HasTypeChanged(old_catalog, catalog, field.type);
          });
+}
+
+// RENAME VALUE ignores a routine without defaults, so a default is a new use of its types.
+bool HasNewDefaults(const CatalogObject* old_object, const CatalogObject& object) {
+  const Routine* old_routine = std::get_if<Routine>(old_object);
+  return old_routine != nullptr &&
+         !std::ranges::equal(old_routine->parameters, std::get<Routine>(object).parameters, {},
+                             &RoutineParameter::default_expression,
+                             &RoutineParameter::default_expression);
 }
 
 Status MakeDuplicateError(std::string_view name) {
@@ -159,13 +166,9 @@ void SchemaEditor::SendNotice(std::string message, StatusCode code) {
   inputs_.send_notice(Status(code, std::move(message)));
 }
 
-Result<ObjectId> SchemaEditor::AllocateId() {
-  return inputs_.sequence_allocator.AllocateObjectId(GetStatement().GetConnection());
-}
-
-Result<KeyspaceId> SchemaEditor::AllocateKeyspace() {
-  ASSIGN_OR_RETURN(const ObjectId id, AllocateId());
-  return KeyspaceId{id};
+IdentifierAllocator& SchemaEditor::GetIdentifierAllocator() {
+  if (identifier_allocator_) return *identifier_allocator_;
+  return identifier_allocator_.emplace(GetStatement(), inputs_.catalog, inputs_.sequence_allocator);
 }
 
 Status SchemaEditor::LockObject(ObjectId id, TableLockMode mode, WaitPolicy wait_policy) {
@@ -235,7 +238,7 @@ Status SchemaEditor::LockNewDependencies(const CatalogObject* old_object,
       uses.emplace(dependency.referenced, dependency.dependent, dependency.type_oid);
     return uses;
   };
-  const auto old_uses = list_uses(old_object);
+  const auto old_uses = list_uses(HasNewDefaults(old_object, object) ? nullptr : old_object);
   for (const auto& use : list_uses(&object)) {
     if (old_uses.contains(use)) continue;
     const auto& [referenced, dependent, type_oid] = use;

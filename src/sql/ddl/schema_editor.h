@@ -8,6 +8,7 @@
 
 #include "base/group_format.h"
 #include "sql/analyzer/schema_expressions.h"
+#include "sql/catalog/identifier_allocator.h"
 #include "sql/catalog/privilege_classes.h"
 #include "sql/catalog/sequence_allocator.h"
 #include "sql/catalog/transaction_catalog.h"
@@ -80,6 +81,7 @@ class SchemaEditor {
   Status RestartTransaction(bool should_commit) {
     if (should_commit) RETURN_IF_ERROR(FinishStatement());
     old_objects_.clear();
+    identifier_allocator_.reset();
     return inputs_.restart_transaction(should_commit);
   }
   void SendNotice(std::string message, StatusCode code = StatusCode::kSuccessfulCompletion);
@@ -90,6 +92,7 @@ class SchemaEditor {
   void Remove(ObjectId id);
   // The statement names its table with ONLY.
   void SetOnlyKeyword() { has_only_keyword_ = true; }
+  bool HasOnlyKeyword() const { return has_only_keyword_; }
 
   // Call after the last change. Updates the partitions of a changed table, checks that the group's
   // format can store the changed objects, and keeps other transactions from dropping what they now
@@ -106,8 +109,11 @@ class SchemaEditor {
   // Returns bound `text` in a form that the group's format can store, if there is one.
   std::string ConvertToGroupFormat(std::string text) const;
 
-  Result<ObjectId> AllocateId();
-  Result<KeyspaceId> AllocateKeyspace();
+  IdentifierAllocator& GetIdentifierAllocator();
+  Result<ObjectId> AllocateId() { return GetIdentifierAllocator().AllocateObjectId(); }
+  Result<KeyspaceId> AllocateKeyspace(ObjectId new_object_id = kNoObjectId) {
+    return GetIdentifierAllocator().AllocateKeyspace(new_object_id);
+  }
 
   // `id` is that of a CatalogObject.
   Status LockObject(ObjectId id, TableLockMode mode, WaitPolicy wait_policy = WaitPolicy::kWait);
@@ -155,6 +161,7 @@ class SchemaEditor {
   const std::shared_ptr<const Catalog> initial_catalog_ = inputs_.catalog.GetCommitted();
   // The objects that the statement has changed, as they were before it; null for a new one.
   std::map<ObjectId, const CatalogObject*> old_objects_;
+  std::optional<IdentifierAllocator> identifier_allocator_;
 
   bool has_only_keyword_ = false;
 };

@@ -131,11 +131,19 @@ Status ApplyOwnedBy(SchemaEditor& editor, Sequence& sequence, const OptionMap& o
   return MakeOkStatus();
 }
 
+// An earlier counter with the identifier can have left a stored row or a reserved range.
+Status ResetReusedCounter(SchemaEditor& editor, const Sequence& sequence) {
+  if (!editor.GetIdentifierAllocator().HasWrappedAround()) return {};
+  return editor.GetSequenceAllocator().SetPosition(editor.GetStatement().GetConnection(), sequence,
+                                                   {sequence.first_value, /*is_called=*/false});
+}
+
 Status AddSequence(SchemaEditor& editor, Sequence& sequence, const OptionMap& options) {
   RETURN_IF_ERROR(ApplyOptions(editor.GetCatalog(), sequence, options, /*is_new=*/true));
   RETURN_IF_ERROR(ApplyOwnedBy(editor, sequence, options));
   ASSIGN_OR_RETURN(sequence.id, editor.AllocateId());
   sequence.counter_id = sequence.id;
+  RETURN_IF_ERROR(ResetReusedCounter(editor, sequence));
   editor.Put(sequence);
   return MakeOkStatus();
 }
@@ -152,6 +160,8 @@ Status PutWithNewCounter(SchemaEditor& editor, Sequence sequence, bool should_ke
     RETURN_IF_ERROR(CheckValueIsInBounds(sequence, "RESTART", position.last_value));
     RETURN_IF_ERROR(
         allocator.SetPosition(editor.GetStatement().GetConnection(), sequence, position));
+  } else {
+    RETURN_IF_ERROR(ResetReusedCounter(editor, sequence));
   }
   editor.Put(std::move(sequence));
   return MakeOkStatus();

@@ -502,7 +502,7 @@ Status TableEditor::CompleteIndex(Index& index, std::string_view column_names,
   }
   if (index.constraint_id != kNoObjectId) RETURN_IF_ERROR(CheckConstraintNameIsUnused(index.name));
   ASSIGN_OR_RETURN(index.id, editor_.AllocateId());
-  index.keyspace = KeyspaceId{index.id};
+  ASSIGN_OR_RETURN(index.keyspace, editor_.AllocateKeyspace(index.id));
   index.has_version2_entries = editor_.GetGroupFormat() >= GroupFormat::kVersion2;
   return MarkIndexAsTrusted(editor_.GetStatement(), index);
 }

@@ -34,7 +34,7 @@ Result<Table> CreateEmptyTable(SchemaEditor& editor, const PgQuery__RangeVar& na
   RETURN_IF_ERROR(editor.ReserveTypeName(schema_id, table.name));
   ASSIGN_OR_RETURN(table.access, editor.MakeOwnerAccess(kTablePrivileges, schema_id));
   table.is_unlogged = *name.relpersistence == 'u';
-  table.keyspace = KeyspaceId{table.id};
+  ASSIGN_OR_RETURN(table.keyspace, editor.AllocateKeyspace(table.id));
   RETURN_IF_ERROR(editor.LockObject(table.id, TableLockMode::kAccessExclusive));
   editor.Put(table);
   return table;

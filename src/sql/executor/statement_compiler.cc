@@ -2,6 +2,7 @@
 
 #include "sql/analyzer/query_analyzer.h"
 #include "sql/analyzer/recorded_variables.h"
+#include "sql/analyzer/write_rules.h"
 #include "sql/executor/statement.h"
 #include "sql/parser/offloading.h"
 #include "sql/parser/option_list.h"
@@ -62,6 +63,16 @@ Expression* FindSimpleExpression(const AnalyzedStatement& statement) {
   return is_simple ? query.outputs[0] : nullptr;
 }
 
+void AppendTypeObjectIds(const Type& type, std::vector<ObjectId>& ids) {
+  if (!type.descriptor) return;
+  if (IsUserDefinedType(type) && type.descriptor->kind != TypeKind::kDomain) {
+    const ObjectId id = GetTypeObjectId(type.descriptor->oid);
+    if (std::ranges::count(ids, id) != 0) return;
+    ids.push_back(id);
+  }
+  for (const Field& field : type.descriptor->fields) AppendTypeObjectIds(field.type, ids);
+}
+
 // With `inputs`, the result is valid only for their parameter values, unless they are generic.
 Result<std::shared_ptr<StatementPlan>> BuildPlan(const StatementSource& source,
                                                  const CostInputs* inputs) {
@@ -89,6 +100,13 @@ Result<std::shared_ptr<StatementPlan>> BuildPlan(const StatementSource& source,
   }
   RETURN_IF_ERROR(RunInlineIf(text.size() <= kMaximumInlineSizeBytes, [&]() -> Status {
     RETURN_IF_ERROR(AnalyzeStatement(builder, *query, source.variables.get()));
+    for (const TableUse& use : description.tables)
+      RETURN_IF_ERROR(CheckPrimaryKeyIsUsable(*source.catalog, *use.table));
+    for (const RoutineCall& call : plan->statement.routine_calls) {
+      AppendTypeObjectIds(call.result_type, description.routine_type_ids);
+      for (const Type& type : call.parameter_types)
+        AppendTypeObjectIds(type, description.routine_type_ids);
+    }
     if (!source.should_plan || inputs != nullptr) return {};
     if (source.variables == nullptr && !source.parameter_types.empty())
       plan->parameter_operations = ListParameterOperations(plan->statement);

@@ -92,6 +92,7 @@ Result<Value> ReplacePart(Frame& frame, const TypedValue& container, std::string
 Status AssignToTarget(Frame& frame, const Target& target, const TypedValue& input) {
   const VariableIndex variable = target.variable;
   if (target.steps.empty()) return frame.Assign(variable, input);
+  RETURN_IF_ERROR(frame.RefreshVariableType(variable));
   ASSIGN_OR_RETURN(const Value value,
                    ReplacePart(frame, frame.GetValue(variable), frame.GetVariable(variable).name,
                                target.steps, input));
@@ -104,7 +105,9 @@ Status AssignRow(Frame& frame, const RowTarget& target, const Type& row_type,
   const VariableIndex first = target[0].variable;
   const Variable& variable = frame.GetVariable(first);
   if (variable.IsRow() && target[0].steps.empty()) {
-    const Type& type = variable.has_dynamic_type ? row_type : variable.type;
+    ASSIGN_OR_RETURN(const auto version, frame.SelectAssignedVersion(first, row_type));
+    const Type& declared_type = version ? *version : variable.type;
+    const Type& type = variable.has_dynamic_type ? row_type : declared_type;
     ASSIGN_OR_RETURN(const Value record,
                      frame.GetConverter().ConvertRow(frame.GetHost(), row, fields, type));
     return frame.Assign(first, {record, &type});

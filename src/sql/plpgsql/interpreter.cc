@@ -131,8 +131,15 @@ Status Interpreter::ReturnOutputParameters() {
   const std::vector<VariableIndex>& outputs = layout_.output_variables;
   if (!layout_.are_outputs_fields) return result_.AddValue(frame_, frame_.GetValue(outputs[0]));
   const std::span<Value> row = frame_.GetArena().AllocateArray<Value>(outputs.size());
-  std::ranges::transform(outputs, row.begin(),
-                         [&](VariableIndex output) { return frame_.GetValue(output).value; });
+  const std::vector<Field>* fields = FindFields(result_.GetType());
+  for (size_t index = 0; index < outputs.size(); ++index) {
+    const TypedValue output = frame_.GetValue(outputs[index]);
+    row[index] = output.value;
+    // The caller's plan can have another version of the type.
+    if (fields == nullptr || !IsUserDefinedType((*fields)[index].type)) continue;
+    ASSIGN_OR_RETURN(row[index], ConvertToVersion(output.value, *output.type, (*fields)[index].type,
+                                                  frame_.GetArena()));
+  }
   return result_.AddRow(row);
 }
 

@@ -170,6 +170,7 @@ Status Interpreter::Execute(const ReturnQueryStatement& statement) {
   uint64_t row_count = 0;
   const auto add_rows = [&](RowSource& rows) -> Status {
     if (!rows.ReturnsRows()) return {StatusCode::kSyntaxError, "query does not return tuples"};
+    RETURN_IF_ERROR(CheckTypeIsCurrent(*host_.GetCatalog(), result_.GetType()));
     RETURN_IF_ERROR(result_.CheckRowFields(
         rows.GetFields(), "structure of query does not match function result type"));
     return rows.VisitRows([&](std::span<const Value> row) {

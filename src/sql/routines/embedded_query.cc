@@ -32,21 +32,6 @@ std::optional<VariableIndex> FindExtendedVariable(Expression* expression) {
   return variable.index;
 }
 
-// A value has its fields by position and contains its enum labels, so DDL does not update it.
-Status CheckTypeIsCurrent(const Catalog& catalog, const Type& type) {
-  if (!type.descriptor) return {};
-  if (IsUserDefinedType(type)) {
-    const std::optional<Type> current_type = catalog.FindType(GetTypeOid(type));
-    return !current_type ||
-                   IsCompatibleVersion(type, {type.id, type.modifier, current_type->descriptor})
-               ? Status()
-               : MakeChangedTypeError(type);
-  }
-  for (const Field& field : type.descriptor->fields)
-    RETURN_IF_ERROR(CheckTypeIsCurrent(catalog, field.type));
-  return {};
-}
-
 class EmbeddedVariableResolver final : public VariableResolver {
  public:
   EmbeddedVariableResolver(const EmbeddedQuery& query, const VariableTable& variables,
@@ -67,7 +52,8 @@ class EmbeddedVariableResolver final : public VariableResolver {
     const Type& type = get_type_(match->variable);
     if (std::ranges::count(plan_.used_variables, match->variable) == 0) {
       plan_.used_variables.push_back(match->variable);
-      if (variable.has_dynamic_type) plan_.dynamic_types.emplace_back(match->variable, type);
+      if (variable.has_dynamic_type || IsUserDefinedType(type))
+        plan_.dynamic_types.emplace_back(match->variable, type);
     }
     Expression* value =
         builder.Add({.kind = ExpressionKind::kParameter, .type = type, .index = match->variable});

@@ -103,11 +103,45 @@ void Frame::SetDynamicType(VariableIndex index, const Type& type) {
   slot.dynamic_type = type;  // Assigning the same descriptor changes no reference count.
 }
 
+Result<std::optional<Type>> Frame::SelectAssignedVersion(VariableIndex index,
+                                                         const Type& source) const {
+  const Type& declared = GetVariable(index).type;
+  std::optional<Type> current = FindOtherVersion(*host_->GetCatalog(), declared);
+  if (!current || GetElementType(declared.id) != TypeId::kRecord ||
+      GetElementType(source.id) != TypeId::kRecord || IsCompatibleVersion(declared, *current))
+    return current;
+  // Rows are assigned by position, and those of a cursor or a variable can precede the DDL.
+  if (const std::vector<Field>* fields = FindFields(GetElementType(source))) {
+    for (const Type& version : {*current, GetType(index), declared}) {
+      if (*fields == *FindFields(GetElementType(version))) return std::optional(version);
+    }
+  }
+  return MakeChangedTypeError(declared);
+}
+
+Status Frame::RefreshVariableType(VariableIndex index) {
+  if (GetVariable(index).has_dynamic_type) return {};
+  const std::optional<Type> current = FindOtherVersion(*host_->GetCatalog(), GetType(index));
+  if (!current) return {};
+  ASSIGN_OR_RETURN(const Value value,
+                   ConvertToVersion(values_[index], GetType(index), *current, arena_));
+  RETURN_IF_ERROR(Store(index, value));
+  SetDynamicType(index, *current);
+  return {};
+}
+
 Status Frame::Assign(VariableIndex index, const TypedValue& input) {
   const Variable& variable = GetVariable(index);
   if (!variable.has_dynamic_type) {
-    ASSIGN_OR_RETURN(const Value value, Convert(input, variable.type));
-    return Store(index, value);
+    std::optional<Type> version;
+    if (IsUserDefinedType(variable.type)) {
+      ASSIGN_OR_RETURN(version, SelectAssignedVersion(index, *input.type));
+    }
+    ASSIGN_OR_RETURN(const Value value, Convert(input, version ? *version : variable.type));
+    RETURN_IF_ERROR(Store(index, value));
+    slots_[index].has_dynamic_type = false;
+    if (version) SetDynamicType(index, *version);
+    return {};
   }
   if (variable.IsRow() && input.type->id != TypeId::kRecord && !input.value.IsNull()) {
     return MakeUnsupportedError("assigning a non-composite value to a record variable");

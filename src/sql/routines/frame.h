@@ -82,6 +82,11 @@ class Frame {
     values_[index] = {};
     slots_[index].has_dynamic_type = false;
   }
+  // Returns the version of the variable's declared type that receives a value of `source`, if DDL
+  // has replaced that type during the call. Fails if the positions of the fields are ambiguous.
+  Result<std::optional<Type>> SelectAssignedVersion(VariableIndex index, const Type& source) const;
+  // Converts the variable to the current version of its declared type.
+  Status RefreshVariableType(VariableIndex index);
   // Converts and copies `input`, which can be a view into any variable.
   Status Assign(VariableIndex index, const TypedValue& input);
   // Copies `value`, which has the variable's current type.
@@ -143,6 +148,8 @@ class Frame {
   Result<EmbeddedPlan*> GetPlan(const EmbeddedQuery& query);
   // Call in a nested statement. The plan's tables are then locked.
   Result<EmbeddedPlan*> GetLockedPlan(const EmbeddedQuery& query);
+  // As GetPlan, but a simple expression first waits for DDL on its routine_type_ids.
+  Result<EmbeddedPlan*> GetExpressionPlan(const EmbeddedQuery& query);
   Status CheckIsAllowed(std::string_view write_command_name) const;
   // `expression` is a part of plan.simple_expression.
   Status EvaluateSimpleExpression(const EmbeddedPlan& plan, const Expression& expression,

@@ -68,7 +68,7 @@ class Frame::ExecutionRows final : public RowSource {
 bool Frame::IsCurrent(const EmbeddedPlan* plan, const Catalog* catalog) const {
   return plan != nullptr && plan->catalog == catalog &&
          std::ranges::all_of(plan->dynamic_types, [&](const auto& entry) {
-           return GetType(entry.first) == entry.second;
+           return IsSameVersion(GetType(entry.first), entry.second);
          });
 }
 
@@ -102,6 +102,14 @@ Result<EmbeddedPlan*> Frame::GetLockedPlan(const EmbeddedQuery& query) {
   }
 }
 
+Result<EmbeddedPlan*> Frame::GetExpressionPlan(const EmbeddedQuery& query) {
+  ASSIGN_OR_RETURN(EmbeddedPlan* const plan, GetPlan(query));
+  if (plan->simple_expression == nullptr || plan->statement->routine_type_ids.empty()) return plan;
+  RETURN_IF_ERROR(
+      host_->RunStatement(IsReadOnly(), [&] { return GetLockedPlan(query).GetStatus(); }));
+  return GetPlan(query);
+}
+
 Status Frame::CheckIsAllowed(std::string_view write_command_name) const {
   if (!IsReadOnly() || write_command_name.empty()) return {};
   return MakeError(StatusCode::kFeatureNotSupported, "{} is not allowed in a non-volatile function",
@@ -115,7 +123,7 @@ Result<const EmbeddedPlan*> Frame::FindSimplePlan(const EmbeddedQuery& query) {
 }
 
 Status Frame::Evaluate(const EmbeddedQuery& query, TypedValue& result) {
-  ASSIGN_OR_RETURN(const EmbeddedPlan* plan, GetPlan(query));
+  ASSIGN_OR_RETURN(const EmbeddedPlan* plan, GetExpressionPlan(query));
   if (plan->simple_expression == nullptr) return EvaluateQuery(query, result);
   result.type = &plan->statement->result_columns[0].type;
   RETURN_IF_ERROR(EvaluateSimpleExpression(*plan, *plan->simple_expression, result.value));

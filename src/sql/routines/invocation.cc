@@ -21,6 +21,21 @@ Status CheckParametersAreUnchanged(const RoutineCall& call, const Routine& routi
                    routine.FormatSignature());
 }
 
+// Returns the arguments of `call` in the versions of their types that `routine` has.
+Result<Arguments> ConvertArguments(const RoutineCall& call, const Routine& routine,
+                                   Arguments arguments, Arena& arena) {
+  if (call.has_specific_types) return arguments;
+  const std::span<Value> values = arena.AllocateArray<Value>(arguments.size());
+  for (size_t index = 0, input_index = 0; index < routine.parameters.size(); ++index) {
+    if (!routine.parameters[index].IsInput()) continue;
+    ASSIGN_OR_RETURN(values[input_index],
+                     ConvertToVersion(arguments[input_index], call.parameter_types[index],
+                                      routine.parameters[index].type.type, arena));
+    ++input_index;
+  }
+  return Arguments(values);
+}
+
 // Calls the current definition of the routine, which can be newer than the caller's plan.
 // `planned_call` is null for a trigger.
 Status Invoke(RoutineHost& host, ObjectId routine_id, const RoutineCall* planned_call,
@@ -31,9 +46,14 @@ Status Invoke(RoutineHost& host, ObjectId routine_id, const RoutineCall* planned
                      routine_id);
   }
   std::span<const Type> parameter_types;
+  std::optional<Arena> argument_arena;
   if (planned_call != nullptr) {
-    if (planned_call->routine != routine)
+    if (planned_call->routine != routine) {
       RETURN_IF_ERROR(CheckParametersAreUnchanged(*planned_call, *routine));
+      ASSIGN_OR_RETURN(invocation.arguments,
+                       ConvertArguments(*planned_call, *routine, invocation.arguments,
+                                        argument_arena.emplace()));
+    }
     if (planned_call->has_specific_types) parameter_types = planned_call->parameter_types;
   }
   // CREATE TRIGGER has checked the privilege on a trigger function.

@@ -28,7 +28,8 @@ class RoutineCache {
     const auto entries = version->second.entries.find(MakeKey(variant));
     if (entries == version->second.entries.end()) return nullptr;
     for (Entry& entry : entries->second) {
-      if (std::ranges::equal(entry.parameter_types, variant.parameter_types)) return &entry;
+      if (std::ranges::equal(entry.parameter_types, variant.parameter_types, IsSameVersion))
+        return &entry;
     }
     return nullptr;
   }

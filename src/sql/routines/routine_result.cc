@@ -7,6 +7,9 @@
 namespace tallydb::sql {
 
 Status RoutineResult::AddValue(Frame& frame, const TypedValue& input) {
+  if (GetElementType(type_.id) == TypeId::kRecord && !input.value.IsNull() &&
+      input.type->descriptor != type_.descriptor)
+    RETURN_IF_ERROR(CheckTypeIsCurrent(*frame.GetHost().GetCatalog(), type_));
   if (type_.id == TypeId::kRecord && !input.value.IsNull()) {
     if (input.type->id != TypeId::kRecord) {
       return {StatusCode::kDatatypeMismatch,
@@ -75,6 +78,9 @@ Status RoutineResult::CheckRowFields(std::span<const Field> fields,
           fmt::format("Returned type {} does not match expected type {} in column {}.",
                       FormatType(actual), FormatType(expected), index + 1));
     }
+    if (IsUserDefinedType(expected) && actual.descriptor != expected.descriptor &&
+        actual.descriptor->fields != expected.descriptor->fields)
+      return MakeChangedTypeError(expected);
   }
   return {};
 }

@@ -33,6 +33,7 @@ class RoutineResult {
   // The same for a set that PostgreSQL stores, in which a NULL row becomes a row of NULLs.
   Status AddStoredValue(const Value& value);
   // Fails with kDatatypeMismatch unless rows with `fields` can be passed to AddRow.
+  // Requires CheckTypeIsCurrent for the result's type, which is that of the caller's plan.
   Status CheckRowFields(std::span<const Field> fields, std::string_view message) const;
   // `row` has the fields of a record result, or the one value of any other.
   Status AddRow(std::span<const Value> row);

@@ -104,7 +104,9 @@ class SqlRoutine final : public CompiledRoutine {
                                  plan->statement->result_columns[0].type, result.GetType())) {
         TypedValue value;
         RETURN_IF_ERROR(frame.Evaluate(statement, value));
-        return result.AddConvertedValue(value.value);
+        // Evaluate can wait for DDL, and then has another plan.
+        ASSIGN_OR_RETURN(const Value converted, frame.Convert(value, result.GetType()));
+        return result.AddConvertedValue(converted);
       }
       if (result.GetCallSite() == CallSite::kSelectList)
         RETURN_IF_ERROR(CheckCanRunToEnd(frame, statement));
@@ -125,6 +127,8 @@ class SqlRoutine final : public CompiledRoutine {
 
   Status AddRows(Frame& frame, RowSource& rows, RoutineResult& result) const {
     const Type& type = result.GetType();
+    if (GetElementType(type.id) == TypeId::kRecord)
+      RETURN_IF_ERROR(CheckTypeIsCurrent(*frame.GetHost().GetCatalog(), type));
     ASSIGN_OR_RETURN(
         const bool is_whole_result,
         MatchResultColumns(rows.ReturnsRows() ? &rows.GetFields() : nullptr, type, is_procedure_));

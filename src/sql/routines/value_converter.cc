@@ -28,28 +28,31 @@ Type InferRecordType(const Value& record) {
   return MakeRecordType(std::move(fields));
 }
 
-bool IsCompatibleVersion(const Type& old_type, const Type& new_type) {
-  if (GetTypeOid(old_type) != GetTypeOid(new_type) || old_type.modifier != new_type.modifier)
-    return false;
-  if (old_type.descriptor == new_type.descriptor) return true;
-  const TypeDescriptor& old_version = *old_type.descriptor;
-  const TypeDescriptor& new_version = *new_type.descriptor;
-  const auto is_same_field = [](const Field& old_field, const Field& new_field) {
-    return old_field.name == new_field.name && IsCompatibleVersion(old_field.type, new_field.type);
-  };
-  const auto get_label_key = [](const EnumLabel& label) {
-    return std::tie(label.sort_key, label.name);
-  };
-  return std::ranges::mismatch(old_version.fields, new_version.fields, is_same_field).in1 ==
-             old_version.fields.end() &&
-         std::ranges::includes(new_version.labels, old_version.labels, {}, get_label_key,
-                               get_label_key);
+std::optional<Type> FindOtherVersion(const Catalog& catalog, const Type& type) {
+  if (!IsUserDefinedType(type)) return std::nullopt;
+  // Catalog::FindType would copy the descriptor, whose reference count all threads share.
+  const ObjectId id = GetTypeObjectId(type.descriptor->oid);
+  const Table* table = catalog.FindTable(id);
+  const UserType* user_type = table == nullptr ? catalog.FindUserType(id) : nullptr;
+  if ((table != nullptr && table->row_type.descriptor == type.descriptor) ||
+      (user_type != nullptr && user_type->type.descriptor == type.descriptor))
+    return std::nullopt;
+  std::optional<Type> version = catalog.FindType(GetTypeOid(type));
+  // After a wraparound, an unrelated type can have the OID of a dropped one.
+  return version && version->id == type.id ? version : std::nullopt;
 }
 
-Status MakeChangedTypeError(const Type& type) {
-  return MakeError(StatusCode::kFeatureNotSupported,
-                   "cannot use a variable of type {}, which has changed during the call",
-                   FormatType(type));
+Status CheckTypeIsCurrent(const Catalog& catalog, const Type& type) {
+  if (!type.descriptor) return {};
+  if (IsUserDefinedType(type)) {
+    const std::optional<Type> version = FindOtherVersion(catalog, type);
+    return !version || IsCompatibleVersion(type, {type.id, type.modifier, version->descriptor})
+               ? Status()
+               : MakeChangedTypeError(type);
+  }
+  for (const Field& field : type.descriptor->fields)
+    RETURN_IF_ERROR(CheckTypeIsCurrent(catalog, field.type));
+  return {};
 }
 
 Status ValueConverter::CheckNestedDomains(RoutineHost& host, const Value& value, const Type& type) {
@@ -82,6 +85,9 @@ Result<Value> ValueConverter::ConvertBaseValue(RoutineHost& host, const Value& v
   if (!IsConversionNeeded(source, target) || (accepts_any_record && source.id == target.id)) {
     return value;
   }
+  if (IsUserDefinedType(source) && !IsArrayType(source.id) &&
+      GetTypeOid(source) == GetTypeOid(target))
+    return ConvertToVersion(value, source, target, arena_);
   if (source.id == TypeId::kRecord && target.id == TypeId::kRecord) {
     const Type inferred_type = source.descriptor ? Type() : InferRecordType(value);
     return ConvertRow(host, GetElements(value),

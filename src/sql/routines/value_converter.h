@@ -8,6 +8,7 @@
 
 #include "sql/analyzer/query.h"
 #include "sql/routines/routine_host.h"
+#include "sql/types/type_versions.h"
 
 namespace tallydb::sql {
 
@@ -29,10 +30,11 @@ inline TypedValue MakeTypedText(std::string_view text) {
 // their values.
 Type InferRecordType(const Value& record);
 
-// Both are versions of one type. Returns true if DDL has only appended fields or added labels, so
-// that a value of `old_type` means the same as one of `new_type`.
-bool IsCompatibleVersion(const Type& old_type, const Type& new_type);
-Status MakeChangedTypeError(const Type& type);
+// Returns the version of `type` in `catalog`, or nullopt if that is `type` itself or has been
+// dropped.
+std::optional<Type> FindOtherVersion(const Catalog& catalog, const Type& type);
+// Fails unless a value of `type` has the same meaning in `catalog`.
+Status CheckTypeIsCurrent(const Catalog& catalog, const Type& type);
 
 // Converts as a PL/pgSQL assignment does: by an assignment cast if there is one, otherwise through
 // the text form, and rows field by field. A result can be a view into the input or the arena.

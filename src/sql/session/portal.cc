@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/fiber.h"
+#include "sql/types/type_versions.h"
 
 namespace tallydb::sql {
 namespace {
@@ -38,10 +39,16 @@ void Portal::Stop(State new_state) {
   queue.reset();
   plan.reset();
   parameters.clear();
+  bound_types.clear();
   arena.Reset();
   if (new_state != State::kClosed) return;
   statement.reset();
   is_orphaned = is_cursor = false;
+}
+
+void Portal::RecordBoundTypes(const std::vector<Type>& types) {
+  bound_types.clear();
+  if (std::ranges::any_of(types, IsUserDefinedType)) bound_types = types;
 }
 
 Status Portal::StartQuery(absl::FunctionRef<Status()> bind) {
@@ -49,6 +56,7 @@ Status Portal::StartQuery(absl::FunctionRef<Status()> bind) {
   RETURN_IF_ERROR(is_cursor ? query.BeginDetached() : query.Begin());
   RETURN_IF_ERROR(bind());
   plan = statement->GetPlan();
+  RETURN_IF_ERROR(ConvertToVersions(parameters, bound_types, plan->parameter_types, arena));
   state = State::kStarted;
   if (plan->command == CommandKind::kCall)
     return MakeOkStatus();  // StatementRunner::Start runs it.

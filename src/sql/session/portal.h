@@ -30,6 +30,9 @@ struct Portal {
   // Destroys the source of the rows. `new_state` is kClosed or kFailed.
   void Stop(State new_state);
 
+  // Call with the types of the values in `parameters`.
+  void RecordBoundTypes(const std::vector<Type>& types);
+
   // The next four must be called from Run.
   // Begins the query of a portal that runs at once, and starts its execution. In between, `bind`
   // must call statement->LockAndAuthorize, and can set the parameters.
@@ -65,6 +68,8 @@ struct Portal {
   std::shared_ptr<PreparedStatement> statement;
   Arena arena;  // The data of `parameters`.
   std::vector<Value> parameters;
+  // The types of `parameters`, if DDL can change one before the query has its locks.
+  std::vector<Type> bound_types;
   std::vector<int16_t> result_formats;
 
   // From kStarted on.

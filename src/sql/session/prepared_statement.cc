@@ -138,7 +138,7 @@ Status PreparedStatement::LockAndAuthorize(SessionContext& context) {
     if (authorized_role_id_ != context.GetRoleId())
       RETURN_IF_ERROR(CheckTablePrivileges(context, plan_->tables));
     authorized_role_id_ = context.GetRoleId();
-    ASSIGN_OR_RETURN(is_plan_current, LockTables(context, *plan_->catalog, plan_->tables));
+    ASSIGN_OR_RETURN(is_plan_current, LockPlanTables(context, *plan_));
   }
   return context.GetBlock().CheckSuspendedWrites(*plan_);
 }
@@ -152,7 +152,7 @@ Status PreparedStatement::Analyze(SessionContext& context) {
     if (authorized_role_id_ != context.GetRoleId() &&
         !CheckTablePrivileges(context, plan_->tables).IsOk())
       break;
-    ASSIGN_OR_RETURN(is_plan_current, LockTables(context, *plan_->catalog, plan_->tables));
+    ASSIGN_OR_RETURN(is_plan_current, LockPlanTables(context, *plan_));
   }
   analysis.Complete(*plan_);
   return MakeOkStatus();
@@ -178,6 +178,19 @@ Result<bool> LockTables(SessionContext& context, const Catalog& catalog,
     return transaction_catalog.Get().get() == &catalog;
   }
   return true;
+}
+
+Result<bool> LockPlanTables(SessionContext& context, const CompiledStatement& plan) {
+  StatementScope& statement = context.GetStatement();
+  if (!plan.routine_type_ids.empty() && statement.GetConnection().IsOnPrimary()) {
+    const size_t lock_count = statement.GetTableLockCount();
+    for (const ObjectId id : plan.routine_type_ids) {
+      RETURN_IF_ERROR(statement.LockTable(id, TableLockMode::kAccessShare));
+      // Otherwise two calls of a routine that locks the table exclusively would deadlock.
+      statement.ReleaseUnusedTableLocks(lock_count);
+    }
+  }
+  return LockTables(context, *plan.catalog, plan.tables);
 }
 
 Status CheckTablePrivileges(SessionContext& context, std::span<const TableUse> tables) {

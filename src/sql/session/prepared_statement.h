@@ -68,6 +68,8 @@ class PreparedStatement {
 // `catalog`, are then stale, and the caller must resolve them again.
 Result<bool> LockTables(SessionContext& context, const Catalog& catalog,
                         std::span<const TableUse> tables);
+// The same for the tables of `plan`. First waits for DDL on its routine_type_ids.
+Result<bool> LockPlanTables(SessionContext& context, const CompiledStatement& plan);
 Status CheckTablePrivileges(SessionContext& context, std::span<const TableUse> tables);
 
 }  // namespace tallydb::sql

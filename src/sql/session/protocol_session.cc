@@ -295,6 +295,7 @@ class ProtocolSession final : public Session {
     EvaluationContext evaluation = context_->GetEvaluationContext();
     evaluation.arena = &portal.arena;
     portal.parameters.resize(types.size());
+    portal.RecordBoundTypes(types);
     std::string decoded_text;
     const std::span<const int16_t> formats = request.parameter_formats;
     for (size_t i = 0; i < types.size(); ++i) {

@@ -122,7 +122,7 @@ Result<bool> SessionRoutineHost::LockAndAuthorize(const CompiledStatement& plan,
   if (!is_authorized) RETURN_IF_ERROR(CheckTablePrivileges(context_, plan.tables));
   if (shares_client_snapshot_.value_or(false))
     RETURN_IF_ERROR(context_.GetBlock().CheckSuspendedWrites(plan));
-  ASSIGN_OR_RETURN(const bool is_current, LockTables(context_, *plan.catalog, plan.tables));
+  ASSIGN_OR_RETURN(const bool is_current, LockPlanTables(context_, plan));
   if (is_current) context_.GetCurrentStatement()->SetUsedTables(plan.tables);
   return is_current;
 }

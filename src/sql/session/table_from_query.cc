@@ -11,6 +11,7 @@
 #include "sql/session/restricted_operation.h"
 #include "sql/session/schema_command.h"
 #include "sql/types/array.h"
+#include "sql/types/type_versions.h"
 
 namespace tallydb::sql {
 
@@ -50,7 +51,7 @@ Result<std::shared_ptr<const CompiledStatement>> CompileAndLockViewQuery(Session
   for (bool is_current = false; !is_current;) {
     ASSIGN_OR_RETURN(
         plan, CompileStatement(tree->GetStatement(0), tree, context.GetTransactionCatalog().Get()));
-    ASSIGN_OR_RETURN(is_current, LockTables(context, *plan->catalog, plan->tables));
+    ASSIGN_OR_RETURN(is_current, LockPlanTables(context, *plan));
   }
   return plan;
 }
@@ -169,8 +170,11 @@ Result<std::string> StoreQueryResult(SessionContext& context, PortalTable& porta
   QueryTarget target{std::move(columns)};
   ASSIGN_OR_RETURN(std::string tag, RunSchemaCommand(context, portals, node, &target));
   if (target.table_id == kNoObjectId) return tag;
-  ASSIGN_OR_RETURN(const uint64_t row_count, FillTableFromQuery(context, execution, target.table_id,
-                                                                *plan, portal.parameters));
+  Arena arena;
+  std::vector<Value> parameters = portal.parameters;
+  RETURN_IF_ERROR(ConvertToVersions(parameters, portal.bound_types, plan->parameter_types, arena));
+  ASSIGN_OR_RETURN(const uint64_t row_count,
+                   FillTableFromQuery(context, execution, target.table_id, *plan, parameters));
   return fmt::format("SELECT {}", row_count);
 }
 

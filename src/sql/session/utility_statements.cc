@@ -13,6 +13,7 @@
 #include "sql/session/temporary_objects.h"
 #include "sql/session/transaction_statements.h"
 #include "sql/types/cast.h"
+#include "sql/types/type_versions.h"
 
 namespace tallydb::sql {
 namespace {
@@ -122,13 +123,16 @@ Status StatementRunner::StartPreparedStatement(Portal& portal,
     EvaluationContext evaluation = context_.GetEvaluationContext();
     evaluation.arena = &portal.arena;
     RETURN_IF_ERROR(target->UpdatePlan(context_));  // An enum can have gained a label.
+    // A function in an argument can execute `target`, which can replace its plan.
+    const std::shared_ptr<const CompiledStatement> plan = target->GetPlan();
     absl::InlinedVector<Value, 16> arguments(parameter_count);
     for (size_t i = 0; i < parameter_count; ++i) {
       ASSIGN_OR_RETURN(arguments[i],
-                       EvaluateArgument(*statement.params[i], target->GetParameterTypes()[i],
-                                        evaluation, portal.parameters));
+                       EvaluateArgument(*statement.params[i], plan->parameter_types[i], evaluation,
+                                        portal.parameters));
     }
     portal.parameters.assign(arguments.begin(), arguments.end());
+    portal.RecordBoundTypes(plan->parameter_types);
     portal.statement = std::move(target);
     return portal.statement->LockAndAuthorize(context_);
   });
@@ -212,8 +216,12 @@ Result<std::string> StatementRunner::DeclareCursor(const Portal& portal) {
   cursor->is_holdable = is_holdable;
   EvaluationContext evaluation = context_.GetEvaluationContext();
   evaluation.arena = &cursor->arena;
+  for (size_t i = 0; i < types.size(); ++i)
+    cursor->parameters.push_back(portal.parameters[i].CopyTo(cursor->arena));
+  RETURN_IF_ERROR(ConvertToVersions(cursor->parameters, portal.bound_types, types, cursor->arena));
+  cursor->RecordBoundTypes(types);
   for (size_t i = 0; i < types.size(); ++i) {
-    Value& value = cursor->parameters.emplace_back(portal.parameters[i].CopyTo(cursor->arena));
+    Value& value = cursor->parameters[i];
     RETURN_IF_ERROR(CastValue(evaluation, value, types[i], CastContext::kImplicit, value));
   }
   RETURN_IF_ERROR(cursor->Run(

@@ -111,8 +111,12 @@ Status ParseEnum(const Type& type, std::string_view text, Arena& arena, Value& r
                      "unsafe use of new value \"{}\" of enum type {}", text, FormatType(base))
         .WithDetail("A new enum value can be used only after its transaction has committed.");
   }
-  result = Value::MakeBytes(TypeId::kEnum, arena.CopyBytes(label->sort_key + '\0' + label->name));
+  result = MakeEnumValue(*label, arena);
   return MakeOkStatus();
+}
+
+Value MakeEnumValue(const EnumLabel& label, Arena& arena) {
+  return Value::MakeBytes(TypeId::kEnum, arena.CopyBytes(label.sort_key + '\0' + label.name));
 }
 
 std::string_view GetEnumLabel(const Value& value) {

@@ -76,6 +76,7 @@ bool HasComparisonOperators(const Type& type);
 // The bytes of an enum value are the sort key of its label, a NUL and the name. It is therefore
 // compared, indexed and printed without the catalog.
 Status ParseEnum(const Type& type, std::string_view text, Arena& arena, Value& result);
+Value MakeEnumValue(const EnumLabel& label, Arena& arena);
 std::string_view GetEnumLabel(const Value& value);
 // Returns a sort key between two others. An empty bound is infinite.
 std::string MakeEnumSortKey(std::string_view lower_key, std::string_view upper_key);

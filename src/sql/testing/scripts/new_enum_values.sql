@@ -16,3 +16,10 @@ INSERT INTO payments VALUES ('held');
 SELECT state FROM payments ORDER BY state;
 > open
 > held
+CREATE TYPE card_state AS ENUM ('open');
+DO $$ DECLARE s card_state; BEGIN
+  ALTER TYPE card_state ADD VALUE 'held';
+  COMMIT;
+  s := 'held';
+  ASSERT s = enum_last(s);
+END $$;

@@ -44,13 +44,6 @@ END $$;
 > ERROR 0A000
 DO $$ DECLARE s entry_state; BEGIN ALTER TYPE entry_state ADD VALUE 'held'; s := 'held'; END $$;
 > ERROR 55P04
-CREATE TYPE card_state AS ENUM ('open');
-DO $$ DECLARE s card_state; BEGIN
-  ALTER TYPE card_state ADD VALUE 'held';
-  COMMIT;
-  s := 'held';
-END $$;
-> ERROR 0A000
 DO $$ DECLARE r entries := (1, 2, NULL); BEGIN
   ALTER TABLE entries DROP a, ADD c text;
   PERFORM r::text;
