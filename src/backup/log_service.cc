@@ -7,8 +7,6 @@
 namespace tallydb::backup {
 namespace {
 
-constexpr Duration kReadTimeout = std::chrono::seconds(30);
-
 void SendEntries(CommitNode& node, LogIndex first_index, RpcCallback respond) {
   node.ReadCommittedEntries(
       first_index, kEntryFileSizeBytes,
@@ -82,10 +80,11 @@ Result<RemoteEntries> DecodeEntriesResponse(std::string response) {
 }
 
 Result<RemoteEntries> ReadRemoteEntries(Transport& transport, const std::string& peer_address,
-                                        LogIndex first_index, EntryChecksum previous_checksum) {
+                                        LogIndex first_index, EntryChecksum previous_checksum,
+                                        Duration timeout) {
   ASSIGN_OR_RETURN(std::string response,
                    CallAndWait(transport, peer_address, kReadEntriesMethod,
-                               EncodeEntriesRequest(first_index, previous_checksum), kReadTimeout));
+                               EncodeEntriesRequest(first_index, previous_checksum), timeout));
   return DecodeEntriesResponse(std::move(response));
 }
 

@@ -14,6 +14,7 @@ namespace tallydb::backup {
 inline constexpr std::string_view kReadEntriesMethod = "read_entries";
 // As above, but from the node's archive. LogArchiver serves it.
 inline constexpr std::string_view kReadArchivedEntriesMethod = "read_archived_entries";
+inline constexpr Duration kReadEntriesTimeout = std::chrono::seconds(30);
 
 // Serves the RPC until it is destroyed. `node` must be destroyed before `transport`.
 class LogService {
@@ -42,6 +43,7 @@ Result<RemoteEntries> DecodeEntriesResponse(std::string response);
 // `previous_checksum` before `first_index`.
 Result<RemoteEntries> ReadRemoteEntries(Transport& transport, const std::string& peer_address,
                                         LogIndex first_index,
-                                        EntryChecksum previous_checksum = kUnknownChecksum);
+                                        EntryChecksum previous_checksum = kUnknownChecksum,
+                                        Duration timeout = kReadEntriesTimeout);
 
 }  // namespace tallydb::backup

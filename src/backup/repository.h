@@ -59,7 +59,8 @@ struct BackupDescription {
 struct BackupDirectory {
   std::string GetEnginePath() const { return JoinPath(path, "engine"); }
   // The entries after the checkpoint, up to the end position.
-  EntryFiles GetEntryFiles() const { return {key.GetFileSystem(), JoinPath(path, "log")}; }
+  std::string GetLogPath() const { return JoinPath(path, "log"); }
+  EntryFiles GetEntryFiles() const { return {key.GetFileSystem(), GetLogPath()}; }
   // From the name of a complete backup.
   LogIndex GetEndIndex() const;
   Status WriteDescription(const BackupDescription& description) const;

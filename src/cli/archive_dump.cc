@@ -12,6 +12,25 @@ struct IndexRange {
   LogIndex last_index{};
 };
 
+Status MakeMissingArchiveEntryError(LogIndex index) {
+  return MakeError(StatusCode::kDataCorrupted, "log entry {} is missing from the archive", index);
+}
+
+// The entry at `index` borders on a range that `split_time` limits. If its file is damaged or
+// missing, it can belong to the range.
+Status CheckEntryTimeIsKnown(backup::EntryFiles files, WallTime split_time, LogIndex index) {
+  ASSIGN_OR_RETURN(const LogIndex first_index, files.FindNextIndex(LogIndex{}));
+  ASSIGN_OR_RETURN(const LogIndex last_index, files.FindLastIndex());
+  index = std::clamp(index, first_index, last_index);
+  bool is_known = index == LogIndex{};
+  RETURN_IF_ERROR(files.VisitTimeRanges(split_time, [&](const backup::EntryTimeRange& entries) {
+    is_known |= entries.first_index <= index && index <= entries.last_index;
+  }));
+  if (is_known) return MakeOkStatus();
+  RETURN_IF_ERROR(files.ReadEntries(index, backup::kUnknownChecksum).GetStatus());
+  return MakeMissingArchiveEntryError(index);
+}
+
 // Times need not ascend, so the range covers every entry between the two, and can have others.
 Result<IndexRange> ResolveDumpRange(const ArchiveDumpOptions& options,
                                     const backup::EntryFiles& files) {
@@ -23,6 +42,8 @@ Result<IndexRange> ResolveDumpRange(const ArchiveDumpOptions& options,
           if (entries.minimum_time >= time)
             range.first_index = std::min(range.first_index, entries.first_index);
         }));
+    RETURN_IF_ERROR(
+        CheckEntryTimeIsKnown(files, time - WallTime::duration(1), range.first_index - 1));
   } else {
     ASSIGN_OR_RETURN(range.first_index, options.first_index ? LogIndex{*options.first_index}
                                                             : files.FindNextIndex(LogIndex{}));
@@ -33,22 +54,12 @@ Result<IndexRange> ResolveDumpRange(const ArchiveDumpOptions& options,
       if (entries.maximum_time <= time)
         range.last_index = std::max(range.last_index, entries.last_index);
     }));
+    RETURN_IF_ERROR(CheckEntryTimeIsKnown(files, time, range.last_index + 1));
   } else {
     ASSIGN_OR_RETURN(range.last_index,
                      options.last_index ? LogIndex{*options.last_index} : files.FindLastIndex());
   }
   return range;
-}
-
-Result<bool> ChangesCatalog(const LogEntry& entry) {
-  bool changes_catalog = false;
-  RETURN_IF_ERROR(VisitRecords(entry, [&](const GroupRecord& record) {
-    ByteReader reader(record.mutation_list);
-    while (const std::optional<Mutation> mutation = ReadMutation(reader))
-      changes_catalog |= GetKeyspace(mutation->key) == kCatalogKeyspace;
-    return MakeOkStatus();
-  }));
-  return changes_catalog;
 }
 
 // These two return the index up to which `formatter` knows the schema changes.
@@ -68,7 +79,7 @@ Result<LogIndex> LoadGroupCatalog(const AdminTarget& target, LogIndex first_inde
 }
 
 Result<LogIndex> LoadBackupCatalog(const backup::Repository& repository, LogIndex first_index,
-                                   LogFormatter& formatter) {
+                                   LogFormatter& formatter, backup::EntryFiles& files) {
   ASSIGN_OR_RETURN(const auto backups, repository.ListBackups());
   if (backups.empty() || !repository.GetKey().IsEmpty()) {
     return MakeError(StatusCode::kInvalidParameterValue,
@@ -82,6 +93,8 @@ Result<LogIndex> LoadBackupCatalog(const backup::Repository& repository, LogInde
                    factory->OpenEngine(backups.back().GetEnginePath(), EngineOpenMode::kReadOnly));
   RETURN_IF_ERROR(formatter.LoadCatalog(*engine->TakeSnapshot(),
                                         std::min(first_index, description.checkpoint_index + 1)));
+  // After an expiry, only the backup has the entries between its checkpoint and its end.
+  files.AddReadPath(backups.back().GetLogPath());
   return description.checkpoint_index;
 }
 
@@ -99,23 +112,19 @@ Status DumpArchive(const ArchiveDumpOptions& options, const AdminTarget* target,
                      archive.GetRepositories().front().GetPath());
   LogFormatter formatter(format, /*is_resumed=*/false);
   ASSIGN_OR_RETURN(const LogIndex catalog_index,
-                   target != nullptr ? LoadGroupCatalog(*target, range.first_index, formatter)
-                                     : LoadBackupCatalog(repository, range.first_index, formatter));
+                   target != nullptr
+                       ? LoadGroupCatalog(*target, range.first_index, formatter)
+                       : LoadBackupCatalog(repository, range.first_index, formatter, files));
   backup::EntryChecksum checksum = backup::kUnknownChecksum;
   for (LogIndex index = std::min(range.first_index, catalog_index + 1);
        index <= range.last_index;) {
     ASSIGN_OR_RETURN(const std::vector<LogEntry> entries, files.ReadEntries(index, checksum));
-    if (entries.empty())
-      return MakeError(StatusCode::kDataCorrupted, "log entry {} is missing from the archive",
-                       index);
+    if (entries.empty()) return MakeMissingArchiveEntryError(index);
     for (auto entry = entries.begin(); entry != entries.end() && index <= range.last_index;
          ++entry, ++index) {
       checksum = entry->GetChecksum();
-      const bool is_printed = index >= range.first_index;
-      ASSIGN_OR_RETURN(const bool is_formatted, is_printed ? true : ChangesCatalog(*entry));
-      std::string lines;
-      if (is_formatted) RETURN_IF_ERROR(formatter.AppendEntry(*entry, lines).GetStatus());
-      if (is_printed) RETURN_IF_ERROR(write_output(lines));
+      RETURN_IF_ERROR(index < range.first_index ? formatter.SkipEntry(*entry)
+                                                : formatter.WriteEntry(*entry, write_output));
     }
   }
   return MakeOkStatus();

@@ -35,18 +35,21 @@ class ChangeFollower {
   Status Run() {
     RETURN_IF_ERROR(ResolveStartingPoint());
     const std::chrono::seconds timeout(options_.timeout_seconds);
-    for (size_t address_index = 0, refusal_count = 0;;) {
+    for (size_t address_index = 0, refusal_count = 0, failure_count = 0;;) {
       const std::string& address = addresses_[address_index];
       Status status = next_index_ == LogIndex{} ? StartStream(address) : ReadBatch(address);
       if (status.IsOk()) {
-        refusal_count = 0;
+        refusal_count = failure_count = 0;
         continue;
       }
       const StatusCode code = status.GetCode();
       refusal_count +=
           code != StatusCode::kConnectionFailure && code != StatusCode::kCannotConnectNow;
+      // One node that does not answer can use up the timeout, so every node is asked.
+      ++failure_count;
       if (is_writing_ || refusal_count >= addresses_.size() ||
-          GetSystemMonotonicTime() >= progress_time_ + timeout) {
+          (failure_count >= addresses_.size() &&
+           GetSystemMonotonicTime() >= progress_time_ + timeout)) {
         if (next_index_ == LogIndex{}) return status;
         return std::move(status).WithDetail(fmt::format("The next index is {}.", next_index_));
       }
@@ -87,6 +90,14 @@ class ChangeFollower {
       if (is_uploading)
         return MakeError(StatusCode::kCannotConnectNow, "a large transaction is being logged");
     }
+    std::map<std::string, LogIndex> prepare_indexes;
+    if (!requested_index_ && !options_.starts_now && first_index > LogIndex{1}) {
+      ASSIGN_OR_RETURN(prepare_indexes, FindLoggedPrepares(address, state));
+      // The node can have purged entries during that search.
+      ASSIGN_OR_RETURN(const NodeReport report, client_.GetReport(address));
+      first_index = std::max(first_index, LogIndex{report.first_log_index});
+      if (first_index > state.applied_index + 1) return MakeOkStatus();
+    }
 
     formatter_.emplace(LogFormat::kJson, /*is_resumed=*/requested_index_.has_value());
     RETURN_IF_ERROR(formatter_->LoadCatalog(*state.snapshot, first_index));
@@ -98,12 +109,10 @@ class ChangeFollower {
       if (batch.GetStatus().GetCode() == StatusCode::kObjectNotInPrerequisiteState)
         return MakeOkStatus();
       RETURN_IF_ERROR(batch.GetStatus());
-      const WallTime start_time = options_.starts_now || batch->entries.empty()
-                                      ? WallTime::max()
-                                      : batch->entries.front().GetTime();
-      const OpenTransactionFilter filter{
-          [&](const PreparedTransactionInfo& info) { return info.prepared_at < start_time; },
-          [](LargeWriteId, uint32_t) { return true; }};
+      const OpenTransactionFilter filter{[&](const PreparedTransactionInfo& info) {
+                                           return prepare_indexes[info.gid] < first_index;
+                                         },
+                                         [](LargeWriteId, uint32_t) { return true; }};
       is_writing_ = true;
       RETURN_IF_ERROR(formatter_->WriteOpenTransactions(*state.snapshot, filter, write_output_));
       is_writing_ = false;
@@ -114,9 +123,11 @@ class ChangeFollower {
   }
 
   Status ReadBatch(const std::string& address) {
-    ASSIGN_OR_RETURN(
-        const backup::RemoteEntries batch,
-        backup::ReadRemoteEntries(client_.GetTransport(), address, next_index_, last_checksum_));
+    ASSIGN_OR_RETURN(const backup::RemoteEntries batch,
+                     backup::ReadRemoteEntries(
+                         client_.GetTransport(), address, next_index_, last_checksum_,
+                         std::min<Duration>(backup::kReadEntriesTimeout,
+                                            std::chrono::seconds(options_.timeout_seconds))));
     if (batch.entries.empty()) return WaitForEntry(address, next_index_);
     if (has_unknown_writes_ &&
         std::ranges::count(batch.entries, EntryType::kNoOp, &LogEntry::GetType) > 0)
@@ -150,20 +161,43 @@ class ChangeFollower {
     return MakeOkStatus();
   }
 
+  // Returns the index of each open prepare of `state` that the node's log still has, by gid.
+  Result<std::map<std::string, LogIndex>> FindLoggedPrepares(const std::string& address,
+                                                             const RemoteSnapshot& state) {
+    ASSIGN_OR_RETURN(const std::set<std::string> gids, ListOpenPrepareGids(*state.snapshot));
+    std::map<std::string, LogIndex> indexes;
+    if (gids.empty()) return indexes;
+    RETURN_IF_ERROR(VisitRetainedRecords(
+        address, state.applied_index, [&](LogIndex index, const GroupRecord& record) {
+          if (record.type == GroupRecordType::kPrepare && index <= state.applied_index &&
+              gids.contains(std::string(record.gid)))
+            indexes[std::string(record.gid)] = index;
+        }));
+    return indexes;
+  }
+
   // A new epoch aborts these writes, and the consumer can hold their chunks.
   Status FindUnfinishedWrites(const std::string& address) {
-    ASSIGN_OR_RETURN(const NodeReport report, client_.GetReport(address));
     std::set<LargeWriteId> ids;
-    const auto track_write = [&](const GroupRecord& record) {
+    const auto track_write = [&](LogIndex, const GroupRecord& record) {
       if (record.type == GroupRecordType::kLargeWriteChunk ||
           record.type == GroupRecordType::kLargeWriteSeal) {
         ids.insert(*record.large_write_id);
       } else if (record.large_write_id) {
         ids.erase(*record.large_write_id);
       }
-      return MakeOkStatus();
     };
-    for (LogIndex index{report.first_log_index}; index < next_index_;) {
+    RETURN_IF_ERROR(VisitRetainedRecords(address, next_index_ - 1, track_write));
+    for (const LargeWriteId id : ids) formatter_->AddUnfinishedWrite(id);
+    has_unknown_writes_ = false;
+    return MakeOkStatus();
+  }
+
+  // Visits the node's log from its start to the end of the batch that has `last_index`.
+  Status VisitRetainedRecords(const std::string& address, LogIndex last_index,
+                              absl::FunctionRef<void(LogIndex, const GroupRecord&)> visit) {
+    ASSIGN_OR_RETURN(const NodeReport report, client_.GetReport(address));
+    for (LogIndex index{report.first_log_index}; index <= last_index;) {
       const auto batch = backup::ReadRemoteEntries(client_.GetTransport(), address, index);
       // After a purge, the next attempt starts later.
       if (batch.GetStatus().GetCode() == StatusCode::kObjectNotInPrerequisiteState ||
@@ -171,13 +205,15 @@ class ChangeFollower {
         return MakeError(StatusCode::kCannotConnectNow, "node {} no longer has entry {}", address,
                          index);
       RETURN_IF_ERROR(batch.GetStatus());
-      for (const LogEntry& entry : batch->entries)
-        RETURN_IF_ERROR(VisitRecords(entry, track_write));
+      for (const LogEntry& entry : batch->entries) {
+        RETURN_IF_ERROR(VisitRecords(entry, [&](const GroupRecord& record) {
+          visit(entry.GetIndex(), record);
+          return MakeOkStatus();
+        }));
+      }
       index = batch->entries.back().GetIndex() + 1;
       progress_time_ = GetSystemMonotonicTime();
     }
-    for (const LargeWriteId id : ids) formatter_->AddUnfinishedWrite(id);
-    has_unknown_writes_ = false;
     return MakeOkStatus();
   }
 
@@ -196,11 +232,16 @@ class ChangeFollower {
                                     : token_                                   ? token_->index
                                                                                : LogIndex{};
     if (LogIndex{read_index.index} < consumed_index) {
-      return MakeError(
-          StatusCode::kDataCorrupted,
-          "the consumer and the group have different histories: the consumer has entry {}, "
-          "but the log ends at {}",
-          consumed_index, read_index.index);
+      // A replica can apply an entry before the primary does.
+      ASSIGN_OR_RETURN(const NodeReport primary, client_.WaitForPrimary({address}, kStatusTimeout));
+      if (primary.last_log_index >= read_index.index &&
+          LogIndex{primary.last_log_index} < consumed_index) {
+        return MakeError(
+            StatusCode::kDataCorrupted,
+            "the consumer and the group have different histories: the consumer has entry {}, "
+            "but the log ends at {}",
+            consumed_index, primary.last_log_index);
+      }
     }
     progress_time_ = GetSystemMonotonicTime();
     return MakeOkStatus();

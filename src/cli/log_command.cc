@@ -6,8 +6,6 @@
 #include "commit/storage/data_directory.h"
 #include "commit/storage/offline_log.h"
 #include "engine/rocksdb_engine.h"
-#include "transaction/engine_reads.h"
-#include "transaction/two_phase/two_phase_rows.h"
 
 namespace tallydb::cli {
 namespace {
@@ -41,13 +39,7 @@ Result<std::unique_ptr<Engine>> OpenEngineReadOnly(EngineFactory& factory,
 Status WritePurgedPrepares(const EngineSnapshot& snapshot, const Log& log,
                            LogFormatter& formatter) {
   // Only the gids of open prepares are kept, because the log can hold millions.
-  std::set<std::string> purged_gids;
-  RETURN_IF_ERROR(VisitKeyspace(
-      snapshot, kPreparedKeyspace, [&](std::string_view, std::string_view value) -> Status {
-        ASSIGN_OR_RETURN(const PrepareRecord prepare, DecodePrepareRecord(value));
-        purged_gids.insert(prepare.info.gid);
-        return MakeOkStatus();
-      }));
+  ASSIGN_OR_RETURN(std::set<std::string> purged_gids, ListOpenPrepareGids(snapshot));
   if (purged_gids.empty()) return MakeOkStatus();
   std::set<std::pair<LargeWriteId, uint32_t>> logged_chunks;
   const auto note_record = [&](const GroupRecord& record) {
@@ -77,6 +69,8 @@ Status DumpFiles(const DumpOptions& options) {
   LogFormatter formatter(options.prints_json ? LogFormat::kJson : LogFormat::kText,
                          /*is_resumed=*/options.first_index.has_value());
   const std::unique_ptr<EngineFactory> engine_factory = CreateRocksDbEngineFactory({});
+  // The engine's files can lack every schema change after this point.
+  const Result<DurablePoint> point = DataDirectory(GetPosixFileSystem(), path).ReadDurablePoint();
   const Result<std::unique_ptr<Engine>> engine = OpenEngineReadOnly(*engine_factory, path);
   ASSIGN_OR_RETURN(const std::unique_ptr<Log> log, OpenLogReadOnly(GetPosixFileSystem(), path));
   const LogIndex retained_index = log->GetStartPosition().index + 1;
@@ -85,19 +79,20 @@ Status DumpFiles(const DumpOptions& options) {
     return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                      "log index {} was purged: the log starts at {}", first_index, retained_index);
   }
+  const LogIndex catalog_index = std::clamp(
+      point.IsOk() ? point->position.index + 1 : retained_index, retained_index, first_index);
   // The log of a node with a damaged engine is still printed; the command then fails.
   if (engine.IsOk()) {
     const std::shared_ptr<const EngineSnapshot> snapshot = (*engine)->TakeSnapshot();
-    RETURN_IF_ERROR(formatter.LoadCatalog(*snapshot, first_index));
+    RETURN_IF_ERROR(formatter.LoadCatalog(*snapshot, catalog_index));
     if (!options.first_index) {
       RETURN_IF_ERROR(WritePurgedPrepares(*snapshot, *log, formatter));
     }
   }
   RETURN_IF_ERROR(
-      VisitEntries(*log, first_index, log->GetLastPosition().index, [&](const LogEntry& entry) {
-        std::string lines;
-        RETURN_IF_ERROR(formatter.AppendEntry(entry, lines).GetStatus());
-        return WriteOutput(lines);
+      VisitEntries(*log, catalog_index, log->GetLastPosition().index, [&](const LogEntry& entry) {
+        return entry.GetIndex() < first_index ? formatter.SkipEntry(entry)
+                                              : formatter.WriteEntry(entry, WriteOutput);
       }));
   return engine.GetStatus();
 }

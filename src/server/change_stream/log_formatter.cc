@@ -15,7 +15,29 @@ bool IsInternalRecord(const GroupRecord& record) {
   return mutation && reader.IsAtEnd() && GetKeyspace(mutation->key) == kGroupStateKeyspace;
 }
 
+Result<bool> ChangesCatalog(const LogEntry& entry) {
+  bool changes_catalog = false;
+  RETURN_IF_ERROR(VisitRecords(entry, [&](const GroupRecord& record) {
+    ByteReader reader(record.mutation_list);
+    while (const std::optional<Mutation> mutation = ReadMutation(reader))
+      changes_catalog |= GetKeyspace(mutation->key) == kCatalogKeyspace;
+    return MakeOkStatus();
+  }));
+  return changes_catalog;
+}
+
 }  // namespace
+
+Result<std::set<std::string>> ListOpenPrepareGids(const EngineSnapshot& snapshot) {
+  std::set<std::string> gids;
+  RETURN_IF_ERROR(VisitKeyspace(
+      snapshot, kPreparedKeyspace, [&](std::string_view, std::string_view value) -> Status {
+        ASSIGN_OR_RETURN(const PrepareRecord prepare, DecodePrepareRecord(value));
+        gids.insert(prepare.info.gid);
+        return MakeOkStatus();
+      }));
+  return gids;
+}
 
 Status LogFormatter::LoadCatalog(const EngineSnapshot& snapshot, LogIndex first_index) {
   if (is_resumed_) {
@@ -129,6 +151,18 @@ Result<bool> LogFormatter::AppendEntry(const LogEntry& entry, std::string& outpu
     return records_.AppendRecord(record, output, /*is_incomplete=*/!is_complete);
   }));
   return is_complete;
+}
+
+Status LogFormatter::WriteEntry(const LogEntry& entry, OutputWriter write_output) {
+  std::string lines;
+  RETURN_IF_ERROR(AppendEntry(entry, lines).GetStatus());
+  return write_output(lines);
+}
+
+Status LogFormatter::SkipEntry(const LogEntry& entry) {
+  ASSIGN_OR_RETURN(const bool changes_catalog, ChangesCatalog(entry));
+  std::string lines;
+  return changes_catalog ? AppendEntry(entry, lines).GetStatus() : MakeOkStatus();
 }
 
 // A new epoch discards the chunks that no prepare holds, without a record.

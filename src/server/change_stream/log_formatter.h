@@ -22,6 +22,8 @@ struct OpenTransactionFilter {
   std::function<bool(LargeWriteId, uint32_t chunk_number)> selects_chunk;
 };
 
+Result<std::set<std::string>> ListOpenPrepareGids(const EngineSnapshot& snapshot);
+
 // Renders consecutive log entries as one line per transaction; see docs/log-dump.md.
 class LogFormatter {
  public:
@@ -44,6 +46,10 @@ class LogFormatter {
   // Call in log order. Returns false if `entry` commits a large write whose first chunks the stream
   // lacks; its line says so.
   Result<bool> AppendEntry(const LogEntry& entry, std::string& output);
+  // As AppendEntry, for a reader that accepts incomplete lines.
+  Status WriteEntry(const LogEntry& entry, OutputWriter write_output);
+  // For an entry between the index of LoadCatalog and the first line: applies its schema changes.
+  Status SkipEntry(const LogEntry& entry);
 
  private:
   struct LargeWrite {

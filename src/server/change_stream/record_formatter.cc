@@ -143,6 +143,7 @@ void RecordFormatter::AppendRow(const Mutation& mutation, std::string& output) c
     AppendQuoted(output.append(output.ends_with('[') ? R"({"table":)" : R"(,{"table":)"),
                  row.relation_name);
     if (!row.row_id.empty()) AppendQuoted(output.append(R"(,"row_id":)"), row.row_id);
+    if (!row.key_columns.empty()) AppendValues(output.append(R"(,"key":)"), row.key_columns);
     output.append(R"(,"operation":")").append(operation).append(R"(","values":)");
     AppendValues(output, row.columns).push_back('}');
   } else {

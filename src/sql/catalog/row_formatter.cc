@@ -7,6 +7,7 @@
 
 #include "sql/catalog/catalog_codec.h"
 #include "sql/types/key_codec.h"
+#include "sql/types/modifier.h"
 #include "sql/types/row_codec.h"
 #include "sql/types/text_format.h"
 
@@ -27,6 +28,11 @@ void AddRowColumns(const Table* table, std::string_view row, FormattedMutation& 
   const Result<std::vector<Value>> values = DecodeEntireRow(row);
   if (!values.IsOk()) return;
   for (size_t i = 0; i < values->size(); ++i) AddColumn(table, i, (*values)[i], output);
+  // An image that precedes ADD COLUMN stays short in an escrow update.
+  for (size_t i = values->size(); table != nullptr && i < table->columns.size(); ++i) {
+    const auto initial = DecodeEntireRow(table->columns[i].missing_value_row);
+    AddColumn(table, i, initial.IsOk() && !initial->empty() ? initial->front() : Value(), output);
+  }
 }
 
 void AddKeyColumns(const Table& table, const Index& index, std::string_view key,
@@ -35,10 +41,28 @@ void AddKeyColumns(const Table& table, const Index& index, std::string_view key,
   Arena arena;
   for (const IndexColumn& column : index.columns) {
     Value value;
-    if (!DecodeKeyValue(key, table.columns[column.column_index].type.id, arena, value).IsOk())
-      return;
+    const Type& type = table.columns[column.column_index].type;
+    if (!DecodeKeyValue(key, type.id, arena, value).IsOk()) return;
+    // The key omits the padding and the scale.
+    if (type.id == TypeId::kBpchar || type.id == TypeId::kNumeric)
+      std::ignore = ApplyTypeModifier(type.modifier, /*is_explicit_cast=*/false, arena, value);
     AddColumn(&table, column.column_index, value, output);
   }
+}
+
+// Equal keys can have different texts, as 1.5 and 1.50 do, and a delete has only the stored key.
+void AddKeyIfDifferent(const Table& table, const Index& index, std::string_view key,
+                       FormattedMutation& output) {
+  if (std::ranges::all_of(index.columns, [&](const IndexColumn& column) {
+        return IsKeyEncodingLossless(table.columns[column.column_index].type.id);
+      }))
+    return;
+  FormattedMutation deletion;
+  AddKeyColumns(table, index, key, deletion);
+  if (std::ranges::any_of(deletion.columns, [&](const FormattedColumn& column) {
+        return std::ranges::count(output.columns, column) == 0;
+      }))
+    output.key_columns = std::move(deletion.columns);
 }
 
 Status AddIfTable(std::string_view catalog_row, std::vector<Table>& tables) {
@@ -140,6 +164,8 @@ FormattedMutation RowFormatter::Format(const Mutation& mutation) const {
         absl::BytesToHexString(std::string(mutation.key.substr(kKeyspacePrefixSizeBytes)));
   } else if (mutation.type == MutationType::kDelete) {
     AddKeyColumns(*table, *table->primary_key, mutation.key, output);
+  } else {
+    AddKeyIfDifferent(*table, *table->primary_key, mutation.key, output);
   }
   return output;
 }

@@ -15,6 +15,8 @@ namespace tallydb::sql {
 struct FormattedColumn {
   std::string name;                 // "column<number>" if the table is unknown.
   std::optional<std::string> text;  // PostgreSQL's text format, in UTC; nullopt for NULL.
+
+  bool operator==(const FormattedColumn&) const = default;
 };
 
 struct FormattedMutation {
@@ -25,6 +27,8 @@ struct FormattedMutation {
   // A table's put has every column and its delete has the key columns. A catalog row has the kind
   // and name of its object, the layout of a table, and never a password verifier.
   std::vector<FormattedColumn> columns;
+  // For a put: the key columns of the row's delete, if their text differs from that in `columns`.
+  std::vector<FormattedColumn> key_columns;
   std::string row_id;  // Identifies a row of a table without a primary key.
 };
 

@@ -23,9 +23,8 @@ std::set<KeyspaceId> ListKeyspaces(const Table* table, bool should_include_inval
 bool DescribesOldRows(const Table& old_table, const Table* new_table) {
   return new_table != nullptr && new_table->FormatStreamName() == old_table.FormatStreamName() &&
          std::ranges::includes(ListKeyspaces(new_table, true), ListKeyspaces(&old_table, true)) &&
-         std::ranges::mismatch(old_table.columns, new_table->columns, {}, &Column::name,
-                               &Column::name)
-                 .in1 == old_table.columns.end();
+         std::ranges::equal(old_table.columns, new_table->columns, {}, &Column::name,
+                            &Column::name);
 }
 
 }  // namespace
