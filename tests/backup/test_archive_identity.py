@@ -8,21 +8,13 @@ import pytest
 
 from support.commands import run_tallydb
 from support.http_endpoints import fetch_metrics
-from support.replica_group import query_value
-from support.repository import (commit_event, create_backup, get_restore_error, invert_middle_byte,
-                                list_archive_files, list_events, purge_log_beyond, restore_and_connect,
-                                wait_until_archived)
+from support.paths import TALLYDB_EXECUTABLE
+from support.releases import get_release_executable
+from support.replica_group import ReplicaGroup, query_value
+from support.repository import (commit_event, commit_events, create_backup, get_gap_entry_count,
+                                get_restore_error, invert_middle_byte, list_archive_files, list_events,
+                                purge_log_beyond, restore_and_connect)
 from support.waiting import wait_until
-
-
-def commit_events(group, numbers, archive=None):
-    """With `archive`, each commit ends an archive file."""
-    with group.connect() as connection:
-        for number in numbers:
-            index = commit_event(connection, number)
-            if archive:
-                wait_until_archived(archive, index)
-    return index
 
 
 def list_restored_events(group, repository, *arguments):
@@ -32,10 +24,6 @@ def list_restored_events(group, repository, *arguments):
 
 def run_maintenance(name, repository, *arguments):
     return run_tallydb("repository", name, "--repository", repository, *arguments, check=False)
-
-
-def get_gap_entry_count(node):
-    return fetch_metrics(node)["tallydb_log_archive_gap_entries"]
 
 
 def start_with_archive(group, archive):
@@ -297,3 +285,24 @@ def test_index_with_leading_zeros_is_decimal(start_archiving_group, repository):
     assert list_restored_events(group, repository, "--to-index", f"{index:014}") == list(range(10))
     for text in ("0x10", "-1"):
         assert "decimal" in run_maintenance("expire", repository, f"--keep={text}").stderr
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
+def test_repository_is_shared_with_an_earlier_release(tmp_path, repository, version):
+    old_executable = get_release_executable(version)
+    group = ReplicaGroup(tmp_path / "group", 1, old_executable, log_archive_directory=repository)
+    with contextlib.closing(group):
+        for number, executable in enumerate([old_executable, TALLYDB_EXECUTABLE] * 2):
+            group.executable = executable
+            group.start()
+            run_tallydb("backup", "--dir", group.directory, "--repository", repository,
+                        executable=old_executable)
+            if (version, executable) != ("0.1.0", old_executable):  # No later command can back up that node.
+                create_backup(group.nodes[0], repository)
+            commit_events(group, [number], repository)
+            group.stop()
+            assert list_restored_events(group, repository) == list(range(number + 1))
+            run_tallydb("restore", "--repository", repository, "--data-dir", tmp_path / f"old-{number}",
+                        executable=old_executable)
+    assert run_maintenance("verify", repository).returncode == 0

@@ -6,11 +6,11 @@ import shutil
 import pytest
 
 from support.commands import run_tallydb
-from support.http_endpoints import fetch_metrics
 from support.replica_group import query_value
-from support.repository import (commit_event, create_backup, create_restore_target, get_restore_error,
-                                list_archive_files, list_events, purge_log_beyond, restore_and_connect,
-                                wait_until_archived, write_log_segments)
+from support.repository import (commit_event, commit_events, create_backup, create_restore_target,
+                                get_gap_entry_count, get_restore_error, list_archive_files, list_events,
+                                purge_log_beyond, restore_and_connect, wait_until_archived,
+                                write_log_segments)
 from support.waiting import wait_until
 
 SERVICE_USER_ID = 54321
@@ -20,15 +20,6 @@ def get_backup_error(node, repository):
     result = run_tallydb("backup", "--data-dir", node.data_directory, "--repository", repository, check=False)
     assert result.returncode == 1
     return result.stderr
-
-
-def get_gap_entry_count(node):
-    return fetch_metrics(node)["tallydb_log_archive_gap_entries"]
-
-
-def commit_events(group, numbers):
-    with group.connect() as connection:
-        return [commit_event(connection, number) for number in numbers][-1]
 
 
 def force_new_group(node, **options):

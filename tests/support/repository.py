@@ -50,6 +50,20 @@ def commit_event(connection, number):
     return query_value(connection, "SELECT tallydb_last_commit_index()")
 
 
+def commit_events(group, numbers, archive=None):
+    """With `archive`, each commit ends an archive file."""
+    with group.connect() as connection:
+        for number in numbers:
+            index = commit_event(connection, number)
+            if archive:
+                wait_until_archived(archive, index)
+    return index
+
+
+def get_gap_entry_count(node):
+    return fetch_metrics(node)["tallydb_log_archive_gap_entries"]
+
+
 def list_events(connection):
     return [number for number, in connection.execute("SELECT number FROM events ORDER BY number")]
 

@@ -51,7 +51,7 @@ class Consumer:
                 self.problems.append(f"row of an unknown table: {row}"[:200])
                 continue
             columns, values = [column for column in table["columns"] if column], row["values"]
-            key = row.get("row_id") or tuple(values.get(column["name"]) for column in columns if column.get("is_key"))
+            key = row.get("row_id") or tuple(row.get("key", values).get(column["name"]) for column in columns if column.get("is_key"))
             if row["operation"] == "delete":
                 table["rows"].pop(key, None)
                 continue

@@ -17,7 +17,7 @@ with open_group(15600, 1) as group:
         execute_sql(connection, f"DELETE FROM t{number}")
     lines = wait_for_stream(connection, path)
     for number, type_name in enumerate(KEYS):
-        put_key, delete_key = [row["values"]["id"] for line in lines for row in line["rows"] if row["table"] == f"t{number}"]
+        put_key, delete_key = [row.get("key", row["values"])["id"] for line in lines for row in line["rows"] if row["table"] == f"t{number}"]
         check_equal(f"{type_name} key of the delete", delete_key, put_key)
     check_equal("rows that the consumer retains", {name: rows for name, rows in replay_lines(lines).get_tables().items() if rows and name != "markers"}, {})
 exit_with_result()

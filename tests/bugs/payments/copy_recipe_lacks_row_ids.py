@@ -2,19 +2,14 @@
 
 The stream identifies such a row only by row_id, also if the table has a NOT NULL UNIQUE column or REPLICA IDENTITY
 FULL, and no SQL returns a row_id (ctid gives 0A000). An UPDATE of a copied row is thus a `put` with an unknown row_id,
-like an INSERT, and a DELETE has no values. The script passes if that section mentions the primary key or row_id.
+like an INSERT, and a DELETE has no values. --control gives the table a primary key.
 """
-import re
-from pathlib import Path
-
 from audit_support import check_equal, execute_sql, exit_with_result, open_group, wait_for_stream
 from payments_support import IS_CONTROL, list_committed_rows, start_stream
 
-section = re.search(r"## Starting from a copy.*?\n## ", Path("docs/log-dump.md").read_text(), re.S)[0]
-has_primary_key = IS_CONTROL or "primary key" in section or "row_id" in section
 with open_group(17100, 1) as group:
     connection = group.connect()
-    execute_sql(connection, f"""CREATE TABLE postings (transfer_id bigint {'PRIMARY KEY' if has_primary_key else ''}, amount bigint);
+    execute_sql(connection, f"""CREATE TABLE postings (transfer_id bigint {'PRIMARY KEY' if IS_CONTROL else ''}, amount bigint);
         ALTER TABLE postings REPLICA IDENTITY FULL; INSERT INTO postings VALUES (1, 100), (2, 200)""")
     path = start_stream(group, connection)
     copy_index = execute_sql(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT tallydb_applied_index()")[0][0]
