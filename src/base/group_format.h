@@ -11,10 +11,11 @@ namespace tallydb {
 // A new group starts at kLatestGroupFormat; `tallydb upgrade finalize` raises that of an older one.
 enum class GroupFormat : uint32_t {
   kVersion1 = 1,  // Every node can still return to release 0.1.0.
-  kVersion2 = 2,
+  kVersion2 = 2,  // Every node can still return to release 0.2.0.
+  kVersion3 = 3,
 };
 
-inline constexpr GroupFormat kLatestGroupFormat = GroupFormat::kVersion2;
+inline constexpr GroupFormat kLatestGroupFormat = GroupFormat::kVersion3;
 
 // Call before storing or sending anything that a release older than `required_format` would refuse
 // or misread. `feature` names it in the error.

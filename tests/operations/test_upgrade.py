@@ -83,7 +83,7 @@ def test_rolling_upgrade_downgrade_and_finalization_lose_nothing(old_executable,
             restart_nodes(group, group.nodes[:3], old_executable)
             benchmark.wait_for_commits()
             restart_nodes(group, group.nodes, TALLYDB_EXECUTABLE)
-            assert json.loads(finalize_upgrade(group).stdout) == {"group_format": 2}
+            assert json.loads(finalize_upgrade(group).stdout) == {"group_format": 3}
             benchmark.wait_for_commits()
             benchmark.finish()
 
@@ -93,7 +93,7 @@ def test_rolling_upgrade_downgrade_and_finalization_lose_nothing(old_executable,
         for arguments in (["server", "--data-dir", group.nodes[1].data_directory],
                           ["restore", "--repository", repository, "--data-dir", group.directory / "old"]):
             result = run_command(old_executable, *arguments, check=False, timeout_seconds=60)
-            assert (result.returncode, "format version 2" in result.stderr) == (1, True)
+            assert (result.returncode, "format version 3" in result.stderr) == (1, True)
         group.start()
         with group.connect() as upgraded, restore_and_connect(group, repository) as restored:
             for connection in (upgraded, restored):

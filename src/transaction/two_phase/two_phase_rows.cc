@@ -129,7 +129,7 @@ Result<PrepareRecord> DecodePrepareRecord(std::string_view value) {
   ByteReader reader(value);
   PrepareRecord record{.format = GroupFormat{reader.ReadBigEndian<uint8_t>()}};
   RETURN_IF_ERROR(CheckFormatVersion("prepare record", ToInteger(record.format),
-                                     ToInteger(GroupFormat::kVersion2)));
+                                     ToInteger(kLatestGroupFormat)));
   record.info.gid = reader.ReadLengthPrefixed();
   record.info.owner = reader.ReadLengthPrefixed();
   record.info.database = reader.ReadLengthPrefixed();
