@@ -133,3 +133,21 @@ def test_deletion_fails_without_entry_of_unique_index(sessions):
             first.execute(f"DELETE FROM cards WHERE number = {number}")
     first.execute("REINDEX TABLE cards")
     assert first.execute("DELETE FROM cards").rowcount == 2
+
+
+def test_reserved_row_has_growth_limit(sessions):
+    first, second = sessions
+    first.execute("""CREATE TABLE accounts (id int PRIMARY KEY, n int, a text, b text, c text, d text)
+                       WITH (row_locking = 'escrow');
+                     INSERT INTO accounts VALUES (1, 0)""")
+    update = "UPDATE accounts SET n = n + 1, {} = repeat('x', {}) WHERE id = 1"
+    second.execute("SET lock_timeout = '10ms'")
+    # The first limit is that of the assignments, and the second that of a row above 3 KiB.
+    for size_bytes, commuting_columns in [(1000, "abc"), (1001, "a")]:
+        first.execute("BEGIN; UPDATE accounts SET n = n + 1 WHERE id = 1")
+        for column in commuting_columns:
+            second.execute(update.format(column, 1000))
+        with pytest.raises(psycopg.errors.LockNotAvailable):
+            second.execute(update.format("d", size_bytes))
+        first.execute("COMMIT")
+        second.execute(update.format("d", size_bytes))

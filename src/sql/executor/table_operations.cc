@@ -28,14 +28,18 @@ class PlannedBulkInserter final : public BulkInserter {
                const ExecutionEnvironment& environment) {
     ASSIGN_OR_RETURN(analyzed_.root,
                      AnalyzeBulkInsert(statement_.GetBuilder(), table, column_indexes));
-    if (!table.IsPartitioned() && environment.catalog->HasUncommittedKeyspace(table)) {
-      StatementScope& statement = *environment.statement;
-      RETURN_IF_ERROR(statement.LockTable(table.id, TableLockMode::kAccessExclusive));
-      RETURN_IF_ERROR(statement.DeclarePrivateKeyspace(table.keyspace));
-      for (const Index& index : table.indexes)
+    StatementScope& statement = *environment.statement;
+    const Catalog& catalog = statement_.GetBuilder().GetCatalog();
+    for (const Table* target :
+         table.IsPartitioned() ? catalog.GetPartitions(table.id).ListAll() : std::vector{&table}) {
+      if (!environment.catalog->HasUncommittedKeyspace(*target)) continue;
+      RETURN_IF_ERROR(statement.LockTable(target->id, TableLockMode::kAccessExclusive));
+      RETURN_IF_ERROR(statement.DeclarePrivateKeyspace(target->keyspace));
+      for (const Index& index : target->indexes)
         RETURN_IF_ERROR(statement.DeclarePrivateKeyspace(index.keyspace));
     }
-    return statement_.Start(environment);
+    RETURN_IF_ERROR(statement_.Start(environment));
+    return analyzed_.needs_snapshot ? statement.TakeSnapshot() : MakeOkStatus();
   }
 
   std::span<const TableUse> GetTables() const override { return analyzed_.description.tables; }

@@ -8,6 +8,7 @@
 #include "sql/routines/invocation.h"
 #include "sql/routines/stored_rows.h"
 #include "sql/types/array.h"
+#include "transaction/statement_scope.h"
 
 namespace tallydb::sql {
 namespace {
@@ -155,7 +156,9 @@ Status Frame::EvaluateAssignedValue(const EmbeddedQuery& query, TypedValue& resu
 
 Status Frame::EvaluateSimpleExpression(const EmbeddedPlan& plan, const Expression& expression,
                                        Value& result) {
-  const auto evaluate = [&] {
+  const auto evaluate = [&]() -> Status {
+    if (plan.statement->plan->statement.needs_snapshot)
+      RETURN_IF_ERROR(host_->GetEnvironment().statement->TakeSnapshot());
     evaluator_.Begin(*host_->GetEnvironment().evaluation, values_);
     evaluator_.SetArena(arena_);
     return evaluator_.Evaluate(expression, result);

@@ -53,6 +53,10 @@ RowReservations::ColumnTotals& RowReservations::GetTotals(uint16_t column_index)
 void RowReservations::Add(const Reservation& reservation) { UpdateTotals(reservation, 1); }
 void RowReservations::Remove(const Reservation& reservation) { UpdateTotals(reservation, -1); }
 
+void RowReservations::ResetAssignedSizes() {
+  for (ColumnTotals& totals : columns_) totals.maximum_assigned_size_bytes = 0;
+}
+
 void RowReservations::UpdateTotals(const Reservation& reservation, int sign) {
   const auto update = sign > 0 ? &AmountMultiset::Insert : &AmountMultiset::Erase;
   for (const ColumnReservation& column : reservation.columns) {
@@ -60,6 +64,8 @@ void RowReservations::UpdateTotals(const Reservation& reservation, int sign) {
     for (size_t bit = 0; bit < kColumnUseCount; ++bit) {
       if (column.uses >> bit & 1U) totals.use_counts[bit] += sign;
     }
+    totals.maximum_assigned_size_bytes =
+        std::max(totals.maximum_assigned_size_bytes, column.assigned_value.size());
     if ((column.uses & kColumnIncremented) == 0) continue;
     totals.partial_deltas.minimum += sign * column.partial_deltas.minimum;
     totals.partial_deltas.maximum += sign * column.partial_deltas.maximum;
@@ -90,6 +96,28 @@ ReservationDecision RowReservations::TryReserve(const ColumnCodec& codec, std::s
   }
   Add(combined);
   return decision;
+}
+
+// A commit cannot fail, and logs the images of up to 16,384 reserved rows in one record. So a row
+// must stay within twice this limit, or within the limit plus its size at any open reservation.
+bool RowReservations::HasSpaceForAssignments(const ColumnCodec& codec, std::string_view row,
+                                             const Reservation& reservation) {
+  constexpr size_t kGrowthLimitBytes = 3 << 10;
+  std::optional<size_t> assigned_size_bytes;
+  for (const ColumnReservation& column : reservation.columns) {
+    if ((column.uses & kColumnAssigned) == 0) continue;
+    const size_t size_bytes = column.assigned_value.size();
+    if (row.size() > kGrowthLimitBytes &&
+        size_bytes > FindColumnValue(codec, row, column.column_index).size())
+      return false;
+    assigned_size_bytes =
+        assigned_size_bytes.value_or(0) + size_bytes -
+        std::min(size_bytes, GetTotals(column.column_index).maximum_assigned_size_bytes);
+  }
+  if (!assigned_size_bytes) return true;
+  for (const ColumnTotals& totals : columns_)
+    *assigned_size_bytes += totals.maximum_assigned_size_bytes;
+  return *assigned_size_bytes <= kGrowthLimitBytes;
 }
 
 // The totals exclude `held` here.
@@ -135,6 +163,8 @@ ReservationDecision RowReservations::Decide(const ColumnCodec& codec, std::strin
   if (never_matches) return ReservationDecision::kRefused;
   if (has_conflict || !always_matches) return ReservationDecision::kUndecided;
   if (is_never_valid) return ReservationDecision::kRefused;
+  if (!HasSpaceForAssignments(codec, row, request.reservation))
+    return ReservationDecision::kNeedsExclusiveLock;
   return is_always_valid && keeps_other_outcomes ? ReservationDecision::kGranted
                                                  : ReservationDecision::kUndecided;
 }

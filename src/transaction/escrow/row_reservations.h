@@ -21,6 +21,8 @@ class RowReservations {
  public:
   void Add(const Reservation& reservation);
   void Remove(const Reservation& reservation);
+  // Requires that the row has no holder, whose savepoint could restore an earlier assignment.
+  void ResetAssignedSizes();
 
   // Tests `request` on `row`, the newest version. `held` is the earlier reservation of the same
   // transaction, or null. With kGranted, `combined` has replaced it.
@@ -46,7 +48,8 @@ class RowReservations {
 
     uint16_t column_index = 0;
     std::array<uint32_t, kColumnUseCount> use_counts{};
-    AmountRange partial_deltas{0, 0};  // Summed over the holders.
+    size_t maximum_assigned_size_bytes = 0;  // Since ResetAssignedSizes.
+    AmountRange partial_deltas{0, 0};        // Summed over the holders.
     // Every holder keeps its outcomes while no floor exceeds the lowest value that the column can
     // reach, and no ceiling is below the highest.
     AmountMultiset floors;
@@ -55,6 +58,8 @@ class RowReservations {
 
   ColumnTotals& GetTotals(uint16_t column_index);
   void UpdateTotals(const Reservation& reservation, int sign);
+  bool HasSpaceForAssignments(const ColumnCodec& codec, std::string_view row,
+                              const Reservation& reservation);
   ReservationDecision Decide(const ColumnCodec& codec, std::string_view row,
                              const Reservation* held, const ReservationRequest& request);
 

@@ -282,8 +282,10 @@ bool RowShard::TryDecide(RowLock& lock, ReservationAttempt& attempt) {
   } else if ((lock.holders.GetModes(*attempt.owner) & kUpdateMode) != 0) {
     attempt.decision = ReservationDecision::kNeedsExclusiveLock;  // For kKeyWriteFlag.
   } else {
-    attempt.decision = lock.GetSharedState().reservations.TryReserve(
-        *attempt.codec, entry.GetValue(), attempt.held, *attempt.request, *attempt.combined);
+    RowReservations& reservations = lock.GetSharedState().reservations;
+    if (!entry.has_reservations) reservations.ResetAssignedSizes();
+    attempt.decision = reservations.TryReserve(*attempt.codec, entry.GetValue(), attempt.held,
+                                               *attempt.request, *attempt.combined);
   }
   if (attempt.decision == ReservationDecision::kUndecided) return false;
   if (attempt.decision == ReservationDecision::kGranted)
