@@ -17,7 +17,8 @@ input. Both assumed that a stored value equals its expression.
 
 ## Fix
 
-An update computes exactly the generated columns among its assignments, as PostgreSQL does. That covers `ON CONFLICT`, `MERGE`, referential actions
+An update computes exactly the generated columns among its assignments, as PostgreSQL's `UPDATE` does.
+That covers `ON CONFLICT`, `MERGE`, referential actions
 and escrow updates.
 
 ## Failed attempts
@@ -26,8 +27,9 @@ None.
 
 ## Cost
 
-None expected; not measured.
+PostgreSQL 15 computes every generated column in `ON CONFLICT DO UPDATE` and `MERGE`, and TallyDB no longer does. Speed was not measured.
 
 ## Tests
 
-The three reproductions. `test_keys_of_generated_column` in `tests/operations/test_schema_repairs.py` repairs a table that 0.2.0 has damaged.
+The three reproductions, `generated_columns.sql` and `tallydb_generated_columns.sql`.
+`test_keys_of_generated_column` in `tests/operations/test_schema_repairs.py` repairs a table that 0.2.0 has damaged.

@@ -2,13 +2,14 @@
 
 ## Found by
 
-An independent model tester (schema changes).
+Two independent model testers (schema changes; drivers).
 
 ## Symptom
 
 A statement that waited for `RENAME VALUE` stored the old label in a row or in a view (`schema/enum_parameter_stores_renamed_label`,
 `schema/replaced_view_stores_renamed_label`). Reading the code showed the same for a new default of a replaced function, and that a composite
 parameter kept its old fields.
+That committed the values of other columns (`drivers/row_parameter_keeps_layout_during_lock_wait`).
 
 ## Cause
 
@@ -21,11 +22,11 @@ its lock. A changed default of a routine counts as a new use of its types, and s
 
 ## Failed attempts
 
-None.
+The first fix gave a parameter NULL for an appended field, which then replaced the default of the new column.
 
 ## Cost
 
-A statement fails with 0A000 if the composite type of a parameter loses or changes a field after Bind. Speed was not measured.
+A statement fails with 0A000 if the composite type of a parameter gains, loses or changes a field after Bind. Speed was not measured.
 
 ## Tests
 

@@ -81,6 +81,9 @@ CASES = {
     "composite_parameter": (
         "PREPARE s(pair) AS INSERT INTO results VALUES (to_json($1)) RETURNING result",
         "LOCK results; ALTER TYPE pair DROP ATTRIBUTE note", "EXECUTE s('(x,1)')", "0A000"),
+    "parameter_without_added_column": (
+        "PREPARE s(accounts[]) AS INSERT INTO accounts SELECT * FROM unnest($1) RETURNING id",
+        ADD_COLUMN, """EXECUTE s('{"(3,7,0,0)"}')""", "0A000"),
     "replaced_default": (
         "CREATE FUNCTION f(side) RETURNS int LANGUAGE sql AS 'SELECT 1'",
         f"ALTER FUNCTION f COST 5; {SWAP_LABELS}",

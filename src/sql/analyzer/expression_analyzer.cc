@@ -489,7 +489,14 @@ Result<ExpressionList> AnalyzeRowFields(Scope& scope, const ParseNode& node) {
 Result<Expression*> MakeRecord(StatementBuilder& builder, ExpressionList fields) {
   std::vector<Field> descriptions;
   for (Expression*& field : fields) {
+    const int location = field->location;
+    const bool is_literal = field->IsConstant() && field->type.id == TypeId::kUnknown;
     ASSIGN_OR_RETURN(field, builder.ResolveUnknown(field));
+    if (is_literal && builder.IsCheckingDefinition()) {
+      ExpressionNode literal = *field;
+      literal.location = location;  // A cast of the record binds it with the type of its field.
+      field = builder.Add(std::move(literal));
+    }
     descriptions.push_back({fmt::format("f{}", descriptions.size() + 1), field->type});
   }
   return builder.MakeExpression(ExpressionKind::kArray, MakeRecordType(std::move(descriptions)),

@@ -276,6 +276,10 @@ void StatementBuilder::RecordBinding(int location, Oid oid) {
   if (bindings_ != nullptr && stored_definition_ == nullptr) bindings_->objects[location] = oid;
 }
 
+void StatementBuilder::RemoveLiteralBinding(int location) {
+  if (bindings_ != nullptr && stored_definition_ == nullptr) bindings_->literals.erase(location);
+}
+
 Result<Expression*> StatementBuilder::MakeFieldSelection(Expression* record,
                                                          std::string_view field_name) {
   ASSIGN_OR_RETURN(const std::vector<Field>* fields, GetRecordFields(record->type));

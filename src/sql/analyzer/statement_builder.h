@@ -41,6 +41,8 @@ class StatementBuilder {
   // True while DDL checks a definition, which is not executed.
   bool IsCheckingDefinition() const { return bindings_ != nullptr; }
   void RecordBinding(int location, Oid oid);
+  // Call before converting the literal at `location` to the type that replaces its first one.
+  void RemoveLiteralBinding(int location);
   void RecordSourceBinding(const Table& table, SlotRange column_slots);
 
   void RecordKeyDependence(SlotIndex slot);

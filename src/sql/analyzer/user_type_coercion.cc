@@ -5,9 +5,11 @@
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/analyzer/expression_rewriter.h"
 #include "sql/analyzer/write_rules.h"
+#include "sql/evaluator/routine_caller.h"
 #include "sql/functions/json_builder.h"
 #include "sql/types/array.h"
 #include "sql/types/comparison.h"
+#include "sql/types/session_services.h"
 
 namespace tallydb::sql {
 namespace {
@@ -40,6 +42,15 @@ Status EnforceDomain(EvaluationContext& /*context*/, Arguments arguments, Value&
     return error;
   }
   return {};
+}
+
+// The arguments are an array and the OID of its type.
+Status EnforceElementDomains(EvaluationContext& context, Arguments arguments, Value& result) {
+  if (context.session == nullptr)
+    return MakeUnsupportedError("checking the domain of array elements without a session");
+  const auto type_oid = static_cast<Oid>(arguments[1].GetInteger());
+  result = arguments[0];
+  return context.session->GetRoutineCaller().CheckElementDomains(result, type_oid);
 }
 
 Expression* Relabel(StatementBuilder& builder, Expression* value, const Type& type) {
@@ -99,6 +110,7 @@ Result<Expression*> CoerceRecord(StatementBuilder& builder, Expression* record, 
         if (field->type == Type{TypeId::kText} && field->IsConstant()) {
           ExpressionNode literal = *field;
           literal.type = {};
+          builder.RemoveLiteralBinding(literal.location);
           return builder.Coerce(builder.Add(std::move(literal)), type, cast_context);
         }
         if (field->type == Type{TypeId::kText} && field->kind == ExpressionKind::kParameter &&
@@ -244,8 +256,13 @@ Result<Expression*> CheckContainedDomains(StatementBuilder& builder, Expression*
     });
   }
   if (!value->IsConstant()) {
-    return MakeUnsupportedError("conversion of an array to one of a domain with constraints")
-        .WithHint("Use an ARRAY constructor or a literal.");
+    return builder.Add({.kind = ExpressionKind::kCall,
+                        .volatility = Volatility::kStable,
+                        .type = type,
+                        .function = EnforceElementDomains,
+                        .arguments = {value, builder.MakeConstant(Value::MakeInteger(
+                                                 TypeId::kOid, GetTypeOid(type)))},
+                        .name = "enforce_element_domains"});
   }
   const Type element_type = GetElementType(type);
   ExpressionList elements;

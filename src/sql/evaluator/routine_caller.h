@@ -38,6 +38,8 @@ class RoutineCaller {
                                                                   CallSite site) = 0;
   // Fails with 42501 unless the current role can execute each of `routines`.
   virtual Status CheckExecutePrivileges(std::span<const Routine* const> routines) = 0;
+  // Checks the constraints of the domains in the elements of `array`, whose type has `type_oid`.
+  virtual Status CheckElementDomains(const Value& array, Oid type_oid) = 0;
   // Returns the row that the trigger function returns, in `arena`, or NULL.
   virtual Result<Value> CallTrigger(const TriggerCall& call, Arena& arena) = 0;
   // Returns the call of the innermost running trigger, or null.

@@ -36,6 +36,12 @@ Result<Arguments> ConvertArguments(const RoutineCall& call, const Routine& routi
   return Arguments(values);
 }
 
+// PostgreSQL can inline such a function, so one statement never combines two of its bodies.
+bool KeepsPlannedBody(const Routine& planned, const Routine& current) {
+  return planned.language == RoutineLanguage::kSql && !planned.is_security_definer &&
+         planned.settings.empty() && planned.body != current.body;
+}
+
 // Calls the current definition of the routine, which can be newer than the caller's plan.
 // `planned_call` is null for a trigger.
 Status Invoke(RoutineHost& host, ObjectId routine_id, const RoutineCall* planned_call,
@@ -47,9 +53,16 @@ Status Invoke(RoutineHost& host, ObjectId routine_id, const RoutineCall* planned
   }
   std::span<const Type> parameter_types;
   std::optional<Arena> argument_arena;
+  bool is_replaced = false;
   if (planned_call != nullptr) {
     if (planned_call->routine != routine) {
       RETURN_IF_ERROR(CheckParametersAreUnchanged(*planned_call, *routine));
+      if (KeepsPlannedBody(*planned_call->routine, *routine)) {
+        RETURN_IF_ERROR(CheckExecutePrivilege(*host.GetCatalog(), host.GetRoleId(), *routine));
+        routine = planned_call->routine;
+        parameter_types = planned_call->parameter_types;
+        is_replaced = true;
+      }
       ASSIGN_OR_RETURN(invocation.arguments,
                        ConvertArguments(*planned_call, *routine, invocation.arguments,
                                         argument_arena.emplace()));
@@ -63,9 +76,10 @@ Status Invoke(RoutineHost& host, ObjectId routine_id, const RoutineCall* planned
     owner_id =
         trigger_call->transition_tables ? trigger_call->trigger->id : trigger_call->table->id;
   const auto call = [&]() -> Status {
-    ASSIGN_OR_RETURN(const auto compiled,
-                     GetCompiledRoutine(host.GetCatalog(), {*routine, parameter_types, owner_id},
-                                        caller_role_id));
+    ASSIGN_OR_RETURN(
+        const auto compiled,
+        GetCompiledRoutine(host.GetCatalog(), {*routine, parameter_types, owner_id, is_replaced},
+                           caller_role_id));
     const bool can_write = routine->volatility == Volatility::kVolatile;
     if (can_write) host.RecordSideEffect();  // The caller's plan can have a STABLE definition.
     Status status = compiled->Call(host, invocation);
@@ -116,6 +130,15 @@ Status RoutineHost::CheckExecutePrivileges(std::span<const Routine* const> routi
   for (const Routine* routine : routines)
     RETURN_IF_ERROR(CheckExecutePrivilege(*GetCatalog(), GetRoleId(), *routine));
   return {};
+}
+
+Status RoutineHost::CheckElementDomains(const Value& array, Oid type_oid) {
+  const std::optional<Type> type = GetCatalog()->FindType(type_oid);
+  if (!type)
+    return MakeError(StatusCode::kUndefinedObject, "type with OID {} does not exist", type_oid);
+  RETURN_IF_ERROR(CheckStackDepth());  // A check can contain such a conversion itself.
+  Arena arena;
+  return ValueConverter(arena).CheckNestedDomains(*this, array, *type);
 }
 
 Result<Value> RoutineHost::CallTrigger(const TriggerCall& call, Arena& arena) {

@@ -57,6 +57,8 @@ class ValueConverter {
                            std::span<const Field> fields, const Type& target);
   // Checks the constraints of `type` if it is a domain. `value` has its base type.
   Status CheckDomain(RoutineHost& host, const Value& value, const Type& type);
+  // Calls CheckDomain for the fields or elements of `value`, at every level.
+  Status CheckNestedDomains(RoutineHost& host, const Value& value, const Type& type);
 
  private:
   struct DomainCheck {
@@ -66,8 +68,6 @@ class ValueConverter {
     Expression* expression = nullptr;  // Converts parameter 0 from the base type.
   };
 
-  // Calls CheckDomain for the fields or elements of `value`, at every level.
-  Status CheckNestedDomains(RoutineHost& host, const Value& value, const Type& type);
   Result<Value> ConvertToOtherType(RoutineHost& host, const TypedValue& input, const Type& target);
   // Neither type is a domain, and `value` is not NULL.
   Result<Value> ConvertBaseValue(RoutineHost& host, const Value& value, const Type& source,

@@ -80,7 +80,8 @@ void ProduceRoles(RowWriter& writer) {
 }
 
 void CheckCanReadPasswords(RowWriter& writer) {
-  if (writer.GetCatalog().IsSuperuser(writer.GetContext().session->GetCurrentRoleId())) return;
+  if (writer.GetCurrentCatalog().IsSuperuser(writer.GetContext().session->GetCurrentRoleId()))
+    return;
   writer.SetError({StatusCode::kInsufficientPrivilege, "permission denied for table pg_authid"});
 }
 

@@ -83,6 +83,9 @@ Status ConvertToVersions(std::span<Value> values, std::span<const Type> source_t
     const Type& source = source_types[index];
     const Type& target = target_types[index];
     if (!IsUserDefinedType(source) || GetTypeOid(source) != GetTypeOid(target)) continue;
+    if (!values[index].IsNull() && source.descriptor != target.descriptor &&
+        source.descriptor->fields != target.descriptor->fields)
+      return MakeChangedTypeError(target);
     ASSIGN_OR_RETURN(values[index], ConvertToVersion(values[index], source, target, arena));
   }
   return {};

@@ -21,7 +21,8 @@ inline bool IsSameVersion(const Type& left, const Type& right) {
 // in `target`, and an appended field is NULL. Fails after any other change of the fields.
 Result<Value> ConvertToVersion(const Value& value, const Type& source, const Type& target,
                                Arena& arena);
-// Calls ConvertToVersion for each of `values` whose source and target type have the same OID.
+// Calls ConvertToVersion for each parameter in `values` whose source and target type have the same
+// OID. Also fails for an appended field, whose NULL would replace the default of its column.
 Status ConvertToVersions(std::span<Value> values, std::span<const Type> source_types,
                          std::span<const Type> target_types, Arena& arena);
 

@@ -82,3 +82,12 @@ UPDATE events SET body = '{"id": 1, "account": 9}';
 UPDATE events SET body = '{"id": 2, "account": 2}';
 SELECT account FROM events WHERE id = 2;
 > 2
+-- An update keeps a generated column whose inputs it does not assign.
+CREATE TABLE shares (id int PRIMARY KEY, total numeric, note text, part numeric(9, 0) GENERATED ALWAYS AS (total / 3) STORED UNIQUE);
+INSERT INTO shares VALUES (1, 10);
+ALTER TABLE shares ALTER part TYPE numeric(9, 2);
+UPDATE shares SET id = 2;
+SELECT id, part FROM shares WHERE part = 3;
+> 2|3.00
+UPDATE shares SET total = total RETURNING part;
+> 3.33

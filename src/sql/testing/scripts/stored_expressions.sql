@@ -66,3 +66,15 @@ CREATE INDEX ON new_fees (reference);
 SELECT count(*) FROM new_fees WHERE reference = 1;
 > 2
 COMMIT;
+-- A literal in a row constructor is bound with the type of its field.
+CREATE TYPE offer_kind AS ENUM ('trial');
+CREATE DOMAIN offer_code AS varchar(3) CHECK (VALUE <> '');
+CREATE TYPE offer_terms AS (first_day date, kind offer_kind, code offer_code, note char(2), days int[]);
+SET DateStyle = 'ISO, DMY';
+CREATE TABLE offers (terms offer_terms[] DEFAULT ARRAY[ROW('01/02/2020', 'trial', 'abc', 'xy', '{1}')::offer_terms]);
+CREATE VIEW first_offer AS SELECT ROW('01/02/2020', NULL, 'abc', 'xy', '{1}')::offer_terms AS terms, ROW('a') IS NULL AS is_empty;
+SET DateStyle = 'ISO, MDY';
+INSERT INTO offers DEFAULT VALUES RETURNING terms[1];
+> (2020-02-01,trial,abc,xy,{1})
+TABLE first_offer;
+> (2020-02-01,,abc,xy,{1})|f
