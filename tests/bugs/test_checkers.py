@@ -13,7 +13,7 @@ def test_constraints_hold_under_concurrent_writers(isolation):
                timeout_seconds=1800)
 
 
-@pytest.mark.parametrize("variants", ["", "unique_id,partitioned,escrow"])
+@pytest.mark.parametrize("variants", ["", "unique_id,partitioned", "escrow,deferrable"])
 def test_client_record_with_cascading_keys_matches_the_model(variants):
     # The ignored violation is the open bug history/notifications_leave_commit_order.
     run_script([BUG_DIRECTORY / "history/check_history.py", "--variants", variants,
