@@ -22,6 +22,7 @@ std::string DescribeCondition(const NodeReport& report) {
                        report.seed_total_bytes >> 20, report.seed_donor,
                        absl::FormatDuration(remaining_time));
   }
+  if (!report.log_loss.empty()) return report.log_loss;
   if (!report.damage.empty()) return "damaged: " + report.damage;
   if (report.is_rebuilding) return "rebuilding";
   if (report.is_disk_space_low) return "disk space is low";

@@ -104,6 +104,7 @@ struct CommitNodeStatus {
   bool is_disk_space_low = false;
   uint64_t available_disk_bytes = 0;
   std::string last_error;  // The error that has stopped the node; empty once it has recovered.
+  std::string log_loss;    // As Raft::DescribeLogLoss.
   // The node has no engine, or has not yet applied the log that it stored during its seed.
   bool is_rebuilding = false;
   std::optional<SeedProgress> seed_progress;

@@ -91,15 +91,15 @@ void PipelineSupervisor::FillStatus(CommitNodeStatus& status) const {
   status.last_error = last_error_;
 }
 
-Status PipelineSupervisor::OpenPipeline(std::optional<LogFault> permitted_fault) {
+Status PipelineSupervisor::OpenPipeline(const std::optional<LogLoss>& permitted_loss) {
   const std::lock_guard opening_lock(opening_mutex_);
   needed_permission_.reset();
-  const auto can_discard = [&](LogFault fault, const DurablePoint& point) {
+  const auto can_discard = [&](const LogLoss& loss, const DurablePoint& point) {
     // Recovery refuses to start the only voter.
-    if (permitted_fault >= fault ||
+    if (permitted_loss == loss ||
         ListOtherVoterAddresses(context_, point.membership.membership).empty())
       return true;
-    needed_permission_ = {fault, point};
+    needed_permission_ = {loss, point};
     return false;
   };
   ASSIGN_OR_RETURN(RecoveredState state,
@@ -174,16 +174,16 @@ void PipelineSupervisor::ScheduleReopen(const Status& cause) {
 }
 
 void PipelineSupervisor::ReopenPipeline() {
-  const auto reopen = [this](std::optional<LogFault> permitted_fault) {
+  const auto reopen = [this](const std::optional<LogLoss>& permitted_loss) {
     ++reopen_count_;
-    const Status status = OpenPipeline(permitted_fault);
+    const Status status = OpenPipeline(permitted_loss);
     if (!status.IsOk()) ScheduleReopen(status);
   };
   if (!needed_permission_) return reopen(std::nullopt);
   log_discard_coordinator_.RequestPermission(
-      needed_permission_->fault, needed_permission_->durable_point,
-      [reopen, fault = needed_permission_->fault](const Status& permission) {
-        reopen(permission.IsOk() ? std::optional(fault) : std::nullopt);
+      needed_permission_->loss, needed_permission_->durable_point,
+      [reopen, loss = needed_permission_->loss](const Status& permission) {
+        reopen(permission.IsOk() ? std::optional(loss) : std::nullopt);
       });
 }
 

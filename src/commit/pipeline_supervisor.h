@@ -32,13 +32,12 @@ class PipelineSupervisor final : private SeedReceiver {
   using ExportedCheckpoint = CommitNode::ExportedCheckpoint;
 
   struct NeededPermission {
-    LogFault fault;
+    LogLoss loss;
     DurablePoint durable_point;
   };
 
   // Except at the start and the end, the remaining methods run on the executor.
-  // The permission for an unreadable log includes that for a corrupted one.
-  Status OpenPipeline(std::optional<LogFault> permitted_fault = std::nullopt);
+  Status OpenPipeline(const std::optional<LogLoss>& permitted_loss = std::nullopt);
   // Returns the stopped pipeline, or nullptr if there was none.
   std::shared_ptr<Pipeline> StopPipeline();
   // Stops the pipeline, passes it to `change_storage`, and opens a new one.

@@ -74,7 +74,12 @@ class Log::Implementation {
     return AppendBatch(entries);
   }
 
-  Status ConfirmTail() { return is_tail_confirmed_ ? MakeOkStatus() : AppendBatch({}); }
+  Status ConfirmTail() {
+    if (std::exchange(is_tail_confirmed_, true)) return MakeOkStatus();
+    const Status status = WriteLogManifest(file_system_, options_.directory, manifest_);
+    // Both manifests describe this log, so a full disk need not stop a node that only serves reads.
+    return status.GetCode() == StatusCode::kDiskFull ? MakeOkStatus() : status;
+  }
 
   Status Rotate() {
     if (manifest_.segments.back().IsEmpty()) return MakeOkStatus();
@@ -164,7 +169,7 @@ class Log::Implementation {
 
   Status AppendBatch(std::span<const LogEntry> entries) {
     RETURN_IF_ERROR(writer_->AppendBatch(entries));
-    is_tail_confirmed_ = entries.empty();
+    is_tail_confirmed_ = false;
     const std::lock_guard lock(mutex_);
     for (const LogEntry& entry : entries) manifest_.AddEntry(entry.GetPosition(), entry.GetTime());
     manifest_.segments.back().size_bytes = writer_->GetCursor().offset;
@@ -189,11 +194,13 @@ class Log::Implementation {
     RETURN_IF_ERROR(directory_.CreateFile(segment.number));
     ASSIGN_OR_RETURN(auto file,
                      file_system_.OpenFile(directory_.GetPath(segment.number), OpenMode::kDirect));
-    ASSIGN_OR_RETURN(writer_,
-                     SegmentWriter::Create(std::move(file), segment.salt, GetSegmentStart(segment),
-                                           options_.segment_size_bytes));
-    is_tail_confirmed_ = true;
     manifest.segments.push_back(segment);
+    ASSIGN_OR_RETURN(writer_,
+                     SegmentWriter::Create(std::move(file), manifest, GetSegmentStart(segment),
+                                           options_.segment_size_bytes));
+    // A new log has no marker: it can replace a lost one, and CreateEmptyLog expects empty files.
+    if (segment.last_index != LogIndex{}) RETURN_IF_ERROR(writer_->AppendBatch({}));
+    is_tail_confirmed_ = true;
     return InstallManifest(std::move(manifest));
   }
 
@@ -291,6 +298,18 @@ Result<std::unique_ptr<Log>> Log::Open(FileSystem& file_system, LogOptions optio
   auto implementation = std::make_unique<Implementation>(file_system, std::move(options));
   RETURN_IF_ERROR(implementation->Recover());
   return std::unique_ptr<Log>(new Log(std::move(implementation)));
+}
+
+std::optional<LogEndMarker> Log::ReadEndMarker(FileSystem& file_system,
+                                               const std::string& directory) {
+  SegmentDirectory segments(file_system, directory);
+  const Result<std::optional<LogManifest>> manifest = ReadLogManifest(file_system, directory);
+  const Segment* segment = manifest.IsOk() && *manifest ? &(*manifest)->segments.back() : nullptr;
+  const Result<uint64_t> number = segment ? segment->number : segments.FindHighestNumber();
+  if (!number.IsOk()) return std::nullopt;
+  const auto file = file_system.OpenFile(segments.GetPath(*number), OpenMode::kReadOnly);
+  if (!file.IsOk()) return std::nullopt;
+  return FindEndMarker(**file, *number, segment ? std::optional(segment->salt) : std::nullopt);
 }
 
 Log::Log(std::unique_ptr<Implementation> implementation)

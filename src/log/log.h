@@ -24,6 +24,8 @@ struct LogOptions {
   // False: damage inside the synced log fails with kDataCorrupted. True: Open checks every segment
   // and discards the entries from the damage on; the node must then catch up before it votes.
   bool discards_damaged_suffix = false;
+  // The caller knows that this entry was synced, so its absence is damage and no torn write.
+  LogIndex synced_index{};
 };
 
 // What Open found.
@@ -33,6 +35,14 @@ struct LogRecoveryReport {
   bool has_torn_tail = false;
   // Not OK if synced entries were discarded because of discards_damaged_suffix.
   Status damage;
+};
+
+// What the last write of a log has recorded about its end, outside the blocks of its entries.
+struct LogEndMarker {
+  // No synced entry is more recent. After a torn write, this entry itself was never synced.
+  LogPosition last_position;
+  // The retained entries from this index on have last_position.epoch.
+  LogIndex epoch_start_index{};
 };
 
 struct SegmentSummary {
@@ -52,12 +62,16 @@ class Log {
   // Creates the directory and an empty log if there is none. Reads only the last segment.
   static Result<std::unique_ptr<Log>> Open(FileSystem& file_system, LogOptions options);
   ~Log();
+  // Works on a log that does not open, and changes no file. Returns nullopt if the marker is
+  // damaged or unreadable, or if a release before 0.3.0 was the last to open the log.
+  static std::optional<LogEndMarker> ReadEndMarker(FileSystem& file_system,
+                                                   const std::string& directory);
 
   // Commit stage 3: one write and one sync. `entries` must continue GetLastPosition. After an
   // error or a crash, Open finds all of them or none.
   Status Append(std::span<const LogEntry> entries);
-  // Records that the last batch was synced, so that later damage to it is not taken for a torn
-  // tail. Call it when idle and at shutdown; it does nothing without a new Append.
+  // Records in the manifest that the last batch was synced, so that later damage to it is not taken
+  // for a torn tail. Call it when idle and at shutdown; it does nothing without a new Append.
   Status ConfirmTail();
   // Removes the entries after `last_index`, which must be at least the start index. Atomic.
   Status TruncateAfter(LogIndex last_index);

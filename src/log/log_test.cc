@@ -163,6 +163,43 @@ TEST_F(LogTest, RefusesDamageInEarlyMiddleAndLastEntries) {
   }
 }
 
+TEST_F(LogTest, NoDamagedBlockSilentlyRemovesMoreThanTheLastBatch) {
+  options_.segment_size_bytes = 1 << 20;
+  ASSERT_OK(Reopen());
+  const std::string path = "/log/000000000002.log";
+  for (uint64_t last_index = 1; last_index <= 20; ++last_index) {
+    AppendEntries(1, 1);
+    for (uint64_t offset = 0; offset < 16384; offset += 4096) {
+      const auto damaged = file_system_.Clone();
+      ASSERT_OK(GetValueOrAbort(damaged->OpenFile(path, OpenMode::kReadWrite))
+                    ->Write(offset, std::string(4096, '\0')));
+      const auto log = Log::Open(*damaged, options_);
+      if (log.IsOk()) {
+        EXPECT_GE((*log)->GetLastPosition().index, LogIndex{last_index - 1});
+      } else {
+        EXPECT_EQ(Log::ReadEndMarker(*damaged, "/log").value().last_position,
+                  MakePosition(1, last_index));
+      }
+    }
+  }
+}
+
+TEST_F(LogTest, RefusesATruncatedSegmentThatWasConfirmedOrApplied) {
+  AppendEntries(1, 3);
+  const auto open_truncated_copy = [&](LogIndex synced_index) {
+    const auto damaged = file_system_.Clone();
+    EXPECT_OK(GetValueOrAbort(damaged->OpenFile(first_segment_path_, OpenMode::kReadWrite))
+                  ->Truncate(2 * kSectorSizeBytes));
+    Status status =
+        Log::Open(*damaged, {.directory = "/log", .synced_index = synced_index}).GetStatus();
+    EXPECT_FALSE(Log::ReadEndMarker(*damaged, "/log").has_value());
+    return status;
+  };
+  EXPECT_EQ(open_truncated_copy(LogIndex{3}).GetCode(), StatusCode::kDataCorrupted);
+  ASSERT_OK(log_->ConfirmTail());
+  EXPECT_EQ(open_truncated_copy(LogIndex{}).GetCode(), StatusCode::kDataCorrupted);
+}
+
 TEST_F(LogTest, DiscardsAndReportsTornLastBatch) {
   AppendEntries(1, 3);
   file_system_.CorruptByte(first_segment_path_, 2 * kSectorSizeBytes + 120);
@@ -261,6 +298,22 @@ bool IsPurgedVersionOf(const LogContent& actual, const LogContent& full) {
   const uint64_t purged_count = actual.start.index - full.start.index;
   return purged_count <= full.entries.size() &&
          std::ranges::equal(actual.entries, std::span(full.entries).subspan(purged_count));
+}
+
+TEST_F(LogTest, EndMarkerFollowsEveryOperationWithAndWithoutTheManifest) {
+  std::mt19937_64 random(1);
+  for (uint64_t step = 0; step < 500; ++step) {
+    LogContent content = GetValueOrAbort(ReadContent(*log_));
+    ASSERT_OK(RunRandomWrite(*log_, content, Epoch{1 + step / 20}, random));
+    if (log_->GetLastPosition().index == LogIndex{}) continue;
+    const auto copy = file_system_.Clone();
+    ASSERT_EQ(Log::ReadEndMarker(*copy, "/log").value().last_position, log_->GetLastPosition());
+    ASSERT_OK(copy->Remove("/log/manifest"));
+    const LogEndMarker marker = Log::ReadEndMarker(*copy, "/log").value();
+    ASSERT_EQ(marker.last_position, log_->GetLastPosition());
+    ASSERT_EQ(log_->FindEpoch(std::max(marker.epoch_start_index, log_->GetStartPosition().index)),
+              marker.last_position.epoch);
+  }
 }
 
 TEST(LogCrashTest, EveryOperationIsAtomicUnderErrorsAndPowerLoss) {

@@ -1,6 +1,9 @@
 #include "log/segment_directory.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
 
 namespace tallydb {
 namespace {
@@ -25,6 +28,19 @@ Result<bool> SegmentDirectory::HasData() {
     if (size_bytes > 0) return true;
   }
   return false;
+}
+
+Result<uint64_t> SegmentDirectory::FindHighestNumber() {
+  ASSIGN_OR_RETURN(const auto names, file_system_.ListDirectory(directory_));
+  uint64_t highest_number = 0;
+  for (const std::string& name : names) {
+    uint64_t number = 0;
+    if (name.ends_with(kSegmentSuffix) &&
+        absl::SimpleAtoi(name.substr(0, name.size() - kSegmentSuffix.size()), &number)) {
+      highest_number = std::max(highest_number, number);
+    }
+  }
+  return highest_number;
 }
 
 Status SegmentDirectory::CreateFile(uint64_t segment_number) {

@@ -17,6 +17,8 @@ class SegmentDirectory {
   std::string GetPath(uint64_t segment_number) const;
   // Returns whether any segment file has content.
   Result<bool> HasData();
+  // Returns the highest number of any segment file, or 0 if there is none.
+  Result<uint64_t> FindHighestNumber();
   // Durably provides the file of a new segment: a spare file if there is one, else an empty file.
   Status CreateFile(uint64_t segment_number);
   // Keeps a few of the files that the durable `manifest` does not list as spares, and removes the

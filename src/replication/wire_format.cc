@@ -74,6 +74,13 @@ std::string EncodeRaftState(const RaftPersistentState& state) {
   message.set_voted_for_boot_nonce(state.voted_for_boot_nonce);
   message.set_has_lost_entries(state.has_lost_entries);
   message.set_has_lost_vote(state.has_lost_vote);
+  const LogLoss& loss = state.loss;
+  if (loss.position_bound)
+    EncodePosition(*loss.position_bound, *message.mutable_lost_position_bound());
+  message.set_excludes_other_old_disks(loss.excludes_other_old_disks);
+  message.set_applied_index(ToInteger(loss.applied_entry.index));
+  message.set_applied_minimum_epoch(ToInteger(loss.applied_entry.minimum_epoch));
+  message.set_applied_maximum_epoch(ToInteger(loss.applied_entry.maximum_epoch));
   message.set_has_joined(state.has_joined);
   message.set_is_bootstrap_node(state.is_bootstrap_node);
   EncodePosition(state.removal_position, *message.mutable_removal_position());
@@ -83,11 +90,18 @@ std::string EncodeRaftState(const RaftPersistentState& state) {
 Result<RaftPersistentState> DecodeRaftState(std::string_view bytes) {
   wire::RaftState message;
   RETURN_IF_ERROR(ParseVersionedMessage(bytes, "Raft state", message));
+  LogLoss loss{
+      .excludes_other_old_disks = message.excludes_other_old_disks(),
+      .applied_entry = {LogIndex{message.applied_index()}, Epoch{message.applied_minimum_epoch()},
+                        Epoch{message.applied_maximum_epoch()}}};
+  if (message.has_lost_position_bound())
+    loss.position_bound = DecodePosition(message.lost_position_bound());
   return RaftPersistentState{.epoch = Epoch{message.epoch()},
                              .voted_for = NodeId{message.voted_for()},
                              .voted_for_boot_nonce = message.voted_for_boot_nonce(),
                              .has_lost_entries = message.has_lost_entries(),
                              .has_lost_vote = message.has_lost_vote(),
+                             .loss = loss,
                              .has_joined = message.has_joined(),
                              .is_bootstrap_node = message.is_bootstrap_node(),
                              .removal_position = DecodePosition(message.removal_position())};

@@ -90,7 +90,8 @@ NodeReport CollectNodeReport(const NodeComponents& node) {
       .recovery_committed_count = status.recovery.committed_count,
       .recovery_rolled_back_count = status.recovery.rolled_back_count,
       .recovery_in_doubt_count = status.recovery.in_doubt_count,
-      .error = status.last_error};
+      .error = status.last_error,
+      .log_loss = status.log_loss};
   for (const Member& member : status.membership.members) {
     report.members.push_back(MakeMemberReport(member, status));
   }

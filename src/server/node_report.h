@@ -76,6 +76,7 @@ struct NodeReport {
   uint64_t recovery_rolled_back_count = 0;
   uint64_t recovery_in_doubt_count = 0;
   std::string error;
+  std::string log_loss;  // Why the node does not vote after a loss of entries, or empty.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     NodeReport, version, group_format, outcome_retention_seconds, pid, node_id, sql_address,
@@ -84,7 +85,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     is_member, tolerates_old_disk, old_disk_risk, is_membership_changing, open_prepare_count,
     oldest_prepare_gid, oldest_prepare_age_seconds, session_count, is_disk_space_low,
     seed_received_bytes, seed_total_bytes, seed_remaining_seconds, seed_donor, is_rebuilding,
-    damage, recovery_committed_count, recovery_rolled_back_count, recovery_in_doubt_count, error)
+    damage, recovery_committed_count, recovery_rolled_back_count, recovery_in_doubt_count, error,
+    log_loss)
 
 MemberReport MakeMemberReport(const Member& member, const CommitNodeStatus& status);
 

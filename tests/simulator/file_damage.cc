@@ -53,6 +53,8 @@ void FaultSchedule::DamageFileOfOneMachine(const std::string& name) {
   recovering_machine_ = &DrawMachine();
   recovering_machine_->Crash(CrashKind::kPowerLoss, DrawFaultDuration());
   recovering_machine_->CorruptFile(name);
+  if (name == "raft_state" && random_.DrawPercent(70))
+    recovering_machine_->CorruptFile("raft_state.copy");
   if (name == "raft_state") context_.monitor.ForgetVotes(recovering_machine_->GetMember().id);
   if (name == "engine/image") context_.coverage.AddCount(Counter::kEngineRepairs);
   // The node without an engine can then have the only log that wins the election.

@@ -20,6 +20,7 @@ class Machine {
   ~Machine();
 
   const std::string& GetName() const { return options_.peer_address; }
+  const std::string& GetDataDirectory() const { return options_.data_directory; }
   Member GetMember() const;
   // Precedes RestoreOldDisk with a copy from before an erasure.
   void SetNodeId(NodeId node_id) { node_id_ = node_id; }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "combined_faults.h"
 #include "degradation.h"
 #include "fault_schedule.h"
 #include "machine.h"
@@ -21,6 +22,7 @@ constexpr Duration kRecoveryTimeout = 180s;
 // Covers the disk timeout or the election timeout, and elections with split votes.
 constexpr Duration kMaximumOutage = 8 * kElectionTimeout;
 constexpr Duration kPollInterval = 20ms;
+constexpr Duration kOperatorDelay = 500 * kPollInterval;
 
 // Small limits make rotation, purge, seeding and reads from disk frequent.
 CommitOptions DrawOptions(SeededRandom& random) {
@@ -79,6 +81,7 @@ class Simulation {
     if (context_.random.DrawPercent(15)) RequireHandoverOfDegradedPrimary();
     if (context_.random.DrawPercent(5)) RequireNoHandoverUnderSharedFault();
     if (context_.random.DrawPercent(25)) RequireProgressWithStoppedAndDamagedNode(faults);
+    if (context_.random.DrawPercent(30)) RequireSafetyWithDamageAndOldDisk();
     for (Machine& machine : machines_) machine.Crash(CrashKind::kPowerLoss, 1h);
     for (Machine& machine : machines_) machine.VerifyDirectory();
     context_.coverage.AddCount(Counter::kLostTransactions, context_.history.GetUncommittedCount());
@@ -202,6 +205,18 @@ class Simulation {
     }
   }
 
+  void RequireSafetyWithDamageAndOldDisk() {
+    const CommitNodeStatus status = FindPrimary(machines_)->GetNode()->GetStatus();
+    const bool has_configured_roles = std::ranges::all_of(machines_, [&](const Machine& machine) {
+      return status.membership.IsVoter(machine.GetMember().id) == machine.GetMember().IsVoter();
+    });
+    if (!status.old_disk_tolerance.IsOk() || !has_configured_roles) return;
+    context_.accepts_new_work = true;
+    has_old_disk_beside_damage_ = true;
+    InjectDamageBesideOldDisk(context_, machines_, kElectionTimeout);
+    RequireRecovery();
+  }
+
   void RequireCommit(std::string_view circumstances, Duration timeout) {
     const TransactionNumber first_new_number = context_.history.GetNextNumber();
     RequireCondition(fmt::format("commit {}", circumstances), timeout,
@@ -212,6 +227,8 @@ class Simulation {
                         absl::FunctionRef<bool()> condition) {
     for (Duration elapsed{}; !condition(); elapsed += kPollInterval) {
       CHECK(elapsed < timeout, "the group does not {}:{}", goal, DescribeMachines());
+      if (elapsed == kOperatorDelay && !has_old_disk_beside_damage_)
+        AssertNoOldDiskWhereNeeded(context_, machines_);
       context_.scheduler.RunFor(kPollInterval);
     }
   }
@@ -274,13 +291,14 @@ class Simulation {
           status.last_log_index, status.commit_index, status.applied_index,
           status.membership.members.size(), status.membership.GetVoterCount(),
           status.recovery.in_doubt_count, status.is_throttled, machine.GetClient()->IsIdlePrimary(),
-          view != nullptr && HasChunkRows(*view), status.last_error);
+          view != nullptr && HasChunkRows(*view), status.last_error + status.log_loss);
     }
     return description;
   }
 
   SimulationContext context_;
   std::deque<Machine> machines_;
+  bool has_old_disk_beside_damage_ = false;
 };
 
 }  // namespace

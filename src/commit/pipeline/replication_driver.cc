@@ -307,6 +307,7 @@ void ReplicationDriver::FillStatus(CommitNodeStatus& status) {
     status.replicas = raft.GetReplicaStatuses();
     status.commit_index = raft.GetCommitIndex();
     status.is_member = raft.IsMember();
+    status.log_loss = raft.DescribeLogLoss();
     status.old_disk_tolerance = raft.CheckOldDiskTolerance();
     const std::optional<CommitObservation> observation = raft.GetCommitObservation();
     const Duration observation_age = now - (observation ? observation->time : start_time_);

@@ -76,8 +76,11 @@ Result<CommitNode::ExportedCheckpoint> CheckpointExporter::CreateExport(
   }
   // No node finishes its recovery before a majority votes and holds a no-op entry, and that
   // majority can need a seed first.
-  const bool can_seed_voters = purpose == CheckpointPurpose::kSeed &&
-                               applier_.GetAppliedIndex() >= storage_.engine->GetDurableIndex();
+  // An engine that is ahead of the log can hold entries that the group lacks.
+  const bool can_seed_voters =
+      purpose == CheckpointPurpose::kSeed &&
+      storage_.engine->GetHighestWrittenIndex() <= storage_.log->GetLastPosition().index &&
+      applier_.GetAppliedIndex() >= storage_.engine->GetDurableIndex();
   if (context_.publisher.GetRoleAndEpoch().first == NodeRole::kUnavailable && !can_seed_voters) {
     return MakeError(StatusCode::kCannotConnectNow, "the node has not finished its recovery");
   }

@@ -21,10 +21,9 @@ DiscardCoordinator::~DiscardCoordinator() {
 }
 
 void DiscardCoordinator::RequestPermission(std::vector<std::string> voter_addresses,
-                                           size_t tolerated_refusal_count, StatusCallback callback,
-                                           bool accepts_old_release) {
+                                           size_t tolerated_refusal_count,
+                                           StatusCallback callback) {
   if (callback_) return;
-  accepts_old_release_ = accepts_old_release;
   callback_ = std::move(callback);
   remaining_addresses_ = std::move(voter_addresses);
   tolerated_refusal_count_ = tolerated_refusal_count;
@@ -32,9 +31,7 @@ void DiscardCoordinator::RequestPermission(std::vector<std::string> voter_addres
 }
 
 void DiscardCoordinator::AskNextVoter(const Status& previous_answer) {
-  const bool is_old_release =
-      previous_answer.GetMessage().find("does not serve method") != std::string_view::npos;
-  if (!previous_answer.IsOk() && !(is_old_release && accepts_old_release_)) {
+  if (!previous_answer.IsOk()) {
     if (tolerated_refusal_count_ == 0) return std::exchange(callback_, nullptr)(previous_answer);
     --tolerated_refusal_count_;
   }

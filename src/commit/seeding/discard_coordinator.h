@@ -11,7 +11,7 @@
 
 namespace tallydb {
 
-// Limits how many voters discard a damaged engine or an unreadable log, which can hold the last
+// Limits how many voters discard a damaged engine, which can hold the last
 // copy of some data. A node announces its intent, and then asks the other voters. A voter refuses
 // while it has the same intent or lacks its own copy, so two nodes never permit each other.
 class DiscardCoordinator {
@@ -25,9 +25,8 @@ class DiscardCoordinator {
   // Call on the executor, which also runs `callback`. Its status is OK if at most
   // `tolerated_refusal_count` voters refuse or do not answer. The data can then be discarded before
   // the callback returns. Does nothing while another request runs.
-  // With `accepts_old_release`, a voter that answers but lacks the method counts as permitting.
   void RequestPermission(std::vector<std::string> voter_addresses, size_t tolerated_refusal_count,
-                         StatusCallback callback, bool accepts_old_release = false);
+                         StatusCallback callback);
 
  private:
   void AskNextVoter(const Status& previous_answer);
@@ -39,7 +38,6 @@ class DiscardCoordinator {
   const std::function<Result<bool>()> has_own_copy_;
   std::vector<std::string> remaining_addresses_;
   size_t tolerated_refusal_count_ = 0;
-  bool accepts_old_release_ = false;
   StatusCallback callback_;  // Set while this node has the intent.
 };
 

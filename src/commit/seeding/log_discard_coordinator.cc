@@ -1,9 +1,21 @@
 #include "commit/seeding/log_discard_coordinator.h"
 
+#include <algorithm>
+#include <array>
+
 namespace tallydb {
 namespace {
 
-constexpr char kGetMembershipMethod[] = "get_membership";
+constexpr std::string_view kGetMembershipMethod = "get_membership";
+// These two succeed on a voter with HasIntactLog, and with HasCompleteLog.
+constexpr std::string_view kIntactLogMethod = "permit_corrupted_log_discard";
+constexpr std::string_view kCompleteLogMethod = "permit_unreadable_log_discard";
+constexpr std::array kLogDiscardMethods = {kGetMembershipMethod, kIntactLogMethod,
+                                           kCompleteLogMethod};
+// Release 0.1.0 has none of those. This one succeeds on a primary that a majority confirms.
+constexpr std::string_view kConfirmedPrimaryMethod = "read_index";
+// The version of a request. Release 0.2.0 sends an empty one, and stores no bound of its loss.
+constexpr std::string_view kLogDiscardRequest = "\x02";
 
 }  // namespace
 
@@ -11,47 +23,124 @@ LogDiscardCoordinator::LogDiscardCoordinator(
     NodeContext& context, std::shared_ptr<StoppableExecutor> executor,
     std::function<std::shared_ptr<Pipeline>()> get_pipeline)
     : context_(context), executor_(std::move(executor)), get_pipeline_(std::move(get_pipeline)) {
-  context_.environment.transport.SetRpcHandler(
-      kGetMembershipMethod, [this](const std::string&, RpcCallback respond) {
-        executor_->Post(
-            [this, respond = std::move(respond)]() mutable { respond(EncodeOwnMembership()); });
-      });
+  for (const std::string_view method : kLogDiscardMethods) {
+    context_.environment.transport.SetRpcHandler(
+        method, [this, method](std::string request, RpcCallback respond) {
+          executor_->Post(
+              [this, method, request = std::move(request), respond = std::move(respond)]() mutable {
+                respond(AnswerRequest(method, request));
+              });
+        });
+  }
 }
 
 LogDiscardCoordinator::~LogDiscardCoordinator() {
-  context_.environment.transport.SetRpcHandler(kGetMembershipMethod, nullptr);
+  for (const std::string_view method : kLogDiscardMethods)
+    context_.environment.transport.SetRpcHandler(method, nullptr);
 }
 
-void LogDiscardCoordinator::RequestPermission(LogFault fault, const DurablePoint& durable_point,
+void LogDiscardCoordinator::RequestPermission(const LogLoss& loss,
+                                              const DurablePoint& durable_point,
                                               StatusCallback callback) {
+  CHECK(!callback_, "node {} already asks to discard its log", context_.node_id);
+  callback_ = std::move(callback);
+  loss_ = loss;
   if (durable_point.position >= newest_point_.position) newest_point_ = durable_point;
-  FetchMemberships();
-  const Membership& membership = newest_point_.membership.membership;
-  const std::vector<std::string> addresses = ListOtherVoterAddresses(context_, membership);
-  const bool is_corrupted = fault == LogFault::kCorrupted;
-  DiscardCoordinator& coordinator =
-      is_corrupted ? corrupted_log_coordinator_ : unreadable_log_coordinator_;
-  coordinator.RequestPermission(
-      addresses, (addresses.size() - 1) / 2, std::move(callback),
-      /*accepts_old_release=*/is_corrupted && membership.group_format < GroupFormat::kVersion2);
+  std::vector<std::string> addresses =
+      ListPeerAddresses(context_, newest_point_.membership.membership);
+  // The members can have moved to the join addresses.
+  for (std::string& address : ListPeerAddresses(context_, Membership())) {
+    if (std::ranges::count(addresses, address) == 0) addresses.push_back(std::move(address));
+  }
+  CallPeers(addresses, kGetMembershipMethod, &LogDiscardCoordinator::HandleMemberships);
 }
 
-void LogDiscardCoordinator::FetchMemberships() {
-  for (const std::string& address :
-       ListPeerAddresses(context_, newest_point_.membership.membership)) {
+void LogDiscardCoordinator::CallPeers(const std::vector<std::string>& addresses,
+                                      std::string_view method,
+                                      void (LogDiscardCoordinator::*next_step)(const Responses&)) {
+  if (addresses.empty()) return (this->*next_step)({});
+  struct Round {
+    size_t pending_count = 0;
+    Responses responses;
+  };
+  const auto round = std::make_shared<Round>(Round{.pending_count = addresses.size()});
+  for (const std::string& address : addresses) {
     // The transport can call back after this object is destroyed.
     context_.environment.transport.Call(
-        address, kGetMembershipMethod, "", context_.options.election_timeout,
-        [this, executor = executor_](const Result<std::string>& response) {
-          if (!response.IsOk()) return;
-          executor->Post([this, point = DecodeDurablePoint(*response)] {
-            if (point.IsOk() && point->position >= newest_point_.position &&
-                !ListOtherVoterAddresses(context_, point->membership.membership).empty()) {
-              newest_point_ = *point;
-            }
+        address, method, std::string(kLogDiscardRequest), context_.options.election_timeout,
+        [this, executor = executor_, address, round,
+         next_step](const Result<std::string>& response) {
+          executor->Post([this, address, round, next_step, response] {
+            if (response.IsOk()) round->responses.emplace(address, *response);
+            if (--round->pending_count == 0) (this->*next_step)(round->responses);
           });
         });
   }
+}
+
+void LogDiscardCoordinator::HandleMemberships(const Responses& responses) {
+  donor_addresses_.clear();
+  for (const auto& [address, response] : responses) {
+    const Result<DurablePoint> point = DecodeDurablePoint(response);
+    if (!point.IsOk()) continue;
+    if (loss_.position_bound && point->position >= *loss_.position_bound)
+      donor_addresses_.insert(address);
+    if (point->position >= newest_point_.position &&
+        !ListOtherVoterAddresses(context_, point->membership.membership).empty()) {
+      newest_point_ = *point;
+    }
+  }
+  voter_addresses_ = ListOtherVoterAddresses(context_, newest_point_.membership.membership);
+  CallPeers(voter_addresses_, kIntactLogMethod, &LogDiscardCoordinator::HandleIntactLogs);
+}
+
+void LogDiscardCoordinator::HandleIntactLogs(const Responses& responses) {
+  const bool has_donor = std::ranges::any_of(responses, [this](const auto& response) {
+    return donor_addresses_.contains(response.first);
+  });
+  if ((has_donor && responses.size() + (IsVoter() ? 1 : 0) >= GetMajoritySize()) ||
+      (loss_.excludes_other_old_disks && 2 * responses.size() > voter_addresses_.size())) {
+    return FinishRequest(/*is_permitted=*/true);
+  }
+  CallPeers(voter_addresses_, kCompleteLogMethod, &LogDiscardCoordinator::HandleCompleteLogs);
+}
+
+// These voters can elect a primary, or meet DonorCondition::kOnlyOtherVoter.
+void LogDiscardCoordinator::HandleCompleteLogs(const Responses& responses) {
+  const bool is_permitted =
+      responses.size() >= std::min(GetMajoritySize(), voter_addresses_.size());
+  const Membership& membership = newest_point_.membership.membership;
+  if (is_permitted ||
+      (!membership.members.empty() && membership.group_format >= GroupFormat::kVersion2))
+    return FinishRequest(is_permitted);
+  CallPeers(voter_addresses_, kConfirmedPrimaryMethod, &LogDiscardCoordinator::HandleReadIndexes);
+}
+
+void LogDiscardCoordinator::HandleReadIndexes(const Responses& responses) {
+  FinishRequest(/*is_permitted=*/!responses.empty());
+}
+
+void LogDiscardCoordinator::FinishRequest(bool is_permitted) {
+  std::exchange(callback_, nullptr)(
+      is_permitted ? MakeOkStatus()
+                   : MakeError(StatusCode::kObjectInUse, "the other voters cannot repair the log"));
+}
+
+bool LogDiscardCoordinator::IsVoter() const {
+  return newest_point_.membership.membership.IsVoter(context_.node_id);
+}
+
+size_t LogDiscardCoordinator::GetMajoritySize() const {
+  return (voter_addresses_.size() + (IsVoter() ? 1 : 0)) / 2 + 1;
+}
+
+Result<std::string> LogDiscardCoordinator::AnswerRequest(std::string_view method,
+                                                         std::string_view request) const {
+  if (method == kGetMembershipMethod) return EncodeOwnMembership();
+  if (method == kIntactLogMethod && !request.empty() ? HasIntactLog() : HasCompleteLog())
+    return std::string();
+  return MakeError(StatusCode::kObjectInUse, "the log of node {} can lack entries",
+                   context_.options.peer_address);
 }
 
 Result<std::string> LogDiscardCoordinator::EncodeOwnMembership() const {

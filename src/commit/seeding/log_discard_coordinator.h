@@ -1,18 +1,19 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
-#include <optional>
+#include <set>
 
 #include "commit/pipeline/pipeline.h"
-#include "commit/seeding/discard_coordinator.h"
 #include "commit/storage/recovery.h"
 
 namespace tallydb {
 
 // Asks the other voters whether recovery can discard a faulty log, and answers their requests.
-// A fault can be transient and affect every node. A majority of the other voters intersects every
-// commit quorum, so it can restore this node's log. Call its methods on `executor`.
+// A fault can be transient and affect every node, and a faulty log can hold the last copy of a
+// commit. So it is kept until the other voters can repair it (log_loss.h). A node that asks has no
+// pipeline, and therefore permits nothing. Call its methods on `executor`.
 class LogDiscardCoordinator {
  public:
   // `get_pipeline` returns nullptr while the storage is closed.
@@ -22,12 +23,26 @@ class LogDiscardCoordinator {
   ~LogDiscardCoordinator();
 
   // The membership can have changed after `durable_point`, in the part of the log that is faulty.
-  // So each call also fetches the memberships of the peers, and the next call uses the newest.
-  void RequestPermission(LogFault fault, const DurablePoint& durable_point,
+  // So the call first fetches the memberships of the peers. Calls must not overlap.
+  void RequestPermission(const LogLoss& loss, const DurablePoint& durable_point,
                          StatusCallback callback);
 
  private:
-  void FetchMemberships();
+  using Responses = std::map<std::string, std::string>;  // By peer address.
+
+  // Calls all `addresses` at once, and passes the successful responses to `next_step`.
+  void CallPeers(const std::vector<std::string>& addresses, std::string_view method,
+                 void (LogDiscardCoordinator::*next_step)(const Responses&));
+  // The steps of a request, in this order.
+  void HandleMemberships(const Responses& responses);
+  void HandleIntactLogs(const Responses& responses);
+  void HandleCompleteLogs(const Responses& responses);
+  void HandleReadIndexes(const Responses& responses);
+  void FinishRequest(bool is_permitted);
+  bool IsVoter() const;
+  size_t GetMajoritySize() const;
+
+  Result<std::string> AnswerRequest(std::string_view method, std::string_view request) const;
   Result<std::string> EncodeOwnMembership() const;
   bool HasIntactLog() const;
   bool HasCompleteLog() const;
@@ -36,10 +51,12 @@ class LogDiscardCoordinator {
   const std::shared_ptr<StoppableExecutor> executor_;
   const std::function<std::shared_ptr<Pipeline>()> get_pipeline_;
   DurablePoint newest_point_;  // The newest known log position, with its membership.
-  DiscardCoordinator unreadable_log_coordinator_{
-      context_, executor_, "permit_unreadable_log_discard", [this] { return HasCompleteLog(); }};
-  DiscardCoordinator corrupted_log_coordinator_{context_, executor_, "permit_corrupted_log_discard",
-                                                [this] { return HasIntactLog(); }};
+
+  // The running request.
+  LogLoss loss_;
+  std::vector<std::string> voter_addresses_;  // Without this node.
+  std::set<std::string> donor_addresses_;     // The peers whose logs reach loss_.position_bound.
+  StatusCallback callback_;
 };
 
 }  // namespace tallydb

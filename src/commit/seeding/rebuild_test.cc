@@ -166,6 +166,7 @@ TEST_F(RebuildTest, OneOfThreeVotersThatHasLostItsVoteCommitsNothingForTheDepose
   machines_[winner].process->Suspend(20s);
   KillNode(voter);
   DamageFile(voter, "raft_state");
+  DamageFile(voter, "raft_state.copy");
   scheduler_.RunFor(100ms);
   network_.HealLinks();
   ASSERT_OK(OpenNode(voter));

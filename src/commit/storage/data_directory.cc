@@ -53,12 +53,9 @@ Status CheckEngineHoldsPoint(const Engine& engine, const DurablePoint& point) {
 DataDirectory::DataDirectory(FileSystem& file_system, std::string path)
     : file_system_(file_system),
       path_(std::move(path)),
-      identity_file_(file_system, JoinPath(path_, kIdentityFile), kFormatVersion,
-                     /*has_copy=*/true),
-      raft_state_file_(file_system, JoinPath(path_, kRaftStateFile), kFormatVersion,
-                       /*has_copy=*/false),
-      durable_point_file_(file_system, JoinPath(path_, kDurablePointFile), kFormatVersion,
-                          /*has_copy=*/true) {}
+      identity_file_(file_system, JoinPath(path_, kIdentityFile), kFormatVersion),
+      raft_state_file_(file_system, JoinPath(path_, kRaftStateFile), kFormatVersion),
+      durable_point_file_(file_system, JoinPath(path_, kDurablePointFile), kFormatVersion) {}
 
 Result<bool> DataDirectory::IsInitialized() const { return identity_file_.HasAnyCopy(); }
 
@@ -101,7 +98,11 @@ Result<NodeId> DataDirectory::ReadNodeId() const {
 }
 
 Result<RaftPersistentState> DataDirectory::ReadRaftState() const {
-  ASSIGN_OR_RETURN(const std::string bytes, raft_state_file_.ReadPayload());
+  // A release before 0.3.0 does not update the second copy, and leaves a log without an end marker.
+  const auto is_copy_current = [this] {
+    return Log::ReadEndMarker(file_system_, GetLogPath()).has_value();
+  };
+  ASSIGN_OR_RETURN(const std::string bytes, raft_state_file_.ReadPayload(is_copy_current));
   return DecodeRaftState(bytes);
 }
 

@@ -9,13 +9,13 @@
 namespace tallydb {
 namespace {
 
-constexpr std::string_view kKeptFileHint =
-    "The file is kept until a majority of the other voters have complete logs.";
+// Returns OK if the node can discard the file that has the error `cause`, and else that error.
+using DiscardCheck = absl::FunctionRef<Status(const Status& cause, const LogLoss&)>;
 
 // Calls `read` until it has no read error. A file is damaged if reading it keeps failing while the
-// disk accepts the write and the read of another file, and `can_report_damage` agrees.
+// disk accepts the write and the read of another file, and `check_report` accepts the error.
 Status RepeatAfterReadErrors(const NodeContext& context,
-                             absl::FunctionRef<bool()> can_report_damage,
+                             absl::FunctionRef<Status(const Status&)> check_report,
                              absl::FunctionRef<Status()> read) {
   constexpr int kAttemptCount = 3;
   FileSystem& file_system = context.environment.file_system;
@@ -27,7 +27,7 @@ Status RepeatAfterReadErrors(const NodeContext& context,
     RETURN_IF_ERROR(ReadWholeFile(file_system, probe_path).GetStatus());
     RETURN_IF_ERROR(file_system.Remove(probe_path));
     if (attempt_number == kAttemptCount) {
-      if (!can_report_damage()) return std::move(status).WithHint(std::string(kKeptFileHint));
+      RETURN_IF_ERROR(check_report(status));
       return {StatusCode::kDataCorrupted, std::string(status.GetMessage())};
     }
   }
@@ -44,14 +44,16 @@ DurablePoint FindCommittedPoint(const NodeContext& context, const RecoveredState
 }
 
 // Opens the log, and reads the part after the committed point for its memberships.
-Status OpenLog(const NodeContext& context, bool discards_damaged_suffix, RecoveredState& state) {
+Status OpenLog(const NodeContext& context, bool discards_damaged_suffix, LogIndex synced_index,
+               RecoveredState& state) {
   const DurablePoint& point = state.durable_point;
   state.storage.log = nullptr;
   ASSIGN_OR_RETURN(state.storage.log,
                    Log::Open(context.environment.file_system,
                              {.directory = context.directory.GetLogPath(),
                               .segment_size_bytes = context.options.log_segment_size_bytes,
-                              .discards_damaged_suffix = discards_damaged_suffix}));
+                              .discards_damaged_suffix = discards_damaged_suffix,
+                              .synced_index = synced_index}));
   Log& log = *state.storage.log;
   if (discards_damaged_suffix && log.GetLastPosition().index < point.position.index) {
     RETURN_IF_ERROR(log.Reset(point.position));
@@ -80,7 +82,8 @@ Status OpenLog(const NodeContext& context, bool discards_damaged_suffix, Recover
 
 // Records that the log can lack acknowledged entries, so that the node catches up before it votes.
 // Returns `cause` if no other voter can supply them.
-Status MarkEntriesLost(NodeContext& context, Status cause, RecoveredState& state) {
+Status MarkEntriesLost(NodeContext& context, Status cause, const LogLoss& loss,
+                       RecoveredState& state) {
   const Membership& membership = state.durable_point.membership.membership;
   if (membership.GetVoterCount() == 1 && membership.IsVoter(context.node_id)) {
     return std::move(cause).WithHint("This node is the only voter. Restore it from a backup.");
@@ -92,14 +95,17 @@ Status MarkEntriesLost(NodeContext& context, Status cause, RecoveredState& state
     context.damage.ReportDamagedFile(cause, kRemedy);
   }
   state.raft_state.persistent_state.has_lost_entries = true;
+  state.raft_state.persistent_state.loss = loss;
   return context.directory.WriteRaftState(state.raft_state.persistent_state);
 }
 
-Status ReadOrResetRaftState(NodeContext& context, absl::FunctionRef<bool(LogFault)> can_discard,
-                            RecoveredState& state) {
+Status ReadOrResetRaftState(NodeContext& context, bool excludes_old_disks,
+                            DiscardCheck check_discard, RecoveredState& state) {
   RaftPersistentState& raft_state = state.raft_state.persistent_state;
-  const auto can_report_damage = [&] { return can_discard(LogFault::kUnreadable); };
-  Status status = RepeatAfterReadErrors(context, can_report_damage, [&]() -> Status {
+  // The state can have held the bound of an earlier loss, so the end of the log is no bound.
+  const LogLoss loss{.excludes_other_old_disks = excludes_old_disks};
+  const auto check_report = [&](const Status& cause) { return check_discard(cause, loss); };
+  Status status = RepeatAfterReadErrors(context, check_report, [&]() -> Status {
     ASSIGN_OR_RETURN(raft_state, context.directory.ReadRaftState());
     return MakeOkStatus();
   });
@@ -108,7 +114,7 @@ Status ReadOrResetRaftState(NodeContext& context, absl::FunctionRef<bool(LogFaul
   raft_state.epoch = point.position.epoch;
   raft_state.has_lost_vote = true;
   raft_state.has_joined = point.membership.membership.FindMember(context.node_id) != nullptr;
-  return MarkEntriesLost(context, std::move(status), state);
+  return MarkEntriesLost(context, std::move(status), loss, state);
 }
 
 // A compaction or a replay that needs a bad sector stops each pipeline before its scrub has
@@ -135,8 +141,8 @@ Status OpenEngineUnlessDamaged(NodeContext& context, bool accepts_damaged_engine
   ASSIGN_OR_RETURN(const bool is_waiting_for_seed, directory.IsWaitingForSeed());
   if (!is_waiting_for_seed &&
       (!has_peers || accepts_damaged_engine || !context.damage.HasEngineDamage())) {
-    const auto can_report_damage = [] { return true; };  // The report removes no file.
-    Status status = RepeatAfterReadErrors(context, can_report_damage, [&]() -> Status {
+    const auto check_report = [](const Status&) { return MakeOkStatus(); };  // It removes no file.
+    Status status = RepeatAfterReadErrors(context, check_report, [&]() -> Status {
       if (has_peers && !accepts_damaged_engine) RETURN_IF_ERROR(ReadSuspectFiles(context));
       ASSIGN_OR_RETURN(storage.engine, context.environment.engine_factory.OpenEngine(
                                            directory.GetEnginePath(), EngineOpenMode::kReadWrite));
@@ -152,18 +158,48 @@ Status OpenEngineUnlessDamaged(NodeContext& context, bool accepts_damaged_engine
   return MakeOkStatus();
 }
 
-Status OpenOrRepairLog(NodeContext& context, absl::FunctionRef<bool(LogFault)> can_discard,
+// Returns what is known if the log turns out to lack entries.
+LogLoss AssessLogLoss(const RecoveredState& state, const std::optional<LogEndMarker>& marker) {
+  const RaftPersistentState& raft_state = state.raft_state.persistent_state;
+  const LogIndex applied_index = state.storage.engine->GetHighestWrittenIndex();
+  // No acknowledgement has counted since an earlier loss, so its bound still holds.
+  LogLoss loss = raft_state.loss;
+  if (!raft_state.has_lost_entries && marker) loss.position_bound = marker->last_position;
+  if (applied_index <= loss.applied_entry.index) return loss;
+  loss.applied_entry = {
+      .index = applied_index,
+      .maximum_epoch = raft_state.has_lost_vote ? Epoch{UINT64_MAX} : raft_state.epoch};
+  if (marker) {
+    loss.applied_entry.maximum_epoch = marker->last_position.epoch;
+    if (applied_index >= marker->epoch_start_index)
+      loss.applied_entry.minimum_epoch = marker->last_position.epoch;
+  }
+  return loss;
+}
+
+Status OpenOrRepairLog(NodeContext& context, bool excludes_old_disks, DiscardCheck check_discard,
                        RecoveredState& state) {
-  const auto can_report_damage = [&] { return can_discard(LogFault::kUnreadable); };
+  const bool had_lost_entries = state.raft_state.persistent_state.has_lost_entries;
+  const LogIndex written_index = state.storage.engine->GetHighestWrittenIndex();
+  const LogIndex applied_index = std::max(written_index, state.durable_point.position.index);
+  // Opening the log replaces its marker.
+  const std::optional<LogEndMarker> marker =
+      Log::ReadEndMarker(context.environment.file_system, context.directory.GetLogPath());
+  // Either the engine is a new seed and nothing is lost, or this log is the group's one old disk.
+  const bool is_log_outdated = marker && marker->last_position.index < applied_index;
+  LogLoss loss = AssessLogLoss(state, is_log_outdated ? std::nullopt : marker);
+  loss.excludes_other_old_disks |= excludes_old_disks || (is_log_outdated && !had_lost_entries);
+  const LogIndex synced_index = had_lost_entries || is_log_outdated ? LogIndex{} : applied_index;
+  const auto check_report = [&](const Status& cause) { return check_discard(cause, loss); };
   const auto open_log = [&](bool discards_damaged_suffix) {
-    return RepeatAfterReadErrors(context, can_report_damage,
-                                 [&] { return OpenLog(context, discards_damaged_suffix, state); });
+    return RepeatAfterReadErrors(context, check_report, [&] {
+      return OpenLog(context, discards_damaged_suffix, synced_index, state);
+    });
   };
   Status status = open_log(/*discards_damaged_suffix=*/false);
   if (status.GetCode() == StatusCode::kDataCorrupted) {
-    if (!can_discard(LogFault::kCorrupted))
-      return std::move(status).WithHint(std::string(kKeptFileHint));
-    RETURN_IF_ERROR(MarkEntriesLost(context, std::move(status), state));
+    RETURN_IF_ERROR(check_discard(status, loss));
+    RETURN_IF_ERROR(MarkEntriesLost(context, std::move(status), loss, state));
     status = open_log(/*discards_damaged_suffix=*/true);
     if (status.GetCode() != StatusCode::kDataCorrupted) return status;
     // The manifest is damaged, or a segment is unreadable.
@@ -172,14 +208,34 @@ Status OpenOrRepairLog(NodeContext& context, absl::FunctionRef<bool(LogFault)> c
     return open_log(/*discards_damaged_suffix=*/false);
   }
   RETURN_IF_ERROR(status);
-  const LogIndex written_index = state.storage.engine->GetHighestWrittenIndex();
   const LogIndex last_index = state.storage.log->GetLastPosition().index;
-  if (written_index <= last_index) return MakeOkStatus();
+  if (marker && marker->last_position.index > last_index) {
+    spdlog::warn(
+        "the last write to the log is incomplete, as after a power loss: discarded entries {} to "
+        "{}",
+        last_index + 1, marker->last_position.index);
+  }
+  if (written_index <= last_index ||
+      (had_lost_entries && loss == state.raft_state.persistent_state.loss))
+    return MakeOkStatus();
   return MarkEntriesLost(context,
                          MakeError(StatusCode::kDataCorrupted,
                                    "the engine holds entry {}, but log {} ends at entry {}",
                                    written_index, context.directory.GetLogPath(), last_index),
-                         state);
+                         loss, state);
+}
+
+// The assertion covers the present loss, if there is one, and no later one.
+Status ConsumeOperatorAssertion(const NodeContext& context, RecoveredState& state) {
+  if (RaftPersistentState& raft_state = state.raft_state.persistent_state;
+      raft_state.has_lost_entries) {
+    spdlog::warn("the file {} asserts that no voter runs on an older disk", kNoOldDiskFileName);
+    raft_state.loss.excludes_other_old_disks = true;
+    RETURN_IF_ERROR(context.directory.WriteRaftState(raft_state));
+  }
+  FileSystem& file_system = context.environment.file_system;
+  RETURN_IF_ERROR(file_system.Remove(JoinPath(context.directory.GetPath(), kNoOldDiskFileName)));
+  return file_system.SyncDirectory(context.directory.GetPath());
 }
 
 void DescribeLog(RecoveredState& state) {
@@ -261,16 +317,22 @@ Result<RecoveredState> RecoverNode(NodeContext& context, bool accepts_damaged_en
 
   RecoveredState state{.prepared_groups = std::make_unique<PreparedGroups>()};
   ASSIGN_OR_RETURN(state.durable_point, directory.ReadDurablePoint());
-  const auto can_discard_file = [&](LogFault fault) {
-    return can_discard(fault, state.durable_point);
+  ASSIGN_OR_RETURN(const bool excludes_old_disks,
+                   file_system.HasPath(JoinPath(directory.GetPath(), kNoOldDiskFileName)));
+  const auto check_discard = [&](const Status& cause, const LogLoss& loss) {
+    if (can_discard(loss, state.durable_point)) return MakeOkStatus();
+    return MakeError(cause.GetCode(), "{}. The node keeps the file. {}", cause.GetMessage(),
+                     DescribeRepairCondition(loss));
   };
-  RETURN_IF_ERROR(ReadOrResetRaftState(context, can_discard_file, state));
+  RETURN_IF_ERROR(ReadOrResetRaftState(context, excludes_old_disks, check_discard, state));
+  // The second copy of the Raft state must be current before the log gets an end marker.
+  RETURN_IF_ERROR(RepairStateFiles(context));
   RETURN_IF_ERROR(OpenEngineUnlessDamaged(context, accepts_damaged_engine, state));
-  RETURN_IF_ERROR(OpenOrRepairLog(context, can_discard_file, state));
+  RETURN_IF_ERROR(OpenOrRepairLog(context, excludes_old_disks, check_discard, state));
   DescribeLog(state);
   RETURN_IF_ERROR(CheckPreparedBranches(state));
   ASSIGN_OR_RETURN(state.staged_ids, state.storage.engine->ListStaged());
-  RETURN_IF_ERROR(RepairStateFiles(context));
+  if (excludes_old_disks) RETURN_IF_ERROR(ConsumeOperatorAssertion(context, state));
   return state;
 }
 

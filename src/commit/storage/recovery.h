@@ -20,10 +20,8 @@ struct RecoveredState {
   std::vector<StagingId> staged_ids;
 };
 
-enum class LogFault : uint8_t { kCorrupted, kUnreadable };
-
-// Returns whether the other voters permit the node to discard a file with that fault.
-using DiscardPermission = absl::FunctionRef<bool(LogFault, const DurablePoint&)>;
+// Returns whether the other voters permit the node to discard a file, which causes that loss.
+using DiscardPermission = absl::FunctionRef<bool(const LogLoss&, const DurablePoint&)>;
 
 // The first step of recovery: opens the log and the engine, and checks each prepared engine
 // transaction against the log by (epoch, index). One whose entry is absent is rolled back. The

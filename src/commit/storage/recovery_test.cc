@@ -45,6 +45,30 @@ class RecoveryTest : public SimulatedGroupTest {
     });
   }
 
+  // Commits "a" on three of four voters and kills all four. Returns the primary, the two replicas
+  // that hold the commit, and the lagging one. old_disks_ holds the disks from before the commit.
+  std::array<size_t, 4> CommitOnThreeVotersAndStop() {
+    const size_t primary = StartGroup(4);
+    const size_t lagging = (primary + 3) % 4;
+    for (size_t index = 0; index < 4; ++index) old_disks_.push_back(GetFileSystem(index).Clone());
+    KillNode(lagging);
+    EXPECT_OK(CommitPut(primary, "a", "damaged value"));
+    EXPECT_OK(CommitPut(primary, "b", "2"));
+    EXPECT_TRUE(WaitUntilConverged());
+    for (size_t index = 0; index < 4; ++index) KillNode(index);
+    return {primary, (primary + 1) % 4, (primary + 2) % 4, lagging};
+  }
+
+  void RestoreOldDisk(size_t index) { machines_[index].file_system = std::move(old_disks_[index]); }
+
+  void OpenNodesAndExpectNoPrimary(std::initializer_list<size_t> indexes) {
+    for (const size_t index : indexes) ASSERT_OK(OpenNode(index));
+    scheduler_.RunFor(30s);
+    for (const size_t index : indexes) EXPECT_EQ(GetStatus(index).role, NodeRole::kUnavailable);
+  }
+
+  std::vector<std::unique_ptr<SimulatedFileSystem>> old_disks_;
+
   void WriteToEngine(size_t index, const Mutation& mutation) {
     const Result<std::unique_ptr<Engine>> engine = machines_[index].engine_factory->OpenEngine(
         JoinPath(kDirectory, "engine"), EngineOpenMode::kReadWrite);
@@ -276,6 +300,113 @@ TEST_F(RecoveryTest, ReplacesAnUnreadableLogWhileAnotherVoterIsDown) {
   ASSERT_TRUE(WaitUntilConverged());
   EXPECT_EQ(ReadValue(primary, "a"), "1");
   EXPECT_EQ(GetStatus(primary).damage.damaged_file_count, 1);
+}
+
+TEST_F(RecoveryTest, DamagedLogBesideAnOldDiskWaitsForTheVoterThatHasTheCommit) {
+  const auto [primary, damaged, restored, lagging] = CommitOnThreeVotersAndStop();
+  CorruptLogText(damaged, "damaged value");
+  RestoreOldDisk(restored);
+  OpenNodesAndExpectNoPrimary({damaged, restored, lagging});
+  EXPECT_THAT(GetStatus(damaged).last_error, testing::HasSubstr("a log that reaches epoch"));
+  ASSERT_OK(OpenNode(primary));
+  ASSERT_TRUE(WaitUntilConverged());
+  for (size_t index = 0; index < 4; ++index) EXPECT_EQ(ReadValue(index, "a"), "damaged value");
+}
+
+TEST_F(RecoveryTest, BoundOfADiscardedLogSurvivesARestart) {
+  const auto [primary, damaged, restored, lagging] = CommitOnThreeVotersAndStop();
+  CorruptLogText(damaged, "damaged value");
+  options_.reopen_delay = 10ms;
+  for (const size_t index : {primary, damaged, lagging}) ASSERT_OK(OpenNode(index));
+  ASSERT_TRUE(RunUntil([&, index = damaged] { return !GetStatus(index).log_loss.empty(); }));
+  KillNode(primary);
+  RestoreOldDisk(restored);
+  OpenNodesAndExpectNoPrimary({damaged, restored, lagging});
+  EXPECT_THAT(GetStatus(damaged).log_loss, testing::HasSubstr("a log that reaches epoch"));
+  KillNode(lagging);
+  ASSERT_OK(OpenNode(primary));
+  ASSERT_TRUE(WaitUntilConverged());
+  EXPECT_EQ(ReadValue(restored, "a"), "damaged value");
+  EXPECT_EQ(GetStatus(damaged).log_loss, "");
+}
+
+TEST_F(RecoveryTest, LogWithAnUnknownEndWaitsForTheOperatorsAssertion) {
+  const auto [dead, damaged, intact, lagging] = CommitOnThreeVotersAndStop();
+  ASSERT_OK(GetFileSystem(damaged).Remove(JoinPath(kDirectory, "log")));
+  OpenNodesAndExpectNoPrimary({damaged, intact, lagging});
+  EXPECT_THAT(GetStatus(damaged).last_error, testing::HasSubstr(kNoOldDiskFileName));
+  const std::string path = JoinPath(kDirectory, kNoOldDiskFileName);
+  ASSERT_OK(WriteSyncedFile(GetFileSystem(damaged), path, ""));
+  ASSERT_OK(OpenNode(damaged));
+  ASSERT_TRUE(WaitUntilConverged());
+  EXPECT_EQ(ReadValue(lagging, "a"), "damaged value");
+  EXPECT_FALSE(*GetFileSystem(damaged).HasPath(path));
+}
+
+TEST_F(RecoveryTest, EngineWithCommitsThatTheGroupLacksNeverServes) {
+  const auto [primary, damaged, restored, lagging] = CommitOnThreeVotersAndStop();
+  CorruptLogText(damaged, "damaged value");
+  // Two old disks exceed the tolerance, so the group loses the commit.
+  RestoreOldDisk(primary);
+  RestoreOldDisk(restored);
+  for (const size_t index : {primary, restored, lagging}) ASSERT_OK(OpenNode(index));
+  for (int count = 0; count < 5; ++count) ASSERT_OK(CommitPut(WaitForPrimary(), "later", "1"));
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    ASSERT_OK(OpenNode(damaged));
+    scheduler_.RunFor(30s);
+    EXPECT_EQ(GetNode(damaged).GetReadView(), nullptr);
+    EXPECT_THAT(GetStatus(damaged).log_loss, testing::HasSubstr("commits that the group lacks"));
+  }
+}
+
+TEST_F(RecoveryTest, SecondCopyOfTheRaftStateKeepsTheVoteBesideADeadVoter) {
+  const auto [dead, damaged, restored, lagging] = CommitOnThreeVotersAndStop();
+  GetFileSystem(damaged).CorruptByte(JoinPath(kDirectory, "raft_state"), 13);
+  RestoreOldDisk(restored);
+  for (const size_t index : {damaged, restored, lagging}) ASSERT_OK(OpenNode(index));
+  ASSERT_TRUE(WaitUntilConverged());
+  EXPECT_EQ(ReadValue(lagging, "a"), "damaged value");
+}
+
+TEST_F(RecoveryTest, IgnoresTheSecondCopyOfTheRaftStateAfterAnEarlierRelease) {
+  StartGroup(1);
+  KillNode(0);
+  SimulatedFileSystem& file_system = GetFileSystem(0);
+  const DataDirectory directory(file_system, kDirectory);
+  file_system.CorruptByte(JoinPath(kDirectory, "raft_state"), 13);
+  EXPECT_OK(directory.ReadRaftState().GetStatus());
+  // Such a release starts a segment without an end marker. The last name is the manifest's.
+  const std::string name = file_system.ListDirectory(directory.GetLogPath())->end()[-2];
+  ASSERT_OK(WriteSyncedFile(file_system, JoinPath(directory.GetLogPath(), name), ""));
+  EXPECT_EQ(directory.ReadRaftState().GetStatus().GetCode(), StatusCode::kDataCorrupted);
+}
+
+TEST_F(RecoveryTest, OneOfFourVotersThatHasLostItsVoteWaitsForEveryOtherVoter) {
+  const size_t primary = StartGroup(4);
+  const size_t dead = (primary + 1) % 4;
+  const size_t damaged = (primary + 2) % 4;
+  KillNode(dead);
+  KillNode(damaged);
+  for (const char* name : {"raft_state", "raft_state.copy"})
+    GetFileSystem(damaged).CorruptByte(JoinPath(kDirectory, name), 13);
+  OpenNodesAndExpectNoPrimary({damaged});
+  EXPECT_THAT(GetStatus(damaged).log_loss, testing::HasSubstr("lost its vote"));
+  ASSERT_OK(OpenNode(dead));
+  ASSERT_TRUE(WaitUntilConverged());
+}
+
+TEST_F(RecoveryTest, ThreeVotersRecoverWithOneDeadAndOneDamagedLog) {
+  const size_t primary = StartGroup(3);
+  const size_t damaged = (primary + 1) % 3;
+  ASSERT_OK(CommitPut(primary, "a", "damaged value"));
+  ASSERT_TRUE(WaitUntilConverged());
+  ASSERT_OK(CommitPut(primary, "b", "2"));
+  ASSERT_TRUE(WaitUntilConverged());
+  for (size_t index = 0; index < 3; ++index) CutPower(index);
+  CorruptLogText(damaged, "damaged value");
+  for (const size_t index : {primary, damaged}) ASSERT_OK(OpenNode(index));
+  ASSERT_TRUE(WaitUntilConverged());
+  EXPECT_EQ(ReadValue(damaged, "a"), "damaged value");
 }
 
 TEST_F(RecoveryTest, SeedsAReplicaThatNeedsADamagedEntry) {

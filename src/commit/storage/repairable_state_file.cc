@@ -6,10 +6,8 @@
 namespace tallydb {
 
 RepairableStateFile::RepairableStateFile(FileSystem& file_system, const std::string& path,
-                                         uint32_t format_version, bool has_copy)
-    : file_system_(file_system), format_version_(format_version), paths_{path} {
-  if (has_copy) paths_.push_back(path + ".copy");
-}
+                                         uint32_t format_version)
+    : file_system_(file_system), format_version_(format_version), paths_{path, path + ".copy"} {}
 
 Result<bool> RepairableStateFile::HasAnyCopy() const {
   for (const std::string& path : paths_) {
@@ -19,10 +17,10 @@ Result<bool> RepairableStateFile::HasAnyCopy() const {
   return false;
 }
 
-Result<std::string> RepairableStateFile::ReadPayload() {
+Result<std::string> RepairableStateFile::ReadPayload(absl::FunctionRef<bool()> is_copy_current) {
   const std::lock_guard lock(mutex_);
   Result<std::string> payload = ReadCopy(paths_.front());
-  if (paths_.size() > 1 && IsCopyDamaged(paths_.front(), payload.GetStatus())) {
+  if (IsCopyDamaged(paths_.front(), payload.GetStatus()) && is_copy_current()) {
     if (Result<std::string> copy = ReadCopy(paths_.back()); copy.IsOk()) {
       // The disk works now, so a second failure is specific to the first copy.
       payload = ReadCopy(paths_.front());
@@ -35,10 +33,17 @@ Result<std::string> RepairableStateFile::ReadPayload() {
 
 Status RepairableStateFile::WritePayload(std::string payload) {
   const std::lock_guard lock(mutex_);
+  // An unchanged payload is written to measure the disk, for which one copy is enough.
+  const bool is_unchanged = std::exchange(has_equal_copies_, false) && payload_ == payload;
   payload_.reset();
-  for (const std::string& path : paths_) {
-    RETURN_IF_ERROR(WriteStateFile(file_system_, path, format_version_, payload));
+  for (const std::string& path : std::span(paths_).first(is_unchanged ? 1 : paths_.size())) {
+    RETURN_IF_ERROR(
+        WriteSyncedFile(file_system_, path + ".tmp", EncodeState(format_version_, payload)));
+    RETURN_IF_ERROR(file_system_.Rename(path + ".tmp", path));
   }
+  // The copies share this sync, because an election waits for it.
+  RETURN_IF_ERROR(file_system_.SyncDirectory(GetParentDirectory(paths_.front())));
+  has_equal_copies_ = true;
   payload_ = std::move(payload);
   return MakeOkStatus();
 }
@@ -62,6 +67,7 @@ Status RepairableStateFile::RepairCopies(absl::FunctionRef<void(const Status&)> 
     if (IsCopyDamaged(path, stored.GetStatus())) report_damage(stored.GetStatus());
     RETURN_IF_ERROR(WriteStateFile(file_system_, path, format_version_, *payload_));
   }
+  has_equal_copies_ = true;
   return MakeOkStatus();
 }
 

@@ -31,10 +31,6 @@ class Quorum {
                                [id](const auto& ids) { return std::ranges::count(ids, id) > 0; });
   }
 
-  bool HasOddVoterSet() const {
-    return std::ranges::any_of(voter_sets_, [](const auto& ids) { return ids.size() % 2 == 1; });
-  }
-
   // `get_value` maps a NodeId to a value. Returns the highest one that a majority of each set has
   // reached, or the default value if there is no voter.
   auto GetMajorityValue(auto get_value) const {

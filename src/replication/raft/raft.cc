@@ -134,7 +134,10 @@ Status Raft::DispatchMessage(const wire::Message& message, std::vector<LogEntry>
   }
   if (epoch > GetEpoch()) AdoptEpoch(epoch);
   if (message.has_vote_request()) {
-    election_->HandleVoteRequest(message, repair_->NeedsDonor());
+    election_->HandleVoteRequest(
+        message,
+        repair_->GetDonorCondition(NodeId{message.sender_id()},
+                                   DecodePosition(message.vote_request().last_position())));
     return MakeOkStatus();
   }
   if (message.has_bootstrap_response()) return bootstrap_->HandleResponse(message);
@@ -276,8 +279,8 @@ RaftOutput Raft::TakeOutput() {
     replica_->Flush();
     repair_->Flush();
   }
-  if (context_->catch_up_index && GetCommitIndex() >= *context_->catch_up_index) {
-    context_->SetHasLostEntries(false);
+  if (context_->HasCaughtUp()) {
+    context_->FinishRepair();
     if (GetCommittedMembership().FindMember(context_->GetSelfId()) != nullptr &&
         !context_->options.join_addresses.empty()) {
       context_->MarkJoined();
@@ -299,6 +302,8 @@ RaftRole Raft::GetRole() const {
 Epoch Raft::GetEpoch() const { return context_->GetEpoch(); }
 
 bool Raft::HasLostEntries() const { return context_->CanHaveLostEntriesFlag(); }
+
+std::string Raft::DescribeLogLoss() const { return repair_->DescribeLoss(); }
 
 NodeId Raft::GetPrimaryId() const {
   if (primary_ != nullptr) return context_->GetSelfId();

@@ -90,6 +90,8 @@ class Raft {
   Epoch GetEpoch() const;
   NodeId GetPrimaryId() const;  // Zero if unknown.
   bool HasLostEntries() const;  // True until has_lost_entries is durably cleared.
+  // Why this node does not vote, and what the operator can do; empty without has_lost_entries.
+  std::string DescribeLogLoss() const;
   LogPosition GetLastPosition() const;
   // Entries up to this index are committed, and durable in the local log. Never decreases.
   LogIndex GetCommitIndex() const;

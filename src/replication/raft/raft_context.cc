@@ -39,8 +39,34 @@ void RaftContext::SetVote(Epoch epoch, NodeId candidate_id, uint64_t candidate_b
 void RaftContext::SetHasLostEntries(bool has_lost_entries) {
   if (std::exchange(state_.has_lost_entries, has_lost_entries) == has_lost_entries) return;
   state_.has_lost_vote &= has_lost_entries;
+  state_.loss = {.excludes_other_old_disks = has_lost_entries};
   lost_entries_version_ = ++state_version_;
   if (has_lost_entries) withheld_messages_.clear();  // They can include a vote.
+}
+
+void RaftContext::FinishRepair() {
+  const LogIndex applied_index = state_.loss.applied_entry.index;
+  if (!state_.has_lost_entries || log.GetDurableIndex() < applied_index) return;
+  log.AdvanceCommitIndex(applied_index);
+  applied_entry_conflict = MakeOkStatus();
+  SetHasLostEntries(false);
+}
+
+Status RaftContext::CheckAppliedEntry(LogPosition previous, const std::vector<LogEntry>& entries) {
+  if (!state_.has_lost_entries) return MakeOkStatus();
+  const AppliedEntry& applied = state_.loss.applied_entry;
+  LogPosition position = previous;
+  for (auto entry = entries.begin(); !applied.ConflictsWith(position); ++entry) {
+    if (entry == entries.end()) return MakeOkStatus();
+    position = entry->GetPosition();
+  }
+  applied_entry_conflict = MakeError(
+      StatusCode::kDataCorrupted,
+      "this node has applied commits that the group lacks: its entry {} of epochs {} to {} "
+      "conflicts "
+      "with entry {} of epoch {}. Keep a copy of its data directory, then replace the node",
+      applied.index, applied.minimum_epoch, applied.maximum_epoch, position.index, position.epoch);
+  return applied_entry_conflict;
 }
 
 void RaftContext::MarkJoined() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <optional>
@@ -32,7 +33,19 @@ class RaftContext {
   const RaftPersistentState& GetState() const { return state_; }
   // Every later message is withheld until this epoch and vote are durable.
   void SetVote(Epoch epoch, NodeId candidate_id, uint64_t candidate_boot_nonce);
+  // True means that a primary has shown this node that its disk is an older copy.
   void SetHasLostEntries(bool has_lost_entries);
+  // Call once the log holds every commit of the group. Clears has_lost_entries, unless the engine
+  // has applied an entry that the log still lacks.
+  void FinishRepair();
+  // Fails if a log with `previous` and `entries` lacks an entry that the engine has applied.
+  Status CheckAppliedEntry(LogPosition previous, const std::vector<LogEntry>& entries);
+  // True if the log holds every commit from before the start of this process, whatever its disk
+  // held.
+  bool HasCaughtUp() const {
+    return catch_up_index &&
+           std::min(log.GetCommitIndex(), log.GetDurableIndex()) >= *catch_up_index;
+  }
   // Stays true until the cleared flag is durable, because a restart would bring it back.
   bool CanHaveLostEntriesFlag() const {
     return state_.has_lost_entries || durable_version_ < lost_entries_version_;
@@ -67,6 +80,7 @@ class RaftContext {
   ApplyProgress apply_progress;
   std::optional<LogIndex> catch_up_index;
   std::optional<CommitObservation> commit_observation;
+  Status applied_entry_conflict;  // The last error of CheckAppliedEntry.
   RaftOutput output;
   // Distinguishes this object from every earlier one of the same node, whatever its disk holds.
   uint64_t boot_nonce = 0;

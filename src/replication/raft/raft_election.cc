@@ -5,7 +5,14 @@
 namespace tallydb {
 namespace {
 
-constexpr int kMaximumBackoffExponent = 5;
+constexpr int kMaximumBackoffExponent = 6;
+
+// A voter of an earlier release names no condition, and accepts any offer.
+DonorCondition DecodeDonorCondition(uint32_t value) {
+  return value == 0 || value > ToInteger(DonorCondition::kOnlyOtherVoter)
+             ? DonorCondition::kOnlyOtherVoter
+             : static_cast<DonorCondition>(value);
+}
 
 }  // namespace
 
@@ -97,7 +104,8 @@ void RaftElection::HandleOwnResignation() {
   PostponeCampaign(2 * GetRetryDelay());
 }
 
-void RaftElection::HandleVoteRequest(const wire::Message& message, bool needs_donor) {
+void RaftElection::HandleVoteRequest(const wire::Message& message,
+                                     std::optional<DonorCondition> donor_condition) {
   const wire::VoteRequest& request = message.vote_request();
   const RaftPersistentState& state = context_.GetState();
   const NodeId candidate_id{message.sender_id()};
@@ -127,7 +135,10 @@ void RaftElection::HandleVoteRequest(const wire::Message& message, bool needs_do
   response.set_is_pre_vote(request.is_pre_vote());
   response.set_is_granted(is_granted);
   response.set_candidate_boot_nonce(message.sender_boot_nonce());
-  response.set_needs_donor(needs_donor);
+  if (donor_condition) {
+    response.set_needs_donor(*donor_condition <= DonorCondition::kIntersectingVotes);
+    response.set_donor_condition(ToInteger(*donor_condition));
+  }
   context_.SendReply(message, reply);
 }
 
@@ -140,8 +151,10 @@ void RaftElection::HandleVoteResponse(const wire::Message& message) {
   if (response.is_granted()) {
     votes_.insert(sender_id);
     damaged_voters_.erase(sender_id);
-  } else if (response.needs_donor() && context_.log.GetQuorum().IsVoter(sender_id)) {
-    damaged_voters_[sender_id] = message.sender_boot_nonce();
+  } else if ((response.needs_donor() || response.donor_condition() != 0) &&
+             context_.log.GetQuorum().IsVoter(sender_id)) {
+    damaged_voters_[sender_id] = {message.sender_boot_nonce(),
+                                  DecodeDonorCondition(response.donor_condition())};
   }
   if (role_ == RaftRole::kPreCandidate) {
     if (HasMajority() || CanBeDonor()) StartRound(RaftRole::kCandidate);
@@ -171,13 +184,28 @@ bool RaftElection::HasMajority() const {
   return context_.log.GetQuorum().HasMajority([this](NodeId id) { return votes_.contains(id); });
 }
 
-// True if the votes intersect every majority, and the damaged voters would complete one. With an
-// even number of voters, half of them are enough.
-bool RaftElection::CanBeDonor() const {
+bool RaftElection::MeetsCondition(DonorCondition condition) const {
+  // The voter has compared the positions itself.
+  if (condition == DonorCondition::kReachesBound) return true;
   const Quorum& quorum = context_.log.GetQuorum();
-  return quorum.IntersectsEveryMajority([this](NodeId id) { return votes_.contains(id); }) &&
-         quorum.HasMajority(
-             [this](NodeId id) { return votes_.contains(id) || damaged_voters_.contains(id); });
+  if (condition == DonorCondition::kIntersectingVotes)
+    return quorum.IntersectsEveryMajority([this](NodeId id) { return votes_.contains(id); });
+  return context_.HasCaughtUp() &&
+         std::ranges::count_if(context_.log.ListMembers(),
+                               [&](const Member& member) {
+                                 return quorum.IsVoter(member.id) &&
+                                        member.id != context_.GetSelfId();
+                               }) == 1 &&
+         quorum.IntersectsEveryMajority([this](NodeId id) { return id == context_.GetSelfId(); });
+}
+
+// True if the voters that this node can repair would complete a majority.
+bool RaftElection::CanBeDonor() const {
+  return context_.log.GetQuorum().HasMajority([this](NodeId id) {
+    const auto damaged = damaged_voters_.find(id);
+    return votes_.contains(id) ||
+           (damaged != damaged_voters_.end() && MeetsCondition(damaged->second.condition));
+  });
 }
 
 // Pre-votes would not suffice: only a vote ends the voter's earlier epoch, whose primary could
@@ -186,8 +214,10 @@ void RaftElection::SendRepairOffers() {
   wire::Message message;
   wire::RepairOffer& offer = *message.mutable_repair_offer();
   EncodePosition(context_.log.GetLastPosition(), *offer.mutable_last_position());
-  for (const auto& [id, boot_nonce] : damaged_voters_) {
-    offer.set_recipient_boot_nonce(boot_nonce);
+  for (const auto& [id, voter] : damaged_voters_) {
+    if (!MeetsCondition(voter.condition)) continue;
+    offer.set_recipient_boot_nonce(voter.boot_nonce);
+    offer.set_donor_condition(ToInteger(voter.condition));
     context_.SendMessage(id, context_.log.FindMember(id)->peer_address, message);
   }
 }

@@ -32,17 +32,24 @@ class RaftElection {
   // The primary of `epoch` has revoked its lease.
   void HandleResignation(Epoch epoch, NodeId successor_id);
   void HandleOwnResignation();
-  // `needs_donor` is the result of RaftRepair::NeedsDonor.
-  void HandleVoteRequest(const wire::Message& message, bool needs_donor);
+  // `donor_condition` is the result of RaftRepair::GetDonorCondition.
+  void HandleVoteRequest(const wire::Message& message,
+                         std::optional<DonorCondition> donor_condition);
   void HandleVoteResponse(const wire::Message& message);
   void HandleVoteDurable();
   // Abandons the campaign, if any.
   void ReturnToReplica();
 
  private:
+  struct DamagedVoter {
+    uint64_t boot_nonce = 0;
+    DonorCondition condition = DonorCondition::kOnlyOtherVoter;
+  };
+
   bool CanCampaign() const;
   bool CanVote() const;
   bool HasMajority() const;
+  bool MeetsCondition(DonorCondition condition) const;
   bool CanBeDonor() const;
   void SendRepairOffers();
   void StartRound(RaftRole role);
@@ -62,8 +69,8 @@ class RaftElection {
   // Epochs in which this node voted since it last heard from a primary.
   int failed_election_count_ = 0;
   absl::btree_set<NodeId> votes_;  // The nodes that granted the current round.
-  // The boot nonce of each voter that refused the current round and needs a donor.
-  absl::btree_map<NodeId, uint64_t> damaged_voters_;
+  // The voters that refused the current round and need a donor.
+  absl::btree_map<NodeId, DamagedVoter> damaged_voters_;
 };
 
 }  // namespace tallydb

@@ -524,13 +524,16 @@ bool RaftPrimary::HasCommittedOwnEntry() const {
   return context_.log.GetCommitIndex() >= epoch_start_index_;
 }
 
-// Two majorities of an odd number of voters can share only `replica`. A vote that it has forgotten
-// can then elect any voter that has not confirmed this epoch since.
+// Two majorities can share only `replica`, or only `replica` and an old disk. A vote that it has
+// forgotten can then elect any voter that has not confirmed this epoch since, or that has forgotten
+// its own campaign.
 bool RaftPrimary::CanLostVoteBeDecisive(const ReplicaProgress& replica) const {
   const Quorum& quorum = context_.log.GetQuorum();
-  return replica.has_lost_vote && quorum.IsVoter(replica.member.id) && quorum.HasOddVoterSet() &&
+  return replica.has_lost_vote && quorum.IsVoter(replica.member.id) &&
          std::ranges::any_of(replicas_, [&](const ReplicaProgress& other) {
-           return quorum.IsVoter(other.member.id) && other.confirmed_round < replica.catch_up_round;
+           return quorum.IsVoter(other.member.id) &&
+                  (other.confirmed_round < replica.catch_up_round ||
+                   (other.has_lost_vote && &other != &replica));
          });
 }
 

@@ -5,10 +5,38 @@
 
 namespace tallydb {
 
-bool RaftRepair::NeedsDonor() const {
-  return context_.GetState().has_lost_entries &&
-         (!HasDonor() ||
-          context_.now >= donor_->last_response_time + context_.options.election_timeout);
+std::optional<DonorCondition> RaftRepair::GetDonorCondition(NodeId candidate_id,
+                                                            LogPosition last_position) const {
+  const RaftPersistentState& state = context_.GetState();
+  if (!state.has_lost_entries ||
+      (HasDonor() &&
+       context_.now < donor_->last_response_time + context_.options.election_timeout)) {
+    return std::nullopt;
+  }
+  if (state.has_lost_vote) {
+    // A third voter can have received the forgotten vote after its response to the candidate.
+    for (const Member& member : context_.log.ListMembers()) {
+      if (member.id != candidate_id && member.id != context_.GetSelfId() &&
+          context_.log.CanBeVoter(member.id))
+        return std::nullopt;
+    }
+  }
+  if (state.loss.position_bound && last_position >= *state.loss.position_bound)
+    return DonorCondition::kReachesBound;
+  return state.loss.excludes_other_old_disks ? DonorCondition::kIntersectingVotes
+                                             : DonorCondition::kOnlyOtherVoter;
+}
+
+std::string RaftRepair::DescribeLoss() const {
+  const RaftPersistentState& state = context_.GetState();
+  if (!state.has_lost_entries) return "";
+  if (!context_.applied_entry_conflict.IsOk())
+    return std::string(context_.applied_entry_conflict.GetMessage());
+  if (state.has_lost_vote && context_.log.GetMembership().GetVoterCount() > 2) {
+    return "this node has lost its vote, and waits until every other voter has answered a primary. "
+           "Start the missing voters, or replace this node";
+  }
+  return "this node has lost log entries. " + DescribeRepairCondition(state.loss);
 }
 
 MonotonicTime RaftRepair::GetDeadline() const {
@@ -18,7 +46,13 @@ MonotonicTime RaftRepair::GetDeadline() const {
 void RaftRepair::HandleOffer(const wire::Message& message) {
   const wire::RepairOffer& offer = message.repair_offer();
   // An offer to an earlier process can precede the entries that this node has lost.
-  if (offer.recipient_boot_nonce() != context_.boot_nonce || !NeedsDonor()) return;
+  if (offer.recipient_boot_nonce() != context_.boot_nonce) return;
+  const std::optional<DonorCondition> condition =
+      GetDonorCondition(NodeId{message.sender_id()}, DecodePosition(offer.last_position()));
+  const uint32_t offered_condition = offer.donor_condition() != 0
+                                         ? offer.donor_condition()
+                                         : ToInteger(DonorCondition::kIntersectingVotes);
+  if (!condition || offered_condition < ToInteger(*condition)) return;
   donor_ = Donor{.id = NodeId{message.sender_id()},
                  .peer_address = message.sender_address(),
                  .epoch = context_.GetEpoch(),
@@ -43,6 +77,7 @@ Status RaftRepair::HandleResponse(const wire::Message& message, std::vector<LogE
   RETURN_IF_ERROR(ValidateEntries(previous, entries, context_.GetEpoch()));
   LogPosition hint;
   if (log.HasPosition(previous)) {
+    RETURN_IF_ERROR(context_.CheckAppliedEntry(previous, entries));
     hint = entries.empty() ? previous : entries.back().GetPosition();
     RETURN_IF_ERROR(log.MergeEntries(std::move(entries), log.GetCommitIndex()));
     log.AdvanceCommitIndex(std::min(LogIndex{response.commit_index()}, hint.index));
@@ -61,7 +96,7 @@ void RaftRepair::HandleTimer() {
 void RaftRepair::Flush() {
   if (!HasDonor() || context_.log.HasPendingWrites()) return;
   if (context_.log.HasPosition(donor_->last_position)) {
-    context_.SetHasLostEntries(false);
+    context_.FinishRepair();
     donor_.reset();
   } else if (!donor_->retry_time) {
     donor_->retry_time = context_.now + context_.options.election_timeout / 2;

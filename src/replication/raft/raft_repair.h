@@ -9,17 +9,21 @@
 namespace tallydb {
 
 // The catch-up of a voter with lost entries while the group has no primary. It copies the log of a
-// donor: a candidate whose votes intersect every majority, and which therefore holds every entry
-// that an earlier epoch has committed or can still commit. The voter pulls one message at a time,
-// so the donor keeps no state.
+// donor: a candidate that meets its DonorCondition, and which therefore holds every entry
+// that an earlier epoch has committed, or can still commit, with the voter's acknowledgement. The
+// voter pulls one message at a time, so the donor keeps no state.
 class RaftRepair {
  public:
   explicit RaftRepair(RaftContext& context) : context_(context) {}
 
   // The voter's side. Messages must be of the current epoch.
 
-  // True if this node has lost entries and no donor has responded within the election timeout.
-  bool NeedsDonor() const;
+  // Returns nullopt if that candidate cannot be the donor, if this node has lost no entries, or if
+  // a donor has responded within the election timeout.
+  std::optional<DonorCondition> GetDonorCondition(NodeId candidate_id,
+                                                  LogPosition last_position) const;
+  // Returns what this node waits for and what the operator can do, or "" without lost entries.
+  std::string DescribeLoss() const;
   MonotonicTime GetDeadline() const;
   void HandleOffer(const wire::Message& message);
   Status HandleResponse(const wire::Message& message, std::vector<LogEntry> entries);

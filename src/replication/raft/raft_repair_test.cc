@@ -13,6 +13,7 @@ class RaftRepairTest : public RaftTestGroup {
   void DamageLog(size_t index, size_t entry_count, const std::string& required_payload) {
     StopNodes({index});
     RaftTestDisk& disk = machines_[index].disk;
+    disk.state.loss.position_bound = disk.entries.back().GetPosition();
     disk.entries.erase(disk.entries.end() - static_cast<ptrdiff_t>(entry_count),
                        disk.entries.end());
     disk.state.has_lost_entries = true;
@@ -76,6 +77,29 @@ TEST_F(RaftRepairTest, OneIntactVoterOfFourIsNoDonor) {
   RestartNode(0);
   ASSERT_TRUE(WaitUntilConverged());
   EXPECT_TRUE(HasPayload(3, "acknowledged"));
+}
+
+TEST_F(RaftRepairTest, OldDiskAndLaggingVoterAreNoDonor) {
+  StartGroup(4);
+  ASSERT_TRUE(WaitUntilConverged());
+  StopNodes({3});
+  const RaftTestDisk old_disk = machines_[2].disk;
+  ASSERT_TRUE(CommitEntry(0, "acknowledged"));
+  StopNodes({0, 2});
+  machines_[2].disk = old_disk;
+  DamageLog(1, 1, "acknowledged");
+  RestartNodes({1, 2, 3});
+  scheduler_.RunFor(kTimeout);
+  EXPECT_EQ(FindPrimary(), std::nullopt);
+
+  StopNodes({1});
+  machines_[1].disk.state.loss = {};  // As release 0.2.0 stores it.
+  RestartNode(1);
+  scheduler_.RunFor(kTimeout);
+  EXPECT_EQ(FindPrimary(), std::nullopt);
+  RestartNode(0);
+  ASSERT_TRUE(WaitUntilConverged());
+  EXPECT_TRUE(HasPayload(1, "acknowledged"));
 }
 
 TEST_F(RaftRepairTest, ReplacesEntriesThatContradictTheDonor) {

@@ -64,6 +64,7 @@ Status RaftReplica::HandleAppendRequest(const wire::Message& message,
   }
 
   if (log.HasPosition(previous)) {
+    RETURN_IF_ERROR(context_.CheckAppliedEntry(previous, entries));
     const LogIndex last_index = previous.index + entries.size();
     RETURN_IF_ERROR(
         log.MergeEntries(std::move(entries), std::max(log.GetCommitIndex(), received_index_)));

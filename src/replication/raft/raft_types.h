@@ -17,6 +17,7 @@
 #include "log/log_entry.h"
 #include "replication/membership/membership.h"
 #include "replication/peer_message.h"
+#include "replication/raft/log_loss.h"
 
 namespace tallydb {
 
@@ -53,6 +54,7 @@ struct RaftPersistentState {
   // This state replaces a damaged one, which can have held a vote in any epoch. Set and cleared
   // with `has_lost_entries`.
   bool has_lost_vote = false;
+  LogLoss loss;  // Has its default value without `has_lost_entries`.
   bool has_joined = false;
   // While its log is empty, this node tries to found a group (raft_bootstrap.h).
   bool is_bootstrap_node = false;

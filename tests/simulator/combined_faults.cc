@@ -1,0 +1,149 @@
+#include "combined_faults.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "commit/storage/data_directory.h"
+#include "commit/storage/offline_log.h"
+
+namespace tallydb {
+namespace {
+
+struct DamagedFile {
+  Machine* machine = nullptr;
+  std::string path;
+  std::string intact_content;
+  std::string damaged_content;
+};
+
+// Inverts the same bits that damaged the file, unless the node has replaced it.
+void UndoDamage(const DamagedFile& file) {
+  SimulatedFileSystem& disk = file.machine->GetDisk();
+  const Result<std::string> content = ReadWholeFile(disk, file.path);
+  if (!content.IsOk() || *content != file.damaged_content) return;
+  for (size_t offset = 0; offset < content->size(); ++offset) {
+    if ((*content)[offset] != file.intact_content[offset]) disk.CorruptByte(file.path, offset);
+  }
+}
+
+// Damages `size_bytes` at a multiple of that size, within the last 8 KiB that the file uses.
+DamagedFile DamageEndOfFile(SimulationContext& context, Machine& machine, const std::string& path,
+                            size_t size_bytes) {
+  SimulatedFileSystem& disk = machine.GetDisk();
+  const std::string content = *ReadWholeFile(disk, path);
+  if (const size_t used_size_bytes = content.find_last_not_of('\0') + 1; used_size_bytes > 0) {
+    const size_t distance = context.random.DrawBelow(std::min<size_t>(used_size_bytes, 8192));
+    const size_t start = (used_size_bytes - 1 - distance) / size_bytes * size_bytes;
+    context.TraceEvent("{} has {} corrupt bytes at {}:{}", machine.GetName(), size_bytes, path,
+                       start);
+    for (size_t offset = start; offset < std::min(start + size_bytes, content.size()); ++offset)
+      disk.CorruptByte(path, offset);
+  }
+  return {&machine, path, content, *ReadWholeFile(disk, path)};
+}
+
+void DamageLog(SimulationContext& context, Machine& machine, std::vector<DamagedFile>& files) {
+  SimulatedFileSystem& disk = machine.GetDisk();
+  const std::string& directory = machine.GetDataDirectory();
+  const auto intact_log = OpenLogReadOnly(disk, directory);
+  if (!intact_log.IsOk()) return;
+  std::vector<std::string> names = machine.ListFiles("log");
+  std::erase_if(names, [](const std::string& name) { return !name.ends_with(".log"); });
+  const std::string name = context.random.DrawPercent(25) ? "log/manifest" : names.back();
+  const size_t size_bytes = context.random.DrawPercent(50) ? 1 : 4096;
+  DamagedFile file = DamageEndOfFile(context, machine, JoinPath(directory, name), size_bytes);
+  // Damage to only the last write looks like a torn write, and would be a second old disk.
+  if (const auto log = OpenLogReadOnly(disk, directory);
+      log.IsOk() && (*log)->GetLastPosition() != (*intact_log)->GetLastPosition()) {
+    return UndoDamage(file);
+  }
+  context.coverage.AddCount(Counter::kDamagedLogsBesideOldDisks);
+  files.push_back(std::move(file));
+}
+
+std::vector<Machine*> ListVoters(std::deque<Machine>& machines) {
+  std::vector<Machine*> voters;
+  for (Machine& machine : machines) {
+    if (machine.GetMember().IsVoter()) voters.push_back(&machine);
+  }
+  return voters;
+}
+
+std::optional<LogPosition> ReadLostPositionBound(Machine& machine) {
+  const DataDirectory directory(machine.GetDisk(), machine.GetDataDirectory());
+  if (const auto state = directory.ReadRaftState(); state.IsOk() && state->has_lost_entries)
+    return state->loss.position_bound;
+  const auto marker = Log::ReadEndMarker(machine.GetDisk(), directory.GetLogPath());
+  return marker ? std::optional(marker->last_position) : std::nullopt;
+}
+
+}  // namespace
+
+void InjectDamageBesideOldDisk(SimulationContext& context, std::deque<Machine>& machines,
+                               Duration election_timeout) {
+  SeededRandom& random = context.random;
+  const std::vector<Machine*> voters = ListVoters(machines);
+  const auto draw_voter = [&]() -> Machine& { return *voters[random.DrawBelow(voters.size())]; };
+  const auto crash_machine = [&](Machine& machine) {
+    const auto kind = static_cast<CrashKind>(random.DrawBelow(3));
+    machine.Crash(kind,
+                  random.DrawDuration({}, (random.DrawPercent(30) ? 25 : 2) * election_timeout));
+  };
+
+  Machine& restored = draw_voter();
+  std::unique_ptr<SimulatedFileSystem> old_disk = restored.CopyDisk();
+  if (voters.size() > 2) context.network.IsolateAddress(draw_voter().GetName());
+  context.scheduler.RunFor(random.DrawDuration({}, 4 * election_timeout));
+
+  const double crash_percent = random.DrawPercent(70) ? 100 : 50;
+  for (Machine* voter : voters) {
+    if (random.DrawPercent(crash_percent)) crash_machine(*voter);
+  }
+  restored.RestoreOldDisk(std::move(old_disk), random.DrawDuration({}, election_timeout));
+  std::vector<DamagedFile> files;
+  for (uint64_t count = 1 + random.DrawBelow(2); count > 0; --count) {
+    Machine& damaged = draw_voter();
+    if (!files.empty() && files.front().machine == &damaged) continue;
+    crash_machine(damaged);
+    // A lost vote needs a primary, and so three voters with their votes.
+    if (count > 1 || voters.size() == 2 || !random.DrawPercent(15)) {
+      DamageLog(context, damaged, files);
+      continue;
+    }
+    for (const char* name : {"raft_state", "raft_state.copy"}) damaged.CorruptFile(name);
+    context.monitor.ForgetVotes(damaged.GetMember().id);
+  }
+  context.network.HealLinks();
+  for (uint64_t count = random.DrawBelow(4); count > 0; --count) {
+    context.scheduler.RunFor(random.DrawDuration({}, 5 * election_timeout));
+    crash_machine(draw_voter());
+  }
+  context.scheduler.RunFor(30 * election_timeout);
+  std::ranges::for_each(files, UndoDamage);
+}
+
+void AssertNoOldDiskWhereNeeded(SimulationContext& context, std::deque<Machine>& machines) {
+  std::vector<Machine*> voters = ListVoters(machines);
+  const size_t majority_size = voters.size() / 2 + 1;
+  std::erase_if(voters, [](Machine* voter) { return voter->GetNode() == nullptr; });
+  if (voters.size() > majority_size) return;
+  for (Machine* voter : voters) {
+    const CommitNodeStatus status = voter->GetNode()->GetStatus();
+    if ((status.last_error + status.log_loss).find(kNoOldDiskFileName) == std::string::npos)
+      continue;
+    const std::optional<LogPosition> bound = ReadLostPositionBound(*voter);
+    if (bound && std::ranges::any_of(voters, [&](Machine* other) {
+          const auto log = OpenLogReadOnly(other->GetDisk(), other->GetDataDirectory());
+          return other != voter && log.IsOk() && (*log)->GetLastPosition() >= *bound;
+        })) {
+      continue;
+    }
+    voter->Crash(CrashKind::kKill, Duration::zero());
+    const std::string path = JoinPath(voter->GetDataDirectory(), kNoOldDiskFileName);
+    CHECK(WriteSyncedFile(voter->GetDisk(), path, "").IsOk(), "cannot create {}", path);
+    context.TraceEvent("the operator creates {} on {}", path, voter->GetName());
+    return;
+  }
+}
+
+}  // namespace tallydb

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <deque>
+
+#include "machine.h"
+
+namespace tallydb {
+
+// Requires a primary that reports the tolerance of an old disk. Commits while a voter lags, damages
+// one or two voters, restores an old disk, and restarts the voters in any order. The group can be
+// unavailable meanwhile. At the end, each damaged file that a node has kept is intact again.
+void InjectDamageBesideOldDisk(SimulationContext& context, std::deque<Machine>& machines,
+                               Duration election_timeout);
+
+// Follows the advice of `status` on a voter that waits, but only if its wait is unavoidable: the
+// other running voters are no majority, and none of them is known to hold its last entry.
+// Requires that no voter runs on an old disk.
+void AssertNoOldDiskWhereNeeded(SimulationContext& context, std::deque<Machine>& machines);
+
+}  // namespace tallydb
