@@ -1,5 +1,6 @@
 #include <absl/cleanup/cleanup.h>
 
+#include <cstdio>
 #include <set>
 
 #include "backup/repository.h"
@@ -20,6 +21,7 @@ struct ForceOptions {
   std::string data_directory;
   bool is_confirmed = false;
   std::string archive_path;
+  std::string log_source_directory;
 };
 
 // The survivor counts as available, because starting it is the remedy.
@@ -84,15 +86,22 @@ Status FoundForcedGroup(const ForceOptions& options) {
 Status InspectAndForce(const ForceOptions& options) {
   ASSIGN_OR_RETURN(const PidFile pid_file, PidFile::Acquire(options.data_directory));
   const absl::Cleanup remove_pid_file = [&] { pid_file.Remove(); };
+  // The operator must learn the position of a survivor that is refused below, too.
+  ASSIGN_OR_RETURN(const LogPosition position, ReadLastLogPosition(options.data_directory));
+  fmt::print("The log ends at epoch {}, index {}.\n", position.epoch, position.index);
+  std::fflush(stdout);
   ASSIGN_OR_RETURN(const SurvivorState state, ReadSurvivorState(options.data_directory));
-  fmt::print("The log ends at epoch {}, index {}.\n", state.last_position.epoch,
-             state.last_position.index);
-  if (state.has_lost_entries) {
-    fmt::print("This node has lost entries that it had acknowledged; prefer another survivor.\n");
+  if (state.lost_position) {
+    fmt::print(
+        "Before it was damaged, it reached epoch {}, index {}. Unless a survivor reaches that "
+        "position, acknowledged commits can be lost.\n",
+        state.lost_position->epoch, state.lost_position->index);
   }
   if (state.engine_damage) {
-    fmt::print("The engine of this node is damaged; prefer another survivor: {}\n",
-               *state.engine_damage);
+    fmt::print(
+        "The engine of this node is damaged: {}\nPass a copy of this directory to "
+        "--append-log on a survivor with an intact engine.\n",
+        *state.engine_damage);
   }
   if (!options.is_confirmed) {
     fmt::print(
@@ -101,6 +110,8 @@ Status InspectAndForce(const ForceOptions& options) {
     return MakeOkStatus();
   }
   RETURN_IF_ERROR(CheckMajorityIsLost(options.data_directory, state));
+  if (!options.log_source_directory.empty())
+    RETURN_IF_ERROR(AppendSurvivorLog(options.data_directory, state, options.log_source_directory));
   RETURN_IF_ERROR(FoundForcedGroup(options));
   fmt::print("The node is now the only member of a new group. Other nodes join it with {}.\n",
              JoinPath(options.data_directory, kCredentialsFileName));
@@ -127,6 +138,8 @@ void RegisterForceNewGroupCommand(CLI::App& app) {
   AddPathOption(command, "--data-dir", options.data_directory, "A stopped survivor")->required();
   AddPathOption(command, "--archive", options.archive_path,
                 "The new log_archive_directory; default: a directory in the old one");
+  AddPathOption(command, "--append-log", options.log_source_directory,
+                "The directory of a survivor with a more recent log but no usable engine");
   command.add_flag("--confirm", options.is_confirmed,
                    "Make the change; without it, only print where the log ends");
 }

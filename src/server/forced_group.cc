@@ -1,11 +1,31 @@
 #include "server/forced_group.h"
 
+#include "commit/storage/damage_registry.h"
 #include "commit/storage/data_directory.h"
 #include "commit/storage/offline_log.h"
 #include "engine/rocksdb_engine.h"
 
 namespace tallydb {
 namespace {
+
+constexpr char kAppendLogHint[] =
+    "If no other survivor has a log that is as recent, pass a copy of this directory to "
+    "--append-log on one of them; see runbooks.md.";
+
+Result<LogIndex> ReadAppliedIndex(const DataDirectory& directory, const DurablePoint& point) {
+  const std::unique_ptr<EngineFactory> factory = CreateRocksDbEngineFactory({});
+  ASSIGN_OR_RETURN(const auto engine,
+                   factory->OpenEngine(directory.GetEnginePath(), EngineOpenMode::kReadOnly));
+  RETURN_IF_ERROR(CheckEngineHoldsPoint(*engine, point));
+  return engine->GetHighestWrittenIndex();
+}
+
+// A forced group has new credentials, so it needs no earlier vote.
+Result<RaftPersistentState> ReadRaftStateIfIntact(const DataDirectory& directory) {
+  Result<RaftPersistentState> state = directory.ReadRaftState();
+  if (IsDamage(state.GetStatus()) || IsReadError(state.GetStatus())) return RaftPersistentState();
+  return state;
+}
 
 Status CheckLogCoversEngine(const DataDirectory& directory, const DurablePoint& point,
                             const Log& log) {
@@ -14,39 +34,51 @@ Status CheckLogCoversEngine(const DataDirectory& directory, const DurablePoint& 
     return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                      "the node stopped during a seed, so it has entries {} to {} but no engine",
                      log.GetStartPosition().index + 1, log.GetLastPosition().index)
-        .WithHint(
-            "Use another survivor, or restore a backup. `tallydb log dump` prints those entries.");
+        .WithHint(fmt::format(
+            "Start this node and the other survivors, wait until `tallydb status` shows no "
+            "seed, and repeat this step. That needs no primary. If the seed does not "
+            "finish, this node cannot found the group. {}",
+            kAppendLogHint));
   }
-  const std::unique_ptr<EngineFactory> factory = CreateRocksDbEngineFactory({});
-  ASSIGN_OR_RETURN(const auto engine,
-                   factory->OpenEngine(directory.GetEnginePath(), EngineOpenMode::kReadOnly));
-  RETURN_IF_ERROR(CheckEngineHoldsPoint(*engine, point));
-  if (engine->GetHighestWrittenIndex() <= log.GetLastPosition().index &&
+  const Result<LogIndex> applied_index = ReadAppliedIndex(directory, point);
+  if (!applied_index.IsOk()) return Status(applied_index.GetStatus()).WithHint(kAppendLogHint);
+  if (*applied_index <= log.GetLastPosition().index &&
       log.FindEpoch(point.position.index) == point.position.epoch) {
     return MakeOkStatus();
   }
   return MakeError(
              StatusCode::kDataCorrupted,
              "the engine needs entries {} to {} for whole transactions, but the log holds {} to {}",
-             point.position.index, engine->GetHighestWrittenIndex(),
-             log.GetStartPosition().index + 1, log.GetLastPosition().index)
+             point.position.index, *applied_index, log.GetStartPosition().index + 1,
+             log.GetLastPosition().index)
       .WithHint("Use another survivor, or restore a backup.");
 }
 
 }  // namespace
 
+Result<LogPosition> ReadLastLogPosition(const std::string& data_directory) {
+  const DataDirectory directory(GetPosixFileSystem(), data_directory);
+  RETURN_IF_ERROR(directory.FinishSeedInstallation());
+  const auto log = OpenLogReadOnly(GetPosixFileSystem(), data_directory);
+  if (log.IsOk()) return (*log)->GetLastPosition();
+  const auto marker = Log::ReadEndMarker(GetPosixFileSystem(), directory.GetLogPath());
+  if (!marker) return log.GetStatus();
+  return marker->last_position;
+}
+
 Result<SurvivorState> ReadSurvivorState(const std::string& data_directory) {
   const DataDirectory directory(GetPosixFileSystem(), data_directory);
   RETURN_IF_ERROR(directory.FinishSeedInstallation());
   ASSIGN_OR_RETURN(const auto log, OpenLogReadOnly(GetPosixFileSystem(), data_directory));
-  ASSIGN_OR_RETURN(const RaftPersistentState raft_state, directory.ReadRaftState());
+  ASSIGN_OR_RETURN(const RaftPersistentState raft_state, ReadRaftStateIfIntact(directory));
   ASSIGN_OR_RETURN(const DurablePoint point, directory.ReadDurablePoint());
   ASSIGN_OR_RETURN(const NodeId node_id, directory.ReadNodeId());
   RETURN_IF_ERROR(CheckLogCoversEngine(directory, point, *log));
-  SurvivorState state{log->GetLastPosition(), raft_state.has_lost_entries, node_id,
+  const std::optional<LogPosition>& bound = raft_state.loss.position_bound;
+  SurvivorState state{bound > log->GetLastPosition() ? bound : std::nullopt, node_id,
                       point.membership.membership,
                       directory.ReadAdvisoryFile(AdvisoryFile::kEngineDamage)};
-  RETURN_IF_ERROR(VisitEntries(*log, point.position.index + 1, state.last_position.index,
+  RETURN_IF_ERROR(VisitEntries(*log, point.position.index + 1, log->GetLastPosition().index,
                                [&](const LogEntry& entry) -> Status {
                                  if (entry.GetType() != EntryType::kMembership)
                                    return MakeOkStatus();
@@ -57,13 +89,54 @@ Result<SurvivorState> ReadSurvivorState(const std::string& data_directory) {
   return state;
 }
 
+Status AppendSurvivorLog(const std::string& data_directory, const SurvivorState& state,
+                         const std::string& source_directory) {
+  constexpr size_t kBatchSizeBytes = size_t{4} << 20;
+  constexpr StatusCode kCode = StatusCode::kObjectNotInPrerequisiteState;
+  FileSystem& file_system = GetPosixFileSystem();
+  ASSIGN_OR_RETURN(const NodeId source_id,
+                   DataDirectory(file_system, source_directory).ReadNodeId());
+  if (state.membership.FindMember(source_id) == nullptr) {
+    return MakeError(kCode, "node {} in {} is not a member of this node's group", source_id,
+                     source_directory);
+  }
+  const DataDirectory directory(file_system, data_directory);
+  ASSIGN_OR_RETURN(const DurablePoint point, directory.ReadDurablePoint());
+  ASSIGN_OR_RETURN(const LogIndex applied_index, ReadAppliedIndex(directory, point));
+  ASSIGN_OR_RETURN(const auto source, OpenLogReadOnly(file_system, source_directory));
+  ASSIGN_OR_RETURN(const auto log, Log::Open(file_system, {.directory = directory.GetLogPath()}));
+  const LogPosition last_position = source->GetLastPosition();
+  if (last_position <= log->GetLastPosition()) return MakeOkStatus();
+
+  LogIndex index = log->GetLastPosition().index;
+  while (index > applied_index && source->FindEpoch(index) != log->FindEpoch(index))
+    index = index - 1;
+  if (source->FindEpoch(index) != log->FindEpoch(index)) {
+    return MakeError(kCode,
+                     "the entries {} to {} in {} do not continue this log, which ends at index {}",
+                     source->GetStartPosition().index + 1, last_position.index, source_directory,
+                     log->GetLastPosition().index);
+  }
+  // Damage to the source must not leave a part of its entries here.
+  RETURN_IF_ERROR(VisitEntries(*source, index + 1, last_position.index,
+                               [](const LogEntry&) { return MakeOkStatus(); }));
+  RETURN_IF_ERROR(log->TruncateAfter(index));
+  while (index < last_position.index) {
+    ASSIGN_OR_RETURN(const auto entries,
+                     source->ReadEntries(index + 1, last_position.index, kBatchSizeBytes));
+    RETURN_IF_ERROR(log->Append(entries));
+    index = entries.back().GetIndex();
+  }
+  return MakeOkStatus();
+}
+
 Status ForceNewGroup(const std::string& data_directory, const GroupCredentials& credentials,
                      const SettingTexts& settings) {
   FileSystem& file_system = GetPosixFileSystem();
   const DataDirectory directory(file_system, data_directory);
   ASSIGN_OR_RETURN(const NodeConfig config, LoadNodeConfig(data_directory));
   ASSIGN_OR_RETURN(const NodeId node_id, directory.ReadNodeId());
-  ASSIGN_OR_RETURN(const RaftPersistentState old_state, directory.ReadRaftState());
+  ASSIGN_OR_RETURN(const RaftPersistentState old_state, ReadRaftStateIfIntact(directory));
   ASSIGN_OR_RETURN(const auto log, Log::Open(file_system, {.directory = directory.GetLogPath()}));
 
   // The credentials come first: the entry below must never reach the old group.

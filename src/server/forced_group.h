@@ -1,6 +1,6 @@
 #pragma once
 
-// Recovery from the permanent loss of a majority. Both functions need a stopped node.
+// Recovery from the permanent loss of a majority. These functions need a stopped node.
 
 #include <optional>
 #include <string>
@@ -12,16 +12,23 @@
 namespace tallydb {
 
 struct SurvivorState {
-  LogPosition last_position;
-  // The node knows that its log lacks entries that it has acknowledged.
-  bool has_lost_entries = false;
+  // Set if the node has discarded a damaged part of its log, which reached this position.
+  std::optional<LogPosition> lost_position;
   NodeId node_id{};
   Membership membership;  // The newest in its log.
   std::optional<std::string> engine_damage;
 };
 
+// Returns the last position of the log, even if an earlier part of it is damaged.
+Result<LogPosition> ReadLastLogPosition(const std::string& data_directory);
+
 // Fails if a replay of the log over the engine would not yield whole transactions.
 Result<SurvivorState> ReadSurvivorState(const std::string& data_directory);
+
+// Continues the log with the more recent one of another member, of whose `source_directory` only
+// `identity` and `log` are read. Requires a successful ReadSurvivorState, which returned `state`.
+Status AppendSurvivorLog(const std::string& data_directory, const SurvivorState& state,
+                         const std::string& source_directory);
 
 // Makes the node the only member of a new group, which commits the node's whole log. New
 // credentials keep the nodes of the old group out. After a crash, call it again.

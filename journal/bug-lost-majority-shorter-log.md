@@ -1,0 +1,34 @@
+# "Lost majority" chose the survivor with the shorter log
+
+## Found by
+
+Independent model testers (upgrade, recovery).
+
+## Symptom
+
+The runbook lost acknowledged commits that one of two survivors held: `upgrade/lost_majority_drops_commits_of_seeding_survivor`,
+`recovery/lost_majority_rejects_survivor_with_complete_log`.
+
+## Cause
+
+`force-new-group` printed no position for a survivor that it refused, and advised another survivor whenever one was seeding, had a damaged engine or
+`raft_state`, or had ever lost entries. None of these makes the other log more recent.
+
+## Fix
+
+The command prints the position first, from the end marker if the log does not open. It needs no intact `raft_state`, and does not advise a shorter log. For a seeding survivor it says to finish the seed.
+`--append-log` continues one survivor's log with that of another, which has no usable engine.
+
+Not covered: entries behind the damage in a damaged log, and a gap between the two logs. The operator sees both positions then.
+
+## Failed attempts
+
+None.
+
+## Cost
+
+One option.
+
+## Tests
+
+`tests/operations/test_survivors.py`, and the two reproductions.

@@ -1,0 +1,74 @@
+"""`force-new-group` keeps the commits of a survivor that is damaged or has no engine."""
+
+import re
+import shutil
+
+import pytest
+
+from support.commands import run_tallydb
+from support.repository import commit_event, list_events
+
+
+@pytest.fixture
+def survivors(group):
+    """Two nodes of a killed group. The first holds the events 0 and 1, and the second only 0."""
+    with group.connect() as connection:
+        commit_event(connection, 0)
+    group.wait_for_replicas()
+    recent, lagging, _ = group.get_replicas()
+    lagging.kill()
+    with group.connect() as connection:
+        commit_event(connection, 1)
+    group.kill()
+    return recent, lagging
+
+
+def inspect_survivor(node):
+    """Returns the printed log position, and the command's result."""
+    result = run_tallydb("force-new-group", "--data-dir", node.data_directory, check=False)
+    return tuple(map(int, re.search(r"ends at epoch (\d+), index (\d+)", result.stdout).groups())), result
+
+
+def force_group_and_list_events(node, *arguments):
+    run_tallydb("force-new-group", "--data-dir", node.data_directory, "--confirm", *arguments)
+    with node.run_alone(), node.group.wait_for_primary().connect() as connection:
+        return list_events(connection)
+
+
+def test_survivor_without_raft_state_founds_the_group(survivors):
+    recent, lagging = survivors
+    for path in recent.data_directory.glob("raft_state*"):
+        path.write_text("corrupted")
+
+    assert inspect_survivor(recent)[0] > inspect_survivor(lagging)[0]
+    assert force_group_and_list_events(recent) == [0, 1]
+
+
+def test_survivor_with_a_damaged_log_prints_its_position(survivors):
+    recent, _ = survivors
+    expected_position, _ = inspect_survivor(recent)
+    (recent.data_directory / "log/manifest").write_text("corrupted")
+
+    position, result = inspect_survivor(recent)
+
+    assert (position, result.returncode) == (expected_position, 1)
+
+
+def test_log_of_a_seeding_survivor_continues_that_of_another(survivors):
+    recent, lagging = survivors
+    shutil.move(recent.data_directory / "engine", recent.data_directory / "seed")
+
+    position, result = inspect_survivor(recent)
+
+    assert position > inspect_survivor(lagging)[0]
+    assert "Start this node" in result.stderr and "--append-log" in result.stderr
+    assert force_group_and_list_events(lagging, "--append-log", recent.data_directory) == [0, 1]
+
+
+def test_log_of_another_group_is_not_appended(survivors, tmp_path):
+    run_tallydb("init", "--data-dir", tmp_path / "other")
+
+    result = run_tallydb("force-new-group", "--data-dir", survivors[1].data_directory, "--confirm",
+                         "--append-log", tmp_path / "other", check=False)
+
+    assert "is not a member" in result.stderr
