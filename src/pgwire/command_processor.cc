@@ -211,7 +211,7 @@ Status CommandProcessor::FailConnection(Status error) {
 }
 
 void CommandProcessor::HandleBarrierFailure(Status error) {
-  stream_.GetOutput().clear();
+  stream_.DiscardOutput();
   has_barrier_failed_ = true;
   connection_error_ = std::move(error);
 }
@@ -245,7 +245,7 @@ void CommandProcessor::SendFinalReplies(const Status& reason) {
   Status error = has_barrier_failed_ ? connection_error_ : reason;
   std::string& output = stream_.GetOutput();
   if (has_barrier_failed_ || error.GetCode() == StatusCode::kTransactionResolutionUnknown) {
-    output.clear();
+    stream_.DiscardOutput();
   } else if (session_ != nullptr && (error.GetCode() == StatusCode::kConnectionFailure ||
                                      error.GetCode() == StatusCode::kAdminShutdown)) {
     // A client would take the result of an implicit transaction for that of a commit.

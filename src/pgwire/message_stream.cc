@@ -161,6 +161,7 @@ Status MessageStream::Flush() {
     RETURN_IF_ERROR(WaitForEvent(write_deadline));
   }
   has_incomplete_flush_ = false;
+  released_size_bytes_ = 0;
   buffers_->output.clear();
   return MakeOkStatus();
 }
@@ -169,6 +170,7 @@ void MessageStream::FlushWithoutWaiting() {
   if (has_incomplete_flush_ || buffers_->output.empty()) return;
   const Result<size_t> size_bytes = socket_.Write(buffers_->output);
   if (size_bytes.IsOk()) buffers_->output.erase(0, *size_bytes);
+  released_size_bytes_ = buffers_->output.size();
 }
 
 Status MessageStream::AcceptTls(const TlsContext& context) {

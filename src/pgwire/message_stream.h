@@ -92,6 +92,8 @@ class MessageStream {
   // Writes and removes as much of the output as the socket accepts. Does nothing while a Flush is
   // suspended, or after one has failed.
   void FlushWithoutWaiting();
+  // Keeps what FlushWithoutWaiting has left, which can be the rest of a partly sent message.
+  void DiscardOutput() { GetOutput().resize(released_size_bytes_); }
 
   // Runs the server side of a TLS handshake.
   Status AcceptTls(const TlsContext& context);
@@ -133,6 +135,7 @@ class MessageStream {
   bool is_readable_ = false;               // False if the next input raises an event.
   bool has_peer_closed_ = false;
   bool is_waiting_ = false;
+  size_t released_size_bytes_ = 0;
   bool has_incomplete_flush_ = false;
   MonotonicTime deadline_ = kNoDeadline;
   Duration write_timeout_{};

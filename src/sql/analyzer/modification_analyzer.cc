@@ -490,13 +490,20 @@ class ModificationAnalyzer {
           std::span(builder_.GetStatement().slots).subspan(range.begin, range.GetSize()),
           &SlotDescription::is_used);
     };
+    // A computed column of a view need not read a column of the table.
+    const auto is_column_used = [&](const ScopeColumn& column) {
+      return is_used({column.slot, column.slot + 1});
+    };
     const bool is_read =
+        std::ranges::any_of(target_row_.relation.columns, is_column_used) ||
         is_used(modification_.target->columns) || is_used(modification_.inserted_slots) ||
         (modification_.on_conflict && modification_.on_conflict->has_target) ||
         std::ranges::count(modification_.merge_actions, nullptr, &MergeAction::write) > 0;
     if (is_read) RETURN_IF_ERROR(relation_.RequirePrivileges(builder_, kPrivilegeSelect));
     RETURN_IF_ERROR(relation_.ApplyViewConditions(builder_, target_row_, query_));
     RETURN_IF_ERROR(ApplyReadPolicies(builder_, query_));
+    const ScopedValue level(builder_.GetSecurityLevel(),
+                            builder_.GetSecurityLevel() + relation_.CountBarriers());
     return ApplyWritePolicies(builder_, query_, relation_.FindInnermostView(), is_read);
   }
 
@@ -549,6 +556,7 @@ Result<Query*> AnalyzeBulkInsert(StatementBuilder& builder, const Table& table,
   modification.inserted_values.resize(table.columns.size());
   int parameter_index = 0;
   for (const int index : column_indexes) {
+    builder.RecordColumnUse(table, index, kPrivilegeInsert);
     const Type& type = table.columns[index].type;
     Expression* value =
         builder.Add({.kind = ExpressionKind::kParameter, .type = type, .index = parameter_index++});

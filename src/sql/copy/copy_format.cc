@@ -15,6 +15,11 @@ constexpr std::string_view kEscapeLetters = "bfnrtv";
 constexpr std::string_view kEscapedControls = "\b\f\n\r\t\v";
 
 void AppendTextField(const CopyFormat& format, std::string_view text, std::string& output) {
+  // CopyReader would skip it at the start of the data.
+  if (text.starts_with(kByteOrderMark) && format.encoding == nullptr) {
+    output += R"(\357\273\277)";
+    text.remove_prefix(kByteOrderMark.size());
+  }
   for (const char character : text) {
     const size_t control_index = static_cast<unsigned char>(character) < ' '
                                      ? kEscapedControls.find(character)
@@ -61,7 +66,7 @@ void AppendCopyField(const CopyFormat& format, std::string_view text, bool shoul
   if (!format.is_csv) return AppendTextField(format, text, output);
   const bool needs_quotes =
       should_force_quote || text == format.null_text || text == kEndOfDataMarker ||
-      std::ranges::any_of(text, [&](char byte) {
+      text.starts_with(kByteOrderMark) || std::ranges::any_of(text, [&](char byte) {
         return byte == format.delimiter || byte == format.quote || byte == '\n' || byte == '\r';
       });
   if (!needs_quotes) {

@@ -319,10 +319,16 @@ Status SendCopyRow(SessionContext& context, const CopyOptions& options, std::spa
 
 Result<uint64_t> CopyToClient(SessionContext& context, ActiveStatement& copy,
                               const ParsedStatement& parsed) {
-  ASSIGN_OR_RETURN(auto source_query, MakeSourceQuery(context.GetCatalog(), parsed));
   PreparedStatement query;
-  query.Reset(std::move(source_query));
-  RETURN_IF_ERROR(query.LockAndAuthorize(context));
+  // DDL can change the table and its columns during the wait for its lock.
+  for (const Catalog* catalog = nullptr; catalog != &context.GetCatalog();) {
+    catalog = &context.GetCatalog();
+    ASSIGN_OR_RETURN(auto source_query, MakeSourceQuery(*catalog, parsed));
+    query.Reset(std::move(source_query));
+    const Status status = query.LockAndAuthorize(context);
+    if (status.GetCode() != StatusCode::kUndefinedColumn || catalog == &context.GetCatalog())
+      RETURN_IF_ERROR(status);
+  }
   const CompiledStatement& plan = *query.GetPlan();
   if (!plan.returns_rows) return MakeUnsupportedError("a COPY query without a RETURNING clause");
   if (!plan.parameter_types.empty()) {

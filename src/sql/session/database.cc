@@ -48,7 +48,7 @@ Status ApplyCommandLineOptions(std::string_view text, bool is_superuser, Setting
   return MakeOkStatus();
 }
 
-// The startup message overrides the role, which overrides the database.
+// A startup parameter overrides `options`, which overrides the role, which overrides the database.
 Status ApplyInitialSettings(const DatabaseDefinition& database, const Role& role,
                             const SessionOptions& options, SettingValues& settings) {
   for (const auto* stored_settings : {&database.settings, &role.settings}) {
@@ -59,10 +59,14 @@ Status ApplyInitialSettings(const DatabaseDefinition& database, const Role& role
     }
   }
   for (const auto& [name, value] : options.startup_parameters) {
-    if (name == "user" || name == "database" || name == "replication") continue;
+    if (name == "options")
+      RETURN_IF_ERROR(ApplyCommandLineOptions(value, role.is_superuser, settings));
+  }
+  for (const auto& [name, value] : options.startup_parameters) {
+    if (name == "user" || name == "database" || name == "replication" || name == "options")
+      continue;
     RETURN_IF_ERROR(CheckCanChangeSetting(name, role.is_superuser));
-    RETURN_IF_ERROR(name == "options" ? ApplyCommandLineOptions(value, role.is_superuser, settings)
-                                      : settings.Set(name, value));
+    RETURN_IF_ERROR(settings.Set(name, value));
   }
   return MakeOkStatus();
 }

@@ -53,6 +53,8 @@ class ProtocolSession final : public Session {
     // After an error, a Bind must not find the statement that this one was to replace.
     if (statement_name.empty()) runner_.RemoveStatement("");
     return HandleMessage([&]() -> Status {
+      std::string decoded_name;
+      RETURN_IF_ERROR(DecodeName(statement_name, decoded_name));
       absl::InlinedVector<Type, 16> types;
       for (const Oid oid : parameter_type_oids) {
         if (oid >= ToInteger(kFirstUserKeyspace))
@@ -72,8 +74,13 @@ class ProtocolSession final : public Session {
     });
   }
 
-  Status Bind(const BindRequest& request) override {
+  Status Bind(const BindRequest& encoded_request) override {
     return HandleMessage([&]() -> Status {
+      BindRequest request = encoded_request;
+      std::string statement_name;
+      std::string portal_name;
+      RETURN_IF_ERROR(DecodeName(request.statement_name, statement_name));
+      RETURN_IF_ERROR(DecodeName(request.portal_name, portal_name));
       ASSIGN_OR_RETURN(auto statement, runner_.FindStatement(request.statement_name));
       RETURN_IF_ERROR(CheckBindRequest(request, *statement));
       RETURN_IF_ERROR(runner_.CheckStatementIsAllowed(statement->GetParsed().get()));
@@ -86,6 +93,8 @@ class ProtocolSession final : public Session {
 
   Status DescribeStatement(std::string_view statement_name) override {
     return HandleMessage([&]() -> Status {
+      std::string decoded_name;
+      RETURN_IF_ERROR(DecodeName(statement_name, decoded_name));
       ASSIGN_OR_RETURN(const auto statement, runner_.FindStatement(statement_name));
       if (GetResultColumnCount(*statement) > 0) RETURN_IF_ERROR(ValidateDescription(*statement));
       return runner_.SendDescription(*statement, nullptr);
@@ -94,6 +103,8 @@ class ProtocolSession final : public Session {
 
   Status DescribePortal(std::string_view portal_name) override {
     return HandleMessage([&]() -> Status {
+      std::string decoded_name;
+      RETURN_IF_ERROR(DecodeName(portal_name, decoded_name));
       ASSIGN_OR_RETURN(const auto portal, runner_.GetPortals().Find(portal_name));
       return runner_.SendDescription(*portal->statement, portal.get());
     });
@@ -101,6 +112,8 @@ class ProtocolSession final : public Session {
 
   Status Execute(std::string_view portal_name, uint32_t maximum_row_count) override {
     return HandleMessage([&]() -> Status {
+      std::string decoded_name;
+      RETURN_IF_ERROR(DecodeName(portal_name, decoded_name));
       ASSIGN_OR_RETURN(const auto portal, runner_.GetPortals().Find(portal_name));
       Status status =
           ExecutePortal(*portal, maximum_row_count == 0 ? UINT64_MAX : maximum_row_count);
@@ -109,8 +122,14 @@ class ProtocolSession final : public Session {
     });
   }
 
-  void CloseStatement(std::string_view name) override { runner_.RemoveStatement(name); }
-  void ClosePortal(std::string_view name) override { runner_.GetPortals().Close(name); }
+  void CloseStatement(std::string_view name) override {
+    std::string decoded_name;
+    if (DecodeName(name, decoded_name).IsOk()) runner_.RemoveStatement(name);
+  }
+  void ClosePortal(std::string_view name) override {
+    std::string decoded_name;
+    if (DecodeName(name, decoded_name).IsOk()) runner_.GetPortals().Close(name);
+  }
 
   Status Sync() override {
     return HandleMessage([&] { return runner_.CommitImplicitTransaction(); });
@@ -126,6 +145,7 @@ class ProtocolSession final : public Session {
 
   TransactionStatus FinishCommandCycle() override {
     is_in_command_cycle_ = false;
+    confirmed_commit_index_ = context_->GetLastCommitIndex();
     CompleteCommand();
     context_->ReportIdle();
     context_->GetBlock().SendReceivedNotifications();
@@ -165,6 +185,9 @@ class ProtocolSession final : public Session {
   }
   bool HasOpenTransaction() const override {
     return context_->GetTransactionConnection().IsInTransaction();
+  }
+  bool HasCommittedInCycle() const override {
+    return context_->GetLastCommitIndex() != confirmed_commit_index_;
   }
   bool IsReplyBarrierPassed() override { return GetReplyBarrier().IsPassed(); }
   void NotifyAtReplyBarrier(StatusCallback callback) override {
@@ -225,6 +248,13 @@ class ProtocolSession final : public Session {
     ASSIGN_OR_RETURN(buffer, DecodeText(*GetClientEncoding(), text));
     text = buffer;
     return MakeOkStatus();
+  }
+
+  // pg_prepared_statements and pg_cursors return names as text.
+  Status DecodeName(std::string_view& name, std::string& buffer) const {
+    if (name.empty()) return MakeOkStatus();
+    RETURN_IF_ERROR(DecodeClientText(name, buffer));
+    return ValidateUtf8(name);
   }
 
   MemoryAccount& GetMemoryAccount() {
@@ -346,6 +376,7 @@ class ProtocolSession final : public Session {
   StatementRunner runner_;
   SimpleQueryRunner simple_query_runner_;
   bool is_in_command_cycle_ = false;
+  LogIndex confirmed_commit_index_{};  // At the last ReadyForQuery.
 };
 
 }  // namespace

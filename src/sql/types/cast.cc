@@ -151,8 +151,11 @@ Status ConvertScalar(EvaluationContext& context, const Value& value, const Type&
             "a cast to time of an interval within a day of -2^63 microseconds is not supported"};
   }
   if (source == kUnknown || IsStringType(source) || (IsJsonType(source) && IsJsonType(target.id))) {
-    // Only the input of an interval depends on the modifier; the caller applies the others.
-    const int32_t modifier = target.id == kInterval ? target.modifier : kNoTypeModifier;
+    // The input of an interval or of a domain's array depends on the modifier; the caller applies
+    // the others.
+    const int32_t modifier = target.id == kInterval || IsArrayOfDescribedType(target)
+                                 ? target.modifier
+                                 : kNoTypeModifier;
     return ParseText(context, {target.id, modifier, target.descriptor},
                      IsStringType(target.id) ? GetSignificantBytes(value) : value.GetBytes(),
                      result);

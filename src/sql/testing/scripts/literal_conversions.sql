@@ -31,6 +31,10 @@ INSERT INTO contracts (terms) VALUES (ROW('{USD}', '101', '1 day'));
 > ERROR 22026
 INSERT INTO contracts (terms) VALUES (ROW('{USD}', '10', '30')) RETURNING terms;
 > ({USD},10,"30 days")
+SELECT '{30}'::grace_period[];
+> {"30 days"}
+SELECT '{USDT}'::currency_code[];
+> ERROR 22001
 -- Dates and timestamps are compared without an overflow.
 SELECT date '500000-01-01' > timestamp '294276-12-31', date '500000-01-01' < timestamptz 'infinity', nullif(date '500000-01-01', now());
 > t|t|500000-01-01
