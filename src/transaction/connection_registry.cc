@@ -34,6 +34,14 @@ std::optional<LockWait> SharedConnection::GetLockWait() const {
   return lock_wait_;
 }
 
+ConnectionId ConnectionRegistry::AllocateConnectionId() {
+  const MutexLock lock(mutex_);
+  while (true) {
+    const ConnectionId id = next_id_++ & INT32_MAX;
+    if (id != 0 && !connections_.contains(id)) return id;
+  }
+}
+
 // NOLINTNEXTLINE(performance-unnecessary-value-param): the check misses the move into emplace.
 void ConnectionRegistry::AddConnection(std::shared_ptr<SharedConnection> connection) {
   const ConnectionId id = connection->GetId();

@@ -66,6 +66,10 @@ class SharedConnection {
 // Every connection of a node. Thread-safe.
 class ConnectionRegistry {
  public:
+  explicit ConnectionRegistry(ConnectionId next_id = 1) : next_id_(next_id) {}
+
+  // Returns an identifier from 1 to INT32_MAX that no connection has, also after a wraparound.
+  ConnectionId AllocateConnectionId();
   void AddConnection(std::shared_ptr<SharedConnection> connection);
   void RemoveConnection(const SharedConnection& connection);
   std::shared_ptr<SharedConnection> FindConnection(ConnectionId id) const;
@@ -75,6 +79,7 @@ class ConnectionRegistry {
   mutable Mutex mutex_;
   absl::flat_hash_map<ConnectionId, std::shared_ptr<SharedConnection>> connections_
       ABSL_GUARDED_BY(mutex_);
+  ConnectionId next_id_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace tallydb

@@ -200,4 +200,8 @@ Result<std::vector<PreparedTransactionInfo>> TransactionManager::ListLocalPrepar
   return transactions;
 }
 
+ConnectionId TransactionManager::AllocateConnectionId() {
+  return node_->connections.AllocateConnectionId();
+}
+
 }  // namespace tallydb

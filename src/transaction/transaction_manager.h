@@ -98,6 +98,9 @@ class TransactionManager final : private CommitListener {
   // use ScanPreparedTransactions. Can read from disk (see base/fiber.h).
   Result<std::vector<PreparedTransactionInfo>> ListLocalPreparedTransactions() const;
 
+  // For a TransactionConnection that the caller creates at once.
+  ConnectionId AllocateConnectionId();
+
   // ---- For the transaction layer ----
 
   TransactionNodeContext& GetNodeContext() { return *node_; }

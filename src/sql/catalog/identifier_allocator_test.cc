@@ -17,11 +17,11 @@ class IdentifierWraparoundTest : public testing::Test {
   // Makes the next identifier the lowest one that is not in use.
   void WrapAround() {
     constexpr int64_t kCycleSize = kMaximumObjectId + 1 - ToInteger(kFirstUserKeyspace);
-    TransactionConnection connection(node_.GetStorage().GetManager(), next_connection_id_++);
+    TransactionConnection connection(node_.GetStorage().GetManager(),
+                                     node_.GetStorage().GetManager().AllocateConnectionId());
     ASSERT_OK(connection.BeginTransaction(IsolationLevel::kReadCommitted));
-    ASSERT_OK(SequenceAllocator(next_connection_id_)
-                  .SetPosition(connection, MakeObjectCounter(),
-                               {kMaximumObjectId + kCycleSize * cycle_count_++, false}));
+    ASSERT_OK(SequenceAllocator().SetPosition(
+        connection, MakeObjectCounter(), {kMaximumObjectId + kCycleSize * cycle_count_++, false}));
     // The node first issues the rest of the range that it has reserved.
     TestClient consumer(node_);
     for (std::string id; id != std::to_string(kMaximumObjectId);) {
@@ -63,7 +63,6 @@ class IdentifierWraparoundTest : public testing::Test {
   TestNode node_;
   TestClient client_{node_};
   TestClient other_client_{node_};
-  std::atomic<ConnectionId> next_connection_id_ = 1'000'000;
   int64_t cycle_count_ = 0;
 };
 

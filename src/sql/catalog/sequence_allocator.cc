@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/format_version.h"
+#include "transaction/transaction_manager.h"
 
 namespace tallydb::sql {
 namespace {
@@ -124,7 +125,7 @@ std::optional<int64_t> SequenceAllocator::TakeValue(const Sequence& sequence, Ep
 Status SequenceAllocator::RunCounterTransaction(
     TransactionConnection& caller, const Sequence& sequence,
     absl::FunctionRef<Status(StatementScope&, Position)> function) {
-  TransactionConnection connection(caller.GetManager(), next_connection_id_++);
+  TransactionConnection connection(caller.GetManager(), caller.GetManager().AllocateConnectionId());
   if (!connection.BeginTransaction(IsolationLevel::kReadCommitted).IsOk() ||
       !connection.IsOnPrimary() || connection.GetEpoch() != caller.GetEpoch()) {
     return {StatusCode::kConnectionFailure, "the primary has changed during the transaction"};

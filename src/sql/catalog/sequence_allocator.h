@@ -31,10 +31,6 @@ class SequenceAllocator {
     bool is_called = false;
   };
 
-  // `next_connection_id` identifies the allocator's transactions, and must outlive it.
-  explicit SequenceAllocator(std::atomic<ConnectionId>& next_connection_id)
-      : next_connection_id_(next_connection_id) {}
-
   Result<int64_t> AllocateValue(TransactionConnection& caller, const Sequence& sequence);
   Result<Position> GetPosition(TransactionConnection& caller, const Sequence& sequence);
   Status SetPosition(TransactionConnection& caller, const Sequence& sequence, Position position);
@@ -58,7 +54,6 @@ class SequenceAllocator {
       absl::FunctionRef<Status(StatementScope& statement, Position stored_position)> function);
   Result<Range> PlanRange(const Sequence& sequence, Position stored_position, Epoch epoch);
 
-  std::atomic<ConnectionId>& next_connection_id_;
   std::mutex mutex_;
   absl::node_hash_map<ObjectId, Range> ranges_;  // By counter id.
 };

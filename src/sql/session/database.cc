@@ -86,7 +86,8 @@ class NodeDatabase final : public Database {
 
   Status Bootstrap(std::string_view database_name, std::string_view user_name,
                    std::string_view password_verifier) override {
-    TransactionConnection connection(node_.transaction_manager, node_.next_connection_id++);
+    TransactionConnection connection(node_.transaction_manager,
+                                     node_.transaction_manager.AllocateConnectionId());
     StatementScope statement(connection);
     TransactionCatalog catalog(node_.catalog_cache, connection);
     RETURN_IF_ERROR(connection.BeginTransaction(IsolationLevel::kReadCommitted));
@@ -112,7 +113,8 @@ class NodeDatabase final : public Database {
   }
 
   Status ResetPassword(std::string_view user_name, std::string_view password_verifier) override {
-    TransactionConnection connection(node_.transaction_manager, node_.next_connection_id++);
+    TransactionConnection connection(node_.transaction_manager,
+                                     node_.transaction_manager.AllocateConnectionId());
     StatementScope statement(connection);
     TransactionCatalog catalog(node_.catalog_cache, connection);
     RETURN_IF_ERROR(connection.BeginTransaction(IsolationLevel::kReadCommitted));
@@ -205,7 +207,8 @@ class NodeDatabase final : public Database {
     if (node_.transaction_manager.GetRole() == NodeRole::kUnavailable) {
       return Status(StatusCode::kCannotConnectNow, "the node is recovering or catching up");
     }
-    TransactionConnection connection(node_.transaction_manager, node_.next_connection_id++);
+    TransactionConnection connection(node_.transaction_manager,
+                                     node_.transaction_manager.AllocateConnectionId());
     StatementScope statement(connection);
     ASSIGN_OR_RETURN(CatalogVersion latest,
                      node_.catalog_cache.GetCatalog(statement, ReadScope::kLatest));

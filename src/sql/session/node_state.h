@@ -29,9 +29,8 @@ struct NodeState {
   StatementStatistics statement_statistics;
   std::atomic<uint64_t> definition_count = 0;
 
-  std::atomic<ConnectionId> next_connection_id = 1;
   CatalogCache catalog_cache;
-  SequenceAllocator sequence_allocator{next_connection_id};
+  SequenceAllocator sequence_allocator;
 
   NotificationHub notification_hub{transaction_manager.GetWorkMemoryBudget().GetLimitBytes() / 2};
 

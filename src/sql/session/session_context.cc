@@ -16,15 +16,6 @@ std::string MakeAdvisoryLockName(const SessionServices::AdvisoryLock& lock) {
   return name;
 }
 
-// Process identifiers are positive and stay unique when the counter wraps around.
-int32_t AllocateProcessId(NodeState& node) {
-  const std::lock_guard lock(node.sessions_mutex);
-  for (;;) {
-    const auto process_id = static_cast<int32_t>(node.next_connection_id++ & INT32_MAX);
-    if (process_id != 0 && !node.sessions.contains(process_id)) return process_id;
-  }
-}
-
 }  // namespace
 
 SessionContext::SessionContext(NodeState& node, ClientConnection& connection,
@@ -33,7 +24,7 @@ SessionContext::SessionContext(NodeState& node, ClientConnection& connection,
                                const SessionSettings::ValuesPointer& settings)
     : node_(node),
       connection_(connection),
-      process_id_(AllocateProcessId(node)),
+      process_id_(static_cast<int32_t>(node.transaction_manager.AllocateConnectionId())),
       role_id_(role.id),
       user_name_(role.name),
       database_name_(std::move(database_name)),
