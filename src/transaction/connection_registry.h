@@ -66,7 +66,8 @@ class SharedConnection {
 // Every connection of a node. Thread-safe.
 class ConnectionRegistry {
  public:
-  explicit ConnectionRegistry(ConnectionId next_id = 1) : next_id_(next_id) {}
+  ConnectionRegistry() = default;
+  explicit ConnectionRegistry(ConnectionId next_id) : next_id_(next_id) {}
 
   // Returns an identifier from 1 to INT32_MAX that no connection has, also after a wraparound.
   ConnectionId AllocateConnectionId();
@@ -79,7 +80,7 @@ class ConnectionRegistry {
   mutable Mutex mutex_;
   absl::flat_hash_map<ConnectionId, std::shared_ptr<SharedConnection>> connections_
       ABSL_GUARDED_BY(mutex_);
-  ConnectionId next_id_ ABSL_GUARDED_BY(mutex_);
+  ConnectionId next_id_ ABSL_GUARDED_BY(mutex_) = 1;
 };
 
 }  // namespace tallydb

@@ -80,6 +80,10 @@ struct SearchPath {
   ObjectId policy_role_id = kNoObjectId;
   bool refuses_policies = false;  // row_security is off.
 
+  // The roles on whose behalf the session has implicitly taken another role. They control the path,
+  // so an unqualified name must not resolve to an object that they can define.
+  std::vector<ObjectId> untrusted_role_ids;
+
   auto operator<=>(const SearchPath&) const = default;
 };
 

@@ -34,6 +34,7 @@ class TransactionCatalog {
     std::string_view search_path;
     ObjectId role_id;
     bool refuses_policies;
+    std::span<const ObjectId> untrusted_role_ids;
   };
 
   // The identifier is the same for every temporary schema that one session creates.
@@ -139,10 +140,12 @@ class TransactionCatalog {
     ObjectId role_id = kNoObjectId;  // No role if the path must be resolved again.
 
     bool refuses_policies = false;
+    std::vector<ObjectId> untrusted_role_ids;
 
     bool Matches(const NameSettings& settings) const {
       return refuses_policies == settings.refuses_policies && role_id == settings.role_id &&
-             search_path == settings.search_path;
+             search_path == settings.search_path &&
+             std::ranges::equal(untrusted_role_ids, settings.untrusted_role_ids);
     }
   };
 

@@ -86,7 +86,8 @@ Status Invoke(RoutineHost& host, ObjectId routine_id, const RoutineCall* planned
     if (!status.IsOk() && can_write) host.RecordFailedCall();
     return status;
   };
-  if (!routine->is_security_definer && routine->settings.empty()) return call();
+  if (!routine->is_security_definer && routine->settings.empty() && !host.HasUntrustedRoles())
+    return call();
   invocation.can_end_transaction = false;
   return host.RunWithRoutineSettings(*routine, call);
 }

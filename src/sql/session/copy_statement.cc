@@ -241,10 +241,6 @@ Result<uint64_t> CopyFromClient(SessionContext& context, ActiveStatement& copy,
     ASSIGN_OR_RETURN(const CopyOptions options,
                      ParseCopyOptions(statement, target.column_names,
                                       context.GetSettings().Get()->client_encoding));
-    TableUse use{target.table, kPrivilegeInsert};
-    use.column_privileges.resize(target.table->columns.size());
-    for (const int index : target.column_indexes) use.column_privileges[index] = kPrivilegeInsert;
-    RETURN_IF_ERROR(CheckTablePrivileges(context, {&use, 1}));
     ASSIGN_OR_RETURN(const auto inserter,
                      BulkInserter::Create(catalog, *target.table, target.column_indexes,
                                           context.GetEnvironment()));

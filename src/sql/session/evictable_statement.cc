@@ -97,6 +97,8 @@ bool EvictableStatement::IsLarge(const ParsedStatement& statement) {
 
 std::shared_ptr<EvictableStatement> EvictableStatement::Share(
     const ParsedStatementPointer& statement) {
+  CHECK(statement->GetNode().node_case != PG_QUERY__NODE__NODE_TRANSACTION_STMT,
+        "the text of a transaction statement does not identify it");
   const ParseTree& tree = *statement->GetTree();
   Source source{.text = tree.GetText(), .declared_types = statement->GetDeclaredTypes()};
   for (;; ++source.statement_index) {

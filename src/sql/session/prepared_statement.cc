@@ -37,6 +37,19 @@ bool HasColumnPrivileges(SessionContext& context, const TableUse& use, Privilege
   return (privileges & ~any_column_privileges) == 0;
 }
 
+Status CheckTablePrivileges(SessionContext& context, std::span<const TableUse> tables) {
+  for (const TableUse& use : tables) {
+    const PrivilegeSet privileges =
+        context.GetCatalog().GetPrivileges(context.GetRoleId(), use.table->access);
+    const PrivilegeSet missing_privileges = use.required_privileges & ~privileges;
+    if (missing_privileges != 0 && !HasColumnPrivileges(context, use, missing_privileges)) {
+      return MakeError(StatusCode::kInsufficientPrivilege, "permission denied for table {}",
+                       use.table->name);
+    }
+  }
+  return MakeOkStatus();
+}
+
 // Returns the query that determines the parameter types of a utility statement, or nullptr.
 const ParseNode* FindParameterizedQuery(const ParseNode& statement) {
   if (statement.node_case != PG_QUERY__NODE__NODE_DECLARE_CURSOR_STMT &&
@@ -110,7 +123,9 @@ SystemState::NamedStatement PreparedStatement::Describe(std::string name) const 
 }
 
 bool PreparedStatement::ShouldUnloadWhenIdle() const {
+  // The text of a tree lacks the gid of ParsedStatement::CopyWithGid.
   return parsed_ && EvictableStatement::IsLarge(*parsed_) &&
+         parsed_->GetNode().node_case != PG_QUERY__NODE__NODE_TRANSACTION_STMT &&
          !(plan_ && plan_->has_context_literals);
 }
 
@@ -135,10 +150,9 @@ Status PreparedStatement::LockAndAuthorize(SessionContext& context) {
     if (!plan_->write_command_name.empty()) {
       RETURN_IF_ERROR(context.GetBlock().CheckPlanIsWritable(*plan_));
     }
-    if (authorized_role_id_ != context.GetRoleId())
-      RETURN_IF_ERROR(CheckTablePrivileges(context, plan_->tables));
+    ASSIGN_OR_RETURN(is_plan_current,
+                     LockPlanTables(context, *plan_, authorized_role_id_ == context.GetRoleId()));
     authorized_role_id_ = context.GetRoleId();
-    ASSIGN_OR_RETURN(is_plan_current, LockPlanTables(context, *plan_));
   }
   return context.GetBlock().CheckSuspendedWrites(*plan_);
 }
@@ -152,14 +166,15 @@ Status PreparedStatement::Analyze(SessionContext& context) {
     if (authorized_role_id_ != context.GetRoleId() &&
         !CheckTablePrivileges(context, plan_->tables).IsOk())
       break;
-    ASSIGN_OR_RETURN(is_plan_current, LockPlanTables(context, *plan_));
+    ASSIGN_OR_RETURN(is_plan_current, LockPlanTables(context, *plan_, /*is_authorized=*/true));
   }
   analysis.Complete(*plan_);
   return MakeOkStatus();
 }
 
 Result<bool> LockTables(SessionContext& context, const Catalog& catalog,
-                        std::span<const TableUse> tables) {
+                        std::span<const TableUse> tables, bool is_authorized) {
+  if (!is_authorized) RETURN_IF_ERROR(CheckTablePrivileges(context, tables));
   StatementScope& statement = context.GetStatement();
   // A replica reads the catalog and the rows from one snapshot.
   if (!statement.GetConnection().IsOnPrimary()) return true;
@@ -180,7 +195,9 @@ Result<bool> LockTables(SessionContext& context, const Catalog& catalog,
   return true;
 }
 
-Result<bool> LockPlanTables(SessionContext& context, const CompiledStatement& plan) {
+Result<bool> LockPlanTables(SessionContext& context, const CompiledStatement& plan,
+                            bool is_authorized) {
+  if (!is_authorized) RETURN_IF_ERROR(CheckTablePrivileges(context, plan.tables));
   StatementScope& statement = context.GetStatement();
   if (!plan.routine_type_ids.empty() && statement.GetConnection().IsOnPrimary()) {
     const size_t lock_count = statement.GetTableLockCount();
@@ -190,20 +207,7 @@ Result<bool> LockPlanTables(SessionContext& context, const CompiledStatement& pl
       statement.ReleaseUnusedTableLocks(lock_count);
     }
   }
-  return LockTables(context, *plan.catalog, plan.tables);
-}
-
-Status CheckTablePrivileges(SessionContext& context, std::span<const TableUse> tables) {
-  for (const TableUse& use : tables) {
-    const PrivilegeSet privileges =
-        context.GetCatalog().GetPrivileges(context.GetRoleId(), use.table->access);
-    const PrivilegeSet missing_privileges = use.required_privileges & ~privileges;
-    if (missing_privileges != 0 && !HasColumnPrivileges(context, use, missing_privileges)) {
-      return MakeError(StatusCode::kInsufficientPrivilege, "permission denied for table {}",
-                       use.table->name);
-    }
-  }
-  return MakeOkStatus();
+  return LockTables(context, *plan.catalog, plan.tables, /*is_authorized=*/true);
 }
 
 }  // namespace tallydb::sql

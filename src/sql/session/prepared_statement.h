@@ -64,12 +64,14 @@ class PreparedStatement {
   ObjectId authorized_role_id_ = kNoObjectId;  // For `plan_`, whose catalog includes the grants.
 };
 
-// Returns false if DDL has changed the catalog during a lock wait: `tables`, which belong to
-// `catalog`, are then stale, and the caller must resolve them again.
+// Precedes every execution of a plan. Checks the privileges of the current role, unless an earlier
+// call has done so for that role and `tables`. Returns false if DDL has changed the catalog during
+// a lock wait: `tables`, which belong to `catalog`, are then stale, and the caller must resolve
+// them again.
 Result<bool> LockTables(SessionContext& context, const Catalog& catalog,
-                        std::span<const TableUse> tables);
+                        std::span<const TableUse> tables, bool is_authorized = false);
 // The same for the tables of `plan`. First waits for DDL on its routine_type_ids.
-Result<bool> LockPlanTables(SessionContext& context, const CompiledStatement& plan);
-Status CheckTablePrivileges(SessionContext& context, std::span<const TableUse> tables);
+Result<bool> LockPlanTables(SessionContext& context, const CompiledStatement& plan,
+                            bool is_authorized = false);
 
 }  // namespace tallydb::sql

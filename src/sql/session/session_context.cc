@@ -35,7 +35,8 @@ SessionContext::SessionContext(NodeState& node, ClientConnection& connection,
       catalog_(node.catalog_cache, transactions_,
                [this] {
                  return TransactionCatalog::NameSettings{settings_.Get()->search_path, GetRoleId(),
-                                                         settings_.Get()->refuses_policies};
+                                                         settings_.Get()->refuses_policies,
+                                                         untrusted_role_ids_};
                }),
       settings_(settings, [this] { ApplyChangedSettings(); }),
       evaluation_{.session = this},

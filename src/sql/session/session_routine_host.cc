@@ -119,10 +119,9 @@ Result<bool> SessionRoutineHost::LockAndAuthorize(const CompiledStatement& plan,
                      "a function cannot use table \"{}\" while ALTER TABLE changes it",
                      use.table->name);
   }
-  if (!is_authorized) RETURN_IF_ERROR(CheckTablePrivileges(context_, plan.tables));
   if (shares_client_snapshot_.value_or(false))
     RETURN_IF_ERROR(context_.GetBlock().CheckSuspendedWrites(plan));
-  ASSIGN_OR_RETURN(const bool is_current, LockPlanTables(context_, plan));
+  ASSIGN_OR_RETURN(const bool is_current, LockPlanTables(context_, plan, is_authorized));
   if (is_current) context_.GetCurrentStatement()->SetUsedTables(plan.tables);
   return is_current;
 }
@@ -209,10 +208,32 @@ Status SessionRoutineHost::RunWithRoutineSettings(const Routine& routine, Action
   const auto run = [&] {
     return routine.settings.empty() ? action() : RunWithSettings(routine.settings, action);
   };
-  return routine.is_security_definer ? RunAsRole(routine.access.owner_id, run) : run();
+  // A role that can replace the routine gains nothing through the names in it.
+  const ScopedValue untrusted_roles(context_.GetUntrustedRoleIds(), context_.GetUntrustedRoleIds());
+  if (HasUntrustedRoles()) {
+    const Catalog& catalog = context_.GetCatalog();
+    std::erase_if(context_.GetUntrustedRoleIds(), [&](ObjectId role_id) {
+      return catalog.HasPrivilegesOfRole(role_id, routine.access.owner_id);
+    });
+  }
+  return routine.is_security_definer ? RunAsDefiner(routine.access.owner_id, run) : run();
 }
 
 Status SessionRoutineHost::RunAsRole(ObjectId role_id, Action action) {
+  const Catalog& catalog = context_.GetCatalog();
+  std::vector<ObjectId> role_ids = context_.GetUntrustedRoleIds();
+  if (!catalog.HasPrivilegesOfRole(GetRoleId(), role_id)) {
+    for (const ObjectId caller_id : {GetRoleId(), context_.GetSessionRoleId()}) {
+      if (!catalog.HasPrivilegesOfRole(caller_id, role_id) &&
+          std::ranges::count(role_ids, caller_id) == 0)
+        role_ids.push_back(caller_id);
+    }
+  }
+  const ScopedValue untrusted_roles(context_.GetUntrustedRoleIds(), std::move(role_ids));
+  return RunAsDefiner(role_id, action);
+}
+
+Status SessionRoutineHost::RunAsDefiner(ObjectId role_id, Action action) {
   const ObjectId outer_definer_id = context_.GetDefinerRoleId();
   const absl::Cleanup restore_role = [&] { context_.SetDefinerRoleId(outer_definer_id); };
   context_.SetDefinerRoleId(role_id);

@@ -27,6 +27,7 @@ class SessionRoutineHost final : public RoutineHost {
     return context_.GetTransactionCatalog().Get();
   }
   ObjectId GetRoleId() override { return context_.GetRoleId(); }
+  bool HasUntrustedRoles() override { return !context_.GetUntrustedRoleIds().empty(); }
   const ExecutionEnvironment& GetEnvironment() override { return context_.GetEnvironment(); }
   Status CheckInterrupts() override;
   Status RunStatement(bool is_read_only, Action action) override;
@@ -62,6 +63,7 @@ class SessionRoutineHost final : public RoutineHost {
 
   // Runs the CALL or DO of a client. `action` learns whether it can end the transaction.
   Status RunOutermostCall(absl::FunctionRef<Status(bool can_end_transaction)> action);
+  Status RunAsDefiner(ObjectId role_id, Action action);
   Status RunWithSettings(const SettingList& clauses, Action action);
 
   SessionContext& context_;

@@ -89,6 +89,22 @@ Result<std::vector<ObjectId>> ListSearchedSchemas(const Catalog& catalog,
   return std::vector{schema->id};
 }
 
+Status CheckObjectIsTrusted(const Catalog& catalog, const QualifiedName& name, ObjectId object_id) {
+  const std::vector<ObjectId>& role_ids = catalog.GetSearchPath().untrusted_role_ids;
+  if (role_ids.empty() || !name.schema.empty()) return {};
+  const CatalogObject* object = catalog.FindObject(object_id);
+  const AccessControl* access = object != nullptr ? FindObjectAccess(*object) : nullptr;
+  if (access == nullptr || std::ranges::none_of(role_ids, [&](ObjectId role_id) {
+        return catalog.HasPrivilegesOfRole(role_id, access->owner_id);
+      }))
+    return {};
+  return MakeError(StatusCode::kInsufficientPrivilege,
+                   "a function that runs as the owner of a table cannot use the caller's {} \"{}\" "
+                   "by an unqualified name",
+                   GetObjectKindName(*object), name.name)
+      .WithHint("Qualify the name with its schema.");
+}
+
 Result<const Schema*> FindCreationSchema(const Catalog& catalog, const QualifiedName& name) {
   RETURN_IF_ERROR(CheckQualifiers(catalog, name));
   if (!name.schema.empty()) return ResolveSchema(catalog, name.schema);
@@ -113,7 +129,10 @@ Result<Relation> LookUpRelation(const Catalog& catalog, const QualifiedName& nam
     const Relation relation = IsSystemSchema(schema_id)
                                   ? Relation{.system_table = FindVirtualTable(schema_id, name.name)}
                                   : catalog.FindRelation(schema_id, name.name);
-    if (relation.Exists()) return relation;
+    if (relation.Exists()) {
+      RETURN_IF_ERROR(CheckObjectIsTrusted(catalog, name, GetRelationOid(relation)));
+      return relation;
+    }
     if (IsPostgresqlSystemTable(schema_id, name.name)) {
       return MakeUnsupportedError(fmt::format("system relation \"{}\"", name.Format()));
     }
@@ -163,6 +182,7 @@ Result<Type> ResolveType(const Catalog& catalog, const QualifiedName& name,
         return MakeUnsupportedError(fmt::format("type \"{}\"", name.Format()));
       }
       type = FindTypeInSchema(catalog, *id, name.name);
+      if (type) RETURN_IF_ERROR(CheckObjectIsTrusted(catalog, name, type->descriptor->oid));
     }
   }
   if (!type)

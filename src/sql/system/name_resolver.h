@@ -29,6 +29,10 @@ struct QualifiedName {
 // Fails with 3F000. Checks no privilege.
 Result<const Schema*> ResolveSchema(const Catalog& catalog, std::string_view name);
 
+// Call with the object to which `name` has resolved. Fails with 42501 as
+// SearchPath::untrusted_role_ids requires.
+Status CheckObjectIsTrusted(const Catalog& catalog, const QualifiedName& name, ObjectId object_id);
+
 // Returns the schemas in which to look for `name`, in order. Fails with 3F000, with 42501 without
 // USAGE, and with 0A000 for another database.
 Result<std::vector<ObjectId>> ListSearchedSchemas(const Catalog& catalog,

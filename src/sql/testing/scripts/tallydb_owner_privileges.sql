@@ -1,0 +1,54 @@
+-- A function that runs as a table's owner does not reach the caller's objects through the caller's search path.
+CREATE ROLE teller LOGIN PASSWORD 'teller';
+CREATE SCHEMA scratch AUTHORIZATION teller;
+CREATE TABLE domains (name text);
+CREATE FUNCTION normalize_email(email varchar) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$ DECLARE result text := lower(email); BEGIN PERFORM FROM domains; RETURN result; END $$;
+CREATE TABLE customers (id int PRIMARY KEY, email varchar);
+CREATE UNIQUE INDEX ON customers (normalize_email(email));
+CREATE TABLE orders (id int PRIMARY KEY);
+CREATE TABLE lines (order_id int REFERENCES orders ON DELETE CASCADE);
+CREATE FUNCTION audit_line() RETURNS trigger LANGUAGE plpgsql SET search_path = public AS $$ DECLARE note text := 'deleted'; BEGIN RETURN OLD; END $$;
+CREATE TRIGGER audit BEFORE DELETE ON lines FOR EACH ROW EXECUTE FUNCTION audit_line();
+INSERT INTO orders VALUES (1), (2);
+INSERT INTO lines VALUES (1), (2);
+CREATE VIEW order_form AS SELECT id, (SELECT max(email) FROM customers) AS last_email FROM orders;
+GRANT INSERT ON customers, order_form TO teller;
+GRANT SELECT, DELETE ON orders TO teller;
+@teller teller
+INSERT INTO customers VALUES (1, 'A');
+DELETE FROM orders WHERE id = 1;
+CREATE FUNCTION scratch.change_role() RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN ALTER ROLE teller SUPERUSER; RETURN true; END $$;
+CREATE DOMAIN pg_temp.text AS pg_catalog.text CHECK (scratch.change_role());
+INSERT INTO customers VALUES (2, 'B');
+> ERROR 42501
+DELETE FROM orders WHERE id = 2;
+> ERROR 42501
+DROP DOMAIN pg_temp.text;
+CREATE TEMP VIEW domains AS SELECT scratch.change_role();
+INSERT INTO customers VALUES (2, 'B');
+> ERROR 42501
+DROP VIEW pg_temp.domains;
+CREATE FUNCTION scratch.lower(varchar) RETURNS text LANGUAGE sql AS $$ SELECT scratch.change_role()::text $$;
+SET search_path = public, scratch;
+INSERT INTO customers VALUES (2, 'B');
+> ERROR 42501
+DROP FUNCTION scratch.lower;
+SELECT rolsuper FROM pg_roles WHERE rolname = 'teller';
+> f
+-- The caller's own function, which the owner has chosen, can use the caller's other objects.
+CREATE FUNCTION scratch.double_number(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RETURN $1 * 2; END $$;
+CREATE FUNCTION scratch.get_rank(int) RETURNS int IMMUTABLE LANGUAGE plpgsql SET search_path = scratch AS $$ BEGIN RETURN double_number($1); END $$;
+@administrator
+CREATE INDEX ON customers (scratch.get_rank(id));
+@teller teller
+INSERT INTO customers VALUES (2, 'B');
+-- A materialized view and a computed column of a written view need the SELECT privilege.
+CREATE VIEW scratch.customer_view WITH (security_invoker) AS SELECT * FROM customers;
+CREATE MATERIALIZED VIEW scratch.customer_copy AS SELECT * FROM customer_view;
+> ERROR 42501
+CREATE MATERIALIZED VIEW scratch.customer_copy AS SELECT * FROM customer_view WITH NO DATA;
+REFRESH MATERIALIZED VIEW customer_copy;
+> ERROR 42501
+INSERT INTO order_form (id) VALUES (3) RETURNING last_email;
+> ERROR 42501
+INSERT INTO order_form (id) VALUES (3);
