@@ -2,13 +2,14 @@
 
 ## Found by
 
-Independent model testers (backup, recovery).
+Independent model testers (backup, recovery, restores).
 
 ## Symptom
 
 `restore` exited with 0 without archived commits, or refused a covered time, while `repository verify` and the metrics reported nothing:
 `backup/backup_omits_new_separate_archive`, `recovery/restore_ignores_changed_archive_setting`, `recovery/backup_host_path_hides_node_archive`,
-`recovery/other_repository_hides_archive_gap`, `recovery/restore_to_time_uses_newest_archive`.
+`recovery/other_repository_hides_archive_gap`, `recovery/restore_to_time_uses_newest_archive`, `recovery/restore_ends_at_archive_of_stopped_node`,
+`restores/restore_ends_at_archive_of_removed_node`.
 
 ## Cause
 
@@ -20,23 +21,24 @@ the newest backup. The gap metric started at the newest backup in any repository
 - A repository has a random id. A backup records the id of its node's archive, an index that it had reached, and the other members' archives.
 - A node whose setting changes writes the successor into its progress record in the former archive, and retries until that is available.
 - `ArchiveSet` opens all of these, and the commands read their union. Without a target, an absent archive or successor, another id at the path, an archive
-  that ends too early and a damaged progress record are errors.
+  that ends too early and a damaged progress record are errors. So are the absent archive of another voter, and an archive whose node has recorded its removal.
 - The group's registry has a row for each repository id. The gap starts at a backup that this archive continues, and an archive that the node's backups do not record is a gap.
 
 Two cases remain, because the files that `restore` can read are equal in two runs:
 
 | Run in which the result is complete | Run in which it is not | What the product does |
 |---|---|---|
-| Each node has its own archive. All stop at index N, and only one archive survives | That node stops at N, and the others commit more into archives that are absent | It reads every archive that is present, and names the absent ones. Open: `recovery/restore_ends_at_archive_of_stopped_node` |
+| The first region is lost at index N, and the copy in another region has all of it | The copy stops at N, and the voters commit more before they are lost | It restores the non-voter's repository, as the manual promises for the first run, and names the absent archives. Open: `recovery/restore_ends_at_archive_of_non_voter` |
 | The group stops at N | The node changes its archive at N, or gets its first one, and can never write to the backup's repository or archive | The gap alert fires until the next backup |
 
 ## Failed attempts
 
-Not built: requiring the archives of enough voters to intersect every majority. That refuses the manual's restore from the copy in another region.
+The first version only printed a note for the absent archives of other voters, which left the loss. The second required them for every backup, and so refused the restore
+from the copy in another region.
 
 ## Cost
 
-`backup` asks every member, and waits up to 2 s for each one that hangs. Its registration logs two entries. A restore without a target needs the successor even if other nodes
+If voters archive on their own machines, a restore without a target needs `--archive`. `backup` asks every member, and waits up to 2 s for each one that hangs. Its registration logs two entries. A restore without a target needs the successor even if other nodes
 continued the former archive, until the next backup. Release 0.2.0 ignores the new files and fields. Speed: not measured.
 
 ## Tests

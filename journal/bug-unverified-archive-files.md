@@ -2,12 +2,12 @@
 
 ## Found by
 
-Independent model testers (backup, payments). The manual stated the gap after a seed as a limit.
+Independent model testers (backup, payments, restores). The manual stated the gap after a seed as a limit.
 
 ## Symptom
 
 `restore` failed at a gap that no log could fill any more: `backup/archiver_adopts_file_after_failed_sync`,
-`payments/known_a3_damaged_archive_file_goes_unnoticed`, `recovery/seed_leaves_archive_gap`.
+`payments/known_a3_damaged_archive_file_goes_unnoticed`, `recovery/seed_leaves_archive_gap`, `restores/gap_metric_misses_lost_archive_file`.
 
 ## Cause
 
@@ -16,7 +16,7 @@ The archiver trusted the name of a file, never read one again, and copied only f
 ## Fix
 
 It reads a file and syncs its directories before it adopts it, and after a failed write of its own it writes again. `ArchiveScrubber` reads the archive after the newest
-backup at each start and every hour. The archiver replaces missing or damaged entries from its log, or from another member's archive (`read_archived_entries`).
+backup at each start and every hour, and lists one of its directories every second. The archiver replaces missing or damaged entries from its log, or from another member's archive (`read_archived_entries`) or log.
 If no member has them, as when only the seeded node archives, the gap alert fires and a restore across the gap fails.
 
 ## Failed attempts

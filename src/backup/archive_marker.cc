@@ -55,6 +55,7 @@ Result<bool> RecordSuccessor(const std::string& former_path, const Repository& s
   ASSIGN_OR_RETURN(const std::vector<BackupDirectory> backups, former.ListBackups());
   progress.change_index = std::max(
       {last_log_index, last_index, backups.empty() ? LogIndex{} : backups.back().GetEndIndex()});
+  progress.end_reason = ArchiveEndReason::kSettingChanged;
   progress.successor = {successor.GetPath(), successor_id};
   RETURN_IF_ERROR(WriteArchiveProgress(former, node_id, progress));
   return true;

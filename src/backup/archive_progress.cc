@@ -24,6 +24,7 @@ Result<ArchiveProgress> ReadProgressFile(const Repository& repository, const std
       .confirmed_time = WallTime(WallTime::duration(reader.ReadBigEndian<int64_t>())),
       .diverged_index = LogIndex{reader.ReadVarint()}};
   if (reader.IsAtEnd()) return progress;
+  progress.end_reason = static_cast<ArchiveEndReason>(reader.ReadVarint());
   progress.successor.path = reader.ReadLengthPrefixed();
   progress.successor.id = reader.ReadLengthPrefixed();
   progress.change_index = LogIndex{reader.ReadVarint()};
@@ -40,6 +41,7 @@ Status WriteArchiveProgress(const Repository& repository, NodeId node_id,
   AppendBigEndian<int64_t>(payload, progress.confirmed_time.time_since_epoch().count());
   AppendVarint(payload, ToInteger(progress.diverged_index));
   // Release 0.2.0 ignores these fields.
+  AppendVarint(payload, ToInteger(progress.end_reason));
   AppendLengthPrefixed(payload, progress.successor.path);
   AppendLengthPrefixed(payload, progress.successor.id);
   AppendVarint(payload, ToInteger(progress.change_index));

@@ -6,6 +6,14 @@
 
 namespace tallydb::backup {
 
+// Why a node adds no more entries to an archive.
+enum class ArchiveEndReason : uint8_t {
+  kNone = 0,
+  kSettingChanged = 1,
+  kNodeRemoved = 2,
+  kGroupForced = 3,  // `force-new-group` has made the node a member of another group.
+};
+
 // What one node knows about an archive. Each node stores its own record there.
 struct ArchiveProgress {
   LogIndex archived_index{};  // The archive has held this entry.
@@ -14,7 +22,8 @@ struct ArchiveProgress {
   WallTime confirmed_time{};
   // If not zero, the node's entry at this index differs from the archive's.
   LogIndex diverged_index{};
-  // If it has a path, the node archives there instead, since `change_index` at the latest.
+  ArchiveEndReason end_reason = ArchiveEndReason::kNone;
+  // For kSettingChanged and kGroupForced: where the node archives after `change_index`.
   ArchiveReference successor;
   LogIndex change_index{};
 };

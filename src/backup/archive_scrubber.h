@@ -25,6 +25,7 @@ class ArchiveScrubber {
  private:
   const Duration interval_;
   LogIndex contiguous_index_{};  // The names of files cover every entry up to it.
+  LogIndex relisted_index_{};    // Cycles up to `contiguous_index_`, one directory for each call.
   LogIndex verified_index_{};
   std::optional<MonotonicTime> next_scrub_time_;  // Unset during a scrub.
 };

@@ -74,6 +74,12 @@ Result<ArchiveSet> ArchiveSet::Open(const Repository& repository,
       set.AddRepository(*archive);
     } else {
       set.unread_paths_.push_back(reference.path);
+      if (reference.is_required) {
+        set.voter_availability_ = MakeError(
+            archive.GetStatus().GetCode(),
+            "the archive of another voter can have later commits, and is not available: {}",
+            archive.GetStatus().GetMessage());
+      }
     }
   }
   if (set.repositories_.empty()) set.AddRepository(repository);
@@ -117,7 +123,9 @@ Status ArchiveSet::ReadRecords(size_t first_number, LogIndex first_index,
                       archive.GetPath(), record->diverged_index)
                 .WithHint(std::string(kAbandonedHistoryHint));
       }
-      if (record->successor.path.empty() || record->change_index < first_index) continue;
+      if (record->end_reason != ArchiveEndReason::kSettingChanged ||
+          record->change_index < first_index)
+        continue;
       const Result<Repository> successor = OpenSuccessor(record->successor, archive, candidates);
       if (successor.IsOk() || are_successors_required) {
         AddRequiredArchive(successor);
@@ -141,6 +149,34 @@ Result<LogIndex> ArchiveSet::FindEndIndex() const {
   for (const ArchiveProgress& record : records_)
     end_index = std::max(end_index, record.archived_index);
   return end_index;
+}
+
+Status ArchiveSet::CheckNodeIsMember() const {
+  LogIndex removed_index{};
+  LogIndex member_index{};
+  for (const ArchiveProgress& record : records_) {
+    LogIndex& index =
+        record.end_reason == ArchiveEndReason::kNodeRemoved ? removed_index : member_index;
+    index = std::max(index, record.archived_index);
+  }
+  ASSIGN_OR_RETURN(const LogIndex last_index, GetFiles().FindLastIndex());
+  if (removed_index <= member_index || removed_index < last_index) return MakeOkStatus();
+  return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                   "the archive ends at index {}, because its node was removed from the group",
+                   removed_index);
+}
+
+Status ArchiveSet::CheckNotForkedBefore(LogIndex index) const {
+  for (const ArchiveProgress& record : records_) {
+    if (record.end_reason != ArchiveEndReason::kGroupForced || index <= record.change_index)
+      continue;
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "`force-new-group` has abandoned this history after index {}; the new group "
+                     "archives to \"{}\"",
+                     record.change_index, record.successor.path)
+        .WithHint("Restore a backup of the new group. --to-index restores a state of the old one.");
+  }
+  return MakeOkStatus();
 }
 
 Status ArchiveSet::CheckCurrentHistory(const BackupDescription& newest_backup) const {

@@ -33,6 +33,13 @@ class ArchiveSet {
 
   // Fails if the archive of a backup's node, or a successor of it, is not available.
   Status CheckAvailable() const { return availability_; }
+  // Fails if the archives end with the removal of their node, after which the group went on.
+  Status CheckNodeIsMember() const;
+  // Fails if the own archive of a voter, which can have outlived the backup's node, is not
+  // available.
+  Status CheckVoterArchives() const { return voter_availability_; }
+  // Fails if `force-new-group` has abandoned the entry at `index`.
+  Status CheckNotForkedBefore(LogIndex index) const;
   // Fails unless the archives and `newest_backup` hold one history, which no node has abandoned.
   Status CheckCurrentHistory(const BackupDescription& newest_backup) const;
 
@@ -50,6 +57,7 @@ class ArchiveSet {
   std::vector<ArchiveProgress> records_;
   std::vector<std::string> unread_paths_;
   Status availability_;
+  Status voter_availability_;
   Status record_error_;  // A record is damaged, or reports a divergence.
 };
 

@@ -4,9 +4,11 @@
 #include <sys/file.h>
 
 #include <cerrno>
+#include <filesystem>
 #include <future>
 #include <thread>
 
+#include "backup/archive_progress.h"
 #include "backup/encrypted_checkpoint.h"
 #include "backup/log_service.h"
 #include "base/socket.h"
@@ -21,6 +23,7 @@ namespace {
 constexpr Duration kCheckpointTimeout = std::chrono::seconds(120);
 constexpr Duration kApplyTimeout = std::chrono::seconds(20);
 constexpr Duration kPollInterval = std::chrono::milliseconds(20);
+constexpr char kNewRepositoryHint[] = "Move the repository aside, and run `backup --create`.";
 
 // Returns the path of each table file of the newest backup, by fingerprint.
 Result<std::map<FileFingerprint, std::string>> ListReusableFiles(const Repository& repository) {
@@ -68,7 +71,17 @@ Status CheckGroupRecordsBackups(std::span<const BackupDirectory> backups,
     return MakeHistoryError(backup.GetEndIndex(),
                             fmt::format("backup {} and the group", backup.path))
         .WithDetail("The group had recorded that backup, and no longer has the record.")
-        .WithHint("Move the repository aside, and run `backup --create`.");
+        .WithHint(kNewRepositoryHint);
+  }
+  return MakeOkStatus();
+}
+
+Status CheckArchiveIsCurrent(const Repository& repository) {
+  ASSIGN_OR_RETURN(const auto records, ListArchiveProgress(repository));
+  for (const Result<ArchiveProgress>& record : records) {
+    if (!record.IsOk() || record->diverged_index == LogIndex{}) continue;
+    return MakeHistoryError(record->diverged_index, "the archive and the group")
+        .WithHint(kNewRepositoryHint);
   }
   return MakeOkStatus();
 }
@@ -96,7 +109,7 @@ Status CheckNodeContinuesBackups(const Repository& repository, Transport& transp
                           "the newest backup and the node");
 }
 
-// Keeps the files of an interrupted download.
+// Keeps the files that an interrupted backup has copied, but not its links to other backups.
 Status PrepareIncompleteDirectory(const BackupDirectory& directory) {
   FileSystem& file_system = GetPosixFileSystem();
   RETURN_IF_ERROR(CreateDurableDirectory(file_system, directory.path));
@@ -104,6 +117,12 @@ Status PrepareIncompleteDirectory(const BackupDirectory& directory) {
   for (const std::string& name : names) {
     const std::string path = JoinPath(directory.path, name);
     if (path != directory.GetEnginePath()) RETURN_IF_ERROR(file_system.Remove(path));
+  }
+  ASSIGN_OR_RETURN(const auto engine_names, ListIfPresent(file_system, directory.GetEnginePath()));
+  for (const std::string& name : engine_names) {
+    const std::string path = JoinPath(directory.GetEnginePath(), name);
+    if (std::error_code error; std::filesystem::hard_link_count(path, error) != 1)
+      RETURN_IF_ERROR(file_system.Remove(path));
   }
   return MakeOkStatus();
 }
@@ -286,6 +305,7 @@ Result<BackupReport> CreateBackup(const Repository& repository, const BackupOpti
                                   Transport& transport, EngineFactory& engine_factory) {
   ASSIGN_OR_RETURN(const UniqueDescriptor lock, LockBackups(repository));
   RETURN_IF_ERROR(CheckNodeContinuesBackups(repository, transport, options));
+  RETURN_IF_ERROR(CheckArchiveIsCurrent(repository));
   BackupReport report{
       .directory = {JoinPath(repository.GetBackupsPath(), "incomplete"), repository.GetKey()}};
   RETURN_IF_ERROR(PrepareIncompleteDirectory(report.directory));

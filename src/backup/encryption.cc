@@ -212,6 +212,10 @@ Result<RepositoryKey> RepositoryKey::Load(const std::string& path) {
   return result.BindToGroup("");
 }
 
+std::string RepositoryKey::FormatFingerprint() const {
+  return absl::BytesToHexString(fingerprint_);
+}
+
 RepositoryKey RepositoryKey::BindToGroup(const std::string& group_id) const {
   RepositoryKey result = *this;
   if (!IsEmpty())

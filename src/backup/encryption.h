@@ -20,6 +20,7 @@ class RepositoryKey {
   bool IsEmpty() const { return fingerprint_.empty(); }
   // Identifies the key without revealing it.
   const std::string& GetFingerprint() const { return fingerprint_; }
+  std::string FormatFingerprint() const;
   // The POSIX file system, with each file encrypted, and authenticated together with its name.
   // Files are append-only, and a rename may only remove the suffix ".tmp" or ".partial".
   // Lives as long as any copy of the key.

@@ -204,8 +204,9 @@ Result<LogIndex> EntryFiles::FindNextIndex(LogIndex index) const {
   return LogIndex{};
 }
 
-Result<LogIndex> EntryFiles::FindContiguousEnd(LogIndex index) const {
-  for (uint64_t bucket = GetBucket(index + 1); bucket == GetBucket(index + 1); ++bucket) {
+Result<LogIndex> EntryFiles::FindContiguousEnd(LogIndex index, LogIndex limit_index) const {
+  for (uint64_t bucket = GetBucket(index + 1);
+       bucket == GetBucket(index + 1) && index < limit_index; ++bucket) {
     ASSIGN_OR_RETURN(const std::vector<FileSummary> files, ListFiles(bucket));
     for (const FileSummary& file : files) {
       if (file.first_index <= index + 1) index = std::max(index, file.last_index);

@@ -67,7 +67,9 @@ class EntryFiles {
   // Returns the lowest index after `index` that a file holds, or 0.
   Result<LogIndex> FindNextIndex(LogIndex index) const;
   // Returns the highest index such that files hold every entry after `index` up to it.
-  Result<LogIndex> FindContiguousEnd(LogIndex index) const;
+  // Lists no further directory once the result has reached `limit_index`.
+  Result<LogIndex> FindContiguousEnd(LogIndex index,
+                                     LogIndex limit_index = LogIndex{UINT64_MAX}) const;
   // As FindContiguousEnd, but reads the files, and stops after the one that holds `limit_index`.
   Result<LogIndex> FindIntactEnd(LogIndex index, LogIndex limit_index);
   // Returns kUnknownChecksum if no file holds `index`.

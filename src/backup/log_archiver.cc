@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <deque>
 #include <mutex>
 
 #include "backup/archive_marker.h"
@@ -20,6 +21,7 @@ namespace tallydb::backup {
 namespace {
 
 constexpr int kReplicaTakeoverRoundCount = 5;
+constexpr int kLogReadAttemptCount = 5;
 constexpr Duration kProgressInterval = std::chrono::seconds(1);
 constexpr Duration kArchiverStopTimeout = std::chrono::seconds(3);
 constexpr Duration kRepositoryReadTimeout = std::chrono::seconds(2);
@@ -153,6 +155,7 @@ class LogArchiver::Worker {
   // For a repository that has been replaced.
   void ResetProgress() {
     SetArchivedEntry(LogIndex{}, kUnknownChecksum);
+    skipped_index_ = LogIndex{};
     unchecked_ends_.reset();
     member_response_ = {};
     scrubber_.RestartScrub();
@@ -163,7 +166,12 @@ class LogArchiver::Worker {
     const bool is_progress_due = now >= next_progress_time_;
     if (is_progress_due) next_progress_time_ = now + kProgressInterval;
     ASSIGN_OR_RETURN(const CommitNodeStatus status, GetNodeStatus());
-    if (status.role == NodeRole::kUnavailable) return MakeOkStatus();
+    // The log of a removed node can be the only one that has some entries.
+    const bool is_removed =
+        !status.is_member && !status.is_rebuilding && status.applied_index != LogIndex{};
+    if (status.role == NodeRole::kUnavailable && !is_removed) return MakeOkStatus();
+    applied_indexes_.push_back(status.applied_index);
+    applied_indexes_.pop_front();
     ArchiveProgress progress = progress_;
     // The times of entries are from the primary's clock, so no other clock is comparable.
     if (is_progress_due && !is_stopping && status.role == NodeRole::kPrimary)
@@ -182,10 +190,11 @@ class LogArchiver::Worker {
     if (progress.confirmed_index <= archived_index) progress_ = progress;
     progress_.archived_index = archived_index;
     progress_.diverged_index = diverged_index_;
+    progress_.end_reason = is_removed ? ArchiveEndReason::kNodeRemoved : ArchiveEndReason::kNone;
     if (std::max(progress_.archived_index, progress_.diverged_index) != LogIndex{}) {
       RETURN_IF_ERROR(WriteArchiveProgress(repository, status.node_id, progress_));
     }
-    return outcome.IsOk() && !is_stopping ? MeasureGap(repository, status) : outcome;
+    return outcome.IsOk() && !is_stopping && !is_removed ? MeasureGap(repository, status) : outcome;
   }
 
   void ConfirmCurrentTime(ArchiveProgress& progress) {
@@ -205,30 +214,50 @@ class LogArchiver::Worker {
                        archive.FindNextIndex(archived_index.load() - 1));
       if (present_index != archived_index) ResetProgress();
     }
-    LogIndex index = std::max(archived_index.load(), status.first_log_index - 1);
-    if (index < status.applied_index && stalled_round_count_ < kReplicaTakeoverRoundCount) {
-      ++stalled_round_count_;
-    }
-    for (; index < status.applied_index; index = archived_index) {
+    LogIndex index = std::max({archived_index.load(), status.first_log_index - 1, skipped_index_});
+    for (; index < status.applied_index; index = std::max(archived_index.load(), skipped_index_)) {
       ASSIGN_OR_RETURN(const bool has_advanced, AdoptEntries(archive, index, status.applied_index));
       if (has_advanced) {
-        stalled_round_count_ = 0;
+        is_only_writer_ = false;
         continue;
       }
-      if (status.role != NodeRole::kPrimary && !is_stopping &&
-          stalled_round_count_ < kReplicaTakeoverRoundCount) {
+      const bool is_overdue = index < applied_indexes_.front();
+      if (status.role != NodeRole::kPrimary && !is_stopping && !is_only_writer_ && !is_overdue)
         break;
-      }
       ASSIGN_OR_RETURN(const bool is_own_history,
                        CheckRepositoryHistory(repository, status, is_stopping));
       if (!is_own_history) break;
-      ASSIGN_OR_RETURN(const auto entries, ReadOwnEntries(index + 1, kEntryFileSizeBytes));
-      RETURN_IF_ERROR(WriteEntries(repository, entries,
+      const auto entries = ReadIntactEntries(index + 1);
+      // A damaged entry must not stop the later ones. MeasureGap reports it, and asks other
+      // members.
+      if (IsFileDamage(entries.GetStatus()) && ++failed_read_count_ >= kLogReadAttemptCount) {
+        skipped_index_ = index + 1;
+        continue;
+      }
+      RETURN_IF_ERROR(entries.GetStatus());
+      failed_read_count_ = 0;
+      RETURN_IF_ERROR(WriteEntries(repository, *entries,
                                    index == archived_index ? archived_checksum_ : kUnknownChecksum,
                                    status.node_id));
-      SetArchivedEntry(entries.back().GetIndex(), entries.back().GetChecksum());
+      SetArchivedEntry(entries->back().GetIndex(), entries->back().GetChecksum());
+      is_only_writer_ = true;
     }
     return MakeOkStatus();
+  }
+
+  // Returns the entries of one archive file, up to the first damaged one.
+  Result<std::vector<LogEntry>> ReadIntactEntries(LogIndex first_index) {
+    auto batch = ReadOwnEntries(first_index, kEntryFileSizeBytes);
+    if (!IsFileDamage(batch.GetStatus())) return batch;
+    std::vector<LogEntry> entries;
+    for (size_t size_bytes = 0; size_bytes < kEntryFileSizeBytes;) {
+      const auto next = ReadOwnEntries(first_index + entries.size(), /*size_limit_bytes=*/1);
+      if (!next.IsOk()) break;
+      entries.push_back(next->front());
+      size_bytes += entries.back().GetEncoded().size();
+    }
+    if (entries.empty()) return batch;
+    return entries;
   }
 
   Status WriteEntries(const Repository& repository, std::span<const LogEntry> entries,
@@ -241,9 +270,12 @@ class LogArchiver::Worker {
     return status;
   }
 
-  Status CompareWithOwnEntry(LogIndex index, EntryChecksum checksum) {
-    ASSIGN_OR_RETURN(const auto entries, ReadOwnEntries(index, /*size_limit_bytes=*/1));
-    const bool is_same = checksum == kUnknownChecksum || checksum == entries.front().GetChecksum();
+  Status CompareWithOwnEntry(LogIndex index, EntryChecksum checksum,
+                             bool accepts_damaged_entry = false) {
+    const auto entries = ReadOwnEntries(index, /*size_limit_bytes=*/1);
+    if (accepts_damaged_entry && IsFileDamage(entries.GetStatus())) return MakeOkStatus();
+    RETURN_IF_ERROR(entries.GetStatus());
+    const bool is_same = checksum == kUnknownChecksum || checksum == entries->front().GetChecksum();
     return is_same ? MakeOkStatus() : RecordDivergence(index);
   }
 
@@ -266,7 +298,8 @@ class LogArchiver::Worker {
         has_applied_all = false;
         if (!is_stopping) RETURN_IF_ERROR(CheckGroupHasReached(end));
       } else if (end.position.index >= status.first_log_index) {
-        RETURN_IF_ERROR(CompareWithOwnEntry(end.position.index, end.checksum));
+        RETURN_IF_ERROR(
+            CompareWithOwnEntry(end.position.index, end.checksum, /*accepts_damaged_entry=*/true));
       }
     }
     if (has_applied_all) unchecked_ends_.emplace();
@@ -297,6 +330,7 @@ class LogArchiver::Worker {
     // A known difference is tested again first, which keeps the error message the same.
     if (diverged_index_ > index) end_index = std::min(end_index, diverged_index_.load());
     if (end_index == index) return false;
+    if (IsFileDamage(ReadOwnEntries(end_index, /*size_limit_bytes=*/1).GetStatus())) return false;
     if (const auto checksum = archive.FindChecksum(end_index); checksum.IsOk())
       RETURN_IF_ERROR(CompareWithOwnEntry(end_index, *checksum));
     // After a failed sync, a second one can succeed without having stored the name.
@@ -356,43 +390,43 @@ class LogArchiver::Worker {
     }
     const MonotonicTime deadline = GetSystemMonotonicTime() + kGapRepairStepDuration;
     for (bool has_advanced = true; has_advanced;) {
-      ASSIGN_OR_RETURN(const ArchiveGap gap,
-                       scrubber_.FindGap(repository.GetArchive(), start_index));
+      ASSIGN_OR_RETURN(ArchiveGap gap, scrubber_.FindGap(repository.GetArchive(), start_index));
+      // After a seed, the archive can end before the log, with no later entry to copy.
+      const LogIndex copied_index =
+          std::max({archived_index.load(), status.first_log_index - 1, skipped_index_});
+      if (gap.entry_count == 0 && start_index != LogIndex{} && gap.previous_index < copied_index)
+        gap.entry_count = copied_index - gap.previous_index;
       if (gap_entry_count.exchange(gap.entry_count) == 0 && gap.entry_count > 0) {
         spdlog::warn(
             "the archive lacks entries {} to {}, or the first of their files is damaged; unless a "
             "node supplies them, a restore to a later index needs a new backup",
             gap.previous_index + 1, gap.previous_index + gap.entry_count);
       }
-      // CopyMissingEntries supplies the entries after `archived_index`.
-      if (gap.entry_count == 0 || gap.previous_index >= archived_index) break;
+      // CopyMissingEntries supplies the entries after `copied_index`.
+      if (gap.entry_count == 0 || gap.previous_index >= copied_index) break;
       ASSIGN_OR_RETURN(has_advanced, FillGap(repository, gap.previous_index, status, deadline));
       has_advanced &= GetSystemMonotonicTime() < deadline;
     }
     return MakeOkStatus();
   }
 
-  // Adds entries after `index` from this node's log or another member's archive. Returns whether
+  // Adds entries after `index` from this node's log or from another member. Returns whether
   // there were any.
   Result<bool> FillGap(const Repository& repository, LogIndex index, const CommitNodeStatus& status,
                        MonotonicTime deadline) {
     const Result<EntryChecksum> checksum = repository.GetArchive().FindChecksum(index);
     const EntryChecksum previous = checksum.IsOk() ? *checksum : kUnknownChecksum;
-    ASSIGN_OR_RETURN(const std::vector<LogEntry> entries,
-                     index + 1 >= status.first_log_index
-                         ? ReadOwnEntries(index + 1, kEntryFileSizeBytes)
-                         : FetchArchivedEntries(index + 1, previous, status, deadline));
-    if (entries.empty()) return false;
-    RETURN_IF_ERROR(WriteEntries(repository, entries, previous, status.node_id));
+    auto entries = ReadIntactEntries(index + 1);
+    if (!entries.IsOk()) entries = FetchMemberEntries(index + 1, previous, status, deadline);
+    if (entries->empty()) return false;
+    RETURN_IF_ERROR(WriteEntries(repository, *entries, previous, status.node_id));
     return true;
   }
 
-  // Asks one member, and after a failure the next one. Returns no entry if there is no response by
-  // `deadline`; the next call then waits for the same request.
-  Result<std::vector<LogEntry>> FetchArchivedEntries(LogIndex first_index,
-                                                     EntryChecksum previous_checksum,
-                                                     const CommitNodeStatus& status,
-                                                     MonotonicTime deadline) {
+  // Asks one member's archive; after a failure its log, and then the next member. Returns no entry
+  // if there is no response by `deadline`; the next call then waits for the same request.
+  std::vector<LogEntry> FetchMemberEntries(LogIndex first_index, EntryChecksum previous_checksum,
+                                           const CommitNodeStatus& status, MonotonicTime deadline) {
     std::vector<LogEntry> entries;
     std::vector<Member> members = status.membership.members;
     std::erase_if(members, [&](const Member& member) { return member.id == status.node_id; });
@@ -403,8 +437,8 @@ class LogArchiver::Worker {
       // The worker shares the promise, because a transport that is destroyed drops the callback.
       member_promise_ = std::make_shared<std::promise<Result<std::string>>>();
       member_response_ = member_promise_->get_future();
-      transport_.Call(members[member_number_ % members.size()].peer_address,
-                      kReadArchivedEntriesMethod,
+      transport_.Call(members[source_number_ / 2 % members.size()].peer_address,
+                      source_number_ % 2 == 0 ? kReadArchivedEntriesMethod : kReadEntriesMethod,
                       EncodeEntriesRequest(first_index, previous_checksum), kMemberRequestTimeout,
                       [promise = member_promise_](Result<std::string> response) {
                         promise->set_value(std::move(response));
@@ -418,7 +452,7 @@ class LogArchiver::Worker {
           batch->entries.front().GetIndex() == first_index)
         entries = std::move(batch->entries);
     }
-    if (entries.empty()) ++member_number_;
+    if (entries.empty()) ++source_number_;
     return entries;
   }
 
@@ -437,8 +471,12 @@ class LogArchiver::Worker {
   ArchiveScrubber scrubber_{std::min(options.scrub_interval, kMaximumScrubInterval)};
   std::shared_ptr<std::promise<Result<std::string>>> member_promise_;
   std::future<Result<std::string>> member_response_;
-  size_t member_number_ = 0;
-  int stalled_round_count_ = 0;  // Rounds with missing entries in which no other node added any.
+  size_t source_number_ = 0;
+  // The applied index of each recent round, oldest first.
+  std::deque<LogIndex> applied_indexes_ = std::deque<LogIndex>(kReplicaTakeoverRoundCount);
+  bool is_only_writer_ = false;  // No other node has added entries since this one did.
+  int failed_read_count_ = 0;
+  LogIndex skipped_index_{};  // The last damaged entry of the node's log that was not copied.
   ArchiveProgress progress_;
   MonotonicTime next_progress_time_{};
 };
@@ -475,6 +513,8 @@ LogArchiver::~LogArchiver() {
 const std::string& LogArchiver::GetRepositoryPath() const {
   return worker_->options.repository_path;
 }
+
+const RepositoryKey& LogArchiver::GetKey() const { return worker_->options.key; }
 
 bool LogArchiver::HasUsedRepository() const {
   const Result<bool> has_used_repository = worker_->marker.HasUsedRepository();

@@ -42,6 +42,7 @@ class LogArchiver {
   ~LogArchiver();
 
   const std::string& GetRepositoryPath() const;
+  const RepositoryKey& GetKey() const;
   // Reads the marker file.
   bool HasUsedRepository() const;
   // The repository holds every entry of this node's log up to this index.

@@ -72,6 +72,7 @@ Status WriteArchivesFile(const BackupDirectory& backup, const BackupArchives& ar
   for (const ArchiveReference& reference : archives.member_archives) {
     AppendLengthPrefixed(payload, reference.path);
     AppendLengthPrefixed(payload, reference.id);
+    AppendVarint(payload, reference.is_required ? 1 : 0);
   }
   return WriteStateFile(backup.key.GetFileSystem(), JoinPath(backup.path, kArchivesFileName),
                         kArchivesFileFormatVersion, payload);
@@ -88,8 +89,9 @@ Result<BackupArchives> ReadArchivesFile(const BackupDirectory& backup) {
                           .minimum_end_index = LogIndex{reader.ReadVarint()},
                           .is_registered = reader.ReadVarint() != 0};
   while (!reader.IsAtEnd() && !reader.HasFailed()) {
-    archives.member_archives.push_back(
-        {std::string(reader.ReadLengthPrefixed()), std::string(reader.ReadLengthPrefixed())});
+    archives.member_archives.push_back({std::string(reader.ReadLengthPrefixed()),
+                                        std::string(reader.ReadLengthPrefixed()),
+                                        reader.ReadVarint() != 0});
   }
   return archives;
 }

@@ -30,6 +30,9 @@ struct FileFingerprint {
 struct ArchiveReference {
   std::string path;  // On the node that archives there.
   std::string id;    // Of the repository; empty if unknown.
+  // Only in BackupArchives: a voter archives there, and the backup's node is a voter too. The
+  // repository of a non-voter must restore after the loss of every voter's region.
+  bool is_required = false;
 };
 
 // Where the group archived at the time of a backup.

@@ -22,7 +22,9 @@ Result<RepositorySummary> VerifyRepository(const Repository& repository,
     RETURN_IF_ERROR(VerifyBackup(backup, description, engine_factory));
     end_checksums[description.end_position.index] = description.end_checksum;
   }
-  RETURN_IF_ERROR(PlanRestore(repository, {.archives = named_archives}).GetStatus());
+  RETURN_IF_ERROR(
+      PlanRestore(repository, {.archives = named_archives, .requires_voter_archives = false})
+          .GetStatus());
   ASSIGN_OR_RETURN(const ArchiveSet archives,
                    ArchiveSet::Open(repository, backups, named_archives));
   ASSIGN_OR_RETURN(const BackupDescription newest, backups.back().ReadDescription());
@@ -80,6 +82,15 @@ Result<ExpiryReport> ExpireBackups(const Repository& repository,
   const BackupDirectory& oldest_kept = backups[report.backup_count];
   ASSIGN_OR_RETURN(const BackupDescription description, oldest_kept.ReadDescription());
   RETURN_IF_ERROR(VerifyBackup(oldest_kept, description, engine_factory));
+  // A backup that is running in a separate archive needs the entries after it.
+  std::vector<UniqueDescriptor> archive_locks;
+  for (const Repository& archive : archives) {
+    ASSIGN_OR_RETURN(const bool has_backups,
+                     GetPosixFileSystem().HasPath(archive.GetBackupsPath()));
+    if (!has_backups || archive.IsSameDirectory(repository)) continue;
+    ASSIGN_OR_RETURN(UniqueDescriptor archive_lock, LockBackups(archive));
+    archive_locks.push_back(std::move(archive_lock));
+  }
   // The backups with the highest indexes can be those of an abandoned history.
   for (const Repository& archive : archives) {
     RETURN_IF_ERROR(archive.CheckGroupId(repository.GetGroupId()));

@@ -121,11 +121,14 @@ Status CheckArchiveIsIdentified(const Repository& repository, LogIndex archive_e
 }
 
 Result<LogIndex> FindNewestIndex(const Repository& repository, const ArchiveSet& archives,
-                                 const BackupDescription& newest, bool are_archives_named) {
+                                 const BackupDescription& newest, const RestoreOptions& options) {
+  RETURN_IF_ERROR(archives.CheckNotForkedBefore(LogIndex{UINT64_MAX}));
   ASSIGN_OR_RETURN(const LogIndex archive_end_index, archives.FindEndIndex());
   const LogIndex end_index = std::max(archive_end_index, newest.end_position.index);
   Status status = archives.CheckAvailable();
-  if (status.IsOk() && !are_archives_named) {
+  if (status.IsOk()) status = archives.CheckNodeIsMember();
+  if (status.IsOk() && options.requires_voter_archives) status = archives.CheckVoterArchives();
+  if (status.IsOk() && options.archives.empty()) {
     RETURN_IF_ERROR(CheckArchiveIsIdentified(repository, archive_end_index));
     if (archive_end_index < newest.archives.minimum_end_index) {
       status = MakeError(StatusCode::kObjectNotInPrerequisiteState,
@@ -135,8 +138,10 @@ Result<LogIndex> FindNewestIndex(const Repository& repository, const ArchiveSet&
     }
   }
   if (status.IsOk()) return end_index;
-  return std::move(status).WithHint(fmt::format(
-      "Name it with --archive, or restore without its commits with --to-index {}.", end_index));
+  return std::move(status).WithHint(
+      fmt::format("Name the current archives with --archive, or restore without their commits with "
+                  "--to-index {}.",
+                  end_index));
 }
 
 Result<RestorePlan> PlanRestoreToIndex(const Repository& repository,
@@ -174,11 +179,13 @@ Result<RestorePlan> PlanRestore(const Repository& repository, const RestoreOptio
                        options.archives));
   RETURN_IF_ERROR(archives.CheckCurrentHistory(newest));
   const Result<LogIndex> end_index =
-      options.target_time ? ResolveTargetTime(repository, archives, *options.target_time)
-      : options.target_name
-          ? FindRestorePoint(archives.GetRepositories(), *options.target_name)
-          : FindNewestIndex(repository, archives, newest, !options.archives.empty());
-  if (end_index.IsOk()) return RestorePlan{std::move(archives), *end_index};
+      options.target_time   ? ResolveTargetTime(repository, archives, *options.target_time)
+      : options.target_name ? FindRestorePoint(archives.GetRepositories(), *options.target_name)
+                            : FindNewestIndex(repository, archives, newest, options);
+  if (end_index.IsOk()) {
+    RETURN_IF_ERROR(archives.CheckNotForkedBefore(*end_index));
+    return RestorePlan{std::move(archives), *end_index};
+  }
   if (Status availability = archives.CheckAvailable(); has_target && !availability.IsOk()) {
     return std::move(availability)
         .WithDetail(fmt::format("Without it, {}.", end_index.GetStatus().GetMessage()));

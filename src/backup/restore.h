@@ -18,6 +18,7 @@ struct RestoreOptions {
   std::optional<WallTime> target_time;     // See ResolveTargetTime.
   std::optional<std::string> target_name;  // Of a restore point.
   const Log* node_log = nullptr;           // Supplies committed entries that are not archived yet.
+  bool requires_voter_archives = true;     // Without a target; see ArchiveSet::CheckVoterArchives.
   ProgressCallback report_progress;
 };
 

@@ -20,6 +20,10 @@ struct BackupCommandOptions {
   bool prints_json = false;
 };
 
+struct MemberRepositoryReport : RepositoryReport {
+  bool is_archive_required = false;  // As ArchiveReference::is_required.
+};
+
 // One volume can have different paths on the node and on this machine, and the reverse.
 Result<bool> IsArchiveOfNode(const backup::Repository& repository, const std::string& repository_id,
                              const RepositoryReport& report) {
@@ -35,7 +39,8 @@ Result<bool> IsArchiveOfNode(const backup::Repository& repository, const std::st
 
 // Adds to `options` what the backup's node and the other members know about the repositories.
 Status DescribeArchives(const backup::Repository& repository, const std::string& repository_id,
-                        const RepositoryReport& node, const std::vector<RepositoryReport>& members,
+                        const RepositoryReport& node,
+                        const std::vector<MemberRepositoryReport>& members,
                         backup::BackupOptions& options) {
   ASSIGN_OR_RETURN(const bool is_archive, IsArchiveOfNode(repository, repository_id, node));
   if (!is_archive) options.separate_archive_path = node.archive_path;
@@ -44,15 +49,20 @@ Status DescribeArchives(const backup::Repository& repository, const std::string&
   options.archives.minimum_end_index =
       LogIndex{std::max<uint64_t>(node.archived_index, is_unidentified ? 1 : 0)};
   if (node.node_id != 0) options.registered_index = LogIndex{node.registered_index};
-  std::set<std::string> archive_ids = {"", node.archive_id};
-  for (const RepositoryReport& member : members) {
+  std::map<std::string, backup::ArchiveReference> archives;
+  for (const MemberRepositoryReport& member : members) {
     if (member.node_id != 0) {
       options.registered_index = std::max(options.registered_index.value_or(LogIndex{}),
                                           LogIndex{member.registered_index});
     }
-    if (!member.is_archive_diverged && archive_ids.insert(member.archive_id).second)
-      options.archives.member_archives.push_back({member.archive_path, member.archive_id});
+    if (member.is_archive_diverged || member.archive_id.empty() ||
+        member.archive_id == node.archive_id)
+      continue;
+    backup::ArchiveReference& archive = archives[member.archive_id];
+    archive = {member.archive_path, member.archive_id,
+               archive.is_required || member.is_archive_required};
   }
+  for (const auto& [id, archive] : archives) options.archives.member_archives.push_back(archive);
   return MakeOkStatus();
 }
 
@@ -71,16 +81,21 @@ Status RegisterBackup(const AdminTarget& target, const BackupRequest& request,
 }
 
 // Returns the reports of the members that answer, except the node at `peer_address`.
-Result<std::vector<RepositoryReport>> FetchMemberReports(const AdminTarget& target,
-                                                         const std::string& peer_address,
-                                                         const BackupRequest& request) {
+Result<std::vector<MemberRepositoryReport>> FetchMemberReports(const AdminTarget& target,
+                                                               const std::string& peer_address,
+                                                               const BackupRequest& request) {
   ASSIGN_OR_RETURN(const NodeReport node, target.client.GetReport(peer_address, kPrimaryTimeout));
-  std::vector<RepositoryReport> reports;
+  const auto is_voter = [&](uint64_t node_id) {
+    const auto member = std::ranges::find(node.members, node_id, &MemberReport::node_id);
+    return member == node.members.end() || member->role != GetMemberRoleName(MemberRole::kNonVoter);
+  };
+  std::vector<MemberRepositoryReport> reports;
   for (const MemberReport& member : node.members) {
     if (member.node_id == node.node_id) continue;
     const auto report =
         target.client.Call(member.peer_address, kDescribeRepositoryMethod, request, kStatusTimeout);
-    if (report.IsOk()) reports.push_back(*report);
+    if (report.IsOk())
+      reports.push_back({*report, is_voter(node.node_id) && is_voter(member.node_id)});
   }
   return reports;
 }
@@ -92,8 +107,25 @@ bool HasAnyMemberUsed(const AdminTarget& target, const std::string& peer_address
   return !reports.IsOk() || std::ranges::any_of(*reports, &RepositoryReport::was_used);
 }
 
-Status TakeBackup(const BackupCommandOptions& options) {
-  ASSIGN_OR_RETURN(const AdminTarget target, ResolveTarget(options.target));
+// A restore opens the backup and the archive with one key.
+Status CheckKeyMatchesNode(const backup::RepositoryKey& key, const RepositoryReport& node) {
+  if (node.requires_encryption && key.IsEmpty()) {
+    return MakeError(StatusCode::kInvalidParameterValue,
+                     "the node has a repository_key_file, so a backup needs --key-file");
+  }
+  // Release 0.2.0 reports no fingerprint.
+  if (node.archive_path.empty() || key.FormatFingerprint() == node.archive_key_fingerprint ||
+      (node.requires_encryption && node.archive_key_fingerprint.empty()))
+    return MakeOkStatus();
+  return MakeError(StatusCode::kInvalidParameterValue,
+                   "the node's archive \"{}\" does not have the key of --key-file, so no restore "
+                   "could read both",
+                   node.archive_path)
+      .WithHint("Use one key for the backups and for repository_key_file.");
+}
+
+Status TakeBackup(const BackupCommandOptions& options, const AdminTarget& target,
+                  const backup::RepositoryKey& key) {
   std::string peer_address = target.node_address;
   if (peer_address.empty()) {
     ASSIGN_OR_RETURN(const NodeReport primary,
@@ -103,10 +135,7 @@ Status TakeBackup(const BackupCommandOptions& options) {
   ASSIGN_OR_RETURN(const RepositoryReport usage,
                    target.client.Call(peer_address, kDescribeRepositoryMethod,
                                       BackupRequest{options.repository_path}, kPrimaryTimeout));
-  ASSIGN_OR_RETURN(const auto key, backup::RepositoryKey::Load(options.key_path));
-  if (usage.requires_encryption && key.IsEmpty())
-    return MakeError(StatusCode::kInvalidParameterValue,
-                     "the node has a repository_key_file, so a backup needs --key-file");
+  RETURN_IF_ERROR(CheckKeyMatchesNode(key, usage));
   const bool can_create =
       options.creates_repository ||
       (!usage.was_used && !backup::Repository::OpenExisting(options.repository_path, key).IsOk() &&
@@ -155,8 +184,10 @@ Status TakeBackup(const BackupCommandOptions& options) {
 }
 
 Status RunBackup(const BackupCommandOptions& options) {
-  return RunPreservingOwner(options.repository_path, [&] { return TakeBackup(options); },
-                            /*modified_names=*/{"backups"});
+  ASSIGN_OR_RETURN(const AdminTarget target, ResolveTarget(options.target));
+  ASSIGN_OR_RETURN(const auto key, backup::RepositoryKey::Load(options.key_path));
+  return RunAsOwner(options.repository_path, [&] { return TakeBackup(options, target, key); },
+                    /*modified_names=*/{"backups"});
 }
 
 }  // namespace

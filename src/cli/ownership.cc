@@ -1,5 +1,6 @@
 #include "cli/ownership.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -29,14 +30,19 @@ Status ChangeOwnerFromRoot(const std::filesystem::path& path, const struct stat&
   return error ? MakeSystemError(error.value(), "list", path.string()) : MakeOkStatus();
 }
 
+// Returns `path` if it exists. Fills `attributes` for the result.
+std::filesystem::path FindExistingAncestor(std::filesystem::path path, struct stat& attributes) {
+  while (stat(path.c_str(), &attributes) != 0 && path.has_relative_path())
+    path = path.parent_path();
+  return path;
+}
+
 }  // namespace
 
 Status RunPreservingOwner(const std::string& path, absl::FunctionRef<Status()> action,
                           const std::set<std::string>& modified_names) {
   struct stat owner {};
-  std::filesystem::path ancestor = path;
-  while (stat(ancestor.c_str(), &owner) != 0 && ancestor.has_relative_path())
-    ancestor = ancestor.parent_path();
+  FindExistingAncestor(path, owner);
   if (geteuid() != 0 || owner.st_uid == 0) return action();
 
   std::set<std::string> unrelated_names;
@@ -49,6 +55,24 @@ Status RunPreservingOwner(const std::string& path, absl::FunctionRef<Status()> a
   Status status = action();
   Status owner_status = ChangeOwnerFromRoot(path, owner, unrelated_names);
   return status.IsOk() ? owner_status : status;
+}
+
+Status RunAsOwner(const std::string& path, absl::FunctionRef<Status()> action,
+                  const std::set<std::string>& modified_names) {
+  struct stat owner {};
+  const std::filesystem::path ancestor = FindExistingAncestor(path, owner);
+  if (geteuid() != 0 || owner.st_uid == 0) return action();
+  // An earlier run can have left files of root.
+  RETURN_IF_ERROR(RunPreservingOwner(
+      path, [] { return MakeOkStatus(); }, modified_names));
+  const gid_t root_group_id = getegid();
+  const bool has_access =
+      setegid(owner.st_gid) == 0 && seteuid(owner.st_uid) == 0 &&
+      faccessat(AT_FDCWD, ancestor.c_str(), R_OK | W_OK | X_OK, AT_EACCESS) == 0;
+  Status status = has_access ? action() : MakeOkStatus();
+  if (seteuid(0) != 0 || setegid(root_group_id) != 0)
+    return MakeSystemError(errno, "seteuid", path);
+  return has_access ? status : RunPreservingOwner(path, action, modified_names);
 }
 
 }  // namespace tallydb::cli

@@ -15,4 +15,9 @@ namespace tallydb::cli {
 Status RunPreservingOwner(const std::string& path, absl::FunctionRef<Status()> action,
                           const std::set<std::string>& modified_names = {});
 
+// As above, for an `action` that uses no other file. It runs with the effective ids of that user if
+// the user can reach `path`, so that an interruption leaves no file of root.
+Status RunAsOwner(const std::string& path, absl::FunctionRef<Status()> action,
+                  const std::set<std::string>& modified_names);
+
 }  // namespace tallydb::cli

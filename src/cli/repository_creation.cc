@@ -1,5 +1,8 @@
 #include "cli/repository_creation.h"
 
+#include <filesystem>
+
+#include "backup/archive_progress.h"
 #include "backup/repository.h"
 #include "cli/ownership.h"
 #include "cli/repository_options.h"
@@ -35,7 +38,34 @@ Status CreateArchiveIfInsideNode(const std::string& data_directory) {
   ASSIGN_OR_RETURN(const NodeConfig config, LoadNodeConfig(data_directory));
   const std::string& path = config.log_archive_directory;
   if (path.starts_with('/') || path.find("..") != std::string::npos) return MakeOkStatus();
+  std::filesystem::path parent = data_directory;
+  for (const std::filesystem::path& name : std::filesystem::path(path).parent_path())
+    RETURN_IF_ERROR(CreateDurableDirectory(GetPosixFileSystem(), parent /= name));
   return CreateNodeArchive(data_directory);
+}
+
+Status RecordForcedGroup(const std::string& data_directory, NodeId node_id, LogIndex last_index,
+                         const std::string& new_path) {
+  ASSIGN_OR_RETURN(const NodeConfig config, LoadNodeConfig(data_directory));
+  const auto archive = OpenRepository(JoinPath(data_directory, config.log_archive_directory),
+                                      config.GetRepositoryKeyPath(data_directory));
+  if (config.log_archive_directory.empty() || !archive.IsOk()) return MakeOkStatus();
+  const auto stored = backup::ReadArchiveProgress(*archive, node_id);
+  backup::ArchiveProgress progress = stored.IsOk() ? *stored : backup::ArchiveProgress();
+  progress.end_reason = backup::ArchiveEndReason::kGroupForced;
+  progress.successor = {JoinPath(data_directory, new_path)};
+  progress.change_index = last_index;
+  // A full or read-only archive must not prevent the recovery.
+  if (const Status status = RunPreservingOwner(
+          archive->GetPath(), [&] { return WriteArchiveProgress(*archive, node_id, progress); },
+          /*modified_names=*/{"archive"});
+      !status.IsOk()) {
+    fmt::print(stderr,
+               "The old archive does not record the new group, so do not restore from it without a "
+               "target: {}\n",
+               status.GetMessage());
+  }
+  return MakeOkStatus();
 }
 
 Status WarnIfArchiveIsMissing(const std::string& data_directory) {

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "base/ids.h"
 #include "base/status.h"
 
 namespace tallydb::cli {
@@ -16,6 +17,11 @@ Status CreateNodeArchive(const std::string& data_directory);
 
 // For a new member: creates its archive if that is inside `data_directory`, and so is new too.
 Status CreateArchiveIfInsideNode(const std::string& data_directory);
+
+// Before `force-new-group`: records in the node's archive, if that is available, that a new group
+// continues after `last_index` and archives to `new_path`.
+Status RecordForcedGroup(const std::string& data_directory, NodeId node_id, LogIndex last_index,
+                         const std::string& new_path);
 
 // Prints a warning if the node in `data_directory` has a log_archive_directory that it cannot use.
 Status WarnIfArchiveIsMissing(const std::string& data_directory);

@@ -72,11 +72,13 @@ struct RepositoryReport {
   uint64_t node_id = 0;
   std::string archive_id;  // Empty if unknown.
   bool is_archive_diverged = false;
+  std::string archive_key_fingerprint;  // Hexadecimal.
   uint64_t registered_index = 0;  // The end of the latest backup with the requested repository_id.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RepositoryReport, was_used, archive_path,
                                                 archived_index, requires_encryption, node_id,
-                                                archive_id, is_archive_diverged, registered_index)
+                                                archive_id, is_archive_diverged,
+                                                archive_key_fingerprint, registered_index)
 
 // Each of the first three steps runs on all groups before the next. kRelease cancels a hold.
 enum class RestorePointStep : uint8_t { kHold = 1, kMark = 2, kValidate = 3, kRelease = 4 };

@@ -69,6 +69,7 @@ Result<RepositoryReport> DescribeRepository(const NodeComponents& node,
     report.archive_id = archive.repository_id;
     report.archived_index = ToInteger(archive.archived_index);
     report.is_archive_diverged = archive.is_diverged;
+    report.archive_key_fingerprint = node.log_archiver->GetKey().FormatFingerprint();
     report.was_used |= report.archive_path == path && node.log_archiver->HasUsedRepository();
   }
   return report;

@@ -248,6 +248,28 @@ def test_seeded_node_fills_its_own_archive_from_those_of_the_members(start_archi
     assert list_restored_events(group, repository, "--archive", archive) == [0, 1]
 
 
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_restore_needs_the_archives_of_the_other_voters(start_archiving_group, repository, is_removed):
+    group = start_archiving_group(3, log_archive_directory="archive")
+    primary, node = group.wait_for_primary(), group.get_replicas()[0]
+    archive = node.data_directory / "archive"
+    create_backup(node, repository)
+    if is_removed:
+        run_tallydb("member", "remove", "--dir", group.directory, "--node", node.index)
+        arguments = ["verify", repository, "--archive", archive]
+        wait_until(lambda: "was removed" in run_maintenance(*arguments).stderr,
+                   "the archive records the removal")
+    node.kill()
+    commit_events(group, [0], primary.data_directory / "archive")
+    group.kill()
+    for member in set(group.nodes) - {node}:
+        (member.data_directory / "archive").rename(member.data_directory / "moved")
+
+    assert "--archive" in get_restore_error(group, repository)
+    assert list_restored_events(
+        group, repository, "--archive", archive, "--archive", primary.data_directory / "moved") == [0]
+
+
 def test_damaged_archive_file_is_rewritten_from_the_log_or_reported(start_archiving_group, repository):
     group = start_archiving_group(scrub_interval_seconds=1)
     create_backup(group.nodes[0], repository)

@@ -1,6 +1,7 @@
 """`tallydb backup`, log archiving, `tallydb restore` and `tallydb verify --repository`."""
 
 import json
+import os
 import shutil
 import urllib.request
 
@@ -257,3 +258,13 @@ def test_expiry_keeps_the_entries_that_the_backups_of_a_separate_archive_need(
                 "--keep", 1)
     report = json.loads(run_tallydb("repository", "verify", "--repository", repository, "--json").stdout)
     assert report["first_index"] == first_index
+
+
+def test_full_backup_keeps_no_link_of_an_interrupted_one(start_group, repository):
+    node = start_group(1).nodes[0]
+    first_path = create_backup(node, repository)["path"]
+    shutil.copytree(first_path, repository / "backups/incomplete", copy_function=os.link,
+                    ignore=shutil.ignore_patterns("[A-Z]*"))
+    create_backup(node, repository, "--full")
+
+    assert {path.stat().st_nlink for path in repository.glob("backups/0*/engine/*.sst")} == {1}

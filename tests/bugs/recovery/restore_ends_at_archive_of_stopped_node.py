@@ -1,7 +1,7 @@
 """Each node has its own archive, and the backup's node stops first. Where the other archives are absent, `restore` exits with 0
-without the later commits. It prints a note that names those archives.
+without the later commits.
 
-The files that the command can read are the same if the whole group stopped with that node; see journal/bug-archive-identity.md.
+Cause: a backup recorded only the archive of its node.
 --control leaves the other archives available.
 """
 import signal
