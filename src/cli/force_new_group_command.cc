@@ -51,7 +51,7 @@ Status CheckMajorityIsLost(const std::string& data_directory, const SurvivorStat
 }
 
 // A repository belongs to one group, so the new group's archive is a repository inside the old one.
-// Returns an empty path for a node without an archive.
+// Returns an empty path for a node without an archive. New members inherit a relative path.
 Result<std::string> ChooseArchivePath(const ForceOptions& options, const NodeConfig& config,
                                       const std::string& group_id) {
   if (!options.archive_path.empty() || config.log_archive_directory.empty())
@@ -62,10 +62,10 @@ Result<std::string> ChooseArchivePath(const ForceOptions& options, const NodeCon
       !status.IsOk()) {
     return std::move(status).WithHint("Mount it, or name the new group's archive with --archive.");
   }
-  return JoinPath(old_path, "group-" + group_id);
+  return JoinPath(config.log_archive_directory, "group-" + group_id);
 }
 
-Status FoundForcedGroup(const ForceOptions& options) {
+Status FoundForcedGroup(const ForceOptions& options, NodeId node_id) {
   ASSIGN_OR_RETURN(const GroupCredentials credentials,
                    GenerateGroupCredentials(GroupOrigin::kFork));
   ASSIGN_OR_RETURN(const std::string group_id, GetGroupId(credentials));
@@ -73,13 +73,17 @@ Status FoundForcedGroup(const ForceOptions& options) {
   ASSIGN_OR_RETURN(const std::string archive_path, ChooseArchivePath(options, config, group_id));
   SettingTexts settings = {{"is_voter", "true"}};
   if (!archive_path.empty()) {
-    RETURN_IF_ERROR(CreateRepository(archive_path, group_id,
+    RETURN_IF_ERROR(CreateRepository(JoinPath(options.data_directory, archive_path), group_id,
                                      config.GetRepositoryKeyPath(options.data_directory)));
     settings["log_archive_directory"] = archive_path;
+    ASSIGN_OR_RETURN(const LogPosition position, ReadLastLogPosition(options.data_directory));
+    RETURN_IF_ERROR(
+        RecordForcedGroup(options.data_directory, node_id, position.index, archive_path));
   }
   RETURN_IF_ERROR(ForceNewGroup(options.data_directory, credentials, settings));
   if (!archive_path.empty())
-    fmt::print("The new group archives to {}. Take a backup into it.\n", archive_path);
+    fmt::print("The new group archives to {}. Take a backup into it.\n",
+               JoinPath(options.data_directory, archive_path));
   return MakeOkStatus();
 }
 
@@ -112,7 +116,7 @@ Status InspectAndForce(const ForceOptions& options) {
   RETURN_IF_ERROR(CheckMajorityIsLost(options.data_directory, state));
   if (!options.log_source_directory.empty())
     RETURN_IF_ERROR(AppendSurvivorLog(options.data_directory, state, options.log_source_directory));
-  RETURN_IF_ERROR(FoundForcedGroup(options));
+  RETURN_IF_ERROR(FoundForcedGroup(options, state.node_id));
   fmt::print("The node is now the only member of a new group. Other nodes join it with {}.\n",
              JoinPath(options.data_directory, kCredentialsFileName));
   return MakeOkStatus();
