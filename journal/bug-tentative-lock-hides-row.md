@@ -31,4 +31,4 @@ Two atomic stores for each such lock. `NOWAIT` can wait for one disk read of ano
 
 ## Tests
 
-The reproduction, and the simulator's visibility scenario.
+The reproduction, `tests/isolation/test_locking_reads.py`, and the simulator's visibility scenario.

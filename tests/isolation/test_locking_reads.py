@@ -151,3 +151,40 @@ def test_reserved_row_has_growth_limit(sessions):
             second.execute(update.format("d", size_bytes))
         first.execute("COMMIT")
         second.execute(update.format("d", size_bytes))
+
+
+@pytest.mark.parametrize("mode", ["exclusive", "escrow"])
+def test_update_with_false_filter_hides_no_row(sessions, mode):
+    first, second = sessions
+    first.execute(f"""
+        CREATE TABLE jobs (id int PRIMARY KEY, n int, state int) WITH (row_locking = '{mode}');
+        INSERT INTO jobs VALUES (1, 0, 0);
+        CREATE FUNCTION reject_slowly(state int) RETURNS bool IMMUTABLE LANGUAGE plpgsql
+          AS 'BEGIN PERFORM pg_sleep(0.3); RETURN false; END'""")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        update = executor.submit(second.execute,
+                                 "UPDATE jobs SET n = n + 1 WHERE id = 1 AND reject_slowly(state)")
+        is_sleeping = "SELECT bool_or(wait_event = 'PgSleep') FROM pg_stat_activity"
+        wait_until(lambda: update.done() or query_value(first, is_sleeping), "the filter runs")
+        assert first.execute("SELECT id FROM jobs FOR UPDATE SKIP LOCKED").fetchall() == [(1,)]
+        assert update.result().rowcount == 0
+
+
+def test_cascade_follows_changes_in_partitioned_child(sessions):
+    first, second = sessions
+    first.execute("""
+        CREATE TABLE accounts (id int PRIMARY KEY); INSERT INTO accounts VALUES (1), (2);
+        CREATE TABLE postings (id int PRIMARY KEY, account int REFERENCES accounts ON DELETE CASCADE)
+          PARTITION BY RANGE (id);
+        CREATE TABLE postings_0 PARTITION OF postings FOR VALUES FROM (0) TO (10);
+        CREATE TABLE postings_1 PARTITION OF postings FOR VALUES FROM (10) TO (20);
+        CREATE INDEX ON postings (account);
+        INSERT INTO postings SELECT unnest(ARRAY[1, 2, 3, 11, 12, 13]), 1""")
+    first.execute("""BEGIN; UPDATE postings SET account = 2 WHERE id IN (1, 2, 12);
+                     UPDATE postings SET id = id + 1 WHERE id IN (3, 13)""")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        deletion = executor.submit(second.execute, "DELETE FROM accounts WHERE id = 1")
+        wait_until(lambda: query_value(first, "SELECT bool_or(NOT granted) FROM pg_locks"), "DELETE waits")
+        first.execute("COMMIT")
+        deletion.result()
+    assert first.execute("SELECT * FROM postings ORDER BY id").fetchall() == [(1, 2), (2, 2), (12, 2)]
