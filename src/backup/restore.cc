@@ -9,6 +9,7 @@
 #include "commit/storage/data_directory.h"
 #include "commit/storage/offline_log.h"
 #include "commit/storage/verification.h"
+#include "replication/membership/membership.h"
 
 namespace tallydb::backup {
 namespace {
@@ -98,6 +99,9 @@ Status ReplayToIndex(Engine& engine, EntrySources& sources, const BackupDescript
       if (index <= backup_end_index) continue;
       report.position = entry.GetPosition();
       report.time = entry.GetTime();
+      if (entry.GetType() != EntryType::kMembership) continue;
+      ASSIGN_OR_RETURN(const Membership membership, DecodeMembership(entry.GetPayload()));
+      report.group_format = membership.group_format;
     }
     report_progress("replaying",
                     static_cast<double>(index - start_index) / (end_index - start_index));
@@ -209,7 +213,8 @@ Result<RestoreReport> RestoreEngine(const Repository& repository, const RestoreO
   ASSIGN_OR_RETURN(const std::unique_ptr<Engine> engine,
                    engine_factory.OpenEngine(engine_path, EngineOpenMode::kReadWrite));
   EntrySources sources(backup.GetEntryFiles(), plan.archives.GetFiles(), options.node_log);
-  RestoreReport report{backup, description.end_position, description.end_time, {}};
+  RestoreReport report{
+      backup, description.end_position, description.end_time, {}, description.group_format};
   if (!options.target_index && !options.target_time && !options.target_name)
     report.unread_archive_paths = plan.archives.GetUnreadPaths();
   RETURN_IF_ERROR(ReplayToIndex(*engine, sources, description, plan.end_index,

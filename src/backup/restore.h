@@ -28,6 +28,7 @@ struct RestoreReport {
   WallTime time{};
   // Without a target: archives of other members that can hold later entries.
   std::vector<std::string> unread_archive_paths;
+  GroupFormat group_format = GroupFormat::kVersion1;  // At `position`.
 };
 
 struct RestorePlan {

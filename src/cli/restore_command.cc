@@ -52,7 +52,10 @@ Result<backup::RestoreReport> RestoreNode(const RestoreCommandOptions& options) 
   ASSIGN_OR_RETURN(const GroupCredentials credentials,
                    GenerateGroupCredentials(GroupOrigin::kFork));
   const Member self{GenerateNodeId(), settings.at("peer_address"), settings.at("sql_address")};
-  RETURN_IF_ERROR(directory.Initialize(*engine_factory, self.id, {{self}}, report.position));
+  Membership membership{{self}};
+  // Only `upgrade finalize` may leave this format, because it records the catalog's origin.
+  if (report.group_format == GroupFormat::kVersion1) membership.group_format = report.group_format;
+  RETURN_IF_ERROR(directory.Initialize(*engine_factory, self.id, membership, report.position));
   RETURN_IF_ERROR(WriteNodeFiles(options.data_directory, settings, credentials));
   RETURN_IF_ERROR(CreateNodeArchive(options.data_directory));
   return report;
@@ -66,6 +69,11 @@ Status RestoreAndReport(const RestoreCommandOptions& options) {
                "Another member's archive {} is not available here. If that member ran longer, "
                "restore again and name all archives with --archive.\n",
                path);
+  }
+  if (report.group_format == GroupFormat::kVersion1) {
+    fmt::print(stderr,
+               "The data has the format of release 0.1.0. Run `tallydb upgrade finalize` after the "
+               "start.\n");
   }
   if (options.prints_json) {
     fmt::print("{}\n", FormatJson(nlohmann::ordered_json{{"backup", report.backup.path},

@@ -17,6 +17,13 @@ Status FinalizeUpgrade(const FinalizeOptions& options) {
   const std::chrono::milliseconds timeout = std::chrono::seconds(options.timeout_seconds);
   ASSIGN_OR_RETURN(NodeReport primary,
                    target.client.WaitForPrimary(target.group_addresses, timeout));
+  // Another release would finalize its own format.
+  if (primary.version != TALLYDB_VERSION) {
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "the primary {} runs release {}, but this command is of release {}",
+                     primary.peer_address, primary.version, TALLYDB_VERSION)
+        .WithHint("Upgrade every node of an older release first.");
+  }
   const MemberRequest request{.timeout_ms = timeout.count()};
   RETURN_IF_ERROR(
       target.client.Call(primary.peer_address, kFinalizeUpgradeMethod, request, 2 * timeout)

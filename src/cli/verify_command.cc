@@ -40,8 +40,8 @@ Status RunVerify(const VerifyOptions& options) {
   }
   ProgressPrinter progress;
   std::optional<uint64_t> table_count;
-  const auto verify_rows = [&](const EngineSnapshot& snapshot) -> Status {
-    ASSIGN_OR_RETURN(table_count, sql::VerifyTables(snapshot));
+  const auto verify_rows = [&](const EngineSnapshot& snapshot, GroupFormat format) -> Status {
+    ASSIGN_OR_RETURN(table_count, sql::VerifyTables(snapshot, format));
     return MakeOkStatus();
   };
   ASSIGN_OR_RETURN(

@@ -130,8 +130,9 @@ AdminService::AdminService(Transport& transport, const NodeComponents& node,
              return RunMemberOperation(commit_node, &CommitNode::RemoveMember, request);
            });
   Register(kFinalizeUpgradeMethod, *membership_executor_,
-           [&commit_node](const MemberRequest& request) -> Result<EmptyMessage> {
+           [this, &commit_node](const MemberRequest& request) -> Result<EmptyMessage> {
              spdlog::info("an administrator finalizes the upgrade");
+             RETURN_IF_ERROR(node_.database.PrepareFinalization());
              RETURN_IF_ERROR(WaitForCallback<Status>([&](StatusCallback callback) {
                commit_node.FinalizeUpgrade(std::chrono::milliseconds(request.timeout_ms),
                                            std::move(callback));

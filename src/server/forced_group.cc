@@ -134,6 +134,7 @@ Status ForceNewGroup(const std::string& data_directory, const GroupCredentials& 
                      const SettingTexts& settings) {
   FileSystem& file_system = GetPosixFileSystem();
   const DataDirectory directory(file_system, data_directory);
+  ASSIGN_OR_RETURN(const SurvivorState survivor, ReadSurvivorState(data_directory));
   ASSIGN_OR_RETURN(const NodeConfig config, LoadNodeConfig(data_directory));
   ASSIGN_OR_RETURN(const NodeId node_id, directory.ReadNodeId());
   ASSIGN_OR_RETURN(const RaftPersistentState old_state, ReadRaftStateIfIntact(directory));
@@ -147,7 +148,8 @@ Status ForceNewGroup(const std::string& data_directory, const GroupCredentials& 
   const LogPosition last_position = log->GetLastPosition();
   const Epoch epoch{ToInteger(std::max(old_state.epoch, last_position.epoch)) + 1};
   RETURN_IF_ERROR(directory.WriteRaftState({.epoch = epoch, .has_joined = true}));
-  const Membership membership{{{node_id, config.peer_address, config.sql_address}}};
+  Membership membership{{{node_id, config.peer_address, config.sql_address}}};
+  membership.group_format = survivor.membership.group_format;
   const LogEntry entry = LogEntry::Create({epoch, last_position.index + 1}, EntryType::kMembership,
                                           GetSystemWallTime(), EncodeMembership(membership));
   return log->Append({&entry, 1});

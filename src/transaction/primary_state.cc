@@ -4,6 +4,7 @@
 #include <set>
 
 #include "transaction/engine_reads.h"
+#include "transaction/two_phase/version1_locks.h"
 
 namespace tallydb {
 
@@ -86,6 +87,10 @@ Status PrimaryState::RestorePreparedTransactions(const ReadView& view) {
     owner.gid = record.info.gid;
     tables.AddOwner(owner);
     for (const HeldTableLock& lock : record.table_locks) tables.RestoreLock(owner, lock);
+    for (const HeldTableLock& lock : ListRestoredVersion1Locks(record)) {
+      tables.RestoreLock(owner, lock);
+      has_restored_version1_locks = true;
+    }
     owner.has_unlocked_writes =
         record.large_write_id ||
         !std::ranges::all_of(record.table_locks, IsWeakMode, &HeldTableLock::mode);

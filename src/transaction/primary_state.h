@@ -87,6 +87,11 @@ struct PrimaryState {
     return uptime_clock.ReadUptime(commit_service.GetGroupFormat());
   }
 
+  // See version1_locks.h.
+  bool CanHaveVersion1Prepares() const {
+    return has_restored_version1_locks || commit_service.GetGroupFormat() == GroupFormat::kVersion1;
+  }
+
   // Releases every lock of `owner`, whose writes are discarded.
   void ReleaseAllLocks(LockOwner& owner);
 
@@ -100,7 +105,8 @@ struct PrimaryState {
   PreparedTransactions prepared;
   PrepareMemoryQuota prepare_memory;
   DecisionGate decision_gate;
-  bool has_restored_prepares = false;  // Set before any connection attaches.
+  bool has_restored_prepares = false;        // Set before any connection attaches.
+  bool has_restored_version1_locks = false;  // Likewise.
   TransactionIds transaction_ids;
   RemovalHistory removals;
   KeyspaceChecks keyspace_checks;

@@ -3,6 +3,7 @@
 Usage, once for each new format version: PYTHONPATH=tests python3 tests/backup/format_fixture.py NAME
 """
 
+import shutil
 import sys
 import tarfile
 import tempfile
@@ -59,6 +60,13 @@ def initialize_node(node, *arguments):
     password_path = node.data_directory.parent / "password"
     password_path.write_text(PASSWORD)
     node.create("init", "--password-file", password_path, *arguments)
+
+
+def install_stored_data(stored_directory, node):
+    initialize_node(node)
+    for name in DATA_NAMES:
+        shutil.rmtree(node.data_directory / name, ignore_errors=True)
+        (stored_directory / "node" / name).replace(node.data_directory / name)
 
 
 def create_fixture(directory, archive_path):

@@ -7,7 +7,7 @@ from decimal import Decimal
 import psycopg
 import pytest
 
-from format_fixture import DATA_NAMES, FIXTURE_DIRECTORY, PASSWORD, initialize_node
+from format_fixture import FIXTURE_DIRECTORY, PASSWORD, install_stored_data
 from support.commands import run_tallydb
 from support.replica_group import query_value
 from support.repository import invert_middle_byte
@@ -47,13 +47,6 @@ def check_content(connection):
         " AND opened = '2027-01-01 00:00+00' AND tag = '00000000-0000-0000-0000-000000000001' ORDER BY id"
     )
     assert rows.fetchall() == [(1, "a", 70), (2, "b", Decimal("100.25")), (3, "c", 5)]
-
-
-def install_stored_data(stored_directory, node):
-    initialize_node(node)
-    for name in DATA_NAMES:
-        shutil.rmtree(node.data_directory / name, ignore_errors=True)
-        (stored_directory / "node" / name).replace(node.data_directory / name)
 
 
 def test_opens_stored_data_directory(stored_directory, node):

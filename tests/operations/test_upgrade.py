@@ -1,4 +1,4 @@
-"""A rolling upgrade from release 0.1.0, which is built from the repository's history."""
+"""A rolling upgrade from releases 0.1.0 and 0.2.0, which are built from the repository's history."""
 
 import contextlib
 import json
@@ -54,7 +54,23 @@ def finalize_upgrade(group, **options):
     return run_tallydb("upgrade", "finalize", "--dir", group.directory, "--json", **options)
 
 
-def test_rolling_upgrade_downgrade_and_finalization_lose_nothing(old_executable, repository):
+def finalize_with_release_2(group):
+    """Requires that the group is stopped, and leaves it so."""
+    executable = get_release_executable("0.2.0")
+    start_nodes(group, executable)
+    run_command(executable, "upgrade", "finalize", "--dir", group.directory)
+    group.wait_for_replicas()
+    group.stop()
+
+
+def check_prepared_row_is_locked(group):
+    with group.connect() as connection, pytest.raises(psycopg.errors.LockNotAvailable):
+        connection.execute("SET lock_timeout = 50; INSERT INTO events VALUES (1)")
+
+
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
+def test_rolling_upgrade_downgrade_and_finalization_lose_nothing(release, repository):
+    old_executable = get_release_executable(release)
     group = ReplicaGroup(repository.with_name("group"), log_archive_directory=repository)
     try:
         start_nodes(group, old_executable)
@@ -65,6 +81,9 @@ def test_rolling_upgrade_downgrade_and_finalization_lose_nothing(old_executable,
             connection.execute(f"BEGIN; {LARGE_INSERT}; PREPARE TRANSACTION 'large'")
         run_command(old_executable, "backup", "--dir", group.directory, "--repository", repository)
         group.kill()
+        with restore_and_connect(group, repository, "--archive", repository) as restored:
+            restored.execute("COMMIT PREPARED 'small'")
+            assert list_events(restored) == [0, 1]
         start_nodes(group, old_executable)
 
         with BenchmarkProcess(group, workload="mix", accounts=2000, connections=8, rate=300) as benchmark:
@@ -75,15 +94,25 @@ def test_rolling_upgrade_downgrade_and_finalization_lose_nothing(old_executable,
             with group.connect() as connection:
                 connection.execute("ALTER TABLE accounts SET (row_locking = 'escrow')")
                 connection.execute(f"BEGIN; CREATE TABLE t (id int); {LARGE_INSERT}; PREPARE TRANSACTION 'n'")
-                for definition in VERSION_2_OBJECTS:
+                for definition in VERSION_2_OBJECTS if release == "0.1.0" else []:
                     with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
                         connection.execute(f"CREATE {definition}")
             benchmark.wait_for_commits()
+
+            # A primary of each release is killed while the group has both.
+            for node, executable in [(group.nodes[0], TALLYDB_EXECUTABLE), (group.nodes[3], old_executable)]:
+                group.promote_node(node)
+                check_prepared_row_is_locked(group)
+                benchmark.wait_for_commits()
+                node.kill()
+                benchmark.wait_for_commits()
+                start_nodes(group, executable)
 
             restart_nodes(group, group.nodes[:3], old_executable)
             benchmark.wait_for_commits()
             restart_nodes(group, group.nodes, TALLYDB_EXECUTABLE)
             assert json.loads(finalize_upgrade(group).stdout) == {"group_format": 3}
+            check_prepared_row_is_locked(group)
             benchmark.wait_for_commits()
             benchmark.finish()
 
@@ -93,7 +122,7 @@ def test_rolling_upgrade_downgrade_and_finalization_lose_nothing(old_executable,
         for arguments in (["server", "--data-dir", group.nodes[1].data_directory],
                           ["restore", "--repository", repository, "--data-dir", group.directory / "old"]):
             result = run_command(old_executable, *arguments, check=False, timeout_seconds=60)
-            assert (result.returncode, "format version 3" in result.stderr) == (1, True)
+            assert (result.returncode, "format version" in result.stderr) == (1, True)
         group.start()
         with group.connect() as upgraded, restore_and_connect(group, repository) as restored:
             for connection in (upgraded, restored):
@@ -187,7 +216,8 @@ def test_prepare_before_the_finalization_keeps_each_kind_of_write(old_executable
         assert balances == {1: 70, 2: 130, 3: 0, 6: 100}
 
 
-def test_partial_indexes_of_the_old_release_give_no_wrong_rows(old_executable, tmp_path):
+@pytest.mark.parametrize("is_direct", [False, True])
+def test_partial_indexes_of_the_old_release_give_no_wrong_rows(old_executable, tmp_path, is_direct):
     predicates = {"lowered": "lower(name) = 'é'", "matched": "name ILIKE 'é'",
                   "hashed": "hashtext(id::text) > 0", "unchanged": "name = 'É'"}
     outdated_query = ("SELECT array_agg(indexrelid::regclass::text ORDER BY indexrelid) FROM pg_index "
@@ -216,15 +246,19 @@ def test_partial_indexes_of_the_old_release_give_no_wrong_rows(old_executable, t
             for name, predicate in predicates.items():
                 connection.execute(f"CREATE INDEX {name} ON t (code) WHERE {predicate}")
         group.stop()
-        start_nodes(group, TALLYDB_EXECUTABLE)
+        executable = TALLYDB_EXECUTABLE if is_direct else get_release_executable("0.2.0")
+        start_nodes(group, executable)
         with group.connect() as connection:
             connection.execute("REINDEX INDEX lowered")
             assert list_used_indexes(connection) == ["unchanged"]
-        finalize_upgrade(group)
+        run_command(executable, "upgrade", "finalize", "--dir", group.directory)
+        group.wait_for_replicas()
         group.stop()
         verify_arguments = ("verify", "--data-dir", group.nodes[0].data_directory, "--json")
-        assert ('match constraint "is_lowercase" of table public.names, index "hashed" of table public.t'
-                in run_tallydb(*verify_arguments, check=False).stderr)
+        verification = run_tallydb(*verify_arguments, check=is_direct)
+        assert is_direct or (
+            'match constraint "is_lowercase" of table public.names, index "hashed" of table public.t'
+            in verification.stderr)
 
         group.start()
         with group.connect() as connection:
@@ -236,6 +270,10 @@ def test_partial_indexes_of_the_old_release_give_no_wrong_rows(old_executable, t
                 connection.execute("INSERT INTO names VALUES ('É')")
             connection.execute("DELETE FROM names")
             connection.execute("REINDEX TABLE CONCURRENTLY t")
+            if is_direct:  # The index keeps the hashtext of its release.
+                assert list_used_indexes(connection) == ["lowered", "matched", "unchanged"]
+                connection.execute("DROP INDEX hashed;"
+                                   f"CREATE INDEX hashed ON t (code) WHERE {predicates['hashed']}")
             assert query_value(connection, outdated_query) == ["distinct_names"]
             assert list_used_indexes(connection) == list(predicates)
         group.wait_for_replicas()
@@ -257,6 +295,7 @@ def test_outdated_unique_index_admits_no_duplicate(old_executable, tmp_path, is_
                 ending = f"PREPARE TRANSACTION '{table}'" if is_prepared else "COMMIT"
                 connection.execute(f"BEGIN; INSERT INTO {table} {rows}; {ending}")
         group.stop()
+        finalize_with_release_2(group)
         start_nodes(group, TALLYDB_EXECUTABLE)
 
         with group.connect() as connection:
@@ -270,6 +309,27 @@ def test_outdated_unique_index_admits_no_duplicate(old_executable, tmp_path, is_
                 connection.execute(f"REINDEX TABLE CONCURRENTLY {table}")
                 with pytest.raises(psycopg.errors.UniqueViolation):
                     connection.execute(insertion)
+
+
+@pytest.mark.parametrize("is_downgraded", [False, True])
+@pytest.mark.parametrize("prepared_statement, statement", [
+    ("CREATE ROLE merchant", "CREATE ROLE merchant"), ("ALTER ROLE clerk LOGIN", "ALTER ROLE clerk NOLOGIN"),
+    ("DROP ROLE clerk", "GRANT SELECT ON t TO clerk"), ("ALTER TABLE t OWNER TO clerk", "DROP ROLE clerk")])
+def test_prepared_role_lock_excludes_the_other_release(old_executable, tmp_path, is_downgraded,
+                                                       prepared_statement, statement):
+    with contextlib.closing(ReplicaGroup(tmp_path / "group")) as group:
+        start_nodes(group, old_executable)
+        if is_downgraded:
+            group.stop()
+            start_nodes(group, TALLYDB_EXECUTABLE)
+        with group.connect() as connection:
+            connection.execute("CREATE ROLE clerk; CREATE TABLE t (id int)")
+            connection.execute(f"BEGIN; {prepared_statement}; PREPARE TRANSACTION 'role'")
+        group.stop()
+        start_nodes(group, old_executable if is_downgraded else TALLYDB_EXECUTABLE)
+
+        with group.connect() as connection, pytest.raises(psycopg.errors.LockNotAvailable):
+            connection.execute(f"SET lock_timeout = 50; {statement}")
 
 
 def test_old_release_accepts_every_expression_stored_before_the_finalization(old_executable, tmp_path):

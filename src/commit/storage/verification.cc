@@ -232,7 +232,7 @@ Result<std::map<KeyspaceId, KeyspaceChecksum>> ComputeKeyspaceChecksums(
 Result<VerificationReport> VerifyDataDirectory(
     FileSystem& file_system, EngineFactory& engine_factory, const std::string& data_directory,
     const std::function<void(double)>& report_progress,
-    const std::function<Status(const EngineSnapshot&)>& verify_rows) {
+    const std::function<Status(const EngineSnapshot&, GroupFormat)>& verify_rows) {
   const DataDirectory directory(file_system, data_directory);
   ASSIGN_OR_RETURN(const bool is_installing_seed, directory.IsInstallingSeed());
   if (is_installing_seed) {
@@ -294,7 +294,7 @@ Result<VerificationReport> VerifyDataDirectory(
     RETURN_IF_ERROR(model.Compare(*snapshot, report.compared_key_count));
   }
   if (verify_rows && held_index == report.engine_durable_index)
-    RETURN_IF_ERROR(verify_rows(*snapshot));
+    RETURN_IF_ERROR(verify_rows(*snapshot, point.membership.membership.group_format));
   if (report_progress) report_progress(1);
   return report;
 }

@@ -43,6 +43,6 @@ struct VerificationReport {
 Result<VerificationReport> VerifyDataDirectory(
     FileSystem& file_system, EngineFactory& engine_factory, const std::string& data_directory,
     const std::function<void(double)>& report_progress = nullptr,
-    const std::function<Status(const EngineSnapshot&)>& verify_rows = nullptr);
+    const std::function<Status(const EngineSnapshot&, GroupFormat)>& verify_rows = nullptr);
 
 }  // namespace tallydb

@@ -22,6 +22,7 @@ class ScriptedDatabase final : public sql::Database {
 
   Status Bootstrap(std::string_view, std::string_view, std::string_view) override { return {}; }
   Status ResetPassword(std::string_view, std::string_view) override { return MakeOkStatus(); }
+  Status PrepareFinalization() override { return MakeOkStatus(); }
   Status ReplaceSettings(const sql::DatabaseOptions&) override { return MakeOkStatus(); }
   Result<std::string> FindPasswordVerifier(std::string_view user_name) override;
   Result<std::unique_ptr<sql::Session>> OpenSession(const sql::SessionOptions& options,

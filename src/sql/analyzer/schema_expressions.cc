@@ -5,10 +5,42 @@
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/analyzer/query_analyzer.h"
 #include "sql/analyzer/trigger_rules.h"
+#include "sql/functions/version1_functions.h"
 #include "sql/parser/offloading.h"
+#include "sql/types/time_zone.h"
 
 namespace tallydb::sql {
 namespace {
+
+// True if release 0.1.0 rejects a constant pattern, flag or time zone among the arguments of
+// `call`.
+bool HasVersion2Argument(const Expression& call) {
+  const ScalarFunction function = FindVersion1Function(call.function);
+  if (const Expression* last = call.arguments.back();
+      function != nullptr && IsArrayType(last->type.id)) {
+    // As in value ~ ANY (ARRAY['a', 'b']).
+    return std::ranges::any_of(last->arguments, [&](Expression* element) {
+      ExpressionNode element_call = call;
+      element_call.arguments.back() = element;
+      return HasVersion2Argument(element_call);
+    });
+  }
+  std::vector<Value> values;
+  for (const Expression* argument : call.arguments) {
+    const bool is_string = IsStringType(argument->type.id);
+    const bool is_known = is_string && argument->IsConstant() && !argument->constant.IsNull();
+    values.push_back(is_known ? argument->constant : is_string ? Value::MakeText("") : Value());
+  }
+  if (call.name == "timezone" || call.name == "make_timestamptz" || call.name == "date_trunc") {
+    const Value& zone = call.name == "timezone" ? values.front() : values.back();
+    return !zone.IsNull() && IsVersion2TimeZone(zone.GetBytes());
+  }
+  if (function == nullptr || std::ranges::any_of(values, &Value::IsNull)) return false;
+  Arena arena;
+  EvaluationContext context{.arena = &arena};
+  Value result;
+  return !function(context, values, result).IsOk();
+}
 
 // Complements FindVersion2Name, which does not know the types. Returns an empty string if release
 // 0.1.0 has every type and overload of `statement`.
@@ -17,6 +49,7 @@ std::string FindVersion2TypeOrOverload(const AnalyzedStatement& statement) {
   for (const Expression& node : statement.expressions) {
     if (GetElementType(node.type.id) > kRecord) return "type " + FormatType(node.type);
     if (node.arguments.empty()) continue;
+    if (HasVersion2Argument(node)) return fmt::format("this argument of {}", node.name);
     const TypeId first = node.arguments.front()->type.id;
     const TypeId last = node.arguments.back()->type.id;
     if (node.type.id == kBool && first == kXid && GetElementType(last) == kInt4)
@@ -68,7 +101,8 @@ Result<SchemaExpressionProperties> AnalyzeSchemaExpression(const ParseNode& node
                    : column != nullptr
                        ? builder.CoerceToColumn(*value, *column)
                        : builder.CoerceArgument(*value, TypeId::kBool, clause_name));
-  bindings.version2_feature = FindVersion2TypeOrOverload(statement);
+  if (context.catalog.GetDatabase().has_version1_origin)
+    bindings.version2_feature = FindVersion2TypeOrOverload(statement);
   std::set<int> column_indexes;
   VisitSlots(*converted, [&](SlotIndex slot) { column_indexes.insert(slot); });
   return SchemaExpressionProperties{converted->volatility,
@@ -218,6 +252,7 @@ Result<ViewProperties> AnalyzeViewQuery(const ParseNode& query, const SchemaCont
   StatementBuilder builder(statement, &context.catalog, /*text=*/{});
   builder.SetLiteralContext(context.evaluation);
   builder.CollectBindings(view.bindings);
+  view.bindings.has_version1_origin = context.catalog.GetDatabase().has_version1_origin;
   RETURN_IF_ERROR(RunInlineIf(false, [&] { return AnalyzeStatement(builder, query); }));
   const StatementDescription& description = statement.description;
   if (!description.parameter_types.empty())
@@ -246,6 +281,7 @@ Result<ViewProperties> AnalyzePolicyCondition(const ParseNode& expression, const
   StatementBuilder builder(statement, &context.catalog, /*text=*/{});
   builder.SetLiteralContext(context.evaluation);
   builder.CollectBindings(properties.bindings);
+  properties.bindings.has_version1_origin = context.catalog.GetDatabase().has_version1_origin;
   Scope root{builder};
   Scope scope = root.MakeChild(builder.BeginQuery());
   const SlotRange slots = builder.AddTableSlots(table.name, table);

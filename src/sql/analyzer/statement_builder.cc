@@ -467,12 +467,18 @@ Result<Expression*> StatementBuilder::CoerceLiteral(Expression* literal, const T
   // A stable conversion is checked now and repeated in each execution, with the session's settings.
   EvaluationContext context = literal_context_.value_or(EvaluationContext());
   context.arena = &statement_.constants;
+  // Release 0.1.0 stored a date such as '3/1/2024' as it was written, and read the month first.
+  const bool is_stored = catalog_ != nullptr && GetCatalog().GetSearchPath().accepts_object_ids;
+  if (is_stored) context.styles = {};
   Value value;
   RETURN_IF_ERROR(AttachLocation(CastValue(context, literal->constant, target, cast_context, value),
                                  literal->location));
   const bool is_immutable = GetLiteralVolatility(text, target) == Volatility::kImmutable;
-  if (!is_immutable && !literal_context_) return cast;
-  has_resolved_literals_ |= !is_immutable;
+  const bool is_constant =
+      is_immutable || (is_stored && GetLiteralVolatility(text, target, /*is_month_first=*/true) ==
+                                        Volatility::kImmutable);
+  if (!is_constant && !literal_context_) return cast;
+  has_resolved_literals_ |= !is_constant;
   bind_literal(is_immutable ? text : FormatValue(value, context));
   return MakeConstant(value, target);
 }

@@ -9,6 +9,7 @@
 #include "sql/analyzer/user_type_coercion.h"
 #include "sql/catalog/bound_text.h"
 #include "sql/catalog/version1_expressions.h"
+#include "sql/functions/version1_functions.h"
 #include "sql/planner/constant_folding.h"
 #include "sql/types/session_services.h"
 
@@ -201,8 +202,20 @@ Result<Expression*> AnalyzeStoredExpression(StatementBuilder& builder, std::stri
 Result<Expression*> AnalyzeStoredExpression(Scope& scope, std::string_view text) {
   ASSIGN_OR_RETURN(const auto tree, ParseTree::ParseExpression(text));
   const StoredDefinitionScope definition(scope.builder);
-  return AnalyzeExpression(scope, tree->GetExpression(),
-                           {.name = "a stored expression", .allows_subqueries = false});
+  const bool has_version1_rules = text.starts_with(kVersion1Prefix);
+  Collation& default_collation = scope.builder.GetDefaultCollation();
+  const ScopedValue collation(default_collation,
+                              has_version1_rules ? Collation::kImplicitC : default_collation);
+  auto& nodes = scope.builder.GetStatement().expressions;
+  const size_t earlier_node_count = nodes.size();
+  Result<Expression*> value = AnalyzeExpression(
+      scope, tree->GetExpression(), {.name = "a stored expression", .allows_subqueries = false});
+  for (size_t index = earlier_node_count; has_version1_rules && index < nodes.size(); ++index) {
+    if (const ScalarFunction function = FindVersion1Function(nodes[index].function))
+      nodes[index].function = function;
+    nodes[index].collation = Collation::kImplicitC;  // Also with COLLATE "default".
+  }
+  return value;
 }
 
 Result<Expression*> AnalyzeStoredCondition(StatementBuilder& builder, std::string_view text,
@@ -250,8 +263,14 @@ Result<IndexExpressions> AnalyzeIndexExpressions(StatementBuilder& builder, cons
 Result<IndexExpressions> AnalyzeAndFoldIndexExpressions(StatementBuilder& builder,
                                                         const Source& source, const Index& index) {
   const ScopedValue exempt_slots(builder.GetPrivilegeExemptSlots(), source.columns);
-  ASSIGN_OR_RETURN(IndexExpressions expressions,
-                   AnalyzeIndexExpressions(builder, *source.table, index, source.columns));
+  // ON CONFLICT names a predicate by its text. No plan reads an index that has the prefix.
+  std::optional<Index> unprefixed_index;
+  if (index.predicate.starts_with(kVersion1Prefix))
+    unprefixed_index.emplace(index).predicate.erase(0, kVersion1Prefix.size());
+  ASSIGN_OR_RETURN(
+      IndexExpressions expressions,
+      AnalyzeIndexExpressions(builder, *source.table, unprefixed_index ? *unprefixed_index : index,
+                              source.columns));
   ASSIGN_OR_RETURN(expressions.predicate, FoldConstants(builder, expressions.predicate));
   for (Expression*& key : expressions.keys) {
     ASSIGN_OR_RETURN(key, FoldConstants(builder, key));
@@ -266,6 +285,7 @@ Result<Expression*> MakeDefaultValue(StatementBuilder& builder, const Column& co
                                     : column.default_expression;
   ASSIGN_OR_RETURN(Expression* const value, text.empty() ? builder.MakeConstant(Value())
                                                          : AnalyzeStoredExpression(builder, text));
+  const StoredDefinitionScope definition(builder);  // A literal can still lack its type.
   if (column.identity == IdentityKind::kNone) return builder.CoerceToColumn(value, column);
   ExpressionNode call = *value;
   call.function = [](EvaluationContext& context, Arguments arguments, Value& result) -> Status {

@@ -38,6 +38,14 @@ size_t GetQuotedSize(std::string_view text) {
   return size;
 }
 
+// Returns 0 unless `text` starts with a cast to regclass.
+size_t GetRegclassCastSize(std::string_view text) {
+  for (const std::string_view cast : {"::regclass", "::pg_catalog.regclass", "::public.regclass"}) {
+    if (text.starts_with(cast) && !text.substr(cast.size()).starts_with('[')) return cast.size();
+  }
+  return 0;
+}
+
 }  // namespace
 
 std::string FormatBoundReference(Oid oid) {
@@ -87,15 +95,22 @@ std::string BindSequenceNames(std::string_view text,
   while (!text.empty()) {
     std::string token(text.substr(0, GetQuotedSize(text)));
     text.remove_prefix(token.size());
-    const bool has_escapes = output.ends_with("val(E");
-    if (token.starts_with('\'') &&
-        (has_escapes || output.ends_with("nextval(") || output.ends_with("currval("))) {
+    const bool has_escapes = output.ends_with('E');
+    const std::string_view preceding_text(output.data(), output.size() - has_escapes);
+    const bool is_argument =
+        !text.starts_with("::") &&
+        (preceding_text.ends_with("nextval(") || preceding_text.ends_with("currval(") ||
+         preceding_text.ends_with("setval(") ||
+         (preceding_text.ends_with("regclass(") && !preceding_text.ends_with("_regclass(")));
+    const size_t cast_size = GetRegclassCastSize(text);
+    const bool ends_argument = text.starts_with(')') || text.starts_with(',');
+    if (token.starts_with('\'') && (cast_size > 0 || (is_argument && ends_argument))) {
       const Oid oid = resolve(
           absl::StrReplaceAll(token.substr(1, token.size() - 2), {{"''", "'"}, {"\\\\", "\\"}}));
-      if (oid != 0 && (!text.starts_with("::") || text.starts_with("::regclass"))) {
+      if (oid != 0) {
         if (has_escapes) output.pop_back();
-        token = fmt::format("'{}'{}", FormatBoundReference(oid),
-                            text.starts_with("::") ? "" : "::regclass");
+        text.remove_prefix(cast_size);
+        token = fmt::format("'{}'::regclass", FormatBoundReference(oid));
       }
     }
     output += token;

@@ -34,8 +34,8 @@ std::vector<Oid> ListBoundReferences(std::string_view text);
 std::string ReplaceConstant(std::string_view text, std::string_view old_constant,
                             std::string_view new_constant);
 
-// Release 0.1.0 stores the name of a sequence, as in nextval('numbers'). Returns `text` with each
-// such name bound to resolve(name), unless that is 0.
+// Release 0.1.0 stores the name of a relation, as in nextval('numbers') or 'numbers'::regclass.
+// Returns `text` with each such name bound to resolve(name), unless that is 0.
 std::string BindSequenceNames(std::string_view text,
                               absl::FunctionRef<Oid(std::string_view)> resolve);
 

@@ -11,8 +11,11 @@ constexpr size_t kMaximumCachedVersionCount = 4;
 
 Result<CatalogVersion> CatalogCache::GetCatalog(StatementScope& statement, ReadScope scope) {
   LogIndex version = statement.GetConnection().GetLatestCatalogVersion();
+  GroupFormat format = statement.GetConnection().GetGroupFormat();
   if (scope == ReadScope::kStatement) {
     ASSIGN_OR_RETURN(version, statement.GetCatalogVersion());
+    if (!statement.GetConnection().IsOnPrimary() && statement.FindSnapshot() != nullptr)
+      format = statement.FindSnapshot()->group_format;
   }
   const auto make_result = [&](const std::shared_ptr<const Entry>& entry) {
     return CatalogVersion{version, {entry, &entry->catalog}};
@@ -20,20 +23,22 @@ Result<CatalogVersion> CatalogCache::GetCatalog(StatementScope& statement, ReadS
   std::shared_ptr<const Entry> previous;
   {
     const std::lock_guard lock(mutex_);
-    if (const auto entry = entries_.find(version); entry != entries_.end())
+    if (const auto entry = entries_.find({version, format}); entry != entries_.end())
       return make_result(entry->second);
     previous = entries_.empty() ? std::make_shared<Entry>() : entries_.rbegin()->second;
   }
   ASSIGN_OR_RETURN(const auto cursor, statement.ScanCatalog(scope, version));
-  ASSIGN_OR_RETURN(const auto entry, LoadEntry(*cursor, *previous));
+  ASSIGN_OR_RETURN(const auto entry, LoadEntry(*cursor, *previous, format));
   const std::lock_guard lock(mutex_);
-  CatalogVersion result = make_result(entries_.try_emplace(version, entry).first->second);
+  CatalogVersion result = make_result(entries_.try_emplace({version, format}, entry).first->second);
   if (entries_.size() > kMaximumCachedVersionCount) entries_.erase(entries_.begin());
   return result;
 }
 
 Result<std::shared_ptr<const CatalogCache::Entry>> CatalogCache::LoadEntry(RowCursor& cursor,
-                                                                           const Entry& previous) {
+                                                                           const Entry& previous,
+                                                                           GroupFormat format) {
+  bool has_version1_origin = format == GroupFormat::kVersion1;
   auto entry = std::make_shared<Entry>(Entry{previous.catalog});
   std::vector<CatalogObject> changed_objects;
   auto old_row = previous.rows.begin();
@@ -41,8 +46,13 @@ Result<std::shared_ptr<const CatalogCache::Entry>> CatalogCache::LoadEntry(RowCu
     ASSIGN_OR_RETURN(const bool has_row, cursor.Advance());
     if (!has_row) break;
     ASSIGN_OR_RETURN(const ObjectId id, DecodeCatalogKey(cursor.GetKey()));
+    if (id == kDatabaseObjectId) {  // The first row.
+      ASSIGN_OR_RETURN(const CatalogObject database, DecodeCatalogObject(cursor.GetValue()));
+      has_version1_origin |= std::get<DatabaseDefinition>(database).has_version1_origin;
+    }
     const auto is_unchanged = [&] {
-      return old_row->first == id && *old_row->second == cursor.GetValue();
+      return old_row->first == id && *old_row->second == cursor.GetValue() &&
+             has_version1_origin == previous.catalog.GetDatabase().has_version1_origin;
     };
     for (; old_row != previous.rows.end() && old_row->first <= id && !is_unchanged(); ++old_row) {
       entry->catalog.Remove(old_row->first);
@@ -51,7 +61,8 @@ Result<std::shared_ptr<const CatalogCache::Entry>> CatalogCache::LoadEntry(RowCu
       entry->rows.push_back(*old_row++);
       continue;
     }
-    ASSIGN_OR_RETURN(changed_objects.emplace_back(), DecodeCatalogObject(cursor.GetValue()));
+    ASSIGN_OR_RETURN(changed_objects.emplace_back(),
+                     DecodeCatalogObject(cursor.GetValue(), has_version1_origin));
     entry->rows.emplace_back(id, std::make_shared<std::string>(cursor.GetValue()));
   }
   for (; old_row != previous.rows.end(); ++old_row) entry->catalog.Remove(old_row->first);

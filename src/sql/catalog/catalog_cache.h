@@ -33,11 +33,13 @@ class CatalogCache {
     std::vector<std::pair<ObjectId, std::shared_ptr<const std::string>>> rows;
   };
 
-  static Result<std::shared_ptr<const Entry>> LoadEntry(RowCursor& cursor, const Entry& previous);
+  static Result<std::shared_ptr<const Entry>> LoadEntry(RowCursor& cursor, const Entry& previous,
+                                                        GroupFormat format);
 
   IdentifierPool identifier_pool_;
   std::mutex mutex_;
-  absl::btree_map<LogIndex, std::shared_ptr<const Entry>> entries_;
+  // The group format is part of the key because it affects has_version1_origin.
+  absl::btree_map<std::pair<LogIndex, GroupFormat>, std::shared_ptr<const Entry>> entries_;
 };
 
 }  // namespace tallydb::sql

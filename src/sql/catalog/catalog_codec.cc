@@ -5,6 +5,7 @@
 #include "base/format_version.h"
 #include "engine/keyspace.h"
 #include "sql/catalog/bound_text.h"
+#include "sql/catalog/version1_expressions.h"
 
 // An optional is an array of zero or one elements.
 template <typename T>
@@ -86,7 +87,7 @@ DEFINE_STORED_FIELDS(Sequence, id, name, type, counter_id, first_value, start_va
 DEFINE_STORED_FIELDS(Role, id, name, is_superuser, can_login, password_verifier, granted_role_ids,
                      connection_limit, settings, has_password_expiry, password_expiry_timestamp)
 DEFINE_STORED_FIELDS(DatabaseDefinition, name, schema_access, schema_comment, has_public_schema,
-                     comment, access, settings)
+                     comment, access, settings, has_version1_origin)
 DEFINE_STORED_FIELDS(Schema, id, name, access, comment)
 DEFINE_STORED_FIELDS(EnumLabel, id, name, sort_key)
 DEFINE_STORED_FIELDS(UserType, id, name, schema_id, kind, labels, base_type, is_not_null,
@@ -207,7 +208,7 @@ std::string EncodeCatalogObject(const CatalogObject& object) {
   return bytes;
 }
 
-Result<CatalogObject> DecodeCatalogObject(std::string_view bytes) {
+Result<CatalogObject> DecodeCatalogObject(std::string_view bytes, bool has_version1_origin) {
   ByteReader reader(bytes);
   const auto version = reader.ReadBigEndian<uint8_t>();
   const auto variant_index = reader.ReadBigEndian<uint8_t>();
@@ -215,7 +216,15 @@ Result<CatalogObject> DecodeCatalogObject(std::string_view bytes) {
     RETURN_IF_ERROR(CheckFormatVersion("catalog row", version, kLatestCatalogFormatVersion));
   }
   try {
-    return ConvertToObject(variant_index, nlohmann::json::from_cbor(reader.GetRemaining()));
+    const auto fields = nlohmann::json::from_cbor(reader.GetRemaining());
+    ASSIGN_OR_RETURN(CatalogObject object, ConvertToObject(variant_index, fields));
+    if (!has_version1_origin) return object;
+    if (auto* database = std::get_if<DatabaseDefinition>(&object))
+      database->has_version1_origin = true;
+    // Every release after 0.1.0 stores this field.
+    if (auto* table = std::get_if<Table>(&object); table && !fields.contains("schema_id"))
+      ConvertVersion1Table(*table);
+    return object;
   } catch (const nlohmann::json::exception& error) {
     return MakeError(StatusCode::kDataCorrupted, "catalog row is malformed: {}", error.what());
   }

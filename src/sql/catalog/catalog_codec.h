@@ -22,6 +22,7 @@ std::string FindVersion2Feature(const CatalogObject& object);
 // A format version byte, the variant index, and the object's fields as a CBOR map.
 std::string EncodeCatalogObject(const CatalogObject& object);
 // Fails with kDataCorrupted, or kFeatureNotSupported for an unknown format version.
-Result<CatalogObject> DecodeCatalogObject(std::string_view bytes);
+// See DatabaseDefinition::has_version1_origin.
+Result<CatalogObject> DecodeCatalogObject(std::string_view bytes, bool has_version1_origin = false);
 
 }  // namespace tallydb::sql

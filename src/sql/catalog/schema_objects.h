@@ -497,6 +497,10 @@ struct DatabaseDefinition {
                  {kBootstrapRoleId, kPrivilegeCreate | kPrivilegeConnect | kPrivilegeTemporary}}};
   std::map<std::string, std::string> settings;  // The defaults of every session.
   ObjectId id = kDatabaseObjectId;
+  // The group has GroupFormat::kVersion1, or a release after 0.2.0 has finalized its upgrade from
+  // it. What release 0.1.0 stored then has the meaning of that release, and otherwise that of
+  // 0.2.0.
+  bool has_version1_origin = false;
 };
 
 }  // namespace tallydb::sql

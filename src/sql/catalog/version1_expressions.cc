@@ -1,5 +1,7 @@
 #include "sql/catalog/version1_expressions.h"
 
+#include <re2/re2.h>
+
 #include <algorithm>
 
 #include "sql/parser/offloading.h"
@@ -117,7 +119,47 @@ bool HasChangedResult(const ParseNode& node) {
   }
 }
 
+// The letter case of a column follows its collation, so it needs no kVersion1Prefix.
+bool NeedsVersion1Prefix(const ParseNode& node) {
+  const auto is_column = [](const ParseNode* operand) {
+    return operand != nullptr && operand->node_case == PG_QUERY__NODE__NODE_COLUMN_REF;
+  };
+  if (node.node_case == PG_QUERY__NODE__NODE_A_EXPR) {
+    return HasChangedResult(node) &&
+           !(ContainsLastName(" ~~* !~~* ", PARSE_LIST(*node.a_expr, name)) &&
+             is_column(node.a_expr->lexpr));
+  }
+  if (node.node_case != PG_QUERY__NODE__NODE_FUNC_CALL) return false;
+  const PgQuery__FuncCall& call = *node.func_call;
+  return HasChangedResult(node) &&
+         !(ContainsLastName(" initcap lower upper ", PARSE_LIST(call, funcname)) &&
+           call.n_args == 1 && is_column(call.args[0]));
+}
+
+void AddVersion1PrefixIfNeeded(std::string& text) {
+  if (text.empty() || text.starts_with(kVersion1Prefix)) return;
+  const auto tree = ParseTree::ParseExpression(text);
+  if (!tree.IsOk() || RunInlineIf(text.size() <= kMaximumInlineSizeBytes, [&] {
+        return FindParseNode((*tree)->GetExpression(), NeedsVersion1Prefix) != nullptr;
+      })) {
+    text.insert(0, kVersion1Prefix);
+  }
+}
+
 }  // namespace
+
+void ConvertVersion1Table(Table& table) {
+  // Release 0.1.0 bound the sequence of a default through any casts, as in nextval('s'::text).
+  static const RE2 kCastSequenceName(
+      R"(\bnextval\((E?'[^']+'(?:'[^']*')*)(?:::[\w."]+(?:\(\d+\))?)+\))");
+  for (Column& column : table.columns) {
+    column.has_c_collation = IsStringType(GetElementType(column.type.id));
+    RE2::GlobalReplace(&column.default_expression, kCastSequenceName, R"(nextval(\1::regclass))");
+    AddVersion1PrefixIfNeeded(column.default_expression);
+  }
+  for (CheckConstraint& check : table.checks) AddVersion1PrefixIfNeeded(check.expression);
+  for (Index& index : table.indexes) AddVersion1PrefixIfNeeded(index.predicate);
+}
 
 std::string FindVersion2Name(const ParseNode& expression) {
   const ParseNode* node =
@@ -133,6 +175,7 @@ std::string FindVersion2Name(const ParseNode& expression) {
 }
 
 bool HasOutdatedEntries(const Index& index) {
+  if (index.predicate.starts_with(kVersion1Prefix)) return true;
   if (index.has_version2_entries || index.predicate.empty()) return false;
   const auto tree = ParseTree::ParseExpression(index.predicate);
   return !tree.IsOk() || RunInlineIf(index.predicate.size() <= kMaximumInlineSizeBytes, [&] {

@@ -12,6 +12,19 @@ namespace tallydb::sql {
 // Returns a function, type or syntax in `expression` that release 0.1.0 lacks, or an empty string.
 std::string FindVersion2Name(const ParseNode& expression);
 
+// A stored expression that starts with this comment is evaluated as in release 0.1.0: with its
+// ASCII letter case, and with the functions of functions/version1_functions.h.
+inline constexpr std::string_view kVersion1Prefix = "/* version 1 */ ";
+
+// Returns kVersion1Prefix if the stored expression `text` has it, and otherwise an empty string.
+inline std::string GetVersion1Prefix(std::string_view text) {
+  return std::string(text.starts_with(kVersion1Prefix) ? kVersion1Prefix : "");
+}
+
+// Makes explicit what release 0.1.0 implied in its definition of `table`. That release reads the
+// result with the same meaning.
+void ConvertVersion1Table(Table& table);
+
 // True if release 0.1.0 can have written entries of `index`, and its predicate can select other
 // rows in this release. No plan reads such an index, and CheckIndexIsTrusted precedes each
 // test for a duplicate in it.

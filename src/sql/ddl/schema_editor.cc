@@ -14,12 +14,20 @@
 #include "sql/system/object_names.h"
 #include "sql/types/session_services.h"
 #include "sql/types/strings.h"
+#include "transaction/primary_state.h"
 #include "transaction/transaction_manager.h"
+#include "transaction/two_phase/version1_locks.h"
 
 namespace tallydb::sql {
 namespace {
 
 constexpr size_t kMaximumIdentifierSizeBytes = 63;
+
+Status LockVersion1Roles(StatementScope& statement, HeldTableLock lock) {
+  const TransactionConnection& connection = statement.GetConnection();
+  if (!connection.IsOnPrimary() || !connection.GetPrimary().CanHaveVersion1Prepares()) return {};
+  return statement.LockTable(lock.table_id, lock.mode);
+}
 
 std::string_view GetKindName(RelationKind kind) {
   static constexpr std::string_view kNames[] = {"table", "index",          "sequence",
@@ -174,6 +182,10 @@ IdentifierAllocator& SchemaEditor::GetIdentifierAllocator() {
 Status SchemaEditor::LockObject(ObjectId id, TableLockMode mode, WaitPolicy wait_policy) {
   YieldIfTimeSliceExpired();  // One statement can name thousands of objects.
   if (id == kPublicSchemaOid) id = kDatabaseObjectId;  // One row stores both.
+  if (GetCatalog().FindRole(id) != nullptr) {
+    RETURN_IF_ERROR(LockVersion1Roles(
+        GetStatement(), mode == TableLockMode::kAccessShare ? kRoleUseLock : kRoleChangeLock));
+  }
   RETURN_IF_ERROR(GetStatement().LockTable(id, mode, wait_policy));
   return inputs_.catalog.RefreshCatalog();
 }
@@ -405,6 +417,8 @@ Result<ObjectId> SchemaEditor::BeginCreate(const PgQuery__RangeVar& variable, bo
 }
 
 Status SchemaEditor::LockName(ObjectId schema_id, std::string_view name) {
+  if (schema_id == kBootstrapRoleId)  // The name of a role.
+    RETURN_IF_ERROR(LockVersion1Roles(GetStatement(), kRoleChangeLock));
   // Prepared transactions store their locks, so the hash function must never change.
   const uint32_t seed = schema_id ^ kPublicSchemaOid;
   return LockObject(XXH32(name.data(), name.size(), seed) | kNameLockFlag,

@@ -136,7 +136,8 @@ class StoredExpression::Binder {
     const auto entry = bindings_.objects.find(relation.location);
     if (entry == bindings_.objects.end()) return;
     relation.catalogname = CopyString(arena_, "");
-    if (const SystemTable* table = FindVirtualTable(entry->second)) {
+    if (const SystemTable* table = FindVirtualTable(
+            {.has_version1_origin = bindings_.has_version1_origin}, entry->second)) {
       relation.schemaname = CopyString(
           arena_, table->schema_oid == kCatalogSchemaOid ? "pg_catalog" : "information_schema");
       return;

@@ -6,6 +6,7 @@
 
 #include "sql/analyzer/schema_expressions.h"
 #include "sql/analyzer/user_type_coercion.h"
+#include "sql/catalog/version1_expressions.h"
 #include "sql/ddl/drop_statement.h"
 #include "sql/ddl/row_type_uses.h"
 #include "sql/ddl/sequence_statements.h"
@@ -258,7 +259,8 @@ Status TableEditor::RenameColumn(int column_index, std::string_view new_name) {
     if (text.empty()) return MakeOkStatus();
     ASSIGN_OR_RETURN(auto expression, StoredExpression::Parse(text));
     expression.RenameColumn(old_name, new_name);
-    ASSIGN_OR_RETURN(text, expression.Format());
+    ASSIGN_OR_RETURN(const std::string new_text, expression.Format());
+    text = GetVersion1Prefix(text) + new_text;
     return MakeOkStatus();
   };
   for (CheckConstraint& check : table.checks)

@@ -5,6 +5,7 @@
 #include "engine/keyspace.h"
 #include "sql/analyzer/schema_expressions.h"
 #include "sql/analyzer/user_type_coercion.h"
+#include "sql/catalog/version1_expressions.h"
 #include "sql/ddl/index_methods.h"
 #include "sql/ddl/row_type_uses.h"
 #include "sql/ddl/sequence_statements.h"
@@ -72,7 +73,9 @@ Status RebindExpressions(const SchemaEditor& editor, Table& table) {
     ASSIGN_OR_RETURN(const auto properties, analyze(tree->GetExpression(), owner, context));
     if (type != nullptr) *type = properties.type;
 
-    ASSIGN_OR_RETURN(text, editor.FormatExpression(tree->GetExpression(), properties.bindings));
+    ASSIGN_OR_RETURN(const std::string new_text,
+                     editor.FormatExpression(tree->GetExpression(), properties.bindings));
+    text = GetVersion1Prefix(text) + new_text;
     return MakeOkStatus();
   };
   const auto analyze_default = [&](const ParseNode& node, const Column& column,

@@ -156,25 +156,26 @@ class TableVerifier {
   std::vector<Value> key_values_;
 };
 
-Result<bool> HasExpectedEntries(const EngineSnapshot& snapshot, const Table& table,
-                                const Index& index) {
-  ASSIGN_OR_RETURN(const Catalog catalog, ReadSnapshotCatalog(snapshot));
+Result<bool> HasExpectedEntries(const ReadView& view, const Table& table, const Index& index) {
+  ASSIGN_OR_RETURN(const Catalog catalog, ReadSnapshotCatalog(*view.snapshot, view.group_format));
   Table definition{
       .name = table.name, .keyspace = table.keyspace, .columns = table.columns, .indexes = {index}};
   for (Column& column : definition.columns) column.is_not_null = false;
   std::set<std::string> mismatches;
   RETURN_IF_ERROR(TableVerifier(catalog, definition, mismatches)
-                      .VerifyTable(snapshot, /*includes_prepared_writes=*/true));
+                      .VerifyTable(*view.snapshot, /*includes_prepared_writes=*/true));
   return mismatches.empty();
 }
 
 }  // namespace
 
-Result<Catalog> ReadSnapshotCatalog(const EngineSnapshot& snapshot) {
+Result<Catalog> ReadSnapshotCatalog(const EngineSnapshot& snapshot, GroupFormat format) {
   Catalog catalog;
   RETURN_IF_ERROR(VisitKeyspace(
       snapshot, kCatalogKeyspace, [&](std::string_view, std::string_view value) -> Status {
-        ASSIGN_OR_RETURN(CatalogObject object, DecodeCatalogObject(value));
+        const bool has_version1_origin =
+            format == GroupFormat::kVersion1 || catalog.GetDatabase().has_version1_origin;
+        ASSIGN_OR_RETURN(CatalogObject object, DecodeCatalogObject(value, has_version1_origin));
         catalog.Put(std::move(object));
         return {};
       }));
@@ -185,7 +186,7 @@ Status CheckIndexIsTrusted(StatementScope& statement, const Table& table, const 
   const auto compare_entries = [&]() -> Result<bool> {
     ASSIGN_OR_RETURN(const auto view, statement.GetConnection().GetPublishedView());
     Result<bool> result = false;
-    RunBlocking([&] { result = HasExpectedEntries(*view->snapshot, table, index); });
+    RunBlocking([&] { result = HasExpectedEntries(*view, table, index); });
     return result;
   };
   ASSIGN_OR_RETURN(const bool is_trusted,
@@ -194,7 +195,7 @@ Status CheckIndexIsTrusted(StatementScope& statement, const Table& table, const 
   return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                    "unique index \"{}\" of table \"{}\" must be rebuilt", index.name, table.name)
       .WithDetail("Its predicate selected other rows in release 0.1.0.")
-      .WithHint("Run REINDEX INDEX CONCURRENTLY on it.");
+      .WithHint("Run REINDEX INDEX on it.");
 }
 
 Status MarkIndexAsTrusted(StatementScope& statement, const Index& index) {
@@ -203,8 +204,8 @@ Status MarkIndexAsTrusted(StatementScope& statement, const Index& index) {
       .GetStatus();
 }
 
-Result<uint64_t> VerifyTables(const EngineSnapshot& snapshot) {
-  ASSIGN_OR_RETURN(const Catalog catalog, ReadSnapshotCatalog(snapshot));
+Result<uint64_t> VerifyTables(const EngineSnapshot& snapshot, GroupFormat format) {
+  ASSIGN_OR_RETURN(const Catalog catalog, ReadSnapshotCatalog(snapshot, format));
   std::set<std::string> mismatches;
   for (const auto& [id, table] : catalog.GetTables()) {
     const Status status = TableVerifier(catalog, *table, mismatches)

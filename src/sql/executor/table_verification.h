@@ -8,12 +8,12 @@
 
 namespace tallydb::sql {
 
-Result<Catalog> ReadSnapshotCatalog(const EngineSnapshot& snapshot);
+Result<Catalog> ReadSnapshotCatalog(const EngineSnapshot& snapshot, GroupFormat format);
 
 // Compares the entries of each valid index with the rows of its table, and checks the rows against
 // NOT NULL and the validated CHECK constraints that are immutable and name no other object. Returns
 // the number of tables, or kDataCorrupted with every mismatch. Reads each keyspace once. Blocks.
-Result<uint64_t> VerifyTables(const EngineSnapshot& snapshot);
+Result<uint64_t> VerifyTables(const EngineSnapshot& snapshot, GroupFormat format);
 
 // Fails with kObjectNotInPrerequisiteState unless the unique `index` has exactly the entries that
 // this release computes for the committed and prepared rows. The first call of an epoch reads the

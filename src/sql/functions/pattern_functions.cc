@@ -5,8 +5,10 @@
 #include "sql/functions/registry.h"
 #include "sql/functions/row_list.h"
 #include "sql/functions/unicode.h"
+#include "sql/functions/version1_functions.h"
 #include "sql/regex/regex_matcher.h"
 #include "sql/regex/similar_pattern.h"
+#include "sql/regex/version1_regex.h"
 #include "sql/types/array.h"
 #include "sql/types/strings.h"
 
@@ -91,6 +93,20 @@ Result<std::shared_ptr<const RegexProgram>> CompileRegexWithFlags(const Evaluati
   return CompileRegex(pattern, options);
 }
 
+Result<std::shared_ptr<const re2::RE2>> CompileVersion1RegexWithFlags(
+    const EvaluationContext& /*context*/, Text pattern, Text flags, bool allows_global) {
+  if (flags.find_first_not_of(allows_global ? "gi" : "i") != Text::npos) {
+    return MakeError(StatusCode::kFeatureNotSupported,
+                     "regular expression options \"{}\" are not supported", flags);
+  }
+  return CompileVersion1Regex(pattern, IsOneOf('i', flags));
+}
+
+size_t GetNextSearchOffset(Text text, MatchRange match) {
+  if (match.begin != match.end) return match.end;
+  return match.end + std::max<size_t>(GetCharacterPrefix(text.substr(match.end), 1).size(), 1);
+}
+
 // Visits the groups of the first match or, if `is_global`, of every match.
 Status VisitMatches(const EvaluationContext& context, Text text, const RegexProgram& program,
                     bool is_global, const auto& visit) {
@@ -101,9 +117,24 @@ Status VisitMatches(const EvaluationContext& context, Text text, const RegexProg
     ASSIGN_OR_RETURN(const MatchGroups groups, matcher.ExtractGroups(*match));
     RETURN_IF_ERROR(visit(*match, groups));
     if (!is_global) break;
-    offset = match->end;
-    if (match->begin == match->end)
-      offset += std::max<size_t>(GetCharacterPrefix(text.substr(offset), 1).size(), 1);
+    offset = GetNextSearchOffset(text, *match);
+  }
+  return MakeOkStatus();
+}
+
+Status VisitMatches(const EvaluationContext& context, Text text, const re2::RE2& regex,
+                    bool is_global, const auto& visit) {
+  if (text.empty()) text = "";
+  WorkMeter meter(context);
+  for (size_t offset = 0; offset <= text.size();) {
+    const MatchGroups groups = FindVersion1Match(regex, text, offset);
+    if (groups.empty()) break;
+    const size_t begin = groups[0]->data() - text.data();
+    const MatchRange match{begin, begin + groups[0]->size()};
+    RETURN_IF_ERROR(visit(match, groups));
+    if (!is_global) break;
+    RETURN_IF_ERROR(meter.AddSteps(match.end + 1 - offset));
+    offset = GetNextSearchOffset(text, match);
   }
   return MakeOkStatus();
 }
@@ -118,10 +149,10 @@ std::vector<Value> ListGroupValues(const MatchGroups& groups) {
 }
 
 // Returns no group if there is no match.
+template <auto kCompile = CompileRegexWithFlags>
 Result<MatchGroups> FindFirstMatch(const EvaluationContext& context, Text text, Text pattern,
                                    Text flags) {
-  ASSIGN_OR_RETURN(const auto program,
-                   CompileRegexWithFlags(context, pattern, flags, /*allows_global=*/false));
+  ASSIGN_OR_RETURN(const auto program, kCompile(context, pattern, flags, /*allows_global=*/false));
   MatchGroups first_groups;
   RETURN_IF_ERROR(VisitMatches(context, text, *program, /*is_global=*/false,
                                [&](MatchRange, const MatchGroups& groups) {
@@ -131,9 +162,11 @@ Result<MatchGroups> FindFirstMatch(const EvaluationContext& context, Text text, 
   return first_groups;
 }
 
+template <auto kCompile = CompileRegexWithFlags>
 Result<std::vector<Value>> ExtractGroups(const EvaluationContext& context, Text text, Text pattern,
                                          Text flags) {
-  ASSIGN_OR_RETURN(const MatchGroups groups, FindFirstMatch(context, text, pattern, flags));
+  ASSIGN_OR_RETURN(const MatchGroups groups,
+                   FindFirstMatch<kCompile>(context, text, pattern, flags));
   return ListGroupValues(groups);
 }
 
@@ -219,8 +252,10 @@ void RegisterMatchFunctions(FunctionRegistry& registry) {
                       });
 }
 
+template <auto kCompile = CompileRegexWithFlags>
 Result<Value> ExtractFirstGroup(const EvaluationContext& context, Text text, Text pattern) {
-  ASSIGN_OR_RETURN(const std::vector<Value> groups, ExtractGroups(context, text, pattern, ""));
+  ASSIGN_OR_RETURN(const std::vector<Value> groups,
+                   ExtractGroups<kCompile>(context, text, pattern, ""));
   return groups.empty() ? Value() : groups[0];
 }
 
@@ -240,13 +275,11 @@ Status AppendReplacement(Text replacement, const MatchGroups& groups, std::strin
   return CheckValueSize(output.size());
 }
 
-Result<std::string> ReplaceMatches(const EvaluationContext& context, Text text, Text pattern,
+Result<std::string> ReplaceMatches(const EvaluationContext& context, Text text, const auto& program,
                                    Text replacement, Text flags) {
-  ASSIGN_OR_RETURN(const auto program,
-                   CompileRegexWithFlags(context, pattern, flags, /*allows_global=*/true));
   std::string output;
   size_t copied_size = 0;
-  RETURN_IF_ERROR(VisitMatches(context, text, *program, IsOneOf('g', flags),
+  RETURN_IF_ERROR(VisitMatches(context, text, program, IsOneOf('g', flags),
                                [&](MatchRange match, const MatchGroups& groups) {
                                  output += text.substr(copied_size, match.begin - copied_size);
                                  copied_size = match.end;
@@ -279,6 +312,44 @@ void RegisterMatchOperators(FunctionRegistry& registry) {
   }
 }
 
+template <bool kIgnoresCase, bool kIsNegated>
+void RegisterVersion1MatchOperator(FunctionRegistry& registry, Text name) {
+  for (const TypeId type : {kText, kBpchar, kName}) {
+    registry.Add<kBool>(name, {type, kText},
+                        [](EvaluationContext& context, Text text, Text pattern) -> Result<bool> {
+                          ASSIGN_OR_RETURN(const MatchGroups groups,
+                                           FindFirstMatch<CompileVersion1RegexWithFlags>(
+                                               context, text, pattern, kIgnoresCase ? "i" : ""));
+                          return groups.empty() == kIsNegated;
+                        });
+  }
+}
+
+template <auto kCompile>
+void RegisterMatchAndReplace(FunctionRegistry& registry) {
+  registry.Add<kText>("substring", {kText, kText},
+                      [](EvaluationContext& context, Text text, Text pattern) -> Result<Value> {
+                        return ExtractFirstGroup<kCompile>(context, text, pattern);
+                      });
+  constexpr TypeId kTextArray = MakeArrayType(kText);
+  const auto match = [](EvaluationContext& context, Text text, Text pattern,
+                        Arguments flags) -> Result<Value> {
+    ASSIGN_OR_RETURN(const std::vector<Value> groups,
+                     ExtractGroups<kCompile>(context, text, pattern, GetFlags(flags)));
+    return groups.empty() ? Value() : MakeArray(kTextArray, groups, *context.arena);
+  };
+  registry.Add<kTextArray>("regexp_match", {kText, kText}, match);
+  registry.Add<kTextArray>("regexp_match", {kText, kText, kText}, match);
+  const auto replace = [](EvaluationContext& context, Text text, Text pattern, Text replacement,
+                          Arguments flags) -> Result<std::string> {
+    ASSIGN_OR_RETURN(const auto program,
+                     kCompile(context, pattern, GetFlags(flags), /*allows_global=*/true));
+    return ReplaceMatches(context, text, *program, replacement, GetFlags(flags));
+  };
+  registry.Add<kText>("regexp_replace", {kText, kText, kText}, replace);
+  registry.Add<kText>("regexp_replace", {kText, kText, kText, kText}, replace);
+}
+
 }  // namespace
 
 void RegisterPatternFunctions(FunctionRegistry& registry) {
@@ -289,10 +360,6 @@ void RegisterPatternFunctions(FunctionRegistry& registry) {
   RegisterMatchOperators<true, true>(registry);
   registry.Add<kText>("like_escape", {kText, kText},
                       [](Text pattern, Text escape) { return ConvertLikeEscape(pattern, escape); });
-  registry.Add<kText>("substring", {kText, kText},
-                      [](EvaluationContext& context, Text text, Text pattern) -> Result<Value> {
-                        return ExtractFirstGroup(context, text, pattern);
-                      });
   registry.Add<kText>(
       "substring", {kText, kText, kText},
       [](EvaluationContext& context, Text text, Text pattern, Text escape) -> Result<Value> {
@@ -304,21 +371,15 @@ void RegisterPatternFunctions(FunctionRegistry& registry) {
   registry.Add<kText>("similar_to_escape", {kText, kText}, [](Text pattern, Text escape) {
     return TranslateSimilarPattern(pattern, escape);
   });
-  constexpr TypeId kTextArray = MakeArrayType(kText);
-  const auto match = [](EvaluationContext& context, Text text, Text pattern,
-                        Arguments flags) -> Result<Value> {
-    ASSIGN_OR_RETURN(const std::vector<Value> groups,
-                     ExtractGroups(context, text, pattern, GetFlags(flags)));
-    return groups.empty() ? Value() : MakeArray(kTextArray, groups, *context.arena);
-  };
-  registry.Add<kTextArray>("regexp_match", {kText, kText}, match);
-  registry.Add<kTextArray>("regexp_match", {kText, kText, kText}, match);
-  const auto replace = [](EvaluationContext& context, Text text, Text pattern, Text replacement,
-                          Arguments flags) {
-    return ReplaceMatches(context, text, pattern, replacement, GetFlags(flags));
-  };
-  registry.Add<kText>("regexp_replace", {kText, kText, kText}, replace);
-  registry.Add<kText>("regexp_replace", {kText, kText, kText, kText}, replace);
+  RegisterMatchAndReplace<CompileRegexWithFlags>(registry);
+}
+
+void RegisterVersion1PatternFunctions(FunctionRegistry& registry) {
+  RegisterMatchAndReplace<CompileVersion1RegexWithFlags>(registry);
+  RegisterVersion1MatchOperator<false, false>(registry, "~");
+  RegisterVersion1MatchOperator<false, true>(registry, "!~");
+  RegisterVersion1MatchOperator<true, false>(registry, "~*");
+  RegisterVersion1MatchOperator<true, true>(registry, "!~*");
 }
 
 }  // namespace tallydb::sql

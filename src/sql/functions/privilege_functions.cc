@@ -119,7 +119,7 @@ Status TestColumnPrivilege(EvaluationContext& context, Arguments arguments, Valu
   const Catalog& catalog = context.session->GetCatalog();
   const Value& column = arguments.end()[-2];
   ASSIGN_OR_RETURN(const Oid oid, ResolveObjectArgument(catalog, kRegclass, arguments.end()[-3]));
-  if (const SystemTable* table = FindVirtualTable(oid);
+  if (const SystemTable* table = FindVirtualTable(catalog.GetDatabase(), oid);
       table != nullptr && column.HasBytes() &&
       std::ranges::count(table->columns, column.GetBytes(), &VirtualTable::Column::name) == 0)
     return MakeError(StatusCode::kUndefinedColumn,

@@ -138,6 +138,25 @@ class NodeDatabase final : public Database {
     }
   }
 
+  Status PrepareFinalization() override {
+    TransactionConnection connection(node_.transaction_manager, node_.next_connection_id++);
+    if (connection.GetGroupFormat() != GroupFormat::kVersion1) return MakeOkStatus();
+    StatementScope statement(connection);
+    TransactionCatalog catalog(node_.catalog_cache, connection);
+    RETURN_IF_ERROR(connection.BeginTransaction(IsolationLevel::kReadCommitted));
+    RETURN_IF_ERROR(statement.Begin({.lock_timeout = std::chrono::seconds(5)}));
+    RETURN_IF_ERROR(
+        statement.LockTable(kDatabaseObjectId, TableLockMode::kShareUpdateExclusive)
+            .WithHint("End the transaction that changes the schema \"public\" or the database."));
+    RETURN_IF_ERROR(catalog.RefreshCatalog());
+    DatabaseDefinition database = catalog.Get()->GetDatabase();
+    database.has_version1_origin = true;
+    catalog.Put(std::move(database));
+    RETURN_IF_ERROR(catalog.WriteChanges());
+    RETURN_IF_ERROR(connection.Commit());
+    return connection.GetReplyBarrier().Wait();
+  }
+
   Status ReplaceSettings(const DatabaseOptions& options) override {
     ASSIGN_OR_RETURN(node_.default_settings, MakeDefaultSettings(options.default_settings));
     node_.maximum_session_count = options.maximum_session_count;

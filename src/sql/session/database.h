@@ -61,6 +61,8 @@ class Database {
 
   // On the primary: commits a new password for `user_name`, and permits its login.
   virtual Status ResetPassword(std::string_view user_name, std::string_view password_verifier) = 0;
+  // On the primary: commits what the catalog must record before the group format is raised.
+  virtual Status PrepareFinalization() = 0;
   // Takes the session limit and the default settings of `options`. Open sessions get them before
   // their next transaction.
   virtual Status ReplaceSettings(const DatabaseOptions& options) = 0;

@@ -2,8 +2,11 @@
 
 #include <absl/strings/ascii.h>
 
+#include "sql/functions/text_hash.h"
 #include "sql/system/object_names.h"
 #include "sql/types/time_zone.h"
+#include "transaction/primary_state.h"
+#include "transaction/two_phase/version1_locks.h"
 
 namespace tallydb::sql {
 namespace {
@@ -335,9 +338,19 @@ void SessionContext::DiscardSequenceValues() {
 // ---- Advisory locks ----
 
 Result<bool> SessionContext::AcquireAdvisoryLock(const AdvisoryLock& lock, bool should_wait) {
+  const WaitPolicy policy = should_wait ? WaitPolicy::kWait : WaitPolicy::kNoWait;
+  // A prepare of release 0.1.0 can hold the lock of the same text under another key.
+  if (HasEvaluatedHashFunction() && transactions_.IsOnPrimary() &&
+      transactions_.GetPrimary().has_restored_version1_locks) {
+    Status status = GetStatement().LockTable(kHashedAdvisoryKeyLock.table_id,
+                                             kHashedAdvisoryKeyLock.mode, policy);
+    if (!should_wait && status.GetCode() == StatusCode::kLockNotAvailable) return false;
+    RETURN_IF_ERROR(
+        std::move(status).WithHint("Decide the transactions that were prepared before the upgrade: "
+                                   "hashtext gave them other lock keys."));
+  }
   return GetStatement().AcquireAdvisoryLock(MakeAdvisoryLockName(lock), lock.is_shared,
-                                            !lock.is_transaction_scoped,
-                                            should_wait ? WaitPolicy::kWait : WaitPolicy::kNoWait);
+                                            !lock.is_transaction_scoped, policy);
 }
 
 bool SessionContext::ReleaseAdvisoryLock(const AdvisoryLock& lock) {

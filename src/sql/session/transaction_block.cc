@@ -3,9 +3,11 @@
 #include <algorithm>
 
 #include "sql/executor/table_operations.h"
+#include "sql/functions/text_hash.h"
 #include "sql/session/session_context.h"
 #include "sql/session/temporary_objects.h"
 #include "sql/types/time_zone.h"
+#include "transaction/locks/connection_locks.h"
 #include "transaction/two_phase/two_phase.h"
 
 namespace tallydb::sql {
@@ -78,6 +80,12 @@ Status TransactionBlock::Prepare(std::string_view gid, std::string_view owner,
   if (status.IsOk() && notifications_ && notifications_->HasUncommittedCommands()) {
     status = {StatusCode::kFeatureNotSupported,
               "cannot PREPARE a transaction that has executed LISTEN, UNLISTEN, or NOTIFY"};
+  }
+  // A primary of release 0.1.0 would compute another key, and pass the lock.
+  if (status.IsOk() && HasEvaluatedHashFunction() && transactions_.IsOnPrimary() &&
+      transactions_.GetLocks().HasTakenTransactionAdvisoryLock()) {
+    status = RequireGroupFormat(transactions_.GetGroupFormat(), GroupFormat::kVersion2,
+                                "a prepared advisory lock whose key can derive from hashtext");
   }
   if (status.IsOk())
     status =

@@ -127,7 +127,8 @@ Result<Relation> LookUpRelation(const Catalog& catalog, const QualifiedName& nam
   ASSIGN_OR_RETURN(const std::vector<ObjectId> schema_ids, ListSearchedSchemas(catalog, name));
   for (const ObjectId schema_id : schema_ids) {
     const Relation relation = IsSystemSchema(schema_id)
-                                  ? Relation{.system_table = FindVirtualTable(schema_id, name.name)}
+                                  ? Relation{.system_table = FindVirtualTable(catalog.GetDatabase(),
+                                                                              schema_id, name.name)}
                                   : catalog.FindRelation(schema_id, name.name);
     if (relation.Exists()) {
       RETURN_IF_ERROR(CheckObjectIsTrusted(catalog, name, GetRelationOid(relation)));

@@ -99,7 +99,8 @@ struct ObjectName {
 
 std::optional<ObjectName> FindRelationName(const Catalog& catalog, Oid oid) {
   ObjectName name;
-  if (const SystemTable* table = FindVirtualTable(oid)) name = {table->schema_oid, table->name};
+  if (const SystemTable* table = FindVirtualTable(catalog.GetDatabase(), oid))
+    name = {table->schema_oid, table->name};
   if (const Relation relation = catalog.FindRelation(oid); relation.Exists())
     name = {relation.GetSchemaId(), relation.GetName()};
   if (name.name.empty()) return std::nullopt;
@@ -302,7 +303,9 @@ std::string FormatRoutineName(const Catalog& catalog, const Routine& routine) {
 }
 
 std::string BindStoredText(const Catalog& catalog, std::string_view text) {
-  if (text.find("val(") == std::string_view::npos) return std::string(text);
+  if (text.find("val(") == std::string_view::npos &&
+      text.find("regclass") == std::string_view::npos)
+    return std::string(text);
   return BindSequenceNames(text, [&](std::string_view name) {
     const Result<Oid> oid =
         ResolveObjectName(catalog.CopyForStoredDefinitions(), TypeId::kRegclass, name);

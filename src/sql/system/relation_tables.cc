@@ -144,7 +144,7 @@ void ProduceClasses(RowWriter& writer) {
                          .keyspace = KeyspaceId{sequence->counter_id},
                          .access_list = MakeObjectAccessList(catalog, id, arena)});
   }
-  for (const SystemTable& table : GetSystemTables())
+  for (const SystemTable& table : GetSystemTables(catalog.GetDatabase()))
     AddClassRow(writer, {table.oid, table.name, table.schema_oid, kBootstrapRoleId, 'v',
                          table.columns.size()});
 }
@@ -201,7 +201,7 @@ void ProduceAttributes(RowWriter& writer) {
         AddAttribute(writer, oid, position++, column, relation.table->IsPartition());
     } else if (relation.sequence != nullptr) {
       for (const Column& column : kSequenceColumns) AddAttribute(writer, oid, position++, column);
-    } else if (const SystemTable* table = FindVirtualTable(oid)) {
+    } else if (const SystemTable* table = FindVirtualTable(catalog.GetDatabase(), oid)) {
       for (const auto& column : table->columns)
         AddAttribute(writer, oid, position++, {column.name, column.type});
     }
@@ -212,7 +212,7 @@ void ProduceAttributes(RowWriter& writer) {
     for (const Index* index : table->ListIndexes()) add_relation(index->id);
   }
   for (const auto& [id, sequence] : catalog.GetSequences()) add_relation(id);
-  for (const SystemTable& table : GetSystemTables()) add_relation(table.oid);
+  for (const SystemTable& table : GetSystemTables(catalog.GetDatabase())) add_relation(table.oid);
 }
 
 void ProduceDefaults(RowWriter& writer) {

@@ -1,12 +1,52 @@
 #include "sql/system/system_tables.h"
 
 #include <algorithm>
+#include <map>
 
 #include "sql/system/table_builder.h"
 
 namespace tallydb::sql {
+namespace {
 
-std::span<const SystemTable> GetSystemTables() {
+std::vector<SystemTable> AssignVersion1Oids(std::vector<SystemTable> tables) {
+  constexpr Oid kFirstAssignedOid = 12000;
+  constexpr Oid kLaterTableOidOffset = 500;  // Avoids every OID of release 0.1.0.
+  const std::map<std::string_view, Oid> oids = {{"pg_views", 12016},
+                                                {"pg_matviews", 12017},
+                                                {"pg_roles", 12021},
+                                                {"pg_user", 12022},
+                                                {"pg_tables", 12034},
+                                                {"pg_indexes", 12035},
+                                                {"pg_sequences", 12036},
+                                                {"pg_prepared_xacts", 12037},
+                                                {"tallydb_gid_outcomes", 12038},
+                                                {"pg_stat_activity", 12039},
+                                                {"tallydb_lock_waits", 12040},
+                                                {"tallydb_replication", 12041},
+                                                {"pg_settings", 12042},
+                                                {"schemata", 12043},
+                                                {"tables", 12044},
+                                                {"views", 12045},
+                                                {"columns", 12046},
+                                                {"table_constraints", 12047},
+                                                {"key_column_usage", 12048},
+                                                {"constraint_column_usage", 12049},
+                                                {"referential_constraints", 12050},
+                                                {"table_privileges", 12051},
+                                                {"sequences", 12052}};
+  for (SystemTable& table : tables) {
+    if (const auto entry = oids.find(table.name); entry != oids.end()) {
+      table.oid = entry->second;
+    } else if (table.oid >= kFirstAssignedOid) {
+      table.oid += kLaterTableOidOffset;
+    }
+  }
+  return tables;
+}
+
+}  // namespace
+
+std::span<const SystemTable> GetSystemTables(const DatabaseDefinition& database) {
   static const std::vector<SystemTable> kTables = [] {
     std::vector<SystemTable> tables;
     TableBuilder catalog_builder(kCatalogSchemaOid, tables);
@@ -24,19 +64,23 @@ std::span<const SystemTable> GetSystemTables() {
     AddStatisticsViews(catalog_builder);
     return tables;
   }();
-  return kTables;
+  if (!database.has_version1_origin) return kTables;
+  static const std::vector<SystemTable> kVersion1Tables = AssignVersion1Oids(kTables);
+  return kVersion1Tables;
 }
 
-const SystemTable* FindVirtualTable(ObjectId schema_id, std::string_view name) {
-  for (const SystemTable& table : GetSystemTables()) {
+const SystemTable* FindVirtualTable(const DatabaseDefinition& database, ObjectId schema_id,
+                                    std::string_view name) {
+  for (const SystemTable& table : GetSystemTables(database)) {
     if (table.schema_oid == schema_id && table.name == name) return &table;
   }
   return nullptr;
 }
 
-const SystemTable* FindVirtualTable(Oid oid) {
-  const auto table = std::ranges::find(GetSystemTables(), oid, &SystemTable::oid);
-  return table == GetSystemTables().end() ? nullptr : &*table;
+const SystemTable* FindVirtualTable(const DatabaseDefinition& database, Oid oid) {
+  const std::span<const SystemTable> tables = GetSystemTables(database);
+  const auto table = std::ranges::find(tables, oid, &SystemTable::oid);
+  return table == tables.end() ? nullptr : &*table;
 }
 
 bool IsPostgresqlSystemTable(ObjectId schema_id, std::string_view name) {

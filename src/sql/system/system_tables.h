@@ -28,11 +28,14 @@ struct SystemTable : VirtualTable {
   Oid schema_oid = 0;
 };
 
-std::span<const SystemTable> GetSystemTables();
+// Users store OIDs as regclass values, so a table keeps its OID in every later release. Those of
+// the views differ between releases 0.1.0 and 0.2.0, and follow database.has_version1_origin.
+std::span<const SystemTable> GetSystemTables(const DatabaseDefinition& database);
 
 // Returns nullptr if there is no such table.
-const SystemTable* FindVirtualTable(ObjectId schema_id, std::string_view name);
-const SystemTable* FindVirtualTable(Oid oid);
+const SystemTable* FindVirtualTable(const DatabaseDefinition& database, ObjectId schema_id,
+                                    std::string_view name);
+const SystemTable* FindVirtualTable(const DatabaseDefinition& database, Oid oid);
 
 // Returns true if PostgreSQL has a system table or view with this name.
 bool IsPostgresqlSystemTable(ObjectId schema_id, std::string_view name);

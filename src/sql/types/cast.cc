@@ -223,7 +223,7 @@ Volatility GetCastVolatility(TypeId source, TypeId target) {
   return is_stable ? Volatility::kStable : Volatility::kImmutable;
 }
 
-Volatility GetLiteralVolatility(std::string_view text, const Type& target) {
+Volatility GetLiteralVolatility(std::string_view text, const Type& target, bool is_month_first) {
   const TypeId element = GetElementType(target.id);
   if (element == kEnum) return Volatility::kImmutable;
   if (!IsDateTimeType(element) && element != kTime && element != kRecord)
@@ -234,7 +234,7 @@ Volatility GetLiteralVolatility(std::string_view text, const Type& target) {
   EvaluationContext second_context{.arena = &arena,
                                    .time_zone = absl::FixedTimeZone(3600),
                                    .transaction_timestamp = 100 * kMicrosecondsPerDay,
-                                   .styles = {.is_day_before_month = true}};
+                                   .styles = {.is_day_before_month = !is_month_first}};
   Value first;
   Value second;
   const bool is_constant = ParseText(first_context, target, text, first).IsOk() &&

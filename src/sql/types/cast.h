@@ -27,8 +27,9 @@ bool CanCoerce(const Type& source, const Type& target, CastContext cast_context)
 Volatility GetCastVolatility(TypeId source, TypeId target);
 
 // As GetCastVolatility for one literal. A date or time is immutable unless it is relative, such as
-// 'today', or is a timestamptz without a zone.
-Volatility GetLiteralVolatility(std::string_view text, const Type& target);
+// 'today', or is a timestamptz without a zone. `is_month_first` says that DateStyle does not apply.
+Volatility GetLiteralVolatility(std::string_view text, const Type& target,
+                                bool is_month_first = false);
 
 // Converts `value` to `target` and enforces target.modifier: an explicit cast truncates a long
 // string, the others fail. NULL stays NULL. Requires CanCast(value.GetType(), target.id, ...).

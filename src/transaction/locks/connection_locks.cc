@@ -35,10 +35,6 @@ bool ShouldCompactLocks(size_t lock_count, const TransactionManagerOptions& opti
           options.memory_governor->ShouldSpill());
 }
 
-std::string MakeAdvisoryKey(std::string_view name) {
-  return MakeKey(kEngineMetadataKeyspace, "advisory:").append(name);
-}
-
 uint64_t GetFilterBit(std::string_view key) { return uint64_t{1} << (HashRowKey(key) >> 58); }
 
 LockInfo DescribeKeyLock(LockHolderInfo holder, std::string_view key, bool is_shared) {
@@ -75,6 +71,10 @@ std::string DescribeBlockers(const std::vector<LockHolderInfo>& blockers) {
 }
 
 }  // namespace
+
+std::string MakeAdvisoryKey(std::string_view name) {
+  return MakeKey(kEngineMetadataKeyspace, "advisory:").append(name);
+}
 
 std::vector<LockInfo> ListPrimaryLocks(TransactionNodeContext& node, PrimaryState& primary) {
   std::vector<LockInfo> locks = primary.tables.ListHeldLocks();

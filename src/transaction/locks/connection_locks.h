@@ -56,6 +56,7 @@ class ConnectionLocks {
   void ReleaseSessionAdvisoryLocks();
   // True if the session and its transaction hold an advisory lock with the same name.
   bool HasAdvisoryLockAtBothLevels() const;
+  bool HasTakenTransactionAdvisoryLock() const { return advisory_key_filter_ != 0; }
 
  private:
   struct SessionLock {
@@ -84,5 +85,7 @@ class ConnectionLocks {
 
 // See TransactionManager::ListLocks.
 std::vector<LockInfo> ListPrimaryLocks(TransactionNodeContext& node, PrimaryState& primary);
+
+std::string MakeAdvisoryKey(std::string_view name);
 
 }  // namespace tallydb

@@ -8,6 +8,7 @@
 #include "transaction/locks/connection_locks.h"
 #include "transaction/node_context.h"
 #include "transaction/two_phase/gid_lock.h"
+#include "transaction/two_phase/version1_locks.h"
 #include "transaction/writes/commit_sequence.h"
 
 namespace tallydb {
@@ -83,6 +84,7 @@ Result<LogIndex> SequencePrepare(TransactionConnection& connection, StatementWai
   record.mutation_list = staged_writes.mutation_list;
   record.large_write_id = staged_writes.large_write_id;
   record.table_locks.assign(owner.table_locks.begin(), owner.table_locks.end());
+  ConvertToVersion1Locks(record);
   if (read_write_set && !read_write_set->writes.IsEmpty()) record.read_write_set = *read_write_set;
   // The estimate omits the sizes of the locked rows, which the row cache retains.
   if (connection.GetMemoryAccount().IsCharged()) RETURN_IF_ERROR(waiter.AdmitRetainedObject(0));
