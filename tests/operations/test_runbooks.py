@@ -272,6 +272,26 @@ def test_moved_values_do_not_depend_on_source_settings(start_group, postgresql):
         assert query_value(target, f"SELECT (due_on, grace, rate) = ({values}) FROM terms")
 
 
+def test_move_matches_columns_by_name_and_refuses_a_trigger_of_a_partition(start_group, postgresql):
+    group = start_group(node_count=1)
+    total = "total int GENERATED ALWAYS AS (credit - debit) STORED"
+    with group.connect() as source, postgresql.connect() as target:
+        source.execute(f"CREATE TABLE lines (debit int, credit int, {total})")
+        source.execute("INSERT INTO lines VALUES (1, 20)")
+        target.execute(f"""
+            CREATE TABLE lines (credit int, debit int, {total}) PARTITION BY RANGE (debit);
+            CREATE TABLE all_lines PARTITION OF lines DEFAULT;
+            CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+            CREATE TRIGGER skip_row BEFORE INSERT ON all_lines FOR EACH ROW EXECUTE FUNCTION skip_row()""")
+        with pytest.raises(AssertionError, match="enabled trigger: skip_row"):
+            copy_table(group, group, postgresql, "lines")
+        target.execute("ALTER TABLE all_lines DISABLE TRIGGER skip_row")
+
+        copy_table(group, group, postgresql, "lines")
+
+        assert target.execute("SELECT debit, credit, total FROM lines").fetchall() == [(1, 20, 19)]
+
+
 def test_collation_check_lists_columns_with_another_order(start_group, postgresql):
     group = start_group(node_count=1)
     with postgresql.connect() as source:
