@@ -139,7 +139,8 @@ class NodeDatabase final : public Database {
   }
 
   Status PrepareFinalization() override {
-    TransactionConnection connection(node_.transaction_manager, node_.next_connection_id++);
+    TransactionConnection connection(node_.transaction_manager,
+                                     node_.transaction_manager.AllocateConnectionId());
     if (connection.GetGroupFormat() != GroupFormat::kVersion1) return MakeOkStatus();
     StatementScope statement(connection);
     TransactionCatalog catalog(node_.catalog_cache, connection);
