@@ -23,6 +23,8 @@ A client that computes a key on another node and sends the number is not detecte
 same number for another resource. The runbook names this case. Making every advisory lock wait would cover it, but would also stop applications that
 never use `hashtext`, including a coordinator that takes a lock before it decides its prepares.
 
+That case stays open as `upgrade/client_hashtext_key_passes_old_prepare`.
+
 ## Failed attempts
 
 None was built. Rejected: keeping XXH3 until the finalization changes an immutable function under running sessions, and disagrees with 0.2.0.

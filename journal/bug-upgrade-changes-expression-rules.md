@@ -28,6 +28,8 @@ Not recoverable: once 0.2.0 has rewritten a table's row, `name text COLLATE "C"`
 0.2.0, are the same bytes. Such a table, and a group that 0.2.0 has finalized, keep the rules of 0.2.0; an RE2 pattern there still fails with 2201B
 until it is replaced. `pg_dump` prints the collation but not the comment, so restored expressions have the current rules.
 
+The dump stays open as `upgrade/dump_loses_rules_of_old_expression`. Its fix needs SQL syntax for the old rules, and was not attempted.
+
 ## Failed attempts
 
 None was built. Rejected: using RE2 only where PostgreSQL's syntax fails misses the silent differences, and converting in every group changes the data

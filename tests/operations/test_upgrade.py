@@ -332,6 +332,28 @@ def test_prepared_role_lock_excludes_the_other_release(old_executable, tmp_path,
             connection.execute(f"SET lock_timeout = 50; {statement}")
 
 
+def test_converted_table_keeps_its_meaning_after_a_return(old_executable, tmp_path):
+    with contextlib.closing(ReplicaGroup(tmp_path / "group")) as group:
+        start_nodes(group, old_executable)
+        with group.connect() as connection:
+            connection.execute(r"""
+                CREATE SEQUENCE numbers;
+                CREATE TABLE t (id int DEFAULT nextval('numbers'::text),
+                                c0 text DEFAULT substring('1É' FROM '\pL') CHECK (lower(c0) ~ '\p{Lu}'))""")
+        for index, executable in enumerate([TALLYDB_EXECUTABLE, old_executable, TALLYDB_EXECUTABLE]):
+            group.stop()
+            start_nodes(group, executable)
+            with group.connect() as connection:
+                connection.execute(f"ALTER TABLE t RENAME c{index} TO c{index + 1}")
+                row = connection.execute("INSERT INTO t DEFAULT VALUES RETURNING *").fetchone()
+                assert row[1] == "É"
+        finalize_upgrade(group)
+        group.wait_for_replicas()
+        for node in group.nodes:
+            with node.connect() as connection:
+                assert query_value(connection, "SELECT string_agg(lower(c3), '') FROM t") == "ÉÉÉ"
+
+
 def test_old_release_accepts_every_expression_stored_before_the_finalization(old_executable, tmp_path):
     def is_accepted(connection, call):
         result = connection.pgconn.exec_(f"BEGIN; CREATE TABLE t (a text DEFAULT ({call})::text)".encode())
