@@ -15,7 +15,7 @@ constexpr Duration kMaximumAdmissionPause = std::chrono::milliseconds(100);
 }  // namespace
 
 LargeCommitQueue::LargeCommitQueue(NodeContext& context, const Engine& engine,
-                                   const Applier& applier, const LargeWriteStager& stager,
+                                   const Applier& applier, LargeWriteStager& stager,
                                    Maintenance& maintenance)
     : context_(context),
       engine_(engine),
@@ -25,11 +25,12 @@ LargeCommitQueue::LargeCommitQueue(NodeContext& context, const Engine& engine,
       executor_(context.environment.executor_factory, "large-commit") {}
 
 void LargeCommitQueue::WaitForAdmission(LargeWriteId id, StatusCallback callback) {
-  executor_.Post([this, waiter = Waiter{context_.publisher.GetPrimaryEpoch(), !stager_.IsBatch(id),
-                                        GuaranteedCallback(std::move(callback))}]() mutable {
-    waiters_.push_back(std::move(waiter));
-    if (!is_admitting_) WaitForCompactions();
-  });
+  executor_.Post(
+      [this, waiter = Waiter{id, context_.publisher.GetPrimaryEpoch(), !stager_.IsBatch(id),
+                             GuaranteedCallback(std::move(callback))}]() mutable {
+        waiters_.push_back(std::move(waiter));
+        if (!is_admitting_) WaitForCompactions();
+      });
 }
 
 void LargeCommitQueue::Stop() {
@@ -51,11 +52,19 @@ void LargeCommitQueue::WaitForCompactions() {
                (!waiters_.front().has_files ||
                 engine_.GetStatistics().level0_file_count < kAdmissionLevel0FileCount);
       },
-      context_.GetTime() + kCompactionWaitTimeout, &LargeCommitQueue::FlushMemtable);
+      context_.GetTime() + kCompactionWaitTimeout, &LargeCommitQueue::VerifyStagedFiles);
+}
+
+// Otherwise the applier would verify them, while all other commits wait.
+void LargeCommitQueue::VerifyStagedFiles() {
+  if (!waiters_.front().has_files) return AdmitFirstWaiter();
+  const auto is_finished = std::make_shared<std::atomic<bool>>(false);
+  stager_.VerifyBeforeCommit(waiters_.front().id, [is_finished] { *is_finished = true; });
+  PollUntil([is_finished] { return is_finished->load(); }, kNoDeadline,
+            &LargeCommitQueue::FlushMemtable);
 }
 
 void LargeCommitQueue::FlushMemtable() {
-  if (!waiters_.front().has_files) return AdmitFirstWaiter();
   const auto is_flushed = std::make_shared<std::atomic<bool>>(false);
   maintenance_.DrainMemtable([is_flushed] { *is_flushed = true; });
   PollUntil([is_flushed] { return is_flushed->load(); }, context_.GetTime() + kFlushTimeout,

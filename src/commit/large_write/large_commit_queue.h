@@ -14,7 +14,7 @@ namespace tallydb {
 class LargeCommitQueue {
  public:
   LargeCommitQueue(NodeContext& context, const Engine& engine, const Applier& applier,
-                   const LargeWriteStager& stager, Maintenance& maintenance);
+                   LargeWriteStager& stager, Maintenance& maintenance);
 
   // As CommitService::FlushBeforeLargeCommit.
   void WaitForAdmission(LargeWriteId id, StatusCallback callback);
@@ -22,6 +22,7 @@ class LargeCommitQueue {
 
  private:
   struct Waiter {
+    LargeWriteId id;
     Epoch epoch;
     bool has_files;  // Otherwise its commit adds no file, and needs no flush.
     GuaranteedCallback<Status> callback;
@@ -30,6 +31,7 @@ class LargeCommitQueue {
 
   // The steps of one admission, in their order.
   void WaitForCompactions();
+  void VerifyStagedFiles();
   void FlushMemtable();
   void AdmitFirstWaiter();
   void YieldToSmallCommits();
@@ -40,7 +42,7 @@ class LargeCommitQueue {
   NodeContext& context_;
   const Engine& engine_;
   const Applier& applier_;
-  const LargeWriteStager& stager_;
+  LargeWriteStager& stager_;
   Maintenance& maintenance_;
 
   // Used only on the executor.

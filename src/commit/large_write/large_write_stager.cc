@@ -2,6 +2,8 @@
 
 #include <thread>
 
+#include "engine/engine_common.h"
+
 namespace tallydb {
 namespace {
 
@@ -9,6 +11,8 @@ constexpr Duration kSmallCommitWindow = std::chrono::milliseconds(50);
 constexpr Duration kMaximumBuildPause = std::chrono::milliseconds(20);
 // Each keeps a file open, and its filter and index in memory.
 constexpr size_t kMaximumEarlyBuildCount = 4;
+// A commit deletes the chunk rows, after which damaged files cannot be built again.
+constexpr Duration kMaximumVerificationAge = std::chrono::seconds(10);
 constexpr std::string_view kStagingRemedy = "the files of a large transaction are built again";
 
 }  // namespace
@@ -17,12 +21,15 @@ LargeWriteStager::LargeWriteStager(NodeContext& context, Engine& engine,
                                    const std::vector<StagingId>& staged_ids,
                                    FailureHandler handle_failure)
     : clock_(context.environment.clock),
+      file_system_(context.environment.file_system),
+      engine_path_(context.directory.GetEnginePath()),
       maximum_batch_bytes_(context.options.maximum_ingestion_batch_bytes),
       damage_(context.damage),
       engine_(engine),
       handle_failure_(std::move(handle_failure)),
       staged_ids_(staged_ids.begin(), staged_ids.end()),
-      executor_(context.environment.executor_factory, "staging") {
+      executor_(context.environment.executor_factory, "staging"),
+      verification_executor_(context.environment.executor_factory, "staging-verify") {
   executor_.MarkBackground();
 }
 
@@ -65,26 +72,45 @@ void LargeWriteStager::AbandonBuild(LargeWriteId id) {
   executor_.Post([this, id] { builders_.erase(id); });
 }
 
+void LargeWriteStager::VerifyBeforeCommit(LargeWriteId id, Task on_finished) {
+  verification_executor_.Post([this, id, on_finished = std::move(on_finished)]() mutable {
+    // The files can be replaced meanwhile, so only EnsureStaged reports a failure as damage.
+    std::ignore = VerifyFiles(id);
+    on_finished();
+  });
+}
+
 void LargeWriteStager::EnsureStaged(LargeWriteId id, LogIndex commit_index, Task on_staged) {
   {
     const std::lock_guard lock(mutex_);
     minimum_discard_index_ = commit_index;
     committing_id_ = id;
   }
-  // The commit must not wait behind the build of another large write.
-  if (GetStagedIds().contains(id) || IsBatch(id)) return on_staged();
-  PostStep([this, id, snapshot = engine_.TakeSnapshot(),
-            on_staged = std::move(on_staged)]() mutable -> Status {
-    RETURN_IF_ERROR(BuildFiles(*snapshot, id));
-    on_staged();
-    return MakeOkStatus();
-  });
+  if (IsReadyForCommit(id)) return on_staged();
+  verification_executor_.Post(
+      [this, id, snapshot = engine_.TakeSnapshot(), on_staged = std::move(on_staged)]() mutable {
+        if (GetStagedIds().contains(id)) {
+          const Status status = VerifyFiles(id);
+          if (is_stopping_) return;
+          if (status.IsOk()) return on_staged();
+          ForgetDamagedFiles(id, status);
+        }
+        PostStep([this, id, snapshot = std::move(snapshot),
+                  on_staged = std::move(on_staged)]() mutable -> Status {
+          RETURN_IF_ERROR(BuildFiles(*snapshot, id));
+          const Status status = IsReadyForCommit(id) ? MakeOkStatus() : VerifyFiles(id);
+          if (!status.IsOk()) return MakeStagedFilesError(status);
+          on_staged();
+          return MakeOkStatus();
+        });
+      });
 }
 
 void LargeWriteStager::ForgetDamagedFiles(LargeWriteId id, const Status& cause) {
   damage_.ReportDamagedFile(cause, kStagingRemedy);
   const std::lock_guard lock(mutex_);
   staged_ids_.erase(id);
+  verification_times_.erase(id);
 }
 
 void LargeWriteStager::RebuildDamagedFiles(LargeWriteId id, Status cause) {
@@ -96,6 +122,7 @@ void LargeWriteStager::RebuildDamagedFiles(LargeWriteId id, Status cause) {
     {
       const std::lock_guard lock(mutex_);
       if (id == committing_id_ || staged_ids_.erase(id) == 0) return MakeOkStatus();
+      verification_times_.erase(id);
     }
     damage_.ReportDamagedFile(cause, kStagingRemedy);
     return BuildFiles(*snapshot, id);
@@ -104,6 +131,7 @@ void LargeWriteStager::RebuildDamagedFiles(LargeWriteId id, Status cause) {
 
 void LargeWriteStager::Stop() {
   is_stopping_ = true;
+  verification_executor_.Stop();
   executor_.Stop();
   builders_.clear();
   const std::lock_guard lock(mutex_);
@@ -139,6 +167,7 @@ Status LargeWriteStager::ReconcileFiles(const ReadView& view,
       const std::lock_guard lock(mutex_);
       if (view.applied_index < minimum_discard_index_) break;
       staged_ids_.erase(id);
+      verification_times_.erase(id);
     }
     RETURN_IF_ERROR(engine_.DiscardStaged(id));
   }
@@ -179,9 +208,35 @@ Status LargeWriteStager::BuildFiles(const EngineSnapshot& snapshot, LargeWriteId
   RETURN_IF_ERROR(builder.mapped().FinishFiles(snapshot, [&] { return PaceBuild(resume_time); }));
   // The ingestion stalls the applier while it flushes the memtable, so that is flushed beforehand.
   RETURN_IF_ERROR(engine_.Sync());
-  const std::lock_guard lock(mutex_);
-  staged_ids_.insert(id);
+  {
+    const std::lock_guard lock(mutex_);
+    staged_ids_.insert(id);
+  }
+  std::ignore = VerifyFiles(id);  // After a failure, the commit verifies and rebuilds them.
   return MakeOkStatus();
+}
+
+Status LargeWriteStager::VerifyFiles(LargeWriteId id) {
+  {
+    const std::lock_guard lock(mutex_);
+    verification_times_.erase(id);
+  }
+  ASSIGN_OR_RETURN(const std::vector<FileSetMember> files, engine_.ListStagedFiles(id));
+  for (const FileSetMember& file : files) {
+    if (is_stopping_) return MakeError(StatusCode::kQueryCanceled, "verification was cancelled");
+    RETURN_IF_ERROR(FileVerifier(file_system_, engine_path_, file).VerifyRemainingBlocks());
+  }
+  const std::lock_guard lock(mutex_);
+  if (staged_ids_.contains(id)) verification_times_[id] = clock_.GetMonotonicTime();
+  return MakeOkStatus();
+}
+
+bool LargeWriteStager::IsReadyForCommit(LargeWriteId id) const {
+  const std::lock_guard lock(mutex_);
+  const auto verification = verification_times_.find(id);
+  return batch_ids_.contains(id) ||
+         (verification != verification_times_.end() &&
+          clock_.GetMonotonicTime() - verification->second < kMaximumVerificationAge);
 }
 
 }  // namespace tallydb

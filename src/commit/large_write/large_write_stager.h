@@ -31,8 +31,11 @@ class LargeWriteStager {
                    uint32_t chunk_count);
   // Removes the unfinished files that ExtendFiles has built for the obsolete write `id`.
   void AbandonBuild(LargeWriteId id);
-  // Builds the files of `id` unless they exist, then calls `on_staged` on any thread. They are kept
-  // until ReconcileStagedWrites at or after `commit_index`.
+  // Reads the files of `id` from the disk, so that an EnsureStaged shortly afterwards need not.
+  // Calls `on_finished` on any thread, whatever the result.
+  void VerifyBeforeCommit(LargeWriteId id, Task on_finished);
+  // Builds the files of `id` unless they exist and are intact, then calls `on_staged` on any
+  // thread. They are kept until ReconcileStagedWrites at or after `commit_index`.
   void EnsureStaged(LargeWriteId id, LogIndex commit_index, Task on_staged);
 
   // Both handle files of `id` that have failed a verification with `cause`. After the first, the
@@ -59,9 +62,14 @@ class LargeWriteStager {
   Status ReconcileFiles(const ReadView& view, const std::set<LargeWriteId>& sealed_ids);
   Status PaceBuild(MonotonicTime& resume_time);
   Status BuildFiles(const EngineSnapshot& snapshot, LargeWriteId id);
+  Status VerifyFiles(LargeWriteId id);
+  // True for a batch, and for files that have recently passed VerifyFiles.
+  bool IsReadyForCommit(LargeWriteId id) const;
   void PostStep(absl::AnyInvocable<Status()> step);
 
   const Clock& clock_;
+  FileSystem& file_system_;
+  const std::string engine_path_;
   const uint64_t maximum_batch_bytes_;
   DamageRegistry& damage_;
   Engine& engine_;
@@ -76,10 +84,13 @@ class LargeWriteStager {
   mutable std::mutex mutex_;
   std::map<LargeWriteId, Upload> uploads_;  // Those whose build has begun before the seal.
   std::set<LargeWriteId> staged_ids_;
+  std::map<LargeWriteId, MonotonicTime> verification_times_;  // Of a subset of staged_ids_.
   std::set<LargeWriteId> batch_ids_;
   LogIndex minimum_discard_index_{};
   LargeWriteId committing_id_;
   StoppableExecutor executor_;
+  // A commit must not wait behind the build of another large write.
+  StoppableExecutor verification_executor_;
 };
 
 }  // namespace tallydb
