@@ -10,6 +10,7 @@
 #include "cli/fleet_groups.h"
 #include "cli/fleet_reconciliation.h"
 #include "cli/fleet_restore_point.h"
+#include "cli/founding_record.h"
 #include "cli/local_nodes.h"
 #include "cli/status_output.h"
 #include "cli/systemd_units.h"
@@ -86,6 +87,8 @@ Status StartFleet(const FleetOptions& options) {
                      StartLocalNodes(group, /*prefers_systemd=*/true));
     started_count += nodes.size();
     supervised_count += std::ranges::count(nodes, 0, &StartedNode::pid);
+    // Also without --create, for a group that a restore or an earlier release has founded.
+    if (group.nodes.front().IsLocal()) RETURN_IF_ERROR(RecordFounding(group));
     return WaitForProcesses(group, nodes, std::chrono::seconds(options.timeout_seconds));
   });
   fmt::print("Started {} nodes on {}.\n", started_count.load(), options.machine_name);

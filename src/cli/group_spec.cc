@@ -6,14 +6,11 @@
 #include "server/node_directory.h"
 
 namespace tallydb::cli {
-namespace {
 
 Status WriteFileIfMissing(const std::string& path, std::string_view content) {
   ASSIGN_OR_RETURN(const bool exists, GetPosixFileSystem().HasPath(path));
   return exists ? MakeOkStatus() : ReplaceFileAtomically(GetPosixFileSystem(), path, content);
 }
-
-}  // namespace
 
 std::vector<std::string> GroupSpec::ListNodeNames() const {
   std::vector<std::string> names;

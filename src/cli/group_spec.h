@@ -43,6 +43,7 @@ SettingTexts MakeAddressSettings(const std::string& host, int sql_port);
 // the address that it listens on.
 std::vector<std::string> ListContactAddresses(const GroupSpec& group);
 
+Status WriteFileIfMissing(const std::string& path, std::string_view content);
 // Generates the files at credentials_path and password_path, unless they exist.
 Status CreateGroupSecrets(const GroupSpec& group);
 // Writes the administrator's libpq variables for `group` to `path`.

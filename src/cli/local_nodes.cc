@@ -17,6 +17,7 @@
 #include "base/file_system.h"
 #include "cli/admin_client.h"
 #include "cli/client_environment.h"
+#include "cli/founding_record.h"
 #include "cli/ownership.h"
 #include "cli/repository_creation.h"
 #include "cli/systemd_units.h"
@@ -145,6 +146,28 @@ Status PollGroup(const GroupSpec& group, const std::vector<StartedNode>& started
   }
 }
 
+Status MakeMissingOnlyNodeError(const NodeSpec& node) {
+  return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                   R"("{}" holds no node, and its group has no other node to copy the data from)",
+                   node.data_directory)
+      .WithHint(
+          "Mount its volume, or restore a backup there. Only the first start of a fleet's group "
+          "needs --create.");
+}
+
+// False if the group has been founded before, so that a first node without data can only join it.
+Result<bool> CanFoundGroup(const GroupSpec& group) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> paths, ListFoundingRecords(group));
+  if (paths.empty()) return true;
+  const std::string message = fmt::format(
+      "Group {} has been founded before. To found it again without data, move {} aside.",
+      group.name, fmt::join(paths, " and "));
+  if (group.nodes.size() == 1)
+    return MakeMissingOnlyNodeError(group.nodes.front()).WithDetail(message);
+  fmt::print(stderr, "{} joins its group. {}\n", group.nodes.front().name, message);
+  return false;
+}
+
 }  // namespace
 
 Status FoundLocalNodes(const GroupSpec& group, BootstrapMode mode) {
@@ -162,6 +185,10 @@ Status FoundLocalNodes(const GroupSpec& group, BootstrapMode mode) {
     if (!node.IsLocal()) continue;
     ASSIGN_OR_RETURN(const bool exists, HasNodeConfig(node.data_directory));
     if (exists) continue;
+    if (mode == BootstrapMode::kHandshake && &node == &group.nodes.front()) {
+      ASSIGN_OR_RETURN(const bool can_found_group, CanFoundGroup(group));
+      if (!can_found_group) continue;
+    }
     bootstrap.is_bootstrap_node = needs_handshake && &node == &group.nodes.front();
     RETURN_IF_ERROR(RunPreservingOwner(node.data_directory, [&] {
       return CreateNodeDirectory(node.data_directory, MakeNodeSettings(group, node), credentials,
@@ -183,6 +210,8 @@ Result<std::vector<StartedNode>> StartLocalNodes(const GroupSpec& group, bool pr
     if (pid_file.FindOwner()) continue;
     if (exists) {
       RETURN_IF_ERROR(WriteGroupSettings(group, node));
+    } else if (MakeNodeSettings(group, node).at("join_addresses").empty()) {
+      return MakeMissingOnlyNodeError(node);
     } else {
       RETURN_IF_ERROR(RunPreservingOwner(node.data_directory, [&] {
         return CreateNodeDirectory(node.data_directory, MakeNodeSettings(group, node), credentials,
