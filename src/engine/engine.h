@@ -44,6 +44,8 @@ struct EngineStatistics {
   uint64_t block_cache_bytes = 0;
   uint64_t level0_file_count = 0;
   uint64_t pending_compaction_bytes = 0;
+  // With less free disk space, deletions may be unable to free any.
+  uint64_t compaction_space_bytes = 0;
   // These count from Open.
   uint64_t flushed_bytes = 0;
   uint64_t compacted_bytes = 0;
@@ -107,7 +109,8 @@ class Engine {
   // and `mutations`, and sets GetDurableIndex to `index`, also for later Opens. Every earlier entry
   // must be applied and no Commit or Write may run. A Sync shortly before keeps this call short.
   // The staged files stay until DiscardStaged. If they differ from their record, the call fails
-  // with kObjectNotInPrerequisiteState, changes nothing, and can be repeated with new files.
+  // with kObjectNotInPrerequisiteState, changes nothing, and can be repeated with new files. It
+  // reads only a part of a large set, so the caller must have verified ListStagedFiles.
   virtual Status Ingest(LogIndex index, StagingId id, std::span<const Mutation> mutations) = 0;
 
   // As Ingest, for a large transaction whose `mutations` fit the memtable. Unsynced: a crash that

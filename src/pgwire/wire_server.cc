@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <deque>
@@ -142,11 +143,11 @@ void WireServer::HandleIoEvents(uint32_t /*epoll_events*/) {
   }
 }
 
-bool WireServer::AdmitClient(ClientStream& client) {
+bool WireServer::AdmitClient(ClientStream& client, bool has_spare_descriptors) {
   const WireOptions& options = context_->options;
   const WireStatistics statistics = GetStatistics();
   if (!is_stopping_ && statistics.pending_login_count < options.maximum_pending_login_count &&
-      socket_count_ < options.maximum_socket_count) {
+      socket_count_ < options.maximum_socket_count && has_spare_descriptors) {
     ++accepted_connection_count_;
     ++socket_count_;
     return true;
@@ -169,8 +170,11 @@ void WireServer::AddConnection(UniqueDescriptor descriptor, const SocketAddress&
     EnableKeepalive(descriptor.Get(), options.client_timeout / 4 + std::chrono::seconds(1),
                     options.client_timeout);
   }
+  // The kernel assigns the lowest free number. Table files can take more than the share that
+  // maximum_socket_count leaves, and a commit that cannot open a file stops the node.
+  const bool has_spare_descriptors = descriptor.Get() < getdtablesize() / 16 * 15;
   ClientStream client(std::move(descriptor));
-  if (!AdmitClient(client)) return;
+  if (!AdmitClient(client, has_spare_descriptors)) return;
   Shard& shard = SelectShard();
   ++shard.connection_count;
   shard.loop.Post([this, &shard, client = std::move(client), peer_address]() mutable {

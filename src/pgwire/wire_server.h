@@ -49,7 +49,7 @@ class WireServer final : private IoHandler {
   Shard& SelectShard();
   void PollForBlockedLoops();
   // Counts the client and returns true, or sends it the reason for its refusal.
-  bool AdmitClient(ClientStream& client);
+  bool AdmitClient(ClientStream& client, bool has_spare_descriptors = true);
   // These run on the loop of `shard`.
   void ScheduleConnectionStarts(Shard& shard);
   void StartConnection(Shard& shard, ClientStream client, const SocketAddress& peer_address);

@@ -75,6 +75,13 @@ void Applier::AdvanceCommitIndex(LogIndex commit_index, std::optional<LogIndex> 
   if (!is_batch_scheduled_) ScheduleBatch(lock);
 }
 
+void Applier::RefreshView() {
+  std::unique_lock lock(mutex_);
+  if (!has_published_ || std::exchange(is_batch_scheduled_, true)) return;
+  lock.unlock();
+  executor_.Post([this] { RunBatch(); });
+}
+
 DurablePoint Applier::GetCommittedPoint() const {
   std::unique_lock lock(mutex_);
   const LogPosition position = finished_position_;

@@ -34,6 +34,9 @@ class Applier {
   // Nothing is published before `catch_up_index` is known and applied.
   void AdvanceCommitIndex(LogIndex commit_index, std::optional<LogIndex> catch_up_index,
                           bool is_elected);
+  // Publishes the applied index again with a new snapshot, unless a batch is about to. The current
+  // one retains what was deleted after its batch: dropped keyspaces, and chunks of large writes.
+  void RefreshView();
 
   LogIndex GetAppliedIndex() const { return applied_index_; }
   // Returns the last committed entry that was applied or, without an engine, passed.

@@ -182,6 +182,28 @@ TEST_F(PipelineTest, RefusesCommitsButNotDecisionsWhileSpaceIsLow) {
   EXPECT_OK(CommitPut(primary, "a", "1"));
 }
 
+TEST_F(PipelineTest, AcceptsTheRecordsThatPrecedeADropWhileSpaceIsLow) {
+  const size_t primary = StartGroup(1);
+  GetFileSystem(primary).SetAvailableBytes(options_.minimum_free_space_bytes - 1);
+  ASSERT_TRUE(RunUntil([&] { return GetStatus(primary).is_disk_space_low; }));
+  for (const KeyspaceId keyspace : {kCounterKeyspace, kCatalogKeyspace}) {
+    std::string mutation_list;
+    AppendMutation(mutation_list, {MutationType::kPut, MakeKey(keyspace, "a"), "1"});
+    EXPECT_OK(Commit(primary, {.mutation_list = mutation_list}));
+    EXPECT_EQ(Commit(primary, {.mutation_list = mutation_list + MakePut("a", "1")}).GetCode(),
+              StatusCode::kDiskFull);
+  }
+}
+
+TEST_F(PipelineTest, ReleasesTheSnapshotOfAnIdleNodeWhileSpaceIsLow) {
+  const size_t primary = StartGroup(1);
+  ASSERT_OK(CommitPut(primary, "a", "1"));
+  const std::weak_ptr<const EngineSnapshot> snapshot = GetNode(primary).GetReadView()->snapshot;
+  GetFileSystem(primary).SetAvailableBytes(options_.minimum_free_space_bytes - 1);
+  EXPECT_TRUE(RunUntil([&] { return snapshot.expired(); }));
+  EXPECT_EQ(ReadValue(primary, "a"), "1");
+}
+
 TEST_F(PipelineTest, ThrottlesForALaggingMajorityButNotForOneReplica) {
   const size_t primary = StartGroup(4);
   const auto is_throttled = [&] { return GetNode(primary).IsThrottled(); };

@@ -13,17 +13,24 @@ constexpr size_t kMaximumRecordSizeBytes = LogEntry::kMaximumPayloadSizeBytes / 
 // When a later stage is the bottleneck, this limit makes the groups grow instead of their number.
 constexpr size_t kMaximumInFlightEntryCount = 8;
 
-// True if `mutation_list` drops a keyspace or, with `includes_deletions`, only deletes users' rows.
+// True if `mutation_list` drops a keyspace or, with `includes_deletions`, puts no user's row. Such
+// statements can commit other records first: TRUNCATE advances the counter of identifiers, and DROP
+// INDEX CONCURRENTLY and DETACH PARTITION change the catalog.
 bool ReleasesSpace(std::string_view mutation_list, bool includes_deletions) {
   bool has_deletion = false;
   bool has_put = false;
+  bool changes_catalog = false;
+  bool has_only_counters = !mutation_list.empty();
   ByteReader reader(mutation_list);
   while (const std::optional<Mutation> mutation = ReadMutation(reader)) {
     if (mutation->type == MutationType::kDropKeyspace) return true;
-    if (GetKeyspace(mutation->key) < kFirstUserKeyspace) continue;
+    const KeyspaceId keyspace = GetKeyspace(mutation->key);
+    changes_catalog |= keyspace == kCatalogKeyspace;
+    has_only_counters &= keyspace == kCounterKeyspace;
+    if (keyspace < kFirstUserKeyspace) continue;
     (mutation->type == MutationType::kPut ? has_put : has_deletion) = true;
   }
-  return includes_deletions && has_deletion && !has_put;
+  return has_only_counters || (includes_deletions && (has_deletion || changes_catalog) && !has_put);
 }
 
 // With little free space, decisions must still succeed (a coordinator abandons the branch
@@ -90,7 +97,8 @@ Status Sequencer::CheckRecord(Epoch epoch, const GroupRecord& record) const {
   }
   if (is_disk_space_low_ && !IsAllowedWithLowSpace(record, accepts_deletions_)) {
     return MakeError(StatusCode::kDiskFull,
-                     "cannot commit: the data directory has less than {} MiB of free space",
+                     "cannot commit: the data directory has less than {} MiB of free space, or too "
+                     "little for its next compaction",
                      options_.minimum_free_space_bytes >> 20)
         .WithHint(
             "Commits resume by themselves when space is available. DELETE, TRUNCATE and DROP TABLE "

@@ -13,6 +13,8 @@ constexpr Duration kRetentionGracePeriod = std::chrono::seconds(10);
 constexpr Duration kMinimumRotationAge = std::chrono::minutes(1);
 // By default, the log can take a tenth of its volume.
 constexpr uint64_t kLogShareDivisor = 10;
+constexpr uint64_t kLowSpaceLevel0FileCount = 24;
+constexpr uint64_t kLowSpaceSyncSizeBytes = 1 << 20;
 constexpr int kMaximumDrainSyncCount = 3;
 constexpr Duration kShortSyncDuration = std::chrono::milliseconds(20);
 
@@ -59,14 +61,16 @@ Status Maintenance::CheckFreeSpace() {
                    context_.environment.file_system.GetDiskSpace(context_.directory.GetPath()));
   available_bytes_ = space.available_bytes;
   volume_size_bytes_ = space.total_bytes;
-  const bool is_low = space.available_bytes < context_.options.minimum_free_space_bytes;
+  const uint64_t required_bytes = std::max(context_.options.minimum_free_space_bytes,
+                                           engine_.GetStatistics().compaction_space_bytes);
+  const bool is_low = space.available_bytes < required_bytes;
   // A deletion needs space before it releases any, and must leave enough for its compactions.
   context_.sequencer.SetDiskSpaceLow(is_low, /*accepts_deletions=*/space.available_bytes >=
                                                  context_.options.minimum_free_space_bytes / 4);
   engine_.SetSpaceLow(is_low);
+  if (is_low) applier_.RefreshView();
   // The margin keeps the role from moving among disks that fill at the same rate.
-  const bool has_margin =
-      space.available_bytes / 3 * 2 >= context_.options.minimum_free_space_bytes;
+  const bool has_margin = space.available_bytes / 3 * 2 >= required_bytes;
   context_.disk_space_fitness = is_low       ? NodeFitness::kUnfit
                                 : has_margin ? NodeFitness::kFit
                                              : NodeFitness::kMarginal;
@@ -81,10 +85,15 @@ bool Maintenance::NeedsEngineSync(LogIndex purge_index) const {
   const LogIndex applied_index = applier_.GetAppliedIndex();
   if (applied_index <= durable_index_) return false;
   const CommitOptions& options = context_.options;
-  return purge_index > durable_index_ || is_space_low_ ||
+  const uint64_t undurable_bytes = context_.logged_bytes - durable_logged_bytes_;
+  // Each sync adds a file to level 0, which grows as long as its compaction does not fit.
+  const bool releases_space =
+      is_space_low_ && (undurable_bytes >= kLowSpaceSyncSizeBytes ||
+                        engine_.GetStatistics().level0_file_count < kLowSpaceLevel0FileCount);
+  return purge_index > durable_index_ || releases_space ||
          applier_.GetMembershipAt(applied_index).index > durable_index_ ||
          context_.GetTime() - durable_time_ >= options.engine_sync_interval ||
-         context_.logged_bytes - durable_logged_bytes_ >= options.engine_sync_size_bytes;
+         undurable_bytes >= options.engine_sync_size_bytes;
 }
 
 Status Maintenance::SyncEngine() {

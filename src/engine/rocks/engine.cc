@@ -13,6 +13,7 @@
 
 #include "base/file_system.h"
 #include "engine/engine_common.h"
+#include "engine/rocks/compaction_space_guard.h"
 #include "engine/rocks/compatibility.h"
 #include "engine/rocks/conversions.h"
 #include "engine/rocks/directory_format.h"
@@ -22,6 +23,8 @@
 #include "engine/rocks/guarded_file_system.h"
 #include "engine/rocks/keyspace_reclaimer.h"
 #include "engine/rocks/metadata.h"
+#include "engine/rocks/orphan_files.h"
+#include "engine/rocks/properties.h"
 #include "engine/rocks/snapshot.h"
 #include "engine/rocks/space_reclamation.h"
 #include "engine/rocks/staging_area.h"
@@ -64,14 +67,17 @@ class RocksDbEngine final : public Engine {
                 const std::shared_ptr<rocksdb::FileSystem>& base_file_system,
                 uint64_t memory_size_bytes)
       : directory_(directory),
-        environment_(rocksdb::NewCompositeEnv(
-            CreateGuardedFileSystem(base_file_system, latch_, damage_, memory_size_bytes))),
+        base_file_system_(base_file_system),
+        space_guard_(std::make_shared<CompactionSpaceGuard>(directory, options, base_file_system)),
+        environment_(rocksdb::NewCompositeEnv(space_guard_->WrapFileSystem(
+            CreateGuardedFileSystem(base_file_system, latch_, damage_, memory_size_bytes)))),
         options_(AddEnvironment(std::move(options))),
         staging_(JoinPath(directory, kStagingDirectoryName), options_, *latch_) {}
 
   ~RocksDbEngine() override {
     reclaimer_.reset();
     table_opener_.reset();
+    compaction_retry_thread_ = {};
     readers_->Close();
     prepared_.clear();  // Leaves the branches prepared in the write-ahead log.
     database_.reset();
@@ -199,6 +205,7 @@ class RocksDbEngine final : public Engine {
     RETURN_IF_ERROR(CheckIsWritable());
     Result<std::vector<FileSetMember>> files = staging_.ListVerifiedFiles(id);
     if (!files.IsOk()) return MakeStagedFilesError(files.GetStatus());
+    RETURN_IF_ERROR(table_opener_->ReserveDescriptors(files->size()));
     const auto paused_reclamation = reclaimer_->PauseWrites();
     RETURN_IF_ERROR(Sync());
     const EmptyRangeCache::WriteScope scope(*empty_ranges_, /*batch=*/nullptr);
@@ -258,14 +265,14 @@ class RocksDbEngine final : public Engine {
   EngineStatistics GetStatistics() const override {
     using Properties = rocksdb::DB::Properties;
     const auto get_property = [this](const std::string& name) {
-      std::string value;
-      return database_->GetProperty(name, &value) ? std::stoull(value) : 0;
+      return GetNumericProperty(*database_, name);
     };
     return {.table_file_bytes = get_property(Properties::kLiveSstFilesSize),
             .memtable_bytes = get_property(Properties::kSizeAllMemTables),
             .block_cache_bytes = get_property(Properties::kBlockCacheUsage),
             .level0_file_count = get_property(Properties::kNumFilesAtLevelPrefix + "0"),
             .pending_compaction_bytes = get_property(Properties::kEstimatePendingCompactionBytes),
+            .compaction_space_bytes = space_guard_->EstimateRequiredSpace(*database_),
             .flushed_bytes = tracker_->GetFlushedBytes(),
             .compacted_bytes = tracker_->GetCompactedBytes(),
             .write_stall_count = tracker_->GetStallCount()};
@@ -280,6 +287,7 @@ class RocksDbEngine final : public Engine {
 
   rocksdb::Options AddEnvironment(rocksdb::Options options) const {
     options.env = environment_.get();
+    options.listeners.insert(options.listeners.begin(), space_guard_);
     options.listeners.push_back(tracker_);
     options.listeners.push_back(CreateIteratorReleaseListener(readers_));
     ObservePointReads(options, readers_);
@@ -294,10 +302,20 @@ class RocksDbEngine final : public Engine {
     }));
   }
 
+  // Precedes DB::Open, which cannot succeed if these files fill the volume.
+  Status RemoveObsoleteFiles() {
+    rocksdb::FileLock* lock = nullptr;
+    RETURN_IF_ERROR(ConvertStatus(environment_->LockFile(JoinPath(directory_, "LOCK"), &lock)));
+    const absl::Cleanup unlock = [&] { std::ignore = environment_->UnlockFile(lock); };
+    RETURN_IF_ERROR(RemoveOrphanTableFiles(directory_, base_file_system_, options_.info_log));
+    return staging_.Recover();
+  }
+
   Status OpenWritable(bool is_new) {
     if (is_new) RETURN_IF_ERROR(CreateDurableDirectory(GetPosixFileSystem(), directory_));
     // The files of a checkpoint change from here on.
     RETURN_IF_ERROR(GetPosixFileSystem().Remove(JoinPath(directory_, kFileSetRecordName)));
+    RETURN_IF_ERROR(RemoveObsoleteFiles());
     rocksdb::Options options = options_;
     options.create_if_missing = is_new;
     DeferTableOpening(options);
@@ -327,8 +345,8 @@ class RocksDbEngine final : public Engine {
     }
     reclaimer_.emplace(*database_->GetRootDB(), *latch_, [this] { return Sync(); });
     table_opener_.emplace(*database_, *readers_, *latch_);
+    compaction_retry_thread_ = space_guard_->StartRetryThread(*database_, *latch_);
     RETURN_IF_ERROR(latch_->GetStatus());
-    RETURN_IF_ERROR(staging_.Recover());
     return is_new ? WriteFormatFile(directory_) : MakeOkStatus();
   }
 
@@ -423,6 +441,8 @@ class RocksDbEngine final : public Engine {
   const std::shared_ptr<DurabilityTracker> tracker_ = std::make_shared<DurabilityTracker>(latch_);
   const std::shared_ptr<ReaderRegistry> readers_ = std::make_shared<ReaderRegistry>();
   const std::shared_ptr<EmptyRangeCache> empty_ranges_ = std::make_shared<EmptyRangeCache>();
+  const std::shared_ptr<rocksdb::FileSystem> base_file_system_;
+  const std::shared_ptr<CompactionSpaceGuard> space_guard_;
   const std::unique_ptr<rocksdb::Env> environment_;
   const rocksdb::Options options_;
   StagingArea staging_;
@@ -430,6 +450,7 @@ class RocksDbEngine final : public Engine {
   rocksdb::TransactionDB* transactions_ = nullptr;  // database_, unless that is read-only.
   std::optional<TableOpener> table_opener_;
   std::optional<KeyspaceReclaimer> reclaimer_;
+  std::jthread compaction_retry_thread_;
 
   std::mutex reload_mutex_;  // Acquired before mutex_.
   mutable std::mutex mutex_;

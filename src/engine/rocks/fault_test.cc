@@ -164,15 +164,6 @@ RowList ReplayInModel(uint64_t last_index) {
   return {model.begin(), model.end()};
 }
 
-bool WaitUntil(const std::function<bool()>& condition) {
-  const MonotonicTime deadline = GetSystemMonotonicTime() + std::chrono::seconds(60);
-  while (!condition()) {
-    if (GetSystemMonotonicTime() > deadline) return false;
-    std::this_thread::sleep_for(std::chrono::milliseconds(5));
-  }
-  return true;
-}
-
 class RocksFaultTest : public ::testing::Test {
  protected:
   Status Open(const std::shared_ptr<rocksdb::FileSystem>& base = rocksdb::FileSystem::Default()) {

@@ -2,6 +2,8 @@
 
 #include <rocksdb/convenience.h>
 
+#include <optional>
+
 #include "base/executor.h"
 #include "engine/rocks/conversions.h"
 #include "engine/rocks/metadata.h"
@@ -36,15 +38,22 @@ Status KeyspaceReclaimer::ReclaimKeyspace(KeyspaceId keyspace) {
 void KeyspaceReclaimer::Run(const std::stop_token& stop_token) {
   SetThreadName("drop-files");
   std::unique_lock lock(mutex_);
-  while (drop_added_.wait(lock, stop_token, [this] { return !drop_sequences_.empty(); }) &&
-         !stop_token.stop_requested()) {
-    uint64_t snapshot_count = 1;
-    uint64_t oldest_sequence = 0;  // 0 without a snapshot, and for one of an empty database.
-    database_.GetIntProperty(rocksdb::DB::Properties::kNumSnapshots, &snapshot_count);
-    database_.GetIntProperty(rocksdb::DB::Properties::kOldestSnapshotSequence, &oldest_sequence);
+  std::optional<rocksdb::SequenceNumber> tombstone_sequence;  // Of the last unflushed tombstone.
+  const auto has_work = [&] { return !drop_sequences_.empty() || tombstone_sequence; };
+  while (drop_added_.wait(lock, stop_token, has_work) && !stop_token.stop_requested()) {
+    const rocksdb::SequenceNumber oldest_sequence = GetOldestSnapshotSequence();
+    // The flush starts the compactions of the files that hold other keyspaces too. They would copy
+    // the dropped rows for any snapshot that is older than the tombstone.
+    if (tombstone_sequence && oldest_sequence >= *tombstone_sequence) {
+      tombstone_sequence.reset();
+      lock.unlock();
+      if (!latch_.Update(flush_memtable_()).IsOk()) return;
+      lock.lock();
+      continue;
+    }
     std::vector<KeyspaceId> keyspaces;
     for (const auto& [keyspace, sequence] : drop_sequences_) {
-      if (snapshot_count == 0 || oldest_sequence >= sequence) keyspaces.push_back(keyspace);
+      if (oldest_sequence >= sequence) keyspaces.push_back(keyspace);
     }
     if (keyspaces.empty()) {
       drop_added_.wait_for(lock, stop_token, kSnapshotPollInterval, [] { return false; });
@@ -52,9 +61,19 @@ void KeyspaceReclaimer::Run(const std::stop_token& stop_token) {
     }
     lock.unlock();
     if (!latch_.Update(DeleteFiles(keyspaces)).IsOk()) return;
+    tombstone_sequence = database_.GetLatestSequenceNumber();
     lock.lock();
     for (const KeyspaceId keyspace : keyspaces) drop_sequences_.erase(keyspace);
   }
+}
+
+// Returns the highest possible number if there is no snapshot.
+rocksdb::SequenceNumber KeyspaceReclaimer::GetOldestSnapshotSequence() const {
+  uint64_t snapshot_count = 1;
+  uint64_t oldest_sequence = 0;  // 0 without a snapshot, and for one of an empty database.
+  database_.GetIntProperty(rocksdb::DB::Properties::kNumSnapshots, &snapshot_count);
+  database_.GetIntProperty(rocksdb::DB::Properties::kOldestSnapshotSequence, &oldest_sequence);
+  return snapshot_count == 0 ? UINT64_MAX : oldest_sequence;
 }
 
 Status KeyspaceReclaimer::DeleteFiles(const std::vector<KeyspaceId>& keyspaces) {
@@ -69,7 +88,7 @@ Status KeyspaceReclaimer::DeleteFiles(const std::vector<KeyspaceId>& keyspaces) 
     const std::lock_guard lock(write_mutex_);
     RETURN_IF_ERROR(WriteRangeTombstone(keyspace));
   }
-  return flush_memtable_();  // Starts the compactions of the files that hold other keyspaces too.
+  return MakeOkStatus();
 }
 
 Status KeyspaceReclaimer::WriteRangeTombstone(KeyspaceId keyspace) {

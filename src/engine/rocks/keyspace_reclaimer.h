@@ -28,6 +28,7 @@ class KeyspaceReclaimer {
 
  private:
   void Run(const std::stop_token& stop_token);
+  rocksdb::SequenceNumber GetOldestSnapshotSequence() const;
   Status DeleteFiles(const std::vector<KeyspaceId>& keyspaces);
   Status WriteRangeTombstone(KeyspaceId keyspace);
 

@@ -69,6 +69,11 @@ class ReaderRegistry {
     has_unopened_tables_ = has_unopened_tables;
   }
 
+  // Returns once every read that has seen an earlier value of HasUnopenedTables has ended.
+  void WaitForRunningReads() {
+    for (Stripe& stripe : stripes_) const std::lock_guard lock(stripe.mutex);
+  }
+
   // Point reads are frequent if a window of 65,536 takes less than 10 seconds. A thread adds its
   // reads in batches, so that it rarely writes a shared cache line.
   void CountPointRead() {

@@ -19,13 +19,14 @@ namespace {
 
 constexpr std::string_view kTemporarySuffix = ".tmp";
 constexpr std::string_view kRecordSuffix = ".files";
-// Reading more would stall all commits. Damage inside a larger set is found by the scrub, or by
-// the block checksums after the ingestion.
+// Reading more would stall all commits. The caller of Engine::Ingest verifies the whole set.
 constexpr uint64_t kMaximumVerifiedSizeBytes = 32 << 20;
+// Each file costs a descriptor and time in the ingestion, and 32 in level 0 stall all writers.
+constexpr size_t kMaximumKeyspaceSplitCount = 16;
 
 // Writes ascending mutations to table files that each hold one keyspace, so that a file overlaps
 // no more of the database than it must. The system keyspaces share one, which goes to level 0
-// anyway.
+// anyway. The keyspaces after the first kMaximumKeyspaceSplitCount share their files too.
 class TableSequenceWriter {
  public:
   TableSequenceWriter(std::string path_prefix, const rocksdb::Options& options)
@@ -34,9 +35,10 @@ class TableSequenceWriter {
   Status Append(const Mutation& mutation) {
     KeyspaceId keyspace = GetKeyspace(mutation.key);
     if (keyspace < kFirstUserKeyspace) keyspace = kEngineMetadataKeyspace;
-    if (!table_ || keyspace != keyspace_ || table_->FileSize() >= options_.target_file_size_base) {
+    const bool splits_at_keyspace = std::exchange(keyspace_, keyspace) != keyspace &&
+                                    ++keyspace_change_count_ <= kMaximumKeyspaceSplitCount;
+    if (!table_ || splits_at_keyspace || table_->FileSize() >= options_.target_file_size_base) {
       RETURN_IF_ERROR(Finish());
-      keyspace_ = keyspace;
       table_.emplace(rocksdb::EnvOptions(options_), options_, /*column_family=*/nullptr,
                      /*invalidate_page_cache=*/false);
       RETURN_IF_ERROR(
@@ -65,6 +67,7 @@ class TableSequenceWriter {
   const rocksdb::Options& options_;
   std::optional<rocksdb::SstFileWriter> table_;
   KeyspaceId keyspace_{};
+  size_t keyspace_change_count_ = 0;
   std::vector<FileSetMember> files_;
 };
 

@@ -3,12 +3,16 @@
 #include <rocksdb/table_properties.h>
 #include <rocksdb/version.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <algorithm>
 
 #include "base/executor.h"
+#include "engine/rocks/compaction_space_guard.h"
 #include "engine/rocks/conversions.h"
 #include "engine/rocks/metadata.h"
+#include "engine/rocks/properties.h"
+#include "engine/rocks/stoppable_sleep.h"
 #include "engine/rocks/table_factory.h"
 
 namespace tallydb::rocks {
@@ -17,6 +21,16 @@ namespace {
 // Up to this many files are opened by the constructor, which is faster than starting threads.
 constexpr size_t kSynchronousFileCount = 8;
 constexpr size_t kOpeningThreadCount = 4;
+constexpr Duration kFileCountInterval = std::chrono::milliseconds(500);
+
+uint64_t CountLiveTableFiles(rocksdb::DB& database) {
+  uint64_t file_count = 0;
+  for (int level = 0; level < database.NumberLevels(); ++level) {
+    file_count += GetNumericProperty(
+        database, rocksdb::DB::Properties::kNumFilesAtLevelPrefix + std::to_string(level));
+  }
+  return file_count;
+}
 
 std::string GetTablePath(const rocksdb::LiveFileMetaData& file) { return file.db_path + file.name; }
 
@@ -43,6 +57,7 @@ TableOpener::TableOpener(rocksdb::DB& database, ReaderRegistry& readers, ErrorLa
     : database_(database), readers_(readers), latch_(latch) {
   // From here on no live file is closed, and a new file is opened before it becomes visible.
   std::ignore = latch_.Update(ConvertStatus(database_.SetDBOptions({{"max_open_files", "-1"}})));
+  std::ignore = ReserveDescriptors(0);
   database_.GetLiveFilesMetaData(&files_);
   std::ranges::sort(files_, {}, &rocksdb::LiveFileMetaData::smallestkey);
   if (files_.size() <= kSynchronousFileCount) {
@@ -51,6 +66,31 @@ TableOpener::TableOpener(rocksdb::DB& database, ReaderRegistry& readers, ErrorLa
     readers_.SetHasUnopenedTables(true);
   }
   thread_ = std::jthread([this](const std::stop_token& stop_token) { Run(stop_token); });
+  limit_thread_ =
+      std::jthread([this](const std::stop_token& stop_token) { WatchFileCount(stop_token); });
+}
+
+Status TableOpener::ReserveDescriptors(size_t file_count) {
+  const std::lock_guard lock(mutex_);
+  if (opens_on_demand_) return MakeOkStatus();
+  const auto descriptor_limit = static_cast<uint64_t>(getdtablesize());
+  const uint64_t total_count = CountLiveTableFiles(database_) + file_count;
+  if (total_count <= descriptor_limit / 2) return MakeOkStatus();
+  spdlog::warn("{} table files exceed half of the open file limit of {}, so reads are slower",
+               total_count, descriptor_limit);
+  opens_on_demand_ = true;
+  readers_.SetHasUnopenedTables(true);
+  readers_.WaitForRunningReads();
+  // RocksDB does not evict the files that it has created without a limit.
+  const uint64_t open_file_count = descriptor_limit / 2 + descriptor_limit / 16;
+  return latch_.Update(
+      ConvertStatus(database_.SetDBOptions({{"max_open_files", std::to_string(open_file_count)}})));
+}
+
+// Flushes and compactions add their files gradually.
+void TableOpener::WatchFileCount(const std::stop_token& stop_token) {
+  SetThreadName("table-count");
+  while (SleepUnlessStopped(kFileCountInterval, stop_token)) std::ignore = ReserveDescriptors(0);
 }
 
 void TableOpener::Run(const std::stop_token& stop_token) {
@@ -69,7 +109,8 @@ void TableOpener::OpenAllFiles(const std::stop_token& stop_token) {
   }
   threads.clear();
   if (stop_token.stop_requested() || latch_.HasError()) return;
-  readers_.SetHasUnopenedTables(false);
+  const std::lock_guard lock(mutex_);
+  readers_.SetHasUnopenedTables(opens_on_demand_);
   spdlog::info("opened {} table files", files_.size());
 }
 
@@ -120,6 +161,7 @@ Status TableOpener::RewriteUnpartitionedFiles(const std::stop_token& stop_token)
     for (const rocksdb::LiveFileMetaData& file : files) {
       if (stop_token.stop_requested() || latch_.HasError()) return MakeOkStatus();
       const rocksdb::Status status = database_.CompactFiles(options, {file.name}, file.level);
+      if (CompactionSpaceGuard::IsCancellation(status)) return MakeOkStatus();
       // These mean that another compaction has taken, moved or deleted the file.
       if (!status.IsAborted() && !status.IsInvalidArgument())
         RETURN_IF_ERROR(ConvertStatus(status));

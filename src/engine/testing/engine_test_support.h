@@ -1,10 +1,13 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
+#include <thread>
 #include <utility>
 #include <vector>
 
+#include "base/clock.h"
 #include "engine/engine.h"
 
 namespace tallydb {
@@ -36,6 +39,15 @@ inline Result<std::optional<std::string>> ReadRow(const EngineSnapshot& snapshot
   }
   if (outcome == ReadOutcome::kNotFound) return std::nullopt;
   return value;
+}
+
+inline bool WaitUntil(const std::function<bool()>& condition) {
+  const MonotonicTime deadline = GetSystemMonotonicTime() + std::chrono::seconds(60);
+  while (!condition()) {
+    if (GetSystemMonotonicTime() > deadline) return false;
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  }
+  return true;
 }
 
 // Owns the bytes of a span of mutations.

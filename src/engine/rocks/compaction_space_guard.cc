@@ -1,0 +1,214 @@
+#include "engine/rocks/compaction_space_guard.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <optional>
+#include <sstream>
+#include <utility>
+
+#include "base/executor.h"
+#include "engine/rocks/conversions.h"
+#include "engine/rocks/properties.h"
+#include "engine/rocks/stoppable_sleep.h"
+
+namespace tallydb::rocks {
+namespace {
+
+using DatabaseProperties = rocksdb::DB::Properties;
+
+constexpr std::string_view kCancellationMessage = "the compaction is deferred for lack of space";
+constexpr uint64_t kConstrainedFileSizeDivisor = 8;
+// With this many table files of free space, no compaction needs small ones.
+constexpr uint64_t kUnconstrainedFileCount = 64;
+constexpr Duration kConstraintPollInterval = std::chrono::milliseconds(200);
+constexpr Duration kMinimumRetryPause = std::chrono::seconds(1);
+constexpr Duration kMaximumRetryPause = std::chrono::seconds(30);
+
+// A compaction runs on one thread, which also calls the listeners.
+thread_local bool is_creating_compaction_output = false;
+thread_local std::optional<uint64_t> compaction_output_bytes;
+
+// Returns the size of level 0 and of the level that it is compacted into. Unlike the functions that
+// list files, this property copies no keys under the database mutex.
+uint64_t GetLevel0InputBytes(rocksdb::DB& database) {
+  const uint64_t base_level = GetNumericProperty(database, DatabaseProperties::kBaseLevel);
+  std::string table;
+  database.GetProperty(DatabaseProperties::kLevelStats, &table);
+  std::istringstream rows(table.substr(table.rfind('-') + 1));
+  uint64_t size_bytes = 0;
+  for (uint64_t level = 0, file_count = 0, size_mb = 0; rows >> level >> file_count >> size_mb;) {
+    if (level == 0 || level == base_level) size_bytes += size_mb << 20;
+  }
+  return size_bytes;
+}
+
+Status SetCompactionsEnabled(rocksdb::DB& database, bool is_enabled) {
+  return ConvertStatus(
+      database.SetOptions({{"disable_auto_compactions", is_enabled ? "false" : "true"}}));
+}
+
+}  // namespace
+
+// Fails only the creation of a file: RocksDB's handling of a failed write can fail assertions.
+class CompactionSpaceGuard::CancelingFileSystem final : public rocksdb::FileSystemWrapper {
+ public:
+  CancelingFileSystem(const std::shared_ptr<rocksdb::FileSystem>& base, CompactionSpaceGuard& guard)
+      : FileSystemWrapper(base), guard_(guard) {}
+
+  const char* Name() const override { return "CancelingFileSystem"; }
+  rocksdb::IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
+                                    std::unique_ptr<rocksdb::FSWritableFile>* file,
+                                    rocksdb::IODebugContext* debug) override {
+    if (!std::exchange(is_creating_compaction_output, false) || guard_.AdmitOutputFile())
+      return target()->NewWritableFile(path, options, file, debug);
+    rocksdb::IOStatus status = rocksdb::IOStatus::IOError(kCancellationMessage);
+    status.SetRetryable(true);
+    return status;
+  }
+
+ private:
+  CompactionSpaceGuard& guard_;
+};
+
+CompactionSpaceGuard::CompactionSpaceGuard(std::string directory, const rocksdb::Options& options,
+                                           std::shared_ptr<rocksdb::FileSystem> file_system)
+    : directory_(std::move(directory)),
+      options_(options),
+      file_system_(std::move(file_system)),
+      target_file_bytes_(options.target_file_size_base) {}
+
+std::shared_ptr<rocksdb::FileSystem> CompactionSpaceGuard::WrapFileSystem(
+    const std::shared_ptr<rocksdb::FileSystem>& base) {
+  return std::make_shared<CancelingFileSystem>(base, *this);
+}
+
+std::jthread CompactionSpaceGuard::StartRetryThread(rocksdb::DB& database, ErrorLatch& latch) {
+  return std::jthread([this, &database, &latch](const std::stop_token& stop_token) {
+    SetThreadName("compact-retry");
+    while (!stop_token.stop_requested() && !latch.HasError()) {
+      std::unique_lock lock(mutex_);
+      if (!pause_started_.wait(lock, stop_token, [this] { return is_paused_.load(); })) return;
+      lock.unlock();
+      std::ignore = latch.Update(RetryCompactions(database, stop_token));
+    }
+  });
+}
+
+uint64_t CompactionSpaceGuard::EstimateRequiredSpace(rocksdb::DB& database) const {
+  // Larger levels consist of ingested files, which move without being rewritten.
+  const uint64_t output_bytes =
+      std::min(GetLevel0InputBytes(database), 2 * options_.max_bytes_for_level_base);
+  return output_bytes - std::min(output_bytes, running_output_bytes_.load()) +
+         ComputeReserve(output_bytes) +
+         std::min(output_bytes, 2 * options_.target_file_size_base / kConstrainedFileSizeDivisor);
+}
+
+bool CompactionSpaceGuard::IsCancellation(const rocksdb::Status& status) {
+  return status.getState() != nullptr && status.getState() == kCancellationMessage;
+}
+
+void CompactionSpaceGuard::OnCompactionBegin(rocksdb::DB* /*database*/,
+                                             const rocksdb::CompactionJobInfo& /*job*/) {
+  compaction_output_bytes = 0;
+  ++running_compaction_count_;
+}
+
+void CompactionSpaceGuard::OnCompactionCompleted(rocksdb::DB* /*database*/,
+                                                 const rocksdb::CompactionJobInfo& /*job*/) {
+  if (!compaction_output_bytes) return;
+  running_output_bytes_ -= *compaction_output_bytes;
+  --running_compaction_count_;
+  compaction_output_bytes.reset();
+}
+
+void CompactionSpaceGuard::OnTableFileCreationStarted(
+    const rocksdb::TableFileCreationBriefInfo& file) {
+  is_creating_compaction_output = file.reason == rocksdb::TableFileCreationReason::kCompaction;
+}
+
+void CompactionSpaceGuard::OnTableFileCreated(const rocksdb::TableFileCreationInfo& file) {
+  if (!compaction_output_bytes) return;
+  *compaction_output_bytes += file.file_size;
+  running_output_bytes_ += file.file_size;
+}
+
+void CompactionSpaceGuard::OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/,
+                                             rocksdb::Status* error) {
+  if (IsCancellation(*error)) *error = rocksdb::Status::OK();
+}
+
+// If the volume cannot be queried, its writes report the error.
+bool CompactionSpaceGuard::HasFreeSpace(uint64_t size_bytes) const {
+  uint64_t free_bytes = 0;
+  return !file_system_->GetFreeSpace(directory_, {}, &free_bytes, nullptr).ok() ||
+         free_bytes >= size_bytes;
+}
+
+// The space for flushes and the log. A compaction with little output may use most of it, because
+// nothing else can free space.
+uint64_t CompactionSpaceGuard::ComputeReserve(uint64_t output_bytes) const {
+  return std::min<uint64_t>(output_bytes / 4, 2 * options_.write_buffer_size);
+}
+
+bool CompactionSpaceGuard::AdmitOutputFile() {
+  // A file can reach twice its target size.
+  const uint64_t open_file_bytes =
+      2 * target_file_bytes_ * std::max<uint64_t>(running_compaction_count_, 1);
+  const uint64_t reserve_bytes = ComputeReserve(compaction_output_bytes.value_or(0));
+  if (!is_paused_ && HasFreeSpace(open_file_bytes + reserve_bytes)) return true;
+  const std::lock_guard lock(mutex_);
+  is_paused_ = true;
+  pause_started_.notify_one();
+  return false;
+}
+
+Status CompactionSpaceGuard::RetryCompactions(rocksdb::DB& database,
+                                              const std::stop_token& stop_token) {
+  for (Duration pause = kMinimumRetryPause;; pause = std::min(2 * pause, kMaximumRetryPause)) {
+    spdlog::warn("a compaction does not fit the free space of {}: retrying in {} s", directory_,
+                 pause / std::chrono::seconds(1));
+    RETURN_IF_ERROR(SetCompactionsEnabled(database, false));
+    RETURN_IF_ERROR(SetConstrained(database, true));
+    // A running compaction still has the previous target size.
+    do {
+      if (!SleepUnlessStopped(pause, stop_token)) return MakeOkStatus();
+    } while (running_compaction_count_ > 0);
+    is_paused_ = false;
+    RETURN_IF_ERROR(SetCompactionsEnabled(database, true));
+    while (!is_paused_) {
+      if (CanEndConstraint(database)) return SetConstrained(database, false);
+      if (!SleepUnlessStopped(kConstraintPollInterval, stop_token)) return MakeOkStatus();
+    }
+  }
+}
+
+bool CompactionSpaceGuard::CanEndConstraint(rocksdb::DB& database) const {
+  const uint64_t level0_file_count =
+      GetNumericProperty(database, DatabaseProperties::kNumFilesAtLevelPrefix + "0");
+  const bool is_idle =
+      GetNumericProperty(database, DatabaseProperties::kCompactionPending) == 0 &&
+      GetNumericProperty(database, DatabaseProperties::kNumRunningCompactions) == 0;
+  return std::cmp_less(level0_file_count, options_.level0_slowdown_writes_trigger) &&
+         (is_idle || HasFreeSpace(kUnconstrainedFileCount * options_.target_file_size_base));
+}
+
+Status CompactionSpaceGuard::SetConstrained(rocksdb::DB& database, bool is_constrained) {
+  const uint64_t target_file_bytes =
+      options_.target_file_size_base / (is_constrained ? kConstrainedFileSizeDivisor : 1);
+  if (target_file_bytes_.exchange(target_file_bytes) == target_file_bytes) return MakeOkStatus();
+  const auto format_limit = [&](uint64_t limit, uint64_t disabled_limit) {
+    return std::to_string(is_constrained ? disabled_limit : limit);
+  };
+  return ConvertStatus(database.SetOptions(
+      {{"target_file_size_base", std::to_string(target_file_bytes)},
+       {"level0_slowdown_writes_trigger",
+        format_limit(options_.level0_slowdown_writes_trigger, INT32_MAX)},
+       {"level0_stop_writes_trigger", format_limit(options_.level0_stop_writes_trigger, INT32_MAX)},
+       {"soft_pending_compaction_bytes_limit",
+        format_limit(options_.soft_pending_compaction_bytes_limit, 0)},
+       {"hard_pending_compaction_bytes_limit",
+        format_limit(options_.hard_pending_compaction_bytes_limit, 0)}}));
+}
+
+}  // namespace tallydb::rocks

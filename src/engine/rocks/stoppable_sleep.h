@@ -1,0 +1,19 @@
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <stop_token>
+
+#include "base/clock.h"
+
+namespace tallydb::rocks {
+
+// Returns false, at once, if a stop is requested.
+inline bool SleepUnlessStopped(Duration duration, const std::stop_token& stop_token) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_for(lock, stop_token, duration, [] { return false; });
+  return !stop_token.stop_requested();
+}
+
+}  // namespace tallydb::rocks
