@@ -19,7 +19,8 @@ It refuses such a directory, also while its node runs. `fleet status` exits with
 
 ## Failed attempts
 
-None.
+An independent model tester (fleet fixes) broke the first fix: it compared the files' text, and refused a copy without its final newline
+(`payments/fleet_start_refuses_equivalent_credentials`). It now compares group ids.
 
 ## Cost
 

@@ -15,18 +15,24 @@ The command compared a prepare's age with the current retention, not with what h
 
 ## Fix
 
-Each deletion of outcomes also stores the time of the newest deleted one, in the same log record. A payment with an earlier prepare is only
-reported, whatever the options are. The time has a margin for other groups' clocks: an hour, or half of the retention. The age limit stays,
-because 0.2.0 stored no such time.
+From format version 3, each deletion of outcomes also stores the newest deleted decision time, in the same log record. A payment with an
+earlier prepare is only reported, whatever the options are. The time has a margin for other groups' clocks: an hour, or half of the
+retention. The row also says since when deletions are recorded. An undecided payment from before that is rolled back only with an explicit
+`--maximum-age-seconds`: 0.2.0 stored neither its deletions nor its retention, so an expired commit and a branch that never existed leave
+the same rows.
 
 ## Failed attempts
 
-None was built. A plain maximum of wall times would keep one forward clock step forever, so the newest outcome is chosen by the group's
-uptime.
+An independent model tester (fleet fixes) broke the first fix twice. It took an absent row for proof that nothing was deleted, which is
+wrong for a repository of 0.2.0 (`payments/reconcile_misses_outcome_deleted_by_previous_release`). It chose the newest outcome by uptime, so
+a backward clock step lowered the bound (`payments/clock_step_lowers_outcome_expiry_bound`). The bound is now a maximum. Each time in it is
+limited to that of its deletion, so that a forward step does not stay in it; a clock that steps back by more than the retention before a
+deletion is not covered.
 
 ## Cost
 
-One row in keyspace 8, which older releases do not read. A prepare in the last hour of the retention can already be reported as too old.
+One row in keyspace 8. A prepare in the last hour of the retention can already be reported as too old. `--after-restore` needs
+`--maximum-age-seconds` for a point from before an upgrade was finalized, or up to an hour after.
 
 ## Tests
 

@@ -23,7 +23,11 @@ belongs to it. fleet.md now states that requirement among the coordinator's rule
 
 ## Failed attempts
 
-None was built. Only reporting every XA-like id under `gid` would refuse the plain gids that have that form.
+An independent model tester (fleet fixes) broke the first fix twice. Plain gids such as `17_1042_00000002` could no longer be rolled back,
+and the manual's remedy, the other rule, committed a lone debit (`payments/reconcile_by_gid_refuses_numeric_gids`). Their records equal
+those of an XA payment, so `--no-xa-ids` now states the fact; the script uses it in place of the old remedy, as its author proposed. A gid
+with an XA prefix and a malformed qualifier blocked that payment (`payments/foreign_prepare_blocks_xa_reconciliation`); it is now a payment
+of its own.
 
 ## Cost
 

@@ -18,15 +18,17 @@ undecided branch (`payments/reconcile_commits_for_unprivileged_role`). Its rollb
 
 A commit proves a decision only if its owner is the prepared branch's role, the administrator, or a role of `--coordinator-role`. Any other
 commit makes the payment ambiguous, and it stays prepared: a coordinator with one role in each group and a foreign role leave the same
-records. With `--coordinator-role`, other roles' outcomes are ignored. A rollback of an unknown gid counts only for a role that has a branch
+records. With `--coordinator-role`, other roles' outcomes are ignored once a named role has decided. A rollback of an unknown gid counts only for a role that has a branch
 of the payment.
 
 Outcomes from before format version 2 store no owner, and count for every role.
 
 ## Failed attempts
 
-None was built. Ignoring every other role's commit passes both reproductions, but `--after-restore` would then roll back half of each
-payment of a coordinator with two roles.
+An independent model tester (fleet fixes) broke the first fix twice. It ignored every commit of a role that the option omitted, so a
+misspelled name rolled back half a payment (`payments/reconcile_accepts_unknown_coordinator_role`). It also hid the opposite decisions of a
+coordinator with two roles (`payments/reconcile_hides_opposite_decision_of_second_role`); a foreign rollback is now ignored only while the
+payment is open, or with the option.
 
 ## Cost
 

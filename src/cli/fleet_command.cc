@@ -227,6 +227,8 @@ Status ReconcilePayments(const FleetOptions& options) {
   ASSIGN_OR_RETURN(const Topology topology, LoadTopology(options));
   ReconciliationOptions reconciliation = options.reconciliation;
   reconciliation.matches_xa_ids = options.matching_rule == "xa";
+  if (reconciliation.matches_xa_ids && reconciliation.has_only_plain_gids)
+    return MakeError(StatusCode::kInvalidParameterValue, "--no-xa-ids needs --match gid");
   reconciliation.commits_branches |= reconciliation.rolls_back_branches;
   if (options.maximum_age_seconds)
     reconciliation.maximum_age = std::chrono::seconds(*options.maximum_age_seconds);
@@ -328,6 +330,8 @@ void RegisterFleetCommand(CLI::App& app) {
                   "The branches of a payment share their gid, or their XA global id")
       ->required()
       ->check(CLI::IsMember({"gid", "xa"}));
+  reconcile.add_flag("--no-xa-ids", options.reconciliation.has_only_plain_gids,
+                     "With --match gid: no coordinator uses XA, even if a gid has that form");
   reconcile.add_flag("--only-open", options.reconciliation.checks_only_open_payments,
                      "Read only the outcomes of payments with a prepared branch");
   reconcile.add_flag("--commit", options.reconciliation.commits_branches,
@@ -340,7 +344,7 @@ void RegisterFleetCommand(CLI::App& app) {
                   "retention")
       ->check(CLI::Range(0, 1'000'000'000));
   reconcile.add_option("--coordinator-role", options.reconciliation.coordinator_roles,
-                       "Every role that coordinators use; outcomes of other roles are ignored");
+                       "Every role that coordinators use, in any group");
   AddTimeoutOption(reconcile, options.timeout_seconds);
   AddJsonFlag(reconcile, options.prints_json);
 }

@@ -43,15 +43,19 @@ size_t GetXaPrefixSize(std::string_view gid) {
   return format_prefix.size() + global_id_size + 1;
 }
 
-bool HasXaId(const PaymentBranch& branch) {
-  const size_t prefix_size = GetXaPrefixSize(branch.gid);
-  return prefix_size > 0 && IsCanonicalBase64(std::string_view(branch.gid).substr(prefix_size));
+bool IsXaId(std::string_view gid) {
+  const size_t prefix_size = GetXaPrefixSize(gid);
+  return prefix_size > 0 && IsCanonicalBase64(gid.substr(prefix_size));
 }
 
-// The id is a prefix of `gid`, and ascends with it.
-std::string GetPaymentId(const std::string& gid, const ReconciliationOptions& options) {
+// Equal for all branches of a payment. It is a prefix of `gid`, and ascends with it.
+std::string GetMergeKey(const std::string& gid, const ReconciliationOptions& options) {
   const size_t prefix_size = options.matches_xa_ids ? GetXaPrefixSize(gid) : 0;
   return prefix_size == 0 ? gid : gid.substr(0, prefix_size);
+}
+
+std::string GetPaymentId(const std::string& gid, const ReconciliationOptions& options) {
+  return options.matches_xa_ids && IsXaId(gid) ? GetMergeKey(gid, options) : gid;
 }
 
 bool HasTrustedOwner(const PaymentBranch& branch, const ReconciliationOptions& options) {
@@ -59,26 +63,31 @@ bool HasTrustedOwner(const PaymentBranch& branch, const ReconciliationOptions& o
          std::ranges::count(options.coordinator_roles, branch.owner) > 0;
 }
 
+bool HasDecision(const std::vector<PaymentBranch>& branches, std::optional<Decision> decision) {
+  return std::ranges::count(branches, decision, &PaymentBranch::decision) > 0;
+}
+
 // Every role can read a gid, and store an outcome for it in a group that has no branch of it.
-// Removes the outcomes that are certainly not the coordinator's.
+// Removes such outcomes, but never a commit whose absence would permit a rollback.
 void EraseForeignOutcomes(std::vector<PaymentBranch>& branches,
                           const ReconciliationOptions& options) {
   std::set<std::string> preparing_roles;
-  bool has_trusted_branch = false;
+  std::set<std::pair<size_t, std::string>> prepared_gids;  // With their group index.
+  bool has_trusted_decision = false;
   for (const PaymentBranch& branch : branches) {
     if (branch.is_role_rollback) continue;
     preparing_roles.insert(branch.owner);
-    has_trusted_branch |= HasTrustedOwner(branch, options);
+    prepared_gids.emplace(branch.group_index, branch.gid);
+    has_trusted_decision |= branch.decision && HasTrustedOwner(branch, options);
   }
+  const bool is_open = HasDecision(branches, std::nullopt);
   std::erase_if(branches, [&](const PaymentBranch& branch) {
+    if (branch.is_role_rollback && prepared_gids.contains({branch.group_index, branch.gid}))
+      return true;
     if (!branch.decision || HasTrustedOwner(branch, options)) return false;
-    return !preparing_roles.contains(branch.owner) ||
-           (has_trusted_branch && !options.coordinator_roles.empty());
+    return (is_open && !preparing_roles.contains(branch.owner)) ||
+           (has_trusted_decision && !options.coordinator_roles.empty());
   });
-}
-
-bool HasDecision(const std::vector<PaymentBranch>& branches, std::optional<Decision> decision) {
-  return std::ranges::count(branches, decision, &PaymentBranch::decision) > 0;
 }
 
 bool HasOppositeDecisions(const std::vector<PaymentBranch>& branches) {
@@ -155,7 +164,7 @@ Status VisitDecidedBranches(
     ASSIGN_OR_RETURN(const OutcomeInfo outcome,
                      DecodeOutcomeRow(cursors[index]->GetKey(), cursors[index]->GetValue()));
     next_branches.emplace(
-        GetPaymentId(outcome.gid, options),
+        GetMergeKey(outcome.gid, options),
         PaymentBranch{
             index, outcome.gid, outcome.decision, outcome.decided_at, outcome.owner,
             cursors[index]->GetKey().size() > kKeyspacePrefixSizeBytes + outcome.gid.size()});
@@ -166,13 +175,15 @@ Status VisitDecidedBranches(
     RETURN_IF_ERROR(advance(cursors.size() - 1));
   }
   while (!next_branches.empty()) {
-    const std::string id = next_branches.begin()->first;
-    std::vector<PaymentBranch> branches;
-    while (!next_branches.empty() && next_branches.begin()->first == id) {
-      branches.push_back(std::move(next_branches.extract(next_branches.begin()).mapped()));
-      RETURN_IF_ERROR(advance(branches.back().group_index));
+    const std::string merge_key = next_branches.begin()->first;
+    Payments payments;
+    while (!next_branches.empty() && next_branches.begin()->first == merge_key) {
+      PaymentBranch branch = std::move(next_branches.extract(next_branches.begin()).mapped());
+      RETURN_IF_ERROR(advance(branch.group_index));
+      std::vector<PaymentBranch>& branches = payments[GetPaymentId(branch.gid, options)];
+      branches.push_back(std::move(branch));
     }
-    visit(id, branches);
+    for (const auto& [id, branches] : payments) visit(id, branches);
   }
   return MakeOkStatus();
 }
@@ -202,7 +213,7 @@ Result<Payments> FindUnsettledPayments(const Snapshots& snapshots,
   }
   for (const auto& [id, branches] : payments) {
     const std::string first_key = MakeKey(kOutcomeKeyspace, id);
-    const bool has_branch_suffix = GetPaymentId(id + "x", options) == id;
+    const bool has_branch_suffix = GetMergeKey(id + "x", options) == id;
     const KeyRange range{
         first_key, MakePrefixRange(has_branch_suffix ? first_key : MakeRoleOutcomeKey(id, "")).end};
     RETURN_IF_ERROR(VisitDecidedBranches(snapshots, range, options, add_branches));
@@ -257,19 +268,25 @@ Result<std::vector<PaymentReport>> ReconcileFleet(const Topology& topology,
     retention = std::min<Duration>(retention,
                                    std::chrono::seconds(primary->report.outcome_retention_seconds));
   }
-  // Release 0.2.0 stored no bound when it deleted outcomes, so the age is a limit too.
+  // Before this time, only options.maximum_age can show that no commit has expired.
+  WallTime record_start_time;
   WallTime expiry_bound = GetSystemWallTime() - std::chrono::floor<WallTime::duration>(
                                                     options.maximum_age.value_or(retention));
   for (const auto& snapshot : snapshots) {
-    ASSIGN_OR_RETURN(const std::optional<WallTime> bound, ReadOutcomeExpiryBound(*snapshot));
-    if (bound) expiry_bound = std::max(expiry_bound, *bound);
+    ASSIGN_OR_RETURN(const OutcomeExpiryRecord record, ReadOutcomeExpiryRecord(*snapshot));
+    expiry_bound = std::max(expiry_bound, record.decision_time_bound);
+    record_start_time = std::max(record_start_time, record.start_time);
   }
   std::vector<PaymentReport> reports;
   for (auto& [id, branches] : payments) {
     EraseForeignOutcomes(branches, options);
     if (!HasDecision(branches, std::nullopt) && !HasOppositeDecisions(branches)) continue;
     PaymentState state = ClassifyPayment(branches, expiry_bound, options);
-    const bool has_xa_ids = std::ranges::all_of(branches, HasXaId);
+    if (state == PaymentState::kUndecided && !options.maximum_age &&
+        std::ranges::min(branches, {}, &PaymentBranch::time).time < record_start_time) {
+      state = PaymentState::kTooOld;
+    }
+    const bool has_xa_ids = !options.has_only_plain_gids && IsXaId(id);
     if (!options.matches_xa_ids && has_xa_ids && !HasDecision(branches, Decision::kCommit)) {
       ASSIGN_OR_RETURN(const bool has_commit, HasCommittedXaBranch(snapshots, id));
       if (has_commit) state = PaymentState::kCommittedWithOtherGid;

@@ -13,6 +13,7 @@ struct ReconciliationOptions {
   // True: a gid is FORMAT_GLOBALID_BRANCH, as pgJDBC writes an XA id. False: all branches of a
   // payment have one gid.
   bool matches_xa_ids = false;
+  bool has_only_plain_gids = false;  // No gid is an XA id, whatever its form.
   bool checks_only_open_payments = false;
   bool commits_branches = false;
   bool rolls_back_branches = false;

@@ -53,7 +53,9 @@ Status CheckNodeCredentials(const GroupSpec& group, const NodeSpec& node,
                             const GroupCredentials& expected_credentials) {
   const std::string path = JoinPath(node.data_directory, kCredentialsFileName);
   ASSIGN_OR_RETURN(const auto credentials, LoadGroupCredentials(path));
-  if (credentials.pem_text == expected_credentials.pem_text) return MakeOkStatus();
+  ASSIGN_OR_RETURN(const std::string group_id, GetGroupId(credentials));
+  ASSIGN_OR_RETURN(const std::string expected_group_id, GetGroupId(expected_credentials));
+  if (group_id == expected_group_id) return MakeOkStatus();
   return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                    R"({} belongs to another replica group: "{}" differs from "{}")", node.name,
                    path, group.credentials_path)

@@ -324,7 +324,7 @@ def test_commit_of_another_role_counts_only_if_it_is_a_coordinator_role(tmp_path
                 1, dict.fromkeys("pq", ("committed by another role", "none")))
         role_arguments = ["--coordinator-role", "debits", "credits", "refunds"]
         assert fleet.reconcile("--match", "gid", "--after-restore", *role_arguments) == (
-            0, {"p": ("partly committed", "committed"), "q": ("undecided", "rolled back")})
+            1, {"p": ("partly committed", "committed"), "q": ("committed by another role", "none")})
 
 
 def test_each_rule_leaves_the_payments_of_the_other_rule_prepared(tmp_path):

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <array>
-#include <tuple>
 
 #include "base/format_version.h"
 #include "transaction/engine_reads.h"
@@ -14,6 +13,7 @@ namespace tallydb {
 namespace {
 
 constexpr uint8_t kUptimeFormatVersion = 1;
+constexpr uint8_t kExpiryRecordFormatVersion = 1;
 // 40,000 outcomes a second: seven days of 2,000 decisions a second take nine hours to sweep.
 constexpr size_t kSweepBatchRowCount = 2000;
 constexpr Duration kSweepBatchInterval = std::chrono::milliseconds(50);
@@ -28,25 +28,31 @@ constexpr std::array kExpiringKeyspaces = {kTransactionRangeKeyspace, kCommitOut
 
 std::string MakeUptimeKey() { return MakeKey(kGroupStateKeyspace, "uptime"); }
 
-// The row has the format of an outcome: the newest deleted one, with the margin added to its time.
-std::string MakeExpiryBoundKey() { return MakeKey(kGroupStateKeyspace, "outcome_expiry_bound"); }
+std::string MakeExpiryRecordKey() { return MakeKey(kGroupStateKeyspace, "outcome_expiry"); }
 
-Result<std::optional<OutcomeInfo>> ReadExpiryBoundRow(const EngineSnapshot& snapshot) {
-  std::string value;
-  ASSIGN_OR_RETURN(const bool is_stored, ReadEngineRow(snapshot, MakeExpiryBoundKey(), value));
-  if (!is_stored) return std::optional<OutcomeInfo>();
-  ASSIGN_OR_RETURN(OutcomeInfo bound, DecodeOutcomeRow(MakeExpiryBoundKey(), value));
-  return std::optional(std::move(bound));
+void AppendExpiryRecord(std::string& mutation_list, const OutcomeExpiryRecord& record) {
+  std::string value = {kExpiryRecordFormatVersion};
+  for (const WallTime time : {record.start_time, record.decision_time_bound})
+    AppendBigEndian<int64_t>(value, time.time_since_epoch().count());
+  AppendMutation(mutation_list, {MutationType::kPut, MakeExpiryRecordKey(), value});
 }
 
-// The uptime comes first, so that one step of a wall clock does not stay in the bound.
-bool IsNewerOutcome(const OutcomeInfo& outcome, const std::optional<OutcomeInfo>& other) {
-  return !other ||
-         std::tie(outcome.uptime, outcome.decided_at) > std::tie(other->uptime, other->decided_at);
+// Stores the record unless it exists. It must precede the group's first uptime.
+Status StartExpiryRecord(PrimaryState& primary, const EngineSnapshot& snapshot, WallTime time) {
+  if (primary.commit_service.GetGroupFormat() < GroupFormat::kVersion3) return {};
+  std::string value;
+  ASSIGN_OR_RETURN(const bool is_stored, ReadEngineRow(snapshot, MakeExpiryRecordKey(), value));
+  if (is_stored) return {};
+  ASSIGN_OR_RETURN(OutcomeExpiryRecord record, ReadOutcomeExpiryRecord(snapshot));
+  record.start_time = std::min(record.start_time, time);
+  std::string mutation_list;
+  AppendExpiryRecord(mutation_list, record);
+  ASSIGN_OR_RETURN(const LogIndex index, primary.Sequence({.mutation_list = mutation_list}));
+  return primary.WaitForPublication(index);
 }
 
 // A group without outcomes logs nothing.
-Status StoreUptime(PrimaryState& primary, GroupUptime uptime) {
+Status StoreUptime(PrimaryState& primary, GroupUptime uptime, WallTime record_start_time) {
   ASSIGN_OR_RETURN(const auto view, primary.GetReadView());
   bool has_outcome = false;
   for (const KeyspaceId keyspace : kExpiringKeyspaces) {
@@ -55,6 +61,7 @@ Status StoreUptime(PrimaryState& primary, GroupUptime uptime) {
     if (has_outcome) break;
   }
   if (!has_outcome) return {};
+  RETURN_IF_ERROR(StartExpiryRecord(primary, *view->snapshot, record_start_time));
   std::string value = {kUptimeFormatVersion};
   AppendVarint(value, uptime.count());
   std::string mutation_list;
@@ -64,9 +71,24 @@ Status StoreUptime(PrimaryState& primary, GroupUptime uptime) {
 
 }  // namespace
 
-Result<std::optional<WallTime>> ReadOutcomeExpiryBound(const EngineSnapshot& snapshot) {
-  ASSIGN_OR_RETURN(const std::optional<OutcomeInfo> bound, ReadExpiryBoundRow(snapshot));
-  return bound ? std::optional(bound->decided_at) : std::nullopt;
+Result<OutcomeExpiryRecord> ReadOutcomeExpiryRecord(const EngineSnapshot& snapshot) {
+  std::string value;
+  OutcomeExpiryRecord record;
+  ASSIGN_OR_RETURN(const bool is_stored, ReadEngineRow(snapshot, MakeExpiryRecordKey(), value));
+  if (!is_stored) {
+    // A group stores its uptime before it deletes an outcome.
+    ASSIGN_OR_RETURN(const bool has_uptime, ReadEngineRow(snapshot, MakeUptimeKey(), value));
+    if (has_uptime) record.start_time = WallTime::max();
+    return record;
+  }
+  ByteReader reader(value);
+  RETURN_IF_ERROR(CheckFormatVersion("outcome expiry record", reader.ReadBigEndian<uint8_t>(),
+                                     kExpiryRecordFormatVersion));
+  for (WallTime* time : {&record.start_time, &record.decision_time_bound})
+    *time = WallTime(WallTime::duration(reader.ReadBigEndian<int64_t>()));
+  if (!reader.HasFailed()) return record;
+  return MakeError(StatusCode::kDataCorrupted, "the outcome expiry record has only {} bytes",
+                   value.size());
 }
 
 Status GroupUptimeClock::Load(const ReadView& view, const Clock& clock) {
@@ -101,6 +123,11 @@ Duration OutcomeExpiry::GetStoreInterval() const {
   return std::min<Duration>(GetSweepInterval(), std::chrono::minutes(1));
 }
 
+WallTime OutcomeExpiry::AddClockMargin(WallTime time) const {
+  return time +
+         std::chrono::ceil<WallTime::duration>(std::min(retention_ / 2, kMaximumClockMargin));
+}
+
 Duration OutcomeExpiry::RunStep(PrimaryState* primary) {
   const Status status = primary != nullptr ? RunPrimaryStep(*primary) : Status();
   if (!status.IsOk()) spdlog::warn("cannot expire outcomes: {}", status.ToString());
@@ -116,7 +143,7 @@ Status OutcomeExpiry::RunPrimaryStep(PrimaryState& primary) {
   const MonotonicTime now = clock_.GetMonotonicTime();
   if (now >= store_time_) {
     store_time_ = now + GetStoreInterval();
-    RETURN_IF_ERROR(StoreUptime(primary, *uptime));
+    RETURN_IF_ERROR(StoreUptime(primary, *uptime, AddClockMargin(clock_.GetWallTime())));
   }
   if (next_key_.empty() && now < sweep_time_) return {};
   if (std::exchange(sweep_epoch_, primary.epoch) != primary.epoch || next_key_.empty()) {
@@ -137,20 +164,20 @@ Status OutcomeExpiry::DeleteExpiredOutcomes(PrimaryState& primary) {
   range.begin = std::exchange(next_key_, {});
   const auto cursor = view->snapshot->OpenCursor(std::move(range), ScanDirection::kForward);
   std::string deletions;
-  ASSIGN_OR_RETURN(std::optional<OutcomeInfo> bound, ReadExpiryBoundRow(*view->snapshot));
-  const auto margin =
-      std::chrono::ceil<WallTime::duration>(std::min(retention_ / 2, kMaximumClockMargin));
+  ASSIGN_OR_RETURN(OutcomeExpiryRecord record, ReadOutcomeExpiryRecord(*view->snapshot));
   for (size_t row_count = 0; next_key_.empty(); ++row_count) {
     ASSIGN_OR_RETURN(const bool has_row, AdvanceEngineCursor(*cursor));
     if (!has_row) break;
-    ASSIGN_OR_RETURN(auto outcome, DecodeOutcomeRow(cursor->GetKey(), cursor->GetValue()));
+    ASSIGN_OR_RETURN(const auto outcome, DecodeOutcomeRow(cursor->GetKey(), cursor->GetValue()));
     if (row_count == kSweepBatchRowCount) {
       next_key_ = cursor->GetKey();
     } else if (sweep_uptime_ - outcome.uptime > retention_) {
       AppendMutation(deletions, {MutationType::kDelete, cursor->GetKey()});
-      outcome.decided_at += margin;
-      if (keyspace == kOutcomeKeyspace && IsNewerOutcome(outcome, bound))
-        bound = std::move(outcome);
+      if (keyspace != kOutcomeKeyspace) continue;
+      // A decision under a clock that was far ahead must not stay in the bound.
+      record.decision_time_bound =
+          std::max(record.decision_time_bound,
+                   AddClockMargin(std::min(outcome.decided_at, clock_.GetWallTime())));
     } else if (keyspace == kCommitOutcomeKeyspace) {
       break;  // Ids ascend with time, so the later rows can wait for another sweep.
     }
@@ -159,11 +186,8 @@ Status OutcomeExpiry::DeleteExpiredOutcomes(PrimaryState& primary) {
     next_key_ = MakeKey(*std::next(std::ranges::find(kExpiringKeyspaces, keyspace)));
   }
   if (deletions.empty()) return {};
-  if (keyspace == kOutcomeKeyspace) {
-    AppendMutation(deletions,
-                   {MutationType::kPut, MakeExpiryBoundKey(),
-                    EncodeOutcomeValue(bound->decision, bound->decided_at, bound->uptime)});
-  }
+  if (keyspace == kOutcomeKeyspace && record.start_time != WallTime::max())
+    AppendExpiryRecord(deletions, record);
   // Nothing rewrites an outcome while it exists, so the deletion needs no lock, provided that the
   // next batch sees it.
   ASSIGN_OR_RETURN(const LogIndex index, primary.Sequence({.mutation_list = deletions}));

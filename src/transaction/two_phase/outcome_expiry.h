@@ -32,9 +32,16 @@ class GroupUptimeClock {
   std::atomic<MonotonicTime> start_time_ = kNoDeadline;
 };
 
-// Returns a time after which every decision still has its outcome, or nullopt if no sweep has
-// recorded a deletion. It includes a margin for the clocks of other groups.
-Result<std::optional<WallTime>> ReadOutcomeExpiryBound(const EngineSnapshot& snapshot);
+// What a group has stored about its deletions of gid outcomes. Both times include a margin for the
+// clocks of other groups.
+struct OutcomeExpiryRecord {
+  // Deletions before this time are unknown, because they precede format version 3.
+  WallTime start_time;
+  // No later deletion has removed the outcome of a decision after this time.
+  WallTime decision_time_bound;
+};
+
+Result<OutcomeExpiryRecord> ReadOutcomeExpiryRecord(const EngineSnapshot& snapshot);
 
 // Stores the uptime and deletes expired outcomes, in small steps. Not thread-safe.
 class OutcomeExpiry {
@@ -47,6 +54,7 @@ class OutcomeExpiry {
  private:
   Duration GetSweepInterval() const;
   Duration GetStoreInterval() const;
+  WallTime AddClockMargin(WallTime time) const;
   Status RunPrimaryStep(PrimaryState& primary);
   Status DeleteExpiredOutcomes(PrimaryState& primary);
 
