@@ -25,7 +25,11 @@ Release 0.2.0 reads all of this, and refuses to allocate as it did before, so no
 
 ## Failed attempts
 
-None. Restarting the counter was rejected, because a primary of 0.2.0 would then issue identifiers that are in use.
+Running the SQL scripts and the black-box tests with a counter that starts at the wraparound showed two defects of the first fix:
+- `LIKE ... INCLUDING IDENTITY` lost the start value, because the counter was reset before that was copied.
+- The change stream listed definitions by identifier, so a new table could precede the rename that frees its name. Renames now come first.
+
+Restarting the counter was rejected, because a primary of 0.2.0 would then issue identifiers that are in use.
 
 ## Cost
 
@@ -38,3 +42,4 @@ primary.
 
 `src/sql/catalog/identifier_allocator_test.cc`, which sets the counter. `test_exhausted_object_identifiers` in
 `tests/operations/test_schema_repairs.py` exhausts a group under 0.2.0, upgrades it and returns.
+`src/server/change_stream/record_formatter_test.cc` checks the order of definitions.

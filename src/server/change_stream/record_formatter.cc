@@ -46,12 +46,13 @@ std::string& AppendValues(std::string& output, const std::vector<sql::FormattedC
   return output.append(1, '}');
 }
 
-enum class MutationClass : uint8_t { kDrop, kDefinition, kRow, kSystem };
+enum class MutationClass : uint8_t { kDrop, kRename, kDefinition, kRow, kSystem };
 
-MutationClass ClassifyMutation(const Mutation& mutation) {
+MutationClass ClassifyMutation(const Mutation& mutation, const sql::RowFormatter& rows) {
   if (mutation.type == MutationType::kDropKeyspace) return MutationClass::kDrop;
   const KeyspaceId keyspace = GetKeyspace(mutation.key);
-  if (keyspace == kCatalogKeyspace) return MutationClass::kDefinition;
+  if (keyspace == kCatalogKeyspace)
+    return rows.RenamesTable(mutation) ? MutationClass::kRename : MutationClass::kDefinition;
   return keyspace >= kFirstUserKeyspace ? MutationClass::kRow : MutationClass::kSystem;
 }
 
@@ -118,7 +119,7 @@ Status RecordFormatter::AppendRows(const GroupRecord& record, std::string& outpu
   }));
   const auto append_rows = [&](MutationClass selected_class) {
     return VisitMutations(mutation_list, [&](const Mutation& mutation) {
-      if (ClassifyMutation(mutation) == selected_class) AppendRow(mutation, output);
+      if (ClassifyMutation(mutation, rows_) == selected_class) AppendRow(mutation, output);
       return MakeOkStatus();
     });
   };
@@ -128,6 +129,8 @@ Status RecordFormatter::AppendRows(const GroupRecord& record, std::string& outpu
   RETURN_IF_ERROR(rows_.ApplyDefinitions(
       is_chunk ? record.schema_mutations : mutation_list,
       /*is_committed=*/!is_chunk && record.type != GroupRecordType::kPrepare));
+  // A new table can take a renamed table's name and, after a wraparound, have a lower identifier.
+  RETURN_IF_ERROR(append_rows(MutationClass::kRename));
   RETURN_IF_ERROR(append_rows(MutationClass::kDefinition));
   return append_rows(MutationClass::kRow);
 }

@@ -90,6 +90,15 @@ TEST_F(IdentifierWraparoundTest, ReusesIdentifierButNeitherKeyspaceNorSequencePo
   }
 }
 
+TEST_F(IdentifierWraparoundTest, CopiedIdentityKeepsItsStartValue) {
+  RunChecked(client_, "CREATE TABLE accounts (id int GENERATED ALWAYS AS IDENTITY (START 10))");
+  WrapAround();
+  EXPECT_THAT(RunChecked(client_,
+                         "CREATE TABLE wallets (LIKE accounts INCLUDING IDENTITY);"
+                         "INSERT INTO wallets DEFAULT VALUES RETURNING id"),
+              ElementsAre("10"));
+}
+
 TEST_F(IdentifierWraparoundTest, SkipsIdentifiersOfOpenAndPreparedTransactions) {
   RunChecked(other_client_, "BEGIN");
   CreateFilledTable(other_client_, "holds");

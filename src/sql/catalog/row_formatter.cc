@@ -188,6 +188,12 @@ FormattedMutation RowFormatter::FormatDefinition(const Mutation& mutation) const
   return output;
 }
 
+bool RowFormatter::RenamesTable(const Mutation& definition) const {
+  return !previous_names_.empty() &&
+         std::ranges::count(FormatDefinition(definition).columns, "previous_name",
+                            &FormattedColumn::name) != 0;
+}
+
 const Table* RowFormatter::FindTable(KeyspaceId keyspace) const {
   for (const TableMap* tables : {&uncommitted_tables_, &tables_}) {
     if (const auto entry = tables->find(keyspace); entry != tables->end())

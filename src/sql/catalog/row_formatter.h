@@ -44,6 +44,8 @@ class RowFormatter {
   Status BeginTransaction(std::string_view mutation_list);
   Status ApplyDefinitions(std::string_view mutation_list, bool is_committed);
   FormattedMutation Format(const Mutation& mutation) const;
+  // True if the catalog row `definition` is formatted with a previous_name.
+  bool RenamesTable(const Mutation& definition) const;
 
  private:
   using TableMap = absl::flat_hash_map<KeyspaceId, std::shared_ptr<const Table>>;
@@ -53,7 +55,7 @@ class RowFormatter {
   FormattedMutation FormatDefinition(const Mutation& mutation) const;
 
   bool has_catalog_ = false;
-  // A table stays after its keyspace is dropped, because ids are never reused.
+  // A table stays after its keyspace is dropped, because keyspaces are never reused.
   TableMap tables_;
   // Of the current transaction.
   TableMap uncommitted_tables_;

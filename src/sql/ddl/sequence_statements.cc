@@ -246,6 +246,7 @@ Result<std::string> CopyColumnSequence(SchemaEditor& editor, const Table& source
     copy.is_cyclic = original->is_cyclic;
     copy.first_value = original->start_value;
   }
+  RETURN_IF_ERROR(ResetReusedCounter(editor, copy));
   editor.Put(std::move(copy));
   return default_expression;
 }
