@@ -7,7 +7,8 @@ Independent model testers (storage, recovery).
 ## Symptom
 
 One damaged 4 KiB block removed up to seven acknowledged commits without a message, and the node then voted:
-`storage/confirmed_log_tail_lost_silently`, `recovery/voter_with_damaged_tail_votes`.
+`storage/confirmed_log_tail_lost_silently`, `recovery/voter_with_damaged_tail_votes`. So did any damage to the last write directly
+after a power loss, which was a stated limit: `storage/unconfirmed_last_write_looks_torn`.
 
 ## Cause
 
@@ -15,28 +16,27 @@ Only a later batch header proved that a batch was synced. Batches are aligned to
 
 ## Fix
 
-- Each write extends to an end marker in the next 4 KiB block. It names the last synced index, so the evidence also exists under load, when `ConfirmTail` never runs.
-- `ConfirmTail` writes the manifest, which also reveals a truncated segment. Earlier releases already check that count.
-- An entry that the engine has applied counts as synced, so its absence keeps the files and needs the other voters' permission.
-- Discarding a torn write logs a warning.
+- After each batch, `Log::Append` writes and syncs the last position in the file `log/end_marker`. A log that ends before it is damaged, however much of the segment is gone.
+- `ConfirmTail` writes the manifest, as second evidence. Earlier releases already check that count.
+- An entry that the engine has applied counts as synced too, so its absence keeps the files and needs the other voters' permission.
 
-## What cannot be fixed
-
-Run 1: the power fails during the last write, and one of its sectors keeps its zeros. Nothing was acknowledged, and the node must start. Run 2: the write is synced and acknowledged,
-the power fails before the next write, and that sector is then zeroed. The disks are identical.
-
-A second synced write before each acknowledgement would tell these two runs apart, at twice the syncs per commit. It was not built, so this case is open for groups that
-tolerate no old disk: `storage/unconfirmed_last_write_looks_torn`. With it, only the loss of both writes would remain, which is an older disk.
+One sync cannot suffice. In one run the power fails during the last write, and a sector keeps its zeros; the node must start. In another the write is
+acknowledged, the power fails, and that sector is zeroed; the node must not start. Without a later write, the disks are identical.
 
 ## Failed attempts
 
-None was built. A confirmation in a separate file alone protects only an idle log, and gives no upper bound.
+The first fix extended each write to a marker in the next 4 KiB block of the segment, with one sync. It passed both reproductions, but still lost the last batch, and
+everything that a truncation or a longer damage removed together with the marker.
 
 ## Cost
 
-Each log write is 0.5 to 4 KiB longer, with the same single sync. A rotation and a confirmation each take one more sync. A segment can exceed its size by 4 KiB.
+Two syncs for each log write instead of one, and one more for each rotation. A commit's latency therefore grows by one sync. It was not measured on an idle machine; on a saturated one,
+three alternating runs gave 5,000 to 10,200 transfers per second, against 5,800 to 6,300 for release 0.2.0, which is only noise.
 
 ## Tests
 
-`LogTest.NoDamagedBlockSilentlyRemovesMoreThanTheLastBatch`, `RefusesATruncatedSegmentThatWasConfirmedOrApplied` and `EndMarkerFollowsEveryOperationWithAndWithoutTheManifest`.
-Both reproductions located the last commit as the file's last nonzero byte, which is now the marker. They now locate the last batch header, so they damage the same block as before.
+The three reproductions; `LogTest.RefusesAnyLostSuffixDirectlyAfterAnAppend`, `RefusesATruncatedSegmentThatWasConfirmedOrApplied` and the two tests of the marker;
+the planted bug `damaged_tail_passes_for_a_torn_write`.
+
+Changed tests: `DiscardsAndReportsTornLastBatch` damaged a batch whose append had succeeded, and so required this bug. It now damages one whose sync has failed.
+`RecyclesFilesWithoutExposingTheirOldEntries` counts one more file.

@@ -39,11 +39,12 @@ The model refuted three rules before they landed. Each is now a `weakened/` vari
 | Also require a response from every voter | The same, if the former primary is damaged too |
 | A lost vote needs a confirmation from every voter | The winner of that vote confirms, after it has lost its own |
 
-The simulator found that a *non-voter* that reached the bound permitted a discard which no voter could repair (10 of 3,793 seeds).
+The simulator found that a *non-voter* that reached the bound permitted a discard which no voter could repair (10 of 3,793 seeds). It also found an older defect:
+a damaged node refused to start as "the only voter" if its durable point preceded the group's growth. It now asks the members and join addresses that it knows.
 
 ## Cost
 
-- Availability: with one voter dead, the group needs the operator if the damaged one had the longest log, or lost the end of its last segment. Two voters need the operator
+- Availability: with one voter dead, the group needs the operator if the damaged one had the longest log, or lost its end marker too. Two voters need the operator
   in the same cases if the intact one restarts. With both copies of `raft_state` lost and a dead voter, four voters need a forced group.
 - A vote takes three syncs instead of two, so the longest election backoff is now 6.4 timeouts instead of 3.2. Failover time was not measured.
 - New optional fields in `raft_state`, `VoteResponse` and `RepairOffer`, which earlier releases ignore. A damaged voter and a candidate that both run an earlier release still have the bug.

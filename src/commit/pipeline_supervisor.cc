@@ -95,10 +95,12 @@ Status PipelineSupervisor::OpenPipeline(const std::optional<LogLoss>& permitted_
   const std::lock_guard opening_lock(opening_mutex_);
   needed_permission_.reset();
   const auto can_discard = [&](const LogLoss& loss, const DurablePoint& point) {
-    // Recovery refuses to start the only voter.
-    if (permitted_loss == loss ||
-        ListOtherVoterAddresses(context_, point.membership.membership).empty())
-      return true;
+    if (permitted_loss == loss) return true;
+    // A node that was the only voter at `point` asks too, because the group can have grown.
+    const Membership& membership = point.membership.membership;
+    if (ListPeerAddresses(context_, membership).empty() &&
+        ListPeerAddresses(context_, Membership()).empty())
+      return membership.members.empty();
     needed_permission_ = {loss, point};
     return false;
   };

@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "base/checksum.h"
+#include "log/end_marker_file.h"
 #include "log/log_manifest.h"
 #include "log/log_recovery.h"
 #include "log/segment_directory.h"
@@ -40,8 +41,13 @@ class Log::Implementation {
       RETURN_IF_ERROR(directory_.ReleaseUnlistedFiles(*manifest));
     }
     const Segment last_segment = manifest->segments.back();
+    LogOptions options = options_;
+    if (const auto marker = ReadEndMarkerFile(file_system_, options_.directory);
+        marker && marker->DescribesSegment(last_segment)) {
+      options.synced_index = std::max(options.synced_index, marker->end.last_position.index);
+    }
     Result<LogRecoveryReport> report =
-        RecoverSegments(file_system_, options_, directory_, *manifest);
+        RecoverSegments(file_system_, options, directory_, *manifest);
     if (!report.IsOk())
       RETURN_IF_ERROR(CheckSegmentIsListed(last_segment, last_segment.first_index));
     ASSIGN_OR_RETURN(report_, std::move(report));
@@ -169,6 +175,11 @@ class Log::Implementation {
 
   Status AppendBatch(std::span<const LogEntry> entries) {
     RETURN_IF_ERROR(writer_->AppendBatch(entries));
+    for (LogEndMarker& end = end_marker_.end; const LogEntry& entry : entries) {
+      if (entry.GetEpoch() != end.last_position.epoch) end.epoch_start_index = entry.GetIndex();
+      end.last_position = entry.GetPosition();
+    }
+    RETURN_IF_ERROR(WriteEndMarkerFile(*end_marker_file_, end_marker_));
     is_tail_confirmed_ = false;
     const std::lock_guard lock(mutex_);
     for (const LogEntry& entry : entries) manifest_.AddEntry(entry.GetPosition(), entry.GetTime());
@@ -191,17 +202,23 @@ class Log::Implementation {
                     .first_index = manifest.GetLastIndex() + 1,
                     .last_index = manifest.GetLastIndex()};
     segment.salt = ComputeChecksum(std::to_string(segment.number), next_salt_seed_);
+    ASSIGN_OR_RETURN(end_marker_file_, OpenEndMarkerFile(file_system_, options_.directory));
     RETURN_IF_ERROR(directory_.CreateFile(segment.number));
     ASSIGN_OR_RETURN(auto file,
                      file_system_.OpenFile(directory_.GetPath(segment.number), OpenMode::kDirect));
-    manifest.segments.push_back(segment);
     ASSIGN_OR_RETURN(writer_,
-                     SegmentWriter::Create(std::move(file), manifest, GetSegmentStart(segment),
+                     SegmentWriter::Create(std::move(file), segment.salt, GetSegmentStart(segment),
                                            options_.segment_size_bytes));
-    // A new log has no marker: it can replace a lost one, and CreateEmptyLog expects empty files.
-    if (segment.last_index != LogIndex{}) RETURN_IF_ERROR(writer_->AppendBatch({}));
     is_tail_confirmed_ = true;
-    return InstallManifest(std::move(manifest));
+    const LogPosition epoch_start =
+        manifest.epoch_starts.empty() ? manifest.start : manifest.epoch_starts.back();
+    end_marker_ = {
+        segment.number, segment.salt, {{epoch_start.epoch, segment.last_index}, epoch_start.index}};
+    manifest.segments.push_back(segment);
+    RETURN_IF_ERROR(InstallManifest(std::move(manifest)));
+    // A new log can replace a lost one, whose end must stay unknown.
+    if (segment.last_index == LogIndex{}) return MakeOkStatus();
+    return WriteEndMarkerFile(*end_marker_file_, end_marker_);
   }
 
   Status InstallManifest(LogManifest manifest) {
@@ -283,6 +300,8 @@ class Log::Implementation {
   // Used by the writing methods only.
   SegmentDirectory directory_;
   std::unique_ptr<SegmentWriter> writer_;
+  std::unique_ptr<File> end_marker_file_;
+  StoredEndMarker end_marker_;
   uint64_t next_segment_number_ = 1;
   uint64_t next_salt_seed_ = 0;
   bool is_tail_confirmed_ = true;
@@ -302,14 +321,15 @@ Result<std::unique_ptr<Log>> Log::Open(FileSystem& file_system, LogOptions optio
 
 std::optional<LogEndMarker> Log::ReadEndMarker(FileSystem& file_system,
                                                const std::string& directory) {
-  SegmentDirectory segments(file_system, directory);
-  const Result<std::optional<LogManifest>> manifest = ReadLogManifest(file_system, directory);
-  const Segment* segment = manifest.IsOk() && *manifest ? &(*manifest)->segments.back() : nullptr;
-  const Result<uint64_t> number = segment ? segment->number : segments.FindHighestNumber();
-  if (!number.IsOk()) return std::nullopt;
-  const auto file = file_system.OpenFile(segments.GetPath(*number), OpenMode::kReadOnly);
-  if (!file.IsOk()) return std::nullopt;
-  return FindEndMarker(**file, *number, segment ? std::optional(segment->salt) : std::nullopt);
+  const std::optional<StoredEndMarker> marker = ReadEndMarkerFile(file_system, directory);
+  if (!marker) return std::nullopt;
+  if (const auto manifest = ReadLogManifest(file_system, directory); manifest.IsOk() && *manifest) {
+    if (!marker->DescribesSegment((*manifest)->segments.back())) return std::nullopt;
+    return marker->end;
+  }
+  const Result<uint64_t> number = SegmentDirectory(file_system, directory).FindHighestNumber();
+  if (!number.IsOk() || *number != marker->segment_number) return std::nullopt;
+  return marker->end;
 }
 
 Log::Log(std::unique_ptr<Implementation> implementation)

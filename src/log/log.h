@@ -30,16 +30,15 @@ struct LogOptions {
 
 // What Open found.
 struct LogRecoveryReport {
-  // The last batch was incomplete and was discarded. It was either never synced, or damaged before
-  // a later Append or ConfirmTail.
+  // The last batch was incomplete and was discarded. Nothing shows that its Append had returned.
   bool has_torn_tail = false;
   // Not OK if synced entries were discarded because of discards_damaged_suffix.
   Status damage;
 };
 
-// What the last write of a log has recorded about its end, outside the blocks of its entries.
+// What a log has recorded about its end, outside its segments.
 struct LogEndMarker {
-  // No synced entry is more recent. After a torn write, this entry itself was never synced.
+  // This entry was synced, and no Append of a later one has returned.
   LogPosition last_position;
   // The retained entries from this index on have last_position.epoch.
   LogIndex epoch_start_index{};
@@ -67,11 +66,11 @@ class Log {
   static std::optional<LogEndMarker> ReadEndMarker(FileSystem& file_system,
                                                    const std::string& directory);
 
-  // Commit stage 3: one write and one sync. `entries` must continue GetLastPosition. After an
-  // error or a crash, Open finds all of them or none.
+  // Commit stage 3: syncs the batch, and then the end marker. `entries` must continue
+  // GetLastPosition. After an error or a crash, Open finds all of them or none.
   Status Append(std::span<const LogEntry> entries);
-  // Records in the manifest that the last batch was synced, so that later damage to it is not taken
-  // for a torn tail. Call it when idle and at shutdown; it does nothing without a new Append.
+  // Records the last entry in the manifest too, in case the end marker is lost. Call it when idle
+  // and at shutdown; it does nothing without a new Append.
   Status ConfirmTail();
   // Removes the entries after `last_index`, which must be at least the start index. Atomic.
   Status TruncateAfter(LogIndex last_index);

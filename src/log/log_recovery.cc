@@ -25,7 +25,7 @@ Result<SegmentScan> ScanSegment(FileSystem& file_system, const std::string& path
     ASSIGN_OR_RETURN(const BatchState state, reader.ReadBatch(entries));
     if (state != BatchState::kValid) {
       if (scan.has_later_batch) break;
-      // A later write proves that this batch was synced. Read it once more, because a running
+      // A later header proves that this batch was synced. Read it once more, because a running
       // writer can have completed it in the meantime.
       ASSIGN_OR_RETURN(scan.has_later_batch, reader.HasLaterBatch());
       if (scan.has_later_batch) continue;
@@ -46,12 +46,12 @@ Result<SegmentScan> ScanSegment(FileSystem& file_system, const std::string& path
 
 // After a process crash or a failed sync, the last batch can be in the page cache only, even marked
 // clean. Writing the same bytes again makes it durable, and cannot damage it if it already was.
-Status RewriteLastBatch(FileSystem& file_system, const std::string& path,
-                        const LogManifest& manifest, const SegmentScan& scan) {
+Status RewriteLastBatch(FileSystem& file_system, const std::string& path, const Segment& segment,
+                        const SegmentScan& scan) {
   if (scan.last_batch_entries.empty()) return MakeOkStatus();
   ASSIGN_OR_RETURN(auto file, file_system.OpenFile(path, OpenMode::kDirect));
   ASSIGN_OR_RETURN(const auto writer,
-                   SegmentWriter::Create(std::move(file), manifest, scan.last_batch_start,
+                   SegmentWriter::Create(std::move(file), segment.salt, scan.last_batch_start,
                                          /*preallocation_limit_bytes=*/0));
   return writer->AppendBatch(scan.last_batch_entries);
 }
@@ -89,8 +89,7 @@ Result<LogRecoveryReport> RecoverSegments(FileSystem& file_system, const LogOpti
     if (!is_open) continue;
     manifest.segments.back().size_bytes = scan->end.offset;
     report.has_torn_tail = scan->has_torn_tail;
-    if (!options.is_read_only)
-      RETURN_IF_ERROR(RewriteLastBatch(file_system, path, manifest, *scan));
+    if (!options.is_read_only) RETURN_IF_ERROR(RewriteLastBatch(file_system, path, segment, *scan));
   }
   return report;
 }

@@ -111,7 +111,7 @@ TEST_F(LogTest, RecyclesFilesWithoutExposingTheirOldEntries) {
   ASSERT_OK(Reopen());
 
   EXPECT_EQ(log_->GetLastPosition(), MakePosition(1, 850));
-  EXPECT_LE(GetValueOrAbort(file_system_.ListDirectory("/log")).size(), 5);
+  EXPECT_LE(GetValueOrAbort(file_system_.ListDirectory("/log")).size(), 6);
 }
 
 TEST_F(LogTest, ReadsFromTheMiddleOfALargeSegment) {
@@ -163,25 +163,29 @@ TEST_F(LogTest, RefusesDamageInEarlyMiddleAndLastEntries) {
   }
 }
 
-TEST_F(LogTest, NoDamagedBlockSilentlyRemovesMoreThanTheLastBatch) {
-  options_.segment_size_bytes = 1 << 20;
-  ASSERT_OK(Reopen());
-  const std::string path = "/log/000000000002.log";
-  for (uint64_t last_index = 1; last_index <= 20; ++last_index) {
+TEST_F(LogTest, RefusesAnyLostSuffixDirectlyAfterAnAppend) {
+  for (uint64_t last_index = 1; last_index <= 10; ++last_index) {
     AppendEntries(1, 1);
-    for (uint64_t offset = 0; offset < 16384; offset += 4096) {
+    for (uint64_t kept_count = 0; kept_count < last_index; ++kept_count) {
       const auto damaged = file_system_.Clone();
-      ASSERT_OK(GetValueOrAbort(damaged->OpenFile(path, OpenMode::kReadWrite))
-                    ->Write(offset, std::string(4096, '\0')));
-      const auto log = Log::Open(*damaged, options_);
-      if (log.IsOk()) {
-        EXPECT_GE((*log)->GetLastPosition().index, LogIndex{last_index - 1});
-      } else {
-        EXPECT_EQ(Log::ReadEndMarker(*damaged, "/log").value().last_position,
-                  MakePosition(1, last_index));
-      }
+      damaged->LosePower(PowerLossMode::kDropUnsynced);
+      ASSERT_OK(GetValueOrAbort(damaged->OpenFile(first_segment_path_, OpenMode::kReadWrite))
+                    ->Write(kept_count * kSectorSizeBytes, std::string(kSegmentSizeBytes, '\0')));
+      EXPECT_EQ(Log::Open(*damaged, options_).GetStatus().GetCode(), StatusCode::kDataCorrupted);
+      EXPECT_EQ(Log::ReadEndMarker(*damaged, "/log").value().last_position,
+                MakePosition(1, last_index));
     }
   }
+}
+
+TEST_F(LogTest, IgnoresTheEndMarkerOfAnEarlierSegment) {
+  AppendEntries(1, 5);
+  const std::string content = GetValueOrAbort(ReadWholeFile(file_system_, "/log/end_marker"));
+  ASSERT_OK(log_->TruncateAfter(LogIndex{2}));
+  ASSERT_OK(WriteSyncedFile(file_system_, "/log/end_marker", content));
+
+  EXPECT_FALSE(Log::ReadEndMarker(file_system_, "/log").has_value());
+  EXPECT_OK(Reopen());
 }
 
 TEST_F(LogTest, RefusesATruncatedSegmentThatWasConfirmedOrApplied) {
@@ -190,6 +194,7 @@ TEST_F(LogTest, RefusesATruncatedSegmentThatWasConfirmedOrApplied) {
     const auto damaged = file_system_.Clone();
     EXPECT_OK(GetValueOrAbort(damaged->OpenFile(first_segment_path_, OpenMode::kReadWrite))
                   ->Truncate(2 * kSectorSizeBytes));
+    EXPECT_OK(damaged->Remove("/log/end_marker"));
     Status status =
         Log::Open(*damaged, {.directory = "/log", .synced_index = synced_index}).GetStatus();
     EXPECT_FALSE(Log::ReadEndMarker(*damaged, "/log").has_value());
@@ -201,7 +206,10 @@ TEST_F(LogTest, RefusesATruncatedSegmentThatWasConfirmedOrApplied) {
 }
 
 TEST_F(LogTest, DiscardsAndReportsTornLastBatch) {
-  AppendEntries(1, 3);
+  AppendEntries(1, 2);
+  FailOperation(FileOperation::kSync);
+  ASSERT_FALSE(log_->Append({{MakeEntry(MakePosition(1, 3))}}).IsOk());
+  file_system_.SetFaultInjector(nullptr);
   file_system_.CorruptByte(first_segment_path_, 2 * kSectorSizeBytes + 120);
 
   ASSERT_OK(Reopen());

@@ -16,11 +16,6 @@ constexpr size_t kBodySizeOffset = 20;
 constexpr size_t kChainChecksumOffset = 28;
 constexpr size_t kBatchHeaderSizeBytes = 36;
 
-// Differs from kLogFormatVersion, so releases before 0.3.0 skip a marker like any unused sector.
-constexpr uint32_t kEndMarkerVersion = 2;
-constexpr size_t kEndMarkerSizeBytes = 60;
-constexpr uint64_t kEndMarkerAlignmentBytes = 4096;
-
 constexpr uint64_t kMinimumPreallocationBytes = 16 << 10;
 constexpr uint64_t kMaximumPreallocationBytes = 1 << 20;
 constexpr uint64_t kMaximumRetainedBufferBytes = 4 << 20;
@@ -60,43 +55,6 @@ std::optional<BatchHeader> DecodeHeader(std::string_view bytes, uint64_t salt, u
                      LoadBigEndian<uint64_t>(&bytes[kChainChecksumOffset])};
 }
 
-struct StoredEndMarker {
-  uint64_t segment_number = 0;
-  uint64_t salt = 0;
-  LogIndex synced_index{};  // The last entry before this write.
-  LogEndMarker end;
-};
-
-std::string EncodeEndMarker(const StoredEndMarker& marker, uint64_t offset) {
-  std::string bytes(kVersionOffset, '\0');
-  AppendBigEndian(bytes, kEndMarkerVersion);
-  for (const uint64_t field :
-       {marker.segment_number, marker.salt, ToInteger(marker.synced_index),
-        ToInteger(marker.end.last_position.epoch), ToInteger(marker.end.last_position.index),
-        ToInteger(marker.end.epoch_start_index)}) {
-    AppendBigEndian(bytes, field);
-  }
-  StoreBigEndian(bytes.data(),
-                 ComputeChecksum(std::string_view(bytes).substr(kVersionOffset), offset));
-  return bytes;
-}
-
-std::optional<StoredEndMarker> DecodeEndMarker(std::string_view bytes, uint64_t offset) {
-  ByteReader reader(bytes);
-  const auto read_field = [&] { return reader.ReadBigEndian<uint64_t>(); };
-  const uint64_t checksum = read_field();
-  if (bytes.size() != kEndMarkerSizeBytes ||
-      reader.ReadBigEndian<uint32_t>() != kEndMarkerVersion ||
-      checksum != ComputeChecksum(bytes.substr(kVersionOffset), offset)) {
-    return std::nullopt;
-  }
-  return StoredEndMarker{.segment_number = read_field(),
-                         .salt = read_field(),
-                         .synced_index = LogIndex{read_field()},
-                         .end = {.last_position = {Epoch{read_field()}, LogIndex{read_field()}},
-                                 .epoch_start_index = LogIndex{read_field()}}};
-}
-
 BatchCursor AdvanceCursor(BatchCursor cursor, std::span<const LogEntry> entries) {
   cursor.offset += GetBatchSizeBytes(entries);
   cursor.next_index = cursor.next_index + entries.size();
@@ -115,45 +73,22 @@ uint64_t GetBatchSizeBytes(std::span<const LogEntry> entries) {
   return RoundUp(size_bytes, kSectorSizeBytes);
 }
 
-std::optional<LogEndMarker> FindEndMarker(File& file, uint64_t segment_number,
-                                          std::optional<uint64_t> salt) {
-  const Result<uint64_t> size_bytes = file.GetSizeBytes();
-  if (!size_bytes.IsOk()) return std::nullopt;
-  // Each write covers the previous marker, so any valid marker excludes a later complete write.
-  std::optional<LogEndMarker> newest;
-  std::string bytes(kEndMarkerSizeBytes, '\0');
-  for (uint64_t offset = 0; offset < *size_bytes; offset += kEndMarkerAlignmentBytes) {
-    if (!file.Read(offset, bytes).IsOk()) continue;
-    const std::optional<StoredEndMarker> marker = DecodeEndMarker(bytes, offset);
-    if (!marker || marker->segment_number != segment_number) continue;
-    if (marker->salt == salt) return marker->end;
-    if (!salt && (!newest || marker->end.last_position > newest->last_position))
-      newest = marker->end;
-  }
-  return newest;
-}
-
 Result<std::unique_ptr<SegmentWriter>> SegmentWriter::Create(std::unique_ptr<File> file,
-                                                             const LogManifest& manifest,
-                                                             BatchCursor cursor,
+                                                             uint64_t salt, BatchCursor cursor,
                                                              uint64_t preallocation_limit_bytes) {
   auto writer = std::make_unique<SegmentWriter>();
   writer->file_ = std::move(file);
   ASSIGN_OR_RETURN(writer->file_size_bytes_, writer->file_->GetSizeBytes());
-  writer->segment_number_ = manifest.segments.back().number;
-  writer->salt_ = manifest.segments.back().salt;
-  const LogPosition epoch_start =
-      manifest.epoch_starts.empty() ? manifest.start : manifest.epoch_starts.back();
-  writer->end_marker_ = {{epoch_start.epoch, manifest.GetLastIndex()}, epoch_start.index};
+  writer->salt_ = salt;
   writer->cursor_ = cursor;
   writer->preallocation_limit_bytes_ = RoundUp(preallocation_limit_bytes, kSectorSizeBytes);
   return writer;
 }
 
-uint64_t SegmentWriter::ComputeWriteSizeBytes(uint64_t data_size_bytes) const {
-  const uint64_t batch_end = cursor_.offset + data_size_bytes;
+uint64_t SegmentWriter::ComputeWriteSizeBytes(uint64_t batch_size_bytes) const {
+  const uint64_t batch_end = cursor_.offset + batch_size_bytes;
   if (batch_end <= file_size_bytes_ || batch_end >= preallocation_limit_bytes_) {
-    return data_size_bytes;
+    return batch_size_bytes;
   }
   const uint64_t extension_bytes =
       std::clamp(batch_end, kMinimumPreallocationBytes, kMaximumPreallocationBytes);
@@ -173,10 +108,8 @@ char* SegmentWriter::ReserveBuffer(uint64_t size_bytes) {
 }
 
 Status SegmentWriter::AppendBatch(std::span<const LogEntry> entries) {
-  const BatchCursor next_cursor = entries.empty() ? cursor_ : AdvanceCursor(cursor_, entries);
-  const uint64_t marker_offset = RoundUp(next_cursor.offset, kEndMarkerAlignmentBytes);
-  const uint64_t write_size_bytes =
-      ComputeWriteSizeBytes(marker_offset + kSectorSizeBytes - cursor_.offset);
+  const BatchCursor next_cursor = AdvanceCursor(cursor_, entries);
+  const uint64_t write_size_bytes = ComputeWriteSizeBytes(next_cursor.offset - cursor_.offset);
   char* const buffer = ReserveBuffer(write_size_bytes);
   char* const body = buffer + kBatchHeaderSizeBytes;
   char* body_end = body;
@@ -184,19 +117,10 @@ Status SegmentWriter::AppendBatch(std::span<const LogEntry> entries) {
     body_end += entry.GetEncoded().copy(body_end, std::string_view::npos);
   }
   std::memset(body_end, 0, buffer + write_size_bytes - body_end);
-  if (!entries.empty()) {
-    EncodeHeader({.synced_index = cursor_.next_index - 1,
-                  .body_size_bytes = static_cast<uint64_t>(body_end - body),
-                  .chain_checksum = next_cursor.chain_checksum},
-                 salt_, cursor_.offset, buffer);
-  }
-  for (const LogEntry& entry : entries) {
-    if (entry.GetEpoch() != end_marker_.last_position.epoch)
-      end_marker_.epoch_start_index = entry.GetIndex();
-    end_marker_.last_position = entry.GetPosition();
-  }
-  EncodeEndMarker({segment_number_, salt_, cursor_.next_index - 1, end_marker_}, marker_offset)
-      .copy(buffer + (marker_offset - cursor_.offset), kEndMarkerSizeBytes);
+  EncodeHeader({.synced_index = cursor_.next_index - 1,
+                .body_size_bytes = static_cast<uint64_t>(body_end - body),
+                .chain_checksum = next_cursor.chain_checksum},
+               salt_, cursor_.offset, buffer);
 
   RETURN_IF_ERROR(file_->Write(cursor_.offset, {buffer, write_size_bytes}));
   RETURN_IF_ERROR(file_->Sync());
@@ -251,11 +175,9 @@ Result<BatchState> SegmentReader::ReadBatch(std::vector<LogEntry>& entries) {
 
 Result<bool> SegmentReader::HasLaterBatch() {
   for (uint64_t offset = cursor_.offset + kSectorSizeBytes;; offset += kSectorSizeBytes) {
-    ASSIGN_OR_RETURN(const std::string_view bytes, ReadBytes(offset, kEndMarkerSizeBytes));
+    ASSIGN_OR_RETURN(const std::string_view bytes, ReadBytes(offset, kBatchHeaderSizeBytes));
     if (bytes.size() < kBatchHeaderSizeBytes) return false;
-    const std::optional<StoredEndMarker> marker = DecodeEndMarker(bytes, offset);
-    if (DecodeHeader(bytes, salt_, offset) ||
-        (marker && marker->salt == salt_ && marker->synced_index >= cursor_.next_index)) {
+    if (DecodeHeader(bytes, salt_, offset)) {
       window_.reset();  // A concurrent writer can have completed the batch at the cursor.
       return true;
     }

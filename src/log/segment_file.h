@@ -1,19 +1,16 @@
 #pragma once
 
 // A segment file is a sequence of sector-aligned batches. Each batch is synced before the next one
-// is written, so a valid batch header proves that every earlier batch was durable. Each write
-// also puts an end marker into the next file system block, where a later write replaces it.
+// is written, so a valid batch header proves that every earlier batch was durable.
 
 #include <cstdint>
 #include <cstdlib>
 #include <memory>
-#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "base/file_system.h"
-#include "log/log.h"
 #include "log/log_entry.h"
 #include "log/log_manifest.h"
 
@@ -33,23 +30,16 @@ inline BatchCursor GetSegmentStart(const Segment& segment) {
 // Includes the header and the padding.
 uint64_t GetBatchSizeBytes(std::span<const LogEntry> entries);
 
-// Returns the most recent end marker in the file of the segment `segment_number`, and skips blocks
-// that cannot be read. Without `salt`, a row's content can pass for a more recent marker.
-std::optional<LogEndMarker> FindEndMarker(File& file, uint64_t segment_number,
-                                          std::optional<uint64_t> salt);
-
 // Writes the batches of one segment. Not thread-safe.
 class SegmentWriter {
  public:
-  // The next batch goes to `cursor`, in the last segment of `manifest`. The file is extended with
-  // zeros ahead of the batches, up to `preallocation_limit_bytes`, because a sync is cheaper if the
-  // file's size has not changed.
-  static Result<std::unique_ptr<SegmentWriter>> Create(std::unique_ptr<File> file,
-                                                       const LogManifest& manifest,
+  // The next batch goes to `cursor`. The file is extended with zeros ahead of the batches, up to
+  // `preallocation_limit_bytes`, because a sync is cheaper if the file's size has not changed.
+  static Result<std::unique_ptr<SegmentWriter>> Create(std::unique_ptr<File> file, uint64_t salt,
                                                        BatchCursor cursor,
                                                        uint64_t preallocation_limit_bytes);
 
-  // Writes and syncs one batch and the end marker, or only the marker if `entries` is empty.
+  // Writes and syncs one batch, which can be empty.
   Status AppendBatch(std::span<const LogEntry> entries);
   const BatchCursor& GetCursor() const { return cursor_; }
 
@@ -58,14 +48,12 @@ class SegmentWriter {
     void operator()(char* buffer) const { std::free(buffer); }
   };
 
-  uint64_t ComputeWriteSizeBytes(uint64_t data_size_bytes) const;
+  uint64_t ComputeWriteSizeBytes(uint64_t batch_size_bytes) const;
   char* ReserveBuffer(uint64_t size_bytes);
 
   std::unique_ptr<File> file_;
-  uint64_t segment_number_ = 0;
   uint64_t salt_ = 0;
   BatchCursor cursor_;
-  LogEndMarker end_marker_;
   uint64_t file_size_bytes_ = 0;
   uint64_t preallocation_limit_bytes_ = 0;
   std::unique_ptr<char, BufferDeleter> buffer_;
@@ -86,7 +74,7 @@ class SegmentReader {
 
   // If the batch at the cursor is valid, replaces `entries` with its entries and advances.
   Result<BatchState> ReadBatch(std::vector<LogEntry>& entries);
-  // Returns whether a batch header or an end marker shows a write after the batch at the cursor.
+  // Returns whether a valid batch header follows the batch at the cursor.
   Result<bool> HasLaterBatch();
   const BatchCursor& GetCursor() const { return cursor_; }
 

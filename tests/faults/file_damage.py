@@ -9,7 +9,7 @@ STAGED_FILES = "engine/staging/*/*.sst"
 NODE_FILES = ["engine/*.sst", "engine/*.log", "engine/MANIFEST-*", "engine/synced-*", "engine/CURRENT",
               "engine/FORMAT", STAGED_FILES, "engine/staging/*.files", "log/*.log", "log/manifest",
               "identity", "raft_state", "durable_point", "*.copy", "scrub_state", "engine/IDENTITY",
-              "engine/OPTIONS-*"]
+              "engine/OPTIONS-*", "log/end_marker"]
 CONTENT_DAMAGES = ["flip", "truncate", "remove"]
 FREQUENT_SCRUB_SETTINGS = {"scrub_interval_seconds": 1, "scrub_rate_mb_per_second": 200}
 

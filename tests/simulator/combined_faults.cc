@@ -45,20 +45,13 @@ DamagedFile DamageEndOfFile(SimulationContext& context, Machine& machine, const 
 void DamageLog(SimulationContext& context, Machine& machine, std::vector<DamagedFile>& files) {
   SimulatedFileSystem& disk = machine.GetDisk();
   const std::string& directory = machine.GetDataDirectory();
-  const auto intact_log = OpenLogReadOnly(disk, directory);
-  if (!intact_log.IsOk()) return;
+  if (!OpenLogReadOnly(disk, directory).IsOk()) return;
   std::vector<std::string> names = machine.ListFiles("log");
   std::erase_if(names, [](const std::string& name) { return !name.ends_with(".log"); });
   const std::string name = context.random.DrawPercent(25) ? "log/manifest" : names.back();
   const size_t size_bytes = context.random.DrawPercent(50) ? 1 : 4096;
-  DamagedFile file = DamageEndOfFile(context, machine, JoinPath(directory, name), size_bytes);
-  // Damage to only the last write looks like a torn write, and would be a second old disk.
-  if (const auto log = OpenLogReadOnly(disk, directory);
-      log.IsOk() && (*log)->GetLastPosition() != (*intact_log)->GetLastPosition()) {
-    return UndoDamage(file);
-  }
+  files.push_back(DamageEndOfFile(context, machine, JoinPath(directory, name), size_bytes));
   context.coverage.AddCount(Counter::kDamagedLogsBesideOldDisks);
-  files.push_back(std::move(file));
 }
 
 std::vector<Machine*> ListVoters(std::deque<Machine>& machines) {
@@ -114,6 +107,19 @@ void InjectDamageBesideOldDisk(SimulationContext& context, std::deque<Machine>& 
     context.monitor.ForgetVotes(damaged.GetMember().id);
   }
   context.network.HealLinks();
+  if (!files.empty() && random.DrawPercent(50)) {
+    // The voter that has permitted a discard stops before it can be the donor.
+    Machine& damaged = *files.front().machine;
+    for (int poll_count = 0; poll_count < 1000; ++poll_count) {
+      if (damaged.GetNode() != nullptr && !damaged.GetNode()->GetStatus().log_loss.empty()) break;
+      context.scheduler.RunFor(election_timeout / 200);
+    }
+    Machine* donor = std::ranges::max(voters, {}, [](Machine* voter) {
+      return voter->GetNode() == nullptr ? LogIndex{}
+                                         : voter->GetNode()->GetStatus().last_log_index;
+    });
+    donor->Crash(CrashKind::kKill, 15 * election_timeout);
+  }
   for (uint64_t count = random.DrawBelow(4); count > 0; --count) {
     context.scheduler.RunFor(random.DrawDuration({}, 5 * election_timeout));
     crash_machine(draw_voter());

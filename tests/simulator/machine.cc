@@ -251,6 +251,7 @@ bool Machine::CorruptLog() {
   if (!names.IsOk()) return false;
   // A node refuses to start with a damaged manifest.
   std::erase(*names, "manifest");
+  std::erase(*names, "end_marker");
   if (names->empty()) return false;
   const std::string path = JoinPath(directory, (*names)[context_.random.DrawBelow(names->size())]);
   const Result<std::string> content = ReadWholeFile(*disk_, path);

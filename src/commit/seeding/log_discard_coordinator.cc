@@ -91,6 +91,7 @@ void LogDiscardCoordinator::HandleMemberships(const Responses& responses) {
     }
   }
   voter_addresses_ = ListOtherVoterAddresses(context_, newest_point_.membership.membership);
+  if (voter_addresses_.empty()) return FinishRequest(/*is_permitted=*/false);
   CallPeers(voter_addresses_, kIntactLogMethod, &LogDiscardCoordinator::HandleIntactLogs);
 }
 

@@ -80,14 +80,21 @@ Status OpenLog(const NodeContext& context, bool discards_damaged_suffix, LogInde
                       });
 }
 
+// Returns `cause` if the durable point has no other voter that could repair this node.
+Status CheckHasOtherVoter(const NodeContext& context, const DurablePoint& point,
+                          const Status& cause) {
+  const Membership& membership = point.membership.membership;
+  if (membership.GetVoterCount() != 1 || !membership.IsVoter(context.node_id))
+    return MakeOkStatus();
+  return MakeError(cause.GetCode(),
+                   "{}. This node was the only voter at entry {}. Restore it from a backup, or "
+                   "replace it if the group has other voters now.",
+                   cause.GetMessage(), point.position.index);
+}
+
 // Records that the log can lack acknowledged entries, so that the node catches up before it votes.
-// Returns `cause` if no other voter can supply them.
-Status MarkEntriesLost(NodeContext& context, Status cause, const LogLoss& loss,
+Status MarkEntriesLost(NodeContext& context, const Status& cause, const LogLoss& loss,
                        RecoveredState& state) {
-  const Membership& membership = state.durable_point.membership.membership;
-  if (membership.GetVoterCount() == 1 && membership.IsVoter(context.node_id)) {
-    return std::move(cause).WithHint("This node is the only voter. Restore it from a backup.");
-  }
   constexpr std::string_view kRemedy = "the node will catch up from its peers before it votes";
   if (context.is_rebuilding && state.storage.has_engine) {
     spdlog::info("{}: {}", kRemedy, cause.GetMessage());  // A new seed can be ahead of its log.
@@ -111,10 +118,11 @@ Status ReadOrResetRaftState(NodeContext& context, bool excludes_old_disks,
   });
   if (!IsDamage(status)) return status;
   const DurablePoint& point = state.durable_point;
+  RETURN_IF_ERROR(CheckHasOtherVoter(context, point, status));
   raft_state.epoch = point.position.epoch;
   raft_state.has_lost_vote = true;
   raft_state.has_joined = point.membership.membership.FindMember(context.node_id) != nullptr;
-  return MarkEntriesLost(context, std::move(status), loss, state);
+  return MarkEntriesLost(context, status, loss, state);
 }
 
 // A compaction or a replay that needs a bad sector stops each pipeline before its scrub has
@@ -199,7 +207,7 @@ Status OpenOrRepairLog(NodeContext& context, bool excludes_old_disks, DiscardChe
   Status status = open_log(/*discards_damaged_suffix=*/false);
   if (status.GetCode() == StatusCode::kDataCorrupted) {
     RETURN_IF_ERROR(check_discard(status, loss));
-    RETURN_IF_ERROR(MarkEntriesLost(context, std::move(status), loss, state));
+    RETURN_IF_ERROR(MarkEntriesLost(context, status, loss, state));
     status = open_log(/*discards_damaged_suffix=*/true);
     if (status.GetCode() != StatusCode::kDataCorrupted) return status;
     // The manifest is damaged, or a segment is unreadable.
@@ -209,20 +217,16 @@ Status OpenOrRepairLog(NodeContext& context, bool excludes_old_disks, DiscardChe
   }
   RETURN_IF_ERROR(status);
   const LogIndex last_index = state.storage.log->GetLastPosition().index;
-  if (marker && marker->last_position.index > last_index) {
-    spdlog::warn(
-        "the last write to the log is incomplete, as after a power loss: discarded entries {} to "
-        "{}",
-        last_index + 1, marker->last_position.index);
-  }
+  if (state.storage.log->GetRecoveryReport().has_torn_tail)
+    spdlog::info("discarded a torn write after entry {} of the log", last_index);
   if (written_index <= last_index ||
       (had_lost_entries && loss == state.raft_state.persistent_state.loss))
     return MakeOkStatus();
-  return MarkEntriesLost(context,
-                         MakeError(StatusCode::kDataCorrupted,
-                                   "the engine holds entry {}, but log {} ends at entry {}",
-                                   written_index, context.directory.GetLogPath(), last_index),
-                         loss, state);
+  const Status cause = MakeError(StatusCode::kDataCorrupted,
+                                 "the engine holds entry {}, but log {} ends at entry {}",
+                                 written_index, context.directory.GetLogPath(), last_index);
+  if (!had_lost_entries) RETURN_IF_ERROR(CheckHasOtherVoter(context, state.durable_point, cause));
+  return MarkEntriesLost(context, cause, loss, state);
 }
 
 // The assertion covers the present loss, if there is one, and no later one.
@@ -321,6 +325,7 @@ Result<RecoveredState> RecoverNode(NodeContext& context, bool accepts_damaged_en
                    file_system.HasPath(JoinPath(directory.GetPath(), kNoOldDiskFileName)));
   const auto check_discard = [&](const Status& cause, const LogLoss& loss) {
     if (can_discard(loss, state.durable_point)) return MakeOkStatus();
+    RETURN_IF_ERROR(CheckHasOtherVoter(context, state.durable_point, cause));
     return MakeError(cause.GetCode(), "{}. The node keeps the file. {}", cause.GetMessage(),
                      DescribeRepairCondition(loss));
   };

@@ -375,9 +375,11 @@ TEST_F(RecoveryTest, IgnoresTheSecondCopyOfTheRaftStateAfterAnEarlierRelease) {
   const DataDirectory directory(file_system, kDirectory);
   file_system.CorruptByte(JoinPath(kDirectory, "raft_state"), 13);
   EXPECT_OK(directory.ReadRaftState().GetStatus());
-  // Such a release starts a segment without an end marker. The last name is the manifest's.
-  const std::string name = file_system.ListDirectory(directory.GetLogPath())->end()[-2];
-  ASSERT_OK(WriteSyncedFile(file_system, JoinPath(directory.GetLogPath(), name), ""));
+  // Such a release starts a segment, and leaves the end marker as it is.
+  const std::string path = JoinPath(kDirectory, "log/end_marker");
+  const std::string content = *ReadWholeFile(file_system, path);
+  ASSERT_OK(Log::Open(file_system, {.directory = directory.GetLogPath()}).GetStatus());
+  ASSERT_OK(WriteSyncedFile(file_system, path, content));
   EXPECT_EQ(directory.ReadRaftState().GetStatus().GetCode(), StatusCode::kDataCorrupted);
 }
 

@@ -27,9 +27,7 @@ with open_group(0) as group:
     segments, row_count = [max((node.directory / "log").glob("*.log")) for node in damaged_nodes], 0
 
     def get_last_sector_number(segment):
-        """Of the last batch header, which has version 1. The end marker after it has version 2."""
-        content = segment.read_bytes()
-        return max(offset for offset in range(0, len(content), 512) if content[offset + 8:offset + 12] == b"\0\0\0\1") // 512
+        return len(segment.read_bytes().rstrip(b"\0")) // 512
 
     while row_count < 30 or (row_count < 100 and any(get_last_sector_number(segment) % 8 > 6 for segment in segments)):
         row_count += execute_sql(connection, f"INSERT INTO payments VALUES ({row_count})")

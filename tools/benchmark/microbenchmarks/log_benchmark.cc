@@ -14,9 +14,9 @@ constexpr int kBatchCount = 1000;
 
 void MeasureWrites(const std::string& path, std::string_view label, OpenMode mode,
                    uint64_t preallocation_limit_bytes, size_t payload_size_bytes) {
-  const auto writer = GetValueOrAbort(SegmentWriter::Create(
-      GetValueOrAbort(GetPosixFileSystem().OpenFile(path, mode)), {.segments = {Segment{}}},
-      {.next_index = LogIndex{1}}, preallocation_limit_bytes));
+  const auto writer = GetValueOrAbort(
+      SegmentWriter::Create(GetValueOrAbort(GetPosixFileSystem().OpenFile(path, mode)), /*salt=*/0,
+                            {.next_index = LogIndex{1}}, preallocation_limit_bytes));
   const LogEntry entry =
       LogEntry::Create({}, EntryType::kCommitGroup, {}, std::string(payload_size_bytes, 'x'));
   std::vector<Duration> latencies(kBatchCount);
