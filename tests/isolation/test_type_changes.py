@@ -118,3 +118,20 @@ def test_statement_beside_type_change(single_node_group, name):
             migration.execute(change)
         migration.execute("COMMIT")
         assert outcome.result() == expected
+
+
+def test_replica_refuses_result_of_changed_type(start_group):
+    group = start_group(2)
+    with concurrent.futures.ThreadPoolExecutor() as executor, group.connect() as migration:
+        migration.execute(SCHEMA + define_function(
+            "f() RETURNS SETOF accounts",
+            "WHILE NOT EXISTS (TABLE results) LOOP RAISE NOTICE 'waiting'; PERFORM pg_sleep(0.01); END LOOP;"
+            "RETURN QUERY TABLE accounts;"))
+        group.wait_for_replicas()
+        with group.get_replicas()[0].connect() as caller:
+            notices = []
+            caller.add_notice_handler(notices.append)
+            outcome = executor.submit(fetch_outcome, caller, "SELECT credit_limit::text FROM f()")
+            wait_until(lambda: notices, "the call has begun")
+            migration.execute(f"{REPLACE_LAST_COLUMN}; INSERT INTO results VALUES ('changed')")
+            assert outcome.result() == "0A000"

@@ -65,6 +65,9 @@ def test_keys_of_generated_column(old_group):
         connection.execute(function.format("$1 / 10"))
         connection.execute("UPDATE users SET note = 'updated'")
     restart_group(old_group)
+    with pytest.raises(AssertionError, match="users"):
+        stop_and_verify(old_group)
+    old_group.start()
     with old_group.connect() as connection:
         with pytest.raises(psycopg.errors.UniqueViolation):
             connection.execute("ALTER TABLE users ALTER note TYPE text USING note")
@@ -93,6 +96,23 @@ def test_renamed_label(old_group):
         connection.execute("UPDATE payments SET state = 'authorized' WHERE state::text = 'pending'")
         assert connection.execute(find_labels).fetchall() == []
     stop_and_verify(old_group)
+
+
+def test_index_of_function_in_parameter_default(old_group):
+    function = "CREATE OR REPLACE FUNCTION get_size() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT {}'"
+    with old_group.connect() as connection:
+        connection.execute(function.format(10))
+        connection.execute("""
+            CREATE FUNCTION get_bucket(int, int = get_size()) RETURNS int IMMUTABLE LANGUAGE sql
+            AS 'SELECT $1 / $2';
+            CREATE TABLE payments AS SELECT 100 AS amount; CREATE INDEX ON payments (get_bucket(amount))""")
+        connection.execute(function.format(20))
+    restart_group(old_group)
+    with old_group.connect() as connection:
+        count_rows = "SELECT count(*) FROM payments WHERE get_bucket(amount) = 5"
+        assert query_value(connection, count_rows) == 0
+        connection.execute("REINDEX TABLE payments")
+        assert query_value(connection, count_rows) == 1
 
 
 def test_exhausted_object_identifiers(old_group):
