@@ -15,23 +15,23 @@ The record stores the key, not its text, and `hashtext` changed in 0.2.0.
 
 ## Fix
 
-The key cannot be translated, so the case is detected. Once a process has evaluated `hashtext`, any key can derive from it. From then on, every
-advisory lock waits for the restored records of format 1 that can hold one (`two_phase/version1_locks.h`), and before the finalization a prepare with
-an advisory lock fails with 55000.
+The key cannot be translated, so every advisory lock waits for the restored records of format 1 that can hold one (`two_phase/version1_locks.h`).
+A 0.1.0 primary cannot be made to wait. So before the finalization, a prepare with an advisory lock fails with 55000 once the process has evaluated
+`hashtext`, from which any later key can derive.
 
-A client that computes a key on another node and sends the number is not detected: for the primary, that run equals one in which the client chose the
-same number for another resource. The runbook names this case. Making every advisory lock wait would cover it, but would also stop applications that
-never use `hashtext`, including a coordinator that takes a lock before it decides its prepares.
-
-That case stays open as `upgrade/client_hashtext_key_passes_old_prepare`.
+Two clients that fetch the hash of one text from nodes of different releases send different numbers, with or without a prepare. For the primary,
+that run equals one in which they lock two resources. The runbook says to compute the key on the locking connection.
 
 ## Failed attempts
 
-None was built. Rejected: keeping XXH3 until the finalization changes an immutable function under running sessions, and disagrees with 0.2.0.
+At first, a lock waited only after the primary had evaluated `hashtext`. A client that kept its key across a restart passed
+(`upgrade/client_hashtext_key_passes_old_prepare`). Rejected without a build: keeping XXH3 until the finalization changes an immutable function
+under running sessions, and disagrees with 0.2.0.
 
 ## Cost
 
-Availability, only in an upgrade from format 1 and only with `hashtext`: see above. Speed: one atomic load for each call; not measured.
+Availability, only in an upgrade from format 1: after a failover, unrelated advisory locks wait too, until those prepares are decided. If the
+coordinator itself needs such a lock first, an operator must decide them. Speed: not measured.
 
 ## Tests
 

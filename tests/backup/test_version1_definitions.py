@@ -105,7 +105,8 @@ def test_regclass_constants_and_values_keep_their_objects(connection):
 
 def test_prepared_advisory_lock_excludes_a_key_from_hashtext(connection):
     connection.execute("SET lock_timeout = 20")
-    assert query_value(connection, "SELECT pg_try_advisory_xact_lock(5000)")
+    # A client can send a hash as a number.
+    assert not query_value(connection, "SELECT pg_try_advisory_xact_lock(5000)")
     key = "hashtext('wallet-1') % 1000"
     assert get_sqlstate(connection, f"SELECT pg_advisory_xact_lock({key})") == "55P03"
     assert not query_value(connection, f"SELECT pg_try_advisory_lock({key})")

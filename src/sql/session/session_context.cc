@@ -2,7 +2,6 @@
 
 #include <absl/strings/ascii.h>
 
-#include "sql/functions/text_hash.h"
 #include "sql/system/object_names.h"
 #include "sql/types/time_zone.h"
 #include "transaction/primary_state.h"
@@ -340,8 +339,7 @@ void SessionContext::DiscardSequenceValues() {
 Result<bool> SessionContext::AcquireAdvisoryLock(const AdvisoryLock& lock, bool should_wait) {
   const WaitPolicy policy = should_wait ? WaitPolicy::kWait : WaitPolicy::kNoWait;
   // A prepare of release 0.1.0 can hold the lock of the same text under another key.
-  if (HasEvaluatedHashFunction() && transactions_.IsOnPrimary() &&
-      transactions_.GetPrimary().has_restored_version1_locks) {
+  if (transactions_.IsOnPrimary() && transactions_.GetPrimary().has_restored_version1_locks) {
     Status status = GetStatement().LockTable(kHashedAdvisoryKeyLock.table_id,
                                              kHashedAdvisoryKeyLock.mode, policy);
     if (!should_wait && status.GetCode() == StatusCode::kLockNotAvailable) return false;
