@@ -206,7 +206,9 @@ def test_restored_fleet_has_no_half_applied_payment(tmp_path, round_count):
 
 
 def test_point_excludes_a_decision_in_the_commit_group_of_its_marker(tmp_path):
-    with (Fleet(tmp_path / "live", list(MACHINES), election_timeout_ms=10_000) as fleet,
+    # The primary must neither resign nor throttle its writers while the replicas are paused.
+    settings = {"election_timeout_ms": 10_000, "max_apply_lag_ms": 10_000}
+    with (Fleet(tmp_path / "live", list(MACHINES), **settings) as fleet,
           contextlib.ExitStack() as connections, ThreadPoolExecutor(20) as executor):
         fleet.create()
         nodes = fleet.directory / "data"
