@@ -17,9 +17,9 @@ The runbook lost acknowledged commits that one of two survivors held: `upgrade/l
 ## Fix
 
 The command prints the position first, from the end marker if the log does not open. It needs no intact `raft_state`, and does not advise a shorter log. For a seeding survivor it says to finish the seed.
-`--append-log` continues one survivor's log with that of another, which has no usable engine.
+`--append-log` continues one survivor's log with that of another, which has no usable engine, or damage in entries that the first one holds.
 
-Not covered: entries behind the damage in a damaged log, and a gap between the two logs. The operator sees both positions then.
+Not covered: entries that neither log holds intact, a damaged manifest, and damage that hides the start of an epoch. The operator sees both positions then.
 
 ## Failed attempts
 

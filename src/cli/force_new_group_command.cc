@@ -143,7 +143,7 @@ void RegisterForceNewGroupCommand(CLI::App& app) {
   AddPathOption(command, "--archive", options.archive_path,
                 "The new log_archive_directory; default: a directory in the old one");
   AddPathOption(command, "--append-log", options.log_source_directory,
-                "The directory of a survivor with a more recent log but no usable engine");
+                "The directory of a refused survivor with a more recent log");
   command.add_flag("--confirm", options.is_confirmed,
                    "Make the change; without it, only print where the log ends");
 }

@@ -275,9 +275,14 @@ class Log::Implementation {
     for (size_t size_bytes = 0;;) {
       ASSIGN_OR_RETURN(const BatchState state, reader->ReadBatch(batch));
       if (state != BatchState::kValid) {
+        const BatchCursor damaged = reader->GetCursor();
+        if (options_.skips_damaged_batches) {
+          ASSIGN_OR_RETURN(const bool has_skipped, reader->SkipDamagedBatches());
+          if (has_skipped && reader->GetCursor().next_index <= first_index) continue;
+        }
         return MakeError(StatusCode::kDataCorrupted,
-                         "log segment {} is damaged: offset={}, index={}", path,
-                         reader->GetCursor().offset, reader->GetCursor().next_index);
+                         "log segment {} is damaged: offset={}, index={}", path, damaged.offset,
+                         damaged.next_index);
       }
       {
         const std::lock_guard lock(mutex_);
@@ -314,6 +319,8 @@ class Log::Implementation {
 };
 
 Result<std::unique_ptr<Log>> Log::Open(FileSystem& file_system, LogOptions options) {
+  CHECK(options.is_read_only || !options.skips_damaged_batches,
+        "skips_damaged_batches requires is_read_only");
   auto implementation = std::make_unique<Implementation>(file_system, std::move(options));
   RETURN_IF_ERROR(implementation->Recover());
   return std::unique_ptr<Log>(new Log(std::move(implementation)));

@@ -26,6 +26,9 @@ struct LogOptions {
   bool discards_damaged_suffix = false;
   // The caller knows that this entry was synced, so its absence is damage and no torn write.
   LogIndex synced_index{};
+  // Requires is_read_only. Damaged batches inside one epoch fail only the reads of their own
+  // entries.
+  bool skips_damaged_batches = false;
 };
 
 // What Open found.

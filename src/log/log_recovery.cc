@@ -16,7 +16,8 @@ struct SegmentScan {
 // With `open_manifest`, scans to the first invalid batch and adds new entries to that manifest.
 // Without it, scans to segment.last_index.
 Result<SegmentScan> ScanSegment(FileSystem& file_system, const std::string& path,
-                                const Segment& segment, LogManifest* open_manifest) {
+                                const Segment& segment, LogManifest* open_manifest,
+                                bool skips_damaged_batches) {
   SegmentScan scan{.end = GetSegmentStart(segment)};
   ASSIGN_OR_RETURN(SegmentReader reader,
                    SegmentReader::Open(file_system, path, segment.salt, scan.end));
@@ -24,6 +25,10 @@ Result<SegmentScan> ScanSegment(FileSystem& file_system, const std::string& path
   while (open_manifest != nullptr || scan.end.next_index <= segment.last_index) {
     ASSIGN_OR_RETURN(const BatchState state, reader.ReadBatch(entries));
     if (state != BatchState::kValid) {
+      if (skips_damaged_batches) {
+        ASSIGN_OR_RETURN(const bool has_skipped, reader.SkipDamagedBatches());
+        if (has_skipped) continue;
+      }
       if (scan.has_later_batch) break;
       // A later header proves that this batch was synced. Read it once more, because a running
       // writer can have completed it in the meantime.
@@ -32,7 +37,12 @@ Result<SegmentScan> ScanSegment(FileSystem& file_system, const std::string& path
       scan.has_torn_tail = state == BatchState::kInvalidBody;
       break;
     }
-    scan.has_later_batch = false;
+    // The epochs of skipped entries are known only if the entries on both sides have the same one.
+    scan.has_later_batch = open_manifest != nullptr &&
+                           reader.GetCursor().next_index != scan.end.next_index + entries.size() &&
+                           (entries.empty() || open_manifest->FindEpoch(scan.end.next_index - 1) !=
+                                                   entries.front().GetEpoch());
+    if (scan.has_later_batch) break;
     scan.last_batch_start = std::exchange(scan.end, reader.GetCursor());
     scan.last_batch_entries.swap(entries);
     if (open_manifest == nullptr) continue;
@@ -68,8 +78,8 @@ Result<LogRecoveryReport> RecoverSegments(FileSystem& file_system, const LogOpti
     const Segment segment = manifest.segments[segment_index];
     const bool is_open = segment_index + 1 == segment_count;
     const std::string path = directory.GetPath(segment.number);
-    Result<SegmentScan> scan =
-        ScanSegment(file_system, path, segment, is_open ? &manifest : nullptr);
+    Result<SegmentScan> scan = ScanSegment(
+        file_system, path, segment, is_open ? &manifest : nullptr, options.skips_damaged_batches);
     const bool is_missing = scan.GetStatus().GetCode() == StatusCode::kUndefinedFile;
     if (is_missing) scan = SegmentScan{.end = GetSegmentStart(segment)};
     RETURN_IF_ERROR(scan.GetStatus());

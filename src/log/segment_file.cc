@@ -164,22 +164,41 @@ Result<BatchState> SegmentReader::ReadBatch(std::vector<LogEntry>& entries) {
                    ReadBytes(cursor_.offset + kBatchHeaderSizeBytes, header->body_size_bytes));
   entries.clear();
   if (!LogEntry::DecodeEntries(window_, body, entries).IsOk()) return BatchState::kInvalidBody;
-  const BatchCursor next_cursor = AdvanceCursor(cursor_, entries);
+  BatchCursor next_cursor = AdvanceCursor(cursor_, entries);
+  if (!is_chain_checksum_known_) {
+    if (!entries.empty() && entries.front().GetIndex() != cursor_.next_index)
+      return BatchState::kInvalidBody;
+    next_cursor.chain_checksum = header->chain_checksum;
+  }
   if (header->synced_index + 1 != cursor_.next_index ||
       header->chain_checksum != next_cursor.chain_checksum) {
     return BatchState::kInvalidBody;
   }
   cursor_ = next_cursor;
+  is_chain_checksum_known_ = true;
   return BatchState::kValid;
 }
 
 Result<bool> SegmentReader::HasLaterBatch() {
+  ASSIGN_OR_RETURN(const std::optional<BatchCursor> cursor, FindLaterBatch());
+  return cursor.has_value();
+}
+
+Result<bool> SegmentReader::SkipDamagedBatches() {
+  ASSIGN_OR_RETURN(const std::optional<BatchCursor> cursor, FindLaterBatch());
+  if (!cursor) return false;
+  cursor_ = *cursor;
+  is_chain_checksum_known_ = false;
+  return true;
+}
+
+Result<std::optional<BatchCursor>> SegmentReader::FindLaterBatch() {
   for (uint64_t offset = cursor_.offset + kSectorSizeBytes;; offset += kSectorSizeBytes) {
     ASSIGN_OR_RETURN(const std::string_view bytes, ReadBytes(offset, kBatchHeaderSizeBytes));
-    if (bytes.size() < kBatchHeaderSizeBytes) return false;
-    if (DecodeHeader(bytes, salt_, offset)) {
+    if (bytes.size() < kBatchHeaderSizeBytes) return std::nullopt;
+    if (const std::optional<BatchHeader> header = DecodeHeader(bytes, salt_, offset)) {
       window_.reset();  // A concurrent writer can have completed the batch at the cursor.
-      return true;
+      return BatchCursor{.offset = offset, .next_index = header->synced_index + 1};
     }
   }
 }

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <cstdlib>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -76,9 +77,13 @@ class SegmentReader {
   Result<BatchState> ReadBatch(std::vector<LogEntry>& entries);
   // Returns whether a valid batch header follows the batch at the cursor.
   Result<bool> HasLaterBatch();
+  // Moves the cursor to that header, and returns false if there is none.
+  Result<bool> SkipDamagedBatches();
   const BatchCursor& GetCursor() const { return cursor_; }
 
  private:
+  // The result has no chain checksum.
+  Result<std::optional<BatchCursor>> FindLaterBatch();
   // Returns a view into window_, which is short only at the end of the file.
   Result<std::string_view> ReadBytes(uint64_t offset, uint64_t size_bytes);
 
@@ -87,6 +92,7 @@ class SegmentReader {
   BatchCursor cursor_;
   std::shared_ptr<const std::string> window_;
   uint64_t window_offset_ = 0;
+  bool is_chain_checksum_known_ = true;
 };
 
 }  // namespace tallydb

@@ -103,7 +103,12 @@ Status AppendSurvivorLog(const std::string& data_directory, const SurvivorState&
   const DataDirectory directory(file_system, data_directory);
   ASSIGN_OR_RETURN(const DurablePoint point, directory.ReadDurablePoint());
   ASSIGN_OR_RETURN(const LogIndex applied_index, ReadAppliedIndex(directory, point));
-  ASSIGN_OR_RETURN(const auto source, OpenLogReadOnly(file_system, source_directory));
+  ASSIGN_OR_RETURN(
+      const auto source,
+      Log::Open(file_system,
+                {.directory = DataDirectory(file_system, source_directory).GetLogPath(),
+                 .is_read_only = true,
+                 .skips_damaged_batches = true}));
   ASSIGN_OR_RETURN(const auto log, Log::Open(file_system, {.directory = directory.GetLogPath()}));
   const LogPosition last_position = source->GetLastPosition();
   if (last_position <= log->GetLastPosition()) return MakeOkStatus();

@@ -65,6 +65,28 @@ def test_log_of_a_seeding_survivor_continues_that_of_another(survivors):
     assert force_group_and_list_events(lagging, "--append-log", recent.data_directory) == [0, 1]
 
 
+@pytest.mark.parametrize("damaged_note", ["shared-note", "unique-note"])
+def test_entries_behind_the_damage_are_appended_unless_one_is_missing(group, damaged_note):
+    recent, lagging, _ = group.get_replicas()
+    with group.connect() as connection:
+        connection.execute("CREATE TABLE notes (note text)")
+        connection.execute("INSERT INTO notes VALUES ('shared-note')")
+        group.wait_for_replicas()
+        lagging.kill()
+        connection.execute("INSERT INTO notes VALUES ('unique-note')")
+        commit_event(connection, 0)
+    group.kill()
+    for path in recent.data_directory.glob("log/*.log"):
+        path.write_bytes(path.read_bytes().replace(damaged_note.encode(), damaged_note.upper().encode()))
+    arguments = ["--append-log", recent.data_directory]
+
+    if damaged_note == "shared-note":
+        assert force_group_and_list_events(lagging, *arguments) == [0]
+    else:
+        assert "is damaged" in run_tallydb("force-new-group", "--data-dir", lagging.data_directory,
+                                           "--confirm", *arguments, check=False).stderr
+
+
 def test_log_of_another_group_is_not_appended(survivors, tmp_path):
     run_tallydb("init", "--data-dir", tmp_path / "other")
 
