@@ -19,6 +19,7 @@ The limit of client sockets assumed that all files fit a quarter of the descript
 - Only the first 16 keyspaces of a large commit start a file.
 - Above half of the open file limit, `TableOpener` makes RocksDB open files on demand. It checks at the opening, before an ingestion and twice a second.
   Unlike a refusal by the primary, this also covers a replica with a lower limit, and a node that is already stuck.
+- A read-only engine, as for `verify` and the check of a seed, does so above 1/32 of the limit.
 - A client whose descriptor is in the last sixteenth of the limit gets 53300.
 
 Apply needs two other resources. Disk space for staged files is taken on the primary and a majority before the commit is logged; see also `bug-compaction-fills-disk.md`.

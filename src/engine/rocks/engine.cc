@@ -297,6 +297,14 @@ class RocksDbEngine final : public Engine {
   Status OpenReadOnly() {
     rocksdb::Options options = options_;
     options.avoid_unnecessary_blocking_io = false;  // Fails an assertion if read-only.
+    // A server opens a checkpoint beside its own engine and its clients.
+    const int open_file_count = getdtablesize() / 32;
+    ASSIGN_OR_RETURN(const auto names, GetPosixFileSystem().ListDirectory(directory_));
+    if (std::ssize(names) > open_file_count) {
+      options.max_open_files = open_file_count;
+      options.table_cache_numshardbits = 0;
+      readers_->SetHasUnopenedTables(true);
+    }
     return ConvertStatus(OpenDatabase(database_, [&](auto* database) {
       return rocksdb::DB::OpenForReadOnly(options, directory_, database);
     }));

@@ -219,6 +219,9 @@ TEST_F(EngineResourceTest, HoldsMoreTableFilesThanTheOpenFileLimit) {
   ASSERT_OK(IngestKeyspaces(320, 16));
   EXPECT_EQ(CountRows(), 336);
   EXPECT_OK(engine_->GetBackgroundError());
+  engine_.reset();
+  engine_ = GetValueOrAbort(OpenEngine(path_, EngineOpenMode::kReadOnly, options_));
+  EXPECT_EQ(CountRows(), 336);
 }
 
 }  // namespace
