@@ -26,7 +26,10 @@ excuses a violation.
 
 ## Failed attempts
 
-None was built. The testers proposed one view for a whole query. A scan of a partitioned table reads each partition's current definition, so
+The first fix kept a list of partitions from before the wait for their locks, which gave a false 23503
+(`lockcheck/foreign_key_check_misses_partition_after_wait`, from a model tester of that fix). The scan now selects again if the catalog has changed.
+
+The testers proposed one view for a whole query. A scan of a partitioned table reads each partition's current definition, so
 an index that was rebuilt during a lock wait would be empty in that view. One view for each partition suffices, because a move between
 partitions checks its parent.
 

@@ -14,7 +14,7 @@ An independent model tester (writers), from a lead of another (constraints).
 
 ## Fix
 
-Both take the snapshot when they start.
+Both take the snapshot when they start. So does an argument of `EXECUTE` (`lockcheck/execute_argument_takes_late_snapshot`).
 
 ## Failed attempts
 

@@ -20,7 +20,10 @@ A serializable write or `ATTACH` records its partition's id there. Prepare recor
 
 ## Failed attempts
 
-None. Treating the DDL itself as a write would make the creation of a partition fail beside any prepared reader.
+The first fix named a partition only by its id, and relied on table locks where the range had no gap. A model tester of that fix showed
+`lockcheck/serializable_write_skew_in_reattached_partition`. So the key also has a hash of the bounds, and after a savepoint every scan records.
+
+Treating the DDL itself as a write would make the creation of a partition fail beside any prepared reader.
 
 ## Cost
 

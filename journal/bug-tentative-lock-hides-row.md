@@ -23,7 +23,10 @@ resumed. They now end at the grant. No false 40P01 was reproduced.
 
 ## Failed attempts
 
-None. Refusing the lock only for a cached row would leave the window for every uncached one.
+A model tester of the first fix found that its waits ignored `lock_timeout` (`lockcheck/transition_wait_ignores_lock_timeout`), and that it omitted
+direct locks above READ COMMITTED (`lockcheck/old_snapshot_makes_skip_locked_miss_row`). Both are fixed.
+
+Refusing the lock only for a cached row would leave the window for every uncached one.
 
 ## Cost
 

@@ -188,3 +188,41 @@ def test_cascade_follows_changes_in_partitioned_child(sessions):
         first.execute("COMMIT")
         deletion.result()
     assert first.execute("SELECT * FROM postings ORDER BY id").fetchall() == [(1, 2), (2, 2), (12, 2)]
+
+
+def test_wait_for_filter_ends_at_lock_timeout(sessions):
+    first, second = sessions
+    first.execute("""
+        CREATE TABLE jobs (id int PRIMARY KEY, state int); INSERT INTO jobs VALUES (1, 0);
+        CREATE FUNCTION reject_slowly(state int) RETURNS bool IMMUTABLE LANGUAGE plpgsql
+          AS 'BEGIN PERFORM pg_sleep(60); RETURN false; END';
+        SET lock_timeout = '10ms'""")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        executor.submit(second.execute, "DELETE FROM jobs WHERE id = 1 AND reject_slowly(state)")
+        is_sleeping = "SELECT bool_or(wait_event = 'PgSleep') FROM pg_stat_activity"
+        wait_until(lambda: query_value(first, is_sleeping), "the filter runs")
+        with pytest.raises(psycopg.errors.LockNotAvailable):
+            first.execute("SELECT id FROM jobs FOR UPDATE NOWAIT")
+        second.cancel()
+
+
+@pytest.mark.parametrize("rewrites_table", [False, True])
+def test_stable_argument_of_execute_reads_initial_snapshot(sessions, rewrites_table):
+    first, second = sessions
+    second.execute("""
+        CREATE TABLE fees (amount int, other int); INSERT INTO fees VALUES (1);
+        CREATE FUNCTION get_fee() RETURNS int STABLE LANGUAGE plpgsql
+          AS 'BEGIN RETURN (SELECT amount FROM fees); END';
+        CREATE FUNCTION get_one() RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
+        PREPARE select_value(int) AS SELECT $1 FROM fees""")
+    change = "ALTER TABLE fees ALTER other TYPE text" if rewrites_table else "UPDATE fees SET amount = 2"
+    argument = "get_one()" if rewrites_table else "length(pg_advisory_xact_lock(1)::text) + get_fee()"
+    first.execute(f"BEGIN; SELECT pg_advisory_xact_lock(1); {change}")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        result = executor.submit(second.execute, f"EXECUTE select_value({argument})")
+        wait_until(lambda: query_value(first, "SELECT bool_or(NOT granted) FROM pg_locks"), "EXECUTE waits")
+        first.execute("COMMIT")
+        if rewrites_table:  # The snapshot lacks the rewritten rows, so the table must not seem empty.
+            assert isinstance(result.exception(), psycopg.errors.SerializationFailure)
+        else:
+            assert result.result().fetchall() == [(1,)]

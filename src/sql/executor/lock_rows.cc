@@ -232,9 +232,11 @@ Result<LockRows::Outcome> LockRows::LockDirectly(RowLockMode minimum_mode) {
   // After a wait, FOR KEY SHARE can return the version of the snapshot.
   const bool needs_snapshot = request.mode == RowLockMode::kKeyShare && !source.reads_latest;
   const bool defers_wait = node_.has_filter || needs_read_ || needs_snapshot;
+  // Above READ COMMITTED, the request itself undoes the lock of a row that the snapshot lacks.
+  request.is_tentative = statement.GetIsolationLevel() != IsolationLevel::kReadCommitted;
   RowLockRequest first_request = request;
   if (defers_wait) first_request.wait_policy = WaitPolicy::kSkipLocked;
-  first_request.is_tentative = node_.has_filter;
+  first_request.is_tentative |= node_.has_filter;
   const absl::Cleanup end_tentative_lock = [&] { statement.EndTentativeLock(); };
   row.value.clear();
   ASSIGN_OR_RETURN(

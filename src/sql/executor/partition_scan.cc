@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "sql/catalog/transaction_catalog.h"
 #include "sql/executor/key_ranges.h"
@@ -23,11 +24,7 @@ class PartitionScan final : public BasicOperator<TableScanPlan> {
     reads_snapshot_ = GetReadScope(source_, statement) != ReadScope::kLatest;
     // A list of partitions that is older than the snapshot could omit rows of that snapshot.
     if (reads_snapshot_) RETURN_IF_ERROR(statement.TakeSnapshot());
-    RETURN_IF_ERROR(SelectPartitionIds());
-    // LockScannedPartitions omits the queries of foreign keys.
-    for (auto id = remaining_ids_.rbegin(); source_.reads_latest && id != remaining_ids_.rend();
-         ++id)
-      RETURN_IF_ERROR(statement.LockTable(*id, lock_mode_));
+    RETURN_IF_ERROR(source_.reads_latest ? SelectAndLockPartitions() : SelectPartitionIds());
     while (is_merged_ && !remaining_ids_.empty()) {
       RETURN_IF_ERROR(OpenNextInput());
       RETURN_IF_ERROR(QueueCurrentInput());
@@ -74,6 +71,20 @@ class PartitionScan final : public BasicOperator<TableScanPlan> {
     return old_catalog;
   }
 
+  // For the queries of foreign keys, which LockScannedPartitions omits. DDL can move their rows to
+  // another partition during the wait for a lock.
+  Status SelectAndLockPartitions() {
+    StatementScope& statement = execution_.GetStatement();
+    while (true) {
+      const LogIndex catalog_version = statement.GetConnection().GetLatestCatalogVersion();
+      RETURN_IF_ERROR(SelectPartitionIds());
+      for (const ObjectId id : remaining_ids_ | std::views::reverse)
+        RETURN_IF_ERROR(statement.LockTable(id, lock_mode_));
+      if (statement.GetConnection().GetLatestCatalogVersion() == catalog_version) return {};
+      RETURN_IF_ERROR(statement.CheckInterrupts());
+    }
+  }
+
   // Sets remaining_ids_ and is_merged_.
   Status SelectPartitionIds() {
     evaluator_.ResetArena(arena_);
@@ -83,8 +94,8 @@ class PartitionScan final : public BasicOperator<TableScanPlan> {
     if (old_catalog != nullptr) all = &old_catalog->GetPartitions(table_.id);
     bool has_gap = false;
     const std::vector<const Table*> partitions = ListOverlappingPartitions(*all, ranges_, &has_gap);
-    if (has_gap)
-      RecordFuturePartitionReads(execution_.GetStatement(), table_.id, *all, reads_snapshot_);
+    RecordFuturePartitionReads(execution_.GetStatement(), table_.id, *all, has_gap,
+                               reads_snapshot_);
     const bool needs_default = !partitions.empty() && partitions.back() == all->FindDefault();
     remaining_ids_.clear();
     for (const Table* partition : partitions) remaining_ids_.push_back(partition->id);

@@ -257,7 +257,8 @@ Status RewriteTable(const Catalog& catalog, const Table& old_table, const Table&
 
 Result<Value> EvaluateStandaloneExpression(const ParseNode& expression, Type type,
                                            EvaluationContext& context,
-                                           std::span<const Value> parameters) {
+                                           std::span<const Value> parameters,
+                                           StatementScope* statement_scope) {
   AnalyzedStatement statement;
   std::vector<Type>& parameter_types = statement.description.parameter_types;
   for (const Value& parameter : parameters) parameter_types.push_back({parameter.GetType()});
@@ -284,6 +285,8 @@ Result<Value> EvaluateStandaloneExpression(const ParseNode& expression, Type typ
     RETURN_IF_ERROR(CastValue(context, parameters[index], parameter_types[index],
                               CastContext::kImplicit, typed_parameters[index]));
   }
+  if (statement.needs_snapshot && statement_scope != nullptr)
+    RETURN_IF_ERROR(statement_scope->TakeSnapshot());
   Evaluator evaluator;
   evaluator.Begin(context, typed_parameters);
   Value result;

@@ -25,7 +25,8 @@ constexpr int kHoldCursorOption = 0x20;
 
 // Evaluates one argument of EXECUTE.
 Result<Value> EvaluateArgument(const ParseNode& argument, const Type& type,
-                               EvaluationContext& context, std::span<const Value> parameters) {
+                               EvaluationContext& context, std::span<const Value> parameters,
+                               StatementScope& statement) {
   // An extracted literal needs no compilation.
   if (argument.node_case == PG_QUERY__NODE__NODE_PARAM_REF &&
       static_cast<size_t>(argument.param_ref->number - 1) < parameters.size()) {
@@ -35,7 +36,7 @@ Result<Value> EvaluateArgument(const ParseNode& argument, const Type& type,
       return value;
     }
   }
-  return EvaluateStandaloneExpression(argument, type, context, parameters);
+  return EvaluateStandaloneExpression(argument, type, context, parameters, &statement);
 }
 
 }  // namespace
@@ -129,7 +130,7 @@ Status StatementRunner::StartPreparedStatement(Portal& portal,
     for (size_t i = 0; i < parameter_count; ++i) {
       ASSIGN_OR_RETURN(arguments[i],
                        EvaluateArgument(*statement.params[i], plan->parameter_types[i], evaluation,
-                                        portal.parameters));
+                                        portal.parameters, portal.query.GetScope()));
     }
     portal.parameters.assign(arguments.begin(), arguments.end());
     portal.RecordBoundTypes(plan->parameter_types);

@@ -72,6 +72,16 @@ std::string DescribeBlockers(const std::vector<LockHolderInfo>& blockers) {
 
 }  // namespace
 
+MonotonicTime GetLockTimeoutTime(const StatementWaiter& waiter, MonotonicTime start_time) {
+  const Duration lock_timeout = waiter.GetOptions().lock_timeout;
+  return lock_timeout > Duration::zero() ? start_time + lock_timeout : kNoDeadline;
+}
+
+Status ReportLockTimeout(TransactionNodeContext& node) {
+  ++node.GetCounters().lock_timeout_count;
+  return {StatusCode::kLockNotAvailable, "canceling statement due to lock timeout"};
+}
+
 std::string MakeAdvisoryKey(std::string_view name) {
   return MakeKey(kEngineMetadataKeyspace, "advisory:").append(name);
 }
@@ -146,9 +156,7 @@ Status ConnectionLocks::WaitUntilUnthrottled(StatementWaiter& waiter) {
 Status ConnectionLocks::WaitForLock(StatementWaiter& waiter, LockWait wait,
                                     absl::FunctionRef<bool()> is_granted, Duration poll_interval) {
   const MonotonicTime start_time = wait.start_time = node_.clock.GetMonotonicTime();
-  const Duration timeout = waiter.GetOptions().lock_timeout;
-  const MonotonicTime timeout_time =
-      timeout > Duration::zero() ? start_time + timeout : kNoDeadline;
+  const MonotonicTime timeout_time = GetLockTimeoutTime(waiter, start_time);
   connection_->BeginLockWait(wait);
   const absl::Cleanup end_wait = [&] {
     connection_->EndLockWait();
@@ -175,10 +183,8 @@ Status ConnectionLocks::WaitForLock(StatementWaiter& waiter, LockWait wait,
       }
     }
     if (now >= timeout_time) {
-      ++node_.GetCounters().lock_timeout_count;
-      return MakeError(StatusCode::kLockNotAvailable, "canceling statement due to lock timeout")
-          .WithDetail(DescribeBlockers(
-              ListBlockers(primary_, connection_->GetId(), *connection_->GetLockWait())));
+      return ReportLockTimeout(node_).WithDetail(DescribeBlockers(
+          ListBlockers(primary_, connection_->GetId(), *connection_->GetLockWait())));
     }
   }
 }
@@ -188,10 +194,14 @@ Result<RowTable::Outcome> ConnectionLocks::AcquireAfterTransitions(StatementWait
   owner_->transitions.EndTentativeLock();
   attempt.observed_index =
       std::max(primary_.GetVisibleIndex(), reply_barrier_.GetDependencyIndex());
+  std::optional<MonotonicTime> timeout_time;
   while (true) {
     const RowTable::Outcome outcome = primary_.rows.Acquire(attempt);
     if (outcome != RowTable::Outcome::kHolderInTransition) return outcome;
-    RETURN_IF_ERROR(waiter.WaitUntil([&] { return attempt.transition->has_arrived.load(); }));
+    if (!timeout_time) timeout_time = GetLockTimeoutTime(waiter, node_.clock.GetMonotonicTime());
+    const auto has_arrived = [&] { return attempt.transition->has_arrived.load(); };
+    RETURN_IF_ERROR(waiter.WaitUntil(has_arrived, *timeout_time));
+    if (!has_arrived()) return ReportLockTimeout(node_);
   }
 }
 
