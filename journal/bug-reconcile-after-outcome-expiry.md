@@ -29,6 +29,11 @@ a backward clock step lowered the bound (`payments/clock_step_lowers_outcome_exp
 limited to that of its deletion, so that a forward step does not stay in it; a clock that steps back by more than the retention before a
 deletion is not covered.
 
+Another independent model tester (backup fixes) showed that 0.1.0 deletes outcomes without storing an uptime, by which the second fix
+recognized earlier deletions (`payments/reconcile_misses_outcome_deleted_by_first_release`). A prepare or a group of format version 1 now
+needs the option too. One case leaves no record: a prepare in a finalized group, whose other branch expired under 0.1.0 in a group that was
+then finalized with a longer retention.
+
 ## Cost
 
 One row in keyspace 8. A prepare in the last hour of the retention can already be reported as too old. `--after-restore` needs

@@ -197,7 +197,8 @@ Result<Payments> FindUnsettledPayments(const Snapshots& snapshots,
         [&](std::string_view, std::string_view value) -> Status {
           ASSIGN_OR_RETURN(const PrepareRecord record, DecodePrepareRecord(value));
           payments[GetPaymentId(record.info.gid, options)].push_back(
-              {index, record.info.gid, std::nullopt, record.info.prepared_at, record.info.owner});
+              {index, record.info.gid, std::nullopt, record.info.prepared_at, record.info.owner,
+               /*is_role_rollback=*/false, record.format == GroupFormat::kVersion1});
           return MakeOkStatus();
         }));
   }
@@ -277,13 +278,20 @@ Result<std::vector<PaymentReport>> ReconcileFleet(const Topology& topology,
     expiry_bound = std::max(expiry_bound, record.decision_time_bound);
     record_start_time = std::max(record_start_time, record.start_time);
   }
+  // Release 0.1.0 deleted outcomes without storing anything.
+  const bool has_version1_group = std::ranges::any_of(primaries, [](const auto& primary) {
+    return primary->report.group_format <= ToInteger(GroupFormat::kVersion1);
+  });
+  const auto precedes_expiry_records = [&](const PaymentBranch& branch) {
+    return has_version1_group || branch.is_version1_prepare || branch.time < record_start_time;
+  };
   std::vector<PaymentReport> reports;
   for (auto& [id, branches] : payments) {
     EraseForeignOutcomes(branches, options);
     if (!HasDecision(branches, std::nullopt) && !HasOppositeDecisions(branches)) continue;
     PaymentState state = ClassifyPayment(branches, expiry_bound, options);
     if (state == PaymentState::kUndecided && !options.maximum_age &&
-        std::ranges::min(branches, {}, &PaymentBranch::time).time < record_start_time) {
+        std::ranges::any_of(branches, precedes_expiry_records)) {
       state = PaymentState::kTooOld;
     }
     const bool has_xa_ids = !options.has_only_plain_gids && IsXaId(id);

@@ -32,6 +32,7 @@ struct PaymentBranch {
   WallTime time;                     // Of the decision, or else of the prepare.
   std::string owner;                 // Empty if the outcome belongs to every role.
   bool is_role_rollback = false;     // Of an unknown gid; it binds only the role that sent it.
+  bool is_version1_prepare = false;
 };
 
 enum class PaymentState : uint8_t {
