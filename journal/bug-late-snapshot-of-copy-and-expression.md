@@ -22,8 +22,8 @@ None.
 
 ## Cost
 
-Speed: not measured.
+An `EXECUTE` with a STABLE argument fails with 40001 if it waits for a rewrite of its table. Speed: not measured.
 
 ## Tests
 
-The reproduction.
+The reproductions, and `tests/isolation/test_locking_reads.py`.
