@@ -23,10 +23,15 @@ struct Options {
   // Keeps three epochs of five nodes tractable: node 0 has appended the change, and campaigns only
   // after node 2.
   bool has_fixed_candidates = false;
+  // Node 0 counts a new process only after a majority has confirmed epoch 1 since its start. The
+  // other primaries do without that rule, which only adds runs.
+  bool confirms_epoch_for_new_process = false;
 };
 
 struct State : RaftGroup {
   State GetCanonicalForm() const { return *this; }
+
+  BitSet unconfirmed_nodes = 0;
 };
 
 struct Model : Options {
@@ -44,14 +49,25 @@ struct Model : Options {
       if (state.campaign_epochs == MakeBit(3)) return;
       permissions.can_campaign = MakeBit(state.campaign_epochs == 0 ? 2 : 0);
     }
+    permissions.counted_by_initial_primary = kAllNodes & ~state.unconfirmed_nodes;
     raft.ExpandState(state, search, permissions);
     if (state.old_disk_count > 0 || !CanRestoreOldDisk(state)) return;
     for (int id = 0; id < raft.GetNodeCount(); ++id) {
       if (!HasBit(old_disk_nodes, id)) continue;
       State next = state;
       next.RestoreOldDisk(id);
+      if (confirms_epoch_for_new_process && !CanConfirmInitialEpoch(next)) next.unconfirmed_nodes = MakeBit(id);
       search.AddSuccessor(next, "node %d restarts with an old disk", id);
     }
+  }
+
+  // Epochs only grow from here on, so a round that fails now can never succeed.
+  bool CanConfirmInitialEpoch(const State& state) const {
+    BitSet confirming_nodes = 0;
+    for (int id = 0; id < raft.GetNodeCount(); ++id) {
+      if (state.nodes[id].epoch == 1) confirming_nodes |= MakeBit(id);
+    }
+    return IsMajority(confirming_nodes, raft.old_voters) || IsMajority(confirming_nodes, raft.new_voters);
   }
 
   bool CanRestoreOldDisk(const State& state) const {
@@ -96,6 +112,8 @@ int main(int argument_count, char** arguments) {
       {"safe/three_to_four_voters", kSafe, {kThreeToFour, kNewVotersHoldChange}},
       {"safe/five_to_four_voters", kSafe, {kFiveToFour, kRemovedVoterIsReplica}},
       {"safe/remove_former_primary", kSafe, {kFiveToFourWithoutPrimary, kRemovedVoterIsReplica}},
+      {"safe/remove_paused_primary", kSafe, {.raft = kFiveToFourWithoutPrimary, .old_disk_condition = kNewVotersHoldChange, .confirms_epoch_for_new_process = true}},
+      {"safe/remove_paused_candidate", kSafe, {kFiveToFour, kNewVotersHoldChange}},
       {"weakened/single_entry_replacement", "lost_commit", make_replacement(kSingleEntry, 3)},
       {"weakened/single_entry_removal",
        "lost_commit",

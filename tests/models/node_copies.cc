@@ -1,0 +1,49 @@
+// A copy of a voter that runs at another address, and a primary whose memory returns to a snapshot.
+
+#include "raft_group.h"
+
+struct Options {
+  RaftRules raft = {};
+  bool has_memory_snapshot = false;
+};
+
+struct State : RaftGroup {
+  State GetCanonicalForm() const { return *this; }
+};
+
+struct Model : Options {
+  static State MakeInitialState() { return {}; }
+
+  void ExpandState(const State& state, StateSearch<State>& search) const {
+    raft.ExpandState(state, search);
+    if (!has_memory_snapshot || state.old_disk_count > 0) return;
+    State next = state;
+    next.RestoreOldDisk(0);
+    next.nodes[0].role = kPrimary;
+    next.AppendEntry(0, kWriteAfterSnapshot);
+    search.AddSuccessor(next, "node 0 resumes as the primary of epoch 1, and reuses index 1");
+  }
+};
+
+int main(int argument_count, char** arguments) {
+  // The last node is a copy of the one before it, or of the initial primary.
+  const auto make_copy = [](BitSet old_voters, BitSet new_voters, ChangeProtocol protocol) {
+    return Options{{.maximum_epoch = old_voters == kFourVoters ? 2 : 3,
+                    .old_voters = old_voters,
+                    .new_voters = new_voters,
+                    .has_competing_campaigns = true,
+                    .protocol = protocol}};
+  };
+  const std::vector<Variant<Options>> variants = {
+      {"safe/copy_among_three_voters", kSafe, make_copy(0b0111, 0b1011, kAddressChange)},
+      {"safe/copy_of_primary", kSafe, make_copy(0b0111, 0b1110, kAddressChange)},
+      {"safe/copy_among_four_voters", kSafe, make_copy(kFourVoters, 0b10111, kAddressChange)},
+      {"weakened/any_address_counts", "lost_commit", make_copy(0b0111, 0b1011, kAnyAddressCounts)},
+      {"safe/memory_snapshot", kSafe, {{}, true}},
+      {"weakened/vote_without_checksum", "lost_commit", {{.vote_has_checksum = false}, true}},
+      {"weakened/primary_replaces_own_entry",
+       "conflicting_commits",
+       {{.primary_can_replace_own_entry = true}, true}},
+  };
+  return RunCommand<Model>(argument_count, arguments, variants);
+}
