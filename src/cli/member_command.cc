@@ -13,6 +13,7 @@ struct MemberOptions {
   TargetOptions target;
   std::string member_name;
   bool is_non_voter = false;
+  bool are_only_voter_copies_deleted = false;
   int timeout_seconds = 60;
   bool prints_json = false;
 };
@@ -78,7 +79,8 @@ Status ChangeMembership(const AdminTarget& target, const NodeReport& primary,
     ASSIGN_OR_RETURN(const NodeReport report,
                      target.client.WaitForPrimary({primary.peer_address}, timeout));
     const size_t voter_count = CountVoters(report);
-    if (voter_count % 2 == 1 || voter_count >= CountVoters(primary) || report.tolerates_old_disk) {
+    if (voter_count % 2 == 1 || voter_count >= CountVoters(primary) || report.tolerates_old_disk ||
+        report.has_only_voter_copy_risk) {
       return MakeOkStatus();
     }
     if (GetSystemMonotonicTime() < deadline) continue;
@@ -102,7 +104,8 @@ Status AddMember(const MemberOptions& options) {
   MemberRequest request{.node_id = node.node_id,
                         .peer_address = node.peer_address,
                         .sql_address = node.sql_address,
-                        .is_voter = !options.is_non_voter};
+                        .is_voter = !options.is_non_voter,
+                        .are_only_voter_copies_deleted = options.are_only_voter_copies_deleted};
   if (!options.member_name.empty()) {
     // A primary of release 0.1.0 would ignore predecessor_id, and add a voter.
     RETURN_IF_ERROR(RequireGroupFormat(GroupFormat{primary.group_format}, GroupFormat::kVersion2,
@@ -149,8 +152,11 @@ void RegisterMemberCommand(CLI::App& app) {
 
   CLI::App& add = *member.add_subcommand(
       "add", "Make the running target node a member, and wait until it has caught up");
-  add.add_flag("--non-voter", BindMemberCommand(add, AddMember).is_non_voter,
+  MemberOptions& add_options = BindMemberCommand(add, AddMember);
+  add.add_flag("--non-voter", add_options.is_non_voter,
                "The node replicates and serves reads, but does not vote");
+  add.add_flag("--old-copies-deleted", add_options.are_only_voter_copies_deleted,
+               "Assert that no copy of the node's disk remains from when it was the only voter");
 
   CLI::App& replace = *member.add_subcommand(
       "replace", "Make the running target node a voter in place of another, once it has caught up");

@@ -13,6 +13,8 @@ void EncodeMember(const Member& member, wire::Member& output) {
   output.set_sql_address(member.sql_address);
   output.set_role(ToInteger(member.role));
   output.set_predecessor_id(ToInteger(member.predecessor_id));
+  output.set_only_voter_end_index(ToInteger(member.only_voter_end_index));
+  output.set_are_only_voter_copies_deleted(member.are_only_voter_copies_deleted);
 }
 
 Result<Member> DecodeMember(const wire::Member& member) {
@@ -26,7 +28,9 @@ Result<Member> DecodeMember(const wire::Member& member) {
                 .peer_address = member.peer_address(),
                 .sql_address = member.sql_address(),
                 .role = static_cast<MemberRole>(member.role()),
-                .predecessor_id = NodeId{member.predecessor_id()}};
+                .predecessor_id = NodeId{member.predecessor_id()},
+                .only_voter_end_index = LogIndex{member.only_voter_end_index()},
+                .are_only_voter_copies_deleted = member.are_only_voter_copies_deleted()};
 }
 
 std::string EncodeMembership(const Membership& membership) {
@@ -84,6 +88,8 @@ std::string EncodeRaftState(const RaftPersistentState& state) {
   message.set_has_joined(state.has_joined);
   message.set_is_bootstrap_node(state.is_bootstrap_node);
   EncodePosition(state.removal_position, *message.mutable_removal_position());
+  if (state.diverged_position)
+    EncodePosition(*state.diverged_position, *message.mutable_diverged_position());
   return message.SerializeAsString();
 }
 
@@ -96,6 +102,9 @@ Result<RaftPersistentState> DecodeRaftState(std::string_view bytes) {
                         Epoch{message.applied_maximum_epoch()}}};
   if (message.has_lost_position_bound())
     loss.position_bound = DecodePosition(message.lost_position_bound());
+  std::optional<LogPosition> diverged_position;
+  if (message.has_diverged_position())
+    diverged_position = DecodePosition(message.diverged_position());
   return RaftPersistentState{.epoch = Epoch{message.epoch()},
                              .voted_for = NodeId{message.voted_for()},
                              .voted_for_boot_nonce = message.voted_for_boot_nonce(),
@@ -104,7 +113,8 @@ Result<RaftPersistentState> DecodeRaftState(std::string_view bytes) {
                              .loss = loss,
                              .has_joined = message.has_joined(),
                              .is_bootstrap_node = message.is_bootstrap_node(),
-                             .removal_position = DecodePosition(message.removal_position())};
+                             .removal_position = DecodePosition(message.removal_position()),
+                             .diverged_position = diverged_position};
 }
 
 }  // namespace tallydb

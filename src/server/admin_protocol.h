@@ -34,9 +34,11 @@ struct MemberRequest {
   std::string sql_address;
   bool is_voter = true;
   uint64_t predecessor_id = 0;
+  bool are_only_voter_copies_deleted = false;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberRequest, node_id, timeout_ms, peer_address,
-                                                sql_address, is_voter, predecessor_id)
+                                                sql_address, is_voter, predecessor_id,
+                                                are_only_voter_copies_deleted)
 
 struct IndexMessage {
   uint64_t index = 0;

@@ -99,6 +99,8 @@ NodeReport CollectNodeReport(const NodeComponents& node) {
     report.tolerates_old_disk = status.old_disk_tolerance.IsOk();
     report.old_disk_risk = status.old_disk_tolerance.GetMessage();
     report.is_membership_changing = status.old_disk_tolerance.GetCode() == StatusCode::kObjectInUse;
+    report.has_only_voter_copy_risk =
+        status.old_disk_tolerance.GetCode() == StatusCode::kDuplicateObject;
   }
   report.is_rebuilding = status.is_rebuilding;
   report.damage = status.damage.engine_damage;

@@ -50,6 +50,7 @@ struct NodeReport {
   std::string old_disk_risk;
   // On the primary: `members` is joint or not committed.
   bool is_membership_changing = false;
+  bool has_only_voter_copy_risk = false;  // old_disk_risk is only the copy of a former only voter.
 
   uint64_t first_log_index = 0;
   uint64_t last_log_index = 0;
@@ -82,11 +83,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     NodeReport, version, group_format, outcome_retention_seconds, pid, node_id, sql_address,
     peer_address, role, epoch, primary_id, members, first_log_index, last_log_index, commit_index,
     applied_index, engine_durable_index, log_size_bytes, apply_lag_seconds, is_apply_lag_known,
-    is_member, tolerates_old_disk, old_disk_risk, is_membership_changing, open_prepare_count,
-    oldest_prepare_gid, oldest_prepare_age_seconds, session_count, is_disk_space_low,
-    seed_received_bytes, seed_total_bytes, seed_remaining_seconds, seed_donor, is_rebuilding,
-    damage, recovery_committed_count, recovery_rolled_back_count, recovery_in_doubt_count, error,
-    log_loss)
+    is_member, tolerates_old_disk, old_disk_risk, is_membership_changing, has_only_voter_copy_risk,
+    open_prepare_count, oldest_prepare_gid, oldest_prepare_age_seconds, session_count,
+    is_disk_space_low, seed_received_bytes, seed_total_bytes, seed_remaining_seconds, seed_donor,
+    is_rebuilding, damage, recovery_committed_count, recovery_rolled_back_count,
+    recovery_in_doubt_count, error, log_loss)
 
 MemberReport MakeMemberReport(const Member& member, const CommitNodeStatus& status);
 

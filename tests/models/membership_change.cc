@@ -56,7 +56,8 @@ struct Model : Options {
       if (!HasBit(old_disk_nodes, id)) continue;
       State next = state;
       next.RestoreOldDisk(id);
-      if (confirms_epoch_for_new_process && !CanConfirmInitialEpoch(next)) next.unconfirmed_nodes = MakeBit(id);
+      if (confirms_epoch_for_new_process && !CanConfirmInitialEpoch(next))
+        next.unconfirmed_nodes = MakeBit(id);
       search.AddSuccessor(next, "node %d restarts with an old disk", id);
     }
   }
@@ -67,7 +68,8 @@ struct Model : Options {
     for (int id = 0; id < raft.GetNodeCount(); ++id) {
       if (state.nodes[id].epoch == 1) confirming_nodes |= MakeBit(id);
     }
-    return IsMajority(confirming_nodes, raft.old_voters) || IsMajority(confirming_nodes, raft.new_voters);
+    return IsMajority(confirming_nodes, raft.old_voters) ||
+           IsMajority(confirming_nodes, raft.new_voters);
   }
 
   bool CanRestoreOldDisk(const State& state) const {
@@ -112,7 +114,11 @@ int main(int argument_count, char** arguments) {
       {"safe/three_to_four_voters", kSafe, {kThreeToFour, kNewVotersHoldChange}},
       {"safe/five_to_four_voters", kSafe, {kFiveToFour, kRemovedVoterIsReplica}},
       {"safe/remove_former_primary", kSafe, {kFiveToFourWithoutPrimary, kRemovedVoterIsReplica}},
-      {"safe/remove_paused_primary", kSafe, {.raft = kFiveToFourWithoutPrimary, .old_disk_condition = kNewVotersHoldChange, .confirms_epoch_for_new_process = true}},
+      {"safe/remove_paused_primary",
+       kSafe,
+       {.raft = kFiveToFourWithoutPrimary,
+        .old_disk_condition = kNewVotersHoldChange,
+        .confirms_epoch_for_new_process = true}},
       {"safe/remove_paused_candidate", kSafe, {kFiveToFour, kNewVotersHoldChange}},
       {"weakened/single_entry_replacement", "lost_commit", make_replacement(kSingleEntry, 3)},
       {"weakened/single_entry_removal",

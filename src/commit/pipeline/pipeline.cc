@@ -53,7 +53,8 @@ Pipeline::Pipeline(NodeContext& context, RecoveredState state, FailureHandler re
                             [this](const LogRead& read) {
                               read_executor_.Post([this, read] { ReadEntriesForReplica(read); });
                             },
-                        .request_seed = std::move(request_seed)}),
+                        .request_seed = std::move(request_seed),
+                        .handle_failure = MakeFailureHandler()}),
       maintenance_(context, state_.storage, applier_, log_writer_, driver_, state_.durable_point,
                    MakeFailureHandler()),
       exporter_(context, state_.storage, applier_, maintenance_),

@@ -145,7 +145,9 @@ void ReplicationDriver::UpdateRole(Completions& completions) {
     }
     ScheduleNotifications();
   }
-  if (raft_->IsMember() != is_member_) {
+  if (raft_->HasDiverged() && !std::exchange(has_diverged_, true))
+    spdlog::error("{}", raft_->DescribeLogLoss());
+  if ((raft_->IsMember() && !has_diverged_) != is_member_) {
     is_member_ = !is_member_;
     spdlog::info(is_member_ ? "this node is a member of the group"
                             : "this node is not a member of the group, and refuses reads");
@@ -199,6 +201,11 @@ void ReplicationDriver::ExecuteOutput(RaftOutput output) {
     context_.sequencer.SequenceMembership(epoch_, *output.membership_to_append);
   }
   if (output.seed_source_address) dependencies_.request_seed(*output.seed_source_address);
+  if (output.restart_reason) {
+    timer_executor_.Post([this, reason = *std::move(output.restart_reason)] {
+      dependencies_.handle_failure({StatusCode::kConnectionFailure, reason});
+    });
+  }
 }
 
 void ReplicationDriver::UpdateCommitIndex() {

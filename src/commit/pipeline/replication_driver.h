@@ -36,6 +36,7 @@ class ReplicationDriver {
     // These two are called under the mutex, and must not block.
     std::function<void(const LogRead&)> read_log;
     std::function<void(const std::string& peer_address)> request_seed;
+    std::function<void(Status)> handle_failure;  // Called without the mutex.
   };
   // Evaluated under the mutex after each input, until it returns the result of a request.
   using Condition = absl::AnyInvocable<std::optional<Status>(Raft&, MonotonicTime now)>;
@@ -94,6 +95,7 @@ class ReplicationDriver {
   Epoch epoch_{};
   bool is_elected_ = false;
   bool is_member_ = true;
+  bool has_diverged_ = false;
   bool has_lost_entries_ = false;
   Epoch followed_epoch_{};  // The last epoch whose primary was logged.
   LogIndex commit_index_{};

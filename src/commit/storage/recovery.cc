@@ -70,8 +70,15 @@ Status OpenLog(const NodeContext& context, bool discards_damaged_suffix, LogInde
   state.committed_point = FindCommittedPoint(context, state);
   const DurablePoint& start = state.committed_point;
   if (start.membership.index != LogIndex{}) memberships.push_back(start.membership);
+  std::vector<uint64_t>& checksums = state.raft_state.checksums;
+  checksums.clear();
+  // Recovery does not need this entry, which can be purged or damaged.
+  if (const auto entries = log.ReadEntries(start.position.index, start.position.index, 0);
+      entries.IsOk())
+    checksums.push_back(entries->front().GetChecksum());
   return VisitEntries(log, start.position.index + 1, log.GetLastPosition().index,
                       [&](const LogEntry& entry) -> Status {
+                        checksums.push_back(entry.GetChecksum());
                         if (entry.GetType() != EntryType::kMembership) return MakeOkStatus();
                         ASSIGN_OR_RETURN(Membership membership,
                                          DecodeMembership(entry.GetPayload()));

@@ -11,7 +11,7 @@
 namespace tallydb {
 
 // The peer addresses of members that have moved, until the membership records them. That takes a
-// primary, so an election must work without it.
+// primary, so an election must work without it. Quorum::DiscountMovedVoters keeps that safe.
 class AddressBook {
  public:
   AddressBook(MonotonicTime start_time, Duration silence_timeout)

@@ -26,8 +26,16 @@ struct Member {
   std::string sql_address;   // "host:port", as clients reach it.
   MemberRole role = MemberRole::kVoter;
   NodeId predecessor_id{};  // kJoiningVoter: the voter that it replaces, or zero.
+  // Not zero if the node was the only voter up to this index. A copy of its disk from that time can
+  // elect itself.
+  LogIndex only_voter_end_index{};
+  bool are_only_voter_copies_deleted = false;  // The operator has asserted it.
 
   bool IsVoter() const { return role == MemberRole::kVoter; }
+  void InheritOnlyVoterRecord(const Member& earlier) {
+    only_voter_end_index = earlier.only_voter_end_index;
+    are_only_voter_copies_deleted |= earlier.are_only_voter_copies_deleted;
+  }
   bool HasAddressesOf(const Member& other) const {
     return peer_address == other.peer_address && sql_address == other.sql_address;
   }

@@ -67,10 +67,14 @@ std::optional<Membership> MakePromotion(const RaftContext& context,
       if (!is_replaced) return std::nullopt;
     }
   }
-  EraseMember(membership, predecessor_id);
   Member& member = *std::ranges::find(membership.members, successor.member.id, &Member::id);
   member.role = MemberRole::kVoter;
   member.predecessor_id = NodeId{};
+  // A copy from before the erasure can return to that address.
+  if (const Member* predecessor = membership.FindMember(predecessor_id);
+      predecessor != nullptr && predecessor->peer_address == member.peer_address)
+    member.InheritOnlyVoterRecord(*predecessor);
+  EraseMember(membership, predecessor_id);
   return membership;
 }
 
@@ -116,6 +120,7 @@ Result<Membership> MakeMembershipWith(Membership membership, Member member, Node
   }
   const auto existing = std::ranges::find(membership.members, member.id, &Member::id);
   if (existing != membership.members.end()) {
+    member.InheritOnlyVoterRecord(*existing);
     *existing = std::move(member);
     return membership;
   }
@@ -176,7 +181,8 @@ std::optional<Membership> FindAutomaticMembershipChange(const RaftContext& conte
   return std::nullopt;
 }
 
-Result<Membership> MakeNextMembership(const Membership& current, Membership target) {
+Result<Membership> MakeNextMembership(const Membership& current, Membership target,
+                                      LogIndex next_index) {
   if (current.ListVoterIds() == target.ListVoterIds()) return target;
   RETURN_IF_ERROR(RequireJointFormat(current));
   target.former_voter_ids = current.ListVoterIds();
@@ -184,6 +190,12 @@ Result<Membership> MakeNextMembership(const Membership& current, Membership targ
     if (member.IsVoter() && target.FindMember(member.id) == nullptr) {
       target.members.emplace_back(member).role = MemberRole::kLeavingVoter;
     }
+  }
+  if (target.former_voter_ids.size() == 1) {
+    Member& only_voter =
+        *std::ranges::find(target.members, target.former_voter_ids[0], &Member::id);
+    only_voter.only_voter_end_index = next_index;
+    only_voter.are_only_voter_copies_deleted = false;
   }
   return target;
 }

@@ -27,7 +27,8 @@ std::optional<Membership> FindAutomaticMembershipChange(const RaftContext& conte
 
 // Returns the content of the entry that follows `current` on the way to `target`: a joint
 // membership if their voters differ.
-Result<Membership> MakeNextMembership(const Membership& current, Membership target);
+Result<Membership> MakeNextMembership(const Membership& current, Membership target,
+                                      LogIndex next_index);
 
 // Release 0.1.0 would misread a joint membership.
 Status RequireJointFormat(const Membership& membership);

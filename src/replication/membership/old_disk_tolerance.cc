@@ -27,6 +27,14 @@ Status CheckVotersTolerateOldDisk(const RaftContext& context,
       return MakeError(kCode, "the voter at {} has not caught up", replica.member.peer_address);
     }
   }
+  for (const Member& member : context.log.GetMembership().members) {
+    if (member.only_voter_end_index == LogIndex{} || member.are_only_voter_copies_deleted) continue;
+    return MakeError(StatusCode::kDuplicateObject,
+                     "the node at {} was the only voter, and a copy of its disk from that time can "
+                     "elect itself. Delete such copies, then run `tallydb member add "
+                     "--old-copies-deleted` on that node",
+                     member.peer_address);
+  }
   return MakeOkStatus();
 }
 

@@ -11,7 +11,8 @@ namespace tallydb {
 // Succeeds if the primary knows that no acknowledged commit is lost should one disk return to an
 // older state now; the error says what is missing. Requires that no membership change is in
 // progress. The conditions are those of tests/models/membership_change.cc and of the two successive
-// old disks in tests/models/read_confirmation.cc.
+// old disks in tests/models/read_confirmation.cc. The error is kDuplicateObject if the only risk is
+// a copy of a former only voter.
 Status CheckVotersTolerateOldDisk(const RaftContext& context,
                                   std::span<const ReplicaProgress> replicas);
 

@@ -41,6 +41,18 @@ class Quorum {
     return GetValueAtRank(get_value, [](size_t voter_count) { return (voter_count - 1) / 2; });
   }
 
+  // Likewise for every voter.
+  auto GetMinimumValue(auto get_value) const {
+    return GetValueAtRank(get_value, [](size_t voter_count) { return voter_count - 1; });
+  }
+  // Returns the getter to count with. A voter that `has_moved` can be a copy whose original still
+  // runs, so it counts only for a value that every voter has reached.
+  auto DiscountMovedVoters(auto get_value, std::predicate<NodeId> auto has_moved) const {
+    return [this, get_value, has_moved](NodeId id) {
+      return has_moved(id) ? GetMinimumValue(get_value) : get_value(id);
+    };
+  }
+
   bool HasMajority(std::predicate<NodeId> auto is_counted) const {
     return GetMajorityValue(is_counted);
   }

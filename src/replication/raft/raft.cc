@@ -21,6 +21,11 @@ Status MakeNotPrimaryError(NodeId id) {
   return MakeError(StatusCode::kConnectionFailure, "node {} is not the primary", id);
 }
 
+// `vote` is a VoteRequest or a VoteResponse.
+bool NamesForgottenOwnEntry(const RaftContext& context, const auto& vote) {
+  return context.IsForgottenOwnEntry(DecodePosition(vote.last_position()), vote.last_checksum());
+}
+
 }  // namespace
 
 Raft::Raft(RaftOptions options, RaftInitialState initial_state, MonotonicTime now)
@@ -35,6 +40,7 @@ Raft::~Raft() = default;
 
 void Raft::HandleTimer(MonotonicTime now) {
   AdvanceTime(now);
+  if (context_->IsStopped()) return;
   // A late timer means that this process was not running. The other nodes' messages can be waiting
   // in its sockets, so their silence proves nothing until they have had time to arrive.
   const Duration interval = context_->GetHeartbeatInterval();
@@ -58,6 +64,7 @@ void Raft::HandleTimer(MonotonicTime now) {
 
 Status Raft::HandleMessage(PeerMessage message, MonotonicTime now) {
   AdvanceTime(now);
+  if (context_->IsStopped()) return MakeOkStatus();
   wire::Message header;
   RETURN_IF_ERROR(ParseVersionedMessage(message.header, "peer message", header));
   if (header.sender_id() == 0 || header.sender_boot_nonce() == 0 ||
@@ -116,6 +123,33 @@ Status Raft::HandleJoinRequest(const wire::Message& message) {
   return status.GetCode() == StatusCode::kObjectInUse ? MakeOkStatus() : status;
 }
 
+void Raft::HandleGrowthNotice(const wire::GrowthNotice& notice) {
+  const RaftLog& log = context_->log;
+  if (!log.IsOnlyVoter(context_->GetSelfId()) ||
+      log.GetMembershipIndex() >= LogIndex{notice.only_voter_end_index()})
+    return;
+  context_->SetHasLostEntries(true);
+  election_->ReturnToReplica();
+  ResignAsPrimary(NodeId{}, context_->now);
+  // It has elected itself, and would go on serving reads.
+  if (context_->catch_up_index)
+    context_->RequestRestart("this disk is a copy from when the node was the only voter");
+}
+
+Status Raft::HandleAppendResponse(const wire::Message& message) {
+  const wire::AppendResponse& response = message.append_response();
+  if (!response.has_conflicting_entry() &&
+      !context_->IsForgottenOwnEntry(DecodePosition(response.durable_position()),
+                                     response.durable_checksum())) {
+    return primary_->HandleAppendResponse(message);
+  }
+  // A sender with an old disk can have created the entry itself, as an only voter. The next epoch
+  // decides between the two entries.
+  if (!response.has_lost_entries()) context_->HandleMemoryRollback();
+  ResignAsPrimary(NodeId{}, context_->now);
+  return MakeOkStatus();
+}
+
 Status Raft::DispatchMessage(const wire::Message& message, std::vector<LogEntry> entries) {
   if (message.has_ping()) {
     replica_->HandlePing(message);
@@ -123,6 +157,17 @@ Status Raft::DispatchMessage(const wire::Message& message, std::vector<LogEntry>
   }
   if (message.has_removal_notice()) {
     if (primary_ == nullptr) replica_->HandleRemovalNotice(message.removal_notice());
+    return MakeOkStatus();
+  }
+  if (message.has_growth_notice()) {
+    HandleGrowthNotice(message.growth_notice());
+    return MakeOkStatus();
+  }
+  if (NamesForgottenOwnEntry(*context_, message.vote_request()) ||
+      NamesForgottenOwnEntry(*context_, message.vote_response())) {
+    context_->HandleMemoryRollback();
+    election_->ReturnToReplica();
+    ResignAsPrimary(NodeId{}, context_->now);
     return MakeOkStatus();
   }
   const Epoch epoch{message.epoch()};
@@ -152,10 +197,14 @@ Status Raft::DispatchMessage(const wire::Message& message, std::vector<LogEntry>
     return MakeOkStatus();
   }
   if (primary_ != nullptr) {
-    return message.has_append_response() ? primary_->HandleAppendResponse(message) : MakeOkStatus();
+    return message.has_append_response() ? HandleAppendResponse(message) : MakeOkStatus();
   }
   if (message.has_vote_response()) {
     election_->HandleVoteResponse(message);
+  } else if (message.has_conflict_notice()) {
+    const LogPosition position = DecodePosition(message.conflict_notice().position());
+    if (context_->log.HasEntry(position, message.conflict_notice().checksum()))
+      context_->DiscardConflictingEntry(position);
   } else if (message.has_resignation()) {
     context_->health.handover_delay = Duration(message.resignation().commit_delay_nanoseconds());
     context_->health.handover_epoch = epoch;
@@ -275,11 +324,11 @@ Status Raft::FinalizeUpgrade() {
 RaftOutput Raft::TakeOutput() {
   if (primary_ != nullptr) {
     primary_->Flush();
-  } else {
+  } else if (!context_->IsStopped()) {
     replica_->Flush();
     repair_->Flush();
   }
-  if (context_->HasCaughtUp()) {
+  if (context_->HasCaughtUp() && !context_->IsStopped()) {
     context_->FinishRepair();
     if (GetCommittedMembership().FindMember(context_->GetSelfId()) != nullptr &&
         !context_->options.join_addresses.empty()) {
@@ -290,6 +339,7 @@ RaftOutput Raft::TakeOutput() {
 }
 
 MonotonicTime Raft::GetNextDeadline() const {
+  if (context_->IsStopped()) return kNoDeadline;
   if (primary_ != nullptr) return primary_->GetDeadline();
   return std::min({std::max(election_->GetDeadline(), grace_end_), replica_->GetDeadline(),
                    repair_->GetDeadline(), bootstrap_->GetDeadline()});
@@ -303,7 +353,22 @@ Epoch Raft::GetEpoch() const { return context_->GetEpoch(); }
 
 bool Raft::HasLostEntries() const { return context_->CanHaveLostEntriesFlag(); }
 
-std::string Raft::DescribeLogLoss() const { return repair_->DescribeLoss(); }
+bool Raft::HasDiverged() const { return context_->GetState().diverged_position.has_value(); }
+
+std::string Raft::DescribeLogLoss() const {
+  if (const std::optional<LogPosition> position = context_->GetState().diverged_position) {
+    return fmt::format(
+        "this node has applied commits that the group lacks: the group's log excludes its entry {} "
+        "of epoch {}. Keep a copy of its data directory, then replace the node",
+        position->index, position->epoch);
+  }
+  if (!HasLostEntries() && GetPrimaryId() == NodeId{} &&
+      context_->log.HasMoved(context_->GetSelfId(), context_->options.self.peer_address)) {
+    return "the group has not recorded the new address of this node. Start every voter, or a "
+           "majority at their recorded addresses";
+  }
+  return repair_->DescribeLoss();
+}
 
 NodeId Raft::GetPrimaryId() const {
   if (primary_ != nullptr) return context_->GetSelfId();

@@ -13,8 +13,9 @@
 namespace tallydb {
 
 namespace wire {
+class GrowthNotice;
 class Message;
-}
+}  // namespace wire
 class RaftElection;
 class RaftBootstrap;
 class RaftPrimary;
@@ -90,7 +91,7 @@ class Raft {
   Epoch GetEpoch() const;
   NodeId GetPrimaryId() const;  // Zero if unknown.
   bool HasLostEntries() const;  // True until has_lost_entries is durably cleared.
-  // Why this node does not vote, and what the operator can do; empty without has_lost_entries.
+  // Why this node's vote does not count, and what the operator can do; empty if it counts.
   std::string DescribeLogLoss() const;
   LogPosition GetLastPosition() const;
   // Entries up to this index are committed, and durable in the local log. Never decreases.
@@ -103,6 +104,8 @@ class Raft {
   const Membership& GetCommittedMembership() const;
   // False before the node's admission, and once it knows of its removal.
   bool IsMember() const;
+  // True once this node knows that it has committed an entry that the group lacks.
+  bool HasDiverged() const;
   // The newest knowledge of the group's commit index; on the primary, as of its last heartbeat.
   std::optional<CommitObservation> GetCommitObservation() const;
   // See old_disk_tolerance.h. Fails unless kPrimary.
@@ -128,6 +131,8 @@ class Raft {
 
  private:
   Status DispatchMessage(const wire::Message& message, std::vector<LogEntry> entries);
+  void HandleGrowthNotice(const wire::GrowthNotice& notice);
+  Status HandleAppendResponse(const wire::Message& message);
   Status HandleJoinRequest(const wire::Message& message);
   Status ProposeMember(Member member);
   void AdvanceTime(MonotonicTime now);

@@ -12,6 +12,11 @@ namespace {
 constexpr size_t kMaximumWithheldMessageCount = 64;
 constexpr int kDiskProbeIntervalFactor = 3;
 
+std::string DescribeReusedPosition(LogPosition position) {
+  return fmt::format("the group has another entry {} of epoch {} than this node had",
+                     position.index, position.epoch);
+}
+
 }  // namespace
 
 RaftContext::RaftContext(RaftOptions raft_options, RaftInitialState& initial_state,
@@ -76,6 +81,51 @@ void RaftContext::MarkJoined() {
 void RaftContext::SetRemovalPosition(LogPosition position) {
   state_.removal_position = position;
   ++state_version_;
+}
+
+bool RaftContext::IsForgottenOwnEntry(LogPosition position, uint64_t checksum) const {
+  return position.epoch == last_own_position.epoch &&
+         (position.index > last_own_position.index || log.HasOtherEntry(position, checksum));
+}
+
+void RaftContext::HandleMemoryRollback() {
+  // No other node could repair the only voter.
+  if (!log.IsOnlyVoter(GetSelfId())) SetHasLostEntries(true);
+  restart_reason_ =
+      "this process has forgotten log entries, as after a return to a memory snapshot";
+}
+
+void RaftContext::DiscardConflictingEntry(LogPosition position) {
+  if (position.index <= log.GetCommitIndex()) {
+    state_.diverged_position = position;
+    ++state_version_;
+    return;
+  }
+  // Recovery rolls back the entry's prepared engine transaction, which is named by the position.
+  log.TruncateAfter(position.index - 1);
+  restart_reason_ = DescribeReusedPosition(position);
+}
+
+bool RaftContext::RestartIfPositionWasPrepared(const std::vector<LogEntry>& entries) {
+  for (const LogEntry& entry : entries) {
+    if (IsForgottenOwnEntry(entry.GetPosition(), entry.GetChecksum())) HandleMemoryRollback();
+    if (log.HasTruncatedOtherEntry(entry))
+      restart_reason_ = DescribeReusedPosition(entry.GetPosition());
+  }
+  return IsStopped();
+}
+
+void RaftContext::SendGrowthNotice(const Member& member) {
+  // An earlier release would adopt the epoch of a message that it does not know.
+  const Membership& membership = log.GetSettledMembership();
+  const Member* recorded = membership.FindMember(member.id);
+  if (recorded == nullptr || recorded->only_voter_end_index == LogIndex{} ||
+      member.id == GetSelfId() || membership.group_format < GroupFormat::kVersion3)
+    return;
+  wire::Message message;
+  message.mutable_growth_notice()->set_only_voter_end_index(
+      ToInteger(recorded->only_voter_end_index));
+  SendMessage(member.id, member.peer_address, message);
 }
 
 void RaftContext::ObserveCommitIndex(LogIndex commit_index, MonotonicTime time) {
@@ -143,6 +193,8 @@ RaftOutput RaftContext::TakeOutput() {
   output.log_writes = log.TakeWrites();
   if (log.HasPendingWrites() || written_version_ > durable_version_)
     health.disk_write.StartOperation(now);
+  else
+    output.restart_reason = restart_reason_;
   return std::exchange(output, {});
 }
 

@@ -56,6 +56,22 @@ class RaftContext {
   bool IsMember() const {
     return !HasRemovalNotice() && log.GetMembership().FindMember(GetSelfId()) != nullptr;
   }
+  // True if a peer's entry is of the last epoch in which this object was the primary, but this
+  // object has not created it.
+  bool IsForgottenOwnEntry(LogPosition position, uint64_t checksum) const;
+  // Call when a peer has shown that the memory of this process has returned to an earlier state.
+  void HandleMemoryRollback();
+  // The entry at `position` differs from the one that a later primary has there. Requires, if it is
+  // committed, that the other is too.
+  void DiscardConflictingEntry(LogPosition position);
+  // Returns IsStopped. Requests a restart if the engine can hold a prepared transaction for another
+  // entry at the position of one of `entries`. That entry is not in the log.
+  bool RestartIfPositionWasPrepared(const std::vector<LogEntry>& entries);
+  void RequestRestart(std::string reason) { restart_reason_ = std::move(reason); }
+  // True if this object ignores messages and timers.
+  bool IsStopped() const { return restart_reason_ || state_.diverged_position; }
+  // Lets `member` find out whether it is a copy from when it was the only voter, if it ever was.
+  void SendGrowthNotice(const Member& member);
   bool IsVoteDurable() const { return durable_version_ >= vote_version_; }
   void HandleStatePersisted();
   // Rewrites the state if no recent write has measured the disk.
@@ -77,6 +93,7 @@ class RaftContext {
   AddressBook address_book{now, options.election_timeout};
   NodeHealth health;
   uint64_t last_round = options.first_round - 1;  // Started by this node as a primary.
+  LogPosition last_own_position;  // Of the last entry that this object has appended as a primary.
   ApplyProgress apply_progress;
   std::optional<LogIndex> catch_up_index;
   std::optional<CommitObservation> commit_observation;
@@ -88,6 +105,7 @@ class RaftContext {
  private:
   std::mt19937_64 random_;
   RaftPersistentState state_;
+  std::optional<std::string> restart_reason_;
   // Each change of state_ increments state_version_.
   uint64_t state_version_ = 0;
   uint64_t vote_version_ = 0;

@@ -22,10 +22,8 @@ RaftElection::RaftElection(RaftContext& context, bool is_first_start)
       suspension_end_(context.now),
       suspension_epoch_(context.GetEpoch()) {
   const Membership& membership = context.log.GetMembership();
-  const bool is_only_voter =
-      context.log.GetQuorum().HasMajority([&](NodeId id) { return id == context.GetSelfId(); });
-  if (is_only_voter) {
-    // The disk can be a copy from before the group grew. A running primary then makes contact
+  if (context.log.IsOnlyVoter(context.GetSelfId())) {
+    // The disk can be a copy from before the group grew. A running member then makes contact
     // before this node elects itself.
     deadline_ += 3 * context.GetHeartbeatInterval();
     return;
@@ -135,6 +133,8 @@ void RaftElection::HandleVoteRequest(const wire::Message& message,
   response.set_is_pre_vote(request.is_pre_vote());
   response.set_is_granted(is_granted);
   response.set_candidate_boot_nonce(message.sender_boot_nonce());
+  EncodePosition(context_.log.GetLastPosition(), *response.mutable_last_position());
+  response.set_last_checksum(context_.log.GetLastChecksum());
   if (donor_condition) {
     response.set_needs_donor(*donor_condition <= DonorCondition::kIntersectingVotes);
     response.set_donor_condition(ToInteger(*donor_condition));
@@ -148,6 +148,14 @@ void RaftElection::HandleVoteResponse(const wire::Message& message) {
       response.is_pre_vote() ? RaftRole::kPreCandidate : RaftRole::kCandidate;
   if (role_ != expected_role || response.candidate_boot_nonce() != context_.boot_nonce) return;
   const NodeId sender_id{message.sender_id()};
+  const RaftLog& log = context_.log;
+  // The voter has compared two histories of one epoch by their length. Its own can be committed.
+  if (const LogPosition position = DecodePosition(response.last_position());
+      response.is_granted() && position.epoch == log.GetLastPosition().epoch &&
+      position.index > log.GetCommitIndex() &&
+      log.HasOtherEntry(position, response.last_checksum()))
+    return;
+  if (log.HasMoved(sender_id, message.sender_address())) moved_voters_.insert(sender_id);
   if (response.is_granted()) {
     votes_.insert(sender_id);
     damaged_voters_.erase(sender_id);
@@ -180,8 +188,14 @@ bool RaftElection::CanVote() const {
   return !context_.GetState().has_lost_entries && !context_.HasRemovalNotice();
 }
 
+bool RaftElection::IsMajority(std::predicate<NodeId> auto is_counted) const {
+  const Quorum& quorum = context_.log.GetQuorum();
+  return quorum.HasMajority(quorum.DiscountMovedVoters(
+      is_counted, [this](NodeId id) { return moved_voters_.contains(id); }));
+}
+
 bool RaftElection::HasMajority() const {
-  return context_.log.GetQuorum().HasMajority([this](NodeId id) { return votes_.contains(id); });
+  return IsMajority([this](NodeId id) { return votes_.contains(id); });
 }
 
 bool RaftElection::MeetsCondition(DonorCondition condition) const {
@@ -201,7 +215,7 @@ bool RaftElection::MeetsCondition(DonorCondition condition) const {
 
 // True if the voters that this node can repair would complete a majority.
 bool RaftElection::CanBeDonor() const {
-  return context_.log.GetQuorum().HasMajority([this](NodeId id) {
+  return IsMajority([this](NodeId id) {
     const auto damaged = damaged_voters_.find(id);
     return votes_.contains(id) ||
            (damaged != damaged_voters_.end() && MeetsCondition(damaged->second.condition));
@@ -214,6 +228,7 @@ void RaftElection::SendRepairOffers() {
   wire::Message message;
   wire::RepairOffer& offer = *message.mutable_repair_offer();
   EncodePosition(context_.log.GetLastPosition(), *offer.mutable_last_position());
+  offer.set_last_checksum(context_.log.GetLastChecksum());
   for (const auto& [id, voter] : damaged_voters_) {
     if (!MeetsCondition(voter.condition)) continue;
     offer.set_recipient_boot_nonce(voter.boot_nonce);
@@ -225,6 +240,9 @@ void RaftElection::SendRepairOffers() {
 void RaftElection::StartRound(RaftRole role) {
   votes_ = {context_.GetSelfId()};
   damaged_voters_.clear();
+  moved_voters_.clear();
+  if (context_.log.HasMoved(context_.GetSelfId(), context_.options.self.peer_address))
+    moved_voters_.insert(context_.GetSelfId());
   role_ = HasMajority() ? RaftRole::kCandidate : role;
   deadline_ = context_.now;
   if (role_ == RaftRole::kCandidate) {
@@ -239,6 +257,7 @@ void RaftElection::StartRound(RaftRole role) {
   wire::VoteRequest& request = *message.mutable_vote_request();
   request.set_is_pre_vote(role_ == RaftRole::kPreCandidate);
   EncodePosition(context_.log.GetLastPosition(), *request.mutable_last_position());
+  request.set_last_checksum(context_.log.GetLastChecksum());
   request.set_resigned_epoch(ToInteger(resigned_epoch_));
   context_.SendToVoters(message);
 }

@@ -48,6 +48,7 @@ class RaftElection {
 
   bool CanCampaign() const;
   bool CanVote() const;
+  bool IsMajority(std::predicate<NodeId> auto is_counted) const;
   bool HasMajority() const;
   bool MeetsCondition(DonorCondition condition) const;
   bool CanBeDonor() const;
@@ -68,7 +69,8 @@ class RaftElection {
   Epoch resigned_epoch_{};
   // Epochs in which this node voted since it last heard from a primary.
   int failed_election_count_ = 0;
-  absl::btree_set<NodeId> votes_;  // The nodes that granted the current round.
+  absl::btree_set<NodeId> votes_;         // The nodes that granted the current round.
+  absl::btree_set<NodeId> moved_voters_;  // Those of the current round at an unrecorded address.
   // The voters that refused the current round and need a donor.
   absl::btree_map<NodeId, DamagedVoter> damaged_voters_;
 };

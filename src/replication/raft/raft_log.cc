@@ -5,6 +5,12 @@
 #include <utility>
 
 namespace tallydb {
+namespace {
+
+// A replica that lags by more entries costs the primary the read of one more entry.
+constexpr size_t kCommittedChecksumCount = 64;
+
+}  // namespace
 
 Status ValidateEntries(LogPosition previous, const std::vector<LogEntry>& entries,
                        Epoch current_epoch) {
@@ -26,6 +32,7 @@ RaftLog::RaftLog(RaftInitialState& initial_state)
       last_index_(initial_state.last_index),
       durable_index_(last_index_),
       commit_index_(initial_state.base_position.index),
+      checksums_(initial_state.checksums.begin(), initial_state.checksums.end()),
       memberships_(1) {
   for (const LogPosition start : initial_state.epoch_start_positions) {
     if (start.epoch > epoch_starts_.back().epoch) epoch_starts_.push_back(start);
@@ -34,6 +41,9 @@ RaftLog::RaftLog(RaftInitialState& initial_state)
         epoch_starts_.back().index, last_index_);
   std::ranges::move(initial_state.memberships, std::back_inserter(memberships_));
   AdvanceCommitIndex(initial_state.commit_index);
+  CHECK(checksums_.size() >= last_index_ - commit_index_,
+        "checksums.size()={}, commit_index={}, last_index={}", checksums_.size(), commit_index_,
+        last_index_);
   UpdateQuorum();
 }
 
@@ -47,6 +57,32 @@ LogPosition RaftLog::GetPosition(LogIndex index) const {
 bool RaftLog::HasPosition(LogPosition position) const {
   if (position.index < GetBasePosition().index) return true;
   return position.index <= last_index_ && GetPosition(position.index) == position;
+}
+
+uint64_t RaftLog::FindChecksum(LogIndex index) const {
+  if (index > last_index_ || last_index_ - index >= checksums_.size())
+    return index == GetBasePosition().index ? base_checksum_ : 0;
+  return checksums_[checksums_.size() - 1 - (last_index_ - index)];
+}
+
+bool RaftLog::HasOtherEntry(LogPosition position, uint64_t checksum) const {
+  const uint64_t own_checksum = FindChecksum(position.index);
+  return checksum != 0 && own_checksum != 0 && own_checksum != checksum && HasPosition(position);
+}
+
+std::optional<LogPosition> RaftLog::FindReusedPosition(LogPosition previous,
+                                                       uint64_t previous_checksum,
+                                                       const std::vector<LogEntry>& entries) const {
+  if (HasOtherEntry(previous, previous_checksum)) return previous;
+  for (const LogEntry& entry : entries) {
+    if (HasOtherEntry(entry.GetPosition(), entry.GetChecksum())) return entry.GetPosition();
+  }
+  return std::nullopt;
+}
+
+bool RaftLog::HasTruncatedOtherEntry(const LogEntry& entry) const {
+  const auto truncated = truncated_checksums_.find(entry.GetPosition());
+  return truncated != truncated_checksums_.end() && truncated->second != entry.GetChecksum();
 }
 
 std::optional<LogPosition> RaftLog::FindLastPossibleMatch(LogPosition bound) const {
@@ -84,6 +120,13 @@ bool RaftLog::CanBeVoter(NodeId id) const {
          });
 }
 
+bool RaftLog::HasMoved(NodeId id, std::string_view peer_address) const {
+  return std::ranges::any_of(memberships_, [&](const MembershipRecord& record) {
+    const Member* member = record.membership.FindMember(id);
+    return member != nullptr && member->peer_address != peer_address;
+  });
+}
+
 void RaftLog::UpdateQuorum() {
   quorum_ = Quorum(GetMembership());
   // Release 0.1.0 changes the voters in one entry, which is joint until it is committed. An entry
@@ -106,6 +149,7 @@ Status RaftLog::AppendEntry(LogEntry entry) {
   }
   if (position.epoch > last.epoch) epoch_starts_.push_back(position);
   last_index_ = position.index;
+  checksums_.push_back(entry.GetChecksum());
   if (entry.GetType() == EntryType::kMembership) UpdateQuorum();
   if (untaken_writes_.empty()) BeginWrite();
   untaken_writes_.back().entries.push_back(std::move(entry));
@@ -115,6 +159,8 @@ Status RaftLog::AppendEntry(LogEntry entry) {
 
 Status RaftLog::MergeEntries(std::vector<LogEntry> entries, LogIndex fixed_index) {
   for (LogEntry& entry : entries) {
+    CHECK(!HasOtherEntry(entry.GetPosition(), entry.GetChecksum()),
+          "the log holds another entry ({}, {})", entry.GetEpoch(), entry.GetIndex());
     if (HasPosition(entry.GetPosition())) continue;
     const LogIndex index = entry.GetIndex();
     if (index <= fixed_index) {
@@ -132,7 +178,10 @@ void RaftLog::TruncateAfter(LogIndex index) {
   CHECK(index >= commit_index_ && index < last_index_,
         "cannot truncate after index={}: commit_index={}, last_index={}", index, commit_index_,
         last_index_);
-  last_index_ = index;
+  for (; last_index_ > index; last_index_ = last_index_ - 1) {
+    truncated_checksums_.emplace(GetPosition(last_index_), checksums_.back());
+    checksums_.pop_back();
+  }
   durable_index_ = std::min(durable_index_, index);
   while (epoch_starts_.back().index > index) epoch_starts_.pop_back();
   while (memberships_.back().index > index) memberships_.pop_back();
@@ -145,6 +194,12 @@ void RaftLog::TruncateAfter(LogIndex index) {
 void RaftLog::AdvanceCommitIndex(LogIndex index) {
   CHECK(index <= last_index_, "commit index {} exceeds last_index={}", index, last_index_);
   commit_index_ = std::max(commit_index_, index);
+  while (checksums_.size() > last_index_ - commit_index_ + kCommittedChecksumCount)
+    checksums_.pop_front();
+  if (!truncated_checksums_.empty()) {
+    truncated_checksums_.erase(truncated_checksums_.begin(),
+                               truncated_checksums_.upper_bound(GetPosition(commit_index_)));
+  }
   while (memberships_.size() > 1 && memberships_[1].index <= commit_index_) {
     memberships_.pop_front();
     UpdateQuorum();
@@ -157,6 +212,7 @@ void RaftLog::HandlePurge(LogIndex index) {
         "cannot purge index={}: commit_index={}, durable_index={}", index, commit_index_,
         durable_index_);
   const LogPosition base = GetPosition(index);
+  base_checksum_ = FindChecksum(index);
   std::erase_if(epoch_starts_, [&](LogPosition start) { return start.epoch < base.epoch; });
   epoch_starts_.front() = base;
 }

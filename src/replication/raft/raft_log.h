@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -35,6 +36,23 @@ class RaftLog {
   LogPosition GetPosition(LogIndex index) const;
   // True if the log holds `position`, or has purged its index, which was then committed.
   bool HasPosition(LogPosition position) const;
+  // Returns zero if it is unknown, which it is only for an entry at or below the commit index.
+  uint64_t FindChecksum(LogIndex index) const;
+  // Also uses `known`. Requires `index` in [base index, last index].
+  uint64_t FindChecksum(LogIndex index, EntryChecksum known) const {
+    return known.position == GetPosition(index) ? known.checksum : FindChecksum(index);
+  }
+  uint64_t GetLastChecksum() const { return FindChecksum(last_index_); }
+  // True if the log holds `position`, and both checksums are known and differ.
+  bool HasOtherEntry(LogPosition position, uint64_t checksum) const;
+  bool HasEntry(LogPosition position, uint64_t checksum) const {
+    return HasPosition(position) && !HasOtherEntry(position, checksum);
+  }
+  // Returns the first position of `previous` and `entries` for which HasOtherEntry is true.
+  std::optional<LogPosition> FindReusedPosition(LogPosition previous, uint64_t previous_checksum,
+                                                const std::vector<LogEntry>& entries) const;
+  // True if this object has truncated another entry at the position of `entry`.
+  bool HasTruncatedOtherEntry(const LogEntry& entry) const;
   // Returns the last position whose index and epoch do not exceed those of `bound`, or nullopt if
   // it precedes the base. A log that holds `bound` shares no later entry up to bound.index.
   std::optional<LogPosition> FindLastPossibleMatch(LogPosition bound) const;
@@ -47,6 +65,15 @@ class RaftLog {
   const Member* FindMember(NodeId id) const;
   std::vector<Member> ListMembers() const;
   bool CanBeVoter(NodeId id) const;
+  // True if one of these memberships has another address than `peer_address` for the member `id`.
+  bool HasMoved(NodeId id, std::string_view peer_address) const;
+  bool IsOnlyVoter(NodeId id) const {
+    return quorum_.HasMajority([id](NodeId voter_id) { return voter_id == id; });
+  }
+  // The newest one that is certain to be committed: an entry follows only a committed membership.
+  const Membership& GetSettledMembership() const {
+    return memberships_.end()[HasUncommittedMembership() ? -2 : -1].membership;
+  }
   bool HasUncommittedMembership() const { return memberships_.size() > 1; }
 
   // `entry` must follow the last position. Fails, and changes nothing, if it is a malformed
@@ -56,6 +83,8 @@ class RaftLog {
   // contradict; fails if one of these is at or below `fixed_index`, which is at least the commit
   // index. The log must hold the predecessor of the first entry.
   Status MergeEntries(std::vector<LogEntry> entries, LogIndex fixed_index);
+  // Requires `index` in [commit index, last index).
+  void TruncateAfter(LogIndex index);
   // Requires `index` <= last index. Ignores a lower value than the current one.
   void AdvanceCommitIndex(LogIndex index);
   void HandlePurge(LogIndex index);
@@ -69,8 +98,6 @@ class RaftLog {
     LogIndex last_index{};  // Lowered by a later truncation.
   };
 
-  // Requires `index` in [commit index, last index).
-  void TruncateAfter(LogIndex index);
   void BeginWrite();
   void UpdateQuorum();
 
@@ -79,6 +106,9 @@ class RaftLog {
   LogIndex last_index_;
   LogIndex durable_index_;
   LogIndex commit_index_;
+  std::deque<uint64_t> checksums_;  // Of the newest entries, ending at last_index_.
+  uint64_t base_checksum_ = 0;
+  std::map<LogPosition, uint64_t> truncated_checksums_;  // After the committed position.
   // The committed membership, then the uncommitted ones.
   std::deque<MembershipRecord> memberships_;
   Quorum quorum_;

@@ -22,19 +22,26 @@ RaftPrimary::RaftPrimary(RaftContext& context)
       start_time_(context.now),
       heartbeat_time_(context.now) {
   context.health.quorum_round_trip = {};
+  context.last_own_position = {context.GetEpoch(), context.log.GetLastIndex()};
   UpdateReplicaList();
   HandleTimer();
 }
 
 template <typename Value, typename Getter>
 auto RaftPrimary::MakeVoterGetter(Value own_value, Getter get_value) const {
-  return [this, own_value, get_value](NodeId id) -> Value {
+  const auto get_voter_value = [this, own_value, get_value](NodeId id) -> Value {
     for (const ReplicaProgress& replica : replicas_) {
       if (replica.member.id == id) return std::invoke(get_value, replica);
     }
     CHECK(id == context_.GetSelfId(), "voter {} has no progress", id);
     return own_value;
   };
+  return context_.log.GetQuorum().DiscountMovedVoters(get_voter_value, [this](NodeId id) {
+    for (const ReplicaProgress& replica : replicas_) {
+      if (replica.member.id == id) return replica.has_moved;
+    }
+    return has_moved_;
+  });
 }
 
 template <typename Value, typename Getter>
@@ -49,6 +56,7 @@ void RaftPrimary::AppendEntry(LogEntry entry) {
   cached_entries_.push_back(entry);
   const Status status = context_.log.AppendEntry(std::move(entry));
   CHECK(status.IsOk(), "the primary's own entry is malformed: {}", status.GetMessage());
+  context_.last_own_position = context_.log.GetLastPosition();
   if (!is_membership) return;
   CHECK(has_unappended_membership_, "membership entry {} was not proposed",
         context_.log.GetLastIndex());
@@ -62,14 +70,17 @@ void RaftPrimary::UpdateReplicaList() {
   std::erase_if(replicas_, [&](const ReplicaProgress& replica) {
     return log.FindMember(replica.member.id) == nullptr;
   });
+  has_moved_ = log.HasMoved(context_.GetSelfId(), context_.options.self.peer_address);
   for (const Member& member : log.ListMembers()) {
     if (member.id == context_.GetSelfId()) continue;
     if (ReplicaProgress* replica = FindReplica(member.id)) {
       replica->member = member;
+      replica->has_moved = log.HasMoved(member.id, replica->sender_address);
       continue;
     }
     replicas_.push_back({.member = member,
                          .last_response_time = context_.now,
+                         .sender_address = member.peer_address,
                          .next_index = log.GetLastIndex() + 1,
                          .needs_probe = true});
   }
@@ -81,6 +92,16 @@ Status RaftPrimary::HandleAppendResponse(const wire::Message& message) {
   const wire::AppendResponse& response = message.append_response();
   const LogPosition durable_position = DecodePosition(response.durable_position());
   const LogIndex received_index{response.received_index()};
+  if (durable_position.epoch < context_.GetEpoch() &&
+      !context_.log.HasEntry(durable_position, response.durable_checksum())) {
+    // The first commit of this epoch decides every entry of the earlier ones.
+    if (!HasCommittedOwnEntry()) return MakeOkStatus();
+    wire::Message reply;
+    EncodePosition(durable_position, *reply.mutable_conflict_notice()->mutable_position());
+    reply.mutable_conflict_notice()->set_checksum(response.durable_checksum());
+    context_.SendReply(message, reply);
+    return MakeOkStatus();
+  }
   if (!context_.log.HasPosition(durable_position) || durable_position.index > received_index ||
       received_index > context_.log.GetLastIndex() || response.round() > context_.last_round) {
     return MakeError(StatusCode::kProtocolViolation,
@@ -92,6 +113,13 @@ Status RaftPrimary::HandleAppendResponse(const wire::Message& message) {
   if (replica->boot_nonce != message.sender_boot_nonce()) {
     HandleReplicaRestart(*replica, message.sender_boot_nonce());
   }
+  if (replica->sender_address != message.sender_address()) {
+    // The process at the other address can still be running, and has made these promises alone.
+    replica->sender_address = message.sender_address();
+    replica->confirmed_round = 0;
+    replica->lease_expiry = MonotonicTime::min();
+  }
+  replica->has_moved = context_.log.HasMoved(replica->member.id, replica->sender_address);
   replica->last_response_time = context_.now;
   if (response.response_time_nanoseconds() >= replica->response_time_nanoseconds) {
     replica->response_time_nanoseconds = response.response_time_nanoseconds();
@@ -157,9 +185,14 @@ void RaftPrimary::HandleRejection(ReplicaProgress& replica,
 
 void RaftPrimary::AdvanceCommitIndex() {
   RaftLog& log = context_.log;
+  // A process with an old disk can have forgotten a later epoch. Its acknowledgement must not
+  // complete those from before that epoch, so it counts only after a round that followed its start.
+  const auto get_counted_index = [majority_round =
+                                      GetMajorityRound()](const ReplicaProgress& replica) {
+    return replica.catch_up_round <= majority_round ? replica.GetCountedIndex() : LogIndex{};
+  };
   const LogIndex index =
-      std::min(GetMajorityValue(log.GetDurableIndex(), &ReplicaProgress::GetCountedIndex),
-               log.GetDurableIndex());
+      std::min(GetMajorityValue(log.GetDurableIndex(), get_counted_index), log.GetDurableIndex());
   // An entry of an earlier epoch can be replaced although a majority holds it.
   if (index < epoch_start_index_ || index <= log.GetCommitIndex()) return;
   const bool had_uncommitted_membership = log.HasUncommittedMembership();
@@ -174,12 +207,18 @@ void RaftPrimary::HandleLogRead(const LogRead& read, std::vector<LogEntry> entri
   ReplicaProgress* replica = FindReplica(read.replica_id);
   if (replica == nullptr) return;
   replica->has_pending_read = false;
-  if (read.first_index != replica->next_index || read.first_index <= GetLastUnsendableIndex()) {
+  const bool has_previous_entry = read.first_index + 1 == replica->next_index;
+  if ((read.first_index != replica->next_index && !has_previous_entry) ||
+      read.first_index <= GetLastUnsendableIndex()) {
     return;
   }
   if (!entries.empty()) {
     failed_read_count_ = 0;
-    SendEntries(*replica, std::move(entries));
+    if (has_previous_entry) {
+      replica->last_sent_checksum = {entries.front().GetPosition(), entries.front().GetChecksum()};
+      entries.erase(entries.begin());
+    }
+    if (!entries.empty()) SendEntries(*replica, std::move(entries));
     return;
   }
   replica->is_read_deferred = true;
@@ -274,7 +313,8 @@ Status RaftPrimary::AppendNextMembership(Membership target) {
                      target.GetVoterCount());
   }
   ASSIGN_OR_RETURN(context_.output.membership_to_append,
-                   MakeNextMembership(context_.log.GetMembership(), std::move(target)));
+                   MakeNextMembership(context_.log.GetMembership(), std::move(target),
+                                      context_.log.GetLastIndex() + 1));
   has_unappended_membership_ = true;
   return MakeOkStatus();
 }
@@ -327,14 +367,18 @@ void RaftPrimary::FlushReplica(ReplicaProgress& replica) {
   const LogIndex first_cached_index = last_index + 1 - cached_entries_.size();
   while (!replica.needs_seed && replica.next_index <= last_index &&
          replica.in_flight_size_bytes < options.maximum_in_flight_size_bytes) {
-    if (replica.next_index < first_cached_index) {
+    const LogIndex previous_index = replica.next_index - 1;
+    const bool needs_previous_entry =
+        previous_index >= first_sendable_index &&
+        context_.log.FindChecksum(previous_index, replica.last_sent_checksum) == 0;
+    if (replica.next_index < first_cached_index || needs_previous_entry) {
       if (!replica.has_pending_read && !replica.is_read_deferred && IsActive(replica)) {
         replica.has_pending_read = true;
         context_.output.log_reads.push_back(
             {.epoch = context_.GetEpoch(),
              .replica_id = replica.member.id,
-             .first_index = replica.next_index,
-             .last_index = first_cached_index - 1,
+             .first_index = needs_previous_entry ? previous_index : replica.next_index,
+             .last_index = std::max(first_cached_index - 1, previous_index),
              .maximum_size_bytes = options.maximum_message_size_bytes});
       }
       break;
@@ -368,6 +412,8 @@ void RaftPrimary::SendEntries(ReplicaProgress& replica, std::vector<LogEntry> en
   FillRequest(replica, request);
   EncodePosition(context_.log.GetPosition(replica.next_index - 1),
                  *request.mutable_previous_position());
+  request.set_previous_checksum(
+      context_.log.FindChecksum(replica.next_index - 1, replica.last_sent_checksum));
   request.set_is_log_start(replica.needs_seed);
   request.set_stream_id(replica.stream_id);
   request.set_requests_response(entries.empty());
@@ -375,6 +421,7 @@ void RaftPrimary::SendEntries(ReplicaProgress& replica, std::vector<LogEntry> en
     size_t size_bytes = 0;
     for (const LogEntry& entry : entries) size_bytes += entry.GetEncoded().size();
     replica.next_index = replica.next_index + entries.size();
+    replica.last_sent_checksum = {entries.back().GetPosition(), entries.back().GetChecksum()};
     replica.in_flight_messages.push_back({replica.next_index - 1, size_bytes});
     replica.in_flight_size_bytes += size_bytes;
     replica.needs_probe = false;
@@ -386,6 +433,7 @@ void RaftPrimary::SendEntries(ReplicaProgress& replica, std::vector<LogEntry> en
 void RaftPrimary::FillRequest(ReplicaProgress& replica, wire::AppendRequest& request) const {
   replica.sent_commit_index = context_.log.GetCommitIndex();
   request.set_commit_index(ToInteger(replica.sent_commit_index));
+  request.set_commit_checksum(context_.log.FindChecksum(replica.sent_commit_index));
   EncodePosition(replica.durable_position, *request.mutable_acknowledged_position());
   request.set_round(context_.last_round);
   request.set_waives_lease(!context_.options.uses_lease);
@@ -448,12 +496,12 @@ ReadWitnesses RaftPrimary::ListReadWitnesses() const {
     return context_.log.GetQuorum().IntersectsEveryMajority(
         [&](NodeId id) { return id == context_.GetSelfId() || id == replica_id; });
   };
-  if (is_read_quorum(NodeId{})) return {};
+  if (has_moved_ || is_read_quorum(NodeId{})) return {};
   const uint64_t majority_round = GetMajorityRound();
   absl::InlinedVector<const ReplicaProgress*, 3> candidates;
   Duration shortest_round_trip = Duration::max();
   for (const ReplicaProgress& replica : replicas_) {
-    if (!IsActive(replica) || majority_round < replica.catch_up_round ||
+    if (!IsActive(replica) || replica.has_moved || majority_round < replica.catch_up_round ||
         replica.supported_group_format < GroupFormat::kVersion2 ||
         !is_read_quorum(replica.member.id)) {
       continue;

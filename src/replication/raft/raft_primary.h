@@ -79,6 +79,7 @@ class RaftPrimary {
   const LogIndex epoch_start_index_;
   const MonotonicTime start_time_;
   std::vector<ReplicaProgress> replicas_;
+  bool has_moved_ = false;  // RaftLog::HasMoved for this node.
 
   // The newest entries; always includes those that are not durable yet.
   std::deque<LogEntry> cached_entries_;

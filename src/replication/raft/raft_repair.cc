@@ -57,6 +57,7 @@ void RaftRepair::HandleOffer(const wire::Message& message) {
                  .peer_address = message.sender_address(),
                  .epoch = context_.GetEpoch(),
                  .last_position = DecodePosition(offer.last_position()),
+                 .last_checksum = offer.last_checksum(),
                  .hint_position = context_.log.GetLastPosition(),
                  .last_response_time = context_.now};
 }
@@ -76,6 +77,13 @@ Status RaftRepair::HandleResponse(const wire::Message& message, std::vector<LogE
   const LogPosition previous = DecodePosition(response.previous_position());
   RETURN_IF_ERROR(ValidateEntries(previous, entries, context_.GetEpoch()));
   LogPosition hint;
+  if (const auto conflict =
+          log.FindReusedPosition(previous, response.previous_checksum(), entries)) {
+    // Only a primary can show that a committed entry is excluded.
+    if (conflict->index <= log.GetCommitIndex()) return MakeOkStatus();
+    context_.DiscardConflictingEntry(*conflict);
+  }
+  if (context_.RestartIfPositionWasPrepared(entries)) return MakeOkStatus();
   if (log.HasPosition(previous)) {
     RETURN_IF_ERROR(context_.CheckAppliedEntry(previous, entries));
     hint = entries.empty() ? previous : entries.back().GetPosition();
@@ -95,7 +103,7 @@ void RaftRepair::HandleTimer() {
 
 void RaftRepair::Flush() {
   if (!HasDonor() || context_.log.HasPendingWrites()) return;
-  if (context_.log.HasPosition(donor_->last_position)) {
+  if (context_.log.HasEntry(donor_->last_position, donor_->last_checksum)) {
     context_.FinishRepair();
     donor_.reset();
   } else if (!donor_->retry_time) {
@@ -113,10 +121,13 @@ void RaftRepair::HandleRequest(const wire::Message& message) {
   const std::optional<LogPosition> match =
       log.FindLastPossibleMatch(DecodePosition(message.repair_request().hint_position()));
   if (!match || match->index >= log.GetDurableIndex()) return SendResponse(sender_id, match, {});
+  // The recipient compares the entry itself if its checksum is not in memory.
+  const bool resends_match = match->index > log.GetBasePosition().index &&
+                             log.FindChecksum(match->index, last_sent_checksums_[sender_id]) == 0;
   context_.output.log_reads.push_back(
       {.epoch = context_.GetEpoch(),
        .replica_id = sender_id,
-       .first_index = match->index + 1,
+       .first_index = resends_match ? match->index : match->index + 1,
        .last_index = log.GetDurableIndex(),
        .maximum_size_bytes = context_.options.maximum_message_size_bytes});
 }
@@ -137,7 +148,12 @@ void RaftRepair::SendResponse(NodeId recipient_id, std::optional<LogPosition> pr
   if (recipient == nullptr) return;
   wire::Message message;
   wire::RepairResponse& response = *message.mutable_repair_response();
-  if (previous_position) EncodePosition(*previous_position, *response.mutable_previous_position());
+  EntryChecksum& last_sent = last_sent_checksums_[recipient_id];
+  if (previous_position) {
+    EncodePosition(*previous_position, *response.mutable_previous_position());
+    response.set_previous_checksum(context_.log.FindChecksum(previous_position->index, last_sent));
+  }
+  if (!entries.empty()) last_sent = {entries.back().GetPosition(), entries.back().GetChecksum()};
   EncodePosition(context_.log.GetLastPosition(), *response.mutable_last_position());
   response.set_commit_index(ToInteger(context_.log.GetCommitIndex()));
   context_.SendMessage(recipient_id, recipient->peer_address, message, PeerChannel::kEntries,

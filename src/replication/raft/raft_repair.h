@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -44,6 +45,7 @@ class RaftRepair {
     std::string peer_address;
     Epoch epoch{};  // Of its candidacy. A later epoch ends the repair.
     LogPosition last_position;
+    uint64_t last_checksum = 0;
     LogPosition hint_position;  // As in wire::RepairRequest.
     MonotonicTime last_response_time;
     std::optional<MonotonicTime> retry_time;  // Unset if the next request is due.
@@ -56,6 +58,7 @@ class RaftRepair {
 
   RaftContext& context_;
   std::optional<Donor> donor_;
+  std::map<NodeId, EntryChecksum> last_sent_checksums_;
 };
 
 }  // namespace tallydb

@@ -12,8 +12,8 @@ RaftReplica::RaftReplica(RaftContext& context)
       next_query_time_(context.now + context.options.election_timeout) {}
 
 MonotonicTime RaftReplica::GetDeadline() const {
-  return std::min(
-      {IsJoining() ? next_join_time_ : kNoDeadline, next_query_time_, health_probe_.GetDeadline()});
+  return std::min({IsJoining() ? next_join_time_ : kNoDeadline, next_query_time_,
+                   next_growth_notice_time_, health_probe_.GetDeadline()});
 }
 
 bool RaftReplica::HasMoved() const {
@@ -57,25 +57,70 @@ Status RaftReplica::HandleAppendRequest(const wire::Message& message,
   if (request.requests_response()) has_pending_response_ = true;
   if (!log.HasPosition(DecodePosition(request.acknowledged_position()))) {
     context_.SetHasLostEntries(true);
+    if (request.recipient_boot_nonce() == context_.boot_nonce) context_.HandleMemoryRollback();
   }
+  if (HandleConflictingEntry(request, entries) || context_.RestartIfPositionWasPrepared(entries))
+    return MakeOkStatus();
   if (!context_.catch_up_index && request.catch_up_index() != 0 &&
       request.recipient_boot_nonce() == context_.boot_nonce) {
     context_.catch_up_index = LogIndex{request.catch_up_index()};
   }
 
+  LogIndex verified_index{};
   if (log.HasPosition(previous)) {
     RETURN_IF_ERROR(context_.CheckAppliedEntry(previous, entries));
-    const LogIndex last_index = previous.index + entries.size();
+    // A probe can lack the checksum that the request with the next entries will have.
+    const bool awaits_checksum = entries.empty() && request.previous_checksum() == 0 &&
+                                 !request.is_log_start() &&
+                                 DecodeSupportedGroupFormat(message) >= GroupFormat::kVersion3;
+    if (!awaits_checksum) verified_index = previous.index + entries.size();
     RETURN_IF_ERROR(
         log.MergeEntries(std::move(entries), std::max(log.GetCommitIndex(), received_index_)));
-    received_index_ = std::max(received_index_, last_index);
+    received_index_ = std::max(received_index_, verified_index);
   } else {
-    RejectRequest(request);
+    RejectRequest(request, previous);
   }
-  // A heartbeat can overtake the entries that it reports as committed.
-  primary_commit_index_ = std::max(primary_commit_index_, LogIndex{request.commit_index()});
-  log.AdvanceCommitIndex(std::min(primary_commit_index_, received_index_));
+  AdvanceCommitIndex(request, verified_index);
   return MakeOkStatus();
+}
+
+bool RaftReplica::HandleConflictingEntry(const wire::AppendRequest& request,
+                                         const std::vector<LogEntry>& entries) {
+  const RaftLog& log = context_.log;
+  const LogPosition previous = DecodePosition(request.previous_position());
+  const std::optional<LogPosition> conflict =
+      log.FindReusedPosition(previous, request.previous_checksum(), entries);
+  if (!conflict) return false;
+  if (conflict->epoch == context_.GetEpoch()) {
+    // The primary has forgotten this node's entry, which can be committed.
+    wire::Message message;
+    message.mutable_append_response()->set_has_conflicting_entry(true);
+    SendResponse(message);
+  } else if (conflict == previous && previous.index > received_index_ && !request.is_log_start()) {
+    RejectRequest(request,
+                  log.GetPosition(log.GetCommitIndex()));  // Earlier entries can differ too.
+  } else if (conflict->index > log.GetCommitIndex() ||
+             conflict->index <= LogIndex{request.commit_index()}) {
+    context_.DiscardConflictingEntry(*conflict);
+  }
+  return true;
+}
+
+// The primary can have forgotten entries up to received_index_ and have committed others, so a
+// commit index counts only together with a checksum.
+void RaftReplica::AdvanceCommitIndex(const wire::AppendRequest& request, LogIndex verified_index) {
+  RaftLog& log = context_.log;
+  const LogIndex commit_index{request.commit_index()};
+  log.AdvanceCommitIndex(std::min(commit_index, verified_index));
+  // A heartbeat can overtake the entries that it reports as committed.
+  if (commit_index >= primary_commit_index_) {
+    primary_commit_index_ = commit_index;
+    primary_commit_checksum_ = request.commit_checksum();
+  }
+  if (primary_commit_index_ > log.GetCommitIndex() && primary_commit_index_ <= received_index_ &&
+      log.HasEntry(log.GetPosition(primary_commit_index_), primary_commit_checksum_)) {
+    log.AdvanceCommitIndex(primary_commit_index_);
+  }
 }
 
 // A request can have waited in a socket for any time, so its commit index is as old as the response
@@ -93,11 +138,10 @@ void RaftReplica::ObserveCommitIndex(const wire::Message& message) {
   context_.ObserveCommitIndex(LogIndex{request.commit_index()}, time);
 }
 
-void RaftReplica::RejectRequest(const wire::AppendRequest& request) {
+void RaftReplica::RejectRequest(const wire::AppendRequest& request, LogPosition bound) {
   if (request.is_log_start()) context_.output.seed_source_address = primary_address_;
   const RaftLog& log = context_.log;
-  const LogPosition hint = log.FindLastPossibleMatch(DecodePosition(request.previous_position()))
-                               .value_or(log.GetBasePosition());
+  const LogPosition hint = log.FindLastPossibleMatch(bound).value_or(log.GetBasePosition());
   wire::Message message;
   auto& rejection = *message.mutable_append_response()->mutable_rejection();
   rejection.set_stream_id(request.stream_id());
@@ -121,7 +165,17 @@ void RaftReplica::HandleRemovalNotice(const wire::RemovalNotice& notice) {
 void RaftReplica::HandleTimer() {
   if (IsJoining() && context_.now >= next_join_time_) SendJoinRequests();
   if (context_.now >= next_query_time_) SendMembershipQueries();
+  if (context_.now >= next_growth_notice_time_) SendGrowthNotices();
   health_probe_.HandleTimer();
+}
+
+// An only voter elects itself sooner after its start than the group elects a primary.
+void RaftReplica::SendGrowthNotices() {
+  const Duration interval = context_.GetHeartbeatInterval();
+  next_growth_notice_time_ = context_.now + interval;
+  if (GetPrimaryId() != NodeId{} && context_.now < contact_time_ + 2 * interval) return;
+  for (const Member& member : context_.log.GetMembership().members)
+    context_.SendGrowthNotice(member);
 }
 
 // Nothing reaches a node that has moved, or that was removed and has missed the entry.
@@ -172,6 +226,7 @@ void RaftReplica::SendResponse(wire::Message& message) {
   response.set_received_index(ToInteger(received_index_));
   EncodePosition(context_.log.GetPosition(reported_durable_index_),
                  *response.mutable_durable_position());
+  response.set_durable_checksum(context_.log.FindChecksum(reported_durable_index_));
   response.set_round(round_);
   // The suspension began after the request was sent.
   const Duration lease = context_.GetLeaseDuration();

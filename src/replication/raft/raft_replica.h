@@ -36,7 +36,13 @@ class RaftReplica {
   void SendJoinRequests();
   void SendMembershipQueries();
   void ObserveCommitIndex(const wire::Message& message);
-  void RejectRequest(const wire::AppendRequest& request);
+  // Returns true if the log has another entry at a position of the request, which is then handled.
+  bool HandleConflictingEntry(const wire::AppendRequest& request,
+                              const std::vector<LogEntry>& entries);
+  void AdvanceCommitIndex(const wire::AppendRequest& request, LogIndex verified_index);
+  // No entry after `bound` can equal the primary's.
+  void RejectRequest(const wire::AppendRequest& request, LogPosition bound);
+  void SendGrowthNotices();
   LogIndex GetDurableMatchIndex() const;
   void SendResponse(wire::Message& message);
 
@@ -49,12 +55,14 @@ class RaftReplica {
   LogIndex received_index_{};
   LogIndex reported_durable_index_{};
   LogIndex primary_commit_index_{};
+  uint64_t primary_commit_checksum_ = 0;
   uint64_t round_ = 0;
   int64_t primary_send_time_nanoseconds_ = 0;
   bool has_pending_response_ = false;
   MonotonicTime contact_time_ = context_.now;
   MonotonicTime next_join_time_;
   MonotonicTime next_query_time_;
+  MonotonicTime next_growth_notice_time_ = context_.now;
   HealthProbe health_probe_{context_};
 };
 

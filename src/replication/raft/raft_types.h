@@ -61,6 +61,9 @@ struct RaftPersistentState {
   // A primary has reported that this node is not a member at this committed position. Until its log
   // holds the position, the node neither votes nor serves reads.
   LogPosition removal_position;
+  // This node has committed an entry at this position that the group's committed log excludes. It
+  // never again votes, replicates or serves reads.
+  std::optional<LogPosition> diverged_position;
 
   bool operator==(const RaftPersistentState&) const = default;
 };
@@ -80,6 +83,8 @@ struct RaftInitialState {
   LogIndex commit_index{};
   // The newest membership at or before commit_index, if any, then every later one in the log.
   std::vector<MembershipRecord> memberships;
+  // Of the newest entries, ending at last_index; at least of those after commit_index.
+  std::vector<uint64_t> checksums;
 };
 
 enum class RaftRole : uint8_t { kReplica, kPreCandidate, kCandidate, kPrimary };
@@ -119,6 +124,11 @@ struct LogWrite {
   std::vector<LogEntry> entries;
 };
 
+struct EntryChecksum {
+  LogPosition position;
+  uint64_t checksum = 0;
+};
+
 // Read consecutive entries from `first_index`: at least one, none after `last_index` (which is
 // durable), and about `maximum_size_bytes` at most.
 struct LogRead {
@@ -147,6 +157,9 @@ struct RaftOutput {
   // Download a checkpoint, destroy this object, install the checkpoint unless the log contains its
   // position by then, and construct a new object. Repeats while the condition lasts.
   std::optional<std::string> seed_source_address;
+  // A log position was used twice, or the memory of this process has returned to an earlier state.
+  // Destroy this object, recover from the disk and construct a new one. Repeats.
+  std::optional<std::string> restart_reason;
 };
 
 // A process of a voter that, together with the primary, intersects every majority. While it is in

@@ -47,6 +47,8 @@ struct ReplicaProgress {
   // From its responses. The indexes decrease only when its boot nonce changes.
   uint64_t boot_nonce = 0;           // Zero before the first response.
   MonotonicTime last_response_time;  // Before the first response, the creation of this object.
+  std::string sender_address;
+  bool has_moved = false;  // RaftLog::HasMoved for sender_address.
   GroupFormat supported_group_format = GroupFormat::kVersion1;
   LogIndex received_index{};
   LogPosition durable_position;
@@ -72,6 +74,7 @@ struct ReplicaProgress {
 
   LogIndex next_index{};
   uint64_t stream_id = 0;
+  EntryChecksum last_sent_checksum;
   std::deque<InFlightMessage> in_flight_messages;  // Not acknowledged as durable.
   size_t in_flight_size_bytes = 0;
   // It is not known to hold the entry before the first one that the primary can send.

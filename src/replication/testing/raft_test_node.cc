@@ -12,6 +12,7 @@ RaftInitialState ReadInitialState(const RaftTestDisk& disk) {
                          .commit_index = disk.purged_index};
   Epoch previous_epoch{};
   for (const LogEntry& entry : disk.entries) {
+    state.checksums.push_back(entry.GetChecksum());
     // The founding membership is committed by definition.
     state.commit_index = std::max(state.commit_index, LogIndex{1});
     if (entry.GetIndex() <= disk.purged_index) {
@@ -76,6 +77,7 @@ void RaftTestNode::ExecuteOutput() {
   for (const LogRead& read : output.log_reads) log_executor_->Post([this, read] { ReadLog(read); });
   for (OutgoingMessage& message : output.messages) transport_->Send(std::move(message));
   if (output.seed_source_address) seed_source_ = *output.seed_source_address;
+  needs_restart_ = output.restart_reason.has_value();
   ScheduleTimer();
   if (output.membership_to_append) {
     AppendEntry(EncodeMembership(*output.membership_to_append), EntryType::kMembership);

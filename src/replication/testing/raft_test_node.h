@@ -27,6 +27,7 @@ class RaftTestNode {
   bool HasLease() const { return process_.GetMonotonicTime() < raft_.GetLeaseExpiry(); }
   // Empty unless Raft has asked for a seed.
   const std::string& GetSeedSource() const { return seed_source_; }
+  bool NeedsRestart() const { return needs_restart_; }
 
   // Requires the primary. Returns the index of the new entry.
   LogIndex AppendEntry(std::string_view payload, EntryType type = EntryType::kCommitGroup);
@@ -46,6 +47,7 @@ class RaftTestNode {
   RaftTestDisk& disk_;
   Raft raft_;
   std::string seed_source_;
+  bool needs_restart_ = false;
   MonotonicTime timer_time_ = kNoDeadline;
   const std::unique_ptr<Transport> transport_;
   const std::unique_ptr<Executor> timer_executor_ = process_.CreateExecutor("timer");
