@@ -85,6 +85,7 @@ std::string EncodeRaftState(const RaftPersistentState& state) {
   message.set_applied_index(ToInteger(loss.applied_entry.index));
   message.set_applied_minimum_epoch(ToInteger(loss.applied_entry.minimum_epoch));
   message.set_applied_maximum_epoch(ToInteger(loss.applied_entry.maximum_epoch));
+  message.set_primary_epoch(ToInteger(state.primary_epoch));
   message.set_has_joined(state.has_joined);
   message.set_is_bootstrap_node(state.is_bootstrap_node);
   EncodePosition(state.removal_position, *message.mutable_removal_position());
@@ -114,7 +115,8 @@ Result<RaftPersistentState> DecodeRaftState(std::string_view bytes) {
                              .has_joined = message.has_joined(),
                              .is_bootstrap_node = message.is_bootstrap_node(),
                              .removal_position = DecodePosition(message.removal_position()),
-                             .diverged_position = diverged_position};
+                             .diverged_position = diverged_position,
+                             .primary_epoch = Epoch{message.primary_epoch()}};
 }
 
 }  // namespace tallydb

@@ -144,6 +144,8 @@ TEST_F(NodeCopyTest, LongerSecondHistoryWinsNoElection) {
   GetNode(0).AppendEntry("later");
   scheduler_.RunFor(3s);
   ASSERT_TRUE(HasPayload(1, "later"));
+  machines_[0].disk.state = *DecodeRaftState(EncodeRaftState(machines_[0].disk.state));
+  RestartNode(0);
   ExpectForgottenEntrySurvives();
 }
 

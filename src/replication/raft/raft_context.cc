@@ -27,6 +27,9 @@ RaftContext::RaftContext(RaftOptions raft_options, RaftInitialState& initial_sta
       random_(options.random_seed),
       state_(initial_state.persistent_state) {
   boot_nonce = random_() | 1;
+  // An earlier process can have sent entries that it never synced.
+  if (state_.primary_epoch != Epoch{})
+    last_own_position = {state_.primary_epoch, LogIndex{UINT64_MAX}};
   // Entries can reach the disk before the state that records their epoch.
   const Epoch last_epoch = log.GetLastPosition().epoch;
   if (last_epoch > state_.epoch) SetVote(last_epoch, NodeId{}, 0);
@@ -78,6 +81,12 @@ void RaftContext::MarkJoined() {
   if (!std::exchange(state_.has_joined, true)) ++state_version_;
 }
 
+void RaftContext::RecordPrimaryEpoch() {
+  last_own_position = {GetEpoch(), log.GetLastIndex()};
+  state_.primary_epoch = GetEpoch();
+  ++state_version_;
+}
+
 void RaftContext::SetRemovalPosition(LogPosition position) {
   state_.removal_position = position;
   ++state_version_;
@@ -89,6 +98,8 @@ bool RaftContext::IsForgottenOwnEntry(LogPosition position, uint64_t checksum) c
 }
 
 void RaftContext::HandleMemoryRollback() {
+  state_.primary_epoch = Epoch{};
+  ++state_version_;
   // No other node could repair the only voter.
   if (!log.IsOnlyVoter(GetSelfId())) SetHasLostEntries(true);
   restart_reason_ =

@@ -51,13 +51,14 @@ class RaftContext {
     return state_.has_lost_entries || durable_version_ < lost_entries_version_;
   }
   void MarkJoined();
+  void RecordPrimaryEpoch();
   void SetRemovalPosition(LogPosition position);
   bool HasRemovalNotice() const { return !log.HasPosition(state_.removal_position); }
   bool IsMember() const {
     return !HasRemovalNotice() && log.GetMembership().FindMember(GetSelfId()) != nullptr;
   }
-  // True if a peer's entry is of the last epoch in which this object was the primary, but this
-  // object has not created it.
+  // True if a peer's entry is of the last epoch in which this node was the primary, but is not in
+  // the history that the node remembers.
   bool IsForgottenOwnEntry(LogPosition position, uint64_t checksum) const;
   // Call when a peer has shown that the memory of this process has returned to an earlier state.
   void HandleMemoryRollback();
@@ -93,7 +94,7 @@ class RaftContext {
   AddressBook address_book{now, options.election_timeout};
   NodeHealth health;
   uint64_t last_round = options.first_round - 1;  // Started by this node as a primary.
-  LogPosition last_own_position;  // Of the last entry that this object has appended as a primary.
+  LogPosition last_own_position;  // This node has created no later entry in that epoch.
   ApplyProgress apply_progress;
   std::optional<LogIndex> catch_up_index;
   std::optional<CommitObservation> commit_observation;

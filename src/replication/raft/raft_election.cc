@@ -133,8 +133,11 @@ void RaftElection::HandleVoteRequest(const wire::Message& message,
   response.set_is_pre_vote(request.is_pre_vote());
   response.set_is_granted(is_granted);
   response.set_candidate_boot_nonce(message.sender_boot_nonce());
-  EncodePosition(context_.log.GetLastPosition(), *response.mutable_last_position());
-  response.set_last_checksum(context_.log.GetLastChecksum());
+  // The entries that a copy of a former only voter has created say nothing about the candidate.
+  if (CanVote()) {
+    EncodePosition(context_.log.GetLastPosition(), *response.mutable_last_position());
+    response.set_last_checksum(context_.log.GetLastChecksum());
+  }
   if (donor_condition) {
     response.set_needs_donor(*donor_condition <= DonorCondition::kIntersectingVotes);
     response.set_donor_condition(ToInteger(*donor_condition));

@@ -22,7 +22,7 @@ RaftPrimary::RaftPrimary(RaftContext& context)
       start_time_(context.now),
       heartbeat_time_(context.now) {
   context.health.quorum_round_trip = {};
-  context.last_own_position = {context.GetEpoch(), context.log.GetLastIndex()};
+  context.RecordPrimaryEpoch();
   UpdateReplicaList();
   HandleTimer();
 }

@@ -64,6 +64,8 @@ struct RaftPersistentState {
   // This node has committed an entry at this position that the group's committed log excludes. It
   // never again votes, replicates or serves reads.
   std::optional<LogPosition> diverged_position;
+  // The last epoch in which this node was the primary; zero once it knows that it forgot entries.
+  Epoch primary_epoch{};
 
   bool operator==(const RaftPersistentState&) const = default;
 };
