@@ -19,7 +19,10 @@ The runbook lost acknowledged commits that one of two survivors held: `upgrade/l
 The command prints the position first, from the end marker if the log does not open. It needs no intact `raft_state`, and does not advise a shorter log. For a seeding survivor it says to finish the seed.
 `--append-log` continues one survivor's log with that of another, which has no usable engine, or damage in entries that the first one holds.
 
-Not covered: entries that neither log holds intact, a damaged manifest, and damage that hides the start of an epoch. The operator sees both positions then.
+An independent tester of this fix (repaircheck) found that it refused a source that had joined after the end of the shorter log (`consensus/append_log_refuses_newer_member`).
+The membership entries of the appended part now count too. If damage hides the start of an epoch, the shorter log supplies those entries, and the chain checksum of the next batch verifies them.
+
+Not covered: entries that neither log holds intact, and a damaged manifest (`consensus/append_log_refuses_damaged_manifest`, open). The operator sees both positions then.
 
 ## Failed attempts
 
@@ -31,4 +34,4 @@ One option.
 
 ## Tests
 
-`tests/operations/test_survivors.py`, and the two reproductions.
+`tests/operations/test_survivors.py`, the reproductions, `consensus/append_log_refuses_damage_in_shared_prefix`, and `LogTest.SkipsADamagedEpochStartOnlyIfTheReferenceLogHoldsThatEntry`.

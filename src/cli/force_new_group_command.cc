@@ -20,6 +20,7 @@ namespace {
 struct ForceOptions {
   std::string data_directory;
   bool is_confirmed = false;
+  bool accepts_damaged_engine = false;
   std::string archive_path;
   std::string log_source_directory;
 };
@@ -101,6 +102,11 @@ Status InspectAndForce(const ForceOptions& options) {
         "position, acknowledged commits can be lost.\n",
         state.lost_position->epoch, state.lost_position->index);
   }
+  if (state.has_unbounded_loss) {
+    fmt::print(
+        "It was damaged, and can have reached a later position. Acknowledged commits that no "
+        "other survivor holds can be lost.\n");
+  }
   if (state.engine_damage) {
     fmt::print(
         "The engine of this node is damaged: {}\nPass a copy of this directory to "
@@ -114,6 +120,8 @@ Status InspectAndForce(const ForceOptions& options) {
     return MakeOkStatus();
   }
   RETURN_IF_ERROR(CheckMajorityIsLost(options.data_directory, state));
+  if (!options.accepts_damaged_engine)
+    RETURN_IF_ERROR(VerifySurvivorEngine(options.data_directory));
   if (!options.log_source_directory.empty())
     RETURN_IF_ERROR(AppendSurvivorLog(options.data_directory, state, options.log_source_directory));
   RETURN_IF_ERROR(FoundForcedGroup(options, state.node_id));
@@ -144,6 +152,8 @@ void RegisterForceNewGroupCommand(CLI::App& app) {
                 "The new log_archive_directory; default: a directory in the old one");
   AddPathOption(command, "--append-log", options.log_source_directory,
                 "The directory of a refused survivor with a more recent log");
+  command.add_flag("--accept-damaged-engine", options.accepts_damaged_engine,
+                   "Do not verify the table files; damaged rows stay unreadable");
   command.add_flag("--confirm", options.is_confirmed,
                    "Make the change; without it, only print where the log ends");
 }

@@ -3,7 +3,6 @@
 // The file that records how far the log is synced, so that damage cannot pass for a torn write.
 
 #include <memory>
-#include <optional>
 #include <string>
 
 #include "base/file_system.h"
@@ -23,13 +22,19 @@ struct StoredEndMarker {
   LogEndMarker end;
 };
 
-// Creates the file unless it is intact. The caller syncs `directory`.
+// A tagged salt records that the segment has an end marker. Releases before 0.3.0 accept any salt,
+// but no further field in the manifest.
+uint64_t AddEndMarkerTag(uint64_t salt);
+bool HasEndMarkerTag(uint64_t salt);
+
+std::string GetEndMarkerPath(const std::string& directory);
+// Unless the file is intact, first replaces it durably with one that holds `marker`.
 Result<std::unique_ptr<File>> OpenEndMarkerFile(FileSystem& file_system,
-                                                const std::string& directory);
+                                                const std::string& directory,
+                                                const StoredEndMarker& marker);
 // Replaces the file's only sector, and syncs it.
 Status WriteEndMarkerFile(File& file, const StoredEndMarker& marker);
-// Returns nullopt unless the file is intact.
-std::optional<StoredEndMarker> ReadEndMarkerFile(FileSystem& file_system,
-                                                 const std::string& directory);
+// A missing or invalid file is kDataCorrupted.
+Result<StoredEndMarker> ReadEndMarkerFile(FileSystem& file_system, const std::string& directory);
 
 }  // namespace tallydb

@@ -20,6 +20,16 @@ namespace {
 // A read scans at most about this many bytes before its first entry.
 constexpr uint64_t kSeekPointIntervalBytes = 64 << 10;
 
+// Returns nullopt if the file is not intact and a release before 0.3.0 started `last_segment`.
+Result<std::optional<StoredEndMarker>> ReadExpectedEndMarker(FileSystem& file_system,
+                                                             const std::string& directory,
+                                                             const Segment& last_segment) {
+  const Result<StoredEndMarker> marker = ReadEndMarkerFile(file_system, directory);
+  if (marker.IsOk()) return std::optional(*marker);
+  if (!HasEndMarkerTag(last_segment.salt)) return std::nullopt;
+  return marker.GetStatus();
+}
+
 }  // namespace
 
 class Log::Implementation {
@@ -42,7 +52,15 @@ class Log::Implementation {
     }
     const Segment last_segment = manifest->segments.back();
     LogOptions options = options_;
-    if (const auto marker = ReadEndMarkerFile(file_system_, options_.directory);
+    const auto stored = ReadExpectedEndMarker(file_system_, options_.directory, last_segment);
+    if (!stored.IsOk() && !options_.is_read_only && !options_.discards_damaged_suffix &&
+        !options_.accepts_lost_end_marker) {
+      return MakeError(stored.GetStatus().GetCode(),
+                       "{}, so the log can lack its last entries. If no other voter can repair the "
+                       "node, `tallydb force-new-group` accepts the log as it is",
+                       stored.GetStatus().GetMessage());
+    }
+    if (const auto marker = stored.IsOk() ? *stored : std::nullopt;
         marker && marker->DescribesSegment(last_segment)) {
       options.synced_index = std::max(options.synced_index, marker->end.last_position.index);
     }
@@ -174,6 +192,10 @@ class Log::Implementation {
   }
 
   Status AppendBatch(std::span<const LogEntry> entries) {
+    // A write to an unlinked file would succeed.
+    ASSIGN_OR_RETURN(const bool has_end_marker,
+                     file_system_.HasPath(GetEndMarkerPath(options_.directory)));
+    if (!has_end_marker) RETURN_IF_ERROR(RewriteManifest());
     RETURN_IF_ERROR(writer_->AppendBatch(entries));
     for (LogEndMarker& end = end_marker_.end; const LogEntry& entry : entries) {
       if (entry.GetEpoch() != end.last_position.epoch) end.epoch_start_index = entry.GetIndex();
@@ -201,8 +223,10 @@ class Log::Implementation {
     Segment segment{.number = next_segment_number_++,
                     .first_index = manifest.GetLastIndex() + 1,
                     .last_index = manifest.GetLastIndex()};
-    segment.salt = ComputeChecksum(std::to_string(segment.number), next_salt_seed_);
-    ASSIGN_OR_RETURN(end_marker_file_, OpenEndMarkerFile(file_system_, options_.directory));
+    segment.salt =
+        AddEndMarkerTag(ComputeChecksum(std::to_string(segment.number), next_salt_seed_));
+    ASSIGN_OR_RETURN(end_marker_file_,
+                     OpenEndMarkerFile(file_system_, options_.directory, end_marker_));
     RETURN_IF_ERROR(directory_.CreateFile(segment.number));
     ASSIGN_OR_RETURN(auto file,
                      file_system_.OpenFile(directory_.GetPath(segment.number), OpenMode::kDirect));
@@ -276,7 +300,7 @@ class Log::Implementation {
       ASSIGN_OR_RETURN(const BatchState state, reader->ReadBatch(batch));
       if (state != BatchState::kValid) {
         const BatchCursor damaged = reader->GetCursor();
-        if (options_.skips_damaged_batches) {
+        if (options_.reference_log != nullptr) {
           ASSIGN_OR_RETURN(const bool has_skipped, reader->SkipDamagedBatches());
           if (has_skipped && reader->GetCursor().next_index <= first_index) continue;
         }
@@ -319,8 +343,8 @@ class Log::Implementation {
 };
 
 Result<std::unique_ptr<Log>> Log::Open(FileSystem& file_system, LogOptions options) {
-  CHECK(options.is_read_only || !options.skips_damaged_batches,
-        "skips_damaged_batches requires is_read_only");
+  CHECK(options.is_read_only || options.reference_log == nullptr,
+        "reference_log requires is_read_only");
   auto implementation = std::make_unique<Implementation>(file_system, std::move(options));
   RETURN_IF_ERROR(implementation->Recover());
   return std::unique_ptr<Log>(new Log(std::move(implementation)));
@@ -328,8 +352,8 @@ Result<std::unique_ptr<Log>> Log::Open(FileSystem& file_system, LogOptions optio
 
 std::optional<LogEndMarker> Log::ReadEndMarker(FileSystem& file_system,
                                                const std::string& directory) {
-  const std::optional<StoredEndMarker> marker = ReadEndMarkerFile(file_system, directory);
-  if (!marker) return std::nullopt;
+  const Result<StoredEndMarker> marker = ReadEndMarkerFile(file_system, directory);
+  if (!marker.IsOk()) return std::nullopt;
   if (const auto manifest = ReadLogManifest(file_system, directory); manifest.IsOk() && *manifest) {
     if (!marker->DescribesSegment((*manifest)->segments.back())) return std::nullopt;
     return marker->end;
@@ -337,6 +361,12 @@ std::optional<LogEndMarker> Log::ReadEndMarker(FileSystem& file_system,
   const Result<uint64_t> number = SegmentDirectory(file_system, directory).FindHighestNumber();
   if (!number.IsOk() || *number != marker->segment_number) return std::nullopt;
   return marker->end;
+}
+
+Status Log::VerifyEndMarker(FileSystem& file_system, const std::string& directory) {
+  ASSIGN_OR_RETURN(const auto manifest, ReadLogManifest(file_system, directory));
+  if (!manifest) return MakeOkStatus();
+  return ReadExpectedEndMarker(file_system, directory, manifest->segments.back()).GetStatus();
 }
 
 Log::Log(std::unique_ptr<Implementation> implementation)

@@ -15,6 +15,8 @@
 
 namespace tallydb {
 
+class Log;
+
 struct LogOptions {
   std::string directory;
   // A segment is closed when the next batch would take it past this size.
@@ -26,9 +28,12 @@ struct LogOptions {
   bool discards_damaged_suffix = false;
   // The caller knows that this entry was synced, so its absence is damage and no torn write.
   LogIndex synced_index{};
-  // Requires is_read_only. Damaged batches inside one epoch fail only the reads of their own
-  // entries.
-  bool skips_damaged_batches = false;
+  // Without its end marker, a log can lack its last entries. That is kDataCorrupted, except with
+  // this option, discards_damaged_suffix or is_read_only.
+  bool accepts_lost_end_marker = false;
+  // Requires is_read_only. If set to another log of the group, damaged batches fail only the reads
+  // of their own entries, provided that they are inside one epoch or that log holds their entries.
+  const Log* reference_log = nullptr;
 };
 
 // What Open found.
@@ -68,6 +73,8 @@ class Log {
   // damaged or unreadable, or if a release before 0.3.0 was the last to open the log.
   static std::optional<LogEndMarker> ReadEndMarker(FileSystem& file_system,
                                                    const std::string& directory);
+  // Fails if the log has lost its end marker. Must not overlap with a writing method.
+  static Status VerifyEndMarker(FileSystem& file_system, const std::string& directory);
 
   // Commit stage 3: syncs the batch, and then the end marker. `entries` must continue
   // GetLastPosition. After an error or a crash, Open finds all of them or none.
@@ -81,7 +88,7 @@ class Log {
   Status PurgeThrough(LogIndex index);
   // Closes the last segment unless it is empty, so that it can be purged.
   Status Rotate();
-  // Writes the manifest again from memory, after VerifyManifest has failed.
+  // Writes the manifest and the end marker again from memory, after a failed verification.
   Status RewriteManifest();
   // Atomically removes every entry; the next one follows `start`.
   Status Reset(LogPosition start);

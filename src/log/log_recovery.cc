@@ -13,11 +13,32 @@ struct SegmentScan {
   bool has_later_batch = false;
 };
 
+// Adds the entries from `cursor` up to the valid batch `next_entries`, which ends at `next_cursor`,
+// from `reference_log` to `manifest`. Returns whether the chain checksum proves that they are the
+// skipped ones.
+Result<bool> AddSkippedEntries(const Log& reference_log, BatchCursor cursor,
+                               std::span<const LogEntry> next_entries,
+                               const BatchCursor& next_cursor, LogManifest& manifest) {
+  constexpr size_t kReadSizeBytes = size_t{4} << 20;
+  const LogIndex last_index = next_cursor.next_index - (next_entries.size() + 1);
+  while (cursor.next_index <= last_index) {
+    const auto entries = reference_log.ReadEntries(cursor.next_index, last_index, kReadSizeBytes);
+    if (entries.GetStatus().GetCode() == StatusCode::kObjectNotInPrerequisiteState) return false;
+    RETURN_IF_ERROR(entries.GetStatus());
+    cursor = AdvanceCursor(cursor, *entries);
+    for (const LogEntry& entry : *entries) {
+      if (entry.GetIndex() > manifest.GetLastIndex())
+        manifest.AddEntry(entry.GetPosition(), entry.GetTime());
+    }
+  }
+  return AdvanceCursor(cursor, next_entries).chain_checksum == next_cursor.chain_checksum;
+}
+
 // With `open_manifest`, scans to the first invalid batch and adds new entries to that manifest.
 // Without it, scans to segment.last_index.
 Result<SegmentScan> ScanSegment(FileSystem& file_system, const std::string& path,
                                 const Segment& segment, LogManifest* open_manifest,
-                                bool skips_damaged_batches) {
+                                const Log* reference_log) {
   SegmentScan scan{.end = GetSegmentStart(segment)};
   ASSIGN_OR_RETURN(SegmentReader reader,
                    SegmentReader::Open(file_system, path, segment.salt, scan.end));
@@ -25,7 +46,7 @@ Result<SegmentScan> ScanSegment(FileSystem& file_system, const std::string& path
   while (open_manifest != nullptr || scan.end.next_index <= segment.last_index) {
     ASSIGN_OR_RETURN(const BatchState state, reader.ReadBatch(entries));
     if (state != BatchState::kValid) {
-      if (skips_damaged_batches) {
+      if (reference_log != nullptr) {
         ASSIGN_OR_RETURN(const bool has_skipped, reader.SkipDamagedBatches());
         if (has_skipped) continue;
       }
@@ -37,12 +58,18 @@ Result<SegmentScan> ScanSegment(FileSystem& file_system, const std::string& path
       scan.has_torn_tail = state == BatchState::kInvalidBody;
       break;
     }
-    // The epochs of skipped entries are known only if the entries on both sides have the same one.
-    scan.has_later_batch = open_manifest != nullptr &&
-                           reader.GetCursor().next_index != scan.end.next_index + entries.size() &&
-                           (entries.empty() || open_manifest->FindEpoch(scan.end.next_index - 1) !=
-                                                   entries.front().GetEpoch());
-    if (scan.has_later_batch) break;
+    // The epochs of skipped entries are known if the entries on both sides have the same one.
+    if (open_manifest != nullptr && reference_log != nullptr &&
+        reader.GetCursor().next_index != scan.end.next_index + entries.size() &&
+        (entries.empty() ||
+         open_manifest->FindEpoch(scan.end.next_index - 1) != entries.front().GetEpoch())) {
+      ASSIGN_OR_RETURN(
+          const bool has_epochs,
+          AddSkippedEntries(*reference_log, scan.end, entries, reader.GetCursor(), *open_manifest));
+      scan.has_later_batch = !has_epochs;
+      if (scan.has_later_batch) break;
+    }
+    scan.has_later_batch = false;
     scan.last_batch_start = std::exchange(scan.end, reader.GetCursor());
     scan.last_batch_entries.swap(entries);
     if (open_manifest == nullptr) continue;
@@ -78,8 +105,8 @@ Result<LogRecoveryReport> RecoverSegments(FileSystem& file_system, const LogOpti
     const Segment segment = manifest.segments[segment_index];
     const bool is_open = segment_index + 1 == segment_count;
     const std::string path = directory.GetPath(segment.number);
-    Result<SegmentScan> scan = ScanSegment(
-        file_system, path, segment, is_open ? &manifest : nullptr, options.skips_damaged_batches);
+    Result<SegmentScan> scan = ScanSegment(file_system, path, segment,
+                                           is_open ? &manifest : nullptr, options.reference_log);
     const bool is_missing = scan.GetStatus().GetCode() == StatusCode::kUndefinedFile;
     if (is_missing) scan = SegmentScan{.end = GetSegmentStart(segment)};
     RETURN_IF_ERROR(scan.GetStatus());

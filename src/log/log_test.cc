@@ -178,6 +178,49 @@ TEST_F(LogTest, RefusesAnyLostSuffixDirectlyAfterAnAppend) {
   }
 }
 
+TEST_F(LogTest, ReportsALostEndMarkerAsDamage) {
+  AppendEntries(1, 3);
+  for (const char* content : std::initializer_list<const char*>{"corrupted", "", nullptr}) {
+    const auto damaged = file_system_.Clone();
+    ASSERT_OK(content == nullptr ? damaged->Remove("/log/end_marker")
+                                 : WriteSyncedFile(*damaged, "/log/end_marker", content));
+    EXPECT_EQ(Log::Open(*damaged, options_).GetStatus().GetCode(), StatusCode::kDataCorrupted);
+    EXPECT_EQ(Log::VerifyEndMarker(*damaged, "/log").GetCode(), StatusCode::kDataCorrupted);
+
+    ASSERT_OK(
+        Log::Open(*damaged, {.directory = "/log", .discards_damaged_suffix = true}).GetStatus());
+    EXPECT_EQ(Log::ReadEndMarker(*damaged, "/log").value().last_position, MakePosition(1, 3));
+  }
+}
+
+TEST_F(LogTest, SkipsADamagedEpochStartOnlyIfTheReferenceLogHoldsThatEntry) {
+  AppendEntries(1, 1);
+  AppendEntries(2, 2);
+  file_system_.CorruptByte(first_segment_path_, kSectorSizeBytes + 120);
+  for (const uint64_t epoch : {1, 2}) {
+    const auto reference =
+        GetValueOrAbort(Log::Open(file_system_, {.directory = fmt::format("/reference{}", epoch)}));
+    ASSERT_OK(
+        reference->Append({{MakeEntry(MakePosition(1, 1)), MakeEntry(MakePosition(epoch, 2))}}));
+
+    const auto log =
+        Log::Open(file_system_,
+                  {.directory = "/log", .is_read_only = true, .reference_log = reference.get()});
+
+    ASSERT_EQ(log.IsOk(), epoch == 2);
+    if (!log.IsOk()) continue;
+    EXPECT_EQ((*log)->FindEpoch(LogIndex{2}), Epoch{2});
+    EXPECT_OK((*log)->ReadEntries(LogIndex{3}, LogIndex{3}, 1).GetStatus());
+  }
+}
+
+TEST_F(LogTest, AppendRestoresARemovedEndMarker) {
+  AppendEntries(1, 1);
+  ASSERT_OK(file_system_.Remove("/log/end_marker"));
+  AppendEntries(1, 1);
+  EXPECT_EQ(Log::ReadEndMarker(file_system_, "/log").value().last_position, MakePosition(1, 2));
+}
+
 TEST_F(LogTest, IgnoresTheEndMarkerOfAnEarlierSegment) {
   AppendEntries(1, 5);
   const std::string content = GetValueOrAbort(ReadWholeFile(file_system_, "/log/end_marker"));
@@ -195,8 +238,10 @@ TEST_F(LogTest, RefusesATruncatedSegmentThatWasConfirmedOrApplied) {
     EXPECT_OK(GetValueOrAbort(damaged->OpenFile(first_segment_path_, OpenMode::kReadWrite))
                   ->Truncate(2 * kSectorSizeBytes));
     EXPECT_OK(damaged->Remove("/log/end_marker"));
-    Status status =
-        Log::Open(*damaged, {.directory = "/log", .synced_index = synced_index}).GetStatus();
+    Status status = Log::Open(*damaged, {.directory = "/log",
+                                         .synced_index = synced_index,
+                                         .accepts_lost_end_marker = true})
+                        .GetStatus();
     EXPECT_FALSE(Log::ReadEndMarker(*damaged, "/log").has_value());
     return status;
   };

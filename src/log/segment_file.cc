@@ -55,6 +55,8 @@ std::optional<BatchHeader> DecodeHeader(std::string_view bytes, uint64_t salt, u
                      LoadBigEndian<uint64_t>(&bytes[kChainChecksumOffset])};
 }
 
+}  // namespace
+
 BatchCursor AdvanceCursor(BatchCursor cursor, std::span<const LogEntry> entries) {
   cursor.offset += GetBatchSizeBytes(entries);
   cursor.next_index = cursor.next_index + entries.size();
@@ -64,8 +66,6 @@ BatchCursor AdvanceCursor(BatchCursor cursor, std::span<const LogEntry> entries)
   }
   return cursor;
 }
-
-}  // namespace
 
 uint64_t GetBatchSizeBytes(std::span<const LogEntry> entries) {
   uint64_t size_bytes = kBatchHeaderSizeBytes;

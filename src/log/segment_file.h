@@ -28,6 +28,9 @@ inline BatchCursor GetSegmentStart(const Segment& segment) {
   return {.offset = 0, .next_index = segment.first_index, .chain_checksum = segment.salt};
 }
 
+// Returns the cursor after a batch of `entries` at `cursor`.
+BatchCursor AdvanceCursor(BatchCursor cursor, std::span<const LogEntry> entries);
+
 // Includes the header and the padding.
 uint64_t GetBatchSizeBytes(std::span<const LogEntry> entries);
 

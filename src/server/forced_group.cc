@@ -54,6 +54,41 @@ Status CheckLogCoversEngine(const DataDirectory& directory, const DurablePoint& 
       .WithHint("Use another survivor, or restore a backup.");
 }
 
+Result<std::unique_ptr<Log>> OpenSurvivorLog(const DataDirectory& directory) {
+  return Log::Open(GetPosixFileSystem(),
+                   {.directory = directory.GetLogPath(), .accepts_lost_end_marker = true});
+}
+
+// Reads every entry after `index`.
+Result<std::vector<Membership>> ReadMembershipsAfter(const Log& log, LogIndex index) {
+  std::vector<Membership> memberships;
+  RETURN_IF_ERROR(VisitEntries(
+      log, index + 1, log.GetLastPosition().index, [&](const LogEntry& entry) -> Status {
+        if (entry.GetType() != EntryType::kMembership) return MakeOkStatus();
+        ASSIGN_OR_RETURN(Membership membership, DecodeMembership(entry.GetPayload()));
+        memberships.push_back(std::move(membership));
+        return MakeOkStatus();
+      }));
+  return memberships;
+}
+
+// True if `later_memberships` continue `membership` up to one that holds `node_id`. Node ids are
+// random, so the memberships of unrelated groups share none.
+bool HasJoinedLater(NodeId node_id, const Membership& membership,
+                    const std::vector<Membership>& later_memberships) {
+  const Membership* previous = &membership;
+  for (const Membership& next : later_memberships) {
+    if (std::ranges::none_of(next.members, [&](const Member& member) {
+          return previous->FindMember(member.id) != nullptr;
+        })) {
+      return false;
+    }
+    if (next.FindMember(node_id) != nullptr) return true;
+    previous = &next;
+  }
+  return false;
+}
+
 }  // namespace
 
 Result<LogPosition> ReadLastLogPosition(const std::string& data_directory) {
@@ -78,15 +113,25 @@ Result<SurvivorState> ReadSurvivorState(const std::string& data_directory) {
   SurvivorState state{bound > log->GetLastPosition() ? bound : std::nullopt, node_id,
                       point.membership.membership,
                       directory.ReadAdvisoryFile(AdvisoryFile::kEngineDamage)};
-  RETURN_IF_ERROR(VisitEntries(*log, point.position.index + 1, log->GetLastPosition().index,
-                               [&](const LogEntry& entry) -> Status {
-                                 if (entry.GetType() != EntryType::kMembership)
-                                   return MakeOkStatus();
-                                 ASSIGN_OR_RETURN(state.membership,
-                                                  DecodeMembership(entry.GetPayload()));
-                                 return MakeOkStatus();
-                               }));
+  state.has_unbounded_loss =
+      (raft_state.has_lost_entries && !bound) ||
+      !Log::VerifyEndMarker(GetPosixFileSystem(), directory.GetLogPath()).IsOk();
+  ASSIGN_OR_RETURN(const auto memberships, ReadMembershipsAfter(*log, point.position.index));
+  if (!memberships.empty()) state.membership = memberships.back();
   return state;
+}
+
+Status VerifySurvivorEngine(const std::string& data_directory) {
+  const DataDirectory directory(GetPosixFileSystem(), data_directory);
+  const std::unique_ptr<EngineFactory> factory = CreateRocksDbEngineFactory({});
+  ASSIGN_OR_RETURN(const auto engine,
+                   factory->OpenEngine(directory.GetEnginePath(), EngineOpenMode::kReadOnly));
+  Status status = engine->VerifyChecksums();
+  if (status.IsOk()) return status;
+  return std::move(status).WithHint(fmt::format(
+      "{} If no survivor has an intact engine, restore a backup, or pass --accept-damaged-engine "
+      "to serve the readable rows.",
+      kAppendLogHint));
 }
 
 Status AppendSurvivorLog(const std::string& data_directory, const SurvivorState& state,
@@ -96,22 +141,23 @@ Status AppendSurvivorLog(const std::string& data_directory, const SurvivorState&
   FileSystem& file_system = GetPosixFileSystem();
   ASSIGN_OR_RETURN(const NodeId source_id,
                    DataDirectory(file_system, source_directory).ReadNodeId());
-  if (state.membership.FindMember(source_id) == nullptr) {
-    return MakeError(kCode, "node {} in {} is not a member of this node's group", source_id,
-                     source_directory);
-  }
+  Status membership_status =
+      state.membership.FindMember(source_id) != nullptr
+          ? MakeOkStatus()
+          : MakeError(kCode, "node {} in {} is not a member of this node's group", source_id,
+                      source_directory);
+  const std::string source_log_path = DataDirectory(file_system, source_directory).GetLogPath();
+  ASSIGN_OR_RETURN(const bool has_source_log, file_system.HasPath(source_log_path));
+  if (!has_source_log) RETURN_IF_ERROR(membership_status);
   const DataDirectory directory(file_system, data_directory);
   ASSIGN_OR_RETURN(const DurablePoint point, directory.ReadDurablePoint());
   ASSIGN_OR_RETURN(const LogIndex applied_index, ReadAppliedIndex(directory, point));
-  ASSIGN_OR_RETURN(
-      const auto source,
-      Log::Open(file_system,
-                {.directory = DataDirectory(file_system, source_directory).GetLogPath(),
-                 .is_read_only = true,
-                 .skips_damaged_batches = true}));
-  ASSIGN_OR_RETURN(const auto log, Log::Open(file_system, {.directory = directory.GetLogPath()}));
+  ASSIGN_OR_RETURN(const auto log, OpenLogReadOnly(file_system, data_directory));
+  ASSIGN_OR_RETURN(const auto source, Log::Open(file_system, {.directory = source_log_path,
+                                                              .is_read_only = true,
+                                                              .reference_log = log.get()}));
   const LogPosition last_position = source->GetLastPosition();
-  if (last_position <= log->GetLastPosition()) return MakeOkStatus();
+  if (last_position <= log->GetLastPosition()) return membership_status;
 
   LogIndex index = log->GetLastPosition().index;
   while (index > applied_index && source->FindEpoch(index) != log->FindEpoch(index))
@@ -123,13 +169,15 @@ Status AppendSurvivorLog(const std::string& data_directory, const SurvivorState&
                      log->GetLastPosition().index);
   }
   // Damage to the source must not leave a part of its entries here.
-  RETURN_IF_ERROR(VisitEntries(*source, index + 1, last_position.index,
-                               [](const LogEntry&) { return MakeOkStatus(); }));
-  RETURN_IF_ERROR(log->TruncateAfter(index));
+  ASSIGN_OR_RETURN(const auto memberships, ReadMembershipsAfter(*source, index));
+  if (!HasJoinedLater(source_id, state.membership, memberships)) RETURN_IF_ERROR(membership_status);
+  // A writable Open replaces a lost end marker, which a refused command must not do.
+  ASSIGN_OR_RETURN(const auto writable_log, OpenSurvivorLog(directory));
+  RETURN_IF_ERROR(writable_log->TruncateAfter(index));
   while (index < last_position.index) {
     ASSIGN_OR_RETURN(const auto entries,
                      source->ReadEntries(index + 1, last_position.index, kBatchSizeBytes));
-    RETURN_IF_ERROR(log->Append(entries));
+    RETURN_IF_ERROR(writable_log->Append(entries));
     index = entries.back().GetIndex();
   }
   return MakeOkStatus();
@@ -143,7 +191,7 @@ Status ForceNewGroup(const std::string& data_directory, const GroupCredentials& 
   ASSIGN_OR_RETURN(const NodeConfig config, LoadNodeConfig(data_directory));
   ASSIGN_OR_RETURN(const NodeId node_id, directory.ReadNodeId());
   ASSIGN_OR_RETURN(const RaftPersistentState old_state, ReadRaftStateIfIntact(directory));
-  ASSIGN_OR_RETURN(const auto log, Log::Open(file_system, {.directory = directory.GetLogPath()}));
+  ASSIGN_OR_RETURN(const auto log, OpenSurvivorLog(directory));
 
   // The credentials come first: the entry below must never reach the old group.
   RETURN_IF_ERROR(ReplaceFileAtomically(file_system, JoinPath(data_directory, kCredentialsFileName),

@@ -17,6 +17,8 @@ struct SurvivorState {
   NodeId node_id{};
   Membership membership;  // The newest in its log.
   std::optional<std::string> engine_damage;
+  // The log can have lost entries, and their last position is unknown.
+  bool has_unbounded_loss = false;
 };
 
 // Returns the last position of the log, even if an earlier part of it is damaged.
@@ -24,6 +26,9 @@ Result<LogPosition> ReadLastLogPosition(const std::string& data_directory);
 
 // Fails if a replay of the log over the engine would not yield whole transactions.
 Result<SurvivorState> ReadSurvivorState(const std::string& data_directory);
+
+// Reads every table file of the engine, and fails if one is damaged.
+Status VerifySurvivorEngine(const std::string& data_directory);
 
 // Continues the log with the more recent one of another member, of whose `source_directory` only
 // `identity` and `log` are read. Requires a successful ReadSurvivorState, which returned `state`.

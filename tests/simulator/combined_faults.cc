@@ -51,6 +51,8 @@ void DamageLog(SimulationContext& context, Machine& machine, std::vector<Damaged
   const std::string name = context.random.DrawPercent(25) ? "log/manifest" : names.back();
   const size_t size_bytes = context.random.DrawPercent(50) ? 1 : 4096;
   files.push_back(DamageEndOfFile(context, machine, JoinPath(directory, name), size_bytes));
+  if (context.random.DrawPercent(20))
+    files.push_back(DamageEndOfFile(context, machine, JoinPath(directory, "log/end_marker"), 1));
   context.coverage.AddCount(Counter::kDamagedLogsBesideOldDisks);
 }
 
@@ -138,6 +140,7 @@ void AssertNoOldDiskWhereNeeded(SimulationContext& context, std::deque<Machine>&
     if ((status.last_error + status.log_loss).find(kNoOldDiskFileName) == std::string::npos)
       continue;
     const std::optional<LogPosition> bound = ReadLostPositionBound(*voter);
+    if (!bound && !voter->HasLostPositionBound()) continue;
     if (bound && std::ranges::any_of(voters, [&](Machine* other) {
           const auto log = OpenLogReadOnly(other->GetDisk(), other->GetDataDirectory());
           return other != voter && log.IsOk() && (*log)->GetLastPosition() >= *bound;

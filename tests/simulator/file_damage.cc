@@ -15,6 +15,7 @@ bool Machine::CorruptFile(const std::string& name) {
   const uint64_t offset = context_.random.DrawBelow(content->size());
   context_.TraceEvent("{} has a corrupt byte at {}:{}", GetName(), path, offset);
   disk_->CorruptByte(path, offset);
+  has_lost_position_bound_ |= name == "raft_state.copy" || name == "log/end_marker";
   had_engine_damage_ |= name == "engine/image";
   has_latent_damage_ |= name.starts_with("engine/staged-");
   context_.coverage.AddCount(Counter::kDamagedFiles);
@@ -53,9 +54,10 @@ void FaultSchedule::DamageFileOfOneMachine(const std::string& name) {
   recovering_machine_ = &DrawMachine();
   recovering_machine_->Crash(CrashKind::kPowerLoss, DrawFaultDuration());
   recovering_machine_->CorruptFile(name);
-  if (name == "raft_state" && random_.DrawPercent(70))
+  if (name == "raft_state" && random_.DrawPercent(70)) {
     recovering_machine_->CorruptFile("raft_state.copy");
-  if (name == "raft_state") context_.monitor.ForgetVotes(recovering_machine_->GetMember().id);
+    context_.monitor.ForgetVotes(recovering_machine_->GetMember().id);
+  }
   if (name == "engine/image") context_.coverage.AddCount(Counter::kEngineRepairs);
   // The node without an engine can then have the only log that wins the election.
   if (random_.DrawPercent(50)) CrashAllMachines();

@@ -251,7 +251,6 @@ bool Machine::CorruptLog() {
   if (!names.IsOk()) return false;
   // A node refuses to start with a damaged manifest.
   std::erase(*names, "manifest");
-  std::erase(*names, "end_marker");
   if (names->empty()) return false;
   const std::string path = JoinPath(directory, (*names)[context_.random.DrawBelow(names->size())]);
   const Result<std::string> content = ReadWholeFile(*disk_, path);
@@ -260,6 +259,7 @@ bool Machine::CorruptLog() {
   const uint64_t offset = context_.random.DrawBelow(used_size_bytes);
   context_.TraceEvent("{} has a corrupt byte at {}:{}", GetName(), path, offset);
   disk_->CorruptByte(path, offset);
+  has_lost_position_bound_ |= path.ends_with("end_marker");
   has_latent_damage_ = true;
   return true;
 }

@@ -58,6 +58,8 @@ class Machine {
 
   // Inverts a bit in a log segment. Returns false if there is none.
   bool CorruptLog();
+  // True once a fault has damaged the end marker, or both copies of the Raft state.
+  bool HasLostPositionBound() const { return has_lost_position_bound_; }
   // Inverts a random bit of the file at `name` in the data directory, if it has any.
   bool CorruptFile(const std::string& name);
   // Returns the names, as for CorruptFile, of the files in `directory_name`.
@@ -98,6 +100,7 @@ class Machine {
   std::optional<DiskFault> disk_fault_;
   int erasure_count_ = 0;  // Includes the first, empty disk.
   bool had_engine_damage_ = false;
+  bool has_lost_position_bound_ = false;
   bool has_latent_damage_ = false;
   bool is_inspecting_disk_ = false;       // Such reads are not subject to disk faults.
   bool has_accessed_raft_state_ = false;  // Since the last inspection.

@@ -137,6 +137,13 @@ Result<Duration> Scrubber::StartPass() {
     context_.damage.ReportDamagedFile(status, "the manifest of the log is written again");
     log_writer_.EnqueueOperation([this] { return log_.RewriteManifest(); });
   }
+  log_writer_.EnqueueOperation([&context = context_, &log = log_] {
+    const Status status =
+        Log::VerifyEndMarker(context.environment.file_system, context.directory.GetLogPath());
+    if (status.IsOk()) return MakeOkStatus();
+    context.damage.ReportDamagedFile(status, "the end marker of the log is written again");
+    return log.RewriteManifest();
+  });
   can_clear_damage_ = last_table_name_.empty() && context_.damage.HasEngineDamage();
   if (const Status status = engine_.VerifyMetadataFiles(); !status.IsOk()) {
     ASSIGN_OR_RETURN(const bool is_damaged, ConfirmDamage(status));

@@ -246,6 +246,7 @@ Result<VerificationReport> VerifyDataDirectory(
                      "node {} has no engine; let it finish its seed before verify", data_directory);
   }
   ASSIGN_OR_RETURN(const std::unique_ptr<Log> log, OpenLogReadOnly(file_system, data_directory));
+  RETURN_IF_ERROR(Log::VerifyEndMarker(file_system, directory.GetLogPath()));
   RETURN_IF_ERROR(directory.VerifyStateFiles());
   RETURN_IF_ERROR(directory.ReadRaftState().GetStatus());
   ASSIGN_OR_RETURN(const DurablePoint point, directory.ReadDurablePoint());
