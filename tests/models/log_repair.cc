@@ -15,6 +15,7 @@ enum RepairRule {
   kOtherVoterWithoutCatchUp,
   kLostVoteNeedsOnlyMajority,  // Release 0.2.0, with an even number of voters.
   kLostVotesConfirmEachOther,
+  kHalfOfVotersKeptTheirVotes,
 };
 
 struct Options {
@@ -151,13 +152,12 @@ struct Model : Options {
     const bool needs_all_voters =
         state.losses[id].kind == Loss::kLostVote && rule != kLostVoteNeedsOnlyMajority;
     BitSet confirmations = 0;
+    BitSet lost_votes = 0;
     for (int other_id = 0; other_id < raft.GetNodeCount(); ++other_id) {
       if (state.nodes[other_id].epoch == primary.epoch) confirmations |= MakeBit(other_id);
-      if (needs_all_voters && other_id != id && state.losses[other_id].kind == Loss::kLostVote &&
-          rule != kLostVotesConfirmEachOther) {
-        return;
-      }
+      if (state.losses[other_id].kind == Loss::kLostVote) lost_votes |= MakeBit(other_id);
     }
+    if (needs_all_voters && lost_votes != MakeBit(id) && CanHideElection(lost_votes)) return;
     if (!HasBit(confirmations, id) || !IsMajority(confirmations, raft.old_voters) ||
         (needs_all_voters && confirmations != raft.old_voters)) {
       return;
@@ -167,6 +167,12 @@ struct Model : Options {
     next.caught_up_nodes |= MakeBit(id);
     next.SetLoss(id, {});
     search.AddSuccessor(next, "node %d catches up with primary %d", id, primary_id);
+  }
+
+  bool CanHideElection(BitSet lost_votes) const {
+    if (rule == kLostVotesConfirmEachOther) return false;
+    if (rule == kHalfOfVotersKeptTheirVotes) return IsMajority(lost_votes, raft.old_voters);
+    return !IsMajority(~lost_votes, raft.old_voters);
   }
 
   static bool ReachesBound(const Log& log, Loss loss) {
@@ -230,6 +236,12 @@ int main(int argument_count, char** arguments) {
        {.raft = three_voters, .maximum_damage_count = 2, .maximum_old_disk_count = 0}},
       {"safe/four_voters", kSafe, {.raft = four_voters, .maximum_restart_count = 2}},
       {"safe/four_voters_damaged_twice", kSafe, {.raft = four_voters, .maximum_damage_count = 2}},
+      {"safe/five_voters_damaged_twice",
+       kSafe,
+       {.raft = make_rules(kAllNodes, 2),
+        .maximum_damage_count = 2,
+        .maximum_old_disk_count = 0,
+        .damaged_nodes = 0b00111}},
       {"safe/damaged_replica_in_three_epochs", kSafe, make_three_epochs(MakeBit(1), 0b0111)},
       {"safe/damaged_primary_in_three_epochs", kSafe, make_three_epochs(MakeBit(0), 0b0011)},
       {"weakened/any_donor_with_half_of_votes",
@@ -251,6 +263,9 @@ int main(int argument_count, char** arguments) {
         .rule = kLostVotesConfirmEachOther,
         .maximum_damage_count = 2,
         .maximum_old_disk_count = 0}},
+      {"weakened/half_of_voters_kept_their_votes",
+       "lost_commit",
+       {.raft = four_voters, .rule = kHalfOfVotersKeptTheirVotes, .maximum_damage_count = 2}},
   };
   return RunCommand<Model>(argument_count, arguments, variants);
 }
