@@ -573,16 +573,24 @@ bool RaftPrimary::HasCommittedOwnEntry() const {
 }
 
 // Two majorities can share only `replica`, or only `replica` and an old disk. A vote that it has
-// forgotten can then elect any voter that has not confirmed this epoch since, or that has forgotten
-// its own campaign.
+// forgotten can then elect any voter that has not confirmed this epoch since. Several voters can
+// have forgotten a whole election, unless the others form a majority.
 bool RaftPrimary::CanLostVoteBeDecisive(const ReplicaProgress& replica) const {
   const Quorum& quorum = context_.log.GetQuorum();
-  return replica.has_lost_vote && quorum.IsVoter(replica.member.id) &&
-         std::ranges::any_of(replicas_, [&](const ReplicaProgress& other) {
-           return quorum.IsVoter(other.member.id) &&
-                  (other.confirmed_round < replica.catch_up_round ||
-                   (other.has_lost_vote && &other != &replica));
-         });
+  if (!replica.has_lost_vote || !quorum.IsVoter(replica.member.id)) return false;
+  std::vector<NodeId> lost_vote_ids;
+  uint64_t required_round = 0;
+  uint64_t confirmed_round = UINT64_MAX;
+  for (const ReplicaProgress& other : replicas_) {
+    if (!quorum.IsVoter(other.member.id)) continue;
+    if (other.has_lost_vote) lost_vote_ids.push_back(other.member.id);
+    // The earlier process of `other` can have won an election after an earlier round.
+    required_round = std::max(required_round, other.catch_up_round);
+    confirmed_round = std::min(confirmed_round, other.confirmed_round);
+  }
+  if (confirmed_round < required_round) return true;
+  return lost_vote_ids.size() > 1 &&
+         !quorum.HasMajority([&](NodeId id) { return std::ranges::count(lost_vote_ids, id) == 0; });
 }
 
 bool RaftPrimary::IsMembershipChanging() const {

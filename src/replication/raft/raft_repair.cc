@@ -34,7 +34,8 @@ std::string RaftRepair::DescribeLoss() const {
     return std::string(context_.applied_entry_conflict.GetMessage());
   if (state.has_lost_vote && context_.log.GetMembership().GetVoterCount() > 2) {
     return "this node has lost its vote, and waits until every other voter has answered a primary. "
-           "Start the missing voters, or replace this node";
+           "Start the missing voters, or replace this node. If half of the voters have lost their "
+           "votes, see \"Lost majority\" in runbooks.md";
   }
   return "this node has lost log entries. " + DescribeRepairCondition(state.loss);
 }
