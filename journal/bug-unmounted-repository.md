@@ -14,7 +14,8 @@ The manual stated the limit. An independent model tester (payments) wrote the re
 
 ## Fix
 
-It also reads systemd mount units, and the master and direct maps of autofs.
+It also reads systemd mount units, and the master and direct maps of autofs, with their `+` includes and the types `file:` and `dir:`.
+Maps from LDAP, NIS or a program are not read.
 
 A mount point that nothing declares stays open. In one run, `/backup` is an empty directory on the disk that the operator means to use. In the other, someone
 runs `mount` on it later. Until then every file and system call result is equal, and the manual promises that the first run succeeds. After the
@@ -22,7 +23,7 @@ mount, the node reports a missing repository and keeps its log, and the earlier 
 
 ## Failed attempts
 
-None.
+The first version missed includes, map types and the units in `/usr/lib`, as an independent model tester (backup fixes) showed.
 
 ## Cost
 

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <mntent.h>
 
+#include <algorithm>
 #include <array>
 #include <filesystem>
 #include <fstream>
@@ -33,14 +34,24 @@ std::set<std::string> ListMountPoints(const std::string& table_path) {
   return mount_points;
 }
 
-// These two add to `sources` each mount point, with the path of the file that declares it.
-
-void AddUnitMountPoints(const std::string& directory, std::map<std::string, std::string>& sources) {
+std::vector<std::string> ListFilesWithExtension(const std::string& directory,
+                                                std::string_view extension) {
+  std::vector<std::string> paths;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
        entry.increment(error)) {
-    if (entry->path().extension() != ".mount") continue;
-    std::ifstream file(entry->path());
+    if (entry->path().extension() == extension) paths.push_back(entry->path());
+  }
+  return paths;
+}
+
+// These two add to `sources` each mount point, with the path of the file that declares it.
+
+void AddUnitMountPoints(const std::string& directory, std::map<std::string, std::string>& sources) {
+  for (const std::string& path : ListFilesWithExtension(directory, ".mount")) {
+    // Distributions install this unit also where it is disabled.
+    if (path.ends_with("/lib/systemd/system/tmp.mount")) continue;
+    std::ifstream file(path);
     for (std::string line; std::getline(file, line);) {
       const size_t separator_index = line.find('=');
       std::string name = line.substr(0, separator_index);
@@ -48,14 +59,27 @@ void AddUnitMountPoints(const std::string& directory, std::map<std::string, std:
       absl::StripAsciiWhitespace(&name);
       absl::StripAsciiWhitespace(&value);
       if (name == "Where" && value.starts_with('/'))
-        sources.emplace(std::filesystem::path(value) / "", entry->path());
+        sources.emplace(std::filesystem::path(value) / "", path);
     }
   }
 }
 
-// The key "/-" of the master map names a direct map, whose keys are mount points.
+// Returns the files of the autofs map `name`, which has the form [TYPE[,FORMAT]:]PATH.
+std::vector<std::string> ListMapFiles(const std::filesystem::path& directory,
+                                      const std::string& name) {
+  const size_t separator_index = name.find(':');
+  if (separator_index == std::string::npos) return {directory / name};
+  const std::string type = name.substr(0, name.find_first_of(",:"));
+  const std::string path = directory / name.substr(separator_index + 1);
+  if (type == "dir") return ListFilesWithExtension(path, ".autofs");
+  if (type == "file") return {path};
+  return {};
+}
+
+// The key "/-" names a direct map, whose keys are mount points, and "+MAP" includes a map.
 void AddAutofsMountPoints(const std::string& master_path,
                           std::map<std::string, std::string>& sources) {
+  const std::filesystem::path directory = std::filesystem::path(master_path).parent_path();
   std::vector<std::string> map_paths = {master_path};
   for (size_t i = 0; i < map_paths.size(); ++i) {
     std::ifstream file(map_paths[i]);
@@ -63,8 +87,11 @@ void AddAutofsMountPoints(const std::string& master_path,
       std::string key;
       std::string value;
       std::istringstream(line) >> key >> value;
-      if (key == "/-") {
-        if (i == 0) map_paths.push_back(std::filesystem::path(master_path).parent_path() / value);
+      if (key == "/-" || key.starts_with('+')) {
+        for (const std::string& path :
+             ListMapFiles(directory, key == "/-" ? value : key.substr(1))) {
+          if (std::ranges::count(map_paths, path) == 0) map_paths.push_back(path);
+        }
       } else if (key.starts_with('/')) {
         sources.emplace(std::filesystem::path(key) / "", map_paths[i]);
       }

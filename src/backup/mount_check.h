@@ -9,7 +9,9 @@ namespace tallydb::backup {
 
 // The files that declare mount points besides fstab(5).
 struct MountDeclarations {
-  std::vector<std::string> unit_directories = {"/etc/systemd/system", "/run/systemd/system"};
+  std::vector<std::string> unit_directories = {
+      "/etc/systemd/system",           "/run/systemd/system",     "/run/systemd/generator",
+      "/usr/local/lib/systemd/system", "/usr/lib/systemd/system", "/lib/systemd/system"};
   std::string autofs_master_path = "/etc/auto.master";
 };
 

@@ -31,7 +31,10 @@ TEST(MountCheckTest, KnowsSystemdUnitsAndAutofsMaps) {
   const std::string& root = directory.GetPath();
   std::ofstream(root + "/backup.mount") << "[Mount]\nWhat=nas:/a\nWhere = /backup\n";
   std::ofstream(root + "/archive.mount") << "[Mount]\nWhat=nas:/b\nWhere=/archive\n#Where=/local\n";
-  std::ofstream(root + "/auto.master") << "# /local none\n/nas auto.nas\n/- auto.direct\n";
+  std::ofstream(root + "/auto.master") << "# /local none\n/nas auto.nas\n/- auto.direct\n"
+                                       << "+auto.master\n+dir:" << root << "\n";
+  std::ofstream(root + "/site.autofs") << "/included auto.nas\n/- file,sun:auto.typed\n";
+  std::ofstream(root + "/auto.typed") << "/typed -rw nas:/d\n";
   std::ofstream(root + "/auto.direct") << "/direct -rw nas:/c\n";
   std::ofstream(root + "/mounts") << "nas:/b /archive nfs rw 0 0\n";
   const auto is_accepted = [&](const std::string& path) {
@@ -43,6 +46,8 @@ TEST(MountCheckTest, KnowsSystemdUnitsAndAutofsMaps) {
   EXPECT_FALSE(is_accepted("/backup/wallets"));
   EXPECT_FALSE(is_accepted("/nas/backup/wallets"));
   EXPECT_FALSE(is_accepted("/direct/wallets"));
+  EXPECT_FALSE(is_accepted("/included/backup/wallets"));
+  EXPECT_FALSE(is_accepted("/typed/wallets"));
   EXPECT_TRUE(is_accepted("/archive/wallets"));
   EXPECT_TRUE(is_accepted("/local/wallets"));
 }
