@@ -16,9 +16,6 @@ It selected earlier prepares by their time, took the primary's applied index for
 
 It selects prepares by their log index, asks the primary for the end of its log before it reports another history, and fails only after it has asked every node.
 
-`payments/known_b7_from_index_continues_other_history` stays open. A consumer of the abandoned history and one of the current history send the same
-`--from-index N` to the same group, and the manual promises the second one its stream. `--resume` tells them apart.
-
 ## Failed attempts
 
 None.

@@ -66,12 +66,12 @@ class ChangeFollower {
     }
     if (!options_.first_index) return MakeOkStatus();
     requested_index_ = LogIndex{*options_.first_index};
-    ASSIGN_OR_RETURN(const GroupOrigin origin, GetGroupOrigin(client_.GetCredentials()));
-    if (origin != GroupOrigin::kFork || options_.ignores_history) return MakeOkStatus();
+    // No node can detect that its whole group has returned to a volume snapshot.
+    if (*options_.first_index == 1 || options_.ignores_history) return MakeOkStatus();
     return MakeError(
                StatusCode::kObjectNotInPrerequisiteState,
-               "the group is a result of `restore` or `force-new-group`, so the entries before "
-               "--from-index {} can differ from those that the consumer has",
+               "the entries before --from-index {} can differ from those that the consumer has, as "
+               "after a restore or a return to a volume snapshot",
                *options_.first_index)
         .WithHint(
             "Use --resume. If the consumer has read only this history, add --ignore-history.");

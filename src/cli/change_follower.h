@@ -12,7 +12,7 @@ struct FollowOptions {
   std::optional<uint64_t> first_index;
   bool starts_now = false;
   std::string resume_token;
-  bool ignores_history = false;  // Accepts `first_index` in a forked group.
+  bool ignores_history = false;  // Accepts a `first_index` above 1.
   int timeout_seconds = 60;
 };
 

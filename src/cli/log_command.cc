@@ -140,7 +140,7 @@ void RegisterLogCommand(CLI::App& app) {
       ->excludes(first_index)
       ->excludes(from_now);
   dump.add_flag("--ignore-history", options.ignores_history,
-                "Accept --from-index in a restored or forced group")
+                "Accept --follow --from-index, which cannot detect another history")
       ->needs(first_index);
   dump.get_option_group("Target")->require_option(0, 1);
   CLI::Option* repository = AddRepositoryOptions(dump, options.archive.source)->excludes(follow);

@@ -61,7 +61,8 @@ class LogFollower(threading.Thread):
 
     def run(self):
         while not self._is_closed:
-            command = [TALLYDB_EXECUTABLE, "log", "dump", "--follow", "--from-index", str(self._next_index)]
+            command = [TALLYDB_EXECUTABLE, "log", "dump", "--follow", "--ignore-history",
+                       "--from-index", str(self._next_index)]
             with subprocess.Popen(
                 command + random.choice(self._targets), stdout=subprocess.PIPE
             ) as self._process:

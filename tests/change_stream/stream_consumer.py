@@ -64,7 +64,7 @@ class StreamConsumer:
         """Restarts the stream at the first line that is not applied."""
         self.stop()
         self.start(*(["--resume", self.lines[0]["resume_token"]] if uses_token
-                     else ["--from-index", self.applied_index + 1]))
+                     else ["--from-index", self.applied_index + 1, "--ignore-history"]))
 
     def apply_until(self, index):
         """Applies the entries up to `index`. A later entry must follow."""

@@ -146,7 +146,7 @@ def test_chunks_that_a_crash_interrupts_are_aborted(start_group):
         wait_until(lambda: len(consumer.lines) >= len(lines), "the stream resumes after every chunk")
         assert consumer.lines == lines
         consumer.stop()
-        consumer.start("--from-index", lines[0]["index"])
+        consumer.start("--from-index", lines[0]["index"], "--ignore-history")
         first_line = wait_until(lambda: consumer.lines, "the stream starts after every chunk")[0]
         assert (first_line["type"], first_line["large_write_id"]) == ("abort", lines[0]["large_write_id"])
 

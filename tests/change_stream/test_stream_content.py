@@ -48,11 +48,44 @@ def test_put_has_the_columns_of_its_own_entry(start_group):
         index = commit_event(connection, 1)
         connection.execute("INSERT INTO events VALUES (2); ALTER TABLE events ADD a int DEFAULT 5, ADD b int")
     with StreamConsumer("--dir", group.directory) as consumer:
-        consumer.start("--from-index", index)
+        consumer.start("--from-index", index, "--ignore-history")
         wait_until(lambda: len(consumer.lines) >= 2, "both commits are printed")
 
     assert [line["rows"][-1]["values"] for line in consumer.lines] == [
         {"number": "1"}, {"number": "2", "a": "5", "b": None}]
+
+
+def test_escrow_update_has_a_column_that_was_added_before_the_dump(start_group):
+    group = start_group(1)
+    with group.connect() as connection:
+        connection.execute("""CREATE TABLE t (id int PRIMARY KEY, balance int) WITH (row_locking = 'escrow');
+            INSERT INTO t VALUES (1, 100)""")
+        connection.execute("ALTER TABLE t ADD fee int DEFAULT 5, ADD note text")
+        connection.execute("BEGIN; UPDATE t SET balance = balance + 1 WHERE id = 1; COMMIT")
+        index = query_value(connection, "SELECT tallydb_last_commit_index()")
+
+    assert [row["values"] for row in dump_rows(group, "--from-index", index)] == [
+        {"id": "1", "balance": "101", "fee": "5", "note": None}]
+
+
+def test_sql_reads_the_row_ids_of_the_stream(start_group):
+    group = start_group(1)
+    with group.connect() as connection:
+        connection.execute("""CREATE TABLE t (n int UNIQUE, tags jsonb); CREATE INDEX ON t USING gin (tags);
+            INSERT INTO t SELECT n, jsonb_build_array(n) FROM generate_series(1, 500) n;
+            CREATE TABLE keyed (id int PRIMARY KEY)""")
+        row_ids = {int(row["values"]["n"]): row["row_id"] for row in dump_rows(group)}
+        for clause, numbers in [("", row_ids), ("ORDER BY -n", row_ids), ("WHERE n = 7", [7]),
+                                ("WHERE n = 7 FOR UPDATE", [7]), ("WHERE n < 3 ORDER BY n", [1, 2]),
+                                ("WHERE tags @> '[7]'", [7]), ("WHERE n IN (SELECT n + 499 FROM t)", [500])]:
+            rows = connection.execute(f"SELECT n, tallydb_row_id FROM t {clause}").fetchall()
+            assert dict(rows) == {number: row_ids[number] for number in numbers}, clause
+        for statement in ["SELECT tallydb_row_id FROM keyed", "SELECT tallydb_row_id FROM t, keyed",
+                          "INSERT INTO t VALUES (0) RETURNING tallydb_row_id", "SELECT tallydb_row_id"]:
+            with pytest.raises(psycopg.errors.FeatureNotSupported):
+                connection.execute(statement)
+        with pytest.raises(psycopg.errors.GroupingError):
+            connection.execute("SELECT tallydb_row_id FROM t GROUP BY n")
 
 
 @pytest.mark.parametrize("type_name, text, has_key_field", [

@@ -37,7 +37,8 @@ def is_running(command_line_path):
 @contextlib.contextmanager
 def follow_changes(group, first_index):
     with subprocess.Popen([TALLYDB_EXECUTABLE, "log", "dump", "--follow", "--dir", group.directory,
-                           f"--from-index={first_index}"], stdout=subprocess.PIPE) as follower:
+                           f"--from-index={first_index}", "--ignore-history"],
+                          stdout=subprocess.PIPE) as follower:
         try:
             yield follower
         finally:

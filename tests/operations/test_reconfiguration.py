@@ -83,7 +83,8 @@ def test_reader_can_back_up_and_stream_but_not_change_the_group(start_group, rep
     run_tallydb("backup", *target, "--repository", repository)
     with restore_and_connect(group, repository) as restored:
         assert list_events(restored) == [7]
-    command = [TALLYDB_EXECUTABLE, "log", "dump", "--follow", f"--from-index={index}", *target]
+    command = [TALLYDB_EXECUTABLE, "log", "dump", "--follow", f"--from-index={index}", "--ignore-history",
+               *target]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as follower:
         line = follower.stdout.readline()
         follower.kill()

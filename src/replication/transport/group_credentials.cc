@@ -74,15 +74,6 @@ Result<GroupCredentials> IssueReaderCredentials(const GroupCredentials& credenti
                           std::string(issuer_pem, size_bytes)};
 }
 
-Result<GroupOrigin> GetGroupOrigin(const GroupCredentials& credentials) {
-  ASSIGN_OR_RETURN(const ParsedCredentials parsed, ParseCredentials(credentials));
-  std::array<char, 65> name{};
-  X509_NAME_get_text_by_NID(X509_get_issuer_name(parsed.certificate.get()), NID_commonName,
-                            name.data(), name.size());
-  return std::string_view(name.data()) == kForkCommonName ? GroupOrigin::kFork
-                                                          : GroupOrigin::kEmpty;
-}
-
 Result<std::string> GetGroupId(const GroupCredentials& credentials) {
   ASSIGN_OR_RETURN(const ParsedCredentials parsed, ParseCredentials(credentials));
   std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};

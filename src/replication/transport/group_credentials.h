@@ -14,6 +14,7 @@ struct GroupCredentials {
   std::string pem_text;
 };
 
+// `log dump --follow --from-index` of release 0.2.0 reads it from the certificate.
 enum class GroupOrigin : uint8_t {
   kEmpty,
   kFork,  // The log continues a prefix of another group's log, and reuses its later indexes.
@@ -23,7 +24,6 @@ Result<GroupCredentials> GenerateGroupCredentials(GroupOrigin origin = GroupOrig
 // Returns credentials that can only call the methods which a node's CallAuthorizer permits.
 Result<GroupCredentials> IssueReaderCredentials(const GroupCredentials& credentials,
                                                 const std::string& name, WallTime expiry);
-Result<GroupOrigin> GetGroupOrigin(const GroupCredentials& credentials);
 
 // Returns a public fingerprint of the group (16 hexadecimal digits), or kConfigFileError if
 // `credentials` is malformed.

@@ -164,6 +164,7 @@ struct Source {
   const Table* table = nullptr;
   SlotIndex key_slot = 0;  // The stored key and the encoded row, if `lock` is set.
   SlotIndex row_slot = 0;
+  bool reads_row_id = false;  // A scan sets `key_slot` also without `lock`.
   std::optional<RowLock> lock;
   // Belongs to a foreign key query, which reads the newest rows and the statement's own writes.
   bool reads_latest = false;

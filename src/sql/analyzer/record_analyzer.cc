@@ -1,5 +1,7 @@
 #include "sql/analyzer/record_analyzer.h"
 
+#include <absl/strings/escaping.h>
+
 #include <algorithm>
 
 #include "sql/analyzer/expression_analyzer.h"
@@ -73,6 +75,33 @@ Status FindPartitionOid(EvaluationContext& context, Arguments arguments, Value& 
                                .FindByValue(arguments[1]);
   result = partition != nullptr ? Value::MakeInteger(TypeId::kOid, partition->id) : Value();
   return {};
+}
+
+// The argument is the stored key of a row.
+Status FormatRowId(EvaluationContext& context, Arguments arguments, Value& result) {
+  const std::string row_id(arguments[0].GetBytes().substr(kKeyspacePrefixSizeBytes));
+  result = Value::MakeText(context.arena->CopyBytes(absl::BytesToHexString(row_id)));
+  return {};
+}
+
+// The column tallydb_row_id has the `row_id` of the change stream.
+Result<Expression*> MakeRowId(Scope& scope) {
+  // Only the select list and ORDER BY allow window functions.
+  Source* source = scope.relations.size() == 1 && scope.clause.allows_windows
+                       ? scope.relations[0].source
+                       : nullptr;
+  if (source == nullptr || source->kind != SourceKind::kTable || source->table->primary_key ||
+      source->table->IsPartitioned()) {
+    return MakeUnsupportedError("this use of tallydb_row_id")
+        .WithHint("Select it from one table or partition that has no primary key.");
+  }
+  source->reads_row_id = true;
+  return scope.builder.Add({.kind = ExpressionKind::kCall,
+                            .is_strict = true,
+                            .type = {TypeId::kText},
+                            .function = FormatRowId,
+                            .arguments = {scope.builder.MakeSlot(source->key_slot)},
+                            .name = "tallydb_row_id"});
 }
 
 // Returns null unless `fields` name the column tableoid of exactly one table.
@@ -189,6 +218,9 @@ Result<Expression*> AnalyzeColumnOrRow(Scope& scope, const ParseNode& node) {
     ASSIGN_OR_RETURN(Expression* const oid, MakeTableOid(scope, fields));
     if (oid != nullptr) return oid;
   }
+  if (fields.size() == 1 && GetStringValue(*fields[0]) == "tallydb_row_id" &&
+      column.GetStatus().GetCode() == StatusCode::kUndefinedColumn)
+    return MakeRowId(scope);
   if (GetStringValue(*fields.back()) == "xmax") {
     if (Expression* xmax = MakeInsertedXmax(scope, fields)) return xmax;
   }

@@ -24,12 +24,14 @@ void AddColumn(const Table* table, size_t column_index, const Value& value,
        value.IsNull() ? std::nullopt : std::optional(FormatValue(value))});
 }
 
-void AddRowColumns(const Table* table, std::string_view row, FormattedMutation& output) {
+void AddRowColumns(const Table* table, std::string_view row, FormattedMutation& output,
+                   bool adds_missing_columns = false) {
   const Result<std::vector<Value>> values = DecodeEntireRow(row);
   if (!values.IsOk()) return;
   for (size_t i = 0; i < values->size(); ++i) AddColumn(table, i, (*values)[i], output);
-  // An image that precedes ADD COLUMN stays short in an escrow update.
-  for (size_t i = values->size(); table != nullptr && i < table->columns.size(); ++i) {
+  if (table == nullptr || !adds_missing_columns) return;
+  // An image is short if ADD COLUMN follows in its transaction, or from an escrow update of 0.2.0.
+  for (size_t i = values->size(); i < table->columns.size(); ++i) {
     const auto initial = DecodeEntireRow(table->columns[i].missing_value_row);
     AddColumn(table, i, initial.IsOk() && !initial->empty() ? initial->front() : Value(), output);
   }
@@ -141,8 +143,10 @@ Status RowFormatter::BeginTransaction(std::string_view mutation_list) {
 
 Status RowFormatter::ApplyDefinitions(std::string_view mutation_list, bool is_committed) {
   ASSIGN_OR_RETURN(std::vector<Table> tables, ListWrittenTables(mutation_list, kCatalogKeyspace));
-  for (Table& table : tables)
+  for (Table& table : tables) {
+    if (is_committed) logged_keyspaces_.insert(table.keyspace);
     RegisterTable(std::move(table), is_committed ? tables_ : uncommitted_tables_);
+  }
   return MakeOkStatus();
 }
 
@@ -157,7 +161,9 @@ FormattedMutation RowFormatter::Format(const Mutation& mutation) const {
     return {Target::kInternal};
   FormattedMutation output;
   if (table != nullptr) output = {Target::kTable, table->FormatStreamName()};
-  if (mutation.type == MutationType::kPut) AddRowColumns(table, mutation.value, output);
+  if (mutation.type == MutationType::kPut)
+    AddRowColumns(table, mutation.value, output,
+                  logged_keyspaces_.contains(keyspace) || uncommitted_tables_.contains(keyspace));
   if (table == nullptr || is_drop) return output;
   if (!table->primary_key) {
     output.row_id =

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -57,6 +58,9 @@ class RowFormatter {
   bool has_catalog_ = false;
   // A table stays after its keyspace is dropped, because keyspaces are never reused.
   TableMap tables_;
+  // Those whose definition is from the log. One from the snapshot can have later columns, because
+  // release 0.2.0 kept no earlier definition at ADD COLUMN.
+  std::set<KeyspaceId> logged_keyspaces_;
   // Of the current transaction.
   TableMap uncommitted_tables_;
   absl::flat_hash_map<ObjectId, std::string> previous_names_;

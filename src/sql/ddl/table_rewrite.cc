@@ -30,6 +30,16 @@ bool IsWideningConversion(Type old_type, Type new_type) {
           GetModifierScale(old_type.modifier) == GetModifierScale(new_type.modifier));
 }
 
+// The change stream takes the padding and the scale of a primary key from the column's modifier, so
+// its consumers need the rows again if that is removed.
+bool ChangesStreamKey(const Table& old_table, int column_index, const Type& new_type) {
+  const Type& old_type = old_table.columns[column_index].type;
+  return old_table.primary_key && old_table.primary_key->HasColumn(column_index) &&
+         old_type.modifier != kNoTypeModifier && new_type.modifier == kNoTypeModifier &&
+         (old_type.id == TypeId::kBpchar ||
+          (old_type.id == TypeId::kNumeric && GetModifierScale(old_type.modifier) > 0));
+}
+
 // Returns the expression that converts the stored values, or an empty string if they need no
 // change.
 Result<std::string> ChangeColumnType(const SchemaEditor& editor, const Table& old_table,
@@ -148,6 +158,9 @@ Status TableEditor::SetTypes(
     ASSIGN_OR_RETURN(
         expressions[column_index],
         ChangeColumnType(editor_, old_table, table.columns[column_index], *definition));
+    if (const Column& column = table.columns[column_index];
+        expressions[column_index].empty() && ChangesStreamKey(old_table, column_index, column.type))
+      expressions[column_index] = QuoteIdentifier(column.name);
     RETURN_IF_ERROR(CheckDependentsAcceptType(editor_.GetCatalog(), table, column_index));
     if (table.IsStored() && !expressions[column_index].empty())
       converted_column_indexes.push_back(column_index);

@@ -231,7 +231,7 @@ class TableScan final : public BasicOperator<TableScanPlan> {
   }
 
   Status ProduceRow(std::string_view key, std::string_view value, bool is_superseded) {
-    if (source_.lock) {
+    if (source_.lock || source_.reads_row_id) {
       SetBytesSlot(source_.key_slot, key);
       SetBytesSlot(source_.row_slot, value);
       if (is_superseded) evaluator_.GetSlot(source_.row_slot) = {};  // It cannot be locked.

@@ -55,7 +55,8 @@ Status ApplyReservation(const ColumnCodec& codec, const Reservation& reservation
   result.clear();
   std::string_view default_row = reservation.default_row;
   size_t remaining_count = reservation.columns.size();
-  for (uint16_t column_index = 0; remaining_count > 0; ++column_index) {
+  // The result has every column, because the change stream prints it.
+  for (uint16_t column_index = 0; remaining_count > 0 || !default_row.empty(); ++column_index) {
     const std::string_view default_value = codec.ReadColumn(default_row);
     const bool is_stored = !row.empty();
     const std::string_view value = is_stored ? codec.ReadColumn(row) : default_value;
