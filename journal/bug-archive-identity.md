@@ -19,22 +19,20 @@ the newest backup. The gap metric started at the newest backup in any repository
 ## Fix
 
 - A repository has a random id. A backup records the id of its node's archive, an index that it had reached, and the other members' archives.
-- A node whose setting changes writes the successor into its progress record in the former archive, and retries until that is available.
+- A node whose setting changes writes the successor into the former archive, and retries until that is available.
 - `ArchiveSet` opens all of these, and the commands read their union. Without a target, an absent archive or successor, another id at the path, an archive
   that ends too early and a damaged progress record are errors. So are the absent archive of another voter, and an archive whose node has recorded its removal.
 - The group's registry has a row for each repository id. The gap starts at a backup that this archive continues, and an archive that the node's backups do not record is a gap.
 
-Two cases remain, because the files that `restore` can read are equal in two runs:
+[Later fixes](bug-restore-omits-voter-archives.md) extend this. One case remains, because the files that `restore` can read are equal in two runs:
 
 | Run in which the result is complete | Run in which it is not | What the product does |
 |---|---|---|
-| The first region is lost at index N, and the copy in another region has all of it | The copy stops at N, and the voters commit more before they are lost | It restores the non-voter's repository, as the manual promises for the first run, and names the absent archives. Open: `recovery/restore_ends_at_archive_of_non_voter` |
 | The group stops at N | The node changes its archive at N, or gets its first one, and can never write to the backup's repository or archive | The gap alert fires until the next backup |
 
 ## Failed attempts
 
-The first version only printed a note for the absent archives of other voters, which left the loss. The second required them for every backup, and so refused the restore
-from the copy in another region.
+The first version only printed a note for the absent archives of other voters, which left the loss. The second exempted the backups of non-voters, which left it for those.
 
 ## Cost
 

@@ -44,20 +44,16 @@ Status WriteFormerPaths(const std::string& list_path, const std::set<std::string
 Result<bool> RecordSuccessor(const std::string& former_path, const Repository& successor,
                              const std::string& successor_id, NodeId node_id,
                              LogIndex last_log_index) {
-  ASSIGN_OR_RETURN(const Repository former,
-                   Repository::OpenForGroup(former_path, successor.GetGroupId(), successor.GetKey(),
-                                            /*can_create=*/false));
+  ASSIGN_OR_RETURN(const Repository former, Repository::OpenWithoutKey(former_path));
+  RETURN_IF_ERROR(former.CheckGroupId(successor.GetGroupId()));
   if (former.IsSameDirectory(successor)) return false;
-  const Result<ArchiveProgress> stored = ReadArchiveProgress(former, node_id);
-  ArchiveProgress progress = stored.IsOk() ? *stored : ArchiveProgress();
   // After a return to an older state, the node's log ends before the archive and its backups.
   ASSIGN_OR_RETURN(const LogIndex last_index, former.GetArchive().FindLastIndex());
   ASSIGN_OR_RETURN(const std::vector<BackupDirectory> backups, former.ListBackups());
-  progress.change_index = std::max(
+  const LogIndex change_index = std::max(
       {last_log_index, last_index, backups.empty() ? LogIndex{} : backups.back().GetEndIndex()});
-  progress.end_reason = ArchiveEndReason::kSettingChanged;
-  progress.successor = {successor.GetPath(), successor_id};
-  RETURN_IF_ERROR(WriteArchiveProgress(former, node_id, progress));
+  RETURN_IF_ERROR(
+      WriteArchiveSuccessor(former, node_id, {successor.GetPath(), successor_id}, change_index));
   return true;
 }
 

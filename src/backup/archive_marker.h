@@ -20,7 +20,7 @@ class ArchiveMarker {
   Result<bool> HasUsedRepository() const;
   // Call before the first write to the repository.
   Status RecordRepositoryUse() const;
-  // Writes `successor` into the node's progress record in each former archive, so that no restore
+  // Writes `successor` into each former archive, so that no restore
   // takes the end of that archive for the group's. Later calls retry the unavailable ones.
   Status UpdateFormerArchives(const Repository& successor, const std::string& successor_id,
                               NodeId node_id, LogIndex last_log_index);

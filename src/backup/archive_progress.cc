@@ -1,5 +1,7 @@
 #include "backup/archive_progress.h"
 
+#include <cstdlib>
+
 #include "base/state_file.h"
 
 namespace tallydb::backup {
@@ -7,15 +9,15 @@ namespace {
 
 constexpr uint32_t kProgressFormatVersion = 1;
 constexpr std::string_view kProgressSuffix = ".progress";
+constexpr std::string_view kSuccessorSuffix = ".successor";
 
 std::string GetProgressPath(const Repository& repository, NodeId node_id) {
   return JoinPath(repository.GetArchivePath(), fmt::format("node-{}{}", node_id, kProgressSuffix));
 }
 
-Result<ArchiveProgress> ReadProgressFile(const Repository& repository, const std::string& path) {
-  ASSIGN_OR_RETURN(
-      const std::optional<std::string> payload,
-      ReadStateFile(repository.GetKey().GetFileSystem(), path, kProgressFormatVersion));
+Result<ArchiveProgress> ReadProgressFile(FileSystem& file_system, const std::string& path) {
+  ASSIGN_OR_RETURN(const std::optional<std::string> payload,
+                   ReadStateFile(file_system, path, kProgressFormatVersion));
   if (!payload) return ArchiveProgress();
   ByteReader reader(*payload);
   ArchiveProgress progress{
@@ -31,10 +33,8 @@ Result<ArchiveProgress> ReadProgressFile(const Repository& repository, const std
   return progress;
 }
 
-}  // namespace
-
-Status WriteArchiveProgress(const Repository& repository, NodeId node_id,
-                            const ArchiveProgress& progress) {
+Status WriteProgressFile(const Repository& repository, FileSystem& file_system,
+                         const std::string& path, const ArchiveProgress& progress) {
   std::string payload;
   AppendVarint(payload, ToInteger(progress.archived_index));
   AppendVarint(payload, ToInteger(progress.confirmed_index));
@@ -45,14 +45,35 @@ Status WriteArchiveProgress(const Repository& repository, NodeId node_id,
   AppendLengthPrefixed(payload, progress.successor.path);
   AppendLengthPrefixed(payload, progress.successor.id);
   AppendVarint(payload, ToInteger(progress.change_index));
-  FileSystem& file_system = repository.GetKey().GetFileSystem();
   RETURN_IF_ERROR(CreateDurableDirectory(file_system, repository.GetArchivePath()));
-  return WriteStateFile(file_system, GetProgressPath(repository, node_id), kProgressFormatVersion,
-                        payload);
+  return WriteStateFile(file_system, path, kProgressFormatVersion, payload);
+}
+
+ArchiveProgress MakeSuccessorRecord(const ArchiveReference& successor, LogIndex change_index) {
+  return {.end_reason = ArchiveEndReason::kSettingChanged,
+          .successor = successor,
+          .change_index = change_index};
+}
+
+}  // namespace
+
+Status WriteArchiveProgress(const Repository& repository, NodeId node_id,
+                            const ArchiveProgress& progress) {
+  return WriteProgressFile(repository, repository.GetKey().GetFileSystem(),
+                           GetProgressPath(repository, node_id), progress);
+}
+
+Status WriteArchiveSuccessor(const Repository& repository, NodeId node_id,
+                             const ArchiveReference& successor, LogIndex change_index) {
+  const std::string name = fmt::format("node-{}-{}{}", node_id, successor.id, kSuccessorSuffix);
+  return WriteProgressFile(repository, GetPosixFileSystem(),
+                           JoinPath(repository.GetArchivePath(), name),
+                           MakeSuccessorRecord(successor, change_index));
 }
 
 Result<ArchiveProgress> ReadArchiveProgress(const Repository& repository, NodeId node_id) {
-  return ReadProgressFile(repository, GetProgressPath(repository, node_id));
+  return ReadProgressFile(repository.GetKey().GetFileSystem(),
+                          GetProgressPath(repository, node_id));
 }
 
 Result<std::vector<Result<ArchiveProgress>>> ListArchiveProgress(const Repository& repository) {
@@ -60,8 +81,15 @@ Result<std::vector<Result<ArchiveProgress>>> ListArchiveProgress(const Repositor
   ASSIGN_OR_RETURN(const auto names, ListIfPresent(GetPosixFileSystem(), directory));
   std::vector<Result<ArchiveProgress>> records;
   for (const std::string& name : names) {
-    if (name.ends_with(kProgressSuffix))
-      records.push_back(ReadProgressFile(repository, JoinPath(directory, name)));
+    const bool is_successor = name.ends_with(kSuccessorSuffix);
+    if (!is_successor && !name.ends_with(kProgressSuffix)) continue;
+    Result<ArchiveProgress>& record = records.emplace_back(
+        ReadProgressFile(is_successor ? GetPosixFileSystem() : repository.GetKey().GetFileSystem(),
+                         JoinPath(directory, name)));
+    if (!record.IsOk()) continue;
+    // That file is not authenticated, so it must not confirm a time or an index.
+    if (is_successor) *record = MakeSuccessorRecord(record->successor, record->change_index);
+    record->node_id = NodeId{std::strtoull(&name[name.find('-') + 1], nullptr, 10)};
   }
   return records;
 }

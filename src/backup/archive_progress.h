@@ -26,12 +26,16 @@ struct ArchiveProgress {
   // For kSettingChanged and kGroupForced: where the node archives after `change_index`.
   ArchiveReference successor;
   LogIndex change_index{};
+  NodeId node_id{};  // From the file's name; only ListArchiveProgress sets it.
 };
 
 Status WriteArchiveProgress(const Repository& repository, NodeId node_id,
                             const ArchiveProgress& progress);
+// Adds a record with kSettingChanged. It needs no key, and outlasts a return of the node.
+Status WriteArchiveSuccessor(const Repository& repository, NodeId node_id,
+                             const ArchiveReference& successor, LogIndex change_index);
 Result<ArchiveProgress> ReadArchiveProgress(const Repository& repository, NodeId node_id);
-// Returns an error for each record that cannot be read.
+// Includes those of WriteArchiveSuccessor. Returns an error for each record that cannot be read.
 Result<std::vector<Result<ArchiveProgress>>> ListArchiveProgress(const Repository& repository);
 
 }  // namespace tallydb::backup

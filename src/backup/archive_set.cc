@@ -3,16 +3,18 @@
 #include <algorithm>
 
 #include "backup/history_check.h"
+#include "backup/timed_task_runner.h"
 
 namespace tallydb::backup {
 namespace {
 
+constexpr Duration kArchiveOpenTimeout = std::chrono::seconds(5);
 constexpr std::string_view kAbandonedHistoryHint =
     "--to-index restores a state of the abandoned history. For the current one, move the backups "
     "and the archive of the abandoned history aside, and name the current archive with --archive.";
 
-Result<Repository> OpenReferencedArchive(const ArchiveReference& reference,
-                                         const Repository& referrer) {
+Result<Repository> OpenAndIdentifyArchive(const ArchiveReference& reference,
+                                          const Repository& referrer) {
   ASSIGN_OR_RETURN(Repository archive, Repository::OpenExisting(reference.path, referrer.GetKey()));
   RETURN_IF_ERROR(archive.CheckGroupId(referrer.GetGroupId()));
   if (reference.id.empty()) return archive;
@@ -22,6 +24,34 @@ Result<Repository> OpenReferencedArchive(const ArchiveReference& reference,
       StatusCode::kUndefinedFile,
       "\"{}\" is another repository than the node's: its id is \"{}\", expected \"{}\"",
       reference.path, id, reference.id);
+}
+
+// The volume can be that of a lost machine, and hang.
+Result<Repository> OpenReferencedArchive(const ArchiveReference& reference,
+                                         const Repository& referrer) {
+  return TimedTaskRunner().RunTask<Repository>(
+      kArchiveOpenTimeout, [=] { return OpenAndIdentifyArchive(reference, referrer); });
+}
+
+Result<Repository> OpenSeparateArchive(const BackupDescription& backup,
+                                       const Repository& repository) {
+  const ArchiveReference reference{backup.separate_archive_path, backup.archives.node_archive_id};
+  ASSIGN_OR_RETURN(Repository archive, OpenReferencedArchive(reference, repository));
+  if (reference.id.empty() || !archive.IsSameDirectory(repository)) return archive;
+  // `repository` was a copy of the archive. Only later entries show that it has replaced it.
+  ASSIGN_OR_RETURN(const LogIndex last_index, archive.GetArchive().FindLastIndex());
+  if (last_index > backup.end_position.index) return archive;
+  return MakeError(StatusCode::kUndefinedFile, "\"{}\" is a copy of the node's repository",
+                   reference.path);
+}
+
+// Returns the highest index that the node has recorded as archived, or 0.
+LogIndex FindArchivedIndex(std::span<const ArchiveProgress> records, NodeId node_id) {
+  LogIndex index{};
+  for (const ArchiveProgress& record : records) {
+    if (record.node_id == node_id) index = std::max(index, record.archived_index);
+  }
+  return index;
 }
 
 // A successor that began as a copy of `former` has the same id.
@@ -44,7 +74,7 @@ Result<ArchiveSet> ArchiveSet::Open(const Repository& repository,
     RETURN_IF_ERROR(archive.CheckGroupId(repository.GetGroupId()));
     set.AddRepository(archive);
   }
-  std::map<std::string, ArchiveReference> member_archives;
+  std::set<std::pair<std::string, std::string>> member_archives;
   for (const BackupDirectory& backup : backups) {
     // The caller reads the description of each backup that it uses.
     const Result<BackupDescription> description = backup.ReadDescription();
@@ -52,12 +82,13 @@ Result<ArchiveSet> ArchiveSet::Open(const Repository& repository,
     if (description->separate_archive_path.empty()) {
       set.AddRepository(repository);
     } else if (named_archives.empty()) {
-      set.AddRequiredArchive(OpenReferencedArchive(
-          {description->separate_archive_path, description->archives.node_archive_id}, repository));
+      set.AddRequiredArchive(OpenSeparateArchive(*description, repository));
     }
-    for (const ArchiveReference& reference : description->archives.member_archives) {
-      if (named_archives.empty()) member_archives[reference.id] = reference;
+    for (const MemberArchive& member : description->archives.members) {
+      if (named_archives.empty() && !member.archive.path.empty())
+        member_archives.emplace(member.archive.path, member.archive.id);
     }
+    set.newest_backup_ = *description;
   }
   std::vector<Repository> candidates(named_archives.begin(), named_archives.end());
   candidates.push_back(repository);
@@ -65,23 +96,7 @@ Result<ArchiveSet> ArchiveSet::Open(const Repository& repository,
   RETURN_IF_ERROR(set.ReadRecords(0, first_index, candidates, /*are_successors_required=*/true));
 
   const size_t required_count = set.repositories_.size();
-  for (const auto& [id, reference] : member_archives) {
-    const Result<std::string> own_id = repository.ReadId();
-    const Result<Repository> archive = own_id.IsOk() && *own_id == id
-                                           ? Result<Repository>(repository)
-                                           : OpenReferencedArchive(reference, repository);
-    if (archive.IsOk()) {
-      set.AddRepository(*archive);
-    } else {
-      set.unread_paths_.push_back(reference.path);
-      if (reference.is_required) {
-        set.voter_availability_ = MakeError(
-            archive.GetStatus().GetCode(),
-            "the archive of another voter can have later commits, and is not available: {}",
-            archive.GetStatus().GetMessage());
-      }
-    }
-  }
+  set.AddMemberArchives(repository, member_archives);
   if (set.repositories_.empty()) set.AddRepository(repository);
   RETURN_IF_ERROR(
       set.ReadRecords(required_count, first_index, candidates, /*are_successors_required=*/false));
@@ -101,12 +116,37 @@ void ArchiveSet::AddRequiredArchive(const Result<Repository>& archive) {
           .WithHint("Mount it, or name it with --archive.");
 }
 
+void ArchiveSet::AddMemberArchives(
+    const Repository& repository,
+    const std::set<std::pair<std::string, std::string>>& paths_and_ids) {
+  const Result<std::string> own_id = repository.ReadId();
+  for (const auto& [path, id] : paths_and_ids) {
+    if (own_id.IsOk() && !id.empty() && *own_id == id) AddRepository(repository);
+    // Archives that began as copies of one repository have the same id.
+    if (const auto archive = OpenReferencedArchive({path, id}, repository); archive.IsOk()) {
+      AddRepository(*archive);
+    } else if (!HasRepositoryId(id)) {
+      unread_paths_.insert(path);
+    }
+  }
+}
+
+bool ArchiveSet::HasRepositoryId(const std::string& id) const {
+  // CheckAvailable covers the archive of the backup's node.
+  return id == newest_backup_.archives.node_archive_id ||
+         std::ranges::any_of(repositories_, [&](const Repository& archive) {
+           const Result<std::string> archive_id = archive.ReadId();
+           return archive_id.IsOk() && *archive_id == id;
+         });
+}
+
 Status ArchiveSet::ReadRecords(size_t first_number, LogIndex first_index,
                                std::span<const Repository> candidates,
                                bool are_successors_required) {
   for (size_t number = first_number; number < repositories_.size(); ++number) {
     const Repository archive = repositories_[number];  // The vector grows below.
     ASSIGN_OR_RETURN(const auto records, ListArchiveProgress(archive));
+    const size_t first_record_index = records_.size();
     for (const Result<ArchiveProgress>& record : records) {
       if (!record.IsOk()) {
         record_error_ = Status(record.GetStatus())
@@ -123,18 +163,46 @@ Status ArchiveSet::ReadRecords(size_t first_number, LogIndex first_index,
                       archive.GetPath(), record->diverged_index)
                 .WithHint(std::string(kAbandonedHistoryHint));
       }
-      if (record->end_reason != ArchiveEndReason::kSettingChanged ||
-          record->change_index < first_index)
-        continue;
-      const Result<Repository> successor = OpenSuccessor(record->successor, archive, candidates);
-      if (successor.IsOk() || are_successors_required) {
-        AddRequiredArchive(successor);
-      } else {
-        unread_paths_.push_back(record->successor.path);
+    }
+    const auto added_records = std::span(records_).subspan(first_record_index);
+    for (const ArchiveProgress& record : added_records) {
+      if (record.end_reason != ArchiveEndReason::kSettingChanged) continue;
+      if (record.change_index >= first_index) {
+        const Result<Repository> successor = OpenSuccessor(record.successor, archive, candidates);
+        // After a return, the successor can only fill a gap, which a reader notices.
+        const bool has_returned =
+            FindArchivedIndex(added_records, record.node_id) > record.change_index;
+        if (successor.IsOk() || (are_successors_required && !has_returned))
+          AddRequiredArchive(successor);
+        if (successor.IsOk()) continue;
+        unread_paths_.insert(record.successor.path);
       }
+      LogIndex& change_index = unread_change_indexes_[record.node_id];
+      change_index = std::max(change_index, record.change_index);
     }
   }
   return MakeOkStatus();
+}
+
+Status ArchiveSet::CheckVoterArchive(NodeId node_id) const {
+  const std::vector<MemberArchive>& members = newest_backup_.archives.members;
+  const auto member = std::ranges::find(members, node_id, &MemberArchive::node_id);
+  const auto change = unread_change_indexes_.find(node_id);
+  const LogIndex change_index =
+      change == unread_change_indexes_.end() ? LogIndex{} : change->second;
+  if (member != members.end() && member->is_known) {
+    if (!member->archive.path.empty() && !HasRepositoryId(member->archive.id)) {
+      return MakeError(
+          StatusCode::kUndefinedFile,
+          "the archive \"{}\" of voter {} can have later commits, and is not available",
+          member->archive.path, node_id);
+    }
+    if (change_index < newest_backup_.end_position.index) return MakeOkStatus();
+  }
+  if (FindArchivedIndex(records_, node_id) > change_index) return MakeOkStatus();
+  return MakeError(
+      StatusCode::kUndefinedFile,
+      "voter {} uses none of the available archives, and its own can have later commits", node_id);
 }
 
 EntryFiles ArchiveSet::GetFiles() const {
@@ -166,15 +234,24 @@ Status ArchiveSet::CheckNodeIsMember() const {
                    removed_index);
 }
 
+bool ArchiveSet::HasGroupContinued(const ArchiveProgress& fork) const {
+  const BackupArchives& archives = newest_backup_.archives;
+  return archives.is_registered && newest_backup_.end_position.index > fork.archived_index &&
+         std::ranges::count(archives.members, fork.node_id, &MemberArchive::node_id) == 0;
+}
+
 Status ArchiveSet::CheckNotForkedBefore(LogIndex index) const {
   for (const ArchiveProgress& record : records_) {
-    if (record.end_reason != ArchiveEndReason::kGroupForced || index <= record.change_index)
+    if (record.end_reason != ArchiveEndReason::kGroupForced || index <= record.change_index ||
+        HasGroupContinued(record))
       continue;
     return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                      "`force-new-group` has abandoned this history after index {}; the new group "
                      "archives to \"{}\"",
                      record.change_index, record.successor.path)
-        .WithHint("Restore a backup of the new group. --to-index restores a state of the old one.");
+        .WithHint(
+            "Restore a backup of the new group. --to-index restores a state of the old one. If the "
+            "old group continues, remove that member from it and take a backup.");
   }
   return MakeOkStatus();
 }

@@ -2,6 +2,8 @@
 
 // Finds the archives that continue backups: those that the backups record, and their successors.
 
+#include <map>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -27,7 +29,7 @@ class ArchiveSet {
   EntryFiles GetFiles() const;
   const std::vector<ArchiveProgress>& GetProgressRecords() const { return records_; }
   // The paths of other members' own archives that are not available.
-  const std::vector<std::string>& GetUnreadPaths() const { return unread_paths_; }
+  const std::set<std::string>& GetUnreadPaths() const { return unread_paths_; }
   // Returns the highest index that an archive holds or once held.
   Result<LogIndex> FindEndIndex() const;
 
@@ -35,9 +37,9 @@ class ArchiveSet {
   Status CheckAvailable() const { return availability_; }
   // Fails if the archives end with the removal of their node, after which the group went on.
   Status CheckNodeIsMember() const;
-  // Fails if the own archive of a voter, which can have outlived the backup's node, is not
-  // available.
-  Status CheckVoterArchives() const { return voter_availability_; }
+  // Fails unless the set has the current archive of that voter, which can have outlived the other
+  // nodes, or the newest backup records that it has none.
+  Status CheckVoterArchive(NodeId node_id) const;
   // Fails if `force-new-group` has abandoned the entry at `index`.
   Status CheckNotForkedBefore(LogIndex index) const;
   // Fails unless the archives and `newest_backup` hold one history, which no node has abandoned.
@@ -48,6 +50,11 @@ class ArchiveSet {
 
   void AddRepository(const Repository& archive);
   void AddRequiredArchive(const Result<Repository>& archive);
+  void AddMemberArchives(const Repository& repository,
+                         const std::set<std::pair<std::string, std::string>>& paths_and_ids);
+  bool HasRepositoryId(const std::string& id) const;
+  // True if the old group has removed the node of `fork` and completed a backup after that event.
+  bool HasGroupContinued(const ArchiveProgress& fork) const;
   // Reads the records of the archives from `first_number` on, and adds the successors to which
   // nodes have changed at or after `first_index`.
   Status ReadRecords(size_t first_number, LogIndex first_index,
@@ -55,9 +62,11 @@ class ArchiveSet {
 
   std::vector<Repository> repositories_;
   std::vector<ArchiveProgress> records_;
-  std::vector<std::string> unread_paths_;
+  BackupDescription newest_backup_;
+  std::set<std::string> unread_paths_;
   Status availability_;
-  Status voter_availability_;
+  // The latest change of each node to an archive that the set lacks.
+  std::map<NodeId, LogIndex> unread_change_indexes_;
   Status record_error_;  // A record is damaged, or reports a divergence.
 };
 

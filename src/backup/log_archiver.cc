@@ -232,6 +232,7 @@ class LogArchiver::Worker {
       // members.
       if (IsFileDamage(entries.GetStatus()) && ++failed_read_count_ >= kLogReadAttemptCount) {
         skipped_index_ = index + 1;
+        retained_index_ = std::min(retained_index_, index);
         continue;
       }
       RETURN_IF_ERROR(entries.GetStatus());
@@ -352,6 +353,11 @@ class LogArchiver::Worker {
     archived_index = index;
     archived_checksum_ = checksum;
     diverged_index_ = LogIndex{};
+    UpdatePurgeLimit();
+  }
+
+  void UpdatePurgeLimit() {
+    const LogIndex index = std::min(archived_index.load(), retained_index_);
     const std::lock_guard lock(node_mutex_);
     if (node_ != nullptr) node_->SetPurgeLimit(std::max(index, LogIndex{1}) - 1);
   }
@@ -391,6 +397,10 @@ class LogArchiver::Worker {
     const MonotonicTime deadline = GetSystemMonotonicTime() + kGapRepairStepDuration;
     for (bool has_advanced = true; has_advanced;) {
       ASSIGN_OR_RETURN(ArchiveGap gap, scrubber_.FindGap(repository.GetArchive(), start_index));
+      if (gap.previous_index >= skipped_index_) {
+        retained_index_ = LogIndex{UINT64_MAX};
+        UpdatePurgeLimit();
+      }
       // After a seed, the archive can end before the log, with no later entry to copy.
       const LogIndex copied_index =
           std::max({archived_index.load(), status.first_log_index - 1, skipped_index_});
@@ -477,6 +487,9 @@ class LogArchiver::Worker {
   bool is_only_writer_ = false;  // No other node has added entries since this one did.
   int failed_read_count_ = 0;
   LogIndex skipped_index_{};  // The last damaged entry of the node's log that was not copied.
+  // A read error can be transient, so the log is kept from this index until the archive or a backup
+  // covers `skipped_index_`.
+  LogIndex retained_index_{UINT64_MAX};
   ArchiveProgress progress_;
   MonotonicTime next_progress_time_{};
 };
@@ -523,14 +536,20 @@ bool LogArchiver::HasUsedRepository() const {
 
 LogIndex LogArchiver::GetArchivedIndex() const { return worker_->archived_index; }
 
-ArchiveState LogArchiver::ReadArchiveState() const {
-  const Result<std::string> id = worker_->id_task_runner.RunTask<std::string>(
-      kRepositoryReadTimeout, [worker = worker_]() -> Result<std::string> {
+ArchiveState LogArchiver::ReadArchiveState(uint64_t probe_id) const {
+  const Result<ArchiveState> current = worker_->id_task_runner.RunTask<ArchiveState>(
+      kRepositoryReadTimeout, [worker = worker_, probe_id]() -> Result<ArchiveState> {
         ASSIGN_OR_RETURN(const Repository repository, worker->OpenExistingRepository());
-        return repository.ReadOrCreateId();
+        ArchiveState state;
+        ASSIGN_OR_RETURN(state.repository_id, repository.ReadOrCreateId());
+        ASSIGN_OR_RETURN(state.has_probe,
+                         GetPosixFileSystem().HasPath(repository.GetProbePath(probe_id)));
+        return state;
       });
   ArchiveState state = worker_->GetArchiveState();
-  return !id.IsOk() || *id == state.repository_id ? state : ArchiveState{.repository_id = *id};
+  if (!current.IsOk()) return state;
+  state.has_probe = current->has_probe;
+  return current->repository_id == state.repository_id ? state : *current;
 }
 
 uint64_t LogArchiver::GetGapEntryCount() const { return worker_->gap_entry_count; }

@@ -26,9 +26,10 @@ struct LogArchiverOptions {
 };
 
 struct ArchiveState {
-  std::string repository_id;  // Empty if unknown.
-  LogIndex archived_index{};  // In the repository with that id.
-  bool is_diverged = false;   // The repository holds another history than the node.
+  std::string repository_id;      // Empty if unknown.
+  LogIndex archived_index{};      // In the repository with that id.
+  bool is_diverged = false;       // The repository holds another history than the node.
+  std::optional<bool> has_probe;  // Unset if the repository is not available.
 };
 
 // Copies committed entries to a repository on its own thread, and lets `node` purge only what the
@@ -48,8 +49,8 @@ class LogArchiver {
   // The repository holds every entry of this node's log up to this index.
   LogIndex GetArchivedIndex() const;
   // Reads the id of the repository that is at the path now, or else returns the last known one.
-  // Blocks for a bounded time.
-  ArchiveState ReadArchiveState() const;
+  // Also looks for the probe file with `probe_id`. Blocks for a bounded time.
+  ArchiveState ReadArchiveState(uint64_t probe_id) const;
   // The size of the first gap after the newest backup that this archive continues, or 0.
   uint64_t GetGapEntryCount() const;
 

@@ -69,10 +69,12 @@ Status WriteArchivesFile(const BackupDirectory& backup, const BackupArchives& ar
   AppendLengthPrefixed(payload, archives.node_archive_id);
   AppendVarint(payload, ToInteger(archives.minimum_end_index));
   AppendVarint(payload, archives.is_registered ? 1 : 0);
-  for (const ArchiveReference& reference : archives.member_archives) {
-    AppendLengthPrefixed(payload, reference.path);
-    AppendLengthPrefixed(payload, reference.id);
-    AppendVarint(payload, reference.is_required ? 1 : 0);
+  for (const MemberArchive& member : archives.members) {
+    AppendVarint(payload, ToInteger(member.node_id));
+    AppendVarint(payload, member.is_voter ? 1 : 0);
+    AppendVarint(payload, member.is_known ? 1 : 0);
+    AppendLengthPrefixed(payload, member.archive.path);
+    AppendLengthPrefixed(payload, member.archive.id);
   }
   return WriteStateFile(backup.key.GetFileSystem(), JoinPath(backup.path, kArchivesFileName),
                         kArchivesFileFormatVersion, payload);
@@ -89,11 +91,21 @@ Result<BackupArchives> ReadArchivesFile(const BackupDirectory& backup) {
                           .minimum_end_index = LogIndex{reader.ReadVarint()},
                           .is_registered = reader.ReadVarint() != 0};
   while (!reader.IsAtEnd() && !reader.HasFailed()) {
-    archives.member_archives.push_back({std::string(reader.ReadLengthPrefixed()),
-                                        std::string(reader.ReadLengthPrefixed()),
-                                        reader.ReadVarint() != 0});
+    archives.members.push_back({.node_id = NodeId{reader.ReadVarint()},
+                                .is_voter = reader.ReadVarint() != 0,
+                                .is_known = reader.ReadVarint() != 0,
+                                .archive = {std::string(reader.ReadLengthPrefixed()),
+                                            std::string(reader.ReadLengthPrefixed())}});
   }
   return archives;
+}
+
+Result<std::string> ReadGroupFile(const std::string& path) {
+  ASSIGN_OR_RETURN(
+      const std::optional<std::string> content,
+      ReadStateFile(GetPosixFileSystem(), JoinPath(path, kGroupFileName), kGroupFileFormatVersion));
+  if (content) return *content;
+  return MakeError(StatusCode::kUndefinedFile, "\"{}\" is not a backup repository", path);
 }
 
 }  // namespace
@@ -158,20 +170,21 @@ Status BackupDirectory::MarkRegistered() const {
   return WriteArchivesFile(*this, archives);
 }
 
+Result<Repository> Repository::OpenWithoutKey(const std::string& path) {
+  ASSIGN_OR_RETURN(const std::string content, ReadGroupFile(path));
+  return Repository(path, content.substr(0, kGroupIdSizeBytes), RepositoryKey());
+}
+
 Result<Repository> Repository::OpenExisting(const std::string& path, const RepositoryKey& key) {
-  ASSIGN_OR_RETURN(
-      const std::optional<std::string> content,
-      ReadStateFile(GetPosixFileSystem(), JoinPath(path, kGroupFileName), kGroupFileFormatVersion));
-  if (!content)
-    return MakeError(StatusCode::kUndefinedFile, "\"{}\" is not a backup repository", path);
-  const std::string group_id = content->substr(0, kGroupIdSizeBytes);
-  if (*content == group_id + key.GetFingerprint())
+  ASSIGN_OR_RETURN(const std::string content, ReadGroupFile(path));
+  const std::string group_id = content.substr(0, kGroupIdSizeBytes);
+  if (content == group_id + key.GetFingerprint())
     return Repository(path, group_id, key.BindToGroup(group_id));
   return MakeError(StatusCode::kInvalidParameterValue, "repository \"{}\" {}", path,
                    key.IsEmpty()
                        ? "is encrypted: it needs --key-file, or repository_key_file on a node"
-                   : *content == group_id ? "is not encrypted, but a key was given"
-                                          : "is encrypted with another key");
+                   : content == group_id ? "is not encrypted, but a key was given"
+                                         : "is encrypted with another key");
 }
 
 Result<Repository> Repository::OpenForGroup(const std::string& path, const std::string& group_id,
@@ -214,6 +227,10 @@ Result<std::string> Repository::ReadOrCreateId() const {
 bool Repository::IsSameDirectory(const Repository& other) const {
   std::error_code error;
   return path_ == other.path_ || std::filesystem::equivalent(path_, other.path_, error);
+}
+
+std::string Repository::GetProbePath(uint64_t probe_id) const {
+  return JoinPath(path_, fmt::format("probe-{}.tmp", probe_id));
 }
 
 Status Repository::CheckGroupId(const std::string& group_id) const {

@@ -30,9 +30,16 @@ struct FileFingerprint {
 struct ArchiveReference {
   std::string path;  // On the node that archives there.
   std::string id;    // Of the repository; empty if unknown.
-  // Only in BackupArchives: a voter archives there, and the backup's node is a voter too. The
-  // repository of a non-voter must restore after the loss of every voter's region.
-  bool is_required = false;
+};
+
+// What a backup records about one member.
+struct MemberArchive {
+  NodeId node_id{};
+  bool is_voter = false;
+  // If false, the member did not identify its archive, and `archive` is at most a guess. Otherwise
+  // an empty path means that it has none.
+  bool is_known = false;
+  ArchiveReference archive;
 };
 
 // Where the group archived at the time of a backup.
@@ -42,7 +49,7 @@ struct BackupArchives {
   LogIndex minimum_end_index{};
   // The group's registry (backup_registry.h) has had this backup under the repository's id.
   bool is_registered = false;
-  std::vector<ArchiveReference> member_archives;  // The other archives of the group.
+  std::vector<MemberArchive> members;
 };
 
 struct BackupDescription {
@@ -82,6 +89,8 @@ class Repository {
                                          const RepositoryKey& key, bool can_create);
   // Refuses any `key` but the one with which the repository was created.
   static Result<Repository> OpenExisting(const std::string& path, const RepositoryKey& key);
+  // Gives access only to the names of files, and to the files that are never encrypted.
+  static Result<Repository> OpenWithoutKey(const std::string& path);
 
   const std::string& GetPath() const { return path_; }
   const std::string& GetGroupId() const { return group_id_; }
@@ -91,6 +100,8 @@ class Repository {
   Result<std::string> ReadId() const;
   Result<std::string> ReadOrCreateId() const;
   bool IsSameDirectory(const Repository& other) const;
+  // A temporary file that shows whether a node uses this directory or a copy of it.
+  std::string GetProbePath(uint64_t probe_id) const;
   Status CheckGroupId(const std::string& group_id) const;
   std::string GetArchivePath() const { return JoinPath(path_, "archive"); }
   EntryFiles GetArchive() const { return {key_.GetFileSystem(), GetArchivePath()}; }

@@ -27,6 +27,9 @@ Result<RepositorySummary> VerifyRepository(const Repository& repository,
           .GetStatus());
   ASSIGN_OR_RETURN(const ArchiveSet archives,
                    ArchiveSet::Open(repository, backups, named_archives));
+  RETURN_IF_ERROR(repository.ReadId().GetStatus());
+  for (const Repository& archive : archives.GetRepositories())
+    RETURN_IF_ERROR(archive.ReadId().GetStatus());
   ASSIGN_OR_RETURN(const BackupDescription newest, backups.back().ReadDescription());
   RETURN_IF_ERROR(archives.CheckCurrentHistory(newest));
   RETURN_IF_ERROR(ListRestorePoints(archives.GetRepositories()).GetStatus());

@@ -102,6 +102,7 @@ Status ReplayToIndex(Engine& engine, EntrySources& sources, const BackupDescript
       if (entry.GetType() != EntryType::kMembership) continue;
       ASSIGN_OR_RETURN(const Membership membership, DecodeMembership(entry.GetPayload()));
       report.group_format = membership.group_format;
+      report.replayed_members = membership.members;
     }
     report_progress("replaying",
                     static_cast<double>(index - start_index) / (end_index - start_index));
@@ -124,6 +125,21 @@ Status CheckArchiveIsIdentified(const Repository& repository, LogIndex archive_e
           end_index));
 }
 
+bool HasTarget(const RestoreOptions& options) {
+  return options.target_index || options.target_time || options.target_name;
+}
+
+bool RequiresVoterArchives(const RestoreOptions& options) {
+  return options.requires_voter_archives && options.archives.empty() && !HasTarget(options);
+}
+
+Status AddIncompleteRestoreHint(Status error, LogIndex end_index) {
+  return std::move(error).WithHint(
+      fmt::format("Name the current archives with --archive, or restore without their commits with "
+                  "--to-index {}.",
+                  end_index));
+}
+
 Result<LogIndex> FindNewestIndex(const Repository& repository, const ArchiveSet& archives,
                                  const BackupDescription& newest, const RestoreOptions& options) {
   RETURN_IF_ERROR(archives.CheckNotForkedBefore(LogIndex{UINT64_MAX}));
@@ -131,7 +147,10 @@ Result<LogIndex> FindNewestIndex(const Repository& repository, const ArchiveSet&
   const LogIndex end_index = std::max(archive_end_index, newest.end_position.index);
   Status status = archives.CheckAvailable();
   if (status.IsOk()) status = archives.CheckNodeIsMember();
-  if (status.IsOk() && options.requires_voter_archives) status = archives.CheckVoterArchives();
+  for (const MemberArchive& member : newest.archives.members) {
+    if (status.IsOk() && member.is_voter && RequiresVoterArchives(options))
+      status = archives.CheckVoterArchive(member.node_id);
+  }
   if (status.IsOk() && options.archives.empty()) {
     RETURN_IF_ERROR(CheckArchiveIsIdentified(repository, archive_end_index));
     if (archive_end_index < newest.archives.minimum_end_index) {
@@ -142,10 +161,7 @@ Result<LogIndex> FindNewestIndex(const Repository& repository, const ArchiveSet&
     }
   }
   if (status.IsOk()) return end_index;
-  return std::move(status).WithHint(
-      fmt::format("Name the current archives with --archive, or restore without their commits with "
-                  "--to-index {}.",
-                  end_index));
+  return AddIncompleteRestoreHint(std::move(status), end_index);
 }
 
 Result<RestorePlan> PlanRestoreToIndex(const Repository& repository,
@@ -175,7 +191,7 @@ Result<RestorePlan> PlanRestore(const Repository& repository, const RestoreOptio
   if (backups.empty()) return MakeNoBackupError(repository);
   if (options.target_index)
     return PlanRestoreToIndex(repository, backups, options, *options.target_index);
-  const bool has_target = options.target_time || options.target_name;
+  const bool has_target = HasTarget(options);
   ASSIGN_OR_RETURN(const BackupDescription newest, backups.back().ReadDescription());
   ASSIGN_OR_RETURN(
       ArchiveSet archives,
@@ -215,10 +231,16 @@ Result<RestoreReport> RestoreEngine(const Repository& repository, const RestoreO
   EntrySources sources(backup.GetEntryFiles(), plan.archives.GetFiles(), options.node_log);
   RestoreReport report{
       backup, description.end_position, description.end_time, {}, description.group_format};
-  if (!options.target_index && !options.target_time && !options.target_name)
-    report.unread_archive_paths = plan.archives.GetUnreadPaths();
+  if (!HasTarget(options)) report.unread_archive_paths = plan.archives.GetUnreadPaths();
   RETURN_IF_ERROR(ReplayToIndex(*engine, sources, description, plan.end_index,
                                 options.report_progress, report));
+  for (const Member& member : report.replayed_members) {
+    if (member.role == MemberRole::kNonVoter || !RequiresVoterArchives(options)) continue;
+    // Release 0.1.0 does not record which nodes use an archive.
+    if (plan.archives.GetProgressRecords().empty() && !description.is_archive_path_known) break;
+    if (Status status = plan.archives.CheckVoterArchive(member.id); !status.IsOk())
+      return AddIncompleteRestoreHint(std::move(status), plan.end_index);
+  }
   RETURN_IF_ERROR(engine->Sync());
   return report;
 }

@@ -8,6 +8,7 @@
 #include "backup/target_time.h"
 #include "engine/engine.h"
 #include "log/log.h"
+#include "replication/membership/membership.h"
 
 namespace tallydb::backup {
 
@@ -18,7 +19,7 @@ struct RestoreOptions {
   std::optional<WallTime> target_time;     // See ResolveTargetTime.
   std::optional<std::string> target_name;  // Of a restore point.
   const Log* node_log = nullptr;           // Supplies committed entries that are not archived yet.
-  bool requires_voter_archives = true;     // Without a target; see ArchiveSet::CheckVoterArchives.
+  bool requires_voter_archives = true;     // Without a target; see ArchiveSet::CheckVoterArchive.
   ProgressCallback report_progress;
 };
 
@@ -27,8 +28,9 @@ struct RestoreReport {
   LogPosition position;  // The engine holds exactly the entries up to it.
   WallTime time{};
   // Without a target: archives of other members that can hold later entries.
-  std::vector<std::string> unread_archive_paths;
+  std::set<std::string> unread_archive_paths;
   GroupFormat group_format = GroupFormat::kVersion1;  // At `position`.
+  std::vector<Member> replayed_members;  // Of the last membership entry after the backup, if any.
 };
 
 struct RestorePlan {

@@ -1,5 +1,6 @@
-#include "backup/archive_progress.h"
 #include "backup/backup.h"
+#include "base/coding.h"
+#include "base/scram.h"
 #include "cli/admin_target.h"
 #include "cli/command.h"
 #include "cli/ownership.h"
@@ -20,21 +21,46 @@ struct BackupCommandOptions {
   bool prints_json = false;
 };
 
-struct MemberRepositoryReport : RepositoryReport {
-  bool is_archive_required = false;  // As ArchiveReference::is_required.
+struct MemberRepositoryReport {
+  NodeId node_id{};
+  bool is_voter = false;
+  bool is_backup_source = false;
+  std::optional<RepositoryReport> report;  // Unset for the source, and without an answer.
 };
 
-// One volume can have different paths on the node and on this machine, and the reverse.
-Result<bool> IsArchiveOfNode(const backup::Repository& repository, const std::string& repository_id,
-                             const RepositoryReport& report) {
+// Also asks the node whether its archive has a file that this call creates in `repository`.
+Result<RepositoryReport> ProbeNodeArchive(const AdminTarget& target,
+                                          const std::string& peer_address,
+                                          const backup::Repository& repository,
+                                          BackupRequest request) {
+  request.probe_id = LoadBigEndian<uint64_t>(GenerateRandomBytes(sizeof(uint64_t)).data());
+  const std::string path = repository.GetProbePath(request.probe_id);
+  RETURN_IF_ERROR(WriteSyncedFile(GetPosixFileSystem(), path, ""));
+  auto report =
+      target.client.Call(peer_address, kDescribeRepositoryMethod, request, kPrimaryTimeout);
+  RETURN_IF_ERROR(GetPosixFileSystem().Remove(path));
+  return report;
+}
+
+// One volume can have different paths on the node and on this machine, and the reverse. A copy of
+// the archive has the same id.
+bool IsArchiveOfNode(const backup::Repository& repository, const std::string& repository_id,
+                     const RepositoryReport& report) {
+  if (report.is_archive_available) return report.has_probe;
   // A restore checks this guess against BackupArchives::minimum_end_index.
-  if (report.archive_id.empty()) return report.archive_path == repository.GetPath();
-  if (report.archive_id != repository_id) return false;
-  // A copy of the archive has the same id.
-  const auto progress = backup::ReadArchiveProgress(repository, NodeId{report.node_id});
-  if (progress.IsOk() && progress->successor.id == repository_id) return false;
-  ASSIGN_OR_RETURN(const LogIndex last_index, repository.GetArchive().FindLastIndex());
-  return last_index >= LogIndex{report.archived_index};
+  return report.archive_path == repository.GetPath() &&
+         (report.archive_id.empty() || report.archive_id == repository_id);
+}
+
+// Returns what the newest backup records about the archive of `node_id`, if anything.
+backup::ArchiveReference FindRecordedArchive(const backup::Repository& repository, NodeId node_id) {
+  const auto backups = repository.ListBackups();
+  if (!backups.IsOk() || backups->empty()) return {};
+  const auto description = backups->back().ReadDescription();
+  if (!description.IsOk()) return {};
+  const auto& members = description->archives.members;
+  const auto member = std::ranges::find(members, node_id, &backup::MemberArchive::node_id);
+  return member == members.end() ? backup::ArchiveReference() : member->archive;
 }
 
 // Adds to `options` what the backup's node and the other members know about the repositories.
@@ -42,27 +68,38 @@ Status DescribeArchives(const backup::Repository& repository, const std::string&
                         const RepositoryReport& node,
                         const std::vector<MemberRepositoryReport>& members,
                         backup::BackupOptions& options) {
-  ASSIGN_OR_RETURN(const bool is_archive, IsArchiveOfNode(repository, repository_id, node));
-  if (!is_archive) options.separate_archive_path = node.archive_path;
+  if (!IsArchiveOfNode(repository, repository_id, node)) {
+    options.separate_archive_path = node.archive_path;
+    if (node.is_archive_diverged) {
+      return MakeError(StatusCode::kDataCorrupted,
+                       "the node and its archive \"{}\" hold different histories",
+                       node.archive_path)
+          .WithHint("Move that archive aside, and run `tallydb repository create` for its path.");
+    }
+  }
   options.archives.node_archive_id = node.archive_id;
   const bool is_unidentified = !node.archive_path.empty() && node.archive_id.empty();
   options.archives.minimum_end_index =
       LogIndex{std::max<uint64_t>(node.archived_index, is_unidentified ? 1 : 0)};
-  if (node.node_id != 0) options.registered_index = LogIndex{node.registered_index};
-  std::map<std::string, backup::ArchiveReference> archives;
+  bool has_archive = false;
   for (const MemberRepositoryReport& member : members) {
-    if (member.node_id != 0) {
-      options.registered_index = std::max(options.registered_index.value_or(LogIndex{}),
-                                          LogIndex{member.registered_index});
+    backup::MemberArchive record{member.node_id, member.is_voter};
+    if (const auto report = member.is_backup_source ? node : member.report) {
+      if (report->node_id != 0) {
+        options.registered_index = std::max(options.registered_index.value_or(LogIndex{}),
+                                            LogIndex{report->registered_index});
+      }
+      if (!report->is_archive_diverged) record.archive = {report->archive_path, report->archive_id};
+      record.is_known =
+          member.is_backup_source || record.archive.path.empty() || !record.archive.id.empty();
+    } else {
+      record.archive = FindRecordedArchive(repository, member.node_id);
     }
-    if (member.is_archive_diverged || member.archive_id.empty() ||
-        member.archive_id == node.archive_id)
-      continue;
-    backup::ArchiveReference& archive = archives[member.archive_id];
-    archive = {member.archive_path, member.archive_id,
-               archive.is_required || member.is_archive_required};
+    has_archive |= !record.archive.path.empty();
+    options.archives.members.push_back(std::move(record));
   }
-  for (const auto& [id, archive] : archives) options.archives.member_archives.push_back(archive);
+  // In a group without archives, a restore ends with the backup.
+  for (backup::MemberArchive& record : options.archives.members) record.is_known |= !has_archive;
   return MakeOkStatus();
 }
 
@@ -80,22 +117,20 @@ Status RegisterBackup(const AdminTarget& target, const BackupRequest& request,
                                                                         : MakeOkStatus();
 }
 
-// Returns the reports of the members that answer, except the node at `peer_address`.
+// Lists all members, and asks each but the node at `peer_address`.
 Result<std::vector<MemberRepositoryReport>> FetchMemberReports(const AdminTarget& target,
                                                                const std::string& peer_address,
                                                                const BackupRequest& request) {
   ASSIGN_OR_RETURN(const NodeReport node, target.client.GetReport(peer_address, kPrimaryTimeout));
-  const auto is_voter = [&](uint64_t node_id) {
-    const auto member = std::ranges::find(node.members, node_id, &MemberReport::node_id);
-    return member == node.members.end() || member->role != GetMemberRoleName(MemberRole::kNonVoter);
-  };
   std::vector<MemberRepositoryReport> reports;
   for (const MemberReport& member : node.members) {
-    if (member.node_id == node.node_id) continue;
+    reports.push_back({.node_id = NodeId{member.node_id},
+                       .is_voter = member.role != GetMemberRoleName(MemberRole::kNonVoter),
+                       .is_backup_source = member.node_id == node.node_id});
+    if (reports.back().is_backup_source) continue;
     const auto report =
         target.client.Call(member.peer_address, kDescribeRepositoryMethod, request, kStatusTimeout);
-    if (report.IsOk())
-      reports.push_back({*report, is_voter(node.node_id) && is_voter(member.node_id)});
+    if (report.IsOk()) reports.back().report = *report;
   }
   return reports;
 }
@@ -104,7 +139,9 @@ Result<std::vector<MemberRepositoryReport>> FetchMemberReports(const AdminTarget
 bool HasAnyMemberUsed(const AdminTarget& target, const std::string& peer_address,
                       const std::string& repository_path) {
   const auto reports = FetchMemberReports(target, peer_address, {repository_path});
-  return !reports.IsOk() || std::ranges::any_of(*reports, &RepositoryReport::was_used);
+  return !reports.IsOk() || std::ranges::any_of(*reports, [](const MemberRepositoryReport& member) {
+    return member.report && member.report->was_used;
+  });
 }
 
 // A restore opens the backup and the archive with one key.
@@ -151,9 +188,8 @@ Status TakeBackup(const BackupCommandOptions& options, const AdminTarget& target
   // The repository can be the node's archive, and be newer than `usage`.
   BackupRequest request{options.repository_path};
   ASSIGN_OR_RETURN(request.repository_id, repository.ReadOrCreateId());
-  ASSIGN_OR_RETURN(
-      const RepositoryReport node,
-      target.client.Call(peer_address, kDescribeRepositoryMethod, request, kPrimaryTimeout));
+  ASSIGN_OR_RETURN(const RepositoryReport node,
+                   ProbeNodeArchive(target, peer_address, repository, request));
   ASSIGN_OR_RETURN(const auto members, FetchMemberReports(target, peer_address, request));
   RETURN_IF_ERROR(
       DescribeArchives(repository, request.repository_id, node, members, backup_options));

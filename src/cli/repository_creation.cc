@@ -4,11 +4,32 @@
 
 #include "backup/archive_progress.h"
 #include "backup/repository.h"
+#include "backup/timed_task_runner.h"
 #include "cli/ownership.h"
 #include "cli/repository_options.h"
 #include "server/node_directory.h"
 
 namespace tallydb::cli {
+namespace {
+
+constexpr Duration kOldArchiveTimeout = std::chrono::seconds(5);
+
+Status WriteForkRecord(const backup::Repository& archive, NodeId node_id, LogIndex last_index,
+                       const std::string& new_path) {
+  const auto stored = backup::ReadArchiveProgress(archive, node_id);
+  backup::ArchiveProgress progress = stored.IsOk() ? *stored : backup::ArchiveProgress();
+  // A backup beyond this index can show that the old group has continued.
+  ASSIGN_OR_RETURN(const LogIndex archived_index, archive.GetArchive().FindLastIndex());
+  progress.archived_index = std::max(progress.archived_index, archived_index);
+  progress.end_reason = backup::ArchiveEndReason::kGroupForced;
+  progress.successor = {new_path};
+  progress.change_index = last_index;
+  return RunPreservingOwner(archive.GetPath(),
+                            [&] { return WriteArchiveProgress(archive, node_id, progress); },
+                            /*modified_names=*/{"archive"});
+}
+
+}  // namespace
 
 Status CreateRepository(const std::string& path, const std::string& group_id,
                         const std::string& key_path) {
@@ -47,19 +68,18 @@ Status CreateArchiveIfInsideNode(const std::string& data_directory) {
 Status RecordForcedGroup(const std::string& data_directory, NodeId node_id, LogIndex last_index,
                          const std::string& new_path) {
   ASSIGN_OR_RETURN(const NodeConfig config, LoadNodeConfig(data_directory));
-  const auto archive = OpenRepository(JoinPath(data_directory, config.log_archive_directory),
-                                      config.GetRepositoryKeyPath(data_directory));
-  if (config.log_archive_directory.empty() || !archive.IsOk()) return MakeOkStatus();
-  const auto stored = backup::ReadArchiveProgress(*archive, node_id);
-  backup::ArchiveProgress progress = stored.IsOk() ? *stored : backup::ArchiveProgress();
-  progress.end_reason = backup::ArchiveEndReason::kGroupForced;
-  progress.successor = {JoinPath(data_directory, new_path)};
-  progress.change_index = last_index;
-  // A full or read-only archive must not prevent the recovery.
-  if (const Status status = RunPreservingOwner(
-          archive->GetPath(), [&] { return WriteArchiveProgress(*archive, node_id, progress); },
-          /*modified_names=*/{"archive"});
-      !status.IsOk()) {
+  if (config.log_archive_directory.empty()) return MakeOkStatus();
+  const Result<bool> outcome =
+      backup::TimedTaskRunner().RunTask<bool>(kOldArchiveTimeout, [=]() -> Result<bool> {
+        ASSIGN_OR_RETURN(const auto archive,
+                         OpenRepository(JoinPath(data_directory, config.log_archive_directory),
+                                        config.GetRepositoryKeyPath(data_directory)));
+        RETURN_IF_ERROR(
+            WriteForkRecord(archive, node_id, last_index, JoinPath(data_directory, new_path)));
+        return true;
+      });
+  // An archive that is absent, full or read-only, or that hangs, must not prevent the recovery.
+  if (const Status& status = outcome.GetStatus(); !status.IsOk()) {
     fmt::print(stderr,
                "The old archive does not record the new group, so do not restore from it without a "
                "target: {}\n",

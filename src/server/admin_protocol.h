@@ -61,9 +61,10 @@ struct BackupRequest {
   uint64_t end_index = 0;
   uint64_t node_id = 0;
   std::string archive_id;
+  uint64_t probe_id = 0;  // Only for kDescribeRepositoryMethod; see Repository::GetProbePath.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BackupRequest, repository_path, repository_id,
-                                                end_index, node_id, archive_id)
+                                                end_index, node_id, archive_id, probe_id)
 
 struct RepositoryReport {
   bool was_used = false;     // The group has had a backup or its archive at the requested path.
@@ -76,11 +77,14 @@ struct RepositoryReport {
   bool is_archive_diverged = false;
   std::string archive_key_fingerprint;  // Hexadecimal.
   uint64_t registered_index = 0;  // The end of the latest backup with the requested repository_id.
+  bool is_archive_available = false;
+  bool has_probe = false;  // The archive has the file with the requested probe_id.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RepositoryReport, was_used, archive_path,
                                                 archived_index, requires_encryption, node_id,
                                                 archive_id, is_archive_diverged,
-                                                archive_key_fingerprint, registered_index)
+                                                archive_key_fingerprint, registered_index,
+                                                is_archive_available, has_probe)
 
 // Each of the first three steps runs on all groups before the next. kRelease cancels a hold.
 enum class RestorePointStep : uint8_t { kHold = 1, kMark = 2, kValidate = 3, kRelease = 4 };

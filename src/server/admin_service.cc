@@ -66,7 +66,9 @@ Result<RepositoryReport> DescribeRepository(const NodeComponents& node,
     report.archive_path = (std::filesystem::path(node.log_archiver->GetRepositoryPath()) / "")
                               .lexically_normal()
                               .parent_path();
-    const backup::ArchiveState archive = node.log_archiver->ReadArchiveState();
+    const backup::ArchiveState archive = node.log_archiver->ReadArchiveState(request.probe_id);
+    report.is_archive_available = archive.has_probe.has_value();
+    report.has_probe = archive.has_probe.value_or(false);
     report.archive_id = archive.repository_id;
     report.archived_index = ToInteger(archive.archived_index);
     report.is_archive_diverged = archive.is_diverged;

@@ -83,6 +83,38 @@ def test_backup_tells_the_archive_from_its_copy(start_archiving_group, repositor
     assert list_restored_events(group, repository) == [0, 1]
 
 
+def test_restore_refuses_a_copy_at_the_path_of_the_archive(start_archiving_group, repository):
+    group = start_archiving_group()
+    commit_events(group, [0])
+    group.stop()
+    copy = shutil.copytree(repository, repository.with_name("copy"))
+    group.start()
+    create_backup(group.nodes[0], copy)
+    commit_events(group, [1])
+    group.stop()
+    archive = repository.rename(repository.with_name("moved"))
+    copy.rename(repository)
+
+    assert "is a copy" in get_restore_error(group, repository)
+    assert list_restored_events(group, repository, "--archive", archive) == [0, 1]
+
+
+def test_restore_needs_the_successor_of_another_voter(start_archiving_group, repository):
+    group, archive = start_archiving_group(3, log_archive_directory="archive"), repository.with_name("new")
+    group.wait_for_replicas()
+    create_backup(group.nodes[0], repository)
+    run_tallydb("repository", "create", "--dir", group.directory, "--repository", archive)
+    group.stop()
+    path = group.nodes[1].data_directory / "tallydb.toml"
+    path.write_text(path.read_text().replace('"archive"', f'"{archive}"'))
+    with group.nodes[0].run_alone(), group.nodes[1].run_alone():  # `cluster start` would reset the setting.
+        group.wait_for_primary()
+        commit_events(group, [0], archive)
+    shutil.rmtree(archive)
+
+    assert "uses none of the available archives" in get_restore_error(group, repository)
+
+
 def test_unavailable_former_archive_is_a_gap_and_is_updated_later(start_archiving_group, repository):
     group, archive = start_archiving_group(), repository.with_name("new-archive")
     create_backup(group.nodes[0], repository)

@@ -159,10 +159,12 @@ def test_repository_refuses_a_group_that_returned_to_a_snapshot(
     group.stop()
     shutil.rmtree(node.data_directory)
     shutil.move(snapshot_path, node.data_directory)
+    unmounted_path = repository.rename(repository.with_name("unmounted"))
     group.start()  # In the same epoch as the abandoned history.
     commit_events(group, [100])
     other_repository = repository.with_name("other")
     other_index = create_backup(node, other_repository)["index"]
+    unmounted_path.rename(repository)
     commit_events(group, range(101, 120))
 
     assert "different histories" in get_backup_error(node, repository)

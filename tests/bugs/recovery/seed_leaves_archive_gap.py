@@ -37,5 +37,6 @@ with open_group(0, ["log_segment_size_mb=1", "log_retention_size_mb=2", "engine_
 
     primary.stop_server()
     shutil.rmtree(first_repository)
-    check_equal("payments restored in the second region", query_restored_copy(group, second_repository, "SELECT count(*) FROM payments"), [(31,)])
+    check_equal("payments restored in the second region", query_restored_copy(
+        group, second_repository, "SELECT count(*) FROM payments", "--archive", second_repository), [(31,)])
 exit_with_result()
