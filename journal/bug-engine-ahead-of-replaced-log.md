@@ -31,4 +31,5 @@ Three optional fields in `raft_state`. The node stays unavailable until it is re
 
 ## Tests
 
-`RecoveryTest.EngineWithCommitsThatTheGroupLacksNeverServes`.
+`RecoveryTest.EngineWithCommitsThatTheGroupLacksNeverServes`. `consensus/durable_lost_commit_is_not_reported`, by an independent tester (repaircheck), showed that
+`status` missed a conflict before the durable point, because the primary dropped that node's responses. It now answers them with a conflict notice.

@@ -22,7 +22,8 @@ The command prints the position first, from the end marker if the log does not o
 An independent tester of this fix (repaircheck) found that it refused a source that had joined after the end of the shorter log (`consensus/append_log_refuses_newer_member`).
 The membership entries of the appended part now count too. If damage hides the start of an epoch, the shorter log supplies those entries, and the chain checksum of the next batch verifies them.
 
-Not covered: entries that neither log holds intact, and a damaged manifest (`consensus/append_log_refuses_damaged_manifest`, open). The operator sees both positions then.
+Not covered: entries that neither log holds intact, and the closed segments of a log with a damaged manifest (`consensus/append_log_refuses_damaged_manifest`, open).
+The end marker has the salt of only the last segment. Without a salt, the former content of a recycled file would pass for entries. The operator sees both positions then.
 
 ## Failed attempts
 

@@ -40,8 +40,7 @@ class Log::Implementation {
         directory_(file_system, options_.directory) {}
 
   Status Recover() {
-    ASSIGN_OR_RETURN(std::optional<LogManifest> manifest,
-                     ReadLogManifest(file_system_, options_.directory));
+    ASSIGN_OR_RETURN(std::optional<LogManifest> manifest, LoadManifest());
     if (!manifest) return CreateEmptyLog();
     next_segment_number_ = manifest->segments.back().number + 1;
     next_salt_seed_ = manifest->segments.back().salt;
@@ -166,6 +165,15 @@ class Log::Implementation {
   }
 
  private:
+  Result<std::optional<LogManifest>> LoadManifest() const {
+    auto manifest = ReadLogManifest(file_system_, options_.directory);
+    if (options_.reference_log == nullptr || (manifest.IsOk() && *manifest)) return manifest;
+    // The reference log can hold the entries of all earlier segments.
+    auto reconstructed = ReconstructManifest(file_system_, options_.directory);
+    if (reconstructed.IsOk() && *reconstructed) return reconstructed;
+    return manifest;
+  }
+
   // The manifest_ of a read-only log does not follow the writer. Fails if the writer has removed
   // `segment`, from which `index` could not be read.
   Status CheckSegmentIsListed(const Segment& segment, LogIndex index) const {

@@ -1,5 +1,6 @@
 #include "log/log_recovery.h"
 
+#include "log/end_marker_file.h"
 #include "log/segment_file.h"
 
 namespace tallydb {
@@ -129,6 +130,24 @@ Result<LogRecoveryReport> RecoverSegments(FileSystem& file_system, const LogOpti
     if (!options.is_read_only) RETURN_IF_ERROR(RewriteLastBatch(file_system, path, segment, *scan));
   }
   return report;
+}
+
+Result<std::optional<LogManifest>> ReconstructManifest(FileSystem& file_system,
+                                                       const std::string& directory) {
+  if (!Log::ReadEndMarker(file_system, directory)) return std::nullopt;
+  ASSIGN_OR_RETURN(const StoredEndMarker marker, ReadEndMarkerFile(file_system, directory));
+  const std::string path = SegmentDirectory(file_system, directory).GetPath(marker.segment_number);
+  ASSIGN_OR_RETURN(SegmentReader reader, SegmentReader::Open(file_system, path, marker.salt, {}));
+  ASSIGN_OR_RETURN(const std::optional<LogIndex> index, reader.ReadPreviousIndex());
+  if (!index) return std::nullopt;
+  // No entry has epoch 0, so an unknown start matches no other log.
+  const Epoch epoch =
+      *index >= marker.end.epoch_start_index ? marker.end.last_position.epoch : Epoch{};
+  return LogManifest{.start = {epoch, *index},
+                     .segments = {{.number = marker.segment_number,
+                                   .salt = marker.salt,
+                                   .first_index = *index + 1,
+                                   .last_index = *index}}};
 }
 
 }  // namespace tallydb

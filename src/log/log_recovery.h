@@ -13,4 +13,9 @@ namespace tallydb {
 Result<LogRecoveryReport> RecoverSegments(FileSystem& file_system, const LogOptions& options,
                                           const SegmentDirectory& directory, LogManifest& manifest);
 
+// Returns a manifest of only the last segment, whose salt the end marker holds. Returns nullopt
+// without a current marker or a valid first batch header.
+Result<std::optional<LogManifest>> ReconstructManifest(FileSystem& file_system,
+                                                       const std::string& directory);
+
 }  // namespace tallydb

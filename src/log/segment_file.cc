@@ -179,6 +179,12 @@ Result<BatchState> SegmentReader::ReadBatch(std::vector<LogEntry>& entries) {
   return BatchState::kValid;
 }
 
+Result<std::optional<LogIndex>> SegmentReader::ReadPreviousIndex() {
+  ASSIGN_OR_RETURN(const auto header_bytes, ReadBytes(cursor_.offset, kBatchHeaderSizeBytes));
+  const std::optional<BatchHeader> header = DecodeHeader(header_bytes, salt_, cursor_.offset);
+  return header ? std::optional(header->synced_index) : std::nullopt;
+}
+
 Result<bool> SegmentReader::HasLaterBatch() {
   ASSIGN_OR_RETURN(const std::optional<BatchCursor> cursor, FindLaterBatch());
   return cursor.has_value();

@@ -78,6 +78,8 @@ class SegmentReader {
 
   // If the batch at the cursor is valid, replaces `entries` with its entries and advances.
   Result<BatchState> ReadBatch(std::vector<LogEntry>& entries);
+  // Returns the index before the batch at the cursor, or nullopt if its header is invalid.
+  Result<std::optional<LogIndex>> ReadPreviousIndex();
   // Returns whether a valid batch header follows the batch at the cursor.
   Result<bool> HasLaterBatch();
   // Moves the cursor to that header, and returns false if there is none.

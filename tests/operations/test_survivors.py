@@ -54,6 +54,13 @@ def test_survivor_with_a_damaged_log_prints_its_position(survivors):
     assert (position, result.returncode) == (expected_position, 1)
 
 
+def test_last_segment_is_appended_without_the_manifest(survivors):
+    recent, lagging = survivors
+    (recent.data_directory / "log/manifest").write_text("corrupted")
+
+    assert force_group_and_list_events(lagging, "--append-log", recent.data_directory) == [0, 1]
+
+
 def test_log_of_a_seeding_survivor_continues_that_of_another(survivors):
     recent, lagging = survivors
     shutil.move(recent.data_directory / "engine", recent.data_directory / "seed")

@@ -1,7 +1,7 @@
 """The runbook "Lost majority" loses a commit that the segments of a survivor hold intact.
 
-Trigger: the more recent of two survivors has a damaged `log/manifest`.
-Cause: only the manifest holds the salts and the index ranges of the segments, so the log does not open.
+Trigger: the more recent of two survivors has a damaged `log/manifest`, and the commit in a closed segment.
+Cause: only the manifest holds the salts and the index ranges of the closed segments.
 --control damages nothing.
 """
 import signal
@@ -22,6 +22,11 @@ with open_group(4) as group:
     require_result(wait_until(lambda: read_payment_notes(recent_node) == NOTES), "no replication")
     primary.stop_server()
     lost_node.stop_server()
+    recent_node.stop_server(signal.SIGTERM)
+    marker_path = recent_node.directory / "log/end_marker"
+    marker_content = marker_path.read_bytes()
+    recent_node.start_server()
+    require_result(wait_until(lambda: marker_path.read_bytes() != marker_content), "no new segment")
     recent_node.stop_server(signal.SIGTERM)  # Step 1 of the runbook. The engine now holds both durably.
     if not IS_CONTROL:
         (recent_node.directory / "log/manifest").write_text("corrupted")
