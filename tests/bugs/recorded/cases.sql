@@ -1,0 +1,68 @@
+-- Differences from PostgreSQL that the manual lists.
+
+-- case: unused_argument_has_side_effects
+CREATE SEQUENCE numbers;
+CREATE FUNCTION get_first(a bigint, b bigint) RETURNS bigint LANGUAGE sql AS 'SELECT a';
+SELECT get_first(0, nextval('numbers'));
+SELECT nextval('numbers');
+-- expected: SELECT 1 [('1',)]
+
+-- case: drop_column_drops_view_of_whole_row
+CREATE TABLE accounts (id int, note text);
+CREATE VIEW documents AS SELECT to_jsonb(account) AS document FROM accounts account;
+ALTER TABLE accounts DROP COLUMN note CASCADE;
+SELECT count(*) FROM documents;
+-- expected: SELECT 1 [('0',)]
+
+-- case: self_reference_moves_to_other_partition
+CREATE TABLE accounts (id int PRIMARY KEY, parent_id int REFERENCES accounts ON UPDATE CASCADE) PARTITION BY RANGE (id);
+CREATE TABLE low_accounts PARTITION OF accounts FOR VALUES FROM (0) TO (10);
+CREATE TABLE high_accounts PARTITION OF accounts FOR VALUES FROM (10) TO (20);
+INSERT INTO accounts VALUES (1, 1);
+UPDATE accounts SET id = 11;
+-- expected: ERROR 23503
+
+-- case: merge_lists_moved_row_in_transition_table
+CREATE TABLE accounts (id int) PARTITION BY RANGE (id);
+CREATE TABLE low_accounts PARTITION OF accounts FOR VALUES FROM (0) TO (10);
+CREATE TABLE high_accounts PARTITION OF accounts FOR VALUES FROM (10) TO (20);
+CREATE TABLE changes (id int);
+CREATE FUNCTION record_changes() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO changes TABLE new_rows; RETURN NULL; END $$;
+CREATE TRIGGER record_changes AFTER UPDATE ON accounts REFERENCING NEW TABLE AS new_rows EXECUTE FUNCTION record_changes();
+INSERT INTO accounts VALUES (1);
+MERGE INTO accounts USING (VALUES (1)) source (id) ON accounts.id = source.id WHEN MATCHED THEN UPDATE SET id = 11;
+SELECT count(*) FROM changes;
+-- expected: SELECT 1 [('0',)]
+
+-- case: full_join_column_is_not_grouped_as_coalesce
+SELECT id FROM (VALUES (1)) a (id) FULL JOIN (VALUES (1)) b (id) USING (id) GROUP BY coalesce(a.id, b.id);
+-- expected: SELECT 1 [('1',)]
+
+-- case: function_in_field_notation_is_unknown
+CREATE TABLE accounts (id int);
+CREATE FUNCTION get_number(account accounts) RETURNS int LANGUAGE sql AS 'SELECT account.id';
+SELECT account.get_number FROM accounts account;
+
+-- case: large_json_number_is_invalid
+SELECT jsonb_typeof('1e400');
+-- expected: SELECT 1 [('number',)]
+
+-- case: grant_waits_for_uncommitted_index
+CREATE TABLE accounts (id int);
+BEGIN;
+CREATE INDEX ON accounts (id);
+/* session 2 */ SET lock_timeout = '200ms';
+/* session 2 */ GRANT SELECT ON accounts TO PUBLIC;
+
+-- case: one_session_exhausts_time_zones
+DO $$ BEGIN FOR i IN 1..1100 LOOP PERFORM set_config('TimeZone', format('<A%s>5<B%s>,M3.2.0,M11.1.0', 1000 + i, 1000 + i), true); END LOOP; EXCEPTION WHEN program_limit_exceeded THEN NULL; END $$;
+/* session 2 */ SET TimeZone = 'CET-1CEST,M3.5.0,M10.5.0/3';
+
+-- case: read_committed_fails_after_many_moved_keys
+CREATE TABLE accounts (id int PRIMARY KEY, number int, balance int);
+INSERT INTO accounts SELECT i, i, 0 FROM generate_series(1, 15000) i;
+BEGIN;
+UPDATE accounts SET id = -id;
+/* session 2 */ UPDATE accounts SET balance = 1 WHERE number = 15000;
+-- expected: UPDATE 1
+COMMIT;
