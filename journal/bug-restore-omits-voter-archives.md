@@ -29,6 +29,9 @@ None.
 The restore in a second region needs `--archive`. So does one after a voter without an archive has joined, until the next backup; that refusal follows
 the replay. Speed: not measured.
 
+`recovery/other_repository_hides_archive_gap` expects that a seeded non-voter either reports its gap, or restores without `--archive`. The second is now
+refused. So, as in release 0.2.0, that gap is reported until the next backup, although another member has filled it; a restart also ends that alert.
+
 ## Tests
 
 The reproductions, and `test_restore_needs_the_successor_of_another_voter`. `recovery/seed_leaves_archive_gap` now passes `--archive`, and expects the

@@ -158,6 +158,7 @@ class LogArchiver::Worker {
     skipped_index_ = LogIndex{};
     unchecked_ends_.reset();
     member_response_ = {};
+    fetched_gap_ = {};
     scrubber_.RestartScrub();
   }
 
@@ -406,7 +407,9 @@ class LogArchiver::Worker {
           std::max({archived_index.load(), status.first_log_index - 1, skipped_index_});
       if (gap.entry_count == 0 && start_index != LogIndex{} && gap.previous_index < copied_index)
         gap.entry_count = copied_index - gap.previous_index;
-      if (gap_entry_count.exchange(gap.entry_count) == 0 && gap.entry_count > 0) {
+      if (fetched_gap_.previous_index + fetched_gap_.entry_count <= start_index) fetched_gap_ = {};
+      if (gap_entry_count.exchange(std::max(gap.entry_count, fetched_gap_.entry_count)) == 0 &&
+          gap.entry_count > 0) {
         spdlog::warn(
             "the archive lacks entries {} to {}, or the first of their files is damaged; unless a "
             "node supplies them, a restore to a later index needs a new backup",
@@ -415,6 +418,7 @@ class LogArchiver::Worker {
       // CopyMissingEntries supplies the entries after `copied_index`.
       if (gap.entry_count == 0 || gap.previous_index >= copied_index) break;
       ASSIGN_OR_RETURN(has_advanced, FillGap(repository, gap.previous_index, status, deadline));
+      if (has_advanced && gap.previous_index + 1 < status.first_log_index) fetched_gap_ = gap;
       has_advanced &= GetSystemMonotonicTime() < deadline;
     }
     return MakeOkStatus();
@@ -482,6 +486,7 @@ class LogArchiver::Worker {
   std::shared_ptr<std::promise<Result<std::string>>> member_promise_;
   std::future<Result<std::string>> member_response_;
   size_t source_number_ = 0;
+  ArchiveGap fetched_gap_;  // Another member filled it. It is reported until the next backup.
   // The applied index of each recent round, oldest first.
   std::deque<LogIndex> applied_indexes_ = std::deque<LogIndex>(kReplicaTakeoverRoundCount);
   bool is_only_writer_ = false;  // No other node has added entries since this one did.
