@@ -29,10 +29,12 @@ class RecoveringNode final : public CommitNode {
 
   Result<LogIndex> Sequence(Epoch epoch, const TransactionRecord& record) override {
     return context_.sequencer.SequenceRecord(
-        epoch, {.type = static_cast<GroupRecordType>(record.type),
-                .gid = record.type == RecordType::kCommit ? std::string_view() : record.gid,
-                .mutation_list = record.mutation_list,
-                .large_write_id = record.large_write_id});
+        epoch,
+        {.type = static_cast<GroupRecordType>(record.type),
+         .gid = record.type == RecordType::kCommit ? std::string_view() : record.gid,
+         .mutation_list = record.mutation_list,
+         .large_write_id = record.large_write_id},
+        record.sequenced_callback);
   }
 
   void ExpediteEntry(LogIndex index) override { context_.sequencer.ExpediteEntry(index); }

@@ -5,6 +5,7 @@
 #include <absl/functional/any_invocable.h>
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -51,6 +52,8 @@ struct TransactionRecord {
   // kCommit and kCommitPrepared apply this staged write set atomically with `mutation_list` (their
   // keys are disjoint); kPrepare retains it until a decision; kRollbackPrepared discards it.
   std::optional<LargeWriteId> large_write_id;
+  // Runs if the record is sequenced, before any later record is. It must not block. Can be null.
+  const std::function<void()>* sequenced_callback = nullptr;
 };
 
 enum class NodeRole : uint8_t {

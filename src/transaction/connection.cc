@@ -69,11 +69,20 @@ Transaction& TransactionConnection::GetTransaction() {
   return *transaction_;
 }
 
-Status TransactionConnection::Commit(const StatementOptions& options) {
+Status TransactionConnection::Commit(const StatementOptions& options,
+                                     const std::function<void()>* sequenced_callback) {
   if (!transaction_) return {};
   const absl::Cleanup end_transaction = [&] { transaction_.reset(); };
   RETURN_IF_ERROR(CheckUsable());
-  return transaction_->HasWrites() ? CommitWrites(*transaction_, options) : Status();
+  return transaction_->HasWrites() ? CommitWrites(*transaction_, options, sequenced_callback)
+                                   : Status();
+}
+
+void TransactionConnection::RecordDuplicateKey() {
+  // The key is published, or it is a dependency. After a step-down, no statement can ask.
+  const Result<LogIndex> published_index = GetPublishedIndex();
+  if (published_index.IsOk())
+    duplicate_key_index_ = std::max(*published_index, reply_barrier_.GetDependencyIndex());
 }
 
 void TransactionConnection::RecordOwnEntry(LogIndex index) {

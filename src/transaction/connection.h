@@ -51,7 +51,9 @@ class TransactionConnection {
   // Returns once the transaction is sequenced and its locks are released; the reply barrier then
   // covers the commit. With DDL or a spilled write set, it returns after publication. In every case
   // the transaction has ended. An error means rollback, except kTransactionResolutionUnknown.
-  Status Commit(const StatementOptions& options = {});
+  // `sequenced_callback` is as in TransactionRecord, and does not run without writes.
+  Status Commit(const StatementOptions& options = {},
+                const std::function<void()>* sequenced_callback = nullptr);
   // Does nothing without a transaction. Does not suspend.
   void Rollback() { transaction_.reset(); }
 
@@ -63,7 +65,11 @@ class TransactionConnection {
   LogIndex GetLatestCatalogVersion() const;
   GroupFormat GetGroupFormat() const;
   // Returns an index that covers this connection's last commit, prepare or decision, or 0.
-  LogIndex GetLastCommitIndex() const { return last_commit_index_; }
+  LogIndex GetOwnCommitIndex() const { return last_commit_index_; }
+  // Also covers the commit of every duplicate key that an insertion of this connection has found.
+  LogIndex GetLastCommitIndex() const { return std::max(last_commit_index_, duplicate_key_index_); }
+  // Call when an insertion finds its key. That tells a client that an earlier attempt committed.
+  void RecordDuplicateKey();
 
   // ---- Other state of the session ----
 
@@ -128,6 +134,7 @@ class TransactionConnection {
   std::optional<Transaction> transaction_;
   uint64_t transaction_count_ = 0;
   LogIndex last_commit_index_{};
+  LogIndex duplicate_key_index_{};
   LogIndex last_prefix_index_{};
   LogIndex observed_catalog_version_{};  // Of the newest snapshot on a primary.
   uint64_t next_unique_id_ = 0;

@@ -15,9 +15,7 @@ def test_constraints_hold_under_concurrent_writers(isolation):
 
 @pytest.mark.parametrize("variants", ["", "unique_id,partitioned", "escrow,deferrable"])
 def test_client_record_with_cascading_keys_matches_the_model(variants):
-    # The ignored violation is the open bug history/notifications_leave_commit_order.
-    run_script([BUG_DIRECTORY / "history/check_history.py", "--variants", variants,
-                "--ignored-violations", "notification_order_in_entry"])
+    run_script([BUG_DIRECTORY / "history/check_history.py", "--variants", variants])
 
 
 @pytest.mark.parametrize("mode", ["mixed", "seed"])

@@ -1,8 +1,13 @@
 """pg_xact_status gives the final outcome of a commit whose reply the client has lost."""
 
+import contextlib
+import decimal
 import os
 import socket
 import struct
+
+import psycopg
+import pytest
 
 from support.replica_group import query_value
 from support.repository import create_backup, restore_and_connect
@@ -80,6 +85,39 @@ def test_id_issued_after_a_restore_point_is_unknown(start_group, repository):
         new_id = run_payment(restored, 3, "ROLLBACK")
         assert [get_status(restored, each) for each in (earlier_id, later_id, new_id)] == [
             "committed", None, "aborted"]
+
+
+def test_ranges_of_ids_start_at_different_counters(start_group):
+    """Two histories that choose the same range number then issue different ids."""
+    first_counters = {}
+    with start_group(node_count=1, outcome_retention_seconds=1).connect() as connection:
+        while len(first_counters) < 4:
+            first_counters.setdefault(*divmod(query_value(connection, "SELECT txid_current()"), 1 << 22))
+    assert len(set(first_counters.values())) > 1
+
+
+def test_id_rounded_to_a_double_has_no_status(start_group):
+    with start_group(node_count=1).connect() as connection:
+        for payment_id in range(150):
+            ending, status = [("COMMIT", "committed"), ("ROLLBACK", "aborted")][payment_id % 2]
+            transaction_id = run_payment(connection, payment_id, ending)
+            assert get_status(connection, transaction_id) == status
+            double = float(transaction_id)
+            for rounded in (double, repr(double), f"{double:.17g}"):
+                assert get_status(connection, str(int(decimal.Decimal(rounded)))) is None
+
+
+@pytest.mark.parametrize("constraint, clause", [
+    ("PRIMARY KEY", ""), ("UNIQUE", ""), ("UNIQUE DEFERRABLE INITIALLY DEFERRED", ""),
+    ("PRIMARY KEY", "ON CONFLICT DO NOTHING"), ("UNIQUE", "ON CONFLICT (id) DO UPDATE SET id = 2 WHERE false")])
+def test_commit_index_of_a_retry_covers_the_first_attempt(single_node_group, constraint, clause):
+    with single_node_group.connect() as first, single_node_group.connect() as retry:
+        first.execute(f"DROP TABLE IF EXISTS requests; CREATE TABLE requests (id int {constraint})")
+        first.execute("INSERT INTO requests VALUES (1)")
+        with contextlib.suppress(psycopg.errors.UniqueViolation):
+            retry.execute(f"INSERT INTO requests VALUES (1) {clause}")
+        query = "SELECT tallydb_last_commit_index()"
+        assert query_value(retry, query) >= query_value(first, query) > 0
 
 
 def test_expired_commit_is_unknown_and_never_aborted(start_group):

@@ -107,7 +107,8 @@ Status Sequencer::CheckRecord(Epoch epoch, const GroupRecord& record) const {
   return MakeOkStatus();
 }
 
-Result<LogIndex> Sequencer::SequenceRecord(Epoch epoch, const GroupRecord& record) {
+Result<LogIndex> Sequencer::SequenceRecord(Epoch epoch, const GroupRecord& record,
+                                           const std::function<void()>* sequenced_callback) {
   const bool needs_own_entry =
       record.BypassesEnginePrepare() || record.type == GroupRecordType::kComparisonPoint;
   const MonotonicTime now = clock_.GetMonotonicTime();
@@ -124,6 +125,7 @@ Result<LogIndex> Sequencer::SequenceRecord(Epoch epoch, const GroupRecord& recor
   group.accepts_records = !needs_own_entry && group.buffer.size() < kFullGroupSizeBytes;
   unpublished_size_bytes_ += group.buffer.size() - old_size_bytes;
   ++record_count_;
+  if (sequenced_callback != nullptr) (*sequenced_callback)();
 
   const LogIndex index = group.index;
   FinishUpdate(lock, now);

@@ -39,7 +39,9 @@ class Sequencer {
   void SetDiskSpaceLow(bool is_low, bool accepts_deletions);
 
   // Returns the index of the entry that holds `record`. After an error nothing was sequenced.
-  Result<LogIndex> SequenceRecord(Epoch epoch, const GroupRecord& record);
+  // `sequenced_callback` is as in TransactionRecord.
+  Result<LogIndex> SequenceRecord(Epoch epoch, const GroupRecord& record,
+                                  const std::function<void()>* sequenced_callback = nullptr);
   void SequenceMembership(Epoch epoch, const Membership& membership);
   // As in CommitService.
   void ExpediteEntry(LogIndex index);

@@ -39,5 +39,14 @@ TEST_F(SequencerTest, ExpeditedGroupStaysOpenDuringLocalSync) {
   EXPECT_EQ(wake_count_, 2);
 }
 
+TEST_F(SequencerTest, CallbackRunsOnlyForSequencedRecord) {
+  int call_count = 0;
+  const std::function<void()> count_call = [&] { ++call_count; };
+  EXPECT_FALSE(sequencer_.SequenceRecord(Epoch{2}, {}, &count_call).IsOk());
+  EXPECT_EQ(call_count, 0);
+  EXPECT_TRUE(sequencer_.SequenceRecord(Epoch{1}, {}, &count_call).IsOk());
+  EXPECT_EQ(call_count, 1);
+}
+
 }  // namespace
 }  // namespace tallydb

@@ -43,8 +43,10 @@ Result<std::optional<Duplicate>> FindDuplicate(const Table& table, const Index& 
     }
     Arena arena;
     ASSIGN_OR_RETURN(const auto values, DecodeDeferrableKey(table, index, key, arena));
-    if (index.has_equal_nulls || std::ranges::none_of(values, &Value::IsNull))
+    if (index.has_equal_nulls || std::ranges::none_of(values, &Value::IsNull)) {
+      statement.GetConnection().RecordDuplicateKey();
       return std::optional(std::move(candidate));
+    }
   }
 }
 

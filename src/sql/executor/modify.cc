@@ -371,6 +371,7 @@ class Insert final : public Modify {
         SetXmax(/*is_inserted=*/true);
         return true;
       }
+      execution_.GetStatement().GetConnection().RecordDuplicateKey();
       ASSIGN_OR_RETURN(const bool is_updated, ResolveConflict(target->conflicts.GetRowKey()));
       if (is_updated) return true;
     }

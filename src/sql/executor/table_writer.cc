@@ -396,6 +396,7 @@ Status TableWriter::DeleteEntry(const Index& index, const IndexEntry& entry) {
 }
 
 Status TableWriter::MakeDuplicateError(const Index& index, RowView row) {
+  execution_.GetStatement().GetConnection().RecordDuplicateKey();
   return NameConstraint(
              MakeError(StatusCode::kUniqueViolation,
                        "duplicate key value violates unique constraint \"{}\"", index.name),

@@ -22,17 +22,18 @@ NotificationHub::Ticket NotificationHub::BeginCommit() {
   return next_ticket_++;
 }
 
-void NotificationHub::FinishCommit(Ticket ticket, Epoch epoch, Delivery delivery) {
+void NotificationHub::FinishCommit(Ticket ticket, uint64_t commit_number, Epoch epoch,
+                                   Delivery delivery) {
   const std::lock_guard lock(mutex_);
   open_tickets_.erase(ticket);
   if (!delivery.notifications.empty())
-    finished_commits_[{{epoch, delivery.commit_index}, ticket}] = {
-        std::move(delivery.notifications), next_ticket_};
+    finished_commits_[commit_number] = {
+        std::move(delivery.notifications), {epoch, delivery.commit_index}, next_ticket_};
   while (!finished_commits_.empty()) {
-    auto& [key, commit] = *finished_commits_.begin();
+    FinishedCommit& commit = finished_commits_.begin()->second;
     if (!open_tickets_.empty() && *open_tickets_.begin() < commit.first_later_ticket) break;
     for (auto& notification : commit.notifications)
-      AppendEntry({std::move(notification), key.first});
+      AppendEntry({std::move(notification), commit.position});
     finished_commits_.erase(finished_commits_.begin());
   }
   TrimQueue();

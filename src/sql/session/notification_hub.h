@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <atomic>
 #include <deque>
 #include <functional>
 #include <memory>
@@ -69,7 +70,9 @@ class NotificationHub {
   // Call before a transaction with notifications is sequenced, and FinishCommit afterwards, with an
   // empty `delivery` if it has failed.
   Ticket BeginCommit();
-  void FinishCommit(Ticket ticket, Epoch epoch, Delivery delivery);
+  // Commits are delivered in the order of these numbers. Call between the other two methods.
+  uint64_t AllocateCommitNumber() { return next_commit_number_++; }
+  void FinishCommit(Ticket ticket, uint64_t commit_number, Epoch epoch, Delivery delivery);
 
   // Returns an index that covers the commit of every notification that `listener` has missed.
   LogIndex AddChannel(Listener& listener, const std::string& channel);
@@ -87,6 +90,7 @@ class NotificationHub {
 
   struct FinishedCommit {
     NotificationList notifications;
+    CommitPosition position;
     Ticket first_later_ticket = 0;  // A commit with a lower ticket can precede this one in the log.
   };
 
@@ -102,10 +106,11 @@ class NotificationHub {
   uint64_t GetEndPosition() const { return first_position_ + queue_.size(); }
 
   MemoryBudget budget_;
+  std::atomic<uint64_t> next_commit_number_ = 0;
   std::mutex mutex_;
   Ticket next_ticket_ = 0;
   absl::btree_set<Ticket> open_tickets_;
-  absl::btree_map<std::pair<CommitPosition, Ticket>, FinishedCommit> finished_commits_;
+  absl::btree_map<uint64_t, FinishedCommit> finished_commits_;  // By commit number.
   CommitPosition last_queued_commit_;
   std::deque<QueueEntry> queue_;
   uint64_t first_position_ = 0;

@@ -12,7 +12,7 @@ class NotificationHubTest : public ::testing::Test {
   NotificationHubTest() { hub_.AddChannel(listener_, "jobs"); }
 
   void FinishCommit(NotificationHub::Ticket ticket, uint64_t index, const std::string& payload) {
-    hub_.FinishCommit(ticket, kEpoch,
+    hub_.FinishCommit(ticket, /*commit_number=*/index, kEpoch,
                       {{*hub_.ChargeNotification({1, "jobs", payload})}, LogIndex{index}});
   }
 
@@ -36,6 +36,15 @@ TEST_F(NotificationHubTest, DeliversInLogOrderWhenCommitsFinishInAnotherOrder) {
   FinishCommit(second_ticket, /*index=*/7, "a");
   EXPECT_EQ(TakePayloads(), "ab");
   EXPECT_EQ(hub_.GetUsedFraction(), 0);
+}
+
+TEST_F(NotificationHubTest, OrdersCommitsOfOneLogEntryByCommitNumber) {
+  const auto first_ticket = hub_.BeginCommit();
+  const auto second_ticket = hub_.BeginCommit();
+  hub_.FinishCommit(first_ticket, /*commit_number=*/8, kEpoch,
+                    {{*hub_.ChargeNotification({1, "jobs", "b"})}, LogIndex{7}});
+  FinishCommit(second_ticket, /*index=*/7, "a");
+  EXPECT_EQ(TakePayloads(), "ab");
 }
 
 TEST_F(NotificationHubTest, NewListenerDependsOnMissedCommitsOfItsEpoch) {

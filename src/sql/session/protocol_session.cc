@@ -145,7 +145,7 @@ class ProtocolSession final : public Session {
 
   TransactionStatus FinishCommandCycle() override {
     is_in_command_cycle_ = false;
-    confirmed_commit_index_ = context_->GetLastCommitIndex();
+    confirmed_commit_index_ = context_->GetTransactionConnection().GetOwnCommitIndex();
     CompleteCommand();
     context_->ReportIdle();
     context_->GetBlock().SendReceivedNotifications();
@@ -187,7 +187,7 @@ class ProtocolSession final : public Session {
     return context_->GetTransactionConnection().IsInTransaction();
   }
   bool HasCommittedInCycle() const override {
-    return context_->GetLastCommitIndex() != confirmed_commit_index_;
+    return context_->GetTransactionConnection().GetOwnCommitIndex() != confirmed_commit_index_;
   }
   bool IsReplyBarrierPassed() override { return GetReplyBarrier().IsPassed(); }
   void NotifyAtReplyBarrier(StatusCallback callback) override {

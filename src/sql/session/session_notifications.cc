@@ -107,7 +107,12 @@ Status SessionNotifications::CommitTransaction() {
   TransactionConnection& connection = context_.GetTransactionConnection();
   const bool has_writes = connection.GetTransaction().HasWrites();
   const NotificationHub::Ticket ticket = hub_.BeginCommit();
-  Status status = connection.Commit(context_.MakeStatementOptions());
+  // A transaction without writes keeps this number, which it takes before it releases its locks.
+  uint64_t commit_number = hub_.AllocateCommitNumber();
+  const std::function<void()> renumber_commit = [&] {
+    commit_number = hub_.AllocateCommitNumber();
+  };
+  Status status = connection.Commit(context_.MakeStatementOptions(), &renumber_commit);
   NotificationHub::Delivery delivery;
   if (status.IsOk()) {
     // A transaction without writes has no entry. It follows all that it can have read.
@@ -118,7 +123,7 @@ Status SessionNotifications::CommitTransaction() {
       delivery.commit_index = std::max(delivery.commit_index, *published_index);
     ApplyChannelChanges();
   }
-  hub_.FinishCommit(ticket, connection.GetEpoch(), std::move(delivery));
+  hub_.FinishCommit(ticket, commit_number, connection.GetEpoch(), std::move(delivery));
   return status;
 }
 

@@ -72,6 +72,7 @@ Result<LogIndex> FakeCommitService::Sequence(Epoch epoch, const TransactionRecor
   }
   entry += record.mutation_list;
   ++record_count_;
+  if (record.sequenced_callback != nullptr) (*record.sequenced_callback)();
   const LogIndex index = view_->applied_index + unpublished_entries_.size();
   PublishEntries();
   return index;

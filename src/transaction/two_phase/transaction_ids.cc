@@ -1,5 +1,6 @@
 #include "transaction/two_phase/transaction_ids.h"
 
+#include "base/checksum.h"
 #include "base/format_version.h"
 #include "transaction/engine_reads.h"
 #include "transaction/node_context.h"
@@ -12,6 +13,10 @@ namespace {
 constexpr uint8_t kLastRangeFormatVersion = 1;
 constexpr int kRangeBitCount = 22;
 constexpr uint64_t kMaximumRangeNumber = INT64_MAX >> kRangeBitCount;
+// No clock can use up the upper half of the range numbers.
+constexpr uint64_t kMaximumTickCount = kMaximumRangeNumber / 2;
+// Every id is odd. A client that rounds one to a double gets an even number, which is no id.
+constexpr uint64_t kTransactionIdStep = 2;
 
 std::string MakeLastRangeKey() { return MakeKey(kGroupStateKeyspace, "transaction_id_range"); }
 
@@ -20,6 +25,22 @@ std::string MakeRangeKey(uint64_t range_number, uint64_t history_id) {
   AppendBigEndian(key, range_number);
   AppendBigEndian(key, history_id);
   return key;
+}
+
+// This row states that IsIssuableId holds for the ids of the range. Release 0.2.0 writes none.
+std::string MakeSparseRangeKey(uint64_t range_number, uint64_t history_id) {
+  constexpr char kIdLayoutVersion = 1;
+  return MakeRangeKey(range_number, history_id) + kIdLayoutVersion;
+}
+
+// Two histories that choose the same range number start at different ids.
+uint64_t ComputeFirstId(uint64_t range_number, uint64_t history_id) {
+  const uint64_t hash = ComputeChecksum(MakeRangeKey(range_number, history_id));
+  return (range_number << kRangeBitCount) | (hash % (uint64_t{1} << (kRangeBitCount - 1))) | 1;
+}
+
+bool IsIssuableId(uint64_t id, uint64_t history_id) {
+  return id % kTransactionIdStep == 1 && id >= ComputeFirstId(id >> kRangeBitCount, history_id);
 }
 
 std::string MakeCommitOutcomeKey(uint64_t transaction_id) {
@@ -32,17 +53,11 @@ std::string EncodeExpiringValue(PrimaryState& primary, const Clock& clock) {
   return EncodeOutcomeValue(Decision::kCommit, clock.GetWallTime(), primary.ReadUptime());
 }
 
-// Ranges ascend within a history whatever the clock does. The clock and the history id only keep a
-// restored group from repeating the ranges that its source has used since the restore point.
-uint64_t ChooseRangeNumber(uint64_t last_number, bool is_new_history,
-                           const TransactionNodeContext& node) {
+uint64_t ReadTickCount(const Clock& clock) {
   using Tick = std::chrono::duration<int64_t, std::centi>;
-  constexpr uint64_t kMaximumHistoryOffset = 1 << 24;
-  const int64_t tick_count =
-      std::chrono::floor<Tick>(node.clock.GetWallTime().time_since_epoch()).count();
-  const uint64_t number = std::max<uint64_t>(
-      last_number + 1, std::clamp<int64_t>(tick_count, 0, kMaximumRangeNumber / 2));
-  return is_new_history ? number + node.options.history_id % kMaximumHistoryOffset : number;
+  return std::clamp<int64_t>(
+      std::chrono::floor<Tick>(clock.GetWallTime().time_since_epoch()).count(), 0,
+      kMaximumTickCount);
 }
 
 }  // namespace
@@ -57,29 +72,55 @@ Status TransactionIds::Load(const ReadView& view) {
   const MutexLock lock(mutex_);
   range_number_ = reader.ReadBigEndian<uint64_t>();
   range_history_id_ = reader.ReadBigEndian<uint64_t>();
+  if (!reader.IsAtEnd()) clock_offset_ = reader.ReadBigEndian<uint64_t>();  // 0.2.0 omits it.
   if (!reader.HasFailed()) return {};
   return MakeError(StatusCode::kDataCorrupted, "the transaction id range has only {} bytes",
                    value.size());
 }
 
+// The stored state lacks the ranges that followed its backup or volume snapshot. Those have the
+// stored offset and an earlier time, so the clock avoids them as long as the offset is kept.
+uint64_t TransactionIds::ChooseClockOffset(uint64_t tick_count,
+                                           const TransactionNodeContext& node) const {
+  constexpr uint64_t kMaximumOffsetStep = 1 << 24;
+  if (!range_history_id_ || next_id_ != 0) return clock_offset_;
+  const uint64_t history_id = node.options.history_id;
+  const bool is_clock_behind = tick_count + clock_offset_ <= range_number_;
+  if (!is_clock_behind)
+    return clock_offset_ + (*range_history_id_ == history_id ? 0 : history_id % kMaximumOffsetStep);
+  // The next number would be the same after each return to this state, so take a random step.
+  const uint64_t hash = ComputeChecksum(
+      fmt::format("{} {} {}", history_id, node.clock.GetWallTime().time_since_epoch().count(),
+                  node.clock.GetMonotonicTime().time_since_epoch().count()));
+  return range_number_ + 1 - tick_count + hash % kMaximumOffsetStep;
+}
+
 Status TransactionIds::StartRange(PrimaryState& primary, const TransactionNodeContext& node) {
   const uint64_t history_id = node.options.history_id;
+  const uint64_t tick_count = ReadTickCount(node.clock);
+  const uint64_t clock_offset = ChooseClockOffset(tick_count, node);
+  // Ranges ascend within a history whatever the clock does.
   const uint64_t number =
-      ChooseRangeNumber(range_number_, range_history_id_.value_or(history_id) != history_id, node);
+      std::max(range_number_ + 1, std::min(tick_count + clock_offset, kMaximumTickCount));
   if (number > kMaximumRangeNumber) {
     return MakeError(StatusCode::kProgramLimitExceeded, "transaction ids are exhausted");
   }
   std::string last_range = {kLastRangeFormatVersion};
   AppendBigEndian(last_range, number);
   AppendBigEndian(last_range, history_id);
+  AppendBigEndian(last_range, clock_offset);
+  const std::string range_value = EncodeExpiringValue(primary, node.clock);
   std::string mutation_list;
   AppendMutation(mutation_list, {MutationType::kPut, MakeLastRangeKey(), last_range});
-  AppendMutation(mutation_list, {MutationType::kPut, MakeRangeKey(number, history_id),
-                                 EncodeExpiringValue(primary, node.clock)});
+  AppendMutation(mutation_list,
+                 {MutationType::kPut, MakeRangeKey(number, history_id), range_value});
+  AppendMutation(mutation_list,
+                 {MutationType::kPut, MakeSparseRangeKey(number, history_id), range_value});
   ASSIGN_OR_RETURN(range_index_, primary.Sequence({.mutation_list = mutation_list}));
   range_number_ = number;
   range_history_id_ = history_id;
-  next_id_ = number << kRangeBitCount;
+  clock_offset_ = clock_offset;
+  next_id_ = ComputeFirstId(number, history_id);
   // The ids of a range expire together, so it covers only a small part of the retention time.
   range_end_time_ = node.clock.GetMonotonicTime() +
                     std::min<Duration>(std::chrono::minutes(1), node.options.outcome_retention / 8);
@@ -94,7 +135,7 @@ Result<TransactionIds::IssuedId> TransactionIds::IssueId(PrimaryState& primary,
     RETURN_IF_ERROR(StartRange(primary, node));
   }
   open_ids_.insert(next_id_);
-  return IssuedId{next_id_++, range_index_};
+  return IssuedId{std::exchange(next_id_, next_id_ + kTransactionIdStep), range_index_};
 }
 
 void TransactionIds::MarkOpen(uint64_t id) {
@@ -157,10 +198,18 @@ Result<TransactionOutcome> FindTransactionOutcome(StatementScope& statement,
   ASSIGN_OR_RETURN(const bool is_committed,
                    ReadEngineRow(*view->snapshot, MakeCommitOutcomeKey(transaction_id), value));
   if (is_committed) return TransactionOutcome::kCommitted;
+  const uint64_t range_number = transaction_id >> kRangeBitCount;
+  const uint64_t history_id = connection.GetNode().options.history_id;
+  if (!IsIssuableId(transaction_id, history_id)) {
+    // This row expires after the row of its range.
+    ASSIGN_OR_RETURN(
+        const bool is_sparse,
+        ReadEngineRow(*view->snapshot, MakeSparseRangeKey(range_number, history_id), value));
+    if (is_sparse) return TransactionOutcome::kUnknown;
+  }
   if (!connection.IsOnPrimary()) return TransactionOutcome::kInProgress;
   // A range expires before any outcome in it.
-  const std::string range_key =
-      MakeRangeKey(transaction_id >> kRangeBitCount, connection.GetNode().options.history_id);
+  const std::string range_key = MakeRangeKey(range_number, history_id);
   ASSIGN_OR_RETURN(const bool has_range, ReadEngineRow(*view->snapshot, range_key, value));
   return has_range ? TransactionOutcome::kAborted : TransactionOutcome::kUnknown;
 }

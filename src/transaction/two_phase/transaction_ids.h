@@ -48,6 +48,8 @@ class TransactionIds {
   bool IsInFuture(uint64_t id);
 
  private:
+  uint64_t ChooseClockOffset(uint64_t tick_count, const TransactionNodeContext& node) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Status StartRange(PrimaryState& primary, const TransactionNodeContext& node)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
@@ -56,6 +58,7 @@ class TransactionIds {
   // Of the group's newest range.
   uint64_t range_number_ ABSL_GUARDED_BY(mutex_) = 0;
   std::optional<uint64_t> range_history_id_ ABSL_GUARDED_BY(mutex_);
+  uint64_t clock_offset_ ABSL_GUARDED_BY(mutex_) = 0;  // Range numbers lead the clock by this.
   // Set once this epoch has started a range.
   uint64_t next_id_ ABSL_GUARDED_BY(mutex_) = 0;
   LogIndex range_index_ ABSL_GUARDED_BY(mutex_){};

@@ -100,7 +100,8 @@ Status SelectFinalReservations(Transaction& transaction) {
   return {};
 }
 
-Result<LogIndex> SequenceTransaction(Transaction& transaction, StatementWaiter& waiter) {
+Result<LogIndex> SequenceTransaction(Transaction& transaction, StatementWaiter& waiter,
+                                     const std::function<void()>* sequenced_callback) {
   TransactionNodeContext& node = transaction.GetConnection().GetNode();
   PrimaryState& primary = transaction.GetConnection().GetPrimary();
   StagedWrites& staged = transaction.GetBuffers().staged_writes;
@@ -109,9 +110,10 @@ Result<LogIndex> SequenceTransaction(Transaction& transaction, StatementWaiter& 
   TransactionConnection& connection = transaction.GetConnection();
   LockOwner& owner = connection.GetLocks().GetOwner();
   const auto sequence = [&] {
-    return primary.Sequence(
-        {.mutation_list = staged.mutation_list, .large_write_id = staged.large_write_id},
-        &owner.removals);
+    return primary.Sequence({.mutation_list = staged.mutation_list,
+                             .large_write_id = staged.large_write_id,
+                             .sequenced_callback = sequenced_callback},
+                            &owner.removals);
   };
   const ReadWriteSet* read_write_set = transaction.GetValidatedReadWriteSet();
   return SequenceWithReservations(connection, owner, staged.mutation_list, [&] {
@@ -208,10 +210,11 @@ Result<LogIndex> CountSerializationFailure(TransactionNodeContext& node, Result<
   return result;
 }
 
-Status CommitWrites(Transaction& transaction, const StatementOptions& options) {
+Status CommitWrites(Transaction& transaction, const StatementOptions& options,
+                    const std::function<void()>* sequenced_callback) {
   TransactionConnection& connection = transaction.GetConnection();
   StatementWaiter waiter(connection, options);
-  const Result<LogIndex> index = SequenceTransaction(transaction, waiter);
+  const Result<LogIndex> index = SequenceTransaction(transaction, waiter, sequenced_callback);
   if (!index.IsOk()) {
     AbortStagedWrites(transaction);
     return index.GetStatus();

@@ -12,7 +12,8 @@
 namespace tallydb {
 
 // Sequences the writes of `transaction` and releases its locks.
-Status CommitWrites(Transaction& transaction, const StatementOptions& options);
+Status CommitWrites(Transaction& transaction, const StatementOptions& options,
+                    const std::function<void()>* sequenced_callback);
 
 // The steps that two-phase commit shares with CommitWrites.
 

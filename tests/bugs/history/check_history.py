@@ -890,7 +890,7 @@ def check_history(history):
             continue
         transaction = transactions[ids[0]]
         require("duplicate_commit", len(ids) == 1 and ids[0] not in positions, transaction)
-        positions[ids[0]] = position
+        positions.setdefault(ids[0], position)  # A duplicate must not hide the violations at the first position.
         unknown_steps = [index for index, step in enumerate(transaction["steps"]) if "result" not in step and step["kind"] in SKIPPABLE_KINDS]
         for skipped_steps in (subset for size in range(len(unknown_steps) + 1) for subset in itertools.combinations(unknown_steps, size)):
             writes, removed_keys, differences = model.execute_steps(transaction, skipped_steps)
@@ -999,7 +999,7 @@ def check_history(history):
         counts["notifications"] += len(session["ids"])
         received = [positions.get(key, -1) for key in session["ids"]]
         expected = [position for position, key in notifiers if received and position <= received[-1] and (position >= received[0] or transactions[key]["start"] > session["start"])]
-        missing = [position for position in set(expected) - set(received) if log_indexes[position] < log_indexes[received[-1]]]
+        missing = sorted(set(expected) - set(received))
         require("notification_delivery", not missing and -1 not in received and len(set(received)) == len(received) and not session["invisible_ids"], missing[:3], session["invisible_ids"][:3])
         inversions = [(log_indexes[first], log_indexes[second]) for first, second in itertools.pairwise(received) if first > second]
         require("notification_order_in_entry" if all(first == second for first, second in inversions) else "notification_order", not inversions, inversions[:4])

@@ -3,6 +3,7 @@
 Ids are about 7.5e17 (ChooseRangeNumber in src/transaction/two_phase/transaction_ids.cc), and pg_current_xact_id() is a
 bigint, which JSON prints as a number. JavaScript, jq 1.6 and Go's interface{} read a double, and so get the nearest multiple
 of 128, which is another transaction's id. PostgreSQL's ids are below 2^53, and it prints xid8 as a JSON string.
+A number that rounding has changed must have the status NULL, because `aborted` would be wrong for a committed payment.
 """
 import json
 
@@ -15,5 +16,5 @@ with open_group(17100, 1) as group:
     (text,), = execute_sql(connection, "BEGIN; INSERT INTO payments VALUES (2) RETURNING json_build_object('xid', pg_current_xact_id())::text")
     execute_sql(connection, "ROLLBACK")
     transaction_id = int(json.loads(text, parse_int=int if IS_CONTROL else float)["xid"])
-    check_equal(f"status of {text}", execute_sql(connection, "SELECT pg_xact_status(%s)", [str(transaction_id)]), [("aborted",)])
+    check_equal(f"status of {text}", execute_sql(connection, "SELECT pg_xact_status(%s)", [str(transaction_id)]), [("aborted" if transaction_id == json.loads(text)["xid"] else None,)])
 exit_with_result()
