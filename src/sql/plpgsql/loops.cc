@@ -2,6 +2,7 @@
 
 #include "sql/plpgsql/assignment.h"
 #include "sql/plpgsql/interpreter.h"
+#include "sql/routines/prefetched_rows.h"
 #include "sql/routines/stored_rows.h"
 #include "sql/types/array.h"
 
@@ -71,10 +72,15 @@ Result<bool> Interpreter::IterateOverQuery(const Loop& loop, const RowTarget& ta
     if (!rows.ReturnsRows()) {
       return {StatusCode::kInvalidCursorDefinition, "cannot loop over a query without result rows"};
     }
+    const auto prefetched_rows =
+        rows.LocksRows() && !frame_.CanEndTransaction()
+            ? std::make_unique<PrefetchedRows>(host_.GetEnvironment(), rows)
+            : nullptr;
     for (bool should_continue = true; should_continue; has_iterated = true) {
       const ScopedArenaMark mark(frame_.GetArena());
       std::span<const Value> row;
-      ASSIGN_OR_RETURN(const bool has_row, rows.FetchRow(row));
+      ASSIGN_OR_RETURN(const bool has_row,
+                       prefetched_rows ? prefetched_rows->FetchRow(row) : rows.FetchRow(row));
       if (!has_row)
         return has_iterated ? Status() : AssignRow(frame_, target, rows.GetRowType(), {});
       RETURN_IF_ERROR(AssignRow(frame_, target, rows.GetRowType(), row));

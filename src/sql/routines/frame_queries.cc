@@ -47,6 +47,9 @@ class Frame::ExecutionRows final : public RowSource {
     return command == CommandKind::kSelect ? Kind::kSelect : Kind::kModification;
   }
   bool ReturnsRows() const override { return plan_.statement->returns_rows; }
+  bool LocksRows() const override {
+    return GetKind() == Kind::kSelect && !plan_.statement->write_command_name.empty();
+  }
   void SetReadToEnd() override { execution_.SetReadToEnd(); }
   const Type& GetRowType() const override { return plan_.row_type; }
   uint64_t GetRowCount() const override { return execution_.GetRowCount(); }
@@ -165,8 +168,8 @@ Status Frame::EvaluateSimpleExpression(const EmbeddedPlan& plan, const Expressio
   };
   if (plan.calls_routines)
     RETURN_IF_ERROR(host_->CheckExecutePrivileges(plan.statement->plan->called_routines));
-  // A STABLE function must see the writes that this routine has made so far.
-  return plan.calls_routines && !IsReadOnly()
+  // A function that is not IMMUTABLE must see this routine's writes and the newest commits.
+  return (plan.calls_routines || expression.volatility != Volatility::kImmutable) && !IsReadOnly()
              ? host_->RunStatement(/*is_read_only=*/false, evaluate)
              : evaluate();
 }

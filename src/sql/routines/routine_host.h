@@ -40,6 +40,7 @@ class RowSource {
       RETURN_IF_ERROR(visit(row));
     }
   }
+  virtual bool LocksRows() const { return false; }
   // Promises that the caller runs nothing else before it has fetched every row.
   virtual void SetReadToEnd() {}
   Status DiscardRows() {
