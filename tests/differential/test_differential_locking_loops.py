@@ -21,10 +21,11 @@ def test_loop_visits_the_rows_that_postgresql_visits(single_node_group, postgres
 
     def run_loops(server):
         with server.connect() as connection:
-            connection.execute("CREATE TEMPORARY TABLE accounts (id int PRIMARY KEY, balance int, visit text)")
+            connection.execute("CREATE TEMP TABLE accounts (id int PRIMARY KEY, balance int, visit text)")
             for row_count in (0, 3, 10, 11, 62, 140):
                 for statement in (f"DO $${body}$$", f"BEGIN; DO $${body}$$; COMMIT"):
-                    connection.execute(f"TRUNCATE accounts; INSERT INTO accounts SELECT generate_series(1, {row_count}), 0")
+                    connection.execute("TRUNCATE accounts")
+                    connection.execute(f"INSERT INTO accounts SELECT generate_series(1, {row_count}), 0")
                     connection.execute(statement)
                     yield connection.execute("TABLE accounts ORDER BY id").fetchall()
 

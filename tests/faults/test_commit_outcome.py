@@ -109,7 +109,8 @@ def test_id_rounded_to_a_double_has_no_status(start_group):
 
 @pytest.mark.parametrize("constraint, clause", [
     ("PRIMARY KEY", ""), ("UNIQUE", ""), ("UNIQUE DEFERRABLE INITIALLY DEFERRED", ""),
-    ("PRIMARY KEY", "ON CONFLICT DO NOTHING"), ("UNIQUE", "ON CONFLICT (id) DO UPDATE SET id = 2 WHERE false")])
+    ("PRIMARY KEY", "ON CONFLICT DO NOTHING"),
+    ("UNIQUE", "ON CONFLICT (id) DO UPDATE SET id = 2 WHERE false")])
 def test_commit_index_of_a_retry_covers_the_first_attempt(single_node_group, constraint, clause):
     with single_node_group.connect() as first, single_node_group.connect() as retry:
         first.execute(f"DROP TABLE IF EXISTS requests; CREATE TABLE requests (id int {constraint})")
