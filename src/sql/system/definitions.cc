@@ -251,13 +251,14 @@ std::vector<std::string> ListIndexColumnNames(const Table& table, const Index& i
 std::string FormatIndexColumn(const SchemaContext& context, const Table& table,
                               const IndexColumn& column, bool is_pretty) {
   if (!column.IsExpression()) return QuoteIdentifier(table.columns[column.column_index].name);
-  const auto tree = ParseTree::ParseExpression(column.expression);
+  const std::string text = FormatExpressionText(context, {&table}, column.expression, is_pretty);
+  // A stored call such as int8(number) is printed as a cast.
+  const auto tree = ParseTree::ParseExpression(text);
   constexpr PgQuery__Node__NodeCase kCallKinds[] = {PG_QUERY__NODE__NODE_FUNC_CALL,
                                                     PG_QUERY__NODE__NODE_COALESCE_EXPR,
                                                     PG_QUERY__NODE__NODE_MIN_MAX_EXPR};
   const bool is_call =
       tree.IsOk() && std::ranges::count(kCallKinds, (*tree)->GetExpression().node_case) > 0;
-  const std::string text = FormatExpressionText(context, {&table}, column.expression, is_pretty);
   return is_call ? text : "(" + text + ")";
 }
 

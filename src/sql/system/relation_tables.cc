@@ -135,6 +135,8 @@ void ProduceClasses(RowWriter& writer) {
     }
   }
   for (const auto& [id, sequence] : catalog.GetSequences()) {
+    const bool is_unlogged = IsIdentitySequence(catalog, *sequence) &&
+                             catalog.FindTable(sequence->owner_table_id)->is_unlogged;
     AddClassRow(writer, {.oid = id,
                          .name = sequence->name,
                          .schema_oid = sequence->schema_id,
@@ -142,6 +144,7 @@ void ProduceClasses(RowWriter& writer) {
                          .kind = 'S',
                          .column_count = std::size(kSequenceColumns),
                          .keyspace = KeyspaceId{sequence->counter_id},
+                         .persistence = is_unlogged ? 'u' : 'p',
                          .access_list = MakeObjectAccessList(catalog, id, arena)});
   }
   for (const SystemTable& table : GetSystemTables(catalog.GetDatabase()))
