@@ -11,19 +11,18 @@ std::vector<std::string> GetFoundingFilePaths(const GroupSpec& group) {
           group.nodes.front().data_directory + ".founded"};
 }
 
-// Returns nullopt unless the settings of `group` name a usable repository with archived entries.
+// Returns nullopt unless the settings of `group` name a repository with archived entries.
+// The result must not depend on the key, which a replaced machine can lack.
 Result<std::optional<std::string>> FindArchiveWithEntries(const GroupSpec& group) {
   ASSIGN_OR_RETURN(const std::string text, UpdateConfigText("", "settings", group.settings));
   ASSIGN_OR_RETURN(const NodeConfig config, ParseNodeConfig(text, "settings"));
   if (config.log_archive_directory.empty()) return std::nullopt;
-  const std::string& directory = group.nodes.front().data_directory;
-  const auto repository = OpenRepository(JoinPath(directory, config.log_archive_directory),
-                                         config.GetRepositoryKeyPath(directory));
-  if (!repository.IsOk()) return std::nullopt;
+  const std::string path =
+      JoinPath(group.nodes.front().data_directory, config.log_archive_directory);
   ASSIGN_OR_RETURN(const auto names,
-                   backup::ListIfPresent(GetPosixFileSystem(), repository->GetArchivePath()));
+                   backup::ListIfPresent(GetPosixFileSystem(), JoinPath(path, "archive")));
   if (names.empty()) return std::nullopt;
-  return repository->GetPath();
+  return path;
 }
 
 }  // namespace

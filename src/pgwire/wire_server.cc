@@ -10,6 +10,7 @@
 #include <deque>
 
 #include "base/blocked_thread_detector.h"
+#include "base/descriptor_reserve.h"
 #include "base/fiber.h"
 #include "pgwire/backend_messages.h"
 #include "pgwire/connection.h"
@@ -172,7 +173,7 @@ void WireServer::AddConnection(UniqueDescriptor descriptor, const SocketAddress&
   }
   // The kernel assigns the lowest free number. Table files can take more than the share that
   // maximum_socket_count leaves, and a commit that cannot open a file stops the node.
-  const bool has_spare_descriptors = descriptor.Get() < getdtablesize() / 16 * 15;
+  const bool has_spare_descriptors = !IsReservedDescriptor(descriptor.Get());
   ClientStream client(std::move(descriptor));
   if (!AdmitClient(client, has_spare_descriptors)) return;
   Shard& shard = SelectShard();

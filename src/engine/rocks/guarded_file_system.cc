@@ -8,8 +8,10 @@
 
 #include <cerrno>
 #include <cstring>
+#include <functional>
 #include <utility>
 
+#include "base/descriptor_reserve.h"
 #include "base/file_reclaimer.h"
 #include "base/file_system.h"
 #include "engine/rocks/conversions.h"
@@ -115,9 +117,11 @@ bool SupportsNonblockingReads(int descriptor) {
 // RocksDB's own file class does not expose its descriptor, which RWF_NOWAIT needs.
 class TableFile final : public rocksdb::FSRandomAccessFile {
  public:
-  TableFile(int descriptor, std::string path, std::shared_ptr<ErrorLatch> latch,
-            std::shared_ptr<DamageTracker> damage, std::shared_ptr<PageCacheAdmission> admission)
+  TableFile(int descriptor, off_t initial_size_bytes, std::string path,
+            std::shared_ptr<ErrorLatch> latch, std::shared_ptr<DamageTracker> damage,
+            std::shared_ptr<PageCacheAdmission> admission)
       : descriptor_(descriptor),
+        initial_size_bytes_(initial_size_bytes),
         path_(std::move(path)),
         latch_(std::move(latch)),
         damage_(std::move(damage)),
@@ -125,6 +129,9 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
     admission_->AddFile(initial_size_bytes_);
   }
   ~TableFile() override { admission_->RemoveFile(initial_size_bytes_); }
+
+  off_t GetInitialSize() const { return initial_size_bytes_; }
+  bool HasReservedDescriptor() const { return IsReservedDescriptor(descriptor_); }
 
   IOStatus Read(uint64_t offset, size_t size_bytes, const IOOptions& /*options*/, Slice* result,
                 char* buffer, IODebugContext* /*debug*/) const override {
@@ -221,7 +228,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
   }
 
   const int descriptor_;
-  const off_t initial_size_bytes_ = lseek(descriptor_, 0, SEEK_END);
+  const off_t initial_size_bytes_;
   const std::shared_ptr<const UniqueDescriptor> descriptor_owner_ =
       std::make_shared<const UniqueDescriptor>(descriptor_);
   const std::string path_;
@@ -230,6 +237,29 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
   const std::shared_ptr<PageCacheAdmission> admission_;
   mutable std::once_flag direct_open_flag_;
   mutable DirectDescriptor direct_descriptor_;
+};
+
+// Holds a descriptor only during a read, because max_open_files does not bound the files that
+// iterators use. RocksDB does not delete a file that an iterator refers to.
+class ReopeningTableFile final : public rocksdb::FSRandomAccessFile {
+ public:
+  explicit ReopeningTableFile(std::function<IOStatus(std::unique_ptr<TableFile>&)> open_file)
+      : open_file_(std::move(open_file)) {}
+
+  IOStatus Read(uint64_t offset, size_t size_bytes, const IOOptions& options, Slice* result,
+                char* buffer, IODebugContext* debug) const override {
+    *result = Slice();
+    if (is_cache_only) {
+      has_cache_miss = true;
+      return IOStatus::Busy();
+    }
+    std::unique_ptr<TableFile> file;
+    if (IOStatus status = open_file_(file); !status.ok()) return status;
+    return file->Read(offset, size_bytes, options, result, buffer, debug);
+  }
+
+ private:
+  const std::function<IOStatus(std::unique_ptr<TableFile>&)> open_file_;
 };
 
 class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
@@ -273,14 +303,14 @@ class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
   IOStatus NewRandomAccessFile(const std::string& path, const rocksdb::FileOptions& /*options*/,
                                std::unique_ptr<rocksdb::FSRandomAccessFile>* file,
                                IODebugContext* /*debug*/) override {
-    const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
-    if (descriptor < 0) {
-      if (errno == ENOENT) return IOStatus::PathNotFound("cannot open " + path);
-      return IOStatus::IOError("cannot open " + path, std::strerror(errno));
+    std::unique_ptr<TableFile> table;
+    if (IOStatus status = OpenTableFile(path, std::nullopt, table); !status.ok()) return status;
+    if (table->HasReservedDescriptor()) {
+      *file = std::make_unique<ReopeningTableFile>(
+          std::bind_front(&GuardedFileSystem::OpenTableFile, this, path, table->GetInitialSize()));
+    } else {
+      *file = std::move(table);
     }
-    posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM);
-    if (!SupportsNonblockingReads(descriptor)) is_page_cache_inaccessible = true;
-    *file = std::make_unique<TableFile>(descriptor, path, latch_, damage_, admission_);
     return IOStatus::OK();
   }
 
@@ -322,6 +352,21 @@ class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
   }
 
  private:
+  // `size_bytes` is the size at an earlier opening, so that reads notice a truncation.
+  IOStatus OpenTableFile(const std::string& path, std::optional<off_t> size_bytes,
+                         std::unique_ptr<TableFile>& file) const {
+    const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+    if (descriptor < 0) {
+      if (errno == ENOENT) return IOStatus::PathNotFound("cannot open " + path);
+      return IOStatus::IOError("cannot open " + path, std::strerror(errno));
+    }
+    posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM);
+    if (!SupportsNonblockingReads(descriptor)) is_page_cache_inaccessible = true;
+    if (!size_bytes) size_bytes = lseek(descriptor, 0, SEEK_END);
+    file = std::make_unique<TableFile>(descriptor, *size_bytes, path, latch_, damage_, admission_);
+    return IOStatus::OK();
+  }
+
   void SyncParentDirectory(const std::string& path) {
     std::ignore = RunMasked(*latch_, [&] {
       std::unique_ptr<rocksdb::FSDirectory> directory;

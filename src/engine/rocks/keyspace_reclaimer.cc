@@ -1,26 +1,66 @@
 #include "engine/rocks/keyspace_reclaimer.h"
 
+#include <rocksdb/compaction_filter.h>
 #include <rocksdb/convenience.h>
 
+#include <algorithm>
 #include <optional>
 
 #include "base/executor.h"
 #include "engine/rocks/conversions.h"
 #include "engine/rocks/metadata.h"
+#include "engine/rocks/stoppable_sleep.h"
 
 namespace tallydb::rocks {
 namespace {
 
 constexpr Duration kSnapshotPollInterval = std::chrono::milliseconds(200);
 
+// Set during the CompactFiles of DeleteLevel0Files, which runs on the calling thread.
+thread_local const KeyRange* discarded_keys = nullptr;
+
+// Removes the rows in `keys` without writing tombstones.
+class DiscardingFilter final : public rocksdb::CompactionFilter {
+ public:
+  explicit DiscardingFilter(KeyRange keys) : keys_(std::move(keys)) {}
+
+  const char* Name() const override { return "DiscardingFilter"; }
+  Decision FilterV2(int /*level*/, const rocksdb::Slice& key, ValueType /*type*/,
+                    const rocksdb::Slice& /*value*/, std::string* /*new_value*/,
+                    std::string* skip_until) const override {
+    if (key.compare(keys_.begin) < 0 || key.compare(keys_.end) >= 0) return Decision::kKeep;
+    *skip_until = keys_.end;
+    return Decision::kRemoveAndSkipUntil;
+  }
+
+ private:
+  const KeyRange keys_;
+};
+
+class DiscardingFilterFactory final : public rocksdb::CompactionFilterFactory {
+ public:
+  const char* Name() const override { return "DiscardingFilterFactory"; }
+  std::unique_ptr<rocksdb::CompactionFilter> CreateCompactionFilter(
+      const rocksdb::CompactionFilter::Context& /*context*/) override {
+    if (discarded_keys == nullptr) return nullptr;
+    return std::make_unique<DiscardingFilter>(*discarded_keys);
+  }
+};
+
 }  // namespace
+
+void EnableLevel0FileDeletion(rocksdb::Options& options) {
+  options.compaction_filter_factory = std::make_shared<DiscardingFilterFactory>();
+  options.periodic_compaction_seconds = 0;  // A filter factory would enable them.
+}
 
 KeyspaceReclaimer::KeyspaceReclaimer(rocksdb::DB& database, ErrorLatch& latch,
                                      std::function<Status()> flush_memtable)
     : database_(database),
       latch_(latch),
       flush_memtable_(std::move(flush_memtable)),
-      minimum_deleted_size_bytes_(2 * database.GetOptions().target_file_size_base) {}
+      minimum_deleted_size_bytes_(
+          std::min(kLargeKeyspaceSizeBytes, 2 * database.GetOptions().target_file_size_base)) {}
 
 Status KeyspaceReclaimer::ReclaimKeyspace(KeyspaceId keyspace) {
   const std::lock_guard lock(mutex_);
@@ -60,7 +100,7 @@ void KeyspaceReclaimer::Run(const std::stop_token& stop_token) {
       continue;
     }
     lock.unlock();
-    if (!latch_.Update(DeleteFiles(keyspaces)).IsOk()) return;
+    if (!latch_.Update(DeleteFiles(keyspaces, stop_token)).IsOk()) return;
     tombstone_sequence = database_.GetLatestSequenceNumber();
     lock.lock();
     for (const KeyspaceId keyspace : keyspaces) drop_sequences_.erase(keyspace);
@@ -76,17 +116,46 @@ rocksdb::SequenceNumber KeyspaceReclaimer::GetOldestSnapshotSequence() const {
   return snapshot_count == 0 ? UINT64_MAX : oldest_sequence;
 }
 
-Status KeyspaceReclaimer::DeleteFiles(const std::vector<KeyspaceId>& keyspaces) {
+Status KeyspaceReclaimer::DeleteFiles(const std::vector<KeyspaceId>& keyspaces,
+                                      const std::stop_token& stop_token) {
   // Neither a crash nor a checkpoint may keep the deletion without the row that hides the keyspace.
   RETURN_IF_ERROR(flush_memtable_());
   for (const KeyspaceId keyspace : keyspaces) {
     const KeyRange keys = MakeKeyspaceRange(keyspace);
+    RETURN_IF_ERROR(DeleteLevel0Files(keys, stop_token));
     const rocksdb::Slice begin(keys.begin);
     const rocksdb::Slice end(keys.end);
     RETURN_IF_ERROR(ConvertStatus(rocksdb::DeleteFilesInRange(
         &database_, database_.DefaultColumnFamily(), &begin, &end, /*include_end=*/false)));
     const std::lock_guard lock(write_mutex_);
     RETURN_IF_ERROR(WriteRangeTombstone(keyspace));
+  }
+  return MakeOkStatus();
+}
+
+// DeleteFilesInRange skips level 0. A compaction of one file within that level, which discards all
+// its rows, has no output and so needs no free space.
+Status KeyspaceReclaimer::DeleteLevel0Files(const KeyRange& keys,
+                                            const std::stop_token& stop_token) {
+  rocksdb::CompactionOptions options;
+  options.compression = rocksdb::kNoCompression;
+  options.max_subcompactions = 1;
+  while (!stop_token.stop_requested() && !latch_.HasError()) {
+    std::vector<rocksdb::LiveFileMetaData> files;
+    database_.GetLiveFilesMetaData(&files);
+    const auto file = std::ranges::find_if(files, [&](const rocksdb::LiveFileMetaData& candidate) {
+      return candidate.level == 0 && candidate.smallestkey >= keys.begin &&
+             candidate.largestkey < keys.end;
+    });
+    if (file == files.end()) break;
+    discarded_keys = &keys;
+    const rocksdb::Status status =
+        database_.CompactFiles(options, {file->name}, /*output_level=*/0);
+    discarded_keys = nullptr;
+    if (status.ok()) continue;
+    // These mean that another compaction has taken, moved or deleted the file.
+    if (!status.IsAborted() && !status.IsInvalidArgument()) return ConvertStatus(status);
+    if (!SleepUnlessStopped(kSnapshotPollInterval, stop_token)) break;
   }
   return MakeOkStatus();
 }

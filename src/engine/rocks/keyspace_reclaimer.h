@@ -13,6 +13,12 @@
 
 namespace tallydb::rocks {
 
+// From this size, a keyspace has its own staged files, and its drop deletes whole files.
+inline constexpr uint64_t kLargeKeyspaceSizeBytes = 1 << 20;
+
+// Lets a KeyspaceReclaimer delete files in level 0.
+void EnableLevel0FileDeletion(rocksdb::Options& options);
+
 // Frees the space of dropped keyspaces. A range tombstone makes compactions read every row that it
 // covers, so the table files of a large keyspace are deleted before it is written. Thread-safe.
 class KeyspaceReclaimer {
@@ -29,7 +35,8 @@ class KeyspaceReclaimer {
  private:
   void Run(const std::stop_token& stop_token);
   rocksdb::SequenceNumber GetOldestSnapshotSequence() const;
-  Status DeleteFiles(const std::vector<KeyspaceId>& keyspaces);
+  Status DeleteFiles(const std::vector<KeyspaceId>& keyspaces, const std::stop_token& stop_token);
+  Status DeleteLevel0Files(const KeyRange& keys, const std::stop_token& stop_token);
   Status WriteRangeTombstone(KeyspaceId keyspace);
 
   rocksdb::DB& database_;

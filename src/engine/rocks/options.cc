@@ -12,6 +12,7 @@
 #include "base/executor.h"
 #include "engine/rocks/compaction_pacer.h"
 #include "engine/rocks/file_checksums.h"
+#include "engine/rocks/keyspace_reclaimer.h"
 #include "engine/rocks/space_reclamation.h"
 #include "engine/rocks/table_factory.h"
 #include "engine/rocks/tree_memtable.h"
@@ -112,6 +113,7 @@ rocksdb::Options MakeOptions(const RocksDbOptions& settings) {
   options.compression = rocksdb::kLZ4Compression;
   EnableCompactionPacing(options);
   EnableSpaceReclamation(options);
+  EnableLevel0FileDeletion(options);
   EnableFileChecksums(options);
   return options;
 }

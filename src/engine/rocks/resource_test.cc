@@ -205,6 +205,44 @@ TEST_F(EngineResourceTest, StagesManyKeyspacesInFewFiles) {
   EXPECT_EQ(CountRows(), 200);
 }
 
+TEST_F(EngineResourceTest, DeletesTheFilesOfALargeKeyspaceBetweenSmallOnes) {
+  constexpr uint32_t kLargeKeyspaceNumber = 30;
+  constexpr uint64_t kLargeSizeBytes = 2 << 20;
+  const auto make_keyspace = [](uint32_t number) {
+    return KeyspaceId{ToInteger(kFirstUserKeyspace) + number};
+  };
+  options_.disable_auto_compactions = true;
+  options_.compression_per_level.clear();
+  options_.compression = options_.bottommost_compression = rocksdb::kNoCompression;
+  ASSERT_OK(ReopenEngine());
+  // This file overlaps the staged ones, which therefore go to level 0.
+  ASSERT_OK(FlushMutations(MutationBuffer().Put(MakeKey(make_keyspace(40), "key"), "value")));
+  MutationBuffer rows;
+  for (uint32_t number = 0; number < 40; ++number) {
+    rows.Put(MakeKey(make_keyspace(number), "key"),
+             std::string(number == kLargeKeyspaceNumber ? kLargeSizeBytes : 1, 'x'));
+  }
+  const auto writer = GetValueOrAbort(engine_->CreateStagingWriter({}));
+  ASSERT_OK(writer->AppendMutations(rows.GetMutationList()));
+  ASSERT_OK(writer->Finish());
+  ASSERT_OK(engine_->Ingest(++index_, {}, {}));
+  ASSERT_EQ(GetValueOrAbort(engine_->ListStagedFiles({})).size(), 18);
+
+  const auto has_large_file = [&] {
+    std::error_code error;
+    return std::ranges::any_of(std::filesystem::directory_iterator(path_), [&](const auto& entry) {
+      return entry.path().extension() == ".sst" && entry.file_size(error) >= kLargeSizeBytes;
+    });
+  };
+  ASSERT_TRUE(has_large_file());
+  ASSERT_OK(engine_->Write(
+      ++index_, MutationBuffer().DropKeyspace(make_keyspace(kLargeKeyspaceNumber)).GetMutations()));
+  EXPECT_TRUE(WaitUntil([&] { return !has_large_file(); }));
+  EXPECT_EQ(CountRows(), 40);
+  ASSERT_OK(ReopenEngine());
+  EXPECT_EQ(CountRows(), 40);
+}
+
 TEST_F(EngineResourceTest, HoldsMoreTableFilesThanTheOpenFileLimit) {
   rlimit original_limit{};
   ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &original_limit), 0);
@@ -216,7 +254,18 @@ TEST_F(EngineResourceTest, HoldsMoreTableFilesThanTheOpenFileLimit) {
   ASSERT_GT(engine_->ListTableFiles().size(), low_limit.rlim_cur);
   EXPECT_EQ(CountRows(), 320);
   ASSERT_OK(ReopenEngine());
-  ASSERT_OK(IngestKeyspaces(320, 16));
+  {
+    // Each cursor keeps its table file in use.
+    const auto snapshot = engine_->TakeSnapshot();
+    std::vector<decltype(snapshot->OpenCursor({}, {}))> cursors;
+    for (uint32_t number = 0; number < 320; ++number) {
+      const KeyspaceId keyspace{ToInteger(kFirstUserKeyspace) + number};
+      cursors.push_back(snapshot->OpenCursor(MakeKeyspaceRange(keyspace), ScanDirection::kForward));
+      ASSERT_OK(cursors.back()->Advance(ReadTier::kAllowDisk).GetStatus());
+      ASSERT_EQ(cursors.back()->GetValue(), "value");
+    }
+    ASSERT_OK(IngestKeyspaces(320, 16));
+  }
   EXPECT_EQ(CountRows(), 336);
   EXPECT_OK(engine_->GetBackgroundError());
   engine_.reset();

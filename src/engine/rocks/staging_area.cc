@@ -12,6 +12,7 @@
 #include "engine/rocks/conversions.h"
 #include "engine/rocks/file_checksums.h"
 #include "engine/rocks/guarded_file_system.h"
+#include "engine/rocks/keyspace_reclaimer.h"
 #include "engine/rocks/metadata.h"
 
 namespace tallydb::rocks {
@@ -26,7 +27,8 @@ constexpr size_t kMaximumKeyspaceSplitCount = 16;
 
 // Writes ascending mutations to table files that each hold one keyspace, so that a file overlaps
 // no more of the database than it must. The system keyspaces share one, which goes to level 0
-// anyway. The keyspaces after the first kMaximumKeyspaceSplitCount share their files too.
+// anyway. The keyspaces after the first kMaximumKeyspaceSplitCount share their files too, unless
+// they reach kLargeKeyspaceSizeBytes: a drop must be able to delete those without a compaction.
 class TableSequenceWriter {
  public:
   TableSequenceWriter(std::string path_prefix, const rocksdb::Options& options)
@@ -35,10 +37,41 @@ class TableSequenceWriter {
   Status Append(const Mutation& mutation) {
     KeyspaceId keyspace = GetKeyspace(mutation.key);
     if (keyspace < kFirstUserKeyspace) keyspace = kEngineMetadataKeyspace;
-    const bool splits_at_keyspace = std::exchange(keyspace_, keyspace) != keyspace &&
-                                    ++keyspace_change_count_ <= kMaximumKeyspaceSplitCount;
-    if (!table_ || splits_at_keyspace || table_->FileSize() >= options_.target_file_size_base) {
-      RETURN_IF_ERROR(Finish());
+    if (std::exchange(keyspace_, keyspace) != keyspace) {
+      RETURN_IF_ERROR(WriteBufferedMutations());
+      is_buffering_ = ++keyspace_change_count_ > kMaximumKeyspaceSplitCount;
+      if (!is_buffering_ || keyspace_size_bytes_ >= kLargeKeyspaceSizeBytes)
+        RETURN_IF_ERROR(FinishFile());
+      keyspace_size_bytes_ = 0;
+    }
+    keyspace_size_bytes_ += mutation.key.size() + mutation.value.size();
+    if (!is_buffering_) return WriteMutation(mutation);
+    AppendMutation(buffer_, mutation);
+    if (keyspace_size_bytes_ < kLargeKeyspaceSizeBytes) return MakeOkStatus();
+    is_buffering_ = false;
+    RETURN_IF_ERROR(FinishFile());
+    return WriteBufferedMutations();
+  }
+
+  // Syncs the last file.
+  Status Finish() {
+    RETURN_IF_ERROR(WriteBufferedMutations());
+    return FinishFile();
+  }
+
+  const std::vector<FileSetMember>& GetFinishedFiles() const { return files_; }
+
+ private:
+  Status WriteBufferedMutations() {
+    ByteReader reader(buffer_);
+    while (const auto mutation = ReadMutation(reader)) RETURN_IF_ERROR(WriteMutation(*mutation));
+    buffer_.clear();
+    return MakeOkStatus();
+  }
+
+  Status WriteMutation(const Mutation& mutation) {
+    if (!table_ || table_->FileSize() >= options_.target_file_size_base) {
+      RETURN_IF_ERROR(FinishFile());
       table_.emplace(rocksdb::EnvOptions(options_), options_, /*column_family=*/nullptr,
                      /*invalidate_page_cache=*/false);
       RETURN_IF_ERROR(
@@ -49,8 +82,7 @@ class TableSequenceWriter {
                              : table_->Delete(mutation.key));
   }
 
-  // Syncs the last file.
-  Status Finish() {
+  Status FinishFile() {
     if (!table_) return MakeOkStatus();
     rocksdb::ExternalSstFileInfo file;
     Status status = ConvertStatus(table_->Finish(&file));
@@ -60,14 +92,14 @@ class TableSequenceWriter {
     return status;
   }
 
-  const std::vector<FileSetMember>& GetFinishedFiles() const { return files_; }
-
- private:
   const std::string path_prefix_;
   const rocksdb::Options& options_;
   std::optional<rocksdb::SstFileWriter> table_;
   KeyspaceId keyspace_{};
   size_t keyspace_change_count_ = 0;
+  uint64_t keyspace_size_bytes_ = 0;
+  bool is_buffering_ = false;
+  std::string buffer_;  // The mutations of keyspace_ while it is below kLargeKeyspaceSizeBytes.
   std::vector<FileSetMember> files_;
 };
 
