@@ -32,7 +32,8 @@ The dump stays open as `upgrade/dump_loses_rules_of_old_expression`. Its fix nee
 
 ## Failed attempts
 
-None was built. Rejected: using RE2 only where PostgreSQL's syntax fails misses the silent differences, and converting in every group changes the data
+The collation of each column, as described here, [gave wrong answers](bug-upgrade-mixes-letter-case.md); the database's locale has replaced it.
+Rejected: using RE2 only where PostgreSQL's syntax fails misses the silent differences, and converting in every group changes the data
 of 0.2.0.
 
 ## Cost

@@ -147,6 +147,7 @@ Result<BackupDescription> BackupDirectory::ReadDescription() const {
       .end_time = WallTime(WallTime::duration(reader.ReadBigEndian<int64_t>())),
       .group_format = GroupFormat{LoadBigEndian<uint32_t>(content.data())}};
   description.is_archive_path_known = description.group_format >= GroupFormat::kVersion2;
+  if (has_full_description) description.group_format = GroupFormat::kVersion1;
   if (description.is_archive_path_known) {
     description.end_checksum = reader.ReadBigEndian<uint64_t>();
     description.separate_archive_path = reader.ReadLengthPrefixed();

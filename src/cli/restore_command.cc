@@ -9,6 +9,7 @@
 #include "commit/storage/data_directory.h"
 #include "server/admin_protocol.h"
 #include "server/node_directory.h"
+#include "sql/executor/table_verification.h"
 
 namespace tallydb::cli {
 namespace {
@@ -24,6 +25,18 @@ struct RestoreCommandOptions {
   std::vector<std::string> assignments;
   bool prints_json = false;
 };
+
+// True if the catalog at `engine_path` would have another origin at kLatestGroupFormat than at
+// `format`. Only `upgrade finalize` records the origin.
+Result<bool> NeedsFinalization(EngineFactory& engine_factory, const std::string& engine_path,
+                               GroupFormat format) {
+  if (format != GroupFormat::kVersion2) return format == GroupFormat::kVersion1;
+  ASSIGN_OR_RETURN(const auto engine,
+                   engine_factory.OpenEngine(engine_path, EngineOpenMode::kReadOnly));
+  ASSIGN_OR_RETURN(const sql::Catalog catalog,
+                   sql::ReadSnapshotCatalog(*engine->TakeSnapshot(), kLatestGroupFormat));
+  return catalog.GetDatabase().has_version1_origin;
+}
 
 Result<backup::RestoreReport> RestoreNode(const RestoreCommandOptions& options) {
   ASSIGN_OR_RETURN(SettingTexts settings, ParseSettingAssignments(options.assignments));
@@ -53,8 +66,10 @@ Result<backup::RestoreReport> RestoreNode(const RestoreCommandOptions& options) 
                    GenerateGroupCredentials(GroupOrigin::kFork));
   const Member self{GenerateNodeId(), settings.at("peer_address"), settings.at("sql_address")};
   Membership membership{{self}};
-  // Only `upgrade finalize` may leave this format, because it records the catalog's origin.
-  if (report.group_format == GroupFormat::kVersion1) membership.group_format = report.group_format;
+  ASSIGN_OR_RETURN(
+      const bool needs_finalization,
+      NeedsFinalization(*engine_factory, directory.GetEnginePath(), report.group_format));
+  if (needs_finalization) membership.group_format = report.group_format;
   RETURN_IF_ERROR(directory.Initialize(*engine_factory, self.id, membership, report.position));
   RETURN_IF_ERROR(WriteNodeFiles(options.data_directory, settings, credentials));
   RETURN_IF_ERROR(CreateNodeArchive(options.data_directory));

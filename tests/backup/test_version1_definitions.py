@@ -34,11 +34,17 @@ def node(tmp_path):
         yield standalone_node
 
 
-def start_stored_node(node, release="0.1.0", is_restored=False):
+def start_stored_node(node, release="0.1.0", is_restored=False, has_new_backup=False):
     stored_directory = extract_fixture(release, node.data_directory.with_name("stored"))
+    repository = stored_directory / ("new_repository" if has_new_backup else "repository")
+    if has_new_backup:
+        with StandaloneNode(node.data_directory.with_name("source"), PASSWORD) as source:
+            install_stored_data(stored_directory, source)
+            source.start().close()
+            run_tallydb("backup", "--data-dir", source.data_directory, "--repository", repository)
     if is_restored:
-        node.create("restore", "--repository", stored_directory / "repository", "--to-index",
-                    int(next(stored_directory.glob("repository/backups/0*")).name))
+        node.create("restore", "--repository", repository, "--to-index",
+                    int(next(repository.glob("backups/0*")).name))
     else:
         install_stored_data(stored_directory, node)
     connection = node.start()
@@ -46,9 +52,10 @@ def start_stored_node(node, release="0.1.0", is_restored=False):
     return connection
 
 
-@pytest.fixture(params=["unfinalized", "finalized", "restored"])
+@pytest.fixture(params=["unfinalized", "finalized", "restored", "restored_from_new_backup"])
 def connection(node, request):
-    with start_stored_node(node, is_restored=request.param == "restored"):
+    with start_stored_node(node, is_restored=request.param.startswith("restored"),
+                           has_new_backup=request.param == "restored_from_new_backup"):
         if request.param != "unfinalized":
             finalize_upgrade(node)
     node.kill()
@@ -78,6 +85,30 @@ def test_patterns_letter_case_and_hashes_keep_their_results(connection):
 def test_columns_keep_the_ascii_letter_case(connection):
     assert connection.execute("SELECT lower(declared), lower(plain) FROM names").fetchone() == ("Éva", "Éva")
     connection.execute("INSERT INTO names TABLE names")
+
+
+def test_all_operands_have_the_letter_case_of_the_old_columns(connection):
+    connection.execute("CREATE TABLE credits (name text); INSERT INTO credits VALUES ('Éva')")
+    assert connection.execute("""
+        SELECT lower(plain), lower(name), lower('Éva'), lower(%s), lower(name COLLATE "default")
+        FROM names, credits""", ["Éva"]).fetchone() == ("Éva",) * 5
+    assert connection.execute(
+        "SELECT datctype, current_setting('lc_ctype') FROM pg_database").fetchone() == ("C", "C")
+    connection.execute("ALTER TABLE names ALTER declared TYPE varchar(20)")
+
+
+def test_old_table_and_its_copy_can_be_partitions_of_a_new_table(node):
+    with start_stored_node(node) as connection:
+        finalize_upgrade(node)
+        connection.execute("""
+            CREATE TABLE parent (declared text, plain varchar(9)) PARTITION BY LIST (declared);
+            CREATE TABLE copied AS TABLE names WITH NO DATA;
+            ALTER TABLE parent ATTACH PARTITION names FOR VALUES IN ('Éva');
+            ALTER TABLE parent ATTACH PARTITION copied FOR VALUES IN ('Ödön');
+            CREATE INDEX ON parent (lower(plain));
+            INSERT INTO parent VALUES ('Ödön', 'Éva')""")
+        assert query_value(connection, "SELECT count(*) FROM parent WHERE lower(plain) = lower('Éva')") == 2
+    node.stop_and_verify()
 
 
 def test_dates_ignore_the_date_style_of_the_session(connection):

@@ -122,7 +122,7 @@ def test_rolling_upgrade_downgrade_and_finalization_lose_nothing(release, reposi
         for arguments in (["server", "--data-dir", group.nodes[1].data_directory],
                           ["restore", "--repository", repository, "--data-dir", group.directory / "old"]):
             result = run_command(old_executable, *arguments, check=False, timeout_seconds=60)
-            assert (result.returncode, "format version" in result.stderr) == (1, True)
+            assert (result.returncode, "format version 3" in result.stderr) == (1, True)
         group.start()
         with group.connect() as upgraded, restore_and_connect(group, repository) as restored:
             for connection in (upgraded, restored):
@@ -150,6 +150,30 @@ def test_backup_before_the_finalization_records_a_separate_archive(old_executabl
             assert list_events(restored) == [0]
         run_command(old_executable, "restore", "--repository", repository,
                     "--data-dir", group.directory / "old")
+
+
+def test_abandoned_upgrade_leaves_the_rules_of_release_2(old_executable, repository):
+    def check_rules(connection):
+        assert query_value(connection, "UPDATE names SET name = name RETURNING lower(name)") == "éva"
+
+    with contextlib.closing(ReplicaGroup(repository.with_name("group"))) as group:
+        for executable, statement in [
+                (old_executable, "CREATE TABLE names (name text, hash int CHECK (hash = hashtext(name)))"),
+                (TALLYDB_EXECUTABLE, "GRANT ALL ON SCHEMA public TO PUBLIC; GRANT ALL ON names TO PUBLIC")]:
+            start_nodes(group, executable)
+            with group.connect() as connection:
+                connection.execute(statement)
+            group.stop()
+        finalize_with_release_2(group)
+        start_nodes(group, TALLYDB_EXECUTABLE)
+        with group.connect() as connection:
+            connection.execute("INSERT INTO names VALUES ('Éva', hashtext('Éva'))")
+            group.wait_for_replicas()
+            create_backup(group.nodes[0], repository)
+            with restore_and_connect(group, repository) as restored:
+                check_rules(restored)
+            finalize_upgrade(group)
+            check_rules(connection)
 
 
 def test_voters_of_the_old_release_repair_a_corrupted_log(old_executable, tmp_path):

@@ -343,8 +343,10 @@ Result<Expression*> AnalyzeCollation(Scope& scope, const PgQuery__CollateClause&
   }
   ASSIGN_OR_RETURN(Expression* const value, AnalyzeExpression(scope, *node.arg));
   RETURN_IF_ERROR(CheckCollatable(value->type.id));
+  const bool has_unicode_letters =
+      name == "default" && !HasOnlyAsciiLetters(scope.builder.GetDatabaseCollation());
   return scope.builder.ApplyCollation(
-      value, name == "default" ? Collation::kExplicitDefault : Collation::kExplicitC);
+      value, has_unicode_letters ? Collation::kExplicitDefault : Collation::kExplicitC);
 }
 
 Status CheckCollationsAgree(const ExpressionList& arguments) {

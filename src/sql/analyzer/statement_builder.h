@@ -99,6 +99,11 @@ class StatementBuilder {
   Expression* ApplyCollation(Expression* value, Collation collation);
   // Makes `slot` carry the collation of `value`, which it can receive.
   void InheritCollation(SlotIndex slot, const Expression& value);
+  // A database of release 0.1.0 keeps its lc_ctype, "C".
+  Collation GetDatabaseCollation() const {
+    const bool has_c_ctype = catalog_ != nullptr && catalog_->GetDatabase().has_version1_origin;
+    return has_c_ctype ? Collation::kImplicitC : Collation::kDefault;
+  }
   // The collation of new expressions whose arguments have none.
   Collation& GetDefaultCollation() { return default_collation_; }
   // Sets the location of `expression` if it has none and is the newest node, which has no parent.
@@ -168,7 +173,7 @@ class StatementBuilder {
 
   std::optional<EvaluationContext> literal_context_;
   bool has_resolved_literals_ = false;
-  Collation default_collation_ = Collation::kDefault;
+  Collation default_collation_ = GetDatabaseCollation();
   NameBindings* bindings_ = nullptr;
   const StoredDefinitionScope* stored_definition_ = nullptr;
 };

@@ -202,7 +202,9 @@ Result<Expression*> AnalyzeStoredExpression(StatementBuilder& builder, std::stri
 Result<Expression*> AnalyzeStoredExpression(Scope& scope, std::string_view text) {
   ASSIGN_OR_RETURN(const auto tree, ParseTree::ParseExpression(text));
   const StoredDefinitionScope definition(scope.builder);
-  const bool has_version1_rules = text.starts_with(kVersion1Prefix);
+  // An abandoned upgrade can have left the prefix in a group that release 0.2.0 has finalized.
+  const bool has_version1_rules = text.starts_with(kVersion1Prefix) &&
+                                  scope.builder.GetCatalog().GetDatabase().has_version1_origin;
   Collation& default_collation = scope.builder.GetDefaultCollation();
   const ScopedValue collation(default_collation,
                               has_version1_rules ? Collation::kImplicitC : default_collation);
@@ -310,7 +312,7 @@ Result<const WriteRules*> GetWriteRules(StatementBuilder& builder, const Table& 
   for (const Index& index : table.indexes) {
     const ScopedValue collation(builder.GetDefaultCollation(),
                                 index.has_version2_entries || index.is_unique
-                                    ? Collation::kDefault
+                                    ? builder.GetDatabaseCollation()
                                     : Collation::kImplicitC);
     ASSIGN_OR_RETURN(rules.indexes.emplace_back(),
                      AnalyzeIndexExpressions(builder, table, index, rules.row_slots));

@@ -47,8 +47,7 @@ Result<std::shared_ptr<const CatalogCache::Entry>> CatalogCache::LoadEntry(RowCu
     if (!has_row) break;
     ASSIGN_OR_RETURN(const ObjectId id, DecodeCatalogKey(cursor.GetKey()));
     if (id == kDatabaseObjectId) {  // The first row.
-      ASSIGN_OR_RETURN(const CatalogObject database, DecodeCatalogObject(cursor.GetValue()));
-      has_version1_origin |= std::get<DatabaseDefinition>(database).has_version1_origin;
+      ASSIGN_OR_RETURN(has_version1_origin, HasVersion1Origin(cursor.GetValue(), format));
     }
     const auto is_unchanged = [&] {
       return old_row->first == id && *old_row->second == cursor.GetValue() &&

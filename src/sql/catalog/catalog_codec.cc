@@ -208,6 +208,15 @@ std::string EncodeCatalogObject(const CatalogObject& object) {
   return bytes;
 }
 
+Result<bool> HasVersion1Origin(std::string_view database_bytes, GroupFormat format) {
+  // Before version 3, the stored field can stem from an abandoned upgrade.
+  if (format < GroupFormat::kVersion3) return format == GroupFormat::kVersion1;
+  RETURN_IF_ERROR(DecodeCatalogObject(database_bytes).GetStatus());
+  constexpr size_t kHeaderSizeBytes = 2;
+  return nlohmann::json::from_cbor(database_bytes.substr(kHeaderSizeBytes))
+      .value("has_version1_origin", false);
+}
+
 Result<CatalogObject> DecodeCatalogObject(std::string_view bytes, bool has_version1_origin) {
   ByteReader reader(bytes);
   const auto version = reader.ReadBigEndian<uint8_t>();
@@ -218,9 +227,9 @@ Result<CatalogObject> DecodeCatalogObject(std::string_view bytes, bool has_versi
   try {
     const auto fields = nlohmann::json::from_cbor(reader.GetRemaining());
     ASSIGN_OR_RETURN(CatalogObject object, ConvertToObject(variant_index, fields));
-    if (!has_version1_origin) return object;
     if (auto* database = std::get_if<DatabaseDefinition>(&object))
-      database->has_version1_origin = true;
+      database->has_version1_origin = has_version1_origin;
+    if (!has_version1_origin) return object;
     // Every release after 0.1.0 stores this field.
     if (auto* table = std::get_if<Table>(&object); table && !fields.contains("schema_id"))
       ConvertVersion1Table(*table);

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/group_format.h"
 #include "base/status.h"
 #include "sql/catalog/catalog.h"
 
@@ -24,5 +25,7 @@ std::string EncodeCatalogObject(const CatalogObject& object);
 // Fails with kDataCorrupted, or kFeatureNotSupported for an unknown format version.
 // See DatabaseDefinition::has_version1_origin.
 Result<CatalogObject> DecodeCatalogObject(std::string_view bytes, bool has_version1_origin = false);
+// Returns that argument for a group of `format` whose DatabaseDefinition is `database_bytes`.
+Result<bool> HasVersion1Origin(std::string_view database_bytes, GroupFormat format);
 
 }  // namespace tallydb::sql

@@ -19,6 +19,17 @@ const Table kTable{
     .primary_key = Index{.id = 20002, .name = "t_pkey", .columns = {{0}}},
     .access = {.grants = {{kPublicRoleId, kPrivilegeSelect}}}};
 
+TEST(CatalogCodecTest, IgnoresTheStoredOriginBeforeVersion3) {
+  for (const bool is_stored : {false, true}) {
+    const auto bytes = EncodeCatalogObject(DatabaseDefinition{.has_version1_origin = is_stored});
+    EXPECT_TRUE(GetValueOrAbort(HasVersion1Origin(bytes, GroupFormat::kVersion1)));
+    EXPECT_FALSE(GetValueOrAbort(HasVersion1Origin(bytes, GroupFormat::kVersion2)));
+    EXPECT_EQ(GetValueOrAbort(HasVersion1Origin(bytes, GroupFormat::kVersion3)), is_stored);
+    const CatalogObject database = GetValueOrAbort(DecodeCatalogObject(bytes));
+    EXPECT_FALSE(std::get<DatabaseDefinition>(database).has_version1_origin);
+  }
+}
+
 TEST(CatalogCodecTest, TableRoundTripsWithBinaryData) {
   const Table table =
       std::get<Table>(GetValueOrAbort(DecodeCatalogObject(EncodeCatalogObject(kTable))));

@@ -119,7 +119,7 @@ bool HasChangedResult(const ParseNode& node) {
   }
 }
 
-// The letter case of a column follows its collation, so it needs no kVersion1Prefix.
+// The letter case of a column follows lc_ctype, so it needs no kVersion1Prefix.
 bool NeedsVersion1Prefix(const ParseNode& node) {
   const auto is_column = [](const ParseNode* operand) {
     return operand != nullptr && operand->node_case == PG_QUERY__NODE__NODE_COLUMN_REF;
@@ -153,7 +153,6 @@ void ConvertVersion1Table(Table& table) {
   static const RE2 kCastSequenceName(
       R"(\bnextval\((E?'[^']+'(?:'[^']*')*)(?:::[\w."]+(?:\(\d+\))?)+\))");
   for (Column& column : table.columns) {
-    column.has_c_collation = IsStringType(GetElementType(column.type.id));
     RE2::GlobalReplace(&column.default_expression, kCastSequenceName, R"(nextval(\1::regclass))");
     AddVersion1PrefixIfNeeded(column.default_expression);
   }

@@ -171,10 +171,12 @@ Result<bool> HasExpectedEntries(const ReadView& view, const Table& table, const 
 
 Result<Catalog> ReadSnapshotCatalog(const EngineSnapshot& snapshot, GroupFormat format) {
   Catalog catalog;
+  bool has_version1_origin = false;
   RETURN_IF_ERROR(VisitKeyspace(
-      snapshot, kCatalogKeyspace, [&](std::string_view, std::string_view value) -> Status {
-        const bool has_version1_origin =
-            format == GroupFormat::kVersion1 || catalog.GetDatabase().has_version1_origin;
+      snapshot, kCatalogKeyspace, [&](std::string_view key, std::string_view value) -> Status {
+        if (key == MakeCatalogKey(kDatabaseObjectId)) {  // The first row.
+          ASSIGN_OR_RETURN(has_version1_origin, HasVersion1Origin(value, format));
+        }
         ASSIGN_OR_RETURN(CatalogObject object, DecodeCatalogObject(value, has_version1_origin));
         catalog.Put(std::move(object));
         return {};

@@ -51,6 +51,7 @@ Status ApplyCommandLineOptions(std::string_view text, bool is_superuser, Setting
 // A startup parameter overrides `options`, which overrides the role, which overrides the database.
 Status ApplyInitialSettings(const DatabaseDefinition& database, const Role& role,
                             const SessionOptions& options, SettingValues& settings) {
+  if (database.has_version1_origin) settings.texts["lc_ctype"] = "C";
   for (const auto* stored_settings : {&database.settings, &role.settings}) {
     for (const auto& [name, value] : *stored_settings) {
       // A stored value that this node rejects, such as a time zone, must not prevent every login.
@@ -141,7 +142,7 @@ class NodeDatabase final : public Database {
   Status PrepareFinalization() override {
     TransactionConnection connection(node_.transaction_manager,
                                      node_.transaction_manager.AllocateConnectionId());
-    if (connection.GetGroupFormat() != GroupFormat::kVersion1) return MakeOkStatus();
+    if (connection.GetGroupFormat() >= GroupFormat::kVersion3) return MakeOkStatus();
     StatementScope statement(connection);
     TransactionCatalog catalog(node_.catalog_cache, connection);
     RETURN_IF_ERROR(connection.BeginTransaction(IsolationLevel::kReadCommitted));
@@ -150,9 +151,8 @@ class NodeDatabase final : public Database {
         statement.LockTable(kDatabaseObjectId, TableLockMode::kShareUpdateExclusive)
             .WithHint("End the transaction that changes the schema \"public\" or the database."));
     RETURN_IF_ERROR(catalog.RefreshCatalog());
-    DatabaseDefinition database = catalog.Get()->GetDatabase();
-    database.has_version1_origin = true;
-    catalog.Put(std::move(database));
+    // Stores has_version1_origin, which the group format has determined so far.
+    catalog.Put(catalog.Get()->GetDatabase());
     RETURN_IF_ERROR(catalog.WriteChanges());
     RETURN_IF_ERROR(connection.Commit());
     return connection.GetReplyBarrier().Wait();

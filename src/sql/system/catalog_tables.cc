@@ -16,6 +16,7 @@ void ProduceSchemas(RowWriter& writer) {
 void ProduceDatabase(RowWriter& writer) {
   const DatabaseDefinition& database = writer.GetCatalog().GetDatabase();
   writer.AddRow({kDatabaseOid, database.name, database.access.owner_id,
+                 database.has_version1_origin ? "C" : "C.UTF-8",
                  MakeObjectAccessList(writer.GetCatalog(), kDatabaseObjectId, writer.GetArena())});
 }
 
@@ -140,7 +141,7 @@ void AddCatalogTables(TableBuilder& builder) {
       "pg_database", 1262,
       "oid:oid datname:name datdba:oid encoding:int4=6 datlocprovider:char=c "
       "datistemplate:bool=f datallowconn:bool=t datconnlimit:int4=-1 datfrozenxid:xid=0 "
-      "datminmxid:xid=0 dattablespace:oid=1663 datcollate:text=C datctype:text=C.UTF-8 "
+      "datminmxid:xid=0 dattablespace:oid=1663 datcollate:text=C datctype:text "
       "daticulocale:text=null datcollversion:text=null datacl:_text",
       ProduceDatabase);
   builder.AddTable("pg_extension", 3079,
