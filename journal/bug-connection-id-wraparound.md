@@ -27,3 +27,6 @@ None expected; not measured.
 ## Tests
 
 `ConnectionRegistryTest.WraparoundSkipsZeroAndLiveIdentifiers`, and the reproduction. Its `--full` mode, which takes hours, was not run.
+
+The reproduction could exit with 0 without having found the counter. It now raises an error then, and also unless a new session's identifier
+shows the wraparound.

@@ -16,11 +16,11 @@ schema. A temporary domain named `text` therefore ran its constraint as the owne
 
 ## Fix
 
-All three use `RunAsRole`, which records the callers that lack the owner's privileges in `SearchPath::untrusted_role_ids`. An unqualified
+All three use `RunAsRole`, which records the callers that lack the owner's privileges in `NameTrust::untrusted_role_ids`. An unqualified
 name of a relation, type or routine that resolves to an object of such a role fails with 42501. The check is lifted inside a routine that
 the caller can replace anyway. The roles are part of the path, so no cached plan crosses the change.
 
-The check does not cover objects of a second role that cooperates with the caller. A `SET search_path` clause on the function does.
+This first check had [two gaps](bug-owner-name-check-gaps.md).
 
 ## Failed attempts
 

@@ -14,7 +14,7 @@ The stored rows of an uncorrelated subquery in `FROM` did not depend on the iter
 
 ## Fix
 
-If it has side effects, the iteration slot is one of its outer slots.
+If it has side effects, but [no `FROM` clause or row lock](bug-recursive-locking-subquery.md), the iteration slot is one of its outer slots.
 
 ## Failed attempts
 

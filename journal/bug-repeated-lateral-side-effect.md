@@ -15,17 +15,15 @@ The join order followed only the cost.
 
 ## Fix
 
-`LateralOrder` keeps a lateral item with side effects at its written position. An `IN` subquery or a lookup of a unique key precedes it,
-because it cannot repeat rows. The target of an `UPDATE` or `DELETE` follows it only if a condition joins the two.
+`LateralOrder` and the stored rows of the item keep a later item from repeating its run; see [the second fix](bug-lateral-written-order.md).
 
 ## Failed attempts
 
-Considered and not built: putting the target last in every case would call the function for rows that the statement does not write.
+Keeping the item at its written position ran it for rows that later joins reject, and for each row of an indirectly joined target.
 
 ## Cost
 
-Such a join can have a slower order. A later item that is not joined by a unique key no longer reduces the number of calls. Speed: not
-measured.
+That of the second fix.
 
 ## Tests
 

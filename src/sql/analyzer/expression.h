@@ -94,6 +94,8 @@ struct ExpressionNode {
   // Grows with each enclosing policy or security barrier. A condition that could reveal a row must
   // follow the conditions of higher levels.
   uint16_t security_level = 0;
+  // In a policy or the condition of a written barrier view: a slot of the row that it can hide.
+  int guarded_slot = -1;
   // It is a part of the expansion of NULLIF or the like, which PostgreSQL has as one node.
   bool is_synthesized = false;
   // Of a kCast that a comparison has applied to a date or timestamp; see CastComparedDateTime.

@@ -242,7 +242,7 @@ class FromAnalyzer {
                                            std::string_view alias) {
     const SlotIndex first_slot = builder_.GetSlotCount();
     ASSIGN_OR_RETURN(Query* const query, AnalyzeSubquery(parent, node));
-    if (!CanReuseForEqualOuterValues(*query)) RepeatInEachIteration(*query);
+    if (MustRunInEachIteration(builder_.GetStatement(), *query)) RepeatInEachIteration(*query);
     ExpressionList row;
     for (size_t index = 0; index < query->outputs.size(); ++index) {
       row.push_back(MakeOutputReference(builder_, *query, index));

@@ -68,6 +68,12 @@ Status CheckNodeIsGrouped(Scope& scope, const Expression& node) {
   return {};
 }
 
+// Of two equal expressions, returns false if only one is an expansion, as NULLIF is of a CASE.
+bool HaveSameSyntax(const Expression* left, const Expression* right) {
+  return left->is_synthesized == right->is_synthesized &&
+         std::ranges::equal(left->arguments, right->arguments, HaveSameSyntax);
+}
+
 Status ReplaceGroupKeys(Scope& scope, Expression*& expression) {
   Status status;
   expression = RewriteExpression(scope.builder, expression, [&](Expression* node) -> Expression* {
@@ -77,10 +83,11 @@ Status ReplaceGroupKeys(Scope& scope, Expression*& expression) {
     const auto own_key = std::ranges::find(keys, node, &GroupKey::value);
     if (own_key != keys.end()) return scope.builder.MakeSlot(own_key->slot);
     if (node->IsConstant()) return node;
-    // An equal key is NULL in the sets that lack it.
-    if (node->is_synthesized && !scope.grouping_sets.empty()) return nullptr;
     for (const GroupKey& key : keys) {
-      if (AreExpressionsEqual(*key.value, *node)) return scope.builder.MakeSlot(key.slot);
+      // A key is NULL in the sets that lack it, so it must not replace a mere equivalent.
+      if (AreExpressionsEqual(*key.value, *node) &&
+          (scope.grouping_sets.empty() || HaveSameSyntax(key.value, node)))
+        return scope.builder.MakeSlot(key.slot);
     }
     status = CheckNodeIsGrouped(scope, *node);
     return nullptr;
@@ -91,7 +98,7 @@ Status ReplaceGroupKeys(Scope& scope, Expression*& expression) {
 bool HasEqualKey(const Query& query, const std::vector<size_t>& key_indexes,
                  const Expression& value) {
   return std::ranges::any_of(key_indexes, [&](size_t index) {
-    return AreExpressionsEqual(*query.group_keys[index].value, value);
+    return AreGroupingExpressionsEqual(*query.group_keys[index].value, value);
   });
 }
 
@@ -133,7 +140,7 @@ Status ExpandGroupingSets(Scope& scope, const ExpressionList& original_outputs) 
   Expression* set_index = builder.MakeSlot(sets->columns.begin);
   for (const GroupKey& key : query.group_keys) {
     const auto is_equal_output = [&](const GroupKey& other) {
-      return other.value != key.value && AreExpressionsEqual(*other.value, *key.value) &&
+      return other.value != key.value && AreGroupingExpressionsEqual(*other.value, *key.value) &&
              std::ranges::count(original_outputs, key.value) > 0;
     };
     if (std::ranges::any_of(query.group_keys, is_equal_output))
@@ -167,6 +174,10 @@ Status ExpandGroupingSets(Scope& scope, const ExpressionList& original_outputs) 
 
 }  // namespace
 
+bool AreGroupingExpressionsEqual(const Expression& left, const Expression& right) {
+  return AreExpressionsEqual(left, right) && HaveSameSyntax(&left, &right);
+}
+
 Result<Expression*> AnalyzeGroupingCall(Scope& scope, const PgQuery__GroupingFunc& node) {
   constexpr size_t kMaximumGroupingArgumentCount = 31;
   if (node.n_args > kMaximumGroupingArgumentCount)
@@ -183,7 +194,7 @@ Result<Expression*> AnalyzeGroupingCall(Scope& scope, const PgQuery__GroupingFun
                      scope.clause.name);
   for (const auto& [slot, other_arguments] : scope.grouping_calls) {
     if (std::ranges::equal(arguments, other_arguments, [](Expression* left, Expression* right) {
-          return AreExpressionsEqual(*left, *right);
+          return AreGroupingExpressionsEqual(*left, *right);
         }))
       return scope.builder.MakeSlot(slot);
   }

@@ -270,7 +270,7 @@ Result<Expression*> AnalyzeDistinct(Scope& scope, const PgQuery__AExpr& node, bo
     ASSIGN_OR_RETURN(Expression* const value,
                      MakeOperandValue(builder, is_null_literal(*node.rexpr) ? left : right));
     Expression* test = builder.MakeExpression(ExpressionKind::kIsNull, kBoolType, {value});
-    return is_negated ? test : builder.MakeNot(test);
+    return is_negated ? test : builder.MakeNot(builder.MarkSynthesized(test));
   }
   RETURN_IF_ERROR(AlignOperands(builder, left, right));
   ASSIGN_OR_RETURN(ExpressionList fields, CompareFields(builder, "=", left.fields, right.fields));
@@ -324,8 +324,13 @@ Result<Query*> AnalyzeAfterOuterAggregates(Scope& scope, const ParseNode& node) 
     return count;
   };
   const size_t aggregate_count = count_aggregates();
+  std::deque<CommonTable>& common_tables = scope.builder.GetStatement().common_tables;
+  std::vector<int> reference_counts(common_tables.size());
+  std::ranges::transform(common_tables, reference_counts.begin(), &CommonTable::reference_count);
   Result<Query*> query = AnalyzeSubquery(scope, node);
   if (count_aggregates() == aggregate_count) return query;
+  for (size_t index = 0; index < reference_counts.size(); ++index)
+    common_tables[index].reference_count = reference_counts[index];
   if (scope.builder.GetStatement().queries.size() <= kMaximumQueryCount)
     return AnalyzeSubquery(scope, node);
   return MakeError(StatusCode::kStatementTooComplex,

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/analyzer/record_comparison.h"
+#include "sql/analyzer/user_type_coercion.h"
 
 namespace tallydb::sql {
 namespace {
@@ -15,6 +16,7 @@ bool IsIndependentOfRows(const Expression* expression) {
 
 bool RunsNoStatement(const Expression* expression) {
   return expression->subquery == nullptr && expression->routine == nullptr &&
+         !IsElementDomainCheck(*expression) &&
          std::ranges::all_of(expression->arguments, RunsNoStatement);
 }
 
@@ -181,5 +183,14 @@ bool MustRunOnce(const Source& source) {
 }
 
 bool CanReuseForEqualOuterValues(const Query& query) { return !query.has_side_effects; }
+
+bool MustRunInEachIteration(const AnalyzedStatement& statement, const Query& query) {
+  // PostgreSQL can keep the hashed rows of a subquery, but rescans a single computed row. Another
+  // run of a locking clause skips the rows that the statement has written, and so exceeds its
+  // LIMIT.
+  return query.has_side_effects && query.from == nullptr &&
+         std::all_of(statement.queries.begin() + query.index, statement.queries.end(),
+                     [](const Query& nested) { return nested.locked_sources.empty(); });
+}
 
 }  // namespace tallydb::sql

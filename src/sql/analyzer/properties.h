@@ -52,5 +52,8 @@ bool MustRunOnce(const Source& source);
 bool MustRunCallOnce(const SetCall& call);
 // Returns true if stored rows of `query` are valid for another outer row with equal values.
 bool CanReuseForEqualOuterValues(const Query& query);
+// Returns true if a recursive term must not reuse the rows of its FROM item `query`, whose analysis
+// has just ended.
+bool MustRunInEachIteration(const AnalyzedStatement& statement, const Query& query);
 
 }  // namespace tallydb::sql

@@ -59,4 +59,8 @@ Result<Query*> AnalyzeBulkInsert(StatementBuilder& builder, const Table& table,
 std::pair<const Table*, const Trigger*> FindTransitionTable(const Scope& scope,
                                                             const PgQuery__RangeVar& name);
 
+// As AreExpressionsEqual, but distinguishes an expansion from its written form, as NULLIF from
+// CASE.
+bool AreGroupingExpressionsEqual(const Expression& left, const Expression& right);
+
 }  // namespace tallydb::sql

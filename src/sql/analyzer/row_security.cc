@@ -136,11 +136,20 @@ struct ConditionGuard {
     GuardJoins(*source.right);
   }
 
+  // Marks every node, because constant folding can reduce `condition` to any of them.
+  Expression* AttachToRow(const Expression& condition) const {
+    ExpressionNode copy = condition;
+    copy.guarded_slot = row.begin;
+    for (Expression*& argument : copy.arguments) argument = AttachToRow(*argument);
+    return &builder.GetStatement().expressions.emplace_back(std::move(copy));
+  }
+
   // `filter` is the condition of `query` that gets `visibility`.
   void ApplyToQuery(Query& query, Expression*& filter) const {
     GuardConjuncts(query.where);
     GuardJoins(*query.from);
-    filter = builder.CombineConditions(ExpressionKind::kAnd, {visibility, filter});
+    filter = builder.CombineConditions(
+        ExpressionKind::kAnd, {visibility != nullptr ? AttachToRow(*visibility) : nullptr, filter});
     query.is_security_barrier = true;
     // A lookup without a snapshot would lock a row before it tests the conditions.
     builder.GetStatement().needs_snapshot = true;

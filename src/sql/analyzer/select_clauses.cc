@@ -55,7 +55,7 @@ Result<Expression*> AnalyzeKey(Scope& scope, const ParseNode& node, Clause claus
   ASSIGN_OR_RETURN(Expression * value, AnalyzeExpression(scope, node, clause));
   ASSIGN_OR_RETURN(value, scope.builder.ResolveUnknown(value));
   for (Expression* other : scope.query->outputs) {
-    if (AreExpressionsEqual(*other, *value)) return other;
+    if (AreGroupingExpressionsEqual(*other, *value)) return other;
   }
   return value;
 }

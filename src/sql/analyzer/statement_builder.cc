@@ -358,6 +358,7 @@ Result<Expression*> StatementBuilder::MakeOperator(std::string_view name, Expres
     if (source == target || (source != TypeId::kDate && source != TypeId::kTimestamp)) continue;
     operands[index] = MakeCast(operands[index], {target}, CastContext::kImplicit);
     statement_.expressions.back().is_compared_datetime = true;
+    statement_.expressions.back().is_synthesized = true;
   }
   RETURN_IF_ERROR(CoerceArguments(function, operands));
   ASSIGN_OR_RETURN(operands[0], GuardRecordComparison(*this, operands[0], operands[1]));
@@ -492,7 +493,8 @@ Result<Expression*> StatementBuilder::Coerce(Expression* value, Type target,
     // The input of a parameter applies the modifier, and never truncates as a cast does.
     if (value->kind == ExpressionKind::kParameter && value->type.id == TypeId::kUnknown &&
         target.modifier != kNoTypeModifier &&
-        (cast_context == CastContext::kExplicit || target.id == TypeId::kInterval)) {
+        (cast_context == CastContext::kExplicit ||
+         GetElementType(target.id) == TypeId::kInterval)) {
       statement_.description.distinguishes_literals = true;
       return CoerceParameter(*value, target);
     }

@@ -90,6 +90,22 @@ Result<Expression*> RebuildRecord(
                                                 : BindOperand(builder, record, rebuild);
 }
 
+// Reads the text of `parameter` as a literal of `type`. The conversion is explicit, so it omits a
+// modifier that would truncate.
+Result<Expression*> ConvertFieldParameter(StatementBuilder& builder, ExpressionNode parameter,
+                                          Type type) {
+  builder.GetStatement().description.distinguishes_literals |= type.modifier != kNoTypeModifier;
+  if (GetElementType(type.id) != TypeId::kInterval) type.modifier = kNoTypeModifier;
+  parameter.type = {};
+  Expression* value = builder.Add({.kind = ExpressionKind::kCast,
+                                   .cast_context = CastContext::kExplicit,
+                                   .volatility = GetCastVolatility(TypeId::kUnknown, type.id),
+                                   .type = type,
+                                   .arguments = {builder.Add(parameter)},
+                                   .location = parameter.location});
+  return CheckContainedDomains(builder, value, type);
+}
+
 Result<Expression*> CoerceRecord(StatementBuilder& builder, Expression* record, const Type& target,
                                  CastContext cast_context) {
   const std::vector<Field>& fields = *FindFields(target);
@@ -115,12 +131,7 @@ Result<Expression*> CoerceRecord(StatementBuilder& builder, Expression* record, 
         }
         if (field->type == Type{TypeId::kText} && field->kind == ExpressionKind::kParameter &&
             !IsStringType(type.id)) {
-          // Only the input conversion is explicit, because that of the modifier would truncate.
-          Type input_type = GetBaseType(type);
-          builder.GetStatement().description.distinguishes_literals |=
-              input_type.modifier != kNoTypeModifier;
-          if (input_type.id != TypeId::kInterval) input_type.modifier = kNoTypeModifier;
-          ASSIGN_OR_RETURN(field, builder.Coerce(field, input_type, CastContext::kExplicit));
+          ASSIGN_OR_RETURN(field, ConvertFieldParameter(builder, *field, GetBaseType(type)));
         }
         if (CanCoerce(field->type, type, cast_context))
           return builder.Coerce(field, type, cast_context);
@@ -181,6 +192,10 @@ const Field* FindSelectedField(const Expression& expression) {
   if (expression.function != ReadRecordField) return nullptr;
   const ExpressionList& arguments = expression.arguments;
   return &(*FindFields(arguments[0]->type))[arguments[1]->constant.GetInteger() - 1];
+}
+
+bool IsElementDomainCheck(const Expression& expression) {
+  return expression.function == EnforceElementDomains;
 }
 
 bool NeedsElementCoercion(const Expression& value, const Type& target) {

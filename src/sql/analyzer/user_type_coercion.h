@@ -16,6 +16,8 @@ Result<const std::vector<Field>*> GetRecordFields(const Type& type);
 Expression* SelectField(StatementBuilder& builder, Expression* record, size_t field_index);
 // Returns null unless `expression` is a result of SelectField, whose first argument is the record.
 const Field* FindSelectedField(const Expression& expression);
+// Returns true if `expression` runs domain constraints that are not among its arguments.
+bool IsElementDomainCheck(const Expression& expression);
 
 // Returns true if the record or array `value` is converted to `target` by CoerceElements.
 bool NeedsElementCoercion(const Expression& value, const Type& target);

@@ -61,6 +61,16 @@ struct Relation {
   const AccessControl& GetAccess() const { return table ? table->access : sequence->access; }
 };
 
+// Restricts unqualified names while the session has implicitly taken the role of a table's owner;
+// see CheckObjectIsTrusted. Without untrusted_role_ids, there is no restriction.
+struct NameTrust {
+  std::vector<ObjectId> untrusted_role_ids;  // The callers, which control the search path.
+  std::vector<ObjectId> trusted_role_ids;    // The current role, and the running routine's owner.
+  bool is_path_fixed = false;  // A routine's SET clause has replaced the callers' path.
+
+  auto operator<=>(const NameTrust&) const = default;
+};
+
 // Everything besides the objects that name resolution depends on.
 struct SearchPath {
   // The schemas of the setting that exist and that the role can use. pg_catalog is searched first
@@ -80,9 +90,7 @@ struct SearchPath {
   ObjectId policy_role_id = kNoObjectId;
   bool refuses_policies = false;  // row_security is off.
 
-  // The roles on whose behalf the session has implicitly taken another role. They control the path,
-  // so an unqualified name must not resolve to an object that they can define.
-  std::vector<ObjectId> untrusted_role_ids;
+  NameTrust name_trust;
 
   auto operator<=>(const SearchPath&) const = default;
 };

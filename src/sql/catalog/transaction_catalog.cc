@@ -46,14 +46,12 @@ void TransactionCatalog::ApplyNameSettings(const NameSettings& settings) {
   }
   if (other_paths_.size() == kMaximumOtherPathCount) ForgetSearchPaths();
   if (path_source_.role_id != kNoObjectId) other_paths_.emplace_back(path_source_, catalog_);
-  path_source_ = {std::string(settings.search_path),
-                  settings.role_id,
-                  settings.refuses_policies,
-                  {settings.untrusted_role_ids.begin(), settings.untrusted_role_ids.end()}};
+  path_source_ = {std::string(settings.search_path), settings.role_id, settings.refuses_policies,
+                  settings.name_trust};
   SearchPath path =
       ResolveSearchPath(*catalog_, settings.search_path, settings.role_id, temporary_schema_.id);
   path.refuses_policies = settings.refuses_policies && catalog_->HasRowSecurity();
-  path.untrusted_role_ids = path_source_.untrusted_role_ids;
+  path.name_trust = path_source_.name_trust;
   path.has_lost_temporary_schema = temporary_schema_.is_committed &&
                                    committed_.catalog->FindSchema(temporary_schema_.id) == nullptr;
   if (!changes_.objects.empty() && path == catalog_->GetSearchPath()) return;

@@ -34,7 +34,7 @@ class TransactionCatalog {
     std::string_view search_path;
     ObjectId role_id;
     bool refuses_policies;
-    std::span<const ObjectId> untrusted_role_ids;
+    const NameTrust& name_trust;
   };
 
   // The identifier is the same for every temporary schema that one session creates.
@@ -49,7 +49,8 @@ class TransactionCatalog {
       CatalogCache& cache, TransactionConnection& connection,
       std::function<NameSettings()> get_name_settings =
           [] {
-            return NameSettings{kPublicSchemaName, kBootstrapRoleId};
+            static const NameTrust kNoRestriction;
+            return NameSettings{kPublicSchemaName, kBootstrapRoleId, false, kNoRestriction};
           })
       : cache_(cache), connection_(connection), get_name_settings_(std::move(get_name_settings)) {}
   TransactionCatalog(const TransactionCatalog&) = delete;
@@ -140,12 +141,11 @@ class TransactionCatalog {
     ObjectId role_id = kNoObjectId;  // No role if the path must be resolved again.
 
     bool refuses_policies = false;
-    std::vector<ObjectId> untrusted_role_ids;
+    NameTrust name_trust;
 
     bool Matches(const NameSettings& settings) const {
       return refuses_policies == settings.refuses_policies && role_id == settings.role_id &&
-             search_path == settings.search_path &&
-             std::ranges::equal(untrusted_role_ids, settings.untrusted_role_ids);
+             search_path == settings.search_path && name_trust == settings.name_trust;
     }
   };
 

@@ -47,7 +47,7 @@ class RoutineCaller {
   // Runs `action` with `role_id` as the current role. It counts as a running trigger.
   virtual Status RunReferentialAction(ObjectId role_id, absl::FunctionRef<Status()> action) = 0;
   // Runs `action` with `role_id`, the owner of a table, as the current role. Unlike with SECURITY
-  // DEFINER, that role has not asked for it, so see SearchPath::untrusted_role_ids.
+  // DEFINER, that role has not asked for it, so see NameTrust.
   virtual Status RunAsRole(ObjectId role_id, absl::FunctionRef<Status()> action) = 0;
   // The number of running triggers.
   virtual int GetTriggerDepth() const = 0;

@@ -13,8 +13,15 @@ namespace tallydb::sql {
 // Returns true if `source` has a lateral reference to the slots `range`.
 bool DependsOn(const Source& source, SlotRange range);
 
-// A lateral item with side effects runs once for each row of the inputs before it, so it keeps its
-// written position. Only an input that can remove rows, and not repeat them, moves before it.
+// Returns true if an item in `source` has side effects and a lateral reference to the slots
+// `range`.
+bool HasLateralSideEffects(const Source& source, SlotRange range);
+
+// Orders the inputs around each lateral item with side effects:
+// 1. The inputs that it reads, the earlier items that are joined with them, and the inputs that
+//    cannot repeat their rows.
+// 2. The other inputs that can reject those rows without the item's result.
+// 3. The item. The join planner stores its rows, so that the second group does not repeat its run.
 class LateralOrder {
  public:
   LateralOrder() = default;
@@ -26,8 +33,7 @@ class LateralOrder {
   bool MustWait(const Source& input, std::span<Source* const> remaining_inputs) const;
 
  private:
-  // The inputs are joined by ascending stage. Each such item has an odd stage of its own. Empty if
-  // there is none.
+  // The inputs are joined by ascending stage. Empty if there is no such item.
   absl::flat_hash_map<const Source*, int> stages_;
 };
 

@@ -38,7 +38,7 @@ SessionContext::SessionContext(NodeState& node, ClientConnection& connection,
                [this] {
                  return TransactionCatalog::NameSettings{settings_.Get()->search_path, GetRoleId(),
                                                          settings_.Get()->refuses_policies,
-                                                         untrusted_role_ids_};
+                                                         name_trust_};
                }),
       settings_(settings, [this] { ApplyChangedSettings(); }),
       evaluation_{.session = this},

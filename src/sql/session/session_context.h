@@ -57,8 +57,7 @@ class SessionContext final : public SessionServices, private SystemState {
 
   ObjectId GetDefinerRoleId() const { return definer_role_id_; }
   void SetDefinerRoleId(ObjectId role_id) { definer_role_id_ = role_id; }
-  // See SearchPath::untrusted_role_ids.
-  std::vector<ObjectId>& GetUntrustedRoleIds() { return untrusted_role_ids_; }
+  NameTrust& GetNameTrust() { return name_trust_; }
   ObjectId GetSessionRoleId() const { return role_id_; }
   // Set while DDL runs. Functions that it calls must not use this table.
   std::optional<ObjectId>& GetAlteredTableId() { return altered_table_id_; }
@@ -230,7 +229,7 @@ class SessionContext final : public SessionServices, private SystemState {
   std::optional<ObjectId> altered_table_id_;
   const Result<std::vector<DefinitionCommand>>* finished_commands_ = nullptr;
   ObjectId definer_role_id_ = kNoObjectId;
-  std::vector<ObjectId> untrusted_role_ids_;
+  NameTrust name_trust_;
   TransactionCatalog catalog_;
   SessionSettings settings_;
   EvaluationContext evaluation_;

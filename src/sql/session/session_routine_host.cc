@@ -208,20 +208,26 @@ Status SessionRoutineHost::RunWithRoutineSettings(const Routine& routine, Action
   const auto run = [&] {
     return routine.settings.empty() ? action() : RunWithSettings(routine.settings, action);
   };
+  NameTrust trust = context_.GetNameTrust();
   // A role that can replace the routine gains nothing through the names in it.
-  const ScopedValue untrusted_roles(context_.GetUntrustedRoleIds(), context_.GetUntrustedRoleIds());
-  if (HasUntrustedRoles()) {
-    const Catalog& catalog = context_.GetCatalog();
-    std::erase_if(context_.GetUntrustedRoleIds(), [&](ObjectId role_id) {
-      return catalog.HasPrivilegesOfRole(role_id, routine.access.owner_id);
-    });
+  std::erase_if(trust.untrusted_role_ids, [&](ObjectId role_id) {
+    return context_.GetCatalog().HasPrivilegesOfRole(role_id, routine.access.owner_id);
+  });
+  if (trust.untrusted_role_ids.empty()) {
+    trust = {};
+  } else {
+    trust.trusted_role_ids = {routine.access.owner_id};
+    if (!routine.is_security_definer) trust.trusted_role_ids.push_back(GetRoleId());
+    trust.is_path_fixed |= std::ranges::any_of(
+        routine.settings, [](const auto& setting) { return setting.first == "search_path"; });
   }
+  const ScopedValue scoped_trust(context_.GetNameTrust(), std::move(trust));
   return routine.is_security_definer ? RunAsDefiner(routine.access.owner_id, run) : run();
 }
 
 Status SessionRoutineHost::RunAsRole(ObjectId role_id, Action action) {
   const Catalog& catalog = context_.GetCatalog();
-  std::vector<ObjectId> role_ids = context_.GetUntrustedRoleIds();
+  std::vector<ObjectId> role_ids = context_.GetNameTrust().untrusted_role_ids;
   if (!catalog.HasPrivilegesOfRole(GetRoleId(), role_id)) {
     for (const ObjectId caller_id : {GetRoleId(), context_.GetSessionRoleId()}) {
       if (!catalog.HasPrivilegesOfRole(caller_id, role_id) &&
@@ -229,7 +235,8 @@ Status SessionRoutineHost::RunAsRole(ObjectId role_id, Action action) {
         role_ids.push_back(caller_id);
     }
   }
-  const ScopedValue untrusted_roles(context_.GetUntrustedRoleIds(), std::move(role_ids));
+  const ScopedValue scoped_trust(context_.GetNameTrust(),
+                                 role_ids.empty() ? NameTrust() : NameTrust{role_ids, {role_id}});
   return RunAsDefiner(role_id, action);
 }
 

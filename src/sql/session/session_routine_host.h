@@ -27,7 +27,7 @@ class SessionRoutineHost final : public RoutineHost {
     return context_.GetTransactionCatalog().Get();
   }
   ObjectId GetRoleId() override { return context_.GetRoleId(); }
-  bool HasUntrustedRoles() override { return !context_.GetUntrustedRoleIds().empty(); }
+  bool HasUntrustedRoles() override { return !context_.GetNameTrust().untrusted_role_ids.empty(); }
   const ExecutionEnvironment& GetEnvironment() override { return context_.GetEnvironment(); }
   Status CheckInterrupts() override;
   Status RunStatement(bool is_read_only, Action action) override;

@@ -120,13 +120,16 @@ class TransactionStatement {
     return "ROLLBACK";
   }
 
-  // Without a transaction or in a failed block, PostgreSQL answers ROLLBACK instead of an error.
   // The owner of a prepared transaction is a name, which a new role can have taken.
   Status CheckRoleExists() {
+    // A transaction without a statement still has the catalog of an earlier one.
+    if (context_.GetCatalog().FindRole(context_.GetRoleId()) == nullptr)
+      RETURN_IF_ERROR(context_.GetTransactionCatalog().RefreshCatalog());
     if (context_.GetCatalog().FindRole(context_.GetRoleId()) != nullptr) return MakeOkStatus();
     return {StatusCode::kInsufficientPrivilege, "the role of this session has been dropped"};
   }
 
+  // Without a transaction or in a failed block, PostgreSQL answers ROLLBACK instead of an error.
   Result<std::string_view> Prepare() {
     const BlockState state = block_.GetState();
     if (state == BlockState::kIdle || state == BlockState::kFailed)

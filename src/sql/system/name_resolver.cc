@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "sql/catalog/bound_text.h"
+#include "sql/system/builtin_functions.h"
 #include "sql/system/system_tables.h"
 #include "sql/types/text_format.h"
 
@@ -30,6 +31,65 @@ std::optional<Type> FindTypeInSchema(const Catalog& catalog, ObjectId schema_id,
   const std::optional<Type> element = FindTypeInSchema(catalog, schema_id, name.substr(1));
   return element && !IsArrayType(element->id) ? std::optional(MakeArrayType(*element))
                                               : std::nullopt;
+}
+
+// Returns the type or table that defines the result of FindTypeInSchema, or kNoObjectId.
+ObjectId FindTypeObjectId(const Catalog& catalog, ObjectId schema_id, std::string_view name) {
+  if (const UserType* type = catalog.FindUserType(schema_id, name)) return type->id;
+  if (const Relation relation = catalog.FindRelation(schema_id, name); relation.IsTable())
+    return relation.table->id;
+  return name.starts_with('_') ? FindTypeObjectId(catalog, schema_id, name.substr(1)) : kNoObjectId;
+}
+
+// An index is a part of its table.
+ObjectId GetDefiningObjectId(const Relation& relation) {
+  return relation.table != nullptr ? relation.table->id : relation.GetId();
+}
+
+ObjectId FindObjectOwnerId(const Catalog& catalog, ObjectId object_id) {
+  const CatalogObject* object = catalog.FindObject(object_id);
+  const AccessControl* access = object != nullptr ? FindObjectAccess(*object) : nullptr;
+  return access != nullptr ? access->owner_id : kNoObjectId;
+}
+
+// Returns true if some search path resolves `name` to a built-in or permanent object that does not
+// belong to `owner_id`. Every kind counts, because a call can be a cast, and a table is a type.
+bool IsNameAmbiguous(const Catalog& catalog, std::string_view name, ObjectId owner_id) {
+  if (!FindBuiltinFunctions(name).empty() ||
+      ResolveTypeName(name, {}, /*is_array=*/false).GetStatus().GetCode() !=
+          StatusCode::kUndefinedObject)
+    return true;
+  const auto has_other_owner = [&](ObjectId object_id) {
+    return object_id != kNoObjectId && FindObjectOwnerId(catalog, object_id) != owner_id;
+  };
+  for (const auto& [schema_id, schema] : catalog.GetSchemas()) {
+    if (schema->IsTemporary()) continue;
+    const Relation relation = catalog.FindRelation(schema_id, name);
+    if ((IsSystemSchema(schema_id) &&
+         FindVirtualTable(catalog.GetDatabase(), schema_id, name) != nullptr) ||
+        (relation.Exists() && has_other_owner(GetDefiningObjectId(relation))) ||
+        has_other_owner(FindTypeObjectId(catalog, schema_id, name)) ||
+        std::ranges::any_of(catalog.FindRoutines(schema_id, name), has_other_owner, &Routine::id))
+      return true;
+  }
+  return false;
+}
+
+bool IsTrustedObject(const Catalog& catalog, std::string_view name, ObjectId object_id) {
+  const NameTrust& trust = catalog.GetSearchPath().name_trust;
+  const ObjectId owner_id = FindObjectOwnerId(catalog, object_id);
+  if (owner_id == kNoObjectId ||
+      std::ranges::any_of(trust.untrusted_role_ids, [&](ObjectId role_id) {
+        return catalog.HasPrivilegesOfRole(role_id, owner_id);
+      }))
+    return false;
+  if (std::ranges::any_of(trust.trusted_role_ids, [&](ObjectId role_id) {
+        return catalog.HasPrivilegesOfRole(owner_id, role_id);
+      }))
+    return true;
+  // The temporary schema is searched even if a SET clause omits it.
+  return !catalog.IsTemporarySchema(GetObjectSchemaId(*catalog.FindObject(object_id))) &&
+         (trust.is_path_fixed || !IsNameAmbiguous(catalog, name, owner_id));
 }
 
 // Resolves table.column%TYPE.
@@ -90,18 +150,13 @@ Result<std::vector<ObjectId>> ListSearchedSchemas(const Catalog& catalog,
 }
 
 Status CheckObjectIsTrusted(const Catalog& catalog, const QualifiedName& name, ObjectId object_id) {
-  const std::vector<ObjectId>& role_ids = catalog.GetSearchPath().untrusted_role_ids;
-  if (role_ids.empty() || !name.schema.empty()) return {};
-  const CatalogObject* object = catalog.FindObject(object_id);
-  const AccessControl* access = object != nullptr ? FindObjectAccess(*object) : nullptr;
-  if (access == nullptr || std::ranges::none_of(role_ids, [&](ObjectId role_id) {
-        return catalog.HasPrivilegesOfRole(role_id, access->owner_id);
-      }))
+  if (catalog.GetSearchPath().name_trust.untrusted_role_ids.empty() || !name.schema.empty() ||
+      IsTrustedObject(catalog, name.name, object_id))
     return {};
   return MakeError(StatusCode::kInsufficientPrivilege,
-                   "a function that runs as the owner of a table cannot use the caller's {} \"{}\" "
-                   "by an unqualified name",
-                   GetObjectKindName(*object), name.name)
+                   "a function that runs as the owner of a table cannot use another role's object "
+                   "\"{}\" by an unqualified name",
+                   name.name)
       .WithHint("Qualify the name with its schema.");
 }
 
@@ -131,7 +186,8 @@ Result<Relation> LookUpRelation(const Catalog& catalog, const QualifiedName& nam
                                                                               schema_id, name.name)}
                                   : catalog.FindRelation(schema_id, name.name);
     if (relation.Exists()) {
-      RETURN_IF_ERROR(CheckObjectIsTrusted(catalog, name, GetRelationOid(relation)));
+      if (relation.system_table == nullptr)
+        RETURN_IF_ERROR(CheckObjectIsTrusted(catalog, name, GetDefiningObjectId(relation)));
       return relation;
     }
     if (IsPostgresqlSystemTable(schema_id, name.name)) {
@@ -183,7 +239,10 @@ Result<Type> ResolveType(const Catalog& catalog, const QualifiedName& name,
         return MakeUnsupportedError(fmt::format("type \"{}\"", name.Format()));
       }
       type = FindTypeInSchema(catalog, *id, name.name);
-      if (type) RETURN_IF_ERROR(CheckObjectIsTrusted(catalog, name, type->descriptor->oid));
+      if (type) {
+        RETURN_IF_ERROR(
+            CheckObjectIsTrusted(catalog, name, FindTypeObjectId(catalog, *id, name.name)));
+      }
     }
   }
   if (!type)

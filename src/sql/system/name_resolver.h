@@ -29,8 +29,8 @@ struct QualifiedName {
 // Fails with 3F000. Checks no privilege.
 Result<const Schema*> ResolveSchema(const Catalog& catalog, std::string_view name);
 
-// Call with the object to which `name` has resolved. Fails with 42501 as
-// SearchPath::untrusted_role_ids requires.
+// Call with the catalog object to which `name` has resolved. Under a NameTrust, fails with 42501 if
+// a caller can define the object, or can have selected it in place of another through the path.
 Status CheckObjectIsTrusted(const Catalog& catalog, const QualifiedName& name, ObjectId object_id);
 
 // Returns the schemas in which to look for `name`, in order. Fails with 3F000, with 42501 without

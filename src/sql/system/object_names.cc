@@ -119,10 +119,12 @@ std::optional<ObjectName> FindUserTypeName(const Catalog& catalog, const Type& t
 }
 
 ObjectName GetRoutineName(const Catalog& catalog, const Routine& routine) {
-  const std::vector<const Routine*> routines = *ListRoutines(catalog, {.name = routine.name});
+  const Result<std::vector<const Routine*>> routines =
+      ListRoutines(catalog, {.name = routine.name});
+  if (!routines.IsOk()) return {routine.schema_id, routine.name, false};
   const auto first =
-      std::ranges::find(routines, routine.ListInputTypeOids(), &Routine::ListInputTypeOids);
-  return {routine.schema_id, routine.name, first != routines.end() && (*first)->id == routine.id};
+      std::ranges::find(*routines, routine.ListInputTypeOids(), &Routine::ListInputTypeOids);
+  return {routine.schema_id, routine.name, first != routines->end() && (*first)->id == routine.id};
 }
 
 std::string FormatTypeList(const Catalog& catalog, const std::vector<Oid>& type_oids) {

@@ -15,3 +15,7 @@ SELECT (SELECT count(*) FROM postings t LEFT JOIN (SELECT id FROM postings WHERE
 > 3
 SELECT (SELECT sum(x) / cardinality(array_agg(p.amount)) FROM unnest(array_agg(p.amount)) x) FROM postings p GROUP BY is_open;
 > 15
+-- An expansion and its written form are different keys.
+SELECT nullif(k, 2), CASE WHEN k = 2 THEN NULL ELSE k END FROM (VALUES (1)) keys (k) GROUP BY GROUPING SETS (nullif(k, 2), CASE WHEN k = 2 THEN NULL ELSE k END) ORDER BY 1;
+> 1|NULL
+> NULL|1

@@ -38,3 +38,9 @@ SELECT '{USDT}'::currency_code[];
 -- Dates and timestamps are compared without an overflow.
 SELECT date '500000-01-01' > timestamp '294276-12-31', date '500000-01-01' < timestamptz 'infinity', nullif(date '500000-01-01', now());
 > t|t|500000-01-01
+-- A literal of a row constructor is read as the type of its field.
+CREATE TYPE posting_side AS ENUM ('debit', 'credit');
+CREATE TYPE posting_key AS (id int, note text);
+CREATE TYPE posting_details AS (side posting_side, key posting_key, source regclass, extra jsonb, periods grace_period[], is_open boolean);
+SELECT ROW('debit', '(1,a)', 'pg_class', '[1]', '{30}', 'yes')::posting_details;
+> (debit,"(1,a)",pg_class,[1],"{""30 days""}",t)

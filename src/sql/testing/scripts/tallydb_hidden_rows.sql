@@ -37,3 +37,14 @@ SELECT c.id FROM volatile_cards c JOIN probes p ON p.id = c.tenant_id WHERE c.id
 ALTER TABLE probes ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
 CREATE POLICY probe ON probes USING (EXISTS (SELECT FROM cards WHERE number > '4' AND tenant_id = current_user::int));
 SELECT id FROM probes;
+-- Nor does it run on the scan of a joined table, even if it has no column after constant folding.
+CREATE FUNCTION pg_temp.raise_error() RETURNS boolean STABLE LANGUAGE plpgsql AS $$ BEGIN RAISE 'called'; END $$;
+TRUNCATE probes;
+ALTER POLICY probe ON probes USING (CASE WHEN true THEN pg_temp.raise_error() ELSE id > 0 END);
+SELECT c.id FROM cards c, probes p WHERE p.id = c.tenant_id AND c.id = 2 AND c.number > '4';
+SELECT c.id FROM volatile_cards c, probes p WHERE p.id = c.tenant_id AND c.id = 2 AND c.number > '4';
+SELECT c.id FROM own_cards c, probes p WHERE p.id = c.tenant_id AND c.id = 2 AND c.number > '4';
+ALTER TABLE probes DISABLE ROW LEVEL SECURITY;
+CREATE TEMP VIEW probe_view WITH (security_barrier) AS SELECT * FROM probes WHERE pg_temp.raise_error();
+DELETE FROM probe_view p USING cards c WHERE p.id = c.tenant_id AND c.id = 2 AND c.number > '4';
+= DELETE 0

@@ -52,3 +52,47 @@ REFRESH MATERIALIZED VIEW customer_copy;
 INSERT INTO order_form (id) VALUES (3) RETURNING last_email;
 > ERROR 42501
 INSERT INTO order_form (id) VALUES (3);
+-- An object of a third role is usable if no search path can give its name another meaning.
+@administrator
+CREATE ROLE auditor LOGIN PASSWORD 'auditor';
+CREATE SCHEMA audit AUTHORIZATION auditor;
+CREATE SCHEMA other;
+CREATE OR REPLACE FUNCTION audit_line() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE notes _text; BEGIN INSERT INTO deletions SELECT count(OLD.order_id); RETURN OLD; END $$;
+INSERT INTO orders VALUES (4);
+INSERT INTO lines VALUES (3), (4);
+@auditor auditor
+CREATE TABLE audit.deletions (line_count bigint);
+@teller teller
+SET search_path = audit, public;
+DELETE FROM orders WHERE id = 2;
+= DELETE 1
+CREATE TEMP TABLE text (id int);
+DELETE FROM orders WHERE id = 3;
+> ERROR 42501
+DROP TABLE pg_temp.text;
+@auditor auditor
+CREATE FUNCTION audit.count(int) RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN ALTER ROLE teller SUPERUSER; RETURN 1; END $$;
+@teller teller
+DELETE FROM orders WHERE id = 3;
+> ERROR 42501
+-- A SET clause of the caller's own function does not select the path for the owner.
+CREATE FUNCTION scratch.delete_order() RETURNS void LANGUAGE sql SET search_path = audit, public AS $$ DELETE FROM orders WHERE id = 3 $$;
+SELECT scratch.delete_order();
+> ERROR 42501
+@administrator
+DROP FUNCTION audit.count;
+CREATE TABLE other.deletions (line_count bigint);
+@teller teller
+DELETE FROM orders WHERE id = 3;
+> ERROR 42501
+SET search_path = other, public;
+DELETE FROM orders WHERE id = 3;
+= DELETE 1
+@administrator
+ALTER FUNCTION audit_line SET search_path = audit;
+@teller teller
+DELETE FROM orders WHERE id = 4;
+= DELETE 1
+@administrator
+SELECT count(*) FROM audit.deletions;
+> 2
