@@ -15,7 +15,7 @@ An independent model tester (schema changes).
 
 ## Fix
 
-Without `ONLY`, `SET DEFAULT`, `DROP DEFAULT` and `DROP NOT NULL` run on each partition too.
+Without `ONLY`, `SET DEFAULT`, `DROP DEFAULT` and `DROP NOT NULL` run on each partition too. A [later fix](bug-partition-changes-run-out-of-order.md) corrects the order.
 
 ## Failed attempts
 

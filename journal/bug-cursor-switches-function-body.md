@@ -16,6 +16,7 @@ Each call used the newest definition. PostgreSQL inlines such a function when it
 
 A call of a SQL function runs the body of its plan. The `EXECUTE` privilege is still that of the newest definition. A PL/pgSQL function, and one with
 `SECURITY DEFINER` or `SET`, still switches: an old body must not run as a new owner.
+A [later fix](bug-kept-body-calls-replaced-function.md) limits this to bodies that can run entirely in the catalog of the plan.
 
 ## Failed attempts
 

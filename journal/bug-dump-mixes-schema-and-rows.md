@@ -16,7 +16,7 @@ On the primary, the system tables showed the newest catalog, while `COPY` read t
 ## Fix
 
 Above READ COMMITTED the system tables show the catalog of the snapshot, as in PostgreSQL. The dump is then consistent, or fails because a column is
-gone.
+gone. This also needed the fixes for [definitions](bug-definitions-ignore-snapshot.md) and [reused names](bug-dump-reads-reused-name.md).
 
 ## Failed attempts
 

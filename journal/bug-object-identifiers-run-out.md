@@ -43,3 +43,4 @@ primary.
 `src/sql/catalog/identifier_allocator_test.cc`, which sets the counter. `test_exhausted_object_identifiers` in
 `tests/operations/test_schema_repairs.py` exhausts a group under 0.2.0, upgrades it and returns.
 `src/server/change_stream/record_formatter_test.cc` checks the order of definitions.
+The reproduction passed on a slow machine without reaching the end of the counter. It now has no verdict then, and stops at the wraparound.

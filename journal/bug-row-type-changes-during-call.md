@@ -26,6 +26,8 @@ newest one. Only OIDs were compared.
 - A statement first waits for DDL on the types in the signatures of its routines, and is then planned again. This only avoids errors. The checks above
   need no lock, so they also hold on a replica.
 
+A [later fix](bug-row-variable-gains-null-field.md) corrects the handling of added and renamed columns.
+
 ## Failed attempts
 
 Two designs were rejected before they were built.

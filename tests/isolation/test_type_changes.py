@@ -60,7 +60,42 @@ CASES = {
     "return_nested_row": (
         define_function("f() RETURNS TABLE (a accounts, b int)",
                         f"{WAIT} RETURN QUERY SELECT accounts, 1 FROM accounts;"),
-        ADD_COLUMN, "SELECT a::text FROM f()", "0A000"),
+        ADD_COLUMN, "SELECT a::text FROM f()", ["(1,7,100,5000)", "(2,7,200,5000)"]),
+    "return_shifted_nested_row": (
+        define_function("f() RETURNS TABLE (a accounts, b int)",
+                        f"{WAIT} RETURN QUERY SELECT accounts, 1 FROM accounts;"),
+        REPLACE_COLUMN, "SELECT a::text FROM f()", "0A000"),
+    "return_extended_variable": (
+        define_function("f() RETURNS accounts",
+                        f"{WAIT} SELECT * INTO account FROM accounts; RETURN account;"),
+        ADD_COLUMN, "SELECT balance::text FROM f()", ["100"]),
+    "extended_output_parameter": (
+        define_function("f(INOUT a accounts, OUT b int)", f"{WAIT} SELECT * INTO a FROM accounts;"),
+        ADD_COLUMN, "SELECT (a).balance::text FROM f(NULL)", ["100"]),
+    "select_list_beside_rename": (
+        define_function("f() RETURNS text", f"{WAIT} SELECT id, 0, balance, 0 INTO account FROM accounts;"
+                        "account.balance := account.balance + 1; RETURN account.balance;"),
+        "ALTER TABLE accounts RENAME legacy_code TO code", "SELECT f()", ["101"]),
+    "select_list_omits_added_column": (
+        define_function("f() RETURNS text", f"{WAIT} SELECT 3, 0, balance, 0 INTO account FROM accounts;"
+                        "INSERT INTO accounts VALUES (account.*); RETURN fee FROM accounts WHERE id = 3;"),
+        ADD_COLUMN, "SELECT f()", ["3"]),
+    "element_keeps_added_column": (
+        define_function("f() RETURNS text", f"{WAIT} SELECT * INTO account FROM accounts;"
+                        "page[1] := account; RETURN page[1];", "account accounts; page accounts[];"),
+        ADD_COLUMN, "SELECT f()", ["(1,7,100,5000,3)"]),
+    "earlier_row_as_argument": (
+        define_function("g(a accounts) RETURNS text", "RETURN a;")
+        + define_function("f() RETURNS text", f"account := (1, 2, 3, 4); {WAIT} PERFORM FROM accounts;"
+                          "RETURN g(account);"),
+        "ALTER TABLE accounts ADD note text", "SELECT f()", ["(1,2,3,4,)"]),
+    "argument_omits_added_column": (
+        define_function("f(a accounts) RETURNS text", f"{WAIT} INSERT INTO accounts VALUES (a.*);"
+                        "RETURN fee FROM accounts WHERE id = a.id;"),
+        ADD_COLUMN, "SELECT f((id, 0, 0, 0)) FROM generate_series(3, 4) id", ["3", "3"]),
+    "parameter_without_nullable_column": (
+        "PREPARE s(accounts) AS INSERT INTO accounts SELECT ($1).* RETURNING accounts::text",
+        "ALTER TABLE accounts ADD note text", "EXECUTE s('(3,7,0,0)')", ["(3,7,0,0,)"]),
     "return_variable": (
         define_function("f() RETURNS accounts",
                         f"{WAIT} SELECT * INTO account FROM accounts; RETURN account;", "account record;"),

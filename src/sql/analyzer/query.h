@@ -14,6 +14,7 @@
 
 namespace tallydb::sql {
 
+class Catalog;
 struct Routine;
 struct VirtualTable;
 
@@ -100,8 +101,9 @@ struct RoutineCall {
   const Routine* routine = nullptr;
   std::vector<Type> parameter_types;
   Type result_type;
-  bool has_specific_types = false;  // Another call can have other parameter types.
-  ExpressionList output_arguments;  // Of CALL: one for each output parameter.
+  bool has_specific_types = false;         // Another call can have other parameter types.
+  ExpressionList output_arguments;         // Of CALL: one for each output parameter.
+  std::shared_ptr<const Catalog> catalog;  // Of the plan; null outside a compiled statement.
 };
 
 // A function in FROM, or a set-returning function in a select list.

@@ -385,7 +385,11 @@ void Catalog::BindTypes(CatalogObject& object) {
     table->has_column_grants = false;
     for (const Column& column : table->columns) {
       table->has_column_grants |= !column.grants.empty();
-      if (!column.is_dropped) descriptor.fields.push_back({column.name, column.type});
+      if (column.is_dropped) continue;
+      descriptor.fields.push_back({column.name, column.type});
+      if (!column.default_expression.empty() || !column.missing_value_row.empty() ||
+          IsDomainType(column.type))
+        descriptor.default_field_end = descriptor.fields.size();
     }
   } else {
     descriptor.kind = type->kind;

@@ -75,17 +75,29 @@ Status SetReplicaIdentity(SchemaEditor& editor, Table table,
   return {};
 }
 
-// For a property in which a partition can differ from its partitioned table. UpdatePartitions
-// repeats only what has changed in that table.
-Status ApplyWithPartitions(SchemaEditor& editor, TableEditor& table,
-                           absl::FunctionRef<Status(TableEditor&)> apply) {
-  RETURN_IF_ERROR(apply(table));
-  if (editor.HasOnlyKeyword()) return {};
+// UpdatePartitions repeats only what the statement has changed in a partitioned table. This gives
+// the partitions the value that `property` of its column had before, in which they can differ.
+template <typename Property>
+Status ResetInPartitions(SchemaEditor& editor, const Table& table, int column_index,
+                         Property Column::*property) {
+  const Table* original = editor.FindOriginalTable(table.id);
+  const std::vector<Column>& columns = (original != nullptr ? *original : table).columns;
+  if (editor.HasOnlyKeyword() || column_index >= std::ssize(columns)) return {};
+  const Column inherited = MakeInheritedColumn(columns[column_index]);
   ASSIGN_OR_RETURN(const auto partition_ids,
-                   LockPartitions(editor, table.GetTable().id, TableLockMode::kAccessExclusive));
+                   LockPartitions(editor, table.id, TableLockMode::kAccessExclusive));
   for (const ObjectId id : partition_ids) {
-    TableEditor partition(editor, id);
-    RETURN_IF_ERROR(apply(partition));
+    const Column& column = editor.GetCatalog().FindTable(id)->columns[column_index];
+    if (column.*property == inherited.*property) continue;
+    // These fail if the partition's own primary key or identity needs the property.
+    if constexpr (std::is_same_v<Property, bool>) {
+      RETURN_IF_ERROR(TableEditor(editor, id).SetNotNull(column_index, false));
+    } else {
+      RETURN_IF_ERROR(TableEditor(editor, id).SetDefault(column_index, nullptr));
+    }
+    Table partition = *editor.GetCatalog().FindTable(id);
+    partition.columns[column_index].*property = inherited.*property;
+    editor.Put(std::move(partition));
   }
   return {};
 }
@@ -104,14 +116,13 @@ Status AlterColumn(SchemaEditor& editor, TableEditor& table,
       return DropObjects(editor, {MakeColumnAddress(table.GetTable().id, index)},
                          IsCascade(command.behavior));
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault:
-      return ApplyWithPartitions(editor, table, [&](TableEditor& target) {
-        return target.SetDefault(index, command.def);
-      });
+      RETURN_IF_ERROR(table.SetDefault(index, command.def));
+      return ResetInPartitions(editor, table.GetTable(), index, &Column::default_expression);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetNotNull:
       return table.SetNotNull(index, true);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropNotNull:
-      return ApplyWithPartitions(
-          editor, table, [&](TableEditor& target) { return target.SetNotNull(index, false); });
+      RETURN_IF_ERROR(table.SetNotNull(index, false));
+      return ResetInPartitions(editor, table.GetTable(), index, &Column::is_not_null);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_AddIdentity:
       return table.AddIdentity(index, *command.def->constraint);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetIdentity:

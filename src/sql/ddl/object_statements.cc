@@ -1,5 +1,6 @@
 #include "sql/ddl/object_statements.h"
 
+#include "sql/ddl/index_statements.h"
 #include "sql/ddl/object_lookup.h"
 #include "sql/ddl/sequence_statements.h"
 #include "sql/ddl/table_editor.h"
@@ -87,7 +88,8 @@ Status MoveObject(SchemaEditor& editor, ObjectId id, ObjectId schema_id, const s
         table, [&](const std::string& text) { return editor.ConvertToGroupFormat(text); });
     editor.Put(std::move(table));
   }
-  return MakeOkStatus();
+  return editor.GetCatalog().FindRoutine(id) != nullptr ? RebuildIndexesOfRoutineName(editor, id)
+                                                        : MakeOkStatus();
 }
 
 Status RenameSchema(SchemaEditor& editor, std::string_view old_name, std::string_view new_name) {

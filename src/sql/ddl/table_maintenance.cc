@@ -12,8 +12,44 @@
 #include "sql/executor/table_operations.h"
 #include "sql/executor/user_triggers.h"
 #include "sql/parser/option_list.h"
+#include "sql/system/snapshot_description.h"
+#include "sql/types/session_services.h"
+#include "transaction/transaction.h"
 
 namespace tallydb::sql {
+namespace {
+
+// pg_dump lists the tables of its snapshot, locks them, and then reads them by name. Fails in a
+// read-only transaction if the name of `table` or of a column meant another one in the snapshot.
+Status CheckNamesMatchSnapshot(const SchemaEditor& editor, const Table& table) {
+  SessionServices& session = *editor.GetEvaluationContext().session;
+  // LOCK TABLE must not take the snapshot itself.
+  if (editor.GetStatement().GetConnection().GetTransaction().GetSnapshotIndex() == LogIndex{})
+    return {};
+  ASSIGN_OR_RETURN(const std::string read_only, session.GetSetting("transaction_read_only"));
+  if (read_only != "on") return {};
+  StatementScope reader(editor.GetStatement().GetConnection());  // That of LOCK TABLE cannot read.
+  RETURN_IF_ERROR(reader.Begin({}));
+  ExecutionEnvironment environment = editor.GetEnvironment();
+  environment.statement = &reader;
+  ASSIGN_OR_RETURN(const auto described, FindSnapshotCatalog(environment));
+  if (!described) return {};
+  const Schema* schema = described->FindSchema(GetSchemaName(editor.GetCatalog(), table.schema_id));
+  const Table* old_table =
+      schema != nullptr ? described->FindRelation(schema->id, table.name).table : nullptr;
+  const auto is_reused = [&](const Column& column) {
+    const std::optional<int> index = table.FindColumn(column.name);
+    return !column.is_dropped && index && index != old_table->FindColumn(column.name);
+  };
+  if (old_table == nullptr ||
+      (old_table->id == table.id && std::ranges::none_of(old_table->columns, is_reused)))
+    return {};
+  return MakeError(StatusCode::kSerializationFailure,
+                   "could not serialize access due to concurrent DDL on table \"{}\"", table.name)
+      .WithDetail("The table or one of its columns has been replaced since the snapshot.");
+}
+
+}  // namespace
 
 Status EmptyMaterializedView(SchemaEditor& editor, const PgQuery__RefreshMatViewStmt& statement) {
   ASSIGN_OR_RETURN(
@@ -121,7 +157,7 @@ Status LockListedTables(SchemaEditor& editor, const PgQuery__LockStmt& statement
     if (kind != RelationKind::kTable)
       return MakeError(StatusCode::kWrongObjectType, "cannot lock relation \"{}\"",
                        relation.GetName());
-
+    RETURN_IF_ERROR(CheckNamesMatchSnapshot(editor, *relation.table));
     if (node->range_var->inh)
       RETURN_IF_ERROR(
           LockPartitions(editor, relation.table->id, request.lock_mode, request.wait_policy)

@@ -7,6 +7,7 @@
 #include "sql/ddl/row_type_uses.h"
 #include "sql/ddl/storage_parameters.h"
 #include "sql/ddl/stored_expression.h"
+#include "sql/types/text_format.h"
 #include "sql/types/type_versions.h"
 
 namespace tallydb::sql {
@@ -36,15 +37,19 @@ Status ExtendViewColumns(const Catalog& catalog, const std::vector<Column>& colu
 
 // RENAME VALUE can commit between the analysis of a query and the lock on the view that it
 // replaces.
-Status RefreshEnumLiterals(const Catalog& catalog, NameBindings& bindings) {
+Status RefreshEnumLiterals(const SchemaEditor& editor, NameBindings& bindings) {
   Arena arena;
+  EvaluationContext context = editor.GetEvaluationContext();
+  context.arena = &arena;
   for (auto& [location, literal] : bindings.literals) {
-    if (literal.type.id != TypeId::kEnum) continue;
-    const Type current_type = catalog.FindType(GetTypeOid(literal.type)).value_or(literal.type);
+    if (!IsUserDefinedType(literal.type)) continue;
+    const std::optional<Type> current_type = editor.GetCatalog().FindType(GetTypeOid(literal.type));
+    if (!current_type || IsSameVersion(literal.type, *current_type)) continue;
     Value value;
-    RETURN_IF_ERROR(ParseEnum(literal.type, literal.text, arena, value));
-    ASSIGN_OR_RETURN(value, ConvertToVersion(value, literal.type, current_type, arena));
-    literal.text = GetEnumLabel(value);
+    RETURN_IF_ERROR(ParseText(context, literal.type, literal.text, value));
+    ASSIGN_OR_RETURN(value, ConvertToVersion(value, literal.type, *current_type, arena));
+    literal.text = FormatValue(value, context);
+    literal.type = *current_type;
   }
   return {};
 }
@@ -126,7 +131,7 @@ Status CreateView(SchemaEditor& editor, const PgQuery__ViewStmt& statement) {
   }
   RETURN_IF_ERROR(NameQueryColumns(PARSE_LIST(statement, aliases), properties.columns));
   RETURN_IF_ERROR(ExtendViewColumns(editor.GetCatalog(), properties.columns, view));
-  RETURN_IF_ERROR(RefreshEnumLiterals(editor.GetCatalog(), properties.bindings));
+  RETURN_IF_ERROR(RefreshEnumLiterals(editor, properties.bindings));
   ASSIGN_OR_RETURN(view.view_query,
                    StoredExpression(*statement.query, properties.bindings).Format());
   view.view_sources = std::move(properties.sources);

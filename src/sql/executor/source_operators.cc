@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "sql/catalog/transaction_catalog.h"
 #include "sql/evaluator/routine_caller.h"
 #include "sql/executor/operators.h"
+#include "sql/system/snapshot_description.h"
 #include "sql/system/virtual_table.h"
 #include "sql/types/array.h"
 #include "sql/types/row_codec.h"
@@ -185,19 +185,6 @@ class StoredRowScan final : public BasicOperator<StoredRowScanPlan> {
   }
 
  private:
-  // The system tables describe the rows of a transaction's snapshot, on which pg_dump relies. The
-  // transaction's own DDL applies only to the newest catalog.
-  Result<std::shared_ptr<const Catalog>> GetDescribedCatalog() {
-    const std::shared_ptr<const Catalog>& planned = execution_.GetPlan().catalog;
-    TransactionCatalog* catalog = execution_.GetEnvironment().catalog;
-    StatementScope& statement = execution_.GetStatement();
-    if (catalog == nullptr || !catalog->GetChanges().objects.empty() ||
-        statement.GetIsolationLevel() == IsolationLevel::kReadCommitted)
-      return planned;
-    ASSIGN_OR_RETURN(const Catalog* older, catalog->FindOlderCatalog(statement));
-    return older != nullptr ? older->ShareWithSearchPath(planned->GetSearchPath()) : planned;
-  }
-
   Status StoreVirtualRows() {
     virtual_rows_.Clear();
     has_virtual_rows_ = true;
@@ -207,8 +194,8 @@ class StoredRowScan final : public BasicOperator<StoredRowScanPlan> {
     if (!node_.values.empty() && lookup_value.IsNull()) return {};
     std::string payload;
     EvaluationContext context = evaluator_.GetContext();
-    ASSIGN_OR_RETURN(const auto catalog, GetDescribedCatalog());
-    context.statement_catalog = catalog.get();
+    ASSIGN_OR_RETURN(const auto catalog, FindSnapshotCatalog(execution_.GetEnvironment()));
+    context.statement_catalog = (catalog ? catalog : execution_.GetPlan().catalog).get();
     return node_.source->virtual_table->produce_rows(context, lookup_value,
                                                      [&](std::span<const Value> row) {
                                                        payload.clear();

@@ -102,7 +102,8 @@ Result<std::shared_ptr<StatementPlan>> BuildPlan(const StatementSource& source,
     RETURN_IF_ERROR(AnalyzeStatement(builder, *query, source.variables.get()));
     for (const TableUse& use : description.tables)
       RETURN_IF_ERROR(CheckPrimaryKeyIsUsable(*source.catalog, *use.table));
-    for (const RoutineCall& call : plan->statement.routine_calls) {
+    for (RoutineCall& call : plan->statement.routine_calls) {
+      call.catalog = source.catalog;
       AppendTypeObjectIds(call.result_type, description.routine_type_ids);
       for (const Type& type : call.parameter_types)
         AppendTypeObjectIds(type, description.routine_type_ids);

@@ -7,6 +7,7 @@
 #include "sql/system/definitions.h"
 #include "sql/system/name_resolver.h"
 #include "sql/system/object_names.h"
+#include "sql/system/snapshot_description.h"
 #include "sql/system/system_state.h"
 #include "sql/system/system_tables.h"
 #include "sql/types/array.h"
@@ -75,10 +76,12 @@ OptionalText DescribeConstraint(const SchemaContext& context, Oid oid, bool is_p
   return std::nullopt;
 }
 
-OptionalText DescribeView(const Catalog& catalog, Oid oid) {
-  const Table* view = catalog.FindTable(oid);
-  if (view == nullptr || view->view_query.empty()) return std::nullopt;
-  return FormatViewQuery(catalog, *view);
+Result<OptionalText> DescribeView(const Context& context, Oid oid) {
+  return DescribeInSnapshot(context, [&](const Catalog& catalog) -> OptionalText {
+    const Table* view = catalog.FindTable(oid);
+    if (view == nullptr || view->view_query.empty()) return std::nullopt;
+    return FormatViewQuery(catalog, *view);
+  });
 }
 
 Result<OptionalText> FindSerialSequence(const Catalog& catalog, Text table_name, Text column_name) {
@@ -287,14 +290,13 @@ void RegisterCatalogFunctions(FunctionRegistry& registry) {
                      return DescribeObject(context, oid, column_number);
                    });
   registry.AddSetReturning("pg_get_keywords", {}, kText, CreateKeywordList, {{"word", kText}});
-  AddStable<kText>(
-      registry, "pg_get_viewdef", {{kOid}, {kOid, kBool}, {kOid, kInt4}},
-      [](Context& context, Oid oid) { return DescribeView(GetCatalog(context), oid); });
+  AddStable<kText>(registry, "pg_get_viewdef", {{kOid}, {kOid, kBool}, {kOid, kInt4}},
+                   [](Context& context, Oid oid) { return DescribeView(context, oid); });
   AddStable<kText>(registry, "pg_get_viewdef", {{kText}, {kText, kBool}},
                    [](Context& context, Text name) -> Result<OptionalText> {
                      ASSIGN_OR_RETURN(const Oid oid,
                                       ResolveObjectName(GetCatalog(context), kRegclass, name));
-                     return DescribeView(GetCatalog(context), oid);
+                     return DescribeView(context, oid);
                    });
   registry
       .Add<kInt8>("pg_sequence_last_value", {kRegclass},
@@ -326,28 +328,36 @@ void RegisterCatalogFunctions(FunctionRegistry& registry) {
   registry
       .Add<kText>("format_type", {kOid, kInt4},
                   [](Context& context, const Value& oid, const Value& modifier) {
-                    return FormatTypeByOid(GetCatalog(context), oid, modifier);
+                    return DescribeInSnapshot(context, [&](const Catalog& catalog) {
+                      OptionalText name = FormatTypeByOid(catalog, oid, modifier);
+                      return name == "???" && &catalog != &GetCatalog(context) ? std::nullopt
+                                                                               : name;
+                    });
                   })
       .MarkStable()
       .AcceptNulls();
   // The catalog stores expressions as SQL text.
-  AddStable<kText>(registry, "pg_get_expr", {{kText, kOid}, {kText, kOid, kBool}},
-                   [](Context& context, Text text, Oid table_id, Arguments options) {
-                     const Catalog& catalog = GetCatalog(context);
-                     if (text == "DEFAULT" || text.starts_with("FOR VALUES "))
-                       return std::string(text);
-                     return FormatExpressionText({catalog, context}, {catalog.FindTable(table_id)},
-                                                 text, IsPretty(options));
-                   });
+  AddStable<kText>(
+      registry, "pg_get_expr", {{kText, kOid}, {kText, kOid, kBool}},
+      [](Context& context, Text text, Oid table_id, Arguments options) {
+        return DescribeInSnapshot(context, [&](const Catalog& catalog) -> OptionalText {
+          if (text == "DEFAULT" || text.starts_with("FOR VALUES ")) return std::string(text);
+          return FormatExpressionText({catalog, context}, {catalog.FindTable(table_id)}, text,
+                                      IsPretty(options));
+        });
+      });
   AddStable<kText>(registry, "pg_get_indexdef", {{kOid}, {kOid, kInt4, kBool}},
                    [](Context& context, Oid oid, Arguments options) {
-                     return DescribeIndex({GetCatalog(context), context}, oid, options);
+                     return DescribeInSnapshot(context, [&](const Catalog& catalog) {
+                       return DescribeIndex({catalog, context}, oid, options);
+                     });
                    });
-  AddStable<kText>(
-      registry, "pg_get_constraintdef", {{kOid}, {kOid, kBool}},
-      [](Context& context, Oid oid, Arguments options) {
-        return DescribeConstraint({GetCatalog(context), context}, oid, IsPretty(options));
-      });
+  AddStable<kText>(registry, "pg_get_constraintdef", {{kOid}, {kOid, kBool}},
+                   [](Context& context, Oid oid, Arguments options) {
+                     return DescribeInSnapshot(context, [&](const Catalog& catalog) {
+                       return DescribeConstraint({catalog, context}, oid, IsPretty(options));
+                     });
+                   });
   AddStable<kText>(registry, "pg_get_serial_sequence", {{kText, kText}},
                    [](Context& context, Text table_name, Text column_name) {
                      return FindSerialSequence(GetCatalog(context), table_name, column_name);

@@ -4,6 +4,7 @@
 #include "sql/system/builtin_functions.h"
 #include "sql/system/object_names.h"
 #include "sql/system/routine_definitions.h"
+#include "sql/system/snapshot_description.h"
 #include "sql/types/session_services.h"
 
 namespace tallydb::sql {
@@ -20,9 +21,11 @@ void AddRoutineFormatter(FunctionRegistry& registry, std::string_view name, Form
     const Catalog& catalog = context.session->GetCatalog();
     if (const BuiltinFunction* builtin = FindBuiltinFunction(oid))
       return BuiltinFormatter()(catalog, *builtin);
-    const Routine* routine = catalog.FindRoutine(oid);
-    return routine == nullptr ? std::nullopt
-                              : RoutineText(Formatter()({catalog, context}, *routine));
+    return DescribeInSnapshot(context, [&](const Catalog& described) {
+      const Routine* routine = described.FindRoutine(oid);
+      return routine == nullptr ? std::nullopt
+                                : RoutineText(Formatter()({described, context}, *routine));
+    });
   };
   registry.Add<TypeId::kText>(name, {TypeId::kOid}, format).MarkStable();
 }
@@ -72,16 +75,16 @@ void RegisterRoutineFunctions(FunctionRegistry& registry) {
       registry, "pg_get_function_sqlbody",
       [](const SchemaContext&, const Routine&) { return std::nullopt; }, return_null);
 
-  const auto describe_trigger = [](EvaluationContext& context, Oid oid,
-                                   Arguments options) -> std::optional<std::string> {
-    const Catalog& catalog = context.session->GetCatalog();
-    for (const auto& [id, table] : catalog.GetTables()) {
-      if (const Trigger* trigger = table->FindTrigger(oid)) {
-        return FormatTriggerDefinition({catalog, context}, *table, *trigger,
-                                       !options.empty() && options[0].GetBool());
+  const auto describe_trigger = [](EvaluationContext& context, Oid oid, Arguments options) {
+    return DescribeInSnapshot(context, [&](const Catalog& catalog) -> RoutineText {
+      for (const auto& [id, table] : catalog.GetTables()) {
+        if (const Trigger* trigger = table->FindTrigger(oid)) {
+          return FormatTriggerDefinition({catalog, context}, *table, *trigger,
+                                         !options.empty() && options[0].GetBool());
+        }
       }
-    }
-    return std::nullopt;
+      return std::nullopt;
+    });
   };
   registry.Add<TypeId::kText>("pg_get_triggerdef", {TypeId::kOid}, describe_trigger).MarkStable();
   registry.Add<TypeId::kText>("pg_get_triggerdef", {TypeId::kOid, TypeId::kBool}, describe_trigger)

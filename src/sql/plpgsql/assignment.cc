@@ -92,7 +92,7 @@ Result<Value> ReplacePart(Frame& frame, const TypedValue& container, std::string
 Status AssignToTarget(Frame& frame, const Target& target, const TypedValue& input) {
   const VariableIndex variable = target.variable;
   if (target.steps.empty()) return frame.Assign(variable, input);
-  RETURN_IF_ERROR(frame.RefreshVariableType(variable));
+  RETURN_IF_ERROR(frame.RefreshVariableType(variable, target.steps[0].field_name, *input.type));
   ASSIGN_OR_RETURN(const Value value,
                    ReplacePart(frame, frame.GetValue(variable), frame.GetVariable(variable).name,
                                target.steps, input));

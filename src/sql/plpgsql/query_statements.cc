@@ -175,7 +175,7 @@ Status Interpreter::Execute(const ReturnQueryStatement& statement) {
         rows.GetFields(), "structure of query does not match function result type"));
     return rows.VisitRows([&](std::span<const Value> row) {
       ++row_count;
-      return result_.AddRow(row);
+      return result_.AddQueryRow(row, rows.GetFields(), frame_.GetArena());
     });
   };
   RETURN_IF_ERROR(

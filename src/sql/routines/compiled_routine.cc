@@ -35,8 +35,8 @@ Status CompiledRoutine::Call(RoutineHost& host, const Invocation& invocation) {
   std::unique_ptr<Frame> frame = std::move(idle_frames_.back());
   idle_frames_.pop_back();
 
-  frame->BeginCall(host,
-                   {display_name_, is_sql_routine_, is_read_only_, invocation.can_end_transaction});
+  frame->BeginCall(host, {display_name_, is_sql_routine_, is_read_only_,
+                          invocation.can_end_transaction, invocation.planned_catalog});
   for (size_t index = 0; index < input_variables_.size(); ++index) {
     const VariableIndex variable = input_variables_[index];
     const Value& argument = invocation.arguments[index];

@@ -16,6 +16,7 @@ struct Invocation {
   const TriggerCall* trigger = nullptr;
   bool can_end_transaction = false;
   Arguments event_values;  // TG_EVENT and TG_TAG of an event trigger.
+  const std::shared_ptr<const Catalog>* planned_catalog = nullptr;  // See Frame::Options.
 };
 
 // The parsed body of a routine, with the plans of its statements and its idle frames. It belongs to

@@ -4,6 +4,7 @@
 
 #include "sql/planner/plan.h"
 #include "sql/routines/value_converter.h"
+#include "sql/types/array.h"
 
 namespace tallydb::sql {
 namespace {
@@ -32,6 +33,41 @@ std::optional<VariableIndex> FindExtendedVariable(Expression* expression) {
   return variable.index;
 }
 
+// The arguments are a row or an array of rows, and the field count and default_field_end of the
+// version of their type that ADD COLUMN has made.
+Status AppendNullFields(EvaluationContext& context, Arguments arguments, Value& result) {
+  const TypeId type = arguments[0].GetType();
+  std::vector<Value> elements = GetElements(arguments[0]);
+  if (IsArrayType(type)) {
+    for (Value& row : elements) {
+      const Value row_arguments[] = {row, arguments[1], arguments[2]};
+      if (!row.IsNull()) RETURN_IF_ERROR(AppendNullFields(context, row_arguments, row));
+    }
+  } else if (std::ssize(elements) < arguments[2].GetInteger()) {
+    return MakeUnsupportedError("extending a row that was read before ADD COLUMN with a default");
+  } else {
+    elements.resize(arguments[1].GetInteger());
+  }
+  RETURN_IF_ERROR(CheckElementLimits(elements));
+  result = MakeArray(type, elements, *context.arena);
+  return {};
+}
+
+// Returns `variable` with the fields that DDL has appended to its type since its assignment.
+Expression* ExtendRowVariable(StatementBuilder& builder, Expression* variable) {
+  const std::optional<Type> current = FindOtherVersion(builder.GetCatalog(), variable->type);
+  if (!current || *current == variable->type || !IsCompatibleVersion(variable->type, *current))
+    return variable;
+  const TypeDescriptor& descriptor = *current->descriptor;
+  return builder.Add(
+      {.kind = ExpressionKind::kCall,
+       .type = *current,
+       .function = AppendNullFields,
+       .arguments = {variable, builder.MakeConstant(Value::MakeInt4(descriptor.fields.size())),
+                     builder.MakeConstant(Value::MakeInt4(descriptor.default_field_end))},
+       .name = "append_null_fields"});
+}
+
 class EmbeddedVariableResolver final : public VariableResolver {
  public:
   EmbeddedVariableResolver(const EmbeddedQuery& query, const VariableTable& variables,
@@ -57,6 +93,8 @@ class EmbeddedVariableResolver final : public VariableResolver {
     }
     Expression* value =
         builder.Add({.kind = ExpressionKind::kParameter, .type = type, .index = match->variable});
+    if (extends_rows_ && names.size() == match->name_count)
+      value = ExtendRowVariable(builder, value);
     if (names.size() > match->name_count && names.back() != "*") {
       RETURN_IF_ERROR(ResolveField(variable.name, type, names.back()).GetStatus());
       ASSIGN_OR_RETURN(value, builder.MakeFieldSelection(value, names.back()));
@@ -65,11 +103,14 @@ class EmbeddedVariableResolver final : public VariableResolver {
     return value;
   }
 
+  void EnableRowExtension() { extends_rows_ = true; }
+
  private:
   const EmbeddedQuery& query_;
   const VariableTable& variables_;
   const absl::FunctionRef<const Type&(VariableIndex)> get_type_;
   EmbeddedPlan& plan_;
+  bool extends_rows_ = false;
 };
 
 }  // namespace
@@ -104,8 +145,19 @@ Result<std::shared_ptr<EmbeddedPlan>> CompileEmbeddedQuery(
   plan->catalog = catalog.get();
   EmbeddedVariableResolver resolver(query, variables, get_type, *plan);
   const std::string& text = query.tree->GetText();
-  auto statement = CompileStatement(*query.node, query.tree, std::move(catalog), {},
-                                    /*literal_context=*/nullptr, {&resolver, should_plan});
+  const auto compile = [&] {
+    return CompileStatement(*query.node, query.tree, catalog, {},
+                            /*literal_context=*/nullptr, {&resolver, should_plan});
+  };
+  auto statement = compile();
+  const auto has_old_type = [&](const auto& entry) {
+    return FindOtherVersion(*catalog, entry.second).has_value();
+  };
+  // The analyzer has no cast between two versions of a row type.
+  if (!statement.IsOk() && std::ranges::any_of(plan->dynamic_types, has_old_type)) {
+    resolver.EnableRowExtension();
+    statement = compile();
+  }
   if (!statement.IsOk()) return SetInternalQuery(std::move(statement).GetStatus(), text);
   plan->statement = *std::move(statement);
   plan->simple_expression = plan->statement->plan->simple_expression;

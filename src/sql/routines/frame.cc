@@ -3,6 +3,7 @@
 #include <absl/strings/str_replace.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "sql/types/array.h"
 #include "sql/types/errors.h"
@@ -19,6 +20,17 @@ void AppendContextLine(std::string_view line, std::string& context) {
   if (context.size() >= kMaximumContextSizeBytes) return;
   if (!context.empty()) context += '\n';
   context += line;
+}
+
+// True if each position that both versions have means the same in them, as after RENAME COLUMN.
+bool KeepsFieldPositions(std::span<const Field> old_fields, std::span<const Field> new_fields) {
+  for (size_t index = 0; index < old_fields.size(); ++index) {
+    const auto field = std::ranges::find(new_fields, old_fields[index].name, &Field::name);
+    if ((field != new_fields.end() && std::cmp_not_equal(field - new_fields.begin(), index)) ||
+        (index < new_fields.size() && new_fields[index].type != old_fields[index].type))
+      return false;
+  }
+  return true;
 }
 
 }  // namespace
@@ -107,22 +119,53 @@ Result<std::optional<Type>> Frame::SelectAssignedVersion(VariableIndex index,
                                                          const Type& source) const {
   const Type& declared = GetVariable(index).type;
   std::optional<Type> current = FindOtherVersion(*host_->GetCatalog(), declared);
-  if (!current || GetElementType(declared.id) != TypeId::kRecord ||
-      GetElementType(source.id) != TypeId::kRecord || IsCompatibleVersion(declared, *current))
-    return current;
-  // Rows are assigned by position, and those of a cursor or a variable can precede the DDL.
-  if (const std::vector<Field>* fields = FindFields(GetElementType(source))) {
+  if (!current || GetElementType(declared.id) != TypeId::kRecord) return current;
+  const auto get_fields = [](const Type& type) { return FindFields(GetElementType(type)); };
+  const std::vector<Field>& declared_fields = *get_fields(declared);
+  const std::vector<Field>& current_fields = *get_fields(*current);
+  if (declared_fields == current_fields) return current;
+  // Rows are assigned by position, and those of a cursor or a variable can precede the DDL. Such a
+  // row keeps its fields, because NULL in an added one would replace the default of its column.
+  const std::vector<Field>* fields = get_fields(source);
+  if (fields != nullptr) {
     for (const Type& version : {*current, GetType(index), declared}) {
-      if (*fields == *FindFields(GetElementType(version))) return std::optional(version);
+      if (*fields == *get_fields(version)) return std::optional(version);
     }
+    if (GetTypeOid(source) == GetTypeOid(declared)) return std::optional(source);
   }
+  if (std::ranges::equal(declared_fields, current_fields, {}, &Field::name, &Field::name))
+    return current;
+  if (KeepsFieldPositions(declared_fields, current_fields))
+    return fields != nullptr && fields->size() > declared_fields.size() ? current : std::nullopt;
+  if (GetElementType(source.id) != TypeId::kRecord) return current;
   return MakeChangedTypeError(declared);
 }
 
-Status Frame::RefreshVariableType(VariableIndex index) {
+Status Frame::RefreshVariableType(VariableIndex index, std::string_view field_name,
+                                  const Type& source) {
   if (GetVariable(index).has_dynamic_type) return {};
-  const std::optional<Type> current = FindOtherVersion(*host_->GetCatalog(), GetType(index));
+  const Type& type = GetType(index);
+  const std::optional<Type> current = FindOtherVersion(*host_->GetCatalog(), type);
   if (!current) return {};
+  const std::vector<Field>* fields = FindFields(GetElementType(type));
+  const std::vector<Field>* current_fields = FindFields(GetElementType(*current));
+  // The variable keeps its fields unless the assigned part needs the current ones.
+  if (fields != nullptr && *fields != *current_fields) {
+    if (field_name.empty()) {
+      const std::vector<Field>* source_fields = FindFields(source);
+      if (KeepsFieldPositions(*fields, *current_fields) &&
+          (source_fields == nullptr ||
+           (*source_fields != *current_fields && source_fields->size() <= fields->size())))
+        return {};
+    } else if (const auto field = std::ranges::find(*fields, field_name, &Field::name);
+               field != fields->end()) {
+      const auto current_field = std::ranges::find(*current_fields, field_name, &Field::name);
+      if (current_field == current_fields->end() ||
+          (current_field->type == field->type &&
+           (!values_[index].IsNull() || IsCompatibleVersion(type, *current))))
+        return {};
+    }
+  }
   ASSIGN_OR_RETURN(const Value value,
                    ConvertToVersion(values_[index], GetType(index), *current, arena_));
   RETURN_IF_ERROR(Store(index, value));

@@ -38,6 +38,8 @@ class Frame {
     bool is_sql_routine = false;
     bool is_read_only = false;  // The routine is not VOLATILE.
     bool can_end_transaction = false;
+    // Replaces the session's catalog, for a body that FindInlinableRoutine has accepted.
+    const std::shared_ptr<const Catalog>* planned_catalog = nullptr;
   };
 
   // The statement that is running. Without a name, its block initializes a variable.
@@ -85,8 +87,9 @@ class Frame {
   // Returns the version of the variable's declared type that receives a value of `source`, if DDL
   // has replaced that type during the call. Fails if the positions of the fields are ambiguous.
   Result<std::optional<Type>> SelectAssignedVersion(VariableIndex index, const Type& source) const;
-  // Converts the variable to the current version of its declared type.
-  Status RefreshVariableType(VariableIndex index);
+  // Selects the version of the variable's type before `source` is assigned to its field
+  // `field_name` or, if that is empty, to an element.
+  Status RefreshVariableType(VariableIndex index, std::string_view field_name, const Type& source);
   // Converts and copies `input`, which can be a view into any variable.
   Status Assign(VariableIndex index, const TypedValue& input);
   // Copies `value`, which has the variable's current type.

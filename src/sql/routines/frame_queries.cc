@@ -77,7 +77,8 @@ bool Frame::IsCurrent(const EmbeddedPlan* plan, const Catalog* catalog) const {
 }
 
 Result<EmbeddedPlan*> Frame::GetPlan(const EmbeddedQuery& query) {
-  const std::shared_ptr<const Catalog>& catalog = host_->GetCatalog();
+  const std::shared_ptr<const Catalog>& catalog =
+      options_.planned_catalog != nullptr ? *options_.planned_catalog : host_->GetCatalog();
   std::shared_ptr<EmbeddedPlan>& plan = plans_[query.index];
   if (IsCurrent(plan.get(), catalog.get())) [[likely]] {
     return plan.get();
@@ -97,6 +98,7 @@ Result<EmbeddedPlan*> Frame::GetLockedPlan(const EmbeddedQuery& query) {
   while (true) {
     ASSIGN_OR_RETURN(EmbeddedPlan* const plan, GetPlan(query));
     RETURN_IF_ERROR(CheckIsAllowed(plan->statement->write_command_name));
+    if (options_.planned_catalog != nullptr) return plan;  // It uses no table.
     const ObjectId role_id = host_->GetRoleId();
     Result<bool> is_current =
         host_->LockAndAuthorize(*plan->statement, plan->authorized_role_id == role_id);

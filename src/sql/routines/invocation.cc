@@ -36,10 +36,13 @@ Result<Arguments> ConvertArguments(const RoutineCall& call, const Routine& routi
   return Arguments(values);
 }
 
-// PostgreSQL can inline such a function, so one statement never combines two of its bodies.
-bool KeepsPlannedBody(const Routine& planned, const Routine& current) {
-  return planned.language == RoutineLanguage::kSql && !planned.is_security_definer &&
-         planned.settings.empty() && planned.body != current.body;
+Status CallCompiledRoutine(RoutineHost& host, const Routine& routine, CompiledRoutine& compiled,
+                           const Invocation& invocation) {
+  const bool can_write = routine.volatility == Volatility::kVolatile;
+  if (can_write) host.RecordSideEffect();  // The caller's plan can have a STABLE definition.
+  Status status = compiled.Call(host, invocation);
+  if (!status.IsOk() && can_write) host.RecordFailedCall();
+  return status;
 }
 
 // Calls the current definition of the routine, which can be newer than the caller's plan.
@@ -53,19 +56,17 @@ Status Invoke(RoutineHost& host, ObjectId routine_id, const RoutineCall* planned
   }
   std::span<const Type> parameter_types;
   std::optional<Arena> argument_arena;
-  bool is_replaced = false;
   if (planned_call != nullptr) {
     if (planned_call->routine != routine) {
       RETURN_IF_ERROR(CheckParametersAreUnchanged(*planned_call, *routine));
-      if (KeepsPlannedBody(*planned_call->routine, *routine)) {
-        RETURN_IF_ERROR(CheckExecutePrivilege(*host.GetCatalog(), host.GetRoleId(), *routine));
-        routine = planned_call->routine;
+      const Result<Arguments> arguments =
+          ConvertArguments(*planned_call, *routine, invocation.arguments, argument_arena.emplace());
+      if (arguments.IsOk()) {
+        invocation.arguments = *arguments;
+      } else {
+        // A row lacks an added column that has a default, so the parameters keep their old fields.
         parameter_types = planned_call->parameter_types;
-        is_replaced = true;
       }
-      ASSIGN_OR_RETURN(invocation.arguments,
-                       ConvertArguments(*planned_call, *routine, invocation.arguments,
-                                        argument_arena.emplace()));
     }
     if (planned_call->has_specific_types) parameter_types = planned_call->parameter_types;
   }
@@ -76,15 +77,10 @@ Status Invoke(RoutineHost& host, ObjectId routine_id, const RoutineCall* planned
     owner_id =
         trigger_call->transition_tables ? trigger_call->trigger->id : trigger_call->table->id;
   const auto call = [&]() -> Status {
-    ASSIGN_OR_RETURN(
-        const auto compiled,
-        GetCompiledRoutine(host.GetCatalog(), {*routine, parameter_types, owner_id, is_replaced},
-                           caller_role_id));
-    const bool can_write = routine->volatility == Volatility::kVolatile;
-    if (can_write) host.RecordSideEffect();  // The caller's plan can have a STABLE definition.
-    Status status = compiled->Call(host, invocation);
-    if (!status.IsOk() && can_write) host.RecordFailedCall();
-    return status;
+    ASSIGN_OR_RETURN(const auto compiled,
+                     GetCompiledRoutine(host.GetCatalog(), {*routine, parameter_types, owner_id},
+                                        caller_role_id));
+    return CallCompiledRoutine(host, *routine, *compiled, invocation);
   };
   if (!routine->is_security_definer && routine->settings.empty() && !host.HasUntrustedRoles())
     return call();
@@ -92,7 +88,20 @@ Status Invoke(RoutineHost& host, ObjectId routine_id, const RoutineCall* planned
   return host.RunWithRoutineSettings(*routine, call);
 }
 
-Status Invoke(RoutineHost& host, const RoutineCall& call, const Invocation& invocation) {
+// After DDL, a function that PostgreSQL would have inlined runs with the catalog of its caller's
+// plan, and so do all functions that it calls.
+Status Invoke(RoutineHost& host, const RoutineCall& call, Invocation invocation) {
+  const Catalog& current = *host.GetCatalog();
+  if (call.catalog && call.catalog.get() != &current && !host.HasUntrustedRoles() &&
+      call.catalog->GetSearchPath() == current.GetSearchPath()) {
+    if (const auto compiled = FindInlinableRoutine(call)) {
+      const Routine* routine = current.FindRoutine(call.routine->id);
+      RETURN_IF_ERROR(CheckExecutePrivilege(current, host.GetRoleId(),
+                                            routine != nullptr ? *routine : *call.routine));
+      invocation.planned_catalog = &call.catalog;
+      return CallCompiledRoutine(host, *call.routine, *compiled, invocation);
+    }
+  }
   return Invoke(host, call.routine->id, &call, invocation);
 }
 

@@ -16,7 +16,6 @@ class RoutineCache {
  public:
   struct Entry {
     std::vector<Type> parameter_types;
-    std::shared_ptr<const Routine> replaced_routine;  // Set for RoutineVariant::is_replaced.
     std::shared_ptr<CompiledRoutine> compiled;
     ObjectId authorized_role_id = kNoObjectId;
   };
@@ -29,11 +28,6 @@ class RoutineCache {
     const auto entries = version->second.entries.find(MakeKey(variant));
     if (entries == version->second.entries.end()) return nullptr;
     for (Entry& entry : entries->second) {
-      const Routine* replaced = entry.replaced_routine.get();
-      if (variant.is_replaced != (replaced != nullptr) ||
-          (replaced != nullptr && (replaced->body != variant.routine.body ||
-                                   replaced->volatility != variant.routine.volatility)))
-        continue;
       if (std::ranges::equal(entry.parameter_types, variant.parameter_types, IsSameVersion))
         return &entry;
     }
@@ -93,7 +87,6 @@ Result<std::shared_ptr<CompiledRoutine>> CompileVariant(
     const RoutineVariant& variant) {
   std::vector<Type> types(variant.parameter_types.begin(), variant.parameter_types.end());
   RoutineCache::Entry entry{types};
-  if (variant.is_replaced) entry.replaced_routine = std::make_shared<Routine>(variant.routine);
   if (types.empty()) types = MakeExampleCall(variant.routine).parameter_types;
   ASSIGN_OR_RETURN(entry.compiled, variant.routine.language == RoutineLanguage::kSql
                                        ? CompileSqlRoutine(variant.routine, types)

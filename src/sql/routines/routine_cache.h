@@ -14,7 +14,6 @@ struct RoutineVariant {
   std::span<const Type> parameter_types;
   // Of a trigger function: its table or, if that has transition tables, its trigger.
   ObjectId trigger_owner_id = kNoObjectId;
-  bool is_replaced = false;  // `routine` is an earlier definition of the one in the catalog.
 };
 
 // Returns the body of `variant`, whose routine is in `catalog`, from a cache of the calling thread.

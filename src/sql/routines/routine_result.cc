@@ -21,7 +21,9 @@ Status RoutineResult::AddValue(Frame& frame, const TypedValue& input) {
       return value.IsNull() || value.GetType() == field.type.id;
     };
     if (const std::vector<Field>* fields = FindFields(*input.type)) {
-      if (fields != fields_) RETURN_IF_ERROR(CheckRowFields(*fields, kMessage));
+      const bool is_same_type =
+          IsUserDefinedType(type_) && GetTypeOid(*input.type) == GetTypeOid(type_);
+      if (fields != fields_ && !is_same_type) RETURN_IF_ERROR(CheckRowFields(*fields, kMessage));
       SetRecordType(*input.type);
     } else if (fields_ != nullptr &&
                !std::ranges::equal(GetElements(input.value), *fields_, has_field_type)) {
@@ -78,11 +80,23 @@ Status RoutineResult::CheckRowFields(std::span<const Field> fields,
           fmt::format("Returned type {} does not match expected type {} in column {}.",
                       FormatType(actual), FormatType(expected), index + 1));
     }
-    if (IsUserDefinedType(expected) && actual.descriptor != expected.descriptor &&
-        actual.descriptor->fields != expected.descriptor->fields)
-      return MakeChangedTypeError(expected);
   }
   return {};
+}
+
+Status RoutineResult::AddQueryRow(std::span<const Value> row, std::span<const Field> fields,
+                                  Arena& arena) {
+  const ScopedArenaMark mark(arena);
+  std::vector<Value> converted;
+  for (size_t index = 0; index < fields.size(); ++index) {
+    const Type& expected = fields_ != nullptr ? (*fields_)[index].type : type_;
+    if (!IsUserDefinedType(expected) || fields[index].type.descriptor == expected.descriptor)
+      continue;
+    if (converted.empty()) converted.assign(row.begin(), row.end());
+    ASSIGN_OR_RETURN(converted[index],
+                     ConvertToVersion(row[index], fields[index].type, expected, arena));
+  }
+  return AddRow(converted.empty() ? row : converted);
 }
 
 Status RoutineResult::AddRow(std::span<const Value> row) {

@@ -32,9 +32,11 @@ class RoutineResult {
   Status AddConvertedValue(const Value& value);
   // The same for a set that PostgreSQL stores, in which a NULL row becomes a row of NULLs.
   Status AddStoredValue(const Value& value);
-  // Fails with kDatatypeMismatch unless rows with `fields` can be passed to AddRow.
+  // Fails with kDatatypeMismatch unless rows with `fields` can be passed to AddQueryRow.
   // Requires CheckTypeIsCurrent for the result's type, which is that of the caller's plan.
   Status CheckRowFields(std::span<const Field> fields, std::string_view message) const;
+  // Converts the values to the caller's versions of their types, with temporary data in `arena`.
+  Status AddQueryRow(std::span<const Value> row, std::span<const Field> fields, Arena& arena);
   // `row` has the fields of a record result, or the one value of any other.
   Status AddRow(std::span<const Value> row);
 

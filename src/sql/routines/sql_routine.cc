@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "sql/analyzer/routine_resolution.h"
+#include "sql/planner/plan.h"
+#include "sql/routines/routine_cache.h"
 
 namespace tallydb::sql {
 namespace {
@@ -89,7 +91,43 @@ class SqlRoutine final : public CompiledRoutine {
         .GetStatus();
   }
 
+  // `caller_ids` has the routines whose bodies are being tested. A recursive one is not inlinable.
+  static std::shared_ptr<CompiledRoutine> FindInlinable(const RoutineCall& call,
+                                                        std::vector<ObjectId> caller_ids) {
+    const Routine& routine = *call.routine;
+    if (!call.catalog || routine.language != RoutineLanguage::kSql ||
+        routine.kind != RoutineKind::kFunction || routine.returns_set ||
+        routine.is_security_definer || !routine.settings.empty() ||
+        std::ranges::count(caller_ids, routine.id) != 0 || !CheckStackDepth().IsOk())
+      return nullptr;
+    RoutineVariant variant{routine};
+    if (call.has_specific_types) variant.parameter_types = call.parameter_types;
+    const auto compiled = GetCompiledRoutine(call.catalog, variant, kNoObjectId);
+    if (!compiled.IsOk()) return nullptr;
+    auto& body = static_cast<SqlRoutine&>(**compiled);
+    if (!body.is_inlinable_) {
+      caller_ids.push_back(routine.id);
+      body.is_inlinable_ = body.HasInlinableExpression(call.catalog, caller_ids);
+    }
+    return *body.is_inlinable_ ? *compiled : nullptr;
+  }
+
  private:
+  bool HasInlinableExpression(const std::shared_ptr<const Catalog>& catalog,
+                              const std::vector<ObjectId>& caller_ids) {
+    if (statements_.size() != 1 ||
+        statements_[0].node->node_case != PG_QUERY__NODE__NODE_SELECT_STMT)
+      return false;
+    const auto plan = CompileEmbeddedQuery(
+        statements_[0], GetVariables(),
+        [&](VariableIndex index) -> const Type& { return GetVariables().GetVariable(index).type; },
+        catalog);
+    return plan.IsOk() && (*plan)->simple_expression != nullptr &&
+           std::ranges::all_of(
+               (*plan)->statement->plan->statement.routine_calls,
+               [&](const RoutineCall& call) { return FindInlinable(call, caller_ids) != nullptr; });
+  }
+
   Status Run(Frame& frame, const Invocation& invocation) override {
     RoutineResult& result = invocation.result;
     const bool returns_void = result.GetType().id == TypeId::kVoid;
@@ -157,6 +195,7 @@ class SqlRoutine final : public CompiledRoutine {
   const bool is_procedure_;
   const bool returns_set_;
   std::vector<EmbeddedQuery> statements_;
+  std::optional<bool> is_inlinable_;  // In the catalog for which the routine was compiled.
 };
 
 }  // namespace
@@ -166,6 +205,10 @@ Result<std::shared_ptr<CompiledRoutine>> CompileSqlRoutine(const Routine& routin
   auto compiled = std::make_shared<SqlRoutine>(routine);
   RETURN_IF_ERROR(compiled->Parse(routine, parameter_types));
   return compiled;
+}
+
+std::shared_ptr<CompiledRoutine> FindInlinableRoutine(const RoutineCall& call) {
+  return SqlRoutine::FindInlinable(call, {});
 }
 
 Status ValidateSqlRoutine(const RoutineCall& call, const std::shared_ptr<const Catalog>& catalog) {

@@ -16,4 +16,8 @@ Result<std::shared_ptr<CompiledRoutine>> CompileSqlRoutine(const Routine& routin
 // Checks the syntax of the body and, unless the routine is polymorphic, its queries and result.
 Status ValidateSqlRoutine(const RoutineCall& call, const std::shared_ptr<const Catalog>& catalog);
 
+// Returns the body of `call` in call.catalog if it is one SQL expression that reads no table and
+// calls only such functions, without SECURITY DEFINER or SET. Otherwise returns null.
+std::shared_ptr<CompiledRoutine> FindInlinableRoutine(const RoutineCall& call);
+
 }  // namespace tallydb::sql

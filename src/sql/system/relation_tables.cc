@@ -480,8 +480,11 @@ void ProduceSequenceSummaries(RowWriter& writer) {
     if ((catalog.GetPrivileges(writer.GetContext().session->GetCurrentRoleId(), sequence->access) &
          (kPrivilegeSelect | kPrivilegeUsage)) != 0) {
       const auto state = writer.GetContext().session->ReadSequence(id, /*accepts_usage=*/true);
-      if (!state.IsOk()) return writer.SetError(state.GetStatus());
-      if (state->is_called) last_value = state->last_value;
+      // The sequence or the privilege can have been removed since the snapshot.
+      if (!state.IsOk() && state.GetStatus().GetCode() != StatusCode::kUndefinedTable &&
+          state.GetStatus().GetCode() != StatusCode::kInsufficientPrivilege)
+        return writer.SetError(state.GetStatus());
+      if (state.IsOk() && state->is_called) last_value = state->last_value;
     }
     writer.AddRow({GetSchemaName(catalog, sequence->schema_id), sequence->name,
                    GetRoleName(catalog, sequence->access.owner_id), GetTypeOid(sequence->type.id),

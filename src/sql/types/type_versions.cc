@@ -63,11 +63,13 @@ Result<Value> ConvertToVersion(const Value& value, const Type& source, const Typ
   } else {
     const std::vector<Field>& source_fields = source_version->fields;
     const std::vector<Field>& target_fields = target_version->fields;
-    if (std::ranges::mismatch(source_fields, target_fields, HaveSameDeclaration).in1 !=
-        source_fields.end())
+    const size_t common_count = std::min(source_fields.size(), target_fields.size());
+    if (common_count < target_version->default_field_end ||
+        !std::equal(source_fields.begin(), source_fields.begin() + common_count,
+                    target_fields.begin(), HaveSameDeclaration))
       return MakeChangedTypeError(target);
     elements.resize(target_fields.size());
-    for (size_t index = 0; index < source_fields.size(); ++index) {
+    for (size_t index = 0; index < common_count; ++index) {
       ASSIGN_OR_RETURN(elements[index], ConvertToVersion(elements[index], source_fields[index].type,
                                                          target_fields[index].type, arena));
     }
@@ -83,9 +85,6 @@ Status ConvertToVersions(std::span<Value> values, std::span<const Type> source_t
     const Type& source = source_types[index];
     const Type& target = target_types[index];
     if (!IsUserDefinedType(source) || GetTypeOid(source) != GetTypeOid(target)) continue;
-    if (!values[index].IsNull() && source.descriptor != target.descriptor &&
-        source.descriptor->fields != target.descriptor->fields)
-      return MakeChangedTypeError(target);
     ASSIGN_OR_RETURN(values[index], ConvertToVersion(values[index], source, target, arena));
   }
   return {};

@@ -18,11 +18,11 @@ inline bool IsSameVersion(const Type& left, const Type& right) {
 }
 
 // Converts `value` from `source` to `target`, another version of that type. A label gets its name
-// in `target`, and an appended field is NULL. Fails after any other change of the fields.
+// in `target`. Trailing fields that `target` lacks are removed, and those that `source` lacks are
+// NULL. Fails if that NULL would replace a column's default, and after any other change of fields.
 Result<Value> ConvertToVersion(const Value& value, const Type& source, const Type& target,
                                Arena& arena);
-// Calls ConvertToVersion for each parameter in `values` whose source and target type have the same
-// OID. Also fails for an appended field, whose NULL would replace the default of its column.
+// Calls ConvertToVersion for each of `values` whose source and target type have the same OID.
 Status ConvertToVersions(std::span<Value> values, std::span<const Type> source_types,
                          std::span<const Type> target_types, Arena& arena);
 

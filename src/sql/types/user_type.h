@@ -35,6 +35,8 @@ struct TypeDescriptor {
   std::vector<Field> fields;      // Of a composite type, without the dropped columns.
   std::vector<EnumLabel> labels;  // Of an enum, in sort order.
   Type base_type;                 // Of a domain. The catalog has its constraints.
+  // Of a table's row type: the index after the last field whose column can have a default.
+  size_t default_field_end = 0;
   // MakeDescribedType derives these two from the tree of fields and base types.
   int depth = 0;
   uint64_t part_count = 0;
