@@ -242,7 +242,8 @@ class QueryPlanner {
     ExpressionList conditions;
     if (estimator_ != nullptr) {
       conditions = conditions_;
-    } else if (query_.from != nullptr && HasSideEffects(*query_.from)) {
+    } else if ((query_.from != nullptr && HasSideEffects(*query_.from)) ||
+               (query_.where != nullptr && !CanRepeat(query_.where))) {
       AppendConjuncts(query_.where, conditions);
     }
     std::erase_if(conditions, [&](Expression* condition) {
