@@ -12,6 +12,7 @@
 #include "sql/parser/offloading.h"
 #include "sql/system/object_names.h"
 #include "sql/system/printed_expression.h"
+#include "sql/system/restorable_text.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {
@@ -481,7 +482,10 @@ std::string FormatExpressionText(const SchemaContext& context, const ExpressionS
   Result<std::string> printed = RunInlineIf(text.size() <= kMaximumShallowTextSizeBytes, [&] {
     return PrintExpressionList(context, source, text, is_pretty);
   });
-  return printed.IsOk() ? *std::move(printed) : "(" + FormatStoredText(context.catalog, text) + ")";
+  if (printed.IsOk()) return *std::move(printed);
+  const std::string typed_text =
+      CastOverloadedArguments(context.catalog, std::string(text), /*is_query=*/false);
+  return "(" + FormatStoredText(context.catalog, typed_text) + ")";
 }
 
 }  // namespace tallydb::sql

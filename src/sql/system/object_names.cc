@@ -11,6 +11,7 @@
 #include "sql/parser/column_selection.h"
 #include "sql/system/builtin_functions.h"
 #include "sql/system/name_resolver.h"
+#include "sql/system/restorable_text.h"
 #include "sql/system/routine_names.h"
 #include "sql/system/system_tables.h"
 #include "sql/types/text_format.h"
@@ -326,6 +327,8 @@ std::string FormatViewQuery(const Catalog& catalog, const Table& view) {
   std::vector<ViewSource> sources = view.view_sources;
   for (const ViewSource& source : sources)
     ExpandLeadingStar(*catalog.FindTable(source.table_id), source, text);
+  text = CastOverloadedArguments(catalog, ApplyViewColumnNames(catalog, view, std::move(text)),
+                                 /*is_query=*/true);
   const ColumnSelection selection = InspectColumnSelection(text);
   for (ViewSource& source : sources) {
     const Table& table = *catalog.FindTable(source.table_id);
