@@ -31,3 +31,6 @@ Each append checks that the path exists; not measured. A salt has 40 variable bi
 
 The two reproductions; `LogTest.ReportsALostEndMarkerAsDamage` and `AppendRestoresARemovedEndMarker`. The simulator damages the marker, alone and with the log.
 `RefusesATruncatedSegmentThatWasConfirmedOrApplied` sets `accepts_lost_end_marker`, so that it still depends on the other evidence.
+
+Beside an old disk, the marker is damaged only among more than two voters. With two, 4 of 16,000 seeds ended in the documented wait, which the model shows to be
+necessary (`weakened/other_voter_without_catch_up`), and the simulated operator cannot assert that no disk was restored.

@@ -42,7 +42,8 @@ DamagedFile DamageEndOfFile(SimulationContext& context, Machine& machine, const 
   return {&machine, path, content, *ReadWholeFile(disk, path)};
 }
 
-void DamageLog(SimulationContext& context, Machine& machine, std::vector<DamagedFile>& files) {
+void DamageLog(SimulationContext& context, Machine& machine, size_t voter_count,
+               std::vector<DamagedFile>& files) {
   SimulatedFileSystem& disk = machine.GetDisk();
   const std::string& directory = machine.GetDataDirectory();
   if (!OpenLogReadOnly(disk, directory).IsOk()) return;
@@ -51,7 +52,8 @@ void DamageLog(SimulationContext& context, Machine& machine, std::vector<Damaged
   const std::string name = context.random.DrawPercent(25) ? "log/manifest" : names.back();
   const size_t size_bytes = context.random.DrawPercent(50) ? 1 : 4096;
   files.push_back(DamageEndOfFile(context, machine, JoinPath(directory, name), size_bytes));
-  if (context.random.DrawPercent(20))
+  // Without a bound, one of two voters must wait forever once the other has restarted.
+  if (voter_count > 2 && context.random.DrawPercent(20))
     files.push_back(DamageEndOfFile(context, machine, JoinPath(directory, "log/end_marker"), 1));
   context.coverage.AddCount(Counter::kDamagedLogsBesideOldDisks);
 }
@@ -102,7 +104,7 @@ void InjectDamageBesideOldDisk(SimulationContext& context, std::deque<Machine>& 
     crash_machine(damaged);
     // A lost vote needs a primary, and so three voters with their votes.
     if (count > 1 || voters.size() == 2 || !random.DrawPercent(15)) {
-      DamageLog(context, damaged, files);
+      DamageLog(context, damaged, voters.size(), files);
       continue;
     }
     for (const char* name : {"raft_state", "raft_state.copy"}) damaged.CorruptFile(name);
