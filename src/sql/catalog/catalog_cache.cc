@@ -1,13 +1,28 @@
 #include "sql/catalog/catalog_cache.h"
 
+#include <atomic>
+#include <functional>
+#include <optional>
+
+#include "base/fiber.h"
 #include "sql/catalog/catalog_codec.h"
+#include "transaction/connection_registry.h"
 
 namespace tallydb::sql {
 namespace {
 
 constexpr size_t kMaximumCachedVersionCount = 4;
+// One session can be refused memory because of its own usage. After this many refused loads, their
+// waiters fail too, instead of waiting for memory one after another.
+constexpr int kMaximumRefusedLoadCount = 3;
 
 }  // namespace
+
+struct CatalogCache::PendingLoad {
+  std::vector<std::function<void()>> signal_callbacks;  // Guarded by mutex_.
+  std::optional<EntryResult> result;                    // Set before is_finished.
+  std::atomic<bool> is_finished = false;
+};
 
 Result<CatalogVersion> CatalogCache::GetCatalog(StatementScope& statement, ReadScope scope) {
   LogIndex version = statement.GetConnection().GetLatestCatalogVersion();
@@ -20,17 +35,58 @@ Result<CatalogVersion> CatalogCache::GetCatalog(StatementScope& statement, ReadS
   const auto make_result = [&](const std::shared_ptr<const Entry>& entry) {
     return CatalogVersion{version, {entry, &entry->catalog}};
   };
-  std::shared_ptr<const Entry> previous;
   {
     const std::lock_guard lock(mutex_);
     if (const auto entry = entries_.find({version, format}); entry != entries_.end())
       return make_result(entry->second);
-    previous = entries_.empty() ? std::make_shared<Entry>() : entries_.rbegin()->second;
   }
   ASSIGN_OR_RETURN(const auto cursor, statement.ScanCatalog(scope, version));
-  ASSIGN_OR_RETURN(const auto entry, LoadEntry(*cursor, *previous, format));
+  const Key key{version, format};
+  // A wait outside a fiber could block the event loop of the session that loads the entry.
+  ASSIGN_OR_RETURN(const auto entry, IsInFiber() ? LoadEntryOnce(statement, key, *cursor)
+                                                 : FindOrLoadEntry(key, *cursor));
+  return make_result(entry);
+}
+
+CatalogCache::EntryResult CatalogCache::LoadEntryOnce(StatementScope& statement, const Key& key,
+                                                      RowCursor& cursor) {
+  std::unique_lock lock(mutex_);
+  for (int refused_load_count = 0; pending_loads_.contains(key);) {
+    const std::shared_ptr<PendingLoad> load = pending_loads_.at(key);
+    load->signal_callbacks.emplace_back(
+        [shared = statement.GetConnection().GetShared()] { shared->GetWaiter().Signal(); });
+    lock.unlock();
+    RETURN_IF_ERROR(statement.GetWaiter().WaitUntil([&] { return load->is_finished.load(); }));
+    const EntryResult& result = *load->result;
+    if (result.IsOk() || (result.GetStatus().GetCode() == StatusCode::kOutOfMemory &&
+                          ++refused_load_count == kMaximumRefusedLoadCount)) {
+      return result;
+    }
+    lock.lock();
+  }
+  const auto load = std::make_shared<PendingLoad>();
+  pending_loads_.emplace(key, load);
+  lock.unlock();
+  load->result.emplace(FindOrLoadEntry(key, cursor));
+  lock.lock();
+  pending_loads_.erase(key);
+  const auto signal_callbacks = std::move(load->signal_callbacks);
+  lock.unlock();
+  load->is_finished = true;
+  for (const auto& signal_waiter : signal_callbacks) signal_waiter();
+  return *load->result;
+}
+
+CatalogCache::EntryResult CatalogCache::FindOrLoadEntry(const Key& key, RowCursor& cursor) {
+  std::shared_ptr<const Entry> previous;
+  {
+    const std::lock_guard lock(mutex_);
+    if (const auto entry = entries_.find(key); entry != entries_.end()) return entry->second;
+    previous = entries_.empty() ? std::make_shared<Entry>() : entries_.rbegin()->second;
+  }
+  ASSIGN_OR_RETURN(const auto entry, LoadEntry(cursor, *previous, key.second));
   const std::lock_guard lock(mutex_);
-  CatalogVersion result = make_result(entries_.try_emplace({version, format}, entry).first->second);
+  std::shared_ptr<const Entry> result = entries_.try_emplace(key, entry).first->second;
   if (entries_.size() > kMaximumCachedVersionCount) entries_.erase(entries_.begin());
   return result;
 }

@@ -33,13 +33,21 @@ class CatalogCache {
     std::vector<std::pair<ObjectId, std::shared_ptr<const std::string>>> rows;
   };
 
+  // The group format is part of the key because it affects has_version1_origin.
+  using Key = std::pair<LogIndex, GroupFormat>;
+  using EntryResult = Result<std::shared_ptr<const Entry>>;
+  struct PendingLoad;
+
+  // `cursor` scans the version of `key`. The first waits if another session is loading `key`.
+  EntryResult LoadEntryOnce(StatementScope& statement, const Key& key, RowCursor& cursor);
+  EntryResult FindOrLoadEntry(const Key& key, RowCursor& cursor);
   static Result<std::shared_ptr<const Entry>> LoadEntry(RowCursor& cursor, const Entry& previous,
                                                         GroupFormat format);
 
   IdentifierPool identifier_pool_;
   std::mutex mutex_;
-  // The group format is part of the key because it affects has_version1_origin.
-  absl::btree_map<std::pair<LogIndex, GroupFormat>, std::shared_ptr<const Entry>> entries_;
+  absl::btree_map<Key, std::shared_ptr<const Entry>> entries_;
+  absl::btree_map<Key, std::shared_ptr<PendingLoad>> pending_loads_;
 };
 
 }  // namespace tallydb::sql
