@@ -37,8 +37,15 @@ namespace {
 
 constexpr std::string_view kStagingDirectoryName = "staging";
 
-bool HasDroppedKeyspace(std::span<const Mutation> mutations) {
-  return std::ranges::count(mutations, MutationType::kDropKeyspace, &Mutation::type) > 0;
+KeyspaceList ListDroppedKeyspaces(std::span<const Mutation> mutations) {
+  KeyspaceList keyspaces;
+  for (const Mutation& mutation : mutations) {
+    if (mutation.type == MutationType::kDropKeyspace)
+      keyspaces.push_back(GetKeyspace(mutation.key));
+  }
+  std::ranges::sort(keyspaces);
+  keyspaces.erase(std::unique(keyspaces.begin(), keyspaces.end()), keyspaces.end());
+  return keyspaces;
 }
 
 std::vector<KeyPrefix> ListKeyPrefixes(std::span<const Mutation> mutations) {
@@ -100,7 +107,7 @@ class RocksDbEngine final : public Engine {
     // The batch is filled directly, which bypasses RocksDB's lock table and write index.
     Branch branch{
         .transaction = std::unique_ptr<rocksdb::Transaction>(transactions_->BeginTransaction({})),
-        .can_drop_keyspace = HasDroppedKeyspace(mutations),
+        .dropped_keyspaces = ListDroppedKeyspaces(mutations),
         .key_prefixes = ListKeyPrefixes(mutations)};
     {
       const std::lock_guard lock(mutex_);
@@ -127,7 +134,8 @@ class RocksDbEngine final : public Engine {
     RETURN_IF_ERROR(WriteWithIndex(id.position.index,
                                    *branch.transaction->GetCommitTimeWriteBatch(),
                                    [&] { return branch.transaction->Commit(); }));
-    return branch.can_drop_keyspace ? ReloadMetadata().GetStatus() : MakeOkStatus();
+    return branch.dropped_keyspaces ? AddDroppedKeyspaces(*branch.dropped_keyspaces)
+                                    : ReloadMetadata().GetStatus();
   }
 
   Status Rollback(BranchId id) override {
@@ -215,7 +223,7 @@ class RocksDbEngine final : public Engine {
     const rocksdb::SequenceNumber sequence = database_->GetLatestSequenceNumber();
     tracker_->MarkFlushed(sequence);
     tracker_->MarkApplied(index, sequence);
-    if (HasDroppedKeyspace(mutations)) RETURN_IF_ERROR(ReloadMetadata().GetStatus());
+    RETURN_IF_ERROR(AddDroppedKeyspaces(ListDroppedKeyspaces(mutations)));
     // HasNewerVersion ignores table files for a snapshot that is younger than the memtable, so
     // replace the memtable. Only one that is not empty can be flushed.
     RETURN_IF_ERROR(Write(index, {}));
@@ -281,7 +289,7 @@ class RocksDbEngine final : public Engine {
  private:
   struct Branch {
     std::unique_ptr<rocksdb::Transaction> transaction;
-    bool can_drop_keyspace = true;
+    std::optional<KeyspaceList> dropped_keyspaces;  // Unknown for a recovered branch.
     std::vector<KeyPrefix> key_prefixes;
   };
 
@@ -377,10 +385,33 @@ class RocksDbEngine final : public Engine {
       highest_written_index_ = std::max(highest_written_index_, metadata.highest_written_index);
       dropped_keyspaces_ = std::make_shared<const KeyspaceList>(metadata.dropped_keyspaces);
     }
-    if (!reclaimer_) return metadata;
-    for (const KeyspaceId keyspace : metadata.unreclaimed_keyspaces)
-      RETURN_IF_ERROR(latch_->Update(reclaimer_->ReclaimKeyspace(keyspace)));
+    RETURN_IF_ERROR(ReclaimKeyspaces(metadata.unreclaimed_keyspaces));
     return metadata;
+  }
+
+  // As ReloadMetadata, after a write that has dropped `keyspaces`. Reads no row of an earlier drop.
+  Status AddDroppedKeyspaces(const KeyspaceList& keyspaces) {
+    if (keyspaces.empty()) return MakeOkStatus();
+    const std::lock_guard reload_lock(reload_mutex_);
+    const std::shared_ptr<const KeyspaceList> previous = GetDroppedKeyspaces();
+    auto merged = std::make_shared<KeyspaceList>();
+    merged->reserve(previous->size() + keyspaces.size());
+    const auto merge_begin = std::ranges::lower_bound(*previous, keyspaces.front());
+    merged->assign(previous->begin(), merge_begin);
+    std::set_union(merge_begin, previous->end(), keyspaces.begin(), keyspaces.end(),
+                   std::back_inserter(*merged));
+    {
+      const std::lock_guard lock(mutex_);
+      dropped_keyspaces_ = std::move(merged);
+    }
+    return ReclaimKeyspaces(keyspaces);
+  }
+
+  Status ReclaimKeyspaces(const KeyspaceList& keyspaces) {
+    if (!reclaimer_) return MakeOkStatus();
+    for (const KeyspaceId keyspace : keyspaces)
+      RETURN_IF_ERROR(latch_->Update(reclaimer_->ReclaimKeyspace(keyspace)));
+    return MakeOkStatus();
   }
 
   std::shared_ptr<const KeyspaceList> GetDroppedKeyspaces() const {
@@ -404,7 +435,7 @@ class RocksDbEngine final : public Engine {
     const std::vector<KeyPrefix> key_prefixes = ListKeyPrefixes(mutations);
     const UpcomingKeysScope upcoming_keys(key_prefixes);
     RETURN_IF_ERROR(WriteWithIndex(index, batch, [&] { return WriteUnlogged(batch); }));
-    return HasDroppedKeyspace(mutations) ? ReloadMetadata().GetStatus() : MakeOkStatus();
+    return AddDroppedKeyspaces(ListDroppedKeyspaces(mutations));
   }
 
   rocksdb::Status WriteUnlogged(rocksdb::WriteBatch& batch) {

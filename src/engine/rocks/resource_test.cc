@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
+#include <rocksdb/perf_context.h>
 #include <sys/resource.h>
 
 #include <atomic>
@@ -196,6 +197,18 @@ TEST_F(EngineResourceTest, FreesADroppedKeyspaceInLevel0OnceTheSnapshotIsReplace
   }));
   // The release of any snapshot makes RocksDB rewrite the oldest of the three files of 500 KB.
   EXPECT_LT(engine_->GetStatistics().compacted_bytes, 1'000'000);
+}
+
+TEST_F(EngineResourceTest, DropReadsNoRowOfAnEarlierDrop) {
+  ASSERT_OK(ReopenEngine());
+  std::vector<uint64_t> read_sizes_bytes;
+  for (uint32_t offset = 0; offset < 20; ++offset) {
+    const KeyspaceId keyspace{ToInteger(kFirstUserKeyspace) + offset};
+    rocksdb::get_perf_context()->Reset();
+    ASSERT_OK(engine_->Write(++index_, MutationBuffer().DropKeyspace(keyspace).GetMutations()));
+    read_sizes_bytes.push_back(rocksdb::get_perf_context()->iter_read_bytes);
+  }
+  EXPECT_EQ(read_sizes_bytes.back(), read_sizes_bytes.front());
 }
 
 TEST_F(EngineResourceTest, StagesManyKeyspacesInFewFiles) {
