@@ -263,8 +263,13 @@ Status CastValue(EvaluationContext& context, const Value& value, const Type& tar
   } else if (has_modifier || converted.GetType() != target.id) {
     std::vector<Value> elements = GetElements(converted);
     const Type element_type = GetElementType(target);
+    size_t size_bytes = 0;
     for (Value& element : elements) {
       RETURN_IF_ERROR(CastValue(context, element, element_type, cast_context, element));
+      // A modifier such as char(n) can enlarge every element.
+      if (element.HasBytes()) size_bytes += element.GetBytes().size();
+      if (size_bytes > std::max(kMaximumValueSizeBytes, converted.GetBytes().size()))
+        return CheckValueSize(size_bytes);
     }
     converted = MakeArray(target.id, elements, *context.arena);
   }
