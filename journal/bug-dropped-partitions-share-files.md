@@ -18,11 +18,12 @@ needed a compaction that did not fit.
 A keyspace with at least 1 MiB in a large commit gets its own files, and a drop of at least 1 MiB deletes whole files.
 
 `DeleteFilesInRange` skips level 0, so each such file is compacted alone with a filter that discards the dropped rows.
+It also skips the input of a running compaction, so the deletion is repeated after that has ended or been canceled.
 Smaller keyspaces and files that a compaction has filled with several keyspaces still need a compaction that fits.
 
 ## Failed attempts
 
-Separate files alone freed nothing: they were in level 0.
+Separate files alone freed nothing. With the deletion in level 0, the reproduction still failed in one of two runs.
 
 ## Cost
 

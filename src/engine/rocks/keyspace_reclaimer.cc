@@ -16,7 +16,7 @@ namespace {
 
 constexpr Duration kSnapshotPollInterval = std::chrono::milliseconds(200);
 
-// Set during the CompactFiles of DeleteLevel0Files, which runs on the calling thread.
+// Set during the CompactFiles of DeleteContainedFiles, which runs on the calling thread.
 thread_local const KeyRange* discarded_keys = nullptr;
 
 // Removes the rows in `keys` without writing tombstones.
@@ -122,32 +122,41 @@ Status KeyspaceReclaimer::DeleteFiles(const std::vector<KeyspaceId>& keyspaces,
   RETURN_IF_ERROR(flush_memtable_());
   for (const KeyspaceId keyspace : keyspaces) {
     const KeyRange keys = MakeKeyspaceRange(keyspace);
-    RETURN_IF_ERROR(DeleteLevel0Files(keys, stop_token));
-    const rocksdb::Slice begin(keys.begin);
-    const rocksdb::Slice end(keys.end);
-    RETURN_IF_ERROR(ConvertStatus(rocksdb::DeleteFilesInRange(
-        &database_, database_.DefaultColumnFamily(), &begin, &end, /*include_end=*/false)));
+    RETURN_IF_ERROR(DeleteContainedFiles(keys, stop_token));
     const std::lock_guard lock(write_mutex_);
     RETURN_IF_ERROR(WriteRangeTombstone(keyspace));
   }
   return MakeOkStatus();
 }
 
-// DeleteFilesInRange skips level 0. A compaction of one file within that level, which discards all
-// its rows, has no output and so needs no free space.
-Status KeyspaceReclaimer::DeleteLevel0Files(const KeyRange& keys,
-                                            const std::stop_token& stop_token) {
+// DeleteFilesInRange skips level 0 and the input of running compactions, which can be canceled. A
+// compaction of one file within level 0, which discards all its rows, has no output and so needs no
+// free space.
+Status KeyspaceReclaimer::DeleteContainedFiles(const KeyRange& keys,
+                                               const std::stop_token& stop_token) {
   rocksdb::CompactionOptions options;
   options.compression = rocksdb::kNoCompression;
   options.max_subcompactions = 1;
+  bool was_idle = false;
   while (!stop_token.stop_requested() && !latch_.HasError()) {
+    const rocksdb::Slice begin(keys.begin);
+    const rocksdb::Slice end(keys.end);
+    RETURN_IF_ERROR(ConvertStatus(rocksdb::DeleteFilesInRange(
+        &database_, database_.DefaultColumnFamily(), &begin, &end, /*include_end=*/false)));
     std::vector<rocksdb::LiveFileMetaData> files;
     database_.GetLiveFilesMetaData(&files);
-    const auto file = std::ranges::find_if(files, [&](const rocksdb::LiveFileMetaData& candidate) {
-      return candidate.level == 0 && candidate.smallestkey >= keys.begin &&
-             candidate.largestkey < keys.end;
+    std::erase_if(files, [&](const rocksdb::LiveFileMetaData& candidate) {
+      return candidate.smallestkey < keys.begin || candidate.largestkey >= keys.end;
     });
-    if (file == files.end()) break;
+    if (files.empty()) break;
+    const auto file = std::ranges::find(files, 0, &rocksdb::LiveFileMetaData::level);
+    if (file == files.end()) {
+      // A file that shares a boundary key with its neighbor remains without a compaction too.
+      const bool is_idle = std::ranges::none_of(files, &rocksdb::LiveFileMetaData::being_compacted);
+      if (std::exchange(was_idle, is_idle) && is_idle) break;
+      if (!SleepUnlessStopped(kSnapshotPollInterval, stop_token)) break;
+      continue;
+    }
     discarded_keys = &keys;
     const rocksdb::Status status =
         database_.CompactFiles(options, {file->name}, /*output_level=*/0);

@@ -36,7 +36,7 @@ class KeyspaceReclaimer {
   void Run(const std::stop_token& stop_token);
   rocksdb::SequenceNumber GetOldestSnapshotSequence() const;
   Status DeleteFiles(const std::vector<KeyspaceId>& keyspaces, const std::stop_token& stop_token);
-  Status DeleteLevel0Files(const KeyRange& keys, const std::stop_token& stop_token);
+  Status DeleteContainedFiles(const KeyRange& keys, const std::stop_token& stop_token);
   Status WriteRangeTombstone(KeyspaceId keyspace);
 
   rocksdb::DB& database_;
