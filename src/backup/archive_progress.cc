@@ -30,6 +30,8 @@ Result<ArchiveProgress> ReadProgressFile(FileSystem& file_system, const std::str
   progress.successor.path = reader.ReadLengthPrefixed();
   progress.successor.id = reader.ReadLengthPrefixed();
   progress.change_index = LogIndex{reader.ReadVarint()};
+  while (!reader.IsAtEnd() && !reader.HasFailed())
+    progress.voter_ids.push_back(NodeId{reader.ReadVarint()});
   return progress;
 }
 
@@ -45,6 +47,7 @@ Status WriteProgressFile(const Repository& repository, FileSystem& file_system,
   AppendLengthPrefixed(payload, progress.successor.path);
   AppendLengthPrefixed(payload, progress.successor.id);
   AppendVarint(payload, ToInteger(progress.change_index));
+  for (const NodeId voter_id : progress.voter_ids) AppendVarint(payload, ToInteger(voter_id));
   RETURN_IF_ERROR(CreateDurableDirectory(file_system, repository.GetArchivePath()));
   return WriteStateFile(file_system, path, kProgressFormatVersion, payload);
 }
@@ -56,6 +59,14 @@ ArchiveProgress MakeSuccessorRecord(const ArchiveReference& successor, LogIndex 
 }
 
 }  // namespace
+
+std::vector<NodeId> ListVoterIds(const std::vector<Member>& members) {
+  std::vector<NodeId> voter_ids;
+  for (const Member& member : members) {
+    if (member.role != MemberRole::kNonVoter) voter_ids.push_back(member.id);
+  }
+  return voter_ids;
+}
 
 Status WriteArchiveProgress(const Repository& repository, NodeId node_id,
                             const ArchiveProgress& progress) {

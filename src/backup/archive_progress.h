@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "backup/repository.h"
+#include "replication/membership/membership.h"
 
 namespace tallydb::backup {
 
@@ -26,8 +27,11 @@ struct ArchiveProgress {
   // For kSettingChanged and kGroupForced: where the node archives after `change_index`.
   ArchiveReference successor;
   LogIndex change_index{};
-  NodeId node_id{};  // From the file's name; only ListArchiveProgress sets it.
+  NodeId node_id{};               // From the file's name; only ListArchiveProgress sets it.
+  std::vector<NodeId> voter_ids;  // Of the node's membership; empty up to release 0.2.0.
 };
+
+std::vector<NodeId> ListVoterIds(const std::vector<Member>& members);
 
 Status WriteArchiveProgress(const Repository& repository, NodeId node_id,
                             const ArchiveProgress& progress);

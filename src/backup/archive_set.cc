@@ -75,6 +75,7 @@ Result<ArchiveSet> ArchiveSet::Open(const Repository& repository,
     set.AddRepository(archive);
   }
   std::set<std::pair<std::string, std::string>> member_archives;
+  bool is_member_archive = false;
   for (const BackupDirectory& backup : backups) {
     // The caller reads the description of each backup that it uses.
     const Result<BackupDescription> description = backup.ReadDescription();
@@ -85,7 +86,9 @@ Result<ArchiveSet> ArchiveSet::Open(const Repository& repository,
       set.AddRequiredArchive(OpenSeparateArchive(*description, repository));
     }
     for (const MemberArchive& member : description->archives.members) {
-      if (named_archives.empty() && !member.archive.path.empty())
+      if (!named_archives.empty() || member.archive.path.empty()) continue;
+      is_member_archive |= member.is_backup_repository;
+      if (!member.is_backup_repository)
         member_archives.emplace(member.archive.path, member.archive.id);
     }
     set.newest_backup_ = *description;
@@ -96,6 +99,7 @@ Result<ArchiveSet> ArchiveSet::Open(const Repository& repository,
   RETURN_IF_ERROR(set.ReadRecords(0, first_index, candidates, /*are_successors_required=*/true));
 
   const size_t required_count = set.repositories_.size();
+  if (is_member_archive) set.AddRepository(repository);
   set.AddMemberArchives(repository, member_archives);
   if (set.repositories_.empty()) set.AddRepository(repository);
   RETURN_IF_ERROR(
@@ -125,6 +129,7 @@ void ArchiveSet::AddMemberArchives(
     // Archives that began as copies of one repository have the same id.
     if (const auto archive = OpenReferencedArchive({path, id}, repository); archive.IsOk()) {
       AddRepository(*archive);
+      if (!archive->IsSameDirectory(repository)) opened_archives_.emplace(path, id);
     } else if (!HasRepositoryId(id)) {
       unread_paths_.insert(path);
     }
@@ -138,6 +143,21 @@ bool ArchiveSet::HasRepositoryId(const std::string& id) const {
            const Result<std::string> archive_id = archive.ReadId();
            return archive_id.IsOk() && *archive_id == id;
          });
+}
+
+bool ArchiveSet::HasMemberArchive(const MemberArchive& member) const {
+  if (member.is_backup_repository ||
+      opened_archives_.contains({member.archive.path, member.archive.id}))
+    return true;
+  if (member.archive.id == newest_backup_.archives.node_archive_id) {
+    // The node's archive is the repository, and the member's is a copy that lacked the probe.
+    if (newest_backup_.separate_archive_path.empty()) return false;
+    // CheckAvailable covers the archive of the backup's node.
+    if (member.archive.path == newest_backup_.separate_archive_path) return true;
+  }
+  // One volume can have another path on each machine.
+  return HasRepositoryId(member.archive.id) &&
+         FindArchivedIndex(records_, member.node_id) != LogIndex{};
 }
 
 Status ArchiveSet::ReadRecords(size_t first_number, LogIndex first_index,
@@ -191,7 +211,7 @@ Status ArchiveSet::CheckVoterArchive(NodeId node_id) const {
   const LogIndex change_index =
       change == unread_change_indexes_.end() ? LogIndex{} : change->second;
   if (member != members.end() && member->is_known) {
-    if (!member->archive.path.empty() && !HasRepositoryId(member->archive.id)) {
+    if (!member->archive.path.empty() && !HasMemberArchive(*member)) {
       return MakeError(
           StatusCode::kUndefinedFile,
           "the archive \"{}\" of voter {} can have later commits, and is not available",

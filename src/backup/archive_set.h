@@ -53,6 +53,8 @@ class ArchiveSet {
   void AddMemberArchives(const Repository& repository,
                          const std::set<std::pair<std::string, std::string>>& paths_and_ids);
   bool HasRepositoryId(const std::string& id) const;
+  // An equal id is not sufficient: archives that began as copies of one repository share it.
+  bool HasMemberArchive(const MemberArchive& member) const;
   // True if the old group has removed the node of `fork` and completed a backup after that event.
   bool HasGroupContinued(const ArchiveProgress& fork) const;
   // Reads the records of the archives from `first_number` on, and adds the successors to which
@@ -64,6 +66,8 @@ class ArchiveSet {
   std::vector<ArchiveProgress> records_;
   BackupDescription newest_backup_;
   std::set<std::string> unread_paths_;
+  // The recorded paths and ids of the opened archives, other than the backups' repository.
+  std::set<std::pair<std::string, std::string>> opened_archives_;
   Status availability_;
   // The latest change of each node to an archive that the set lacks.
   std::map<NodeId, LogIndex> unread_change_indexes_;

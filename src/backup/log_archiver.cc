@@ -192,6 +192,7 @@ class LogArchiver::Worker {
     progress_.archived_index = archived_index;
     progress_.diverged_index = diverged_index_;
     progress_.end_reason = is_removed ? ArchiveEndReason::kNodeRemoved : ArchiveEndReason::kNone;
+    progress_.voter_ids = ListVoterIds(status.membership.members);
     if (std::max(progress_.archived_index, progress_.diverged_index) != LogIndex{}) {
       RETURN_IF_ERROR(WriteArchiveProgress(repository, status.node_id, progress_));
     }

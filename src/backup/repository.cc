@@ -75,6 +75,7 @@ Status WriteArchivesFile(const BackupDirectory& backup, const BackupArchives& ar
     AppendVarint(payload, member.is_known ? 1 : 0);
     AppendLengthPrefixed(payload, member.archive.path);
     AppendLengthPrefixed(payload, member.archive.id);
+    AppendVarint(payload, member.is_backup_repository ? 1 : 0);
   }
   return WriteStateFile(backup.key.GetFileSystem(), JoinPath(backup.path, kArchivesFileName),
                         kArchivesFileFormatVersion, payload);
@@ -95,7 +96,8 @@ Result<BackupArchives> ReadArchivesFile(const BackupDirectory& backup) {
                                 .is_voter = reader.ReadVarint() != 0,
                                 .is_known = reader.ReadVarint() != 0,
                                 .archive = {std::string(reader.ReadLengthPrefixed()),
-                                            std::string(reader.ReadLengthPrefixed())}});
+                                            std::string(reader.ReadLengthPrefixed())},
+                                .is_backup_repository = reader.ReadVarint() != 0});
   }
   return archives;
 }

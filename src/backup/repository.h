@@ -40,6 +40,9 @@ struct MemberArchive {
   // an empty path means that it has none.
   bool is_known = false;
   ArchiveReference archive;
+  // The archive is the repository that received the backup. A copy of that repository has the
+  // archive too, so a reader must not open `archive.path`, which is the original.
+  bool is_backup_repository = false;
 };
 
 // Where the group archived at the time of a backup.

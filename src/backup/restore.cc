@@ -164,6 +164,19 @@ Result<LogIndex> FindNewestIndex(const Repository& repository, const ArchiveSet&
   return AddIncompleteRestoreHint(std::move(status), end_index);
 }
 
+std::vector<NodeId> FindVotersAfterBackup(const BackupDescription& backup,
+                                          const RestoreReport& report, const ArchiveSet& archives) {
+  if (!report.replayed_members.empty()) return ListVoterIds(report.replayed_members);
+  // FindNewestIndex checks the listed members. Voters of release 0.1.0 write no progress record.
+  if (!backup.archives.members.empty() || !backup.is_archive_path_known) return {};
+  // A backup of release 0.2.0 lists no members.
+  ArchiveProgress newest;
+  for (const ArchiveProgress& record : archives.GetProgressRecords()) {
+    if (!record.voter_ids.empty() && record.archived_index > newest.archived_index) newest = record;
+  }
+  return newest.voter_ids;
+}
+
 Result<RestorePlan> PlanRestoreToIndex(const Repository& repository,
                                        std::span<const BackupDirectory> backups,
                                        const RestoreOptions& options, LogIndex target_index) {
@@ -234,11 +247,11 @@ Result<RestoreReport> RestoreEngine(const Repository& repository, const RestoreO
   if (!HasTarget(options)) report.unread_archive_paths = plan.archives.GetUnreadPaths();
   RETURN_IF_ERROR(ReplayToIndex(*engine, sources, description, plan.end_index,
                                 options.report_progress, report));
-  for (const Member& member : report.replayed_members) {
-    if (member.role == MemberRole::kNonVoter || !RequiresVoterArchives(options)) continue;
+  for (const NodeId voter_id : FindVotersAfterBackup(description, report, plan.archives)) {
+    if (!RequiresVoterArchives(options)) break;
     // Release 0.1.0 does not record which nodes use an archive.
     if (plan.archives.GetProgressRecords().empty() && !description.is_archive_path_known) break;
-    if (Status status = plan.archives.CheckVoterArchive(member.id); !status.IsOk())
+    if (Status status = plan.archives.CheckVoterArchive(voter_id); !status.IsOk())
       return AddIncompleteRestoreHint(std::move(status), plan.end_index);
   }
   RETURN_IF_ERROR(engine->Sync());

@@ -28,19 +28,10 @@ struct MemberRepositoryReport {
   std::optional<RepositoryReport> report;  // Unset for the source, and without an answer.
 };
 
-// Also asks the node whether its archive has a file that this call creates in `repository`.
-Result<RepositoryReport> ProbeNodeArchive(const AdminTarget& target,
-                                          const std::string& peer_address,
-                                          const backup::Repository& repository,
-                                          BackupRequest request) {
-  request.probe_id = LoadBigEndian<uint64_t>(GenerateRandomBytes(sizeof(uint64_t)).data());
-  const std::string path = repository.GetProbePath(request.probe_id);
-  RETURN_IF_ERROR(WriteSyncedFile(GetPosixFileSystem(), path, ""));
-  auto report =
-      target.client.Call(peer_address, kDescribeRepositoryMethod, request, kPrimaryTimeout);
-  RETURN_IF_ERROR(GetPosixFileSystem().Remove(path));
-  return report;
-}
+struct ArchiveReports {
+  RepositoryReport node;
+  std::vector<MemberRepositoryReport> members;
+};
 
 // One volume can have different paths on the node and on this machine, and the reverse. A copy of
 // the archive has the same id.
@@ -68,7 +59,8 @@ Status DescribeArchives(const backup::Repository& repository, const std::string&
                         const RepositoryReport& node,
                         const std::vector<MemberRepositoryReport>& members,
                         backup::BackupOptions& options) {
-  if (!IsArchiveOfNode(repository, repository_id, node)) {
+  const bool is_node_archive = IsArchiveOfNode(repository, repository_id, node);
+  if (!is_node_archive) {
     options.separate_archive_path = node.archive_path;
     if (node.is_archive_diverged) {
       return MakeError(StatusCode::kDataCorrupted,
@@ -84,7 +76,8 @@ Status DescribeArchives(const backup::Repository& repository, const std::string&
   bool has_archive = false;
   for (const MemberRepositoryReport& member : members) {
     backup::MemberArchive record{member.node_id, member.is_voter};
-    if (const auto report = member.is_backup_source ? node : member.report) {
+    const auto report = member.is_backup_source ? node : member.report;
+    if (report) {
       if (report->node_id != 0) {
         options.registered_index = std::max(options.registered_index.value_or(LogIndex{}),
                                             LogIndex{report->registered_index});
@@ -95,6 +88,13 @@ Status DescribeArchives(const backup::Repository& repository, const std::string&
     } else {
       record.archive = FindRecordedArchive(repository, member.node_id);
     }
+    // Without a probe result, the path and id of the node's archive are taken for that archive.
+    const bool matches_node = record.archive.path == node.archive_path &&
+                              (record.archive.id.empty() || record.archive.id == repository_id);
+    record.is_backup_repository =
+        !record.archive.path.empty() &&
+        (report && report->is_archive_available ? report->has_probe
+                                                : is_node_archive && matches_node);
     has_archive |= !record.archive.path.empty();
     options.archives.members.push_back(std::move(record));
   }
@@ -133,6 +133,21 @@ Result<std::vector<MemberRepositoryReport>> FetchMemberReports(const AdminTarget
     if (report.IsOk()) reports.back().report = *report;
   }
   return reports;
+}
+
+// Also asks each member whether its archive has a file that this call creates in `repository`.
+Result<ArchiveReports> ProbeArchives(const AdminTarget& target, const std::string& peer_address,
+                                     const backup::Repository& repository, BackupRequest request) {
+  request.probe_id = LoadBigEndian<uint64_t>(GenerateRandomBytes(sizeof(uint64_t)).data());
+  const std::string path = repository.GetProbePath(request.probe_id);
+  RETURN_IF_ERROR(WriteSyncedFile(GetPosixFileSystem(), path, ""));
+  const auto node =
+      target.client.Call(peer_address, kDescribeRepositoryMethod, request, kPrimaryTimeout);
+  const Result<std::vector<MemberRepositoryReport>> members =
+      node.IsOk() ? FetchMemberReports(target, peer_address, request) : node.GetStatus();
+  RETURN_IF_ERROR(GetPosixFileSystem().Remove(path));
+  RETURN_IF_ERROR(members.GetStatus());
+  return ArchiveReports{*node, *members};
 }
 
 // A new node has not used the archive yet, and release 0.1.0 registered no backups.
@@ -188,9 +203,9 @@ Status TakeBackup(const BackupCommandOptions& options, const AdminTarget& target
   // The repository can be the node's archive, and be newer than `usage`.
   BackupRequest request{options.repository_path};
   ASSIGN_OR_RETURN(request.repository_id, repository.ReadOrCreateId());
-  ASSIGN_OR_RETURN(const RepositoryReport node,
-                   ProbeNodeArchive(target, peer_address, repository, request));
-  ASSIGN_OR_RETURN(const auto members, FetchMemberReports(target, peer_address, request));
+  ASSIGN_OR_RETURN(const ArchiveReports reports,
+                   ProbeArchives(target, peer_address, repository, request));
+  const auto& [node, members] = reports;
   RETURN_IF_ERROR(
       DescribeArchives(repository, request.repository_id, node, members, backup_options));
   ASSIGN_OR_RETURN(const backup::BackupReport report,
