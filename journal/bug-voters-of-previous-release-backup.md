@@ -27,3 +27,6 @@ Trailing varints in the progress file, which 0.2.0 ignores. Until the next backu
 ## Tests
 
 The reproduction, a long test because it needs release 0.2.0.
+
+`test_backup_before_the_finalization_records_a_separate_archive` had failed since the first check of the voters' archives: two of its voters run 0.1.0,
+and nothing shows whether they have their own archives. It now expects the refusal, and then the same rows from the hint's `--to-index`, without `--archive`.

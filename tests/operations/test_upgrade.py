@@ -13,7 +13,8 @@ from support.commands import run_command, run_tallydb
 from support.paths import TALLYDB_EXECUTABLE
 from support.releases import get_release_executable
 from support.replica_group import ReplicaGroup, query_value
-from support.repository import commit_event, create_backup, list_events, purge_log_beyond, restore_and_connect
+from support.repository import (commit_event, create_backup, get_restore_error, list_events, purge_log_beyond,
+                                restore_and_connect)
 
 pytestmark = pytest.mark.long
 LARGE_INSERT = "INSERT INTO documents SELECT repeat('x', 1000) FROM generate_series(1, 5000)"
@@ -146,7 +147,12 @@ def test_backup_before_the_finalization_records_a_separate_archive(old_executabl
             commit_event(connection, 0)
         group.stop()
 
-        with restore_and_connect(group, repository) as restored:
+        # Voters of release 0.1.0 do not report their archives. The target is after the backup, so
+        # the restore needs the recorded archive.
+        error = get_restore_error(group, repository)
+        assert "uses none of the available archives" in error
+        end_index = error.rpartition("--to-index ")[2].strip(".\n")
+        with restore_and_connect(group, repository, "--to-index", end_index) as restored:
             assert list_events(restored) == [0]
         run_command(old_executable, "restore", "--repository", repository,
                     "--data-dir", group.directory / "old")
