@@ -242,9 +242,15 @@ class QueryPlanner {
     ExpressionList conditions;
     if (estimator_ != nullptr) {
       conditions = conditions_;
-    } else if ((query_.from != nullptr && HasSideEffects(*query_.from)) ||
-               (query_.where != nullptr && !CanRepeat(query_.where))) {
+    } else {
       AppendConjuncts(query_.where, conditions);
+      // A volatile policy does not move the policies of other tables away from their rows.
+      const bool has_volatile_condition =
+          std::ranges::any_of(conditions, [](Expression* condition) {
+            return condition->guarded_slot < 0 && !CanRepeat(condition);
+          });
+      if (!has_volatile_condition && (query_.from == nullptr || !HasSideEffects(*query_.from)))
+        return;
     }
     std::erase_if(conditions, [&](Expression* condition) {
       return !CanRepeat(condition) || std::ranges::any_of(sources, [&](const Source* source) {

@@ -83,7 +83,8 @@ Status LoadLedger(const std::string& directory, int64_t row_count, int64_t outco
   const auto factory = CreateRocksDbEngineFactory(
       {.memory_budget_bytes = 512 << 20, .unread_filter_limit_bytes = 0});
   ASSIGN_OR_RETURN(const auto engine, factory->OpenEngine(directory, EngineOpenMode::kReadWrite));
-  ASSIGN_OR_RETURN(const Catalog catalog, ReadSnapshotCatalog(*engine->TakeSnapshot()));
+  ASSIGN_OR_RETURN(const Catalog catalog,
+                   ReadSnapshotCatalog(*engine->TakeSnapshot(), kLatestGroupFormat));
   const int64_t part_count =
       std::min<int64_t>(std::thread::hardware_concurrency(), row_count / 5'000'000 + 1);
   std::vector<std::pair<StagingId, std::future<Status>>> parts;
