@@ -58,7 +58,7 @@ def test_opens_stored_data_directory(stored_directory, node):
     node.stop_and_verify()
 
 
-@pytest.mark.parametrize("fixture_name", ["version-2"])
+@pytest.mark.parametrize("fixture_name", ["version-2", "version-3"])
 @pytest.mark.parametrize("is_restored", [False, True])
 def test_opens_the_objects_of_version_2(stored_directory, node, is_restored):
     if is_restored:
