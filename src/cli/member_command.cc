@@ -156,7 +156,7 @@ void RegisterMemberCommand(CLI::App& app) {
   add.add_flag("--non-voter", add_options.is_non_voter,
                "The node replicates and serves reads, but does not vote");
   add.add_flag("--old-copies-deleted", add_options.are_only_voter_copies_deleted,
-               "Assert that no copy of the node's disk remains from when it was the only voter");
+               "Assert that no copy of any node's disk remains from when it was the only voter");
 
   CLI::App& replace = *member.add_subcommand(
       "replace", "Make the running target node a voter in place of another, once it has caught up");

@@ -139,7 +139,8 @@ ReplicationDriver::Condition MakeMemberUpdate(NodeContext& context, const Member
         // A new voter is committed as kJoiningVoter first.
         return found != nullptr && found->peer_address == member.peer_address &&
                found->sql_address == member.sql_address &&
-               (found->are_only_voter_copies_deleted || !member.are_only_voter_copies_deleted) &&
+               (!member.are_only_voter_copies_deleted ||
+                membership.ListOnlyVoterCopyAddresses().empty()) &&
                (found->IsVoter() || found->predecessor_id == member.predecessor_id) &&
                (found->role == MemberRole::kNonVoter) == (member.role == MemberRole::kNonVoter);
       });

@@ -38,6 +38,9 @@ std::string EncodeMembership(const Membership& membership) {
   message.set_format_version(ToInteger(membership.group_format));
   for (const Member& member : membership.members) EncodeMember(member, *message.add_members());
   for (const NodeId id : membership.former_voter_ids) message.add_former_voter_ids(ToInteger(id));
+  for (const Member& member : membership.removed_only_voters)
+    EncodeMember(member, *message.add_removed_only_voters());
+  message.set_has_address_change(membership.has_address_change);
   return message.SerializeAsString();
 }
 
@@ -64,6 +67,11 @@ Result<Membership> DecodeMembership(std::string_view bytes) {
     }
     membership.former_voter_ids.push_back(NodeId{id});
   }
+  for (const wire::Member& encoded_member : message.removed_only_voters()) {
+    ASSIGN_OR_RETURN(Member member, DecodeMember(encoded_member));
+    membership.removed_only_voters.push_back(std::move(member));
+  }
+  membership.has_address_change = message.has_address_change();
   if (!membership.members.empty() && membership.GetVoterCount() == 0) {
     return MakeError(StatusCode::kDataCorrupted, "membership has no voter");
   }

@@ -27,10 +27,12 @@ struct Model : Options {
 
 int main(int argument_count, char** arguments) {
   // The last node is a copy of the one before it, or of the initial primary.
-  const auto make_copy = [](BitSet old_voters, BitSet new_voters, ChangeProtocol protocol) {
+  const auto make_copy = [](BitSet old_voters, BitSet new_voters, ChangeProtocol protocol,
+                            BitSet exempt_voters = 0) {
     return Options{{.maximum_epoch = old_voters == kFourVoters ? 2 : 3,
                     .old_voters = old_voters,
                     .new_voters = new_voters,
+                    .exempt_voters = exempt_voters,
                     .has_competing_campaigns = true,
                     .protocol = protocol}};
   };
@@ -38,6 +40,9 @@ int main(int argument_count, char** arguments) {
       {"safe/copy_among_three_voters", kSafe, make_copy(0b0111, 0b1011, kAddressChange)},
       {"safe/copy_of_primary", kSafe, make_copy(0b0111, 0b1110, kAddressChange)},
       {"safe/copy_among_four_voters", kSafe, make_copy(kFourVoters, 0b10111, kAddressChange)},
+      {"safe/exempt_voter_among_four", kSafe, make_copy(kFourVoters, 0b10111, kAddressChange, 0b1)},
+      {"weakened/exempt_voter_among_three", "lost_commit",
+       make_copy(0b0111, 0b1011, kAddressChange, 0b1)},
       {"weakened/any_address_counts", "lost_commit", make_copy(0b0111, 0b1011, kAnyAddressCounts)},
       {"safe/memory_snapshot", kSafe, {{}, true}},
       {"weakened/vote_without_checksum", "lost_commit", {{.vote_has_checksum = false}, true}},

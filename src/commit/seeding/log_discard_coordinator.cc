@@ -99,6 +99,13 @@ void LogDiscardCoordinator::HandleIntactLogs(const Responses& responses) {
   const bool has_donor = std::ranges::any_of(responses, [this](const auto& response) {
     return donor_addresses_.contains(response.first);
   });
+  // These voters hold every commit despite one old disk. If they have moved, they elect a primary
+  // only once this node responds (Quorum::DiscountMovedVoters).
+  const Membership& membership = newest_point_.membership.membership;
+  const bool are_all_others_intact = IsVoter() && !membership.IsJoint() &&
+                                     membership.GetVoterCount() >= kMinimumVoterCountForExemption &&
+                                     responses.size() + 1 == membership.GetVoterCount();
+  if (are_all_others_intact) return FinishRequest(/*is_permitted=*/true);
   if ((has_donor && responses.size() + (IsVoter() ? 1 : 0) >= GetMajoritySize()) ||
       (loss_.excludes_other_old_disks && 2 * responses.size() > voter_addresses_.size())) {
     return FinishRequest(/*is_permitted=*/true);
@@ -149,6 +156,12 @@ Result<std::string> LogDiscardCoordinator::EncodeOwnMembership() const {
   Membership membership;
   if (!pipeline || !pipeline->GetDriver().HandleInput([&](Raft& raft, MonotonicTime) {
         membership = raft.GetMembership();
+        // Without a primary, the membership cannot record that a member has moved.
+        for (Member& member : membership.members) {
+          member.peer_address = member.id == context_.node_id
+                                    ? context_.options.peer_address
+                                    : std::string(raft.GetPeerAddress(member.id));
+        }
       }) ||
       membership.members.empty()) {
     return MakeUnavailableError();

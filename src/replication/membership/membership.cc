@@ -27,6 +27,15 @@ std::vector<NodeId> Membership::ListVoterIds() const {
   return ids;
 }
 
+std::vector<std::string> Membership::ListOnlyVoterCopyAddresses() const {
+  std::vector<std::string> addresses;
+  for (const Member& member : members) {
+    if (member.CanHaveOnlyVoterCopy()) addresses.push_back(member.peer_address);
+  }
+  for (const Member& member : removed_only_voters) addresses.push_back(member.peer_address);
+  return addresses;
+}
+
 std::string_view GetMemberRoleName(MemberRole role) {
   switch (role) {
     case MemberRole::kVoter:

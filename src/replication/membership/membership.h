@@ -12,6 +12,8 @@
 namespace tallydb {
 
 inline constexpr size_t kMaximumMemberCount = 15;
+// From this count on, all voters but one share two voters with every majority.
+inline constexpr size_t kMinimumVoterCountForExemption = 4;
 
 enum class MemberRole : uint8_t {
   kVoter = 1,
@@ -32,6 +34,9 @@ struct Member {
   bool are_only_voter_copies_deleted = false;  // The operator has asserted it.
 
   bool IsVoter() const { return role == MemberRole::kVoter; }
+  bool CanHaveOnlyVoterCopy() const {
+    return only_voter_end_index != LogIndex{} && !are_only_voter_copies_deleted;
+  }
   void InheritOnlyVoterRecord(const Member& earlier) {
     only_voter_end_index = earlier.only_voter_end_index;
     are_only_voter_copies_deleted |= earlier.are_only_voter_copies_deleted;
@@ -51,6 +56,12 @@ struct Membership {
   // A change of the voters takes two entries. The first is a joint membership: it lists the voters
   // before the change here, and every decision needs a majority of these too (quorum.h).
   std::vector<NodeId> former_voter_ids;
+  // Removed members with an only_voter_end_index, until the operator asserts that their copies are
+  // deleted. They can have become members again.
+  std::vector<Member> removed_only_voters;
+  // The entry changes a peer address. Another one follows its commit, to prove that commit to a
+  // node that restarts with an earlier commit index.
+  bool has_address_change = false;
 
   bool IsJoint() const { return !former_voter_ids.empty(); }
   // Returns nullptr if `id` is not a member.
@@ -58,6 +69,8 @@ struct Membership {
   bool IsVoter(NodeId id) const;
   size_t GetVoterCount() const;
   std::vector<NodeId> ListVoterIds() const;  // Ascending.
+  // The peer addresses of the former only voters whose copies from that time can still exist.
+  std::vector<std::string> ListOnlyVoterCopyAddresses() const;
 
   bool operator==(const Membership&) const = default;
 };

@@ -70,10 +70,6 @@ std::optional<Membership> MakePromotion(const RaftContext& context,
   Member& member = *std::ranges::find(membership.members, successor.member.id, &Member::id);
   member.role = MemberRole::kVoter;
   member.predecessor_id = NodeId{};
-  // A copy from before the erasure can return to that address.
-  if (const Member* predecessor = membership.FindMember(predecessor_id);
-      predecessor != nullptr && predecessor->peer_address == member.peer_address)
-    member.InheritOnlyVoterRecord(*predecessor);
   EraseMember(membership, predecessor_id);
   return membership;
 }
@@ -117,6 +113,13 @@ Result<Membership> MakeMembershipWith(Membership membership, Member member, Node
   }
   if (member.predecessor_id != NodeId{}) {
     RETURN_IF_ERROR(CheckPredecessor(membership, member, primary_id));
+  }
+  if (member.are_only_voter_copies_deleted) {
+    // The assertion covers every node that CheckVotersTolerateOldDisk names.
+    membership.removed_only_voters.clear();
+    for (Member& other : membership.members) {
+      if (other.CanHaveOnlyVoterCopy()) other.are_only_voter_copies_deleted = true;
+    }
   }
   const auto existing = std::ranges::find(membership.members, member.id, &Member::id);
   if (existing != membership.members.end()) {
@@ -166,6 +169,7 @@ std::optional<Membership> FindAutomaticMembershipChange(const RaftContext& conte
       !current.FindMember(self.id)->HasAddressesOf(self)) {
     return MakeMembershipWithAddresses(current, self);
   }
+  if (current.has_address_change) return current;  // MakeNextMembership clears the flag.
   for (const ReplicaProgress& replica : replicas) {
     if (IsReadyForPromotion(context, replica, recent_commit_index) &&
         RequireJointFormat(current).IsOk()) {
@@ -183,6 +187,14 @@ std::optional<Membership> FindAutomaticMembershipChange(const RaftContext& conte
 
 Result<Membership> MakeNextMembership(const Membership& current, Membership target,
                                       LogIndex next_index) {
+  target.has_address_change = false;
+  for (const Member& member : current.members) {
+    if (const Member* next = target.FindMember(member.id)) {
+      target.has_address_change |= next->peer_address != member.peer_address;
+    } else if (!member.IsVoter() && member.CanHaveOnlyVoterCopy()) {
+      target.removed_only_voters.push_back(member);  // A voter becomes kLeavingVoter first.
+    }
+  }
   if (current.ListVoterIds() == target.ListVoterIds()) return target;
   RETURN_IF_ERROR(RequireJointFormat(current));
   target.former_voter_ids = current.ListVoterIds();

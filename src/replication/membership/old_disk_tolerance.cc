@@ -1,5 +1,7 @@
 #include "replication/membership/old_disk_tolerance.h"
 
+#include <absl/strings/str_join.h>
+
 #include <algorithm>
 
 namespace tallydb {
@@ -27,13 +29,13 @@ Status CheckVotersTolerateOldDisk(const RaftContext& context,
       return MakeError(kCode, "the voter at {} has not caught up", replica.member.peer_address);
     }
   }
-  for (const Member& member : context.log.GetMembership().members) {
-    if (member.only_voter_end_index == LogIndex{} || member.are_only_voter_copies_deleted) continue;
+  if (const auto addresses = context.log.GetMembership().ListOnlyVoterCopyAddresses();
+      !addresses.empty()) {
     return MakeError(StatusCode::kDuplicateObject,
                      "the node at {} was the only voter, and a copy of its disk from that time can "
                      "elect itself. Delete such copies, then run `tallydb member add "
-                     "--old-copies-deleted` on that node",
-                     member.peer_address);
+                     "--old-copies-deleted` on the primary",
+                     absl::StrJoin(addresses, " and the node at "));
   }
   return MakeOkStatus();
 }

@@ -47,9 +47,17 @@ class Quorum {
   }
   // Returns the getter to count with. A voter that `has_moved` can be a copy whose original still
   // runs, so it counts only for a value that every voter has reached.
-  auto DiscountMovedVoters(auto get_value, std::predicate<NodeId> auto has_moved) const {
-    return [this, get_value, has_moved](NodeId id) {
-      return has_moved(id) ? GetMinimumValue(get_value) : get_value(id);
+  // `damaged_id` is zero, or a voter with lost entries that has responded in this epoch, and so
+  // confirms no read of an earlier one. It is exempt if the others share two voters with every
+  // majority, of which only one can be a copy.
+  auto DiscountMovedVoters(auto get_value, std::predicate<NodeId> auto has_moved,
+                           NodeId damaged_id) const {
+    const bool is_exempt = std::ranges::all_of(
+        voter_sets_, [](const auto& ids) { return ids.size() >= kMinimumVoterCountForExemption; });
+    return [this, get_value, has_moved, exempt_id = is_exempt ? damaged_id : NodeId{}](NodeId id) {
+      if (!has_moved(id)) return get_value(id);
+      return GetMinimumValue(
+          [&](NodeId other_id) { return get_value(other_id == exempt_id ? id : other_id); });
     };
   }
 

@@ -79,6 +79,23 @@ class NodeCopyTest : public RaftTestGroup {
     GetNode(0).ExecuteOutput();
   }
 
+  // Restarts every node at a new address. Node 0 has lost its vote.
+  void MoveGroupWithLostVote() {
+    const size_t node_count = machines_.size();
+    std::vector<std::string> addresses;
+    for (size_t index = 0; index < node_count; ++index) {
+      StopNodes({index});
+      addresses.push_back(GetAddress(node_count + index));
+    }
+    machines_[0].disk.state.has_lost_entries = machines_[0].disk.state.has_lost_vote = true;
+    for (size_t index = 0; index < node_count; ++index) {
+      machines_[index].options.self.peer_address = addresses[index];
+      machines_[index].options.join_addresses = addresses;
+      RestartNode(index);
+    }
+    scheduler_.RunFor(kTimeout);
+  }
+
   // Returns the disk of node 0 from before the growth.
   RaftTestDisk GrowFromOneToFourVoters() {
     StartGroup(1);
@@ -249,6 +266,71 @@ TEST_F(NodeCopyTest, ErasureOfFormerOnlyVoterDoesNotRestoreOldDiskTolerance) {
   const Raft& primary = GetRaft(WaitForPrimary());
   ASSERT_TRUE(primary.GetMembership().IsVoter(GetId(0)));
   EXPECT_EQ(primary.CheckOldDiskTolerance().GetCode(), StatusCode::kDuplicateObject);
+}
+
+TEST_F(NodeCopyTest, RemovalOfFormerOnlyVoterKeepsItsRecord) {
+  const RaftTestDisk old_disk = GrowFromOneToFourVoters();
+  StopNodes({0});
+  const size_t primary_index = WaitForPrimary();
+  Raft& primary = GetRaft(primary_index);
+  const auto complete_change = [&](const Status& status) {
+    EXPECT_TRUE(status.IsOk()) << status.GetMessage();
+    GetNode(primary_index).ExecuteOutput();
+    scheduler_.RunFor(2s);
+  };
+  complete_change(primary.RemoveMember(GetId(0)));
+  StartEmptyNode(4);
+  complete_change(primary.SetMember(machines_[4].options.self));
+  EXPECT_EQ(primary.CheckOldDiskTolerance().GetCode(), StatusCode::kDuplicateObject);
+
+  machines_[0].disk = old_disk;
+  RestartNode(0);
+  ASSERT_FALSE(scheduler_.RunUntil([&] { return GetRaft(0).GetRole() == RaftRole::kPrimary; }, 1s));
+
+  Member member = machines_[primary_index].options.self;
+  member.are_only_voter_copies_deleted = true;
+  complete_change(primary.SetMember(member));
+  EXPECT_TRUE(primary.CheckOldDiskTolerance().IsOk());
+}
+
+TEST_F(NodeCopyTest, PrimaryOfTwoVotersConfirmsNoReadAlone) {
+  StartGroup(2);
+  network_.IsolateAddress(GetAddress(0));
+  const uint64_t round = GetRaft(0).GetNextRound();
+  scheduler_.RunFor(200ms);
+  ASSERT_EQ(GetRaft(0).GetRole(), RaftRole::kPrimary);
+  EXPECT_LT(GetRaft(0).GetConfirmedRound(), round);
+}
+
+TEST_F(NodeCopyTest, CommittedAddressCountsAfterEveryNodeHasRestarted) {
+  StartGroup(3);
+  StopNodes({1});
+  machines_[1].options.self.peer_address = GetAddress(3);
+  RestartNode(1);
+  ASSERT_TRUE(scheduler_.RunUntil(
+      [&] {
+        return GetRaft(0).GetCommittedMembership().FindMember(GetId(1))->peer_address ==
+               GetAddress(3);
+      },
+      kTimeout));
+  ASSERT_TRUE(CommitEntry(0, "after the move"));
+  StopNodes({0, 1, 2});
+  for (const size_t index : {1, 2}) RestartNode(index);
+  EXPECT_TRUE(WaitUntilConverged());
+}
+
+TEST_F(NodeCopyTest, FourMovedVotersRepairLostVote) {
+  StartGroup(4);
+  MoveGroupWithLostVote();
+  EXPECT_TRUE(WaitUntilConverged());
+  EXPECT_FALSE(GetRaft(0).HasLostEntries());
+}
+
+// One of the two intact voters can be a copy whose original has committed with node 0.
+TEST_F(NodeCopyTest, ThreeMovedVotersDoNotExemptDamagedVoter) {
+  StartGroup(3);
+  MoveGroupWithLostVote();
+  EXPECT_EQ(FindPrimary(), std::nullopt);
 }
 
 }  // namespace

@@ -126,17 +126,22 @@ bool RaftContext::RestartIfPositionWasPrepared(const std::vector<LogEntry>& entr
   return IsStopped();
 }
 
-void RaftContext::SendGrowthNotice(const Member& member) {
+void RaftContext::SendGrowthNotices(bool has_primary) {
   // An earlier release would adopt the epoch of a message that it does not know.
   const Membership& membership = log.GetSettledMembership();
-  const Member* recorded = membership.FindMember(member.id);
-  if (recorded == nullptr || recorded->only_voter_end_index == LogIndex{} ||
-      member.id == GetSelfId() || membership.group_format < GroupFormat::kVersion3)
-    return;
-  wire::Message message;
-  message.mutable_growth_notice()->set_only_voter_end_index(
-      ToInteger(recorded->only_voter_end_index));
-  SendMessage(member.id, member.peer_address, message);
+  if (membership.group_format < GroupFormat::kVersion3) return;
+  const auto send_notice = [&](const Member& recorded) {
+    if (recorded.only_voter_end_index == LogIndex{} || recorded.id == GetSelfId()) return;
+    const Member* member = log.GetMembership().FindMember(recorded.id);
+    if (member != nullptr && has_primary) return;
+    wire::Message message;
+    message.mutable_growth_notice()->set_only_voter_end_index(
+        ToInteger(recorded.only_voter_end_index));
+    const std::string& address = (member != nullptr ? *member : recorded).peer_address;
+    if (address != options.self.peer_address) SendMessage(recorded.id, address, message);
+  };
+  std::ranges::for_each(membership.members, send_notice);
+  std::ranges::for_each(membership.removed_only_voters, send_notice);
 }
 
 void RaftContext::ObserveCommitIndex(LogIndex commit_index, MonotonicTime time) {

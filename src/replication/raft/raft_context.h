@@ -71,8 +71,9 @@ class RaftContext {
   void RequestRestart(std::string reason) { restart_reason_ = std::move(reason); }
   // True if this object ignores messages and timers.
   bool IsStopped() const { return restart_reason_ || state_.diverged_position; }
-  // Lets `member` find out whether it is a copy from when it was the only voter, if it ever was.
-  void SendGrowthNotice(const Member& member);
+  // Lets each former only voter find out whether it is a copy from that time. With `has_primary`,
+  // omits the members, because the primary contacts them.
+  void SendGrowthNotices(bool has_primary);
   bool IsVoteDurable() const { return durable_version_ >= vote_version_; }
   void HandleStatePersisted();
   // Rewrites the state if no recent write has measured the disk.

@@ -132,6 +132,7 @@ void RaftElection::HandleVoteRequest(const wire::Message& message,
   wire::VoteResponse& response = *reply.mutable_vote_response();
   response.set_is_pre_vote(request.is_pre_vote());
   response.set_is_granted(is_granted);
+  response.set_has_lost_entries(state.has_lost_entries);
   response.set_candidate_boot_nonce(message.sender_boot_nonce());
   // The entries that a copy of a former only voter has created say nothing about the candidate.
   if (CanVote()) {
@@ -159,6 +160,8 @@ void RaftElection::HandleVoteResponse(const wire::Message& message) {
       log.HasOtherEntry(position, response.last_checksum()))
     return;
   if (log.HasMoved(sender_id, message.sender_address())) moved_voters_.insert(sender_id);
+  if (response.has_lost_entries() && log.GetQuorum().IsVoter(sender_id))
+    lost_entries_voter_id_ = sender_id;
   if (response.is_granted()) {
     votes_.insert(sender_id);
     damaged_voters_.erase(sender_id);
@@ -194,7 +197,8 @@ bool RaftElection::CanVote() const {
 bool RaftElection::IsMajority(std::predicate<NodeId> auto is_counted) const {
   const Quorum& quorum = context_.log.GetQuorum();
   return quorum.HasMajority(quorum.DiscountMovedVoters(
-      is_counted, [this](NodeId id) { return moved_voters_.contains(id); }));
+      is_counted, [this](NodeId id) { return moved_voters_.contains(id); },
+      lost_entries_voter_id_));
 }
 
 bool RaftElection::HasMajority() const {
@@ -244,6 +248,7 @@ void RaftElection::StartRound(RaftRole role) {
   votes_ = {context_.GetSelfId()};
   damaged_voters_.clear();
   moved_voters_.clear();
+  lost_entries_voter_id_ = NodeId{};
   if (context_.log.HasMoved(context_.GetSelfId(), context_.options.self.peer_address))
     moved_voters_.insert(context_.GetSelfId());
   role_ = HasMajority() ? RaftRole::kCandidate : role;

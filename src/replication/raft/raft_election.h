@@ -71,6 +71,7 @@ class RaftElection {
   int failed_election_count_ = 0;
   absl::btree_set<NodeId> votes_;         // The nodes that granted the current round.
   absl::btree_set<NodeId> moved_voters_;  // Those of the current round at an unrecorded address.
+  NodeId lost_entries_voter_id_{};  // The last one to report lost entries in this round, or zero.
   // The voters that refused the current round and need a donor.
   absl::btree_map<NodeId, DamagedVoter> damaged_voters_;
 };

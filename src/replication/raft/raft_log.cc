@@ -121,10 +121,11 @@ bool RaftLog::CanBeVoter(NodeId id) const {
 }
 
 bool RaftLog::HasMoved(NodeId id, std::string_view peer_address) const {
-  return std::ranges::any_of(memberships_, [&](const MembershipRecord& record) {
-    const Member* member = record.membership.FindMember(id);
+  const auto has_other_address = [&](const Membership& membership) {
+    const Member* member = membership.FindMember(id);
     return member != nullptr && member->peer_address != peer_address;
-  });
+  };
+  return has_other_address(GetSettledMembership()) || has_other_address(GetMembership());
 }
 
 void RaftLog::UpdateQuorum() {

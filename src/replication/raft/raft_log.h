@@ -65,7 +65,7 @@ class RaftLog {
   const Member* FindMember(NodeId id) const;
   std::vector<Member> ListMembers() const;
   bool CanBeVoter(NodeId id) const;
-  // True if one of these memberships has another address than `peer_address` for the member `id`.
+  // True if the settled or the newest membership has another address than `peer_address` for `id`.
   bool HasMoved(NodeId id, std::string_view peer_address) const;
   bool IsOnlyVoter(NodeId id) const {
     return quorum_.HasMajority([id](NodeId voter_id) { return voter_id == id; });

@@ -36,12 +36,17 @@ auto RaftPrimary::MakeVoterGetter(Value own_value, Getter get_value) const {
     CHECK(id == context_.GetSelfId(), "voter {} has no progress", id);
     return own_value;
   };
-  return context_.log.GetQuorum().DiscountMovedVoters(get_voter_value, [this](NodeId id) {
+  const auto has_moved = [this](NodeId id) {
     for (const ReplicaProgress& replica : replicas_) {
       if (replica.member.id == id) return replica.has_moved;
     }
     return has_moved_;
+  };
+  const auto damaged = std::ranges::find_if(replicas_, [](const ReplicaProgress& replica) {
+    return replica.has_lost_entries && replica.member.IsVoter();
   });
+  return context_.log.GetQuorum().DiscountMovedVoters(
+      get_voter_value, has_moved, damaged == replicas_.end() ? NodeId{} : damaged->member.id);
 }
 
 template <typename Value, typename Getter>
@@ -199,6 +204,8 @@ void RaftPrimary::AdvanceCommitIndex() {
   log.AdvanceCommitIndex(index);
   if (had_uncommitted_membership) UpdateReplicaList();
   if (!context_.catch_up_index) context_.catch_up_index = index;
+  if (had_uncommitted_membership && log.GetMembership().has_address_change)
+    AppendAutomaticMembership();
   // While commits follow each other closely, the next entries carry the commit index.
   if (!replicas_.empty()) commit_notice_time_ = context_.now + kCommitNoticeDelay;
 }
@@ -242,12 +249,7 @@ void RaftPrimary::HandleTimer() {
     if (HasCommittedOwnEntry()) {
       context_.ObserveCommitIndex(context_.log.GetCommitIndex(), GetQuorumContactTime());
     }
-    if (CanAppendMembership()) {
-      std::optional<Membership> membership =
-          FindAutomaticMembershipChange(context_, replicas_, commit_index_at_heartbeat_);
-      // A refused change is found again at a later heartbeat.
-      if (membership) static_cast<void>(AppendNextMembership(*std::move(membership)));
-    }
+    AppendAutomaticMembership();
     commit_index_at_heartbeat_ = context_.log.GetCommitIndex();
   }
   if (context_.now >= commit_notice_time_) {
@@ -284,7 +286,7 @@ void RaftPrimary::StartRound(RoundKind kind) {
       replica.timed_round_start = context_.now;
     }
   }
-  CompleteRounds();  // One or two voters need no response.
+  CompleteRounds();  // An only voter needs no response.
 }
 
 void RaftPrimary::CompleteRounds() {
@@ -301,6 +303,14 @@ Status RaftPrimary::ProposeMembership(Membership target) {
   }
   if (target == context_.log.GetMembership()) return MakeOkStatus();
   return AppendNextMembership(std::move(target));
+}
+
+void RaftPrimary::AppendAutomaticMembership() {
+  if (!CanAppendMembership()) return;
+  std::optional<Membership> membership =
+      FindAutomaticMembershipChange(context_, replicas_, commit_index_at_heartbeat_);
+  // A refused change is found again at a later heartbeat.
+  if (membership) static_cast<void>(AppendNextMembership(*std::move(membership)));
 }
 
 Status RaftPrimary::AppendNextMembership(Membership target) {
@@ -485,6 +495,10 @@ uint64_t RaftPrimary::GetMajorityRound() const {
 // start.
 uint64_t RaftPrimary::GetConfirmedRound() const {
   const uint64_t majority_round = GetMajorityRound();
+  // The other of two voters can elect a primary together with a running copy of this node.
+  if (context_.log.GetQuorum().IntersectsEveryMajority(
+          [this](NodeId id) { return id == context_.GetSelfId(); }))
+    return majority_round;
   return context_.log.GetQuorum().GetIntersectingValue(
       MakeVoterGetter(context_.last_round, [majority_round](const ReplicaProgress& replica) {
         return majority_round >= replica.catch_up_round ? replica.confirmed_round : 0;

@@ -50,6 +50,7 @@ class RaftPrimary {
   // Returns the highest value that a majority of the voters has reached.
   template <typename Value, typename Getter>
   Value GetMajorityValue(Value own_value, Getter get_value) const;
+  void AppendAutomaticMembership();
   MonotonicTime GetQuorumContactTime() const;
   uint64_t GetMajorityRound() const;
   ReplicaProgress* FindReplica(NodeId id);

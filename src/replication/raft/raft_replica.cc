@@ -173,9 +173,8 @@ void RaftReplica::HandleTimer() {
 void RaftReplica::SendGrowthNotices() {
   const Duration interval = context_.GetHeartbeatInterval();
   next_growth_notice_time_ = context_.now + interval;
-  if (GetPrimaryId() != NodeId{} && context_.now < contact_time_ + 2 * interval) return;
-  for (const Member& member : context_.log.GetMembership().members)
-    context_.SendGrowthNotice(member);
+  context_.SendGrowthNotices(/*has_primary=*/GetPrimaryId() != NodeId{} &&
+                             context_.now < contact_time_ + 2 * interval);
 }
 
 // Nothing reaches a node that has moved, or that was removed and has missed the entry.
