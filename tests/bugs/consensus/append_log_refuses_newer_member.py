@@ -15,7 +15,7 @@ with open_group(4) as group:
     if not IS_CONTROL:
         lagging_node.stop_server()
     new_node = group.create_node()
-    new_node.initialize_joining_node([primary])
+    new_node.initialize_joining_node([primary], "--non-voter")
     new_node.start_server()
     run_command("member", "replace", "--data-dir", new_node.directory, "--member", replaced_node.peer_address)
     lagging_node.stop_server()
