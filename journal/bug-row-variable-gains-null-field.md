@@ -7,7 +7,7 @@ An independent model tester (review of the schema fixes).
 ## Symptom
 
 An archiving loop beside `ADD COLUMN ... DEFAULT` stored NULL (`schema/row_variable_stores_null_for_added_column`). A select list beside `RENAME
-COLUMN`, and a row result beside `ADD COLUMN`, were refused. No release had these bugs.
+COLUMN` was refused. No release had these bugs.
 
 ## Cause
 
@@ -18,12 +18,11 @@ fields with NULL.
 
 - A variable or parameter keeps the version of the row that it receives. A field assignment changes the version only if that field needs it.
 - `ConvertToVersion` refuses to add NULL for a column with a default, and accepts any other added column.
-- A result loses the fields that are newer than its caller's plan.
 - A select list is assigned by position unless a field has moved.
 
 ## Failed attempts
 
-None.
+Removing the fields of a result that are newer than its caller's plan [lost committed values](bug-returned-row-loses-added-column.md), and was undone.
 
 ## Cost
 
@@ -31,5 +30,4 @@ A row from before `ADD COLUMN ... DEFAULT` cannot be converted to the new versio
 
 ## Tests
 
-The reproduction, and `tests/isolation/test_type_changes.py`. Its case `return_nested_row` expected the refusal and now expects the rows;
-`return_shifted_nested_row` keeps the refusal for moved fields.
+The reproduction, and `tests/isolation/test_type_changes.py`.

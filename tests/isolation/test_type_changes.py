@@ -60,7 +60,7 @@ CASES = {
     "return_nested_row": (
         define_function("f() RETURNS TABLE (a accounts, b int)",
                         f"{WAIT} RETURN QUERY SELECT accounts, 1 FROM accounts;"),
-        ADD_COLUMN, "SELECT a::text FROM f()", ["(1,7,100,5000)", "(2,7,200,5000)"]),
+        ADD_COLUMN, "SELECT a::text FROM f()", "0A000"),
     "return_shifted_nested_row": (
         define_function("f() RETURNS TABLE (a accounts, b int)",
                         f"{WAIT} RETURN QUERY SELECT accounts, 1 FROM accounts;"),
@@ -68,10 +68,10 @@ CASES = {
     "return_extended_variable": (
         define_function("f() RETURNS accounts",
                         f"{WAIT} SELECT * INTO account FROM accounts; RETURN account;"),
-        ADD_COLUMN, "SELECT balance::text FROM f()", ["100"]),
+        ADD_COLUMN, "SELECT balance::text FROM f()", "0A000"),
     "extended_output_parameter": (
         define_function("f(INOUT a accounts, OUT b int)", f"{WAIT} SELECT * INTO a FROM accounts;"),
-        ADD_COLUMN, "SELECT (a).balance::text FROM f(NULL)", ["100"]),
+        ADD_COLUMN, "SELECT (a).balance::text FROM f(NULL)", "0A000"),
     "select_list_beside_rename": (
         define_function("f() RETURNS text", f"{WAIT} SELECT id, 0, balance, 0 INTO account FROM accounts;"
                         "account.balance := account.balance + 1; RETURN account.balance;"),

@@ -9,9 +9,7 @@
 #include "sql/ddl/row_type_uses.h"
 #include "sql/ddl/storage_parameters.h"
 #include "sql/ddl/table_editor.h"
-#include "sql/executor/table_operations.h"
 #include "sql/parser/option_list.h"
-#include "sql/routines/routine_host.h"
 #include "sql/types/collation.h"
 #include "sql/types/strings.h"
 
@@ -139,49 +137,6 @@ Status RebuildIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id,
   return editor.RestartTransaction(/*should_commit=*/true);
 }
 
-// True if computing the entry of some row fails because a function has been dropped.
-Result<bool> CallsMissingFunction(SchemaEditor& editor, ObjectId table_id, ObjectId index_id) {
-  ASSIGN_OR_RETURN(const Relation relation,
-                   LockIndex(editor, table_id, index_id, TableLockMode::kAccessExclusive));
-  std::string null_count = "0";
-  for (const IndexColumn& column : relation.index->columns) {
-    if (!column.expression.empty())
-      null_count += fmt::format(" + (({}) IS NULL)::int", column.expression);
-  }
-  const std::string& predicate = relation.index->predicate;
-  const CheckConstraint check{.expression =
-                                  fmt::format("CASE WHEN ({}) THEN {} >= 0 END",
-                                              predicate.empty() ? "true" : predicate, null_count)};
-  const Status status = editor.GetRoutineHost().RunAsRole(relation.table->access.owner_id, [&] {
-    return ValidateCheck(editor.GetCatalog(), *relation.table, check, editor.GetEnvironment());
-  });
-  if (status.GetCode() == StatusCode::kUndefinedFunction) return true;
-  RETURN_IF_ERROR(status);
-  return false;
-}
-
-// Locks the routine `routine_id` and its callers, and returns the indexes that can call it.
-Result<std::set<ObjectAddress>> ListIndexesOfRoutine(SchemaEditor& editor, ObjectId routine_id) {
-  std::vector<ObjectId> routine_ids = {routine_id};
-  for (size_t i = 0; i < routine_ids.size(); ++i) {
-    RETURN_IF_ERROR(editor.LockObject(routine_ids[i], TableLockMode::kAccessExclusive));
-    const Routine* callee = editor.GetCatalog().FindRoutine(routine_ids[i]);
-    for (const auto& [id, caller] : editor.GetCatalog().GetRoutines()) {
-      if (callee != nullptr && caller->volatility == Volatility::kImmutable &&
-          std::ranges::count(routine_ids, id) == 0 && CanCallRoutine(*caller, *callee))
-        routine_ids.push_back(id);
-    }
-  }
-  std::set<ObjectAddress> indexes;
-  for (const Dependency& dependency : ListAllDependencies(editor.GetCatalog())) {
-    if (dependency.dependent.part == ObjectPart::kIndex &&
-        std::ranges::count(routine_ids, dependency.referenced.id) != 0 &&
-        !editor.GetCatalog().FindTable(dependency.dependent.id)->IsPartitioned())
-      indexes.insert(dependency.dependent);
-  }
-  return indexes;
-}
-
 }  // namespace
 
 Status CreateIndex(SchemaEditor& editor, const PgQuery__IndexStmt& statement) {
@@ -262,30 +217,25 @@ Status RebuildIndexes(SchemaEditor& editor, const PgQuery__ReindexStmt& statemen
 }
 
 Status RebuildIndexesOfRoutine(SchemaEditor& editor, ObjectId routine_id) {
-  ASSIGN_OR_RETURN(const auto indexes, ListIndexesOfRoutine(editor, routine_id));
+  std::vector<ObjectId> routine_ids = {routine_id};
+  for (size_t i = 0; i < routine_ids.size(); ++i) {
+    RETURN_IF_ERROR(editor.LockObject(routine_ids[i], TableLockMode::kAccessExclusive));
+    const Routine* callee = editor.GetCatalog().FindRoutine(routine_ids[i]);
+    for (const auto& [id, caller] : editor.GetCatalog().GetRoutines()) {
+      if (callee != nullptr && caller->volatility == Volatility::kImmutable &&
+          std::ranges::count(routine_ids, id) == 0 && CanCallRoutine(*caller, *callee))
+        routine_ids.push_back(id);
+    }
+  }
+  std::set<ObjectAddress> indexes;
+  for (const Dependency& dependency : ListAllDependencies(editor.GetCatalog())) {
+    if (dependency.dependent.part == ObjectPart::kIndex &&
+        std::ranges::count(routine_ids, dependency.referenced.id) != 0 &&
+        !editor.GetCatalog().FindTable(dependency.dependent.id)->IsPartitioned())
+      indexes.insert(dependency.dependent);
+  }
   for (const ObjectAddress& index : indexes)
     RETURN_IF_ERROR(RebuildIndex(editor, index.id, index.part_id, /*is_concurrent=*/false));
-  return {};
-}
-
-Status RebuildIndexesOfRoutineName(SchemaEditor& editor, ObjectId routine_id) {
-  const Routine& routine = *editor.GetCatalog().FindRoutine(routine_id);
-  const auto is_caller = [&](const auto& entry) {
-    return entry.first != routine_id && entry.second->volatility == Volatility::kImmutable &&
-           CanCallRoutine(*entry.second, routine);
-  };
-  if (routine.IsProcedure() || routine.IsTriggerFunction() ||
-      editor.GetCatalog().IsTemporarySchema(routine.schema_id) ||
-      std::ranges::none_of(editor.GetCatalog().GetRoutines(), is_caller))
-    return {};
-  ASSIGN_OR_RETURN(const auto indexes, ListIndexesOfRoutine(editor, routine_id));
-  for (const ObjectAddress& index : indexes) {
-    // The creation of the last missing function rebuilds the index.
-    ASSIGN_OR_RETURN(const bool is_incomplete,
-                     CallsMissingFunction(editor, index.id, index.part_id));
-    if (!is_incomplete)
-      RETURN_IF_ERROR(RebuildIndex(editor, index.id, index.part_id, /*is_concurrent=*/false));
-  }
   return {};
 }
 

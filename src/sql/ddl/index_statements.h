@@ -11,7 +11,5 @@ bool IsConcurrentRebuild(const PgQuery__ReindexStmt& statement);
 // Call after a change of what the function `routine_id` computes. A writer finds the old entry of a
 // row by computing it again, so this rebuilds each index that can call the function.
 Status RebuildIndexesOfRoutine(SchemaEditor& editor, ObjectId routine_id);
-// Call after creating, renaming or moving the routine: a body that has its name can now call it.
-Status RebuildIndexesOfRoutineName(SchemaEditor& editor, ObjectId routine_id);
 
 }  // namespace tallydb::sql

@@ -1,6 +1,5 @@
 #include "sql/ddl/object_statements.h"
 
-#include "sql/ddl/index_statements.h"
 #include "sql/ddl/object_lookup.h"
 #include "sql/ddl/sequence_statements.h"
 #include "sql/ddl/table_editor.h"
@@ -88,8 +87,7 @@ Status MoveObject(SchemaEditor& editor, ObjectId id, ObjectId schema_id, const s
         table, [&](const std::string& text) { return editor.ConvertToGroupFormat(text); });
     editor.Put(std::move(table));
   }
-  return editor.GetCatalog().FindRoutine(id) != nullptr ? RebuildIndexesOfRoutineName(editor, id)
-                                                        : MakeOkStatus();
+  return MakeOkStatus();
 }
 
 Status RenameSchema(SchemaEditor& editor, std::string_view old_name, std::string_view new_name) {

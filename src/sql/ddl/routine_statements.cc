@@ -315,7 +315,6 @@ Status StoreRoutine(SchemaEditor& editor, const Routine* old_routine, const Rout
                                                     &RoutineParameter::default_expression,
                                                     &RoutineParameter::default_expression));
   editor.Put(routine);
-  if (old_routine == nullptr) return RebuildIndexesOfRoutineName(editor, routine.id);
   return is_unchanged || routine.IsTriggerFunction() ? Status()
                                                      : RebuildIndexesOfRoutine(editor, routine.id);
 }

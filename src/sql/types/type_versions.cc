@@ -63,13 +63,12 @@ Result<Value> ConvertToVersion(const Value& value, const Type& source, const Typ
   } else {
     const std::vector<Field>& source_fields = source_version->fields;
     const std::vector<Field>& target_fields = target_version->fields;
-    const size_t common_count = std::min(source_fields.size(), target_fields.size());
-    if (common_count < target_version->default_field_end ||
-        !std::equal(source_fields.begin(), source_fields.begin() + common_count,
-                    target_fields.begin(), HaveSameDeclaration))
+    if (source_fields.size() < target_version->default_field_end ||
+        std::ranges::mismatch(source_fields, target_fields, HaveSameDeclaration).in1 !=
+            source_fields.end())
       return MakeChangedTypeError(target);
     elements.resize(target_fields.size());
-    for (size_t index = 0; index < common_count; ++index) {
+    for (size_t index = 0; index < source_fields.size(); ++index) {
       ASSIGN_OR_RETURN(elements[index], ConvertToVersion(elements[index], source_fields[index].type,
                                                          target_fields[index].type, arena));
     }

@@ -18,8 +18,8 @@ inline bool IsSameVersion(const Type& left, const Type& right) {
 }
 
 // Converts `value` from `source` to `target`, another version of that type. A label gets its name
-// in `target`. Trailing fields that `target` lacks are removed, and those that `source` lacks are
-// NULL. Fails if that NULL would replace a column's default, and after any other change of fields.
+// in `target`. Trailing fields that `source` lacks are NULL. Fails if that NULL would replace a
+// column's default, if `target` lacks a field of `source`, and after any other change of fields.
 Result<Value> ConvertToVersion(const Value& value, const Type& source, const Type& target,
                                Arena& arena);
 // Calls ConvertToVersion for each of `values` whose source and target type have the same OID.
