@@ -168,7 +168,6 @@ class Log::Implementation {
   Result<std::optional<LogManifest>> LoadManifest() const {
     auto manifest = ReadLogManifest(file_system_, options_.directory);
     if (options_.reference_log == nullptr || (manifest.IsOk() && *manifest)) return manifest;
-    // The reference log can hold the entries of all earlier segments.
     auto reconstructed = ReconstructManifest(file_system_, options_.directory);
     if (reconstructed.IsOk() && *reconstructed) return reconstructed;
     return manifest;
@@ -297,7 +296,8 @@ class Log::Implementation {
                                             size_t size_limit_bytes) {
     CHECK(first_index <= last_index, "first_index={}, last_index={}", first_index, last_index);
     const std::string path = directory_.GetPath(segment.number);
-    Result<SegmentReader> reader = SegmentReader::Open(file_system_, path, segment.salt, cursor);
+    Result<SegmentReader> reader =
+        SegmentReader::Open(file_system_, path, segment.GetKnownSalt(), cursor);
     if (reader.GetStatus().GetCode() == StatusCode::kUndefinedFile) {
       return MakeError(StatusCode::kDataCorrupted, "log segment {} is missing", path);
     }
@@ -305,7 +305,8 @@ class Log::Implementation {
     std::vector<LogEntry> entries;
     std::vector<LogEntry> batch;
     for (size_t size_bytes = 0;;) {
-      ASSIGN_OR_RETURN(const BatchState state, reader->ReadBatch(batch));
+      ASSIGN_OR_RETURN(const BatchState state,
+                       ReadBatchWithReference(*reader, options_.reference_log, batch));
       if (state != BatchState::kValid) {
         const BatchCursor damaged = reader->GetCursor();
         if (options_.reference_log != nullptr) {

@@ -20,7 +20,11 @@ struct Segment {
   LogIndex last_index{};  // The file can hold later entries, which were truncated.
   WallTime last_entry_time{};
   uint64_t size_bytes = 0;
+  bool is_salt_known = true;  // False only in a result of ReconstructManifest.
 
+  std::optional<uint64_t> GetKnownSalt() const {
+    return is_salt_known ? std::optional(salt) : std::nullopt;
+  }
   bool IsEmpty() const { return last_index < first_index; }
 };
 

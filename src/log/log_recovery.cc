@@ -42,10 +42,11 @@ Result<SegmentScan> ScanSegment(FileSystem& file_system, const std::string& path
                                 const Log* reference_log) {
   SegmentScan scan{.end = GetSegmentStart(segment)};
   ASSIGN_OR_RETURN(SegmentReader reader,
-                   SegmentReader::Open(file_system, path, segment.salt, scan.end));
+                   SegmentReader::Open(file_system, path, segment.GetKnownSalt(), scan.end));
   std::vector<LogEntry> entries;
   while (open_manifest != nullptr || scan.end.next_index <= segment.last_index) {
-    ASSIGN_OR_RETURN(const BatchState state, reader.ReadBatch(entries));
+    ASSIGN_OR_RETURN(const BatchState state,
+                     ReadBatchWithReference(reader, reference_log, entries));
     if (state != BatchState::kValid) {
       if (reference_log != nullptr) {
         ASSIGN_OR_RETURN(const bool has_skipped, reader.SkipDamagedBatches());
@@ -94,7 +95,53 @@ Status RewriteLastBatch(FileSystem& file_system, const std::string& path, const 
   return writer->AppendBatch(scan.last_batch_entries);
 }
 
+// Returns a manifest of only `segment`, which is empty and starts after `index`.
+LogManifest MakeManifestAfter(LogIndex index, Segment segment, const LogEndMarker& end) {
+  // No entry has epoch 0, so an unknown start matches no other log.
+  const Epoch epoch = index >= end.epoch_start_index ? end.last_position.epoch : Epoch{};
+  segment.first_index = index + 1;
+  segment.last_index = index;
+  return {.start = {epoch, index}, .segments = {segment}};
+}
+
+// Adds the segment at `path` before those of `manifest`, and returns false unless its intact
+// entries reach manifest.start. It needs no salt: a closed segment is never empty, so its first
+// batch is not the old content of a recycled file.
+Result<bool> PrependClosedSegment(FileSystem& file_system, const std::string& path, uint64_t number,
+                                  const LogEndMarker& end, LogManifest& manifest) {
+  ASSIGN_OR_RETURN(SegmentReader reader, SegmentReader::Open(file_system, path, std::nullopt, {}));
+  ASSIGN_OR_RETURN(const std::optional<LogIndex> index, reader.ReadPreviousIndex());
+  if (!index || *index >= manifest.start.index) return false;
+  LogManifest extended = MakeManifestAfter(*index, {.number = number, .is_salt_known = false}, end);
+  const Segment segment = extended.segments.front();
+  RETURN_IF_ERROR(ScanSegment(file_system, path, segment, &extended, nullptr).GetStatus());
+  const std::optional<Epoch> epoch = extended.FindEpoch(manifest.start.index);
+  if (!epoch || (manifest.start.epoch != Epoch{} && *epoch != manifest.start.epoch)) return false;
+  extended.RemoveEntriesAfter(manifest.start.index);
+  for (const LogPosition epoch_start : manifest.epoch_starts) {
+    if (epoch_start.epoch < *epoch) return false;
+    if (epoch_start.epoch > *epoch) extended.epoch_starts.push_back(epoch_start);
+  }
+  extended.segments.insert(extended.segments.end(), manifest.segments.begin(),
+                           manifest.segments.end());
+  manifest = std::move(extended);
+  return true;
+}
+
 }  // namespace
+
+Result<BatchState> ReadBatchWithReference(SegmentReader& reader, const Log* reference_log,
+                                          std::vector<LogEntry>& entries) {
+  ASSIGN_OR_RETURN(const BatchState state, reader.ReadBatch(entries));
+  if (state == BatchState::kValid || reference_log == nullptr) return state;
+  const auto read_entry = [&](LogIndex index) -> std::optional<LogEntry> {
+    const auto copies = reference_log->ReadEntries(index, index, /*size_limit_bytes=*/1);
+    if (!copies.IsOk()) return std::nullopt;
+    return copies->front();
+  };
+  ASSIGN_OR_RETURN(const bool is_complete, reader.ReadDamagedBatch(read_entry, entries));
+  return is_complete ? BatchState::kValid : state;
+}
 
 Result<LogRecoveryReport> RecoverSegments(FileSystem& file_system, const LogOptions& options,
                                           const SegmentDirectory& directory,
@@ -136,18 +183,26 @@ Result<std::optional<LogManifest>> ReconstructManifest(FileSystem& file_system,
                                                        const std::string& directory) {
   if (!Log::ReadEndMarker(file_system, directory)) return std::nullopt;
   ASSIGN_OR_RETURN(const StoredEndMarker marker, ReadEndMarkerFile(file_system, directory));
-  const std::string path = SegmentDirectory(file_system, directory).GetPath(marker.segment_number);
-  ASSIGN_OR_RETURN(SegmentReader reader, SegmentReader::Open(file_system, path, marker.salt, {}));
-  ASSIGN_OR_RETURN(const std::optional<LogIndex> index, reader.ReadPreviousIndex());
-  if (!index) return std::nullopt;
-  // No entry has epoch 0, so an unknown start matches no other log.
-  const Epoch epoch =
-      *index >= marker.end.epoch_start_index ? marker.end.last_position.epoch : Epoch{};
-  return LogManifest{.start = {epoch, *index},
-                     .segments = {{.number = marker.segment_number,
-                                   .salt = marker.salt,
-                                   .first_index = *index + 1,
-                                   .last_index = *index}}};
+  const SegmentDirectory segments(file_system, directory);
+  ASSIGN_OR_RETURN(
+      SegmentReader reader,
+      SegmentReader::Open(file_system, segments.GetPath(marker.segment_number), marker.salt, {}));
+  ASSIGN_OR_RETURN(const std::optional<LogIndex> previous_index, reader.ReadPreviousIndex());
+  const LogIndex index = previous_index.value_or(marker.end.last_position.index);
+  LogManifest manifest =
+      MakeManifestAfter(index, {.number = marker.segment_number, .salt = marker.salt}, marker.end);
+  for (uint64_t number = marker.segment_number - 1; number > 0; --number) {
+    const std::string path = segments.GetPath(number);
+    ASSIGN_OR_RETURN(const bool has_file, file_system.HasPath(path));
+    if (!has_file) continue;  // An empty or fully truncated segment leaves a gap in the numbers.
+    // The reference log can hold the entries of an unreadable segment and of all earlier ones.
+    const Result<bool> is_added =
+        PrependClosedSegment(file_system, path, number, marker.end, manifest);
+    if (!is_added.IsOk() || !*is_added) break;
+  }
+  // The last segment is empty, and not damaged, only if a closed one holds the marker's position.
+  if (!previous_index && manifest.segments.size() == 1) return std::nullopt;
+  return manifest;
 }
 
 }  // namespace tallydb

@@ -4,6 +4,7 @@
 #include "log/log.h"
 #include "log/log_manifest.h"
 #include "log/segment_directory.h"
+#include "log/segment_file.h"
 
 namespace tallydb {
 
@@ -13,8 +14,12 @@ namespace tallydb {
 Result<LogRecoveryReport> RecoverSegments(FileSystem& file_system, const LogOptions& options,
                                           const SegmentDirectory& directory, LogManifest& manifest);
 
-// Returns a manifest of only the last segment, whose salt the end marker holds. Returns nullopt
-// without a current marker or a valid first batch header.
+// As reader.ReadBatch, but takes damaged entries from `reference_log` unless that is null.
+Result<BatchState> ReadBatchWithReference(SegmentReader& reader, const Log* reference_log,
+                                          std::vector<LogEntry>& entries);
+
+// Returns a manifest of the last segment, whose salt the end marker holds, and of the intact closed
+// segments directly before it. Returns nullopt without a current marker or a readable segment.
 Result<std::optional<LogManifest>> ReconstructManifest(FileSystem& file_system,
                                                        const std::string& directory);
 

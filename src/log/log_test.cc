@@ -214,6 +214,55 @@ TEST_F(LogTest, SkipsADamagedEpochStartOnlyIfTheReferenceLogHoldsThatEntry) {
   }
 }
 
+TEST_F(LogTest, CompletesADamagedBatchOnlyWithItsOriginalEntries) {
+  const auto source = GetValueOrAbort(Log::Open(file_system_, {.directory = "/source"}));
+  ASSERT_OK(source->Append({{MakeEntry(MakePosition(2, 1)), MakeEntry(MakePosition(2, 2))}}));
+  ASSERT_OK(source->Append({{MakeEntry(MakePosition(2, 3))}}));
+  for (const uint64_t offset : {60, 0}) {  // The first entry, and then also the batch header.
+    file_system_.CorruptByte("/source/000000000001.log", offset);
+    for (const uint64_t epoch : {1, 2}) {
+      const auto reference = GetValueOrAbort(
+          Log::Open(file_system_, {.directory = fmt::format("/reference{}-{}", offset, epoch)}));
+      ASSERT_OK(reference->Append({{MakeEntry(MakePosition(epoch, 1))}}));
+
+      const auto log = Log::Open(
+          file_system_,
+          {.directory = "/source", .is_read_only = true, .reference_log = reference.get()});
+
+      ASSERT_EQ(log.IsOk(), epoch == 2) << "offset=" << offset;
+      if (!log.IsOk()) continue;
+      const auto entries = GetValueOrAbort((*log)->ReadEntries(LogIndex{2}, LogIndex{2}, 1));
+      EXPECT_EQ(entries.front().GetEncoded(), MakeEntry(MakePosition(2, 2)).GetEncoded());
+    }
+  }
+}
+
+TEST_F(LogTest, ReconstructedManifestOmitsTruncatedEntries) {
+  const auto reference = GetValueOrAbort(Log::Open(file_system_, {.directory = "/reference"}));
+  const auto source = GetValueOrAbort(Log::Open(file_system_, {.directory = "/source"}));
+  for (const uint64_t index : {1, 2, 3})
+    ASSERT_OK(source->Append({{MakeEntry(MakePosition(1, index))}}));
+  ASSERT_OK(source->Rotate());
+  ASSERT_OK(source->TruncateAfter(LogIndex{2}));
+  ASSERT_OK(source->Append({{MakeEntry(MakePosition(2, 3))}}));
+  ASSERT_OK(source->Rotate());
+  ASSERT_OK(WriteSyncedFile(file_system_, "/source/manifest", "corrupted"));
+  const LogOptions options{
+      .directory = "/source", .is_read_only = true, .reference_log = reference.get()};
+
+  const auto log = GetValueOrAbort(Log::Open(file_system_, options));
+
+  EXPECT_EQ(log->GetLastPosition(), MakePosition(2, 3));
+  for (const LogPosition position : {MakePosition(1, 1), MakePosition(1, 2), MakePosition(2, 3)}) {
+    EXPECT_EQ(log->FindEpoch(position.index), position.epoch);
+    const auto entries = GetValueOrAbort(log->ReadEntries(position.index, position.index, 1));
+    EXPECT_EQ(entries.front().GetPosition(), position);
+  }
+  // The truncated entry 3 must not replace that of a missing segment.
+  ASSERT_OK(file_system_.Remove("/source/000000000003.log"));
+  EXPECT_EQ(Log::Open(file_system_, options).GetStatus().GetCode(), StatusCode::kDataCorrupted);
+}
+
 TEST_F(LogTest, AppendRestoresARemovedEndMarker) {
   AppendEntries(1, 1);
   ASSERT_OK(file_system_.Remove("/log/end_marker"));

@@ -44,10 +44,12 @@ void EncodeHeader(const BatchHeader& header, uint64_t salt, uint64_t offset, cha
   StoreBigEndian(destination, ComputeHeaderChecksum(destination, salt, offset));
 }
 
-std::optional<BatchHeader> DecodeHeader(std::string_view bytes, uint64_t salt, uint64_t offset) {
+std::optional<BatchHeader> DecodeHeader(std::string_view bytes, std::optional<uint64_t> salt,
+                                        uint64_t offset) {
   if (bytes.size() < kBatchHeaderSizeBytes ||
       LoadBigEndian<uint32_t>(&bytes[kVersionOffset]) != kLogFormatVersion ||
-      LoadBigEndian<uint64_t>(bytes.data()) != ComputeHeaderChecksum(bytes.data(), salt, offset)) {
+      (salt && LoadBigEndian<uint64_t>(bytes.data()) !=
+                   ComputeHeaderChecksum(bytes.data(), *salt, offset))) {
     return std::nullopt;
   }
   return BatchHeader{LogIndex{LoadBigEndian<uint64_t>(&bytes[kSyncedIndexOffset])},
@@ -134,11 +136,12 @@ Status SegmentWriter::AppendBatch(std::span<const LogEntry> entries) {
 }
 
 Result<SegmentReader> SegmentReader::Open(FileSystem& file_system, const std::string& path,
-                                          uint64_t salt, BatchCursor cursor) {
+                                          std::optional<uint64_t> salt, BatchCursor cursor) {
   SegmentReader reader;
   ASSIGN_OR_RETURN(reader.file_, file_system.OpenFile(path, OpenMode::kReadOnly));
   reader.salt_ = salt;
   reader.cursor_ = cursor;
+  reader.is_chain_checksum_known_ = salt.has_value() || cursor.offset > 0;
   return reader;
 }
 
@@ -179,6 +182,49 @@ Result<BatchState> SegmentReader::ReadBatch(std::vector<LogEntry>& entries) {
   return BatchState::kValid;
 }
 
+Result<bool> SegmentReader::ReadDamagedBatch(
+    absl::FunctionRef<std::optional<LogEntry>(LogIndex)> read_entry,
+    std::vector<LogEntry>& entries) {
+  if (!is_chain_checksum_known_) return false;
+  ASSIGN_OR_RETURN(const auto header_bytes, ReadBytes(cursor_.offset, kBatchHeaderSizeBytes));
+  const std::optional<BatchHeader> header = DecodeHeader(header_bytes, salt_, cursor_.offset);
+  BatchCursor later_batch;  // Bounds and verifies a batch without a valid header.
+  if (!header) {
+    ASSIGN_OR_RETURN(const std::optional<BatchCursor> cursor, FindLaterBatch());
+    if (!cursor) return false;
+    later_batch = *cursor;
+  }
+  const uint64_t body_offset = cursor_.offset + kBatchHeaderSizeBytes;
+  ASSIGN_OR_RETURN(
+      std::string_view body,
+      ReadBytes(body_offset, header ? header->body_size_bytes : later_batch.offset - body_offset));
+  entries.clear();
+  while (!body.empty() &&
+         (header || cursor_.next_index + entries.size() < later_batch.next_index)) {
+    const size_t entry_count = entries.size();
+    if (!LogEntry::DecodeEntries(window_, body, entries).IsOk() && entries.size() == entry_count) {
+      std::optional<LogEntry> entry = read_entry(cursor_.next_index + entry_count);
+      if (!entry) return false;
+      entries.push_back(*std::move(entry));
+    }
+    for (const LogEntry& entry : std::span(entries).subspan(entry_count))
+      body.remove_prefix(std::min(body.size(), entry.GetEncoded().size()));
+  }
+  const BatchCursor end = AdvanceCursor(cursor_, entries);
+  if (header) {
+    if (header->chain_checksum != end.chain_checksum) return false;
+  } else {
+    const BatchCursor start = std::exchange(cursor_, end);
+    std::vector<LogEntry> later_entries;
+    const Result<BatchState> state = ReadBatch(later_entries);
+    cursor_ = start;
+    RETURN_IF_ERROR(state.GetStatus());
+    if (*state != BatchState::kValid) return false;
+  }
+  cursor_ = end;
+  return true;
+}
+
 Result<std::optional<LogIndex>> SegmentReader::ReadPreviousIndex() {
   ASSIGN_OR_RETURN(const auto header_bytes, ReadBytes(cursor_.offset, kBatchHeaderSizeBytes));
   const std::optional<BatchHeader> header = DecodeHeader(header_bytes, salt_, cursor_.offset);
@@ -199,6 +245,7 @@ Result<bool> SegmentReader::SkipDamagedBatches() {
 }
 
 Result<std::optional<BatchCursor>> SegmentReader::FindLaterBatch() {
+  if (!salt_) return std::nullopt;
   for (uint64_t offset = cursor_.offset + kSectorSizeBytes;; offset += kSectorSizeBytes) {
     ASSIGN_OR_RETURN(const std::string_view bytes, ReadBytes(offset, kBatchHeaderSizeBytes));
     if (bytes.size() < kBatchHeaderSizeBytes) return std::nullopt;

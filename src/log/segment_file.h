@@ -3,6 +3,8 @@
 // A segment file is a sequence of sector-aligned batches. Each batch is synced before the next one
 // is written, so a valid batch header proves that every earlier batch was durable.
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <cstdlib>
 #include <memory>
@@ -73,11 +75,17 @@ enum class BatchState : uint8_t {
 // Reads the batches of one segment in order. Not thread-safe.
 class SegmentReader {
  public:
-  static Result<SegmentReader> Open(FileSystem& file_system, const std::string& path, uint64_t salt,
-                                    BatchCursor cursor);
+  // Without `salt`, the caller must know that the file's first batch belongs to the segment. The
+  // chain checksum then verifies each later batch, and none can be found after an invalid one.
+  static Result<SegmentReader> Open(FileSystem& file_system, const std::string& path,
+                                    std::optional<uint64_t> salt, BatchCursor cursor);
 
   // If the batch at the cursor is valid, replaces `entries` with its entries and advances.
   Result<BatchState> ReadBatch(std::vector<LogEntry>& entries);
+  // As ReadBatch for an invalid batch, with `read_entry` supplying the damaged entries. Returns
+  // false and does not advance unless a chain checksum proves that they are the original ones.
+  Result<bool> ReadDamagedBatch(absl::FunctionRef<std::optional<LogEntry>(LogIndex)> read_entry,
+                                std::vector<LogEntry>& entries);
   // Returns the index before the batch at the cursor, or nullopt if its header is invalid.
   Result<std::optional<LogIndex>> ReadPreviousIndex();
   // Returns whether a valid batch header follows the batch at the cursor.
@@ -93,7 +101,7 @@ class SegmentReader {
   Result<std::string_view> ReadBytes(uint64_t offset, uint64_t size_bytes);
 
   std::unique_ptr<File> file_;
-  uint64_t salt_ = 0;
+  std::optional<uint64_t> salt_;
   BatchCursor cursor_;
   std::shared_ptr<const std::string> window_;
   uint64_t window_offset_ = 0;
