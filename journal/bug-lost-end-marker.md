@@ -34,3 +34,5 @@ The two reproductions; `LogTest.ReportsALostEndMarkerAsDamage` and `AppendRestor
 
 Beside an old disk, the marker is damaged only among more than two voters. With two, 4 of 16,000 seeds ended in the documented wait, which the model shows to be
 necessary (`weakened/other_voter_without_catch_up`), and the simulated operator cannot assert that no disk was restored.
+`consensus/two_voters_with_lost_marker_and_old_disk_answer` checks the safety of that case on real processes: neither voter answers.
+The wait needs no old disk: a damaged marker alone and a restart of both voters suffice.
