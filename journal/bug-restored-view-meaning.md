@@ -19,11 +19,14 @@ overloaded routines, also in policies and checks. As in PostgreSQL, an argument 
 
 ## Failed attempts
 
-None.
+The first fix expanded only a lone `*`, and enclosed the other queries with stars. Such a view was read-only after a restore, or missing if it had a `CHECK OPTION`
+(`schema/dump_loses_updatable_view_with_renamed_star`, found by an independent tester of the fix). Every star of a query of one relation is now expanded,
+and a sort key that equals a new output name is qualified.
 
 ## Cost
 
-A view that needs the enclosing query is not updatable after a restore. Printing a view parses it once more; not measured.
+A view that needs the enclosing query is not updatable after a restore. An updatable view needs it only if one name is its table's alias, a sort key and a new output name.
+Printing a view parses it once more, and analyzes it once for each star; not measured.
 
 ## Tests
 

@@ -11,6 +11,7 @@ from support.postgresql_server import PostgresqlServer
 SETUP = """
 CREATE TABLE postings (account int, debit int, credit int);
 INSERT INTO postings VALUES (1, 30, 5), (2, 20, 6), (2, 10, 7);
+CREATE TYPE pair AS (low int, high int);
 CREATE DOMAIN cents AS numeric;
 CREATE FUNCTION fee(units numeric, rate numeric = 2) RETURNS numeric IMMUTABLE LANGUAGE sql AS
     'SELECT units * rate';
@@ -36,6 +37,11 @@ VIEWS = [
     "(a, b) AS VALUES (1, 'x'), (2, 'y') ORDER BY column1 DESC LIMIT 1",
     "(credit, account, debit) AS SELECT * FROM postings WHERE debit > 10 WITH CHECK OPTION",
     "(a, b, c, d) AS SELECT p.*, 1 FROM postings p",
+    "(a, b, c, d) AS SELECT p.*, 1 FROM postings p WHERE debit > 10 WITH CHECK OPTION",
+    "(a, b, c, d, e, f, g, h) AS SELECT 1, *, 2, postings.* FROM postings ORDER BY debit WITH CHECK OPTION",
+    "(a, b) AS SELECT debit, (p).* FROM postings p WITH CHECK OPTION",
+    "(credit) AS SELECT debit FROM postings ORDER BY credit WITH CHECK OPTION",
+    "(a, b, c, d) AS SELECT debit, (p).*, (ROW(debit, credit)::pair).* FROM postings p WITH CHECK OPTION",
     "(a, b, c, d, e) AS SELECT * FROM postings p JOIN postings q USING (account)",
     "(a) AS WITH items AS (SELECT p FROM postings p) SELECT (p).* FROM items",
     "AS SELECT * FROM postings",

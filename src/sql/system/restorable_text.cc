@@ -113,14 +113,20 @@ std::string JoinOutputNames(OutputNames names) {
   return fmt::format("{}", fmt::join(names, ", "));
 }
 
-// True for *, table.* and (value).*.
-bool IsExpandedTarget(const ParseNode* target) {
-  const ParseNode& value = *target->res_target->val;
+// Returns the parts of a target that is a column reference or an indirection.
+ParseNodeList GetTargetFields(const ParseNode& target) {
+  const ParseNode& value = *target.res_target->val;
   ParseNodeList fields;
   if (value.node_case == PG_QUERY__NODE__NODE_COLUMN_REF)
     fields = PARSE_LIST(*value.column_ref, fields);
   if (value.node_case == PG_QUERY__NODE__NODE_A_INDIRECTION)
     fields = PARSE_LIST(*value.a_indirection, indirection);
+  return fields;
+}
+
+// True for *, table.* and (value).*.
+bool IsExpandedTarget(const ParseNode* target) {
+  const ParseNodeList fields = GetTargetFields(*target);
   return !fields.empty() && fields.back()->node_case == PG_QUERY__NODE__NODE_A_STAR;
 }
 
@@ -179,6 +185,14 @@ bool CanGroupByOutputName(const PgQuery__SelectStmt& select, const PgQuery__ResT
   return has_name;
 }
 
+// Returns null unless FROM consists of one relation, as in every updatable view.
+const PgQuery__RangeVar* FindOnlyFromRelation(const PgQuery__SelectStmt& select) {
+  return select.n_from_clause == 1 &&
+                 select.from_clause[0]->node_case == PG_QUERY__NODE__NODE_RANGE_VAR
+             ? select.from_clause[0]->range_var
+             : nullptr;
+}
+
 // Renames the outputs with AS. Fails where that can change what another clause refers to.
 Result<std::string> RenameViewOutputs(const ParseNode& query, const OutputNames& old_names,
                                       OutputNames new_names) {
@@ -198,31 +212,78 @@ Result<std::string> RenameViewOutputs(const ParseNode& query, const OutputNames&
     AppendNamedKeys(PARSE_LIST(*level, sort_clause), keys);
     AppendNamedKeys(PARSE_LIST(*level, distinct_clause), keys);
   }
+  const PgQuery__RangeVar* relation = FindOnlyFromRelation(*copy.GetNode().select_stmt);
+  std::deque<StoredExpression> qualified_keys;
   for (const ParseNode* key : keys) {
     char*& name = key->column_ref->fields[0]->string->sval;
     if (const auto output = std::ranges::find(old_names, name); output != old_names.end()) {
       name = new_names[output - old_names.begin()].data();
     } else if (std::ranges::count(new_names, name) > 0) {
-      return error;
+      if (relation == nullptr || relation->alias == nullptr ||
+          std::string_view(name) == relation->alias->aliasname)
+        return error;
+      ASSIGN_OR_RETURN(const auto tree, ParseTree::ParseExpression(fmt::format(
+                                            "{}.{}", QuoteIdentifier(relation->alias->aliasname),
+                                            QuoteIdentifier(name))));
+      *key->column_ref = *qualified_keys.emplace_back(tree->GetExpression()).GetNode().column_ref;
     }
   }
   return copy.Format();
 }
 
+// Returns the number of columns of `target`, a star of `query`.
+Result<size_t> CountStarColumns(const Catalog& catalog, const Table& view, const ParseNode& query,
+                                const ParseNode& target) {
+  const StoredExpression copy(query);
+  PgQuery__SelectStmt& select = *copy.GetNode().select_stmt;
+  select.target_list[0] = const_cast<ParseNode*>(&target);
+  select.n_target_list = 1;
+  select.n_sort_clause = select.n_distinct_clause = select.n_group_clause = 0;
+  select.having_clause = nullptr;
+  ASSIGN_OR_RETURN(const OutputNames names, ListViewOutputNames(catalog, view, copy.GetNode()));
+  return names.size();
+}
+
+// As RenameViewOutputs, after replacing each star of a query of one relation with its columns.
+Result<std::string> RenameExpandedOutputs(const Catalog& catalog, const Table& view,
+                                          const ParseNode& query, OutputNames old_names,
+                                          const OutputNames& new_names) {
+  if (FindOnlyFromRelation(*query.select_stmt) == nullptr)
+    return RenameViewOutputs(query, old_names, new_names);
+  std::deque<StoredExpression> target_copies;
+  std::deque<PgQuery__String> field_names;
+  std::vector<ParseNode*> expanded_targets;
+  for (const ParseNode* target : PARSE_LIST(*query.select_stmt, target_list)) {
+    if (!IsExpandedTarget(target)) {
+      expanded_targets.push_back(const_cast<ParseNode*>(target));
+      continue;
+    }
+    ASSIGN_OR_RETURN(const size_t column_count, CountStarColumns(catalog, view, query, *target));
+    for (size_t index = 0; index < column_count; ++index) {
+      auto& column = const_cast<ParseNode&>(target_copies.emplace_back(*target).GetNode());
+      auto& field = const_cast<ParseNode&>(*GetTargetFields(column).back());
+      field.node_case = PG_QUERY__NODE__NODE_STRING;
+      field.string = &field_names.emplace_back();
+      pg_query__string__init(field.string);
+      field.string->sval = old_names[expanded_targets.size()].data();
+      column.res_target->name = const_cast<char*>(protobuf_c_empty_string);  // A star ignores AS.
+      expanded_targets.push_back(&column);
+    }
+  }
+  const StoredExpression copy(query);
+  copy.GetNode().select_stmt->target_list = expanded_targets.data();
+  copy.GetNode().select_stmt->n_target_list = expanded_targets.size();
+  return RenameViewOutputs(copy.GetNode(), old_names, new_names);
+}
+
 // Returns `query` with `names` as its outputs, and without an enclosing query.
-Result<std::string> NameViewOutputs(const Catalog& catalog, const Table& view, std::string query,
-                                    const OutputNames& names) {
-  ASSIGN_OR_RETURN(auto tree, ParseTree::Parse(query));
+Result<std::string> NameViewOutputs(const Catalog& catalog, const Table& view,
+                                    const std::string& query, const OutputNames& names) {
+  ASSIGN_OR_RETURN(const auto tree, ParseTree::Parse(query));
   ASSIGN_OR_RETURN(const OutputNames old_names,
                    ListViewOutputNames(catalog, view, tree->GetStatement(0)));
   if (old_names == names) return query;
-  const PgQuery__SelectStmt& select = *tree->GetStatement(0).select_stmt;
-  if (query.starts_with("SELECT * FROM ") && select.n_from_clause == 1 &&
-      select.from_clause[0]->node_case == PG_QUERY__NODE__NODE_RANGE_VAR) {
-    ASSIGN_OR_RETURN(
-        tree, ParseTree::Parse(query.replace(query.find('*'), 1, JoinOutputNames(old_names))));
-  }
-  return RenameViewOutputs(tree->GetStatement(0), old_names, names);
+  return RenameExpandedOutputs(catalog, view, tree->GetStatement(0), old_names, names);
 }
 
 }  // namespace
