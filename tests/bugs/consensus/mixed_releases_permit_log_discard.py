@@ -2,7 +2,12 @@
 
 First only the damaged node runs this release, and then only the others. With --control, no old disk is restored.
 """
-from consensus_support import *
+import os
+import signal
+
+from consensus_support import (EXECUTABLE, IS_CONTROL, check_equal, commit_payment, copy_stopped_node,
+                               corrupt_log_entry, create_payments_table, exit_with_result, open_group,
+                               read_payment_notes)
 
 PREVIOUS_EXECUTABLE = os.environ["PREVIOUS_TALLYDB"]
 for is_damaged_node_upgraded in (True, False):
