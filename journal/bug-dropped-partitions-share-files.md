@@ -20,6 +20,7 @@ A keyspace with at least 1 MiB in a large commit gets its own files, and a drop 
 `DeleteFilesInRange` skips level 0, so each such file is compacted alone with a filter that discards the dropped rows.
 It also skips the input of a running compaction, so the deletion is repeated after that has ended or been canceled.
 Smaller keyspaces and files that a compaction has filled with several keyspaces still need a compaction that fits.
+So does [a file that starts with deletions](bug-drop-compacts-deletions.md).
 
 ## Failed attempts
 

@@ -5,8 +5,10 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 
 #include "base/executor.h"
+#include "engine/rocks/compaction_space_guard.h"
 #include "engine/rocks/conversions.h"
 #include "engine/rocks/metadata.h"
 #include "engine/rocks/stoppable_sleep.h"
@@ -131,13 +133,15 @@ Status KeyspaceReclaimer::DeleteFiles(const std::vector<KeyspaceId>& keyspaces,
 
 // DeleteFilesInRange skips level 0 and the input of running compactions, which can be canceled. A
 // compaction of one file within level 0, which discards all its rows, has no output and so needs no
-// free space.
+// free space. The exception is a file that starts with deletions, which bypass the filter. Its
+// output, or the file itself if the output does not fit, is left to the range tombstone.
 Status KeyspaceReclaimer::DeleteContainedFiles(const KeyRange& keys,
                                                const std::stop_token& stop_token) {
   rocksdb::CompactionOptions options;
   options.compression = rocksdb::kNoCompression;
   options.max_subcompactions = 1;
   bool was_idle = false;
+  std::set<uint64_t> skipped_file_numbers;
   while (!stop_token.stop_requested() && !latch_.HasError()) {
     const rocksdb::Slice begin(keys.begin);
     const rocksdb::Slice end(keys.end);
@@ -146,7 +150,8 @@ Status KeyspaceReclaimer::DeleteContainedFiles(const KeyRange& keys,
     std::vector<rocksdb::LiveFileMetaData> files;
     database_.GetLiveFilesMetaData(&files);
     std::erase_if(files, [&](const rocksdb::LiveFileMetaData& candidate) {
-      return candidate.smallestkey < keys.begin || candidate.largestkey >= keys.end;
+      return candidate.smallestkey < keys.begin || candidate.largestkey >= keys.end ||
+             skipped_file_numbers.contains(candidate.file_number);
     });
     if (files.empty()) break;
     const auto file = std::ranges::find(files, 0, &rocksdb::LiveFileMetaData::level);
@@ -157,11 +162,18 @@ Status KeyspaceReclaimer::DeleteContainedFiles(const KeyRange& keys,
       if (!SleepUnlessStopped(kSnapshotPollInterval, stop_token)) break;
       continue;
     }
+    rocksdb::CompactionJobInfo job{};
     discarded_keys = &keys;
     const rocksdb::Status status =
-        database_.CompactFiles(options, {file->name}, /*output_level=*/0);
+        database_.CompactFiles(options, {file->name}, /*output_level=*/0, /*output_path_id=*/-1,
+                               /*output_file_names=*/nullptr, &job);
     discarded_keys = nullptr;
-    if (status.ok()) continue;
+    if (status.ok() || CompactionSpaceGuard::IsCancellation(status)) {
+      skipped_file_numbers.insert(file->file_number);
+      for (const auto& output : job.output_file_infos)
+        skipped_file_numbers.insert(output.file_number);
+      continue;
+    }
     // These mean that another compaction has taken, moved or deleted the file.
     if (!status.IsAborted() && !status.IsInvalidArgument()) return ConvertStatus(status);
     if (!SleepUnlessStopped(kSnapshotPollInterval, stop_token)) break;

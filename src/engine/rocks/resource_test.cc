@@ -95,10 +95,14 @@ class EngineResourceTest : public testing::Test {
   }
 
   Status IngestKeyspaces(uint32_t first_number, uint32_t keyspace_count) {
-    ASSIGN_OR_RETURN(const auto writer, engine_->CreateStagingWriter({}));
     MutationBuffer rows;
     for (uint32_t number = first_number; number < first_number + keyspace_count; ++number)
       rows.Put(MakeKey(KeyspaceId{ToInteger(kFirstUserKeyspace) + number}, "key"), "value");
+    return IngestMutations(rows);
+  }
+
+  Status IngestMutations(const MutationBuffer& rows) {
+    ASSIGN_OR_RETURN(const auto writer, engine_->CreateStagingWriter({}));
     RETURN_IF_ERROR(writer->AppendMutations(rows.GetMutationList()));
     RETURN_IF_ERROR(writer->Finish());
     return engine_->Ingest(++index_, {}, {});
@@ -254,6 +258,44 @@ TEST_F(EngineResourceTest, DeletesTheFilesOfALargeKeyspaceBetweenSmallOnes) {
   EXPECT_EQ(CountRows(), 40);
   ASSERT_OK(ReopenEngine());
   EXPECT_EQ(CountRows(), 40);
+}
+
+// Two keyspaces of 2 MiB. An ingested file in level 0 has only a deletion in the first one.
+class EngineIngestedDeletionTest : public EngineResourceTest {
+ protected:
+  static constexpr KeyspaceId kSecondKeyspace{ToInteger(kFirstUserKeyspace) + 1};
+
+  void SetUp() override {
+    options_.compression_per_level.clear();
+    options_.compression = options_.bottommost_compression = rocksdb::kNoCompression;
+    options_.disable_auto_compactions = true;
+    ASSERT_OK(ReopenEngine());
+    // This file overlaps the ingested ones, so their compaction must keep the deletion.
+    ASSERT_OK(FlushMutations(MutationBuffer().Put(MakeKey(kSecondKeyspace, "last"), "value")));
+    for (const KeyspaceId keyspace : {kFirstUserKeyspace, kSecondKeyspace}) {
+      ASSERT_OK(IngestMutations(
+          MutationBuffer().Put(MakeKey(keyspace, "key"), std::string(2 << 20, 'x'))));
+    }
+    ASSERT_OK(IngestMutations(MutationBuffer().Delete(MakeKey(kFirstUserKeyspace, "key"))));
+  }
+
+  void ExpectDropToFreeSpace() {
+    ASSERT_GT(volume_->GetUsedBytes(), 4 << 20);
+    ASSERT_OK(engine_->Write(++index_, MutationBuffer()
+                                           .DropKeyspace(kFirstUserKeyspace)
+                                           .DropKeyspace(kSecondKeyspace)
+                                           .GetMutations()));
+    EXPECT_TRUE(WaitUntil([&] { return volume_->GetUsedBytes() < 1 << 20; }));
+    ASSERT_OK(engine_->GetBackgroundError());
+    EXPECT_EQ(CountRows(), 0);
+  }
+};
+
+TEST_F(EngineIngestedDeletionTest, DropFreesSpace) { ExpectDropToFreeSpace(); }
+
+TEST_F(EngineIngestedDeletionTest, DropFreesSpaceIfNoCompactionOutputFits) {
+  volume_->capacity_bytes = volume_->GetUsedBytes() + (1 << 20);
+  ExpectDropToFreeSpace();
 }
 
 TEST_F(EngineResourceTest, HoldsMoreTableFilesThanTheOpenFileLimit) {
