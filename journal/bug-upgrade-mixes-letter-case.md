@@ -17,7 +17,7 @@ An [earlier fix](bug-upgrade-changes-expression-rules.md) gave each text column 
 ## Fix
 
 0.1.0 had `lc_ctype = C`, and the whole database keeps it, as under `pg_upgrade`. With `has_version1_origin`, the default collation has ASCII letters,
-and `lc_ctype` and `datctype` report `C`. Columns get no collation.
+and `lc_ctype` and `datctype` report `C`. Columns get no collation. Case-insensitive regular expressions are [an exception](bug-upgrade-changes-pattern-case.md).
 
 Not changed: a statement computes the current `hashtext`, so a `CHECK` of 0.1.0 that compares such a value refuses it until it is defined again
 (`upgrade/old_check_rejects_current_hashtext`).

@@ -97,6 +97,13 @@ def test_all_operands_have_the_letter_case_of_the_old_columns(connection):
     connection.execute("ALTER TABLE names ALTER declared TYPE varchar(20)")
 
 
+def test_regular_expressions_ignore_the_case_of_all_letters(connection):
+    assert connection.execute(r"""
+        SELECT plain ~* 'éva', declared !~* '^[a-zà-ü]+$', plain COLLATE "default" ~ '(?i)éva',
+               regexp_replace(plain, 'é', 'E', 'i'), plain ~* '^\w', plain ILIKE 'éva', 'ſ' ~* '\w'
+        FROM names""").fetchone() == (True, False, True, "Eva", False, False, True)
+
+
 def test_old_table_and_its_copy_can_be_partitions_of_a_new_table(node):
     with start_stored_node(node) as connection:
         finalize_upgrade(node)

@@ -102,7 +102,7 @@ class StatementBuilder {
   // A database of release 0.1.0 keeps its lc_ctype, "C".
   Collation GetDatabaseCollation() const {
     const bool has_c_ctype = catalog_ != nullptr && catalog_->GetDatabase().has_version1_origin;
-    return has_c_ctype ? Collation::kImplicitC : Collation::kDefault;
+    return has_c_ctype ? Collation::kVersion1 : Collation::kDefault;
   }
   // The collation of new expressions whose arguments have none.
   Collation& GetDefaultCollation() { return default_collation_; }

@@ -207,7 +207,7 @@ Result<Expression*> AnalyzeStoredExpression(Scope& scope, std::string_view text)
                                   scope.builder.GetCatalog().GetDatabase().has_version1_origin;
   Collation& default_collation = scope.builder.GetDefaultCollation();
   const ScopedValue collation(default_collation,
-                              has_version1_rules ? Collation::kImplicitC : default_collation);
+                              has_version1_rules ? Collation::kVersion1 : default_collation);
   auto& nodes = scope.builder.GetStatement().expressions;
   const size_t earlier_node_count = nodes.size();
   Result<Expression*> value = AnalyzeExpression(
@@ -215,7 +215,7 @@ Result<Expression*> AnalyzeStoredExpression(Scope& scope, std::string_view text)
   for (size_t index = earlier_node_count; has_version1_rules && index < nodes.size(); ++index) {
     if (const ScalarFunction function = FindVersion1Function(nodes[index].function))
       nodes[index].function = function;
-    nodes[index].collation = Collation::kImplicitC;  // Also with COLLATE "default".
+    nodes[index].collation = Collation::kVersion1;  // Also with COLLATE "default".
   }
   return value;
 }
@@ -310,10 +310,11 @@ Result<const WriteRules*> GetWriteRules(StatementBuilder& builder, const Table& 
                      AnalyzeStoredCondition(builder, check.expression, table, rules.row_slots));
   }
   for (const Index& index : table.indexes) {
-    const ScopedValue collation(builder.GetDefaultCollation(),
-                                index.has_version2_entries || index.is_unique
-                                    ? builder.GetDatabaseCollation()
-                                    : Collation::kImplicitC);
+    const ScopedValue collation(
+        builder.GetDefaultCollation(),
+        index.has_version2_entries || index.is_unique
+            ? builder.GetDatabaseCollation()
+            : std::max(builder.GetDatabaseCollation(), Collation::kImplicitC));
     ASSIGN_OR_RETURN(rules.indexes.emplace_back(),
                      AnalyzeIndexExpressions(builder, table, index, rules.row_slots));
     rules.indexes.back().needs_verification =

@@ -48,6 +48,16 @@ std::multimap<char32_t, char32_t> InvertCaseMappings(locale_t locale) {
   return sources;
 }
 
+// `locale` is one of the two results of GetCharacterLocale.
+const std::multimap<char32_t, char32_t>& GetCaseSources(locale_t locale) {
+  if (iswalpha_l(U'é', locale) == 0) {
+    static const auto kAsciiSources = InvertCaseMappings(locale);
+    return kAsciiSources;
+  }
+  static const auto kUnicodeSources = InvertCaseMappings(locale);
+  return kUnicodeSources;
+}
+
 // Sorts `ranges`, and extends each to the end of any earlier one that covers it.
 void PrepareRangeSearch(CharacterRanges& ranges) {
   std::ranges::sort(ranges);
@@ -66,9 +76,9 @@ bool IsInRanges(const CharacterRanges& ranges, char32_t character) {
 
 void CharacterSet::AddCharacter(char32_t character) {
   if (ignores_case_) {
-    const char32_t upper = towupper_l(character, locale_);
+    const char32_t upper = towupper_l(character, case_locale_);
     ranges_.emplace_back(upper, upper);
-    character = towlower_l(character, locale_);
+    character = towlower_l(character, case_locale_);
   }
   ranges_.emplace_back(character, character);
 }
@@ -100,14 +110,21 @@ void CharacterSet::Finish() {
 
 bool CharacterSet::ComputeMembership(char32_t character) const {
   bool is_member = IsInRanges(ranges_, character);
+  // Collation::kVersion1 also folds the text, as RE2 does: 'ſ' matches \w, and 'ẞ' matches 'ß'.
+  // Unicode's case folding excludes the two Turkish letters.
+  if (ignores_case_ && case_locale_ != locale_ && character >= kAsciiCount && character != U'İ' &&
+      character != U'ı') {
+    const char32_t upper = towupper_l(character, case_locale_);
+    character = towlower_l(upper, case_locale_);
+    is_member = is_member || IsInRanges(ranges_, upper) || IsInRanges(ranges_, character);
+  }
   for (uint32_t mask = class_mask_ | complement_mask_; mask != 0; mask &= mask - 1) {
     const int index = std::countr_zero(mask);
     const bool is_in_class = kCharacterClasses[index].contains(character, locale_);
     is_member |= ((is_in_class ? class_mask_ : complement_mask_) >> index & 1) != 0;
   }
   if (!is_member && !folded_ranges_.empty()) {
-    static const std::multimap<char32_t, char32_t> kCaseSources = InvertCaseMappings(locale_);
-    const auto [begin, end] = kCaseSources.equal_range(character);
+    const auto [begin, end] = GetCaseSources(case_locale_).equal_range(character);
     is_member = std::any_of(
         begin, end, [&](const auto& entry) { return IsInRanges(folded_ranges_, entry.second); });
   }

@@ -15,7 +15,9 @@ class CharacterSet {
  public:
   static constexpr char32_t kAsciiCount = 128;
 
-  CharacterSet(locale_t locale, bool ignores_case) : locale_(locale), ignores_case_(ignores_case) {}
+  // `locale` defines the classes, and `case_locale` the case mappings for `ignores_case`.
+  CharacterSet(locale_t locale, locale_t case_locale, bool ignores_case)
+      : locale_(locale), case_locale_(case_locale), ignores_case_(ignores_case) {}
 
   void AddCharacter(char32_t character);
   void AddRange(char32_t first, char32_t last);
@@ -34,6 +36,7 @@ class CharacterSet {
   bool ComputeMembership(char32_t character) const;
 
   locale_t locale_;
+  locale_t case_locale_;
   bool ignores_case_;
   bool is_negated_ = false;
   Ranges ranges_;

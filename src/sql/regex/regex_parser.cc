@@ -26,8 +26,11 @@ void AppendRegexChild(RegexNode& parent, RegexNode child) {
 
 class RegexParser {
  public:
-  RegexParser(std::string_view pattern, RegexOptions options, locale_t locale)
-      : remaining_(pattern), options_(options), syntax_{.locale = locale} {}
+  RegexParser(std::string_view pattern, RegexOptions options, locale_t locale, locale_t case_locale)
+      : remaining_(pattern),
+        options_(options),
+        syntax_{.locale = locale},
+        case_locale_(case_locale) {}
 
   Result<RegexSyntax> Parse() && {
     RETURN_IF_ERROR(ParseEmbeddedOptions());
@@ -95,7 +98,9 @@ class RegexParser {
     return {};
   }
 
-  CharacterSet MakeEmptySet() const { return {syntax_.locale, options_.ignores_case}; }
+  CharacterSet MakeEmptySet() const {
+    return {syntax_.locale, case_locale_, options_.ignores_case};
+  }
 
   RegexNode AddSet(CharacterSet set) {
     set.Finish();
@@ -299,6 +304,7 @@ class RegexParser {
   std::string_view remaining_;
   RegexOptions options_;
   RegexSyntax syntax_;
+  locale_t case_locale_;
   int depth_ = 0;
 };
 
@@ -333,7 +339,10 @@ Status CheckRegexSize(std::string_view pattern) {
 Result<RegexSyntax> ParseRegex(std::string_view pattern, RegexOptions options) {
   RETURN_IF_ERROR(CheckRegexSize(pattern));
   ASSIGN_OR_RETURN(auto* const locale, GetCharacterLocale(options.collation));
-  return RegexParser(pattern, options, locale).Parse();
+  const Collation case_collation =
+      options.collation == Collation::kVersion1 ? Collation::kDefault : options.collation;
+  ASSIGN_OR_RETURN(auto* const case_locale, GetCharacterLocale(case_collation));
+  return RegexParser(pattern, options, locale, case_locale).Parse();
 }
 
 }  // namespace tallydb::sql

@@ -32,6 +32,16 @@ TEST(RegexTest, SizeOfProgramDoesNotDependOnSizeOfClasses) {
   EXPECT_EQ((*classes)->transitions.size(), (*letters)->transitions.size());
 }
 
+TEST(RegexTest, RangeUsesTheCaseMappingsOfItsOwnCollation) {
+  const EvaluationContext context;
+  for (const auto collation : {Collation::kExplicitC, Collation::kDefault, Collation::kVersion1}) {
+    const auto program = CompileRegex("[à-ü]", {.collation = collation, .ignores_case = true});
+    ASSERT_TRUE(program.IsOk());
+    EXPECT_EQ(*RegexMatcher(**program, "É", context).HasMatch(),
+              collation != Collation::kExplicitC);
+  }
+}
+
 TEST(RegexTest, MatchesAmbiguousPatternWithoutBacktracking) {
   const auto program = CompileRegex("^(a|aa)*(a*)*b", {});
   ASSERT_TRUE(program.IsOk());
