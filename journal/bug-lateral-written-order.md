@@ -17,20 +17,15 @@ runs, and one after it cannot reject rows, so neither position is right.
 
 ## Fix
 
-The inputs that the item reads come first, then those that can reject their rows, then the item. Its rows are stored until the first group
-has another row. A left join is divided so that other inputs can come between its sides. An item that is written earlier and joined with the
-first group can still drive that group through an index, and its duplicates then repeat the run, as in 0.2.0 and in some plans of
-PostgreSQL.
+The order follows the cost again, with the exceptions of [the final fix](bug-lateral-result-reuse.md).
 
 ## Failed attempts
 
-Considered and not built: always starting with the inputs that the item reads would scan a whole table for `batch JOIN payments, LATERAL
-...`.
+Joining the inputs in stages and storing the item's rows passed these reproductions, but reused volatile results.
 
 ## Cost
 
-A selecting item that is written after the lateral item, and is no unique lookup or `IN` subquery, cannot drive an index of the table that
-it filters, so that table is scanned. Speed: not measured.
+That of the final fix.
 
 ## Tests
 

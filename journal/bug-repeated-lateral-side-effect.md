@@ -15,7 +15,7 @@ The join order followed only the cost.
 
 ## Fix
 
-`LateralOrder` and the stored rows of the item keep a later item from repeating its run; see [the second fix](bug-lateral-written-order.md).
+`LateralOrder` puts the inputs that repeated these runs after the item; see [the final fix](bug-lateral-result-reuse.md).
 
 ## Failed attempts
 
@@ -23,7 +23,7 @@ Keeping the item at its written position ran it for rows that later joins reject
 
 ## Cost
 
-That of the second fix.
+That of the final fix.
 
 ## Tests
 

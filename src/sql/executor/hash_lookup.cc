@@ -23,10 +23,6 @@ class HashLookup final : public BasicOperator<HashLookupPlan> {
       driving_cursor_.reset();
       is_count_complete_ = node_.driving_table == nullptr;
       if (node_.is_lazy) return PassThrough(*input_);
-      if (node_.invocation_slot) {
-        phase_ = Phase::kFirstRun;
-        return StartBuild();
-      }
     }
     if (build_state_ != BuildState::kComplete) {
       RETURN_IF_ERROR(ContinueBuild());
@@ -50,11 +46,6 @@ class HashLookup final : public BasicOperator<HashLookupPlan> {
       const uint64_t initial_cost = execution_.GetLookupCost();
       Result<bool> has_row = passed_input_->Next();
       index_cost_ += execution_.GetLookupCost() - initial_cost;
-      return has_row;
-    }
-    if (phase_ == Phase::kFirstRun) {
-      ASSIGN_OR_RETURN(const bool has_row, input_->Next());
-      RETURN_IF_ERROR(has_row ? StoreRow() : FinishBuild());
       return has_row;
     }
     if (phase_ == Phase::kEmpty) return false;
@@ -85,7 +76,7 @@ class HashLookup final : public BasicOperator<HashLookupPlan> {
 
  private:
   enum class BuildState : uint8_t { kNotStarted, kRunning, kComplete, kAbandoned };
-  enum class Phase : uint8_t { kPassThrough, kFirstRun, kEmpty, kBeforeNullKeys, kLast };
+  enum class Phase : uint8_t { kPassThrough, kEmpty, kBeforeNullKeys, kLast };
 
   // Shared by the rows that have a NULL in any key column.
   static constexpr std::string_view kNullKey{&kNullsLastKeyByte, 1};
@@ -141,27 +132,23 @@ class HashLookup final : public BasicOperator<HashLookupPlan> {
     return HasDrivingRows(build_cost_ / mean_lookup_cost + 1);
   }
 
-  Status StartBuild() {
-    rows_.Clear();
-    has_null_key_ = false;
-    build_state_ = BuildState::kRunning;
-    return input_->Open();
-  }
-
-  Status FinishBuild() {
-    build_state_ = BuildState::kComplete;
-    return rows_.Finish();
-  }
-
   Status ContinueBuild() {
     while (true) {
       ASSIGN_OR_RETURN(const bool may_continue, MayContinueBuild());
       if (!may_continue) return {};
-      if (build_state_ == BuildState::kNotStarted) RETURN_IF_ERROR(StartBuild());
+      if (build_state_ == BuildState::kNotStarted) {
+        rows_.Clear();
+        has_null_key_ = false;
+        build_state_ = BuildState::kRunning;
+        RETURN_IF_ERROR(input_->Open());
+      }
       const uint64_t initial_cost = execution_.GetReadCost();
       ASSIGN_OR_RETURN(const bool has_row, input_->Next());
       build_cost_ += execution_.GetReadCost() - initial_cost;
-      if (!has_row) return FinishBuild();
+      if (!has_row) {
+        build_state_ = BuildState::kComplete;
+        return rows_.Finish();
+      }
       if (index_scan_ == nullptr) {
         RETURN_IF_ERROR(StoreRow());
         continue;

@@ -34,7 +34,7 @@ class Invocation final : public BasicOperator<InvocationPlan> {
   using BasicOperator::BasicOperator;
 
   Status Open() override {
-    evaluator_.GetSlot(node_.slot) = Value::MakeInt8(++invocation_count_);
+    evaluator_.GetSlot(node_.query->invocation_slot) = Value::MakeInt8(++invocation_count_);
     return input_->Open();
   }
 

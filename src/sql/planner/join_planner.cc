@@ -30,11 +30,6 @@ bool IsEquality(const Expression* condition) {
   return condition->kind == ExpressionKind::kCompare && condition->comparison == Comparison::kEqual;
 }
 
-bool ReadsAny(const Expression& expression, std::span<const SlotRange> ranges) {
-  return std::ranges::any_of(ranges,
-                             [&](SlotRange range) { return ReadsSlotIn(expression, range); });
-}
-
 // Moves the conditions that read none of the slots `unavailable` to the result.
 ExpressionList ExtractConditions(ExpressionList& conditions,
                                  std::span<const SlotRange> unavailable) {
@@ -71,10 +66,6 @@ struct JoinStep {
   double outer_row_count = 0;
   double match_count = 0;  // For each outer row.
   double build_cost = 0;
-  // If set, it changes with each row of the earlier steps.
-  std::optional<SlotIndex> invocation_slot;
-  // Set for a lateral item with side effects that reads none of the steps from this index on.
-  std::optional<size_t> first_unread_step_index;
 
   // A cross product multiplies the cost of every later step, which its own cost does not show.
   bool IsBetterThan(const JoinStep& other) const {
@@ -114,8 +105,7 @@ class JoinPlanner {
                                       ExpressionList conditions,
                                       std::span<const SlotIndex> outer_slots) {
     std::vector<Source*> inputs;
-    for (Source* source : sources)
-      FlattenAroundSideEffects(source, source->extent, inputs, conditions);
+    for (Source* source : sources) FlattenInnerJoins(source, inputs, conditions);
     lateral_order_ = LateralOrder(planner_, inputs, sources.size() - 1, conditions);
     if (estimator_ != nullptr && !order_.sorted_row_count &&
         (order_.row_limit || !order_.keys.empty())) {
@@ -127,130 +117,15 @@ class JoinPlanner {
     }
     std::vector<JoinStep> best = ChooseOrder(inputs, conditions);
     ConsiderHashingCorrelatedInput(best[0], outer_slots);
-    MarkStoredSteps(best, sources[0]->extent);
-    return PlanSteps(best, 0);
-  }
-
- private:
-  // Also divides a left join that has lateral side effects on `range`, so that other inputs can
-  // come between its sides: A LEFT JOIN B is A CROSS JOIN LATERAL (one row LEFT JOIN B).
-  void FlattenAroundSideEffects(Source* source, SlotRange range, std::vector<Source*>& inputs,
-                                ExpressionList& conditions) {
-    std::vector<Source*> items;
-    FlattenInnerJoins(source, items, conditions);
-    for (Source* item : items) {
-      if (item->kind == SourceKind::kLeftJoin && HasLateralSideEffects(*item, range)) {
-        FlattenAroundSideEffects(item->left, range, inputs, conditions);
-        StatementBuilder& builder = planner_.GetStatementBuilder();
-        Source* single_row = builder.MakeSource(SourceKind::kValues, "");
-        single_row->rows.emplace_back();
-        single_row->columns = {item->right->extent.begin, item->right->extent.begin};
-        single_row->extent = single_row->columns;
-        const SlotRange left_extent = item->left->extent;
-        item = builder.MakeJoin(SourceKind::kLeftJoin, single_row, item->right, item->condition);
-        original_left_extents_[item] = left_extent;
-      }
-      inputs.push_back(item);
-    }
-  }
-
-  // Finds the steps with lateral side effects on `range` that follow a step which they do not read.
-  void MarkStoredSteps(std::span<JoinStep> steps, SlotRange range) {
-    for (size_t index = 1; index < steps.size(); ++index) {
-      const Source& source = *steps[index].source;
-      if (!HasLateralSideEffects(source, range)) continue;
-      size_t first_index = index;
-      while (first_index > 0 && !DependsOn(source, steps[first_index - 1].source->extent))
-        --first_index;
-      if (first_index == index) continue;
-      steps[index].first_unread_step_index = first_index;
-      std::optional<SlotIndex>& slot = steps[first_index].invocation_slot;
-      if (!slot) slot = planner_.GetStatementBuilder().AddSlot("", "invocation", {TypeId::kInt8});
-      invocation_slots_[first_index] = *slot;
-    }
-  }
-
-  // Joins the steps from `index` on.
-  Result<PlannedSource> PlanSteps(std::span<JoinStep> steps, size_t index) {
-    RETURN_IF_ERROR(CheckStackDepth());
-    PlannedSource result{};
-    while (index < steps.size()) {
-      const std::optional<SlotIndex> slot = std::exchange(steps[index].invocation_slot, {});
-      size_t end_index = index + 1;
-      PlannedSource input{};
-      if (const auto unread_index = std::exchange(steps[index].first_unread_step_index, {})) {
-        const std::vector<SlotRange> unread_extents =
-            GetStepExtents(steps.first(index).subspan(*unread_index));
-        end_index = FindStoredStepsEnd(steps, index, unread_extents);
-        ASSIGN_OR_RETURN(input.node, PlanStoredSteps(steps.first(end_index), index, unread_extents,
-                                                     invocation_slots_.at(*unread_index)));
-      } else {
-        ASSIGN_OR_RETURN(input,
-                         index == 0 ? PlanStep(steps[0], order_) : PlanInnerStep(steps[index]));
-      }
-      if (slot) {
-        input.node = planner_.MakeNode(InvocationPlan{*slot}, {input.node});
-      }
-      if (result.node == nullptr) {
-        result = input;
-      } else {
-        result.node = MakeJoin(result.node, input.node,
-                               invocation_slots_.empty() && !result.HasUsefulOrder(order_));
-      }
-      index = end_index;
+    ASSIGN_OR_RETURN(PlannedSource result, PlanStep(best[0], order_));
+    for (const JoinStep& step : std::span(best).subspan(1)) {
+      ASSIGN_OR_RETURN(const PlannedSource inner, PlanInnerStep(step));
+      result.node = MakeJoin(result.node, inner.node, !result.HasUsefulOrder(order_));
     }
     return result;
   }
 
-  // The side effects that depend on the rows of steps[first_index] are stored together with them.
-  static size_t FindStoredStepsEnd(std::span<const JoinStep> steps, size_t first_index,
-                                   std::span<const SlotRange> unread_extents) {
-    const auto reads_unread_step = [&](const Expression* condition) {
-      return ReadsAny(*condition, unread_extents);
-    };
-    size_t end_index = first_index + 1;
-    for (size_t index = end_index; index < steps.size(); ++index) {
-      const Source& source = *steps[index].source;
-      if (IsBlocked(source, unread_extents)) break;
-      if (std::ranges::any_of(steps.first(index).subspan(first_index), [&](const JoinStep& step) {
-            return HasLateralSideEffects(source, step.source->extent);
-          })) {
-        end_index = index + 1;
-      } else if (std::ranges::any_of(steps[index].conditions, reads_unread_step)) {
-        break;
-      }
-    }
-    return end_index;
-  }
-
-  // Joins the steps from `first_index` on, and repeats their rows until `invocation_slot` changes.
-  Result<PlanNode*> PlanStoredSteps(std::span<JoinStep> steps, size_t first_index,
-                                    std::span<const SlotRange> unread_extents,
-                                    SlotIndex invocation_slot) {
-    ExpressionList conditions;
-    for (size_t index = first_index; index < steps.size(); ++index) {
-      JoinStep& step = steps[index];
-      ExpressionList stored_conditions = ExtractConditions(step.conditions, unread_extents);
-      std::ranges::copy(step.conditions, std::back_inserter(conditions));
-      JoinStep stored =
-          MakeInnerStep(*step.source, std::move(stored_conditions),
-                        GetStepExtents(steps.first(index)), steps[index - 1].estimate);
-      stored.invocation_slot = step.invocation_slot;
-      stored.first_unread_step_index = step.first_unread_step_index;
-      step = std::move(stored);
-    }
-    ASSIGN_OR_RETURN(const PlannedSource input, PlanSteps(steps, first_index));
-    return planner_.MakeFilter(
-        planner_.MakeNode(HashLookupPlan{.invocation_slot = invocation_slot}, {input.node}),
-        std::move(conditions));
-  }
-
-  static std::vector<SlotRange> GetStepExtents(std::span<const JoinStep> steps) {
-    std::vector<SlotRange> extents;
-    for (const JoinStep& step : steps) extents.push_back(step.source->extent);
-    return extents;
-  }
-
+ private:
   static std::vector<SlotRange> GetExtents(const std::vector<Source*>& sources,
                                            const Source* excluded) {
     std::vector<SlotRange> extents;
@@ -276,10 +151,7 @@ class JoinPlanner {
   JoinStep MakeRightStep(Source& left_join, Estimate left) {
     ExpressionList conditions;
     AppendConjuncts(left_join.condition, conditions);
-    const auto original = original_left_extents_.find(&left_join);
-    const SlotRange left_extent =
-        original != original_left_extents_.end() ? original->second : left_join.left->extent;
-    return MakeInnerStep(*left_join.right, std::move(conditions), {{left_extent}}, left);
+    return MakeInnerStep(*left_join.right, std::move(conditions), {{left_join.left->extent}}, left);
   }
 
   std::vector<JoinStep> ChooseOrder(const std::vector<Source*>& inputs,
@@ -527,9 +399,6 @@ class JoinPlanner {
   Estimator* const estimator_ = planner_.FindEstimator();
   RequestedOrder order_;
   LateralOrder lateral_order_;
-  absl::flat_hash_map<const Source*, SlotRange> original_left_extents_;  // Of divided left joins.
-  // By the index of their step. If there is one, no join may reorder its outer rows.
-  absl::flat_hash_map<size_t, SlotIndex> invocation_slots_;
 };
 
 }  // namespace

@@ -1,7 +1,6 @@
 #include "sql/planner/lateral_order.h"
 
 #include <algorithm>
-#include <boost/dynamic_bitset.hpp>
 
 #include "base/fiber.h"
 #include "sql/analyzer/properties.h"
@@ -9,137 +8,49 @@
 namespace tallydb::sql {
 namespace {
 
-using InputSet = boost::dynamic_bitset<>;
-
 bool IsWrittenSource(const AnalyzedStatement& statement, const Source& source) {
   return std::ranges::any_of(statement.queries, [&](const Query& query) {
     return query.modification && query.modification->target == &source;
   });
 }
 
-// Divides the inputs of a join, which it identifies by their indexes, into the stages of a
-// LateralOrder.
-class StageAssigner {
- public:
-  StageAssigner(PlanBuilder& planner, std::span<Source* const> inputs, size_t semi_join_count,
-                const ExpressionList& conditions)
-      : planner_(planner),
-        inputs_(inputs),
-        first_semi_join_index_(inputs.size() - semi_join_count),
-        conditions_(conditions) {
-    for (const Expression* condition : conditions) {
-      links_.push_back(SelectInputs(
-          [&](size_t index) { return ReadsSlotIn(*condition, inputs[index]->extent); }));
-    }
-    for (size_t index = 0; index < inputs.size(); ++index) {
-      InputSet required = InputSet(inputs.size()).set(index);
-      for (size_t other = 0; other < index; ++other) {
-        if (DependsOn(*inputs[index], inputs[other]->extent)) required |= requirements_[other];
-      }
-      links_.push_back(required);
-      requirements_.push_back(std::move(required));
-    }
-  }
+bool ReadsSource(const Expression* condition, const Source& source) {
+  return ReadsSlotIn(*condition, source.extent);
+}
 
-  // `items` are the lateral items with side effects. Returns the stage of each input.
-  std::vector<int> AssignStages(InputSet items) {
-    // The target of an UPDATE or DELETE has no written position.
-    const bool has_target =
-        IsWrittenSource(planner_.GetStatementBuilder().GetStatement(), *inputs_[0]);
-    while (items.any()) {
-      YieldIfTimeSliceExpired();
-      const size_t item = items.find_first();
-      const InputSet available =
-          SelectInputs([&](size_t index) { return !requirements_[index].intersects(items); });
-      const InputSet earlier =
-          SelectInputs([&](size_t index) { return index < item && (index > 0 || !has_target); });
-      const InputSet required = assigned_ | (requirements_[item] & available);
-      InputSet driving = AddUniqueInputs(AddLinkedInputs(required, assigned_ | earlier), available);
-      // If a later input selects the rows, an earlier table would only repeat them.
-      if (AddLinkedInputs(driving, available) != driving) {
-        const InputSet tables =
-            SelectInputs([&](size_t index) { return inputs_[index]->kind == SourceKind::kTable; });
-        driving =
-            AddUniqueInputs(AddLinkedInputs(required, required | (earlier - tables)), available);
-      }
-      AddStage(driving);
-      // An input that is joined only with a result of `items` would form a cross product here.
-      const InputSet filtering = AddLinkedInputs(assigned_, available);
-      AddStage(~AddLinkedInputs(~available, ~InputSet(inputs_.size()), &filtering));
-      AddStage(requirements_[item]);
-      items.reset(item);
-    }
-    AddStage(~assigned_);
-    return stages_;
-  }
+ExpressionList SelectConditions(ExpressionList conditions, const Source& source) {
+  std::erase_if(conditions,
+                [&](const Expression* condition) { return !ReadsSource(condition, source); });
+  return conditions;
+}
 
- private:
-  InputSet SelectInputs(absl::FunctionRef<bool(size_t)> is_selected) const {
-    InputSet selected(inputs_.size());
-    for (size_t index = 0; index < inputs_.size(); ++index) selected[index] = is_selected(index);
-    return selected;
-  }
+bool IsSetReturningCall(const SetCall& call) {
+  return call.routine != nullptr ? call.routine->routine->returns_set : call.HasGenerator();
+}
 
-  // Returns the closure of `members` under the links within `scope`, without adding `excluded`.
-  InputSet AddLinkedInputs(InputSet members, const InputSet& scope,
-                           const InputSet* excluded = nullptr) const {
-    for (size_t count = 0; std::exchange(count, members.count()) != members.count();) {
-      for (const InputSet& link : links_) {
-        if (link.intersects(members) && link.is_subset_of(scope))
-          members |= excluded != nullptr ? link - *excluded : link;
-      }
-    }
-    return members;
-  }
+// Returns true if `input` is a lateral item that only multiplies the rows of `arguments`, the
+// inputs that `item` reads. `conditions` are those that read `input`.
+bool ExpandsArgumentRows(const Source& input, const ExpressionList& conditions, const Source& item,
+                         std::span<const Source* const> arguments) {
+  // PostgreSQL often joins a set-returning function last.
+  return conditions.empty() && !input.IsJoin() && !HasSideEffects(input) &&
+         std::ranges::none_of(item.calls, IsSetReturningCall) &&
+         std::ranges::all_of(
+             arguments, [&](const Source* argument) { return DependsOn(input, argument->extent); });
+}
 
-  // Adds those of `candidates` that have at most one row for each row of `members`.
-  InputSet AddUniqueInputs(InputSet members, const InputSet& candidates) const {
-    for (size_t count = 0; std::exchange(count, members.count()) != members.count();) {
-      for (size_t index = 0; index < inputs_.size(); ++index) {
-        if (candidates[index] && !members[index])
-          members[index] = IsUniqueInput(index, InputSet(members).set(index));
-      }
-    }
-    return members;
-  }
-
-  bool IsUniqueInput(size_t input_index, const InputSet& scope) const {
-    const bool is_semi_join = input_index >= first_semi_join_index_;
-    ExpressionList conditions;
-    for (size_t index = 0; index < conditions_.size(); ++index) {
-      if (!links_[index][input_index]) continue;
-      if (links_[index].is_subset_of(scope)) {
-        conditions.push_back(conditions_[index]);
-      } else if (is_semi_join) {
-        return false;
-      }
-    }
-    return requirements_[input_index].is_subset_of(scope) &&
-           (is_semi_join || planner_.IsUniqueLookup(*inputs_[input_index], conditions));
-  }
-
-  // Includes the inputs to which `members` refer, so that some order satisfies every stage.
-  void AddStage(InputSet members) {
-    for (size_t index = 0; index < inputs_.size(); ++index) {
-      if (members[index]) members |= requirements_[index];
-    }
-    ++stage_count_;
-    for (size_t index = 0; index < inputs_.size(); ++index) {
-      if (members[index] && !assigned_.test_set(index)) stages_[index] = stage_count_;
-    }
-  }
-
-  PlanBuilder& planner_;
-  const std::span<Source* const> inputs_;
-  const size_t first_semi_join_index_;
-  const ExpressionList& conditions_;
-  // For each input: itself, and the inputs to which it refers directly or indirectly.
-  std::vector<InputSet> requirements_;
-  std::vector<InputSet> links_;  // The inputs of each of conditions_, followed by requirements_.
-  InputSet assigned_{inputs_.size()};
-  std::vector<int> stages_ = std::vector<int>(inputs_.size());
-  int stage_count_ = 0;
-};
+// Returns true if those of `conditions` that do not read `item` join `input` with `arguments`, and
+// can match several of its rows.
+bool RepeatsArgumentRows(PlanBuilder& planner, const Source& input, ExpressionList conditions,
+                         const Source& item, std::span<const Source* const> arguments) {
+  std::erase_if(conditions,
+                [&](const Expression* condition) { return ReadsSource(condition, item); });
+  return std::ranges::any_of(arguments,
+                             [&](const Source* argument) {
+                               return !SelectConditions(conditions, *argument).empty();
+                             }) &&
+         !planner.IsUniqueLookup(input, conditions);
+}
 
 }  // namespace
 
@@ -165,32 +76,53 @@ bool DependsOn(const Source& source, SlotRange range) {
           }));
 }
 
-bool HasLateralSideEffects(const Source& source, SlotRange range) {
-  if (!source.IsJoin()) return HasSideEffects(source) && DependsOn(source, range);
-  return HasLateralSideEffects(*source.left, range) || HasLateralSideEffects(*source.right, range);
-}
-
 LateralOrder::LateralOrder(PlanBuilder& planner, std::span<Source* const> inputs,
                            size_t semi_join_count, const ExpressionList& conditions) {
-  if (inputs.size() == 1) return;
-  InputSet items(inputs.size());
-  for (size_t index = 0; index < inputs.size() - semi_join_count; ++index) {
-    items[index] =
-        HasSideEffects(*inputs[index]) && std::ranges::any_of(inputs, [&](const Source* other) {
-          return HasLateralSideEffects(*inputs[index], other->extent);
-        });
+  const std::span<Source* const> items = inputs.first(inputs.size() - semi_join_count);
+  if (items.size() < 2) return;
+  const auto side_effect_count =
+      std::ranges::count_if(items, [](const Source* item) { return HasSideEffects(*item); });
+  if (side_effect_count == 0) return;
+  const bool has_target = IsWrittenSource(planner.GetStatementBuilder().GetStatement(), *items[0]);
+  // The target has no written position. A lateral reference to it could close a cycle.
+  bool can_move_target = has_target;
+  for (size_t item_index = 1; item_index < items.size(); ++item_index) {
+    const Source& source = *items[item_index];
+    can_move_target &= !DependsOn(source, items[0]->extent);
+    const Source& inner = source.kind == SourceKind::kLeftJoin ? *source.right : source;
+    const bool is_only_locking_item = has_target && side_effect_count == 1 &&
+                                      std::ranges::any_of(inner.subqueries, [](const Query* query) {
+                                        return !query->locked_sources.empty();
+                                      });
+    const Source& item = is_only_locking_item ? inner : source;
+    if (!HasSideEffects(item)) continue;
+    YieldIfTimeSliceExpired();
+    std::vector<const Source*> arguments;
+    std::ranges::copy_if(items.first(item_index), std::back_inserter(arguments),
+                         [&](const Source* input) { return DependsOn(item, input->extent); });
+    if (&item != &source && DependsOn(item, source.left->extent)) arguments.push_back(source.left);
+    if (arguments.empty()) continue;
+    const bool selects_rows = std::ranges::any_of(
+        item.subqueries, [](const Query* query) { return query->from != nullptr; });
+    const auto constrain_input = [&](const Source* input) {
+      const ExpressionList input_conditions = SelectConditions(conditions, *input);
+      const bool is_joined_with_result =
+          selects_rows && !SelectConditions(input_conditions, item).empty();
+      if (ExpandsArgumentRows(*input, input_conditions, item, arguments) ||
+          ((is_joined_with_result || is_only_locking_item) &&
+           RepeatsArgumentRows(planner, *input, input_conditions, item, arguments)))
+        constraints_.emplace_back(&source, input);
+    };
+    if (can_move_target) constrain_input(items[0]);
+    std::ranges::for_each(items.subspan(item_index + 1), constrain_input);
   }
-  if (items.none()) return;
-  const std::vector<int> stages =
-      StageAssigner(planner, inputs, semi_join_count, conditions).AssignStages(std::move(items));
-  for (size_t index = 0; index < inputs.size(); ++index) stages_[inputs[index]] = stages[index];
 }
 
 bool LateralOrder::MustWait(const Source& input, std::span<Source* const> remaining_inputs) const {
-  const auto entry = stages_.find(&input);
-  return entry != stages_.end() && std::ranges::any_of(remaining_inputs, [&](const Source* other) {
-           return stages_.at(other) < entry->second;
-         });
+  return std::ranges::any_of(constraints_, [&](const auto& constraint) {
+    return constraint.second == &input &&
+           std::ranges::count(remaining_inputs, constraint.first) > 0;
+  });
 }
 
 }  // namespace tallydb::sql

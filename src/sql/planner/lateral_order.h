@@ -2,9 +2,9 @@
 
 // What lateral references require of the order of an inner join.
 
-#include <absl/container/flat_hash_map.h>
-
 #include <span>
+#include <utility>
+#include <vector>
 
 #include "sql/planner/plan_builder.h"
 
@@ -13,15 +13,13 @@ namespace tallydb::sql {
 // Returns true if `source` has a lateral reference to the slots `range`.
 bool DependsOn(const Source& source, SlotRange range);
 
-// Returns true if an item in `source` has side effects and a lateral reference to the slots
-// `range`.
-bool HasLateralSideEffects(const Source& source, SlotRange range);
-
-// Orders the inputs around each lateral item with side effects:
-// 1. The inputs that it reads, the earlier items that are joined with them, and the inputs that
-//    cannot repeat their rows.
-// 2. The other inputs that can reject those rows without the item's result.
-// 3. The item. The join planner stores its rows, so that the second group does not repeat its run.
+// A lateral item with side effects runs for each row of the inputs before it in the plan. These
+// inputs must follow it, if they are written after it or are the target of the statement:
+// 1. A lateral item without conditions or side effects that reads the same inputs.
+// 2. For a subquery, an input that would repeat the rows that the subquery reads. It must also be
+//    joined with the result, unless the subquery locks rows and is the only item with side effects
+//    in an UPDATE or DELETE.
+// All other inputs are ordered by cost, as in PostgreSQL.
 class LateralOrder {
  public:
   LateralOrder() = default;
@@ -33,8 +31,8 @@ class LateralOrder {
   bool MustWait(const Source& input, std::span<Source* const> remaining_inputs) const;
 
  private:
-  // The inputs are joined by ascending stage. Empty if there is no such item.
-  absl::flat_hash_map<const Source*, int> stages_;
+  // Pairs of a lateral item and an input that must follow it.
+  std::vector<std::pair<const Source*, const Source*>> constraints_;
 };
 
 }  // namespace tallydb::sql

@@ -138,10 +138,9 @@ struct RecursiveUnionPlan {
 // Concatenates any number of inputs.
 struct AppendPlan {};
 
-// Changes `slot` each time it is opened.
+// Changes query->invocation_slot each time it is opened.
 struct InvocationPlan {
-  SlotIndex slot = -1;
-  const Query* query = nullptr;  // Set if `slot` is its invocation_slot.
+  const Query* query = nullptr;
 };
 
 struct FilterPlan {
@@ -187,8 +186,6 @@ struct HashLookupPlan {
   ExpressionList values;
   ExpressionList conditions;
   bool is_lazy = false;  // The first time, it passes its input through.
-  // If set, it is one of `outer_slots`, and the first run produces each row as it stores it.
-  std::optional<SlotIndex> invocation_slot;
   bool needs_one_row_per_key = false;
   bool matches_nulls = false;  // A NULL on either side matches every key.
   // If set, it is expected to be opened once per row of this table. Only a cost hint.

@@ -61,7 +61,7 @@ class QueryPlanner {
       AddLimit();
     }
     AddOutputs([](size_t) { return true; });
-    if (query_.counts_invocations) AddNode(InvocationPlan{query_.invocation_slot, &query_});
+    if (query_.counts_invocations) AddNode(InvocationPlan{&query_});
     return node_;
   }
 

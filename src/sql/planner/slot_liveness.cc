@@ -37,12 +37,7 @@ void AddReadSlots(const PlanNode& node, SlotSet& slots) {
           AddList(slots, table->query->outer_slots);
         if (plan.source->kind == SourceKind::kWorkingTable) slots.set(*table->iteration_slot);
       },
-      [&](const InvocationPlan& plan) {
-        if (plan.query != nullptr) AddList(slots, plan.query->outer_slots);
-      },
-      [&](const HashLookupPlan& plan) {
-        if (plan.invocation_slot) slots.set(*plan.invocation_slot);
-      },
+      [&](const InvocationPlan& plan) { AddList(slots, plan.query->outer_slots); },
       [&](const RecursiveUnionPlan& plan) { AddRange(slots, plan.source->columns); },
       [&](const LockRowsPlan& plan) {
         for (const Source* source : plan.query->locked_sources) {
@@ -72,7 +67,7 @@ void AddWrittenSlots(const PlanNode& node, SlotSet& slots) {
         add_columns(plan.source);
         slots.set(*plan.source->recursive_table->iteration_slot);
       },
-      [&](const InvocationPlan& plan) { slots.set(plan.slot); },
+      [&](const InvocationPlan& plan) { slots.set(plan.query->invocation_slot); },
       [&](const ProjectPlan& plan) { AddList(slots, plan.slots); },
       [&](const JoinPlan& plan) { AddList(slots, plan.nullable_slots); },
       [&](const FullJoinPlan& plan) { AddList(slots, plan.left_slots); },
@@ -131,7 +126,6 @@ std::vector<SlotIndex> ListLookupOuterSlots(const PlanNode& node, size_t slot_co
   for (const Expression* condition : node.As<HashLookupPlan>().conditions) {
     VisitSlots(*condition, [&](SlotIndex slot) { read.set(slot); });
   }
-  if (const auto slot = node.As<HashLookupPlan>().invocation_slot) read.set(*slot);
   read -= CollectSlots(*node.inputs[0], slot_count, AddRecheckedInnerSlots);
   return ListMembers(read - CollectSlots(*node.inputs[0], slot_count, AddWrittenSlots));
 }

@@ -52,12 +52,25 @@ ObjectId FindObjectOwnerId(const Catalog& catalog, ObjectId object_id) {
   return access != nullptr ? access->owner_id : kNoObjectId;
 }
 
-// Returns true if some search path resolves `name` to a built-in or permanent object that does not
-// belong to `owner_id`. Every kind counts, because a call can be a cast, and a table is a type.
-bool IsNameAmbiguous(const Catalog& catalog, std::string_view name, ObjectId owner_id) {
-  if (!FindBuiltinFunctions(name).empty() ||
-      ResolveTypeName(name, {}, /*is_array=*/false).GetStatus().GetCode() !=
-          StatusCode::kUndefinedObject)
+// A relation competes only with relations. A routine or type competes with every kind of object,
+// because a call can be a cast, and a table is a type.
+enum class NameLookupKind : uint8_t { kRelation, kRoutineOrType };
+
+// Returns true if some search path resolves `name` to a temporary object or to one that does not
+// belong to `owner_id`.
+bool IsNameAmbiguous(const Catalog& catalog, std::string_view name, ObjectId owner_id,
+                     NameLookupKind kind) {
+  const bool counts_all_kinds = kind == NameLookupKind::kRoutineOrType;
+  if (counts_all_kinds && (!FindBuiltinFunctions(name).empty() ||
+                           ResolveTypeName(name, {}, /*is_array=*/false).GetStatus().GetCode() !=
+                               StatusCode::kUndefinedObject))
+    return true;
+  // Its owner is irrelevant, because CREATE TEMPORARY TABLE IF NOT EXISTS accepts any owner's
+  // table.
+  const ObjectId temporary_schema_id = catalog.GetSearchPath().temporary_schema_id;
+  if (temporary_schema_id != kNoObjectId &&
+      (catalog.FindRelation(temporary_schema_id, name).Exists() ||
+       FindTypeObjectId(catalog, temporary_schema_id, name) != kNoObjectId))
     return true;
   const auto has_other_owner = [&](ObjectId object_id) {
     return object_id != kNoObjectId && FindObjectOwnerId(catalog, object_id) != owner_id;
@@ -68,14 +81,16 @@ bool IsNameAmbiguous(const Catalog& catalog, std::string_view name, ObjectId own
     if ((IsSystemSchema(schema_id) &&
          FindVirtualTable(catalog.GetDatabase(), schema_id, name) != nullptr) ||
         (relation.Exists() && has_other_owner(GetDefiningObjectId(relation))) ||
-        has_other_owner(FindTypeObjectId(catalog, schema_id, name)) ||
-        std::ranges::any_of(catalog.FindRoutines(schema_id, name), has_other_owner, &Routine::id))
+        (counts_all_kinds && (has_other_owner(FindTypeObjectId(catalog, schema_id, name)) ||
+                              std::ranges::any_of(catalog.FindRoutines(schema_id, name),
+                                                  has_other_owner, &Routine::id))))
       return true;
   }
   return false;
 }
 
-bool IsTrustedObject(const Catalog& catalog, std::string_view name, ObjectId object_id) {
+bool IsTrustedObject(const Catalog& catalog, std::string_view name, ObjectId object_id,
+                     NameLookupKind kind) {
   const NameTrust& trust = catalog.GetSearchPath().name_trust;
   const ObjectId owner_id = FindObjectOwnerId(catalog, object_id);
   if (owner_id == kNoObjectId ||
@@ -89,7 +104,19 @@ bool IsTrustedObject(const Catalog& catalog, std::string_view name, ObjectId obj
     return true;
   // The temporary schema is searched even if a SET clause omits it.
   return !catalog.IsTemporarySchema(GetObjectSchemaId(*catalog.FindObject(object_id))) &&
-         (trust.is_path_fixed || !IsNameAmbiguous(catalog, name, owner_id));
+         (trust.is_path_fixed || !IsNameAmbiguous(catalog, name, owner_id, kind));
+}
+
+Status CheckNameLookup(const Catalog& catalog, const QualifiedName& name, ObjectId object_id,
+                       NameLookupKind kind) {
+  if (catalog.GetSearchPath().name_trust.untrusted_role_ids.empty() || !name.schema.empty() ||
+      IsTrustedObject(catalog, name.name, object_id, kind))
+    return {};
+  return MakeError(StatusCode::kInsufficientPrivilege,
+                   "a function that runs as the owner of a table cannot use another role's object "
+                   "\"{}\" by an unqualified name",
+                   name.name)
+      .WithHint("Qualify the name with its schema.");
 }
 
 // Resolves table.column%TYPE.
@@ -150,14 +177,7 @@ Result<std::vector<ObjectId>> ListSearchedSchemas(const Catalog& catalog,
 }
 
 Status CheckObjectIsTrusted(const Catalog& catalog, const QualifiedName& name, ObjectId object_id) {
-  if (catalog.GetSearchPath().name_trust.untrusted_role_ids.empty() || !name.schema.empty() ||
-      IsTrustedObject(catalog, name.name, object_id))
-    return {};
-  return MakeError(StatusCode::kInsufficientPrivilege,
-                   "a function that runs as the owner of a table cannot use another role's object "
-                   "\"{}\" by an unqualified name",
-                   name.name)
-      .WithHint("Qualify the name with its schema.");
+  return CheckNameLookup(catalog, name, object_id, NameLookupKind::kRoutineOrType);
 }
 
 Result<const Schema*> FindCreationSchema(const Catalog& catalog, const QualifiedName& name) {
@@ -187,7 +207,8 @@ Result<Relation> LookUpRelation(const Catalog& catalog, const QualifiedName& nam
                                   : catalog.FindRelation(schema_id, name.name);
     if (relation.Exists()) {
       if (relation.system_table == nullptr)
-        RETURN_IF_ERROR(CheckObjectIsTrusted(catalog, name, GetDefiningObjectId(relation)));
+        RETURN_IF_ERROR(CheckNameLookup(catalog, name, GetDefiningObjectId(relation),
+                                        NameLookupKind::kRelation));
       return relation;
     }
     if (IsPostgresqlSystemTable(schema_id, name.name)) {
