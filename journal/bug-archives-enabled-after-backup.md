@@ -1,4 +1,4 @@
-# A restore omits archives that were first configured after the newest backup (open)
+# A restore omitted archives that were first configured after the newest backup
 
 ## Found by
 
@@ -6,24 +6,30 @@ An independent model tester (second test of the backup fixes).
 
 ## Symptom
 
-`restore` exits with 0 without the commits that only those archives hold, and the gap metric is 0: `restores/restore_omits_archives_enabled_after_backup`.
+`restore` exited with 0 without the commits that only those archives held, and the gap metric was 0:
+`restores/restore_omits_archives_enabled_after_backup`.
 
 ## Cause
 
-The backup records that these voters have no archive, and they write nothing to a repository that the restore reads.
+The backup recorded that these voters had no archive, and they wrote nothing to a repository that the restore read.
 
 ## Fix
 
-None. Take a backup after setting `log_archive_directory`, or name the archives with `--archive`. A fix needs a replicated record of the archive of each member.
+Each archiver asks the other members for their archives in every round, and stores the answers in its progress record. A restore reads an
+archive that was observed after the newest backup, and fails if a voter's is absent.
+
+One case has no fix. If no node writes to a recorded archive after the change, the repository is the same, byte for byte, as that of a group
+that stopped before the change. The manual therefore still requires a backup after setting the option.
 
 ## Failed attempts
 
-None was built. A gap alert would not change the result of the restore, and refusing every voter without an archive would refuse groups in which one node archives.
+A gap alert would not change the result of the restore, and refusing every voter without an archive would refuse groups in which one node
+archives. Neither was built.
 
 ## Cost
 
-None.
+One small request to each member in each archive interval, and more fields in the progress record. Not measured.
 
 ## Tests
 
-The reproduction, marked `open`.
+The reproduction.

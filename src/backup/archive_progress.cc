@@ -30,8 +30,18 @@ Result<ArchiveProgress> ReadProgressFile(FileSystem& file_system, const std::str
   progress.successor.path = reader.ReadLengthPrefixed();
   progress.successor.id = reader.ReadLengthPrefixed();
   progress.change_index = LogIndex{reader.ReadVarint()};
-  while (!reader.IsAtEnd() && !reader.HasFailed())
-    progress.voter_ids.push_back(NodeId{reader.ReadVarint()});
+  while (!reader.IsAtEnd() && !reader.HasFailed()) {
+    const NodeId voter_id{reader.ReadVarint()};
+    if (voter_id == NodeId{}) break;
+    progress.voter_ids.push_back(voter_id);
+  }
+  while (!reader.IsAtEnd() && !reader.HasFailed()) {
+    ObservedArchive& observation = progress.observed_archives.emplace_back();
+    observation.node_id = NodeId{reader.ReadVarint()};
+    observation.archive.path = reader.ReadLengthPrefixed();
+    observation.archive.id = reader.ReadLengthPrefixed();
+    observation.applied_index = LogIndex{reader.ReadVarint()};
+  }
   return progress;
 }
 
@@ -48,6 +58,13 @@ Status WriteProgressFile(const Repository& repository, FileSystem& file_system,
   AppendLengthPrefixed(payload, progress.successor.id);
   AppendVarint(payload, ToInteger(progress.change_index));
   for (const NodeId voter_id : progress.voter_ids) AppendVarint(payload, ToInteger(voter_id));
+  AppendVarint(payload, 0);
+  for (const ObservedArchive& observation : progress.observed_archives) {
+    AppendVarint(payload, ToInteger(observation.node_id));
+    AppendLengthPrefixed(payload, observation.archive.path);
+    AppendLengthPrefixed(payload, observation.archive.id);
+    AppendVarint(payload, ToInteger(observation.applied_index));
+  }
   RETURN_IF_ERROR(CreateDurableDirectory(file_system, repository.GetArchivePath()));
   return WriteStateFile(file_system, path, kProgressFormatVersion, payload);
 }

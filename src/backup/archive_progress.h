@@ -15,6 +15,13 @@ enum class ArchiveEndReason : uint8_t {
   kGroupForced = 3,  // `force-new-group` has made the node a member of another group.
 };
 
+// Where another member archived when a node last reached it.
+struct ObservedArchive {
+  NodeId node_id{};
+  ArchiveReference archive;
+  LogIndex applied_index{};  // Of the node that asked, before its request.
+};
+
 // What one node knows about an archive. Each node stores its own record there.
 struct ArchiveProgress {
   LogIndex archived_index{};  // The archive has held this entry.
@@ -29,6 +36,7 @@ struct ArchiveProgress {
   LogIndex change_index{};
   NodeId node_id{};               // From the file's name; only ListArchiveProgress sets it.
   std::vector<NodeId> voter_ids;  // Of the node's membership; empty up to release 0.2.0.
+  std::vector<ObservedArchive> observed_archives;
 };
 
 std::vector<NodeId> ListVoterIds(const std::vector<Member>& members);

@@ -104,7 +104,31 @@ Result<ArchiveSet> ArchiveSet::Open(const Repository& repository,
   if (set.repositories_.empty()) set.AddRepository(repository);
   RETURN_IF_ERROR(
       set.ReadRecords(required_count, first_index, candidates, /*are_successors_required=*/false));
+
+  const size_t recorded_count = set.repositories_.size();
+  if (named_archives.empty()) set.AddObservedArchives(repository);
+  RETURN_IF_ERROR(
+      set.ReadRecords(recorded_count, first_index, candidates, /*are_successors_required=*/false));
   return set;
+}
+
+void ArchiveSet::AddObservedArchives(const Repository& repository) {
+  std::vector<MemberArchive>& members = newest_backup_.archives.members;
+  std::set<std::pair<std::string, std::string>> paths_and_ids;
+  for (const ArchiveProgress& record : records_) {
+    for (const auto& [node_id, archive, applied_index] : record.observed_archives) {
+      const auto member = std::ranges::find(members, node_id, &MemberArchive::node_id);
+      if (member == members.end() || !member->archive.path.empty() ||
+          applied_index <= newest_backup_.end_position.index)
+        continue;
+      // CheckVoterArchive then requires an archive with the member's own progress record.
+      member->is_known = false;
+      // A copy of a shared repository has that record, and must not read the original.
+      if (FindArchivedIndex(records_, node_id) <= newest_backup_.end_position.index)
+        paths_and_ids.emplace(archive.path, archive.id);
+    }
+  }
+  AddMemberArchives(repository, paths_and_ids);
 }
 
 void ArchiveSet::AddRepository(const Repository& archive) {

@@ -38,7 +38,7 @@ class ArchiveSet {
   // Fails if the archives end with the removal of their node, after which the group went on.
   Status CheckNodeIsMember() const;
   // Fails unless the set has the current archive of that voter, which can have outlived the other
-  // nodes, or the newest backup records that it has none.
+  // nodes, or it has had none since the newest backup.
   Status CheckVoterArchive(NodeId node_id) const;
   // Fails if `force-new-group` has abandoned the entry at `index`.
   Status CheckNotForkedBefore(LogIndex index) const;
@@ -52,6 +52,8 @@ class ArchiveSet {
   void AddRequiredArchive(const Result<Repository>& archive);
   void AddMemberArchives(const Repository& repository,
                          const std::set<std::pair<std::string, std::string>>& paths_and_ids);
+  // Adds the archives that members without one have got after the newest backup.
+  void AddObservedArchives(const Repository& repository);
   bool HasRepositoryId(const std::string& id) const;
   // An equal id is not sufficient: archives that began as copies of one repository share it.
   bool HasMemberArchive(const MemberArchive& member) const;

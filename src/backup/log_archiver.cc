@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "backup/archive_marker.h"
+#include "backup/archive_observer.h"
 #include "backup/archive_progress.h"
 #include "backup/archive_scrubber.h"
 #include "backup/backup_registry.h"
@@ -173,15 +174,19 @@ class LogArchiver::Worker {
     if (status.role == NodeRole::kUnavailable && !is_removed) return MakeOkStatus();
     applied_indexes_.push_back(status.applied_index);
     applied_indexes_.pop_front();
+    if (!is_stopping && !is_removed) RequestArchiveIdentities(status);
     ArchiveProgress progress = progress_;
     // The times of entries are from the primary's clock, so no other clock is comparable.
     if (is_progress_due && !is_stopping && status.role == NodeRole::kPrimary)
       ConfirmCurrentTime(progress);
-    const bool stores_progress = is_progress_due || is_stopping;
+    const bool stores_progress = is_progress_due || is_stopping ||
+                                 observer_->ListObservations(status.membership.members).size() >
+                                     progress_.observed_archives.size();
     if (!stores_progress && status.applied_index <= archived_index) return MakeOkStatus();
 
     const bool is_first_use = repository_id_.empty();
     ASSIGN_OR_RETURN(const Repository repository, OpenRepository());
+    if (is_first_use) LoadObservations(repository, status.node_id);
     if (is_first_use || (is_progress_due && !is_stopping)) {
       RETURN_IF_ERROR(marker.UpdateFormerArchives(repository, repository_id_, status.node_id,
                                                   status.last_log_index));
@@ -193,10 +198,27 @@ class LogArchiver::Worker {
     progress_.diverged_index = diverged_index_;
     progress_.end_reason = is_removed ? ArchiveEndReason::kNodeRemoved : ArchiveEndReason::kNone;
     progress_.voter_ids = ListVoterIds(status.membership.members);
+    progress_.observed_archives = observer_->ListObservations(status.membership.members);
     if (std::max(progress_.archived_index, progress_.diverged_index) != LogIndex{}) {
       RETURN_IF_ERROR(WriteArchiveProgress(repository, status.node_id, progress_));
     }
     return outcome.IsOk() && !is_stopping && !is_removed ? MeasureGap(repository, status) : outcome;
+  }
+
+  void RequestArchiveIdentities(const CommitNodeStatus& status) {
+    const std::lock_guard lock(node_mutex_);
+    for (const Member& member : status.membership.members) {
+      if (node_ != nullptr && member.id != status.node_id)
+        observer_->RequestIdentity(transport_, member, status.applied_index);
+    }
+  }
+
+  // The node replaces a record that it cannot read.
+  void LoadObservations(const Repository& repository, NodeId node_id) {
+    const Result<ArchiveProgress> stored = ReadArchiveProgress(repository, node_id);
+    if (!stored.IsOk()) return;
+    for (const ObservedArchive& observation : stored->observed_archives)
+      observer_->AddObservation(observation);
   }
 
   void ConfirmCurrentTime(ArchiveProgress& progress) {
@@ -497,6 +519,7 @@ class LogArchiver::Worker {
   // covers `skipped_index_`.
   LogIndex retained_index_{UINT64_MAX};
   ArchiveProgress progress_;
+  const std::shared_ptr<ArchiveObserver> observer_ = std::make_shared<ArchiveObserver>();
   MonotonicTime next_progress_time_{};
 };
 
@@ -513,6 +536,11 @@ LogArchiver::LogArchiver(LogArchiverOptions options, CommitNode& node, Transport
               [worker, request] { return worker->AnswerReadRequest(request); }));
         });
       });
+  transport_.SetRpcHandler(
+      kIdentifyArchiveMethod, [worker = worker_](const std::string&, RpcCallback respond) {
+        respond(EncodeArchiveIdentity(
+            {worker->options.repository_path, worker->GetArchiveState().repository_id}));
+      });
   std::packaged_task<void(std::stop_token)> task(
       [worker = worker_](const std::stop_token& stop_token) { worker->Run(stop_token); });
   completion_ = task.get_future();
@@ -521,6 +549,7 @@ LogArchiver::LogArchiver(LogArchiverOptions options, CommitNode& node, Transport
 
 LogArchiver::~LogArchiver() {
   transport_.SetRpcHandler(kReadArchivedEntriesMethod, nullptr);
+  transport_.SetRpcHandler(kIdentifyArchiveMethod, nullptr);
   thread_.request_stop();
   if (completion_.wait_for(kArchiverStopTimeout) == std::future_status::ready) return;
   spdlog::warn("the archive does not respond; the node stops with the log archived up to index {}",
