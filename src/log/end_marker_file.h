@@ -28,13 +28,16 @@ uint64_t AddEndMarkerTag(uint64_t salt);
 bool HasEndMarkerTag(uint64_t salt);
 
 std::string GetEndMarkerPath(const std::string& directory);
-// Unless the file is intact, first replaces it durably with one that holds `marker`.
+// The file has several copies of the marker. Unless all are intact, first replaces it durably with
+// one that holds an intact copy, or else `marker`.
 Result<std::unique_ptr<File>> OpenEndMarkerFile(FileSystem& file_system,
                                                 const std::string& directory,
                                                 const StoredEndMarker& marker);
-// Replaces the file's only sector, and syncs it.
+// Overwrites all copies, and syncs them.
 Status WriteEndMarkerFile(File& file, const StoredEndMarker& marker);
-// A missing or invalid file is kDataCorrupted.
+// Returns the first copy, or else the last. Damage to both, or a missing file, is kDataCorrupted.
 Result<StoredEndMarker> ReadEndMarkerFile(FileSystem& file_system, const std::string& directory);
+// Fails unless all copies are intact.
+Status VerifyEndMarkerFile(FileSystem& file_system, const std::string& directory);
 
 }  // namespace tallydb

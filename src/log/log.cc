@@ -374,8 +374,8 @@ std::optional<LogEndMarker> Log::ReadEndMarker(FileSystem& file_system,
 
 Status Log::VerifyEndMarker(FileSystem& file_system, const std::string& directory) {
   ASSIGN_OR_RETURN(const auto manifest, ReadLogManifest(file_system, directory));
-  if (!manifest) return MakeOkStatus();
-  return ReadExpectedEndMarker(file_system, directory, manifest->segments.back()).GetStatus();
+  if (!manifest || !HasEndMarkerTag(manifest->segments.back().salt)) return MakeOkStatus();
+  return VerifyEndMarkerFile(file_system, directory);
 }
 
 Log::Log(std::unique_ptr<Implementation> implementation)

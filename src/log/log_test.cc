@@ -193,6 +193,20 @@ TEST_F(LogTest, ReportsALostEndMarkerAsDamage) {
   }
 }
 
+TEST_F(LogTest, EndMarkerSurvivesTheLossOfEitherBlock) {
+  AppendEntries(1, 3);
+  for (const uint64_t offset : {0, 4096}) {
+    const auto damaged = file_system_.Clone();
+    ASSERT_OK(GetValueOrAbort(damaged->OpenFile("/log/end_marker", OpenMode::kReadWrite))
+                  ->Write(offset, std::string(4096, 'x')));
+    EXPECT_EQ(Log::VerifyEndMarker(*damaged, "/log").GetCode(), StatusCode::kDataCorrupted);
+    EXPECT_EQ(Log::ReadEndMarker(*damaged, "/log").value().last_position, MakePosition(1, 3));
+
+    ASSERT_OK(Log::Open(*damaged, options_).GetStatus());
+    EXPECT_OK(Log::VerifyEndMarker(*damaged, "/log"));
+  }
+}
+
 TEST_F(LogTest, SkipsADamagedEpochStartOnlyIfTheReferenceLogHoldsThatEntry) {
   AppendEntries(1, 1);
   AppendEntries(2, 2);

@@ -53,8 +53,12 @@ void DamageLog(SimulationContext& context, Machine& machine, size_t voter_count,
   const size_t size_bytes = context.random.DrawPercent(50) ? 1 : 4096;
   files.push_back(DamageEndOfFile(context, machine, JoinPath(directory, name), size_bytes));
   // Without a bound, one of two voters must wait forever once the other has restarted.
-  if (voter_count > 2 && context.random.DrawPercent(20))
-    files.push_back(DamageEndOfFile(context, machine, JoinPath(directory, "log/end_marker"), 1));
+  if (voter_count > 2 && context.random.DrawPercent(20)) {
+    const std::string path = JoinPath(directory, "log/end_marker");
+    const std::string content = *ReadWholeFile(disk, path);
+    machine.DestroyEndMarker();
+    files.push_back({&machine, path, content, *ReadWholeFile(disk, path)});
+  }
   context.coverage.AddCount(Counter::kDamagedLogsBesideOldDisks);
 }
 
@@ -62,6 +66,22 @@ std::vector<Machine*> ListVoters(std::deque<Machine>& machines) {
   std::vector<Machine*> voters;
   for (Machine& machine : machines) {
     if (machine.GetMember().IsVoter()) voters.push_back(&machine);
+  }
+  return voters;
+}
+
+// Returns the voters in the membership of the longest log. Membership changes make them differ from
+// the configured voters.
+std::vector<Machine*> ListCurrentVoters(std::deque<Machine>& machines) {
+  CommitNodeStatus newest;
+  for (Machine& machine : machines) {
+    if (machine.GetNode() == nullptr) continue;
+    CommitNodeStatus status = machine.GetNode()->GetStatus();
+    if (status.last_log_index > newest.last_log_index) newest = std::move(status);
+  }
+  std::vector<Machine*> voters;
+  for (Machine& machine : machines) {
+    if (newest.membership.IsVoter(machine.GetMember().id)) voters.push_back(&machine);
   }
   return voters;
 }
@@ -133,7 +153,7 @@ void InjectDamageBesideOldDisk(SimulationContext& context, std::deque<Machine>& 
 }
 
 void AssertNoOldDiskWhereNeeded(SimulationContext& context, std::deque<Machine>& machines) {
-  std::vector<Machine*> voters = ListVoters(machines);
+  std::vector<Machine*> voters = ListCurrentVoters(machines);
   const size_t majority_size = voters.size() / 2 + 1;
   std::erase_if(voters, [](Machine* voter) { return voter->GetNode() == nullptr; });
   if (voters.size() > majority_size) return;

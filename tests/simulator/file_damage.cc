@@ -15,7 +15,7 @@ bool Machine::CorruptFile(const std::string& name) {
   const uint64_t offset = context_.random.DrawBelow(content->size());
   context_.TraceEvent("{} has a corrupt byte at {}:{}", GetName(), path, offset);
   disk_->CorruptByte(path, offset);
-  has_lost_position_bound_ |= name == "raft_state.copy" || name == "log/end_marker";
+  has_lost_position_bound_ |= name == "raft_state.copy";
   had_engine_damage_ |= name == "engine/image";
   has_latent_damage_ |= name.starts_with("engine/staged-");
   context_.coverage.AddCount(Counter::kDamagedFiles);

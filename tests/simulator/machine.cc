@@ -259,9 +259,19 @@ bool Machine::CorruptLog() {
   const uint64_t offset = context_.random.DrawBelow(used_size_bytes);
   context_.TraceEvent("{} has a corrupt byte at {}:{}", GetName(), path, offset);
   disk_->CorruptByte(path, offset);
-  has_lost_position_bound_ |= path.ends_with("end_marker");
+  if (path.ends_with("end_marker") && offset % 2 == 0) DestroyEndMarker();
   has_latent_damage_ = true;
   return true;
+}
+
+void Machine::DestroyEndMarker() {
+  const std::string path = JoinPath(options_.data_directory, "log/end_marker");
+  context_.TraceEvent("{} has a corrupt byte in each sector of {}", GetName(), path);
+  const size_t size_bytes = ReadWholeFile(*disk_, path)->size();
+  // The offsets are odd, so this never reverts the inversion of CorruptLog.
+  for (size_t offset = 1; offset < size_bytes; offset += kSectorSizeBytes)
+    disk_->CorruptByte(path, offset);
+  has_lost_position_bound_ = true;
 }
 
 void Machine::VerifyDirectory() {

@@ -58,7 +58,9 @@ class Machine {
 
   // Inverts a bit in a log segment. Returns false if there is none.
   bool CorruptLog();
-  // True once a fault has damaged the end marker, or both copies of the Raft state.
+  // Damages all copies of the end marker.
+  void DestroyEndMarker();
+  // True once a fault has damaged all copies of the end marker or of the Raft state.
   bool HasLostPositionBound() const { return has_lost_position_bound_; }
   // Inverts a random bit of the file at `name` in the data directory, if it has any.
   bool CorruptFile(const std::string& name);

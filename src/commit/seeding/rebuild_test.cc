@@ -303,6 +303,19 @@ TEST_F(RebuildTest, RecoveryRepairsEachStateFile) {
   }
 }
 
+TEST_F(RebuildTest, CommitsWithOneStoppedVoterAndOneDamagedEndMarker) {
+  const size_t primary = StartGroup(4);
+  const size_t damaged = (primary + 1) % 4;
+  ASSERT_OK(CommitPut(primary, "a", "1"));
+  KillNode(primary);
+  KillNode(damaged);
+  DamageFile(damaged, "log/end_marker");
+  ASSERT_OK(OpenNode(damaged));
+  ASSERT_TRUE(RunUntil([&] { return GetNode(damaged).GetReadView() != nullptr; }));
+  EXPECT_EQ(ReadValue(damaged, "a"), "1");
+  EXPECT_OK(CommitPut(WaitForPrimary(), "a", "2"));
+}
+
 TEST_F(RebuildTest, TheScrubRepairsTheStateFilesAndStagedFilesOfTheOnlyNode) {
   options_.scrub_interval = 1s;
   StartGroup(1);
