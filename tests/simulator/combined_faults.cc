@@ -152,6 +152,25 @@ void InjectDamageBesideOldDisk(SimulationContext& context, std::deque<Machine>& 
   std::ranges::for_each(files, UndoDamage);
 }
 
+void RepeatCampaignOnOldDisk(SimulationContext& context, Machine& primary, Machine& successor,
+                             Duration election_timeout) {
+  ProtocolMonitor& monitor = context.monitor;
+  std::optional<OutgoingMessage> resignation = monitor.TakeResignation();
+  primary.GetNode()->TransferPrimary(successor.GetMember().id, election_timeout,
+                                     [](const Status&) {});
+  if (!context.scheduler.RunUntil(
+          [&] { return (resignation = monitor.TakeResignation()).has_value(); }, election_timeout))
+    return;
+  std::unique_ptr<SimulatedFileSystem> old_disk = successor.CopyDisk();
+  const uint64_t vote_count = monitor.GetGrantedVoteCount();
+  context.scheduler.RunUntil([&] { return monitor.GetGrantedVoteCount() > vote_count; },
+                             election_timeout);
+  context.scheduler.RunFor(context.random.DrawDuration({}, election_timeout / 50));
+  successor.RestoreOldDisk(std::move(old_disk), Duration::zero());
+  context.network.DeliverDuplicate(*resignation);
+  context.coverage.AddCount(Counter::kRepeatedCampaigns);
+}
+
 void AssertNoOldDiskWhereNeeded(SimulationContext& context, std::deque<Machine>& machines) {
   std::vector<Machine*> voters = ListCurrentVoters(machines);
   const size_t majority_size = voters.size() / 2 + 1;

@@ -12,6 +12,12 @@ namespace tallydb {
 void InjectDamageBesideOldDisk(SimulationContext& context, std::deque<Machine>& machines,
                                Duration election_timeout);
 
+// Requires a primary that reports the tolerance of an old disk. The successor of a switchover
+// returns to an old disk after a voter has granted its request, and receives the resignation again.
+// It then campaigns in the same epoch, without the pre-vote that would tell it that epoch.
+void RepeatCampaignOnOldDisk(SimulationContext& context, Machine& primary, Machine& successor,
+                             Duration election_timeout);
+
 // Follows the advice of `status` on a voter that waits, but only if its wait is unavoidable: the
 // other running voters are no majority, and none of them is known to hold its last entry.
 // Requires that no voter runs on an old disk.

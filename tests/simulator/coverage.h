@@ -41,6 +41,8 @@ enum class Counter : uint8_t {
   kSwitchovers,
   kHandovers,
   kMembershipChanges,
+  kFaultsInJointMemberships,
+  kRepeatedCampaigns,
   kCount,
 };
 
@@ -75,7 +77,9 @@ inline constexpr std::array<std::string_view, ToInteger(Counter::kCount)> kCount
     "suspensions",
     "switchovers",
     "handovers",
-    "membership_changes"};
+    "membership_changes",
+    "faults_in_joint_memberships",
+    "repeated_campaigns"};
 
 struct Coverage {
   void AddCount(Counter counter, uint64_t count = 1) { counts[ToInteger(counter)] += count; }

@@ -412,12 +412,7 @@ size_t FaultSchedule::CountVoters() const {
 bool FaultSchedule::HasRecovered(Machine& machine) const {
   if (machine.GetRole() == NodeRole::kUnavailable) return false;
   const CommitNodeStatus status = machine.GetNode()->GetStatus();
-  // `membership` can come from an entry that is not written yet, which `last_log_index` excludes.
-  // A replica has received that entry; a primary reports the change even before it sends it.
-  const bool is_membership_applied =
-      status.applied_index >= context_.monitor.GetHighestMembershipIndex() &&
-      status.old_disk_tolerance.GetCode() != StatusCode::kObjectInUse;
-  return is_membership_applied && status.applied_index == status.last_log_index &&
+  return status.applied_index == status.last_log_index &&
          status.membership.members.size() == machines_.size() &&
          std::ranges::all_of(machines_, [&](const Machine& other) {
            return std::ranges::count(status.membership.members, other.GetMember()) == 1;

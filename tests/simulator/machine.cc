@@ -13,11 +13,14 @@ namespace {
 
 class MonitoredEngineFactory final : public EngineFactory {
  public:
-  MonitoredEngineFactory(SimulatedFileSystem& file_system, ProtocolMonitor& monitor, NodeId node_id)
+  // `check_engine` receives each engine that is opened for writing.
+  MonitoredEngineFactory(SimulatedFileSystem& file_system, ProtocolMonitor& monitor, NodeId node_id,
+                         std::function<void(const Engine&)> check_engine)
       : file_system_(file_system),
         factory_(CreateMemoryEngineFactory(file_system)),
         monitor_(monitor),
-        node_id_(node_id) {}
+        node_id_(node_id),
+        check_engine_(std::move(check_engine)) {}
 
   Result<std::unique_ptr<Engine>> OpenEngine(const std::string& directory,
                                              EngineOpenMode mode) override {
@@ -27,6 +30,7 @@ class MonitoredEngineFactory final : public EngineFactory {
               !file_system_.HasUnsyncedContent(JoinPath(directory, "image")),
           "P2: node {} opens an engine whose image is not synced", node_id_);
     ASSIGN_OR_RETURN(std::unique_ptr<Engine> engine, factory_->OpenEngine(directory, mode));
+    if (mode == EngineOpenMode::kReadWrite) check_engine_(*engine);
     monitor_.SetEngine(node_id_, *engine);
     return engine;
   }
@@ -40,6 +44,7 @@ class MonitoredEngineFactory final : public EngineFactory {
   const std::unique_ptr<EngineFactory> factory_;
   ProtocolMonitor& monitor_;
   const NodeId node_id_;
+  const std::function<void(const Engine&)> check_engine_;
 };
 
 }  // namespace
@@ -58,8 +63,10 @@ Member Machine::GetMember() const {
 void Machine::EraseDisk() {
   ++erasure_count_;
   node_id_ = NodeId{context_.random.DrawBelow(1'000'000'000) + 1};
-  context_.monitor.SetSendObserver(node_id_,
-                                   [this](bool is_vote) { CheckCatchUpBeforeVote(is_vote); });
+  context_.monitor.SetSendObserver(node_id_, [this](uint64_t boot_nonce, bool is_vote) {
+    if (std::exchange(boot_nonce_, boot_nonce) != boot_nonce) CheckAcknowledgedEntries();
+    CheckCatchUpBeforeVote(is_vote);
+  });
   ReplaceDisk(std::make_unique<SimulatedFileSystem>(context_.random.DrawInteger()));
 }
 
@@ -107,8 +114,9 @@ void Machine::StartProcess() {
   const Duration task_delay = options_.election_timeout / (random.DrawPercent(15) ? 40 : 400);
   process_.reset(new Process{SimulatedProcess(context_.scheduler, clock_rate, task_delay)});
   Process& process = *process_;
-  process.engine_factory =
-      std::make_unique<MonitoredEngineFactory>(*disk_, context_.monitor, node_id_);
+  process.engine_factory = std::make_unique<MonitoredEngineFactory>(
+      *disk_, context_.monitor, node_id_,
+      [this](const Engine& engine) { CheckEngineHoldsDurablePoint(engine); });
   process.transport = context_.network.CreateTransport(GetName(), process.threads);
   const bool had_disk_fault = disk_fault_.has_value();
   Result<std::unique_ptr<CommitNode>> node =
@@ -176,6 +184,7 @@ void Machine::RestoreOldDisk(std::unique_ptr<SimulatedFileSystem> copy, Duration
   Crash(CrashKind::kKill, downtime);
   ReplaceDisk(std::move(copy));
   context_.monitor.ForgetVotes(node_id_);
+  context_.monitor.ForgetAcknowledgements(node_id_);
   context_.coverage.AddCount(Counter::kOldDisks);
 }
 
@@ -220,6 +229,33 @@ int Machine::InjectDiskFault(const std::string& path) {
   }
   if (--disk_fault_->failure_count == 0) disk_fault_.reset();
   return fault.error_number;
+}
+
+// The primary refills a log that lacks entries, so clients rarely notice such a loss.
+void Machine::CheckAcknowledgedEntries() {
+  is_inspecting_disk_ = true;
+  const auto state = DataDirectory(*disk_, options_.data_directory).ReadRaftState();
+  if (state.IsOk() && state->has_lost_entries) {
+    context_.monitor.ForgetAcknowledgements(node_id_);
+  } else if (const auto log = OpenLogReadOnly(*disk_, options_.data_directory); log.IsOk()) {
+    const LogIndex last_index = (*log)->GetLastPosition().index;
+    const LogIndex acknowledged_index = context_.monitor.GetAcknowledgedIndex(node_id_);
+    CHECK(last_index >= acknowledged_index,
+          "P1: {} has recovered with last_index={} and without has_lost_entries, but "
+          "acknowledged_index={}",
+          GetName(), last_index, acknowledged_index);
+  }
+  is_inspecting_disk_ = false;
+}
+
+// Recovery takes an engine that ends before the durable point for damaged, and a seed hides that.
+void Machine::CheckEngineHoldsDurablePoint(const Engine& engine) {
+  is_inspecting_disk_ = true;
+  const auto point = DataDirectory(*disk_, options_.data_directory).ReadDurablePoint();
+  is_inspecting_disk_ = false;
+  if (!point.IsOk()) return;
+  const Status status = CheckEngineHoldsPoint(engine, *point);
+  CHECK(status.IsOk(), "P2: {} opens an outdated engine: {}", GetName(), status.GetMessage());
 }
 
 // After a node has recorded a loss, its log must again cover the earlier commits before it votes.

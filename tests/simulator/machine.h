@@ -93,11 +93,14 @@ class Machine {
   void DestroyProcess();
   void ScheduleUnlessRestarted(Duration delay, Task task);
   int InjectDiskFault(const std::string& path);
+  void CheckAcknowledgedEntries();
+  void CheckEngineHoldsDurablePoint(const Engine& engine);
   void CheckCatchUpBeforeVote(bool is_vote);
 
   SimulationContext& context_;
   CommitOptions options_;
   NodeId node_id_{};
+  uint64_t boot_nonce_ = 0;  // Of the last message that the node has sent.
   std::unique_ptr<SimulatedFileSystem> disk_;
   std::optional<DiskFault> disk_fault_;
   int erasure_count_ = 0;  // Includes the first, empty disk.

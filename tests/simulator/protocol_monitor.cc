@@ -14,17 +14,15 @@ void ProtocolMonitor::CheckMessage(const OutgoingMessage& outgoing) {
   const Epoch epoch{message.epoch()};
   const ProcessId sender{sender_id, message.sender_boot_nonce()};
   for (const LogEntry& entry : outgoing.message.entries) {
-    if (entry.GetType() == EntryType::kMembership) {
-      ++transition_count_;
-      highest_membership_index_ = std::max(highest_membership_index_, entry.GetIndex());
-    }
+    if (entry.GetType() == EntryType::kMembership) ++transition_count_;
     if (entry.GetEpoch() == epoch && entry.GetPosition() > last_sent_position_) {
       last_sent_position_ = entry.GetPosition();
       epoch_start_indexes_.emplace(epoch, entry.GetIndex());
       CheckEnginePrepare(sender_id, entry);
     }
   }
-  send_observers_.at(sender_id)(message.has_vote_request() || message.vote_response().is_granted());
+  send_observers_.at(sender_id)(message.sender_boot_nonce(),
+                                message.has_vote_request() || message.vote_response().is_granted());
   const auto record_vote = [&](ProcessId candidate) {
     const auto [vote, is_new] = votes_.emplace(std::pair(sender_id, epoch), candidate);
     CHECK(vote->second == candidate, "node {} votes twice in epoch {}", sender_id, epoch);
@@ -40,11 +38,17 @@ void ProtocolMonitor::CheckMessage(const OutgoingMessage& outgoing) {
     if (epoch_start != epoch_start_indexes_.end() && commit_index >= epoch_start->second) {
       committed_position_ = std::max(committed_position_, {epoch, commit_index});
     }
+  } else if (message.has_append_response() && epoch >= committed_position_.epoch) {
+    const LogIndex durable_index{message.append_response().durable_position().index()};
+    LogIndex& index = acknowledged_indexes_[sender_id];
+    index = std::max(index, std::min(durable_index, committed_position_.index));
   } else if (message.has_vote_request() && !message.vote_request().is_pre_vote()) {
     record_vote(sender);
   } else if (message.vote_response().is_granted() && !message.vote_response().is_pre_vote()) {
     record_vote({NodeId{message.recipient_id()}, message.vote_response().candidate_boot_nonce()});
+    ++granted_vote_count_;
   } else if (message.has_resignation() || message.has_repair_request()) {
+    if (message.resignation().successor_id() == message.recipient_id()) resignation_ = outgoing;
     ++transition_count_;
   } else if (message.has_repair_response()) {
     coverage_.AddCount(Counter::kDonorResponses);

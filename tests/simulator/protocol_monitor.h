@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <optional>
 #include <utility>
 
 #include "base/ids.h"
@@ -17,7 +18,7 @@ namespace tallydb {
 class ProtocolMonitor {
  public:
   // `is_vote` is true for a vote or pre-vote, also the one that a candidate gives to itself.
-  using SendObserver = std::function<void(bool is_vote)>;
+  using SendObserver = std::function<void(uint64_t boot_nonce, bool is_vote)>;
 
   explicit ProtocolMonitor(Coverage& coverage) : coverage_(coverage) {}
 
@@ -27,8 +28,13 @@ class ProtocolMonitor {
   }
   // The newest position that a primary has announced as committed.
   LogPosition GetCommittedPosition() const { return committed_position_; }
-  // The highest index of a membership entry that any node has sent.
-  LogIndex GetHighestMembershipIndex() const { return highest_membership_index_; }
+  // The highest committed index that the node has acknowledged as durable.
+  LogIndex GetAcknowledgedIndex(NodeId node_id) { return acknowledged_indexes_[node_id]; }
+  // The node has an old disk, or has recorded a loss of entries.
+  void ForgetAcknowledgements(NodeId node_id) { acknowledged_indexes_.erase(node_id); }
+  // Returns the last resignation that was sent to its successor since the previous call.
+  std::optional<OutgoingMessage> TakeResignation() { return std::exchange(resignation_, {}); }
+  uint64_t GetGrantedVoteCount() const { return granted_vote_count_; }
   // `engine` must live as long as the node sends entries.
   void SetEngine(NodeId node_id, const Engine& engine) { engines_[node_id] = &engine; }
   // The node has an old disk, so it can repeat a vote.
@@ -47,7 +53,9 @@ class ProtocolMonitor {
   std::map<NodeId, SendObserver> send_observers_;
   std::map<Epoch, LogIndex> epoch_start_indexes_;
   LogPosition committed_position_;
-  LogIndex highest_membership_index_{};
+  std::map<NodeId, LogIndex> acknowledged_indexes_;
+  std::optional<OutgoingMessage> resignation_;
+  uint64_t granted_vote_count_ = 0;
   std::map<NodeId, const Engine*> engines_;
   LogPosition last_sent_position_;
   std::map<Epoch, ProcessId> primaries_;

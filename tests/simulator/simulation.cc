@@ -82,6 +82,8 @@ class Simulation {
     if (context_.random.DrawPercent(5)) RequireNoHandoverUnderSharedFault();
     if (context_.random.DrawPercent(25)) RequireProgressWithStoppedAndDamagedNode(faults);
     if (context_.random.DrawPercent(30)) RequireSafetyWithDamageAndOldDisk();
+    if (context_.random.DrawPercent(15)) RequireSafetyOfRepeatedCampaign();
+    if (context_.random.DrawPercent(30)) RequireProgressDuringJointMembership(faults);
     for (Machine& machine : machines_) machine.Crash(CrashKind::kPowerLoss, 1h);
     for (Machine& machine : machines_) machine.VerifyDirectory();
     context_.coverage.AddCount(Counter::kLostTransactions, context_.history.GetUncommittedCount());
@@ -214,6 +216,45 @@ class Simulation {
     context_.accepts_new_work = true;
     has_old_disk_beside_damage_ = true;
     InjectDamageBesideOldDisk(context_, machines_, kElectionTimeout);
+    RequireRecovery();
+  }
+
+  void RequireSafetyOfRepeatedCampaign() {
+    Machine& primary = *FindPrimary(machines_);
+    Machine& successor = machines_[context_.random.DrawBelow(machines_.size())];
+    if (!primary.GetNode()->GetStatus().old_disk_tolerance.IsOk()) return;
+    context_.accepts_new_work = true;
+    RepeatCampaignOnOldDisk(context_, primary, successor, kElectionTimeout);
+    RequireRecovery();
+  }
+
+  // One machine fails between the two entries of a change, whose former and new voters each
+  // tolerate one failure.
+  void RequireProgressDuringJointMembership(FaultSchedule& faults) {
+    CommitNode& primary = *FindPrimary(machines_)->GetNode();
+    const Membership membership = primary.GetStatus().membership;
+    const Machine& machine = machines_[context_.random.DrawBelow(machines_.size())];
+    const auto non_voter =
+        std::ranges::find(membership.members, MemberRole::kNonVoter, &Member::role);
+    const bool is_demotion = non_voter == membership.members.end();
+    if (membership.GetVoterCount() < (is_demotion ? 4 : 3) || !machine.IsInitialMember()) return;
+    Member member = is_demotion ? machine.GetMember() : *non_voter;
+    member.role = is_demotion ? MemberRole::kNonVoter : MemberRole::kVoter;
+    if (member.id != machine.GetMember().id) member.predecessor_id = machine.GetMember().id;
+    context_.TraceEvent("the operator changes member {}: role={}, predecessor_id={}",
+                        member.peer_address, GetMemberRoleName(member.role), member.predecessor_id);
+    context_.accepts_new_work = true;
+    primary.SetMember(member, kElectionTimeout, [](const Status&) {});
+    const auto is_joint = [&] { return primary.GetStatus().membership.IsJoint(); };
+    for (Duration elapsed{}; elapsed < kElectionTimeout && !is_joint(); elapsed += 500us)
+      context_.scheduler.RunFor(500us);
+    if (is_joint()) {
+      context_.coverage.AddCount(Counter::kFaultsInJointMemberships);
+      context_.scheduler.RunFor(context_.random.DrawDuration(
+          {}, context_.random.DrawPercent(50) ? 1ms : kElectionTimeout / 10));
+      if (FindPrimary(machines_) != nullptr) RequireProgressDuringMinorityFault(faults);
+      faults.HealFaults();
+    }
     RequireRecovery();
   }
 

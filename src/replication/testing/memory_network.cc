@@ -103,6 +103,13 @@ void MemoryNetwork::ReportUnreachable(const std::string& address, const std::str
   }
 }
 
+void MemoryNetwork::DeliverDuplicate(const OutgoingMessage& outgoing) {
+  DeliverAfter(conditions_.minimum_delay, outgoing.peer_address,
+               [message = outgoing.message](MemoryTransport& receiver) {
+                 receiver.DispatchMessage(message);
+               });
+}
+
 void MemoryNetwork::MuteTransport(const std::string& address) { transports_.at(address)->Mute(); }
 
 void MemoryNetwork::TransmitMessage(const std::string& source, const std::string& destination,

@@ -49,6 +49,8 @@ class MemoryNetwork {
   void HealLinks();
   // Tells the transport at `observer`, or every one, that it cannot connect to `address`.
   void ReportUnreachable(const std::string& address, const std::string& observer = "");
+  // Delivers a message that was sent earlier once more, without calling the observer.
+  void DeliverDuplicate(const OutgoingMessage& outgoing);
   // The present transport at `address` sends nothing more: its process has died within a task.
   void MuteTransport(const std::string& address);
 
