@@ -37,6 +37,17 @@ Status CheckLogAgreesWithCheckpoint(const Pipeline& pipeline,
                    highest_written_index, commit_index);
 }
 
+// A node whose seed is ahead of its log does not vote until it has caught up. Its replaced log
+// lacked the committed `seed_position`, and so every later commit. This bound lets one voter be its
+// donor.
+Status StorePositionBound(const DataDirectory& directory, LogPosition seed_position) {
+  ASSIGN_OR_RETURN(RaftPersistentState state, directory.ReadRaftState());
+  if (state.has_lost_entries) return MakeOkStatus();
+  state.has_lost_entries = true;
+  state.loss = {.position_bound = seed_position};
+  return directory.WriteRaftState(state);
+}
+
 }  // namespace
 
 PipelineSupervisor::PipelineSupervisor(NodeContext& context)
@@ -269,7 +280,7 @@ Status PipelineSupervisor::FreeSpaceForSeed(Pipeline& pipeline) {
     return MakeOkStatus();
   }
   engine_discard_coordinator_.RequestPermission(
-      ListOtherVoterAddresses(context_, std::move(membership)), /*tolerated_refusal_count=*/0,
+      ListOtherVoterAddresses(context_, std::move(membership)),
       [this](const Status& permission) { HandleDiscardPermission(permission); });
   return MakeOkStatus();
 }
@@ -334,9 +345,12 @@ Result<bool> PipelineSupervisor::PrepareForSeed(const ExportedCheckpoint& checkp
   if (!pipeline) return MakeUnavailableError();
   const DurablePoint& point = checkpoint.point;
   RETURN_IF_ERROR(CheckCheckpointIsUseful(context_, *pipeline, point.position));
-  // Release 0.1.0 cannot open a node without an engine.
+  // Release 0.1.0 cannot open a node without an engine. But if the log could not continue the
+  // previous seed, another one that stores no log would end behind the purge point again.
+  const Log& log = pipeline->GetLog();
+  const bool was_seed_outdated = seed_count_ > 0 && log.GetLastPosition() == log.GetStartPosition();
   if (point.membership.membership.group_format < GroupFormat::kVersion2 && pipeline->HasEngine() &&
-      !context_.damage.HasEngineDamage()) {
+      !context_.damage.HasEngineDamage() && !was_seed_outdated) {
     return false;
   }
   accepts_damaged_engine_ = false;
@@ -370,6 +384,8 @@ Status PipelineSupervisor::InstallSeed(const ExportedCheckpoint& checkpoint,
     }
     stopped.CloseStorage();
     RETURN_IF_ERROR(AdoptEpoch(checkpoint.epoch));
+    if (!keeps_log && highest_written_index > point.position.index)
+      RETURN_IF_ERROR(StorePositionBound(context_.directory, point.position));
     // If the old engine survives an error below, so does the stored report of its damage.
     context_.damage.ClearEngineDamage();
     is_damage_stored_ = false;

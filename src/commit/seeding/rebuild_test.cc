@@ -26,6 +26,19 @@ class RebuildTest : public SimulatedGroupTest {
     return primary;
   }
 
+  // Founds three voters in `group_format`, and returns the primary.
+  size_t StartGroupInFormat(GroupFormat group_format) {
+    Membership membership{.group_format = group_format};
+    for (size_t index = 0; index < 3; ++index)
+      membership.members.push_back({NodeId{index + 1}, GetAddress(index), "sql"});
+    for (size_t index = 0; index < 3; ++index) {
+      InitializeMachine(index, membership);
+      EXPECT_OK(OpenNode(index));
+    }
+    EXPECT_TRUE(WaitUntilConverged());
+    return WaitForPrimary();
+  }
+
   void DamageFile(size_t index, std::string_view name) {
     GetFileSystem(index).CorruptByte(JoinPath(kDirectory, name), 13);
   }
@@ -74,11 +87,34 @@ TEST_F(RebuildTest, StoresTheLogWhileItCopiesFromAReplica) {
   EXPECT_EQ(status.damage.damaged_file_count, 0);
 }
 
-TEST_F(RebuildTest, KeepsVotingIfThePrimaryFailsWhileTheSeedIsAheadOfTheLog) {
+class SeedFormatTest : public RebuildTest, public testing::WithParamInterface<GroupFormat> {};
+
+INSTANTIATE_TEST_SUITE_P(Rebuild, SeedFormatTest,
+                         testing::Values(GroupFormat::kVersion1, kLatestGroupFormat));
+
+TEST_P(SeedFormatTest, FinishesAlthoughTheCopyOutlastsTheLogSizeLimit) {
+  options_.log_retention = 0s;
+  options_.log_retention_size_bytes = 256 << 10;
+  options_.engine_sync_interval = 1s;
+  options_.seed_bytes_per_second = 50'000;
+  const size_t primary = StartGroupInFormat(GetParam());
+  const size_t receiver = (primary + 1) % 3;
+  KillNode(receiver);
+  ASSERT_OK(CommitPut(primary, "large", std::string(400'000, 'x')));
+  PurgeThrough(primary, GetStatus(primary).last_log_index + 1);
+  ASSERT_OK(OpenNode(receiver));
+  for (int commit_count = 0; commit_count < 60; ++commit_count) {
+    ASSERT_OK(CommitPut(primary, "padding", std::string(100'000, 'p')));
+    scheduler_.RunFor(1s);
+  }
+  EXPECT_NE(GetNode(receiver).GetReadView(), nullptr);
+}
+
+TEST_P(SeedFormatTest, KeepsVotingIfThePrimaryFailsWhileTheSeedIsAheadOfTheLog) {
   options_.log_retention = 0s;
   options_.engine_sync_interval = 1s;
   options_.apply_worker_count = 2;
-  const size_t primary = StartGroup(3);
+  const size_t primary = StartGroupInFormat(GetParam());
   const size_t receiver = (primary + 1) % 3;
   const size_t donor = (primary + 2) % 3;
   KillNode(receiver);
@@ -91,6 +127,9 @@ TEST_F(RebuildTest, KeepsVotingIfThePrimaryFailsWhileTheSeedIsAheadOfTheLog) {
     mutation_list += MakePut(std::to_string(number), "1");
   ASSERT_OK(Commit(primary, {.mutation_list = mutation_list}));
   scheduler_.RunFor(300ms);
+  // In format 1 the primary would be the first donor.
+  ASSERT_OK(DataDirectory(GetFileSystem(receiver), kDirectory)
+                .WriteAdvisoryFile(AdvisoryFile::kSeedDonor, GetAddress(donor)));
   ASSERT_OK(OpenNode(receiver));
   ASSERT_TRUE(RunUntil([&] { return GetStatus(receiver).seed_progress.has_value(); }));
   ASSERT_LT(GetStatus(receiver).last_log_index, GetStatus(donor).last_log_index);
@@ -109,6 +148,24 @@ TEST_F(RebuildTest, AJoiningNodeBecomesAVoterOnlyAfterItsSeed) {
   ASSERT_TRUE(RunUntil([&] { return GetStatus(primary).membership.GetVoterCount() == 4; }));
   EXPECT_EQ(GetStatus(3).statistics.seed_count, 1);
   EXPECT_EQ(ReadValue(3, "a"), "1");
+}
+
+TEST_F(RebuildTest, SecondErasureIsSafeOnceStatusOmitsTheFirstIdentity) {
+  const size_t primary = StartGroup(4);
+  const size_t erased = (primary + 1) % 4;
+  ASSERT_OK(CommitPut(primary, "a", "1"));
+  const NodeId old_id = GetStatus(erased).node_id;
+  InitializeMachine(erased);
+  ASSERT_OK(OpenNode(erased));
+  ASSERT_TRUE(
+      RunUntil([&] { return GetStatus(primary).membership.FindMember(old_id) == nullptr; }));
+
+  for (size_t index = 0; index < 4; ++index) CutPower(index, PowerLossMode::kDropUnsynced);
+  scheduler_.RunFor(1s);
+  InitializeMachine(primary);
+  for (size_t index = 0; index < 4; ++index) ASSERT_OK(OpenNode(index));
+  ASSERT_TRUE(RunUntil([&] { return GetNode(primary).GetReadView() != nullptr; }));
+  EXPECT_EQ(ReadValue(primary, "a"), "1");
 }
 
 TEST_F(RebuildTest, CommitsWithOneStoppedAndOneRebuildingVoterThatHasTheLongestLog) {
@@ -193,6 +250,21 @@ TEST_F(RebuildTest, RemovesADamagedEngineBeforeTheSeedOnlyIfSpaceRequiresIt) {
   ASSERT_OK(OpenNode(receiver));
   ASSERT_TRUE(WaitUntilConverged());
   EXPECT_EQ(ReadValue(receiver, "a"), "1");
+}
+
+class EngineDiscardTest : public RebuildTest, public testing::WithParamInterface<size_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Rebuild, EngineDiscardTest, testing::Values(3, 4));
+
+TEST_P(EngineDiscardTest, StoppedVoterBlocksTheDiscardUnlessTwoIntactEnginesRemain) {
+  const size_t voter_count = GetParam();
+  const size_t primary = StartGroupWithSlowSeeds(voter_count);
+  const size_t receiver = (primary + 1) % voter_count;
+  KillNode((primary + 2) % voter_count);
+  GetFileSystem(receiver).SetAvailableBytes(options_.minimum_free_space_bytes);
+  RestartWithDamagedEngine(receiver);
+  EXPECT_EQ(RunUntil([&] { return !HasFile(receiver, "engine"); }), voter_count == 4);
+  EXPECT_EQ(RunUntil([&] { return GetNode(receiver).GetReadView() != nullptr; }), voter_count == 4);
 }
 
 TEST_F(RebuildTest, NodesWithoutSpaceDiscardTheirDamagedEnginesOneAtATime) {
