@@ -36,6 +36,12 @@ Result<MemberReport> WaitForMember(const AdminTarget& target, MemberRole role, D
         member->role == GetMemberRoleName(role) && node->role != kUnavailableRoleName) {
       return member;
     }
+    if (member.IsOk() && role == MemberRole::kVoter && !primary.is_membership_changing &&
+        member->role == GetMemberRoleName(MemberRole::kNonVoter)) {
+      return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                       "another membership change has made the node at {} a non-voter",
+                       target.node_address);
+    }
     if (node->seed_total_bytes > 0) {
       progress.ReportProgress("seeding", 1.0 * node->seed_received_bytes / node->seed_total_bytes);
     } else {
@@ -106,15 +112,25 @@ Status AddMember(const MemberOptions& options) {
                         .sql_address = node.sql_address,
                         .is_voter = !options.is_non_voter,
                         .are_only_voter_copies_deleted = options.are_only_voter_copies_deleted};
+  bool is_replaced_automatically = false;
   if (!options.member_name.empty()) {
     // A primary of release 0.1.0 would ignore predecessor_id, and add a voter.
     RETURN_IF_ERROR(RequireGroupFormat(GroupFormat{primary.group_format}, GroupFormat::kVersion2,
                                        "`member replace`"));
     ASSIGN_OR_RETURN(const MemberReport predecessor,
                      SelectMember(target, primary, options.member_name));
-    request.predecessor_id = predecessor.node_id;
+    // A node that joins at the peer address of a voter replaces it, and can have done so already.
+    is_replaced_automatically =
+        predecessor.peer_address == node.peer_address &&
+        std::ranges::any_of(primary.members, [&](const MemberReport& member) {
+          return member.node_id == node.node_id &&
+                 member.role != GetMemberRoleName(MemberRole::kNonVoter);
+        });
+    if (!is_replaced_automatically || predecessor.node_id != node.node_id)
+      request.predecessor_id = predecessor.node_id;
   }
-  RETURN_IF_ERROR(ChangeMembership(target, primary, kSetMemberMethod, request, timeout));
+  if (!is_replaced_automatically)
+    RETURN_IF_ERROR(ChangeMembership(target, primary, kSetMemberMethod, request, timeout));
   ASSIGN_OR_RETURN(
       const MemberReport member,
       WaitForMember(target, request.is_voter ? MemberRole::kVoter : MemberRole::kNonVoter,

@@ -15,6 +15,7 @@ void EncodeMember(const Member& member, wire::Member& output) {
   output.set_predecessor_id(ToInteger(member.predecessor_id));
   output.set_only_voter_end_index(ToInteger(member.only_voter_end_index));
   output.set_are_only_voter_copies_deleted(member.are_only_voter_copies_deleted);
+  output.set_is_address_reassigned(member.is_address_reassigned);
 }
 
 Result<Member> DecodeMember(const wire::Member& member) {
@@ -30,7 +31,8 @@ Result<Member> DecodeMember(const wire::Member& member) {
                 .role = static_cast<MemberRole>(member.role()),
                 .predecessor_id = NodeId{member.predecessor_id()},
                 .only_voter_end_index = LogIndex{member.only_voter_end_index()},
-                .are_only_voter_copies_deleted = member.are_only_voter_copies_deleted()};
+                .are_only_voter_copies_deleted = member.are_only_voter_copies_deleted(),
+                .is_address_reassigned = member.is_address_reassigned()};
 }
 
 std::string EncodeMembership(const Membership& membership) {
@@ -41,6 +43,7 @@ std::string EncodeMembership(const Membership& membership) {
   for (const Member& member : membership.removed_only_voters)
     EncodeMember(member, *message.add_removed_only_voters());
   message.set_has_address_change(membership.has_address_change);
+  for (const NodeId id : membership.removed_ids) message.add_removed_ids(ToInteger(id));
   return message.SerializeAsString();
 }
 
@@ -72,6 +75,7 @@ Result<Membership> DecodeMembership(std::string_view bytes) {
     membership.removed_only_voters.push_back(std::move(member));
   }
   membership.has_address_change = message.has_address_change();
+  for (const uint64_t id : message.removed_ids()) membership.removed_ids.push_back(NodeId{id});
   if (!membership.members.empty() && membership.GetVoterCount() == 0) {
     return MakeError(StatusCode::kDataCorrupted, "membership has no voter");
   }

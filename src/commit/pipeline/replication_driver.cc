@@ -310,7 +310,7 @@ void ReplicationDriver::FillStatus(CommitNodeStatus& status) {
   HandleInput([&](Raft& raft, MonotonicTime now) {
     UpdateThrottle(now);
     status.primary_id = raft.GetPrimaryId();
-    status.membership = raft.GetMembership();
+    status.membership = raft.GetReportedMembership();
     status.replicas = raft.GetReplicaStatuses();
     status.commit_index = raft.GetCommitIndex();
     status.is_member = raft.IsMember();

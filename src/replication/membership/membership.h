@@ -12,6 +12,7 @@
 namespace tallydb {
 
 inline constexpr size_t kMaximumMemberCount = 15;
+inline constexpr size_t kMaximumRemovedIdCount = 64;
 // From this count on, all voters but one share two voters with every majority.
 inline constexpr size_t kMinimumVoterCountForExemption = 4;
 
@@ -32,6 +33,8 @@ struct Member {
   // elect itself.
   LogIndex only_voter_end_index{};
   bool are_only_voter_copies_deleted = false;  // The operator has asserted it.
+  // Another member has moved to peer_address. That node is no successor of this one.
+  bool is_address_reassigned = false;
 
   bool IsVoter() const { return role == MemberRole::kVoter; }
   bool CanHaveOnlyVoterCopy() const {
@@ -62,6 +65,9 @@ struct Membership {
   // The entry changes a peer address. Another one follows its commit, to prove that commit to a
   // node that restarts with an earlier commit index.
   bool has_address_change = false;
+  // The last nodes that the operator has removed or replaced, oldest first. Their join requests are
+  // ignored.
+  std::vector<NodeId> removed_ids;
 
   bool IsJoint() const { return !former_voter_ids.empty(); }
   // Returns nullptr if `id` is not a member.

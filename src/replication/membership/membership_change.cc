@@ -16,6 +16,31 @@ void EraseMember(Membership& membership, NodeId id) {
   std::erase_if(membership.members, [id](const Member& member) { return member.id == id; });
 }
 
+void RecordRemoval(Membership& membership, NodeId id) {
+  std::vector<NodeId>& ids = membership.removed_ids;
+  if (ids.size() >= kMaximumRemovedIdCount) ids.erase(ids.begin());
+  ids.push_back(id);
+}
+
+void CancelPromotion(Member& member) {
+  member.role = MemberRole::kNonVoter;
+  member.predecessor_id = NodeId{};
+}
+
+// Updates the other members of `target` after `moved` has left `old_address`.
+void ApplyAddressChange(Membership& target, const Member& moved, std::string_view old_address) {
+  target.has_address_change = true;
+  for (Member& other : target.members) {
+    if (other.peer_address == moved.peer_address) {
+      other.is_address_reassigned = other.id != moved.id;
+    } else if (other.peer_address == old_address) {
+      other.is_address_reassigned = false;
+      // The voter still has its disk, so the node at its old address is not its successor.
+      if (other.predecessor_id == moved.id) CancelPromotion(other);
+    }
+  }
+}
+
 Membership MakeFinalMembership(Membership membership) {
   membership.former_voter_ids.clear();
   std::erase_if(membership.members,
@@ -52,19 +77,32 @@ std::optional<Membership> MakePromotion(const RaftContext& context,
                                         std::span<const ReplicaProgress> replicas,
                                         const ReplicaProgress& successor) {
   Membership membership = context.log.GetMembership();
+  const std::string& address = successor.member.peer_address;
   NodeId predecessor_id = successor.member.predecessor_id;
   if (!membership.IsVoter(predecessor_id)) {
     const auto voter = std::ranges::find_if(membership.members, [&](const Member& member) {
-      return member.IsVoter() && member.peer_address == successor.member.peer_address;
+      return member.IsVoter() && member.peer_address == address;
     });
-    if (voter != membership.members.end()) {
-      predecessor_id = voter->id;
-      const bool is_replaced = std::ranges::any_of(replicas, [&](const ReplicaProgress& replica) {
-        return replica.member.id == predecessor_id &&
-               IsReplacedBy(context, replica, successor.member,
-                            GetLastRunningTime(context, successor));
-      });
-      if (!is_replaced) return std::nullopt;
+    if (voter != membership.members.end()) predecessor_id = voter->id;
+  }
+  const Member* predecessor = membership.FindMember(predecessor_id);
+  const std::string predecessor_address = predecessor != nullptr ? predecessor->peer_address : "";
+  if (predecessor_address == address) {
+    const bool is_replaced = std::ranges::any_of(replicas, [&](const ReplicaProgress& replica) {
+      return replica.member.id == predecessor_id &&
+             IsReplacedBy(context, replica, successor.member,
+                          GetLastRunningTime(context, successor));
+    });
+    if (!is_replaced) return std::nullopt;
+  } else if (predecessor != nullptr) {
+    RecordRemoval(membership, predecessor_id);
+  }
+  // Another successor of the same voter would become an additional voter, unless it has `address`.
+  for (Member& other : membership.members) {
+    if (other.role == MemberRole::kJoiningVoter && other.peer_address != address &&
+        predecessor_id != NodeId{} &&
+        (other.predecessor_id == predecessor_id || other.peer_address == predecessor_address)) {
+      CancelPromotion(other);
     }
   }
   Member& member = *std::ranges::find(membership.members, successor.member.id, &Member::id);
@@ -74,10 +112,10 @@ std::optional<Membership> MakePromotion(const RaftContext& context,
   return membership;
 }
 
-// True if `replica` does not vote, and another member runs at its address.
+// True if `replica` does not vote, and another member has joined at its address.
 bool IsObsolete(const RaftContext& context, std::span<const ReplicaProgress> replicas,
                 const ReplicaProgress& replica) {
-  if (replica.member.IsVoter()) return false;
+  if (replica.member.IsVoter() || replica.member.is_address_reassigned) return false;
   const auto is_successor = [&](const Member& member, MonotonicTime running_time) {
     return IsReplacedBy(context, replica, member, running_time);
   };
@@ -100,6 +138,18 @@ Status CheckPredecessor(const Membership& membership, const Member& member, Node
 
 }  // namespace
 
+Member InheritMemberRole(const Membership& membership, Member requested) {
+  for (const Member& member : membership.members) {
+    if (member.peer_address != requested.peer_address || member.is_address_reassigned) continue;
+    const bool is_voter = member.IsVoter() || member.role == MemberRole::kJoiningVoter;
+    requested.role = is_voter ? MemberRole::kVoter : MemberRole::kNonVoter;
+    const NodeId voter_id = member.IsVoter() ? member.id : member.predecessor_id;
+    requested.predecessor_id = membership.IsVoter(voter_id) ? voter_id : NodeId{};
+    if (member.IsVoter()) break;
+  }
+  return requested;
+}
+
 Result<Membership> MakeMembershipWith(Membership membership, Member member, NodeId primary_id) {
   if (member.id == NodeId{} || member.peer_address.empty()) {
     return MakeError(StatusCode::kInvalidParameterValue,
@@ -114,6 +164,7 @@ Result<Membership> MakeMembershipWith(Membership membership, Member member, Node
   if (member.predecessor_id != NodeId{}) {
     RETURN_IF_ERROR(CheckPredecessor(membership, member, primary_id));
   }
+  std::erase(membership.removed_ids, member.id);
   if (member.are_only_voter_copies_deleted) {
     // The assertion covers every node that CheckVotersTolerateOldDisk names.
     membership.removed_only_voters.clear();
@@ -148,6 +199,7 @@ Result<Membership> MakeMembershipWithout(Membership membership, NodeId id, NodeI
     return MakeError(StatusCode::kUndefinedObject, "node {} is not a member", id);
   }
   EraseMember(membership, id);
+  RecordRemoval(membership, id);
   return membership;
 }
 
@@ -190,7 +242,8 @@ Result<Membership> MakeNextMembership(const Membership& current, Membership targ
   target.has_address_change = false;
   for (const Member& member : current.members) {
     if (const Member* next = target.FindMember(member.id)) {
-      target.has_address_change |= next->peer_address != member.peer_address;
+      if (next->peer_address != member.peer_address)
+        ApplyAddressChange(target, *next, member.peer_address);
     } else if (!member.IsVoter() && member.CanHaveOnlyVoterCopy()) {
       target.removed_only_voters.push_back(member);  // A voter becomes kLeavingVoter first.
     }

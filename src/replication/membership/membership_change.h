@@ -1,6 +1,7 @@
 #pragma once
 
-// Computes membership changes. The first four functions return a target, which is never joint.
+// Computes membership changes. A target membership is never joint; MakeNextMembership turns it into
+// an entry.
 
 #include <optional>
 #include <span>
@@ -10,6 +11,10 @@
 #include "replication/raft/replica_progress.h"
 
 namespace tallydb {
+
+// Returns the member to add for a join request. A node at the peer address of a member has lost
+// that member's disk, so it gets that member's role instead of the requested one.
+Member InheritMemberRole(const Membership& membership, Member requested);
 
 // Adds or updates `member`. A node that is not a voter yet becomes at most kJoiningVoter.
 Result<Membership> MakeMembershipWith(Membership membership, Member member, NodeId primary_id);

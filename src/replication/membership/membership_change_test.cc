@@ -25,6 +25,32 @@ class MembershipChangeTest : public RaftTestGroup {
         kTimeout));
   }
 
+  // Admits node `index`, stops it, and requests that it replaces node 3.
+  void AddStoppedSuccessor(size_t index) {
+    StartEmptyNode(index, MemberRole::kNonVoter);
+    scheduler_.RunFor(1s);
+    StopNodes({index});
+    scheduler_.RunFor(1s);
+    ASSERT_TRUE(
+        GetRaft(0)
+            .SetMember({GetId(index), GetAddress(index), machines_[index].options.self.sql_address,
+                        MemberRole::kVoter, GetId(3)})
+            .IsOk());
+    scheduler_.RunFor(1s);
+  }
+
+  void MoveNode(size_t index, std::string peer_address) {
+    machines_[index].options.self.peer_address = std::move(peer_address);
+    RestartNode(index);
+  }
+
+  void ExpectMembers(std::initializer_list<size_t> voter_indexes, size_t member_count) {
+    const Membership& membership = GetRaft(WaitForPrimary()).GetCommittedMembership();
+    EXPECT_EQ(membership.members.size(), member_count);
+    EXPECT_EQ(membership.GetVoterCount(), voter_indexes.size());
+    for (const size_t index : voter_indexes) EXPECT_TRUE(membership.IsVoter(GetId(index))) << index;
+  }
+
   void RequestRemoval(size_t index) {
     ASSERT_TRUE(GetRaft(0).RemoveMember(GetId(index)).IsOk());
     GetNode(0).ExecuteOutput();
@@ -233,6 +259,122 @@ TEST_F(MembershipChangeTest, DelayedResponseOfErasedIdentityDoesNotRemoveItsSucc
                   .IsOk());
   scheduler_.RunFor(1s);
   EXPECT_TRUE(GetRaft(0).GetMembership().IsVoter(GetId(3)));
+}
+
+TEST_F(MembershipChangeTest, ErasedNodeInheritsRoleOfMemberAtItsAddress) {
+  StartGroup(4);
+  StartEmptyNode(4, MemberRole::kNonVoter);
+  ASSERT_TRUE(WaitUntilConverged());
+  StartEmptyNode(3, MemberRole::kNonVoter);
+  StartEmptyNode(4, MemberRole::kVoter);
+  scheduler_.RunFor(kTimeout);
+  ExpectMembers({0, 1, 2, 3}, /*member_count=*/5);
+}
+
+TEST_F(MembershipChangeTest, ErasedSuccessorContinuesReplacement) {
+  StartGroup(4);
+  AddStoppedSuccessor(4);
+  StartEmptyNode(4, MemberRole::kNonVoter);
+  scheduler_.RunFor(kTimeout);
+  ExpectMembers({0, 1, 2, 4}, /*member_count=*/4);
+}
+
+TEST_F(MembershipChangeTest, NodeRemovedBeforeCatchUpJoinsOnlyOnRequest) {
+  StartGroup(4);
+  network_.BlockLink(GetAddress(0), GetAddress(4));
+  StartEmptyNode(4);
+  scheduler_.RunFor(1s);
+  RequestRemoval(4);
+  scheduler_.RunFor(1s);
+  network_.HealLinks();
+  RestartNode(0);
+  scheduler_.RunFor(kTimeout);
+  ExpectMembers({0, 1, 2, 3}, /*member_count=*/4);
+
+  ASSERT_TRUE(GetRaft(WaitForPrimary()).SetMember(machines_[4].options.self).IsOk());
+  scheduler_.RunFor(kTimeout);
+  ExpectMembers({0, 1, 2, 3, 4}, /*member_count=*/5);
+}
+
+TEST_F(MembershipChangeTest, OnlyOneOfSeveralSuccessorsBecomesVoter) {
+  StartGroup(4);
+  AddStoppedSuccessor(4);
+  AddStoppedSuccessor(5);
+  network_.BlockLink(GetAddress(0), GetAddress(3));
+  StartEmptyNode(3);
+  scheduler_.RunFor(1s);
+  RestartNode(5);
+  scheduler_.RunFor(kTimeout);
+  network_.HealLinks();
+  RestartNode(4);
+  scheduler_.RunFor(kTimeout);
+  ExpectMembers({0, 1, 2, 5}, /*member_count=*/6);
+}
+
+TEST_F(MembershipChangeTest, NodeAtFormerAddressOfMovedVoterDoesNotReplaceIt) {
+  StartGroup(4);
+  StopNodes({3});
+  ResetMachine(4, MemberRole::kNonVoter);
+  machines_[4].options.join_addresses = {GetAddress(0)};
+  MoveNode(4, GetAddress(3));
+  GetNode(4).GetProcess().StallExecutor(RaftTestNode::kLogExecutorName, 5s);
+  MoveNode(3, "moved");
+  scheduler_.RunFor(kTimeout);
+  ExpectMembers({0, 1, 2, 3}, /*member_count=*/5);
+}
+
+TEST_F(MembershipChangeTest, MovedAndRemovedNodesReachPrimaryThatIsNotInTheirLog) {
+  StartGroup(5);
+  StopNodes({3, 4});
+  RequestRemoval(4);
+  StartEmptyNode(5);
+  scheduler_.RunFor(3s);
+  GetRaft(0).ResignAsPrimary(GetId(5), GetNode(0).GetProcess().GetMonotonicTime());
+  GetNode(0).ExecuteOutput();
+  ASSERT_EQ(WaitForPrimary(), 5);
+  for (const size_t index : {3, 4}) machines_[index].options.join_addresses.clear();
+  MoveNode(3, "moved");
+  RestartNode(4);
+  scheduler_.RunFor(kTimeout);
+  EXPECT_EQ(GetRaft(5).GetMembership().FindMember(GetId(3))->peer_address, "moved");
+  EXPECT_FALSE(GetRaft(4).IsMember());
+}
+
+TEST_F(MembershipChangeTest, NodeWithLongRoundTripBecomesVoterDuringCommits) {
+  StartGroup(3);
+  network_.SetConditionsOf(GetAddress(3), {.minimum_delay = 200ms, .maximum_delay = 210ms});
+  StartEmptyNode(3);
+  for (int entry_count = 0; entry_count < 500; ++entry_count) {
+    GetNode(0).AppendEntry("entry");
+    scheduler_.RunFor(10ms);
+  }
+  ExpectMembers({0, 1, 2, 3}, /*member_count=*/4);
+}
+
+TEST_F(MembershipChangeTest, NonVoterStaysMemberAfterVoterMovesToItsAddress) {
+  StartGroup(4);
+  StartEmptyNode(4, MemberRole::kNonVoter);
+  scheduler_.RunFor(1s);
+  StopNodes({4});
+  MoveNode(3, GetAddress(4));
+  scheduler_.RunFor(kTimeout);
+  ExpectMembers({0, 1, 2, 3}, /*member_count=*/5);
+  MoveNode(4, GetAddress(3));
+  scheduler_.RunFor(kTimeout);
+  EXPECT_EQ(GetRaft(0).GetMembership().members.back(), machines_[4].options.self);
+}
+
+TEST_F(MembershipChangeTest, ForwardedJoinRequestCorrectsUnreachableAddress) {
+  StartGroup(3);
+  ResetMachine(3, MemberRole::kVoter);
+  machines_[3].options.join_addresses = {GetAddress(1)};
+  network_.BlockLink(GetAddress(0), GetAddress(3));
+  RestartNode(3);
+  scheduler_.RunFor(1s);
+  ExpectMembers({0, 1, 2}, /*member_count=*/4);
+  MoveNode(3, "corrected");
+  scheduler_.RunFor(kTimeout);
+  ExpectMembers({0, 1, 2, 3}, /*member_count=*/4);
 }
 
 TEST_F(MembershipChangeTest, ChangesOneMemberAtATime) {

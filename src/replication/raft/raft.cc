@@ -90,7 +90,11 @@ Status Raft::HandleMessage(PeerMessage message, MonotonicTime now) {
   }
   // The epoch of a removed node must not depose the primary.
   if (header.has_membership_query()) {
-    if (primary_ != nullptr) primary_->HandleMembershipQuery(header);
+    if (primary_ != nullptr) {
+      primary_->HandleMembershipQuery(header);
+    } else if (GetPrimaryId() != NodeId{}) {
+      replica_->RedirectMembershipQuery(header);
+    }
     return MakeOkStatus();
   }
   if (header.has_join_request()) return HandleJoinRequest(header);
@@ -117,9 +121,18 @@ Status Raft::HandleJoinRequest(const wire::Message& message) {
     return MakeOkStatus();
   }
   ASSIGN_OR_RETURN(Member member, DecodeMember(message.join_request().member()));
-  if (GetMembership().FindMember(member.id) != nullptr) return MakeOkStatus();
+  const Membership& membership = GetMembership();
+  Status status;
+  if (const Member* known = membership.FindMember(member.id)) {
+    // A node without a log reports its new addresses only in join requests.
+    if (!known->HasAddressesOf(member) && !context_->log.CanBeVoter(member.id) &&
+        context_->address_book.RecordSender(*known, member.peer_address, context_->now)) {
+      status = primary_->ProposeMembership(MakeMembershipWithAddresses(membership, member));
+    }
+  } else if (std::ranges::count(membership.removed_ids, member.id) == 0) {
+    status = ProposeMember(InheritMemberRole(membership, std::move(member)));
+  }
   // The node repeats its request.
-  Status status = ProposeMember(std::move(member));
   return status.GetCode() == StatusCode::kObjectInUse ? MakeOkStatus() : status;
 }
 
@@ -157,6 +170,10 @@ Status Raft::DispatchMessage(const wire::Message& message, std::vector<LogEntry>
   }
   if (message.has_removal_notice()) {
     if (primary_ == nullptr) replica_->HandleRemovalNotice(message.removal_notice());
+    return MakeOkStatus();
+  }
+  if (message.has_primary_redirect()) {
+    replica_->HandlePrimaryRedirect(message.primary_redirect());
     return MakeOkStatus();
   }
   if (message.has_growth_notice()) {
@@ -387,6 +404,11 @@ const Membership& Raft::GetMembership() const { return context_->log.GetMembersh
 
 const Membership& Raft::GetCommittedMembership() const {
   return context_->log.GetCommittedMembership();
+}
+
+const Membership& Raft::GetReportedMembership() const {
+  const Membership& settled = context_->log.GetSettledMembership();
+  return settled.IsJoint() ? settled : GetMembership();
 }
 
 bool Raft::IsMember() const { return primary_ != nullptr || context_->IsMember(); }

@@ -102,6 +102,9 @@ class Raft {
   // The newest membership in the log, which is the one in effect; empty until a new node has one.
   const Membership& GetMembership() const;
   const Membership& GetCommittedMembership() const;
+  // As GetMembership, but joint until the final entry is committed. A crash can discard that entry,
+  // and the group then needs a majority of the former voters again.
+  const Membership& GetReportedMembership() const;
   // False before the node's admission, and once it knows of its removal.
   bool IsMember() const;
   // True once this node knows that it has committed an entry that the group lacks.

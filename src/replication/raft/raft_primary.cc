@@ -251,6 +251,10 @@ void RaftPrimary::HandleTimer() {
     }
     AppendAutomaticMembership();
     commit_index_at_heartbeat_ = context_.log.GetCommitIndex();
+    recent_commit_indexes_.push_back(commit_index_at_heartbeat_);
+    if (std::ssize(recent_commit_indexes_) >
+        context_.options.election_timeout / context_.GetHeartbeatInterval())
+      recent_commit_indexes_.pop_front();
   }
   if (context_.now >= commit_notice_time_) {
     commit_notice_time_ = kNoDeadline;
@@ -308,7 +312,7 @@ Status RaftPrimary::ProposeMembership(Membership target) {
 void RaftPrimary::AppendAutomaticMembership() {
   if (!CanAppendMembership()) return;
   std::optional<Membership> membership =
-      FindAutomaticMembershipChange(context_, replicas_, commit_index_at_heartbeat_);
+      FindAutomaticMembershipChange(context_, replicas_, recent_commit_indexes_.front());
   // A refused change is found again at a later heartbeat.
   if (membership) static_cast<void>(AppendNextMembership(*std::move(membership)));
 }

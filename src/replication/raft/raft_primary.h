@@ -94,6 +94,8 @@ class RaftPrimary {
   // When to tell idle replicas the commit index, if no entry has carried it by then.
   MonotonicTime commit_notice_time_ = kNoDeadline;
   LogIndex commit_index_at_heartbeat_{};
+  // The commit indexes at the heartbeats of the last election timeout, oldest first.
+  std::deque<LogIndex> recent_commit_indexes_{LogIndex{}};
   bool has_unappended_membership_ = false;
 
   HandoverPolicy handover_policy_{context_};

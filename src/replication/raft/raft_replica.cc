@@ -157,6 +157,14 @@ void RaftReplica::ForwardJoinRequest(const wire::JoinRequest& request) {
   context_.SendMessage(NodeId{}, primary_address_, message);
 }
 
+void RaftReplica::RedirectMembershipQuery(const wire::Message& query) {
+  // An earlier release would adopt the epoch of a message that it does not know.
+  if (DecodeSupportedGroupFormat(query) < GroupFormat::kVersion3) return;
+  wire::Message reply;
+  reply.mutable_primary_redirect()->set_peer_address(primary_address_);
+  context_.SendReply(query, reply);
+}
+
 void RaftReplica::HandleRemovalNotice(const wire::RemovalNotice& notice) {
   const LogPosition position = DecodePosition(notice.position());
   if (!context_.log.HasPosition(position)) context_.SetRemovalPosition(position);
@@ -189,6 +197,7 @@ void RaftReplica::SendMembershipQueries() {
     if (member.id != options.self.id)
       addresses.emplace(context_.address_book.GetAddress(member.id, member.peer_address));
   }
+  if (!redirect_address_.empty()) addresses.insert(std::exchange(redirect_address_, {}));
   addresses.erase(options.self.peer_address);
   wire::Message message;
   message.mutable_membership_query()->set_sql_address(options.self.sql_address);

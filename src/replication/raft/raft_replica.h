@@ -24,6 +24,11 @@ class RaftReplica {
   Status HandleAppendRequest(const wire::Message& message, std::vector<LogEntry> entries);
   void SendJoinRequest(std::string_view peer_address);
   void ForwardJoinRequest(const wire::JoinRequest& request);
+  // The primary can have joined after the end of the sender's log.
+  void RedirectMembershipQuery(const wire::Message& query);
+  void HandlePrimaryRedirect(const wire::PrimaryRedirect& redirect) {
+    redirect_address_ = redirect.peer_address();
+  }
   void HandleRemovalNotice(const wire::RemovalNotice& notice);
   void HandlePing(const wire::Message& message) { health_probe_.HandlePing(message); }
   void HandleTimer();
@@ -62,6 +67,7 @@ class RaftReplica {
   MonotonicTime contact_time_ = context_.now;
   MonotonicTime next_join_time_;
   MonotonicTime next_query_time_;
+  std::string redirect_address_;  // A further recipient of the next membership query, or empty.
   MonotonicTime next_growth_notice_time_ = context_.now;
   HealthProbe health_probe_{context_};
 };
