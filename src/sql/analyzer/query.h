@@ -189,6 +189,12 @@ struct Source {
 
   // Set by the planner if a join opens the item once for each row of its other input.
   bool is_reopened = false;
+  // Set by the planner around a lateral item with side effects; see planner/lateral_order.h.
+  std::vector<const Source*> driving_inputs;
+  std::vector<const Source*> repeating_inputs;  // Their rows must not cause further runs.
+  std::optional<SlotIndex> identity_slot;       // Differs between any two rows, even equal ones.
+  SlotIndex invocation_slot = -1;               // That of the query whose FROM clause has the item.
+  int join_position = 0;  // Ascends in the join order. Zero until the item is planned.
 
   Source* left = nullptr;
   Source* right = nullptr;

@@ -20,6 +20,8 @@ OperatorPointer CreateOperatorOfKind(const PlanNode& node, Execution& execution)
       [](const RecursiveUnionPlan&) { return &CreateRecursiveUnion; },
       [](const AppendPlan&) { return &CreateAppend; },
       [](const InvocationPlan&) { return &CreateInvocation; },
+      [](const RowNumberPlan&) { return &CreateRowNumber; },
+      [](const MemoizePlan&) { return &CreateMemoize; },
       [](const FilterPlan&) { return &CreateFilter; },
       [](const ProjectPlan&) { return &CreateProject; },
       [](const JoinPlan&) { return &CreateJoin; },

@@ -44,6 +44,7 @@ OperatorPointer CreateStoredRowScan(const PlanNode& node, Execution& execution);
 // streaming_operators.cc
 OperatorPointer CreateAppend(const PlanNode& node, Execution& execution);
 OperatorPointer CreateInvocation(const PlanNode& node, Execution& execution);
+OperatorPointer CreateRowNumber(const PlanNode& node, Execution& execution);
 OperatorPointer CreateFilter(const PlanNode& node, Execution& execution);
 OperatorPointer CreateProject(const PlanNode& node, Execution& execution);
 OperatorPointer CreateUnique(const PlanNode& node, Execution& execution);
@@ -57,6 +58,7 @@ OperatorPointer CreateJoin(const PlanNode& node, Execution& execution);
 OperatorPointer CreateFullJoin(const PlanNode& node, Execution& execution);
 OperatorPointer CreateSort(const PlanNode& node, Execution& execution);
 OperatorPointer CreateHashLookup(const PlanNode& node, Execution& execution);
+OperatorPointer CreateMemoize(const PlanNode& node, Execution& execution);
 OperatorPointer CreateAggregate(const PlanNode& node, Execution& execution);
 OperatorPointer CreateWindow(const PlanNode& node, Execution& execution);
 OperatorPointer CreateRecursiveUnion(const PlanNode& node, Execution& execution);

@@ -85,6 +85,19 @@ Result<bool> RecordIndex::ReadNext(std::string_view& payload) {
   }
 }
 
+Status RecordIndex::MoveSpilledRecords(RecordIndex& target) {
+  if (!reader_) return {};
+  reader_->Rewind();
+  for (Record record;;) {
+    RETURN_IF_ERROR(environment_.statement->CheckInterrupts());
+    ASSIGN_OR_RETURN(const bool has_record, reader_->ReadNext(record));
+    if (!has_record) break;
+    RETURN_IF_ERROR(target.Add(record));
+  }
+  Clear();
+  return {};
+}
+
 void RecordIndex::ClearEntries() {
   table_.Clear();
   reservation_.Release();

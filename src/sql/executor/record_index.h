@@ -30,6 +30,8 @@ class RecordIndex {
   // True if the next Add would spill, or an earlier one has.
   bool IsFull() const { return is_full_; }
   bool IsSpilled() const { return spilled_records_ != nullptr; }
+  // Adds every record to `target`, and clears this index, which is empty, or spilled and finished.
+  Status MoveSpilledRecords(RecordIndex& target);
   void Clear();
 
  private:

@@ -44,6 +44,19 @@ class Invocation final : public BasicOperator<InvocationPlan> {
   int64_t invocation_count_ = 0;
 };
 
+class RowNumber final : public BasicOperator<RowNumberPlan> {
+ public:
+  using BasicOperator::BasicOperator;
+
+  Result<bool> Next() override {
+    evaluator_.GetSlot(node_.slot) = Value::MakeInt8(++row_number_);
+    return input_->Next();
+  }
+
+ private:
+  int64_t row_number_ = 0;
+};
+
 class Filter final : public BasicOperator<FilterPlan> {
  public:
   using BasicOperator::BasicOperator;
@@ -162,6 +175,10 @@ OperatorPointer CreateAppend(const PlanNode& node, Execution& execution) {
 
 OperatorPointer CreateInvocation(const PlanNode& node, Execution& execution) {
   return std::make_unique<Invocation>(node, execution);
+}
+
+OperatorPointer CreateRowNumber(const PlanNode& node, Execution& execution) {
+  return std::make_unique<RowNumber>(node, execution);
 }
 
 OperatorPointer CreateFilter(const PlanNode& node, Execution& execution) {

@@ -245,6 +245,8 @@ class PlanPrinter {
         [](const RecursiveUnionPlan&) { return std::string("Recursive Union"); },
         [](const AppendPlan&) { return std::string("Append"); },
         [](const InvocationPlan&) { return std::string("Invocation"); },
+        [](const RowNumberPlan&) { return std::string("Row Number"); },
+        [](const MemoizePlan&) { return std::string("Memoize"); },
         [&](const FilterPlan& plan) { return "Filter: " + FormatList(plan.conditions, " AND "); },
         [&](const ProjectPlan& plan) { return "Project: " + FormatList(plan.values, ", "); },
         [](const JoinPlan& plan) { return std::string(plan.is_left_join ? "Left Join" : "Join"); },
@@ -296,7 +298,7 @@ class PlanPrinter {
     const auto is_slot = [](const Expression* value) {
       return value->kind == ExpressionKind::kSlot;
     };
-    if (node.Is<InvocationPlan>() ||
+    if (node.Is<InvocationPlan>() || node.Is<RowNumberPlan>() ||
         (node.Is<ProjectPlan>() && std::ranges::all_of(node.As<ProjectPlan>().values, is_slot))) {
       return PrintNode(*node.inputs[0], depth);
     }

@@ -106,7 +106,6 @@ class JoinPlanner {
                                       std::span<const SlotIndex> outer_slots) {
     std::vector<Source*> inputs;
     for (Source* source : sources) FlattenInnerJoins(source, inputs, conditions);
-    lateral_order_ = LateralOrder(planner_, inputs, sources.size() - 1, conditions);
     if (estimator_ != nullptr && !order_.sorted_row_count &&
         (order_.row_limit || !order_.keys.empty())) {
       const double row_count = std::max(
@@ -160,9 +159,7 @@ class JoinPlanner {
     if (inputs.size() > kMaximumExhaustiveInputCount) return best;
     const Source* cheapest_input = best[0].source;
     for (Source* first : inputs) {
-      if (first == cheapest_input || lateral_order_.MustWait(*first, inputs) ||
-          IsBlocked(*first, GetExtents(inputs, first)))
-        continue;
+      if (first == cheapest_input || IsBlocked(*first, GetExtents(inputs, first))) continue;
       std::vector<JoinStep> steps = OrderGreedily(inputs, conditions, first);
       if (steps.back().estimate.cost < best.back().estimate.cost) best = std::move(steps);
     }
@@ -240,7 +237,7 @@ class JoinPlanner {
       for (Source* input : inputs) {
         const std::vector<SlotRange> unavailable = GetExtents(inputs, input);
         if ((steps.empty() && first != nullptr && input != first) ||
-            IsBlocked(*input, unavailable) || lateral_order_.MustWait(*input, inputs)) {
+            IsBlocked(*input, unavailable)) {
           continue;
         }
         ExpressionList remaining = conditions;
@@ -360,7 +357,7 @@ class JoinPlanner {
       return planner_.PlanJoin({&source}, conditions, order);
     if (source.kind == SourceKind::kLeftJoin) return PlanLeftJoin(source, conditions, order);
     if (source.kind == SourceKind::kFullJoin) return PlanFullJoin(source, conditions);
-    return planner_.PlanLeaf(source, conditions, order);
+    return PlanJoinInput(planner_, source, conditions, order);
   }
 
   Result<PlannedSource> PlanLeftJoin(Source& source, ExpressionList conditions,
@@ -398,7 +395,6 @@ class JoinPlanner {
   PlanBuilder& planner_;
   Estimator* const estimator_ = planner_.FindEstimator();
   RequestedOrder order_;
-  LateralOrder lateral_order_;
 };
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "sql/planner/lateral_order.h"
 
 #include <algorithm>
+#include <boost/dynamic_bitset.hpp>
 
 #include "base/fiber.h"
 #include "sql/analyzer/properties.h"
@@ -8,48 +9,147 @@
 namespace tallydb::sql {
 namespace {
 
-bool IsWrittenSource(const AnalyzedStatement& statement, const Source& source) {
-  return std::ranges::any_of(statement.queries, [&](const Query& query) {
-    return query.modification && query.modification->target == &source;
-  });
+// Returns true if a column of `source` can be the result of a volatile function.
+bool HasVolatileColumn(const Source& source) {
+  if (source.IsJoin()) return HasVolatileColumn(*source.left) || HasVolatileColumn(*source.right);
+  const auto is_volatile = [](const ExpressionList& row) {
+    return !std::ranges::all_of(row, CanRepeat);
+  };
+  return !std::ranges::all_of(source.calls, CanRepeatCall) ||
+         std::ranges::any_of(source.rows, is_volatile) ||
+         std::ranges::any_of(source.subqueries, [&](const Query* query) {
+           return is_volatile(query->outputs) ||
+                  !std::ranges::all_of(query->set_calls, CanRepeatCall) ||
+                  (query->from != nullptr && HasVolatileColumn(*query->from));
+         });
 }
 
-bool ReadsSource(const Expression* condition, const Source& source) {
-  return ReadsSlotIn(*condition, source.extent);
+bool OnlySelectsAndLocksRows(const AnalyzedStatement& statement, const Source& item) {
+  return !HasVolatileColumn(item) &&
+         std::ranges::any_of(statement.sources, [&](const Source& source) {
+           return source.lock && item.extent.Contains(source.key_slot);
+         });
 }
 
-ExpressionList SelectConditions(ExpressionList conditions, const Source& source) {
-  std::erase_if(conditions,
-                [&](const Expression* condition) { return !ReadsSource(condition, source); });
-  return conditions;
-}
+// Identifies the inputs of a join by their indexes in the written order.
+class DrivingInputAssigner {
+ public:
+  DrivingInputAssigner(StatementBuilder& builder, Query& query, std::span<Source* const> sources)
+      : builder_(builder), query_(query) {
+    for (Source* source : sources) AddInputs(*source);
+  }
 
-bool IsSetReturningCall(const SetCall& call) {
-  return call.routine != nullptr ? call.routine->routine->returns_set : call.HasGenerator();
-}
+  void AssignInputs() {
+    std::vector<InputSet> repeating_sets(inputs_.size(), InputSet(inputs_.size()));
+    for (size_t index = 0; index < inputs_.size(); ++index) {
+      YieldIfTimeSliceExpired();
+      const InputSet& driving = driving_sets_.emplace_back(FindDrivingInputs(index));
+      if (driving.none() || !HasSideEffects(*inputs_[index])) continue;
+      inputs_[index]->driving_inputs = ListInputs(driving);
+      const InputSet repeating = (~driving).reset(index);
+      if (ListInputs(repeating).empty()) continue;
+      query_.counts_invocations |= query_.invocation_slot >= 0;
+      repeating_sets[index] = repeating;
+      for (size_t other = 0; other < index; ++other) {
+        if (!driving[other] || IsMergedColumn(other)) continue;
+        repeating_sets[other] |= repeating;
+        AddIdentitySlot(*inputs_[other]);
+      }
+    }
+    for (size_t index = 0; index < inputs_.size(); ++index) {
+      if (repeating_sets[index].none()) continue;
+      inputs_[index]->driving_inputs = ListInputs(driving_sets_[index]);
+      inputs_[index]->repeating_inputs = ListInputs(repeating_sets[index]);
+      inputs_[index]->invocation_slot = query_.invocation_slot;
+    }
+  }
 
-// Returns true if `input` is a lateral item that only multiplies the rows of `arguments`, the
-// inputs that `item` reads. `conditions` are those that read `input`.
-bool ExpandsArgumentRows(const Source& input, const ExpressionList& conditions, const Source& item,
-                         std::span<const Source* const> arguments) {
-  // PostgreSQL often joins a set-returning function last.
-  return conditions.empty() && !input.IsJoin() && !HasSideEffects(input) &&
-         std::ranges::none_of(item.calls, IsSetReturningCall) &&
-         std::ranges::all_of(
-             arguments, [&](const Source* argument) { return DependsOn(input, argument->extent); });
-}
+ private:
+  using InputSet = boost::dynamic_bitset<>;
 
-// Returns true if those of `conditions` that do not read `item` join `input` with `arguments`, and
-// can match several of its rows.
-bool RepeatsArgumentRows(PlanBuilder& planner, const Source& input, ExpressionList conditions,
-                         const Source& item, std::span<const Source* const> arguments) {
-  std::erase_if(conditions,
-                [&](const Expression* condition) { return ReadsSource(condition, item); });
-  return std::ranges::any_of(arguments,
-                             [&](const Source* argument) {
-                               return !SelectConditions(conditions, *argument).empty();
-                             }) &&
-         !planner.IsUniqueLookup(input, conditions);
+  // The inputs of its left operand start at `begin`, and those of its right operand at `middle`.
+  struct JoinRange {
+    size_t begin = 0;
+    size_t middle = 0;
+    size_t end = 0;
+  };
+
+  void AddInputs(Source& source) {
+    if (!source.IsJoin()) return inputs_.push_back(&source);
+    const size_t begin = inputs_.size();
+    AddInputs(*source.left);
+    const size_t middle = inputs_.size();
+    AddInputs(*source.right);
+    joins_.push_back({begin, middle, inputs_.size()});
+  }
+
+  // Requires the driving sets of the earlier inputs.
+  InputSet FindDrivingInputs(size_t item_index) const {
+    const Source& item = *inputs_[item_index];
+    InputSet driving(inputs_.size());
+    for (size_t index = 0; index < item_index; ++index)
+      driving[index] = DependsOn(item, inputs_[index]->extent);
+    if (driving.any() && HasSideEffects(item) &&
+        !OnlySelectsAndLocksRows(builder_.GetStatement(), item)) {
+      for (const JoinRange& join : joins_) {
+        if (join.middle <= item_index && item_index < join.end) AddLeftOperand(join, driving);
+      }
+    }
+    for (size_t index = 0; index < item_index; ++index) {
+      if (driving[index]) driving |= driving_sets_[index];
+    }
+    return driving;
+  }
+
+  // Does nothing unless the operand already has a member of `driving`.
+  void AddLeftOperand(const JoinRange& join, InputSet& driving) const {
+    if (!driving[join.begin] && driving.find_next(join.begin) >= join.middle) return;
+    for (size_t index = join.begin; index < join.middle; ++index) {
+      if (!query_.modification || inputs_[index] != query_.modification->target) driving.set(index);
+    }
+  }
+
+  // Such an input has exactly one row, so it neither needs an identity nor repeats another input.
+  bool IsMergedColumn(size_t index) const { return !inputs_[index]->merged_slots.empty(); }
+
+  std::vector<const Source*> ListInputs(const InputSet& members) const {
+    std::vector<const Source*> inputs;
+    for (size_t index = 0; index < inputs_.size(); ++index) {
+      if (members[index] && !IsMergedColumn(index)) inputs.push_back(inputs_[index]);
+    }
+    return inputs;
+  }
+
+  void AddIdentitySlot(Source& source) {
+    if (source.identity_slot) return;
+    const bool is_table = source.kind == SourceKind::kTable;
+    source.reads_row_id |= is_table;
+    source.identity_slot =
+        builder_.AddSlot(source.alias, "identity", {is_table ? TypeId::kBytea : TypeId::kInt8});
+  }
+
+  StatementBuilder& builder_;
+  Query& query_;
+  std::vector<Source*> inputs_;
+  std::vector<JoinRange> joins_;
+  std::vector<InputSet> driving_sets_;  // Parallel to inputs_.
+};
+
+bool IsPlanned(const Source* source) { return source->join_position > 0; }
+
+MemoizePlan MakeMemoizePlan(const Source& source) {
+  MemoizePlan plan;
+  if (source.invocation_slot >= 0) plan.invocation_slots = {source.invocation_slot};
+  const Source& repeating = **std::ranges::find_if(source.repeating_inputs, IsPlanned);
+  // A join between `repeating` and `source` could sort the rows.
+  plan.has_adjacent_keys = std::ranges::count_if(source.repeating_inputs, IsPlanned) == 1 &&
+                           repeating.join_position + 1 == source.join_position;
+  for (const Source* input : source.driving_inputs) {
+    CHECK(IsPlanned(input) && input->identity_slot, "driving input {} of {} has no row identity",
+          input->alias, source.alias);
+    plan.key_slots.push_back(*input->identity_slot);
+  }
+  return plan;
 }
 
 }  // namespace
@@ -66,7 +166,11 @@ bool DependsOn(const Source& source, SlotRange range) {
     return reads(source.condition) || DependsOn(*source.left, range) ||
            DependsOn(*source.right, range);
   }
-  return std::ranges::any_of(source.subqueries, query_reads) ||
+  const auto is_in_range = [&](const Source* input) {
+    return range.begin <= input->extent.begin && input->extent.end <= range.end;
+  };
+  return std::ranges::any_of(source.driving_inputs, is_in_range) ||
+         std::ranges::any_of(source.subqueries, query_reads) ||
          std::ranges::any_of(
              source.calls,
              [&](const SetCall& call) { return std::ranges::any_of(call.arguments, reads); }) ||
@@ -76,53 +180,39 @@ bool DependsOn(const Source& source, SlotRange range) {
           }));
 }
 
-LateralOrder::LateralOrder(PlanBuilder& planner, std::span<Source* const> inputs,
-                           size_t semi_join_count, const ExpressionList& conditions) {
-  const std::span<Source* const> items = inputs.first(inputs.size() - semi_join_count);
-  if (items.size() < 2) return;
-  const auto side_effect_count =
-      std::ranges::count_if(items, [](const Source* item) { return HasSideEffects(*item); });
-  if (side_effect_count == 0) return;
-  const bool has_target = IsWrittenSource(planner.GetStatementBuilder().GetStatement(), *items[0]);
-  // The target has no written position. A lateral reference to it could close a cycle.
-  bool can_move_target = has_target;
-  for (size_t item_index = 1; item_index < items.size(); ++item_index) {
-    const Source& source = *items[item_index];
-    can_move_target &= !DependsOn(source, items[0]->extent);
-    const Source& inner = source.kind == SourceKind::kLeftJoin ? *source.right : source;
-    const bool is_only_locking_item = has_target && side_effect_count == 1 &&
-                                      std::ranges::any_of(inner.subqueries, [](const Query* query) {
-                                        return !query->locked_sources.empty();
-                                      });
-    const Source& item = is_only_locking_item ? inner : source;
-    if (!HasSideEffects(item)) continue;
-    YieldIfTimeSliceExpired();
-    std::vector<const Source*> arguments;
-    std::ranges::copy_if(items.first(item_index), std::back_inserter(arguments),
-                         [&](const Source* input) { return DependsOn(item, input->extent); });
-    if (&item != &source && DependsOn(item, source.left->extent)) arguments.push_back(source.left);
-    if (arguments.empty()) continue;
-    const bool selects_rows = std::ranges::any_of(
-        item.subqueries, [](const Query* query) { return query->from != nullptr; });
-    const auto constrain_input = [&](const Source* input) {
-      const ExpressionList input_conditions = SelectConditions(conditions, *input);
-      const bool is_joined_with_result =
-          selects_rows && !SelectConditions(input_conditions, item).empty();
-      if (ExpandsArgumentRows(*input, input_conditions, item, arguments) ||
-          ((is_joined_with_result || is_only_locking_item) &&
-           RepeatsArgumentRows(planner, *input, input_conditions, item, arguments)))
-        constraints_.emplace_back(&source, input);
-    };
-    if (can_move_target) constrain_input(items[0]);
-    std::ranges::for_each(items.subspan(item_index + 1), constrain_input);
-  }
+void AssignDrivingInputs(StatementBuilder& builder, Query& query,
+                         std::span<Source* const> sources) {
+  if (query.from != nullptr && query.from->IsJoin() && HasSideEffects(*query.from))
+    DrivingInputAssigner(builder, query, sources).AssignInputs();
 }
 
-bool LateralOrder::MustWait(const Source& input, std::span<Source* const> remaining_inputs) const {
-  return std::ranges::any_of(constraints_, [&](const auto& constraint) {
-    return constraint.second == &input &&
-           std::ranges::count(remaining_inputs, constraint.first) > 0;
-  });
+Result<PlannedSource> PlanJoinInput(PlanBuilder& planner, Source& source,
+                                    const ExpressionList& conditions, RequestedOrder order) {
+  planner.AssignJoinPosition(source);
+  if (source.repeating_inputs.empty()) return planner.PlanLeaf(source, conditions, order);
+  if (source.kind == SourceKind::kTable) {
+    ASSIGN_OR_RETURN(PlannedSource rows, planner.PlanLeaf(source, conditions, order));
+    Expression* key = planner.GetStatementBuilder().MakeSlot(source.key_slot);
+    rows.node = planner.MakeProject(rows.node, {key}, {*source.identity_slot});
+    return rows;
+  }
+  const bool is_stored =
+      source.is_reopened && std::ranges::any_of(source.repeating_inputs, IsPlanned);
+  ExpressionList input_conditions;
+  ExpressionList output_conditions;
+  for (Expression* condition : conditions) {
+    const bool is_local = CanRepeat(condition) && ReadsOnlySlotsIn(*condition, source.extent);
+    (is_local || !is_stored ? input_conditions : output_conditions).push_back(condition);
+  }
+  ASSIGN_OR_RETURN(const PlannedSource rows, planner.PlanLeaf(source, input_conditions, {}));
+  PlanNode* node = rows.node;
+  if (source.identity_slot) node = planner.MakeNode(RowNumberPlan{*source.identity_slot}, {node});
+  if (is_stored) {
+    node = source.driving_inputs.empty()
+               ? planner.MakeHashLookup(node, output_conditions, source.extent)
+               : planner.MakeNode(MakeMemoizePlan(source), {node});
+  }
+  return PlannedSource{planner.MakeFilter(node, std::move(output_conditions))};
 }
 
 }  // namespace tallydb::sql

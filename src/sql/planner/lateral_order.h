@@ -1,38 +1,30 @@
 #pragma once
 
-// What lateral references require of the order of an inner join.
-
-#include <span>
-#include <utility>
-#include <vector>
+// What lateral references require of a join.
+//
+// A lateral item with side effects runs at most once for each combination of rows of its driving
+// inputs, whatever the join order. The driving inputs are:
+// - the inputs that it references;
+// - unless it is a subquery that only selects and locks rows, every other input in the left operand
+//   of a join that has one of those, except for the target of the statement;
+// - their own driving inputs.
+// They precede the item in the plan. If another input does too, the item's rows are memoized by the
+// identities of the driving rows. Equal values would not do, because equal rows need separate runs.
 
 #include "sql/planner/plan_builder.h"
 
 namespace tallydb::sql {
 
-// Returns true if `source` has a lateral reference to the slots `range`.
+// Returns true if `source` has a lateral reference to the slots `range`, or a driving input there.
 bool DependsOn(const Source& source, SlotRange range);
 
-// A lateral item with side effects runs for each row of the inputs before it in the plan. These
-// inputs must follow it, if they are written after it or are the target of the statement:
-// 1. A lateral item without conditions or side effects that reads the same inputs.
-// 2. For a subquery, an input that would repeat the rows that the subquery reads. It must also be
-//    joined with the result, unless the subquery locks rows and is the only item with side effects
-//    in an UPDATE or DELETE.
-// All other inputs are ordered by cost, as in PostgreSQL.
-class LateralOrder {
- public:
-  LateralOrder() = default;
-  // `inputs` are in their written order, and end with `semi_join_count` subqueries of IN.
-  LateralOrder(PlanBuilder& planner, std::span<Source* const> inputs, size_t semi_join_count,
-               const ExpressionList& conditions);
+// Sets Source::driving_inputs, repeating_inputs and identity_slot in the FROM clause of `query`.
+// `sources` are that clause and the subqueries of IN that are joined with it.
+void AssignDrivingInputs(StatementBuilder& builder, Query& query, std::span<Source* const> sources);
 
-  // Returns true if another of `remaining_inputs` must precede `input`.
-  bool MustWait(const Source& input, std::span<Source* const> remaining_inputs) const;
-
- private:
-  // Pairs of a lateral item and an input that must follow it.
-  std::vector<std::pair<const Source*, const Source*>> constraints_;
-};
+// As PlanBuilder::PlanLeaf. Also sets source.identity_slot, and stores the rows of `source` if one
+// of source.repeating_inputs precedes it. Call it for the inputs in their join order.
+Result<PlannedSource> PlanJoinInput(PlanBuilder& planner, Source& source,
+                                    const ExpressionList& conditions, RequestedOrder order);
 
 }  // namespace tallydb::sql

@@ -38,8 +38,9 @@ ExpressionReferences ListNodeExpressions(PlanNode& node) {
       [&](FunctionScanPlan& plan) {
         for (SetCall& call : plan.calls) add(call.arguments);
       },
-      [](RecursiveUnionPlan&) {}, [](AppendPlan&) {}, [](InvocationPlan&) {},
-      [&](FilterPlan& plan) { add(plan.conditions); }, [&](ProjectPlan& plan) { add(plan.values); },
+      [](RecursiveUnionPlan&) {}, [](AppendPlan&) {}, [](InvocationPlan&) {}, [](RowNumberPlan&) {},
+      [](MemoizePlan&) {}, [&](FilterPlan& plan) { add(plan.conditions); },
+      [&](ProjectPlan& plan) { add(plan.values); },
       [&](LimitPlan& plan) { add_single(plan.offset, plan.limit); },
       [&](SortPlan& plan) {
         add_single(plan.bound.offset, plan.bound.limit);

@@ -143,6 +143,20 @@ struct InvocationPlan {
   const Query* query = nullptr;
 };
 
+// Stores another number in `slot` for each row, also after it is reopened.
+struct RowNumberPlan {
+  SlotIndex slot = 0;
+};
+
+// Runs its input once for each value of `key_slots`, and repeats those rows when a value recurs.
+struct MemoizePlan {
+  std::vector<SlotIndex> key_slots;
+  // That of its query, unless it is the root. A change discards the stored rows.
+  std::vector<SlotIndex> invocation_slots;
+  bool has_adjacent_keys = false;  // Only the last value can recur.
+  std::vector<SlotIndex> stored_slots;
+};
+
 struct FilterPlan {
   ExpressionList conditions;
 };
@@ -249,11 +263,11 @@ struct LockRowsPlan : RowAccessPlan {
 
 struct ModifyPlan : RowAccessPlan {};
 
-using PlanPayload =
-    std::variant<ValuesPlan, TableScanPlan, StoredRowScanPlan, VirtualRangeScanPlan,
-                 FunctionScanPlan, RecursiveUnionPlan, AppendPlan, InvocationPlan, FilterPlan,
-                 ProjectPlan, LimitPlan, SortPlan, JoinPlan, FullJoinPlan, HashLookupPlan,
-                 AggregatePlan, WindowPlan, UniquePlan, LockRowsPlan, ModifyPlan>;
+using PlanPayload = std::variant<ValuesPlan, TableScanPlan, StoredRowScanPlan, VirtualRangeScanPlan,
+                                 FunctionScanPlan, RecursiveUnionPlan, AppendPlan, InvocationPlan,
+                                 FilterPlan, ProjectPlan, LimitPlan, SortPlan, JoinPlan,
+                                 FullJoinPlan, HashLookupPlan, AggregatePlan, WindowPlan,
+                                 UniquePlan, LockRowsPlan, ModifyPlan, RowNumberPlan, MemoizePlan>;
 
 struct PlanNode {
   PlanPayload payload;

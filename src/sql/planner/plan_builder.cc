@@ -21,15 +21,16 @@ std::vector<SlotIndex> ListSlots(SlotRange range) {
 }
 
 std::vector<SlotIndex> ListColumnSlots(const Source& source) {
-  if (source.branch_slot) {
+  if (!source.IsJoin()) {
     std::vector<SlotIndex> slots = ListSlots(source.columns);
+    if (source.identity_slot) slots.push_back(*source.identity_slot);
+    if (!source.branch_slot) return slots;
     slots.push_back(*source.branch_slot);
     for (const Query* query : source.subqueries) {
       std::ranges::copy(query->planned_slots, std::back_inserter(slots));
     }
     return slots;
   }
-  if (!source.IsJoin()) return ListSlots(source.columns);
   std::vector<SlotIndex> slots = ListColumnSlots(*source.left);
   std::ranges::copy(ListColumnSlots(*source.right), std::back_inserter(slots));
   return slots;

@@ -30,6 +30,7 @@ class PlanBuilder {
   bool CanBeReplaced() const { return estimator_ == nullptr && plan_.has_guessed; }
   // Returns null unless the current query is planned by cost.
   Estimator* FindEstimator() const { return chooses_by_cost_ ? estimator_ : nullptr; }
+  void AssignJoinPosition(Source& source) { source.join_position = ++last_join_position_; }
 
   PlanNode* MakeNode(PlanPayload payload, std::vector<PlanNode*> inputs = {});
   // These return `input` itself if there is nothing to do.
@@ -63,8 +64,6 @@ class PlanBuilder {
   Result<PlannedSource> PlanLeaf(Source& source, const ExpressionList& conditions,
                                  RequestedOrder order);
   Estimate EstimateLeaf(Source& source, const ExpressionList& conditions, RequestedOrder order);
-  // Returns true if `source` is a table, and `conditions` give one value of a unique key.
-  bool IsUniqueLookup(const Source& source, const ExpressionList& conditions);
 
  private:
   // scan_choice.cc
@@ -92,6 +91,7 @@ class PlanBuilder {
   StatementPlan& plan_;
   Estimator* const estimator_;
   bool chooses_by_cost_ = false;
+  int last_join_position_ = 0;
   // Has an entry for each prepared source.
   absl::flat_hash_map<const Source*, std::vector<IndexExpressions>> index_expressions_;
 };

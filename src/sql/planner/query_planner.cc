@@ -7,6 +7,7 @@
 #include "sql/analyzer/scope.h"
 #include "sql/planner/constant_folding.h"
 #include "sql/planner/existence_rewrite.h"
+#include "sql/planner/lateral_order.h"
 #include "sql/planner/outer_join_reduction.h"
 #include "sql/planner/plan_builder.h"
 #include "sql/planner/row_lock_planner.h"
@@ -269,6 +270,7 @@ class QueryPlanner {
     const std::vector<Source*> sources = CollectSources();
     for (Source* source : sources) RETURN_IF_ERROR(planner_.PrepareSource(*source));
     MarkRecheckedSubqueries(builder_, query_);
+    AssignDrivingInputs(builder_, query_, sources);
     // As in PostgreSQL, EXISTS is a semi-join, whose inner side is the FROM clause.
     if (query_.is_existence_test && query_.from != nullptr && !outer_slots_.empty())
       MarkReopened(*query_.from);
@@ -509,6 +511,7 @@ Result<PlanNode*> PlanBuilder::PlanQuery(Query& query, ExpressionList pushed_con
   RETURN_IF_ERROR(CheckStackDepth());
   RETURN_IF_ERROR(builder_.CheckTreeDepth());
   YieldIfTimeSliceExpired();
+  const ScopedValue join_position(last_join_position_, 0);
   const ScopedValue method(chooses_by_cost_,
                            estimator_ != nullptr && !estimator_->GetInputs().keeps_rules &&
                                CanChoosePlanByCost(query) && !query.from->reads_latest);

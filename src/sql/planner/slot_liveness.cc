@@ -38,6 +38,7 @@ void AddReadSlots(const PlanNode& node, SlotSet& slots) {
         if (plan.source->kind == SourceKind::kWorkingTable) slots.set(*table->iteration_slot);
       },
       [&](const InvocationPlan& plan) { AddList(slots, plan.query->outer_slots); },
+      [&](const MemoizePlan& plan) { AddList(slots, plan.key_slots); },
       [&](const RecursiveUnionPlan& plan) { AddRange(slots, plan.source->columns); },
       [&](const LockRowsPlan& plan) {
         for (const Source* source : plan.query->locked_sources) {
@@ -68,6 +69,7 @@ void AddWrittenSlots(const PlanNode& node, SlotSet& slots) {
         slots.set(*plan.source->recursive_table->iteration_slot);
       },
       [&](const InvocationPlan& plan) { slots.set(plan.query->invocation_slot); },
+      [&](const RowNumberPlan& plan) { slots.set(plan.slot); },
       [&](const ProjectPlan& plan) { AddList(slots, plan.slots); },
       [&](const JoinPlan& plan) { AddList(slots, plan.nullable_slots); },
       [&](const FullJoinPlan& plan) { AddList(slots, plan.left_slots); },
@@ -155,6 +157,7 @@ void AssignSlots(PlanNode& node, SlotSet live_slots) {
       },
       [&](ProjectPlan& plan) { RemoveUnreadValues(plan, live_slots); },
       [&](SortPlan& plan) { plan.stored_slots = ListMembers(select_input_slots(live_slots)); },
+      [&](MemoizePlan& plan) { plan.stored_slots = ListMembers(select_input_slots(live_slots)); },
       [&](HashLookupPlan& plan) {
         plan.stored_slots = ListMembers(select_input_slots(live_slots));
         plan.outer_slots = ListLookupOuterSlots(node, slot_count);

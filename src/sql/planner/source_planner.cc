@@ -213,16 +213,6 @@ Estimate PlanBuilder::EstimateSubquery(const Source& source, size_t index,
   return estimate;
 }
 
-bool PlanBuilder::IsUniqueLookup(const Source& source, const ExpressionList& conditions) {
-  if (source.kind != SourceKind::kTable) return false;
-  const std::vector<ScanChoice> scans = ChooseScans(source, conditions, {});
-  const auto has_one_value = [](const KeyEquality& equality) {
-    return equality.kind == KeyEquality::Kind::kValue;
-  };
-  return scans.size() == 1 && scans[0].path.is_point &&
-         std::ranges::all_of(scans[0].path.equalities, has_one_value);
-}
-
 Estimate PlanBuilder::EstimateLeaf(Source& source, const ExpressionList& conditions,
                                    RequestedOrder order) {
   if (source.kind == SourceKind::kTable) {
