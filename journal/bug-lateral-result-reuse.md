@@ -16,6 +16,8 @@ statements whose calls were equal in 0.2.0 and PostgreSQL.
 
 ## Fix
 
+[The rule of driving inputs](bug-lateral-runs-depend-on-plan.md) has since replaced this fix.
+
 The stages, the stored rows and the division of left joins are removed. The order is that of 0.2.0, except for the two kinds of input that
 `planner/lateral_order.h` lists. They cover [the original bug](bug-repeated-lateral-side-effect.md).
 

@@ -1,5 +1,5 @@
 -- case: repeated_locking_subquery_skips_target_rows
--- planner/lateral_order.cc lets an indirectly joined target precede the locking subquery, whose repeated runs skip the updated rows. As in 0.2.0.
+-- An indirectly joined target precedes the locking subquery, whose repeated runs skip the updated rows.
 CREATE TABLE payments (id int PRIMARY KEY, kind int);
 CREATE TABLE lines (id int PRIMARY KEY, payment_id int, first_line_id int);
 INSERT INTO payments SELECT n, n % 3 FROM generate_series(1, 12) n;

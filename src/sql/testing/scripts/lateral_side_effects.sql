@@ -7,12 +7,11 @@ INSERT INTO payments SELECT generate_series(1, 50);
 INSERT INTO approvals VALUES (1), (2);
 INSERT INTO lines SELECT n, 1 + n % 50 FROM generate_series(1, 500) n;
 CREATE FUNCTION create_entry(payment int) RETURNS int LANGUAGE sql AS $$ INSERT INTO entries VALUES (payment) RETURNING payment_id $$;
--- No result is reused. After ANALYZE, PostgreSQL joins the lines last and makes 50 calls.
+ANALYZE;
 SELECT count(*) FROM payments p, LATERAL create_entry(p.id), lines l WHERE l.payment_id = p.id;
 > 500
 DELETE FROM entries;
-= DELETE 500
-ANALYZE;
+= DELETE 50
 SELECT count(*) FROM payments p, LATERAL create_entry(p.id), LATERAL (VALUES (p.id), (-p.id)) legs;
 > 100
 DELETE FROM entries;
