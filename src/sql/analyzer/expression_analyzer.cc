@@ -75,14 +75,24 @@ Result<Expression*> AnalyzeCast(Scope& scope, const PgQuery__TypeCast& node, Arr
   } else if (array_use != ArrayUse::kWholeValue && IsArrayType(type.id) &&
              GetLowerBound(type.id) != 0 && !type.descriptor) {
     ASSIGN_OR_RETURN(value, AnalyzeExpression(scope, *node.arg, array_use));
-    if (array_use == ArrayUse::kCoalescedClientResult)
+    if (array_use == ArrayUse::kCoalescedClientResult) {
+      if (GetElementType(type.id) != TypeId::kRegtype)
+        RETURN_IF_ERROR(CheckLowerBoundIsKept(value->type.id, type.id));
       value = scope.builder.ConvertVectorToArray(value);
+    }
     if (array_use != ArrayUse::kClientResult && GetLowerBound(value->type.id) == 0 &&
         GetElementType(value->type.id) == GetElementType(type.id))
       return value;
     if (array_use == ArrayUse::kElements) value = scope.builder.ConvertVectorToArray(value);
   } else {
     ASSIGN_OR_RETURN(value, AnalyzeExpression(scope, *node.arg));
+  }
+  // The grammar accepts `interval $1 day`, but Bind would read the value as a number of seconds.
+  if (type.id == TypeId::kInterval && type.modifier != kNoTypeModifier &&
+      value->type.id == TypeId::kUnknown && node.arg->node_case == PG_QUERY__NODE__NODE_PARAM_REF &&
+      node.type_name->location < node.arg->param_ref->location) {
+    return Status(StatusCode::kSyntaxError, "an interval literal with fields cannot be a parameter")
+        .WithHint("Multiply instead, as in $1 * interval '1 day'.");
   }
   return scope.builder.Coerce(value, type, CastContext::kExplicit);
 }

@@ -17,7 +17,7 @@ enum class ArrayUse : uint8_t {
   kElementsAndSubscripts,
   kElements,
   kClientResult,  // As kWholeValue, for a result column of the outermost query.
-  // An operand of COALESCE in a kClientResult, as pgcli sends it. The result has lower bound 1.
+  // An operand of COALESCE in a kClientResult. For pgcli, a cast to regtype[] gets lower bound 1.
   kCoalescedClientResult,
 };
 

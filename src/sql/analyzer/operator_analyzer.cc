@@ -224,13 +224,31 @@ Result<Expression*> AnalyzeInList(Scope& scope, const PgQuery__AExpr& node, std:
                                    std::move(tests));
 }
 
+// Gives the parameters in `operand` the types that an earlier comparison has inferred.
+Status UpdateParameterTypes(Scope& scope, ComparisonOperand& operand) {
+  if (scope.variables != nullptr) return {};
+  for (Expression*& field : operand.fields) {
+    if (field->kind != ExpressionKind::kParameter || field->type.id != TypeId::kUnknown) continue;
+    ASSIGN_OR_RETURN(Expression* const parameter, scope.builder.MakeParameter(field->index + 1));
+    if (parameter->type.id != TypeId::kUnknown)
+      field = scope.builder.ApplyCollation(parameter, field->collation);
+  }
+  return {};
+}
+
 Result<Expression*> MakeRangeTest(Scope& scope, const ParseNode& value_node,
                                   const ComparisonOperand& value, const ComparisonOperand& low,
                                   const ComparisonOperand& high) {
   StatementBuilder& builder = scope.builder;
   ASSIGN_OR_RETURN(const ComparisonOperand repeated, RepeatOperand(scope, value_node, value));
-  ASSIGN_OR_RETURN(Expression* const above_low, CompareOperands(builder, ">=", value, low));
-  ASSIGN_OR_RETURN(Expression* const below_high, CompareOperands(builder, "<=", repeated, high));
+  const auto compare = [&](std::string_view name, ComparisonOperand left,
+                           ComparisonOperand right) -> Result<Expression*> {
+    RETURN_IF_ERROR(UpdateParameterTypes(scope, left));
+    RETURN_IF_ERROR(UpdateParameterTypes(scope, right));
+    return CompareOperands(builder, name, std::move(left), std::move(right));
+  };
+  ASSIGN_OR_RETURN(Expression* const above_low, compare(">=", value, low));
+  ASSIGN_OR_RETURN(Expression* const below_high, compare("<=", repeated, high));
   return builder.CombineConditions(ExpressionKind::kAnd, {above_low, below_high});
 }
 

@@ -1,0 +1,30 @@
+# `COALESCE` of a converted `oidvector` had the wrong lower bound
+
+## Found by
+
+A model's audit of the differences from PostgreSQL that the manual listed.
+
+## Symptom
+
+The subscripts of `COALESCE(proallargtypes, proargtypes::oid[])` started at 1 instead of 0.
+
+## Cause
+
+No array has the lower bound 0, and an exception for pgcli accepted every element type.
+
+## Fix
+
+Only a cast to `regtype[]`, which pgcli sends, is accepted. The others fail with 0A000.
+
+## Failed attempts
+
+None. That cast still differs: `recorded/coalesced_argument_types_have_lower_bound_one` is open. A refusal would break pgcli, and a match needs bounds
+in array values.
+
+## Cost
+
+Some catalog queries are refused.
+
+## Tests
+
+`tallydb_vector_conversions.sql`.
