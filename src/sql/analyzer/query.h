@@ -425,6 +425,7 @@ struct AnalyzedStatement {
   std::deque<Query> queries;
   std::deque<CommonTable> common_tables;
   std::deque<RoutineCall> routine_calls;
+  std::vector<const RoutineCall*> inlined_calls;  // The planner has replaced these by their bodies.
   std::deque<WriteRules> write_rules;
   std::deque<ReferentialTrigger> triggers;
   std::deque<TriggerGroup> trigger_groups;

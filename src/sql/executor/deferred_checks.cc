@@ -4,6 +4,7 @@
 #include "sql/catalog/transaction_catalog.h"
 #include "sql/executor/deferrable_keys.h"
 #include "sql/executor/foreign_key_execution.h"
+#include "sql/parser/parser.h"
 #include "sql/types/row_codec.h"
 #include "sql/types/session_services.h"
 
@@ -47,6 +48,30 @@ bool DeferredChecks::IsDeferred(const Catalog& catalog, const Handler& handler) 
   if (const Index* index = catalog.FindRelation(handler.id).index) return IsDeferred(*index);
   const Trigger* trigger = FindTrigger(catalog, handler).trigger;
   return trigger != nullptr && IsDeferred(*trigger);
+}
+
+Status DeferredChecks::CheckCanAddPartition(const Catalog& catalog, ObjectId table_id) const {
+  const Table* table = catalog.FindTable(table_id);
+  if (table == nullptr) return {};
+  bool has_named_mode = false;
+  const auto test_constraint = [&](ObjectId id, bool is_initially_deferred) {
+    has_named_mode |= IsDeferred(id, is_initially_deferred) !=
+                      modes_.are_all_deferred.value_or(is_initially_deferred);
+  };
+  for (const Index& index : table->indexes)
+    test_constraint(index.constraint_id, index.is_initially_deferred);
+  for (const Trigger& trigger : table->triggers)
+    test_constraint(trigger.constraint_id, trigger.is_initially_deferred);
+  for (const auto& [id, is_deferred] : modes_.is_deferred_by_id) {
+    const auto [child_table, key] = catalog.FindForeignKey(id);
+    if (key != nullptr && (child_table == table || key->parent_table_id == table_id))
+      test_constraint(id, key->is_initially_deferred);
+  }
+  if (!has_named_mode) return {};
+  return MakeUnsupportedError(fmt::format("adding a partition to \"{}\" after SET CONSTRAINTS with "
+                                          "the name of one of its constraints",
+                                          table->name))
+      .WithHint("Add the partition first, or use SET CONSTRAINTS ALL.");
 }
 
 Status DeferredChecks::AddForeignKeyEvent(const StatementPlan& plan,

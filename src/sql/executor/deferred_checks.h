@@ -40,6 +40,9 @@ class DeferredChecks {
     return trigger.is_deferrable &&
            IsDeferred(trigger.constraint_id, trigger.is_initially_deferred);
   }
+  // In PostgreSQL, the mode of a named constraint omits later partitions. Fails with 0A000 if such
+  // a mode has an effect on the partitioned table `table_id`, which can be kNoObjectId.
+  Status CheckCanAddPartition(const Catalog& catalog, ObjectId table_id) const;
   const DeferredEvents& GetEvents() const { return events_; }
 
   // `trigger` belongs to `plan`. `event` has the key of the written row and the encoded key values.

@@ -1,5 +1,7 @@
 #include "sql/executor/escrow_writer.h"
 
+#include <algorithm>
+
 #include "sql/executor/amounts.h"
 #include "sql/executor/constraint_checks.h"
 #include "sql/types/numeric.h"
@@ -140,12 +142,22 @@ Result<ReserveOutcome> EscrowWriter::UpdateRow(std::string_view key, RemovalPosi
     RETURN_IF_ERROR(std::exchange(interrupt_, Status()));
     return ReserveOutcome::kNeedsExclusiveLock;
   }
-  const auto reserve_row = [&](bool can_wait) {
-    Result<ReserveOutcome> outcome =
+  bool is_own_row = false;
+  if (std::ranges::any_of(modification_.triggers, &ReferentialTrigger::IsOnChild)) {
+    ASSIGN_OR_RETURN(is_own_row, execution_.GetStatement().IsWrittenSince(key, 0));
+  }
+  const auto reserve_row = [&](bool can_wait) -> Result<ReserveOutcome> {
+    ASSIGN_OR_RETURN(
+        const ReserveOutcome outcome,
         execution_.GetStatement().ReserveRow({key, read_position, &request_, expects_row, can_wait},
-                                             row_bytes_, [&] { return RunStatement(); });
-    if (outcome.IsOk() && *outcome == ReserveOutcome::kReserved)
-      usage_->Add(UsageCounter::kUpdatedRows);
+                                             row_bytes_, [&] { return RunStatement(); }));
+    if (outcome != ReserveOutcome::kReserved) return outcome;
+    usage_->Add(UsageCounter::kUpdatedRows);
+    // As in PostgreSQL, a new version of an own row is checked although its key is unchanged.
+    for (const ReferentialTrigger* trigger : modification_.triggers) {
+      if (is_own_row && trigger->IsOnChild())
+        RETURN_IF_ERROR(execution_.GetTriggerQueue().Add(*trigger, key, {}, row_));
+    }
     return outcome;
   };
   if (!matches_snapshot && !update_.other_conditions.empty()) {

@@ -189,8 +189,9 @@ class Modify : public BasicOperator<ModifyPlan> {
     if (is_inserted && has_before_move_triggers_)
       RETURN_IF_ERROR(CheckConstraintsAndPolicies(new_target_->rules, new_row_,
                                                   RowCheck::Subject::kUpdatedRow));
+    const bool is_merge = node_.query->from == nullptr;  // See AssignMovedRowTransitions.
     if (const TriggerGroup* updates = modification_.change_triggers;
-        updates != nullptr && (updates->stores_old_rows || updates->stores_new_rows))
+        !is_merge && updates != nullptr && (updates->stores_old_rows || updates->stores_new_rows))
       RETURN_IF_ERROR(triggers_.StoreTransitionRows(*updates, row_,
                                                     is_inserted ? RowView(new_row_) : RowView()));
     if (!is_inserted) return false;

@@ -113,7 +113,8 @@ Result<std::shared_ptr<StatementPlan>> BuildPlan(const StatementSource& source,
       plan->parameter_operations = ListParameterOperations(plan->statement);
     if (source.variables != nullptr && !plan->is_explain) {
       ASSIGN_OR_RETURN(plan->simple_expression,
-                       FoldConstants(builder, FindSimpleExpression(plan->statement)));
+                       FoldConstants(builder, FindSimpleExpression(plan->statement),
+                                     /*inlines_functions=*/true));
     }
     return PlanStatement(builder, *plan);
   }));

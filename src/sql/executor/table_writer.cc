@@ -171,7 +171,15 @@ Status TableWriter::DeleteMovedRow(std::string_view key, RowView row, const Tabl
 Status TableWriter::InsertMovedRow(RowView old_row, RowView new_row) {
   RETURN_IF_ERROR(AssignKey(new_row));
   RETURN_IF_ERROR(InsertRowAndEntries(new_row));
-  return QueueTriggers(key_, old_row, new_row, /*is_own_row=*/true);
+  // As in PostgreSQL, the checks of the inserted row precede the actions for its old key.
+  for (const bool is_on_child : {true, false}) {
+    for (const ReferentialTrigger* trigger : triggers_) {
+      if (trigger->IsOnChild() != is_on_child) continue;
+      RETURN_IF_ERROR(execution_.GetTriggerQueue().Add(*trigger, key_,
+                                                       is_on_child ? RowView() : old_row, new_row));
+    }
+  }
+  return {};
 }
 
 Status TableWriter::Delete(std::string_view key, RowView row) {

@@ -8,6 +8,7 @@
 #include "sql/analyzer/expression_rewriter.h"
 #include "sql/analyzer/properties.h"
 #include "sql/evaluator/evaluator.h"
+#include "sql/planner/function_inlining.h"
 
 namespace tallydb::sql {
 namespace {
@@ -18,7 +19,8 @@ bool IsNullConstant(const Expression* expression) {
 
 class ConstantFolder {
  public:
-  explicit ConstantFolder(StatementBuilder& builder) : builder_(builder) {}
+  ConstantFolder(StatementBuilder& builder, bool inlines_functions)
+      : builder_(builder), inlines_functions_(inlines_functions) {}
 
   Result<Expression*> Fold(Expression* expression) {
     if (expression->node_count < kMinimumMemoizedNodeCount) return FoldNode(expression);
@@ -136,11 +138,29 @@ class ConstantFolder {
     if (is_strict && std::ranges::any_of(expression->arguments, IsNullConstant)) {
       return MakeValueOf(expression, Value());
     }
+    if (expression->routine != nullptr && inlines_functions_) return InlineCall(expression);
     if (!IsImmutable(expression) ||
         !std::ranges::all_of(expression->arguments, &Expression::IsConstant)) {
       return expression;
     }
     return EvaluateOperation(expression);
+  }
+
+  Result<Expression*> InlineCall(Expression* call) {
+    // Bodies that each have several calls would grow exponentially.
+    constexpr int kMaximumNestedCallCount = 100;
+    const Routine* routine = call->routine->routine;
+    nested_call_count_ = inlined_routines_.empty() ? 0 : nested_call_count_ + 1;
+    if (nested_call_count_ > kMaximumNestedCallCount ||
+        std::ranges::count(inlined_routines_, routine) > 0)
+      return call;
+    Expression* body = ExpandFunctionBody(builder_, *call);
+    if (body == nullptr) return call;
+    RETURN_IF_ERROR(builder_.CheckTreeDepth());
+    inlined_routines_.push_back(routine);
+    ASSIGN_OR_RETURN(body, Fold(body));
+    inlined_routines_.pop_back();
+    return MakeInlinedCall(builder_, *call, body);
   }
 
   Result<Expression*> EvaluateOperation(Expression* expression) {
@@ -162,23 +182,31 @@ class ConstantFolder {
   }
 
   StatementBuilder& builder_;
+  const bool inlines_functions_;
+  std::vector<const Routine*> inlined_routines_;  // Their bodies are being folded.
+  int nested_call_count_ = 0;
   absl::flat_hash_map<Expression*, Expression*> results_;
 };
 
-void AppendSourceReferences(Source* source, ExpressionReferences& references) {
+void AppendSourceReferences(StatementBuilder& builder, Source* source,
+                            ExpressionReferences& references) {
   if (source == nullptr) return;
-  for (SetCall& call : source->calls) AppendReferences(call.arguments, references);
+  for (SetCall& call : source->calls) {
+    ExposeInlinableCall(builder, call);
+    AppendReferences(call.arguments, references);
+  }
   for (ExpressionList& row : source->rows) AppendReferences(row, references);
   references.push_back(&source->condition);
-  AppendSourceReferences(source->left, references);
-  AppendSourceReferences(source->right, references);
+  AppendSourceReferences(builder, source->left, references);
+  AppendSourceReferences(builder, source->right, references);
 }
 
 }  // namespace
 
-Result<Expression*> FoldConstants(StatementBuilder& builder, Expression* expression) {
+Result<Expression*> FoldConstants(StatementBuilder& builder, Expression* expression,
+                                  bool inlines_functions) {
   if (expression == nullptr) return nullptr;
-  return ConstantFolder(builder).Fold(expression);
+  return ConstantFolder(builder, inlines_functions).Fold(expression);
 }
 
 void BindConditionParameters(StatementBuilder& builder, Query& query,
@@ -250,8 +278,10 @@ Status FoldQueryConstants(StatementBuilder& builder, Query& query) {
   if (std::optional<Modification>& modification = query.modification) {
     AppendReferences(*modification, references);
   }
-  AppendSourceReferences(query.from, references);
-  ConstantFolder folder(builder);
+  AppendSourceReferences(builder, query.from, references);
+  // A referential action runs as another role, with other privileges and name resolution.
+  const bool is_action = query.modification && query.modification->target->reads_latest;
+  ConstantFolder folder(builder, /*inlines_functions=*/!is_action);
   for (Expression** reference : references) {
     if (*reference == nullptr) continue;
     ASSIGN_OR_RETURN(*reference, folder.Fold(*reference));

@@ -6,8 +6,10 @@ namespace tallydb::sql {
 
 // Returns `expression`, which can be null, with its immutable subexpressions replaced by their
 // values. As in PostgreSQL, an error in one fails the statement, unless a constant makes its branch
-// of CASE, COALESCE, AND or OR unreachable. Does not enter subqueries.
-Result<Expression*> FoldConstants(StatementBuilder& builder, Expression* expression);
+// of CASE, COALESCE, AND or OR unreachable. Does not enter subqueries. For `inlines_functions`, see
+// function_inlining.h.
+Result<Expression*> FoldConstants(StatementBuilder& builder, Expression* expression,
+                                  bool inlines_functions = false);
 
 // Replaces the small parameters in the WHERE clause and the join conditions of `query` by their
 // values.
@@ -20,7 +22,7 @@ std::vector<const Expression*> ListParameterOperations(const AnalyzedStatement& 
 bool CanFoldOperations(std::span<const Expression* const> operations,
                        std::span<const Value> parameters);
 
-// Applies FoldConstants to every expression of `query` and of its FROM clause.
+// Applies FoldConstants, with inlining, to every expression of `query` and of its FROM clause.
 Status FoldQueryConstants(StatementBuilder& builder, Query& query);
 
 }  // namespace tallydb::sql

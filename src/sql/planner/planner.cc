@@ -34,6 +34,7 @@ std::vector<const Routine*> ListCalledRoutines(const StatementPlan& plan) {
   for (const RoutineCall& call : plan.statement.routine_calls) {
     if (call.routine->IsAggregate()) add_call(&call);
   }
+  std::ranges::for_each(plan.statement.inlined_calls, add_call);
   while (!pending.empty()) {
     const Expression* expression = pending.back();
     pending.pop_back();

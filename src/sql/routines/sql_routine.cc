@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/analyzer/routine_resolution.h"
+#include "sql/planner/function_inlining.h"
 #include "sql/planner/plan.h"
 #include "sql/routines/routine_cache.h"
 
@@ -95,10 +96,8 @@ class SqlRoutine final : public CompiledRoutine {
   static std::shared_ptr<CompiledRoutine> FindInlinable(const RoutineCall& call,
                                                         std::vector<ObjectId> caller_ids) {
     const Routine& routine = *call.routine;
-    if (!call.catalog || routine.language != RoutineLanguage::kSql ||
-        routine.kind != RoutineKind::kFunction || routine.returns_set ||
-        routine.is_security_definer || !routine.settings.empty() ||
-        std::ranges::count(caller_ids, routine.id) != 0 || !CheckStackDepth().IsOk())
+    if (!IsInliningCandidate(call) || std::ranges::count(caller_ids, routine.id) != 0 ||
+        !CheckStackDepth().IsOk())
       return nullptr;
     RoutineVariant variant{routine};
     if (call.has_specific_types) variant.parameter_types = call.parameter_types;

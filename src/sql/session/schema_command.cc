@@ -27,10 +27,12 @@ class OpenTableGuard {
         node.node_case != PG_QUERY__NODE__NODE_TRUNCATE_STMT) {
       return;
     }
-    for (const ActiveStatement* statement : context.GetOpenStatements())
-      AddTables(statement->GetUsedTables());
+    const bool drops_trigger = node.node_case == PG_QUERY__NODE__NODE_DROP_STMT &&
+                               node.drop_stmt->remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_TRIGGER;
     for (const CompiledStatement* plan : portals.ListUncommittedCursorPlans())
-      AddTables(plan->tables);
+      AddTables(plan->tables, drops_trigger);
+    for (const ActiveStatement* statement : context.GetOpenStatements())
+      AddTables(statement->GetUsedTables(), drops_trigger);
     const bool can_change_pending_table = node.node_case == PG_QUERY__NODE__NODE_DROP_STMT ||
                                           node.node_case == PG_QUERY__NODE__NODE_REINDEX_STMT;
     for (const DeferredEvents::Handler& handler :
@@ -108,7 +110,8 @@ class OpenTableGuard {
     return catalog_.Get()->GetPartitions(table_id).ListAll().size();
   }
 
-  void AddTables(std::span<const TableUse> uses) {
+  void AddTables(std::span<const TableUse> uses, bool ignores_readers = false) {
+    if (ignores_readers && std::ranges::none_of(uses, &TableUse::is_written)) return;
     for (const TableUse& use : uses) {
       tables_[use.table->id] = {use.table->name, FindChange(use.table->id)};
       for (const Table* partition : catalog_.Get()->GetPartitions(use.table->id).ListAll())
@@ -137,6 +140,16 @@ ObjectId FindTableId(SessionContext& context, const PgQuery__RangeVar& name) {
 ObjectId FindAlteredTable(SessionContext& context, const ParseNode& node) {
   if (node.node_case != PG_QUERY__NODE__NODE_ALTER_TABLE_STMT) return kNoObjectId;
   return FindTableId(context, *node.alter_table_stmt->relation);
+}
+
+// Returns kNoObjectId unless the statement creates or attaches a partition.
+ObjectId FindTableWithNewPartition(SessionContext& context, const ParseNode& node) {
+  if (node.node_case == PG_QUERY__NODE__NODE_CREATE_STMT && node.create_stmt->partbound != nullptr)
+    return FindTableId(context, *node.create_stmt->inh_relations[0]->range_var);
+  const bool is_attach = node.node_case == PG_QUERY__NODE__NODE_ALTER_TABLE_STMT &&
+                         node.alter_table_stmt->cmds[0]->alter_table_cmd->subtype ==
+                             PG_QUERY__ALTER_TABLE_TYPE__AT_AttachPartition;
+  return is_attach ? FindAlteredTable(context, node) : kNoObjectId;
 }
 
 // True if the only functions that the statement calls are those of the indexes that it builds.
@@ -201,10 +214,19 @@ Result<std::string> RunSchemaCommand(SessionContext& context, PortalTable& porta
   SchemaEditor editor({environment, context.GetTransactionCatalog(),
                        context.GetNode().sequence_allocator, context.GetRoleId(), send_notice,
                        restart_transaction, &context.GetRoutineHost(), query_target});
+  const ObjectId parent_id = FindTableWithNewPartition(context, node);
+  const auto count_partitions = [&] {
+    return parent_id != kNoObjectId ? context.GetCatalog().GetPartitions(parent_id).ListAll().size()
+                                    : 0;
+  };
+  const size_t old_partition_count = count_partitions();
   RETURN_IF_ERROR(command.execute(editor, node));
   RETURN_IF_ERROR(editor.FinishStatement());
   if (index_build) RETURN_IF_ERROR(index_build->Finish());
   RETURN_IF_ERROR(guard.CheckTablesAreUnchanged(command.tag));
+  if (count_partitions() > old_partition_count)
+    RETURN_IF_ERROR(
+        block.GetDeferredChecks().CheckCanAddPartition(context.GetCatalog(), parent_id));
   context.GetTransactionCatalog().SetSchemaWriteCount(statement.GetScope().GetWriteCount());
   statement.End();
   if (command.is_nontransactional) RETURN_IF_ERROR(CommitTransaction(context, portals));

@@ -22,6 +22,22 @@ INSERT INTO accounts VALUES (1, 1);
 UPDATE accounts SET id = 11;
 -- expected: ERROR 23503
 
+-- case: coalesced_argument_types_have_lower_bound_one
+DO $$ DECLARE types regtype[]; BEGIN EXECUTE 'SELECT coalesce(NULL, ''23 25''::oidvector::regtype[])' INTO types; ASSERT types[1] = 'text'::regtype; END $$;
+
+-- case: waiting_refresh_takes_new_snapshot
+CREATE TABLE accounts (balance int);
+INSERT INTO accounts VALUES (1);
+CREATE MATERIALIZED VIEW balances AS TABLE accounts;
+CREATE MATERIALIZED VIEW report AS SELECT b.balance AS stored_balance, a.balance FROM balances b, accounts a;
+BEGIN;
+UPDATE accounts SET balance = 2;
+REFRESH MATERIALIZED VIEW balances;
+/* session 2 */ REFRESH MATERIALIZED VIEW report;
+COMMIT;
+/* session 2 */ SELECT * FROM report;
+-- expected: SELECT 1 [('2', '1')]
+
 -- case: merge_lists_moved_row_in_transition_table
 CREATE TABLE accounts (id int) PARTITION BY RANGE (id);
 CREATE TABLE low_accounts PARTITION OF accounts FOR VALUES FROM (0) TO (10);

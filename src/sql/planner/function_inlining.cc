@@ -1,0 +1,185 @@
+#include "sql/planner/function_inlining.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
+#include "sql/analyzer/expression_analyzer.h"
+#include "sql/analyzer/properties.h"
+#include "sql/analyzer/routine_calls.h"
+#include "sql/analyzer/variable_references.h"
+
+namespace tallydb::sql {
+namespace {
+
+// Resolves the parameters of a SQL function to `arguments`, and counts their references.
+class ArgumentResolver final : public VariableResolver {
+ public:
+  ArgumentResolver(const Routine& routine, const ExpressionList& arguments)
+      : routine_(routine), arguments_(arguments) {}
+
+  NameConflictRule GetConflictRule() const override { return NameConflictRule::kUseColumn; }
+  TransitionTrigger GetTransitionTrigger() const override { return {}; }
+
+  Result<Expression*> ResolveName(StatementBuilder& builder,
+                                  std::span<const std::string_view> names) override {
+    if (names.size() > 1 && names[0] == routine_.name && FindArgumentIndex(names[1]))
+      names = names.subspan(1);
+    const std::optional<size_t> index = FindArgumentIndex(names[0]);
+    if (!index || names.size() > 2) return nullptr;
+    ++reference_counts_[*index];
+    if (names.size() == 1) return arguments_[*index];
+    if (names[1] == "*" || arguments_[*index]->type.id != TypeId::kRecord) return nullptr;
+    return builder.MakeFieldSelection(arguments_[*index], names[1]);
+  }
+
+  int GetReferenceCount(size_t index) const { return reference_counts_[index]; }
+
+ private:
+  std::optional<size_t> FindArgumentIndex(std::string_view name) const {
+    size_t index = 0;
+    for (const RoutineParameter& parameter : routine_.parameters) {
+      if (!parameter.IsInput()) continue;
+      if (name == parameter.name || name == fmt::format("${}", index + 1)) return index;
+      ++index;
+    }
+    return std::nullopt;
+  }
+
+  const Routine& routine_;
+  const ExpressionList& arguments_;
+  std::vector<int> reference_counts_ = std::vector<int>(arguments_.size());
+};
+
+// Returns null unless `tree` is SELECT with one output and no other clause.
+const ParseNode* FindOnlyOutput(const ParseTree& tree) {
+  if (tree.GetStatementCount() != 1 ||
+      tree.GetStatement(0).node_case != PG_QUERY__NODE__NODE_SELECT_STMT)
+    return nullptr;
+  const PgQuery__SelectStmt& select = *tree.GetStatement(0).select_stmt;
+  const bool has_other_clause = select.n_from_clause > 0 || select.n_distinct_clause > 0 ||
+                                select.n_group_clause > 0 || select.n_window_clause > 0 ||
+                                select.n_sort_clause > 0 || select.n_locking_clause > 0 ||
+                                select.into_clause != nullptr || select.where_clause != nullptr ||
+                                select.having_clause != nullptr || select.limit_offset != nullptr ||
+                                select.limit_count != nullptr || select.with_clause != nullptr;
+  if (has_other_clause || select.n_target_list != 1) return nullptr;
+  return select.target_list[0]->res_target->val;
+}
+
+// Returns null after an error, which the call itself reports if it is evaluated.
+Expression* AnalyzeInlinedBody(StatementBuilder& builder, const RoutineCall& call,
+                               const ParseNode& output, ArgumentResolver& resolver) {
+  const std::string_view outer_text = builder.ExchangeText({});
+  const absl::Cleanup restore_text = [&] { builder.ExchangeText(outer_text); };
+  Scope scope{.builder = builder, .variables = &resolver};
+  Result<Expression*> body =
+      AnalyzeExpression(scope, output, {.name = "an inlined function", .allows_subqueries = false});
+  if (body.IsOk()) body = builder.ResolveUnknown(*body);
+  if (!body.IsOk()) return nullptr;
+  const TypeId result_type = GetElementType(call.result_type.id);
+  if (result_type == TypeId::kVoid || result_type == TypeId::kRecord)
+    return (*body)->type == call.result_type ? *body : nullptr;
+  body = builder.Coerce(*body, call.result_type, CastContext::kAssignment);
+  return body.IsOk() ? *body : nullptr;
+}
+
+bool IsStrictExpression(const Expression* expression) {
+  const ExpressionKind kind = expression->kind;
+  return (expression->arguments.empty() || kind == ExpressionKind::kCompare ||
+          kind == ExpressionKind::kCast || kind == ExpressionKind::kNot ||
+          (kind == ExpressionKind::kCall && expression->is_strict)) &&
+         std::ranges::all_of(expression->arguments, IsStrictExpression);
+}
+
+// Applies the conditions of PostgreSQL to `output`, with placeholders for the arguments of `call`.
+bool CanInlineBody(const Expression& call, const ParseNode& output) {
+  // Approximates PostgreSQL's limit of ten operators.
+  constexpr size_t kMaximumRepeatedNodeCount = 21;
+  const Routine& routine = *call.routine->routine;
+  AnalyzedStatement statement;
+  StatementBuilder builder(statement, call.routine->catalog.get(), {});
+  ExpressionList placeholders;
+  for (const Expression* argument : call.arguments)
+    placeholders.push_back(builder.MakeSlot(builder.AddSlot("", "argument", argument->type)));
+  ArgumentResolver resolver(routine, placeholders);
+  Expression* body = AnalyzeInlinedBody(builder, *call.routine, output, resolver);
+  if (body == nullptr || !builder.CheckTreeDepth().IsOk() ||
+      (routine.is_strict && !IsStrictExpression(body)))
+    return false;
+  // The expression of a call is at least stable, whatever its routine declares.
+  const Volatility maximum_volatility = statement.routine_calls.empty()
+                                            ? routine.volatility
+                                            : std::max(routine.volatility, Volatility::kStable);
+  if (body->volatility > maximum_volatility ||
+      std::ranges::any_of(statement.routine_calls, [&](const RoutineCall& nested) {
+        return nested.routine->volatility > routine.volatility;
+      }))
+    return false;
+  for (size_t index = 0; index < call.arguments.size(); ++index) {
+    const Expression* argument = call.arguments[index];
+    const int count = resolver.GetReferenceCount(index);
+    if ((count == 0 && routine.is_strict) ||
+        (count > 1 &&
+         (!CanRepeatCheaply(argument) || argument->node_count > kMaximumRepeatedNodeCount)))
+      return false;
+  }
+  return true;
+}
+
+bool CanObserveInlining(const RoutineCall& call, const ExpressionList& arguments) {
+  return IsInliningCandidate(call) &&
+         (call.result_type.id == TypeId::kVoid || !std::ranges::all_of(arguments, CanRepeat));
+}
+
+Status ReturnInlinedResult(EvaluationContext& /*context*/, Arguments arguments, Value& result) {
+  result = arguments[0];
+  return {};
+}
+
+}  // namespace
+
+Expression* ExpandFunctionBody(StatementBuilder& builder, const Expression& call) {
+  const Routine& routine = *call.routine->routine;
+  if (!CanObserveInlining(*call.routine, call.arguments) ||
+      (call.type.id == TypeId::kRecord && !IsUserDefinedType(call.type)))
+    return nullptr;
+  const auto tree = ParseTree::Parse(routine.body);
+  const ParseNode* output = tree.IsOk() ? FindOnlyOutput(**tree) : nullptr;
+  if (output == nullptr || !CanInlineBody(call, *output)) return nullptr;
+  std::deque<RoutineCall>& calls = builder.GetStatement().routine_calls;
+  const size_t earlier_call_count = calls.size();
+  ArgumentResolver resolver(routine, call.arguments);
+  Expression* body = AnalyzeInlinedBody(builder, *call.routine, *output, resolver);
+  for (size_t index = earlier_call_count; index < calls.size(); ++index)
+    calls[index].catalog = call.routine->catalog;
+  return body;
+}
+
+bool IsInliningCandidate(const RoutineCall& call) {
+  const Routine& routine = *call.routine;
+  return call.catalog && routine.language == RoutineLanguage::kSql &&
+         routine.kind == RoutineKind::kFunction && !routine.returns_set &&
+         !routine.is_security_definer && routine.settings.empty();
+}
+
+void ExposeInlinableCall(StatementBuilder& builder, SetCall& call) {
+  if (call.routine == nullptr || call.routine->result_type.id == TypeId::kRecord ||
+      !CanObserveInlining(*call.routine, call.arguments))
+    return;
+  call.arguments = {MakeRoutineExpression(builder, *call.routine, call.arguments)};
+  call.routine = nullptr;
+}
+
+Expression* MakeInlinedCall(StatementBuilder& builder, const Expression& call, Expression* body) {
+  builder.GetStatement().inlined_calls.push_back(call.routine);
+  ExpressionNode replacement = call;
+  replacement.routine = nullptr;
+  replacement.function = ReturnInlinedResult;
+  replacement.is_strict = false;
+  replacement.arguments = {body};
+  replacement.name = "inlined_call";
+  return builder.Add(std::move(replacement));
+}
+
+}  // namespace tallydb::sql
