@@ -18,8 +18,9 @@ class TableCopy:
         values = {position: row["values"][column["name"]] for position, column in enumerate(self.layout)
                   if column and column["name"] in row["values"]}
         assert len(values) == len(row["values"]), f"{list(row['values'])} differs from {self.layout}"
+        key_values = row.get("key", row["values"])
         key = row.get("row_id") or tuple(
-            value for position, value in values.items() if self.layout[position].get("is_key"))
+            key_values[column["name"]] for column in self.layout if column and column.get("is_key"))
         if row["operation"] == "put":
             self.rows[key] = values
         else:
