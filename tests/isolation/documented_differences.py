@@ -20,22 +20,27 @@ class Cause:
 
 SUCCESS = "^(?!ERROR|waits)"
 FINISHED = "^(?!waits)"
-BLOCKED = "waits|55P03|40P01"
 DDL = "(ALTER|CREATE|DROP|TRUNCATE) "
+WRITE = "UPDATE|INSERT|DELETE|ALTER|CREATE|DROP|TRUNCATE|try_|charge_posting|move_money"
 CAUSES = [
     Cause("serializable failure of TallyDB", SUCCESS, "40001", statement="^(COMMIT$|PREPARE)",
-          own_transaction="SERIALIZABLE"),
+          own_transaction=f"(?s)SERIALIZABLE.*({WRITE})",
+          trace=r"(?sm)^(.): BEGIN (?=.*^\1: [^\n]*\n   -- expected)(?:(?!^\1: (COMMIT|ROLLBACK)  --).)*"
+          r"^(?!\1).: [^\n]*-- (COMMIT|PREPARE)|-- PREPARE"),
     Cause("duplicate of a key that was read as absent", "23505", "40001", own_transaction="SERIALIZABLE"),
     Cause("serializable failure of PostgreSQL", "40001 dependencies", "", own_transaction="SERIALIZABLE"),
-    Cause("changed row fails before its constraints", "23514|23502", "40001", statement="UPDATE accounts",
+    Cause("changed row fails before its constraints", "23514|23502", "40001",
+          statement="UPDATE accounts|move_money",
           own_transaction="REPEATABLE READ|SERIALIZABLE"),
     Cause("recheck of a union without tables", "", "40001 row", statement="LATERAL .* UNION ALL",
           own_transaction="LATERAL .* UNION ALL.* -- waits"),
-    Cause("statement passes waiting DDL", BLOCKED, FINISHED, concurrent=f"(?m)^{DDL}"),
+    Cause("statement passes a waiting request", "waits for a request", FINISHED),
     Cause("statement that has passed waiting DDL is in a deadlock", "", "40P01",
-          concurrent=f"(?m)^{DDL}.*\n|\n{DDL}"),
-    Cause("shared advisory lock passes a waiting request", "waits", SUCCESS, statement="xact_lock_shared",
-          concurrent=r"pg_advisory_xact_lock\("),
+          trace="waits for a request"),
+    Cause("routines of resumed statements overlap", SUCCESS, SUCCESS,
+          trace="(?s)(write_note|copy_total|try_transfer).*-- race"),
+    Cause("snapshot precedes a commit in progress", "^SELECT", "^SELECT", statement="^(?!.* FOR )",
+          concurrent=r"^COMMIT.*\n.*-- ERROR"),
     Cause("snapshot precedes DDL", "", "40001 table", own_transaction="REPEATABLE READ|SERIALIZABLE",
           trace="TRUNCATE|TYPE|PRIMARY KEY"),
     Cause("internal error of PostgreSQL", "XX000", "", statement=f"^{DDL}"),
@@ -47,6 +52,19 @@ CAUSES = [
     Cause("DDL on a table in use fails before its lock", "waits|40P01", "55006", statement="^(ALTER|CREATE)",
           own_transaction="-- DECLARE CURSOR|INSERT|UPDATE|DELETE"),
     Cause("stale plan of a trigger in PostgreSQL", "42804", "", trace="(?s)CREATE TRIGGER.*TYPE bigint"),
+]
+INCREMENT = (r"move_money|try_payment|charge_posting|wallets SET balance = balance [+-]|"
+             r"postings SET amount = amount \+|total = total \+")
+ESCROW_CAUSES = [
+    Cause("reservation does not wait", "waits|40P01", "", statement=INCREMENT, other_transactions=INCREMENT,
+          trace="READ COMMITTED"),
+    Cause("reservation does not deadlock", "40P01", "waits", concurrent=INCREMENT, own_transaction=INCREMENT),
+    Cause("bound is tested on the newest version", "23514|'-5,0'|INSERT 0 0", "waits|40001 row|40P01",
+          statement=INCREMENT, trace=r"(?s)(wallets|move_money).*\n.: .*-- expected"),
+    Cause("that wait is in a deadlock", "", "40P01", concurrent="move_money.*-- (ERROR 23514|.*'-5,0')",
+          own_transaction="wallets|move_money"),
+    Cause("declined debit keeps no lock", "waits", FINISHED, statement="wallets|move_money",
+          trace="balance >= 12.*-- INSERT 0 0"),
 ]
 
 
@@ -63,15 +81,16 @@ def list_open_transactions(trace):
 
 
 def find_documented_cause(comparison):
-    """Returns the name of the cause that explains comparison.difference, or None."""
-    difference = comparison.difference
-    if difference.follows_race:
-        return "order of resumed statements"
+    """Returns the name of the cause of one of comparison.differences, or None. The others follow from it."""
+    return next(filter(None, (find_cause(comparison, entry) for entry in comparison.differences)), None)
+
+
+def find_cause(comparison, difference):
     transactions = list_open_transactions(comparison.trace)
     parts = {"statement": difference.step.statement, "expected": difference.expected,
              "actual": difference.actual, "concurrent": "\n".join(difference.concurrent_statements),
              "own_transaction": "\n".join(transactions.pop(str(difference.step.session_index))),
              "other_transactions": "\n".join(sum(transactions.values(), [])),
              "trace": "\n".join(comparison.trace)}
-    return next((cause.name for cause in CAUSES
+    return next((cause.name for cause in CAUSES + ESCROW_CAUSES * comparison.uses_escrow
                  if all(re.search(getattr(cause, name), text) for name, text in parts.items())), None)

@@ -222,6 +222,20 @@ TEMPLATES = {
 }
 
 
+ESCROW_TEMPLATES = """
+    SELECT move_money({small}, {amount})
+    SELECT move_money({small}, -{amount})
+    SELECT move_money({small}, -5), try_payment({small}, {small}, {amount})
+    WITH u AS (UPDATE wallets SET balance = balance + 7 WHERE id = {small} RETURNING id) INSERT INTO \
+        movements SELECT id, 7 FROM u
+    WITH u AS (UPDATE wallets SET balance = balance - 12 WHERE id = {small} AND balance >= 12 RETURNING id) \
+        INSERT INTO movements SELECT id, -12 FROM u
+    WITH u AS (UPDATE wallets SET balance = balance * 2 WHERE id = {small} RETURNING *) INSERT INTO \
+        movements SELECT id, balance / 2 FROM u
+    SELECT * FROM wallets WHERE id = {small} FOR {mode} {policy}
+    SELECT * FROM wallets"""
+
+
 class PlaceholderValues:
     def __init__(self, generator, choices, new_keys):
         self._choices = choices
@@ -235,9 +249,11 @@ class PlaceholderValues:
         return next(self._new_keys) if name == "new_key" else self._generator.choice(self._choices[name])
 
 
-def generate_schedule(seed):
+def generate_schedule(seed, uses_escrow):
     generator, new_keys = random.Random(seed), itertools.count(10)
     features = ["read", "update", *generator.sample(sorted(TEMPLATES), 3) * 2]
+    features += ["escrow"] * 5 * uses_escrow
+    templates = {**TEMPLATES, "escrow": ESCROW_TEMPLATES}
     choices = {**CHOICES, "key": generator.choice([CHOICES["key"], [1, 1, 1, 1, 2, 5], [1, 4, 4, 4, 5]])}
     level = generator.choice(LEVELS)
     steps, is_in_transaction = [], [False] * SESSION_COUNT
@@ -260,7 +276,7 @@ def generate_schedule(seed):
         elif is_in_transaction[index] and generator.random() < 0.003:
             template = COMPACTING_STATEMENT
         else:
-            template = generator.choice(TEMPLATES[generator.choice(features)].strip().splitlines())
+            template = generator.choice(templates[generator.choice(features)].strip().splitlines())
         statement = template.format_map(PlaceholderValues(generator, choices, new_keys))
         steps += [Step(index, " ".join(part.split())) for part in statement.split(";")]
     return steps

@@ -54,3 +54,17 @@ BEGIN
   CREATE TABLE late_entries PARTITION OF entries FOR VALUES FROM (3) TO (MAXVALUE);
   INSERT INTO entries VALUES (1, 1), (2, 2), (3, 3), (4, 4);
 END $$;
+
+CREATE OR REPLACE FUNCTION move_money(wallet int, delta int) RETURNS int LANGUAGE plpgsql AS $$
+BEGIN
+  UPDATE wallets SET balance = balance + delta WHERE id = wallet;
+  INSERT INTO movements VALUES (wallet, delta);
+  RETURN delta;
+END $$;
+
+CREATE OR REPLACE FUNCTION try_payment(payer int, payee int, delta int) RETURNS int LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN move_money(payee, delta) - move_money(payer, -delta);
+EXCEPTION WHEN check_violation THEN
+  RETURN 0;
+END $$;

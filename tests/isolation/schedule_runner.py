@@ -2,19 +2,25 @@
 
 import dataclasses
 import itertools
+import os
+import re
 import select
+import signal
 import time
 from pathlib import Path
 
 from psycopg import pq
 
+from isolation.schedule_invariants import INITIAL_WALLET_BALANCE, find_violations
+from support.waiting import wait_until
+
 SESSION_COUNT = 3
 STEP_TIMEOUT_SECONDS = 20
 WAITS = "waits"
 
-SCHEMA = """
+SCHEMA = f"""
 CREATE TABLE IF NOT EXISTS lock_padding AS SELECT generate_series(1, 16400) AS id;
-DROP TABLE IF EXISTS accounts, postings, notes, entries CASCADE;
+DROP TABLE IF EXISTS accounts, postings, notes, entries, wallets, movements CASCADE;
 CREATE TABLE accounts (id int PRIMARY KEY, code int UNIQUE, branch int, card int,
                        balance int CHECK (balance >= 0));
 CREATE INDEX ON accounts (branch, id);
@@ -24,12 +30,25 @@ CREATE INDEX ON postings (account_id, id);
 CREATE TABLE notes (id int, total int);
 INSERT INTO accounts VALUES (1, 1, 1, 1, 10), (2, 2, 1, 2, 20), (3, 3, 2, 2, 10), (4, 4, 2, 1, 20);
 INSERT INTO postings VALUES (1, 1, 1), (2, 2, 2), (3, 3, 3);
-INSERT INTO notes VALUES (1, 1), (2, 2)"""
+INSERT INTO notes VALUES (1, 1), (2, 2);
+CREATE TABLE wallets (id int PRIMARY KEY, balance int CHECK (balance >= 0));
+CREATE TABLE movements (wallet_id int, amount int);
+INSERT INTO wallets SELECT generate_series(1, 2), {INITIAL_WALLET_BALANCE}"""
+ESCROW_SCHEMA = SCHEMA + "".join(f"; ALTER TABLE {table} SET (row_locking = 'escrow')"
+                                 for table in ["accounts", "postings", "notes", "wallets"])
+# Whether each blocker of a PostgreSQL process waits for the same lock, and holds it in no strong mode.
+QUEUE_WAIT_QUERY = """
+WITH locks AS MATERIALIZED (SELECT (locktype, relation, objid)::text AS tag, * FROM pg_locks)
+SELECT bool_and(EXISTS (SELECT FROM locks WHERE pid = blocker AND tag = own.tag AND NOT granted)
+                AND NOT EXISTS (SELECT FROM locks WHERE pid = blocker AND tag = own.tag AND granted
+                                AND locktype = 'relation' AND mode = 'AccessExclusiveLock'))
+FROM locks own, unnest(pg_blocking_pids(own.pid)) blocker
+WHERE own.pid = %s AND NOT own.granted AND own.locktype IN ('relation', 'advisory')"""
 ROUTINES = Path(__file__).with_name("schedule_routines.sql").read_text()
 FINAL_QUERIES = ["SELECT * FROM accounts", "SELECT id, code FROM accounts WHERE code > 0",
                  "SELECT id, branch FROM accounts WHERE branch > 0",
                  "SELECT id FROM accounts WHERE card > 0 AND balance > 15", "SELECT * FROM postings",
-                 "SELECT id FROM postings WHERE account_id > 0", "SELECT * FROM notes"]
+                 "SELECT id FROM postings WHERE account_id > 0", "SELECT * FROM notes", "TABLE wallets"]
 
 
 @dataclasses.dataclass(frozen=True)
@@ -46,17 +65,49 @@ class Difference:
     step: Step
     expected: str
     actual: str
-    # Two statements have resumed together, in an order that neither server specifies.
-    follows_race: bool
-    # The statements that the other sessions ran, or waited in, during the step.
+    # The statements that the other sessions ran, or waited in, during the step, with their results.
     concurrent_statements: list[str]
+
+    def __str__(self):
+        return f"{self.step}\n   -- expected: {self.expected}\n   -- actual: {self.actual}"
 
 
 @dataclasses.dataclass
 class Comparison:
+    uses_escrow: bool
     trace: list[str] = dataclasses.field(default_factory=list)
     wait_count: int = 0
-    difference: Difference | None = None
+    differences: list[Difference] = dataclasses.field(default_factory=list)  # Of the last compared step.
+    violations: list[str] = dataclasses.field(default_factory=list)  # Of TallyDB, in the whole schedule.
+
+
+@dataclasses.dataclass
+class Exchange:
+    """A statement, and the results on TallyDB that followed it, by session."""
+    session_index: int
+    statement: str
+    results: dict[int, str]
+    # The sessions that can have resumed together, in an order that neither server specifies.
+    racing_indexes: list[int]
+    delayed_index: int | None = None
+
+
+def list_order_variants(history):
+    """In each race, either session resumes last, or the two have started to wait in the opposite order."""
+    variants = [[]]
+    for exchange in history:
+        extended_variants = []
+        for variant in variants:
+            extended_variants += [[*variant, dataclasses.replace(exchange, delayed_index=index)]
+                                  for index in exchange.racing_indexes or [None]]
+            if exchange.racing_indexes:
+                last_positions = {entry.session_index: position for position, entry in enumerate(variant)}
+                first, second = sorted(map(last_positions.get, exchange.racing_indexes))
+                reordered = [*variant, exchange]
+                reordered.insert(second, reordered.pop(first))
+                extended_variants.append(reordered)
+        variants = extended_variants
+    return variants
 
 
 def find_failure_reason(result):
@@ -115,10 +166,38 @@ class Sessions:
             confirmation_count = confirmation_count + 1 if is_blocked else 0
         return results
 
+    def run_statement(self, session_index, statement, delayed_index=None):
+        """On PostgreSQL, the waiting session `delayed_index` resumes only after the others."""
+        results = {}
+        if delayed_index not in self._partial_results:
+            self.send_statement(session_index, statement)
+        else:
+            pid = self._connections[delayed_index].pgconn.backend_pid
+            delayed_results = self._partial_results.pop(delayed_index)
+            try:
+                self._pause_waiting_process(pid)
+                results = self.run_statement(session_index, statement)
+            finally:
+                os.kill(pid, signal.SIGCONT)
+                self._partial_results[delayed_index] = delayed_results
+        return results | self.collect_results()
+
+    def describe_wait(self, session_index):
+        pid = self._connections[session_index].pgconn.backend_pid
+        return WAITS + " for a request" * bool(self._monitor.execute(QUEUE_WAIT_QUERY, [pid]).fetchone()[0])
+
     def list_gids(self):
         return [gid for gid, in self._monitor.execute("SELECT gid FROM pg_prepared_xacts")]
 
-    def reset_database(self):
+    def reset_database(self, schema=SCHEMA):
+        self._end_transactions("ROLLBACK")
+        self._monitor.execute(schema)
+
+    def check_final_rows(self):
+        self._end_transactions("COMMIT")
+        return find_violations(self._monitor)
+
+    def _end_transactions(self, decision):
         remaining_indexes = set(range(SESSION_COUNT))
         while remaining_indexes or self._partial_results:
             for index in remaining_indexes - set(self._partial_results):
@@ -126,8 +205,18 @@ class Sessions:
                 remaining_indexes.remove(index)
             self.collect_results()
             for gid in self.list_gids():
-                self._monitor.execute(f"ROLLBACK PREPARED '{gid}'")
-        self._monitor.execute(SCHEMA)
+                self._monitor.execute(f"{decision} PREPARED '{gid}'")
+
+    def _pause_waiting_process(self, pid):
+        # Outside its wait, the process can hold a lock of the deadlock detector.
+        query = f"SELECT wait_event_type = 'Lock' FROM pg_stat_activity WHERE pid = {pid}"
+        while True:
+            os.kill(pid, signal.SIGSTOP)
+            wait_until(lambda: ") T " in Path(f"/proc/{pid}/stat").read_text(), f"process {pid} has stopped")
+            if self._monitor.execute(query).fetchone()[0]:
+                return
+            os.kill(pid, signal.SIGCONT)
+            time.sleep(0.001)
 
     def _receive_results(self, session_index):
         """Returns whether the statement has finished."""
@@ -157,67 +246,97 @@ class ScheduleRunner:
         self._tallydb = Sessions(tallydb)
         # With index scans, both servers lock the rows of a statement in the same order.
         self._postgresql = Sessions(
-            postgresql, options="-c enable_seqscan=off -c enable_bitmapscan=off -c enable_hashjoin=off "
-            "-c enable_mergejoin=off -c jit=off")
+            postgresql, options="-c enable_seqscan=off -c enable_bitmapscan=off "
+            "-c enable_hashjoin=off -c enable_mergejoin=off -c jit=off")
 
     def close(self):
         for sessions in (self._tallydb, self._postgresql):
             sessions.reset_database()
             sessions.close()
 
-    def compare_schedule(self, steps):
-        """Stops at the first difference, and at a deadlock of both servers, whose victim is not specified.
+    def compare_schedule(self, steps, uses_escrow=False):
+        """Compares up to the first difference, or a deadlock of both servers, whose victim is not specified.
 
-        A step of a waiting session is omitted. Each @ becomes a gid prefix that is unique to this run.
+        TallyDB then runs the other steps alone. A step of a waiting session is omitted. Each @ becomes a gid
+        prefix that is unique to this run.
         """
-        self._tallydb.reset_database()
+        self._tallydb.reset_database(ESCROW_SCHEMA if uses_escrow else SCHEMA)
         self._postgresql.reset_database()
-        comparison, running_steps, used_gids, follows_race = Comparison(), {}, set(), False
+        comparison = Comparison(uses_escrow)
+        running_steps, used_gids, history, is_compared = {}, set(), [], True
         gid_prefix = f"run{next(self._run_numbers)}-"
         commits = [Step(index, "COMMIT") for index in range(SESSION_COUNT)] * SESSION_COUNT
         for step in steps + commits + [Step(0, query) for query in FINAL_QUERIES]:
             index, statement = step.session_index, step.statement.replace("@", gid_prefix)
-            is_idle_commit = statement == "COMMIT" and not self._postgresql.is_in_transaction(index)
+            is_idle_commit = statement == "COMMIT" and not self._tallydb.is_in_transaction(index)
             if index in running_steps or is_idle_commit:
                 continue
             if gid_prefix in statement:  # Only TallyDB remembers the outcome of a gid.
                 gid = statement.split("'")[1]
                 is_prepare = statement.startswith("PREPARE")
-                if gid in used_gids if is_prepare else gid not in self._postgresql.list_gids():
+                if gid in used_gids if is_prepare else gid not in self._tallydb.list_gids():
                     continue
                 used_gids.add(gid)
+            racing_indexes = list(running_steps) if len(running_steps) > 1 else []
             running_steps = {index: step, **running_steps}
-            self._tallydb.send_statement(index, statement)
-            self._postgresql.send_statement(index, statement)
-            actual, expected = self._tallydb.collect_results(), self._postgresql.collect_results()
-            if "ERROR 40P01" in str(expected):
-                if "ERROR 40P01" in str(actual):
-                    break
-                comparison.trace.append("-- deadlock in PostgreSQL")
-            has_released_locks = expected.get(index, "").startswith(("COMMIT", "ROLLBACK", "ERROR"))
-            follows_race |= len(running_steps) > 2 and (has_released_locks or len(expected) > 1)
-            comparison.wait_count += index not in expected
-            for running_index, running_step in running_steps.items():
-                expected_result = expected.get(running_index, WAITS)
-                actual_result = actual.get(running_index, WAITS)
-                if expected_result != actual_result:
-                    comparison.trace.append(f"{running_step}\n   -- expected: {expected_result}\n"
-                                            f"   -- actual: {actual_result}")
-                    others = [other.statement for other in running_steps.values() if other != running_step]
-                    comparison.difference = Difference(
-                        running_step, expected_result + self._postgresql.failure_reasons[running_index],
-                        actual_result + self._tallydb.failure_reasons[running_index], follows_race, others)
-                    return comparison
-                if running_index == index or expected_result != WAITS:
-                    comparison.trace.append(f"{running_step}  -- {expected_result}")
-            running_steps = {key: value for key, value in running_steps.items() if key not in expected}
+            actual = self._tallydb.run_statement(index, statement)
+            history.append(Exchange(index, statement, actual, racing_indexes))
+            if re.search("ERROR (XX|42883)", str(actual)):
+                comparison.violations.append(f"{actual} after {step}")
+            is_compared = is_compared and self._compare_last_exchange(history, running_steps, comparison)
+            running_steps = {key: value for key, value in running_steps.items() if key not in actual}
+        comparison.violations += self._tallydb.check_final_rows()
         return comparison
 
-    def reduce_schedule(self, steps, is_failure):
+    def _compare_last_exchange(self, history, running_steps, comparison):
+        """Returns whether both servers are still in the same state."""
+        last = history[-1]
+        index, actual = last.session_index, last.results
+        expected = self._postgresql.run_statement(index, last.statement)
+        if "ERROR 40P01" in str(expected):
+            if "ERROR 40P01" in str(actual):
+                return False
+            comparison.trace.append("-- deadlock in PostgreSQL")
+        if len(expected) < 2 and not expected.get(index, "").startswith(("COMMIT", "ROLLBACK", "ERROR")):
+            last.racing_indexes = []
+        comparison.wait_count += index not in expected
+        differences = [self._describe_difference(step, running_steps, expected, actual)
+                       for key, step in running_steps.items() if expected.get(key) != actual.get(key)]
+        if differences and not self._reproduce_in_other_order(history):
+            comparison.differences = differences
+        comparison.trace += ["-- race"] * bool(last.racing_indexes)
+        for key, step in running_steps.items():
+            is_equal = not comparison.differences or expected.get(key) == actual.get(key)
+            if is_equal and (key == index or key in actual):
+                result = actual.get(key) or self._postgresql.describe_wait(key)
+                comparison.trace.append(f"{step}  -- {result}")
+        comparison.trace += map(str, comparison.differences)
+        return not comparison.differences
+
+    def _describe_difference(self, step, running_steps, expected, actual):
+        index = step.session_index
+        expected_result = expected.get(index) or self._postgresql.describe_wait(index)
+        return Difference(step, expected_result + self._postgresql.failure_reasons[index],
+                          actual.get(index, WAITS) + self._tallydb.failure_reasons[index],
+                          [f"{other.statement}  -- {actual.get(other.session_index, WAITS)}"
+                           for other in running_steps.values() if other != step])
+
+    def _reproduce_in_other_order(self, history):
+        """Returns whether PostgreSQL gives all results of `history` for some order of the racing sessions."""
+        if not any(exchange.racing_indexes for exchange in history):
+            return False
+        for variant in list_order_variants(history):
+            self._postgresql.reset_database()
+            if all(self._postgresql.run_statement(entry.session_index, entry.statement, entry.delayed_index)
+                   == entry.results for entry in variant):
+                return True
+        return False
+
+    def reduce_schedule(self, steps, uses_escrow, is_failure):
         """Removes the steps without which is_failure(comparison) still holds."""
         for chunk_size in (8, 3, 1, 1):
             for position in reversed(range(0, len(steps), chunk_size)):
                 candidate = steps[:position] + steps[position + chunk_size:]
-                if is_failure(self.compare_schedule(candidate)):
+                if is_failure(self.compare_schedule(candidate, uses_escrow)):
                     steps = candidate
         return steps

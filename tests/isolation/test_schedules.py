@@ -35,7 +35,7 @@ def list_batches():
 
 
 def is_failure(comparison):
-    return comparison.difference is not None and find_documented_cause(comparison) is None
+    return comparison.violations or (comparison.differences and find_documented_cause(comparison) is None)
 
 
 @pytest.fixture(scope="module")
@@ -48,7 +48,7 @@ def runner(single_node_group, postgresql):
 def test_fixed_schedule_has_no_difference(runner, steps):
     comparison = runner.compare_schedule(steps)
     trace = "\n".join(comparison.trace)
-    assert comparison.difference is None, trace
+    assert not comparison.differences and not comparison.violations, trace
     assert all(str(step) in trace for step in steps) and not re.search("ERROR 42[67]", trace), trace
 
 
@@ -57,17 +57,34 @@ def test_comparison_reports_different_result(runner):
     assert is_failure(runner.compare_schedule(steps))
 
 
+def test_comparison_checks_the_rows_after_a_difference(runner):
+    steps = [Step(0, "SELECT version()"), Step(0, "UPDATE wallets SET balance = 1")]
+    assert runner.compare_schedule(steps).violations == ["wallet balance"]
+
+
+def test_race_does_not_explain_a_later_difference(runner):
+    update = "UPDATE notes SET total = total + 1"
+    steps = [Step(0, "BEGIN"), *(Step(index, update) for index in range(3)), Step(0, "COMMIT"),
+             Step(0, "SELECT version()")]
+    assert is_failure(runner.compare_schedule(steps))
+
+
+@pytest.mark.parametrize("uses_escrow", [False, True], ids=["exclusive", "escrow"])
 @pytest.mark.parametrize("batch_index", list_batches())
-def test_generated_schedules_have_only_documented_differences(runner, batch_index):
+def test_generated_schedules_have_only_documented_differences(runner, batch_index, uses_escrow):
     counts = collections.Counter()
     for seed in range(batch_index * BATCH_SIZE, (batch_index + 1) * BATCH_SIZE):
-        steps = generate_schedule(seed)
-        comparison = runner.compare_schedule(steps)
+        steps = generate_schedule(seed, uses_escrow)
+        comparison = runner.compare_schedule(steps, uses_escrow)
         if is_failure(comparison):
-            reduced = runner.compare_schedule(runner.reduce_schedule(steps, is_failure))
-            trace = (reduced if reduced.difference else comparison).trace
-            pytest.fail("\n".join([f"seed {seed}", *trace]), pytrace=False)
-        counts[find_documented_cause(comparison) if comparison.difference else "equal"] += 1
+            reduced_steps = runner.reduce_schedule(steps, uses_escrow, is_failure)
+            if is_failure(reduced := runner.compare_schedule(reduced_steps, uses_escrow)):
+                steps, comparison = reduced_steps, reduced
+            lines = [*comparison.violations, *map(str, steps)] if comparison.violations else comparison.trace
+            pytest.fail("\n".join([f"seed {seed}", *lines]), pytrace=False)
+        counts[find_documented_cause(comparison) if comparison.differences else "equal"] += 1
         counts["lock waits"] += comparison.wait_count
     print(dict(counts))
-    assert counts["equal"] >= BATCH_SIZE * 0.75 and counts["lock waits"] >= BATCH_SIZE * 0.2, counts
+    # Under escrow, many schedules reach a reservation that does not wait.
+    assert counts["equal"] >= BATCH_SIZE * (0.5 if uses_escrow else 0.75), counts
+    assert counts["lock waits"] >= BATCH_SIZE * 0.2, counts
