@@ -76,8 +76,9 @@ class ServerPair:
         return expected
 
     def compare_if_accepted(self, statement):
-        """As compare, except that TallyDB can reject what PostgreSQL accepts, with any SQLSTATE."""
-        if self._tallydb.pgconn.exec_(statement.encode()).status != pq.ExecStatus.FATAL_ERROR:
+        """As compare, except that TallyDB can also fail with class 22 or 0A000."""
+        sqlstate = self._tallydb.pgconn.exec_(statement.encode()).error_field(pq.DiagnosticField.SQLSTATE)
+        if not (sqlstate or b"").startswith((b"22", b"0A000")):
             self.compare(statement)
 
     def compare_if_supported(self, statement):

@@ -133,7 +133,9 @@ def test_random_statements_on_partitions(servers, seed, extra_schema, extra_stat
             break
         statement = (generate_partition_change(random) if random.random() < 0.1
                      else expand_template(random, random.choice(templates), None, CHOICES))
-        servers.compare(statement, is_ordered="ORDER BY" in statement, ignores_violation_kind=True)
+        # The order of a scan decides which violation of several rows is reported.
+        servers.compare(statement, is_ordered="ORDER BY" in statement,
+                        ignores_violation_kind=not statement.startswith("INSERT"))
     servers.assert_no_differences(minimum_success_count=1000)
 
 

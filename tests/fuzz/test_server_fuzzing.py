@@ -48,7 +48,9 @@ def send_statement(client, text, random):
     if reply.last_message_type == b"G":
         reply = client.exchange_messages(encode_message(b"d", b"1\t2\n"), COPY_DONE, SYNC * is_extended)
         # As in PostgreSQL, a COPY that fails before it reads the first Sync answers both.
-        check_reply(client.exchange_messages(encode_query(""), final_message_types=b"I"), text)
+        next_reply = client.exchange_messages(encode_query(""), final_message_types=b"I")
+        extra_types = [kind for kind, _ in next_reply.messages[:-1]]
+        assert not extra_types or (extra_types == [b"Z"] and is_extended and reply.sqlstate), text
         check_reply(client.exchange_messages(), text)
     check_reply(reply, text)
     return reply

@@ -1,0 +1,30 @@
+# Tests that could hide bugs: schedules, the audit and generators
+
+A model reader of the history listed the checks below as too permissive. The simulator's items have pages of their own.
+
+| Check | Verdict |
+|---|---|
+| After two statements resumed together, a schedule accepted any difference | Replaced. PostgreSQL must give all of TallyDB's results in some order of the racing sessions, which the runner forces by pausing a backend or exchanging two waits. Only routines that take a new snapshot can still overlap unchecked |
+| A schedule ended at its first accepted difference or deadlock, and none used escrow | Fixed. TallyDB runs the remaining steps alone, and `schedule_invariants.py` checks every constraint, every index and a conserved balance. Each batch also runs under escrow |
+| The accepted differences were wider than the manual | Narrowed. A statement may pass only where PostgreSQL's `pg_locks` shows a wait for a request, a deadlock needs such a pass, and 40001 at `COMMIT` needs a write and another commit or prepare. A dependency failure of PostgreSQL still ends the comparison, because its check has false positives; `test_anomalies.py` and the audit's serial replay cover write skew |
+| The audit accepted connection, resource, shutdown and I/O errors at any time | Fixed. They need a fault in progress, 25P02 and 3B001 need an earlier error, no lock may remain at the end, and a backup may fail only after file damage. The short history of `test_checker.py` still accepts them, because a saturated test machine is a fault. So does `faults/client_thread.py`, whose tests inject faults throughout |
+| The audit accepted any state error of a partition change | Fixed. The model must have that state during the statement |
+| XX001 was accepted before the damage | Fixed. It is accepted for the whole fault round, because the node finds damage only when it reads |
+| A READ COMMITTED lock may find no row without having waited | Kept. A client cannot observe the wait. The schedules compare this case exactly |
+| The `pg_xact_status` id is drawn before the request | Kept. A client cannot know an id that is assigned after its request |
+| The fuzzer ignored an extra ReadyForQuery after `COPY` | Fixed. Only a failed `COPY` of the extended protocol may have one |
+| `compare_if_accepted` passed every error, and partition statements any violation | Narrowed to class 22 and 0A000, and to statements other than `INSERT`. Generated conditions still cannot fail, because PostgreSQL does not specify their order |
+| The log comparison omits `is_incomplete` and `resume_token` | Kept. The first depends on each node's purge point. `test_change_stream.py` resumes from tokens |
+| Two tests were rewritten to avoid a case | Kept. The deferred check still follows a rewrite, and the other change avoids an error of the reference server |
+
+## What the stricter checks found
+
+In 4,000 schedules, no constraint, index or balance was wrong. Two differences were missing from the manual:
+
+- A statement that passes waiting DDL can deadlock with a third transaction, and that one can be the victim.
+- A query that resumes because its lock's holder failed need not see a commit that is not acknowledged yet.
+
+The audit reported 25P02 without an earlier error. Its client had dropped the error of a failed Parse message, and now records it.
+
+`change_stream/test_generated_changes.py` fails on release 0.2.0 for each of six seeds. On the current code it found that `regclass` and `regtype`
+columns print their number. A name would be wrong in the consumer's copy after a rename, so the manual now says so.
