@@ -173,10 +173,14 @@ void Multiplexer::AppendFrame(uint32_t channel_id, FrameType type, size_t size_b
   ScheduleIo();
 }
 
+void Multiplexer::Channel::CloseChannel() {
+  if (!close_cause_.IsOk() || !multiplexer_->IsOpen()) return;
+  multiplexer_->AppendFrame(id_, FrameType::kClose);
+  close_cause_ = {StatusCode::kConnectionFailure, "the channel is closed"};
+}
+
 Multiplexer::Channel::~Channel() {
-  if (close_cause_.IsOk() && multiplexer_->IsOpen()) {
-    multiplexer_->AppendFrame(id_, FrameType::kClose);
-  }
+  CloseChannel();
   multiplexer_->channels_.erase(id_);
   multiplexer_->UpdateIdleTimer();
 }

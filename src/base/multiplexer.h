@@ -95,6 +95,8 @@ class Multiplexer::Channel {
 
   Result<size_t> Read(std::span<char> buffer);
   Result<size_t> Write(std::string_view bytes);
+  // Closes the channel before its destruction. Can be repeated.
+  void CloseChannel();
 
   std::string_view GetInput() const { return input_; }
   void ConsumeInput(size_t size_bytes);

@@ -25,22 +25,20 @@ class Switchover {
     if (!IsPrimaryOf(raft, epoch_)) return MakeNotPrimaryError(raft.GetEpoch());
     if (successor_id_ == context_.node_id) return MakeOkStatus();
     const Result<ReplicaStatus> successor = FindSuccessor(raft, now);
-    if (!successor.IsOk()) {
-      if (is_paused_) context_.sequencer.SetPaused(epoch_, false);
-      return successor.GetStatus();
+    if (!is_paused_) {
+      if (!successor.IsOk()) return successor.GetStatus();
+      successor_id_ = successor->member.id;
+      if (now < deadline_ && !AdvanceCatchUp(*successor, now)) return std::nullopt;
+      // Commits fail during the pause, so from now on the switchover is not refused.
+      is_paused_ = true;
+      if (!std::exchange(is_forced_, true))
+        deadline_ = std::max(deadline_, now + context_.options.election_timeout);
     }
-    successor_id_ = successor->member.id;
-    const bool can_wait = now < deadline_;
-    // Commits pause only once the successor is close behind.
-    if (can_wait && (successor->apply_progress.is_rebuilding ||
-                     successor->apply_progress.applied_index < initial_index_)) {
-      return std::nullopt;
-    }
-    is_paused_ = true;
     const LogIndex last_index = context_.sequencer.SetPaused(epoch_, true);
     // The clients of the last entries learn their outcome before the role changes.
-    if (can_wait && (successor->durable_index < last_index ||
-                     context_.publisher.GetDeliveredIndex() < last_index)) {
+    if (now < deadline_ && successor.IsOk() &&
+        (successor->durable_index < last_index ||
+         context_.publisher.GetDeliveredIndex() < last_index)) {
       return std::nullopt;
     }
     raft.ResignAsPrimary(successor_id_, now);
@@ -50,6 +48,27 @@ class Switchover {
   }
 
  private:
+  // Returns true once `successor` is close behind: it has applied the entries from before the
+  // request, and has stored the whole log, or a round of entries in a short time. New writers wait
+  // during the rounds, so that each is shorter than the previous one.
+  bool AdvanceCatchUp(const ReplicaStatus& successor, MonotonicTime now) {
+    if (successor.apply_progress.is_rebuilding ||
+        successor.apply_progress.applied_index < initial_index_) {
+      return false;
+    }
+    if (successor.durable_index >= round_end_index_) {
+      round_end_index_ = context_.sequencer.GetLastIndex();
+      const Duration round_duration = now - std::exchange(round_start_time_, now);
+      if (is_forced_ || successor.durable_index >= round_end_index_ ||
+          (round_count_ > 0 && round_duration < context_.options.election_timeout / 4)) {
+        return true;
+      }
+      ++round_count_;
+    }
+    context_.is_switchover_draining = true;
+    return false;
+  }
+
   Result<ReplicaStatus> FindSuccessor(const Raft& raft, MonotonicTime now) const {
     std::vector<ReplicaStatus> replicas = raft.GetReplicaStatuses();
     std::erase_if(replicas, [this](const ReplicaStatus& replica) {
@@ -88,6 +107,9 @@ class Switchover {
   MonotonicTime deadline_;
   LogIndex initial_index_;
   NodeId successor_id_;
+  int round_count_ = 0;
+  LogIndex round_end_index_{};
+  MonotonicTime round_start_time_;
   bool is_paused_ = false;
   bool has_resigned_ = false;
 };

@@ -38,6 +38,25 @@ TEST_F(AdministrationTest, SwitchoverToAStalledNodeIsRefusedAndCommitsContinue) 
   EXPECT_OK(CommitPut(primary, "b", "2"));
 }
 
+TEST_F(AdministrationTest, RefusedSwitchoverToASlowNodeFailsNoRecord) {
+  const size_t primary = StartGroup(4);
+  const size_t successor = (primary + 1) % 4;
+  machines_[successor].process->SetTaskDelay("log-write", 3s);
+  ASSERT_TRUE(Sequence(primary, {.mutation_list = MakePut("a", "1")}).IsOk());
+  std::optional<Status> outcome;
+  GetNode(primary).TransferPrimary(GetStatus(successor).node_id, 2s,
+                                   [&](Status status) { outcome = std::move(status); });
+  scheduler_.RunFor(200ms);
+  EXPECT_TRUE(GetNode(primary).IsThrottled());
+  while (!outcome) {
+    EXPECT_OK(Sequence(primary, {.mutation_list = MakePut("a", "2")}).GetStatus());
+    scheduler_.RunFor(10ms);
+  }
+  EXPECT_EQ(outcome->GetCode(), StatusCode::kObjectNotInPrerequisiteState);
+  EXPECT_FALSE(GetNode(primary).IsThrottled());
+  EXPECT_OK(CommitPut(primary, "b", "2"));
+}
+
 TEST_F(AdministrationTest, SwitchoverWithoutAnotherVoterIsRefused) {
   EXPECT_EQ(TransferPrimary(StartGroup(1), NodeId{}).GetCode(),
             StatusCode::kObjectNotInPrerequisiteState);

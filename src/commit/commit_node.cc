@@ -17,9 +17,7 @@ class RecoveringNode final : public CommitNode {
   Status Shutdown() override { return supervisor_.Shutdown(); }
   void BeginShutdown() override { context_.is_shutting_down = true; }
 
-  void SetServiceBlocked(bool is_blocked) override {
-    context_.service_fitness = is_blocked ? NodeFitness::kUnfit : NodeFitness::kFit;
-  }
+  void SetServiceBlocked(bool is_blocked) override { context_.is_service_blocked = is_blocked; }
 
   void SetListener(CommitListener* listener) override { context_.publisher.SetListener(listener); }
 
@@ -97,6 +95,7 @@ class RecoveringNode final : public CommitNode {
     if (const std::shared_ptr<Pipeline> pipeline = GetPipeline()) pipeline->FillStatus(status);
     std::tie(status.role, status.epoch) = context_.publisher.GetRoleAndEpoch();
     status.is_throttled = IsThrottled();
+    status.is_service_blocked = context_.is_service_blocked;
     status.statistics = {.logged_bytes = context_.logged_bytes,
                          .applied_mutation_count = context_.applied_mutation_count,
                          .purged_segment_count = context_.purged_segment_count,

@@ -18,6 +18,15 @@ class HandoverTest : public SimulatedGroupTest {
   void SetSyncDelay(size_t index, Duration delay) {
     machines_[index].process->SetTaskDelay("log-write", delay);
   }
+
+  // Returns the primary after `duration`.
+  size_t RunLoadWithSlowPrimary(Duration duration) {
+    const size_t primary = WaitForPrimary();
+    SetSyncDelay(primary, 500ms);
+    RunLoad(duration);
+    SetSyncDelay(primary, 0ms);
+    return WaitForPrimary();
+  }
 };
 
 TEST_F(HandoverTest, PrimaryWithHungDiskIsReplacedWithinTwoSeconds) {
@@ -40,16 +49,109 @@ TEST_F(HandoverTest, RareStallsCauseNoHandover) {
   EXPECT_EQ(GetStatus(primary).statistics.handover_count, 0);
 }
 
-TEST_F(HandoverTest, DelayThatFollowsTheRoleCausesOneHandover) {
+TEST_F(HandoverTest, SuccessorThatBecomesSlowHandsOverToThirdNode) {
   const size_t first_primary = StartGroup(4);
-  SetSyncDelay(first_primary, 500ms);
-  RunLoad(4s);
-  const size_t second_primary = WaitForPrimary();
+  const size_t second_primary = RunLoadWithSlowPrimary(4s);
   ASSERT_NE(second_primary, first_primary);
-  SetSyncDelay(first_primary, 0ms);
-  SetSyncDelay(second_primary, 500ms);
+  const size_t third_primary = RunLoadWithSlowPrimary(4s);
+  EXPECT_NE(third_primary, second_primary);
+  EXPECT_NE(third_primary, first_primary);
+}
+
+TEST_F(HandoverTest, DelayThatFollowsTheRoleTwiceCausesOneHandoverInTenMinutes) {
+  StartGroup(4);
+  RunLoadWithSlowPrimary(4s);
+  const size_t third_primary = RunLoadWithSlowPrimary(4s);
+  SetSyncDelay(third_primary, 500ms);
   RunLoad(2min);
-  EXPECT_EQ(GetStatus(second_primary).statistics.handover_count, 0);
+  scheduler_.RunFor(7min + 55s);
+  EXPECT_EQ(GetStatus(third_primary).statistics.handover_count, 0);
+  const size_t fourth_primary = RunLoadWithSlowPrimary(8s);
+  ASSERT_NE(fourth_primary, third_primary);
+  EXPECT_EQ(RunLoadWithSlowPrimary(20s), fourth_primary);
+}
+
+TEST_F(HandoverTest, BlockedPrimaryHandsOverToMarginalReplicaIfNoneIsFit) {
+  const size_t primary = StartGroup(4);
+  for (size_t index = 0; index < 4; ++index)
+    GetFileSystem(index).SetAvailableBytes(options_.minimum_free_space_bytes / 4 * 5);
+  scheduler_.RunFor(1s);
+  GetNode(primary).SetServiceBlocked(true);
+  scheduler_.RunFor(12s);
+  EXPECT_NE(WaitForPrimary(), primary);
+}
+
+TEST_F(HandoverTest, LastingEngineOverloadCausesHandoverUnlessReplicasShareIt) {
+  const size_t primary = StartGroup(4);
+  for (Machine& machine : machines_) machine.is_engine_overloaded = true;
+  scheduler_.RunFor(1min);
+  for (Machine& machine : machines_) machine.is_engine_overloaded = false;
+  scheduler_.RunFor(30s);
+  machines_[primary].is_engine_overloaded = true;
+  scheduler_.RunFor(29s);
+  EXPECT_EQ(GetStatus(primary).statistics.handover_count, 0);
+  scheduler_.RunFor(2s);
+  EXPECT_NE(WaitForPrimary(), primary);
+}
+
+TEST_F(HandoverTest, PrimaryWithDamagedEngineResignsAlthoughStateFilesAreUnreadable) {
+  options_.scrub_interval = 1s;
+  const size_t primary = StartGroup(4);
+  scheduler_.RunFor(2s);
+  GetFileSystem(primary).SetFaultInjector([](FileOperation operation, const std::string& path) {
+    return operation == FileOperation::kRead && path.ends_with("durable_point") ? EIO : 0;
+  });
+  GetFileSystem(primary).CorruptByte(JoinPath(kDirectory, "engine/image"), 13);
+  scheduler_.RunFor(8s);
+  EXPECT_NE(WaitForPrimary(), primary);
+}
+
+TEST_F(HandoverTest, PausesOfAllProcessesCauseNoElection) {
+  const size_t primary = StartGroup(4);
+  const Epoch epoch = GetStatus(primary).epoch;
+  for (size_t index = 0; index < 4; ++index) SetSyncDelay(index, 20ms);
+  for (const Duration pause : {4990ms, 6000ms, 60'000ms}) {
+    ASSERT_TRUE(Sequence(primary, {.mutation_list = MakePut("a", "1")}).IsOk());
+    for (Machine& machine : machines_) machine.process->Pause(pause);
+    scheduler_.RunFor(pause + 1s);
+    EXPECT_EQ(GetStatus(WaitForPrimary()).epoch, epoch);
+  }
+}
+
+TEST_F(HandoverTest, LongQueueThatAdvancesCausesNoElection) {
+  const size_t primary = StartGroup(4);
+  const Epoch epoch = GetStatus(primary).epoch;
+  for (size_t index = 0; index < 4; ++index) SetSyncDelay(index, 500ms);
+  // Each of these records needs an entry of its own, and few entries are in flight at once.
+  for (int entry_count = 0; entry_count < 160; ++entry_count)
+    ASSERT_TRUE(GetNode(primary).LogComparisonPoint().IsOk());
+  const Duration start_time = scheduler_.GetElapsedTime();
+  EXPECT_OK(CommitPut(primary, "a", "1"));
+  EXPECT_GT(scheduler_.GetElapsedTime() - start_time, options_.disk_timeout);
+  EXPECT_EQ(GetStatus(WaitForPrimary()).epoch, epoch);
+}
+
+TEST_F(HandoverTest, VotersWithSlowDisksElectPrimary) {
+  options_.disk_timeout = 1min;
+  size_t primary = StartGroup(4);
+  for (size_t slow_count = 1; slow_count <= 3; ++slow_count) {
+    for (size_t offset = 1; offset <= slow_count; ++offset)
+      SetSyncDelay((primary + offset) % 4, 8s);
+    KillNode(primary);
+    const size_t replica = (primary + 1) % 4;
+    ASSERT_TRUE(scheduler_.RunUntil(
+        [&, epoch = GetStatus(replica).epoch] {
+          const CommitNodeStatus status = GetStatus(replica);
+          return status.epoch > epoch && status.primary_id != NodeId{};
+        },
+        2min))
+        << "slow_count=" << slow_count;
+    for (size_t offset = 1; offset <= slow_count; ++offset)
+      SetSyncDelay((primary + offset) % 4, 0s);
+    ASSERT_OK(OpenNode(primary));
+    scheduler_.RunFor(30s);
+    primary = WaitForPrimary();
+  }
 }
 
 TEST_F(HandoverTest, FullDiskIsHandedOverOnlyToReplicaWithMargin) {

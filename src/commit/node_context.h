@@ -28,7 +28,8 @@ class StageTimer {
     const MonotonicTime start_time = start_time_.exchange(kNoDeadline);
     if (start_time == kNoDeadline) return;
     const std::lock_guard lock(mutex_);
-    timing_.Add(clock_.GetMonotonicTime() - start_time);
+    last_duration_ = clock_.GetMonotonicTime() - start_time;
+    timing_.Add(last_duration_);
   }
   Status MeasureStep(const auto& step) {
     Start();
@@ -38,6 +39,10 @@ class StageTimer {
   }
 
   bool IsRunningSince(MonotonicTime time) const { return start_time_.load() <= time; }
+  Duration GetLastDuration() const {
+    const std::lock_guard lock(mutex_);
+    return last_duration_;
+  }
   StageTiming GetTiming() const {
     const std::lock_guard lock(mutex_);
     return timing_;
@@ -48,6 +53,7 @@ class StageTimer {
   std::atomic<MonotonicTime> start_time_ = kNoDeadline;
   mutable std::mutex mutex_;
   StageTiming timing_;
+  Duration last_duration_{};
 };
 
 // The parts of a node that outlive a reopen of its storage.
@@ -72,9 +78,10 @@ struct NodeContext {
   Publisher publisher{environment.clock};
   Sequencer sequencer{options, environment.clock, publisher};
   std::atomic<LogIndex> purge_limit = options.initial_purge_limit;
-  // The node's fitness is the lower of these two.
   std::atomic<NodeFitness> disk_space_fitness = NodeFitness::kFit;
-  std::atomic<NodeFitness> service_fitness = NodeFitness::kFit;
+  std::atomic<bool> is_service_blocked = false;
+  // Under the driver's mutex. Cleared before each evaluation of its requests, which can set it.
+  bool is_switchover_draining = false;
   std::atomic<bool> is_shutting_down = false;
   std::atomic<uint64_t> next_round = 1;  // As in CommitService.
   std::atomic<uint64_t> confirmed_round = 0;

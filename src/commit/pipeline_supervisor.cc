@@ -222,12 +222,16 @@ Status PipelineSupervisor::RepairEngine(Pipeline& pipeline) {
   if (!is_damaged) is_damage_stored_ = accepts_damaged_engine_ = is_discard_refused_ = false;
   if (pipeline.HasEngine() && !is_damaged) return MakeOkStatus();
 
-  RETURN_IF_ERROR(StoreRepairState(pipeline));
+  // The disk that holds a damaged engine can fail every request, which must not keep it in service.
+  Status store_status = StoreRepairState(pipeline);
   if (pipeline.HasEngine()) {
-    ASSIGN_OR_RETURN(const DurablePoint point, context_.directory.ReadDurablePoint());
-    if (ListPeerAddresses(context_, point.membership.membership).empty()) return MakeOkStatus();
+    const Result<DurablePoint> stored_point = context_.directory.ReadDurablePoint();
+    const DurablePoint point =
+        stored_point.IsOk() ? *stored_point : pipeline.GetApplier().GetCommittedPoint();
+    if (ListPeerAddresses(context_, point.membership.membership).empty()) return store_status;
+    if (!accepts_damaged_engine_) return RestartPipeline(KeepStorage);
   }
-  if (pipeline.HasEngine() && !accepts_damaged_engine_) return RestartPipeline(KeepStorage);
+  RETURN_IF_ERROR(store_status);
   if (progress) {
     // An eighth more is for the log that arrives meanwhile.
     required_seed_space_bytes_ =

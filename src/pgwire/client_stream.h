@@ -1,6 +1,7 @@
 #pragma once
 
 #include <sys/epoll.h>
+#include <sys/socket.h>
 
 #include <memory>
 #include <span>
@@ -30,6 +31,12 @@ class ClientStream {
   }
   Result<size_t> Write(std::string_view bytes) {
     return channel_ ? channel_->Write(bytes) : socket_.Write(bytes);
+  }
+
+  // The client sees the end of the stream, and later writes fail.
+  void ShutDownStream() {
+    if (channel_) return channel_->CloseChannel();
+    shutdown(socket_.GetDescriptor(), SHUT_RDWR);
   }
 
   Status Watch(EventLoop& loop, IoHandler& handler) {

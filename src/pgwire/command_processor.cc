@@ -82,7 +82,8 @@ Status CommandProcessor::ProcessMessage(const FrontendMessage& message) {
     has_refused_write_ = status.GetCode() == StatusCode::kReadOnlySqlTransaction;
   }
   if (ends_cycle) SendReadyForQuery();
-  if (has_refused_write_ && ends_cycle && closes_after_refused_write_) [[unlikely]] {
+  if (has_refused_write_ && ends_cycle && stale_routing_end_ != nullptr &&
+      stale_routing_end_->load() != MonotonicTime()) [[unlikely]] {
     return MakeFormerPrimaryError();
   }
   // An error is flushed because the Flush message that follows it is skipped.

@@ -49,8 +49,11 @@ class CommandProcessor final : public sql::ClientConnection {
   void SendCommandComplete(std::string_view tag) override;
   void SendEmptyQueryResponse() override { Send(BackendType::kEmptyQueryResponse); }
   void SendPortalSuspended() override { Send(BackendType::kPortalSuspended); }
-  // After a 25006, the connection ends with that command cycle.
-  void CloseAfterRefusedWrite() { closes_after_refused_write_ = true; }
+  // After a 25006, the connection ends with that command cycle, unless `stale_routing_end` is zero
+  // by then. That variable must outlive this object.
+  void CloseAfterRefusedWrite(const std::atomic<MonotonicTime>& stale_routing_end) {
+    stale_routing_end_ = &stale_routing_end;
+  }
 
   void SendNotice(sql::NoticeSeverity severity, const ErrorFields& fields) override;
   Status FlushNotices() override;
@@ -99,8 +102,8 @@ class CommandProcessor final : public sql::ClientConnection {
   bool needs_flush_ = false;
   bool is_in_transaction_block_ = false;
   bool is_skipping_to_sync_ = false;  // After an error in an extended query.
-  bool closes_after_refused_write_ = false;
   bool has_refused_write_ = false;
+  const std::atomic<MonotonicTime>* stale_routing_end_ = nullptr;
   std::unique_ptr<sql::Session> session_;
 };
 

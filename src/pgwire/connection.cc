@@ -35,7 +35,7 @@ Connection::~Connection() {
 
 void Connection::Start() {
   if (GetSystemMonotonicTime() < context_.stale_routing_end.load())
-    processor_.CloseAfterRefusedWrite();
+    processor_.CloseAfterRefusedWrite(context_.stale_routing_end);
   // For a socket, the kernel enforces this timeout.
   if (stream_.IsChannel()) stream_.SetWriteTimeout(context_.options.client_timeout);
   Status status = stream_.GetClientStream().Watch(loop_, *this);
@@ -46,6 +46,12 @@ void Connection::Start() {
 void Connection::Terminate(Status reason) {
   if (state_ == State::kClosed) return;
   stream_.Interrupt(std::move(reason));
+  // A fiber that waits for a hung disk cannot be interrupted.
+  if (!termination_timer_) {
+    termination_timer_ =
+        loop_.AddTimer(GetSystemMonotonicTime() + context_.options.termination_timeout,
+                       [this] { stream_.GetClientStream().ShutDownStream(); });
+  }
   if (state_ == State::kIdle) {
     ActivateFiber();
   } else if (is_logged_in_) {
@@ -259,6 +265,7 @@ void Connection::Close(Status reason) {
                  absl::Utf8SafeCEscape(reason.ToString()));
   }
   state_ = State::kClosed;
+  if (termination_timer_) loop_.CancelTimer(*termination_timer_);
   stream_.GetClientStream().Unwatch(loop_, *this);
   if (idle_timer_) loop_.CancelTimer(*idle_timer_);
   loop_.Post([this, on_closed = std::move(on_closed_)]() mutable { on_closed(*this); });

@@ -33,6 +33,7 @@ struct ServerContext {
   MemoryBudget input_budget;
   std::atomic<uint64_t> failed_login_count = 0;
   // A connection that arrives before this time can be meant for the primary that this node was.
+  // Zero on the primary.
   std::atomic<MonotonicTime> stale_routing_end{};
 };
 
@@ -88,6 +89,7 @@ class Connection final : public IoHandler {
   std::optional<EventLoop::TimerId> idle_timer_;
   // Armed while replies are buffered behind later messages of a pipeline.
   std::optional<EventLoop::TimerId> flush_timer_;
+  std::optional<EventLoop::TimerId> termination_timer_;
   // Posted tasks hold weak references to this.
   const std::shared_ptr<Connection*> self_ = std::make_shared<Connection*>(this);
   ServerContext& context_;

@@ -12,6 +12,8 @@
 
 namespace tallydb::pgwire {
 
+inline constexpr std::chrono::seconds kBlockedLoopPollInterval{1};
+
 enum class TlsRequirement : uint8_t { kNever, kOffLoopback, kAlways };
 
 struct WireOptions {
@@ -34,6 +36,12 @@ struct WireOptions {
   std::string mock_salt_secret;
   std::shared_ptr<TlsContext> tls_context;  // nullptr declines every SSLRequest.
   TlsRequirement tls_requirement = TlsRequirement::kOffLoopback;
+  // An event loop that uses this much CPU time without running a posted task counts as blocked.
+  Duration maximum_spin_duration = std::chrono::seconds(10);
+  // A terminated connection whose statement has not ended by then is closed without a reply.
+  Duration termination_timeout = std::chrono::seconds(3);
+  // An earlier process of this node was the primary, so a load balancer can still route to it.
+  bool is_former_primary = false;
   // Called each second, with true while an event loop has been blocked for several. Can be empty.
   std::function<void(bool)> report_blocked_loop;
 };

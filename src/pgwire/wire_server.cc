@@ -2,12 +2,15 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <deque>
+#include <mutex>
 
 #include "base/blocked_thread_detector.h"
 #include "base/descriptor_reserve.h"
@@ -21,7 +24,6 @@ namespace {
 constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(200);
 constexpr auto kTerminationRetryDelay = std::chrono::milliseconds(5);
 constexpr int kConnectionStartBatchSize = 4;
-constexpr auto kBlockedLoopPollInterval = std::chrono::seconds(1);
 constexpr int kBlockedLoopPollCount = 4;
 // A load balancer can route to a former primary until its health checks have failed.
 constexpr auto kStaleRoutingPeriod = std::chrono::minutes(1);
@@ -31,7 +33,30 @@ constexpr auto kStaleRoutingPeriod = std::chrono::minutes(1);
 // One event loop and its connections.
 struct WireServer::Shard {
   Shard(size_t index, const WireOptions& options)
-      : loop(fmt::format("sql-{}", index), options.busy_poll_duration, {options.serial_polling}) {}
+      : loop(fmt::format("sql-{}", index), options.busy_poll_duration, {options.serial_polling}) {
+    // Registers the thread's CPU clock before a connection can block the thread.
+    blocked_loop_detector.CountBlockedPolls(loop);
+  }
+
+  // `descriptor` must stay open until UnregisterSocket.
+  void RegisterSocket(int descriptor) {
+    const std::lock_guard lock(socket_mutex);
+    socket_descriptors.insert(descriptor);
+  }
+  void UnregisterSocket(int descriptor) {
+    const std::lock_guard lock(socket_mutex);
+    socket_descriptors.erase(descriptor);
+  }
+  // Disconnects the clients without the help of `loop`.
+  void ShutDownSockets() {
+    const std::lock_guard lock(socket_mutex);
+    for (const int descriptor : socket_descriptors) shutdown(descriptor, SHUT_RDWR);
+  }
+
+  std::mutex socket_mutex;
+  absl::flat_hash_set<int> socket_descriptors;
+  std::atomic<bool> has_pending_termination = false;  // `loop` has yet to handle a step-down.
+  bool is_blocked = false;                            // Belongs to the accept loop.
 
   // Without channels, so that the connections of each proxy are spread over the shards.
   std::atomic<size_t> connection_count = 0;
@@ -46,6 +71,8 @@ WireServer::WireServer(UniqueDescriptor listener, WireOptions options, sql::Data
     : context_(std::make_unique<ServerContext>(std::move(options), database)),
       listener_(std::move(listener)),
       accept_loop_(std::make_unique<EventLoop>("sql-accept")) {
+  if (context_->options.is_former_primary)
+    context_->stale_routing_end = GetSystemMonotonicTime() + kStaleRoutingPeriod;
   accept_loop_->Post([this] {
     const Status status = accept_loop_->Watch(listener_.Get(), EPOLLIN | EPOLLET, *this);
     CHECK(status.IsOk(), "{}", status.ToString());
@@ -112,7 +139,9 @@ void WireServer::HandleRoleChange(bool is_primary) {
         is_primary ? MonotonicTime() : GetSystemMonotonicTime() + kStaleRoutingPeriod;
     if (is_primary) return;
     for (const std::unique_ptr<Shard>& shard : shards_) {
+      shard->has_pending_termination = true;
       shard->loop.Post([&shard = *shard] {
+        shard.has_pending_termination = false;
         for (const auto& [key, connection] : shard.connections)
           connection->Terminate(MakeFormerPrimaryError());
       });
@@ -123,8 +152,12 @@ void WireServer::HandleRoleChange(bool is_primary) {
 void WireServer::PollForBlockedLoops() {
   bool has_blocked_loop = false;
   for (const std::unique_ptr<Shard>& shard : shards_) {
-    has_blocked_loop |=
-        shard->blocked_loop_detector.CountBlockedPolls(shard->loop) >= kBlockedLoopPollCount;
+    BlockedThreadDetector& detector = shard->blocked_loop_detector;
+    shard->is_blocked = detector.CountBlockedPolls(shard->loop) >= kBlockedLoopPollCount ||
+                        detector.GetSpinDuration() >= context_->options.maximum_spin_duration;
+    if (shard->is_blocked && shard->has_pending_termination.exchange(false))
+      shard->ShutDownSockets();
+    has_blocked_loop |= shard->is_blocked;
   }
   context_->options.report_blocked_loop(has_blocked_loop);
   EventLoop::GetCurrent()->PostAfter(kBlockedLoopPollInterval, [this] { PollForBlockedLoops(); });
@@ -178,6 +211,7 @@ void WireServer::AddConnection(UniqueDescriptor descriptor, const SocketAddress&
   if (!AdmitClient(client, has_spare_descriptors)) return;
   Shard& shard = SelectShard();
   ++shard.connection_count;
+  shard.RegisterSocket(client.GetSocket().GetDescriptor());
   shard.loop.Post([this, &shard, client = std::move(client), peer_address]() mutable {
     shard.unstarted_clients.emplace_back(std::move(client), peer_address);
     if (shard.unstarted_clients.size() == 1) ScheduleConnectionStarts(shard);
@@ -199,8 +233,10 @@ void WireServer::ScheduleConnectionStarts(Shard& shard) {
 
 void WireServer::StartConnection(Shard& shard, ClientStream client,
                                  const SocketAddress& peer_address) {
-  auto on_closed = [this, &shard, peer_address,
-                    is_channel = client.IsChannel()](Connection& closed) {
+  const bool is_channel = client.IsChannel();
+  const int descriptor = is_channel ? -1 : client.GetSocket().GetDescriptor();
+  auto on_closed = [this, &shard, peer_address, is_channel, descriptor](Connection& closed) {
+    if (!is_channel) shard.UnregisterSocket(descriptor);
     std::optional<SocketStream> socket = closed.TakeMultiplexedSocket();
     shard.connections.erase(&closed);
     if (socket) return StartMultiplexer(shard, *std::move(socket), peer_address);
@@ -220,7 +256,14 @@ void WireServer::StartMultiplexer(Shard& shard, SocketStream socket,
     ClientStream client(std::move(channel));
     if (AdmitClient(client)) StartConnection(shard, std::move(client), peer_address);
   };
-  auto on_closed = [this, &shard, peer_address](Multiplexer& closed, const Status& cause) {
+  // The multiplexer closes its own descriptor before it calls `on_closed`.
+  const auto duplicate =
+      std::make_shared<UniqueDescriptor>(fcntl(socket.GetDescriptor(), F_DUPFD_CLOEXEC, 0));
+  if (duplicate->IsOpen()) shard.RegisterSocket(duplicate->Get());
+  auto on_closed = [this, &shard, peer_address, duplicate](Multiplexer& closed,
+                                                           const Status& cause) {
+    shard.UnregisterSocket(duplicate->Get());
+    *duplicate = UniqueDescriptor();
     if (cause.GetCode() == StatusCode::kProtocolViolation) {
       spdlog::warn("proxy {}: {}", peer_address.ToHostAndPort().ToString(), cause.GetMessage());
     }
@@ -238,8 +281,9 @@ void WireServer::StartMultiplexer(Shard& shard, SocketStream socket,
 }
 
 WireServer::Shard& WireServer::SelectShard() {
-  const auto least_loaded = std::ranges::min_element(
-      shards_, {}, [](const auto& shard) { return shard->connection_count.load(); });
+  const auto least_loaded = std::ranges::min_element(shards_, {}, [](const auto& shard) {
+    return std::pair(shard->is_blocked, shard->connection_count.load());
+  });
   if (least_loaded != shards_.end() && ((*least_loaded)->connection_count == 0 ||
                                         shards_.size() >= context_->options.event_loop_count)) {
     return **least_loaded;

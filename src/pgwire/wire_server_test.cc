@@ -222,6 +222,62 @@ TEST_F(WireServerTest, SurvivesOversizedAndMalformedMessages) {
   EXPECT_EQ(client.ReadTranscript(), "CZ");
 }
 
+TEST_F(WireServerTest, StepDownClosesConnectionWhoseStatementIgnoresCancellation) {
+  options_.termination_timeout = std::chrono::milliseconds(10);
+  RawClient client = LogIn();
+  server_->HandleRoleChange(/*is_primary=*/true);
+  client.Send(EncodeQuery("hang"));
+  WaitForStatements(1);
+  server_->HandleRoleChange(/*is_primary=*/false);
+  EXPECT_EQ(client.ReadTranscript(), "$");
+  database_.is_released = true;
+}
+
+TEST_F(WireServerTest, ReportsSpinningLoopAndClosesItsConnectionsAfterStepDown) {
+  const auto is_reported = std::make_shared<std::atomic<bool>>(false);
+  options_.report_blocked_loop = [is_reported](bool is_blocked) { *is_reported = is_blocked; };
+  options_.maximum_spin_duration = std::chrono::milliseconds(1);
+  options_.event_loop_count = 2;
+  RawClient client = LogIn();
+  server_->HandleRoleChange(/*is_primary=*/true);
+  client.Send(EncodeQuery("spin"));
+  WaitUntil([&] { return is_reported->load(); });
+  // Both logins need the other loop.
+  const std::array other_clients{LogIn(), LogIn()};
+  EXPECT_FALSE(client.HasInput());
+  server_->HandleRoleChange(/*is_primary=*/false);
+  EXPECT_EQ(client.ReadTranscript(), "$");
+  database_.is_released = true;
+}
+
+TEST_F(WireServerTest, DoesNotReportLongStatementThatYields) {
+  const auto poll_count = std::make_shared<std::atomic<int>>(0);
+  options_.report_blocked_loop = [poll_count](bool is_blocked) {
+    EXPECT_FALSE(is_blocked);
+    ++*poll_count;
+  };
+  options_.maximum_spin_duration = std::chrono::milliseconds(200);
+  RawClient client = LogIn();
+  client.Send(EncodeQuery("compute"));
+  WaitUntil([&] { return *poll_count >= 4; });
+  database_.is_released = true;
+  EXPECT_EQ(client.ReadTranscript(), "CZ");
+}
+
+TEST_F(WireServerTest, RestartedPrimaryClosesConnectionAfterRefusedWriteUntilItIsElected) {
+  options_.is_former_primary = true;
+  RawClient client = LogIn();
+  RawClient surviving_client = LogIn();
+  client.Send(EncodeQuery("write"));
+  EXPECT_EQ(client.ReadTranscript(), "E(25006)Z");
+  EXPECT_EQ(client.ReadTranscript(), "E(08006)$");
+  server_->HandleRoleChange(/*is_primary=*/true);
+  LogIn();  // The accept loop has then handled the role change.
+  surviving_client.Send(EncodeQuery("write") + EncodeQuery("select"));
+  EXPECT_EQ(surviving_client.ReadTranscript(), "E(25006)Z");
+  EXPECT_EQ(surviving_client.ReadTranscript(), "CZ");
+}
+
 TEST_F(WireServerTest, ClosesIdleConnection) {
   RawClient client = LogIn();
   client.Send(EncodeQuery("idle"));

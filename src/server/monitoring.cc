@@ -272,6 +272,7 @@ HttpResponse HandleMonitoringRequest(const NodeComponents& node, std::string_vie
   };
   const bool is_primary = role == kPrimaryRoleName;
   const bool is_current_replica = role == kReplicaRoleName && status.is_apply_lag_known &&
+                                  !status.is_service_blocked &&
                                   status.apply_lag <= kMaximumHealthyApplyLag;
   if (path == "/health") return respond(is_primary || is_current_replica);
   if (path == "/primary") return respond(is_primary);

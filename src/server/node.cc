@@ -30,6 +30,7 @@
 #include "server/pid_file.h"
 #include "server/preferred_primary.h"
 #include "server/read_index.h"
+#include "server/service_monitor.h"
 #include "sql/types/large_values.h"
 
 namespace tallydb {
@@ -117,9 +118,16 @@ class ServerNode final : public Node {
       const std::lock_guard lock(wire_server_mutex_);
       if (wire_server_) wire_server_->HandleRoleChange(role == NodeRole::kPrimary);
     };
-    options.wire.report_blocked_loop = [this](bool is_blocked) {
-      commit_node_->SetServiceBlocked(is_blocked);
-    };
+    options.wire.report_blocked_loop =
+        [this, monitor = ServiceMonitor(*commit_node_, options.commit.disk_timeout)](
+            bool is_blocked) mutable {
+          monitor.UpdateHealth(is_blocked);
+          // The thread that calls role_change_callback can be waiting for a hung disk.
+          const std::lock_guard lock(wire_server_mutex_);
+          if (wire_server_ && transaction_manager_->GetRole() != NodeRole::kPrimary)
+            wire_server_->HandleRoleChange(/*is_primary=*/false);
+        };
+    options.wire.is_former_primary = commit_node_->GetStatus().was_primary_before_start;
     RETURN_IF_ERROR(OpenDatabase(options));
     // Until now a client is refused at once, and tries its next host.
     ASSIGN_OR_RETURN(UniqueDescriptor listener, ListenOn(sql_address));

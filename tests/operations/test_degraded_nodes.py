@@ -1,5 +1,6 @@
 """A primary that is alive but cannot serve, and resources that hang."""
 
+import contextlib
 import fcntl
 import os
 import signal
@@ -13,7 +14,8 @@ from operations.node_service import start_server, stop_server
 from support.commands import run_command, run_tallydb
 from support.http_endpoints import fetch_metrics
 from support.paths import TALLYDB_EXECUTABLE
-from support.replica_group import query_value
+from support.power_loss_disk import PowerLossDisk
+from support.replica_group import ReplicaGroup, query_value
 from support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 
 
@@ -36,6 +38,31 @@ def test_primary_with_degraded_disk_hands_over(group_with_faulty_disk, degrade_d
     wait_until(lambda: insert_event(group) and not group.nodes[0].is_primary(), "another node commits",
                ignored_errors=psycopg.Error)
     assert fetch_metrics(group.nodes[0])["tallydb_handovers_total"] >= 1
+
+
+def test_primary_with_hung_table_read_hands_over_and_closes_the_connection(work_directory):
+    disk = PowerLossDisk(work_directory / "node0")
+    group = ReplicaGroup(work_directory, node_count=3, disk_timeout_ms=2000)
+    with contextlib.closing(disk), contextlib.closing(group), contextlib.ExitStack() as cleanup:
+        cleanup.callback(disk.clear_rules)
+        group.start()
+        node = group.nodes[0]
+        with group.connect() as connection:
+            connection.execute("CREATE TABLE events (id serial PRIMARY KEY, note text)")
+            connection.execute("INSERT INTO events (note) SELECT md5(i::text) FROM generate_series(1, 5000) i")
+        group.wait_for_replicas()
+        node.stop()  # The rows are then only in a table file.
+        group.start()
+        group.promote_node(node)
+        connection = cleanup.enter_context(node.connect())
+        disk.add_rule("hang", ["read"], "*.sst")
+
+        connection.pgconn.send_query(b"SELECT note FROM events WHERE id = 2500")
+
+        group.wait_for_primary(excluded_nodes=[node])
+        assert "a read of a table file exceeds" in (group.directory / "node0.log").read_text()
+        with pytest.raises(psycopg.OperationalError):
+            wait_until(connection.pgconn.consume_input, "the connection is closed")
 
 
 def test_shutdown_ends_although_disk_hangs(group_with_faulty_disk):

@@ -84,6 +84,7 @@ class Simulation {
     if (context_.random.DrawPercent(30)) RequireSafetyWithDamageAndOldDisk();
     if (context_.random.DrawPercent(15)) RequireSafetyOfRepeatedCampaign();
     if (context_.random.DrawPercent(30)) RequireProgressDuringJointMembership(faults);
+    if (context_.random.DrawPercent(10)) RequireHandoverOfDegradedSuccessor();
     for (Machine& machine : machines_) machine.Crash(CrashKind::kPowerLoss, 1h);
     for (Machine& machine : machines_) machine.VerifyDirectory();
     context_.coverage.AddCount(Counter::kLostTransactions, context_.history.GetUncommittedCount());
@@ -163,15 +164,35 @@ class Simulation {
 
   void RequireHandoverOfDegradedPrimary() {
     StartLoadOnEqualMachines();
+    DegradePrimaryAndRequireHandover();
+  }
+
+  // The second fault begins before the successor has been healthy for the recovery period.
+  void RequireHandoverOfDegradedSuccessor() {
+    StartLoadOnEqualMachines();
+    Machine& primary = *FindPrimary(machines_);
+    if (primary.GetNode()->GetStatus().membership.GetVoterCount() < 3) return;
+    primary.GetProcess()->SetTaskDelay("log-write", kElectionTimeout / 4);
+    RequireReplacement(primary);
+    primary.GetProcess()->SetTaskDelay("log-write", Duration());
+    context_.scheduler.RunFor(context_.random.DrawDuration({}, 10 * kElectionTimeout));
+    DegradePrimaryAndRequireHandover();
+  }
+
+  void DegradePrimaryAndRequireHandover() {
     Machine& primary = *FindPrimary(machines_);
     if (primary.GetNode()->GetStatus().membership.GetVoterCount() < 3) return;
     const auto kind =
         static_cast<DegradationKind>(context_.random.DrawBelow(ToInteger(DegradationKind::kCount)));
     DegradeMachine(context_, primary, kind, kElectionTimeout, kMaximumOutage + kElectionTimeout);
+    RequireReplacement(primary);
+    RequireNoHandover();
+  }
+
+  void RequireReplacement(const Machine& primary) {
     RequireCondition("replace its degraded primary", kMaximumOutage, [&] {
       return FindPrimary(machines_) != nullptr && FindPrimary(machines_) != &primary;
     });
-    RequireNoHandover();
   }
 
   void RequireNoHandoverUnderSharedFault() {

@@ -13,7 +13,12 @@
 
 namespace tallydb {
 
-enum class ThrottleReason : uint8_t { kUnpublishedBytes = 1, kApplyLag = 2, kEngineOverload = 4 };
+enum class ThrottleReason : uint8_t {
+  kUnpublishedBytes = 1,
+  kApplyLag = 2,
+  kEngineOverload = 4,
+  kSwitchover = 8
+};
 
 // The error of a request that needs the primary of `epoch`.
 Status MakeNotPrimaryError(Epoch epoch);

@@ -9,6 +9,9 @@ namespace {
 
 // Requests have timeouts, so their conditions are evaluated at least this often.
 constexpr Duration kRequestPollInterval = std::chrono::milliseconds(20);
+// Multiples of CommitOptions::disk_timeout.
+constexpr int kStallPenaltyFactor = 5;
+constexpr int kOverloadTimeoutFactor = 6;
 }  // namespace
 
 ReplicationDriver::ReplicationDriver(NodeContext& context, Dependencies dependencies)
@@ -31,6 +34,7 @@ void ReplicationDriver::Start(RaftInitialState initial_state, uint64_t random_se
   {
     const std::lock_guard lock(mutex_);
     has_lost_entries_ = initial_state.persistent_state.has_lost_entries;
+    was_primary_before_start_ = initial_state.persistent_state.primary_epoch != Epoch{};
     raft_ = std::make_unique<Raft>(std::move(raft_options), std::move(initial_state),
                                    context_.GetTime());
   }
@@ -117,6 +121,7 @@ void ReplicationDriver::ProcessOutput(MonotonicTime now, Completions& completion
 }
 
 void ReplicationDriver::EvaluateRequests(MonotonicTime now, Completions& completions) {
+  if (context_.is_switchover_draining) context_.is_switchover_draining = false;
   for (auto request = requests_.begin(); request != requests_.end();) {
     if (std::optional<Status> result = request->condition(*raft_, now)) {
       completions.emplace_back(std::move(request->callback), *std::move(result));
@@ -179,12 +184,16 @@ void ReplicationDriver::ExecuteOutput(RaftOutput output) {
       spdlog::info("caught up after the loss of entries, at log index {}; the node votes again",
                    raft_->GetLastPosition().index);
     }
+    is_writing_state_ = true;
     dependencies_.log_writer.EnqueueOperation(
         [this, state = *output.state_to_persist] {
           return context_.directory.WriteRaftState(state);
         },
         [this] {
-          HandleInput([](Raft& raft, MonotonicTime now) { raft.HandleStatePersisted(now); });
+          HandleInput([this](Raft& raft, MonotonicTime now) {
+            is_writing_state_ = false;
+            raft.HandleStatePersisted(now);
+          });
         });
   }
   if (!output.log_writes.empty()) {
@@ -237,6 +246,9 @@ void ReplicationDriver::UpdateThrottle(MonotonicTime now) {
   if (publisher.SetThrottleReason(ThrottleReason::kEngineOverload, is_overloaded)) {
     ScheduleNotifications();
   }
+  if (publisher.SetThrottleReason(ThrottleReason::kSwitchover, context_.is_switchover_draining)) {
+    ScheduleNotifications();
+  }
 }
 
 // Executors cannot cancel a timer, so a later deadline leaves the earlier timer in place.
@@ -252,38 +264,80 @@ void ReplicationDriver::ScheduleTimer(MonotonicTime now) {
 void ReplicationDriver::HandleTimer(MonotonicTime deadline) {
   HandleInput([&](Raft& raft, MonotonicTime now) {
     if (deadline == timer_deadline_) timer_deadline_ = kNoDeadline;
+    // A late timer means that the process was not running, so neither was its pipeline.
+    if (const Duration pause = now - deadline;
+        pause > context_.options.election_timeout / 10 && !is_disk_timeout_deferred_) {
+      disk_grace_end_ =
+          std::max(disk_grace_end_, now + std::min(pause, context_.options.disk_timeout));
+    }
     CheckDiskTimeout(now);
+    CheckEngineOverload(now);
     raft.HandleTimer(now);
   });
 }
 
 void ReplicationDriver::CheckDiskTimeout(MonotonicTime now) {
+  if (context_.sequencer.IsStalledSince(now - 2 * context_.options.maximum_primary_delay))
+    raft_->HandlePipelineStall();
   const MonotonicTime limit = now - context_.options.disk_timeout;
+  // The Raft state needs three syncs, and a log write two.
+  const MonotonicTime log_limit =
+      is_writing_state_ ? limit - context_.options.disk_timeout / 2 : limit;
   const bool is_disk_hung = context_.prepare_timer.IsRunningSince(limit) ||
-                            context_.log_timer.IsRunningSince(limit) ||
+                            context_.log_timer.IsRunningSince(log_limit) ||
                             context_.apply_timer.IsRunningSince(limit);
+  const bool is_stalled = is_disk_hung || IsPipelineStalled(now);
+  is_disk_timeout_deferred_ = is_stalled && now < disk_grace_end_;
+  if (is_disk_timeout_deferred_) return;
   const auto timeout_ms = context_.options.disk_timeout / std::chrono::milliseconds(1);
   if (std::exchange(is_disk_hung_, is_disk_hung) != is_disk_hung) {
     spdlog::warn("the disk {} within {} ms", is_disk_hung ? "does not respond" : "responds again",
                  timeout_ms);
   }
-  if (context_.sequencer.IsStalledSince(now - 2 * context_.options.maximum_primary_delay))
-    raft_->HandlePipelineStall();
-  // A stalled entry also reveals hung disks on a majority of the replicas.
-  if (is_elected_ && (is_disk_hung || context_.sequencer.IsStalledSince(limit))) {
+  if (is_elected_ && is_stalled) {
     spdlog::warn("the commit pipeline has made no progress for {} ms", timeout_ms);
     // The cause can be local and invisible on a replica, so other nodes go first for a while.
-    stall_penalty_end_ = now + 5 * context_.options.disk_timeout;
+    stall_penalty_end_ = now + kStallPenaltyFactor * context_.options.disk_timeout;
     raft_->ResignAsPrimary(NodeId{}, now);
   }
 }
 
+// A stalled entry also reveals hung disks on a majority of the replicas. The time for which an
+// entry queues behind others that are being published is no stall.
+bool ReplicationDriver::IsPipelineStalled(MonotonicTime now) const {
+  // On slow disks that still respond, an entry can need two writes: the Raft state, then the log.
+  const Duration timeout = context_.options.disk_timeout;
+  const MonotonicTime limit =
+      now - timeout - 2 * std::min(context_.log_timer.GetLastDuration(), timeout);
+  return context_.sequencer.IsStalledSince(limit) &&
+         context_.sequencer.GetLastPublicationTime() <= limit;
+}
+
+// An overloaded engine throttles the writers before they reach the pipeline. If the load is the
+// cause, the replicas are overloaded too, and their penalty prevents a handover.
+void ReplicationDriver::CheckEngineOverload(MonotonicTime now) {
+  const Duration timeout = context_.options.disk_timeout;
+  const bool is_overloaded = dependencies_.engine.IsOverloaded();
+  if (is_overloaded) stall_penalty_end_ = now + kStallPenaltyFactor * timeout;
+  overload_start_time_ = is_overloaded ? std::min(overload_start_time_, now) : kNoDeadline;
+  const bool has_timed_out = overload_start_time_ <= now - kOverloadTimeoutFactor * timeout;
+  if (!std::exchange(has_overload_timed_out_, has_timed_out) && has_timed_out) {
+    spdlog::warn(
+        "the node cannot serve statements: the storage engine has been overloaded for {} ms",
+        (now - overload_start_time_) / std::chrono::milliseconds(1));
+  }
+}
+
 void ReplicationDriver::UpdateFitness(MonotonicTime now) {
+  const bool is_blocked = context_.is_service_blocked || has_overload_timed_out_;
+  if (is_blocked) stall_penalty_end_ = now + kStallPenaltyFactor * context_.options.disk_timeout;
+  raft_->SetServiceBlocked(context_.is_service_blocked);
   const bool is_eligible = !is_disk_hung_ && !context_.is_shutting_down;
   raft_->SetEligible(is_eligible);
   const bool is_preferred = is_eligible && !context_.is_rebuilding && now >= stall_penalty_end_;
-  raft_->SetFitness(std::min({context_.disk_space_fitness.load(), context_.service_fitness.load(),
-                              is_preferred ? NodeFitness::kFit : NodeFitness::kMarginal}));
+  const NodeFitness fitness = std::min(context_.disk_space_fitness.load(),
+                                       is_preferred ? NodeFitness::kFit : NodeFitness::kMarginal);
+  raft_->SetFitness(is_blocked ? NodeFitness::kUnfit : fitness);
 }
 
 void ReplicationDriver::StartHandover(const Handover& handover) {
@@ -314,6 +368,7 @@ void ReplicationDriver::FillStatus(CommitNodeStatus& status) {
     status.replicas = raft.GetReplicaStatuses();
     status.commit_index = raft.GetCommitIndex();
     status.is_member = raft.IsMember();
+    status.was_primary_before_start = was_primary_before_start_;
     status.log_loss = raft.DescribeLogLoss();
     status.old_disk_tolerance = raft.CheckOldDiskTolerance();
     const std::optional<CommitObservation> observation = raft.GetCommitObservation();

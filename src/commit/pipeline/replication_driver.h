@@ -82,6 +82,8 @@ class ReplicationDriver {
   void ScheduleTimer(MonotonicTime now);
   void HandleTimer(MonotonicTime deadline);
   void CheckDiskTimeout(MonotonicTime now);
+  bool IsPipelineStalled(MonotonicTime now) const;
+  void CheckEngineOverload(MonotonicTime now);
   void UpdateFitness(MonotonicTime now);
   void StartHandover(const Handover& handover);
   void ScheduleNotifications();
@@ -102,7 +104,13 @@ class ReplicationDriver {
   std::optional<LogIndex> catch_up_index_;
 
   bool is_disk_hung_ = false;
+  bool is_writing_state_ = false;
   bool is_handing_over_ = false;
+  bool was_primary_before_start_ = false;
+  bool is_disk_timeout_deferred_ = false;
+  bool has_overload_timed_out_ = false;
+  MonotonicTime overload_start_time_ = kNoDeadline;
+  MonotonicTime disk_grace_end_;  // After a pause of the process, no disk timeout starts before it.
   MonotonicTime stall_penalty_end_;
   MonotonicTime timer_deadline_ = kNoDeadline;
   const MonotonicTime start_time_ = context_.GetTime();

@@ -77,6 +77,11 @@ LogIndex Sequencer::SetPaused(Epoch epoch, bool is_paused) {
   return last_index_;
 }
 
+LogIndex Sequencer::GetLastIndex() const {
+  const std::lock_guard lock(mutex_);
+  return last_index_;
+}
+
 void Sequencer::SetDiskSpaceLow(bool is_low, bool accepts_deletions) {
   const std::lock_guard lock(mutex_);
   is_disk_space_low_ = is_low;
@@ -212,8 +217,9 @@ void Sequencer::HandleLogSync(LogPosition position) {
 
 void Sequencer::HandlePublication(LogPosition position) {
   std::unique_lock lock(mutex_);
-  if (position.epoch != epoch_) return;
   const MonotonicTime now = clock_.GetMonotonicTime();
+  last_publication_time_ = now;
+  if (position.epoch != epoch_) return;
   while (!in_flight_entries_.empty() && in_flight_entries_.front().index <= position.index) {
     unpublished_size_bytes_ -= in_flight_entries_.front().size_bytes;
     group_timing_.Add(now - in_flight_entries_.front().open_time);
@@ -226,6 +232,11 @@ bool Sequencer::IsStalledSince(MonotonicTime time) const {
   const std::lock_guard lock(mutex_);
   if (!in_flight_entries_.empty()) return in_flight_entries_.front().open_time <= time;
   return !pending_entries_.empty() && pending_entries_.front().open_time <= time;
+}
+
+MonotonicTime Sequencer::GetLastPublicationTime() const {
+  const std::lock_guard lock(mutex_);
+  return last_publication_time_;
 }
 
 void Sequencer::FillStatistics(CommitStatistics& statistics) const {

@@ -36,6 +36,7 @@ class Sequencer {
 
   // While paused, for a switchover, nothing is sequenced. Returns the last assigned index.
   LogIndex SetPaused(Epoch epoch, bool is_paused);
+  LogIndex GetLastIndex() const;
   void SetDiskSpaceLow(bool is_low, bool accepts_deletions);
 
   // Returns the index of the entry that holds `record`. After an error nothing was sequenced.
@@ -54,6 +55,8 @@ class Sequencer {
   void HandlePublication(LogPosition position);
   // True if the oldest unpublished entry was opened at or before `time`.
   bool IsStalledSince(MonotonicTime time) const;
+  // Includes the entries of earlier epochs.
+  MonotonicTime GetLastPublicationTime() const;
 
   // Sets the fields that describe stage 1 and whole commit groups.
   void FillStatistics(CommitStatistics& statistics) const;
@@ -87,6 +90,7 @@ class Sequencer {
   Epoch epoch_{};  // Zero outside an epoch.
   LogIndex last_index_{};
   LogIndex synced_index_{};
+  MonotonicTime last_publication_time_;
   bool is_paused_ = false;
   bool is_disk_space_low_ = false;
   bool accepts_deletions_ = true;

@@ -46,7 +46,8 @@ void SimulatedGroupTest::InitializeMachine(size_t index, const Membership& membe
 Status SimulatedGroupTest::OpenNode(size_t index) {
   KillNode(index);
   Machine& machine = machines_[index];
-  machine.engine_factory = CreateMemoryEngineFactory(*machine.file_system);
+  machine.engine_factory =
+      CreateMemoryEngineFactory(*machine.file_system, &machine.is_engine_overloaded);
   machine.process = std::make_unique<SimulatedProcess>(scheduler_);
   machine.transport = network_.CreateTransport(GetAddress(index), *machine.process);
   CommitOptions options = options_;

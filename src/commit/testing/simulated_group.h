@@ -27,6 +27,7 @@ class SimulatedGroupTest : public testing::Test {
 
   struct Machine {
     std::unique_ptr<SimulatedFileSystem> file_system;
+    bool is_engine_overloaded = false;
     std::unique_ptr<EngineFactory> engine_factory;
     std::unique_ptr<SimulatedProcess> process;
     std::unique_ptr<Transport> transport;

@@ -14,6 +14,7 @@
 #include "base/descriptor_reserve.h"
 #include "base/file_reclaimer.h"
 #include "base/file_system.h"
+#include "base/hang_detector.h"
 #include "engine/rocks/conversions.h"
 #include "engine/rocks/manifest_size_file.h"
 #include "engine/rocks/page_cache_admission.h"
@@ -166,6 +167,8 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
       missed_read = {descriptor_owner_, direct_descriptor_, offset, size_bytes};
       return IOStatus::Busy();
     }
+    std::optional<HangDetector::OperationScope> operation;
+    if (!is_cache_only) operation.emplace(GetTableReadHangDetector());
     if (current_readahead_bytes > 0 && !is_page_cache_inaccessible) {
       posix_fadvise(descriptor_, offset, size_bytes + current_readahead_bytes, POSIX_FADV_WILLNEED);
     }
@@ -355,6 +358,7 @@ class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
   // `size_bytes` is the size at an earlier opening, so that reads notice a truncation.
   IOStatus OpenTableFile(const std::string& path, std::optional<off_t> size_bytes,
                          std::unique_ptr<TableFile>& file) const {
+    const HangDetector::OperationScope operation(GetTableReadHangDetector());
     const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
     if (descriptor < 0) {
       if (errno == ENOENT) return IOStatus::PathNotFound("cannot open " + path);

@@ -6,6 +6,7 @@
 
 #include "base/direct_descriptor.h"
 #include "base/fiber_read.h"
+#include "base/hang_detector.h"
 
 namespace tallydb::rocks {
 
@@ -33,6 +34,7 @@ class MissedRead {
     auto* const start =
         static_cast<char*>(align_up(static_cast<void*>(buffer_.get()), alignment_bytes));
     bytes_ = {start + prefix_bytes, size_bytes_};
+    const HangDetector::OperationScope operation(GetTableReadHangDetector());
     return TryReadInFiber((direct_.file ? direct_.file : file_)->Get(), offset_ - prefix_bytes,
                           {start, aligned_size_bytes});
   }

@@ -79,8 +79,12 @@ class MemoryStagingWriter final : public StagingWriter {
 
 class MemoryEngine final : public Engine {
  public:
-  MemoryEngine(FileSystem& file_system, std::string directory, EngineOpenMode mode)
-      : file_system_(file_system), directory_(std::move(directory)), mode_(mode) {}
+  MemoryEngine(FileSystem& file_system, std::string directory, EngineOpenMode mode,
+               const bool* is_overloaded = nullptr)
+      : file_system_(file_system),
+        directory_(std::move(directory)),
+        mode_(mode),
+        is_overloaded_(is_overloaded) {}
   ~MemoryEngine() override { rows_->Close(); }
 
   Status Recover() {
@@ -215,7 +219,7 @@ class MemoryEngine final : public Engine {
   std::vector<std::string> TakeSuspectFiles() override { return {}; }
   Status GetBackgroundError() const override { return MakeOkStatus(); }
   void SetSpaceLow(bool /*is_low*/) override {}
-  bool IsOverloaded() const override { return false; }
+  bool IsOverloaded() const override { return is_overloaded_ != nullptr && *is_overloaded_; }
 
   EngineStatistics GetStatistics() const override {
     const std::lock_guard lock(mutex_);
@@ -334,6 +338,7 @@ class MemoryEngine final : public Engine {
   FileSystem& file_system_;
   const std::string directory_;
   const EngineOpenMode mode_;
+  const bool* const is_overloaded_;
   const std::shared_ptr<VersionedMap> rows_ = std::make_shared<VersionedMap>();
 
   mutable std::mutex mutex_;
@@ -356,11 +361,12 @@ class MemoryEngine final : public Engine {
 
 class MemoryEngineFactory final : public EngineFactory {
  public:
-  explicit MemoryEngineFactory(FileSystem& file_system) : file_system_(file_system) {}
+  MemoryEngineFactory(FileSystem& file_system, const bool* is_overloaded)
+      : file_system_(file_system), is_overloaded_(is_overloaded) {}
 
   Result<std::unique_ptr<Engine>> OpenEngine(const std::string& directory,
                                              EngineOpenMode mode) override {
-    auto engine = std::make_unique<MemoryEngine>(file_system_, directory, mode);
+    auto engine = std::make_unique<MemoryEngine>(file_system_, directory, mode, is_overloaded_);
     RETURN_IF_ERROR(engine->Recover());
     return engine;
   }
@@ -371,12 +377,14 @@ class MemoryEngineFactory final : public EngineFactory {
 
  private:
   FileSystem& file_system_;
+  const bool* const is_overloaded_;
 };
 
 }  // namespace
 
-std::unique_ptr<EngineFactory> CreateMemoryEngineFactory(FileSystem& file_system) {
-  return std::make_unique<MemoryEngineFactory>(file_system);
+std::unique_ptr<EngineFactory> CreateMemoryEngineFactory(FileSystem& file_system,
+                                                         const bool* is_overloaded) {
+  return std::make_unique<MemoryEngineFactory>(file_system, is_overloaded);
 }
 
 std::unique_ptr<Engine> CreateMemoryEngine() {

@@ -82,6 +82,10 @@ class ScriptedSession final : public sql::Session {
     if (text == "commit") has_committed_ = true;
     if (text == "idle") idle_timeout_ = std::chrono::milliseconds(10);
     if (text == "copy") return ReadCopyData();
+    while (text == "hang" && !database_.is_released) SleepFor(kPollInterval);
+    while (text == "spin" && !database_.is_released) continue;
+    while (text == "compute" && !database_.is_released) YieldIfTimeSliceExpired();
+    if (text == "write") return MakeError(StatusCode::kReadOnlySqlTransaction, "read-only");
     if (text == "block") {
       while (!is_canceled_) SleepFor(kPollInterval);
       return MakeError(StatusCode::kQueryCanceled, "canceled");

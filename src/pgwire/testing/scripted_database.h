@@ -11,6 +11,10 @@ namespace tallydb::pgwire {
 // last parsed statement selects what its sessions do:
 //   "commit"   completes, and raises the reply barrier until barrier_state changes
 //   "block"    waits until it is canceled
+//   "hang"     waits until is_released, and ignores a cancellation
+//   "spin"     uses the CPU until is_released, and never yields
+//   "compute"  likewise, but yields
+//   "write"    fails with 25006
 //   "fail"     fails with 22012 in the middle of a row
 //   "rows"     returns 10,000 rows of 1,000 bytes
 //   "copy"     reads COPY data, and fails at the data "bad"
@@ -29,6 +33,7 @@ class ScriptedDatabase final : public sql::Database {
                                                     sql::ClientConnection& connection) override;
 
   std::atomic<BarrierState> barrier_state = BarrierState::kPassed;
+  std::atomic<bool> is_released = false;
   std::atomic<int> started_statement_count = 0;
   std::atomic<int> open_session_count = 0;
   std::atomic<int32_t> last_process_id = 0;

@@ -21,8 +21,10 @@ constexpr int kHoldDownFactor = 12'000;
 }  // namespace
 
 HandoverPolicy::HandoverPolicy(RaftContext& context) : context_(context) {
-  if (ToInteger(context.health.handover_epoch) + 1 == ToInteger(context.GetEpoch())) {
-    predecessor_delay_ = context.health.handover_delay;
+  if (ToInteger(context.health.handover_epoch) + 1 == ToInteger(context.GetEpoch()) &&
+      context.health.handover_delay > Duration()) {
+    slow_predecessor_id_ = context.health.handover_node_id;
+    if (!context.health.is_first_handover) predecessor_delay_ = context.health.handover_delay;
   }
 }
 
@@ -37,10 +39,16 @@ std::optional<Handover> HandoverPolicy::FindHandover(std::span<ReplicaProgress> 
   const Duration own_delay = context_.health.GetCommitDelay(context_.now);
   UpdateEvidence(replicas, own_delay);
   const bool is_unfit = context_.health.fitness == NodeFitness::kUnfit;
+  if (!context_.health.is_service_blocked) unblocked_time_ = context_.now;
+  // A voter with little disk space or a recent stall is better than a primary that stays blocked.
+  const bool accepts_marginal = context_.now > unblocked_time_ + kRecoveryPeriodFactor * unit;
   const ReplicaProgress* successor = nullptr;
   for (const ReplicaProgress& replica : replicas) {
+    const bool is_acceptable = replica.fitness == NodeFitness::kFit ||
+                               (accepts_marginal && replica.fitness == NodeFitness::kMarginal &&
+                                !replica.apply_progress.is_rebuilding);
     const bool is_ready =
-        replica.member.IsVoter() && replica.fitness == NodeFitness::kFit &&
+        replica.member.IsVoter() && is_acceptable &&
         replica.HasRespondedSince(context_.now - context_.options.election_timeout) &&
         replica.HasCaughtUp() && replica.durable_position.index >= durable_index &&
         replica.apply_progress.applied_index >= applied_index;
@@ -50,13 +58,13 @@ std::optional<Handover> HandoverPolicy::FindHandover(std::span<ReplicaProgress> 
     }
   }
   if (successor == nullptr) return std::nullopt;
-  handover_delay_ = own_delay;
+  handover_delay_ = is_unfit ? Duration() : own_delay;
   constexpr std::chrono::milliseconds kMillisecond(1);
   return Handover{
       .successor_id = successor->member.id,
       .drain_timeout = own_delay >= kHangFactor * unit ? Duration() : kDrainTimeoutFactor * unit,
       .reason =
-          is_unfit ? "this node is low on disk space or has a blocked SQL thread"
+          is_unfit ? "this node is low on disk space or cannot serve statements"
                    : fmt::format("a sync and a round trip take {} ms here and {} ms there",
                                  own_delay / kMillisecond, successor->commit_delay / kMillisecond)};
 }
@@ -73,7 +81,9 @@ void HandoverPolicy::UpdateEvidence(std::span<ReplicaProgress> replicas, Duratio
     Duration& evidence = replica.handover_evidence;
     if (exceeds_limit && replica.commit_delay > Duration() &&
         replica.commit_delay < own_delay / kDelayRatio) {
-      evidence += std::chrono::duration_cast<Duration>(elapsed * severity * severity);
+      // The predecessor can be slow only as the primary, so the other replicas go first.
+      const double weight = replica.member.id == slow_predecessor_id_ ? 0.5 : 1.0;
+      evidence += std::chrono::duration_cast<Duration>(elapsed * severity * severity * weight);
     } else {
       evidence -= elapsed / kEvidenceDecayDivisor;
     }
@@ -82,13 +92,13 @@ void HandoverPolicy::UpdateEvidence(std::span<ReplicaProgress> replicas, Duratio
   }
 }
 
-// If the delay has followed the role to this node, the load causes it, and another handover is
-// useless.
+// If the delay has followed the role twice, the load causes it, and another handover is useless.
+// After one handover, it can be a fault of the successor.
 Duration HandoverPolicy::GetDelayLimit() {
   const Duration unit = context_.options.maximum_primary_delay;
   if (IsSlow()) slow_time_ = context_.now;
-  if (context_.now >
-      std::min(slow_time_ + kRecoveryPeriodFactor * unit, start_time_ + kHoldDownFactor * unit)) {
+  if (context_.now > slow_time_ + kRecoveryPeriodFactor * unit) slow_predecessor_id_ = NodeId{};
+  if (!HasInheritedDelay() || context_.now > start_time_ + kHoldDownFactor * unit) {
     predecessor_delay_ = {};
   }
   return std::max(unit,

@@ -18,6 +18,9 @@ class HandoverPolicy {
   bool IsSlow() const;
   // The commit delay at the last Handover, or zero.
   Duration GetHandoverDelay() const { return handover_delay_; }
+  // True if the predecessor handed over for its delay, and this node has not been healthy for a
+  // whole recovery period since.
+  bool HasInheritedDelay() const { return slow_predecessor_id_ != NodeId{}; }
 
   // Call at each heartbeat. A successor must hold `durable_index` and have applied `applied_index`.
   std::optional<Handover> FindHandover(std::span<ReplicaProgress> replicas, LogIndex durable_index,
@@ -29,7 +32,9 @@ class HandoverPolicy {
 
   RaftContext& context_;
   const MonotonicTime start_time_ = context_.now;
-  Duration predecessor_delay_{};
+  NodeId slow_predecessor_id_{};
+  Duration predecessor_delay_{};                // Zero outside the hold-down.
+  MonotonicTime unblocked_time_ = start_time_;  // When the service was last not blocked.
   MonotonicTime evaluation_time_ = start_time_;
   MonotonicTime slow_time_ = start_time_;  // When IsSlow was last true.
   Duration handover_delay_{};

@@ -41,12 +41,15 @@ struct NodeHealth {
   }
 
   NodeFitness fitness = NodeFitness::kFit;
+  bool is_service_blocked = false;
   DelayMeter disk_write;  // Of log entries or the Raft state.
   // From the time at which a round was due, so it includes the wait for a CPU.
   DelayMeter quorum_round_trip;
   // The commit delay for which a primary last gave up its role, and its epoch.
   Duration handover_delay{};
   Epoch handover_epoch{};
+  NodeId handover_node_id{};
+  bool is_first_handover = false;  // As in wire::Resignation.
 };
 
 }  // namespace tallydb

@@ -225,6 +225,8 @@ Status Raft::DispatchMessage(const wire::Message& message, std::vector<LogEntry>
   } else if (message.has_resignation()) {
     context_->health.handover_delay = Duration(message.resignation().commit_delay_nanoseconds());
     context_->health.handover_epoch = epoch;
+    context_->health.handover_node_id = NodeId{message.sender_id()};
+    context_->health.is_first_handover = message.resignation().is_first_handover();
     election_->HandleResignation(epoch, NodeId{message.resignation().successor_id()});
   } else if (message.has_append_request() && !election_->HasPrimaryResigned(epoch)) {
     election_->HandlePrimaryContact(/*grants_lease=*/!message.append_request().waives_lease());
@@ -277,6 +279,8 @@ void Raft::SetApplyProgress(ApplyProgress progress) { context_->apply_progress =
 void Raft::SetEligible(bool is_eligible) { election_->SetEligible(is_eligible); }
 
 void Raft::SetFitness(NodeFitness fitness) { context_->health.fitness = fitness; }
+
+void Raft::SetServiceBlocked(bool is_blocked) { context_->health.is_service_blocked = is_blocked; }
 
 void Raft::HandlePipelineStall() {
   if (primary_ != nullptr) primary_->HandlePipelineStall();

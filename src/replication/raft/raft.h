@@ -57,6 +57,8 @@ class Raft {
   // An ineligible node (hung disk, seeding, shutdown) votes but does not campaign.
   void SetEligible(bool is_eligible);
   void SetFitness(NodeFitness fitness);
+  // Statements hang on this node. As an unfit primary, it then also accepts a marginal successor.
+  void SetServiceBlocked(bool is_blocked);
   // An entry is overdue, perhaps in a stage that Raft does not see. A primary then compares its
   // disk with the replicas'.
   void HandlePipelineStall();

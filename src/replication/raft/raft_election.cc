@@ -6,6 +6,7 @@ namespace tallydb {
 namespace {
 
 constexpr int kMaximumBackoffExponent = 6;
+constexpr int kMaximumVoteDurationFactor = 20;  // A multiple of the retry delay.
 
 // A voter of an earlier release names no condition, and accepts any offer.
 DonorCondition DecodeDonorCondition(uint32_t value) {
@@ -44,13 +45,10 @@ bool RaftElection::HasWon() const {
 
 void RaftElection::HandleTimer() {
   if (context_.now < deadline_) return;
-  // A vote that is still being written has not reached the other nodes, so it has not failed.
-  const bool is_vote_pending =
-      context_.GetState().voted_for != NodeId{} && !context_.IsVoteDurable();
   const bool yields_to_fit_nodes =
       context_.health.fitness != NodeFitness::kFit &&
       context_.now < suspension_end_ + context_.options.election_timeout;
-  if (CanCampaign() && !is_vote_pending && !yields_to_fit_nodes) {
+  if (CanCampaign() && !IsVotePending() && !yields_to_fit_nodes) {
     StartRound(RaftRole::kPreCandidate);
   } else if (is_eligible_ && context_.log.HasPendingWrites()) {
     CampaignAfterSuspension();
@@ -62,6 +60,7 @@ void RaftElection::HandleTimer() {
 void RaftElection::HandlePrimaryContact(bool grants_lease) {
   role_ = RaftRole::kReplica;
   failed_election_count_ = 0;
+  late_vote_duration_ = {};
   silence_detector_.RecordContact(context_.GetEpoch(), context_.now);
   if (grants_lease) lease_end_ = context_.now + context_.options.election_timeout;
   suspension_end_ = std::max(lease_end_, context_.now + silence_detector_.GetTimeout());
@@ -105,6 +104,8 @@ void RaftElection::HandleOwnResignation() {
 void RaftElection::HandleVoteRequest(const wire::Message& message,
                                      std::optional<DonorCondition> donor_condition) {
   const wire::VoteRequest& request = message.vote_request();
+  // The response would leave together with the vote, and depose the primary that the vote elects.
+  if (request.is_pre_vote() && IsVotePending()) return;
   const RaftPersistentState& state = context_.GetState();
   const NodeId candidate_id{message.sender_id()};
   const bool has_voted = state.voted_for != NodeId{};
@@ -150,7 +151,12 @@ void RaftElection::HandleVoteResponse(const wire::Message& message) {
   const wire::VoteResponse& response = message.vote_response();
   const RaftRole expected_role =
       response.is_pre_vote() ? RaftRole::kPreCandidate : RaftRole::kCandidate;
-  if (role_ != expected_role || response.candidate_boot_nonce() != context_.boot_nonce) return;
+  if (response.candidate_boot_nonce() != context_.boot_nonce) return;
+  if (role_ != expected_role) {
+    if (!response.is_pre_vote() && response.is_granted() && !IsVotingSuspended())
+      late_vote_duration_ = context_.now - candidacy_start_time_;
+    return;
+  }
   const NodeId sender_id{message.sender_id()};
   const RaftLog& log = context_.log;
   // The voter has compared two histories of one epoch by their length. Its own can be committed.
@@ -178,7 +184,22 @@ void RaftElection::HandleVoteResponse(const wire::Message& message) {
 }
 
 void RaftElection::HandleVoteDurable() {
-  if (context_.GetState().voted_for != NodeId{}) PostponeCampaign(GetRetryDelay());
+  if (context_.GetState().voted_for == NodeId{}) return;
+  PostponeCampaign(GetRetryDelay() +
+                   (role_ == RaftRole::kCandidate ? EstimateVoteDuration() : Duration()));
+}
+
+// A vote that is still being written has not reached the other nodes, so it has not failed.
+bool RaftElection::IsVotePending() const {
+  return context_.GetState().voted_for != NodeId{} && !context_.IsVoteDurable();
+}
+
+// A voter can have to finish another write before that of its vote. The limit grows with each
+// failed election, so that one sample from a hung disk delays the next campaign only briefly.
+Duration RaftElection::EstimateVoteDuration() const {
+  const Duration write_duration =
+      std::max(context_.health.disk_write.GetDelay(context_.now), late_vote_duration_);
+  return std::min(2 * write_duration, kMaximumVoteDurationFactor * GetRetryDelay());
 }
 
 void RaftElection::ReturnToReplica() { role_ = RaftRole::kReplica; }
@@ -256,6 +277,7 @@ void RaftElection::StartRound(RaftRole role) {
   if (role_ == RaftRole::kCandidate) {
     context_.SetVote(Epoch{ToInteger(context_.GetEpoch()) + 1}, context_.GetSelfId(),
                      context_.boot_nonce);
+    candidacy_start_time_ = context_.now;
     ++failed_election_count_;
     PostponeCampaign(GetRetryDelay());
   } else {

@@ -48,6 +48,8 @@ class RaftElection {
 
   bool CanCampaign() const;
   bool CanVote() const;
+  bool IsVotePending() const;
+  Duration EstimateVoteDuration() const;
   bool IsMajority(std::predicate<NodeId> auto is_counted) const;
   bool HasMajority() const;
   bool MeetsCondition(DonorCondition condition) const;
@@ -69,6 +71,9 @@ class RaftElection {
   Epoch resigned_epoch_{};
   // Epochs in which this node voted since it last heard from a primary.
   int failed_election_count_ = 0;
+  MonotonicTime candidacy_start_time_;
+  // How long the last vote took that arrived after its round, since this node heard from a primary.
+  Duration late_vote_duration_{};
   absl::btree_set<NodeId> votes_;         // The nodes that granted the current round.
   absl::btree_set<NodeId> moved_voters_;  // Those of the current round at an unrecorded address.
   NodeId lost_entries_voter_id_{};  // The last one to report lost entries in this round, or zero.

@@ -353,6 +353,7 @@ void RaftPrimary::SendResignation(NodeId successor_id) {
   message.mutable_resignation()->set_successor_id(ToInteger(successor_id));
   message.mutable_resignation()->set_commit_delay_nanoseconds(
       handover_policy_.GetHandoverDelay().count());
+  message.mutable_resignation()->set_is_first_handover(!handover_policy_.HasInheritedDelay());
   for (const ReplicaProgress& replica : replicas_) {
     context_.SendMessage(replica.member.id, replica.member.peer_address, message);
   }

@@ -31,6 +31,8 @@ class PeerConnection final : public IoHandler, public std::enable_shared_from_th
   PeerConnection(EventLoop& loop, Observer& observer, std::string peer_address, TlsRole role);
 
   const std::string& GetPeerAddress() const { return peer_address_; }
+  // Requires a connection that Connect has authenticated.
+  const SocketAddress& GetConnectedAddress() const { return addresses_.back(); }
   TlsRole GetRole() const { return role_; }
   bool IsAuthenticated() const { return is_authenticated_; }
   // Null if the peer has the full credentials of the group.

@@ -24,6 +24,7 @@ namespace {
 
 constexpr Duration kReconnectDelay = std::chrono::milliseconds(20);
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
+constexpr Duration kNameCheckInterval = std::chrono::seconds(1);
 constexpr Duration kWarningInterval = std::chrono::seconds(10);
 constexpr size_t kMaximumUnauthenticatedCount = 128;
 
@@ -36,6 +37,20 @@ struct Link {
   std::vector<SocketAddress> addresses;  // Of the last successful resolution.
 };
 using PeerLinks = std::array<Link, kRpcLinkIndex + 1>;
+
+void CloseOutdatedConnections(const PeerLinks& links, const AddressResolver::Addresses& addresses) {
+  if (!addresses.IsOk()) return;
+  const auto format_address = [](const SocketAddress& address) {
+    return address.ToHostAndPort().ToString();
+  };
+  for (const Link& link : links) {
+    if (link.connection == nullptr || !link.connection->IsAuthenticated()) continue;
+    const std::string connected_address = format_address(link.connection->GetConnectedAddress());
+    if (std::ranges::count(*addresses, connected_address, format_address) > 0) continue;
+    link.connection->Close(MakeError(StatusCode::kConnectionFailure,
+                                     "the name no longer resolves to {}", connected_address));
+  }
+}
 
 void SendResponse(PeerConnection& connection, uint64_t call_id, Result<std::string> result) {
   if (result.IsOk() && result->size() > kMaximumFrameBodySizeBytes) {
@@ -138,6 +153,7 @@ class TcpTransport final : public HandlerRegistry,
               links_[connection->GetPeerAddress()][link_index].addresses = *addresses;
             }
             connection->Connect(*addresses, *tls_context_);
+            if (!HasNumericHost(connection->GetPeerAddress())) ScheduleNameCheck();
           });
     }
     return link.connection;
@@ -149,6 +165,26 @@ class TcpTransport final : public HandlerRegistry,
   }
 
   // The remaining methods run on the loop's thread.
+
+  void ScheduleNameCheck() {
+    if (std::exchange(is_name_check_scheduled_, true)) return;
+    loop_.PostAfter(kNameCheckInterval, [this] { CheckHostNames(); });
+  }
+
+  // All nodes have one key, so a connection to the former IP address of a name can have reached
+  // another node, which keeps it open.
+  void CheckHostNames() {
+    is_name_check_scheduled_ = false;
+    const std::lock_guard lock(links_mutex_);
+    if (is_stopped_) return;
+    for (const auto& [address, links] : links_) {
+      if (HasNumericHost(address) ||
+          std::ranges::none_of(links, [](const Link& link) { return link.connection != nullptr; }))
+        continue;
+      ScheduleNameCheck();
+      resolver_->ResolveAddress(address, std::bind_front(CloseOutdatedConnections, links));
+    }
+  }
 
   void HandleIoEvents(uint32_t /*epoll_events*/) override {
     while (listener_.IsOpen()) {
@@ -334,6 +370,7 @@ class TcpTransport final : public HandlerRegistry,
   std::vector<std::shared_ptr<PeerConnection>> accepted_connections_;  // Oldest first.
   absl::flat_hash_map<uint64_t, PendingCall> pending_calls_;
   uint64_t last_call_id_ = 0;
+  bool is_name_check_scheduled_ = false;
   absl::flat_hash_map<StatusCode, MonotonicTime> next_warning_times_;
 
   std::optional<AddressResolver> resolver_;

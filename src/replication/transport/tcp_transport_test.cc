@@ -133,6 +133,29 @@ TEST_F(TcpTransportTest, TriesEveryAddressOfName) {
   EXPECT_OK(CallAndWait(*client_, "name:1", "echo", "", kTimeout).GetStatus());
 }
 
+TEST_F(TcpTransportTest, ReplacesOpenConnectionAfterNameResolvesToAnotherAddress) {
+  const ReservedPort other_port;
+  const std::unique_ptr<Transport> other_server =
+      *CreateTcpTransport({.listen_address = other_port.GetAddress(), .credentials = credentials_});
+  const auto is_updated = std::make_shared<std::atomic<bool>>(false);
+  client_ =
+      *CreateTcpTransport({.credentials = credentials_,
+                           .lookup_addresses = [is_updated, old_address = other_port.GetAddress(),
+                                                new_address = address_](std::string_view) {
+                             return ResolveAddresses(*is_updated ? new_address : old_address);
+                           }});
+  const auto call_by_name = [&] {
+    return CallAndWait(*client_, "name:1", "echo", "", kTimeout).GetStatus();
+  };
+  EXPECT_EQ(call_by_name().GetCode(), StatusCode::kCannotConnectNow);
+  *is_updated = true;
+  const MonotonicTime deadline = GetSystemMonotonicTime() + kTimeout;
+  while (!call_by_name().IsOk()) {
+    ASSERT_LT(GetSystemMonotonicTime(), deadline);
+    std::this_thread::sleep_for(20ms);
+  }
+}
+
 TEST_F(TcpTransportTest, ReportsPeerWhoseProcessHasEndedWithoutFurtherSend) {
   std::promise<void> delivery;
   server_->SetMessageHandler([&](const PeerMessage&) { delivery.set_value(); });
