@@ -49,7 +49,7 @@ def test_primary_with_hung_table_read_hands_over_and_closes_the_connection(work_
         node = group.nodes[0]
         with group.connect() as connection:
             connection.execute("CREATE TABLE events (id serial PRIMARY KEY, note text)")
-            connection.execute("INSERT INTO events (note) SELECT md5(i::text) FROM generate_series(1, 5000) i")
+            connection.execute("INSERT INTO events SELECT i, md5(i::text) FROM generate_series(1, 5000) i")
         group.wait_for_replicas()
         node.stop()  # The rows are then only in a table file.
         group.start()
