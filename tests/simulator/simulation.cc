@@ -169,9 +169,9 @@ class Simulation {
 
   // The second fault begins before the successor has been healthy for the recovery period.
   void RequireHandoverOfDegradedSuccessor() {
+    if (FindPrimary(machines_)->GetNode()->GetStatus().membership.GetVoterCount() < 3) return;
     StartLoadOnEqualMachines();
     Machine& primary = *FindPrimary(machines_);
-    if (primary.GetNode()->GetStatus().membership.GetVoterCount() < 3) return;
     primary.GetProcess()->SetTaskDelay("log-write", kElectionTimeout / 4);
     RequireReplacement(primary);
     primary.GetProcess()->SetTaskDelay("log-write", Duration());
