@@ -23,13 +23,17 @@ from audit import functions, workload
 from audit.workload import Kind
 
 CONSTRAINT_VIOLATION = "constraint violation"
-# Connection, concurrency, resource, shutdown and I/O errors; lock timeout; write on a replica; a statement
-# in a failed transaction, and its missing savepoint.
-TRANSIENT_SQLSTATE_PREFIXES = ("08", "40", "53", "57", "58", "55P03", "25006", "25P02", "3B001")
+# Serialization failure, deadlock and lock timeout.
+CONFLICT_SQLSTATES = ("40001", "40P01", "55P03")
+# Connection, resource, shutdown and I/O errors, and a write on a replica.
+FAULT_SQLSTATE_PREFIXES = ("08", "53", "57", "58", "25006")
+# A statement in a failed transaction, and its missing savepoint.
+FAILED_TRANSACTION_SQLSTATES = ("25P02", "3B001")
+PERMANENT_FAULT = ((float("-inf"), float("inf")),)
 # A schema change after one that has failed: the index or constraint exists, does not, or is invalid.
 SCHEMA_SQLSTATES = ("42P07", "42710", "42704", "42P01", "42P17")
 # The partition exists, does not exist or is not attached, or is attached.
-PARTITION_SQLSTATES = ("42P07", "42P01", "42809")
+MODEL_REPLIES_BY_PARTITION_SQLSTATE = {"42P07": CONSTRAINT_VIOLATION, "42P01": 0, "42809": 0}
 EXPECTED_SQLSTATES = {"schema": SCHEMA_SQLSTATES, "function": (functions.RAISED_SQLSTATE,)}  # By prefix.
 READ_KINDS = (Kind.READ, Kind.LOCKED_READ)
 
@@ -54,7 +58,13 @@ class Observation:
     model_reply: object = None
 
 
+def is_partition_state_error(statement):
+    return statement.model_template and statement.sqlstate in MODEL_REPLIES_BY_PARTITION_SQLSTATE
+
+
 def get_reply(statement):
+    if is_partition_state_error(statement):
+        return MODEL_REPLIES_BY_PARTITION_SQLSTATE[statement.sqlstate]
     return CONSTRAINT_VIOLATION if statement.sqlstate else statement.reply
 
 
@@ -127,12 +137,13 @@ class Model:
 class HistoryChecker:
     """Call `find_violations` once. `records` is the log since the creation of the tables."""
 
-    def __init__(self, transactions, records, damages=()):
+    def __init__(self, transactions, records, damages=(), fault_intervals=PERMANENT_FAULT):
         self.counts = collections.Counter()
         self._violations = []
         self._transactions = transactions
         self._records = records
-        self._damages = damages  # (path, time by which the file was repaired)
+        self._damages = damages  # (path, time before the damage, time by which the file was repaired)
+        self._fault_intervals = fault_intervals
         self._indexes = [record.index for record in records]
         self._commit_positions = {}  # By receipt id.
         self._committed = {}  # Transactions by position.
@@ -221,27 +232,37 @@ class HistoryChecker:
 
     def _check_errors(self):
         for transaction in self._transactions:
-            allowed = TRANSIENT_SQLSTATE_PREFIXES + EXPECTED_SQLSTATES.get(transaction.prefix, ("235",))
+            has_failed = False
             for statement in filter(None, [*transaction.statements, transaction.ending]):
                 self.counts["statements"] += bool(statement.end_time)
                 self.counts["schema changes"] += transaction.prefix == "schema" and not statement.sqlstate
                 if statement.sqlstate:
                     self.counts[f"SQLSTATE {statement.sqlstate}"] += 1
-                    is_stale_plan = "cached plan must not change result type" in statement.reply
-                    is_state_error = statement.model_template and statement.sqlstate in PARTITION_SQLSTATES
-                    if statement.sqlstate == "55000" and statement.template.startswith("ALTER INDEX"):
-                        # After a failed DROP INDEX, the partition still has its attached index.
-                        is_state_error = any(other.sqlstate and other.template.startswith("DROP INDEX")
-                                             for other in transaction.statements)
-                    is_injected_damage = statement.sqlstate == "XX001" and any(
-                        path in statement.reply and statement.start_time <= repair_time
-                        for path, repair_time in self._damages)
-                    if not (statement.sqlstate.startswith(allowed) or is_stale_plan or is_state_error
-                            or is_injected_damage):
+                    if not self._is_error_expected(transaction, statement, has_failed):
                         self._report("unexpected error", statement, transaction)
+                    has_failed = True
             for decision in transaction.decisions:
                 if decision.sqlstate and not decision.sqlstate.startswith("08"):
                     self._report("decision error outside class 08", decision, transaction)
+
+    def _is_error_expected(self, transaction, statement, has_failed):
+        sqlstate = statement.sqlstate
+        if sqlstate.startswith(FAULT_SQLSTATE_PREFIXES):
+            # An idle connection learns of a fault with its next statement.
+            return any(start_time <= statement.end_time and transaction.idle_start_time <= end_time
+                       for start_time, end_time in self._fault_intervals)
+        if sqlstate in FAILED_TRANSACTION_SQLSTATES:
+            return has_failed
+        if sqlstate == "XX001":
+            return any(path in statement.reply for path, start_time, end_time in self._damages
+                       if start_time <= statement.end_time and statement.start_time <= end_time)
+        if sqlstate == "55000" and statement.template.startswith("ALTER INDEX"):
+            # After a failed DROP INDEX, the partition still has its attached index.
+            return any(other.sqlstate and other.template.startswith("DROP INDEX")
+                       for other in transaction.statements)
+        return (sqlstate.startswith(CONFLICT_SQLSTATES + EXPECTED_SQLSTATES.get(transaction.prefix, ("235",)))
+                or "cached plan must not change result type" in statement.reply
+                or is_partition_state_error(statement))
 
     def _check_sequence(self):
         values = collections.Counter(
@@ -297,7 +318,8 @@ class HistoryChecker:
             own_writes = [
                 each for each in retained if is_successful_write(each) and "receipts" not in each.template
             ]
-            if statement.kind == Kind.CONTROL or not (statement.sqlstate or "235").startswith("235"):
+            is_result = (statement.sqlstate or "235").startswith("235") or is_partition_state_error(statement)
+            if statement.kind == Kind.CONTROL or not is_result:
                 continue
             if snapshot and not statement.sqlstate and statement.kind != Kind.CONSTRAINED_WRITE:
                 is_tentative = (

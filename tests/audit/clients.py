@@ -64,6 +64,7 @@ class Transaction:
     ending: Statement = None  # COMMIT, ROLLBACK or PREPARE TRANSACTION.
     decisions: list = field(default_factory=list)  # Every attempt of COMMIT PREPARED or ROLLBACK PREPARED.
     commit_index: int = None  # From tallydb_last_commit_index().
+    idle_start_time: float = 0  # At or before the last reply that the connection had received.
 
 
 class Connection:
@@ -89,8 +90,7 @@ class Connection:
         """`protocol` is one of PROTOCOLS. Raises OperationalError if the connection ends."""
         if protocol != "pipeline":
             for statement in statements:
-                self._send_statement(statement, protocol)
-                self._receive_reply(statement)
+                self._receive_reply(statement, self._send_statement(statement, protocol))
             return
         # One Sync message can replace the others only if no statement recovers from an error.
         *leading, last = statements
@@ -110,6 +110,7 @@ class Connection:
             self.run_text("ROLLBACK")
 
     def _send_statement(self, statement, protocol):
+        """Returns the result of a failed Parse message, or None."""
         statement.start_time = time.monotonic()
         if protocol == "simple":
             self._handle.send_query((statement.get_text() + statement.suffix).encode())
@@ -118,15 +119,16 @@ class Connection:
         parameters = [b"%d" % value for value in statement.parameters]
         if protocol == "prepared" and statement.kind != Kind.CONTROL and text not in self._statement_names:
             name = b"statement_%d" % len(self._statement_names)
-            if self._handle.prepare(name, text).status == pq.ExecStatus.COMMAND_OK:
-                self._statement_names[text] = name
+            if (result := self._handle.prepare(name, text)).status != pq.ExecStatus.COMMAND_OK:
+                return result
+            self._statement_names[text] = name
         if text in self._statement_names:
             self._handle.send_query_prepared(self._statement_names[text], parameters)
         else:
             self._handle.send_query_params(text, parameters)
 
-    def _receive_reply(self, statement):
-        result = self._handle.get_result()
+    def _receive_reply(self, statement, parse_error=None):
+        result = parse_error or self._handle.get_result()
         sqlstate = result and result.error_field(pq.DiagnosticField.SQLSTATE)
         if result is None or (result.status == pq.ExecStatus.FATAL_ERROR and not sqlstate):
             raise psycopg.OperationalError("the connection is lost")
@@ -160,12 +162,14 @@ class Client:
         self._stop_event = stop_event
         self._undecided = None  # (transaction, decision)
         self._history = []
+        self._idle_start_time = 0
 
     def run(self):
         """Returns the history. A writer stays with a node that answers, even if that node is deposed."""
         while not self._stop_event.is_set() or self._undecided:
             attributes = self._role.target_session_attrs
             connection_string = self._generator.choice(self._connection_strings)
+            self._idle_start_time = time.monotonic()
             try:
                 connection = Connection(f"{connection_string} target_session_attrs={attributes}")
                 with contextlib.closing(connection):
@@ -184,7 +188,7 @@ class Client:
                 statements = [
                     Statement(Kind.CONTROL, text) for text in workload.list_schema_changes(self._generator)
                 ]
-                self._history.append(Transaction(connection.node, "schema", None, statements))
+                self._record_transaction(Transaction(connection.node, "schema", None, statements))
                 connection.run_statements(statements, "simple")
             elif self._role.workload == "function":
                 self._call_function(connection)
@@ -192,9 +196,13 @@ class Client:
                 self._run_transaction(connection)
             self._stop_event.wait(self._role.maximum_pause_seconds * self._generator.random())
 
+    def _record_transaction(self, transaction):
+        transaction.idle_start_time, self._idle_start_time = self._idle_start_time, time.monotonic()
+        self._history.append(transaction)
+
     def _call_function(self, connection):
         call = functions.generate_call(self._generator, next(self._receipt_ids))
-        self._history.append(Transaction(connection.node, "function", None, [call]))
+        self._record_transaction(Transaction(connection.node, "function", None, [call]))
         connection.last_notices.clear()
         try:
             connection.run_statements([call], self._generator.choice(["simple", "extended"]))
@@ -252,7 +260,7 @@ class Client:
         transaction = Transaction(
             connection.node, prefix, level, [Statement(Kind.CONTROL, f"BEGIN ISOLATION LEVEL {level}")]
         )
-        self._history.append(transaction)
+        self._record_transaction(transaction)
         if level != workload.READ_COMMITTED:
             transaction.statements.append(Statement(Kind.CONTROL, workload.SNAPSHOT_QUERY))
         ending = "COMMIT"

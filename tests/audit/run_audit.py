@@ -38,6 +38,7 @@ from support.replica_group import HOST, query_value
 from support.waiting import wait_until
 
 FAULT_DURATIONS_SECONDS = [0.1, 0.8, 1.5, 3]
+OTHER_LOCKS_QUERY = "SELECT count(*) FROM pg_locks WHERE pid IS DISTINCT FROM pg_backend_pid()"
 TIMEOUT_OPTIONS = {
     "connect_timeout": 3,
     "tcp_user_timeout": 15_000,
@@ -135,6 +136,9 @@ def record_history(options, follower_targets, arguments, inject_faults):
         inject_faults(lambda: wait_for_nodes(primary_string, node_strings))
         transactions = clients.stop()
         last_index = wait_for_nodes(primary_string, node_strings)
+        for text in node_strings:
+            with psycopg.connect(text, autocommit=True) as connection:
+                wait_until(lambda: query_value(connection, OTHER_LOCKS_QUERY) == 0, "every lock is released")
         transactions += map(read_full_state, node_strings)
         wait_until(
             lambda: follower.records[-1].index >= last_index, f"the follower has index {last_index}", 300
@@ -225,7 +229,7 @@ def audit_local_group(arguments, fault_counts):
     durations_seconds = FAULT_DURATIONS_SECONDS * 3 + [12] if arguments.extended else FAULT_DURATIONS_SECONDS
     repository.mkdir()
     backup_indexes = []
-    damages = []
+    damages, fault_intervals = [], []
 
     def inject_faults(wait_for_group):
         end_time = time.monotonic() + arguments.seconds
@@ -239,7 +243,9 @@ def audit_local_group(arguments, fault_counts):
             if not backup_indexes or generator.random() < 0.2:
                 command = ["backup", "--dir", group.directory, "--repository", repository]
                 backup = run_tallydb(*command, "--node", generator.randrange(len(group.nodes)), check=False)
-            damaged_paths = []
+                # The node can be repairing a file of an earlier round.
+                assert backup.returncode == 0 or damages, backup.stderr
+            damaged_paths, start_time = [], time.monotonic()
             with contextlib.ExitStack() as active_faults:
                 for fault in faults:
                     description = active_faults.enter_context(fault(group, primary, generator))
@@ -257,7 +263,8 @@ def audit_local_group(arguments, fault_counts):
             group.start()
             index = wait_for_group()
             group.wait_for_voters()
-            damages.extend((path, time.monotonic()) for path in damaged_paths)
+            fault_intervals.append((start_time, time.monotonic()))
+            damages.extend((path, *fault_intervals[-1]) for path in damaged_paths)
             if backup and backup.returncode == 0:
                 backup_indexes.append(index)
 
@@ -289,7 +296,7 @@ def audit_local_group(arguments, fault_counts):
         run_tallydb("compare", "--dir", group.directory)
         group.stop()
         group.verify_nodes(group.nodes)
-    return transactions, records, damages
+    return transactions, records, damages, fault_intervals
 
 
 def audit_running_group(arguments):

@@ -1,5 +1,6 @@
 """A short history without faults passes the checker, and fails it after each kind of falsification."""
 
+import math
 import pickle
 
 import pytest
@@ -82,6 +83,17 @@ def reveal_lost_commit(transactions, records):
     next(each for each in transactions if each.prefix == "function").statements[0].notices = ("<1 1 -5>",)
 
 
+def deny_existing_partition(transactions, records):
+    statement = transactions[-1].statements[-1]
+    statement.model_template = "INSERT OR REPLACE INTO partitions VALUES (1000, 1000)"
+    statement.sqlstate, statement.reply = "42P01", "relation does not exist"
+
+
+def fail_transaction_without_an_error(transactions, records):
+    statement = transactions[-1].statements[-1]
+    statement.sqlstate, statement.reply = "25P02", "current transaction is aborted"
+
+
 def test_recorded_history_has_no_violation(pickled_history):
     assert HistoryChecker(*pickle.loads(pickled_history)).find_violations() == []
 
@@ -96,6 +108,8 @@ def test_recorded_history_has_no_violation(pickled_history):
         (change_read, "reply matches no committed state"),
         (make_snapshot_stale, "stale snapshot on the primary"),
         (reveal_lost_commit, "function reveals a lost commit"),
+        (deny_existing_partition, "reply matches no committed state"),
+        (fail_transaction_without_an_error, "unexpected error"),
     ],
 )
 def test_falsified_history_has_a_violation(pickled_history, falsify_history, expected_rule):
@@ -104,9 +118,19 @@ def test_falsified_history_has_a_violation(pickled_history, falsify_history, exp
     assert expected_rule in dict(HistoryChecker(*history).find_violations())
 
 
+def test_resource_error_needs_a_fault(pickled_history):
+    transactions, records = pickle.loads(pickled_history)
+    statement = transactions[-1].statements[-1]
+    statement.sqlstate, statement.reply = "53200", "out of memory"
+    for fault_start_time, is_accepted in [(statement.start_time, True), (statement.end_time + 1, False)]:
+        checker = HistoryChecker(transactions[-1:], [], fault_intervals=[(fault_start_time, math.inf)])
+        assert ("unexpected error" not in dict(checker.find_violations())) == is_accepted
+
+
 def test_corruption_error_must_name_a_damaged_file(pickled_history):
-    for damage, is_accepted in [(("node0/1.sst", float("inf")), True), (("node0/1.sst", 0), False),
-                                (("node1/1.sst", float("inf")), False)]:
+    for damage, is_accepted in [(("node0/1.sst", 0, math.inf), True), (("node0/1.sst", 0, 0), False),
+                                (("node0/1.sst", math.inf, math.inf), False),
+                                (("node1/1.sst", 0, math.inf), False)]:
         transactions, records = pickle.loads(pickled_history)
         read = next(each for each in transactions[-1].statements if each.kind == Kind.READ)
         read.sqlstate, read.reply = "XX001", "node0/1.sst was truncated"
