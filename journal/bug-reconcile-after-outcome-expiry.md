@@ -31,8 +31,7 @@ deletion is not covered.
 
 Another independent model tester (backup fixes) showed that 0.1.0 deletes outcomes without storing an uptime, by which the second fix
 recognized earlier deletions (`payments/reconcile_misses_outcome_deleted_by_first_release`). A prepare or a group of format version 1 now
-needs the option too. One case leaves no record: a prepare in a finalized group, whose other branch expired under 0.1.0 in a group that was
-then finalized with a longer retention.
+needs the option too. [A later fix](bug-reconcile-in-partly-upgraded-fleet.md) covers a fleet that is upgraded one group at a time.
 
 ## Cost
 

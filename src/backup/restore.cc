@@ -167,13 +167,18 @@ Result<LogIndex> FindNewestIndex(const Repository& repository, const ArchiveSet&
 std::vector<NodeId> FindVotersAfterBackup(const BackupDescription& backup,
                                           const RestoreReport& report, const ArchiveSet& archives) {
   if (!report.replayed_members.empty()) return ListVoterIds(report.replayed_members);
-  // FindNewestIndex checks the listed members. Voters of release 0.1.0 write no progress record.
-  if (!backup.archives.members.empty() || !backup.is_archive_path_known) return {};
-  // A backup of release 0.2.0 lists no members.
+  // FindNewestIndex checks the listed members.
+  if (!backup.archives.members.empty()) return {};
+  // A backup of release 0.2.0 or earlier lists no members.
   ArchiveProgress newest;
   for (const ArchiveProgress& record : archives.GetProgressRecords()) {
     if (!record.voter_ids.empty() && record.archived_index > newest.archived_index) newest = record;
   }
+  // Voters of release 0.1.0 write no progress record, and do not identify their archive.
+  std::erase_if(newest.voter_ids, [&](NodeId id) {
+    return !backup.is_archive_path_known &&
+           std::ranges::count(newest.observed_archives, id, &ObservedArchive::node_id) == 0;
+  });
   return newest.voter_ids;
 }
 

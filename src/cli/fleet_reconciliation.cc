@@ -13,6 +13,7 @@
 #include "client/connection.h"
 #include "server/change_stream/snapshot_service.h"
 #include "server/node_directory.h"
+#include "sql/executor/table_verification.h"
 #include "transaction/engine_reads.h"
 #include "transaction/two_phase/outcome_expiry.h"
 #include "transaction/two_phase/two_phase_rows.h"
@@ -273,17 +274,21 @@ Result<std::vector<PaymentReport>> ReconcileFleet(const Topology& topology,
   WallTime record_start_time;
   WallTime expiry_bound = GetSystemWallTime() - std::chrono::floor<WallTime::duration>(
                                                     options.maximum_age.value_or(retention));
-  for (const auto& snapshot : snapshots) {
-    ASSIGN_OR_RETURN(const OutcomeExpiryRecord record, ReadOutcomeExpiryRecord(*snapshot));
+  for (size_t index = 0; index < snapshots.size(); ++index) {
+    ASSIGN_OR_RETURN(OutcomeExpiryRecord record, ReadOutcomeExpiryRecord(*snapshots[index]));
+    // Release 0.1.0 deleted outcomes without storing anything. A later deletion covers those.
+    if (std::max(record.start_time, record.decision_time_bound) == WallTime()) {
+      const auto format = std::max(static_cast<GroupFormat>(primaries[index]->report.group_format),
+                                   GroupFormat::kVersion1);
+      ASSIGN_OR_RETURN(const sql::Catalog catalog,
+                       sql::ReadSnapshotCatalog(*snapshots[index], format));
+      if (catalog.GetDatabase().has_version1_origin) record.start_time = WallTime::max();
+    }
     expiry_bound = std::max(expiry_bound, record.decision_time_bound);
     record_start_time = std::max(record_start_time, record.start_time);
   }
-  // Release 0.1.0 deleted outcomes without storing anything.
-  const bool has_version1_group = std::ranges::any_of(primaries, [](const auto& primary) {
-    return primary->report.group_format <= ToInteger(GroupFormat::kVersion1);
-  });
   const auto precedes_expiry_records = [&](const PaymentBranch& branch) {
-    return has_version1_group || branch.is_version1_prepare || branch.time < record_start_time;
+    return branch.is_version1_prepare || branch.time < record_start_time;
   };
   std::vector<PaymentReport> reports;
   for (auto& [id, branches] : payments) {

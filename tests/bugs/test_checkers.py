@@ -13,7 +13,8 @@ def test_constraints_hold_under_concurrent_writers(isolation):
                timeout_seconds=1800)
 
 
-@pytest.mark.parametrize("variants", ["", "unique_id,partitioned", "unique_id,escrow,deferrable"])
+@pytest.mark.parametrize(
+    "variants", ["", "unique_id,partitioned", "escrow,deferrable", "unique_id,escrow,deferrable"])
 def test_client_record_with_cascading_keys_matches_the_model(variants):
     run_script([BUG_DIRECTORY / "history/check_history.py", "--variants", variants])
 

@@ -273,11 +273,13 @@ SetCall MakeSetCall(StatementBuilder& builder, AnalyzedCall call, std::string_vi
   for (const OutputColumn& column : call.function.output_columns) {
     columns.push_back({std::string(column.name), {column.type}});
   }
+  const Collation collation = builder.DeriveCollation(call.arguments);
   return {.name = builder.CopyText(call.name),
           .create_generator = call.function.create_generator,
           .is_strict = call.function.is_strict,
           .arguments = std::move(call.arguments),
-          .is_volatile = is_volatile};
+          .is_volatile = is_volatile,
+          .collation = collation};
 }
 
 // Adds a call in a select list to its query, and returns the slots of its columns.

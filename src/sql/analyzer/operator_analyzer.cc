@@ -302,9 +302,11 @@ Result<Expression*> AnalyzeDistinct(Scope& scope, const PgQuery__AExpr& node, bo
 Result<Expression*> AnalyzeNullIf(StatementBuilder& builder, const ExpressionList& operands) {
   ASSIGN_OR_RETURN(Expression* const test, builder.MakeOperator("=", operands));
   // The result has the type that the comparison gave to the first operand. PostgreSQL compares
-  // dates and timestamps without a conversion.
+  // dates and timestamps without a conversion. A stored definition keeps the converted type, which
+  // index entries and view columns of earlier releases have.
   Expression* compared = test->arguments[0];
-  const bool keeps_type = compared->is_compared_datetime;
+  const bool keeps_type = compared->is_compared_datetime && !builder.IsCheckingDefinition() &&
+                          !builder.IsReadingStoredDefinition();
   return BindOperand(
       builder, keeps_type ? compared->arguments[0] : compared,
       [&](Expression* value) -> Result<Expression*> {

@@ -117,6 +117,7 @@ struct SetCall {
   SlotRange slots;
   bool expands_record = false;  // The slots receive the fields of its one result.
   bool is_volatile = false;
+  Collation collation = Collation::kDefault;
   // Set by the planner for a select list: its statement reads every row, with no side effect
   // between them.
   bool is_read_at_once = false;

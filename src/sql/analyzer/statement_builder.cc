@@ -222,6 +222,13 @@ Expression* StatementBuilder::ApplyCollation(Expression* value, Collation collat
   return &copy;
 }
 
+Collation StatementBuilder::DeriveCollation(std::span<Expression* const> arguments) const {
+  Collation collation = default_collation_;
+  for (const Expression* argument : arguments)
+    collation = std::max(collation, GetResultCollation(*argument));
+  return collation;
+}
+
 void StatementBuilder::InheritCollation(SlotIndex slot, const Expression& value) {
   if (HasOnlyAsciiLetters(GetResultCollation(value)))
     statement_.slots[slot].collation = Collation::kImplicitC;
@@ -239,10 +246,9 @@ Expression* StatementBuilder::Add(ExpressionNode expression) {
   expression.node_count = 1;
   expression.depth = 1;
   expression.security_level = std::max<int>(expression.security_level, security_level_);
-  expression.collation = std::max(expression.collation, default_collation_);
+  expression.collation = std::max(expression.collation, DeriveCollation(expression.arguments));
   for (const Expression* argument : expression.arguments) {
     expression.volatility = std::max(expression.volatility, argument->volatility);
-    expression.collation = std::max(expression.collation, GetResultCollation(*argument));
     expression.node_count += argument->node_count;
     expression.depth = std::max(expression.depth, argument->depth + 1);
   }
@@ -469,7 +475,8 @@ Result<Expression*> StatementBuilder::CoerceLiteral(Expression* literal, const T
   EvaluationContext context = literal_context_.value_or(EvaluationContext());
   context.arena = &statement_.constants;
   // Release 0.1.0 stored a date such as '3/1/2024' as it was written, and read the month first.
-  const bool is_stored = catalog_ != nullptr && GetCatalog().GetSearchPath().accepts_object_ids;
+  // It had no composite types. Release 0.2.0 read their fields with the session's settings.
+  const bool is_stored = IsReadingStoredDefinition() && !is_row_field_;
   if (is_stored) context.styles = {};
   Value value;
   RETURN_IF_ERROR(AttachLocation(CastValue(context, literal->constant, target, cast_context, value),

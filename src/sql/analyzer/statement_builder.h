@@ -40,6 +40,11 @@ class StatementBuilder {
   void CollectBindings(NameBindings& bindings) { bindings_ = &bindings; }
   // True while DDL checks a definition, which is not executed.
   bool IsCheckingDefinition() const { return bindings_ != nullptr; }
+  bool IsReadingStoredDefinition() const {
+    return catalog_ != nullptr && GetCatalog().GetSearchPath().accepts_object_ids;
+  }
+  // Set during the conversion of a literal to the type of a field of a composite type.
+  bool& GetRowFieldFlag() { return is_row_field_; }
   void RecordBinding(int location, Oid oid);
   // Call before converting the literal at `location` to the type that replaces its first one.
   void RemoveLiteralBinding(int location);
@@ -97,6 +102,8 @@ class StatementBuilder {
   Expression* ReplaceArguments(Expression* expression, ExpressionList arguments);
   // Returns a copy of `value` that has `collation`, or `value` if it already has it.
   Expression* ApplyCollation(Expression* value, Collation collation);
+  // Returns the collation of an operation on `arguments`.
+  Collation DeriveCollation(std::span<Expression* const> arguments) const;
   // Makes `slot` carry the collation of `value`, which it can receive.
   void InheritCollation(SlotIndex slot, const Expression& value);
   // A database of release 0.1.0 keeps its lc_ctype, "C".
@@ -175,6 +182,7 @@ class StatementBuilder {
   bool has_resolved_literals_ = false;
   Collation default_collation_ = GetDatabaseCollation();
   NameBindings* bindings_ = nullptr;
+  bool is_row_field_ = false;
   const StoredDefinitionScope* stored_definition_ = nullptr;
 };
 

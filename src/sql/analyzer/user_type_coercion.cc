@@ -4,6 +4,7 @@
 
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/analyzer/expression_rewriter.h"
+#include "sql/analyzer/scope.h"
 #include "sql/analyzer/write_rules.h"
 #include "sql/evaluator/routine_caller.h"
 #include "sql/functions/json_builder.h"
@@ -127,6 +128,7 @@ Result<Expression*> CoerceRecord(StatementBuilder& builder, Expression* record, 
           ExpressionNode literal = *field;
           literal.type = {};
           builder.RemoveLiteralBinding(literal.location);
+          const ScopedValue is_row_field(builder.GetRowFieldFlag(), true);
           return builder.Coerce(builder.Add(std::move(literal)), type, cast_context);
         }
         if (field->type == Type{TypeId::kText} && field->kind == ExpressionKind::kParameter &&

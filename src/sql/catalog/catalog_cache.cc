@@ -29,8 +29,10 @@ Result<CatalogVersion> CatalogCache::GetCatalog(StatementScope& statement, ReadS
   GroupFormat format = statement.GetConnection().GetGroupFormat();
   if (scope == ReadScope::kStatement) {
     ASSIGN_OR_RETURN(version, statement.GetCatalogVersion());
-    if (!statement.GetConnection().IsOnPrimary() && statement.FindSnapshot() != nullptr)
-      format = statement.FindSnapshot()->group_format;
+    const auto* snapshot = statement.FindSnapshot();
+    if (snapshot != nullptr &&
+        (!statement.GetConnection().IsOnPrimary() || snapshot->catalog_index == version))
+      format = snapshot->group_format;
   }
   const auto make_result = [&](const std::shared_ptr<const Entry>& entry) {
     return CatalogVersion{version, {entry, &entry->catalog}};

@@ -61,6 +61,7 @@ class FunctionScan final : public BasicOperator<FunctionScanPlan> {
       RETURN_IF_ERROR(evaluator_.EvaluateAll(call.arguments, arguments_.data()));
       if (call.is_strict && std::ranges::any_of(arguments_, &Value::IsNull)) continue;
       if (call.is_volatile) evaluator_.RecordSideEffect();
+      evaluator_.GetContext().collation = call.collation;
       if (call.routine == nullptr) {
         ASSIGN_OR_RETURN(generator, call.create_generator(evaluator_.GetContext(), arguments_));
         continue;

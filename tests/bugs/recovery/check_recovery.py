@@ -94,7 +94,7 @@ def use_temporary_table(connection):
 def write_padding():
     """Commits one large transaction, and enough small ones to purge the log."""
     with contextlib.closing(group.connect()) as connection:
-        try_sql(connection, "UPDATE padding SET round = round + 1, body = (SELECT string_agg(md5(random()::text || id), '') FROM generate_series(1, 30))")
+        try_sql(connection, "UPDATE padding SET round = round + 1, body = (SELECT string_agg(md5(random()::text || id || part), '') FROM generate_series(1, 30) part)")
         for _ in range(10):
             try_sql(connection, "UPDATE padding SET body = repeat(md5(random()::text), 15000) WHERE id = 1")
     time.sleep(1.5)

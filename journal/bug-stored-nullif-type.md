@@ -1,0 +1,31 @@
+# An upgrade changed the type of a stored NULLIF
+
+## Found by
+
+An independent model tester (upgrades from both releases).
+
+## Symptom
+
+After an upgrade from 0.2.0, a unique index on `NULLIF(date, timestamp)` missed rows and admitted a duplicate, and a refreshed materialized
+view held dates in a timestamp column: `upgrade/upgrade_changes_type_of_stored_nullif`.
+
+## Cause
+
+The fix of date comparisons gave `NULLIF` PostgreSQL's type, that of its first operand. Stored index entries and view columns had the
+converted type.
+
+## Fix
+
+A stored definition keeps the converted type, also when it is created. A query has PostgreSQL's.
+
+## Failed attempts
+
+None was built. Refusing new definitions would refuse the dump of an old one.
+
+## Cost
+
+In a view or other stored definition, that date still prints as a timestamp: `upgrade/stored_nullif_converts_date`, marked `open`.
+
+## Tests
+
+The reproduction. `upgrade/stored_nullif_keeps_one_type` guards the agreement of new definitions with their data.
