@@ -14,7 +14,7 @@ Each comparison inferred a type for the parameter.
 
 ## Fix
 
-A later comparison uses the type that an earlier one has inferred.
+A later comparison uses the type that an earlier one has inferred, also after the constants of an `IN` list.
 
 ## Failed attempts
 

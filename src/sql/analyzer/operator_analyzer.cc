@@ -170,6 +170,18 @@ Result<ComparisonOperand> RepeatOperand(Scope& scope, const ParseNode& node,
                    "BETWEEN and IN expand to more than {} queries", kMaximumQueryCount);
 }
 
+// Gives the parameters among `fields` the types that an earlier comparison has inferred.
+Status UpdateParameterTypes(Scope& scope, std::span<Expression*> fields) {
+  if (scope.variables != nullptr) return {};
+  for (Expression*& field : fields) {
+    if (field->kind != ExpressionKind::kParameter || field->type.id != TypeId::kUnknown) continue;
+    ASSIGN_OR_RETURN(Expression* const parameter, scope.builder.MakeParameter(field->index + 1));
+    if (parameter->type.id != TypeId::kUnknown)
+      field = scope.builder.ApplyCollation(parameter, field->collation);
+  }
+  return {};
+}
+
 // As in PostgreSQL, the items without local columns form one array if they have a common type.
 Result<Expression*> CompareWithList(Scope& scope, std::string_view name, const ParseNode& left_node,
                                     Expression* left, const ExpressionList& items) {
@@ -193,6 +205,7 @@ Result<Expression*> CompareWithList(Scope& scope, std::string_view name, const P
         MakeQuantifiedComparison(builder,
                                  is_in ? ExpressionKind::kAnyElement : ExpressionKind::kAllElements,
                                  name, left, array));
+    RETURN_IF_ERROR(UpdateParameterTypes(scope, {&left, 1}));
   } else {
     others = items;
   }
@@ -224,18 +237,6 @@ Result<Expression*> AnalyzeInList(Scope& scope, const PgQuery__AExpr& node, std:
                                    std::move(tests));
 }
 
-// Gives the parameters in `operand` the types that an earlier comparison has inferred.
-Status UpdateParameterTypes(Scope& scope, ComparisonOperand& operand) {
-  if (scope.variables != nullptr) return {};
-  for (Expression*& field : operand.fields) {
-    if (field->kind != ExpressionKind::kParameter || field->type.id != TypeId::kUnknown) continue;
-    ASSIGN_OR_RETURN(Expression* const parameter, scope.builder.MakeParameter(field->index + 1));
-    if (parameter->type.id != TypeId::kUnknown)
-      field = scope.builder.ApplyCollation(parameter, field->collation);
-  }
-  return {};
-}
-
 Result<Expression*> MakeRangeTest(Scope& scope, const ParseNode& value_node,
                                   const ComparisonOperand& value, const ComparisonOperand& low,
                                   const ComparisonOperand& high) {
@@ -243,8 +244,8 @@ Result<Expression*> MakeRangeTest(Scope& scope, const ParseNode& value_node,
   ASSIGN_OR_RETURN(const ComparisonOperand repeated, RepeatOperand(scope, value_node, value));
   const auto compare = [&](std::string_view name, ComparisonOperand left,
                            ComparisonOperand right) -> Result<Expression*> {
-    RETURN_IF_ERROR(UpdateParameterTypes(scope, left));
-    RETURN_IF_ERROR(UpdateParameterTypes(scope, right));
+    RETURN_IF_ERROR(UpdateParameterTypes(scope, left.fields));
+    RETURN_IF_ERROR(UpdateParameterTypes(scope, right.fields));
     return CompareOperands(builder, name, std::move(left), std::move(right));
   };
   ASSIGN_OR_RETURN(Expression* const above_low, compare(">=", value, low));

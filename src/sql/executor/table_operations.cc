@@ -9,6 +9,7 @@
 #include "sql/analyzer/query_analyzer.h"
 #include "sql/analyzer/write_rules.h"
 #include "sql/catalog/transaction_catalog.h"
+#include "sql/evaluator/routine_caller.h"
 #include "sql/executor/constraint_checks.h"
 #include "sql/executor/index_builder.h"
 #include "sql/executor/internal_statement.h"
@@ -38,7 +39,16 @@ class PlannedBulkInserter final : public BulkInserter {
       for (const Index& index : target->indexes)
         RETURN_IF_ERROR(statement.DeclarePrivateKeyspace(index.keyspace));
     }
+    // With its catalog, a call in a default can be inlined, as for INSERT.
+    if (const auto& current_catalog = environment.catalog->Get();
+        current_catalog.get() == &catalog) {
+      for (RoutineCall& call : analyzed_.routine_calls) call.catalog = current_catalog;
+    }
     RETURN_IF_ERROR(statement_.Start(environment));
+    for (const RoutineCall* call : analyzed_.inlined_calls) {
+      RoutineCaller& caller = environment.evaluation->session->GetRoutineCaller();
+      RETURN_IF_ERROR(caller.CheckExecutePrivileges({&call->routine, 1}));
+    }
     return analyzed_.needs_snapshot ? statement.TakeSnapshot() : MakeOkStatus();
   }
 

@@ -17,6 +17,9 @@ CREATE TABLE entries (id bigint DEFAULT get_first(7, nextval('numbers')));
 INSERT INTO entries DEFAULT VALUES;
 UPDATE entries SET id = replace_null(id, nextval('numbers')) WHERE get_first(id, nextval('numbers')) = 7;
 = UPDATE 1
+CREATE TABLE imports (id int, number bigint DEFAULT get_first(7, nextval('numbers')));
+COPY imports (id) FROM STDIN;
+< 1
 DO $$ DECLARE n bigint := 1; BEGIN n := replace_null(n, nextval('numbers')); END $$;
 SELECT * FROM get_first(0, nextval('numbers'));
 > 0
@@ -50,7 +53,11 @@ EXECUTE get_number;
 CREATE ROLE inlining_caller;
 GRANT USAGE ON SEQUENCE numbers TO inlining_caller;
 REVOKE EXECUTE ON FUNCTION replace_null FROM PUBLIC;
+GRANT INSERT ON imports TO inlining_caller;
 SET ROLE inlining_caller;
+COPY imports (id) FROM STDIN;
+< 1
+> ERROR 42501
 EXECUTE get_number;
 > ERROR 42501
 DO $$ DECLARE n bigint := replace_null(1::bigint, nextval('numbers')); BEGIN END $$;

@@ -4,6 +4,10 @@ EXECUTE is_valid ('2024-01-31 12:00');
 > t
 SELECT '2024-01-31 12:00' BETWEEN date '2024-01-01' AND timestamp '2024-01-31 09:00';
 > f
+-- So do the constants of IN.
+PREPARE is_listed AS SELECT $1 IN (id, 1.5, 2) FROM (VALUES (1)) v (id);
+EXECUTE is_listed ('1.0');
+> t
 -- The fields of an interval decide how only a literal is read.
 PREPARE get_term AS SELECT interval $1 day;
 > ERROR 42601
