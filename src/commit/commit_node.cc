@@ -19,6 +19,10 @@ class RecoveringNode final : public CommitNode {
 
   void SetServiceBlocked(bool is_blocked) override { context_.is_service_blocked = is_blocked; }
 
+  void MeasureCommitDelays(Duration duration) override {
+    context_.delay_measurement_end = context_.GetTime() + duration;
+  }
+
   void SetListener(CommitListener* listener) override { context_.publisher.SetListener(listener); }
 
   std::shared_ptr<const ReadView> GetReadView() const override {

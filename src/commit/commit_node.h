@@ -33,6 +33,8 @@ class CommitNode : public CommitService {
   virtual void BeginShutdown() = 0;
   // While the layers above cannot serve clients, a primary hands over to a replica that can.
   virtual void SetServiceBlocked(bool is_blocked) = 0;
+  // For `duration`, a primary has every member measure its commit delay. See ReplicaStatus.
+  virtual void MeasureCommitDelays(Duration duration) = 0;
   // Stops the node and syncs the engine, so that the next start replays nothing. Blocks. On a
   // primary, call TransferPrimary first.
   virtual Status Shutdown() = 0;

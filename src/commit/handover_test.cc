@@ -169,6 +169,20 @@ TEST_F(HandoverTest, FullDiskIsHandedOverOnlyToReplicaWithMargin) {
   EXPECT_EQ(WaitForPrimary(), replica);
 }
 
+TEST_F(HandoverTest, ReplicaHasAcceptableDelayUnlessAnotherVoterIsMuchFaster) {
+  const size_t primary = StartGroup(4);
+  const auto count_acceptable_replicas = [&] {
+    GetNode(primary).MeasureCommitDelays(2s);
+    scheduler_.RunFor(1s);
+    return std::ranges::count_if(GetStatus(primary).replicas, &ReplicaStatus::has_acceptable_delay);
+  };
+  EXPECT_EQ(count_acceptable_replicas(), 3);
+  SetSyncDelay((primary + 1) % 4, 150ms);
+  EXPECT_EQ(count_acceptable_replicas(), 2);
+  for (size_t index = 0; index < 4; ++index) SetSyncDelay(index, 150ms);
+  EXPECT_EQ(count_acceptable_replicas(), 3);
+}
+
 TEST_F(HandoverTest, NodeThatShutsDownIsNotElected) {
   const size_t primary = StartGroup(4);
   for (const size_t offset : {1, 2}) GetNode((primary + offset) % 4).BeginShutdown();

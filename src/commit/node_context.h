@@ -80,6 +80,7 @@ struct NodeContext {
   std::atomic<LogIndex> purge_limit = options.initial_purge_limit;
   std::atomic<NodeFitness> disk_space_fitness = NodeFitness::kFit;
   std::atomic<bool> is_service_blocked = false;
+  std::atomic<MonotonicTime> delay_measurement_end = MonotonicTime::min();
   // Under the driver's mutex. Cleared before each evaluation of its requests, which can set it.
   bool is_switchover_draining = false;
   std::atomic<bool> is_shutting_down = false;

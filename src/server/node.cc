@@ -142,7 +142,7 @@ class ServerNode final : public Node {
         config_,           *commit_node_,   *transaction_manager_, *database_,
         *wire_server_,     log_archiver_,   *read_index_service_,  group_id_,
         *memory_governor_, config_reloader_};
-    preferred_primary_monitor_.emplace(*commit_node_, config_reloader_);
+    preferred_primary_monitor_.emplace(*commit_node_, *transport_, config_reloader_);
     if (!config_.http_address.empty()) {
       ASSIGN_OR_RETURN(http_server_,
                        HttpServer::Start(config_.http_address, [components](std::string_view path) {

@@ -9,6 +9,10 @@ namespace {
 
 constexpr int kInitialHealthyPollCount = 10;
 constexpr int kMaximumDoublingCount = 8;
+// The candidate's commit delay must be acceptable in this many polls before the attempt.
+constexpr int kMeasuredPollCount = 3;
+// The request is one byte, the number of recent attempts. The response is empty.
+constexpr std::string_view kRecordAttemptMethod = "record_preferred_handover";
 constexpr Duration kAttemptCountResetDelay = std::chrono::hours(2);
 constexpr Duration kPreferredHandoverTimeout = std::chrono::seconds(3);
 
@@ -20,12 +24,32 @@ bool CanTakeOver(const ReplicaStatus& replica, LogIndex required_index) {
 
 }  // namespace
 
-PreferredPrimaryMonitor::PreferredPrimaryMonitor(CommitNode& node, const ConfigReloader& reloader)
+PreferredPrimaryMonitor::PreferredPrimaryMonitor(CommitNode& node, Transport& transport,
+                                                 const ConfigReloader& reloader)
     : node_(node),
+      transport_(transport),
       reloader_(reloader),
       poll_interval_(std::chrono::milliseconds(reloader.GetConfig()->election_timeout_ms)),
       executor_(GetThreadExecutorFactory().CreateExecutor("preferred-role")) {
+  transport_.SetRpcHandler(
+      kRecordAttemptMethod, [this](const std::string& request, RpcCallback respond) {
+        if (!request.empty()) {
+          executor_->Post([this, attempt_count = static_cast<uint8_t>(request.front())] {
+            RecordAttempt(attempt_count);
+          });
+        }
+        respond(std::string());
+      });
   executor_->Post([this] { PollReplicas(); });
+}
+
+PreferredPrimaryMonitor::~PreferredPrimaryMonitor() {
+  transport_.SetRpcHandler(kRecordAttemptMethod, nullptr);
+}
+
+void PreferredPrimaryMonitor::RecordAttempt(int attempt_count) {
+  attempt_count_ = std::min(attempt_count, kMaximumDoublingCount);
+  last_attempt_time_ = GetSystemMonotonicTime();
 }
 
 void PreferredPrimaryMonitor::PollReplicas() {
@@ -52,12 +76,21 @@ void PreferredPrimaryMonitor::PollReplicas() {
   }
   const MonotonicTime now = GetSystemMonotonicTime();
   if (now > last_attempt_time_ + kAttemptCountResetDelay) attempt_count_ = 0;
-  if (++healthy_poll_count_ < kInitialHealthyPollCount
-                                  << std::min(attempt_count_, kMaximumDoublingCount))
+  const int remaining_poll_count =
+      (kInitialHealthyPollCount << attempt_count_) - ++healthy_poll_count_;
+  if (remaining_poll_count < kMeasuredPollCount && !candidate->has_acceptable_delay) {
+    healthy_poll_count_ = 0;
     return;
+  }
+  if (remaining_poll_count > kMeasuredPollCount) return;
+  if (remaining_poll_count > 0) return node_.MeasureCommitDelays(2 * poll_interval_);
   healthy_poll_count_ = 0;
-  ++attempt_count_;
-  last_attempt_time_ = now;
+  RecordAttempt(attempt_count_ + 1);
+  for (const ReplicaStatus& replica : status.replicas) {
+    transport_.Call(replica.member.peer_address, kRecordAttemptMethod,
+                    std::string(1, static_cast<char>(attempt_count_)), kPreferredHandoverTimeout,
+                    [](const Result<std::string>&) {});
+  }
   node_.TransferPrimary(candidate_id_, kPreferredHandoverTimeout, [](const Status& outcome) {
     spdlog::info("switchover to a preferred primary: {}", outcome.ToString());
   });

@@ -9,17 +9,20 @@
 namespace tallydb {
 
 // Makes a primary that is not in preferred_primaries hand over to a healthy voter that is. Each
-// attempt doubles the time for which the next one must have been healthy, so roles do not
-// oscillate.
+// attempt doubles the time for which the next one must have been healthy, on every member, so roles
+// do not oscillate.
 class PreferredPrimaryMonitor {
  public:
   // The arguments must outlive the monitor.
-  PreferredPrimaryMonitor(CommitNode& node, const ConfigReloader& reloader);
+  PreferredPrimaryMonitor(CommitNode& node, Transport& transport, const ConfigReloader& reloader);
+  ~PreferredPrimaryMonitor();
 
  private:
   void PollReplicas();
+  void RecordAttempt(int attempt_count);
 
   CommitNode& node_;
+  Transport& transport_;
   const ConfigReloader& reloader_;
   const Duration poll_interval_;
   NodeId candidate_id_{};

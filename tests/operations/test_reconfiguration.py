@@ -1,8 +1,10 @@
 """Reloads, reader credentials, inherited settings and the preferred primary."""
 
+import contextlib
 import json
 import signal
 import subprocess
+import time
 from types import SimpleNamespace
 
 import psycopg
@@ -14,9 +16,12 @@ from operations.node_settings import (change_settings, create_certificate, get_c
 from support.commands import run_tallydb
 from support.http_endpoints import fetch_metrics
 from support.paths import TALLYDB_EXECUTABLE
-from support.replica_group import HOST, query_value
+from support.power_loss_disk import PowerLossDisk
+from support.replica_group import HOST, ReplicaGroup, query_value
 from support.repository import commit_event, list_events, restore_and_connect
 from support.waiting import wait_until
+
+PREFERRED_HANDOVER_TEXT = "switchover to a preferred primary"
 
 
 def test_reload_changes_defaults_of_open_sessions_unless_they_set_them(start_group):
@@ -144,9 +149,7 @@ def test_joiner_creates_or_reports_its_archive(start_group, work_directory, base
 def test_preferred_primary_regains_its_role(start_group):
     group = start_group(3, election_timeout_ms=300)
     preferred = group.get_replicas()[0]
-    for node in group.nodes:
-        change_settings(node, preferred_primaries=[f"{HOST}:{preferred.sql_port + 10}"])
-    run_tallydb("reload", "--dir", group.directory)
+    prefer_node(group, preferred)
     wait_until(preferred.is_primary, "the preferred node is the primary")
 
     preferred.kill()
@@ -154,3 +157,42 @@ def test_preferred_primary_regains_its_role(start_group):
         commit_event(connection, 1)
     group.start()
     wait_until(preferred.is_primary, "the preferred node is the primary again")
+
+
+def prefer_node(group, preferred):
+    for node in group.nodes:
+        change_settings(node, preferred_primaries=[f"{HOST}:{preferred.sql_port + 10}"])
+    run_tallydb("reload", "--dir", group.directory)
+
+
+def test_delay_before_preferred_handover_doubles_on_another_node(start_group):
+    group = start_group(3, election_timeout_ms=200)
+    preferred, other_node = group.get_replicas()
+    prefer_node(group, preferred)
+    wait_until(preferred.is_primary, "the preferred node is the primary")
+    start_time = time.monotonic()
+
+    group.promote_node(other_node)
+
+    def has_other_node_handed_over():
+        return PREFERRED_HANDOVER_TEXT in (group.directory / f"node{other_node.index}.log").read_text()
+
+    # The first attempt needs 10 polls of 0.2 s, and the second 20.
+    time.sleep(3)
+    assert not has_other_node_handed_over() or time.monotonic() - start_time >= 19 * 0.2
+
+
+def test_preferred_voter_with_slow_disk_gets_no_handover(work_directory):
+    disk = PowerLossDisk(work_directory / "node2")
+    group = ReplicaGroup(work_directory, node_count=3, election_timeout_ms=300)
+    with contextlib.closing(disk), contextlib.closing(group):
+        group.start()
+        group.promote_node(group.nodes[0])
+        group.wait_for_replicas()
+        disk.add_rule("delay", ["sync"], "*raft_state*", delay_ms=500)
+
+        prefer_node(group, group.nodes[2])
+
+        time.sleep(18 * 0.3)
+        assert not any(PREFERRED_HANDOVER_TEXT in path.read_text() for path in group.directory.glob("*.log"))
+        assert not group.nodes[2].is_primary()

@@ -277,7 +277,8 @@ void ReplicationDriver::HandleTimer(MonotonicTime deadline) {
 }
 
 void ReplicationDriver::CheckDiskTimeout(MonotonicTime now) {
-  if (context_.sequencer.IsStalledSince(now - 2 * context_.options.maximum_primary_delay))
+  if (now < context_.delay_measurement_end.load() ||
+      context_.sequencer.IsStalledSince(now - 2 * context_.options.maximum_primary_delay))
     raft_->HandlePipelineStall();
   const MonotonicTime limit = now - context_.options.disk_timeout;
   // The Raft state needs three syncs, and a log write two.

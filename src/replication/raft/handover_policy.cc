@@ -32,6 +32,20 @@ bool HandoverPolicy::IsSlow() const {
   return context_.health.GetCommitDelay(context_.now) > context_.options.maximum_primary_delay;
 }
 
+bool HandoverPolicy::HasAcceptableDelay(const ReplicaProgress& candidate,
+                                        std::span<const ReplicaProgress> replicas) const {
+  Duration lowest_delay = context_.health.GetCommitDelay(context_.now);
+  for (const ReplicaProgress& replica : replicas) {
+    if (replica.member.IsVoter() && replica.commit_delay > Duration() &&
+        replica.HasRespondedSince(context_.now - context_.options.election_timeout)) {
+      lowest_delay = std::min(lowest_delay, replica.commit_delay);
+    }
+  }
+  return candidate.commit_delay > Duration() &&
+         candidate.commit_delay <=
+             std::max(context_.options.maximum_primary_delay, kDelayRatio * lowest_delay);
+}
+
 std::optional<Handover> HandoverPolicy::FindHandover(std::span<ReplicaProgress> replicas,
                                                      LogIndex durable_index,
                                                      LogIndex applied_index) {

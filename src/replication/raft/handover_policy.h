@@ -22,6 +22,10 @@ class HandoverPolicy {
   // whole recovery period since.
   bool HasInheritedDelay() const { return slow_predecessor_id_ != NodeId{}; }
 
+  // True if `candidate` is measuring its commit delay, and would not hand over for it.
+  bool HasAcceptableDelay(const ReplicaProgress& candidate,
+                          std::span<const ReplicaProgress> replicas) const;
+
   // Call at each heartbeat. A successor must hold `durable_index` and have applied `applied_index`.
   std::optional<Handover> FindHandover(std::span<ReplicaProgress> replicas, LogIndex durable_index,
                                        LogIndex applied_index);

@@ -540,14 +540,16 @@ std::vector<ReplicaStatus> RaftPrimary::GetReplicaStatuses() const {
   std::vector<ReplicaStatus> statuses;
   statuses.reserve(replicas_.size());
   for (const ReplicaProgress& replica : replicas_) {
-    statuses.push_back({.member = replica.member,
-                        .durable_index = replica.durable_position.index,
-                        .apply_progress = replica.apply_progress,
-                        .is_active = IsActive(replica),
-                        .needs_seed = replica.needs_seed,
-                        .has_lost_entries = replica.has_lost_entries,
-                        .fitness = replica.fitness,
-                        .supported_group_format = replica.supported_group_format});
+    statuses.push_back(
+        {.member = replica.member,
+         .durable_index = replica.durable_position.index,
+         .apply_progress = replica.apply_progress,
+         .is_active = IsActive(replica),
+         .needs_seed = replica.needs_seed,
+         .has_acceptable_delay = handover_policy_.HasAcceptableDelay(replica, replicas_),
+         .has_lost_entries = replica.has_lost_entries,
+         .fitness = replica.fitness,
+         .supported_group_format = replica.supported_group_format});
   }
   return statuses;
 }

@@ -182,6 +182,7 @@ struct ReplicaStatus {
   ApplyProgress apply_progress;
   bool is_active = false;  // It has responded within the election timeout.
   bool needs_seed = false;
+  bool has_acceptable_delay = false;  // As HandoverPolicy::HasAcceptableDelay.
   bool has_lost_entries = false;
   NodeFitness fitness = NodeFitness::kUnknown;
   GroupFormat supported_group_format = GroupFormat::kVersion1;
