@@ -94,6 +94,8 @@ struct CompactLockSet {
 
   const LockOwner* owner;
   absl::flat_hash_set<uint64_t, Hash, Equal> locks;
+  // The keys of the advisory locks that are or were in `locks`, except in a restored prepare.
+  absl::flat_hash_set<std::string> advisory_keys;
 };
 
 class alignas(64) RowShard {

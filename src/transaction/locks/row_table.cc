@@ -307,6 +307,15 @@ void RowTable::VisitHolders(
       for (const auto [owner, modes] : entry->lock->holders.List())
         visit(entry->GetKey(), *owner, modes);
     }
+    for (const CompactLockSet& set : shard.compact_sets) {
+      for (const std::string& key : set.advisory_keys) {
+        const uint64_t hash = HashRowKey(key);
+        RowModeSet modes = set.GetModes(hash);
+        if (const RowEntry* entry = shard.cache.FindEntry(key, hash); entry && entry->lock)
+          modes &= ~entry->lock->holders.GetModes(*set.owner);
+        if (modes != 0 && key.starts_with(key_prefix)) visit(key, *set.owner, modes);
+      }
+    }
   }
 }
 

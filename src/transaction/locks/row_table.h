@@ -190,7 +190,7 @@ class RowTable {
   // a row in turn. It waits at once for all reservations, and all holders of an advisory lock.
   std::vector<LockHolderInfo> ListBlockers(ConnectionId connection_id, std::string_view key,
                                            RowModeSet conflicting_modes, bool includes_prepared);
-  // Reads every entry of one shard after another. Omits compact locks.
+  // Reads every entry of one shard after another. Of the compact locks, visits only advisory ones.
   void VisitHolders(
       std::string_view key_prefix,
       absl::FunctionRef<void(std::string_view key, const LockOwner&, RowModeSet)> visit);

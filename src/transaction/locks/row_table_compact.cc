@@ -60,6 +60,8 @@ void RowTable::CompactLocks(LockOwner& owner) {
       const ShardGuard guard(shard);
       InsertCompactLock(shard.compact_sets, owner,
                         MakeCompactLock(lock->hash, lock->holders.GetModes(owner)));
+      if (const std::string_view key = lock->entry->GetKey(); IsAdvisoryKey(key))
+        FindCompactSet(shard.compact_sets, owner)->advisory_keys.emplace(key);
       // A bulk operation must not displace the rows that other transactions use.
       if (!lock->entry->is_recently_used) lock->entry->is_worth_caching = false;
       shard.ReduceModes(*lock, owner, 0);
