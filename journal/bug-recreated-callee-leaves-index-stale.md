@@ -11,11 +11,13 @@ schema also redirects a call (`schema/dropped_overload_leaves_index_stale`).
 
 ## Cause
 
-A body calls functions by name, but only the replacement of an existing function rebuilds indexes. PostgreSQL never rebuilds them.
+A body calls functions by name, but only the replacement of an existing function rebuilt indexes. PostgreSQL never rebuilds them.
 
 ## Fix
 
-None: the bug is open. `REINDEX` repairs the index.
+After each DDL statement, `ddl/stale_indexes.cc` compares the routines that an index can call, in its own search path, with those before the statement, and
+rebuilds it if they differ. If the function cannot run then, the index gets `needs_rebuild`: no plan reads it, and its writers fail until later DDL or
+`REINDEX` rebuilds it. A build locks its callees and their names against concurrent DDL.
 
 ## Failed attempts
 
@@ -30,8 +32,9 @@ The attempt was undone, because it damaged indexes whose functions had not chang
 
 ## Cost
 
-None.
+Such DDL now blocks the table for a rebuild. Argument types are not inferred, so this includes any overload of a called name in a searched schema.
+Not measured. Release 0.2.0 ignores and drops `needs_rebuild`.
 
 ## Tests
 
-The two reproductions of the symptom are marked `open`, and the other three pass. `tallydb_index_callees.sql` tested only the attempt, and was removed with it.
+The five reproductions, `tallydb_index_callees.sql`, `tests/isolation/test_index_callees.py` and `test_differential_migrations.py`.

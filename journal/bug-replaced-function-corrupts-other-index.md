@@ -11,13 +11,14 @@ A lookup misses a row and a unique index accepts a duplicate, or the replacement
 
 ## Cause
 
-`RebuildIndexesOfRoutine` finds callers by the unqualified name, and rebuilds their indexes with the `search_path` of the DDL session. An unqualified
-call can then select another function than it does for the table's writers.
+`RebuildIndexesOfRoutine` found callers by the unqualified name, and rebuilt their indexes with the `search_path` of the DDL session. An unqualified
+call could then select another function than it does for the table's writers. A table rewrite, such as `ADD PRIMARY KEY`, had the same mistake.
 
 ## Fix
 
-None: the bug is open. An index would have to store the `search_path` of its functions, which changes the catalog format and is unknown for existing
-indexes. A qualified call or a `SET search_path` clause avoids the bug.
+An index records the path of its build (`Index::search_schemas`). `ddl/index_callees.cc` resolves the calls in that path, and the rebuild uses it.
+An index of release 0.2.0 or of a restored dump has none, so the path is inferred, and the DDL fails with 55000 if that is ambiguous. A rewrite fails
+with 55000 if the path of its session selects other functions. A rebuild under an open cursor or statement of the session fails with 55006, as `REINDEX` does.
 
 ## Failed attempts
 
@@ -26,8 +27,8 @@ stale.
 
 ## Cost
 
-None.
+The three refusals, and an optional catalog field that release 0.2.0 ignores and drops. DDL on a routine or schema reads the bodies of all indexed functions; not measured.
 
 ## Tests
 
-The reproduction, marked `open`.
+The reproduction, `tallydb_index_callees.sql`, and `test_definitions_of_previous_release` in `test_schema_repairs.py`.

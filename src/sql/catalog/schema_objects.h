@@ -132,6 +132,16 @@ inline constexpr IndexMethod kIndexMethods[] = {IndexMethod::kBtree, IndexMethod
 // Returns, for example, "btree".
 std::string_view GetIndexMethodName(IndexMethod method);
 
+// An element of the search path of an index. It means the schema that has `name`, or the one with
+// `id` if no schema has that name or if `id` is the schema of the table.
+struct IndexSchema {
+  ObjectId id = kNoObjectId;
+  std::string name;
+  bool is_inferred = false;  // It was not in the path of a session, so its precedence is unknown.
+
+  auto operator<=>(const IndexSchema&) const = default;
+};
+
 struct Index {
   ObjectId id = kNoObjectId;
   std::string name;
@@ -170,6 +180,13 @@ struct Index {
   // is false.
   bool is_deferrable = false;
   bool is_initially_deferred = false;
+
+  // Only if the index calls a routine: the search path of its build, which an automatic rebuild
+  // uses too (ddl/stale_indexes.h). Empty if it is unknown.
+  std::vector<IndexSchema> search_schemas;
+  // A call in its functions was redirected, and they could not run afterwards. No plan reads the
+  // index, and its writers fail.
+  bool needs_rebuild = false;
 
   bool IsDeclaredUnique() const { return is_unique || is_deferrable; }
   bool IsInverted() const { return method == IndexMethod::kGin; }

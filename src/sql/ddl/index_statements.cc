@@ -2,11 +2,9 @@
 
 #include "sql/analyzer/schema_expressions.h"
 #include "sql/analyzer/write_rules.h"
-#include "sql/catalog/bound_text.h"
 #include "sql/ddl/concurrent_index.h"
 #include "sql/ddl/drop_statement.h"
 #include "sql/ddl/index_methods.h"
-#include "sql/ddl/row_type_uses.h"
 #include "sql/ddl/storage_parameters.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/parser/option_list.h"
@@ -86,24 +84,17 @@ void SwapIndexEntries(Table& table, ObjectId index_id, ObjectId copy_id) {
   std::swap(index.keyspace, replaced.keyspace);
   std::swap(index.has_version2_entries, replaced.has_version2_entries);
   std::swap(index.is_unmaintained, replaced.is_unmaintained);
+  std::swap(index.search_schemas, replaced.search_schemas);
+  index.needs_rebuild = false;
   index.is_newer_than_snapshot = replaced.is_newer_than_snapshot;
   index.is_valid = true;
   replaced.is_valid = false;
 }
 
-// A body resolves its calls when it runs, so any body that has the name can be a caller.
-bool CanCallRoutine(const Routine& caller, const Routine& callee) {
-  const auto calls_in_default = [&](const RoutineParameter& parameter) {
-    return std::ranges::count(ListBoundReferences(parameter.default_expression), callee.id) != 0;
-  };
-  return std::ranges::any_of(caller.parameters, calls_in_default) ||
-         ContainsIdentifier(' ' + ConvertToLowercase(caller.body) + ' ',
-                            ConvertToLowercase(callee.name));
-}
+}  // namespace
 
-// Builds a copy of a secondary index, and gives the index the keyspace of the copy.
-Status RebuildIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id,
-                    bool is_concurrent) {
+Status RebuildIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id, bool is_concurrent,
+                    std::vector<IndexSchema> search_schemas) {
   ASSIGN_OR_RETURN(const Relation relation,
                    LockIndex(editor, table_id, index_id,
                              is_concurrent ? TableLockMode::kShareUpdateExclusive
@@ -112,6 +103,7 @@ Status RebuildIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id,
   if (IsPrimaryKey(*relation.table, index_id)) return MakeOkStatus();
   Index copy = *relation.index;
   copy.name.clear();
+  copy.search_schemas = std::move(search_schemas);
   copy.constraint_id = kNoObjectId;
 
   copy.inherited_id = kNoObjectId;
@@ -136,8 +128,6 @@ Status RebuildIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id,
   RETURN_IF_ERROR(DropIndexConcurrently(editor, table_id, copy_id));
   return editor.RestartTransaction(/*should_commit=*/true);
 }
-
-}  // namespace
 
 Status CreateIndex(SchemaEditor& editor, const PgQuery__IndexStmt& statement) {
   ASSIGN_OR_RETURN(
@@ -214,29 +204,6 @@ Status RebuildIndexes(SchemaEditor& editor, const PgQuery__ReindexStmt& statemen
   for (const ObjectId index_id : index_ids)
     RETURN_IF_ERROR(RebuildIndex(editor, table_id, index_id, IsConcurrentRebuild(statement)));
   return MakeOkStatus();
-}
-
-Status RebuildIndexesOfRoutine(SchemaEditor& editor, ObjectId routine_id) {
-  std::vector<ObjectId> routine_ids = {routine_id};
-  for (size_t i = 0; i < routine_ids.size(); ++i) {
-    RETURN_IF_ERROR(editor.LockObject(routine_ids[i], TableLockMode::kAccessExclusive));
-    const Routine* callee = editor.GetCatalog().FindRoutine(routine_ids[i]);
-    for (const auto& [id, caller] : editor.GetCatalog().GetRoutines()) {
-      if (callee != nullptr && caller->volatility == Volatility::kImmutable &&
-          std::ranges::count(routine_ids, id) == 0 && CanCallRoutine(*caller, *callee))
-        routine_ids.push_back(id);
-    }
-  }
-  std::set<ObjectAddress> indexes;
-  for (const Dependency& dependency : ListAllDependencies(editor.GetCatalog())) {
-    if (dependency.dependent.part == ObjectPart::kIndex &&
-        std::ranges::count(routine_ids, dependency.referenced.id) != 0 &&
-        !editor.GetCatalog().FindTable(dependency.dependent.id)->IsPartitioned())
-      indexes.insert(dependency.dependent);
-  }
-  for (const ObjectAddress& index : indexes)
-    RETURN_IF_ERROR(RebuildIndex(editor, index.id, index.part_id, /*is_concurrent=*/false));
-  return {};
 }
 
 }  // namespace tallydb::sql

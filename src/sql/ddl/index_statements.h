@@ -8,8 +8,9 @@ Status CreateIndex(SchemaEditor& editor, const PgQuery__IndexStmt& statement);
 Status RebuildIndexes(SchemaEditor& editor, const PgQuery__ReindexStmt& statement);
 bool IsConcurrentRebuild(const PgQuery__ReindexStmt& statement);
 
-// Call after a change of what the function `routine_id` computes. A writer finds the old entry of a
-// row by computing it again, so this rebuilds each index that can call the function.
-Status RebuildIndexesOfRoutine(SchemaEditor& editor, ObjectId routine_id);
+// Builds a copy of a secondary index, and gives the index the keyspace of the copy. It records
+// `search_schemas` or, if that is empty, the search path of the session.
+Status RebuildIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id, bool is_concurrent,
+                    std::vector<IndexSchema> search_schemas = {});
 
 }  // namespace tallydb::sql

@@ -7,7 +7,6 @@
 #include "sql/analyzer/routine_resolution.h"
 #include "sql/analyzer/schema_expressions.h"
 #include "sql/analyzer/user_aggregates.h"
-#include "sql/ddl/index_statements.h"
 #include "sql/parser/option_list.h"
 #include "sql/routines/invocation.h"
 #include "sql/types/text_format.h"
@@ -304,21 +303,6 @@ Result<const Routine*> LockReplacedRoutine(SchemaEditor& editor, const Routine& 
   }
 }
 
-// `old_routine` can be null.
-Status StoreRoutine(SchemaEditor& editor, const Routine* old_routine, const Routine& routine) {
-  const auto get_behavior = [](const Routine& definition) {
-    return std::tie(definition.body, definition.is_strict, definition.settings);
-  };
-  const bool is_unchanged =
-      old_routine == nullptr || (get_behavior(*old_routine) == get_behavior(routine) &&
-                                 std::ranges::equal(old_routine->parameters, routine.parameters, {},
-                                                    &RoutineParameter::default_expression,
-                                                    &RoutineParameter::default_expression));
-  editor.Put(routine);
-  return is_unchanged || routine.IsTriggerFunction() ? Status()
-                                                     : RebuildIndexesOfRoutine(editor, routine.id);
-}
-
 Status CreateOrReplaceRoutine(SchemaEditor& editor, Routine& routine, bool can_replace) {
   ASSIGN_OR_RETURN(const Routine* old_routine, LockReplacedRoutine(editor, routine, can_replace));
   if (old_routine != nullptr) {
@@ -332,7 +316,8 @@ Status CreateOrReplaceRoutine(SchemaEditor& editor, Routine& routine, bool can_r
     ASSIGN_OR_RETURN(routine.id, editor.AllocateId());
     ASSIGN_OR_RETURN(routine.access, editor.MakeOwnerAccess(kRoutinePrivileges, routine.schema_id));
   }
-  return StoreRoutine(editor, old_routine, routine);
+  editor.Put(routine);
+  return {};
 }
 
 std::string FormatDottedName(ParseNodeList parts) {
@@ -452,7 +437,8 @@ Status AlterRoutine(SchemaEditor& editor, const PgQuery__AlterFunctionStmt& stat
                      old_routine->name);
   Routine routine = *old_routine;
   RETURN_IF_ERROR(ApplyRoutineOptions(editor, PARSE_LIST(statement, actions), routine));
-  return StoreRoutine(editor, old_routine, routine);
+  editor.Put(std::move(routine));
+  return {};
 }
 
 }  // namespace tallydb::sql

@@ -11,6 +11,7 @@
 #include "sql/ddl/policy_statements.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_editor.h"
+#include "sql/routines/routine_host.h"
 #include "sql/system/object_names.h"
 #include "sql/types/session_services.h"
 #include "sql/types/strings.h"
@@ -129,10 +130,25 @@ void SchemaEditor::Put(CatalogObject object) {
   }
   const ObjectId id = GetObjectId(object);
   old_objects_.try_emplace(id, GetCatalog().FindObject(id));
+  RecordBodyDependency(object);
   inputs_.catalog.Put(std::move(object));
 }
 
+void SchemaEditor::RecordBodyDependency(const CatalogObject& object) {
+  const ObjectId id = GetObjectId(object);
+  if (std::holds_alternative<Routine>(object) || std::holds_alternative<Schema>(object) ||
+      std::holds_alternative<UserType>(object))
+    original_body_dependencies_.try_emplace(id, GetCatalog().FindObject(id));
+}
+
+Status SchemaEditor::RunSubtransaction(absl::FunctionRef<Status()> action) {
+  Status status = GetRoutineHost().RunSubtransaction(action);
+  if (!status.IsOk()) identifier_allocator_.reset();  // The rollback has released its locks.
+  return status;
+}
+
 void SchemaEditor::Remove(ObjectId id) {
+  if (const CatalogObject* object = GetCatalog().FindObject(id)) RecordBodyDependency(*object);
   if (id != kPublicSchemaOid) return inputs_.catalog.Remove(id);
   DatabaseDefinition database = GetCatalog().GetDatabase();
   database.has_public_schema = false;
@@ -416,13 +432,12 @@ Result<ObjectId> SchemaEditor::BeginCreate(const PgQuery__RangeVar& variable, bo
   return kNoObjectId;
 }
 
-Status SchemaEditor::LockName(ObjectId schema_id, std::string_view name) {
+Status SchemaEditor::LockName(ObjectId schema_id, std::string_view name, TableLockMode mode) {
   if (schema_id == kBootstrapRoleId)  // The name of a role.
     RETURN_IF_ERROR(LockVersion1Roles(GetStatement(), kRoleChangeLock));
   // Prepared transactions store their locks, so the hash function must never change.
   const uint32_t seed = schema_id ^ kPublicSchemaOid;
-  return LockObject(XXH32(name.data(), name.size(), seed) | kNameLockFlag,
-                    TableLockMode::kExclusive);
+  return LockObject(XXH32(name.data(), name.size(), seed) | kNameLockFlag, mode);
 }
 
 Status SchemaEditor::ReserveName(ObjectId schema_id, std::string_view name) {

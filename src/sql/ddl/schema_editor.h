@@ -67,6 +67,8 @@ class SchemaEditor {
     QueryTarget* query_target = nullptr;
   };
 
+  using ObjectsById = std::map<ObjectId, const CatalogObject*>;
+
   explicit SchemaEditor(const Inputs& inputs) : inputs_(inputs) {}
 
   const Catalog& GetCatalog() const { return *inputs_.catalog.Get(); }
@@ -81,9 +83,12 @@ class SchemaEditor {
   Status RestartTransaction(bool should_commit) {
     if (should_commit) RETURN_IF_ERROR(FinishStatement());
     old_objects_.clear();
+    original_body_dependencies_.clear();
     identifier_allocator_.reset();
     return inputs_.restart_transaction(should_commit);
   }
+  // Undoes the effects of `action` if it fails.
+  Status RunSubtransaction(absl::FunctionRef<Status()> action);
   void SendNotice(std::string message, StatusCode code = StatusCode::kSuccessfulCompletion);
   // For IF EXISTS and IF NOT EXISTS: turns `error` into a notice if `should_skip`.
   Status SkipErrorIf(bool should_skip, Status error);
@@ -101,6 +106,9 @@ class SchemaEditor {
   GroupFormat GetGroupFormat() const;
   // Returns a table as it was before the statement, or nullptr if the statement has created it.
   const Table* FindOriginalTable(ObjectId id) const;
+  // The routines, schemas, enums and domains that the statement has changed or removed, as they
+  // were before it; null for a new one.
+  const ObjectsById& GetOriginalBodyDependencies() const { return original_body_dependencies_; }
 
   SchemaContext GetSchemaContext() const { return {GetCatalog(), GetEvaluationContext()}; }
   // Returns the catalog's text for an expression on at most one table.
@@ -138,7 +146,8 @@ class SchemaEditor {
   Result<ObjectId> BeginCreate(const PgQuery__RangeVar& variable, bool is_existing_ok);
   // Keeps other transactions from taking the name. `schema_id` is kNoObjectId for that of a schema,
   // kBootstrapRoleId for that of a role, and kDatabaseObjectId for that of an extension.
-  Status LockName(ObjectId schema_id, std::string_view name);
+  Status LockName(ObjectId schema_id, std::string_view name,
+                  TableLockMode mode = TableLockMode::kExclusive);
   // Locks a relation name. Fails with kDuplicateTable.
   Status ReserveName(ObjectId schema_id, std::string_view name);
   // Locks the name of a type or of a table's row type. Fails with kDuplicateObject.
@@ -155,12 +164,14 @@ class SchemaEditor {
  private:
   Status CheckPermission(const Relation& relation, const RelationRequest& request) const;
   Result<ObjectId> EnsureTemporarySchema();
+  void RecordBodyDependency(const CatalogObject& object);
   Status LockNewDependencies(const CatalogObject* old_object, const CatalogObject& object);
 
   const Inputs inputs_;
   const std::shared_ptr<const Catalog> initial_catalog_ = inputs_.catalog.GetCommitted();
   // The objects that the statement has changed, as they were before it; null for a new one.
-  std::map<ObjectId, const CatalogObject*> old_objects_;
+  ObjectsById old_objects_;
+  ObjectsById original_body_dependencies_;
   std::optional<IdentifierAllocator> identifier_allocator_;
 
   bool has_only_keyword_ = false;

@@ -6,6 +6,7 @@
 #include "sql/analyzer/schema_expressions.h"
 #include "sql/analyzer/user_type_coercion.h"
 #include "sql/catalog/version1_expressions.h"
+#include "sql/ddl/index_callees.h"
 #include "sql/ddl/index_methods.h"
 #include "sql/ddl/row_type_uses.h"
 #include "sql/ddl/sequence_statements.h"
@@ -204,6 +205,7 @@ Status TableEditor::Rewrite(Table table, std::vector<std::string> expressions,
       original != nullptr && original->keyspace == table.keyspace) {
     RETURN_IF_ERROR(CheckSnapshotHasNewestRows(editor_.GetStatement(), table));
   }
+  RETURN_IF_ERROR(CheckSessionHasIndexCallees(editor_.GetCatalog(), table));
   RETURN_IF_ERROR(AssignNewKeyspaces(table));
   expressions.resize(table.columns.size());
   const Table old_table = GetTableWithDroppedColumns();
@@ -234,6 +236,7 @@ Status TableEditor::AssignNewKeyspaces(Table& table) {
     ASSIGN_OR_RETURN(index.keyspace, editor_.AllocateKeyspace());
     index.has_version2_entries = editor_.GetGroupFormat() >= GroupFormat::kVersion2;
     index.is_unmaintained = false;
+    index.needs_rebuild = false;
     RETURN_IF_ERROR(MarkIndexAsTrusted(editor_.GetStatement(), index));
   }
   if (table.IsPartitioned()) return MakeOkStatus();  // Its partitions can keep their rows.

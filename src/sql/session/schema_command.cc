@@ -5,6 +5,7 @@
 
 #include "sql/analyzer/scope.h"
 #include "sql/ddl/schema_statements.h"
+#include "sql/ddl/stale_indexes.h"
 #include "sql/session/restricted_operation.h"
 #include "sql/session/transaction_statements.h"
 
@@ -160,6 +161,20 @@ bool CallsOnlyIndexFunctions(const ParseNode& node) {
          node.node_case == PG_QUERY__NODE__NODE_CREATE_FUNCTION_STMT;
 }
 
+// Has the restrictions of REINDEX.
+Status RebuildStaleIndexes(SessionContext& context, PortalTable& portals, SchemaEditor& editor) {
+  ASSIGN_OR_RETURN(const std::vector<StaleIndex> indexes, ListStaleIndexes(editor));
+  if (indexes.empty()) return {};
+  const OpenTableGuard guard(context, portals, {.node_case = PG_QUERY__NODE__NODE_REINDEX_STMT});
+  RestrictedOperation index_build(context, portals);
+  for (const StaleIndex& index : indexes) {
+    RETURN_IF_ERROR(guard.CheckTableIsUnused(index.table_id, "rebuild an index of"));
+    RETURN_IF_ERROR(RebuildStaleIndex(editor, index));
+  }
+  RETURN_IF_ERROR(editor.FinishStatement());
+  return index_build.Finish();
+}
+
 }  // namespace
 
 Result<std::string> RunSchemaCommand(SessionContext& context, PortalTable& portals,
@@ -227,6 +242,7 @@ Result<std::string> RunSchemaCommand(SessionContext& context, PortalTable& porta
   if (count_partitions() > old_partition_count)
     RETURN_IF_ERROR(
         block.GetDeferredChecks().CheckCanAddPartition(context.GetCatalog(), parent_id));
+  RETURN_IF_ERROR(RebuildStaleIndexes(context, portals, editor));
   context.GetTransactionCatalog().SetSchemaWriteCount(statement.GetScope().GetWriteCount());
   statement.End();
   if (command.is_nontransactional) RETURN_IF_ERROR(CommitTransaction(context, portals));

@@ -1,0 +1,283 @@
+#include "sql/ddl/index_callees.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+
+#include "sql/analyzer/write_rules.h"
+#include "sql/catalog/bound_text.h"
+#include "sql/catalog/search_path.h"
+#include "sql/system/builtin_functions.h"
+#include "sql/types/strings.h"
+
+namespace tallydb::sql {
+namespace {
+
+struct CalledName {
+  std::string schema;  // Can be empty.
+  std::string name;
+
+  auto operator<=>(const CalledName&) const = default;
+};
+
+void RemoveTrailingCharacters(std::string_view& text, std::string_view characters) {
+  text = text.substr(0, text.find_last_not_of(characters) + 1);
+}
+
+// Removes and returns the identifier at the end of `text`. Returns "" if there is none.
+std::string ConsumeLastIdentifier(std::string_view& text) {
+  size_t begin = text.size();
+  while (begin >= 2 && text[begin - 1] == '"' && text.rfind('"', begin - 2) != std::string::npos)
+    begin = text.rfind('"', begin - 2);
+  std::string name;
+  if (begin < text.size()) {
+    name = absl::StrReplaceAll(std::string(text.substr(begin + 1, text.size() - begin - 2)),
+                               {{"\"\"", "\""}});
+  } else {
+    const auto is_identifier_byte = [](unsigned char byte) {
+      return absl::ascii_isalnum(byte) || byte == '_' || byte == '$' || !absl::ascii_isascii(byte);
+    };
+    while (begin > 0 && is_identifier_byte(text[begin - 1])) --begin;
+    name = ConvertToLowercase(text.substr(begin));
+  }
+  text = text.substr(0, begin);
+  return std::string(TruncateName(name));
+}
+
+// Returns each name that precedes a parenthesis, a comment or the end of a string. Ignores the
+// boundaries of strings, because dynamic SQL can call a function too.
+std::set<CalledName> ListCalledNames(std::string_view body) {
+  std::set<CalledName> names;
+  for (size_t offset = 0; offset < body.size(); ++offset) {
+    const std::string_view suffix = body.substr(offset);
+    if (suffix[0] != '(' && suffix[0] != '\'' && !suffix.starts_with("--") &&
+        !suffix.starts_with("/*"))
+      continue;
+    std::string_view prefix = body.substr(0, offset);
+    RemoveTrailingCharacters(prefix, kWhitespaceCharacters);
+    CalledName called{.name = ConsumeLastIdentifier(prefix)};
+    if (called.name.empty()) continue;
+    RemoveTrailingCharacters(prefix, " \t");  // The preceding line can be a comment.
+    if (prefix.ends_with('.')) {
+      RemoveTrailingCharacters(prefix, ". \t");
+      called.schema = ConsumeLastIdentifier(prefix);
+    }
+    // The first identifier can follow a dollar quote.
+    names.insert({called.schema.substr(called.schema.rfind('$') + 1),
+                  called.name.substr(called.name.rfind('$') + 1)});
+    names.insert(std::move(called));
+  }
+  return names;
+}
+
+class CalleeFinder {
+ public:
+  CalleeFinder(const Catalog& catalog, const Table& table, const CalleeSearch& search)
+      : catalog_(catalog), table_(table), can_infer_schemas_(search.can_infer_schemas) {
+    if (search.overrides != nullptr) overrides_ = *search.overrides;
+  }
+
+  IndexCallees FindCallees(const Index& index) {
+    for (const IndexSchema& entry : index.search_schemas) {
+      const Schema* schema = entry.id == table_.schema_id ? nullptr : FindSchema(entry.name);
+      if (schema == nullptr) schema = FindObject<Schema>(entry.id);
+      path_.push_back(schema != nullptr ? IndexSchema{schema->id, schema->name, entry.is_inferred}
+                                        : entry);
+    }
+    const std::vector<const Routine*> routines = ListIndexRoutines(catalog_, index);
+    if (path_.empty() && can_infer_schemas_) {
+      InferSchema(table_.schema_id);
+      for (const Routine* routine : routines) InferSchema(routine->schema_id);
+      InferSchema(kPublicSchemaOid);
+    }
+    // An inferred schema can also have routines for the names that precede its discovery.
+    do {
+      result_ = {.search_schemas = path_};
+      std::set<std::pair<ObjectId, Path>> visited;
+      for (const Routine* routine : routines) pending_.emplace_back(routine->id, path_);
+      while (!pending_.empty()) {
+        const auto [entry, is_new] = visited.insert(std::move(pending_.back()));
+        pending_.pop_back();
+        if (const auto* routine = FindObject<Routine>(entry->first); is_new && routine != nullptr)
+          VisitRoutine(*routine, entry->second);
+      }
+    } while (result_.search_schemas != path_);
+    return std::move(result_);
+  }
+
+ private:
+  using Path = std::vector<IndexSchema>;
+
+  template <typename Object>
+  const Object* FindObject(ObjectId id) const {
+    const auto entry = overrides_.find(id);
+    return std::get_if<Object>(entry != overrides_.end() ? entry->second : catalog_.FindObject(id));
+  }
+
+  const Schema* FindSchema(std::string_view name) const {
+    for (const auto& [id, object] : overrides_) {
+      if (const auto* schema = std::get_if<Schema>(object); schema && schema->name == name)
+        return schema;
+    }
+    const Schema* schema = catalog_.FindSchema(name);
+    return schema != nullptr && !overrides_.contains(schema->id) ? schema : nullptr;
+  }
+
+  std::vector<const Routine*> FindRoutines(ObjectId schema_id, std::string_view name) const {
+    std::vector<const Routine*> routines = catalog_.FindRoutines(schema_id, name);
+    std::erase_if(routines, [&](const Routine* other) { return overrides_.contains(other->id); });
+    for (const auto& [id, object] : overrides_) {
+      const auto* routine = std::get_if<Routine>(object);
+      if (routine != nullptr && routine->schema_id == schema_id && routine->name == name)
+        routines.push_back(routine);
+    }
+    return routines;
+  }
+
+  void InferSchema(ObjectId id) {
+    const auto* schema = FindObject<Schema>(id);
+    if (schema != nullptr && !schema->IsTemporary() &&
+        std::ranges::count(path_, id, &IndexSchema::id) == 0)
+      path_.push_back({.id = id, .name = schema->name, .is_inferred = true});
+  }
+
+  void InferSchemasOfName(const Routine& caller, std::string_view name) {
+    if (!FindBuiltinFunctions(name).empty()) return;
+    bool is_found = false;
+    for (const ObjectId id : {table_.schema_id, caller.schema_id, kPublicSchemaOid}) {
+      if (FindRoutines(id, name).empty()) continue;
+      is_found = true;
+      InferSchema(id);
+    }
+    if (is_found) return;
+    // An unrelated role must not be able to add its schema to the path.
+    const auto is_trusted = [&](const Routine* routine) {
+      return catalog_.HasPrivilegesOfRole(routine->access.owner_id, table_.access.owner_id) ||
+             catalog_.HasPrivilegesOfRole(routine->access.owner_id, caller.access.owner_id);
+    };
+    for (const auto& [id, schema] : catalog_.GetSchemas()) {
+      if (std::ranges::any_of(FindRoutines(id, name), is_trusted)) InferSchema(id);
+    }
+  }
+
+  Path ParseSetClause(const Routine& routine, std::string_view value) const {
+    const Role* role =
+        catalog_.FindRole((routine.is_security_definer ? routine.access : table_.access).owner_id);
+    Path path;
+    for (const std::string& name :
+         SplitIdentifiers(value, ',').value_or(std::vector<std::string>())) {
+      if (const Schema* schema = FindSchema(name == "$user" && role != nullptr ? role->name : name))
+        path.push_back({.id = schema->id});
+    }
+    return path;
+  }
+
+  // Omits a routine that one with the same parameter types hides.
+  std::vector<const Routine*> SearchRoutines(const Path& path, const std::string& name) {
+    std::vector<const Routine*> routines;
+    std::set<std::vector<Oid>> hidden_signatures;
+    std::set<ObjectId> inferred_schema_ids;
+    for (const IndexSchema& schema : path) {
+      result_.searched_names.emplace(schema.id, name);
+      for (const Routine* routine : FindRoutines(schema.id, name)) {
+        if (hidden_signatures.contains(routine->ListInputTypeOids())) continue;
+        routines.push_back(routine);
+        if (schema.is_inferred) {
+          inferred_schema_ids.insert(schema.id);
+        } else {
+          hidden_signatures.insert(routine->ListInputTypeOids());
+        }
+      }
+    }
+    result_.is_ambiguous |= inferred_schema_ids.size() > 1;
+    return routines;
+  }
+
+  void VisitRoutine(const Routine& routine, Path path) {
+    result_.routine_ids.insert(routine.id);
+    std::string bound_text =
+        routine.aggregate.transition_function + ' ' + routine.aggregate.final_function;
+    for (const RoutineParameter& parameter : routine.parameters)
+      bound_text += ' ' + parameter.default_expression;
+    for (const Oid oid : ListBoundReferences(bound_text)) pending_.emplace_back(oid, path);
+    for (const auto& [name, value] : routine.settings) {
+      if (name == "search_path") path = ParseSetClause(routine, value);
+    }
+    for (size_t name_index = 0; const CalledName& called : ListCalledNames(routine.body)) {
+      // Dynamic SQL can have a placeholder for the schema.
+      const Schema* schema = FindSchema(called.schema);
+      const auto callees =
+          SearchRoutines(schema != nullptr ? Path{{schema->id}} : path, called.name);
+      if (callees.empty() && called.schema.empty() && can_infer_schemas_ &&
+          path == result_.search_schemas)
+        InferSchemasOfName(routine, called.name);
+      for (const Routine* callee : callees) {
+        result_.calls.emplace(routine.id, name_index, callee->id);
+        pending_.emplace_back(callee->id, path);
+      }
+      ++name_index;
+    }
+  }
+
+  const Catalog& catalog_;
+  const Table& table_;
+  const bool can_infer_schemas_;
+  SchemaEditor::ObjectsById overrides_;
+  Path path_;
+  std::vector<std::pair<ObjectId, Path>> pending_;  // Routines, each with the path of its caller.
+  IndexCallees result_;
+};
+
+}  // namespace
+
+std::vector<IndexSchema> ListSessionSchemas(const Catalog& catalog) {
+  std::vector<IndexSchema> schemas;
+  for (const ObjectId id : catalog.GetSearchPath().schema_ids) {
+    if (const Schema* schema = catalog.FindSchema(id); schema != nullptr && !schema->IsTemporary())
+      schemas.push_back({id, schema->name});
+  }
+  return schemas;
+}
+
+IndexCallees FindIndexCallees(const Catalog& catalog, const Table& table, const Index& index,
+                              const CalleeSearch& search) {
+  return CalleeFinder(catalog, table, search).FindCallees(index);
+}
+
+Status LockIndexCallees(SchemaEditor& editor, const Table& table, Index& index) {
+  if (ListIndexRoutines(editor.GetCatalog(), index).empty()) return {};
+  if (index.search_schemas.empty()) index.search_schemas = ListSessionSchemas(editor.GetCatalog());
+  for (IndexCallees locked;;) {
+    IndexCallees callees = FindIndexCallees(editor.GetCatalog(), table, index);
+    if (callees.routine_ids == locked.routine_ids &&
+        callees.searched_names == locked.searched_names)
+      return {};
+    for (const auto& [schema_id, name] : callees.searched_names) {
+      if (IsSystemSchema(schema_id)) continue;
+      RETURN_IF_ERROR(editor.LockObject(schema_id, TableLockMode::kAccessShare));
+      RETURN_IF_ERROR(editor.LockName(schema_id, name, TableLockMode::kRowShare));
+    }
+    for (const ObjectId id : callees.routine_ids)
+      RETURN_IF_ERROR(editor.LockObject(id, TableLockMode::kAccessShare));
+    locked = std::move(callees);
+  }
+}
+
+Status CheckSessionHasIndexCallees(const Catalog& catalog, const Table& table) {
+  for (Index index : table.indexes) {
+    if (index.needs_rebuild) continue;
+    const IndexCallees expected = FindIndexCallees(catalog, table, index);
+    index.search_schemas = ListSessionSchemas(catalog);
+    if (std::ranges::includes(
+            expected.calls,
+            FindIndexCallees(catalog, table, index, {.can_infer_schemas = false}).calls))
+      continue;
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "cannot rewrite table \"{}\": with this search_path, the functions of index "
+                     "\"{}\" can call other functions than in its build",
+                     table.name, index.name)
+        .WithHint("Set the search_path of the table's writers. If that has changed, run REINDEX.");
+  }
+  return {};
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,108 @@
+-- An index follows the functions that its function calls. PostgreSQL never rebuilds one.
+CREATE SCHEMA first; CREATE SCHEMA second; CREATE SCHEMA library;
+CREATE FUNCTION library.add_offset(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 + 1';
+CREATE FUNCTION second.add_offset(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 + 50';
+SET search_path = first, library;
+CREATE FUNCTION make_code(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RETURN Add_Offset /* */ ($1); END $$;
+CREATE TABLE accounts AS SELECT generate_series(1, 500) AS id;
+CREATE UNIQUE INDEX codes ON accounts (make_code(id));
+CREATE VIEW lookup AS SELECT id FROM accounts WHERE make_code(id) = 100;
+-- A rebuild uses the path of the build.
+@other
+SET search_path = second;
+CREATE OR REPLACE FUNCTION library.add_offset(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 + 2';
+-- A rewrite would use that of the session.
+ALTER TABLE first.accounts ADD PRIMARY KEY (id);
+> ERROR 55000
+@writer
+SET search_path = first, library;
+TABLE lookup;
+> 98
+ALTER TABLE accounts ADD PRIMARY KEY (id);
+-- A new function hides the callee. A change that would duplicate a key fails.
+CREATE FUNCTION first.add_offset(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 0';
+> ERROR 23505
+CREATE FUNCTION first.add_offset(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 + 3';
+TABLE lookup;
+> 97
+BEGIN; ALTER FUNCTION first.add_offset RENAME TO add_three;
+TABLE lookup;
+> 98
+ROLLBACK;
+TABLE lookup;
+> 97
+ALTER FUNCTION first.add_offset SET SCHEMA public;
+TABLE lookup;
+> 98
+-- An open statement would write the entries to the replaced index.
+BEGIN; DECLARE rows CURSOR FOR TABLE accounts;
+CREATE OR REPLACE FUNCTION library.add_offset(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 + 9';
+> ERROR 55006
+ROLLBACK;
+-- A missing callee is not taken from another schema.
+DROP FUNCTION library.add_offset;
+TABLE lookup;
+> ERROR 42883
+SELECT indcheckxmin FROM pg_index WHERE indexrelid = 'codes'::regclass;
+> t
+CREATE FUNCTION add_offset(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1::code + 4; END';
+CREATE DOMAIN code AS int;
+TABLE lookup;
+> 96
+INSERT INTO accounts VALUES (501);
+-- The index stays unusable if other DDL makes its function valid.
+DROP FUNCTION add_offset;
+CREATE FUNCTION add_offset(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1 + (TABLE offsets); END';
+CREATE VIEW offsets AS SELECT 5;
+TABLE lookup;
+> 95
+INSERT INTO accounts VALUES (502);
+> ERROR 55000
+DELETE FROM accounts WHERE id = 1;
+> ERROR 55000
+REINDEX INDEX codes;
+INSERT INTO accounts VALUES (502);
+-- The schema of the table keeps its position in the path when another takes its name.
+@other
+ALTER SCHEMA first RENAME TO archive; CREATE SCHEMA first;
+CREATE FUNCTION first.add_offset(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 + 60';
+CREATE OR REPLACE FUNCTION archive.add_offset(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 + 6';
+SET search_path = archive;
+TABLE lookup;
+> 94
+-- A SET clause applies to the callees, and dynamic SQL has callees too.
+ALTER FUNCTION make_code SET search_path = second;
+TABLE lookup;
+> 50
+CREATE FUNCTION second."Get Offset"() RETURNS int STABLE LANGUAGE sql AS 'SELECT 7';
+CREATE OR REPLACE FUNCTION second.add_offset(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS
+  $$ DECLARE amount int; BEGIN EXECUTE 'SELECT "Get Offset"()' INTO amount; RETURN $1 + amount; END $$;
+CREATE OR REPLACE FUNCTION second."Get Offset"() RETURNS int STABLE LANGUAGE sql AS 'SELECT 8';
+TABLE lookup;
+> 92
+-- A restore builds an index with an empty path, so the path is inferred.
+CREATE FUNCTION library.get_base() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 1';
+CREATE DOMAIN second.amount AS int;
+CREATE FUNCTION public.add_base(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1::amount + get_base(); END';
+SET search_path = '';
+CREATE TABLE public.entries (id int); CREATE INDEX ON public.entries (public.add_base(id));
+SET search_path = public, library, second;
+INSERT INTO entries SELECT generate_series(1, 500);
+CREATE OR REPLACE FUNCTION library.get_base() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 2';
+SELECT id FROM entries WHERE add_base(id) = 100;
+> 98
+CREATE FUNCTION public.get_base() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 3';
+> ERROR 55000
+REINDEX TABLE entries;
+CREATE FUNCTION public.get_base() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 3';
+SELECT id FROM entries WHERE add_base(id) = 100;
+> 97
+-- A partition has the path of the partitioned index.
+CREATE TABLE postings (id int) PARTITION BY RANGE (id); CREATE INDEX ON postings (add_base(id));
+@writer
+CREATE TABLE public.all_postings PARTITION OF public.postings DEFAULT;
+@other
+INSERT INTO postings SELECT generate_series(1, 500);
+DROP FUNCTION public.get_base;
+SELECT id FROM postings WHERE add_base(id) = 100;
+> 98
