@@ -87,6 +87,11 @@ class ServerPair:
         if result.error_field(pq.DiagnosticField.SQLSTATE) != b"0A000":
             self.compare(statement)
 
+    def remove_refusal(self):
+        """Removes and returns the last difference if it is TallyDB's SQLSTATE 0A000."""
+        is_refusal = self.differences and "sqlstate: TallyDB '0A000'" in self.differences[-1]
+        return self.differences.pop() if is_refusal else None
+
     def execute(self, statement):
         """Runs a statement that must succeed on both servers."""
         self._postgresql.execute(statement)

@@ -165,32 +165,19 @@ def generate_change(generator):
         "DROP VIEW v", SWAP_ATTRIBUTES])
 
 
-def remove_refusal(servers):
-    """Removes and returns the last difference if it is TallyDB's SQLSTATE 0A000."""
-    is_refusal = servers.differences and "sqlstate: TallyDB '0A000'" in servers.differences[-1]
-    return servers.differences.pop() if is_refusal else None
-
-
 def test_random_changes(servers, seed):
     generator = random.Random(seed)
     servers.execute(f"BEGIN; {LEDGER} {PAIR}"
                     "CREATE FUNCTION list_accounts() RETURNS SETOF accounts LANGUAGE sql AS 'TABLE accounts'")
-    whole_row_table = None
     for _ in range(80):
         servers.execute("SAVEPOINT before_change")
         change = generate_change(generator)
         has_failed = servers.compare(change).sqlstate is not None
-        if remove_refusal(servers) or has_failed or generator.random() < 0.1:
+        if servers.remove_refusal() or has_failed or generator.random() < 0.1:
             servers.execute("ROLLBACK TO before_change")
-        elif change.endswith("CASCADE") and change.split()[2] == whole_row_table:
-            servers.execute("DROP VIEW IF EXISTS v")  # See docs/postgresql-differences.md.
-        elif "VIEW" in change:
-            whole_row_table = change.split()[-2] if "to_jsonb" in change else None
         for relation in ("accounts", "entries", "v"):
             servers.execute("SAVEPOINT before_query")
             servers.compare(f"TABLE {relation} -- after {change}")
-            if relation == "v":
-                remove_refusal(servers)
             servers.execute("ROLLBACK TO before_query")
         servers.assert_no_differences(minimum_success_count=2)
     servers.assert_no_differences(minimum_success_count=175)

@@ -145,3 +145,43 @@ def test_exhausted_object_identifiers(old_group):
             connection.execute("CREATE TABLE refunds ()")
     restart_group(old_group)
     stop_and_verify(old_group)
+
+
+def test_definitions_of_previous_release(old_group):
+    function = "CREATE OR REPLACE FUNCTION {}(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT {}';"
+    lookup = "SELECT id FROM accounts WHERE make_code(id) = 100"
+    with old_group.connect() as connection:
+        connection.execute(f"""
+            CREATE EXTENSION pg_trgm; CREATE SCHEMA tenant; SET search_path = tenant;
+            {function.format("add_offset", "$1 + 1")} {function.format("make_code", "add_offset($1)")}
+            CREATE TABLE accounts AS SELECT generate_series(1, 500) AS id, 'x' AS note;
+            CREATE UNIQUE INDEX ON accounts (make_code(id));
+            DROP FUNCTION add_offset; {function.format("add_offset", "$1 + 2")}
+            CREATE VIEW documents AS SELECT to_jsonb(account) FROM accounts account;
+            CREATE VIEW codes AS SELECT make_code::text % '3' FROM ROWS FROM (abs(1), make_code(1))""")
+    restart_group(old_group)
+    with old_group.connect() as writer, old_group.connect() as migration:
+        writer.execute("SET search_path = tenant")
+        assert query_value(writer, lookup) == 99
+        writer.execute("REINDEX TABLE accounts")
+        assert query_value(writer, lookup) == 98
+        migration.execute(function.format("tenant.add_offset", "$1 + 3"))
+        assert query_value(writer, lookup) == 97
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="finalize"):
+            writer.execute("ALTER TABLE accounts DROP note CASCADE")
+        definition = query_value(writer, "SELECT pg_get_viewdef('codes')")
+        writer.execute(f"CREATE OR REPLACE VIEW codes AS {definition}")
+        with pytest.raises(psycopg.errors.DependentObjectsStillExist):
+            writer.execute("DROP EXTENSION pg_trgm")
+    restart_group(old_group, get_release_executable("0.2.0"))
+    with old_group.connect() as writer:
+        # The comment makes this release store the table without the path of its index.
+        writer.execute("SET search_path = tenant; COMMENT ON TABLE accounts IS 'x'")
+        writer.execute("BEGIN; ALTER FUNCTION make_code RENAME TO get_code")
+        assert query_value(writer, "TABLE codes") is False
+        writer.execute("ROLLBACK")
+    restart_group(old_group)
+    with old_group.connect() as writer:
+        writer.execute(function.format("tenant.add_offset", "$1 + 4") + "SET search_path = tenant")
+        assert query_value(writer, lookup) == 96
+    stop_and_verify(old_group)

@@ -319,6 +319,11 @@ class FromAnalyzer {
       return MakeUnsupportedError(
           "ROWS FROM with a lateral call and a volatile call that is not lateral");
     }
+    for (const ParseNode* item : PARSE_LIST(node, functions)) {
+      if (const ParseNode& call = *item->list->items[0];
+          node.n_functions > 1 && call.node_case == PG_QUERY__NODE__NODE_FUNC_CALL)
+        builder_.RecordFunctionColumns(call.func_call->location, columns);
+    }
     if (node.ordinality) columns.push_back({"ordinality", {TypeId::kInt8}});
     source->columns = builder_.AddColumnSlots(alias, columns);
     source->extent = {first_slot, source->columns.end};

@@ -7,8 +7,10 @@
 #include "sql/analyzer/query_analyzer.h"
 #include "sql/analyzer/record_comparison.h"
 #include "sql/analyzer/user_type_coercion.h"
+#include "sql/catalog/trigram_operators.h"
 #include "sql/parser/offloading.h"
 #include "sql/parser/tree_walker.h"
+#include "sql/system/name_resolver.h"
 
 namespace tallydb::sql {
 namespace {
@@ -374,11 +376,44 @@ Result<Query*> AnalyzeSubLinkQuery(Scope& scope, const PgQuery__SubLink& node) {
   return query;
 }
 
+// True if the qualified `name` has the schema of pg_trgm, and can be one of its operators.
+bool HasTrigramQualifier(const Catalog& catalog, const QualifiedName& name) {
+  if (name.name != "%" && name.name != "<->") return false;
+  if (catalog.GetSearchPath().accepts_object_ids) return name.schema == kPublicSchemaName;
+  const Extension* extension = FindTrigramExtension(catalog);
+  const Result<std::vector<ObjectId>> schema_ids = ListSearchedSchemas(catalog, name);
+  return extension != nullptr && extension->schema_id != kCatalogSchemaOid && schema_ids.IsOk() &&
+         *schema_ids == std::vector{extension->schema_id};
+}
+
+Result<std::string_view> GetOperatorName(const Scope& scope, ParseNodeList names) {
+  const QualifiedName name = QualifiedName::FromParts(names);
+  if (names.size() > 1 && HasTrigramQualifier(scope.builder.GetCatalog(), name)) return name.name;
+  return GetBuiltinName(scope, names);
+}
+
+// Call after the operator `names` at `location` has been resolved.
+Status BindTrigramOperator(StatementBuilder& builder, ParseNodeList names, int location,
+                           TypeId result_type) {
+  const QualifiedName name = QualifiedName::FromParts(names);
+  if (IsTrigramOperation(name.name, result_type)) {
+    if (const Extension* extension = FindTrigramExtension(builder.GetCatalog()))
+      builder.RecordBinding(location, extension->id);
+  } else if (names.size() > 1 && !builder.GetCatalog().GetSearchPath().accepts_object_ids &&
+             HasTrigramQualifier(builder.GetCatalog(), name)) {
+    return MakeError(StatusCode::kUndefinedFunction,
+                     "operator {}.{} requires operands of type text", name.schema, name.name);
+  }
+  return {};
+}
+
 Result<Expression*> AnalyzeQuantifiedSubLink(Scope& scope, const PgQuery__SubLink& node) {
   StatementBuilder& builder = scope.builder;
   std::string_view name = "=";
   if (node.n_oper_name > 0) {
-    ASSIGN_OR_RETURN(name, GetBuiltinName(scope, PARSE_LIST(node, oper_name)));
+    ASSIGN_OR_RETURN(name, GetOperatorName(scope, PARSE_LIST(node, oper_name)));
+    RETURN_IF_ERROR(
+        BindTrigramOperator(builder, PARSE_LIST(node, oper_name), node.location, TypeId::kBool));
   }
   ASSIGN_OR_RETURN(const ExpressionList left, AnalyzeRowFields(scope, *node.testexpr));
   ASSIGN_OR_RETURN(Query* const query, AnalyzeSubLinkQuery(scope, node));
@@ -442,11 +477,9 @@ Result<Expression*> AnalyzeNewSubLink(Scope& scope, const PgQuery__SubLink& node
   return MakeSubquery(builder, ExpressionKind::kArraySubquery, MakeArrayType(type), query);
 }
 
-}  // namespace
-
-Result<Expression*> AnalyzeOperator(Scope& scope, const PgQuery__AExpr& node) {
+Result<Expression*> AnalyzeOperatorAndOperands(Scope& scope, const PgQuery__AExpr& node) {
   StatementBuilder& builder = scope.builder;
-  ASSIGN_OR_RETURN(const std::string_view name, GetBuiltinName(scope, PARSE_LIST(node, name)));
+  ASSIGN_OR_RETURN(const std::string_view name, GetOperatorName(scope, PARSE_LIST(node, name)));
   switch (node.kind) {
     case PG_QUERY__A__EXPR__KIND__AEXPR_IN:
       return AnalyzeInList(scope, node, name);
@@ -507,6 +540,15 @@ Result<Expression*> AnalyzeOperator(Scope& scope, const PgQuery__AExpr& node) {
   }
 }
 
+}  // namespace
+
+Result<Expression*> AnalyzeOperator(Scope& scope, const PgQuery__AExpr& node) {
+  ASSIGN_OR_RETURN(Expression* const value, AnalyzeOperatorAndOperands(scope, node));
+  RETURN_IF_ERROR(
+      BindTrigramOperator(scope.builder, PARSE_LIST(node, name), node.location, value->type.id));
+  return value;
+}
+
 Result<Expression*> AnalyzeSubLink(Scope& scope, const PgQuery__SubLink& node) {
   // An output can match a key of GROUP BY or DISTINCT only if they have the same Query.
   // The plan of an IN subquery contains its operand, which grouping can rewrite unless it is a
@@ -520,7 +562,12 @@ Result<Expression*> AnalyzeSubLink(Scope& scope, const PgQuery__SubLink& node) {
   const std::string key =
       RunInlineIf(/*is_inline=*/false, [&] { return SerializeWithoutLocations(node.base); });
   const auto shared = scope.shared_subqueries->find(key);
-  if (shared != scope.shared_subqueries->end()) return shared->second;
+  if (shared != scope.shared_subqueries->end()) {
+    // A stored definition needs the bindings of every occurrence.
+    if (scope.builder.IsCheckingDefinition())
+      RETURN_IF_ERROR(AnalyzeNewSubLink(scope, node).GetStatus());
+    return shared->second;
+  }
   ASSIGN_OR_RETURN(Expression* const subquery, AnalyzeNewSubLink(scope, node));
   if (CanRepeat(subquery)) scope.shared_subqueries->emplace(key, subquery);
   return subquery;

@@ -7,6 +7,8 @@
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/analyzer/user_type_coercion.h"
 #include "sql/analyzer/variable_references.h"
+#include "sql/analyzer/view_access.h"
+#include "sql/parser/column_selection.h"
 #include "sql/system/system_tables.h"
 #include "sql/types/session_services.h"
 
@@ -49,9 +51,17 @@ Result<Expression*> ApplyOuterJoin(StatementBuilder& builder, const ScopeRelatio
 Result<Expression*> MakeWholeRow(StatementBuilder& builder, const ScopeRelation& relation) {
   if (!relation.allows_whole_row)
     return MakeUnsupportedError("a whole-row reference in a stored expression");
+  if (relation.current_columns
+          ? InspectColumnSelection(FindEnclosingView(builder)->view_query).RequiresFixedRowType()
+          : std::ranges::any_of(relation.columns, &ScopeColumn::is_dropped)) {
+    return MakeUnsupportedError(
+               "this whole-row reference of a view to a table that has gained or lost columns")
+        .WithHint("Create the view again.");
+  }
   ExpressionList values;
   std::vector<Field> fields;
-  for (const ScopeColumn& column : relation.columns) {
+  for (const ScopeColumn& column :
+       relation.current_columns ? *relation.current_columns : relation.columns) {
     values.push_back(builder.MakeSlot(column.slot));
     fields.push_back({column.description.name, values.back()->type});
   }
@@ -60,9 +70,7 @@ Result<Expression*> MakeWholeRow(StatementBuilder& builder, const ScopeRelation&
   if (!type.descriptor) {
     type = MakeRecordType(std::move(fields));
   } else if (FindFields(type)->size() != fields.size()) {
-    return MakeUnsupportedError(
-               "a view with a whole-row reference to a table that has gained columns")
-        .WithHint("Create the view again.");
+    return MakeUnsupportedError("a whole-row reference whose columns differ from its row type");
   }
   return ApplyOuterJoin(builder, relation,
                         builder.MakeExpression(ExpressionKind::kArray, type, std::move(values)));
@@ -162,6 +170,30 @@ Result<std::vector<ExpandedField>> ExpandRecord(StatementBuilder& builder, Expre
   return expanded;
 }
 
+Result<std::vector<ExpandedField>> ExpandColumns(Scope& scope, const ParseNode& star,
+                                                 std::string_view qualifier,
+                                                 std::vector<ScopeColumn> columns) {
+  if (const auto* definition = scope.builder.GetStoredDefinition();
+      definition != nullptr && definition->GetStarVisitor())
+    RETURN_IF_ERROR(definition->GetStarVisitor()(scope, star, qualifier));
+  std::vector<ExpandedField> expanded;
+  expanded.reserve(columns.size());
+  for (ScopeColumn& column : columns)
+    expanded.push_back({scope.builder.MakeSlot(column.slot), std::move(column.description)});
+  return expanded;
+}
+
+// Returns null unless `node` is (table).* for a table that has ScopeRelation::current_columns.
+const ScopeRelation* FindExpandedChangedTable(const Scope& scope,
+                                              const PgQuery__AIndirection& node) {
+  if (node.n_indirection != 1 || node.arg->node_case != PG_QUERY__NODE__NODE_COLUMN_REF)
+    return nullptr;
+  const ParseNodeList fields = PARSE_LIST(*node.arg->column_ref, fields);
+  if (fields.size() != 1 || scope.ResolveColumn(fields).IsOk()) return nullptr;
+  const Result<const ScopeRelation*> relation = scope.ResolveQualifier(fields);
+  return relation.IsOk() && (*relation)->current_columns ? *relation : nullptr;
+}
+
 }  // namespace
 
 bool IsExpandable(const ParseNode& node) {
@@ -176,13 +208,11 @@ Result<std::vector<ExpandedField>> ExpandFields(Scope& scope, const ParseNode& n
     ASSIGN_OR_RETURN(Expression* const variable, FindVariableReference(scope, fields));
     if (variable != nullptr) return ExpandRecord(scope.builder, variable);
     ASSIGN_OR_RETURN(std::vector<ScopeColumn> columns, scope.ExpandStar(fields));
-    std::vector<ExpandedField> expanded;
-    expanded.reserve(columns.size());
-    for (ScopeColumn& column : columns) {
-      expanded.push_back({scope.builder.MakeSlot(column.slot), std::move(column.description)});
-    }
-    return expanded;
+    return ExpandColumns(scope, node, fields.size() > 1 ? GetStringValue(*fields.end()[-2]) : "",
+                         std::move(columns));
   }
+  if (const ScopeRelation* relation = FindExpandedChangedTable(scope, *node.a_indirection))
+    return ExpandColumns(scope, node, relation->name, relation->columns);
   ASSIGN_OR_RETURN(Expression* const record, AnalyzeExpression(scope, node));
   return ExpandRecord(scope.builder, record);
 }

@@ -14,6 +14,7 @@ class VariableResolver;
 struct ScopeColumn {
   ResultColumn description;
   SlotIndex slot = 0;
+  bool is_dropped = false;  // See RestoreViewColumnNames.
 };
 
 // A FROM item as its query can name it.
@@ -30,6 +31,8 @@ struct ScopeRelation {
   bool is_nullable = false;  // An outer join can replace its row with NULLs.
   // The slot after the columns of a subquery, which can become a column that is never NULL.
   std::optional<SlotIndex> presence_slot;
+  // Set if the table has gained or lost columns since the creation of the enclosing view.
+  std::optional<std::vector<ScopeColumn>> current_columns;
 };
 
 // The part of a statement that an expression belongs to.

@@ -8,6 +8,7 @@
 #include "sql/analyzer/record_comparison.h"
 #include "sql/analyzer/user_type_coercion.h"
 #include "sql/catalog/bound_text.h"
+#include "sql/catalog/trigram_operators.h"
 #include "sql/parser/parser.h"
 #include "sql/system/object_names.h"
 #include "sql/types/array.h"
@@ -40,9 +41,7 @@ bool IsTrigramOperator(std::string_view name, const ResolvedFunction& function) 
 
 Status CheckHasTrigramExtension(const Catalog& catalog, std::string_view operator_name,
                                 std::span<const TypeId> operand_types) {
-  if (std::ranges::any_of(catalog.GetExtensions(),
-                          [](const auto& entry) { return entry.second->name == "pg_trgm"; }))
-    return {};
+  if (FindTrigramExtension(catalog) != nullptr) return {};
   if (operand_types[0] == TypeId::kUnknown && operand_types[1] == TypeId::kUnknown)
     return MakeError(StatusCode::kAmbiguousFunction, "operator unknown {} unknown is not unique",
                      operator_name);
@@ -280,6 +279,13 @@ void StatementBuilder::RecordSourceBinding(const Table& table, SlotRange column_
 
 void StatementBuilder::RecordBinding(int location, Oid oid) {
   if (bindings_ != nullptr && stored_definition_ == nullptr) bindings_->objects[location] = oid;
+}
+
+void StatementBuilder::RecordFunctionColumns(int location, std::span<const ResultColumn> columns) {
+  if (bindings_ == nullptr || stored_definition_ != nullptr) return;
+  std::vector<std::string>& names = bindings_->function_column_names[location];
+  names.resize(columns.size());
+  std::ranges::transform(columns, names.begin(), &ResultColumn::name);
 }
 
 void StatementBuilder::RemoveLiteralBinding(int location) {

@@ -46,6 +46,7 @@ class StatementBuilder {
   // Set during the conversion of a literal to the type of a field of a composite type.
   bool& GetRowFieldFlag() { return is_row_field_; }
   void RecordBinding(int location, Oid oid);
+  void RecordFunctionColumns(int location, std::span<const ResultColumn> columns);
   // Call before converting the literal at `location` to the type that replaces its first one.
   void RemoveLiteralBinding(int location);
   void RecordSourceBinding(const Table& table, SlotRange column_slots);

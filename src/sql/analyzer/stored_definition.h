@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 #include <string_view>
@@ -7,10 +8,17 @@
 
 #include "sql/analyzer/expression.h"
 #include "sql/catalog/catalog.h"
+#include "sql/parser/parser.h"
 
 namespace tallydb::sql {
 
 class StatementBuilder;
+struct AnalyzedStatement;
+struct Scope;
+
+// Receives each * or relation.* that expands to columns.
+using StarVisitor =
+    std::function<Status(const Scope&, const ParseNode& star, std::string_view qualifier)>;
 
 // What analysis has resolved in an expression or query that DDL will store, by the location of the
 // node. StoredExpression writes it into the text.
@@ -20,7 +28,10 @@ struct NameBindings {
     Type type;         // kUnknown if the literal has several uses with different types.
   };
 
-  std::map<int, Oid> objects;  // Relations, user-defined types and routines.
+  // Relations, user-defined types and routines; the extension of an operator.
+  std::map<int, Oid> objects;
+  // By each of its calls, the columns of a ROWS FROM that has several.
+  std::map<int, std::vector<std::string>> function_column_names;
   std::map<int, Literal> literals;
   std::vector<std::pair<const Table*, SlotRange>> sources;  // The tables and views in FROM clauses.
 
@@ -34,12 +45,14 @@ struct NameBindings {
 class StoredDefinitionScope {
  public:
   // `view` is set if the text is its query.
-  explicit StoredDefinitionScope(StatementBuilder& builder, const Table* view = nullptr);
+  explicit StoredDefinitionScope(StatementBuilder& builder, const Table* view = nullptr,
+                                 StarVisitor star_visitor = nullptr);
   StoredDefinitionScope(const StoredDefinitionScope&) = delete;
   ~StoredDefinitionScope();
 
   const Catalog& GetCatalog() const { return catalog_; }
   const Table* GetView() const { return view_; }
+  const StarVisitor& GetStarVisitor() const { return star_visitor_; }
   bool IsInsideView(const Table& view) const {
     return view_ == &view || (outer_ != nullptr && outer_->IsInsideView(view));
   }
@@ -48,8 +61,14 @@ class StoredDefinitionScope {
   StatementBuilder& builder_;
   const Catalog catalog_;
   const Table* const view_;
+  const StarVisitor star_visitor_;
   const std::string_view outer_text_;
   const StoredDefinitionScope* const outer_;
 };
+
+// Analyzes `query`, which is that of `view` or a rewrite of it, for inspection. Applies no policy,
+// and does not check the privileges of the owner of `view`.
+Status AnalyzeStoredView(const Catalog& catalog, Table view, const ParseNode& query,
+                         AnalyzedStatement& statement, StarVisitor star_visitor = nullptr);
 
 }  // namespace tallydb::sql

@@ -68,6 +68,14 @@ bool HasViewOption(const Table& view, std::string_view name_and_value) {
   return std::ranges::count(view.storage_parameters, name_and_value) > 0;
 }
 
+bool HasAddedOrDroppedColumns(const Table& table, const ViewSource& source) {
+  for (size_t index = 0; index < table.columns.size(); ++index) {
+    const bool is_known = index < source.column_names.size() && !source.column_names[index].empty();
+    if (is_known == table.columns[index].is_dropped) return true;
+  }
+  return false;
+}
+
 bool UsesOwnerPrivileges(const Table* view) {
   return view != nullptr && !HasViewOption(*view, "security_invoker=true");
 }
@@ -86,8 +94,10 @@ Status RecordAccess(StatementBuilder& builder, const Table* view, const Table& t
 void RestoreViewColumnNames(StatementBuilder& builder, const Table* view, const Table& table,
                             ScopeRelation& relation) {
   if (view == nullptr || view->view_sources.empty()) return;
-  const std::vector<std::string>& names =
-      std::ranges::find(view->view_sources, table.id, &ViewSource::table_id)->column_names;
+  const ViewSource& source =
+      *std::ranges::find(view->view_sources, table.id, &ViewSource::table_id);
+  if (HasAddedOrDroppedColumns(table, source)) relation.current_columns = relation.columns;
+  const std::vector<std::string>& names = source.column_names;
   std::erase_if(relation.columns, [&](const ScopeColumn& column) {
     return column.description.column_number > std::ssize(names);
   });
@@ -101,7 +111,9 @@ void RestoreViewColumnNames(StatementBuilder& builder, const Table* view, const 
     if (table.columns[index].is_dropped)
       position = relation.columns.insert(
           position,
-          ScopeColumn{{names[index], kBoolType}, builder.AddSlot("", names[index], kBoolType)});
+          ScopeColumn{{names[index], kBoolType},
+                      builder.AddSlot(kDroppedColumnRelationName, names[index], kBoolType),
+                      /*is_dropped=*/true});
     ++position;
   }
 }

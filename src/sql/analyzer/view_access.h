@@ -17,6 +17,11 @@ inline bool IsBarrierView(const Table& view) {
   return HasViewOption(view, "security_barrier=true");
 }
 
+// The SlotDescription::relation_name of a column that was dropped after the creation of a view.
+inline constexpr std::string_view kDroppedColumnRelationName = "........pg.dropped........";
+
+bool HasAddedOrDroppedColumns(const Table& table, const ViewSource& source);
+
 // In the next three, `view` can be null.
 bool UsesOwnerPrivileges(const Table* view);
 // The privileges of a view's owner are checked at once, because the plan's catalog determines them.

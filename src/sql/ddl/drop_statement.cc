@@ -17,7 +17,7 @@ using AddressSet = std::set<ObjectAddress>;
 // The dependencies of one catalog, by the identifier of the referenced object.
 class DependentIndex {
  public:
-  explicit DependentIndex(const Catalog& catalog) : catalog_(catalog) {
+  DependentIndex(const Catalog& catalog, GroupFormat format) : catalog_(catalog), format_(format) {
     Add(ListAllDependencies(catalog));
   }
 
@@ -37,9 +37,13 @@ class DependentIndex {
       for (const Dependency& dependency : by_referenced_id_[address.id]) {
         const bool is_normal = dependency.kind == DependencyKind::kNormal;
         if ((address.part != ObjectPart::kWhole && dependency.referenced != address) ||
-            (is_normal && cascaded == nullptr) || !closure.insert(dependency.dependent).second) {
+            (is_normal && cascaded == nullptr)) {
           continue;
         }
+        ASSIGN_OR_RETURN(const bool is_kept, closure.contains(dependency.dependent)
+                                                 ? false
+                                                 : CanKeepDependent(address, dependency.dependent));
+        if (is_kept || !closure.insert(dependency.dependent).second) continue;
         queue.push_back(dependency.dependent);
         if (is_normal) cascaded->push_back({dependency.dependent, address});
       }
@@ -48,12 +52,32 @@ class DependentIndex {
   }
 
  private:
+  Result<bool> CanKeepDependent(const ObjectAddress& dropped,
+                                const ObjectAddress& dependent) const {
+    if (dropped.part != ObjectPart::kColumn) return false;
+    const Table& table = *catalog_.FindTable(dropped.id);
+    if (dependent.part == ObjectPart::kPolicy) {
+      const std::vector<Policy>& policies = catalog_.FindTable(dependent.id)->policies;
+      return CanPolicyOutliveColumn(*std::ranges::find(policies, dependent.part_id, &Policy::id),
+                                    table, dropped.part_id);
+    }
+    if (dependent.part != ObjectPart::kWhole) return false;
+    ASSIGN_OR_RETURN(const bool can_keep,
+                     CanViewOutliveColumn(catalog_, dependent.id, table, dropped.part_id));
+    if (!can_keep) return false;
+    RETURN_IF_ERROR(
+        RequireGroupFormat(format_, GroupFormat::kVersion3,
+                           "dropping a column of a table whose whole row a view reads"));
+    return true;
+  }
+
   void Add(const std::vector<Dependency>& dependencies) {
     for (const Dependency& dependency : dependencies)
       by_referenced_id_[dependency.referenced.id].push_back(dependency);
   }
 
   const Catalog& catalog_;
+  const GroupFormat format_;
   std::map<ObjectId, std::vector<Dependency>> by_referenced_id_;
   std::set<ObjectId> parsed_table_ids_;
 };
@@ -93,7 +117,7 @@ Result<AddressSet> LockClosure(SchemaEditor& editor, const std::vector<ObjectAdd
                                bool should_cascade) {
   for (std::set<ObjectId> locked_ids;;) {
     const Catalog& catalog = editor.GetCatalog();
-    DependentIndex index(catalog);
+    DependentIndex index(catalog, editor.GetGroupFormat());
     std::vector<Dependency> cascaded;
     ASSIGN_OR_RETURN(const AddressSet owned, index.FindClosure(targets, nullptr));
     ASSIGN_OR_RETURN(AddressSet closure, index.FindClosure(targets, &cascaded));

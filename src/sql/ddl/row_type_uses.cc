@@ -4,8 +4,11 @@
 
 #include <algorithm>
 
+#include "sql/analyzer/view_access.h"
+#include "sql/catalog/bound_text.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/parser/column_selection.h"
+#include "sql/parser/offloading.h"
 #include "sql/system/dependencies.h"
 
 namespace tallydb::sql {
@@ -51,7 +54,6 @@ std::string JoinStoredExpressions(CatalogObject object) {
   return output;
 }
 
-// The printed definition of such a view would keep the old field names after a rename.
 bool CanViewReadWholeRow(const Table* view, const Table& table) {
   if (view == nullptr) return false;
   const auto source = std::ranges::find(view->view_sources, table.id, &ViewSource::table_id);
@@ -89,11 +91,48 @@ Status CheckFieldNameIsUnused(const Catalog& catalog, const Table& table, std::s
     const bool selects_field = has_row_value || text.find(").") != std::string::npos ||
                                text.find("].") != std::string::npos ||
                                ContainsIdentifier(text, "unnest");
+    const Table* view = catalog.FindTable(dependency.dependent.id);
     if ((selects_field && ContainsIdentifier(text, word)) ||
-        CanViewReadWholeRow(catalog.FindTable(dependency.dependent.id), table))
+        (CanViewReadWholeRow(view, table) &&
+         InspectColumnSelection(view->view_query).RequiresFixedRowType()))
       return MakeRowTypeUseError(catalog, table, {dependency.dependent.id});
   }
   return MakeOkStatus();
+}
+
+Result<bool> CanViewOutliveColumn(const Catalog& catalog, ObjectId view_id, Table table,
+                                  int column_index) {
+  const Table* view = catalog.FindTable(view_id);
+  if (!CanViewReadWholeRow(view, table)) return false;
+  const Status refusal = MakeRowTypeUseError(catalog, table, {view_id});
+  table.columns[column_index].is_dropped = true;
+  table.columns[column_index].is_not_null = false;
+  Catalog new_catalog = catalog;
+  new_catalog.Put(std::move(table));
+  ASSIGN_OR_RETURN(const auto tree, ParseTree::Parse(view->view_query));
+  AnalyzedStatement statement;
+  const Status status = RunInlineIf(false, [&] {
+    return AnalyzeStoredView(new_catalog, *view, tree->GetStatement(0), statement);
+  });
+  if (std::ranges::any_of(statement.slots, [](const SlotDescription& slot) {
+        return slot.is_used && slot.relation_name == kDroppedColumnRelationName;
+      }))
+    return false;
+  return status.IsOk() ? Result<bool>(true) : refusal;
+}
+
+bool CanPolicyOutliveColumn(const Policy& policy, const Table& table, int column_index) {
+  const auto needs_column = [&](const PolicyCondition& condition) {
+    const auto source = std::ranges::find(condition.sources, table.id, &ViewSource::table_id);
+    if (source == condition.sources.end() ||
+        std::ranges::count(source->used_column_indexes, column_index) == 0)
+      return false;
+    const ColumnSelection selection = InspectColumnSelection("SELECT " + condition.text);
+    return !selection.can_read_whole_row ||
+           selection.names.contains(table.columns[column_index].name) ||
+           condition.text.find("* FROM " + FormatBoundReference(table.id)) != std::string::npos;
+  };
+  return !needs_column(policy.using_condition) && !needs_column(policy.check_condition);
 }
 
 bool ContainsIdentifier(std::string_view text, std::string_view word) {

@@ -73,6 +73,11 @@ class StoredExpression::Binder {
         return BindCall(*node.func_call);
       case PG_QUERY__NODE__NODE_RANGE_VAR:
         return BindRelation(*node.range_var);
+      case PG_QUERY__NODE__NODE_A_EXPR:
+        return BindOperator(node.a_expr->location, node.a_expr->name, node.a_expr->n_name);
+      case PG_QUERY__NODE__NODE_SUB_LINK:
+        return BindOperator(node.sub_link->location, node.sub_link->oper_name,
+                            node.sub_link->n_oper_name);
       // These two take their names from nodes that can become OIDs.
       case PG_QUERY__NODE__NODE_RES_TARGET:
         if (*node.res_target->name == '\0' && HasBoundName(*node.res_target->val)) {
@@ -80,11 +85,7 @@ class StoredExpression::Binder {
         }
         return;
       case PG_QUERY__NODE__NODE_RANGE_FUNCTION:
-        if (ParseNode& call = *node.range_function->functions[0]->list->items[0];
-            HasBoundName(call)) {
-          EnsureAlias(node.range_function->alias, DeriveColumnName(call));
-        }
-        return;
+        return BindFunctionColumns(*node.range_function);
       default:
         return;
     }
@@ -115,7 +116,7 @@ class StoredExpression::Binder {
   }
 
   void SetNames(ParseNode**& names, size_t& name_count,
-                std::initializer_list<std::string_view> parts) {
+                const std::vector<std::string_view>& parts) {
     names = arena_.AllocateArray<ParseNode*>(parts.size()).data();
     name_count = 0;
     for (const std::string_view part : parts) {
@@ -145,6 +146,30 @@ class StoredExpression::Binder {
     EnsureAlias(relation.alias, relation.relname);
     relation.schemaname = CopyString(arena_, kObjectIdSchemaName);
     relation.relname = CopyString(arena_, std::to_string(entry->second));
+  }
+
+  void BindFunctionColumns(PgQuery__RangeFunction& relation) {
+    ParseNode& first_call = *relation.functions[0]->list->items[0];
+    if (HasBoundName(first_call)) EnsureAlias(relation.alias, DeriveColumnName(first_call));
+    for (const ParseNode* item : PARSE_LIST(relation, functions)) {
+      const ParseNode& call = *item->list->items[0];
+      if (call.node_case != PG_QUERY__NODE__NODE_FUNC_CALL) continue;
+      const auto entry = bindings_.function_column_names.find(call.func_call->location);
+      if (entry == bindings_.function_column_names.end() || FindUserObject(entry->first) == 0)
+        continue;
+      EnsureAlias(relation.alias, DeriveColumnName(first_call));
+      std::vector<std::string_view> names;
+      for (const ParseNode* name : PARSE_LIST(*relation.alias, colnames))
+        names.push_back(GetStringValue(*name));
+      while (names.size() < entry->second.size()) names.push_back(entry->second[names.size()]);
+      return SetNames(relation.alias->colnames, relation.alias->n_colnames, names);
+    }
+  }
+
+  // Only the operators of trigram_operators.h have a binding.
+  void BindOperator(int location, ParseNode**& names, size_t& name_count) {
+    if (name_count > 0 && FindUserObject(location) != 0)
+      SetNames(names, name_count, {kPublicSchemaName, GetStringValue(*names[name_count - 1])});
   }
 
   void BindCall(PgQuery__FuncCall& call) {

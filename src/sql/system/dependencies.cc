@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/catalog/bound_text.h"
+#include "sql/catalog/trigram_operators.h"
 #include "sql/parser/tree_walker.h"
 #include "sql/system/object_names.h"
 
@@ -33,6 +34,9 @@ class DependencyCollector {
   }
 
   void AddText(const ObjectAddress& dependent, const std::string& text) {
+    if (const Extension* extension = FindTrigramExtension(catalog_);
+        extension != nullptr && ContainsTrigramOperator(text))
+      dependencies_.push_back({dependent, {extension->id}});
     for (const Oid oid : ListBoundReferences(BindStoredText(catalog_, text))) {
       const Relation relation = catalog_.FindRelation(oid);
       const ObjectAddress referenced =
@@ -98,8 +102,12 @@ class DependencyCollector {
       if (source.grouped_key_id != kNoObjectId)
         dependencies_.push_back(
             {dependent, {source.table_id, ObjectPart::kIndex, source.grouped_key_id}});
-      for (const int index : source.used_column_indexes)
-        dependencies_.push_back({dependent, MakeColumnAddress(source.table_id, index)});
+      const Table* table = catalog_.FindTable(source.table_id);
+      for (const int index : source.used_column_indexes) {
+        // A view that reads a column only in a whole row outlives it.
+        if (table == nullptr || !table->columns[index].is_dropped)
+          dependencies_.push_back({dependent, MakeColumnAddress(source.table_id, index)});
+      }
     }
   }
 

@@ -72,6 +72,11 @@ void AddPartRows(RowWriter& writer, const Table& table) {
   if (!table.view_query.empty())
     AddDependencyRow(writer, {kRewriteTableOid, table.id}, relation, kInternal);
   for (uint32_t i = 0; i < table.columns.size(); ++i) {
+    // pg_dump can create the columns of a view before its query.
+    if (const Type& type = table.columns[i].type;
+        !table.view_query.empty() && IsUserDefinedType(type))
+      AddDependencyRow(writer, {kClassTableOid, table.id, i + 1}, {kTypeTableOid, GetTypeOid(type)},
+                       kNormal);
     if (!HasVisibleDefault(table.columns[i])) continue;
     AddDependencyRow(writer, {kDefaultTableOid, MakeDefaultOid(table.id, i)},
                      {kClassTableOid, table.id, i + 1}, kAutomatic);

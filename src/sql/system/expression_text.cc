@@ -8,6 +8,7 @@
 #include "sql/analyzer/routine_calls.h"
 #include "sql/analyzer/trigger_rules.h"
 #include "sql/analyzer/user_type_coercion.h"
+#include "sql/catalog/trigram_operators.h"
 #include "sql/functions/registry.h"
 #include "sql/parser/offloading.h"
 #include "sql/system/object_names.h"
@@ -59,7 +60,7 @@ class ExpressionPrinter {
       case PG_QUERY__NODE__NODE_TYPE_CAST:
         return PrintCast(*node.type_cast->arg, value.type);
       case PG_QUERY__NODE__NODE_A_EXPR:
-        return PrintOperatorNode(*node.a_expr);
+        return PrintOperatorNode(*node.a_expr, value.type.id);
       case PG_QUERY__NODE__NODE_FUNC_CALL:
         return PrintCall(*node.func_call, value);
       case PG_QUERY__NODE__NODE_SQLVALUE_FUNCTION:
@@ -201,15 +202,15 @@ class ExpressionPrinter {
     return syntax_.PrintOperator(name, operands);
   }
 
-  Result<Printed> PrintQuantified(std::string_view name, bool is_any, const Printed& left,
-                                  Printed array) {
+  Result<Printed> PrintQuantified(std::string_view name, std::string_view printed_name, bool is_any,
+                                  const Printed& left, Printed array) {
     PrintedList operands = {left, syntax_.PrintConstant(*scope_.builder.MakeConstant(
                                       Value(), GetElementType(array.value->type)))};
     RETURN_IF_ERROR(ConvertOperands(name, operands));
     ASSIGN_OR_RETURN(array, ConvertOperand(array, MakeArrayType(operands[1].value->type)));
     return syntax_.PrintPostfix(
         operands[0], PrintedKind::kOther,
-        fmt::format("{} {} ({})", name, is_any ? "ANY" : "ALL", array.text));
+        fmt::format("{} {} ({})", printed_name, is_any ? "ANY" : "ALL", array.text));
   }
 
   Result<Printed> PrintInList(std::string_view name, const Printed& left, PrintedList items) {
@@ -227,7 +228,7 @@ class ExpressionPrinter {
       const Printed array{
           .text = fmt::format("ARRAY[{}]", JoinPrintedExpressions(constants)),
           .value = scope_.builder.MakeExpression(ExpressionKind::kArray, MakeArrayType(*type))};
-      ASSIGN_OR_RETURN(result, PrintQuantified(name, name == "=", left, array));
+      ASSIGN_OR_RETURN(result, PrintQuantified(name, name, name == "=", left, array));
       std::erase_if(items, HasNoColumn);
     }
     for (const Printed& item : items) {
@@ -275,8 +276,11 @@ class ExpressionPrinter {
     return is_negated ? syntax_.PrintConnective(PrintedKind::kNot, {test}) : test;
   }
 
-  Result<Printed> PrintOperatorNode(const PgQuery__AExpr& node) {
+  Result<Printed> PrintOperatorNode(const PgQuery__AExpr& node, TypeId result_type) {
     const std::string_view name = GetStringValue(*PARSE_LIST(node, name).back());
+    const std::string printed_name = IsTrigramOperation(name, result_type)
+                                         ? FormatTrigramOperator(context_.catalog, name)
+                                         : std::string(name);
     if (node.rexpr->node_case == PG_QUERY__NODE__NODE_LIST) {
       ASSIGN_OR_RETURN(const Printed left, PrintNode(*node.lexpr));
       ASSIGN_OR_RETURN(const PrintedList items, PrintNodes(PARSE_LIST(*node.rexpr->list, items)));
@@ -287,8 +291,9 @@ class ExpressionPrinter {
     switch (node.kind) {
       case PG_QUERY__A__EXPR__KIND__AEXPR_OP_ANY:
       case PG_QUERY__A__EXPR__KIND__AEXPR_OP_ALL:
-        return PrintQuantified(name, node.kind == PG_QUERY__A__EXPR__KIND__AEXPR_OP_ANY,
-                               operands[0], operands[1]);
+        return PrintQuantified(name, printed_name,
+                               node.kind == PG_QUERY__A__EXPR__KIND__AEXPR_OP_ANY, operands[0],
+                               operands[1]);
       case PG_QUERY__A__EXPR__KIND__AEXPR_DISTINCT:
       case PG_QUERY__A__EXPR__KIND__AEXPR_NOT_DISTINCT:
         return PrintDistinct(node.kind != PG_QUERY__A__EXPR__KIND__AEXPR_DISTINCT, operands);
@@ -296,7 +301,8 @@ class ExpressionPrinter {
         RETURN_IF_ERROR(ConvertOperands("=", operands));
         return Printed{fmt::format("NULLIF({})", JoinPrintedExpressions(operands))};
       default:
-        return PrintOperator(name, operands);
+        RETURN_IF_ERROR(ConvertOperands(name, operands));
+        return syntax_.PrintOperator(printed_name, operands);
     }
   }
 

@@ -1,19 +1,18 @@
 #include "sql/system/object_names.h"
 
-#include <re2/re2.h>
-
 #include <algorithm>
 #include <charconv>
 
 #include "sql/catalog/bound_text.h"
 #include "sql/catalog/search_path.h"
+#include "sql/catalog/trigram_operators.h"
 #include "sql/functions/unsupported_builtins.h"
-#include "sql/parser/column_selection.h"
 #include "sql/system/builtin_functions.h"
 #include "sql/system/name_resolver.h"
 #include "sql/system/restorable_text.h"
 #include "sql/system/routine_names.h"
 #include "sql/system/system_tables.h"
+#include "sql/system/view_source_text.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {
@@ -178,66 +177,6 @@ std::string FormatReferencedName(const Catalog& catalog, const BoundReference& r
   return reference.is_literal ? QuoteLiteral(name) : name;
 }
 
-// Replaces the * of "SELECT * FROM table" if `table` has more columns than its view knows.
-void ExpandLeadingStar(const Table& table, const ViewSource& source, std::string& query) {
-  const RE2 pattern(RE2::QuoteMeta("SELECT * FROM " + FormatBoundReference(table.id)) +
-                    R"( (\w+|"[^"]+")(?s: (WHERE|ORDER BY) .*)?)");
-  if (table.columns.size() == source.column_names.size() || !RE2::FullMatch(query, pattern)) return;
-  std::vector<std::string> names;
-  for (const std::string& name : source.column_names) {
-    if (!name.empty()) names.push_back(QuoteIdentifier(name));
-  }
-  query.replace(query.find('*'), 1, fmt::format("{}", fmt::join(names, ", ")));
-}
-
-// Applies to `source` the added and dropped columns of `table` that cannot affect the query. These
-// then need no subquery, with which a restored view would not be updatable.
-void ApplyIrrelevantChanges(const Table& table, const ColumnSelection& selection,
-                            ViewSource& source) {
-  if (selection.has_column_aliases) return;
-  const size_t known_count = source.column_names.size();
-  source.column_names.resize(table.columns.size());
-  for (size_t index = 0; index < table.columns.size(); ++index) {
-    const Column& column = table.columns[index];
-    if (column.is_dropped) {
-      source.column_names[index].clear();
-    } else if (index >= known_count && !selection.has_unnamed_columns &&
-               !selection.can_read_whole_row && !selection.names.contains(column.name)) {
-      source.column_names[index] = column.name;
-    }
-  }
-}
-
-// Returns a FROM item that has the columns that `source` had when its view was created.
-std::string FormatViewSource(const Table& table, const ViewSource& source, std::string name) {
-  std::vector<std::string> columns;
-  bool is_unchanged = true;
-  for (size_t i = 0; i < table.columns.size(); ++i) {
-    const bool is_known = i < source.column_names.size() && !source.column_names[i].empty();
-    if (table.columns[i].is_dropped) {
-      if (is_known) columns.push_back("NULL AS " + QuoteIdentifier(source.column_names[i]));
-      is_unchanged &= !is_known;
-      continue;
-    }
-    const bool has_same_name = is_known && source.column_names[i] == table.columns[i].name;
-    is_unchanged &= has_same_name;
-    if (is_known) {
-      columns.push_back(QuoteIdentifier(table.columns[i].name) +
-                        (has_same_name ? "" : " AS " + QuoteIdentifier(source.column_names[i])));
-    }
-  }
-  return is_unchanged ? name : fmt::format("(SELECT {} FROM {})", fmt::join(columns, ", "), name);
-}
-
-// A stored query gives every table an alias, which is needed only after a change of the table.
-void RemoveRedundantAlias(const Table& table, const ViewSource& source, std::string& query) {
-  const std::string reference = FormatBoundReference(table.id);
-  if (FormatViewSource(table, source, reference) != reference) return;
-  const RE2 pattern(RE2::QuoteMeta(reference + " " + QuoteIdentifier(table.name)) +
-                    R"(($|[),]| [^(]))");
-  RE2::GlobalReplace(&query, pattern, reference + "\\1");
-}
-
 }  // namespace
 
 Result<Oid> ResolveObjectName(const Catalog& catalog, TypeId alias_type, std::string_view name) {
@@ -318,30 +257,19 @@ std::string BindStoredText(const Catalog& catalog, std::string_view text) {
 
 std::string FormatStoredText(const Catalog& catalog, std::string_view text) {
   return ReplaceBoundReferences(
-      BindStoredText(catalog, text),
+      QualifyTrigramOperators(catalog, BindStoredText(catalog, text)),
       [&](const BoundReference& reference) { return FormatReferencedName(catalog, reference); });
 }
 
 std::string FormatViewQuery(const Catalog& catalog, const Table& view) {
-  std::string text = view.view_query;
-  std::vector<ViewSource> sources = view.view_sources;
-  for (const ViewSource& source : sources)
-    ExpandLeadingStar(*catalog.FindTable(source.table_id), source, text);
-  text = CastOverloadedArguments(catalog, ApplyViewColumnNames(catalog, view, std::move(text)),
-                                 /*is_query=*/true);
-  const ColumnSelection selection = InspectColumnSelection(text);
-  for (ViewSource& source : sources) {
-    const Table& table = *catalog.FindTable(source.table_id);
-    ApplyIrrelevantChanges(table, selection, source);
-    RemoveRedundantAlias(table, source, text);
-  }
-  const std::string query = ReplaceBoundReferences(text, [&](const BoundReference& reference) {
-    std::string name = FormatReferencedName(catalog, reference);
-    const auto source = std::ranges::find(sources, reference.oid, &ViewSource::table_id);
-    if (reference.is_literal || source == sources.end()) return name;
-    return FormatViewSource(*catalog.FindTable(reference.oid), *source, std::move(name));
-  });
-  return fmt::format(" {};", query);
+  Table unambiguous_view = view;
+  unambiguous_view.view_query = RenameDuplicateColumns(catalog, view);
+  const Result<std::string> expanded = ExpandStarsOfWidenedTables(catalog, unambiguous_view);
+  std::string text =
+      ApplyViewColumnNames(catalog, view, expanded.IsOk() ? *expanded : view.view_query);
+  text = CastOverloadedArguments(catalog, std::move(text), /*is_query=*/true);
+  text = RestoreSourceColumns(catalog, view, std::move(text), expanded.IsOk());
+  return fmt::format(" {};", FormatStoredText(catalog, text));
 }
 
 }  // namespace tallydb::sql

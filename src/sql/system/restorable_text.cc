@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <set>
 
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/analyzer/query_analyzer.h"
@@ -148,9 +149,7 @@ Result<OutputNames> ListViewOutputNames(const Catalog& catalog, const Table& vie
     return names;
   }
   AnalyzedStatement statement;
-  StatementBuilder builder(statement, &catalog, /*text=*/{});
-  const StoredDefinitionScope definition(builder, &view);
-  RETURN_IF_ERROR(AnalyzeStatement(builder, query));
+  RETURN_IF_ERROR(AnalyzeStoredView(catalog, view, query, statement));
   for (const ResultColumn& column : statement.description.result_columns)
     names.push_back(column.name);
   return names;
@@ -231,7 +230,7 @@ Result<std::string> RenameViewOutputs(const ParseNode& query, const OutputNames&
   return copy.Format();
 }
 
-// Returns the number of columns of `target`, a star of `query`.
+// Returns the number of columns of `target`, a star of `query`. Fails if two have the same name.
 Result<size_t> CountStarColumns(const Catalog& catalog, const Table& view, const ParseNode& query,
                                 const ParseNode& target) {
   const StoredExpression copy(query);
@@ -241,6 +240,8 @@ Result<size_t> CountStarColumns(const Catalog& catalog, const Table& view, const
   select.n_sort_clause = select.n_distinct_clause = select.n_group_clause = 0;
   select.having_clause = nullptr;
   ASSIGN_OR_RETURN(const OutputNames names, ListViewOutputNames(catalog, view, copy.GetNode()));
+  if (std::set(names.begin(), names.end()).size() < names.size())
+    return MakeUnsupportedError("expanding a star with ambiguous column names");
   return names.size();
 }
 

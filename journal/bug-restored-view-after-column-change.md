@@ -1,0 +1,32 @@
+# A view could not be restored or written after a change of its table
+
+## Found by
+
+A model's review of the journal; an independent model tester (review of the schema fixes); the generator of migrations.
+
+## Symptom
+
+After `RENAME COLUMN`, or `ADD COLUMN` under a star, a restored view was not updatable, and was missing if it had `WITH CHECK OPTION` or grouped by the primary key.
+A view whose star has two equal names was missing too (`schema/dump_loses_view_with_duplicate_star_columns`).
+
+## Cause
+
+The changed table was printed as a subquery. A star was replaced with names that could be ambiguous.
+
+## Fix
+
+`system/view_source_text.cc` prints the old names as column aliases, gives a conflicting new column an unused alias, and expands the stars that would select it.
+A star of a `WITH` query with equal names gets an enclosing query.
+
+## Failed attempts
+
+None.
+
+## Cost
+
+Printing a view parses it more often; not measured. The subquery remains for an added or dropped column beside column aliases of a join, a whole row with an alias of a join, or an ambiguous star.
+Such a view is never updatable, but it cannot be restored if it groups by the primary key (`schema/dump_loses_grouped_view_with_join_alias`, open).
+
+## Tests
+
+The reproduction, `schema/dump_loses_view_after_column_change` and `test_differential_migrations.py`.

@@ -1,0 +1,320 @@
+#include "sql/system/view_source_text.h"
+
+#include <re2/re2.h>
+
+#include <deque>
+
+#include "sql/analyzer/view_access.h"
+#include "sql/catalog/bound_text.h"
+#include "sql/ddl/stored_expression.h"
+#include "sql/parser/column_selection.h"
+#include "sql/parser/offloading.h"
+#include "sql/parser/tree_walker.h"
+#include "sql/types/text_format.h"
+
+namespace tallydb::sql {
+namespace {
+
+using NodeVector = std::vector<ParseNode*>;
+
+template <typename Message>
+std::vector<Message*> ListMessages(const StoredExpression& tree,
+                                   const ProtobufCMessageDescriptor& descriptor) {
+  std::vector<Message*> messages;
+  VisitParseMessages(tree.GetNode().base, [&](const ProtobufCMessage& message) {
+    if (message.descriptor == &descriptor)
+      messages.push_back(reinterpret_cast<Message*>(const_cast<ProtobufCMessage*>(&message)));
+  });
+  return messages;
+}
+
+// Returns a reference to `column` of a star with `qualifier`, or "" if every name is ambiguous.
+std::string FormatStarColumn(const Scope& scope, std::string_view qualifier,
+                             const ScopeColumn& column) {
+  const std::string& name = column.description.name;
+  const auto has_name = [&](const ScopeColumn& other) { return other.description.name == name; };
+  std::vector<const ScopeRelation*> relations;
+  relations.reserve(scope.relations.size());
+  for (const ScopeRelation& relation : scope.relations) relations.push_back(&relation);
+  if (!qualifier.empty()) relations = {*scope.ResolveRelation(qualifier)};
+  for (const ScopeRelation* relation : relations) {
+    if (relation->name.empty() || std::ranges::count_if(relation->columns, has_name) != 1) continue;
+    const ScopeColumn& match = *std::ranges::find_if(relation->columns, has_name);
+    if (match.slot == column.slot && match.description.type == column.description.type)
+      return fmt::format("{}.{}", QuoteIdentifier(relation->name), QuoteIdentifier(name));
+  }
+  return qualifier.empty() && scope.FindLocalColumn(name).IsOk() ? QuoteIdentifier(name) : "";
+}
+
+class StarExpander {
+ public:
+  explicit StarExpander(std::set<ObjectId> widened_table_ids)
+      : widened_table_ids_(std::move(widened_table_ids)) {}
+
+  Result<std::string> ExpandStars(const Catalog& catalog, const Table& view) {
+    ASSIGN_OR_RETURN(const auto tree, ParseTree::Parse(view.view_query));
+    const StoredExpression query(tree->GetStatement(0));
+    AnalyzedStatement statement;
+    RETURN_IF_ERROR(AnalyzeStoredView(catalog, view, query.GetNode(), statement,
+                                      std::bind_front(&StarExpander::RecordStar, this)));
+    for (auto* row : ListMessages<PgQuery__RowExpr>(query, pg_query__row_expr__descriptor))
+      ReplaceStars(row->args, row->n_args);
+    for (auto* list : ListMessages<PgQuery__List>(query, pg_query__list__descriptor))
+      ReplaceStars(list->items, list->n_items);
+    for (auto* select : ListMessages<PgQuery__SelectStmt>(query, pg_query__select_stmt__descriptor))
+      ReplaceStars(select->target_list, select->n_target_list);
+    if (!columns_by_star_.empty()) return MakeUnsupportedError("expanding a star outside a list");
+    return query.Format();
+  }
+
+ private:
+  Status RecordStar(const Scope& scope, const ParseNode& star, std::string_view qualifier) {
+    ASSIGN_OR_RETURN(
+        const std::vector<ScopeColumn> columns,
+        qualifier.empty() ? scope.ExpandStar({}) : (*scope.ResolveRelation(qualifier))->columns);
+    const auto can_be_widened = [&](const ScopeRelation& relation) {
+      // The alias of a join hides its inputs.
+      if (!relation.name.empty() && relation.source != nullptr && relation.source->IsJoin())
+        return true;
+      return std::ranges::any_of(relation.columns, [&](const ScopeColumn& column) {
+        return widened_table_ids_.contains(column.description.table_id);
+      });
+    };
+    if (qualifier.empty() ? std::ranges::none_of(scope.relations, can_be_widened)
+                          : !can_be_widened(**scope.ResolveRelation(qualifier)))
+      return {};
+    NodeVector nodes;
+    for (const ScopeColumn& column : columns) {
+      const std::string text = FormatStarColumn(scope, qualifier, column);
+      if (text.empty()) return MakeUnsupportedError("expanding a star with ambiguous column names");
+      ASSIGN_OR_RETURN(const auto tree, ParseTree::ParseExpression(text));
+      nodes.push_back(CopyNode(tree->GetExpression()));
+    }
+    columns_by_star_[&star] = std::move(nodes);
+    return {};
+  }
+
+  // `items` are expressions or the targets of a select list.
+  void ReplaceStars(ParseNode**& items, size_t& item_count) {
+    NodeVector& list = lists_.emplace_back();
+    for (ParseNode* item : std::span(items, item_count)) {
+      const bool is_target = item->node_case == PG_QUERY__NODE__NODE_RES_TARGET;
+      const auto star = columns_by_star_.extract(is_target ? item->res_target->val : item);
+      if (star.empty()) {
+        list.push_back(item);
+        continue;
+      }
+      for (ParseNode* column : star.mapped()) {
+        list.push_back(is_target ? CopyNode(*item) : column);
+        if (!is_target) continue;
+        list.back()->res_target->val = column;
+        // A star ignores AS.
+        list.back()->res_target->name = const_cast<char*>(protobuf_c_empty_string);
+      }
+    }
+    items = list.data();
+    item_count = list.size();
+  }
+
+  ParseNode* CopyNode(const ParseNode& node) {
+    return const_cast<ParseNode*>(&nodes_.emplace_back(node).GetNode());
+  }
+
+  const std::set<ObjectId> widened_table_ids_;
+  std::map<const ParseNode*, NodeVector> columns_by_star_;
+  std::deque<StoredExpression> nodes_;
+  std::deque<NodeVector> lists_;
+};
+
+class ColumnAliasWriter {
+ public:
+  ColumnAliasWriter(const Catalog& catalog, const Table& view, const std::string& query)
+      : catalog_(catalog), view_(view), query_(query), selection_(InspectColumnSelection(query)) {}
+
+  Result<std::string> AddAliases(const std::set<ObjectId>& table_ids) {
+    ASSIGN_OR_RETURN(const auto tree, ParseTree::Parse(query_));
+    const StoredExpression query(tree->GetStatement(0));
+    for (auto* relation : ListMessages<PgQuery__RangeVar>(query, pg_query__range_var__descriptor)) {
+      if (const ViewSource* source = FindSource(*relation);
+          source && table_ids.contains(source->table_id))
+        SetColumnAliases(*source, *relation->alias);
+    }
+    return query.Format();
+  }
+
+  // Applies only to the single table of the outermost query, whose stars can then be expanded.
+  Result<std::string> RenameDuplicateColumns() {
+    ASSIGN_OR_RETURN(const auto tree, ParseTree::Parse(query_));
+    const StoredExpression query(tree->GetStatement(0));
+    const ParseNodeList items = PARSE_LIST(*query.GetNode().select_stmt, from_clause);
+    if (items.size() != 1 || items[0]->node_case != PG_QUERY__NODE__NODE_RANGE_VAR) return query_;
+    const ViewSource* source = FindSource(*items[0]->range_var);
+    if (source == nullptr) return query_;
+    PgQuery__Alias& alias = *items[0]->range_var->alias;
+    NodeVector list;
+    std::set<std::string> names;
+    for (std::string name : source->column_names) {
+      if (name.empty()) continue;
+      if (list.size() < alias.n_colnames) name = GetStringValue(*alias.colnames[list.size()]);
+      list.push_back(MakeAliasNode(names.insert(name).second ? name : GenerateUnusedName()));
+    }
+    if (names.size() == list.size()) return query_;
+    alias.colnames = list.data();
+    alias.n_colnames = list.size();
+    return query.Format();
+  }
+
+ private:
+  struct AliasNode {
+    std::string name;
+    PgQuery__String string = PG_QUERY__STRING__INIT;
+    ParseNode node = PG_QUERY__NODE__INIT;
+  };
+
+  const ViewSource* FindSource(const PgQuery__RangeVar& relation) const {
+    for (const ViewSource& source : view_.view_sources) {
+      if (relation.schemaname == kObjectIdSchemaName &&
+          relation.relname == std::to_string(source.table_id))
+        return &source;
+    }
+    return nullptr;
+  }
+
+  void SetColumnAliases(const ViewSource& source, PgQuery__Alias& alias) {
+    const Table& table = *catalog_.FindTable(source.table_id);
+    NodeVector& list = lists_.emplace_back();
+    size_t required_count = 0;
+    for (size_t index = 0, alias_index = 0; index < table.columns.size(); ++index) {
+      const Column& column = table.columns[index];
+      std::string name = column.name;
+      if (index < source.column_names.size()) {
+        name = source.column_names[index];
+        if (!name.empty() && alias_index < alias.n_colnames)
+          name = GetStringValue(*alias.colnames[alias_index++]);
+      } else if (selection_.has_natural_join || selection_.names.contains(name) ||
+                 std::ranges::count(list, name, [](auto* node) { return GetStringValue(*node); }) >
+                     0) {
+        name = GenerateUnusedName();
+      }
+      if (column.is_dropped) continue;
+      list.push_back(MakeAliasNode(name));
+      if (name != column.name) required_count = list.size();
+    }
+    alias.colnames = list.data();
+    alias.n_colnames = required_count;
+  }
+
+  std::string GenerateUnusedName() {
+    while (true) {
+      std::string name = fmt::format("unused_column_{}", ++generated_name_count_);
+      const auto has_name = [&](const ViewSource& source) {
+        return std::ranges::count(source.column_names, name) > 0;
+      };
+      if (query_.find(name) == std::string::npos &&
+          std::ranges::none_of(view_.view_sources, has_name))
+        return name;
+    }
+  }
+
+  ParseNode* MakeAliasNode(const std::string& name) {
+    AliasNode& alias = nodes_.emplace_back(AliasNode{name});
+    alias.string.sval = alias.name.data();
+    alias.node.node_case = PG_QUERY__NODE__NODE_STRING;
+    alias.node.string = &alias.string;
+    return &alias.node;
+  }
+
+  const Catalog& catalog_;
+  const Table& view_;
+  const std::string& query_;
+  const ColumnSelection selection_;
+  size_t generated_name_count_ = 0;
+  std::deque<AliasNode> nodes_;
+  std::deque<NodeVector> lists_;
+};
+
+// True if column aliases cannot hide the added or dropped columns of `table` from `query`.
+bool NeedsSubquery(const Table& table, const ViewSource& source, const std::string& query,
+                   bool are_stars_expanded) {
+  if (!HasAddedOrDroppedColumns(table, source)) return false;
+  const ColumnSelection selection = InspectColumnSelection(query);
+  return selection.has_join_column_aliases ||
+         (table.columns.size() > source.column_names.size() &&
+          (!are_stars_expanded || (selection.has_join_alias && selection.can_read_whole_row)));
+}
+
+// Returns a subquery that has the columns that `source` had when its view was created.
+std::string FormatViewSource(const Table& table, const ViewSource& source) {
+  std::vector<std::string> columns;
+  for (auto column = table.columns.begin(); const std::string& name : source.column_names) {
+    if (!name.empty())
+      columns.push_back(fmt::format("{} AS {}",
+                                    column->is_dropped ? "NULL" : QuoteIdentifier(column->name),
+                                    QuoteIdentifier(name)));
+    ++column;
+  }
+  return fmt::format("(SELECT {} FROM {})", fmt::join(columns, ", "),
+                     FormatBoundReference(table.id));
+}
+
+// A stored query gives every table an alias, which is needed only after a change of the table.
+void RemoveRedundantAlias(const Table& table, std::string& query) {
+  const std::string reference = FormatBoundReference(table.id);
+  const RE2 pattern(RE2::QuoteMeta(reference + " " + QuoteIdentifier(table.name)) +
+                    R"(($|[),]| [^(]))");
+  RE2::GlobalReplace(&query, pattern, reference + "\\1");
+}
+
+}  // namespace
+
+std::string RenameDuplicateColumns(const Catalog& catalog, const Table& view) {
+  auto query = RunInlineIf(false, [&] {
+    return ColumnAliasWriter(catalog, view, view.view_query).RenameDuplicateColumns();
+  });
+  return query.IsOk() ? *std::move(query) : view.view_query;
+}
+
+Result<std::string> ExpandStarsOfWidenedTables(const Catalog& catalog, const Table& view) {
+  std::set<ObjectId> table_ids;
+  for (const ViewSource& source : view.view_sources) {
+    if (catalog.FindTable(source.table_id)->columns.size() == source.column_names.size()) continue;
+    if (std::ranges::all_of(source.column_names, &std::string::empty))
+      return MakeUnsupportedError("expanding a star without columns");
+    table_ids.insert(source.table_id);
+  }
+  if (table_ids.empty() || view.view_query.find('*') == std::string::npos) return view.view_query;
+  return RunInlineIf(false, [&] { return StarExpander(table_ids).ExpandStars(catalog, view); });
+}
+
+std::string RestoreSourceColumns(const Catalog& catalog, const Table& view, std::string query,
+                                 bool are_stars_expanded) {
+  std::set<ObjectId> aliased_table_ids;
+  std::map<ObjectId, std::string> subqueries;
+  for (const ViewSource& source : view.view_sources) {
+    const Table& table = *catalog.FindTable(source.table_id);
+    const auto get_name = [](const Column& column) { return column.is_dropped ? "" : column.name; };
+    if (std::ranges::equal(table.columns, source.column_names, {}, get_name)) continue;
+    subqueries[table.id] = FormatViewSource(table, source);
+    if (!NeedsSubquery(table, source, query, are_stars_expanded))
+      aliased_table_ids.insert(table.id);
+  }
+  if (!aliased_table_ids.empty()) {
+    auto aliased_query = RunInlineIf(false, [&] {
+      return ColumnAliasWriter(catalog, view, query).AddAliases(aliased_table_ids);
+    });
+    if (aliased_query.IsOk()) {
+      query = *std::move(aliased_query);
+      for (const ObjectId id : aliased_table_ids) subqueries.erase(id);
+    }
+  }
+  query = ReplaceBoundReferences(query, [&](const BoundReference& reference) {
+    const std::string text = FormatBoundReference(reference.oid);
+    if (reference.is_literal) return QuoteLiteral(text);
+    return subqueries.contains(reference.oid) ? subqueries.at(reference.oid) : text;
+  });
+  for (const ViewSource& source : view.view_sources)
+    RemoveRedundantAlias(*catalog.FindTable(source.table_id), query);
+  return query;
+}
+
+}  // namespace tallydb::sql
