@@ -55,7 +55,7 @@ QUERIES = [
     "SELECT * FROM {t} UNION SELECT * FROM {u}",
     "SELECT id, ROW(r.*, 1)::text FROM {t} r",
     "SELECT id, to_jsonb(r) FROM {t} r",
-    "SELECT {x}, row_to_json({name}.*)::text FROM {t} {name}",
+    "SELECT {x}::text, row_to_json({name}.*)::text FROM {t} {name}",
     "SELECT l.id, r::text FROM {t} l LEFT JOIN {u} r USING (id)",
     "SELECT key, value FROM {t} r, jsonb_each(to_jsonb(r))",
     "SELECT to_jsonb(s) FROM (SELECT * FROM {t}) s",
