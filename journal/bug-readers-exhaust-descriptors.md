@@ -24,7 +24,7 @@ None.
 ## Cost
 
 Reads of such a file are slower and never cache-only; not measured. While readers hold the other descriptors, new clients get 53300,
-superusers too. That is open as `storage/readers_take_descriptors_of_new_connections`.
+superusers too. See [the later fix](bug-readers-take-descriptors-of-clients.md).
 
 ## Tests
 

@@ -1,4 +1,4 @@
-// The thread pool behind RunBlocking (see base/fiber.h).
+// The thread pools behind RunBlocking (see base/fiber.h).
 
 #include <pthread.h>
 
@@ -10,6 +10,7 @@
 #include "base/fiber.h"
 #include "base/fiber_memory.h"
 #include "base/fiber_scheduler.h"
+#include "base/interrupt_scope.h"
 
 namespace tallydb {
 namespace {
@@ -108,27 +109,34 @@ class BlockingPool {
   size_t idle_thread_count_ = 0;
 };
 
-// Never destroyed, because its threads are detached.
-BlockingPool& GetBlockingPool() {
-  static auto* const pool = new BlockingPool();
-  return *pool;
+// Never destroyed, because their threads are detached.
+BlockingPool& GetBlockingPool(BlockingWork work = BlockingWork::kStorage) {
+  static auto* const storage_pool = new BlockingPool();
+  static auto* const computation_pool = new BlockingPool();
+  return work == BlockingWork::kStorage ? *storage_pool : *computation_pool;
 }
 
 }  // namespace
 
-void FiberScheduler::RunOnBlockingPool(absl::FunctionRef<void()> function) {
-  GetBlockingPool().RunAndWait(function);
+void FiberScheduler::RunOnBlockingPool(absl::FunctionRef<void()> function, BlockingWork work) {
+  GetBlockingPool(work).RunAndWait(function);
 }
 
-void RunBlocking(absl::FunctionRef<void()> function) {
+void RunBlocking(absl::FunctionRef<void()> function, BlockingWork work) {
   if (!IsInFiber()) return function();
+  const int64_t initial_bytes = GetFiberHeapBytes();
+  const FiberInterruptState interrupt_state = fiber_interrupt_state;
   int64_t growth_bytes = 0;
-  FiberScheduler::GetCurrent()->RunOnBlockingPool([&] {
+  const auto run_as_fiber = [&] {
     EnableThreadMemoryCounters();
-    const int64_t initial_bytes = GetFiberHeapBytes();
+    // The caller's MemoryAccount can then be read on this thread.
+    AddFiberHeapBytes(initial_bytes - GetFiberHeapBytes());
+    const FiberInterruptState thread_state = std::exchange(fiber_interrupt_state, interrupt_state);
     function();
+    fiber_interrupt_state = thread_state;
     growth_bytes = GetFiberHeapBytes() - initial_bytes;
-  });
+  };
+  FiberScheduler::GetCurrent()->RunOnBlockingPool(run_as_fiber, work);
   AddFiberHeapBytes(growth_bytes);
 }
 

@@ -9,4 +9,9 @@ namespace tallydb {
 // number.
 inline bool IsReservedDescriptor(int descriptor) { return descriptor >= getdtablesize() / 16 * 15; }
 
+// Open table files also leave the preceding sixteenth to new clients.
+inline bool CanTableFileKeepDescriptor(int descriptor) {
+  return descriptor < getdtablesize() / 16 * 14;
+}
+
 }  // namespace tallydb

@@ -18,7 +18,9 @@
 #include "base/check.h"
 #include "base/fiber_memory.h"
 #include "base/fiber_scheduler.h"
+#include "base/interrupt_scope.h"
 #include "base/prefetch_list.h"
+#include "base/stack_usage.h"
 #include "base/wait_event.h"
 
 #ifdef __SANITIZE_ADDRESS__
@@ -26,8 +28,6 @@
 #endif
 #ifdef __SANITIZE_THREAD__
 #include <sanitizer/tsan_interface.h>
-
-#include "base/stack_usage.h"
 #endif
 
 namespace tallydb {
@@ -47,6 +47,10 @@ constexpr Duration kTimeSlice = std::chrono::microseconds(200);
 // A pool shrinks to this many stacks when it has been idle for kPoolTrimDelay.
 constexpr size_t kIdleFiberCount = 2;
 constexpr Duration kPoolTrimDelay = std::chrono::seconds(5);
+
+// The resident deep parts of all stacks. Above the limit, a suspended fiber releases its own.
+std::atomic<int64_t> total_deep_stack_bytes = 0;
+std::atomic<int64_t> deep_stack_limit_bytes = INT64_MAX;
 
 thread_local Fiber* current_fiber = nullptr;
 thread_local FiberScheduler* current_scheduler = nullptr;
@@ -95,12 +99,32 @@ class Fiber {
     __asan_unpoison_memory_region(stack_, kFiberStackSizeBytes);
 #endif
     munmap(stack_, kFiberStackSizeBytes);
+    total_deep_stack_bytes -= resident_deep_bytes_;
   }
 
   FiberScheduler& GetScheduler() const { return *scheduler_; }
   const char* GetStackLimit() const { return stack_ + kGuardSizeBytes; }
 
   const char* GetDeepStackEnd() const { return deep_stack_end_; }
+
+  void RecordResidentDeepBytes(int64_t size_bytes) {
+    if (size_bytes > resident_deep_bytes_) [[unlikely]]
+      total_deep_stack_bytes += size_bytes - std::exchange(resident_deep_bytes_, size_bytes);
+  }
+
+  // An unused page reads as zeros, without becoming resident.
+  [[gnu::no_sanitize("address", "thread")]] void MeasureResidentDeepBytes() {
+    constexpr int64_t kProbeSizeBytes = 8 << 10;
+    while (deep_stack_end_ - GetStackLimit() >= resident_deep_bytes_ + kProbeSizeBytes) {
+      const auto* words = reinterpret_cast<const uint64_t*>(deep_stack_end_ - resident_deep_bytes_ -
+                                                            kProbeSizeBytes);
+      uint64_t set_bits = 0;
+      for (size_t index = 0; index < kProbeSizeBytes / sizeof(uint64_t); ++index)
+        set_bits |= words[index];
+      if (set_bits == 0) return;
+      RecordResidentDeepBytes(resident_deep_bytes_ + kProbeSizeBytes);
+    }
+  }
 
   void Start(Task body) {
     scheduler_ = current_scheduler;
@@ -113,6 +137,7 @@ class Fiber {
 
   void Suspend() {
     std::atomic<WaitEvent>* const wait_event = std::exchange(current_wait_event, nullptr);
+    const FiberInterruptState interrupt_state = std::exchange(fiber_interrupt_state, {});
 #ifdef __SANITIZE_THREAD__
     __tsan_switch_to_fiber(sanitizer_caller_, 0);
 #endif
@@ -121,6 +146,7 @@ class Fiber {
 #endif
     EnterStack(context::jump_fcontext(context_, nullptr));
     current_wait_event = wait_event;
+    fiber_interrupt_state = interrupt_state;
   }
 
   bool HasTimeSliceExpired() {
@@ -155,7 +181,8 @@ class Fiber {
   Task body_;
   MonotonicTime time_slice_end_ = kNoDeadline;
   int64_t heap_bytes_ = 0;
-  int64_t deep_stack_bytes_ = 0;
+  int64_t deep_stack_bytes_ = 0;     // Of the current body.
+  int64_t resident_deep_bytes_ = 0;  // Includes earlier bodies.
   [[maybe_unused]] void* sanitizer_fiber_ = nullptr;
   [[maybe_unused]] void* sanitizer_caller_ = nullptr;
   [[maybe_unused]] size_t caller_stack_size_bytes_ = 0;
@@ -187,9 +214,9 @@ class FiberPool {
     if (std::exchange(is_trim_scheduled_, true)) return;
     unused_count_ = idle_fibers_.size();
     current_scheduler->AddTimer(current_scheduler->GetMonotonicTime() + kPoolTrimDelay, [this] {
-      // Each munmap interrupts every core that runs this process, so free a few stacks at a time.
-      constexpr size_t kMaximumTrimCount = 32;
-      const size_t trim_count = std::min(unused_count_, kMaximumTrimCount);
+      // Each munmap interrupts every core that runs this process, so free a part of the stacks.
+      const size_t trim_count =
+          std::min(unused_count_, std::clamp<size_t>(unused_count_ / 4, 32, 512));
       idle_fibers_.erase(idle_fibers_.begin(), idle_fibers_.begin() + trim_count);
       is_trim_scheduled_ = false;
       if (idle_fibers_.size() > kIdleFiberCount) ScheduleTrim();
@@ -240,10 +267,17 @@ void Fiber::Resume() {
   current_fiber = nullptr;
   heap_bytes_ = GetFiberHeapBytes();
   deep_stack_bytes_ = thread_memory_counters.deep_stack_bytes;
-  if (body_) return;
-  if (std::exchange(deep_stack_bytes_, 0) > kMaximumRetainedDeepStackBytes) [[unlikely]] {
+  RecordResidentDeepBytes(deep_stack_bytes_);
+  // context_ is the lowest address that the suspended fiber uses.
+  if (resident_deep_bytes_ > 0 && context_ >= deep_stack_end_ &&
+      (total_deep_stack_bytes > deep_stack_limit_bytes ||
+       (!body_ && resident_deep_bytes_ > kMaximumRetainedDeepStackBytes))) [[unlikely]] {
     madvise(stack_, GetDeepStackEnd() - stack_, MADV_DONTNEED);
+    total_deep_stack_bytes -= std::exchange(resident_deep_bytes_, 0);
+    deep_stack_bytes_ = 0;
   }
+  if (body_) return;
+  deep_stack_bytes_ = 0;
   fiber_pool.ReleaseFiber(this);
 }
 
@@ -275,6 +309,12 @@ size_t GetFreeStackSizeBytes() {
   const char* limit = current_fiber ? current_fiber->GetStackLimit() : GetThreadStackLimit();
   return static_cast<const char*>(__builtin_frame_address(0)) - limit;
 }
+
+void MeasureDeepStackUsage() {
+  if (current_fiber) current_fiber->MeasureResidentDeepBytes();
+}
+
+void SetDeepStackLimit(int64_t limit_bytes) { deep_stack_limit_bytes = limit_bytes; }
 
 void YieldIfTimeSliceExpired() {
   Fiber* fiber = current_fiber;

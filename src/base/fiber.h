@@ -40,15 +40,18 @@ void YieldIfTimeSliceExpired();
 
 void SleepFor(Duration duration);
 
+// Each has its own pool, so that the computations that clients request cannot delay disk reads.
+enum class BlockingWork : uint8_t { kStorage, kComputation };
+
 // Runs `function`, which can block on disk or compute for long, on the blocking thread pool, and
 // suspends until it has returned.
-void RunBlocking(absl::FunctionRef<void()> function);
+void RunBlocking(absl::FunctionRef<void()> function, BlockingWork work = BlockingWork::kStorage);
 
-// Starts `function` on that pool, without waiting. Returns false if no thread is idle and the pool
-// has reached half of its limit.
+// Starts `function` on the storage pool, without waiting. Returns false if no thread is idle and
+// the pool has reached half of its limit.
 bool TryStartBlocking(std::function<void()> function);
 
-// Sets the limit of the blocking pool, whose threads start on demand and exit when idle.
+// Sets the limit of the storage pool, whose threads start on demand and exit when idle.
 void SetMaximumBlockingThreadCount(size_t thread_count);
 
 // A binary semaphore for one waiting fiber or thread at a time. Signals that arrive while nobody

@@ -7,6 +7,7 @@
 
 #include "base/clock.h"
 #include "base/executor.h"
+#include "base/fiber.h"
 
 namespace tallydb {
 
@@ -31,7 +32,7 @@ class FiberScheduler : public Executor {
   // Does nothing if the timer has run.
   virtual void CancelTimer(TimerId id) = 0;
   // Implements RunBlocking for the calling fiber.
-  virtual void RunOnBlockingPool(absl::FunctionRef<void()> function);
+  virtual void RunOnBlockingPool(absl::FunctionRef<void()> function, BlockingWork work);
 
  protected:
   static void SetCurrent(FiberScheduler* scheduler);

@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "base/fiber_memory.h"
+#include "base/stack_usage.h"
 
 namespace tallydb {
 namespace {
@@ -40,6 +41,7 @@ MemoryGovernor::MemoryGovernor(int64_t budget_bytes, std::function<int64_t()> me
       guaranteed_bytes_(budget_bytes / 10 + (16 << 20)),
       measure_usage_bytes_(std::move(measure_usage_bytes)),
       executor_(GetThreadExecutorFactory().CreateExecutor("memory")) {
+  SetDeepStackLimit(budget_bytes / 16);
   executor_->Post([this] { AdjustPeriodically(); });
 }
 

@@ -8,8 +8,10 @@
 #include <algorithm>
 #include <deque>
 #include <random>
+#include <set>
 #include <thread>
 
+#include "base/interrupt_scope.h"
 #include "base/testing/status_assertions.h"
 #include "base/testing/temporary_directory.h"
 #include "engine/rocksdb_engine.h"
@@ -93,6 +95,51 @@ TEST_P(EngineTest, PreparedBranchesSurviveReopenUntilDecided) {
   EXPECT_THAT(engine_->ListPrepared(), IsEmpty());
   EXPECT_THAT(ScanAll(), ElementsAre(Pair(key_a_, "1")));
   EXPECT_EQ(engine_->GetHighestWrittenIndex(), LogIndex{10});
+}
+
+TEST_P(EngineTest, ScanOverHiddenRowsResumesAndIsInterruptible) {
+  constexpr uint64_t kKeyCount = 260'000;
+  const auto make_key = [](uint64_t number) {
+    return MakeKey(kTable, fmt::format("{:06}", number));
+  };
+  // The gaps end at and around the limit of a step.
+  const std::set<uint64_t> visible_numbers = {52'001, 104'004, 208'008, 210'010};
+  MutationBuffer visible_rows;
+  MutationBuffer insertions;
+  MutationBuffer deletions;
+  RowList expected_rows;
+  for (uint64_t number = 0; number < kKeyCount; ++number) {
+    if (visible_numbers.contains(number)) {
+      visible_rows.Put(make_key(number), "v");
+      expected_rows.emplace_back(make_key(number), "v");
+    } else {
+      insertions.Put(make_key(number), "");
+      deletions.Delete(make_key(number));
+    }
+  }
+  Write(1, visible_rows);
+  const auto old_snapshot = engine_->TakeSnapshot();
+  Write(2, insertions);
+  const auto retaining_snapshot = engine_->TakeSnapshot();
+  ASSERT_OK(engine_->Sync());
+  Write(3, deletions);
+  const auto new_snapshot = engine_->TakeSnapshot();
+  for (const auto& snapshot : {old_snapshot, new_snapshot}) {
+    RowList rows = GetValueOrAbort(ScanRows(*snapshot, MakeFullRange(), ScanDirection::kBackward));
+    std::ranges::reverse(rows);
+    EXPECT_EQ(rows, expected_rows);
+    EXPECT_EQ(GetValueOrAbort(ScanRows(*snapshot)), expected_rows);
+  }
+  if (GetParam() != "RocksDb") return;
+
+  struct CanceledSource final : InterruptSource {
+    Status PollInterrupts() override { return {StatusCode::kQueryCanceled, "canceled"}; }
+  } source;
+  const InterruptScope interrupt_scope;
+  fiber_interrupt_state.source = &source;
+  const auto rows = ScanRows(*new_snapshot, MakeFullRange(), ScanDirection::kBackward);
+  fiber_interrupt_state.source = nullptr;
+  EXPECT_EQ(rows.GetStatus().GetCode(), StatusCode::kQueryCanceled);
 }
 
 TEST_P(EngineTest, RestartedCursorReadsTheRowsOfANewCursor) {

@@ -100,7 +100,7 @@ class ServerNode final : public Node {
     }
     ASSIGN_OR_RETURN(ComponentOptions options,
                      MakeComponentOptions(config_, data_directory_, DetectMachineResources()));
-    sql::SetLargeValueMemoryLimit(options.large_value_memory_bytes);
+    sql::SetLargeValueLimits(options.large_values);
     StartMemoryGovernor(options);
     SpillFile::SetLimits(options.spill);
     SetMaximumBlockingThreadCount(config_.disk_read_thread_count);

@@ -12,6 +12,12 @@ void SharedConnection::Interrupt(Status error) {
   waiter_.Signal();
 }
 
+Status SharedConnection::PeekInterrupt() const {
+  if (!has_interrupt_.load(std::memory_order_relaxed)) return {};
+  const MutexLock lock(mutex_);
+  return interrupt_;
+}
+
 Status SharedConnection::TakePendingInterrupt() {
   const MutexLock lock(mutex_);
   has_interrupt_.store(false);

@@ -35,6 +35,7 @@ class SharedConnection {
   Waiter& GetWaiter() { return waiter_; }
 
   void Interrupt(Status error);
+  Status PeekInterrupt() const;
   Status TakeInterrupt() {
     return has_interrupt_.load(std::memory_order_relaxed) ? TakePendingInterrupt() : Status();
   }

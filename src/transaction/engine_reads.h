@@ -5,6 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "base/fiber.h"
+#include "base/interrupt_scope.h"
 #include "base/wait_event.h"
 #include "engine/snapshot.h"
 
@@ -33,6 +34,15 @@ inline Result<bool> ReadEngineRow(const EngineSnapshot& snapshot, std::string_vi
 
 inline Result<bool> AdvanceEngineCursor(EngineCursor& cursor) {
   return ReadWithoutBlocking([&](ReadTier tier) { return cursor.Advance(tier); });
+}
+
+// A pass over many deleted or newer rows ends at an interrupt of the calling fiber.
+inline Result<bool> AdvanceEngineCursorInterruptibly(EngineCursor& cursor) {
+  return ReadWithoutBlocking([&](ReadTier tier) {
+    if (tier == ReadTier::kCacheOnly) return cursor.Advance(tier);
+    const InterruptScope interrupt_scope;
+    return cursor.Advance(tier);
+  });
 }
 
 // Calls `visit` with the key and value of each row of `keyspace`.

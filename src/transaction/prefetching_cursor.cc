@@ -11,6 +11,7 @@
 
 #include "base/coding.h"
 #include "base/fiber.h"
+#include "base/interrupt_scope.h"
 #include "base/wait_event.h"
 #include "engine/key_distance.h"
 #include "transaction/parallel_reads.h"
@@ -21,10 +22,16 @@ namespace {
 constexpr size_t kTargetSegmentSizeBytes = 48 << 10;
 constexpr size_t kMaximumSegmentSizeBytes = 2 * kTargetSegmentSizeBytes;
 constexpr size_t kMaximumPrefetchDepth = 5;
+constexpr Duration kSegmentPollInterval = std::chrono::milliseconds(20);
 
 // Belongs to a thread of the pool while that reads it.
-struct ScanSegment {
+struct ScanSegment final : InterruptSource {
+  Status PollInterrupts() override {
+    return is_canceled ? Status(StatusCode::kQueryCanceled, "scan segment is canceled") : Status();
+  }
+
   void ReadRows() {
+    const InterruptScope interrupt_scope;
     constexpr size_t kMaximumLengthsSizeBytes = 20;
     for (size_bytes = row_count = 0;
          size_bytes < kMaximumSegmentSizeBytes && !is_canceled.load(std::memory_order_relaxed);
@@ -100,7 +107,12 @@ class PrefetchingCursor final : public EngineCursor {
     segments_.pop_front();
     const WaitEventScope wait_event(WaitEvent::kDataFileRead);
     if (segment->is_started) {
-      segment->completion.Wait();
+      while (!segment->completion.Wait(GetSystemMonotonicTime() + kSegmentPollInterval)) {
+        error_ = CheckFiberInterruptsNow();
+        if (error_.IsOk()) continue;
+        segment->is_canceled = true;
+        return true;
+      }
     } else {
       RunBlocking([&] { segment->ReadRows(); });
     }
@@ -165,7 +177,9 @@ class PrefetchingCursor final : public EngineCursor {
         segment->cursor->ContinueScan(read_row_count_, read_size_bytes_);
       }
       segment->is_started = TryStartRead([segment] {
+        fiber_interrupt_state.source = segment.get();
         segment->ReadRows();
+        fiber_interrupt_state.source = nullptr;
         segment->completion.Signal();
       });
     }

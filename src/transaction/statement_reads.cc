@@ -65,7 +65,7 @@ class MergedCursor final : public RowCursor {
                            engine_cursor_->Advance(ReadTier::kAllowDisk));
           has_engine_row_ = outcome == ReadOutcome::kFound;
         } else {
-          ASSIGN_OR_RETURN(has_engine_row_, AdvanceEngineCursor(*engine_cursor_));
+          ASSIGN_OR_RETURN(has_engine_row_, AdvanceEngineCursorInterruptibly(*engine_cursor_));
         }
       }
       if (write_cursor_ && std::exchange(is_write_consumed_, false)) {

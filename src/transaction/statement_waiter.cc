@@ -12,6 +12,21 @@ Status StatementWaiter::CheckInterruptsNow() {
   return CheckNotCanceled();
 }
 
+Status StatementWaiter::PollInterrupts() {
+  YieldIfTimeSliceExpired();
+  const auto check_not_canceled = [this] {
+    Status status = connection_.GetShared()->PeekInterrupt();
+    return status.IsOk() ? CheckDeadline() : status;
+  };
+  RETURN_IF_ERROR(check_not_canceled());
+  MemoryAccount& account = connection_.GetMemoryAccount();
+  if (!account.NeedsAdmission()) return {};
+  return account.AdmitGrowth([&](Duration duration) {
+    SleepFor(duration);
+    return check_not_canceled();
+  });
+}
+
 Status StatementWaiter::AdmitMemoryGrowth() {
   MemoryAccount& account = connection_.GetMemoryAccount();
   if (!account.NeedsAdmission()) return {};
@@ -34,11 +49,16 @@ Status StatementWaiter::Sleep(Duration duration) {
 
 Status StatementWaiter::CheckNotCanceled() {
   RETURN_IF_ERROR(connection_.GetShared()->TakeInterrupt());
+  RETURN_IF_ERROR(CheckDeadline());
+  return connection_.CheckUsable();
+}
+
+Status StatementWaiter::CheckDeadline() const {
   if (options_.deadline != kNoDeadline &&
       connection_.GetNode().clock.GetMonotonicTime() >= options_.deadline) {
     return MakeError(StatusCode::kQueryCanceled, "canceling statement due to statement timeout");
   }
-  return connection_.CheckUsable();
+  return {};
 }
 
 Status StatementWaiter::WaitUntil(absl::FunctionRef<bool()> is_done, MonotonicTime end_time) {

@@ -29,6 +29,8 @@ class StatementWaiter {
     return ++call_count_ % 64 != 0 && !IsMemoryCheckDue() ? Status() : CheckInterruptsNow();
   }
   Status CheckInterruptsNow();
+  // As CheckInterruptsNow, but leaves a cancellation pending and ignores a step-down.
+  Status PollInterrupts();
   // Suspends until `is_done`, which is tested after each signal of the connection, or `end_time`.
   Status WaitUntil(absl::FunctionRef<bool()> is_done, MonotonicTime end_time = kNoDeadline);
   // Suspends until this node has published `index`, in any role.
@@ -46,6 +48,7 @@ class StatementWaiter {
 
  private:
   Status CheckNotCanceled();
+  Status CheckDeadline() const;
   void RecordWideRowSize(size_t size_bytes);
 
   TransactionConnection& connection_;

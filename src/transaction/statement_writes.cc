@@ -214,6 +214,7 @@ Result<LockedRowState> StatementScope::LockRowVersion(std::string_view key,
   ASSIGN_OR_RETURN(Transaction * transaction, EnterTransaction());
   ASSIGN_OR_RETURN(const LockedRowState state,
                    AcquireAndReadRow(*transaction, key, request, value, read));
+  waiter_.RecordRowSize(value.size());
   RegisterWithReplyBarrier();  // Earlier replies can have passed the barrier during the wait.
   const bool is_precondition = request.is_precondition && state == LockedRowState::kPresent;
   if (is_precondition || state >= LockedRowState::kWrittenByStatement ||

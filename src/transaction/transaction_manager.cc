@@ -180,10 +180,19 @@ std::vector<LockWaitInfo> TransactionManager::ListLockWaits() const {
     const std::optional<LockWait> wait = connection->GetLockWait();
     if (!wait) continue;
     waits.push_back({connection->GetId(), wait->key, wait->table_id,
-                     node_->clock.GetMonotonicTime() - wait->start_time,
-                     ListBlockers(*primary, connection->GetId(), *wait)});
+                     node_->clock.GetMonotonicTime() - wait->start_time});
   }
   return waits;
+}
+
+std::optional<LockWaitInfo> TransactionManager::FindLockWait(ConnectionId connection_id) const {
+  const auto primary = GetPrimaryState();
+  const auto connection = node_->connections.FindConnection(connection_id);
+  const std::optional<LockWait> wait = connection ? connection->GetLockWait() : std::nullopt;
+  if (!primary || !wait) return std::nullopt;
+  return LockWaitInfo{connection_id, wait->key, wait->table_id,
+                      node_->clock.GetMonotonicTime() - wait->start_time,
+                      ListBlockers(*primary, connection_id, *wait)};
 }
 
 Result<std::vector<PreparedTransactionInfo>> TransactionManager::ListLocalPreparedTransactions()

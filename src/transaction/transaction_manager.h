@@ -85,7 +85,10 @@ class TransactionManager final : private CommitListener {
   void SetColumnCodec(const ColumnCodec& codec);
 
   TransactionStatistics GetStatistics() const;
+  // Omits the blockers: thousands of waiters can each have thousands.
   std::vector<LockWaitInfo> ListLockWaits() const;
+  // Includes the blockers.
+  std::optional<LockWaitInfo> FindLockWait(ConnectionId connection_id) const;
 
   // Takes time in proportion to the cached rows, without a yield.
   std::vector<LockInfo> ListLocks() const;

@@ -70,7 +70,8 @@ def test_depth_that_analysis_adds_is_limited(start_group):
 def test_intermediate_row_above_one_gibibyte_is_refused(start_group, clause):
     copies = ", ".join(f"payload AS c{index}" for index in range(1100))
     sizes = ", ".join(f"octet_length(c{index})" for index in range(1100))
-    with start_group(node_count=1).connect() as connection:
+    # With a lower setting, the limit of all large values would refuse the key first.
+    with start_group(node_count=1, max_message_size_mb=512).connect() as connection:
         with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="intermediate row"):
             connection.execute(f"""
                 SELECT greatest({sizes}) FROM (SELECT * FROM (SELECT id, {copies} FROM (

@@ -98,7 +98,7 @@ FiberScheduler::TimerId SimulatedLoop::AddTimer(MonotonicTime deadline, Task tas
   return id;
 }
 
-void SimulatedLoop::RunOnBlockingPool(absl::FunctionRef<void()> function) {
+void SimulatedLoop::RunOnBlockingPool(absl::FunctionRef<void()> function, BlockingWork /*work*/) {
   SleepFor(DrawDelay(random_, microseconds(100)));
   function();
 }

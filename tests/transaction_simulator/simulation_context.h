@@ -91,7 +91,7 @@ class SimulatedLoop final : public FiberScheduler {
   void PostAfterPoll(Task task) override { Post(std::move(task)); }
   TimerId AddTimer(MonotonicTime deadline, Task task) override;
   void CancelTimer(TimerId id) override { timers_.erase(id); }
-  void RunOnBlockingPool(absl::FunctionRef<void()> function) override;
+  void RunOnBlockingPool(absl::FunctionRef<void()> function, BlockingWork work) override;
 
  private:
   SimulationContext& context_;

@@ -132,7 +132,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
   ~TableFile() override { admission_->RemoveFile(initial_size_bytes_); }
 
   off_t GetInitialSize() const { return initial_size_bytes_; }
-  bool HasReservedDescriptor() const { return IsReservedDescriptor(descriptor_); }
+  bool HasReservedDescriptor() const { return !CanTableFileKeepDescriptor(descriptor_); }
 
   IOStatus Read(uint64_t offset, size_t size_bytes, const IOOptions& /*options*/, Slice* result,
                 char* buffer, IODebugContext* /*debug*/) const override {

@@ -9,6 +9,7 @@
 #include <filesystem>
 #include <thread>
 
+#include "base/descriptor_reserve.h"
 #include "base/testing/status_assertions.h"
 #include "base/testing/temporary_directory.h"
 #include "engine/rocks/engine.h"
@@ -319,6 +320,9 @@ TEST_F(EngineResourceTest, HoldsMoreTableFilesThanTheOpenFileLimit) {
       ASSERT_OK(cursors.back()->Advance(ReadTier::kAllowDisk).GetStatus());
       ASSERT_EQ(cursors.back()->GetValue(), "value");
     }
+    const int client_descriptor = dup(STDERR_FILENO);
+    close(client_descriptor);
+    EXPECT_FALSE(client_descriptor < 0 || IsReservedDescriptor(client_descriptor));
     ASSERT_OK(IngestKeyspaces(320, 16));
   }
   EXPECT_EQ(CountRows(), 336);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/interrupt_scope.h"
 #include "engine/engine_common.h"
 #include "engine/rocks/guarded_file_system.h"
 #include "engine/rocks/tree_memtable.h"
@@ -14,6 +15,8 @@ namespace {
 
 // A kCacheOnly step that passes more deleted or hidden versions moves off the event loop.
 constexpr uint64_t kSkippedVersionLimit = 2000;
+// A kAllowDisk step releases its locks and checks interrupts after this many.
+constexpr uint64_t kSkippedVersionsPerStep = 50'000;
 // A forward step that passes this many tombstones reports its range to the EmptyRangeCache.
 constexpr uint64_t kEmptyRangeTombstoneCount = 32;
 // A filter, an index and a data block in each of two levels.
@@ -104,7 +107,7 @@ class Cursor final : public EngineCursor, private Reader {
 
   Result<ReadOutcome> Advance(ReadTier tier) override {
     if (batch_ && batch_->ReadNext(key_, value_)) return ReadOutcome::kFound;
-    return ReadFromIterator(tier);
+    return ReadInSteps(tier);
   }
 
   std::string_view GetKey() const override { return key_; }
@@ -118,6 +121,7 @@ class Cursor final : public EngineCursor, private Reader {
     seek_key_ = is_forward_ ? range_.begin : range_.end;
     is_at_end_ = range_.begin >= range_.end;
     position_ = Position::kUnknown;
+    resume_key_.clear();
     if (batch_) batch_->Clear();
     readahead_reader_ = ByteReader(std::string_view());
     ContinueScan(0, 0);
@@ -141,7 +145,17 @@ class Cursor final : public EngineCursor, private Reader {
   }
 
   // Not inlined, so that a row from the batch does not pay for its stack frame.
-  [[gnu::noinline]] Result<ReadOutcome> ReadFromIterator(ReadTier tier) {
+  [[gnu::noinline]] Result<ReadOutcome> ReadInSteps(ReadTier tier) {
+    while (true) {
+      Result<ReadOutcome> outcome = ReadFromIterator(tier);
+      if (tier == ReadTier::kCacheOnly || !outcome.IsOk() || *outcome != ReadOutcome::kNeedsDisk)
+        return outcome;
+      if (HasInterruptScope()) RETURN_IF_ERROR(CheckFiberInterruptsNow());
+    }
+  }
+
+  // With kAllowDisk, kNeedsDisk means that the step has reached its skip limit.
+  Result<ReadOutcome> ReadFromIterator(ReadTier tier) {
     if (!readahead_reader_.IsAtEnd()) {
       key_ = readahead_reader_.ReadLengthPrefixed();
       value_ = readahead_reader_.ReadLengthPrefixed();
@@ -166,9 +180,10 @@ class Cursor final : public EngineCursor, private Reader {
   Result<ReadOutcome> ReadInScope(const ReadTierScope& scope, ReadTier tier, bool is_retry) {
     if (!std::exchange(is_registered_, true)) context_.registry->Register(*this);
     const std::lock_guard lock(iterator_mutex_);
-    if (!iterator_ || is_retry || (tier == ReadTier::kCacheOnly && !has_skip_limit_) ||
+    if (!iterator_ || is_retry ||
+        (tier == ReadTier::kCacheOnly && skip_limit_ != kSkippedVersionLimit) ||
         fills_cache_ != ShouldFillCache()) {
-      CreateIterator(/*has_skip_limit=*/true);
+      CreateIterator(kSkippedVersionLimit);
     }
     while (!is_at_end_) {
       if (is_forward_ && FindRowInEmptyRanges(scope)) return ReadOutcome::kFound;
@@ -177,10 +192,9 @@ class Cursor final : public EngineCursor, private Reader {
       MoveIterator();
       needs_new_iterator_ = scope.NeedsDisk();
       if (needs_new_iterator_) return ReadOutcome::kNeedsDisk;
-      if (is_forward_ &&
-          GetSkippedTombstoneCount() - initial_tombstone_count >= kEmptyRangeTombstoneCount) {
-        RecordEmptyRange();
-      }
+      if (!HasResumeKey()) skipped_tombstone_count_ = 0;
+      skipped_tombstone_count_ += GetSkippedTombstoneCount() - initial_tombstone_count;
+      if (is_forward_ && skipped_tombstone_count_ >= kEmptyRangeTombstoneCount) RecordEmptyRange();
       if (iterator_->Valid()) {
         if (!AcceptRow()) continue;
         if (is_retry && tier != ReadTier::kCacheOnly && IsPageCacheInaccessible()) {
@@ -189,15 +203,36 @@ class Cursor final : public EngineCursor, private Reader {
           FillBatch(scope);
         }
         return ReadOutcome::kFound;
-      } else if (iterator_->status().IsIncomplete() && has_skip_limit_) {
+      } else if (iterator_->status().IsIncomplete() && skip_limit_ != 0) {
         if (tier == ReadTier::kCacheOnly) return ReadOutcome::kNeedsDisk;
-        CreateIterator(/*has_skip_limit=*/false);
+        // Without progress, one key has more versions than the limit.
+        const bool has_limit = TryAdvanceResumeKey() || skip_limit_ != kSkippedVersionsPerStep;
+        CreateIterator(has_limit ? kSkippedVersionsPerStep : 0);
+        return ReadOutcome::kNeedsDisk;
       } else {
         RETURN_IF_ERROR(context_.damage->ConvertReadStatus(iterator_->status()));
         is_at_end_ = true;
       }
     }
     return ReadOutcome::kNotFound;
+  }
+
+  bool IsFartherInScan(std::string_view key, std::string_view other_key) const {
+    return !key.empty() && (is_forward_ ? key > other_key : key < other_key);
+  }
+  bool HasResumeKey() const { return IsFartherInScan(resume_key_, seek_key_); }
+  const std::string& GetSeekTarget() const { return HasResumeKey() ? resume_key_ : seek_key_; }
+
+  // Requires an iterator at its skip limit. The key that it was examining can be visible.
+  bool TryAdvanceResumeKey() {
+    std::string key;
+    if (!iterator_->GetProperty("rocksdb.iterator.internal-key", &key).ok() || key < range_.begin ||
+        key >= range_.end)
+      return false;
+    if (!is_forward_) key.push_back('\0');
+    if (!IsFartherInScan(key, GetSeekTarget())) return false;
+    resume_key_ = std::move(key);
+    return true;
   }
 
   static uint64_t GetSkippedTombstoneCount() {
@@ -266,15 +301,14 @@ class Cursor final : public EngineCursor, private Reader {
 
   bool ShouldFillCache() const { return returned_bytes_ < kMaximumCachedScanSizeBytes; }
 
-  void CreateIterator(bool has_skip_limit) {
+  void CreateIterator(uint64_t skip_limit) {
     rocksdb::ReadOptions options = MakeReadOptions(context_.snapshot);
     options.fill_cache = fills_cache_ = ShouldFillCache();
     if (!is_forward_) options.iterate_lower_bound = &lower_bound_;  // Else seek_key_ is the bound.
     options.iterate_upper_bound = &upper_bound_;
-    options.max_skippable_internal_keys = has_skip_limit ? kSkippedVersionLimit : 0;
+    options.max_skippable_internal_keys = skip_limit_ = skip_limit;
     const VisibleSequenceScope scope(is_forward_ ? context_.position.sequence : 0);
     iterator_.reset(context_.database.NewIterator(options));
-    has_skip_limit_ = has_skip_limit;
     position_ = Position::kUnknown;
   }
 
@@ -309,10 +343,10 @@ class Cursor final : public EngineCursor, private Reader {
     if (position == Position::kAtCopiedRow) {
       is_forward_ ? iterator_->Next() : iterator_->Prev();
     } else if (is_forward_) {
-      iterator_->Seek(seek_key_);
+      iterator_->Seek(GetSeekTarget());
     } else {
-      iterator_->SeekForPrev(seek_key_);
-      if (iterator_->Valid() && iterator_->key() == seek_key_) iterator_->Prev();
+      iterator_->SeekForPrev(GetSeekTarget());
+      if (iterator_->Valid() && iterator_->key() == GetSeekTarget()) iterator_->Prev();
     }
   }
 
@@ -354,7 +388,10 @@ class Cursor final : public EngineCursor, private Reader {
   std::unique_ptr<rocksdb::Iterator> iterator_;
   // The bound of the unread keys: inclusive in a forward scan, exclusive in a backward scan.
   std::string seek_key_;
-  std::string row_bytes_;  // The key and value of the row that precedes the batch.
+  // If it is beyond seek_key_, a bound of the same kind, with no visible row between the two.
+  std::string resume_key_;
+  uint64_t skipped_tombstone_count_ = 0;  // Since seek_key_.
+  std::string row_bytes_;                 // The key and value of the row that precedes the batch.
   std::unique_ptr<RowBatch> batch_;
   std::string readahead_bytes_;  // Length-prefixed keys and values.
   ByteReader readahead_reader_{std::string_view()};
@@ -366,7 +403,7 @@ class Cursor final : public EngineCursor, private Reader {
   bool needs_new_iterator_ = false;
   bool is_at_end_;
   Position position_ = Position::kUnknown;  // Of the iterator.
-  bool has_skip_limit_ = false;
+  uint64_t skip_limit_ = 0;                 // Of the iterator; 0 is unlimited.
   bool fills_cache_ = true;
 };
 

@@ -454,7 +454,7 @@ Status CheckRecordTypeSize(const Type& type) {
 }  // namespace
 
 Result<Expression*> AnalyzeExpression(Scope& scope, const ParseNode& node, ArrayUse array_use) {
-  RETURN_IF_ERROR(CheckStackDepth());
+  RETURN_IF_ERROR(CheckStackAndInterrupts());
   int location = -1;
   Result<Expression*> result = AnalyzeNode(scope, node, array_use, location);
   if (!result.IsOk()) return scope.builder.AttachLocation(std::move(result).GetStatus(), location);

@@ -209,7 +209,7 @@ Status AnalyzeSimpleSelect(Scope& scope, const PgQuery__SelectStmt& node) {
 
 Result<Query*> AnalyzeSelect(Scope& parent, const PgQuery__SelectStmt& node,
                              bool resolves_unknowns) {
-  RETURN_IF_ERROR(CheckStackDepth());
+  RETURN_IF_ERROR(CheckStackAndInterrupts());
   if (node.into_clause != nullptr) return MakeUnsupportedError("SELECT INTO");
   Scope scope = parent.MakeChild(parent.builder.BeginQuery());
   const absl::Cleanup end_query = [&] { parent.builder.EndQuery(); };

@@ -127,7 +127,7 @@ Result<GroupingSets> MultiplyGroupingSets(const GroupingSets& left, const Groupi
 
 // Adds the keys of one item of GROUP BY, and returns its sets.
 Result<GroupingSets> AnalyzeGroupingItem(Scope& scope, const ParseNode& node) {
-  RETURN_IF_ERROR(CheckStackDepth());
+  RETURN_IF_ERROR(CheckStackAndInterrupts());
   GroupingSets sets(1);
   if (node.node_case != PG_QUERY__NODE__NODE_GROUPING_SET) {
     size_t key_index = scope.query->group_keys.size();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/interrupt_scope.h"
 #include "base/stack_usage.h"
 #include "engine/keyspace.h"
 #include "sql/analyzer/properties.h"
@@ -56,6 +57,11 @@ Collation GetResultCollation(const Expression& value) {
 }
 
 }  // namespace
+
+Status CheckStackAndInterrupts() {
+  RETURN_IF_ERROR(CheckStackDepth());
+  return CheckScopedInterrupts();
+}
 
 std::vector<TypeId> GetTypeIds(std::span<Expression* const> expressions) {
   std::vector<TypeId> types;
@@ -500,7 +506,7 @@ Result<Expression*> StatementBuilder::CoerceLiteral(Expression* literal, const T
 Result<Expression*> StatementBuilder::Coerce(Expression* value, Type target,
                                              CastContext cast_context) {
   if (!target.descriptor) return CoerceRepresentation(value, target, cast_context);
-  RETURN_IF_ERROR(CheckStackDepth());
+  RETURN_IF_ERROR(CheckStackAndInterrupts());
   if (value->type == target) return value;
   if (IsDomainType(target)) {
     // The input of a parameter applies the modifier, and never truncates as a cast does.

@@ -187,6 +187,9 @@ class StatementBuilder {
   const StoredDefinitionScope* stored_definition_ = nullptr;
 };
 
+// For analysis and planning. Can suspend the fiber; see CheckScopedInterrupts.
+Status CheckStackAndInterrupts();
+
 std::vector<TypeId> GetTypeIds(std::span<Expression* const> expressions);
 
 }  // namespace tallydb::sql

@@ -48,7 +48,7 @@ Result<const PgQuery__WindowDef*> ResolveWindow(const Scope& scope, std::string_
 Status AnalyzeWindowDefinition(Scope& scope, const PgQuery__WindowDef& node, WindowCall& window);
 
 Status AnalyzeExtendedWindow(Scope& scope, const PgQuery__WindowDef& node, WindowCall& window) {
-  RETURN_IF_ERROR(CheckStackDepth());
+  RETURN_IF_ERROR(CheckStackAndInterrupts());
   ASSIGN_OR_RETURN(const PgQuery__WindowDef* base, ResolveWindow(scope, node.refname, node));
   RETURN_IF_ERROR(AnalyzeWindowDefinition(scope, *base, window));
   if (node.n_partition_clause > 0 || (node.n_order_clause > 0 && !window.order_keys.empty())) {

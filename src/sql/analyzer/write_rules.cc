@@ -172,7 +172,7 @@ Result<const ReferentialTrigger*> GetReferentialTrigger(StatementBuilder& builde
   for (const ReferentialTrigger& trigger : triggers) {
     if (trigger.foreign_key == &foreign_key && trigger.event == event) return &trigger;
   }
-  RETURN_IF_ERROR(CheckStackDepth());
+  RETURN_IF_ERROR(CheckStackAndInterrupts());
   const bool is_self_reference = foreign_key.parent_table_id == child_table.id;
   ReferentialTrigger& trigger = triggers.emplace_back(ReferentialTrigger{
       .index = static_cast<int>(triggers.size()),

@@ -35,7 +35,7 @@ Result<CatalogVersion> CatalogCache::GetCatalog(StatementScope& statement, ReadS
       format = snapshot->group_format;
   }
   const auto make_result = [&](const std::shared_ptr<const Entry>& entry) {
-    return CatalogVersion{version, {entry, &entry->catalog}};
+    return CatalogVersion{version, {entry, &entry->catalog}, entry->stored_size_bytes};
   };
   {
     const std::lock_guard lock(mutex_);
@@ -103,6 +103,7 @@ Result<std::shared_ptr<const CatalogCache::Entry>> CatalogCache::LoadEntry(RowCu
   for (;;) {
     ASSIGN_OR_RETURN(const bool has_row, cursor.Advance());
     if (!has_row) break;
+    entry->stored_size_bytes += cursor.GetValue().size();
     ASSIGN_OR_RETURN(const ObjectId id, DecodeCatalogKey(cursor.GetKey()));
     if (id == kDatabaseObjectId) {  // The first row.
       ASSIGN_OR_RETURN(has_version1_origin, HasVersion1Origin(cursor.GetValue(), format));

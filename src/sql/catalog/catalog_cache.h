@@ -16,6 +16,7 @@ namespace tallydb::sql {
 struct CatalogVersion {
   LogIndex version{};
   std::shared_ptr<const Catalog> catalog;
+  size_t stored_size_bytes = 0;
 };
 
 // The decoded catalogs of the most recent versions, shared by the sessions of a node. Equal
@@ -31,6 +32,7 @@ class CatalogCache {
     Catalog catalog;
     // The stored rows, in key order. The next version decodes only those that differ.
     std::vector<std::pair<ObjectId, std::shared_ptr<const std::string>>> rows;
+    size_t stored_size_bytes = 0;
   };
 
   // The group format is part of the key because it affects has_version1_origin.

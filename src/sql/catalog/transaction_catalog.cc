@@ -55,13 +55,24 @@ void TransactionCatalog::ApplyNameSettings(const NameSettings& settings) {
   path.has_lost_temporary_schema = temporary_schema_.is_committed &&
                                    committed_.catalog->FindSchema(temporary_schema_.id) == nullptr;
   if (!changes_.objects.empty() && path == catalog_->GetSearchPath()) return;
-  stale_objects_.push_back(std::exchange(catalog_, catalog_->ShareWithSearchPath(path)));
+  stale_catalogs_.push_back(std::exchange(catalog_, catalog_->ShareWithSearchPath(path)));
 }
 
 void TransactionCatalog::ForgetSearchPaths() {
-  for (auto& [source, catalog] : other_paths_) stale_objects_.push_back(std::move(catalog));
+  for (auto& [source, catalog] : other_paths_) stale_catalogs_.push_back(std::move(catalog));
   other_paths_.clear();
   path_source_.role_id = kNoObjectId;
+}
+
+void TransactionCatalog::ReleaseStaleCatalogs() {
+  const std::vector<std::shared_ptr<const Catalog>> catalogs = std::exchange(stale_catalogs_, {});
+  for (size_t index = 0; index < catalogs.size(); ++index) {
+    const Catalog& successor = index + 1 < catalogs.size() ? *catalogs[index + 1] : *catalog_;
+    if (catalogs[index]->HasSameObjects(successor)) continue;
+    for (const auto& [id, object] : catalogs[index]->GetObjects()) {
+      if (successor.FindObject(id) != object.get()) stale_objects_.emplace(id, object);
+    }
+  }
 }
 
 Status TransactionCatalog::Load(StatementScope& statement, ReadScope scope) {
@@ -124,13 +135,14 @@ void TransactionCatalog::ChangeObject(ObjectId id, std::shared_ptr<const Catalog
   const Relation old_relation = catalog_->FindRelation(id);
   // The catalog is modified in place unless it is committed or a plan refers to it.
   if (changes_.objects.empty() || catalog_.use_count() > 1) {
-    stale_objects_.push_back(catalog_);
+    stale_catalogs_.push_back(catalog_);
     catalog_ = std::make_shared<Catalog>(*catalog_);
   }
   auto& catalog = const_cast<Catalog&>(*catalog_);
   catalog.Remove(id);
   if (object) catalog.Put(*object);
-  std::ranges::move(catalog.TakeReplacedObjects(), std::back_inserter(stale_objects_));
+  for (auto& replaced : catalog.TakeReplacedObjects())
+    stale_objects_.emplace(id, std::move(replaced));
   changes_.objects[id] = std::move(object);
   if (const Table* committed_table = committed_.catalog->FindTable(id)) {
     std::set<ObjectId>& index_ids = changes_.known_index_ids[id];
@@ -170,7 +182,7 @@ void TransactionCatalog::AdoptCommittedIndexes() {
 void TransactionCatalog::MergeChanges() {
   AdoptCommittedIndexes();
   ForgetSearchPaths();
-  if (catalog_) stale_objects_.push_back(std::move(catalog_));
+  if (catalog_) stale_catalogs_.push_back(std::move(catalog_));
   catalog_ = committed_.catalog;
   if (changes_.objects.empty() && hidden_index_ids_.empty()) return;
   auto merged = std::make_shared<Catalog>(*catalog_);
@@ -194,6 +206,26 @@ void TransactionCatalog::ReleaseIdentifiers() {
   allocated_ids_.clear();
   for (const auto& [keyspace, epoch] : std::exchange(reusable_keyspaces_, {}))
     GetIdentifierPool().AddUnusedKeyspace(keyspace, epoch);
+}
+
+Status TransactionCatalog::CheckStoredSize(size_t limit_bytes) const {
+  // A full catalog must not prevent changes such as a new password, role or index.
+  constexpr size_t kExemptGrowthBytes = 4 << 10;
+  size_t size_bytes = committed_.stored_size_bytes;
+  for (const auto& [id, object] : changes_.objects) {
+    if (object) size_bytes += EncodeCatalogObject(*object).size();
+  }
+  const size_t allowed_bytes =
+      std::max(limit_bytes, committed_.stored_size_bytes + kExemptGrowthBytes);
+  for (const auto& [id, object] : changes_.objects) {
+    const CatalogObject* old_object = committed_.catalog->FindObject(id);
+    if (size_bytes > allowed_bytes && old_object != nullptr)
+      size_bytes -= std::min(size_bytes, EncodeCatalogObject(*old_object).size());
+  }
+  if (size_bytes <= allowed_bytes) return {};
+  return MakeError(StatusCode::kOutOfMemory, "catalog of {} bytes exceeds the limit of {}",
+                   size_bytes, limit_bytes)
+      .WithHint("Drop unused objects and comments, or raise memory_budget_mb.");
 }
 
 Status TransactionCatalog::WriteChanges(const StatementOptions& options) {

@@ -68,7 +68,15 @@ class TransactionCatalog {
   }
   // The version to which Get has applied the changes of the transaction.
   const std::shared_ptr<const Catalog>& GetCommitted() const { return committed_.catalog; }
-  void ReleaseStaleObjects() { stale_objects_.clear(); }
+  void ReleaseStaleObjects() {
+    stale_catalogs_.clear();
+    stale_objects_.clear();
+  }
+  bool HasStaleCatalogs() const { return !stale_catalogs_.empty(); }
+  // Invalidates references to stale Catalogs and to their indexes, but not those to their objects.
+  void ReleaseStaleCatalogs();
+  // Invalidates references to the definitions of object `id` that Put has replaced.
+  void ReleaseStaleDefinitions(ObjectId id) { stale_objects_.erase(id); }
 
   // Moves to the newest committed version. Call it again after each wait for a table lock.
   Status RefreshCatalog() {
@@ -123,6 +131,8 @@ class TransactionCatalog {
 
   const Changes& GetChanges() const { return changes_; }
   void RestoreChanges(const Changes& changes);
+  // Fails with kOutOfMemory if the changes enlarge the stored catalog beyond `limit_bytes`.
+  Status CheckStoredSize(size_t limit_bytes) const;
   // Call immediately before Commit or Prepare.
   Status WriteChanges(const StatementOptions& options = {});
   // Call when the transaction has ended.
@@ -175,7 +185,9 @@ class TransactionCatalog {
   PathSource path_source_;  // Of `catalog_`.
   // The same objects with recent other paths, between which a function with a SET clause switches.
   std::vector<std::pair<PathSource, std::shared_ptr<const Catalog>>> other_paths_;
-  std::vector<std::shared_ptr<const void>> stale_objects_;
+  std::vector<std::shared_ptr<const Catalog>> stale_catalogs_;
+  // By the object whose change has replaced them.
+  std::multimap<ObjectId, std::shared_ptr<const void>> stale_objects_;
 };
 
 }  // namespace tallydb::sql

@@ -1,5 +1,7 @@
 #include "sql/ddl/partition_statements.h"
 
+#include <set>
+
 #include "sql/ddl/object_lookup.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/executor/partition_predicates.h"
@@ -77,10 +79,10 @@ Result<PartitionBound> MakeBound(const SchemaEditor& editor, const Table& parent
                        .modulus = specification.modulus,
                        .remainder = specification.remainder};
   const Type& type = parent.columns[parent.partition_column_index].type;
+  std::set<std::string> distinct_keys;
   for (const ParseNode* value : PARSE_LIST(specification, listdatums)) {
     ASSIGN_OR_RETURN(std::string key, EncodeBoundValue(editor, type, *value));
-    if (std::ranges::count(bound.listed_keys, key) == 0)
-      bound.listed_keys.push_back(std::move(key));
+    if (distinct_keys.insert(key).second) bound.listed_keys.push_back(std::move(key));
   }
   if (specification.n_lowerdatums != 0) {
     ASSIGN_OR_RETURN(bound.lower_key,

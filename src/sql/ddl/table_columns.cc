@@ -156,6 +156,7 @@ Status CheckNewColumnType(const Catalog& catalog, const Table& table, const Type
 }
 
 Status TableEditor::AddColumn(const PgQuery__ColumnDef& definition) {
+  RETURN_IF_ERROR(BeginElement());
   Table table = GetTable();
   RETURN_IF_ERROR(CheckCanAddColumn(table, definition.colname));
   const int column_index = table.columns.size();

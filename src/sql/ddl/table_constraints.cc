@@ -196,6 +196,7 @@ Status TableEditor::AddConstraints(ParseNodeList elements) {
     }
   }
   for (const auto& [step, element] : elements_by_step) {
+    RETURN_IF_ERROR(BeginElement());
     const PgQuery__Constraint& constraint = *element.constraint;
     if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_FOREIGN) {
       RETURN_IF_ERROR(AddForeignKey(constraint, element.column_name,

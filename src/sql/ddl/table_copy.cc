@@ -25,6 +25,7 @@ Status TableEditor::CopyDefinition(const Table& source, uint32_t options) {
   }
   if ((options & kLikeChecks) != 0) {
     for (CheckConstraint check : source.checks) {
+      RETURN_IF_ERROR(BeginElement());
       RETURN_IF_ERROR(CheckConstraintNameIsUnused(check.name));
       check.is_validated = true;
       check.inherited_id = kNoObjectId;
@@ -68,6 +69,7 @@ Status TableEditor::AddIndexCopy(const Table& source, Index index) {
 }
 
 Status TableEditor::CopyColumn(const Table& source, int column_index, uint32_t options) {
+  RETURN_IF_ERROR(BeginElement());
   const Column& original = source.columns[column_index];
   Table table = GetTable();
   RETURN_IF_ERROR(CheckCanAddColumn(table, original.name));

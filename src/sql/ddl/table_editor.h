@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/interrupt_scope.h"
 #include "sql/ddl/schema_editor.h"
 
 namespace tallydb::sql {
@@ -77,6 +78,15 @@ class TableEditor {
   Status RevalidateReferencingKeys();
 
  private:
+  // Call before each column or constraint, without a reference to a definition of a new table.
+  // Each stores a copy of the whole definition.
+  Status BeginElement() {
+    TransactionCatalog& catalog = *editor_.GetEnvironment().catalog;
+    if (is_new_ && catalog.GetCommitted()->FindObject(table_id_) == nullptr)
+      catalog.ReleaseStaleDefinitions(table_id_);
+    return CheckScopedInterrupts();
+  }
+
   Status RemoveDisinheritedParts(const Table& parent);
   Status InheritColumns(const Table& old_parent, const Table& parent);
   // Adds `index`, a copy of one of `source`, with a generated name.

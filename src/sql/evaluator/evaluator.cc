@@ -9,6 +9,7 @@
 #include "sql/types/array.h"
 #include "sql/types/comparison.h"
 #include "sql/types/datetime.h"
+#include "sql/types/errors.h"
 #include "sql/types/session_services.h"
 #include "transaction/errors.h"
 
@@ -109,7 +110,12 @@ Result<bool> Evaluator::TestConditions(std::span<Expression* const> conditions) 
 Status Evaluator::EvaluateComposite(const Expression& expression, Value& result) {
   // A cached plan can run with less free stack than its analysis had.
   constexpr uint32_t kNodesPerStackCheck = 32;
-  if (++evaluated_node_count_ % kNodesPerStackCheck == 0) RETURN_IF_ERROR(CheckStackDepth());
+  if (++evaluated_node_count_ % kNodesPerStackCheck == 0) {
+    RETURN_IF_ERROR(CheckStackDepth());
+    // One expression can have thousands of results that are each below kLargeValueSizeBytes.
+    if (context_.arena != nullptr && context_.arena->GetSizeBytes() >= kLargeValueSizeBytes)
+      RETURN_IF_ERROR(CheckElementInterrupts(context_));
+  }
   switch (expression.kind) {
     case ExpressionKind::kConstant:
     case ExpressionKind::kParameter:
@@ -242,6 +248,7 @@ Status Evaluator::CompareWithElements(const Expression& expression, const Value&
   bool has_null = false;
   std::array<Value, 2> operands = {left};
   for (ElementReader reader(array); reader.ReadNext(operands[1]);) {
+    RETURN_IF_ERROR(CheckElementInterrupts(context_));
     Value test;
     if (left.IsNull() || operands[1].IsNull()) {
       test = {};

@@ -107,7 +107,7 @@ class Evaluator {
   Value SearchCachedArray(Cache& cache, const Value& left, bool is_any);
 
   EvaluationContext context_;
-  absl::TimeZone literal_time_zone_;
+  TimeZone literal_time_zone_;
   TextStyles literal_styles_;
   std::vector<Value> slots_;
   std::span<const Value> parameters_;

@@ -225,7 +225,7 @@ class Aggregate final : public BasicOperator<AggregatePlan> {
       } else {
         RETURN_IF_ERROR(EncodeArgumentKey(call, arguments));
         payload_.clear();
-        AppendRow(payload_, arguments);
+        RETURN_IF_ERROR(TryAppendRow(payload_, arguments));
         RETURN_IF_ERROR(argument_sorters_[index]->Add({argument_key_, payload_}));
       }
     }

@@ -69,7 +69,7 @@ Status CommonTableRows::ComputeRow(bool should_store) {
   is_complete_ = !has_row;
   if (!has_row || !should_store) return {};
   payload_.clear();
-  AppendRow(payload_, evaluator.GetSlots(query_.output_slots));
+  RETURN_IF_ERROR(TryAppendRow(payload_, evaluator.GetSlots(query_.output_slots)));
   ++stored_count_;
   return store_.Append({{}, payload_});
 }

@@ -77,9 +77,7 @@ Status ReadArray(Operator& rows, const Value& output, TypeId type, Arena& arena,
   std::string elements;
   RETURN_IF_ERROR(VisitRows(rows, [&]() -> Status {
     AppendRowValue(elements, output);
-    if (elements.size() <= kMaximumValueSizeBytes) return {};
-    return MakeError(StatusCode::kProgramLimitExceeded, "array exceeds {} bytes",
-                     kMaximumValueSizeBytes);
+    return CheckValueSize(elements.size());
   }));
   result = Value::MakeBytes(type, arena.CopyBytes(elements));
   return {};
@@ -228,14 +226,9 @@ Status Execution::EvaluateSubquery(const Expression& expression, Value& result) 
 Status Execution::EncodeSlots(std::span<const SlotIndex> slots, std::string& payload) {
   payload.clear();
   absl::FixedArray<Value, 16> values(slots.size());
-  size_t size_bytes = 0;
-  for (size_t index = 0; index < slots.size(); ++index) {
+  for (size_t index = 0; index < slots.size(); ++index)
     values[index] = evaluator_.GetSlot(slots[index]);
-    if (values[index].HasBytes()) size_bytes += values[index].GetBytes().size();
-  }
-  RETURN_IF_ERROR(CheckRecordPartSize(size_bytes));
-  AppendRow(payload, values);
-  return {};
+  return TryAppendRow(payload, values);
 }
 
 void Execution::DecodeSlots(std::span<const SlotIndex> slots, std::string_view payload) {

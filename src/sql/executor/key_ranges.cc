@@ -12,8 +12,7 @@ namespace {
 
 // Returns an inclusive bound for the dates or timestamps whose conversion to the type of `bound`
 // lies within `bound`. Near a change of the zone's offset, it allows both offsets.
-Value ConvertDateTimeBound(const Value& bound, bool is_lower, TypeId type,
-                           const absl::TimeZone& zone) {
+Value ConvertDateTimeBound(const Value& bound, bool is_lower, TypeId type, const TimeZone& zone) {
   if (const int sign = GetInfinitySign(bound); sign != 0) return MakeInfiniteDateTime(type, sign);
   constexpr int kSampledDayCount = 3;
   int64_t result = is_lower ? INT64_MAX : INT64_MIN;

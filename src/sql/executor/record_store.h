@@ -8,6 +8,7 @@
 #include "base/spill_file.h"
 #include "sql/executor/execution_environment.h"
 #include "sql/executor/memory_reservation.h"
+#include "sql/types/errors.h"
 
 namespace tallydb::sql {
 
@@ -15,16 +16,6 @@ struct Record {
   std::string_view key;
   std::string_view payload;
 };
-
-// Fails with 54000 if the key or the payload of a record is too large for a sort or a hash table.
-inline Status CheckRecordPartSize(size_t size_bytes) {
-  constexpr size_t kMaximumSizeBytes = size_t{1} << 30;
-  if (size_bytes <= kMaximumSizeBytes) [[likely]]
-    return {};
-  return MakeError(StatusCode::kProgramLimitExceeded,
-                   "intermediate row or key of {} bytes exceeds the limit of {}", size_bytes,
-                   kMaximumSizeBytes);
-}
 
 // A sequence of records, in memory up to its share of the budget and in a spill file after that.
 class RecordStore {

@@ -30,7 +30,7 @@ class RecursiveUnion final : public BasicOperator<RecursiveUnionPlan> {
         if (!is_new) continue;
       }
       buffer_.clear();
-      AppendRow(buffer_, row_);
+      RETURN_IF_ERROR(TryAppendRow(buffer_, row_));
       RETURN_IF_ERROR(next_rows_->Append({{}, buffer_}));
       return true;
     }
@@ -56,6 +56,7 @@ class RecursiveUnion final : public BasicOperator<RecursiveUnionPlan> {
 
   // Returns false if the current row was produced before.
   Result<bool> RecordRow() {
+    RETURN_IF_ERROR(CheckRecordPartSize(SumValueSizes(row_)));
     buffer_.clear();
     for (const Value& value : row_) AppendKeyValue(buffer_, value);
     if (seen_rows_.contains(buffer_)) return false;

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "base/interrupt_scope.h"
 #include "sql/analyzer/query_analyzer.h"
 #include "sql/analyzer/recorded_variables.h"
 #include "sql/analyzer/write_rules.h"
@@ -98,7 +99,8 @@ Result<std::shared_ptr<StatementPlan>> BuildPlan(const StatementSource& source,
     if (inputs != nullptr) context->session = inputs->context.session;
     builder.SetLiteralContext(*context);
   }
-  RETURN_IF_ERROR(RunInlineIf(text.size() <= kMaximumInlineSizeBytes, [&]() -> Status {
+  const InterruptScope interrupt_scope;
+  Status status = RunInlineIf(text.size() <= kMaximumInlineSizeBytes, [&]() -> Status {
     RETURN_IF_ERROR(AnalyzeStatement(builder, *query, source.variables.get()));
     for (const TableUse& use : description.tables)
       RETURN_IF_ERROR(CheckPrimaryKeyIsUsable(*source.catalog, *use.table));
@@ -117,8 +119,10 @@ Result<std::shared_ptr<StatementPlan>> BuildPlan(const StatementSource& source,
                                      /*inlines_functions=*/true));
     }
     return PlanStatement(builder, *plan);
-  }));
-  if (inputs != nullptr) RETURN_IF_ERROR(PlanStatement(builder, *plan, inputs));
+  });
+  if (status.IsOk() && inputs != nullptr) status = PlanStatement(builder, *plan, inputs);
+  RETURN_IF_ERROR(interrupt_scope.GetError());
+  RETURN_IF_ERROR(std::move(status));
   description.has_context_literals = builder.HasResolvedLiterals();
   if (plan->is_explain) {
     description.command = CommandKind::kExplain;

@@ -211,7 +211,7 @@ class StatementExecution::State {
 
   Status StoreRow() {
     payload_.clear();
-    AppendRow(payload_, row_);
+    RETURN_IF_ERROR(TryAppendRow(payload_, row_));
     return stored_rows_.Append({{}, payload_});
   }
 

@@ -13,7 +13,8 @@ bool EncodeIndexColumns(const Index& index, RowView row, std::string& key,
   for (const IndexColumn& column : index.columns) {
     const Value& value = column.IsExpression() ? key_values[&column - index.columns.data()]
                                                : row[column.column_index];
-    AppendKeyValue(key, value, GetKeyOrder(column));
+    // No stored key is that long, and a write refuses it.
+    if (key.size() < kLargeValueSizeBytes) AppendKeyValue(key, value, GetKeyOrder(column));
     has_null |= value.IsNull();
   }
   return !has_null || index.has_equal_nulls;

@@ -102,8 +102,7 @@ Status TableWriter::Insert(RowView row) {
 
 Status TableWriter::InsertRowAndEntries(RowView row) {
   RecordPartitionWrite(execution_.GetStatement(), table_);
-  value_.clear();
-  AppendRow(value_, row);
+  RETURN_IF_ERROR(EncodeTableRow(row, value_));
   ASSIGN_OR_RETURN(const bool is_inserted, InsertRow());
   if (!is_inserted) {
     if (table_.primary_key) return MakeDuplicateError(*table_.primary_key, row);
@@ -144,8 +143,7 @@ Status TableWriter::Update(std::string_view key, RowView old_row, RowView new_ro
     RETURN_IF_ERROR(DeleteEntry(*index, old_entry_));
     RETURN_IF_ERROR(InsertRowEntry(*index, key, new_row));
   }
-  value_.clear();
-  AppendRow(value_, new_row);
+  RETURN_IF_ERROR(EncodeTableRow(new_row, value_));
   bool is_own_row = false;
   if (std::ranges::any_of(triggers_, &ReferentialTrigger::IsOnChild)) {
     ASSIGN_OR_RETURN(is_own_row, execution_.GetStatement().IsWrittenSince(key, 0));

@@ -87,10 +87,13 @@ GeneratorResult CreateExpandedArray(EvaluationContext& /*context*/, Arguments ar
   return std::make_unique<RowList>(std::move(rows));
 }
 
-std::vector<Value> FindSubscripts(const Value& array, const Value& probe,
-                                  int64_t first_subscript = INT64_MIN) {
+Result<std::vector<Value>> FindSubscripts(const EvaluationContext& context, const Value& array,
+                                          const Value& probe, int64_t first_subscript = INT64_MIN) {
   std::vector<Value> subscripts;
-  for (int subscript = GetLowerBound(array.GetType()); const Value& element : GetElements(array)) {
+  int subscript = GetLowerBound(array.GetType());
+  Value element;
+  for (ElementReader reader(array); reader.ReadNext(element);) {
+    RETURN_IF_ERROR(CheckElementInterrupts(context));
     if (subscript >= first_subscript && CompareValues(element, probe) == 0)
       subscripts.push_back(Value::MakeInt4(subscript));
     ++subscript;
@@ -100,9 +103,10 @@ std::vector<Value> FindSubscripts(const Value& array, const Value& probe,
 
 Status ReplaceElements(EvaluationContext& context, Arguments arguments, Value& result) {
   std::vector<Value> elements = GetElements(arguments[0]);
-  std::ranges::replace_if(
-      elements, [&](const Value& element) { return CompareValues(element, arguments[1]) == 0; },
-      arguments[2]);
+  for (Value& element : elements) {
+    RETURN_IF_ERROR(CheckElementInterrupts(context));
+    if (CompareValues(element, arguments[1]) == 0) element = arguments[2];
+  }
   RETURN_IF_ERROR(CheckElementLimits(elements));
   result =
       arguments[0].IsNull() ? Value() : MakeArray(arguments[0].GetType(), elements, *context.arena);
@@ -128,12 +132,13 @@ Status FillArray(EvaluationContext& context, Arguments arguments, Value& result)
 }
 
 void RegisterArraySearches(FunctionRegistry& registry) {
-  const auto find_first = [](const Value& array, const Value& probe,
+  const auto find_first = [](EvaluationContext& context, const Value& array, const Value& probe,
                              Arguments start) -> Result<Value> {
     if (!start.empty() && start[0].IsNull() && !array.GetBytes().empty())
       return Status(StatusCode::kNullValueNotAllowed, "initial position must not be null");
-    const std::vector<Value> subscripts =
-        FindSubscripts(array, probe, start.empty() ? INT64_MIN : start[0].GetInteger());
+    ASSIGN_OR_RETURN(
+        const std::vector<Value> subscripts,
+        FindSubscripts(context, array, probe, start.empty() ? INT64_MIN : start[0].GetInteger()));
     return subscripts.empty() ? Value() : subscripts[0];
   };
   registry.Add<kInt4>("array_position", {kAnyArray, kAnyElement}, find_first)
@@ -142,10 +147,11 @@ void RegisterArraySearches(FunctionRegistry& registry) {
   registry.Add<kInt4>("array_position", {kAnyArray, kAnyElement, kInt4}, find_first)
       .AcceptNulls()
       .RequireComparableElements();
-  const auto find_all = [](EvaluationContext& context, const Value& array, const Value& probe) {
-    return array.IsNull()
-               ? array
-               : MakeArray(MakeArrayType(kInt4), FindSubscripts(array, probe), *context.arena);
+  const auto find_all = [](EvaluationContext& context, const Value& array,
+                           const Value& probe) -> Result<Value> {
+    if (array.IsNull()) return array;
+    ASSIGN_OR_RETURN(const std::vector<Value> subscripts, FindSubscripts(context, array, probe));
+    return MakeArray(MakeArrayType(kInt4), subscripts, *context.arena);
   };
   registry.Add<MakeArrayType(kInt4)>("array_positions", {kAnyArray, kAnyElement}, find_all)
       .AcceptNulls()

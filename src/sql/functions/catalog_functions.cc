@@ -373,8 +373,8 @@ void RegisterCatalogFunctions(FunctionRegistry& registry) {
           "pg_blocking_pids", {kInt4},
           [](Context& context, int process_id) {
             std::vector<Value> blockers;
-            for (const auto& wait : context.session->GetSystemState().ListLockWaits()) {
-              if (wait.process_id != process_id) continue;
+            for (const auto& wait :
+                 context.session->GetSystemState().ListLockBlockers(process_id)) {
               // A prepared transaction has the process id 0.
               blockers.push_back(Value::MakeInt4(wait.blocking_process_id.value_or(0)));
             }

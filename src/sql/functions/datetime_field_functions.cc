@@ -143,8 +143,7 @@ double SumIntervalSeconds(const Interval& interval) {
          kDaySeconds * interval.days;
 }
 
-std::optional<double> ComputeFractionalField(TimeUnit unit, const Value& value,
-                                             absl::TimeZone zone) {
+std::optional<double> ComputeFractionalField(TimeUnit unit, const Value& value, TimeZone zone) {
   const bool is_interval = value.GetType() == kInterval;
   if (!is_interval && GetInfinitySign(value) != 0) return std::nullopt;
   if (unit == kEpoch) {
@@ -213,7 +212,7 @@ Status CallDateTrunc(EvaluationContext& context, Arguments arguments, Value& res
     result = MakeInterval(TruncateInterval(GetInterval(value), unit), *context.arena);
     return MakeOkStatus();
   }
-  absl::TimeZone zone = context.time_zone;
+  TimeZone zone = context.time_zone;
   if (arguments.size() > 2) {
     ASSIGN_OR_RETURN(zone, ParseZoneSpecification(arguments[2].GetBytes()));
   }

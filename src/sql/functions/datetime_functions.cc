@@ -54,7 +54,7 @@ Result<Interval> JustifyHours(int32_t months, __int128 microseconds) {
 }
 
 // Subtracts field by field. Days are borrowed from the month of the earlier time.
-Result<Interval> ComputeAge(const Value& left, const Value& right, const absl::TimeZone& zone) {
+Result<Interval> ComputeAge(const Value& left, const Value& right, const TimeZone& zone) {
   if (GetInfinitySign(left) != 0 || GetInfinitySign(right) != 0) {
     return Status(StatusCode::kFeatureNotSupported,
                   "age of an infinite timestamp is not supported");
@@ -145,13 +145,13 @@ Status BinTimestamp(const Interval& stride, const Value& source, const Value& or
 
 // Implements AT TIME ZONE, which turns each timestamp type into the other.
 Status CallTimeZone(EvaluationContext& /*context*/, Arguments arguments, Value& result) {
-  absl::TimeZone zone;
+  TimeZone zone;
   if (arguments[0].GetType() != kInterval) {
     ASSIGN_OR_RETURN(zone, ParseZoneSpecification(arguments[0].GetBytes()));
   } else if (const Interval offset = GetInterval(arguments[0]);
              offset.months == 0 && offset.days == 0 &&
              offset.microseconds / kMicrosecondsPerDay == 0) {
-    zone = absl::FixedTimeZone(static_cast<int>(offset.microseconds / kMicrosecondsPerSecond));
+    zone = TimeZone::FromOffset(static_cast<int>(offset.microseconds / kMicrosecondsPerSecond));
   } else {
     return {StatusCode::kInvalidParameterValue, "an interval time zone must be less than a day"};
   }

@@ -113,10 +113,10 @@ class FormattedTimeReader {
     return MakeOkStatus();
   }
 
-  Status StoreValue(TypeId type, absl::TimeZone zone, Value& result) {
+  Status StoreValue(TypeId type, TimeZone zone, Value& result) {
     using enum InputField;
     const bool has_12_hour_clock = fields_.contains(kHour12) || fields_.contains(kMeridiem);
-    if (fields_.contains(kZoneHour) || fields_.contains(kZoneMinute)) zone = absl::UTCTimeZone();
+    if (fields_.contains(kZoneHour) || fields_.contains(kZoneMinute)) zone = TimeZone();
     int64_t hour = fields_[fields_.contains(kHour12) ? kHour12 : kHour];
     if (has_12_hour_clock) {
       if (hour < 1 || hour > 12)

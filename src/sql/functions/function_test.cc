@@ -139,7 +139,7 @@ class FunctionTest : public ValueFixture {
 TEST_F(FunctionTest, EveryOverloadResolvesAndHandlesExtremeArguments) {
   constexpr uint32_t kSeed = 1;
   constexpr size_t kMaximumCallCount = 150;
-  context_.time_zone = absl::FixedTimeZone(-3600);
+  context_.time_zone = TimeZone::FromOffset(-3600);
   std::map<TypeId, std::vector<Value>> samples;
   for (const auto& [type, texts] : kExtremeTexts) {
     for (const std::string_view text : texts) samples[type].push_back(ParseValue(type, text));

@@ -62,6 +62,7 @@ Result<Value> PopulateField(EvaluationContext& context, const Type& type, const 
     RETURN_IF_ERROR(CheckElementLimits(elements));
     return MakeArray(type.id, elements, *context.arena);
   }
+  RETURN_IF_ERROR(CheckElementInterrupts(context));
   Value value;
   RETURN_IF_ERROR(ParseText(context, type, json, value));
   return value;

@@ -4,8 +4,8 @@
 #include <openssl/evp.h>
 #include <re2/re2.h>
 
-#include "base/fiber.h"
 #include "sql/functions/registry.h"
+#include "sql/parser/offloading.h"
 #include "sql/types/strings.h"
 
 namespace tallydb::sql {
@@ -46,9 +46,8 @@ Result<std::string> HashPassword(Text password, Text salt) {
                      "crypt supports only md5 salts, and bf salts of up to {} rounds",
                      kMaximumCost);
   const auto state = std::make_unique<crypt_data>();
-  const char* hash = nullptr;
-  RunBlocking([&] {
-    hash = crypt_rn(std::string(password).c_str(), setting.c_str(), state.get(), sizeof(*state));
+  const char* hash = RunInlineIf(/*is_inline=*/false, [&] {
+    return crypt_rn(std::string(password).c_str(), setting.c_str(), state.get(), sizeof(*state));
   });
   if (hash == nullptr)
     return Status(StatusCode::kInvalidParameterValue,

@@ -16,7 +16,7 @@ template <typename Function>
 auto RunInlineIf(bool is_inline, Function function) {
   if (is_inline) return function();
   std::optional<decltype(function())> result;
-  RunBlocking([&] { result.emplace(function()); });
+  RunBlocking([&] { result.emplace(function()); }, BlockingWork::kComputation);
   return *std::move(result);
 }
 

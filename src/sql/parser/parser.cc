@@ -26,6 +26,8 @@ constexpr size_t kLevelStackSizeBytes = 4096;
 constexpr size_t kUnchargedSizeBytes = 64 << 10;
 // The memory that a token takes while its statement is compiled.
 constexpr size_t kTokenSizeBytes = 300;
+// The scanner cannot be interrupted, and takes about 0.1 s for this much; see ScanCost.
+constexpr size_t kMaximumLookaheadBytes = 64 << 20;
 
 // The library's one-token lookahead after these keywords does not skip comments, so it rejects
 // NOT /* comment */ IN. Returns `text` with spaces for such comments.
@@ -74,15 +76,27 @@ Result<PgQuery__ParseResult*> RunParser(const std::string& text, Arena& arena) {
 
 Result<LargeValueCharge> ChargeStatementMemory(std::string_view text) {
   LargeValueCharge charge;
-  if (text.size() <= kUnchargedSizeBytes) return charge;
-  size_t token_count = 0;
-  RunBlocking([&] { token_count = EstimateTokenCount(text, kMaximumTokenCount + 1); });
+  if (text.size() <= kMaximumInlineSizeBytes ||
+      (text.size() <= kUnchargedSizeBytes &&
+       !HasOperatorRun(text, kMaximumLookaheadBytes / kUnchargedSizeBytes)))
+    return charge;
+  const auto [token_count, lookahead_bytes] = RunInlineIf(/*is_inline=*/false, [&] {
+    return EstimateScanCost(text, {kMaximumTokenCount, kMaximumLookaheadBytes});
+  });
+  if (lookahead_bytes > kMaximumLookaheadBytes) {
+    return MakeError(
+               StatusCode::kStatementTooComplex,
+               "statement has too many adjacent comment delimiters or signs: scanner lookahead "
+               "exceeds {} bytes",
+               kMaximumLookaheadBytes)
+        .WithHint("Separate them with spaces.");
+  }
   if (token_count > kMaximumTokenCount) {
     return MakeError(StatusCode::kProgramLimitExceeded, "statement has more than {} tokens",
                      kMaximumTokenCount)
         .WithHint("Use COPY, or pass the values as array parameters.");
   }
-  RETURN_IF_ERROR(charge.GrowTo(text.size() + token_count * kTokenSizeBytes));
+  RETURN_IF_ERROR(charge.GrowTo(ScaleStatementCharge(text.size() + token_count * kTokenSizeBytes)));
   return charge;
 }
 
@@ -114,6 +128,7 @@ Result<std::shared_ptr<const ParseTree>> ParseTree::Parse(std::string_view text)
     if (is_inline || fits_stack()) return RunParser(owned_text, arena);
     return Status(StatusCode::kStatementTooComplex, "stack depth limit exceeded");
   };
+  const absl::Cleanup measure_stack = [] { MeasureDeepStackUsage(); };
   ASSIGN_OR_RETURN(PgQuery__ParseResult* const tree, RunInlineIf(is_inline, parse));
   return std::shared_ptr<const ParseTree>(
       new ParseTree(std::move(owned_text), std::move(arena), tree, std::move(charge)));

@@ -5,9 +5,18 @@
 
 namespace tallydb::sql {
 
-// Returns about the number of tokens in `text`, or `maximum_count` if that is less. A comment is
-// one token, and an operator or a number with an exponent can be several.
+struct ScanCost {
+  // A comment is one token, and an operator or a number with an exponent can be several.
+  size_t token_count = 0;
+  // At each "/*", "+" and "-", the scanner reads all operator characters that follow.
+  size_t lookahead_bytes = 0;
+};
+
+// Returns the approximate cost of scanning `text`. Stops when either field exceeds its `limit`.
 // Allocates nothing, unlike libpg_query's scanner, which needs 60 bytes for each token.
-size_t EstimateTokenCount(std::string_view text, size_t maximum_count);
+ScanCost EstimateScanCost(std::string_view text, const ScanCost& limit);
+
+// True if `text`, including its strings, has `length` consecutive operator characters.
+bool HasOperatorRun(std::string_view text, size_t length);
 
 }  // namespace tallydb::sql

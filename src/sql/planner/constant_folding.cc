@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/interrupt_scope.h"
 #include "sql/analyzer/expression_rewriter.h"
 #include "sql/analyzer/properties.h"
 #include "sql/evaluator/evaluator.h"
@@ -25,7 +26,7 @@ class ConstantFolder {
   Result<Expression*> Fold(Expression* expression) {
     if (expression->node_count < kMinimumMemoizedNodeCount) return FoldNode(expression);
     if (const auto known = results_.find(expression); known != results_.end()) return known->second;
-    RETURN_IF_ERROR(CheckStackDepth());
+    RETURN_IF_ERROR(CheckStackAndInterrupts());
     ASSIGN_OR_RETURN(Expression* const result, FoldNode(expression));
     results_[expression] = result;
     return result;
@@ -164,6 +165,7 @@ class ConstantFolder {
   }
 
   Result<Expression*> EvaluateOperation(Expression* expression) {
+    RETURN_IF_ERROR(CheckScopedInterrupts());
     Arena& constants = builder_.GetStatement().constants;
     Evaluator evaluator;
     evaluator.SetArena(constants);
@@ -259,6 +261,7 @@ std::vector<const Expression*> ListParameterOperations(const AnalyzedStatement& 
 bool CanFoldOperations(std::span<const Expression* const> operations,
                        std::span<const Value> parameters) {
   if (operations.empty()) return true;
+  const InterruptScope interrupt_scope;  // A cancellation stays pending for the execution.
   Evaluator evaluator;
   evaluator.GetContext().is_folding_constants = true;
   evaluator.SetParameters(parameters);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/interrupt_scope.h"
 #include "sql/analyzer/properties.h"
 #include "sql/planner/lateral_order.h"
 #include "sql/planner/plan_builder.h"
@@ -235,6 +236,8 @@ class JoinPlanner {
       JoinStep best;
       ExpressionList best_remaining;
       for (Source* input : inputs) {
+        // The plan of an interrupted statement is discarded, so any valid order will do.
+        if (best.source != nullptr && !CheckScopedInterrupts().IsOk()) break;
         const std::vector<SlotRange> unavailable = GetExtents(inputs, input);
         if ((steps.empty() && first != nullptr && input != first) ||
             IsBlocked(*input, unavailable)) {

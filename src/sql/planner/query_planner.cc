@@ -508,7 +508,7 @@ class QueryPlanner {
 }  // namespace
 
 Result<PlanNode*> PlanBuilder::PlanQuery(Query& query, ExpressionList pushed_conditions) {
-  RETURN_IF_ERROR(CheckStackDepth());
+  RETURN_IF_ERROR(CheckStackAndInterrupts());
   RETURN_IF_ERROR(builder_.CheckTreeDepth());
   YieldIfTimeSliceExpired();
   const ScopedValue join_position(last_join_position_, 0);

@@ -67,7 +67,7 @@ Expression* PushCondition(StatementBuilder& builder, const Source& source, size_
 }  // namespace
 
 Status PlanBuilder::PrepareSource(Source& source) {
-  RETURN_IF_ERROR(CheckStackDepth());
+  RETURN_IF_ERROR(CheckStackAndInterrupts());
   if (!index_expressions_.try_emplace(&source).second) return {};
   if (source.IsJoin()) {
     RETURN_IF_ERROR(PrepareSource(*source.left));

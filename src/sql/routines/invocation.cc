@@ -56,8 +56,10 @@ Status Invoke(RoutineHost& host, ObjectId routine_id, const RoutineCall* planned
   }
   std::span<const Type> parameter_types;
   std::optional<Arena> argument_arena;
+  std::shared_ptr<const Routine> unplanned_routine;  // A COMMIT in it releases stale objects.
   if (planned_call != nullptr) {
     if (planned_call->routine != routine) {
+      unplanned_routine = host.GetCatalog()->GetRoutines().at(routine_id);
       RETURN_IF_ERROR(CheckParametersAreUnchanged(*planned_call, *routine));
       const Result<Arguments> arguments =
           ConvertArguments(*planned_call, *routine, invocation.arguments, argument_arena.emplace());

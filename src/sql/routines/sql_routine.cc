@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/interrupt_scope.h"
 #include "sql/analyzer/routine_resolution.h"
 #include "sql/planner/function_inlining.h"
 #include "sql/planner/plan.h"
@@ -106,7 +107,11 @@ class SqlRoutine final : public CompiledRoutine {
     auto& body = static_cast<SqlRoutine&>(**compiled);
     if (!body.is_inlinable_) {
       caller_ids.push_back(routine.id);
-      body.is_inlinable_ = body.HasInlinableExpression(call.catalog, caller_ids);
+      const InterruptScope interrupt_scope;
+      const bool is_inlinable = body.HasInlinableExpression(call.catalog, caller_ids);
+      // Other sessions share the result, so an interrupt of this one must not affect it.
+      if (!interrupt_scope.GetError().IsOk()) return nullptr;
+      body.is_inlinable_ = is_inlinable;
     }
     return *body.is_inlinable_ ? *compiled : nullptr;
   }

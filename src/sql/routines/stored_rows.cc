@@ -6,7 +6,7 @@ namespace tallydb::sql {
 
 Status StoredRows::AppendRow(std::span<const Value> row) {
   payload_.clear();
-  sql::AppendRow(payload_, row);
+  RETURN_IF_ERROR(TryAppendRow(payload_, row));
   ++row_count_;
   return store_.Append({{}, payload_});
 }

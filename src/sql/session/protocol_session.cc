@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/interrupt_scope.h"
 #include "engine/keyspace.h"
 #include "sql/session/simple_query.h"
 #include "sql/session/statement_runner.h"
@@ -31,7 +32,7 @@ size_t GetResultColumnCount(const PreparedStatement& statement) {
   return plan && plan->returns_rows ? plan->result_columns.size() : 0;
 }
 
-class ProtocolSession final : public Session {
+class ProtocolSession final : public Session, private InterruptSource {
  public:
   explicit ProtocolSession(std::unique_ptr<SessionContext> context)
       : context_(std::move(context)),
@@ -218,6 +219,11 @@ class ProtocolSession final : public Session {
   }
 
  private:
+  Status PollInterrupts() override {
+    return StatementWaiter(context_->GetTransactionConnection(), context_->MakeStatementOptions())
+        .PollInterrupts();
+  }
+
   Status HandleMessage(const auto& handle) {
     GetReplyBarrier().BeginRequest();
     const absl::Cleanup end_request = [this] { GetReplyBarrier().EndRequest(); };
@@ -226,7 +232,9 @@ class ProtocolSession final : public Session {
     context_->BeginMessage();
     GetMemoryAccount().StartMeasuring();
     current_wait_event = &context_->GetWaitEvent();
+    fiber_interrupt_state.source = this;
     Status status = handle();
+    fiber_interrupt_state.source = nullptr;
     if (!status.IsOk()) [[unlikely]] {
       context_->ReportFailure(status);
       runner_.AbortTransaction();

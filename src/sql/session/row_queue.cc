@@ -11,7 +11,7 @@ constexpr size_t kBlockSizeBytes = 128 << 10;
 
 Status RowQueue::Push(std::span<const Value> row) {
   row_.resize(row.size());
-  AppendRow(write_block_, row);
+  RETURN_IF_ERROR(TryAppendRow(write_block_, row));
   ++row_count_;
   if (write_block_.size() < kBlockSizeBytes) return MakeOkStatus();
   if (!file_) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/interrupt_scope.h"
 #include "sql/analyzer/scope.h"
 #include "sql/ddl/schema_statements.h"
 #include "sql/ddl/stale_indexes.h"
@@ -235,8 +236,15 @@ Result<std::string> RunSchemaCommand(SessionContext& context, PortalTable& porta
                                     : 0;
   };
   const size_t old_partition_count = count_partitions();
-  RETURN_IF_ERROR(command.execute(editor, node));
-  RETURN_IF_ERROR(editor.FinishStatement());
+  {
+    // A command that commits by itself could not discard the result of an interrupted analysis.
+    std::optional<InterruptScope> interrupt_scope;
+    if (!command.is_nontransactional) interrupt_scope.emplace();
+    Status status = command.execute(editor, node);
+    if (status.IsOk()) status = editor.FinishStatement();
+    if (interrupt_scope) RETURN_IF_ERROR(interrupt_scope->GetError());
+    RETURN_IF_ERROR(std::move(status));
+  }
   if (index_build) RETURN_IF_ERROR(index_build->Finish());
   RETURN_IF_ERROR(guard.CheckTablesAreUnchanged(command.tag));
   if (count_partitions() > old_partition_count)

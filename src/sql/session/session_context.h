@@ -183,6 +183,8 @@ class SessionContext final : public SessionServices, private SystemState {
   std::vector<LockInfo> ListLocks() override;
 
   std::vector<LockWait> ListLockWaits() override;
+  std::vector<LockWait> ListLockBlockers(int32_t process_id) override;
+  LockWait DescribeLockWait(const LockWaitInfo& info);
   std::vector<LockContentionInfo> ListLockContention() override {
     return node_.transaction_manager.ListLockContention();
   }

@@ -207,23 +207,32 @@ std::vector<LockInfo> SessionContext::ListLocks() {
   return locks;
 }
 
+SystemState::LockWait SessionContext::DescribeLockWait(const LockWaitInfo& info) {
+  // A table lock is reported as the bare prefix of the table's rows.
+  const Table* table = GetCatalog().FindTable(info.table_id);
+  return {.process_id = static_cast<int32_t>(info.connection_id),
+          .key = table != nullptr ? MakeKey(table->keyspace) : info.key,
+          .wait_duration = info.wait_duration};
+}
+
 std::vector<SystemState::LockWait> SessionContext::ListLockWaits() {
   std::vector<LockWait> waits;
-  for (const LockWaitInfo& info : node_.transaction_manager.ListLockWaits()) {
-    LockWait wait{.process_id = static_cast<int32_t>(info.connection_id),
-                  .key = info.key,
-                  .wait_duration = info.wait_duration};
-    // A table lock is reported as the bare prefix of the table's rows.
-    if (const Table* table = GetCatalog().FindTable(info.table_id)) {
-      wait.key = MakeKey(table->keyspace);
-    }
-    for (const LockHolderInfo& blocker : info.blockers) {
-      LockWait& pair = waits.emplace_back(wait);
-      if (blocker.connection_id == 0) {
-        pair.blocking_gid = blocker.gid;
-      } else {
-        pair.blocking_process_id = static_cast<int32_t>(blocker.connection_id);
-      }
+  for (const LockWaitInfo& info : node_.transaction_manager.ListLockWaits())
+    waits.push_back(DescribeLockWait(info));
+  return waits;
+}
+
+std::vector<SystemState::LockWait> SessionContext::ListLockBlockers(int32_t process_id) {
+  std::vector<LockWait> waits;
+  const std::optional<LockWaitInfo> info = node_.transaction_manager.FindLockWait(process_id);
+  if (!info) return waits;
+  const LockWait wait = DescribeLockWait(*info);
+  for (const LockHolderInfo& blocker : info->blockers) {
+    LockWait& pair = waits.emplace_back(wait);
+    if (blocker.connection_id == 0) {
+      pair.blocking_gid = blocker.gid;
+    } else {
+      pair.blocking_process_id = static_cast<int32_t>(blocker.connection_id);
     }
   }
   return waits;

@@ -56,6 +56,27 @@ class PortalRows final : public RowSource {
   uint64_t fetched_row_count_ = 0;
 };
 
+// A routine would otherwise keep one Catalog for each DDL statement of any session. Executions and
+// routines own each Catalog that they use across a call; DDL, COPY and deferred checks do not.
+void ReleaseCatalogsBetweenStatements(SessionContext& context,
+                                      const ActiveStatement* outermost_call) {
+  TransactionCatalog& catalog = context.GetTransactionCatalog();
+  if (!catalog.HasStaleCatalogs() || !context.HasCurrentStatement()) return;
+  for (const ActiveStatement* statement = context.GetCurrentStatement(); statement != nullptr;
+       statement = statement->GetOuterStatement()) {
+    if (statement != outermost_call && !statement->IsExecuting()) return;
+  }
+  catalog.ReleaseStaleCatalogs();
+}
+
+// Also releases the replaced objects, if the call is the only open statement.
+void ReleaseObjectsBetweenStatements(SessionContext& context,
+                                     const ActiveStatement* outermost_call) {
+  if (context.GetCurrentStatement() == outermost_call && context.GetOpenStatements().size() == 1)
+    context.GetTransactionCatalog().ReleaseStaleObjects();
+  ReleaseCatalogsBetweenStatements(context, outermost_call);
+}
+
 }  // namespace
 
 SessionRoutineHost::SessionRoutineHost(SessionContext& context, StatementRunner& runner)
@@ -100,6 +121,7 @@ Status SessionRoutineHost::CheckInterrupts() {
 }
 
 Status SessionRoutineHost::RunStatement(bool is_read_only, Action action) {
+  ReleaseCatalogsBetweenStatements(context_, outermost_call_);
   ScopedStatement statement(context_);
   RETURN_IF_ERROR(statement.Begin(is_read_only ? NestedSnapshot::kParentSnapshot
                                                : NestedSnapshot::kNewSnapshot));
@@ -143,11 +165,7 @@ Status SessionRoutineHost::RunUtility(const std::shared_ptr<const ParseTree>& tr
   }
   if (node.node_case == PG_QUERY__NODE__NODE_COPY_STMT)
     return MakeUnsupportedError("COPY in a routine");
-  // A block that runs DDL in a loop would otherwise keep every version of the catalog.
-  if (context_.GetCurrentStatement() == outermost_call_ &&
-      context_.GetOpenStatements().size() == 1) {
-    context_.GetTransactionCatalog().ReleaseStaleObjects();
-  }
+  ReleaseObjectsBetweenStatements(context_, outermost_call_);
   const auto portal = std::make_unique<Portal>(context_);
   portal->state = Portal::State::kReady;
   portal->source_plan = source.plan;
@@ -197,6 +215,7 @@ Status SessionRoutineHost::RestartTransaction(bool should_commit, bool is_chaine
   }
   RETURN_IF_ERROR(block.EnsureStarted());
   RETURN_IF_ERROR(context_.GetTransactionCatalog().RefreshCatalog());
+  ReleaseObjectsBetweenStatements(context_, outermost_call_);
   if (!is_chained) return {};
   RETURN_IF_ERROR(block.SetIsolationLevel(isolation_level));
   return is_read_only != block.IsReadOnly() ? block.SetReadOnly(is_read_only) : Status();

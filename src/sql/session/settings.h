@@ -33,7 +33,7 @@ struct SettingValues {
   int extra_float_digits = 1;
   TextStyles styles;
   const CharacterEncoding* client_encoding = nullptr;
-  absl::TimeZone time_zone;
+  TimeZone time_zone;
   std::string search_path;
 
   Oid role_id = 0;  // Set by SET ROLE.

@@ -107,6 +107,7 @@ Status TransactionBlock::FinishWrites(bool is_prepare) {
     return {StatusCode::kInternalError, "the error of a routine was discarded without a rollback"};
   context_.StartTimeout();  // For the waits of the commit, which PostgreSQL does not have.
   if (catalog_.GetChanges().objects.empty()) return MakeOkStatus();
+  RETURN_IF_ERROR(catalog_.CheckStoredSize(context_.GetNode().options.maximum_catalog_size_bytes));
   return catalog_.WriteChanges(context_.MakeStatementOptions());
 }
 

@@ -21,6 +21,8 @@ namespace {
 
 // Each level of the parse tree is analyzed for its type, so the work is quadratic in the depth.
 constexpr size_t kMaximumAnalyzedNodeCount = 200'000;
+// BETWEEN and IN repeat their operand, so the text can be exponential in the depth.
+constexpr size_t kMaximumCopiedOperandBytes = 4 << 20;
 
 // Walks the parse tree, because analysis has expanded BETWEEN, IN and NULLIF.
 class ExpressionPrinter {
@@ -198,6 +200,9 @@ class ExpressionPrinter {
   }
 
   Result<Printed> PrintOperator(std::string_view name, PrintedList operands) {
+    for (const Printed& operand : operands) copied_size_bytes_ += operand.text.size();
+    if (copied_size_bytes_ > kMaximumCopiedOperandBytes)
+      return MakeUnsupportedError("printing an expression of this size");
     RETURN_IF_ERROR(ConvertOperands(name, operands));
     return syntax_.PrintOperator(name, operands);
   }
@@ -452,6 +457,7 @@ class ExpressionPrinter {
   Scope& scope_;
   const ExpressionOwner owner_;
   const ExpressionSyntax syntax_;
+  size_t copied_size_bytes_ = 0;
 };
 
 Result<std::string> PrintExpressionList(const SchemaContext& context,

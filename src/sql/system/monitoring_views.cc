@@ -121,12 +121,16 @@ Value MakeDurationValue(RowWriter& writer, Duration duration) {
 }
 
 void ProduceLockWaits(RowWriter& writer) {
-  for (const SystemState::LockWait& wait : writer.GetSystemState().ListLockWaits()) {
-    const auto [table, relation] = FindKeyOwner(writer.GetCurrentCatalog(), wait.key);
-    writer.AddRow({wait.process_id, relation,
-                   CanReadKeys(writer, table) ? FormatKey(wait.key) : Cell(std::nullopt),
-                   MakeDurationValue(writer, wait.wait_duration), wait.blocking_process_id,
-                   wait.blocking_gid});
+  for (const SystemState::LockWait& waiter : writer.GetSystemState().ListLockWaits()) {
+    if (writer.GetStatus().IsOk()) writer.SetError(writer.GetContext().session->CheckInterrupts());
+    if (!writer.GetStatus().IsOk()) return;
+    for (const auto& wait : writer.GetSystemState().ListLockBlockers(waiter.process_id)) {
+      const auto [table, relation] = FindKeyOwner(writer.GetCurrentCatalog(), wait.key);
+      writer.AddRow({wait.process_id, relation,
+                     CanReadKeys(writer, table) ? FormatKey(wait.key) : Cell(std::nullopt),
+                     MakeDurationValue(writer, wait.wait_duration), wait.blocking_process_id,
+                     wait.blocking_gid});
+    }
   }
 }
 

@@ -113,7 +113,10 @@ class SystemState {
   virtual std::vector<Connection> ListConnections() = 0;
   virtual std::vector<LockInfo> ListLocks() = 0;
 
+  // Returns one element for each waiter, without a blocker.
   virtual std::vector<LockWait> ListLockWaits() = 0;
+  // Returns one element for each blocker of one connection.
+  virtual std::vector<LockWait> ListLockBlockers(int32_t process_id) = 0;
   virtual std::vector<LockContentionInfo> ListLockContention() = 0;
   virtual Result<int64_t> EstimateSizeBytes(std::span<const KeyspaceId> keyspaces) = 0;
   virtual std::string_view GetClientHost() = 0;

@@ -136,6 +136,7 @@ Status ParseArrayText(EvaluationContext& context, const Type& type, std::string_
       RETURN_IF_ERROR(ParseText(context, element_type, element.text, value));
     }
     AppendRowValue(bytes, value);
+    RETURN_IF_ERROR(CheckConvertedElements(context, bytes.size()));
   }
   if (remaining != "}") return make_error();
   result = Value::MakeBytes(type.id, context.arena->CopyBytes(bytes));
@@ -162,6 +163,7 @@ Status ParseRecordText(EvaluationContext& context, const Type& type, std::string
     if (!field_text.is_null)
       RETURN_IF_ERROR(ParseText(context, field.type, field_text.text, value));
     AppendRowValue(bytes, value);
+    RETURN_IF_ERROR(CheckConvertedElements(context, bytes.size()));
   }
   if (!ConsumeCharacter(remaining, ')')) return make_error("Too many columns.");
   if (!remaining.empty()) return make_error("Junk after right parenthesis.");

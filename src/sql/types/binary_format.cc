@@ -8,6 +8,7 @@
 #include "sql/types/bit_string.h"
 #include "sql/types/character_encoding.h"
 #include "sql/types/datetime.h"
+#include "sql/types/errors.h"
 #include "sql/types/integer.h"
 #include "sql/types/modifier.h"
 #include "sql/types/network_address.h"
@@ -85,7 +86,7 @@ Status ReadElement(EvaluationContext& context, const Type& type, ByteReader& rea
     if (!reader.HasFailed()) RETURN_IF_ERROR(ParseBinary(context, type, bytes, element));
   }
   AppendRowValue(row, element);
-  return MakeOkStatus();
+  return CheckConvertedElements(context, row.size());
 }
 
 Status ReadRecord(EvaluationContext& context, const Type& type, ByteReader& reader, Value& result) {

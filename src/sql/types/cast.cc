@@ -15,6 +15,7 @@
 #include "sql/types/network_address.h"
 #include "sql/types/numeric.h"
 #include "sql/types/ordering.h"
+#include "sql/types/row_codec.h"
 #include "sql/types/text_format.h"
 #include "sql/types/user_type.h"
 
@@ -118,7 +119,7 @@ Status ConvertJsonScalar(EvaluationContext& context, std::string_view json, Type
   return CastValue(context, result, {target}, kExplicit, result);
 }
 
-Value ConvertToTime(const Value& value, const absl::TimeZone& zone) {
+Value ConvertToTime(const Value& value, const TimeZone& zone) {
   if (value.GetType() == kInterval)
     return Value::MakeInteger(kTime, static_cast<int64_t>(GetFloorRemainder(
                                          GetInterval(value).microseconds, kMicrosecondsPerDay)));
@@ -232,7 +233,7 @@ Volatility GetLiteralVolatility(std::string_view text, const Type& target, bool 
   Arena arena;
   EvaluationContext first_context{.arena = &arena};
   EvaluationContext second_context{.arena = &arena,
-                                   .time_zone = absl::FixedTimeZone(3600),
+                                   .time_zone = TimeZone::FromOffset(3600),
                                    .transaction_timestamp = 100 * kMicrosecondsPerDay,
                                    .styles = {.is_day_before_month = !is_month_first}};
   Value first;
@@ -261,17 +262,17 @@ Status CastValue(EvaluationContext& context, const Value& value, const Type& tar
     RETURN_IF_ERROR(
         ApplyTypeModifier(target.modifier, cast_context == kExplicit, *context.arena, converted));
   } else if (has_modifier || converted.GetType() != target.id) {
-    std::vector<Value> elements = GetElements(converted);
     const Type element_type = GetElementType(target);
-    size_t size_bytes = 0;
-    for (Value& element : elements) {
+    std::string bytes;
+    Value element;
+    for (ElementReader reader(converted); reader.ReadNext(element);) {
+      const Arena::Mark mark = context.arena->GetMark();
       RETURN_IF_ERROR(CastValue(context, element, element_type, cast_context, element));
-      // A modifier such as char(n) can enlarge every element.
-      if (element.HasBytes()) size_bytes += element.GetBytes().size();
-      if (size_bytes > std::max(kMaximumValueSizeBytes, converted.GetBytes().size()))
-        return CheckValueSize(size_bytes);
+      AppendRowValue(bytes, element);
+      context.arena->Rewind(mark);
+      RETURN_IF_ERROR(CheckConvertedElements(context, bytes.size()));
     }
-    converted = MakeArray(target.id, elements, *context.arena);
+    converted = Value::MakeBytes(target.id, context.arena->CopyBytes(bytes));
   }
   result = converted;
   return MakeOkStatus();

@@ -5,7 +5,6 @@
 
 #include "sql/types/errors.h"
 #include "sql/types/integer.h"
-#include "sql/types/posix_time_zone.h"
 #include "sql/types/strings.h"
 #include "sql/types/time_zone.h"
 
@@ -52,14 +51,13 @@ Value MakeInfiniteDateTime(TypeId type, int sign) {
   return Value::MakeInteger(type, sign > 0 ? kTimestampInfinity : kTimestampNegativeInfinity);
 }
 
-LocalTime GetLocalTime(const Value& value, const absl::TimeZone& zone) {
+LocalTime GetLocalTime(const Value& value, const TimeZone& zone) {
   if (value.GetType() == TypeId::kDate) return {ConvertToCivilDay(value.GetInteger())};
   int offset_seconds = 0;
-  if (value.GetType() == TypeId::kTimestampTz && zone != absl::UTCTimeZone()) {
+  if (value.GetType() == TypeId::kTimestampTz) {
     const int64_t seconds =
         DivideFloor(value.GetInteger(), kMicrosecondsPerSecond) + kUnixSecondsAt2000;
-    offset_seconds =
-        zone.At(absl::FromUnixSeconds(seconds) + GetZoneLookupShift(zone, seconds)).offset;
+    offset_seconds = zone.GetOffsetSeconds(seconds);
   }
   const int64_t local = value.GetInteger() + offset_seconds * kMicrosecondsPerSecond;
   return {ConvertToCivilDay(DivideFloor(local, kMicrosecondsPerDay)),
@@ -82,8 +80,7 @@ Status StoreDateTime(TypeId type, __int128 count, Value& result) {
   return MakeOkStatus();
 }
 
-Status StoreLocalTime(TypeId type, const LocalTime& time, const absl::TimeZone& zone,
-                      Value& result) {
+Status StoreLocalTime(TypeId type, const LocalTime& time, const TimeZone& zone, Value& result) {
   if (type == TypeId::kTime) {
     if (time.microseconds < 0 || time.microseconds > kMicrosecondsPerDay)
       return {StatusCode::kDatetimeFieldOverflow, "time out of range"};
@@ -97,20 +94,14 @@ Status StoreLocalTime(TypeId type, const LocalTime& time, const absl::TimeZone& 
   }
   const absl::CivilSecond local =
       absl::CivilSecond(time.day) + DivideFloor(time.microseconds, kMicrosecondsPerSecond);
-  const int64_t shift_seconds =
-      absl::ToInt64Seconds(GetZoneLookupShift(zone, local - absl::CivilSecond()));
-  const absl::TimeZone::TimeInfo candidates = zone.At(local + shift_seconds);
-  // The later instant: the offset before a skipped hour, and the offset after a repeated one.
-  const __int128 unix_seconds =
-      absl::ToUnixSeconds(std::max(candidates.pre, candidates.post)) - shift_seconds;
+  const __int128 unix_seconds = zone.ConvertToUnixSeconds(local);
   return StoreDateTime(type,
                        (unix_seconds - kUnixSecondsAt2000) * kMicrosecondsPerSecond +
                            GetFloorRemainder(time.microseconds, kMicrosecondsPerSecond),
                        result);
 }
 
-Status ConvertDateTime(const Value& value, TypeId target, const absl::TimeZone& zone,
-                       Value& result) {
+Status ConvertDateTime(const Value& value, TypeId target, const TimeZone& zone, Value& result) {
   if (const int sign = GetInfinitySign(value); sign != 0) {
     result = MakeInfiniteDateTime(target, sign);
     return MakeOkStatus();
@@ -118,7 +109,7 @@ Status ConvertDateTime(const Value& value, TypeId target, const absl::TimeZone& 
   return StoreLocalTime(target, GetLocalTime(value, zone), zone, result);
 }
 
-Status AddInterval(const Value& timestamp, const Interval& interval, const absl::TimeZone& zone,
+Status AddInterval(const Value& timestamp, const Interval& interval, const TimeZone& zone,
                    Value& result) {
   const TypeId type = timestamp.GetType();
   result = timestamp;
@@ -138,7 +129,7 @@ Status AddInterval(const Value& timestamp, const Interval& interval, const absl:
   return StoreDateTime(type, __int128{result.GetInteger()} + interval.microseconds, result);
 }
 
-void AppendDateTimeText(const Value& value, const absl::TimeZone& zone, DateTimeStyle style,
+void AppendDateTimeText(const Value& value, const TimeZone& zone, DateTimeStyle style,
                         std::string& output) {
   if (const int sign = GetInfinitySign(value); sign != 0) {
     output += sign > 0 ? "infinity" : "-infinity";

@@ -40,7 +40,7 @@ struct LocalTime {
 };
 
 // Requires a finite date, timestamp or timestamptz. Only a timestamptz depends on `zone`.
-LocalTime GetLocalTime(const Value& value, const absl::TimeZone& zone);
+LocalTime GetLocalTime(const Value& value, const TimeZone& zone);
 
 struct IsoWeek {
   int64_t year = 0;
@@ -52,18 +52,16 @@ IsoWeek GetIsoWeek(absl::CivilDay day);
 // The inverse of GetLocalTime; ignores time.utc_offset_seconds. A local time that `zone` skips or
 // repeats is resolved as in PostgreSQL. Fails with 22008 outside the range of `type`, which can
 // also be time.
-Status StoreLocalTime(TypeId type, const LocalTime& time, const absl::TimeZone& zone,
-                      Value& result);
+Status StoreLocalTime(TypeId type, const LocalTime& time, const TimeZone& zone, Value& result);
 
 // Stores days (date) or microseconds since 2000-01-01. Fails with 22008 outside the finite range.
 Status StoreDateTime(TypeId type, __int128 count, Value& result);
 
 // Converts between date, timestamp and timestamptz.
-Status ConvertDateTime(const Value& value, TypeId target, const absl::TimeZone& zone,
-                       Value& result);
+Status ConvertDateTime(const Value& value, TypeId target, const TimeZone& zone, Value& result);
 
 // Adds months, then days, in local time, and then microseconds, to a timestamp or timestamptz.
-Status AddInterval(const Value& timestamp, const Interval& interval, const absl::TimeZone& zone,
+Status AddInterval(const Value& timestamp, const Interval& interval, const TimeZone& zone,
                    Value& result);
 
 Status ParseDateTime(const EvaluationContext& context, TypeId type, std::string_view text,
@@ -71,7 +69,7 @@ Status ParseDateTime(const EvaluationContext& context, TypeId type, std::string_
 
 enum class DateTimeStyle : uint8_t { kSql, kJson };
 
-void AppendDateTimeText(const Value& value, const absl::TimeZone& zone, DateTimeStyle style,
+void AppendDateTimeText(const Value& value, const TimeZone& zone, DateTimeStyle style,
                         std::string& output);
 
 }  // namespace tallydb::sql

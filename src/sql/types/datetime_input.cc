@@ -83,7 +83,7 @@ class DateTimeParser {
     if (time.microseconds > kMicrosecondsPerDay) return MakeFieldRangeError();
     if (utc_offset_seconds_ && type_ == TypeId::kTimestampTz) {
       time.microseconds -= *utc_offset_seconds_ * kMicrosecondsPerSecond;
-      zone_ = absl::UTCTimeZone();
+      zone_ = TimeZone();
     }
     return StoreLocalTime(type_, time, zone_.value_or(context_.time_zone), result);
   }
@@ -95,8 +95,8 @@ class DateTimeParser {
   }
 
   // A fixed offset, because the current local time can be ambiguous in the session's zone.
-  absl::TimeZone GetCurrentZone() const {
-    return absl::FixedTimeZone(GetCurrentTime().utc_offset_seconds);
+  TimeZone GetCurrentZone() const {
+    return TimeZone::FromOffset(GetCurrentTime().utc_offset_seconds);
   }
 
   Status MakeSyntaxError() const {
@@ -279,7 +279,7 @@ class DateTimeParser {
     } else if (!FindName(kWeekdayNames, word)) {
       remaining_.remove_prefix(field.size() - word.size());
       if (zone_ || utc_offset_seconds_) return MakeSyntaxError();
-      Result<absl::TimeZone> zone = ParseZoneSpecification(field);
+      Result<TimeZone> zone = ParseZoneSpecification(field);
       if (!zone.IsOk())
         return field.find('/') == std::string_view::npos &&
                        zone.GetStatus().GetCode() != StatusCode::kFeatureNotSupported
@@ -332,7 +332,7 @@ class DateTimeParser {
   int64_t fraction_microseconds_ = 0;
   std::optional<int> meridiem_hours_;
   std::optional<int> utc_offset_seconds_;
-  std::optional<absl::TimeZone> zone_;
+  std::optional<TimeZone> zone_;
 };
 
 }  // namespace

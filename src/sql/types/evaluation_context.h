@@ -6,6 +6,7 @@
 
 #include "sql/types/arena.h"
 #include "sql/types/collation.h"
+#include "sql/types/time_zone.h"
 
 namespace tallydb::sql {
 
@@ -23,7 +24,7 @@ struct TextStyles {
 struct EvaluationContext {
   Arena* arena = nullptr;              // Receives the variable-length data of results.
   SessionServices* session = nullptr;  // Can be null where only immutable functions run.
-  absl::TimeZone time_zone;            // UTC by default; see ParseTimeZone.
+  TimeZone time_zone;                  // UTC by default; see ParseTimeZone.
   int64_t transaction_timestamp = 0;   // timestamptz values; see ConvertToTimestamp.
   int64_t statement_timestamp = 0;
   int extra_float_digits = 1;

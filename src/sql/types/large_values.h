@@ -4,6 +4,7 @@
 // The total is per process, because arenas and functions do not know their node. Thread-safe.
 
 #include <cstddef>
+#include <cstdint>
 #include <utility>
 
 #include "base/status.h"
@@ -13,9 +14,21 @@ namespace tallydb::sql {
 // A smaller object is neither counted nor refused, so that it never touches the shared counter.
 inline constexpr size_t kLargeValueSizeBytes = 256 << 10;
 
-// The default is unlimited.
-void SetLargeValueMemoryLimit(size_t limit_bytes);
+struct LargeValueLimits {
+  size_t total_bytes = SIZE_MAX;
+  // If it is set, a wider row that was stored under other limits raises this one and the total when
+  // it is read, so that it stays usable.
+  size_t stored_row_bytes = SIZE_MAX;
+  // If it is above total_bytes, statements of this size fill the total. They are not copied.
+  size_t statement_bytes = 0;
+};
+
+void SetLargeValueLimits(const LargeValueLimits& limits);
 size_t GetLargeValueMemoryLimit();
+// Returns the share of the total that a statement of `size_bytes` takes.
+size_t ScaleStatementCharge(size_t size_bytes);
+// Fails with kOutOfMemory if a table row is wider than LargeValueLimits::stored_row_bytes.
+Status CheckStoredRowSize(size_t size_bytes);
 size_t GetLargeValueMemoryUsage();
 // Before a refusal, `reclaim` is called to free cached objects until it returns false.
 void SetLargeValueReclaimer(bool (*reclaim)());

@@ -2,6 +2,7 @@
 
 #include "sql/types/bit_string.h"
 #include "sql/types/datetime.h"
+#include "sql/types/errors.h"
 #include "sql/types/numeric.h"
 #include "sql/types/strings.h"
 
@@ -20,6 +21,7 @@ Status ApplyLength(int32_t modifier, bool is_explicit_cast, Arena& arena, Value&
   value = Value::MakeBytes(type, prefix);
   const size_t padding_size = type == TypeId::kBpchar ? length - CountCharacters(prefix) : 0;
   if (padding_size > 0) {
+    RETURN_IF_ERROR(CheckValueSize(prefix.size() + padding_size));
     char* padded = arena.AllocateBytes(prefix.size() + padding_size);
     std::fill_n(std::ranges::copy(prefix, padded).out, padding_size, ' ');
     value = Value::MakeBytes(type, {padded, prefix.size() + padding_size});

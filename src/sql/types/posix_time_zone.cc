@@ -1,96 +1,75 @@
-// Abseil evaluates a POSIX rule only as the footer of a zone file (RFC 8536), so this builds one.
-
 #include "sql/types/posix_time_zone.h"
 
-#include <absl/time/internal/cctz/include/cctz/zone_info_source.h>
+#include <absl/time/civil_time.h>
 #include <re2/re2.h>
 
-#include <mutex>
-#include <set>
+#include <algorithm>
 
 namespace tallydb::sql {
 namespace {
 
-using absl::time_internal::cctz::ZoneInfoSource;
+using absl::time_internal::cctz::PosixTransition;
 
-constexpr std::string_view kPosixZonePrefix = "posix:";
-
-class PosixZoneFile final : public ZoneInfoSource {
- public:
-  explicit PosixZoneFile(std::string_view specification) {
-    AppendHeader(0);
-    AppendHeader(1);
-    // A transition in 1970, after which the rule applies; its type index, that type, and its name.
-    bytes_.append(8 + 1 + 6 + 1, '\0');
-    bytes_ += fmt::format("\n{}\n", specification);
+absl::CivilDay ComputeTransitionDay(const PosixTransition::Date& date, int64_t year) {
+  if (date.fmt == PosixTransition::N) return absl::CivilDay(year) + date.n.day;
+  if (date.fmt == PosixTransition::J) {
+    const absl::CivilDay common_year_day = absl::CivilDay(1970) + (date.j.day - 1);
+    return absl::CivilDay(year, common_year_day.month(), common_year_day.day());
   }
-
-  size_t Read(void* buffer, size_t size_bytes) override {
-    size_bytes = bytes_.copy(static_cast<char*>(buffer), size_bytes);
-    Skip(size_bytes);
-    return size_bytes;
-  }
-
-  int Skip(size_t size_bytes) override {
-    bytes_.erase(0, size_bytes);
-    return 0;
-  }
-
- private:
-  // `count` is the number of transitions, of types and of abbreviation bytes.
-  void AppendHeader(char count) {
-    bytes_.append("TZif2").append(15 + 3 * 4, '\0');
-    for (int index = 0; index < 3; ++index) bytes_.append(3, '\0').push_back(count);
-  }
-
-  std::string bytes_;
-};
-
-std::unique_ptr<ZoneInfoSource> OpenZoneFile(
-    const std::string& name,
-    const std::function<std::unique_ptr<ZoneInfoSource>(const std::string&)>& open_installed_file) {
-  if (!name.starts_with(kPosixZonePrefix)) return open_installed_file(name);
-  return std::make_unique<PosixZoneFile>(name.substr(kPosixZonePrefix.size()));
+  constexpr int kLastWeek = 5;
+  const auto weekday = static_cast<absl::Weekday>((date.m.weekday + 6) % 7);  // Monday is 0.
+  const absl::CivilDay week_end = date.m.week == kLastWeek
+                                      ? absl::CivilDay(year, date.m.month + 1)
+                                      : absl::CivilDay(year, date.m.month, 1 + 7 * date.m.week);
+  return absl::PrevWeekday(week_end, weekday);
 }
 
-Status RegisterPosixZone(const std::string& specification) {
-  constexpr size_t kMaximumZoneCount = 1000;
-  static std::mutex mutex;
-  static std::set<std::string> specifications;
-  const std::lock_guard lock(mutex);
-  if (specifications.size() < kMaximumZoneCount) specifications.insert(specification);
-  if (specifications.contains(specification)) return {};
-  return MakeError(StatusCode::kProgramLimitExceeded,
-                   "node has loaded {} different POSIX time zones", kMaximumZoneCount)
-      .WithHint("Use an IANA name, such as Europe/Berlin.");
+int64_t ComputeTransitionLocalSeconds(const PosixTransition& transition, int64_t year) {
+  return (absl::CivilSecond(ComputeTransitionDay(transition.date, year)) - absl::CivilSecond()) +
+         transition.time.offset;
 }
 
 }  // namespace
 
-absl::Duration GetZoneLookupShift(const absl::TimeZone& zone, int64_t unix_seconds) {
-  // The calendar repeats every 400 years, and the first timestamp is within 17 periods of 1970.
-  constexpr int64_t kShiftDayCount = int64_t{17} * 146'097;
-  constexpr int64_t kSecondYearUnixSeconds = int64_t{366} * 86'400;
-  const bool needs_shift =
-      unix_seconds < kSecondYearUnixSeconds && zone.name().starts_with(kPosixZonePrefix);
-  return absl::Hours(needs_shift ? kShiftDayCount * 24 : 0);
+std::shared_ptr<const PosixZoneRule> PosixZoneRule::ParseSpecification(std::string specification) {
+  constexpr size_t kMaximumSizeBytes = 255;
+  // Abseil's parser accepts an incomplete date, such as "M3", and leaves it uninitialized.
+  static const RE2 kForm(R"(([A-Z]{3,}|<[^>]*>)[+-]?\d[\d:]*([A-Z]{3,}|<[^>]*>)[-+\d:]*)"
+                         R"(((,(M\d+\.\d+\.\d+|J?\d+)(/[-+\d:]+)?){2})?)");
+  if (specification.size() > kMaximumSizeBytes || !RE2::FullMatch(specification, kForm))
+    return nullptr;
+  if (specification.find(',') == std::string::npos) specification += ",M3.2.0,M11.1.0";
+  auto rule = std::make_shared<PosixZoneRule>();
+  return ParsePosixSpec(specification, &rule->fields_) ? rule : nullptr;
 }
 
-Result<std::optional<absl::TimeZone>> LoadPosixTimeZone(std::string specification) {
-  constexpr size_t kMaximumSizeBytes = 255;
-  static const RE2 kForm(R"(([A-Z]{3,}|<[^>]*>)[+-]?\d[\d:]*([A-Z]{3,}|<[^>]*>)[-+\d:]*(,.+,.+)?)");
-  std::optional<absl::TimeZone> zone;
-  if (specification.size() > kMaximumSizeBytes || !RE2::FullMatch(specification, kForm))
-    return zone;
-  if (specification.find(',') == std::string::npos) specification += ",M3.2.0,M11.1.0";
-  RETURN_IF_ERROR(RegisterPosixZone(specification));
-  if (!absl::LoadTimeZone(std::string(kPosixZonePrefix) + specification, &zone.emplace()))
-    zone.reset();
-  return zone;
+std::array<PosixZoneRule::Transition, 2> PosixZoneRule::ComputeTransitions(int64_t year) const {
+  const Transition start{
+      ComputeTransitionLocalSeconds(fields_.dst_start, year) - fields_.std_offset,
+      static_cast<int>(fields_.dst_offset)};
+  const Transition end{ComputeTransitionLocalSeconds(fields_.dst_end, year) - fields_.dst_offset,
+                       static_cast<int>(fields_.std_offset)};
+  if (start.unix_seconds < end.unix_seconds) return {start, end};
+  return {end, start};
+}
+
+int PosixZoneRule::GetOffsetSeconds(int64_t unix_seconds) const {
+  // The time of a transition can move it into an adjacent year.
+  for (int64_t year = (absl::CivilSecond() + unix_seconds).year() + 1;; --year) {
+    const auto [first, second] = ComputeTransitions(year);
+    if (second.unix_seconds <= unix_seconds) return second.offset_seconds;
+    if (first.unix_seconds <= unix_seconds) return first.offset_seconds;
+  }
+}
+
+int64_t PosixZoneRule::ConvertToUnixSeconds(int64_t local_seconds) const {
+  const auto [smaller_offset, larger_offset] = std::minmax(fields_.std_offset, fields_.dst_offset);
+  const auto is_valid_offset = [&](int64_t offset_seconds) {
+    return GetOffsetSeconds(local_seconds - offset_seconds) == offset_seconds;
+  };
+  const bool uses_smaller_offset =
+      is_valid_offset(smaller_offset) || !is_valid_offset(larger_offset);
+  return local_seconds - (uses_smaller_offset ? smaller_offset : larger_offset);
 }
 
 }  // namespace tallydb::sql
-
-// Abseil's extension point: this definition replaces its weak one.
-absl::time_internal::cctz_extension::ZoneInfoSourceFactory
-    absl::time_internal::cctz_extension::zone_info_source_factory = tallydb::sql::OpenZoneFile;

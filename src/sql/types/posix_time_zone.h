@@ -1,21 +1,35 @@
 #pragma once
 
-#include <absl/time/time.h>
+#include <absl/time/internal/cctz/src/time_zone_posix.h>
 
-#include <optional>
+#include <array>
+#include <cstdint>
+#include <memory>
 #include <string>
-
-#include "base/status.h"
 
 namespace tallydb::sql {
 
-// Returns the zone of an upper-case POSIX specification that has daylight saving time, such as
-// "CET-1CEST,M3.5.0,M10.5.0/3", and nothing for any other text. Abseil never frees a zone, so this
-// fails with 54000 after 1,000 different specifications. Thread-safe.
-Result<std::optional<absl::TimeZone>> LoadPosixTimeZone(std::string specification);
+// The rule of a POSIX specification that has daylight saving time. Abseil only parses it, because
+// it never frees a zone that it has loaded. TimeZone describes the methods.
+class PosixZoneRule {
+ public:
+  // `specification` is in upper case, such as "CET-1CEST,M3.5.0,M10.5.0/3". Returns null for any
+  // other text.
+  static std::shared_ptr<const PosixZoneRule> ParseSpecification(std::string specification);
 
-// Abseil applies such a rule only after 1970. Returns the duration from `unix_seconds` to a time
-// that has the same offset in `zone` and for which Abseil knows it.
-absl::Duration GetZoneLookupShift(const absl::TimeZone& zone, int64_t unix_seconds);
+  int GetOffsetSeconds(int64_t unix_seconds) const;
+  int64_t ConvertToUnixSeconds(int64_t local_seconds) const;
+
+ private:
+  struct Transition {
+    int64_t unix_seconds = 0;
+    int offset_seconds = 0;  // From `unix_seconds` on.
+  };
+
+  // Returns the transitions of `year` in ascending order.
+  std::array<Transition, 2> ComputeTransitions(int64_t year) const;
+
+  absl::time_internal::cctz::PosixTimeZone fields_{};
+};
 
 }  // namespace tallydb::sql

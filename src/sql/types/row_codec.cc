@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/coding.h"
+#include "sql/types/errors.h"
 
 namespace tallydb::sql {
 namespace {
@@ -94,6 +95,18 @@ char* WriteValue(char* output, const Value& value) {
 }
 
 }  // namespace
+
+Status TryAppendRow(std::string& row, std::span<const Value> values) {
+  RETURN_IF_ERROR(CheckRecordPartSize(SumValueSizes(values)));
+  AppendRow(row, values);
+  return {};
+}
+
+Status EncodeTableRow(std::span<const Value> values, std::string& row) {
+  row.clear();
+  RETURN_IF_ERROR(TryAppendRow(row, values));
+  return CheckStoredRowSize(row.size());
+}
 
 void AppendRow(std::string& row, std::span<const Value> values) {
   size_t maximum_size_bytes = values.size() * kMaximumFixedSizeBytes;

@@ -61,10 +61,10 @@ const absl::flat_hash_map<std::string, std::string>& GetZoneNames() {
 
 std::optional<NamedTimeZone> FindNamedZone(std::string_view text) {
   const std::string lowercase_name = ConvertToLowercase(text);
-  if (lowercase_name == "utc") return NamedTimeZone{absl::UTCTimeZone(), "UTC"};
+  if (lowercase_name == "utc") return NamedTimeZone{TimeZone(), "UTC"};
   const auto entry = GetZoneNames().find(lowercase_name);
   if (absl::TimeZone zone; entry != GetZoneNames().end() && LoadTimeZone(entry->second, &zone)) {
-    return NamedTimeZone{zone, entry->second};
+    return NamedTimeZone{TimeZone(zone), entry->second};
   }
   static const RE2 kPosixOffset(
       R"((?:|[a-z]{3,}|<[^>]*>)([+-]?)(\d{1,2})(?::([0-5]?\d)(?::([0-5]?\d))?)?)");
@@ -77,20 +77,40 @@ std::optional<NamedTimeZone> FindNamedZone(std::string_view text) {
     return std::nullopt;
   }
   const int west_seconds = hours * 3600 + std::stoi("0" + minutes) * 60 + std::stoi("0" + seconds);
-  return NamedTimeZone{absl::FixedTimeZone(sign == "-" ? west_seconds : -west_seconds),
+  return NamedTimeZone{TimeZone::FromOffset(sign == "-" ? west_seconds : -west_seconds),
                        absl::AsciiStrToUpper(lowercase_name)};
 }
 
-Result<std::optional<NamedTimeZone>> FindZone(std::string_view text) {
+std::optional<NamedTimeZone> FindZone(std::string_view text) {
   std::optional<NamedTimeZone> named_zone = FindNamedZone(text);
   if (named_zone) return named_zone;
   const std::string specification = absl::AsciiStrToUpper(std::string(text));
-  ASSIGN_OR_RETURN(const std::optional<absl::TimeZone> zone, LoadPosixTimeZone(specification));
-  if (zone) named_zone = {*zone, specification};
+  if (auto rule = PosixZoneRule::ParseSpecification(specification))
+    named_zone = {TimeZone(std::move(rule)), specification};
   return named_zone;
 }
 
 }  // namespace
+
+TimeZone TimeZone::FromOffset(int offset_seconds) {
+  TimeZone zone;
+  zone.fixed_offset_seconds_ = offset_seconds;
+  return zone;
+}
+
+int TimeZone::GetOffsetSeconds(int64_t unix_seconds) const {
+  if (installed_zone_) return installed_zone_->At(absl::FromUnixSeconds(unix_seconds)).offset;
+  return rule_ ? rule_->GetOffsetSeconds(unix_seconds) : fixed_offset_seconds_;
+}
+
+int64_t TimeZone::ConvertToUnixSeconds(absl::CivilSecond local_time) const {
+  if (installed_zone_) {
+    const absl::TimeZone::TimeInfo candidates = installed_zone_->At(local_time);
+    return absl::ToUnixSeconds(std::max(candidates.pre, candidates.post));
+  }
+  const int64_t local_seconds = local_time - absl::CivilSecond();
+  return rule_ ? rule_->ConvertToUnixSeconds(local_seconds) : local_seconds - fixed_offset_seconds_;
+}
 
 Result<NamedTimeZone> ParseTimeZone(std::string_view text) {
   if (double hours = 0; absl::SimpleAtod({text.data(), text.size()}, &hours) &&
@@ -100,11 +120,10 @@ Result<NamedTimeZone> ParseTimeZone(std::string_view text) {
     if (minutes % 60 != 0) offset += fmt::format(":{:02}", minutes % 60);
     const bool is_west = hours < 0;
     return NamedTimeZone{
-        absl::FixedTimeZone((is_west ? -minutes : minutes) * 60),
+        TimeZone::FromOffset((is_west ? -minutes : minutes) * 60),
         fmt::format("<{0}{2}>{1}{2}", is_west ? '-' : '+', is_west ? '+' : '-', offset)};
   }
-  ASSIGN_OR_RETURN(std::optional<NamedTimeZone> zone, FindZone(text));
-  if (zone) return *std::move(zone);
+  if (std::optional<NamedTimeZone> zone = FindZone(text)) return *std::move(zone);
   return MakeError(StatusCode::kInvalidParameterValue,
                    "invalid value for parameter \"TimeZone\": \"{}\"", text);
 }
@@ -114,13 +133,12 @@ bool IsVersion2TimeZone(std::string_view text) {
          (std::ranges::any_of(text, absl::ascii_isdigit) && !FindNamedZone(text));
 }
 
-Result<absl::TimeZone> ParseZoneSpecification(std::string_view text) {
+Result<TimeZone> ParseZoneSpecification(std::string_view text) {
   const std::string lowercase_name = ConvertToLowercase(text);
   for (const auto& [abbreviation, minutes] : kAbbreviations) {
-    if (abbreviation == lowercase_name) return absl::FixedTimeZone(minutes * 60);
+    if (abbreviation == lowercase_name) return TimeZone::FromOffset(minutes * 60);
   }
-  ASSIGN_OR_RETURN(const std::optional<NamedTimeZone> zone, FindZone(text));
-  if (zone) return zone->zone;
+  if (const std::optional<NamedTimeZone> zone = FindZone(text)) return zone->zone;
   if (ContainsWord(kUnsupportedAbbreviations, lowercase_name)) {
     return MakeError(StatusCode::kFeatureNotSupported,
                      "time zone abbreviation \"{}\" is not supported", text);

@@ -145,7 +145,10 @@ TEST_F(TwoPhaseTest, CompactLocksSurvivePromotionAndTheirRowsAreDeleted) {
   const auto waiter = Begin();
   auto value = RunAsync([&] { return LockRow(*waiter, "a"); });
   WaitForLockWaiters(1);
-  EXPECT_EQ(database_.GetManager().ListLockWaits().at(0).blockers.at(0).gid, "gid");
+  const ConnectionId waiter_id = database_.GetManager().ListLockWaits().at(0).connection_id;
+  EXPECT_EQ(
+      database_.GetManager().FindLockWait(waiter_id).value_or(LockWaitInfo()).blockers.at(0).gid,
+      "gid");
   EXPECT_EQ(DecidePrepared("gid", Decision::kCommit), "0");
   EXPECT_EQ(value.get(), "10");
   const auto reader = Begin();

@@ -53,7 +53,11 @@ Status SortedLoad::StartSpill() {
   if (!file_) RETURN_IF_ERROR(CreateFile());
   spilled_buffer_ = std::exchange(open_buffer_, std::make_unique<Buffer>());
   const auto spill_buffer = [this] {
+    EnableThreadMemoryCounters();
+    const int64_t initial_bytes = GetFiberHeapBytes();
     spill_status_ = SpillBuffer(*spilled_buffer_);
+    spill_heap_bytes_ = GetFiberHeapBytes() - initial_bytes;
+    AddFiberHeapBytes(-spill_heap_bytes_);  // WaitForSpill charges it to the session.
     spill_completion_.Signal();
   };
   if (!TryStartBlocking(spill_buffer)) RunBlocking(spill_buffer);
@@ -69,6 +73,7 @@ Status SortedLoad::CreateFile() {
 Status SortedLoad::WaitForSpill() {
   if (spilled_buffer_) spill_completion_.Wait();
   spilled_buffer_.reset();
+  AddFiberHeapBytes(std::exchange(spill_heap_bytes_, 0));
   return spill_status_;
 }
 

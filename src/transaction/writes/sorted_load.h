@@ -67,6 +67,7 @@ class SortedLoad {
 
   // These belong to the pool's thread while spilled_buffer_ is set.
   Status spill_status_;
+  int64_t spill_heap_bytes_ = 0;  // The growth of the block index in the last spill.
   std::shared_ptr<SpillFile> file_;
   RunList runs_;
   std::optional<Row> duplicate_;

@@ -115,7 +115,10 @@ Status SpillRun::AddWrite(const Write& write) {
     open_block_bytes_.reserve(block_size_bytes_ + block_size_bytes_ / 8);
   AppendVarint(open_block_bytes_, write.number << 1 | (is_reservation ? 1 : 0));
   AppendMutation(open_block_bytes_, mutation);
-  return open_block_bytes_.size() >= block_size_bytes_ ? Finish() : Status();
+  // The index keeps one key of each block in memory, so long keys need larger blocks.
+  constexpr size_t kBlockToKeyRatio = 16;
+  const size_t size_limit_bytes = std::max(block_size_bytes_, kBlockToKeyRatio * last_key_.size());
+  return open_block_bytes_.size() >= size_limit_bytes ? Finish() : Status();
 }
 
 Status SpillRun::Finish() {
