@@ -23,7 +23,7 @@ None.
 ## Cost
 
 Memory for the key of each such lock; not measured. A lock that is held in both modes is listed once. A prepared transaction stores only the hashes, so after a restart
-or failover its compact advisory locks are held but not listed.
+or failover its compact advisory locks are held but not listed (`schema/restored_prepare_hides_advisory_lock`, open).
 
 ## Tests
 
