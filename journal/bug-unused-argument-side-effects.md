@@ -27,7 +27,7 @@ None.
 
 ## Cost
 
-Such a body is parsed with each plan. `ALTER TABLE`, constraints, trigger conditions, referential actions, and functions in `FROM` that return a set
+Such a body is parsed with each plan. `ALTER TABLE`, constraints, trigger conditions, code that runs as a table's owner, and functions in `FROM` that return a set
 or a row are not inlined. Speed: not measured.
 
 ## Tests

@@ -110,5 +110,5 @@ def test_memoized_runs_spill(start_group):
             CREATE SEQUENCE numbers""")
         assert connection.execute("""
             SELECT count(*), max(number), count(DISTINCT (p.id, number))
-            FROM payments p, LATERAL greatest(nextval('numbers'), 0 * p.id) number
+            FROM payments p CROSS JOIN LATERAL greatest(nextval('numbers'), 0 * p.id) number
             JOIN generate_series(1, 30000) n ON p.id = n % 15000""").fetchone() == (30000, 15000, 15000)

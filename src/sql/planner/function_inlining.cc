@@ -144,6 +144,8 @@ Expression* ExpandFunctionBody(StatementBuilder& builder, const Expression& call
   if (!CanObserveInlining(*call.routine, call.arguments) ||
       (call.type.id == TypeId::kRecord && !IsUserDefinedType(call.type)))
     return nullptr;
+  // With untrusted roles, a body has another NameTrust than the statement that calls it.
+  if (!builder.GetCatalog().GetSearchPath().name_trust.untrusted_role_ids.empty()) return nullptr;
   const auto tree = ParseTree::Parse(routine.body);
   const ParseNode* output = tree.IsOk() ? FindOnlyOutput(**tree) : nullptr;
   if (output == nullptr || !CanInlineBody(call, *output)) return nullptr;
