@@ -8,8 +8,8 @@ void RaftBootstrap::HandleTimer() {
   if (context_.now < GetDeadline()) return;
   request_time_ = context_.now + context_.GetHeartbeatInterval();
   wire::Message message;
-  message.mutable_bootstrap_request();
   for (const std::string& address : context_.options.join_addresses) {
+    message.mutable_bootstrap_request()->set_join_address(address);
     context_.SendMessage(NodeId{}, address, message);
   }
 }
@@ -20,6 +20,7 @@ void RaftBootstrap::HandleRequest(const wire::Message& message) {
   wire::BootstrapResponse& response = *reply.mutable_bootstrap_response();
   EncodeMember(context_.options.self, *response.mutable_member());
   response.set_sender_boot_nonce(message.sender_boot_nonce());
+  response.set_join_address(message.bootstrap_request().join_address());
   context_.SendReply(message, reply);
 }
 
@@ -28,13 +29,19 @@ Status RaftBootstrap::HandleResponse(const wire::Message& message) {
   if (!IsBootstrapping() || response.sender_boot_nonce() != context_.boot_nonce)
     return MakeOkStatus();
   ASSIGN_OR_RETURN(const Member member, DecodeMember(response.member()));
-  empty_nodes_[member.peer_address] = member;
+  empty_nodes_[response.join_address().empty() ? member.peer_address : response.join_address()] =
+      member;
 
   Membership membership{{context_.options.self}};
   for (const std::string& address : context_.options.join_addresses) {
     if (address == context_.options.self.peer_address) continue;
     const auto node = empty_nodes_.find(address);
     if (node == empty_nodes_.end()) return MakeOkStatus();
+    if (membership.FindMember(node->second.id) != nullptr) {
+      return MakeError(StatusCode::kDuplicateObject,
+                       "cannot found the group: join_addresses names the node at {} twice",
+                       node->second.peer_address);
+    }
     // A non-voter joins later: as the only holder of the entry, it would block a second attempt.
     if (node->second.IsVoter()) membership.members.push_back(node->second);
   }

@@ -26,7 +26,7 @@ class RaftBootstrap {
 
   RaftContext& context_;
   MonotonicTime request_time_;
-  std::map<std::string, Member> empty_nodes_;  // By peer address.
+  std::map<std::string, Member> empty_nodes_;  // By join address.
 };
 
 }  // namespace tallydb

@@ -26,6 +26,23 @@ TEST_F(RaftBootstrapTest, FoundsGroupOnceEveryNodeHasAnswered) {
   EXPECT_EQ(GetRaft(2).GetCommittedMembership().GetVoterCount(), 3);
 }
 
+TEST_F(RaftBootstrapTest, AcceptsAliasOfPeerAddressUnlessItRepeatsNode) {
+  size_t alias_target_index = 1;
+  network_.SetObserver([&](OutgoingMessage outgoing) {
+    if (std::exchange(outgoing.peer_address, GetAddress(alias_target_index)) == "alias")
+      network_.DeliverDuplicate(outgoing);
+  });
+  for (const size_t index : {0, 1, 2}) StartNewMachine(index);
+  machines_[0].options.join_addresses = {GetAddress(1), "alias"};
+  RestartNode(0);
+  scheduler_.RunFor(kTimeout);
+  EXPECT_TRUE(machines_[0].disk.entries.empty());
+
+  alias_target_index = 2;
+  ASSERT_TRUE(WaitUntilConverged());
+  EXPECT_EQ(GetRaft(0).GetCommittedMembership().members.back(), machines_[2].options.self);
+}
+
 TEST_F(RaftBootstrapTest, NonVoterJoinsAfterTheBootstrapEntry) {
   StartNewMachine(0);
   StartNewMachine(1);
