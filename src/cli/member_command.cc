@@ -112,25 +112,26 @@ Status AddMember(const MemberOptions& options) {
                         .sql_address = node.sql_address,
                         .is_voter = !options.is_non_voter,
                         .are_only_voter_copies_deleted = options.are_only_voter_copies_deleted};
-  bool is_replaced_automatically = false;
+  bool has_predecessor_address = false;
   if (!options.member_name.empty()) {
     // A primary of release 0.1.0 would ignore predecessor_id, and add a voter.
     RETURN_IF_ERROR(RequireGroupFormat(GroupFormat{primary.group_format}, GroupFormat::kVersion2,
                                        "`member replace`"));
     ASSIGN_OR_RETURN(const MemberReport predecessor,
                      SelectMember(target, primary, options.member_name));
-    // A node that joins at the peer address of a voter replaces it, and can have done so already.
-    is_replaced_automatically =
-        predecessor.peer_address == node.peer_address &&
-        std::ranges::any_of(primary.members, [&](const MemberReport& member) {
-          return member.node_id == node.node_id &&
-                 member.role != GetMemberRoleName(MemberRole::kNonVoter);
-        });
-    if (!is_replaced_automatically || predecessor.node_id != node.node_id)
-      request.predecessor_id = predecessor.node_id;
+    // A node that joins at the peer address of a voter replaces it by itself, at any moment.
+    has_predecessor_address = predecessor.peer_address == node.peer_address &&
+                              predecessor.role != GetMemberRoleName(MemberRole::kNonVoter);
+    if (has_predecessor_address && predecessor.node_id == node.node_id) {
+      ASSIGN_OR_RETURN(const MemberReport member,
+                       WaitForMember(target, MemberRole::kVoter, timeout));
+      return PrintMember(options, member, "a voter");
+    }
+    request.predecessor_id = predecessor.node_id;
   }
-  if (!is_replaced_automatically)
-    RETURN_IF_ERROR(ChangeMembership(target, primary, kSetMemberMethod, request, timeout));
+  Status status = ChangeMembership(target, primary, kSetMemberMethod, request, timeout);
+  if (!has_predecessor_address || status.GetCode() != StatusCode::kUndefinedObject)
+    RETURN_IF_ERROR(std::move(status));
   ASSIGN_OR_RETURN(
       const MemberReport member,
       WaitForMember(target, request.is_voter ? MemberRole::kVoter : MemberRole::kNonVoter,
