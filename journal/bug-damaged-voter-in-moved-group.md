@@ -25,6 +25,16 @@ every majority, so one copy is harmless.
 An intact voter can be a copy whose original has committed with the damaged one. Start the intact voters at their recorded addresses, or
 follow "Lost majority". The earlier fix stays, because two primaries are worse than this outage.
 
+No rule can end that wait, not even a comparison with the damaged voter's intact log. Let A', B and C run at new addresses with equal logs of epoch 1, and C have lost its vote:
+
+| Run | History |
+|---|---|
+| 1 | A' is A, which has moved |
+| 2 | A' is a copy. Before C moved, the original A won epoch 5 with C's vote, wrote its first entry, and was cut off |
+
+The three disks are identical in both runs. If they elect a primary, it commits in epoch 2. In run 2 the log of A is then the most recent, so
+A can win a later election and replace those commits. Among four voters, a second voter remembers epoch 5.
+
 ## Failed attempts
 
 The same exemption among three voters loses a commit in the model (`weakened/exempt_voter_among_three`).

@@ -45,7 +45,7 @@ installation. The voter now catches up at the start of its seed.
 
 The first version let each node that lacked space discard its damaged engine as soon as it had a donor. Several nodes with different damaged files could then
 remove the last intact copies of some rows. A committed authorization would serialize that, but it needs a new entry type and a primary. Instead a node sets
-a flag and asks every other voter for its flag. The cost is that a dead voter blocks the discard until it is replaced.
+a flag and asks every other voter for its flag. The cost is that a dead voter blocks the discard until it is replaced, [unless two intact engines remain](bug-dead-voter-blocks-engine-discard.md).
 
 ## A seed that is ahead of the log
 

@@ -29,7 +29,7 @@ The additions of the first four rows were made together, so their attribution is
 Two planted bugs stayed undetected and were dropped as nearly equivalent to the original. Publishing
 before the replay has passed the engine's highest index is also prevented by the catch-up index.
 Ignoring the boot nonce in a repeated vote is masked by the pre-vote, which teaches the node its
-forgotten epoch; a unit test covers the nonce.
+forgotten epoch; a [later scenario](simulator-coverage-review.md) avoids the pre-vote, and detects it.
 
 ## What it found
 

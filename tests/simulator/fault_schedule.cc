@@ -353,11 +353,7 @@ void FaultSchedule::EraseDisk() {
   } else if (recovering_machine_ == nullptr) {
     return;
   }
-  context_.TraceEvent("{} gets an empty disk", recovering_machine_->GetName());
-  recovering_machine_->Crash(CrashKind::kKill, DrawFaultDuration());
-  recovering_machine_->EraseDisk();
-  recovering_machine_->InitializeForHandshake();
-  context_.coverage.AddCount(Counter::kEmptyDisks);
+  recovering_machine_->RestartWithEmptyDisk(DrawFaultDuration());
 }
 
 void FaultSchedule::CorruptLog() {

@@ -32,6 +32,8 @@ class FaultSchedule {
   // In a group of four voters, stops the primary for `downtime` and damages another node's log.
   // Returns the stopped machine, or nullptr if this fault is not possible now.
   Machine* StopPrimaryAndCorruptReplica(Duration downtime);
+  // True if a log can have damage that its node has not found yet.
+  bool HasLatentCorruption() const { return has_latent_corruption_; }
   // Ends every fault that does not end by itself.
   void HealFaults();
 

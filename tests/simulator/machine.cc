@@ -188,6 +188,14 @@ void Machine::RestoreOldDisk(std::unique_ptr<SimulatedFileSystem> copy, Duration
   context_.coverage.AddCount(Counter::kOldDisks);
 }
 
+void Machine::RestartWithEmptyDisk(Duration downtime) {
+  context_.TraceEvent("{} gets an empty disk", GetName());
+  Crash(CrashKind::kKill, downtime);
+  EraseDisk();
+  InitializeForHandshake();
+  context_.coverage.AddCount(Counter::kEmptyDisks);
+}
+
 void Machine::ShutDown(Duration downtime) {
   if (!IsRunning()) return;
   const Status status = process_->node->Shutdown();

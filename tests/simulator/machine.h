@@ -46,6 +46,7 @@ class Machine {
   std::unique_ptr<SimulatedFileSystem> CopyDisk();
   // Kills the process, and restarts it on `copy`.
   void RestoreOldDisk(std::unique_ptr<SimulatedFileSystem> copy, Duration downtime);
+  void RestartWithEmptyDisk(Duration downtime);
   // Stops the node cleanly, if the disk permits.
   void ShutDown(Duration downtime);
   // Crashes at the disk operation after `operation_count` more, which can be one of a recovery.

@@ -85,6 +85,8 @@ class Simulation {
     if (context_.random.DrawPercent(15)) RequireSafetyOfRepeatedCampaign();
     if (context_.random.DrawPercent(30)) RequireProgressDuringJointMembership(faults);
     if (context_.random.DrawPercent(10)) RequireHandoverOfDegradedSuccessor();
+    if (context_.random.DrawPercent(15)) RequireRecoveryFromConsecutiveErasures(faults);
+    if (context_.random.DrawPercent(10)) RequireRepairFromLaggingDonor(faults);
     for (Machine& machine : machines_) machine.Crash(CrashKind::kPowerLoss, 1h);
     for (Machine& machine : machines_) machine.VerifyDirectory();
     context_.coverage.AddCount(Counter::kLostTransactions, context_.history.GetUncommittedCount());
@@ -252,6 +254,11 @@ class Simulation {
   // One machine fails between the two entries of a change, whose former and new voters each
   // tolerate one failure.
   void RequireProgressDuringJointMembership(FaultSchedule& faults) {
+    // A replica that has resumed answers each heartbeat of its pause. That backlog blocks a primary
+    // with slow threads, which would be a second faulty machine.
+    context_.scheduler.RunFor(2 * kMaximumOutage);
+    RequireCondition("have a primary", kMaximumOutage,
+                     [&] { return FindPrimary(machines_) != nullptr; });
     CommitNode& primary = *FindPrimary(machines_)->GetNode();
     const Membership membership = primary.GetStatus().membership;
     const Machine& machine = machines_[context_.random.DrawBelow(machines_.size())];
@@ -277,6 +284,58 @@ class Simulation {
       faults.HealFaults();
     }
     RequireRecovery();
+  }
+
+  // The checkpoint of the donor precedes the durable point of the engine that it replaces.
+  void RequireRepairFromLaggingDonor(const FaultSchedule& faults) {
+    if (machines_.size() < 3 || faults.HasLatentCorruption()) return;
+    for (Machine& machine : machines_) {
+      if (machine.GetRole() != NodeRole::kPrimary && context_.random.DrawPercent(50))
+        machine.GetProcess()->StallExecutor("apply", 4 * kElectionTimeout);
+    }
+    context_.accepts_new_work = true;
+    context_.scheduler.RunFor(context_.random.DrawDuration({}, kElectionTimeout));
+    Machine& damaged = machines_[context_.random.DrawBelow(machines_.size())];
+    damaged.ShutDown(Duration::zero());
+    damaged.CorruptFile("engine/image");
+    RequireRecovery();
+  }
+
+  // The operator erases a second voter as soon as a status omits the first one's former id. The
+  // roles can differ from the configured ones by now.
+  void RequireRecoveryFromConsecutiveErasures(const FaultSchedule& faults) {
+    const Membership membership = FindPrimary(machines_)->GetNode()->GetStatus().membership;
+    if (membership.GetVoterCount() < 3 || faults.HasLatentCorruption()) return;
+    const auto erase_random_disk = [&] {
+      Machine& machine = machines_[context_.random.DrawBelow(machines_.size())];
+      const NodeId former_id = machine.GetMember().id;
+      machine.RestartWithEmptyDisk(context_.random.DrawDuration({}, kElectionTimeout));
+      return former_id;
+    };
+    context_.accepts_new_work = true;
+    const NodeId erased_id = erase_random_disk();
+    const auto omits_erased_id = [&](Machine& machine) {
+      return machine.GetRole() != NodeRole::kUnavailable &&
+             machine.GetNode()->GetStatus().membership.FindMember(erased_id) == nullptr;
+    };
+    for (Duration elapsed{}; std::ranges::none_of(machines_, omits_erased_id); elapsed += 500us) {
+      CHECK(elapsed < kRecoveryTimeout, "the group does not replace node {}:{}", erased_id,
+            DescribeMachines());
+      // A process with slow threads can fall behind the load, and is rightly not promoted then.
+      if (elapsed == kMaximumOutage) {
+        context_.TraceEvent("the load ends:{}", DescribeMachines());
+        context_.accepts_new_work = false;
+      }
+      context_.scheduler.RunFor(500us);
+    }
+    for (Machine& machine : machines_) machine.Crash(CrashKind::kPowerLoss, kElectionTimeout);
+    erase_random_disk();
+    context_.accepts_new_work = true;
+    RequireRecovery();
+    const size_t voter_count =
+        FindPrimary(machines_)->GetNode()->GetStatus().membership.GetVoterCount();
+    CHECK(voter_count == membership.GetVoterCount(), "erasures changed voter_count from {} to {}",
+          membership.GetVoterCount(), voter_count);
   }
 
   void RequireCommit(std::string_view circumstances, Duration timeout) {
