@@ -256,6 +256,7 @@ class Simulation {
   void RequireProgressDuringJointMembership(FaultSchedule& faults) {
     // A replica that has resumed answers each heartbeat of its pause. That backlog blocks a primary
     // with slow threads, which would be a second faulty machine.
+    context_.accepts_new_work = false;
     context_.scheduler.RunFor(2 * kMaximumOutage);
     RequireCondition("have a primary", kMaximumOutage,
                      [&] { return FindPrimary(machines_) != nullptr; });
