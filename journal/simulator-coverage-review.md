@@ -1,0 +1,28 @@
+# Checks that the simulator had lost
+
+## Problem
+
+A model's reading of the history found planted bugs that had been deleted, and checks that had been relaxed after failing seeds.
+
+## Verdicts
+
+A seed is the first that detected the planted bug at the time of this review.
+
+| Item | Verdict | Now |
+|---|---|---|
+| `seed_replaces_stored_log`, deleted in 4d280a1 | A gap: no check read the log after a seed, and the primary refills it. The product was right | After each recovery, the log must hold every commit that its node has acknowledged. Seed 6 |
+| `seed_keeps_old_durable_point`, deleted in 4d280a1 | A gap: it needs a checkpoint older than the damaged engine, and a second seed then hides it. The product was right | Each opened engine must reach the durable point. That check alone missed it in 1,500 seeds, so a scenario stalls the donors. Seed 208 |
+| 414c314 delayed a second erasure | It hid [a bug](bug-status-shows-uncommitted-replacement.md) | Reverted. A scenario cuts the power and erases a second disk at the earliest moment. `status_shows_uncommitted_final_membership`: seed 0 |
+| 286e44f required progress only after a joint change | A gap. The product was right | Convergence still requires the end of the change. A scenario also injects a lasting fault between its entries, with the usual limit of eight election timeouts: 82 times in 500 seeds |
+| A repeated vote that ignores the boot nonce, dropped as masked | Not masked: a duplicate resignation starts a campaign without a pre-vote. The product was right | `RepeatCampaignOnOldDisk`, and `repeated_vote_ignores_boot_nonce`. Seed 98 |
+| Publishing before the replay passes the engine's highest index, dropped as masked | Equivalent within the promises: the engine holds only entries that were committed before the recovery, and the catch-up index covers those | Not planted. `restarted_node_answers_before_catching_up` removes the catch-up index |
+
+The new scenarios follow the earlier ones in a run, so they do not change what those draw.
+
+## Wrong guesses
+
+Two first versions of these scenarios required too much:
+
+- Seed 4324 paused a voter during a demotion, 82 ms after that voter had resumed from an earlier pause. Its 559 late responses still occupied a primary
+  with slow threads, which answered no vote request for 540 ms. That is a second faulty machine, so the scenario now starts after an idle period.
+- Seed 13 required the promotion of a node with slow threads whose log lagged by 92 entries under the load. The load now ends after eight election timeouts.
