@@ -28,6 +28,7 @@ The first version missed `CanFoldOperations`, which evaluates the literals of a 
 
 One clock read for each 64 expression nodes or elements; not measured. Commands with `CONCURRENTLY` analyze without a scope. Functions that are linear
 in their input, such as `jsonb_pretty`, still run to their end.
+`array_to_string` and `= ANY` still decode a whole array at once; see `runtime/decoded_array_exceeds_memory_bound`.
 
 ## Tests
 

@@ -81,6 +81,7 @@ def test_nested_range_tests_are_printed_within_the_memory_bound(connection):
 
 SLOW_STATEMENTS = {
     "any_element": "SELECT repeat('a', 20000) ~ ANY (array_fill('[b-c]'::text, ARRAY[1000000]))",
+    "array_remove": "SELECT array_remove(array_fill(1.0, ARRAY[1000000]), 1 + 1e-16000)",
     "array_position": "SELECT array_position(array_fill(1.0, ARRAY[1000000]), 1 + 1e-16000)",
 }
 

@@ -9,6 +9,14 @@
 namespace tallydb::sql {
 namespace {
 
+// GetElements would take several times the memory of an array with short elements.
+int64_t CountArrayElements(const Value& array) {
+  int64_t count = 0;
+  Value element;
+  for (ElementReader reader(array); reader.ReadNext(element);) ++count;
+  return count;
+}
+
 using enum TypeId;
 
 // Returns nothing for an empty array and for a dimension other than 1. As in PostgreSQL, an empty
@@ -16,7 +24,7 @@ using enum TypeId;
 std::optional<int64_t> GetDimensionLength(const Value& array, int64_t dimension) {
   if (dimension != 1 || (array.GetBytes().empty() && GetLowerBound(array.GetType()) != 0))
     return std::nullopt;
-  return std::ssize(GetElements(array));
+  return CountArrayElements(array);
 }
 
 // Concatenates arrays, where NULL is empty, and elements.
@@ -48,17 +56,31 @@ void AddConcatenation(FunctionRegistry& registry, std::string_view name) {
 }
 
 // Returns how many elements of `probes` are in `array`. NULL matches nothing.
-size_t CountContained(const Value& array, const Value& probes) {
+Result<int64_t> CountContained(const EvaluationContext& context, const Value& array,
+                               const Value& probes) {
   const auto encode_key = [](const Value& value) {
     std::string key;
     AppendKeyValue(key, value);
     return key;
   };
   absl::flat_hash_set<std::string> keys;
-  for (const Value& element : GetElements(array)) keys.insert(encode_key(element));
-  return std::ranges::count_if(GetElements(probes), [&](const Value& probe) {
-    return !probe.IsNull() && keys.contains(encode_key(probe));
-  });
+  Value element;
+  for (ElementReader reader(array); reader.ReadNext(element);) {
+    RETURN_IF_ERROR(CheckElementInterrupts(context));
+    keys.insert(encode_key(element));
+  }
+  int64_t count = 0;
+  for (ElementReader reader(probes); reader.ReadNext(element);) {
+    RETURN_IF_ERROR(CheckElementInterrupts(context));
+    if (!element.IsNull() && keys.contains(encode_key(element))) ++count;
+  }
+  return count;
+}
+
+Result<bool> ContainsAllElements(const EvaluationContext& context, const Value& array,
+                                 const Value& probes) {
+  ASSIGN_OR_RETURN(const int64_t count, CountContained(context, array, probes));
+  return count == CountArrayElements(probes);
 }
 
 GeneratorResult CreateUnnest(EvaluationContext& /*context*/, Arguments arguments) {
@@ -101,15 +123,26 @@ Result<std::vector<Value>> FindSubscripts(const EvaluationContext& context, cons
   return subscripts;
 }
 
+// Replaces the elements of arguments[0] that equal arguments[1] with the remaining arguments.
 Status ReplaceElements(EvaluationContext& context, Arguments arguments, Value& result) {
-  std::vector<Value> elements = GetElements(arguments[0]);
-  for (Value& element : elements) {
-    RETURN_IF_ERROR(CheckElementInterrupts(context));
-    if (CompareValues(element, arguments[1]) == 0) element = arguments[2];
+  result = arguments[0];
+  if (result.IsNull()) return MakeOkStatus();
+  std::string bytes;
+  Value element;
+  for (ElementReader reader(arguments[0]); reader.ReadNext(element);) {
+    const Arguments output =
+        CompareValues(element, arguments[1]) == 0 ? arguments.subspan(2) : Arguments(&element, 1);
+    RETURN_IF_ERROR(CheckElementLimits(output));
+    AppendRow(bytes, output);
+    RETURN_IF_ERROR(CheckConvertedElements(context, bytes.size()));
   }
-  RETURN_IF_ERROR(CheckElementLimits(elements));
-  result =
-      arguments[0].IsNull() ? Value() : MakeArray(arguments[0].GetType(), elements, *context.arena);
+  result = Value::MakeBytes(arguments[0].GetType(), context.arena->CopyBytes(bytes));
+  return MakeOkStatus();
+}
+
+Status RemoveElements(EvaluationContext& context, Arguments arguments, Value& result) {
+  RETURN_IF_ERROR(ReplaceElements(context, arguments, result));
+  if (!result.IsNull()) result = result.WithType(MakeArrayType(GetElementType(result.GetType())));
   return MakeOkStatus();
 }
 
@@ -169,7 +202,7 @@ void RegisterArrayFunctions(FunctionRegistry& registry) {
   AddConcatenation<true, false>(registry, "array_append");
   AddConcatenation<false, true>(registry, "array_prepend");
   registry.Add<kInt4>("cardinality", {kAnyArray},
-                      [](const Value& array) { return GetElements(array).size(); });
+                      [](const Value& array) { return CountArrayElements(array); });
   registry.Add<kInt4>("array_ndims", {kAnyArray}, [](const Value& array) {
     return GetDimensionLength(array, 1) ? Value::MakeInt4(1) : Value();
   });
@@ -186,35 +219,28 @@ void RegisterArrayFunctions(FunctionRegistry& registry) {
     return bound;
   });
   RegisterArraySearches(registry);
-  registry
-      .Add<kAnyArray>("array_remove", {kAnyArray, kAnyElement},
-                      [](EvaluationContext& context, const Value& array, const Value& probe) {
-                        if (array.IsNull()) return array;
-                        std::vector<Value> elements = GetElements(array);
-                        std::erase_if(elements, [&probe](const Value& element) {
-                          return CompareValues(element, probe) == 0;
-                        });
-                        return MakeArray(MakeArrayType(GetElementType(array.GetType())), elements,
-                                         *context.arena);
-                      })
+  registry.AddScalar("array_remove", {kAnyArray, kAnyElement}, kAnyArray, RemoveElements)
       .AcceptNulls()
       .RequireComparableElements();
   registry
       .Add<kBool>("@>", {kAnyArray, kAnyArray},
-                  [](const Value& left, const Value& right) {
-                    return CountContained(left, right) == GetElements(right).size();
+                  [](EvaluationContext& context, const Value& left, const Value& right) {
+                    return ContainsAllElements(context, left, right);
                   })
       .RequireComparableElements();
   registry
       .Add<kBool>("<@", {kAnyArray, kAnyArray},
-                  [](const Value& left, const Value& right) {
-                    return CountContained(right, left) == GetElements(left).size();
+                  [](EvaluationContext& context, const Value& left, const Value& right) {
+                    return ContainsAllElements(context, right, left);
                   })
       .RequireComparableElements();
   registry
       .Add<kBool>(
           "&&", {kAnyArray, kAnyArray},
-          [](const Value& left, const Value& right) { return CountContained(left, right) > 0; })
+          [](EvaluationContext& context, const Value& left, const Value& right) -> Result<bool> {
+            ASSIGN_OR_RETURN(const int64_t count, CountContained(context, left, right));
+            return count > 0;
+          })
       .RequireComparableElements();
   registry.AddScalar("array_fill", {kAnyElement, MakeArrayType(kInt4)}, kAnyArray, FillArray)
       .AcceptNulls();

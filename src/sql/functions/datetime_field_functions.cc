@@ -143,7 +143,8 @@ double SumIntervalSeconds(const Interval& interval) {
          kDaySeconds * interval.days;
 }
 
-std::optional<double> ComputeFractionalField(TimeUnit unit, const Value& value, TimeZone zone) {
+std::optional<double> ComputeFractionalField(TimeUnit unit, const Value& value,
+                                             const TimeZone& zone) {
   const bool is_interval = value.GetType() == kInterval;
   if (!is_interval && GetInfinitySign(value) != 0) return std::nullopt;
   if (unit == kEpoch) {

@@ -31,7 +31,9 @@ Status AppendJsonContainer(const EvaluationContext& context, const Value& contai
   output += is_record ? '{' : '[';
   ElementReader name_reader(names);
   int element_count = 0;
-  for (const Value& element : GetElements(container)) {
+  Value element;
+  for (ElementReader reader(container); reader.ReadNext(element);) {
+    RETURN_IF_ERROR(CheckElementInterrupts(context));
     if (element_count++ > 0) output += ',';
     Value element_names = names;
     if (Value name; is_record) {
