@@ -99,7 +99,9 @@ TEST_F(HandoverTest, PrimaryWithDamagedEngineResignsAlthoughStateFilesAreUnreada
   const size_t primary = StartGroup(4);
   scheduler_.RunFor(2s);
   GetFileSystem(primary).SetFaultInjector([](FileOperation operation, const std::string& path) {
-    return operation == FileOperation::kRead && path.ends_with("durable_point") ? EIO : 0;
+    return operation == FileOperation::kRead && path.find("durable_point") != std::string::npos
+               ? EIO
+               : 0;
   });
   GetFileSystem(primary).CorruptByte(JoinPath(kDirectory, "engine/image"), 13);
   scheduler_.RunFor(8s);

@@ -15,6 +15,7 @@ from support.commands import run_command, run_tallydb
 from support.http_endpoints import fetch_metrics
 from support.paths import TALLYDB_EXECUTABLE
 from support.power_loss_disk import PowerLossDisk
+from support.proxy_process import ProxyProcess
 from support.replica_group import ReplicaGroup, query_value
 from support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 
@@ -40,7 +41,8 @@ def test_primary_with_degraded_disk_hands_over(group_with_faulty_disk, degrade_d
     assert fetch_metrics(group.nodes[0])["tallydb_handovers_total"] >= 1
 
 
-def test_primary_with_hung_table_read_hands_over_and_closes_the_connection(work_directory):
+@pytest.mark.parametrize("uses_proxy", [False, pytest.param(True, marks=pytest.mark.long)])
+def test_primary_with_hung_table_read_hands_over_and_closes_the_connection(work_directory, uses_proxy):
     disk = PowerLossDisk(work_directory / "node0")
     group = ReplicaGroup(work_directory, node_count=3, disk_timeout_ms=2000)
     with contextlib.closing(disk), contextlib.closing(group), contextlib.ExitStack() as cleanup:
@@ -54,7 +56,8 @@ def test_primary_with_hung_table_read_hands_over_and_closes_the_connection(work_
         node.stop()  # The rows are then only in a table file.
         group.start()
         group.promote_node(node)
-        connection = cleanup.enter_context(node.connect())
+        server = cleanup.enter_context(ProxyProcess(group)) if uses_proxy else node
+        connection = cleanup.enter_context(server.connect())
         disk.add_rule("hang", ["read"], "*.sst")
 
         connection.pgconn.send_query(b"SELECT note FROM events WHERE id = 2500")
