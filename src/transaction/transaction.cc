@@ -113,10 +113,12 @@ void Transaction::DropKeyspace(KeyspaceId keyspace) {
 }
 
 const ReadWriteSet* Transaction::GetValidatedReadWriteSet() {
-  for (const KeyspaceId keyspace : dropped_keyspaces_) {
+  const auto record_write = [&](KeyspaceId keyspace) {
     if (!read_write_set_) read_write_set_ = std::make_unique<ReadWriteSet>();
     read_write_set_->writes.AddRange(MakeKeyspaceRange(keyspace));
-  }
+  };
+  std::ranges::for_each(dropped_keyspaces_, record_write);
+  std::ranges::for_each(retired_keyspaces_, record_write);
   return read_write_set_.get();
 }
 

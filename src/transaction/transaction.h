@@ -63,8 +63,8 @@ class Transaction {
   ReadWriteSet* GetReadWriteSet() const { return read_write_set_.get(); }
   // Null until a serializable transaction on a primary has a savepoint.
   LockedReads* GetLockedReads() const { return read_write_set_ ? locked_reads_.get() : nullptr; }
-  // For the commit. At every level it includes the dropped keyspaces, because no later write would
-  // meet the serializable reads in them.
+  // For the commit. At every level it includes the dropped and the retired keyspaces, because no
+  // later write would meet the serializable reads in them.
   const ReadWriteSet* GetValidatedReadWriteSet();
   LogIndex GetSnapshotIndex() const { return snapshot_ ? snapshot_->applied_index : LogIndex{}; }
 
@@ -77,6 +77,9 @@ class Transaction {
     return !private_keyspaces_.empty() && private_keyspaces_.contains(GetKeyspace(key));
   }
   void DropKeyspace(KeyspaceId keyspace);
+  // Declares that writers stop maintaining `keyspace` at this commit. A rollback to a savepoint
+  // does not undo it, which can only add serialization failures.
+  void RetireKeyspace(KeyspaceId keyspace) { retired_keyspaces_.push_back(keyspace); }
   const std::vector<KeyspaceId>& GetDroppedKeyspaces() const { return dropped_keyspaces_; }
   bool HasCatalogWrites() const { return has_catalog_writes_; }
 
@@ -102,6 +105,7 @@ class Transaction {
   std::unique_ptr<LockedReads> locked_reads_;
   std::optional<LogIndex> validator_reader_index_;
   std::vector<KeyspaceId> dropped_keyspaces_;
+  std::vector<KeyspaceId> retired_keyspaces_;
   std::set<KeyspaceId> private_keyspaces_;
   std::unique_ptr<WriteSet> reused_keys_;  // Used as a set of keys that can spill.
 };

@@ -118,7 +118,7 @@ Status WaitForIndexUsers(StatementScope& statement, ObjectId table_id, const Ind
   const KeyRange range = MakeKeyspaceRange(index.keyspace);
   const TableLockMode mode =
       index.is_unmaintained ? TableLockMode::kShare : TableLockMode::kAccessExclusive;
-  return statement.WaitForEarlierHolders(table_id, mode, [&](std::string_view gid) -> Result<bool> {
+  const auto try_exempt = [&](std::string_view gid) -> Result<bool> {
     if (index.is_unmaintained) {
       return AmendPreparedTransaction(
           statement, gid, [&](const auto&, const auto&) -> Result<std::optional<PrepareAmendment>> {
@@ -128,7 +128,20 @@ Status WaitForIndexUsers(StatementScope& statement, ObjectId table_id, const Ind
     // Only the maintenance of the index makes a write conflict with a serializable read of it.
     ASSIGN_OR_RETURN(const bool has_read_index, HasPreparedSerializableRead(statement, gid, range));
     return !has_read_index;
-  });
+  };
+  RETURN_IF_ERROR(statement.WaitForEarlierHolders(table_id, mode, try_exempt));
+  // A rollback to a savepoint releases the table lock, but keeps the serializable reads.
+  return WaitForPreparedSerializableReads(statement, range);
+}
+
+// Commits is_unmaintained, after which an open serializable reader of the index fails validation.
+// Commits nothing if such a reader has been prepared since WaitForIndexUsers.
+Status TryDisableMaintenance(SchemaEditor& editor, ObjectId index_id, KeyspaceId keyspace) {
+  SetIndexFlag(editor, index_id, &Index::is_unmaintained, true);
+  editor.GetStatement().GetConnection().GetTransaction().RetireKeyspace(keyspace);
+  Status status = editor.RestartTransaction(/*should_commit=*/true);
+  if (status.GetCode() != StatusCode::kSerializationFailure) return status;
+  return editor.RestartTransaction(/*should_commit=*/false);
 }
 
 }  // namespace
@@ -176,13 +189,13 @@ Status DropIndexConcurrently(SchemaEditor& editor, ObjectId table_id, ObjectId i
     }
     if (relation.index->is_valid) {
       SetIndexFlag(editor, index_id, &Index::is_valid, false);
+      RETURN_IF_ERROR(editor.RestartTransaction(/*should_commit=*/true));
     } else {
       RETURN_IF_ERROR(WaitForIndexUsers(editor.GetStatement(), table_id, *relation.index));
       if (relation.index->is_unmaintained)
         return TableEditor(editor, table_id).RemovePart(ObjectPart::kIndex, index_id);
-      SetIndexFlag(editor, index_id, &Index::is_unmaintained, true);
+      RETURN_IF_ERROR(TryDisableMaintenance(editor, index_id, relation.index->keyspace));
     }
-    RETURN_IF_ERROR(editor.RestartTransaction(/*should_commit=*/true));
   }
 }
 

@@ -120,6 +120,13 @@ Result<LogIndex> SerializableValidator::SequenceDecision(const ReadWriteSet& rea
   return index;
 }
 
+bool SerializableValidator::HasPreparedRead(KeyRange range) {
+  KeySet keys;
+  keys.AddRange(std::move(range));
+  const MutexLock lock(mutex_);
+  return prepared_reads_.Intersects(keys);
+}
+
 void SerializableValidator::RestorePrepare(const ReadWriteSet& read_write_set) {
   const MutexLock lock(mutex_);
   prepared_reads_.Add(read_write_set.reads);

@@ -69,6 +69,7 @@ class SerializableValidator {
                                    Sequencer sequence);
   Result<LogIndex> SequenceDecision(const ReadWriteSet& read_write_set, bool is_commit,
                                     Sequencer sequence);
+  bool HasPreparedRead(KeyRange range);
   void RestorePrepare(const ReadWriteSet& read_write_set);
   void ReplacePrepare(const ReadWriteSet& old_set,
                       const ReadWriteSet& new_set);  // Only the writes differ.

@@ -86,6 +86,10 @@ class ConnectionLocks {
 // See TransactionManager::ListLocks.
 std::vector<LockInfo> ListPrimaryLocks(TransactionNodeContext& node, PrimaryState& primary);
 
+// For a wait that began at `start_time`. Returns kNoDeadline without a lock timeout.
+MonotonicTime GetLockTimeoutTime(const StatementWaiter& waiter, MonotonicTime start_time);
+Status ReportLockTimeout(TransactionNodeContext& node);
+
 std::string MakeAdvisoryKey(std::string_view name);
 
 }  // namespace tallydb

@@ -4,6 +4,7 @@
 
 #include "commit/large_write/large_write_rows.h"
 #include "transaction/engine_reads.h"
+#include "transaction/locks/connection_locks.h"
 #include "transaction/node_context.h"
 #include "transaction/two_phase/gid_lock.h"
 #include "transaction/two_phase/two_phase_rows.h"
@@ -53,6 +54,23 @@ Result<bool> HasPreparedSerializableRead(StatementScope& statement, std::string_
   const PreparedTransaction* transaction = connection.GetPrimary().prepared.FindTransaction(gid);
   return transaction && transaction->record.read_write_set &&
          transaction->record.read_write_set->reads.IntersectsRange(range.begin, range.end);
+}
+
+Status WaitForPreparedSerializableReads(StatementScope& statement, const KeyRange& range) {
+  constexpr Duration kPollInterval = std::chrono::milliseconds(10);
+  TransactionConnection& connection = statement.GetConnection();
+  RETURN_IF_ERROR(connection.CheckWritable());
+  TransactionNodeContext& node = connection.GetNode();
+  const MonotonicTime timeout_time =
+      GetLockTimeoutTime(statement.GetWaiter(), node.clock.GetMonotonicTime());
+  while (connection.GetPrimary().validator.HasPreparedRead(range)) {
+    if (node.clock.GetMonotonicTime() >= timeout_time) {
+      return ReportLockTimeout(node).WithDetail(
+          "A prepared serializable transaction has read the relation.");
+    }
+    RETURN_IF_ERROR(statement.GetWaiter().Sleep(kPollInterval));
+  }
+  return {};
 }
 
 Result<bool> AmendPreparedTransaction(StatementScope& statement, std::string_view gid,

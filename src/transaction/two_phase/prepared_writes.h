@@ -21,6 +21,9 @@ Status VisitPreparedWrites(const EngineSnapshot& snapshot,
 Result<bool> HasPreparedSerializableRead(StatementScope& statement, std::string_view gid,
                                          const KeyRange& range);
 
+// Waits until no open prepare has a serializable read in `range`. The lock timeout applies.
+Status WaitForPreparedSerializableReads(StatementScope& statement, const KeyRange& range);
+
 // The writes that replace those of a prepared transaction in one keyspace.
 struct PrepareAmendment {
   KeyspaceId keyspace{};
