@@ -71,7 +71,8 @@ Status MakeUnknownRowError() {
 }  // namespace
 
 struct StatementScope::RowRead {
-  bool is_probe = false;  // The input: kProbeMode replaces the mode of the request.
+  bool is_probe = false;     // An input: kProbeMode replaces the mode of the request.
+  bool follows_row = false;  // An input; see RowLockAttempt.
   bool is_own_write = false;
   RowModeSet other_modes = 0;  // Of the holders, if the row is skipped.
   RowVersion version;
@@ -108,6 +109,7 @@ Result<LockedRowState> StatementScope::AcquireAndReadRow(Transaction& transactio
     attempt->is_write = (attempt->mode & kWriteModes) != 0 && !request.is_lock_only;
     attempt->is_insertion = request.lock_absent_key && !read.is_probe;
     attempt->is_tentative = request.is_tentative;
+    attempt->follows_row = read.follows_row;
     attempt->can_wait = can_wait;
     attempt->requires_row = requires_row;
     attempt->value = &value;
@@ -252,6 +254,10 @@ Result<LockedRowState> StatementScope::LockAndFollowRow(std::string_view key,
     if (is_own_row) return LockRow(key, request, value);
   }
   RETURN_IF_ERROR(connection_.CheckWritable());
+  // The commit of a removal makes the lock of a waiting request tentative.
+  const absl::Cleanup end_tentative_lock = [&] {
+    if (!request.is_tentative) EndTentativeLock();
+  };
   RemovalHistory& history = connection_.GetPrimary().removals;
   const LogIndex complete_index = position.GetCompleteIndex();
   LockedRowState state = LockedRowState::kAbsent;
@@ -260,7 +266,7 @@ Result<LockedRowState> StatementScope::LockAndFollowRow(std::string_view key,
   while (true) {
     std::optional<RowRemoval> removal = history.FindNextRemoval(key, position);
     if (!removal) {
-      RowRead read;
+      RowRead read{.follows_row = true};
       ASSIGN_OR_RETURN(state, LockRowVersion(key, request, value, read));
       removal = history.FindNextRemoval(key, position);
       if (!removal) {

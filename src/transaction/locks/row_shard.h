@@ -44,6 +44,10 @@ struct RowLock {
   bool HasWaiters() const {
     return !waiters.empty() || (shared_state && !shared_state->undecided_attempts.empty());
   }
+  // Call before the release by a commit that can have replaced the row with another of its key.
+  void MarkFollowersTentative() {
+    for (RowLockAttempt& waiter : waiters) waiter.is_tentative |= waiter.follows_row;
+  }
 
   const uint64_t hash;
   RowEntry* entry;

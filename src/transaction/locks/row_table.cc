@@ -241,8 +241,10 @@ void RowTable::CommitAndRelease(LockOwner& owner, std::span<const Mutation> muta
       CHECK((modes & kWriteModes) != 0 || owner.compacted_lock_count > 0,
             "entry {} writes a key that is locked with modes {}", index, modes);
       RowVersion& version = lock.entry->version;
-      if (is_put && (modes & kKeyWriteFlag) != 0 && version.presence != RowPresence::kAbsent)
+      if (is_put && (modes & kKeyWriteFlag) != 0 && version.presence != RowPresence::kAbsent) {
         version.key_write_index = index;
+        if (!owner.removals.GetRemovals().empty()) lock.MarkFollowersTentative();
+      }
       shard.InstallVersion(lock, is_put ? std::optional(mutation->value) : std::nullopt, index);
       if (!is_put) PreferWaitersForRow(lock);
     } else {

@@ -51,6 +51,7 @@ struct RowLockAttempt : boost::intrusive::list_base_hook<> {
   bool is_write = false;      // The grant includes kWriterFlag.
   bool is_insertion = false;  // The owner keeps the lock if the key is absent.
   bool is_tentative = false;  // See LockTransitions.
+  bool follows_row = false;   // The owner undoes the lock if another row has taken the key.
   bool can_wait = true;
   LogIndex observed_index{};  // The connection cannot have observed a later log entry.
   // Return kAbsent for a row known to be absent, and kBlockedOnUnknownRow instead of waiting for a

@@ -124,7 +124,9 @@ void RowTable::ReleaseCompactLocks(LockOwner& owner, std::optional<LogIndex> wri
         shard.cache.InvalidateEntries(compact_lock, *written_index);
       }
       for (RowLock* lock : locks) {
-        if ((set->GetModes(lock->hash) & kWriterFlag) != 0) shard.RejectWaiters(*lock);
+        if ((set->GetModes(lock->hash) & kWriterFlag) == 0) continue;
+        shard.RejectWaiters(*lock);
+        lock->MarkFollowersTentative();
       }
     }
     shard.compact_sets.erase(set);
