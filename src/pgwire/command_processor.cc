@@ -140,6 +140,7 @@ Status CommandProcessor::HandleParse(ByteReader& reader) {
   RETURN_IF_ERROR(CheckMessageEnd(reader, "Parse"));
   RETURN_IF_ERROR(session_->Parse(statement_name, text, type_oids));
   Send(BackendType::kParseComplete);
+  if (!statement_name.empty()) withheld_commands_.RecordCommand();
   return MakeOkStatus();
 }
 
@@ -170,6 +171,7 @@ Status CommandProcessor::HandleDescribe(ByteReader& reader) {
   const bool is_statement = ReadIsStatement(reader);
   const std::string_view name = reader.ReadNulTerminated();
   RETURN_IF_ERROR(CheckMessageEnd(reader, "Describe"));
+  if (is_statement) withheld_commands_.RecordCommand();
   return is_statement ? session_->DescribeStatement(name) : session_->DescribePortal(name);
 }
 
@@ -177,7 +179,10 @@ Status CommandProcessor::HandleExecute(ByteReader& reader) {
   const std::string_view portal_name = reader.ReadNulTerminated();
   const int32_t maximum_row_count = std::max(reader.ReadBigEndian<int32_t>(), 0);
   RETURN_IF_ERROR(CheckMessageEnd(reader, "Execute"));
-  return session_->Execute(portal_name, maximum_row_count);
+  withheld_commands_.BeginExecute();
+  Status status = session_->Execute(portal_name, maximum_row_count);
+  withheld_commands_.RecordCommand();
+  return status;
 }
 
 Status CommandProcessor::HandleClose(ByteReader& reader) {
@@ -190,6 +195,7 @@ Status CommandProcessor::HandleClose(ByteReader& reader) {
     session_->ClosePortal(name);
   }
   Send(BackendType::kCloseComplete);
+  withheld_commands_.RecordCommand();
   return MakeOkStatus();
 }
 
@@ -224,6 +230,7 @@ Status CommandProcessor::FlushOutput() {
     return connection_error_;
   }
   needs_flush_ = false;
+  withheld_commands_.RecordRelease();
   Status status = stream_.Flush();
   tentative_output_offset_ = stream_.GetOutput().size();
   return status.IsOk() ? MakeOkStatus() : FailConnection(std::move(status));
@@ -231,6 +238,7 @@ Status CommandProcessor::FlushOutput() {
 
 void CommandProcessor::FlushIfBarrierPassed() {
   if (!connection_error_.IsOk() || !session_->IsReplyBarrierPassed()) return;
+  withheld_commands_.RecordRelease();
   stream_.FlushWithoutWaiting();
   tentative_output_offset_ = stream_.GetOutput().size();
   needs_flush_ = !stream_.GetOutput().empty();
@@ -252,15 +260,24 @@ void CommandProcessor::SendFinalReplies(const Status& reason) {
     // A client would take the result of an implicit transaction for that of a commit.
     output.resize(std::min(output.size(), tentative_output_offset_));
   }
-  // Without ReadyForQuery, a driver reports only this error, and any class but 08 means a rollback.
-  if (error.GetCode() != StatusCode::kSuccessfulCompletion && session_ != nullptr &&
-      session_->HasCommittedInCycle() && !FormatSqlState(error.GetCode()).starts_with("08"))
-    error.GetMutableFields().code = StatusCode::kConnectionFailure;
-  if (error.GetCode() != StatusCode::kSuccessfulCompletion) AppendFatalError(output, error);
+  if (error.GetCode() != StatusCode::kSuccessfulCompletion) AppendFinalError(std::move(error));
   stream_.FlushWithoutWaiting();
 }
 
+void CommandProcessor::AppendFinalError(Status error) {
+  const bool can_have_committed = error.GetCode() == StatusCode::kTransactionResolutionUnknown ||
+                                  (session_ != nullptr && session_->HasCommittedInCycle());
+  // Without ReadyForQuery, a driver reports only this error, and any class but 08 means a rollback.
+  if (can_have_committed && !FormatSqlState(error.GetCode()).starts_with("08"))
+    error.GetMutableFields().code = StatusCode::kConnectionFailure;
+  if (!withheld_commands_.HasPipelinedCommit(can_have_committed))
+    return AppendFatalError(stream_.GetOutput(), error);
+  // Only a disconnection without an error leaves the outcome of every command unknown.
+  AppendReport(stream_.GetOutput(), BackendType::kNoticeResponse, "WARNING", error.GetFields());
+}
+
 void CommandProcessor::SendReadyForQuery() {
+  withheld_commands_.EndCycle(session_->HasCommittedInCycle());
   const sql::TransactionStatus status = session_->FinishCommandCycle();
   is_in_transaction_block_ = status != sql::TransactionStatus::kIdle;
   const char message[] = {

@@ -7,6 +7,7 @@
 #include "base/coding.h"
 #include "pgwire/backend_messages.h"
 #include "pgwire/message_stream.h"
+#include "pgwire/withheld_commands.h"
 #include "sql/session/database.h"
 
 namespace tallydb::pgwire {
@@ -84,6 +85,7 @@ class CommandProcessor final : public sql::ClientConnection {
   Status FailConnection(Status error);
 
   void Send(BackendType type) { AppendMessage(stream_.GetOutput(), type); }
+  void AppendFinalError(Status error);
   void SendReadyForQuery();
   void SendReport(BackendType type, std::string_view severity, const ErrorFields& fields);
   // Ends the message at `offset`, whose body has `binary_size_bytes` bytes and then only strings,
@@ -98,6 +100,7 @@ class CommandProcessor final : public sql::ClientConnection {
   std::optional<size_t> row_offset_;  // Between BeginRow and FinishMessage.
   // The output after this offset answers the current command cycle of an open transaction.
   size_t tentative_output_offset_ = 0;
+  WithheldCommands withheld_commands_;
   bool has_barrier_failed_ = false;
   bool needs_flush_ = false;
   bool is_in_transaction_block_ = false;

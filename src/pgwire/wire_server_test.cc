@@ -150,6 +150,18 @@ TEST_F(WireServerTest, DiscardsRepliesIfOutcomeIsUnknown) {
   }
 }
 
+TEST_F(WireServerTest, SendsNoErrorForCommandBeforeUnknownCommit) {
+  database_.barrier_state = BarrierState::kFailed;
+  const std::string commit = EncodeExtendedQuery("commit") + EncodeFrontendMessage('H');
+  RawClient single_client = LogIn();
+  single_client.Send(commit);
+  EXPECT_EQ(single_client.ReadTranscript(), "E(08007)$");
+
+  RawClient pipeline_client = LogIn();
+  pipeline_client.Send(EncodeExtendedQuery("begin") + commit);
+  EXPECT_EQ(pipeline_client.ReadTranscript(), "N$");
+}
+
 TEST_F(WireServerTest, DiscardsOnlyTheRepliesOfTheTransactionThatAStepDownAborts) {
   RawClient client = LogIn();
   client.Send(EncodeQuery("commit") + EncodeQuery("refused commit"));
