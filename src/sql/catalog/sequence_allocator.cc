@@ -80,31 +80,35 @@ Result<int64_t> SequenceAllocator::AllocateValue(TransactionConnection& caller,
     ranges_[sequence.counter_id] = range;
     return MakeOkStatus();
   };
-  RETURN_IF_ERROR(RunCounterTransaction(caller, sequence, reserve_range));
+  RETURN_IF_ERROR(RunCounterTransaction(caller, sequence, /*is_write=*/true, reserve_range));
   return *value;
 }
 
 Result<Position> SequenceAllocator::GetPosition(TransactionConnection& caller,
                                                 const Sequence& sequence) {
   Position position;
-  RETURN_IF_ERROR(RunCounterTransaction(caller, sequence, [&](StatementScope&, Position stored) {
+  const auto read_position = [&](StatementScope&, Position stored) {
     const std::lock_guard lock(mutex_);
     const Range* range = FindRange(sequence.counter_id, caller.GetEpoch());
     position = range ? Position{range->next_value - sequence.increment, true} : stored;
     return MakeOkStatus();
-  }));
+  };
+  RETURN_IF_ERROR(RunCounterTransaction(caller, sequence, /*is_write=*/false, read_position));
+  // The next catalog refresh of `caller` must include a commit that has deleted the counter.
+  RETURN_IF_ERROR(caller.WaitForDependencies().GetStatus());
   return position;
 }
 
 Status SequenceAllocator::SetPosition(TransactionConnection& caller, const Sequence& sequence,
                                       Position position) {
-  return RunCounterTransaction(caller, sequence, [&](StatementScope& statement, Position) {
+  const auto write_position = [&](StatementScope& statement, Position) {
     {
       const std::lock_guard lock(mutex_);
       ranges_.erase(sequence.counter_id);
     }
     return CommitPosition(statement, sequence, position);
-  });
+  };
+  return RunCounterTransaction(caller, sequence, /*is_write=*/true, write_position);
 }
 
 SequenceAllocator::Range* SequenceAllocator::FindRange(ObjectId counter_id, Epoch epoch) {
@@ -123,7 +127,7 @@ std::optional<int64_t> SequenceAllocator::TakeValue(const Sequence& sequence, Ep
 }
 
 Status SequenceAllocator::RunCounterTransaction(
-    TransactionConnection& caller, const Sequence& sequence,
+    TransactionConnection& caller, const Sequence& sequence, bool is_write,
     absl::FunctionRef<Status(StatementScope&, Position)> function) {
   TransactionConnection connection(caller.GetManager(), caller.GetManager().AllocateConnectionId());
   if (!connection.BeginTransaction(IsolationLevel::kReadCommitted).IsOk() ||
@@ -139,7 +143,8 @@ Status SequenceAllocator::RunCounterTransaction(
                                            WaitPolicy::kWait)
                       .GetStatus());
   std::string value;
-  ASSIGN_OR_RETURN(const bool has_row, LockSystemRow(statement, key, value));
+  ASSIGN_OR_RETURN(const bool has_row, is_write ? LockSystemRow(statement, key, value)
+                                                : statement.Get(key, value, ReadScope::kLatest));
   ASSIGN_OR_RETURN(const Position position, DecodePosition(sequence, has_row, value));
   return function(statement, position);
 }

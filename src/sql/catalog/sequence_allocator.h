@@ -48,9 +48,10 @@ class SequenceAllocator {
   Range* FindRange(ObjectId counter_id, Epoch epoch);
   std::optional<int64_t> TakeValue(const Sequence& sequence, Epoch epoch);
   // Runs `function` in a new transaction, which excludes every other one for this counter until
-  // the function has returned.
+  // the function has returned. Unless `is_write`, it takes no row lock, which a prepared ALTER
+  // SEQUENCE can hold.
   Status RunCounterTransaction(
-      TransactionConnection& caller, const Sequence& sequence,
+      TransactionConnection& caller, const Sequence& sequence, bool is_write,
       absl::FunctionRef<Status(StatementScope& statement, Position stored_position)> function);
   Result<Range> PlanRange(const Sequence& sequence, Position stored_position, Epoch epoch);
 

@@ -254,9 +254,10 @@ void SessionContext::ReportChangedParameters() {
 
 // ---- Sequences ----
 
-Result<const Sequence*> SessionContext::OpenSequence(Oid sequence_id, PrivilegeSet privileges) {
+Result<const Sequence*> SessionContext::OpenSequence(Oid sequence_id, PrivilegeSet privileges,
+                                                     TableLockMode mode) {
   if (transactions_.IsOnPrimary()) {
-    RETURN_IF_ERROR(GetStatement().LockTable(sequence_id, TableLockMode::kRowExclusive));
+    RETURN_IF_ERROR(GetStatement().LockTable(sequence_id, mode));
     RETURN_IF_ERROR(catalog_.RefreshCatalog());
   }
   const Catalog& catalog = GetCatalog();
@@ -274,14 +275,20 @@ Result<const Sequence*> SessionContext::OpenSequence(Oid sequence_id, PrivilegeS
 
 Result<SessionServices::SequenceState> SessionContext::ReadSequence(Oid sequence_id,
                                                                     bool accepts_usage) {
-  ASSIGN_OR_RETURN(
-      const Sequence* sequence,
-      OpenSequence(sequence_id, kPrivilegeSelect | (accepts_usage ? kPrivilegeUsage : 0)));
-  ASSIGN_OR_RETURN(const auto position,
-                   transactions_.IsOnPrimary()
-                       ? node_.sequence_allocator.GetPosition(transactions_, *sequence)
-                       : ReadReservedPosition(GetStatement(), *sequence));
-  return SequenceState{position.last_value, position.is_called};
+  const PrivilegeSet privileges = kPrivilegeSelect | (accepts_usage ? kPrivilegeUsage : 0);
+  // As in PostgreSQL, pg_sequence_last_value() waits for ALTER SEQUENCE, and a SELECT does not.
+  const TableLockMode mode =
+      accepts_usage ? TableLockMode::kRowExclusive : TableLockMode::kAccessShare;
+  SequenceAllocator::Position position;
+  // A concurrent ALTER SEQUENCE can replace the counter, and delete its row during the read.
+  for (ObjectId counter_id = kNoObjectId;;) {
+    ASSIGN_OR_RETURN(const Sequence* sequence, OpenSequence(sequence_id, privileges, mode));
+    if (std::exchange(counter_id, sequence->counter_id) == sequence->counter_id)
+      return SequenceState{position.last_value, position.is_called};
+    ASSIGN_OR_RETURN(position, transactions_.IsOnPrimary()
+                                   ? node_.sequence_allocator.GetPosition(transactions_, *sequence)
+                                   : ReadReservedPosition(GetStatement(), *sequence));
+  }
 }
 
 Result<int64_t> SessionContext::AdvanceSequence(Oid sequence_id) {

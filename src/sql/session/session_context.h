@@ -206,7 +206,8 @@ class SessionContext final : public SessionServices, private SystemState {
 
   std::vector<Setting> ListComputedSettings();
   // Locks the sequence against DDL. The role needs one of `privileges`, if there are any.
-  Result<const Sequence*> OpenSequence(Oid sequence_id, PrivilegeSet privileges);
+  Result<const Sequence*> OpenSequence(Oid sequence_id, PrivilegeSet privileges,
+                                       TableLockMode mode = TableLockMode::kRowExclusive);
   Result<int64_t> DrawSequenceValue(Oid sequence_id, PrivilegeSet privileges);
 
   NodeState& node_;
