@@ -61,6 +61,11 @@ Status MakeDeferrableKeyError(const Table& table, const Index& index, std::strin
       .WithDetail(FormatIndexKey(table, index, values, "already exists", context));
 }
 
+// REINDEX can have replaced the keyspace of `key`.
+std::string MakeEntryPrefix(const Index& index, std::string_view key) {
+  return MakeKey(index.keyspace, key.substr(kKeyspacePrefixSizeBytes));
+}
+
 Result<bool> HasOwnEntry(std::string_view key, StatementScope& statement) {
   ASSIGN_OR_RETURN(const auto cursor, statement.Scan(MakePrefixRange(key), ScanDirection::kForward,
                                                      ReadScope::kLatest));
@@ -90,7 +95,7 @@ Result<bool> LockDeferrableKey(const Index& index, std::string_view key, WaitPol
 Status CheckDeferrableKey(const Table& table, const Index& index, std::string_view key,
                           const ExecutionEnvironment& environment) {
   StatementScope& statement = *environment.statement;
-  const std::string prefix = MakeKey(index.keyspace, key.substr(kKeyspacePrefixSizeBytes));
+  const std::string prefix = MakeEntryPrefix(index, key);
   ASSIGN_OR_RETURN(const bool is_locked,
                    LockDeferrableKey(index, key, WaitPolicy::kSkipLocked, statement));
   if (!is_locked) {
@@ -112,6 +117,17 @@ Status CheckDeferrableKey(const Table& table, const Index& index, std::string_vi
       RETURN_IF_ERROR(statement.ProbeRow(row_key, request, unused_value).GetStatus());
     awaited_duplicate = *std::move(duplicate);
   }
+}
+
+Result<bool> TryCheckDeferrableKey(const Table& table, const Index& index, std::string_view key,
+                                   StatementScope& statement) {
+  ASSIGN_OR_RETURN(const bool is_locked,
+                   LockDeferrableKey(index, key, WaitPolicy::kSkipLocked, statement));
+  if (!is_locked) return false;
+  ASSIGN_OR_RETURN(
+      const auto duplicate,
+      FindDuplicate(table, index, MakePrefixRange(MakeEntryPrefix(index, key)), statement));
+  return !duplicate;
 }
 
 Status ValidateDeferrableKeys(const Table& table, const ExecutionEnvironment& environment) {

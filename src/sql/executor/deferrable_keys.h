@@ -18,6 +18,12 @@ Result<bool> LockDeferrableKey(const Index& index, std::string_view key, WaitPol
 Status CheckDeferrableKey(const Table& table, const Index& index, std::string_view key,
                           const ExecutionEnvironment& environment);
 
+// Returns true if CheckDeferrableKey has no duplicate to examine and no lock to wait for. The
+// caller then holds the lock of `key`, so only a later write can add a duplicate, and that is
+// checked too.
+Result<bool> TryCheckDeferrableKey(const Table& table, const Index& index, std::string_view key,
+                                   StatementScope& statement);
+
 // Checks every key of the deferrable indexes of `table`, whose lock excludes other writers.
 Status ValidateDeferrableKeys(const Table& table, const ExecutionEnvironment& environment);
 

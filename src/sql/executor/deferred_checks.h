@@ -54,6 +54,9 @@ class DeferredChecks {
   }
   // Runs the events that are no longer deferred or, if `is_commit`, all.
   Status RunEvents(const ExecutionEnvironment& environment, bool is_commit);
+  // Completes the checks of each deferrable index whose pending keys all pass
+  // TryCheckDeferrableKey. PostgreSQL queues no event for such keys, so they must not prevent DDL.
+  Status CompleteUncontendedKeyChecks(const ExecutionEnvironment& environment);
 
   Savepoint CreateSavepoint() { return {modes_, events_.CreateSavepoint()}; }
   // Discards later events. Checks that have run since are pending again, as their locks are gone.

@@ -13,22 +13,32 @@
 namespace tallydb::sql {
 namespace {
 
+// Other commands, such as GRANT and RENAME, change nothing that an execution depends on.
+bool CanInvalidateExecution(const ParseNode& node) {
+  return node.node_case == PG_QUERY__NODE__NODE_ALTER_TABLE_STMT ||
+         node.node_case == PG_QUERY__NODE__NODE_ALTER_ENUM_STMT ||
+         node.node_case == PG_QUERY__NODE__NODE_DROP_STMT ||
+         node.node_case == PG_QUERY__NODE__NODE_REFRESH_MAT_VIEW_STMT ||
+         node.node_case == PG_QUERY__NODE__NODE_INDEX_STMT ||
+         node.node_case == PG_QUERY__NODE__NODE_REINDEX_STMT ||
+         node.node_case == PG_QUERY__NODE__NODE_TRUNCATE_STMT;
+}
+
+Status CompleteUncontendedKeyChecks(SessionContext& context) {
+  DeferredChecks& checks = context.GetBlock().GetDeferredChecks();
+  if (!checks.GetEvents().HasPendingEvents()) return MakeOkStatus();
+  ScopedStatement statement(context);
+  RETURN_IF_ERROR(statement.Begin());
+  return checks.CompleteUncontendedKeyChecks(statement.GetEnvironment());
+}
+
 // Table locks keep other sessions from changing a table under a running plan. This class does the
 // same for the cursors and outer statements of the session itself.
 class OpenTableGuard {
  public:
   OpenTableGuard(SessionContext& context, const PortalTable& portals, const ParseNode& node)
       : catalog_(context.GetTransactionCatalog()) {
-    // Other commands, such as GRANT and RENAME, change nothing that an execution depends on.
-    if (node.node_case != PG_QUERY__NODE__NODE_ALTER_TABLE_STMT &&
-        node.node_case != PG_QUERY__NODE__NODE_ALTER_ENUM_STMT &&
-        node.node_case != PG_QUERY__NODE__NODE_DROP_STMT &&
-        node.node_case != PG_QUERY__NODE__NODE_REFRESH_MAT_VIEW_STMT &&
-        node.node_case != PG_QUERY__NODE__NODE_INDEX_STMT &&
-        node.node_case != PG_QUERY__NODE__NODE_REINDEX_STMT &&
-        node.node_case != PG_QUERY__NODE__NODE_TRUNCATE_STMT) {
-      return;
-    }
+    if (!CanInvalidateExecution(node)) return;
     const bool drops_trigger = node.node_case == PG_QUERY__NODE__NODE_DROP_STMT &&
                                node.drop_stmt->remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_TRIGGER;
     for (const CompiledStatement* plan : portals.ListUncommittedCursorPlans())
@@ -189,6 +199,7 @@ Result<std::string> RunSchemaCommand(SessionContext& context, PortalTable& porta
     return Status(StatusCode::kNoActiveSqlTransaction,
                   "LOCK TABLE can only be used in transaction blocks");
   }
+  if (CanInvalidateExecution(node)) RETURN_IF_ERROR(CompleteUncontendedKeyChecks(context));
   const OpenTableGuard guard(context, portals, node);
   ScopedStatement statement(context);
   std::optional<RestrictedOperation> index_build;
