@@ -20,6 +20,7 @@ class IndexBuilder {
   const Table& GetTable() const { return table_; }
   const Index& GetIndex() const { return table_.indexes[0]; }
   StatementScope& GetStatement() { return statement_.GetExecution().GetStatement(); }
+  Evaluator& GetEvaluator() { return statement_.GetExecution().GetEvaluator(); }
   bool ReadsColumn(int column_index) const;
 
   // Fills the empty keyspace of the index from the rows of `scope`. Fails with 23505 on a
