@@ -112,4 +112,28 @@ std::string FormatIndexKey(const Table& table, const Index& index, std::span<con
   return fmt::format("{} {}.", FormatNamesAndValues(names, values, context), suffix);
 }
 
+Status RunRowChecks(const Modification& modification, RowCheck::Subject subject,
+                    std::span<const Value> row, Evaluator& evaluator) {
+  if (modification.row_checks.empty()) return {};
+  std::ranges::copy(row, evaluator.GetSlots(modification.checked_slots).begin());
+  for (const RowCheck& check : modification.row_checks) {
+    if (check.subject != subject) continue;
+    ASSIGN_OR_RETURN(const bool is_accepted, evaluator.TestConditions({&check.condition, 1}));
+    if (!is_accepted) return check.error;
+  }
+  return {};
+}
+
+Status CheckConstraintsAndPolicies(const Modification& modification, const WriteRules& rules,
+                                   RowCheck::Subject subject, std::span<Value> row,
+                                   Evaluator& evaluator) {
+  const bool is_update = subject == RowCheck::Subject::kUpdatedRow;
+  Status status = CompleteAndCheckRow(rules, row, evaluator, is_update ? &modification : nullptr);
+  // A policy needs the generated columns, and its error precedes that of a constraint.
+  if (status.IsOk() || status.GetCode() == StatusCode::kNotNullViolation ||
+      status.GetCode() == StatusCode::kCheckViolation)
+    RETURN_IF_ERROR(RunRowChecks(modification, subject, row, evaluator));
+  return status;
+}
+
 }  // namespace tallydb::sql

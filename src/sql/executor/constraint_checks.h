@@ -14,6 +14,13 @@ namespace tallydb::sql {
 // columns among its assignments change, because only their keys and index entries are maintained.
 Status CompleteAndCheckRow(const WriteRules& rules, std::span<Value> row, Evaluator& evaluator,
                            const Modification* update = nullptr);
+// Tests the row checks of `modification` that have `subject`. Overwrites its checked_slots.
+Status RunRowChecks(const Modification& modification, RowCheck::Subject subject,
+                    std::span<const Value> row, Evaluator& evaluator);
+// Runs CompleteAndCheckRow and RunRowChecks. `subject` is kInsertedRow or kUpdatedRow.
+Status CheckConstraintsAndPolicies(const Modification& modification, const WriteRules& rules,
+                                   RowCheck::Subject subject, std::span<Value> row,
+                                   Evaluator& evaluator);
 
 // Adds the fields that name a violated constraint to `error`.
 Status NameConstraint(Status error, const Table& table, std::string_view constraint_name);

@@ -4,6 +4,7 @@
 
 #include "sql/executor/amounts.h"
 #include "sql/executor/constraint_checks.h"
+#include "sql/executor/table_writer.h"
 #include "sql/types/numeric.h"
 #include "sql/types/row_codec.h"
 #include "transaction/errors.h"
@@ -21,11 +22,13 @@ AmountRange SolveComparison(Comparison comparison, const RoundedAmount& limit) {
 
 }  // namespace
 
-EscrowWriter::EscrowWriter(const RowAccessPlan& plan, Execution& execution)
+EscrowWriter::EscrowWriter(const RowAccessPlan& plan, const WriteRules& rules,
+                           std::shared_ptr<const CommutingUpdate> update, Execution& execution)
     : plan_(plan),
-      update_(*plan.commuting_update),
+      rules_(rules),
+      update_(std::move(update)),
       modification_(*plan.query->modification),
-      table_(*modification_.target->table),
+      table_(*rules.table),
       execution_(execution),
       evaluator_(execution.GetEvaluator()),
       row_(evaluator_.GetSlots(modification_.target->columns)),
@@ -39,14 +42,11 @@ bool EscrowWriter::TryEvaluate(const Expression& expression, Value& value) {
   return false;
 }
 
-bool EscrowWriter::EvaluateOffset(const ColumnOffset& offset, int scale, Amount& amount,
-                                  Value& number) {
-  amount = 0;
-  if (offset.value == nullptr) return true;
-  if (!TryEvaluate(*offset.value, number) || number.IsNull()) return false;
+bool EscrowWriter::AddTerm(const ColumnTerm& term, int scale, Amount& sum, Value& number) {
+  if (!TryEvaluate(*term.value, number) || number.IsNull()) return false;
   const RoundedAmount rounded = ConvertToAmount(number, scale);
-  amount = offset.is_subtracted ? -rounded.floor : rounded.floor;
-  return rounded.is_exact;
+  sum += term.is_subtracted ? -rounded.floor : rounded.floor;
+  return rounded.is_exact && AmountRange().Contains({sum, sum});
 }
 
 bool EscrowWriter::AddIncrement(const IncrementedColumn& increment) {
@@ -57,21 +57,28 @@ bool EscrowWriter::AddIncrement(const IncrementedColumn& increment) {
   column.uses = kColumnIncremented;
   column.scale = static_cast<uint8_t>(GetAmountScale(type));
   Value number;
-  if (!EvaluateOffset(increment.delta, column.scale, column.delta, number)) return false;
-  if (number.GetType() == TypeId::kNumeric && type.id == TypeId::kNumeric &&
-      type.modifier == kNoTypeModifier) {
-    if (GetNumericScale(number) > UINT8_MAX) return false;
-    column.delta_scale = static_cast<uint8_t>(GetNumericScale(number));
+  for (const ColumnTerm& term : increment.delta) {
+    if (!AddTerm(term, column.scale, column.delta, number)) return false;
+    if (IsIntegerType(term.sum_type_id)) {  // An intermediate sum can overflow too.
+      column.valid_values =
+          column.valid_values.Intersect(GetAmountRange({term.sum_type_id}).Shift(-column.delta));
+    }
+    if (number.GetType() == TypeId::kNumeric && type.id == TypeId::kNumeric &&
+        type.modifier == kNoTypeModifier) {
+      if (GetNumericScale(number) > UINT8_MAX) return false;
+      column.delta_scale =
+          std::max(column.delta_scale, static_cast<uint8_t>(GetNumericScale(number)));
+    }
   }
   column.partial_deltas = {std::min<Amount>(column.delta, 0), std::max<Amount>(column.delta, 0)};
   column.valid_values = column.valid_values.Intersect(GetAmountRange(type).Shift(-column.delta));
 
   for (const ColumnBound& bound : increment.bounds) {
     Amount offset = 0;
-    if (!EvaluateOffset(bound.offset, column.scale, offset, number) ||
-        !TryEvaluate(*bound.limit, number)) {
-      return false;
+    for (const ColumnTerm& term : bound.offset) {
+      if (!AddTerm(term, column.scale, offset, number)) return false;
     }
+    if (!TryEvaluate(*bound.limit, number)) return false;
     if (number.IsNull()) {
       if (!bound.is_constraint) matching_values = {1, 0};
       continue;
@@ -95,19 +102,19 @@ bool EscrowWriter::BuildRequest() {
   auto& columns = request_.reservation.columns;
   columns.resize(0);
   request_.matching_values.resize(0);
-  request_.reservation.default_row = update_.default_row;
-  for (const IncrementedColumn& increment : update_.increments) {
+  request_.reservation.default_row = update_->default_row;
+  for (const IncrementedColumn& increment : update_->increments) {
     if (!AddIncrement(increment)) return false;
   }
   size_t assigned_size_bytes = 0;
-  for (const Assignment& assignment : update_.assignments) {
+  for (const Assignment& assignment : update_->assignments) {
     Value value;
     if (!TryEvaluate(*assignment.value, value)) return false;
     columns.push_back({static_cast<uint16_t>(assignment.column_index), kColumnAssigned});
     AppendRowValue(columns.back().assigned_value, value);
     assigned_size_bytes += columns.back().assigned_value.size();
   }
-  for (const int column_index : update_.read_column_indexes) {
+  for (const int column_index : update_->read_column_indexes) {
     columns.push_back({static_cast<uint16_t>(column_index), kColumnRead});
   }
   request_.matching_values.resize(columns.size());
@@ -118,11 +125,17 @@ Result<bool> EscrowWriter::RunStatement() {
   RETURN_IF_ERROR(DecodeTableRow(table_, row_bytes_, row_));
   ASSIGN_OR_RETURN(const bool is_match, evaluator_.TestConditions(plan_.conditions));
   if (!is_match) return false;
+  RETURN_IF_ERROR(
+      RunRowChecks(modification_, RowCheck::Subject::kConflictingRow, row_, evaluator_));
   std::ranges::copy(row_, new_row_.begin());
   for (const Assignment& assignment : modification_.assignments) {
     RETURN_IF_ERROR(evaluator_.Evaluate(*assignment.value, new_row_[assignment.column_index]));
   }
-  RETURN_IF_ERROR(CompleteAndCheckRow(*modification_.rules, new_row_, evaluator_, &modification_));
+  RETURN_IF_ERROR(CheckConstraintsAndPolicies(modification_, rules_, RowCheck::Subject::kUpdatedRow,
+                                              new_row_, evaluator_));
+  // A reservation that a check option has refused must fail here, not after an exclusive lock.
+  RETURN_IF_ERROR(
+      RunRowChecks(modification_, RowCheck::Subject::kWrittenRow, new_row_, evaluator_));
   std::ranges::copy(new_row_, row_.begin());
   return true;
 }
@@ -133,7 +146,7 @@ Result<bool> EscrowWriter::MayMatch(std::string_view key) {
                    execution_.GetStatement().Get(key, row_bytes_, ReadScope::kLatest));
   if (!is_found) return true;
   RETURN_IF_ERROR(DecodeTableRow(table_, row_bytes_, row_));
-  return evaluator_.TestConditions(update_.other_conditions);
+  return evaluator_.TestConditions(update_->other_conditions);
 }
 
 Result<ReserveOutcome> EscrowWriter::UpdateRow(std::string_view key, RemovalPosition read_position,
@@ -155,12 +168,12 @@ Result<ReserveOutcome> EscrowWriter::UpdateRow(std::string_view key, RemovalPosi
     usage_->Add(UsageCounter::kUpdatedRows);
     // As in PostgreSQL, a new version of an own row is checked although its key is unchanged.
     for (const ReferentialTrigger* trigger : modification_.triggers) {
-      if (is_own_row && trigger->IsOnChild())
+      if (is_own_row && trigger->IsOnChild() && !BelongsToOtherPartition(*trigger, table_))
         RETURN_IF_ERROR(execution_.GetTriggerQueue().Add(*trigger, key, {}, row_));
     }
     return outcome;
   };
-  if (!matches_snapshot && !update_.other_conditions.empty()) {
+  if (!matches_snapshot && !update_->other_conditions.empty()) {
     ASSIGN_OR_RETURN(const ReserveOutcome outcome, reserve_row(/*can_wait=*/false));
     if (outcome != ReserveOutcome::kMustWait) return outcome;
     ASSIGN_OR_RETURN(const bool may_match, MayMatch(key));

@@ -9,8 +9,9 @@ namespace tallydb::sql {
 // Runs a commuting update as reservations.
 class EscrowWriter {
  public:
-  // `plan` must have a commuting_update.
-  EscrowWriter(const RowAccessPlan& plan, Execution& execution);
+  // `update` is the match of `plan` for `rules`, which must outlive the object.
+  EscrowWriter(const RowAccessPlan& plan, const WriteRules& rules,
+               std::shared_ptr<const CommutingUpdate> update, Execution& execution);
 
   // Updates the row that had `key` at `read_position`. After kReserved the target's slots hold the
   // new row; otherwise their content is undefined. Uses the arena of the evaluator.
@@ -26,13 +27,15 @@ class EscrowWriter {
   bool BuildRequest();
   bool TryEvaluate(const Expression& expression, Value& value);
   bool AddIncrement(const IncrementedColumn& increment);
-  bool EvaluateOffset(const ColumnOffset& offset, int scale, Amount& amount, Value& number);
+  // Adds `term`, whose value is stored in `number`, to `sum`.
+  bool AddTerm(const ColumnTerm& term, int scale, Amount& sum, Value& number);
 
   Result<bool> RunStatement();
   Result<bool> MayMatch(std::string_view key);
 
   const RowAccessPlan& plan_;
-  const CommutingUpdate& update_;
+  const WriteRules& rules_;
+  const std::shared_ptr<const CommutingUpdate> update_;
   const Modification& modification_;
   const Table& table_;
   const std::shared_ptr<RelationUsage> usage_ = GetThreadRelationUsage(table_.id);

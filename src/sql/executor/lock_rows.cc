@@ -17,7 +17,6 @@ LockRows::LockRows(const PlanNode& node, Execution& execution)
     direct_keys_.emplace(*direct_access_, *sources_[0]->table);
     direct_usage_ = GetThreadRelationUsage(direct_access_->GetRelationId(*sources_[0]->table));
   }
-  if (node_.commuting_update) escrow_writer_.emplace(node_, execution);
   for (const Source* source : sources_) AddOverwrittenSlots(source->extent);
   AddOverwrittenSlots(node_.from_recheck);
 }

@@ -33,7 +33,9 @@ class LockRows final : public BasicOperator<LockRowsPlan> {
   bool IsCandidateRead() const { return !is_direct_; }
   // Can be repeated for one candidate. Sets the key slots to the keys of the locked versions.
   Result<Outcome> LockCandidate(RowLockMode minimum_mode = RowLockMode::kKeyShare);
-  bool CanReserve() const { return escrow_writer_.has_value(); }
+  const RowAccessPlan& GetAccessPlan() const { return node_; }
+  // Unless `writer` is null, LockCandidate first tries a reservation with it.
+  void SetEscrowWriter(EscrowWriter* writer) { escrow_writer_ = writer; }
   // Before a wait for a candidate that is not read, `needs_read` gets a recent version in its
   // slots. If it returns true, the candidate is skipped, and FindCandidate reads it from the
   // snapshot.
@@ -85,7 +87,7 @@ class LockRows final : public BasicOperator<LockRowsPlan> {
   const AccessPath* direct_access_ = nullptr;  // Set if the plan allows a lock without a snapshot.
   std::optional<KeyRanges> direct_keys_;
   std::shared_ptr<RelationUsage> direct_usage_;
-  std::optional<EscrowWriter> escrow_writer_;
+  EscrowWriter* escrow_writer_ = nullptr;
   std::function<Result<bool>()> needs_read_;
   std::string direct_row_key_;
   bool is_direct_ = false;

@@ -25,8 +25,7 @@ class Modify : public BasicOperator<ModifyPlan> {
   Result<bool> Next() final {
     ASSIGN_OR_RETURN(const bool has_row, WriteNextRow());
     if (!has_row) RETURN_IF_ERROR(triggers_.EndWrite(modification_));
-    if (has_row && has_row_checks_)
-      RETURN_IF_ERROR(RunRowChecks(RowCheck::Subject::kWrittenRow, row_));
+    if (has_row && has_row_checks_) RETURN_IF_ERROR(CheckTargetRow(RowCheck::Subject::kWrittenRow));
     return has_row;
   }
 
@@ -60,30 +59,17 @@ class Modify : public BasicOperator<ModifyPlan> {
     }
     ASSIGN_OR_RETURN(new_target_, router_.FindTarget(new_row_));
     evaluator_.SetArena(arena_);
-    return CheckConstraintsAndPolicies(new_target_->rules, new_row_, RowCheck::Subject::kUpdatedRow,
-                                       &modification_);
+    return CheckUpdatedRow();
   }
 
-  Status CheckConstraintsAndPolicies(const WriteRules& rules, std::span<Value> row,
-                                     RowCheck::Subject subject,
-                                     const Modification* update = nullptr) {
-    Status status = CompleteAndCheckRow(rules, row, evaluator_, update);
-    // A policy needs the generated columns, and its error precedes that of a constraint.
-    if (has_row_checks_ && (status.IsOk() || status.GetCode() == StatusCode::kNotNullViolation ||
-                            status.GetCode() == StatusCode::kCheckViolation))
-      RETURN_IF_ERROR(RunRowChecks(subject, row));
-    return status;
+  Status CheckUpdatedRow() {
+    return CheckConstraintsAndPolicies(modification_, new_target_->rules,
+                                       RowCheck::Subject::kUpdatedRow, new_row_, evaluator_);
   }
 
-  Status RunRowChecks(RowCheck::Subject subject, RowView row) {
+  Status CheckTargetRow(RowCheck::Subject subject) {
     evaluator_.SetArena(arena_);
-    std::ranges::copy(row, evaluator_.GetSlots(modification_.checked_slots).begin());
-    for (const RowCheck& check : modification_.row_checks) {
-      if (check.subject != subject) continue;
-      ASSIGN_OR_RETURN(const bool is_accepted, evaluator_.TestConditions({&check.condition, 1}));
-      if (!is_accepted) return check.error;
-    }
-    return {};
+    return RunRowChecks(modification_, subject, row_, evaluator_);
   }
 
   // These two require CheckNewRow.
@@ -186,9 +172,7 @@ class Modify : public BasicOperator<ModifyPlan> {
                     "a BEFORE INSERT trigger cannot skip a row that an UPDATE moves between the "
                     "partitions of a referenced table");
     evaluator_.SetArena(arena_);
-    if (is_inserted && has_before_move_triggers_)
-      RETURN_IF_ERROR(CheckConstraintsAndPolicies(new_target_->rules, new_row_,
-                                                  RowCheck::Subject::kUpdatedRow));
+    if (is_inserted && has_before_move_triggers_) RETURN_IF_ERROR(CheckUpdatedRow());
     const bool is_merge = node_.query->from == nullptr;  // See AssignMovedRowTransitions.
     if (const TriggerGroup* updates = modification_.change_triggers;
         !is_merge && updates != nullptr && (updates->stores_old_rows || updates->stores_new_rows))
@@ -230,7 +214,8 @@ class Modify : public BasicOperator<ModifyPlan> {
 class UpdateOrDelete final : public Modify {
  public:
   UpdateOrDelete(const PlanNode& node, Execution& execution) : Modify(node, execution) {
-    if (computes_before_lock_) rows_.SetReadPredicate([this] { return NeedsSnapshotRow(); });
+    if (modification_.command == CommandKind::kUpdate && !rows_.GetAccessPlan().commuting_update)
+      rows_.SetReadPredicate([this] { return NeedsSnapshotRow(); });
   }
 
   Result<bool> WriteNextRow() override {
@@ -266,10 +251,23 @@ class UpdateOrDelete final : public Modify {
     return !is_computed || writer.ChangesKey(row_, new_row_);
   }
 
+  // Returns null if the candidate needs the exclusive lock.
+  Result<EscrowWriter*> FindEscrowWriter() {
+    const RowAccessPlan& plan = rows_.GetAccessPlan();
+    if (!plan.commuting_update) return nullptr;
+    // A direct lookup has not read row_, but its table is never partitioned.
+    ASSIGN_OR_RETURN(WriteTarget* const target,
+                     table_.IsPartitioned() ? router_.FindTarget(row_) : &router_.GetNamedTarget());
+    return target->FindEscrowWriter(plan, execution_);
+  }
+
   Result<bool> WriteCandidate() {
     StatementScope& statement = execution_.GetStatement();
     const bool is_update = modification_.command == CommandKind::kUpdate;
-    bool is_computed = computes_before_lock_ && rows_.IsCandidateRead();
+    ASSIGN_OR_RETURN(EscrowWriter* const escrow_writer, FindEscrowWriter());
+    rows_.SetEscrowWriter(escrow_writer);
+    // As in PostgreSQL, the locks and errors of the new row precede the lock of the old one.
+    bool is_computed = is_update && escrow_writer == nullptr && rows_.IsCandidateRead();
     if (is_computed) RETURN_IF_ERROR(ComputeNewRow());
     bool locks_key = has_before_triggers_ && router_.GetNamedTarget().writer.AssignsKey();
     if (is_computed && !has_before_triggers_) {
@@ -297,9 +295,6 @@ class UpdateOrDelete final : public Modify {
   }
 
   LockRows& rows_ = dynamic_cast<LockRows&>(*input_);
-  // As in PostgreSQL, the locks and errors of the new row precede the lock of the old one.
-  const bool computes_before_lock_ =
-      modification_.command == CommandKind::kUpdate && !rows_.CanReserve();
 };
 
 // An UPDATE or DELETE action of MERGE, whose locked row is in the target's slots.
@@ -353,11 +348,12 @@ class Insert final : public Modify {
         if (!is_accepted) continue;
       }
       ASSIGN_OR_RETURN(WriteTarget* const target, router_.FindTarget(inserted_row_));
-      RETURN_IF_ERROR(CheckConstraintsAndPolicies(target->rules, inserted_row_,
-                                                  RowCheck::Subject::kInsertedRow));
+      RETURN_IF_ERROR(CheckConstraintsAndPolicies(modification_, target->rules,
+                                                  RowCheck::Subject::kInsertedRow, inserted_row_,
+                                                  evaluator_));
       SetXmax(/*is_inserted=*/false);
       if (node_.commuting_update) {
-        ASSIGN_OR_RETURN(const bool is_reserved, TryReserve());
+        ASSIGN_OR_RETURN(const bool is_reserved, TryReserve(*target));
         if (is_reserved) return true;
       }
       bool has_conflict = false;
@@ -387,14 +383,19 @@ class Insert final : public Modify {
   }
 
   // Returns false if the key is absent and locked, or if the update needs the exclusive lock.
-  Result<bool> TryReserve() {
+  Result<bool> TryReserve(WriteTarget& target) {
     StatementScope& statement = execution_.GetStatement();
-    if (!escrow_writer_) escrow_writer_.emplace(node_, execution_);
-    EncodeIndexColumns(*table_.primary_key, inserted_row_, reserved_key_);
+    EscrowWriter* const escrow_writer = target.FindEscrowWriter(node_, execution_);
+    const std::optional<Index>& primary_key = target.rules.table->primary_key;
+    if (escrow_writer == nullptr || !primary_key ||
+        primary_key->keyspace != target.rules.table->keyspace ||
+        (table_.IsPartitioned() && primary_key->inherited_id != table_.primary_key->id))
+      return false;
+    EncodeIndexColumns(*primary_key, inserted_row_, reserved_key_);
     for (std::string unused_value;;) {
       ASSIGN_OR_RETURN(const ReserveOutcome outcome,
-                       escrow_writer_->UpdateRow(reserved_key_, statement.GetNewestKnownPosition(),
-                                                 /*expects_row=*/false));
+                       escrow_writer->UpdateRow(reserved_key_, statement.GetNewestKnownPosition(),
+                                                /*expects_row=*/false));
       if (outcome == ReserveOutcome::kWrittenByStatement) return MakeRepeatedUpsertError();
       if (outcome != ReserveOutcome::kAbsent) return outcome == ReserveOutcome::kReserved;
       ASSIGN_OR_RETURN(const LockedRowState state,
@@ -416,14 +417,13 @@ class Insert final : public Modify {
         return false;
       }
     }
-    if (has_row_checks_) RETURN_IF_ERROR(RunRowChecks(RowCheck::Subject::kConflictingRow, row_));
+    if (has_row_checks_) RETURN_IF_ERROR(CheckTargetRow(RowCheck::Subject::kConflictingRow));
     RETURN_IF_ERROR(ComputeNewRow());
     return WriteTestedVersion(key, write_count);
   }
 
   const std::span<Value> inserted_row_ = evaluator_.GetSlots(modification_.inserted_slots);
 
-  std::optional<EscrowWriter> escrow_writer_;
   std::string reserved_key_;
 };
 

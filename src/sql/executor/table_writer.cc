@@ -42,8 +42,7 @@ TableWriter::TableWriter(Execution& execution, const WriteRules& rules,
       assigns_primary_key_(table_.primary_key &&
                            AssignsIndexColumn(assignments, *table_.primary_key)) {
   std::erase_if(triggers_, [&](const ReferentialTrigger* trigger) {
-    return trigger->IsOnChild() && trigger->child_table->IsPartition() &&
-           trigger->child_table->id != table_.id;
+    return BelongsToOtherPartition(*trigger, table_);
   });
   std::ranges::copy_if(
       ListKeyColumns(table_), std::back_inserter(assigned_key_columns_), [&](int index) {

@@ -110,4 +110,10 @@ class TableWriter {
   IndexEntry new_entry_;
 };
 
+// True if `trigger` checks a foreign key that only a partition other than `table` has.
+inline bool BelongsToOtherPartition(const ReferentialTrigger& trigger, const Table& table) {
+  return trigger.IsOnChild() && trigger.child_table->IsPartition() &&
+         trigger.child_table->id != table.id;
+}
+
 }  // namespace tallydb::sql

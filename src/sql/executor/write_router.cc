@@ -41,6 +41,17 @@ Result<WriteRules> AssembleRules(const AnalyzedStatement& statement, const Write
 
 }  // namespace
 
+EscrowWriter* WriteTarget::FindEscrowWriter(const RowAccessPlan& plan, Execution& execution) {
+  if (!std::exchange(has_matched_update_, true)) {
+    // A partition has its own locking mode, constraints and indexes.
+    auto update = plan.query->modification->target->table->IsPartitioned()
+                      ? MatchCommutingUpdate(*plan.query, rules, plan.conditions)
+                      : plan.commuting_update;
+    if (update) escrow_writer_.emplace(plan, rules, std::move(update), execution);
+  }
+  return escrow_writer_ ? &*escrow_writer_ : nullptr;
+}
+
 Result<WriteTarget*> WriteRouter::FindPartitionTarget(const Value& key) {
   const ObjectId parent_id = table_.IsPartition() ? table_.partition_bound.parent_id : table_.id;
   const bool reads_snapshot =

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "sql/executor/conflict_finder.h"
+#include "sql/executor/escrow_writer.h"
 #include "sql/executor/table_writer.h"
 
 namespace tallydb::sql {
@@ -19,9 +20,17 @@ struct WriteTarget {
                   HasBeforeRowTriggers(modification)) {}
   WriteTarget(const WriteTarget&) = delete;
 
+  // Returns null if updates of this table need the exclusive lock. `plan` must have a
+  // commuting_update, and be the same in each call.
+  EscrowWriter* FindEscrowWriter(const RowAccessPlan& plan, Execution& execution);
+
   const WriteRules rules;
   TableWriter writer;
   ConflictFinder conflicts;
+
+ private:
+  bool has_matched_update_ = false;
+  std::optional<EscrowWriter> escrow_writer_;
 };
 
 // Selects the table that stores each row of a modification.

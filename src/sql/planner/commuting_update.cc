@@ -58,21 +58,23 @@ Expression* StripWideningCasts(Expression* value) {
   return value;
 }
 
-// Matches `slot`, `slot + value`, `value + slot` and `slot - value` on exact numbers.
+// Matches a sum of exact numbers: `slot`, `sum + value`, `value + sum` or `sum - value`.
 std::optional<ColumnOffset> MatchSum(Expression* expression, SlotIndex slot, SlotRange row) {
-  const Expression& sum = *StripWideningCasts(expression);
-  if (sum.IsSlot(slot)) return ColumnOffset{};
-  if ((!sum.IsBuiltinCall("+") && !sum.IsBuiltinCall("-")) || sum.arguments.size() != 2 ||
-      !IsExactNumber(sum.type)) {
-    return std::nullopt;
-  }
-  for (int side = 0; side < (sum.name == "+" ? 2 : 1); ++side) {
-    Expression* value = sum.arguments[1 - side];
-    if (StripWideningCasts(sum.arguments[side])->IsSlot(slot) && IsInvariant(*value, row)) {
-      return ColumnOffset{value, sum.name == "-"};
+  ColumnOffset terms;
+  for (const Expression* sum = StripWideningCasts(expression); !sum->IsSlot(slot);) {
+    const bool is_subtraction = sum->IsBuiltinCall("-");
+    if ((!is_subtraction && !sum->IsBuiltinCall("+")) || sum->arguments.size() != 2 ||
+        !IsExactNumber(sum->type)) {
+      return std::nullopt;
     }
+    const int term_index = IsInvariant(*sum->arguments[1], row) ? 1 : 0;
+    if (term_index == 0 && (is_subtraction || !IsInvariant(*sum->arguments[0], row)))
+      return std::nullopt;
+    terms.push_back({sum->arguments[term_index], is_subtraction, sum->type.id});
+    sum = StripWideningCasts(sum->arguments[1 - term_index]);
   }
-  return std::nullopt;
+  std::ranges::reverse(terms);
+  return terms;
 }
 
 std::optional<ColumnBound> MatchBound(const Expression& condition, SlotIndex slot, SlotRange row) {
@@ -120,22 +122,40 @@ bool ReadsColumn(const ExpressionList& expressions, SlotRange row, int column_in
   });
 }
 
+// The conjuncts of the policies and check options of an update, on Modification::checked_slots.
+struct RowCheckConditions {
+  ExpressionList old_row;
+  ExpressionList new_row;
+};
+
+RowCheckConditions ListRowCheckConditions(const Modification& modification) {
+  RowCheckConditions conditions;
+  for (const RowCheck& check : modification.row_checks) {
+    if (check.subject == RowCheck::Subject::kInsertedRow) continue;
+    const bool reads_old_row = check.subject == RowCheck::Subject::kConflictingRow;
+    AppendConjuncts(check.condition, reads_old_row ? conditions.old_row : conditions.new_row);
+  }
+  return conditions;
+}
+
 // Returns false if `assignment` does not commute.
-bool AddAssignment(const Query& query, const Assignment& assignment,
-                   const ExpressionList& conditions, CommutingUpdate& update) {
-  const WriteRules& rules = *query.modification->rules;
+bool AddAssignment(const Query& query, const WriteRules& rules, const Assignment& assignment,
+                   const ExpressionList& conditions, const RowCheckConditions& row_checks,
+                   CommutingUpdate& update) {
+  const SlotRange checked_row = query.modification->checked_slots;
   const SlotRange row = query.modification->target->columns;
   const int index = assignment.column_index;
   if (rules.table->columns[index].is_generated || index == rules.table->partition_column_index ||
       IsIndexed(rules, index) || IsInForeignKey(*rules.table, index) ||
-      HasRowTrigger(*rules.table, index)) {
+      HasRowTrigger(*rules.table, index) || ReadsColumn(row_checks.old_row, checked_row, index)) {
     return false;
   }
   ExpressionList checks;
   for (Expression* check : rules.checks) AppendConjuncts(check, checks);
   if (IsInvariant(*assignment.value, row)) {
     update.assignments.push_back(assignment);
-    return !ReadsColumn(checks, rules.row_slots, index) && !ReadsColumn(conditions, row, index);
+    return !ReadsColumn(checks, rules.row_slots, index) && !ReadsColumn(conditions, row, index) &&
+           !ReadsColumn(row_checks.new_row, checked_row, index);
   }
   Expression* sum = assignment.value;
   while (sum->kind == ExpressionKind::kCast && sum->cast_context != CastContext::kExplicit) {
@@ -143,25 +163,29 @@ bool AddAssignment(const Query& query, const Assignment& assignment,
   }
   const std::optional<ColumnOffset> delta = MatchSum(sum, row.begin + index, row);
   // `SET c = c` is a request for the exclusive lock.
-  if (!delta || !delta->value || !IsExactNumber(rules.table->columns[index].type) ||
+  if (!delta || delta->empty() || !IsExactNumber(rules.table->columns[index].type) ||
       ReadsColumn(query.outputs, row, index)) {
     return false;
   }
   IncrementedColumn& column = update.increments.emplace_back(IncrementedColumn{index, *delta});
   return CollectBounds(checks, rules.row_slots, /*is_constraint=*/true, column) &&
+         CollectBounds(row_checks.new_row, checked_row, /*is_constraint=*/true, column) &&
          CollectBounds(conditions, row, /*is_constraint=*/false, column);
 }
 
 }  // namespace
 
-std::shared_ptr<const CommutingUpdate> MatchCommutingUpdate(const Query& query,
-                                                            const ExpressionList& conditions) {
+std::shared_ptr<CommutingUpdate> MatchCommutingUpdate(const Query& query, const WriteRules& rules,
+                                                      const ExpressionList& conditions) {
   const Modification& modification = *query.modification;
-  const Table& table = *modification.target->table;
+  const Table& table = *rules.table;
   const SlotRange row = modification.target->columns;
-  if (table.row_locking != RowLocking::kEscrow ||
-      !std::ranges::all_of(conditions, CanRepeatCheaply) ||
-      !std::ranges::all_of(modification.rules->checks, CanRepeat)) {
+  if (table.row_locking != RowLocking::kEscrow && !table.IsPartitioned()) return nullptr;
+  const RowCheckConditions row_checks = ListRowCheckConditions(modification);
+  if (!std::ranges::all_of(conditions, CanRepeatCheaply) ||
+      !std::ranges::all_of(row_checks.old_row, CanRepeatCheaply) ||
+      !std::ranges::all_of(row_checks.new_row, CanRepeatCheaply) ||
+      !std::ranges::all_of(rules.checks, CanRepeat)) {
     return nullptr;
   }
   // A reservation has no old or new row to store in a transition table.
@@ -170,7 +194,7 @@ std::shared_ptr<const CommutingUpdate> MatchCommutingUpdate(const Query& query,
     return nullptr;
   auto update = std::make_shared<CommutingUpdate>();
   for (const Assignment& assignment : modification.assignments) {
-    if (!AddAssignment(query, assignment, conditions, *update)) return nullptr;
+    if (!AddAssignment(query, rules, assignment, conditions, row_checks, *update)) return nullptr;
   }
   if (update->increments.empty()) return nullptr;
 
@@ -180,10 +204,12 @@ std::shared_ptr<const CommutingUpdate> MatchCommutingUpdate(const Query& query,
     if (column.missing_value_row.empty()) AppendRowValue(update->default_row, Value());
     if (std::ranges::count(modification.assignments, index, &Assignment::column_index) > 0)
       continue;
-    const bool is_returned = ReadsColumn(query.outputs, row, index);
-    if (!is_returned && !ReadsColumn(conditions, row, index)) continue;
+    const bool is_read = ReadsColumn(query.outputs, row, index) ||
+                         ReadsColumn(row_checks.old_row, modification.checked_slots, index) ||
+                         ReadsColumn(row_checks.new_row, modification.checked_slots, index);
+    if (!is_read && !ReadsColumn(conditions, row, index)) continue;
     IncrementedColumn bounded_column{index};
-    if (!is_returned && IsExactNumber(column.type) &&
+    if (!is_read && IsExactNumber(column.type) &&
         CollectBounds(conditions, row, /*is_constraint=*/false, bounded_column)) {
       update->increments.push_back(std::move(bounded_column));
     } else {

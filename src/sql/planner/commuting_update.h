@@ -11,10 +11,14 @@
 namespace tallydb::sql {
 
 // A term that is added to a column, or subtracted from it. It does not depend on the row.
-struct ColumnOffset {
-  Expression* value = nullptr;  // Null for zero.
+struct ColumnTerm {
+  Expression* value = nullptr;
   bool is_subtracted = false;
+  TypeId sum_type_id{};  // Of the result after this term.
 };
+
+// In the order of their evaluation. Empty for zero.
+using ColumnOffset = std::vector<ColumnTerm>;
 
 // `column + offset comparison limit`, where the comparison is <, <=, > or >=.
 struct ColumnBound {
@@ -37,11 +41,14 @@ struct CommutingUpdate {
   std::vector<int> read_column_indexes;  // By other conditions, and by RETURNING.
   ExpressionList other_conditions;       // Those that are not bounds.
   std::string default_row;               // Encoded: Column::missing_value_row of each column.
+  // False if the table is partitioned, and had no escrow partition at the time of the match.
+  bool has_escrow_rows = true;
 };
 
-// Returns null unless the table of the UPDATE or upsert `query` has row_locking = 'escrow' and the
-// update follows the rules of docs/busy-rows.md. The row must pass `conditions`.
-std::shared_ptr<const CommutingUpdate> MatchCommutingUpdate(const Query& query,
-                                                            const ExpressionList& conditions);
+// Returns null unless the UPDATE or upsert `query` follows the rules of docs/busy-rows.md for the
+// table of `rules`, which has row_locking = 'escrow' or is partitioned. A partitioned table needs a
+// second match for each written partition. The row must pass `conditions`.
+std::shared_ptr<CommutingUpdate> MatchCommutingUpdate(const Query& query, const WriteRules& rules,
+                                                      const ExpressionList& conditions);
 
 }  // namespace tallydb::sql

@@ -204,9 +204,10 @@ class PlanPrinter {
   static std::string DescribeModification(const PlanNode& node) {
     const Modification& modification = *node.As<ModifyPlan>().query->modification;
     const PlanNode& input = *node.inputs[0];
-    const bool is_commutative =
-        node.As<ModifyPlan>().commuting_update ||
-        (input.Is<LockRowsPlan>() && input.As<LockRowsPlan>().commuting_update);
+    const auto& update = input.Is<LockRowsPlan>() && input.As<LockRowsPlan>().commuting_update
+                             ? input.As<LockRowsPlan>().commuting_update
+                             : node.As<ModifyPlan>().commuting_update;
+    const bool is_commutative = update && update->has_escrow_rows;
     std::string_view verb = modification.command == CommandKind::kInsert ? "Insert" : "Update";
     if (modification.command == CommandKind::kDelete) verb = "Delete";
     if (modification.command == CommandKind::kMerge) verb = "Merge";

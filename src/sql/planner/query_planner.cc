@@ -433,11 +433,22 @@ class QueryPlanner {
   // Returns true for an UPDATE without a FROM clause, and for an upsert by the primary key.
   bool CanCommute() const {
     const Modification& modification = *query_.modification;
-    if (query_.is_security_barrier || !modification.row_checks.empty()) return false;
     if (modification.command == CommandKind::kUpdate) return query_.from == modification.target;
     const std::optional<ConflictClause>& conflict = modification.on_conflict;
+    const std::optional<Index>& primary_key = modification.target->table->primary_key;
     return conflict && conflict->condition == nullptr && conflict->arbiters.size() == 1 &&
-           conflict->arbiters[0]->keyspace == modification.target->table->keyspace;
+           primary_key && conflict->arbiters[0]->id == primary_key->id;
+  }
+
+  void PlanCommutingUpdate(RowAccessPlan& node) const {
+    const WriteRules& rules = *query_.modification->rules;
+    auto update = MatchCommutingUpdate(query_, rules, node.conditions);
+    if (update && rules.table->IsPartitioned()) {
+      update->has_escrow_rows =
+          std::ranges::count(builder_.GetCatalog().GetPartitions(rules.table->id).ListAll(),
+                             RowLocking::kEscrow, &Table::row_locking) > 0;
+    }
+    node.commuting_update = std::move(update);
   }
 
   // PostgreSQL converts constants while it plans, so one that fails consumes no sequence value.
@@ -485,10 +496,7 @@ class QueryPlanner {
     RowAccessPlan* const lock =
         query_.locked_sources.empty() ? nullptr : &node_->As<LockRowsPlan>();
     AddNode(ModifyPlan{{&query_}});
-    if (CanCommute()) {
-      RowAccessPlan& node = lock != nullptr ? *lock : node_->As<ModifyPlan>();
-      node.commuting_update = MatchCommutingUpdate(query_, node.conditions);
-    }
+    if (CanCommute()) PlanCommutingUpdate(lock != nullptr ? *lock : node_->As<ModifyPlan>());
     return {};
   }
 
