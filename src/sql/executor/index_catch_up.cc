@@ -144,15 +144,16 @@ Result<std::optional<PrepareAmendment>> ComputeIndexAmendment(IndexBuilder& buil
     ASSIGN_OR_RETURN(auto entries, builder.ReadEntries(snapshot, mutation->key));
     if (!TryAddEntries(std::move(entries), available_bytes, old_entries)) return std::nullopt;
     if (mutation->type != MutationType::kPut) continue;
+    std::vector<IndexEntry> row_entries;
     const auto list_new_entries = [&]() -> Status {
-      ASSIGN_OR_RETURN(entries, builder.ListEntries(mutation->key, mutation->value));
+      ASSIGN_OR_RETURN(row_entries, builder.ListEntries(mutation->key, mutation->value));
       return {};
     };
     // An error for this row fails the build only after a commit, in IndexCatchUp.
     ASSIGN_OR_RETURN(const bool is_evaluated,
                      builder.GetEvaluator().RunSpeculatively(list_new_entries));
     if (!is_evaluated) return std::nullopt;
-    if (!TryAddEntries(std::move(entries), available_bytes, new_entries)) return std::nullopt;
+    if (!TryAddEntries(std::move(row_entries), available_bytes, new_entries)) return std::nullopt;
   }
   std::vector<IndexEntry> changed_entries;
   // The removed entries are first, because an added one can take the key of one.
