@@ -7,7 +7,9 @@ An independent model tester (review of the schema fixes).
 ## Symptom
 
 A lookup misses a row and a unique index accepts a duplicate, or the replacement fails with 42883
-(`schema/replaced_function_corrupts_index_of_other_schema`). Release 0.2.0 has this bug too.
+(`schema/replaced_function_corrupts_index_of_other_schema`). Release 0.2.0 has this bug too. A second model tester showed that any role could
+cause it with a temporary function (`access/temporary_function_rebuilds_index_of_other_role`), and that a rebuild under a running write, which now
+gives 55006, lost that write's entries (`access/function_change_during_write_corrupts_index`).
 
 ## Cause
 

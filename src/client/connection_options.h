@@ -19,7 +19,7 @@ struct ConnectionOptions {
   std::string password;
   std::string database;
   TlsMode tls_mode = TlsMode::kPrefer;
-  std::string root_certificate_path;  // Used by kVerifyCa and kVerifyFull.
+  std::string root_certificate_path;  // Required by kVerifyCa and kVerifyFull.
   // Limits each wait for the server. The connection is unusable after a timeout.
   Duration response_timeout = std::chrono::seconds(60);
 };

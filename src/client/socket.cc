@@ -106,7 +106,9 @@ SocketStream Socket::ReleaseStream() {
 }
 
 Status Socket::StartTls(const ConnectionOptions& options) {
-  const bool verifies_server = options.tls_mode >= TlsMode::kVerifyCa;
+  // As in libpq, the weaker modes also verify the chain if the root certificate exists.
+  const bool verifies_server = options.tls_mode >= TlsMode::kVerifyCa ||
+                               access(options.root_certificate_path.c_str(), F_OK) == 0;
   if (verifies_server && options.root_certificate_path.empty()) {
     return MakeFailure("sslmode verify-ca and verify-full require a root certificate");
   }

@@ -183,6 +183,7 @@ void Connection::AuditLogin(const sql::SettingList& parameters, const Status& ou
 
 Status Connection::OpenAuthenticatedSession(const WireOptions& options,
                                             const sql::SessionOptions& session_options) {
+  RETURN_IF_ERROR(CheckTlsRequirement(stream_, options.tls_requirement, is_loopback_));
   RETURN_IF_ERROR(
       AuthenticateClient(stream_, options, session_options.startup_parameters, context_.database));
   stream_.SetDeadline(kNoDeadline);

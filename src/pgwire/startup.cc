@@ -76,6 +76,8 @@ Result<sql::SettingList> ParseStartupMessage(uint32_t version, ByteReader& reade
   return parameters;
 }
 
+}  // namespace
+
 Status CheckTlsRequirement(const MessageStream& stream, TlsRequirement requirement,
                            bool is_loopback) {
   // The multiplexed connection of a channel has passed this check.
@@ -87,8 +89,6 @@ Status CheckTlsRequirement(const MessageStream& stream, TlsRequirement requireme
                    "the server requires TLS for this connection")
       .WithHint("Connect with sslmode=verify-full or sslmode=require.");
 }
-
-}  // namespace
 
 Result<StartupRequest> ReadStartupRequest(MessageStream& stream, const WireOptions& options,
                                           bool is_loopback) {
@@ -123,8 +123,7 @@ Result<StartupRequest> ReadStartupRequest(MessageStream& stream, const WireOptio
       return MultiplexRequest{};
     }
     ASSIGN_OR_RETURN(auto parameters, ParseStartupMessage(code, reader, stream.GetOutput()));
-    RETURN_IF_ERROR(CheckTlsRequirement(stream, options.tls_requirement, is_loopback));
-    return parameters;
+    return StartupRequest(std::move(parameters));
   }
 }
 

@@ -26,7 +26,11 @@ struct MultiplexRequest {};
 // The last alternative holds the parameters of a StartupMessage.
 using StartupRequest = std::variant<CancelRequest, MultiplexRequest, sql::SettingList>;
 
-// Answers the encryption requests that precede the request, and enforces options.tls_requirement.
+Status CheckTlsRequirement(const MessageStream& stream, TlsRequirement requirement,
+                           bool is_loopback);
+
+// Answers the encryption requests that precede the request. Enforces options.tls_requirement for a
+// MultiplexRequest; the caller must do so for a StartupMessage.
 Result<StartupRequest> ReadStartupRequest(MessageStream& stream, const WireOptions& options,
                                           bool is_loopback);
 

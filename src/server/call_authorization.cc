@@ -3,6 +3,8 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <map>
+#include <mutex>
 
 #include "backup/log_service.h"
 #include "base/audit_log.h"
@@ -31,8 +33,28 @@ constexpr std::string_view kAuditedMethods[] = {kPromoteMethod.name,
                                                 kGetGroupSettingsMethod.name,
                                                 kExportCheckpointMethod};
 
+// A stream polls the log, so its reads have one record per interval.
+bool IsLogReadRecordDue(const std::string& reader_name) {
+  constexpr Duration kRecordInterval = std::chrono::minutes(1);
+  static std::mutex mutex;
+  static std::map<std::string, MonotonicTime> next_record_times;
+  const MonotonicTime now = GetSystemMonotonicTime();
+  const std::lock_guard lock(mutex);
+  MonotonicTime& next_record_time = next_record_times[reader_name];
+  if (now < next_record_time) return false;
+  next_record_time = now + kRecordInterval;
+  return true;
+}
+
+bool ShouldAuditCall(const IncomingCall& call) {
+  if (call.method == kSnapshotMethod) return IsSnapshotOpenRequest(call.request);
+  if (call.method == backup::kReadEntriesMethod)
+    return call.reader != nullptr && IsLogReadRecordDue(call.reader->common_name);
+  return std::ranges::count(kAuditedMethods, call.method) > 0;
+}
+
 Status AuthorizeReader(const NodeConfig& config, const CertificateSummary& reader,
-                       std::string_view method) {
+                       std::string_view method, std::string_view request) {
   const std::vector<std::string> revoked_names =
       absl::StrSplit(config.revoked_readers, absl::ByAnyChar(", "), absl::SkipEmpty());
   const auto refuse = [&](std::string_view reason) {
@@ -43,6 +65,8 @@ Status AuthorizeReader(const NodeConfig& config, const CertificateSummary& reade
   if (GetSystemWallTime() > reader.expiry) return refuse("have expired");
   if (std::ranges::count(kReaderMethods, method) == 0)
     return refuse(fmt::format("do not permit {}", method));
+  // The limits of a backup's checkpoint do not apply to a seed.
+  if (method == kExportCheckpointMethod && !request.empty()) return refuse("do not permit a seed");
   return MakeOkStatus();
 }
 
@@ -57,9 +81,10 @@ std::string FormatArgumentsWithoutSecrets(std::string_view request) {
 
 Status AuthorizeCall(const ConfigReloader& reloader, const IncomingCall& call) {
   constexpr size_t kMaximumArgumentSizeBytes = 8192;
-  Status status = call.reader ? AuthorizeReader(*reloader.GetConfig(), *call.reader, call.method)
-                              : MakeOkStatus();
-  if (status.IsOk() && std::ranges::count(kAuditedMethods, call.method) == 0) return status;
+  Status status =
+      call.reader ? AuthorizeReader(*reloader.GetConfig(), *call.reader, call.method, call.request)
+                  : MakeOkStatus();
+  if (status.IsOk() && !ShouldAuditCall(call)) return status;
   WriteAuditRecord(
       AuditLevel::kChanges, status.IsOk() ? "administration" : "refused_administration",
       {{"client", std::string(call.caller_address)},

@@ -24,6 +24,7 @@
 #include "server/commit_timeline.h"
 #include "server/component_options.h"
 #include "server/http_server.h"
+#include "server/listen_address.h"
 #include "server/monitoring.h"
 #include "server/node_directory.h"
 #include "server/node_report.h"
@@ -106,14 +107,19 @@ class ServerNode final : public Node {
     SetMaximumBlockingThreadCount(config_.disk_read_thread_count);
     options.wire.serial_polling = serial_polling_.get();
 
-    ASSIGN_OR_RETURN(const auto sql_address, ResolveListenAddress(config_.GetSqlListenAddress()));
+    const auto choose_address = std::bind_front(ChooseListenAddress, data_directory_);
+    ASSIGN_OR_RETURN(const auto sql_listen_address, choose_address(config_.GetSqlListenAddress()));
+    ASSIGN_OR_RETURN(const auto peer_listen_address,
+                     choose_address(config_.GetPeerListenAddress()));
+    ASSIGN_OR_RETURN(const auto http_listen_address, choose_address(config_.http_address));
+    ASSIGN_OR_RETURN(const auto sql_address, ResolveListenAddress(sql_listen_address));
     listens_on_loopback_ = sql_address.IsLoopback();
     ASSIGN_OR_RETURN(options.wire.tls_context,
                      LoadClientTlsContext(config_, data_directory_, listens_on_loopback_));
     ASSIGN_OR_RETURN(GroupCredentials credentials,
                      LoadGroupCredentials(JoinPath(data_directory_, kCredentialsFileName)));
     options.wire.mock_salt_secret = credentials.pem_text;
-    RETURN_IF_ERROR(OpenCommitNode(options, std::move(credentials)));
+    RETURN_IF_ERROR(OpenCommitNode(options, std::move(credentials), peer_listen_address));
     options.transaction.role_change_callback = [this](NodeRole role) {
       const std::lock_guard lock(wire_server_mutex_);
       if (wire_server_) wire_server_->HandleRoleChange(role == NodeRole::kPrimary);
@@ -145,7 +151,7 @@ class ServerNode final : public Node {
     preferred_primary_monitor_.emplace(*commit_node_, *transport_, config_reloader_);
     if (!config_.http_address.empty()) {
       ASSIGN_OR_RETURN(http_server_,
-                       HttpServer::Start(config_.http_address, [components](std::string_view path) {
+                       HttpServer::Start(http_listen_address, [components](std::string_view path) {
                          return HandleMonitoringRequest(components, path);
                        }));
     }
@@ -208,10 +214,11 @@ class ServerNode final : public Node {
     });
   }
 
-  Status OpenCommitNode(const ComponentOptions& options, GroupCredentials credentials) {
+  Status OpenCommitNode(const ComponentOptions& options, GroupCredentials credentials,
+                        const std::string& listen_address) {
     ASSIGN_OR_RETURN(group_id_, GetGroupId(credentials));
     ASSIGN_OR_RETURN(transport_,
-                     CreateTcpTransport({.listen_address = config_.GetPeerListenAddress(),
+                     CreateTcpTransport({.listen_address = listen_address,
                                          .credentials = std::move(credentials),
                                          .serial_polling = serial_polling_.get(),
                                          .authorize_call = std::bind_front(

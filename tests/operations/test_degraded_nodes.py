@@ -150,16 +150,22 @@ def test_bootstrap_node_creates_administrator_although_another_node_was_elected(
     wait_until(lambda: psycopg.connect(**options), "a login", ignored_errors=psycopg.OperationalError).close()
 
 
-def test_name_that_debian_maps_to_loopback_listens_on_every_interface(work_directory):
+@pytest.mark.parametrize("has_state_file_copies", [True, False])
+def test_name_that_debian_maps_to_loopback_listens_on_every_interface(work_directory, has_state_file_copies):
+    """The exception is a directory without those copies, which is from release 0.1.0."""
     namespace = ("unshare", "--map-root-user", "--mount", "--net")
     if run_command(*namespace, "true", check=False).returncode != 0:
         pytest.skip("this user cannot create namespaces")
     (work_directory / "hosts").write_text("127.0.1.1 wallets\n")
     run_tallydb("init", "--data-dir", work_directory / "node", "--host", "wallets", "--port", 4096,
                 "--set=memory_budget_mb=64", "--set=log_segment_size_mb=4")
+    if not has_state_file_copies:
+        for path in (work_directory / "node").glob("*.copy"):
+            path.unlink()
+    expected_host = "00000000" if has_state_file_copies else "0101007F"
     script = 'mount --bind hosts /etc/hosts && exec "$0" server --data-dir "$1"'
     server = subprocess.Popen([*namespace, "sh", "-c", script, TALLYDB_EXECUTABLE, work_directory / "node"],
                               cwd=work_directory)
     for port in (4096, 4106, 4116):
-        wait_until(lambda: f" 00000000:{port:04X} " in Path(f"/proc/{server.pid}/net/tcp").read_text(),
-                   f"port {port} is bound to 0.0.0.0")
+        wait_until(lambda: f" {expected_host}:{port:04X} " in Path(f"/proc/{server.pid}/net/tcp").read_text(),
+                   f"port {port} is bound to {expected_host}")

@@ -8,6 +8,7 @@ namespace tallydb {
 namespace {
 
 constexpr Duration kDownloadIdleTimeout = std::chrono::seconds(30);
+constexpr int kMaximumOpenBackupCount = 32;
 
 }  // namespace
 
@@ -69,6 +70,10 @@ Status CheckpointExporter::VerifyFilesNamedIn(const std::string& message) {
 
 Result<CommitNode::ExportedCheckpoint> CheckpointExporter::CreateExport(
     CheckpointPurpose purpose, const std::string& receiver_damage) {
+  if (purpose == CheckpointPurpose::kBackup && open_backup_count_ >= kMaximumOpenBackupCount) {
+    return MakeError(StatusCode::kProgramLimitExceeded, "node {} already serves {} backups",
+                     context_.options.peer_address, kMaximumOpenBackupCount);
+  }
   context_.damage.CollectFindings(*storage_.engine);
   if (context_.damage.HasEngineDamage()) {
     return MakeError(StatusCode::kDataCorrupted, "node {} is damaged: {}",
@@ -88,13 +93,27 @@ Result<CommitNode::ExportedCheckpoint> CheckpointExporter::CreateExport(
   const std::string parent = context_.directory.GetCheckpointsPath();
   RETURN_IF_ERROR(context_.environment.file_system.CreateDirectory(parent));
   const std::string directory = JoinPath(parent, std::to_string(++checkpoint_count_));
-  Result<CommitNode::ExportedCheckpoint> checkpoint = ExportToDirectory(directory);
+  Result<CommitNode::ExportedCheckpoint> checkpoint = ExportToDirectory(purpose, directory);
   if (!checkpoint.IsOk()) RemoveCheckpoint(directory);
   return checkpoint;
 }
 
+// A checkpoint retains the files that compactions replace, so a backup ends when the disk becomes
+// full. A disk that was already full can be backed up.
+std::function<Status()> CheckpointExporter::MakeSpaceCheck() const {
+  const auto is_space_low = [this] { return context_.disk_space_fitness == NodeFitness::kUnfit; };
+  return [this, is_space_low, was_low = is_space_low()]() mutable {
+    const bool is_low = is_space_low();
+    if (std::exchange(was_low, is_low) || !is_low) return MakeOkStatus();
+    return MakeError(StatusCode::kDiskFull,
+                     "node {} has released the checkpoint, because its disk is full",
+                     context_.options.peer_address);
+  };
+}
+
 Result<CommitNode::ExportedCheckpoint> CheckpointExporter::ExportToDirectory(
-    const std::string& directory) {
+    CheckpointPurpose purpose, const std::string& directory) {
+  const bool is_backup = purpose == CheckpointPurpose::kBackup;
   std::shared_ptr<void> log_retention = maintenance_.RetainLog();
   Result<LogIndex> created_index = storage_.engine->CreateCheckpoint(directory);
   if (created_index.GetStatus().GetCode() == StatusCode::kDataCorrupted) {
@@ -109,10 +128,12 @@ Result<CommitNode::ExportedCheckpoint> CheckpointExporter::ExportToDirectory(
   ASSIGN_OR_RETURN(std::string manifest,
                    file_server_->ExportDirectory(
                        directory, kDownloadIdleTimeout,
-                       [this, directory, log_retention = std::move(log_retention)] {
+                       [this, directory, is_backup, log_retention = std::move(log_retention)] {
                          RemoveCheckpoint(directory);
+                         if (is_backup) --open_backup_count_;
                        },
-                       /*removes_copied_files=*/true));
+                       /*removes_copied_files=*/true, is_backup ? MakeSpaceCheck() : nullptr));
+  if (is_backup) ++open_backup_count_;
   return CommitNode::ExportedCheckpoint{{{*epoch, index}, applier_.GetMembershipAt(index)},
                                         context_.publisher.GetRoleAndEpoch().second,
                                         std::move(manifest)};

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+#include <functional>
 #include <optional>
 
 #include "commit/commit_node.h"
@@ -30,7 +32,9 @@ class CheckpointExporter {
   Result<CommitNode::ExportedCheckpoint> CreateExport(CheckpointPurpose purpose,
                                                       const std::string& receiver_damage);
   Status VerifyFilesNamedIn(const std::string& message);
-  Result<CommitNode::ExportedCheckpoint> ExportToDirectory(const std::string& directory);
+  Result<CommitNode::ExportedCheckpoint> ExportToDirectory(CheckpointPurpose purpose,
+                                                           const std::string& directory);
+  std::function<Status()> MakeSpaceCheck() const;
   void RemoveCheckpoint(const std::string& directory);
 
   NodeContext& context_;
@@ -38,6 +42,7 @@ class CheckpointExporter {
   Applier& applier_;
   Maintenance& maintenance_;
   uint64_t checkpoint_count_ = 0;
+  std::atomic<int> open_backup_count_ = 0;
   std::optional<FileServer> file_server_;
   StoppableExecutor executor_;
 };

@@ -32,6 +32,7 @@ struct FileServer::State {
     MonotonicTime last_read_time;
     Task release;
     bool removes_copied_files = false;
+    std::function<Status()> check_can_continue;
     uint32_t removed_file_count = 0;
   };
 
@@ -76,6 +77,12 @@ Result<std::string> FileServer::State::HandleRequest(std::string_view encoded_re
   if (request.releases_export()) {
     ReleaseExport(request.export_id());
     return std::string();
+  }
+  if (Status status =
+          exported->check_can_continue ? exported->check_can_continue() : MakeOkStatus();
+      !status.IsOk()) {
+    ReleaseExport(request.export_id());
+    return status;
   }
   exported->last_read_time = clock.GetMonotonicTime();
   if (request.file_index() < exported->removed_file_count) {  // A delayed duplicate.
@@ -154,7 +161,8 @@ FileServer::FileServer(Transport& transport, FileSystem& file_system, const Cloc
 FileServer::~FileServer() { state_->transport.SetRpcHandler(kReadFileMethod, nullptr); }
 
 Result<std::string> FileServer::ExportDirectory(const std::string& directory, Duration idle_timeout,
-                                                Task release, bool removes_copied_files) {
+                                                Task release, bool removes_copied_files,
+                                                std::function<Status()> check_can_continue) {
   FileSystem& file_system = state_->file_system;
   wire::FileManifest manifest;
   manifest.set_format_version(kReplicationFormatVersion);
@@ -185,7 +193,7 @@ Result<std::string> FileServer::ExportDirectory(const std::string& directory, Du
   const std::lock_guard lock(state_->mutex);
   state_->exports[manifest.export_id()] = std::make_unique<State::Export>(
       State::Export{directory, manifest, idle_timeout, state_->clock.GetMonotonicTime(),
-                    std::move(release), removes_copied_files});
+                    std::move(release), removes_copied_files, std::move(check_can_continue)});
   state_->ScheduleExpiry(manifest.export_id(), idle_timeout);
   return manifest.SerializeAsString();
 }

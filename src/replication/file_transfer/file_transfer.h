@@ -37,8 +37,10 @@ class FileServer {
   // for `idle_timeout`, `release` runs on the server's executor and can delete the directory. The
   // destructor does not run it.
   // With `removes_copied_files`, each file is removed as soon as the download has passed it.
+  // `check_can_continue`, if set, runs before each read. Its error releases the export.
   Result<std::string> ExportDirectory(const std::string& directory, Duration idle_timeout,
-                                      Task release, bool removes_copied_files = false);
+                                      Task release, bool removes_copied_files = false,
+                                      std::function<Status()> check_can_continue = nullptr);
 
  private:
   struct State;

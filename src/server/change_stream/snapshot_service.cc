@@ -13,8 +13,10 @@ namespace {
 constexpr uint8_t kSnapshotProtocolVersion = 1;
 enum class SnapshotOperation : uint8_t { kOpen = 1, kRead = 2, kClose = 3 };
 
+constexpr size_t kMaximumOpenSnapshotCount = 64;
 constexpr size_t kSnapshotPageSizeBytes = 1 << 20;
 constexpr Duration kSnapshotIdleTimeout = std::chrono::minutes(5);
+constexpr Duration kSnapshotSpaceCheckInterval = std::chrono::seconds(1);
 constexpr Duration kSnapshotCallTimeout = std::chrono::seconds(10);
 constexpr Duration kSnapshotReadTimeout = std::chrono::seconds(60);
 
@@ -102,6 +104,10 @@ class SnapshotClient final : public EngineSnapshot {
 
 }  // namespace
 
+bool IsSnapshotOpenRequest(std::string_view request) {
+  return request.size() > 1 && request[1] == static_cast<char>(SnapshotOperation::kOpen);
+}
+
 SnapshotService::SnapshotService(Transport& transport, CommitNode& node)
     : transport_(transport),
       node_(node),
@@ -141,7 +147,12 @@ Result<std::string> SnapshotService::OpenSnapshot() {
     return MakeError(StatusCode::kCannotConnectNow, "the node is catching up");
   }
   const auto id = LoadBigEndian<uint64_t>(GenerateRandomBytes(sizeof(uint64_t)).data());
-  views_[id] = {view, GetSystemMonotonicTime() + kSnapshotIdleTimeout};
+  // A refusal would let the abandoned snapshots of a crashing client block all other clients.
+  if (views_.size() >= kMaximumOpenSnapshotCount)
+    views_.erase(std::ranges::min_element(views_, {},
+                                          [](const auto& entry) { return entry.second.expiry; }));
+  views_[id] = {view, GetSystemMonotonicTime() + kSnapshotIdleTimeout,
+                node_.GetStatus().is_disk_space_low};
   ReleaseAtExpiry(id);
   std::string response;
   AppendBigEndian(response, id);
@@ -154,7 +165,11 @@ void SnapshotService::ReleaseAtExpiry(uint64_t id) {
   const auto entry = views_.find(id);
   if (entry == views_.end()) return;
   const Duration delay = entry->second.expiry - GetSystemMonotonicTime();
-  if (delay > Duration()) return executor_->PostAfter(delay, [this, id] { ReleaseAtExpiry(id); });
+  const bool is_space_low = node_.GetStatus().is_disk_space_low;
+  const bool was_space_low = std::exchange(entry->second.was_space_low, is_space_low);
+  if (delay > Duration() && (was_space_low || !is_space_low))
+    return executor_->PostAfter(std::min(delay, kSnapshotSpaceCheckInterval),
+                                [this, id] { ReleaseAtExpiry(id); });
   views_.erase(entry);
 }
 

@@ -14,7 +14,10 @@ namespace tallydb {
 
 inline constexpr std::string_view kSnapshotMethod = "read_snapshot";
 
+bool IsSnapshotOpenRequest(std::string_view request);
+
 // Serves the RPCs until it is destroyed. Releases a snapshot that is not read for five minutes.
+// Also releases the least recently read one above a limit, and all when the disk becomes full.
 class SnapshotService {
  public:
   SnapshotService(Transport& transport, CommitNode& node);
@@ -25,6 +28,7 @@ class SnapshotService {
   struct OpenView {
     std::shared_ptr<const ReadView> view;
     MonotonicTime expiry;
+    bool was_space_low = false;  // At the last check.
   };
 
   Result<std::string> HandleRequest(std::string_view request);

@@ -6,6 +6,7 @@
 #include "sql/analyzer/user_type_coercion.h"
 #include "sql/analyzer/variable_references.h"
 #include "sql/analyzer/view_access.h"
+#include "sql/evaluator/routine_caller.h"
 #include "sql/executor/transition_tables.h"
 #include "sql/functions/row_list.h"
 #include "sql/parser/offloading.h"
@@ -22,9 +23,18 @@ constexpr size_t kMaximumRelationCount = 128;
 // A chain of views that each read the previous one twice grows exponentially.
 constexpr size_t kMaximumExpandedQueryCount = 2000;
 
+// The arguments are the sequence, and the owner of the view that reads it or kNoObjectId.
 GeneratorResult ReadSequenceRow(EvaluationContext& context, Arguments arguments) {
-  ASSIGN_OR_RETURN(const auto state, context.session->ReadSequence(arguments[0].GetInteger(),
-                                                                   /*accepts_usage=*/false));
+  SessionServices::SequenceState state{};
+  const auto read_state = [&]() -> Status {
+    ASSIGN_OR_RETURN(state, context.session->ReadSequence(arguments[0].GetInteger(),
+                                                          /*accepts_usage=*/false));
+    return {};
+  };
+  const auto owner_id = static_cast<ObjectId>(arguments[1].GetInteger());
+  RETURN_IF_ERROR(owner_id == kNoObjectId
+                      ? read_state()
+                      : context.session->GetRoutineCaller().RunAsRole(owner_id, read_state));
   std::string row;
   AppendRow(row, {{Value::MakeInt8(state.last_value), Value::MakeInt8(0),
                    Value::MakeBool(state.is_called)}});
@@ -113,6 +123,13 @@ class FromAnalyzer {
   }
 
   Status AddVirtualTable(const SystemTable& table, const PgQuery__RangeVar& node) {
+    // The scan checks the current role.
+    if (const Table* view = FindEnclosingView(builder_);
+        (table.name == "pg_authid" || table.name == "pg_shadow") && UsesOwnerPrivileges(view) &&
+        !builder_.IsCheckingDefinition() &&
+        !builder_.GetCatalog().IsSuperuser(view->access.owner_id))
+      return MakeError(StatusCode::kInsufficientPrivilege, "permission denied for table {}",
+                       table.name);
     std::vector<ResultColumn> columns;
     columns.reserve(table.columns.size());
     for (const VirtualTable::Column& column : table.columns) {
@@ -129,10 +146,13 @@ class FromAnalyzer {
     const ResultColumn columns[] = {
         {"last_value", {TypeId::kInt8}}, {"log_cnt", {TypeId::kInt8}}, {"is_called", kBoolType}};
     Source* source = MakeLeaf(SourceKind::kFunctions, GetRelationAlias(node), columns);
+    const Table* view = FindEnclosingView(builder_);
+    const ObjectId owner_id = UsesOwnerPrivileges(view) ? view->access.owner_id : kNoObjectId;
     source->calls.push_back(
         {.name = builder_.CopyText(sequence.name),
          .create_generator = ReadSequenceRow,
-         .arguments = {builder_.MakeConstant(Value::MakeInteger(TypeId::kOid, sequence.id))},
+         .arguments = {builder_.MakeConstant(Value::MakeInteger(TypeId::kOid, sequence.id)),
+                       builder_.MakeConstant(Value::MakeInteger(TypeId::kOid, owner_id))},
          .slots = source->columns});
     return AddSource(source, columns, node.alias);
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "sql/catalog/latest_access.h"
 #include "sql/catalog/search_path.h"
 #include "sql/catalog/sequence_allocator.h"
 
@@ -32,8 +33,30 @@ bool DescribesOldRows(const Table& old_table, const Table* new_table) {
 Status TransactionCatalog::RefreshForStatement(StatementScope& statement) {
   if (connection_.IsOnPrimary()) return RefreshCatalog();
   ASSIGN_OR_RETURN(const LogIndex version, statement.GetCatalogVersion());
-  return catalog_ && version == committed_.version ? MakeOkStatus()
-                                                   : Load(statement, ReadScope::kStatement);
+  const bool has_version = catalog_ && version == committed_.version;
+  if (connection_.GetLatestCatalogVersion() == version)
+    return has_version ? MakeOkStatus() : Load(statement, ReadScope::kStatement);
+  const bool is_cached = outdated_.merged && outdated_.snapshot.version == version;
+  if (!is_cached || connection_.GetLatestCatalogVersion() != outdated_.latest.version) {
+    CatalogVersion snapshot = is_cached ? outdated_.snapshot : committed_;
+    if (!is_cached && !has_version) {
+      ASSIGN_OR_RETURN(snapshot, cache_.GetCatalog(statement, ReadScope::kStatement));
+    }
+    ASSIGN_OR_RETURN(const CatalogVersion latest, ReadLatestVersion());
+    outdated_ = {snapshot, latest, ApplyLatestAccess(snapshot.catalog, *latest.catalog)};
+  } else if (has_version) {
+    return {};
+  }
+  committed_ = outdated_.snapshot;
+  MergeChanges();
+  return {};
+}
+
+void TransactionCatalog::SetSchemaWriteCount(uint64_t write_count) {
+  schema_write_count_ = write_count;
+  for (auto& [keyspace, rewrite_write_count] : rewrite_write_counts_) {
+    if (rewrite_write_count == 0) rewrite_write_count = write_count;
+  }
 }
 
 void TransactionCatalog::ApplyNameSettings(const NameSettings& settings) {
@@ -55,13 +78,22 @@ void TransactionCatalog::ApplyNameSettings(const NameSettings& settings) {
   path.has_lost_temporary_schema = temporary_schema_.is_committed &&
                                    committed_.catalog->FindSchema(temporary_schema_.id) == nullptr;
   if (!changes_.objects.empty() && path == catalog_->GetSearchPath()) return;
-  stale_catalogs_.push_back(std::exchange(catalog_, catalog_->ShareWithSearchPath(path)));
+  AddStaleCatalog(std::exchange(catalog_, catalog_->ShareWithSearchPath(path)));
 }
 
 void TransactionCatalog::ForgetSearchPaths() {
-  for (auto& [source, catalog] : other_paths_) stale_catalogs_.push_back(std::move(catalog));
+  for (auto& [source, catalog] : other_paths_) AddStaleCatalog(std::move(catalog));
   other_paths_.clear();
   path_source_.role_id = kNoObjectId;
+}
+
+void TransactionCatalog::AddStaleCatalog(std::shared_ptr<const Catalog> catalog) {
+  // A replica can alternate between two versions for each row of a query.
+  constexpr size_t kComparedCatalogCount = 16;
+  const auto recent_catalogs =
+      std::span(stale_catalogs_).last(std::min(stale_catalogs_.size(), kComparedCatalogCount));
+  if (std::ranges::count(recent_catalogs, catalog) == 0)
+    stale_catalogs_.push_back(std::move(catalog));
 }
 
 void TransactionCatalog::ReleaseStaleCatalogs() {
@@ -70,7 +102,7 @@ void TransactionCatalog::ReleaseStaleCatalogs() {
     const Catalog& successor = index + 1 < catalogs.size() ? *catalogs[index + 1] : *catalog_;
     if (catalogs[index]->HasSameObjects(successor)) continue;
     for (const auto& [id, object] : catalogs[index]->GetObjects()) {
-      if (successor.FindObject(id) != object.get()) stale_objects_.emplace(id, object);
+      if (successor.FindObject(id) != object.get()) stale_objects_[id].insert(object);
     }
   }
 }
@@ -83,7 +115,11 @@ Status TransactionCatalog::Load(StatementScope& statement, ReadScope scope) {
 
 Result<const Catalog*> TransactionCatalog::FindOlderCatalog(StatementScope& statement) {
   ASSIGN_OR_RETURN(const LogIndex version, statement.GetCatalogVersion());
-  if (version == committed_.version) return nullptr;
+  if (version == committed_.version) {
+    const bool has_newer_access =
+        FindNewerCatalog() != nullptr && outdated_.merged != committed_.catalog;
+    return has_newer_access ? committed_.catalog.get() : nullptr;
+  }
   if (!snapshot_.catalog || snapshot_.version != version) {
     ASSIGN_OR_RETURN(snapshot_, cache_.GetCatalog(statement, ReadScope::kStatement));
   }
@@ -101,8 +137,16 @@ void TransactionCatalog::HideNewIndexes(const Table* old_table, const Table& new
 
 Status TransactionCatalog::CheckSnapshotCoversTable(StatementScope& statement, ObjectId table_id) {
   if (statement.GetVisibleWriteCount() < schema_write_count_) {
-    if (const Table* table = catalog_->FindTable(table_id))
+    if (const Table* table = catalog_->FindTable(table_id)) {
+      const auto rewrite = rewrite_write_counts_.find(table->keyspace);
+      if (rewrite != rewrite_write_counts_.end() &&
+          statement.GetVisibleWriteCount() < rewrite->second)
+        return MakeError(StatusCode::kFeatureNotSupported,
+                         "cannot read table \"{}\" in a cursor or statement that began before this "
+                         "transaction rewrote the table",
+                         table->name);
       HideNewIndexes(committed_.catalog->FindTable(table_id), *table);
+    }
   }
   ASSIGN_OR_RETURN(const Catalog* old_catalog, FindOlderCatalog(statement));
   if (old_catalog == nullptr) return MakeOkStatus();
@@ -135,14 +179,14 @@ void TransactionCatalog::ChangeObject(ObjectId id, std::shared_ptr<const Catalog
   const Relation old_relation = catalog_->FindRelation(id);
   // The catalog is modified in place unless it is committed or a plan refers to it.
   if (changes_.objects.empty() || catalog_.use_count() > 1) {
-    stale_catalogs_.push_back(catalog_);
+    AddStaleCatalog(catalog_);
     catalog_ = std::make_shared<Catalog>(*catalog_);
   }
   auto& catalog = const_cast<Catalog&>(*catalog_);
   catalog.Remove(id);
   if (object) catalog.Put(*object);
   for (auto& replaced : catalog.TakeReplacedObjects())
-    stale_objects_.emplace(id, std::move(replaced));
+    stale_objects_[id].insert(std::move(replaced));
   changes_.objects[id] = std::move(object);
   if (const Table* committed_table = committed_.catalog->FindTable(id)) {
     std::set<ObjectId>& index_ids = changes_.known_index_ids[id];
@@ -182,8 +226,8 @@ void TransactionCatalog::AdoptCommittedIndexes() {
 void TransactionCatalog::MergeChanges() {
   AdoptCommittedIndexes();
   ForgetSearchPaths();
-  if (catalog_) stale_catalogs_.push_back(std::move(catalog_));
-  catalog_ = committed_.catalog;
+  if (catalog_) AddStaleCatalog(std::move(catalog_));
+  catalog_ = FindNewerCatalog() != nullptr ? outdated_.merged : committed_.catalog;
   if (changes_.objects.empty() && hidden_index_ids_.empty()) return;
   auto merged = std::make_shared<Catalog>(*catalog_);
   // Removing first keeps the name index right when objects have exchanged names.

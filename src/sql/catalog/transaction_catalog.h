@@ -85,7 +85,13 @@ class TransactionCatalog {
     return Load(statement, ReadScope::kLatest);
   }
   // Like RefreshCatalog, but a replica, which takes no locks, moves to the statement's snapshot.
+  // It keeps the latest roles, owners and grants.
   Status RefreshForStatement(StatementScope& statement);
+  // Returns the latest catalog if RefreshForStatement has moved to an older one, or else null.
+  const Catalog* FindNewerCatalog() const {
+    return outdated_.snapshot.version == committed_.version ? outdated_.latest.catalog.get()
+                                                            : nullptr;
+  }
 
   // Returns the newest committed version without moving to it.
   Result<CatalogVersion> ReadLatestVersion() {
@@ -106,7 +112,9 @@ class TransactionCatalog {
   void Remove(ObjectId id);
 
   // Call after DDL. A statement that does not see these writes must not read a new index.
-  void SetSchemaWriteCount(uint64_t write_count) { schema_write_count_ = write_count; }
+  void SetSchemaWriteCount(uint64_t write_count);
+  // The running DDL statement copies the rows of a table to `keyspace`.
+  void RecordRewrite(KeyspaceId keyspace) { rewrite_write_counts_[keyspace] = 0; }
 
   // True if the transaction has created, truncated or rewritten `table`.
   bool HasUncommittedKeyspace(const Table& table) const {
@@ -138,6 +146,8 @@ class TransactionCatalog {
   // Call when the transaction has ended.
   void DiscardChanges() {
     schema_write_count_ = 0;
+    rewrite_write_counts_.clear();
+    if (outdated_.merged) outdated_ = {};
     if (!allocated_ids_.empty() || !reusable_keyspaces_.empty()) ReleaseIdentifiers();
     if (changes_.objects.empty() && hidden_index_ids_.empty()) return;
     changes_ = {};
@@ -159,8 +169,16 @@ class TransactionCatalog {
     }
   };
 
+  // A replica's snapshot whose catalog is not the latest.
+  struct OutdatedSnapshot {
+    CatalogVersion snapshot;
+    CatalogVersion latest;
+    std::shared_ptr<const Catalog> merged;  // From ApplyLatestAccess.
+  };
+
   void ApplyNameSettings(const NameSettings& settings);
   void ForgetSearchPaths();
+  void AddStaleCatalog(std::shared_ptr<const Catalog> catalog);
   Status Load(StatementScope& statement, ReadScope scope);
   void ChangeObject(ObjectId id, std::shared_ptr<const CatalogObject> object);
   void AdoptCommittedIndexes();
@@ -174,12 +192,15 @@ class TransactionCatalog {
   const std::function<NameSettings()> get_name_settings_;
   CatalogVersion committed_;
   CatalogVersion snapshot_;  // The last one that CheckSnapshotCoversTable needed.
+  OutdatedSnapshot outdated_;
   Changes changes_;
   // A rollback to a savepoint does not restore these two.
   absl::btree_set<ObjectId> allocated_ids_;
   std::map<KeyspaceId, Epoch> reusable_keyspaces_;
   TemporarySchema temporary_schema_;
   uint64_t schema_write_count_ = 0;
+  // The write count at the end of the statement that has filled each keyspace; zero until then.
+  std::map<KeyspaceId, uint64_t> rewrite_write_counts_;
   std::set<ObjectId> hidden_index_ids_;  // From CheckSnapshotCoversTable.
   std::shared_ptr<const Catalog> catalog_;
   PathSource path_source_;  // Of `catalog_`.
@@ -187,7 +208,7 @@ class TransactionCatalog {
   std::vector<std::pair<PathSource, std::shared_ptr<const Catalog>>> other_paths_;
   std::vector<std::shared_ptr<const Catalog>> stale_catalogs_;
   // By the object whose change has replaced them.
-  std::multimap<ObjectId, std::shared_ptr<const void>> stale_objects_;
+  std::map<ObjectId, std::set<std::shared_ptr<const void>>> stale_objects_;
 };
 
 }  // namespace tallydb::sql

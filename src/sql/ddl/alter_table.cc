@@ -269,6 +269,27 @@ bool ChangesStorageParameters(const PgQuery__AlterTableCmd& command) {
          command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions;
 }
 
+// As in PostgreSQL, keys, foreign keys and indexes reach a partition without its ownership.
+bool RequiresPartitionOwnership(const Table& table, const PgQuery__AlterTableCmd& command) {
+  switch (command.subtype) {
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AddColumn:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropColumn:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetNotNull:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropNotNull:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropExpression:
+      return true;
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AddConstraint:
+      return command.def->constraint->contype == PG_QUERY__CONSTR_TYPE__CONSTR_CHECK;
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropConstraint:
+      return std::ranges::count(table.checks, std::string_view(command.name),
+                                &CheckConstraint::name) > 0;
+    default:
+      return false;
+  }
+}
+
 // The grammar of ALTER TYPE has only the commands that a composite type accepts.
 Status CheckCommandAppliesTo(const Relation& relation, const PgQuery__AlterTableCmd& command,
                              PgQuery__ObjectType statement_type) {
@@ -309,6 +330,9 @@ Status AlterTable(SchemaEditor& editor, const PgQuery__AlterTableStmt& statement
   for (const ParseNode* node : commands) {
     const PgQuery__AlterTableCmd& command = *node->alter_table_cmd;
     RETURN_IF_ERROR(CheckCommandAppliesTo(relation, command, statement.objtype));
+    if (statement.relation->inh && relation.IsTable() &&
+        RequiresPartitionOwnership(*relation.table, command))
+      RETURN_IF_ERROR(editor.CheckPartitionPrivileges(relation.table->id));
     if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner) {
       RETURN_IF_ERROR(ChangeOwner(editor, relation.GetId(), *command.newowner));
     } else if (IsPartitionCommand(command)) {

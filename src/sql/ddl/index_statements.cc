@@ -5,6 +5,7 @@
 #include "sql/ddl/concurrent_index.h"
 #include "sql/ddl/drop_statement.h"
 #include "sql/ddl/index_methods.h"
+#include "sql/ddl/object_lookup.h"
 #include "sql/ddl/storage_parameters.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/parser/option_list.h"
@@ -136,6 +137,7 @@ Status CreateIndex(SchemaEditor& editor, const PgQuery__IndexStmt& statement) {
                           {.lock_mode = statement.concurrent ? TableLockMode::kShareUpdateExclusive
                                                              : TableLockMode::kShare,
                            .accepts_materialized_view = true}));
+  RETURN_IF_ERROR(CheckCanCreateInSchema(editor, relation.table->schema_id));
   if (statement.concurrent && relation.table->IsPartitioned()) {
     return MakeUnsupportedError("CREATE INDEX CONCURRENTLY on a partitioned table")
         .WithHint(

@@ -133,11 +133,18 @@ Status RenameDomainConstraint(SchemaEditor& editor, UserType domain, std::string
 }
 
 void SetOwner(SchemaEditor& editor, ObjectId id, ObjectId owner_id) {
-  ModifyObject(editor, id, [&](auto& fields) {
+  const ObjectId old_owner_id = FindObjectAccess(*editor.GetCatalog().FindObject(id))->owner_id;
+  const auto move_grant = [&](std::map<ObjectId, PrivilegeSet>& grants) {
+    const auto old_grant = grants.extract(old_owner_id);
+    if (!old_grant.empty()) grants[owner_id] |= old_grant.mapped();
+  };
+  ModifyObject(editor, id, [&]<typename Object>(Object& fields) {
     if constexpr (requires { fields.access; }) {
-      AccessControl& access = fields.access;
-      const auto old_grant = access.grants.extract(std::exchange(access.owner_id, owner_id));
-      if (!old_grant.empty()) access.grants[owner_id] |= old_grant.mapped();
+      fields.access.owner_id = owner_id;
+      move_grant(fields.access.grants);
+    }
+    if constexpr (std::is_same_v<Object, Table>) {
+      for (Column& column : fields.columns) move_grant(column.grants);
     }
   });
 }
@@ -199,7 +206,12 @@ Status RenameObject(SchemaEditor& editor, const PgQuery__RenameStmt& statement) 
                                                is_attribute ? PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN
                                                             : statement.rename_type,
                                                statement.subname));
+  } else if (!std::holds_alternative<UserType>(*object) &&
+             !std::holds_alternative<EventTrigger>(*object)) {
+    RETURN_IF_ERROR(CheckCanCreateInSchema(editor, GetObjectSchemaId(*object)));
   }
+  if (address.part == ObjectPart::kColumn)
+    RETURN_IF_ERROR(editor.CheckPartitionPrivileges(address.id));
   if (address.part == ObjectPart::kWhole)
     return MoveObject(editor, address.id, GetObjectSchemaId(*object), statement.newname);
   return TableEditor(editor, address.id)

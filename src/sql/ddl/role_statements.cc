@@ -92,7 +92,14 @@ Status ApplyRoleOptions(SchemaEditor& editor, Role& role, ParseNodeList options)
 Status ChangeSetting(SchemaEditor& editor, const PgQuery__VariableSetStmt& clause,
                      std::map<std::string, std::string>& settings) {
   if (clause.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_RESET_ALL) {
-    settings.clear();
+    // Keeps each setting that the current role cannot reset by name.
+    std::erase_if(settings, [&](const auto& setting) {
+      std::string name = setting.first;
+      PgQuery__VariableSetStmt reset = clause;
+      reset.kind = PG_QUERY__VARIABLE_SET_KIND__VAR_RESET;
+      reset.name = name.data();
+      return editor.GetRoutineHost().EvaluateSetClause(reset).IsOk();
+    });
     return MakeOkStatus();
   }
   ASSIGN_OR_RETURN(const auto setting, editor.GetRoutineHost().EvaluateSetClause(clause));

@@ -304,6 +304,9 @@ Result<const Routine*> LockReplacedRoutine(SchemaEditor& editor, const Routine& 
 }
 
 Status CreateOrReplaceRoutine(SchemaEditor& editor, Routine& routine, bool can_replace) {
+  for (const RoutineParameter& parameter : routine.parameters)
+    RETURN_IF_ERROR(editor.CheckTypeUsage(parameter.type.type));
+  RETURN_IF_ERROR(editor.CheckTypeUsage(routine.result_type.type));
   ASSIGN_OR_RETURN(const Routine* old_routine, LockReplacedRoutine(editor, routine, can_replace));
   if (old_routine != nullptr) {
     RETURN_IF_ERROR(CheckReplacement(*old_routine, routine));

@@ -8,6 +8,7 @@
 #include "base/fiber.h"
 #include "sql/analyzer/view_access.h"
 #include "sql/catalog/version1_expressions.h"
+#include "sql/ddl/object_lookup.h"
 #include "sql/ddl/policy_statements.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_editor.h"
@@ -346,6 +347,13 @@ Status SchemaEditor::CheckOwnership(ObjectId id) const {
                    GetObjectKindName(object), GetObjectName(object));
 }
 
+Status SchemaEditor::CheckPartitionPrivileges(ObjectId table_id,
+                                              PrivilegeSet accepted_privileges) const {
+  for (const Table* partition : GetCatalog().GetPartitions(table_id).ListAll())
+    RETURN_IF_ERROR(CheckPermission({partition}, {.accepted_privileges = accepted_privileges}));
+  return {};
+}
+
 Status SchemaEditor::CheckTypeUsage(const Type& type) const {
   const CatalogObject* object =
       type.descriptor ? GetCatalog().FindObject(GetTypeObjectId(type.descriptor->oid)) : nullptr;
@@ -410,11 +418,8 @@ Result<ObjectId> SchemaEditor::ResolveCreationSchema(const QualifiedName& name, 
     if (is_temporary && !schema->IsTemporary())
       return Status(StatusCode::kInvalidTableDefinition,
                     "cannot create temporary relation in non-temporary schema");
-    if (!IsSystemSchema(schema->id) &&
-        (GetCatalog().GetPrivileges(GetRoleId(), schema->access) & kPrivilegeCreate) != 0)
-      return schema->id;
-    return MakeError(StatusCode::kInsufficientPrivilege, "permission denied for schema {}",
-                     schema->name);
+    RETURN_IF_ERROR(CheckCanCreateInSchema(*this, schema->id));
+    return schema->id;
   });
 }
 

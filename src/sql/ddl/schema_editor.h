@@ -79,6 +79,7 @@ class SchemaEditor {
   RoutineHost& GetRoutineHost() const { return *inputs_.routine_host; }
   QueryTarget& GetQueryTarget() const { return *inputs_.query_target; }
   ObjectId GetRoleId() const { return inputs_.role_id; }
+  void RecordRewrite(KeyspaceId keyspace) const { inputs_.catalog.RecordRewrite(keyspace); }
 
   Status RestartTransaction(bool should_commit) {
     if (should_commit) RETURN_IF_ERROR(FinishStatement());
@@ -133,6 +134,8 @@ class SchemaEditor {
   Result<ObjectId> LockResolvedObject(TableLockMode mode,
                                       absl::FunctionRef<Result<ObjectId>()> resolve);
   Status CheckOwnership(ObjectId id) const;
+  // Requires one of `accepted_privileges` on each partition of the table; 0 requires ownership.
+  Status CheckPartitionPrivileges(ObjectId table_id, PrivilegeSet accepted_privileges = 0) const;
   Status CheckTypeUsage(const Type& type) const;
   // Keeps the role from being dropped. Returns kPublicRoleId for PUBLIC.
   Result<ObjectId> ResolveRole(const PgQuery__RoleSpec& role,

@@ -4,6 +4,7 @@
 
 #include "sql/analyzer/schema_expressions.h"
 #include "sql/catalog/bound_text.h"
+#include "sql/ddl/object_lookup.h"
 #include "sql/parser/option_list.h"
 #include "sql/types/text_format.h"
 
@@ -204,6 +205,7 @@ Result<std::string> CreateColumnSequence(SchemaEditor& editor, const Table& tabl
     return Status(StatusCode::kSyntaxError, "conflicting or redundant options");
   }
 
+  RETURN_IF_ERROR(CheckCanCreateInSchema(editor, table.schema_id));
   Sequence sequence{.type = column.type,
                     .owner_table_id = table.id,
                     .owner_column_index = column_index,

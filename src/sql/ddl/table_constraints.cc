@@ -251,6 +251,7 @@ Status TableEditor::AddKey(const PgQuery__Constraint& constraint, std::string_vi
     return MakeUnsupportedError("DEFERRABLE with USING INDEX");
   if (*constraint.indexname != '\0') return AdoptIndex(constraint);
   if (*constraint.indexspace != '\0') return MakeUnsupportedError("TABLESPACE");
+  RETURN_IF_ERROR(CheckCanCreateInSchema(editor_, GetTable().schema_id));
 
   const bool is_primary = constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY;
   ASSIGN_OR_RETURN(const std::vector<int> column_indexes,

@@ -217,6 +217,7 @@ Status TableEditor::Rewrite(Table table, std::vector<std::string> expressions,
   }
   RETURN_IF_ERROR(RewriteTable(editor_.GetCatalog(), old_table, destination, expressions,
                                editor_.GetEnvironment()));
+  editor_.RecordRewrite(table.keyspace);
   RETURN_IF_ERROR(ValidateDeferrableKeys(table, editor_.GetEnvironment()));
   editor_.Put(std::move(table));
   return MakeOkStatus();

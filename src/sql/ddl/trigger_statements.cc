@@ -118,6 +118,8 @@ Status CreateTrigger(SchemaEditor& editor, const PgQuery__CreateTrigStmt& statem
                                         .lock_mode = TableLockMode::kShareRowExclusive,
                                         .accepted_privileges = kPrivilegeTrigger}));
   RETURN_IF_ERROR(CheckTriggerKind(statement, relation));
+  if (statement.row)
+    RETURN_IF_ERROR(editor.CheckPartitionPrivileges(relation.table->id, kPrivilegeTrigger));
   Table table = *relation.table;
   ASSIGN_OR_RETURN(Trigger trigger, DescribeTrigger(editor, statement, table));
   const auto position = std::ranges::lower_bound(table.triggers, trigger.name, {}, &Trigger::name);

@@ -130,6 +130,8 @@ Status CreateView(SchemaEditor& editor, const PgQuery__ViewStmt& statement) {
                                              : "check_option=cascaded");
   }
   RETURN_IF_ERROR(NameQueryColumns(PARSE_LIST(statement, aliases), properties.columns));
+  for (size_t index = view.columns.size(); index < properties.columns.size(); ++index)
+    RETURN_IF_ERROR(editor.CheckTypeUsage(properties.columns[index].type));
   RETURN_IF_ERROR(ExtendViewColumns(editor.GetCatalog(), properties.columns, view));
   RETURN_IF_ERROR(RefreshEnumLiterals(editor, properties.bindings));
   ASSIGN_OR_RETURN(view.view_query,

@@ -92,6 +92,9 @@ Result<std::shared_ptr<StatementPlan>> BuildPlan(const StatementSource& source,
   if (query->node_case == PG_QUERY__NODE__NODE_EXPLAIN_STMT) {
     RETURN_IF_ERROR(ApplyExplainOptions(*query->explain_stmt, *plan));
     query = query->explain_stmt->query;
+    // REFRESH compiles to the view's query, which only the session may run, as the view's owner.
+    if (!IsCompilableStatement(*query))
+      return MakeUnsupportedError(fmt::format("EXPLAIN of {}", GetNodeTypeName(*query)));
   }
   const std::string& text = source.tree->GetText();
   StatementBuilder builder(plan->statement, source.catalog.get(), text);

@@ -11,8 +11,6 @@
 namespace tallydb::sql {
 namespace {
 
-constexpr size_t kMaximumNormalizedSourceSizeBytes = 16 << 10;
-
 // Shortens `text` if it ends inside a token.
 std::span<PgQuery__ScanToken* const> ScanCompleteTokens(std::string& text, Arena& arena) {
   while (!text.empty()) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <string>
 #include <string_view>
 
 namespace tallydb::sql {
@@ -18,5 +19,9 @@ ScanCost EstimateScanCost(std::string_view text, const ScanCost& limit);
 
 // True if `text`, including its strings, has `length` consecutive operator characters.
 bool HasOperatorRun(std::string_view text, size_t length);
+
+// Returns the first tokens of `text`, about `maximum_size_bytes` of them, without comments and
+// repeated whitespace. A long string constant becomes empty, and any other long token is truncated.
+std::string CompactStatementText(std::string_view text, size_t maximum_size_bytes);
 
 }  // namespace tallydb::sql

@@ -1,6 +1,7 @@
 #include "sql/routines/invocation.h"
 
 #include "sql/analyzer/routine_resolution.h"
+#include "sql/catalog/transaction_catalog.h"
 #include "sql/parser/option_list.h"
 #include "sql/plpgsql/plpgsql_routine.h"
 #include "sql/routines/routine_cache.h"
@@ -90,9 +91,21 @@ Status Invoke(RoutineHost& host, ObjectId routine_id, const RoutineCall* planned
   return host.RunWithRoutineSettings(*routine, call);
 }
 
+// On a replica, the statements of a volatile function move the session to newer catalogs. Their
+// functions can compute other keys than those in the indexes of the calling statement's snapshot.
+Status RestoreSnapshotCatalog(const ExecutionEnvironment& environment) {
+  StatementScope* const statement = environment.statement;
+  if (statement == nullptr || statement->GetConnection().IsOnPrimary() ||
+      statement->FindSnapshot() == nullptr)
+    return {};
+  return environment.catalog->RefreshForStatement(*statement);
+}
+
 // After DDL, a function that PostgreSQL would have inlined runs with the catalog of its caller's
 // plan, and so do all functions that it calls.
 Status Invoke(RoutineHost& host, const RoutineCall& call, Invocation invocation) {
+  if (call.routine->volatility != Volatility::kVolatile)
+    RETURN_IF_ERROR(RestoreSnapshotCatalog(host.GetEnvironment()));
   const Catalog& current = *host.GetCatalog();
   if (call.catalog && call.catalog.get() != &current && !host.HasUntrustedRoles() &&
       call.catalog->GetSearchPath() == current.GetSearchPath()) {

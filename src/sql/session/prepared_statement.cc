@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sql/catalog/latest_access.h"
+
 namespace tallydb::sql {
 namespace {
 
@@ -48,6 +50,18 @@ Status CheckTablePrivileges(SessionContext& context, std::span<const TableUse> t
     }
   }
   return MakeOkStatus();
+}
+
+Status CheckSnapshotHasLatestPolicies(SessionContext& context, std::span<const TableUse> tables) {
+  const Catalog* latest = context.GetTransactionCatalog().FindNewerCatalog();
+  if (latest == nullptr) return {};
+  // The policies of a view's owner apply to its tables.
+  const bool reads_view = std::ranges::any_of(
+      tables, [](const TableUse& use) { return use.table->kind == TableKind::kView; });
+  for (const TableUse& use : tables)
+    RETURN_IF_ERROR(CheckPoliciesAreUnchanged(
+        *use.table, reads_view ? kNoObjectId : context.GetRoleId(), *latest));
+  return {};
 }
 
 // Returns the query that determines the parameter types of a utility statement, or nullptr.
@@ -177,7 +191,10 @@ Result<bool> LockTables(SessionContext& context, const Catalog& catalog,
   if (!is_authorized) RETURN_IF_ERROR(CheckTablePrivileges(context, tables));
   StatementScope& statement = context.GetStatement();
   // A replica reads the catalog and the rows from one snapshot.
-  if (!statement.GetConnection().IsOnPrimary()) return true;
+  if (!statement.GetConnection().IsOnPrimary()) {
+    RETURN_IF_ERROR(CheckSnapshotHasLatestPolicies(context, tables));
+    return true;
+  }
   for (const TableUse& use : tables) {
     if (!use.is_implicit) RETURN_IF_ERROR(statement.LockTable(use.table->id, use.GetLockMode()));
   }

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <algorithm>
+#include <set>
+
 #include "sql/session/portal.h"
 #include "sql/session/session_context.h"
 
@@ -10,28 +13,34 @@ namespace tallydb::sql {
 class RestrictedOperation {
  public:
   RestrictedOperation(SessionContext& context, const PortalTable& portals)
-      : context_(context), portals_(portals) {}
+      : context_(context), portals_(portals) {
+    for (const auto& [name, portal] : portals.GetNamedPortals()) outer_portals_.insert(portal);
+  }
 
   // Restores the settings. Fails with 42501 if a function has deferred a trigger or opened a
   // cursor.
   Status Finish() const {
     context_.GetSettings().RestoreState(settings_);
-    if (CountDeferredWork() == deferred_work_count_) return {};
+    const auto is_outer = [&](const auto& entry) { return outer_portals_.contains(entry.second); };
+    if (GetEventCount() == event_count_ &&
+        std::ranges::all_of(portals_.GetNamedPortals(), is_outer))
+      return {};
     return {StatusCode::kInsufficientPrivilege,
             "a function of an index or materialized view cannot defer a trigger or leave a cursor "
             "open"};
   }
 
  private:
-  std::pair<uint64_t, size_t> CountDeferredWork() const {
-    return {context_.GetBlock().GetDeferredChecks().GetEvents().GetEventCount(),
-            portals_.ListUncommittedCursorPlans().size()};
+  // Cannot decrease, because SessionRoutineHost::RunUtility refuses SET CONSTRAINTS.
+  uint64_t GetEventCount() const {
+    return context_.GetBlock().GetDeferredChecks().GetEvents().GetEventCount();
   }
 
   SessionContext& context_;
   const PortalTable& portals_;
   const SessionSettings::State settings_ = context_.GetSettings().GetState();
-  const std::pair<uint64_t, size_t> deferred_work_count_ = CountDeferredWork();
+  const uint64_t event_count_ = GetEventCount();
+  std::set<std::shared_ptr<Portal>> outer_portals_;
 };
 
 }  // namespace tallydb::sql

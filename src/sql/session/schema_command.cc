@@ -221,7 +221,8 @@ Result<std::string> RunSchemaCommand(SessionContext& context, PortalTable& porta
     return begin_statement();
   };
   const auto send_notice = [&](const Status& notice) {
-    context.SendNotice(NoticeSeverity::kNotice, notice);
+    const bool is_warning = FormatSqlState(notice.GetCode()).starts_with("01");
+    context.SendNotice(is_warning ? NoticeSeverity::kWarning : NoticeSeverity::kNotice, notice);
   };
   RETURN_IF_ERROR(begin_statement());
   // Every node holds the whole catalog in memory.

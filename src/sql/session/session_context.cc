@@ -56,6 +56,7 @@ SessionContext::SessionContext(NodeState& node, ClientConnection& connection,
 }
 
 SessionContext::~SessionContext() {
+  AuditTransactionEnd("rollback");
   const std::lock_guard lock(node_.sessions_mutex);
   node_.sessions.erase(process_id_);
   node_.temporary_schema_ids.erase(catalog_.GetTemporarySchema().id);

@@ -96,6 +96,9 @@ class SessionContext final : public SessionServices, private SystemState {
   std::atomic<WaitEvent>& GetWaitEvent() { return activity_.wait_event; }
   // Audits a statement that defines objects, roles or privileges, and later its transaction's end.
   void AuditDefinition(const ParsedStatement& statement, const Status& outcome);
+  // Counts the session's successful audited statements that no rollback to a savepoint has undone.
+  uint64_t GetAuditedStatementCount() const { return audited_statement_count_; }
+  void AuditSavepointRollback(uint64_t savepoint_statement_count);
   void AuditTransactionEnd(std::string_view outcome, std::string_view gid = {}) {
     if (std::exchange(has_audited_statement_, false)) [[unlikely]]
       WriteSessionAuditRecord("transaction_end",
@@ -248,6 +251,7 @@ class SessionContext final : public SessionServices, private SystemState {
   MonotonicTime statement_start_time_ = kNoDeadline;  // Until the statement's end is reported.
   MonotonicTime replication_wait_start_time_ = kNoDeadline;
   bool has_audited_statement_ = false;
+  uint64_t audited_statement_count_ = 0;
   uint64_t default_settings_version_ = 0;
 };
 

@@ -77,7 +77,16 @@ void SessionContext::AuditDefinition(const ParsedStatement& statement, const Sta
       {{"statement", statement.GetNormalizedText()},
        {"sqlstate", outcome.IsOk() ? "00000" : FormatSqlState(outcome.GetCode())}});
   has_audited_statement_ = block_.GetState() != BlockState::kIdle;
+  if (outcome.IsOk()) ++audited_statement_count_;
   if (++node_.definition_count % kDefinitionsPerUsagePruning == 0) PruneRelationUsage(GetCatalog());
+}
+
+void SessionContext::AuditSavepointRollback(uint64_t savepoint_statement_count) {
+  const uint64_t undone_count = std::exchange(audited_statement_count_, savepoint_statement_count) -
+                                savepoint_statement_count;
+  if (undone_count > 0)
+    WriteSessionAuditRecord("savepoint_rollback",
+                            {{"statement_count", std::to_string(undone_count)}});
 }
 
 void SessionContext::WriteSessionAuditRecord(std::string_view event, AuditFields fields) {
@@ -98,9 +107,11 @@ Status SessionContext::RunNodeCommand(NodeCommand command) {
   static constexpr const char* kFunctionNames[] = {"pg_stat_statements_reset", "pg_stat_reset",
                                                    "pg_reload_conf"};
   const char* const name = kFunctionNames[ToInteger(command)];
-  if (!GetCatalog().IsSuperuser(GetRoleId()))
+  const bool is_permitted = GetCatalog().IsSuperuser(GetRoleId());
+  WriteSessionAuditRecord(is_permitted ? "administration" : "refused_administration",
+                          {{"command", name}});
+  if (!is_permitted)
     return MakeError(StatusCode::kInsufficientPrivilege, "permission denied for function {}", name);
-  WriteSessionAuditRecord("administration", {{"command", name}});
   if (command == NodeCommand::kReloadConfiguration) return node_.options.reload_configuration();
   if (command == NodeCommand::kResetRelationUsage) {
     ResetRelationUsage();

@@ -131,16 +131,19 @@ Result<bool> SessionContext::SignalConnection(int32_t process_id, bool should_te
   if (entry == node_.sessions.end()) return false;
   SessionContext& target = *entry->second;
   const Catalog& catalog = GetCatalog();
-  if ((!catalog.HasPrivilegesOfRole(GetRoleId(), target.role_id_) &&
+  const bool is_refused =
+      (!catalog.HasPrivilegesOfRole(GetRoleId(), target.role_id_) &&
        !catalog.HasPrivilegesOfRole(GetRoleId(), kSignalBackendRoleId)) ||
-      (catalog.IsSuperuser(target.role_id_) && !catalog.IsSuperuser(GetRoleId()))) {
+      (catalog.IsSuperuser(target.role_id_) && !catalog.IsSuperuser(GetRoleId()));
+  WriteSessionAuditRecord(
+      is_refused ? "refused_administration" : "administration",
+      {{"command", should_terminate ? "pg_terminate_backend" : "pg_cancel_backend"},
+       {"arguments", std::to_string(process_id)}});
+  if (is_refused) {
     return MakeError(StatusCode::kInsufficientPrivilege,
                      "permission denied to signal process {} of role \"{}\"", process_id,
                      target.user_name_);
   }
-  WriteSessionAuditRecord("administration", {{"command", should_terminate ? "pg_terminate_backend"
-                                                                          : "pg_cancel_backend"},
-                                             {"arguments", std::to_string(process_id)}});
   if (!should_terminate) {
     target.Cancel();
     return true;

@@ -8,6 +8,7 @@
 #include "sql/routines/embedded_query.h"
 #include "sql/routines/frame.h"
 #include "sql/routines/invocation.h"
+#include "sql/session/restricted_operation.h"
 #include "sql/session/session.h"
 #include "sql/session/setting_statements.h"
 #include "sql/session/statement_runner.h"
@@ -151,15 +152,17 @@ Result<bool> SessionRoutineHost::LockAndAuthorize(const CompiledStatement& plan,
 Status SessionRoutineHost::RunUtility(const std::shared_ptr<const ParseTree>& tree,
                                       const ParseNode& node, const SourceQuery& source,
                                       RowConsumer consume) {
-  // The functions that DDL calls as another role must not replace the statements of the session.
+  // The functions that DDL calls as another role must not change the state of the session.
   if (context_.GetAlteredTableId() && context_.GetDefinerRoleId() != kNoObjectId &&
       (node.node_case == PG_QUERY__NODE__NODE_PREPARE_STMT ||
        node.node_case == PG_QUERY__NODE__NODE_DEALLOCATE_STMT ||
+       node.node_case == PG_QUERY__NODE__NODE_CONSTRAINTS_SET_STMT ||
+       node.node_case == PG_QUERY__NODE__NODE_CLOSE_PORTAL_STMT ||
        node.node_case == PG_QUERY__NODE__NODE_LISTEN_STMT ||
        node.node_case == PG_QUERY__NODE__NODE_UNLISTEN_STMT))
     return {StatusCode::kInsufficientPrivilege,
-            "cannot execute PREPARE, DEALLOCATE, LISTEN or UNLISTEN within a security-restricted "
-            "operation"};
+            "cannot execute PREPARE, DEALLOCATE, SET CONSTRAINTS, CLOSE, LISTEN or UNLISTEN within "
+            "a security-restricted operation"};
   if (node.node_case == PG_QUERY__NODE__NODE_TRANSACTION_STMT) {
     return MakeUnsupportedError("this transaction command in a routine");
   }
@@ -256,7 +259,11 @@ Status SessionRoutineHost::RunAsRole(ObjectId role_id, Action action) {
   }
   const ScopedValue scoped_trust(context_.GetNameTrust(),
                                  role_ids.empty() ? NameTrust() : NameTrust{role_ids, {role_id}});
-  return RunAsDefiner(role_id, action);
+  if (!context_.GetAlteredTableId()) return RunAsDefiner(role_id, action);
+  // Any DDL statement can build an index.
+  const RestrictedOperation operation(context_, runner_.GetPortals());
+  RETURN_IF_ERROR(RunAsDefiner(role_id, action));
+  return operation.Finish();
 }
 
 Status SessionRoutineHost::RunAsDefiner(ObjectId role_id, Action action) {

@@ -11,6 +11,7 @@
 #include "base/coding.h"
 #include "base/memory_governor.h"
 #include "sql/parser/normalized_text.h"
+#include "sql/parser/token_count.h"
 #include "sql/session/statement_statistics.h"
 #include "sql/session/template_check.h"
 #include "sql/types/strings.h"
@@ -158,9 +159,14 @@ ParsedStatement::ParsedStatement(std::shared_ptr<const ParseTree> tree, const Pa
       text_(text.empty() ? std::string_view(tree_->GetText()) : text) {}
 
 std::string ParsedStatement::GetNormalizedText() const {
-  return NormalizeStatementText(text_, /*replaces_numbers=*/is_query_ ||
-                                           node_.node_case == PG_QUERY__NODE__NODE_EXECUTE_STMT ||
-                                           FindInnerQuery(node_) != nullptr);
+  // Comments and constants must not displace the clauses of DDL from its audit record.
+  const bool should_compact = !is_query_ && text_.size() > kMaximumNormalizedSourceSizeBytes;
+  const std::string compact_text =
+      should_compact ? CompactStatementText(text_, kMaximumNormalizedSourceSizeBytes) : "";
+  return NormalizeStatementText(
+      should_compact ? std::string_view(compact_text) : std::string_view(text_),
+      /*replaces_numbers=*/is_query_ || node_.node_case == PG_QUERY__NODE__NODE_EXECUTE_STMT ||
+          FindInnerQuery(node_) != nullptr);
 }
 
 const std::shared_ptr<const StatementIdentity>& ParsedStatement::GetIdentity() const {

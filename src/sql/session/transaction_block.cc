@@ -156,6 +156,7 @@ Status TransactionBlock::CreateSavepoint(std::string_view name) {
                          settings_.GetState(), is_read_only_, deferred_checks_.CreateSavepoint()});
   if (notifications_) savepoints_.back().notifications = notifications_->CreateSavepoint();
   savepoints_.back().has_failed_call = has_failed_call_;
+  savepoints_.back().audited_statement_count = context_.GetAuditedStatementCount();
   return MakeOkStatus();
 }
 
@@ -201,6 +202,7 @@ void TransactionBlock::RestoreLastSavepoint() {
   settings_.RestoreState(savepoint.settings);
   is_read_only_ = savepoint.is_read_only;
   has_failed_call_ = savepoint.has_failed_call;
+  context_.AuditSavepointRollback(savepoint.audited_statement_count);
   deferred_checks_.RollbackToSavepoint(savepoint.deferred_checks);
   if (notifications_) notifications_->RollbackToSavepoint(savepoint.notifications);
 }

@@ -124,6 +124,7 @@ class TransactionBlock {
     DeferredChecks::Savepoint deferred_checks;
     SessionNotifications::Savepoint notifications;
     bool has_failed_call = false;
+    uint64_t audited_statement_count = 0;
   };
 
   Result<size_t> FindSavepoint(std::string_view name) const;

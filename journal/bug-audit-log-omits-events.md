@@ -1,0 +1,34 @@
+# The audit log omits events
+
+## Found by
+
+An independent model tester (access).
+
+## Symptom
+
+A long comment hides a statement. A login without TLS, a change stream and a refused SQL function leave no record (`access/audit_log_omits_events`),
+nor do a disconnect and a rollback to a savepoint (`access/audit_log_omits_rollbacks`).
+
+## Cause
+
+The text was truncated before its normalization, refusals returned before their record, and the other paths had none.
+
+## Fix
+
+Long DDL is compacted first, by the lexer that allocates nothing for each token. Each of the other events has a record.
+
+Still open: while nothing reads stderr, records beyond 8 MB are dropped, and a crash loses the queue (`access/crash_loses_queued_audit_records`). No
+complete fix keeps the promise that the audit log never delays a statement. With a blocked reader, any finite queue must drop a record or stop its
+statement. A record that survives a power loss must be synced before the reply. A queue on disk would narrow both losses; it was not built.
+
+## Failed attempts
+
+None.
+
+## Cost
+
+More records, and the new event `savepoint_rollback`. Speed was not measured.
+
+## Tests
+
+The three reproductions.

@@ -1,0 +1,29 @@
+# GRANT by a role that is not the owner fails
+
+## Found by
+
+A model that read the manual and the journal.
+
+## Symptom
+
+It gives 42501, where PostgreSQL warns if the role has any privilege on the object (`recorded/grant_by_other_role_fails`).
+
+## Cause
+
+`GRANT` and `REVOKE` shared the ownership check of `ALTER`.
+
+## Fix
+
+Such a role gets the warning 01007 or 01006, and takes no lock.
+
+## Failed attempts
+
+None.
+
+## Cost
+
+None.
+
+## Tests
+
+The reproduction.
