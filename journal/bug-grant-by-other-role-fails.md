@@ -10,11 +10,14 @@ It gives 42501, where PostgreSQL warns if the role has any privilege on the obje
 
 ## Cause
 
-`GRANT` and `REVOKE` shared the ownership check of `ALTER`.
+`GRANT` and `REVOKE` shared the ownership check of `ALTER`. That lookup also ignored a foreign key's column privileges
+(`access/foreign_key_ignores_column_privilege`).
 
 ## Fix
 
-Such a role gets the warning 01007 or 01006, and takes no lock.
+Such a role gets the warning 01007 or 01006, and takes no lock. A foreign key accepts `REFERENCES` on each referenced column.
+
+Five other refusals stay open, without an attempt (`access/sufficient_privileges_are_refused`).
 
 ## Failed attempts
 
@@ -26,4 +29,4 @@ None.
 
 ## Tests
 
-The reproduction.
+The three reproductions.

@@ -246,6 +246,12 @@ Status SchemaEditor::CheckPermission(const Relation& relation,
   const bool is_sequence = relation.sequence != nullptr;
   const AccessControl& access = is_sequence ? relation.sequence->access : relation.table->access;
   const Catalog& catalog = GetCatalog();
+  if (request.accepts_column_privileges &&
+      std::ranges::any_of(relation.table->columns, [&](const Column& column) {
+        return (catalog.GetColumnPrivileges(GetRoleId(), column) & request.accepted_privileges) !=
+               0;
+      }))
+    return MakeOkStatus();
   const bool needs_ownership = request.accepted_privileges == 0;
   if (needs_ownership
           ? catalog.HasPrivilegesOfRole(GetRoleId(), access.owner_id)

@@ -40,6 +40,7 @@ struct RelationRequest {
   bool is_missing_ok = false;
   StatusCode missing_code = StatusCode::kUndefinedTable;
   bool accepts_materialized_view = false;  // In place of a table.
+  bool accepts_column_privileges = false;  // On any column; the caller must check which ones.
 };
 
 // The table that the session fills after CREATE TABLE AS, or CREATE or REFRESH MATERIALIZED VIEW.

@@ -85,6 +85,20 @@ Status MakeUnknownConstraintError(const Table& table, std::string_view name) {
 }
 
 // Sets the parent columns and the parent index of `key`.
+Status CheckReferencesPrivilege(const SchemaEditor& editor, const Table& parent,
+                                const ForeignKey& key) {
+  const Catalog& catalog = editor.GetCatalog();
+  for (const int index : key.parent_column_indexes) {
+    const PrivilegeSet privileges =
+        catalog.GetPrivileges(editor.GetRoleId(), parent.access) |
+        catalog.GetColumnPrivileges(editor.GetRoleId(), parent.columns[index]);
+    if ((privileges & kPrivilegeReferences) == 0)
+      return MakeError(StatusCode::kInsufficientPrivilege, "permission denied for table {}",
+                       parent.name);
+  }
+  return {};
+}
+
 Status ResolveParentKey(const Table& parent, ParseNodeList column_names, ForeignKey& key) {
   if (!column_names.empty()) {
     ASSIGN_OR_RETURN(key.parent_column_indexes, ResolveColumns(parent, column_names));
@@ -371,7 +385,8 @@ Status TableEditor::AddForeignKey(const PgQuery__Constraint& constraint,
   ASSIGN_OR_RETURN(const Relation parent,
                    editor_.LockRelation(QualifiedName::FromRangeVariable(*constraint.pktable),
                                         {.lock_mode = TableLockMode::kShareRowExclusive,
-                                         .accepted_privileges = kPrivilegeReferences}));
+                                         .accepted_privileges = kPrivilegeReferences,
+                                         .accepts_column_privileges = true}));
   RETURN_IF_ERROR(
       LockPartitions(editor_, parent.table->id, TableLockMode::kShareRowExclusive).GetStatus());
   Table table = GetTable();
@@ -393,6 +408,7 @@ Status TableEditor::AddForeignKey(const PgQuery__Constraint& constraint,
                    ResolveColumns(table, PARSE_LIST(constraint, fk_attrs), column_name));
   ASSIGN_OR_RETURN(key.name, ChooseConstraintName(constraint.conname, key.column_indexes, "fkey"));
   RETURN_IF_ERROR(ResolveParentKey(*parent.table, PARSE_LIST(constraint, pk_attrs), key));
+  RETURN_IF_ERROR(CheckReferencesPrivilege(editor_, *parent.table, key));
   RETURN_IF_ERROR(CheckForeignKeyTypes(table, *parent.table, key));
   ASSIGN_OR_RETURN(key.id, editor_.AllocateId());
   if (!is_new_ && key.is_validated) {

@@ -5,7 +5,6 @@
 from access_support import IS_CONTROL, Node, PostgresNode, execute_checked, exit_with_failures
 
 STATEMENTS = ["WITH unused AS (SELECT number FROM cards) SELECT id FROM cards",
-              "CREATE TABLE charges (card_id int REFERENCES cards)",
               "CREATE VIEW card_ids AS SELECT id FROM cards; TABLE card_ids",
               "UPDATE all_cards SET id = 1",
               "SELECT add_all(1)",
@@ -14,7 +13,7 @@ STATEMENTS = ["WITH unused AS (SELECT number FROM cards) SELECT id FROM cards",
 with PostgresNode() if IS_CONTROL else Node() as node:
     teller = node.connect_as_new_role("teller")
     execute_checked(node.connect(), """CREATE SCHEMA teller AUTHORIZATION teller;
-        CREATE TABLE cards (id int PRIMARY KEY, number text); GRANT SELECT (id), REFERENCES (id) ON cards TO teller;
+        CREATE TABLE cards (id int PRIMARY KEY, number text); GRANT SELECT (id) ON cards TO teller;
         CREATE VIEW all_cards AS TABLE cards; GRANT UPDATE (id) ON all_cards TO teller;
         CREATE VIEW verifiers AS SELECT rolpassword FROM pg_authid; GRANT SELECT ON verifiers TO teller;
         CREATE FUNCTION add_value(int, int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN $1 + $2; END';
