@@ -12,6 +12,10 @@
 namespace tallydb::sql {
 namespace {
 
+// A sum takes the scale of its delta, and so enlarges the row for every holder. With this limit, 4
+// MiB of reserved rows grow to at most 28 MiB, which fits one log record beside their assignments.
+constexpr int kMaximumDeltaScale = 36;
+
 // Returns the amounts for which `amount comparison limit` holds, without a limit on the other side.
 AmountRange SolveComparison(Comparison comparison, const RoundedAmount& limit) {
   constexpr Amount kUnlimited = 4 * kMaximumAmount;
@@ -65,7 +69,7 @@ bool EscrowWriter::AddIncrement(const IncrementedColumn& increment) {
     }
     if (number.GetType() == TypeId::kNumeric && type.id == TypeId::kNumeric &&
         type.modifier == kNoTypeModifier) {
-      if (GetNumericScale(number) > UINT8_MAX) return false;
+      if (GetNumericScale(number) > kMaximumDeltaScale) return false;
       column.delta_scale =
           std::max(column.delta_scale, static_cast<uint8_t>(GetNumericScale(number)));
     }

@@ -58,6 +58,8 @@ CASES = [
     (make_update("wallets", "- 60"), make_update("funded", "- 41"), LOCK_TIMEOUT),
     (make_update("funded", "- 60"), make_update("funded", "- 101"), "44000"),
     (make_update("wallets", "+ 1"), make_update("even", "+ 2"), LOCK_TIMEOUT),
+    (make_update("wallets", "+ 1"), make_update("wallets", "+ round(1, 36)"), 1),
+    (make_update("wallets", "+ 1"), make_update("wallets", "+ round(1, 37)"), LOCK_TIMEOUT),
     (make_update("opened", "+ 1"), make_update("opened", "+ 1"), 1),
     ("DELETE FROM wallets WHERE id = 2", make_update("opened", "+ 1", 2), 0),
     ("DELETE FROM wallets WHERE id = 2", TELLER + make_update("wallets", "+ 1", 2), 0),
