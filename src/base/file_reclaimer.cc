@@ -25,10 +25,7 @@ std::atomic<int> backlog_file_count = 0;
 bool IsLastReference(int descriptor) {
   struct stat attributes {};
   if (fstat(descriptor, &attributes) != 0 || attributes.st_nlink > 0) return false;
-  // The kernel grants a write lease only on a file that is open once. An open that races with the
-  // lease sends a signal, and the default one, SIGIO, is fatal.
-  return fcntl(descriptor, F_SETSIG, SIGURG) == 0 && fcntl(descriptor, F_SETLEASE, F_WRLCK) == 0 &&
-         fcntl(descriptor, F_SETLEASE, F_UNLCK) == 0;
+  return ProbeWriteLease(descriptor) == 0;
 }
 
 void TruncateInSteps(int descriptor, uint64_t size_bytes) {
@@ -41,6 +38,15 @@ void TruncateInSteps(int descriptor, uint64_t size_bytes) {
 }
 
 }  // namespace
+
+int ProbeWriteLease(int descriptor) {
+  // The kernel grants a write lease only on a file that is open once. An open that races with the
+  // lease sends a signal, and the default one, SIGIO, is fatal.
+  const bool is_granted = fcntl(descriptor, F_SETSIG, SIGURG) == 0 &&
+                          fcntl(descriptor, F_SETLEASE, F_WRLCK) == 0 &&
+                          fcntl(descriptor, F_SETLEASE, F_UNLCK) == 0;
+  return is_granted ? 0 : errno;
+}
 
 void ReclaimFileGradually(int descriptor, uint64_t size_bytes) {
   // Never destroyed, so that the exit does not wait for a truncation.

@@ -7,6 +7,10 @@
 
 namespace tallydb {
 
+// Returns 0 if the file is open only as `descriptor`, EAGAIN if it is also open elsewhere, and
+// another errno if that is unknown.
+int ProbeWriteLease(int descriptor);
+
 // Takes over `descriptor`, which must be writable, and closes it on a background thread. If the
 // file has no name and no other descriptor, that thread first truncates it in small steps: freeing
 // 64 MiB at once can delay the log's syncs by tens of milliseconds. Does not block. Thread-safe.

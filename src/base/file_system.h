@@ -60,6 +60,8 @@ class FileSystem {
   virtual Status Remove(const std::string& path) = 0;
   // Removes a file without waiting until its space is free; see base/file_reclaimer.h.
   virtual Status RemoveGradually(const std::string& path) { return Remove(path); }
+  // True if any process has the file open; false if that is unknown.
+  virtual bool IsFileOpen(const std::string& /*path*/) { return false; }
   virtual Status SyncDirectory(const std::string& path) = 0;
   virtual Result<DiskSpace> GetDiskSpace(const std::string& path) = 0;
 };

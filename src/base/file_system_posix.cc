@@ -139,6 +139,14 @@ class PosixFileSystem final : public FileSystem {
     return status;
   }
 
+  bool IsFileOpen(const std::string& path) override {
+    const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+    if (descriptor < 0) return false;
+    const bool is_open = ProbeWriteLease(descriptor) == EAGAIN;
+    close(descriptor);
+    return is_open;
+  }
+
   Status SyncDirectory(const std::string& path) override {
     ASSIGN_OR_RETURN(const auto directory, OpenPosixFile(path, OpenMode::kReadOnly));
     return directory->SyncWithMetadata();

@@ -7,7 +7,6 @@
 #include <cerrno>
 #include <mutex>
 
-#include "base/checksum.h"
 #include "log/end_marker_file.h"
 #include "log/log_manifest.h"
 #include "log/log_recovery.h"
@@ -43,7 +42,6 @@ class Log::Implementation {
     ASSIGN_OR_RETURN(std::optional<LogManifest> manifest, LoadManifest());
     if (!manifest) return CreateEmptyLog();
     next_segment_number_ = manifest->segments.back().number + 1;
-    next_salt_seed_ = manifest->segments.back().salt;
     if (!options_.is_read_only) {
       // The manifest can be the result of a rename that is not durable yet.
       RETURN_IF_ERROR(file_system_.SyncDirectory(options_.directory));
@@ -64,12 +62,13 @@ class Log::Implementation {
       options.synced_index = std::max(options.synced_index, marker->end.last_position.index);
     }
     Result<LogRecoveryReport> report =
-        RecoverSegments(file_system_, options, directory_, *manifest);
+        RecoverSegments(file_system_, options, directory_, *manifest, next_salt_seed_);
     if (!report.IsOk())
       RETURN_IF_ERROR(CheckSegmentIsListed(last_segment, last_segment.first_index));
     ASSIGN_OR_RETURN(report_, std::move(report));
     manifest_ = *std::move(manifest);
     if (!options_.is_read_only) return StartSegmentAfter(manifest_.GetLastIndex());
+    if (options_.keeps_segments_open) RETURN_IF_ERROR(OpenAllSegments());
     write_error_ = MakeError(StatusCode::kReadOnlySqlTransaction, "log {} is open read-only",
                              options_.directory);
     return MakeOkStatus();
@@ -187,6 +186,18 @@ class Log::Implementation {
                      manifest->start.index + 1);
   }
 
+  Status OpenAllSegments() {
+    for (const Segment& segment : manifest_.segments) {
+      auto file = file_system_.OpenFile(directory_.GetPath(segment.number), OpenMode::kReadOnly);
+      if (!file.IsOk()) {
+        open_segments_.clear();  // The cause can be the limit of descriptors.
+        return CheckSegmentIsListed(segment, segment.first_index);
+      }
+      open_segments_.emplace(segment.number, *std::move(file));
+    }
+    return MakeOkStatus();
+  }
+
   Status CreateEmptyLog() {
     if (options_.is_read_only) return MakeSystemError(ENOENT, "open the log", options_.directory);
     RETURN_IF_ERROR(CreateDurableDirectory(file_system_, options_.directory));
@@ -230,8 +241,7 @@ class Log::Implementation {
     Segment segment{.number = next_segment_number_++,
                     .first_index = manifest.GetLastIndex() + 1,
                     .last_index = manifest.GetLastIndex()};
-    segment.salt =
-        AddEndMarkerTag(ComputeChecksum(std::to_string(segment.number), next_salt_seed_));
+    segment.salt = ComputeSegmentSalt(segment.number, next_salt_seed_);
     ASSIGN_OR_RETURN(end_marker_file_,
                      OpenEndMarkerFile(file_system_, options_.directory, end_marker_));
     RETURN_IF_ERROR(directory_.CreateFile(segment.number));
@@ -296,8 +306,11 @@ class Log::Implementation {
                                             size_t size_limit_bytes) {
     CHECK(first_index <= last_index, "first_index={}, last_index={}", first_index, last_index);
     const std::string path = directory_.GetPath(segment.number);
+    const auto open_segment = open_segments_.find(segment.number);
     Result<SegmentReader> reader =
-        SegmentReader::Open(file_system_, path, segment.GetKnownSalt(), cursor);
+        open_segment != open_segments_.end()
+            ? SegmentReader(open_segment->second, segment.GetKnownSalt(), cursor)
+            : SegmentReader::Open(file_system_, path, segment.GetKnownSalt(), cursor);
     if (reader.GetStatus().GetCode() == StatusCode::kUndefinedFile) {
       return MakeError(StatusCode::kDataCorrupted, "log segment {} is missing", path);
     }
@@ -334,6 +347,7 @@ class Log::Implementation {
   FileSystem& file_system_;
   const LogOptions options_;
   LogRecoveryReport report_;
+  absl::btree_map<uint64_t, std::shared_ptr<File>> open_segments_;  // By number; set in Recover.
 
   // Used by the writing methods only.
   SegmentDirectory directory_;

@@ -23,6 +23,9 @@ struct LogOptions {
   uint64_t segment_size_bytes = uint64_t{64} << 20;
   // Changes no file. Can be used beside a running writer, and shows the entries present at Open.
   bool is_read_only = false;
+  // Requires is_read_only. Entries then stay readable after the writer has purged them, if the
+  // process has a descriptor for each segment.
+  bool keeps_segments_open = false;
   // False: damage inside the synced log fails with kDataCorrupted. True: Open checks every segment
   // and discards the entries from the damage on; the node must then catch up before it votes.
   bool discards_damaged_suffix = false;

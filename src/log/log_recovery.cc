@@ -1,5 +1,6 @@
 #include "log/log_recovery.h"
 
+#include "base/checksum.h"
 #include "log/end_marker_file.h"
 #include "log/segment_file.h"
 
@@ -36,11 +37,10 @@ Result<bool> AddSkippedEntries(const Log& reference_log, BatchCursor cursor,
 }
 
 // With `open_manifest`, scans to the first invalid batch and adds new entries to that manifest.
-// Without it, scans to segment.last_index.
-Result<SegmentScan> ScanSegment(FileSystem& file_system, const std::string& path,
-                                const Segment& segment, LogManifest* open_manifest,
-                                const Log* reference_log) {
-  SegmentScan scan{.end = GetSegmentStart(segment)};
+// Without it, scans to segment.last_index. After an error, `scan` describes the batches before it.
+Status ScanSegment(FileSystem& file_system, const std::string& path, const Segment& segment,
+                   LogManifest* open_manifest, const Log* reference_log, SegmentScan& scan) {
+  scan = {.end = GetSegmentStart(segment)};
   ASSIGN_OR_RETURN(SegmentReader reader,
                    SegmentReader::Open(file_system, path, segment.GetKnownSalt(), scan.end));
   std::vector<LogEntry> entries;
@@ -80,7 +80,7 @@ Result<SegmentScan> ScanSegment(FileSystem& file_system, const std::string& path
       open_manifest->AddEntry(entry.GetPosition(), entry.GetTime());
     }
   }
-  return scan;
+  return MakeOkStatus();
 }
 
 // After a process crash or a failed sync, the last batch can be in the page cache only, even marked
@@ -95,6 +95,12 @@ Status RewriteLastBatch(FileSystem& file_system, const std::string& path, const 
   return writer->AppendBatch(scan.last_batch_entries);
 }
 
+// True if no Append of the entry at `index` has returned.
+bool IsAfterEndMarker(FileSystem& file_system, const std::string& directory, LogIndex index) {
+  const std::optional<LogEndMarker> marker = Log::ReadEndMarker(file_system, directory);
+  return marker && index > marker->last_position.index;
+}
+
 // Returns a manifest of only `segment`, which is empty and starts after `index`.
 LogManifest MakeManifestAfter(LogIndex index, Segment segment, const LogEndMarker& end) {
   // No entry has epoch 0, so an unknown start matches no other log.
@@ -104,19 +110,43 @@ LogManifest MakeManifestAfter(LogIndex index, Segment segment, const LogEndMarke
   return {.start = {epoch, index}, .segments = {segment}};
 }
 
-// Adds the segment at `path` before those of `manifest`, and returns false unless its intact
-// entries reach manifest.start. It needs no salt: a closed segment is never empty, so its first
-// batch is not the old content of a recycled file.
-Result<bool> PrependClosedSegment(FileSystem& file_system, const std::string& path, uint64_t number,
-                                  const LogEndMarker& end, LogManifest& manifest) {
+// Returns whether the salt of `next_segment` proves that no entry was written between it and the
+// segment `number`, which ends with `chain_checksum`.
+Result<bool> IsDirectPredecessor(FileSystem& file_system, const SegmentDirectory& directory,
+                                 uint64_t number, uint64_t chain_checksum,
+                                 const Segment& next_segment) {
+  uint64_t salt = chain_checksum;
+  while (number < next_segment.number) salt = ComputeSegmentSalt(++number, salt);
+  ASSIGN_OR_RETURN(
+      SegmentReader reader,
+      SegmentReader::Open(file_system, directory.GetPath(next_segment.number), salt, {}));
+  ASSIGN_OR_RETURN(const std::optional<LogIndex> index, reader.ReadPreviousIndex());
+  return index.has_value();
+}
+
+// Adds the segment `number` before those of `manifest`, and returns false unless its intact
+// entries provably include that at manifest.start. It needs no salt: a closed segment is never
+// empty, so its first batch is not the old content of a recycled file.
+Result<bool> PrependClosedSegment(FileSystem& file_system, const SegmentDirectory& directory,
+                                  uint64_t number, const LogEndMarker& end, LogManifest& manifest) {
+  const std::string path = directory.GetPath(number);
   ASSIGN_OR_RETURN(SegmentReader reader, SegmentReader::Open(file_system, path, std::nullopt, {}));
   ASSIGN_OR_RETURN(const std::optional<LogIndex> index, reader.ReadPreviousIndex());
   if (!index || *index >= manifest.start.index) return false;
   LogManifest extended = MakeManifestAfter(*index, {.number = number, .is_salt_known = false}, end);
   const Segment segment = extended.segments.front();
-  RETURN_IF_ERROR(ScanSegment(file_system, path, segment, &extended, nullptr).GetStatus());
+  SegmentScan scan;
+  RETURN_IF_ERROR(ScanSegment(file_system, path, segment, &extended, nullptr, scan));
   const std::optional<Epoch> epoch = extended.FindEpoch(manifest.start.index);
   if (!epoch || (manifest.start.epoch != Epoch{} && *epoch != manifest.start.epoch)) return false;
+  // The file also holds truncated entries, whose replacements can have been in a lost segment.
+  // An entry is not one of them if its epoch is that of the end marker or of the next entry.
+  if (manifest.start.epoch == Epoch{} && manifest.FindEpoch(manifest.start.index + 1) != epoch) {
+    ASSIGN_OR_RETURN(const bool is_predecessor,
+                     IsDirectPredecessor(file_system, directory, number, scan.end.chain_checksum,
+                                         manifest.segments.front()));
+    if (!is_predecessor) return false;
+  }
   extended.RemoveEntriesAfter(manifest.start.index);
   for (const LogPosition epoch_start : manifest.epoch_starts) {
     if (epoch_start.epoch < *epoch) return false;
@@ -129,6 +159,10 @@ Result<bool> PrependClosedSegment(FileSystem& file_system, const std::string& pa
 }
 
 }  // namespace
+
+uint64_t ComputeSegmentSalt(uint64_t segment_number, uint64_t previous_chain_checksum) {
+  return AddEndMarkerTag(ComputeChecksum(std::to_string(segment_number), previous_chain_checksum));
+}
 
 Result<BatchState> ReadBatchWithReference(SegmentReader& reader, const Log* reference_log,
                                           std::vector<LogEntry>& entries) {
@@ -144,8 +178,8 @@ Result<BatchState> ReadBatchWithReference(SegmentReader& reader, const Log* refe
 }
 
 Result<LogRecoveryReport> RecoverSegments(FileSystem& file_system, const LogOptions& options,
-                                          const SegmentDirectory& directory,
-                                          LogManifest& manifest) {
+                                          const SegmentDirectory& directory, LogManifest& manifest,
+                                          uint64_t& chain_checksum) {
   LogRecoveryReport report;
   const size_t segment_count = manifest.segments.size();
   for (size_t segment_index = options.discards_damaged_suffix ? 0 : segment_count - 1;
@@ -153,28 +187,32 @@ Result<LogRecoveryReport> RecoverSegments(FileSystem& file_system, const LogOpti
     const Segment segment = manifest.segments[segment_index];
     const bool is_open = segment_index + 1 == segment_count;
     const std::string path = directory.GetPath(segment.number);
-    Result<SegmentScan> scan = ScanSegment(file_system, path, segment,
-                                           is_open ? &manifest : nullptr, options.reference_log);
-    const bool is_missing = scan.GetStatus().GetCode() == StatusCode::kUndefinedFile;
-    if (is_missing) scan = SegmentScan{.end = GetSegmentStart(segment)};
-    RETURN_IF_ERROR(scan.GetStatus());
-
+    SegmentScan scan;
+    const Status status = ScanSegment(file_system, path, segment, is_open ? &manifest : nullptr,
+                                      options.reference_log, scan);
+    const bool is_missing = status.GetCode() == StatusCode::kUndefinedFile;
     const LogIndex synced_index =
         is_open ? std::max(segment.last_index, options.synced_index) : segment.last_index;
-    if (is_missing || scan->has_later_batch || scan->end.next_index <= synced_index) {
+    const bool is_error_after_tail =
+        is_open && IsReadError(status) && scan.end.next_index > synced_index &&
+        IsAfterEndMarker(file_system, options.directory, scan.end.next_index);
+    if (!is_missing && !is_error_after_tail) RETURN_IF_ERROR(status);
+    chain_checksum = scan.end.chain_checksum;
+
+    if (is_missing || scan.has_later_batch || scan.end.next_index <= synced_index) {
       report.damage =
           MakeError(StatusCode::kDataCorrupted, "log segment {} is {}: offset={}, index={}", path,
-                    is_missing ? "missing" : "damaged inside its synced part", scan->end.offset,
-                    scan->end.next_index);
+                    is_missing ? "missing" : "damaged inside its synced part", scan.end.offset,
+                    scan.end.next_index);
       if (!options.discards_damaged_suffix) return report.damage;
-      manifest.segments[segment_index].size_bytes = scan->end.offset;
-      manifest.RemoveEntriesAfter(scan->end.next_index - 1);
+      manifest.segments[segment_index].size_bytes = scan.end.offset;
+      manifest.RemoveEntriesAfter(scan.end.next_index - 1);
       return report;
     }
     if (!is_open) continue;
-    manifest.segments.back().size_bytes = scan->end.offset;
-    report.has_torn_tail = scan->has_torn_tail;
-    if (!options.is_read_only) RETURN_IF_ERROR(RewriteLastBatch(file_system, path, segment, *scan));
+    manifest.segments.back().size_bytes = scan.end.offset;
+    report.has_torn_tail = scan.has_torn_tail;
+    if (!options.is_read_only) RETURN_IF_ERROR(RewriteLastBatch(file_system, path, segment, scan));
   }
   return report;
 }
@@ -192,12 +230,11 @@ Result<std::optional<LogManifest>> ReconstructManifest(FileSystem& file_system,
   LogManifest manifest =
       MakeManifestAfter(index, {.number = marker.segment_number, .salt = marker.salt}, marker.end);
   for (uint64_t number = marker.segment_number - 1; number > 0; --number) {
-    const std::string path = segments.GetPath(number);
-    ASSIGN_OR_RETURN(const bool has_file, file_system.HasPath(path));
+    ASSIGN_OR_RETURN(const bool has_file, file_system.HasPath(segments.GetPath(number)));
     if (!has_file) continue;  // An empty or fully truncated segment leaves a gap in the numbers.
     // The reference log can hold the entries of an unreadable segment and of all earlier ones.
     const Result<bool> is_added =
-        PrependClosedSegment(file_system, path, number, marker.end, manifest);
+        PrependClosedSegment(file_system, segments, number, marker.end, manifest);
     if (!is_added.IsOk() || !*is_added) break;
   }
   // The last segment is empty, and not damaged, only if a closed one holds the marker's position.

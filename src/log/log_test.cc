@@ -277,6 +277,46 @@ TEST_F(LogTest, ReconstructedManifestOmitsTruncatedEntries) {
   EXPECT_EQ(Log::Open(file_system_, options).GetStatus().GetCode(), StatusCode::kDataCorrupted);
 }
 
+TEST_F(LogTest, ReconstructedManifestDistinguishesALostSegmentFromAnEmptyOne) {
+  AppendEntries(1, 3);
+  ASSERT_OK(Reopen());
+  ASSERT_OK(log_->TruncateAfter(LogIndex{2}));
+  AppendEntries(2, 1);  // Into segment 3.
+  ASSERT_OK(Reopen());
+  ASSERT_OK(Reopen());
+  AppendEntries(3, 1);
+  ASSERT_OK(file_system_.Remove("/log/manifest"));
+  const auto reference = GetValueOrAbort(Log::Open(file_system_, {.directory = "/reference"}));
+  options_.is_read_only = true;
+  options_.reference_log = reference.get();
+
+  ASSERT_OK(Reopen());
+  EXPECT_THAT(log_->ListEpochStarts(),
+              ElementsAre(MakePosition(1, 1), MakePosition(2, 3), MakePosition(3, 4)));
+
+  ASSERT_OK(file_system_.Remove("/log/000000000003.log"));
+  ASSERT_OK(Reopen());
+  EXPECT_THAT(log_->ListEpochStarts(), ElementsAre(MakePosition(3, 4)));
+  EXPECT_EQ(log_->GetStartPosition(), MakePosition(0, 3));
+}
+
+TEST_F(LogTest, ReadErrorFailsOpenOnlyUpToTheEndMarker) {
+  AppendEntries(1, 3);
+  ASSERT_OK(log_->Rotate());
+  file_system_.SetFaultInjector([](FileOperation operation, const std::string& path) {
+    return operation == FileOperation::kRead && path.ends_with(".log") ? EIO : 0;
+  });
+
+  ASSERT_OK(Reopen());
+  EXPECT_EQ(log_->GetLastPosition(), MakePosition(1, 3));
+
+  AppendEntries(1, 1);
+  EXPECT_TRUE(IsReadError(Reopen()));
+  ASSERT_OK(file_system_.Remove("/log/end_marker"));
+  options_.accepts_lost_end_marker = true;
+  EXPECT_TRUE(IsReadError(Reopen()));
+}
+
 TEST_F(LogTest, AppendRestoresARemovedEndMarker) {
   AppendEntries(1, 1);
   ASSERT_OK(file_system_.Remove("/log/end_marker"));

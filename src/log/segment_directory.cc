@@ -45,6 +45,11 @@ Result<uint64_t> SegmentDirectory::FindHighestNumber() {
 
 Status SegmentDirectory::CreateFile(uint64_t segment_number) {
   const std::string path = GetPath(segment_number);
+  // A log with LogOptions::keeps_segments_open can still read a purged segment.
+  while (!spare_paths_.empty() && file_system_.IsFileOpen(spare_paths_.back())) {
+    RETURN_IF_ERROR(file_system_.RemoveGradually(spare_paths_.back()));
+    spare_paths_.pop_back();
+  }
   if (spare_paths_.empty()) {
     RETURN_IF_ERROR(file_system_.OpenFile(path, OpenMode::kCreate).GetStatus());
   } else {

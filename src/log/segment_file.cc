@@ -137,22 +137,32 @@ Status SegmentWriter::AppendBatch(std::span<const LogEntry> entries) {
 
 Result<SegmentReader> SegmentReader::Open(FileSystem& file_system, const std::string& path,
                                           std::optional<uint64_t> salt, BatchCursor cursor) {
-  SegmentReader reader;
-  ASSIGN_OR_RETURN(reader.file_, file_system.OpenFile(path, OpenMode::kReadOnly));
-  reader.salt_ = salt;
-  reader.cursor_ = cursor;
-  reader.is_chain_checksum_known_ = salt.has_value() || cursor.offset > 0;
-  return reader;
+  ASSIGN_OR_RETURN(auto file, file_system.OpenFile(path, OpenMode::kReadOnly));
+  return SegmentReader(std::move(file), salt, cursor);
 }
+
+SegmentReader::SegmentReader(std::shared_ptr<File> file, std::optional<uint64_t> salt,
+                             BatchCursor cursor)
+    : file_(std::move(file)),
+      salt_(salt),
+      cursor_(cursor),
+      is_chain_checksum_known_(salt.has_value() || cursor.offset > 0) {}
 
 Result<std::string_view> SegmentReader::ReadBytes(uint64_t offset, uint64_t size_bytes) {
   if (!window_ || offset < window_offset_ || size_bytes > window_->size() ||
       offset - window_offset_ > window_->size() - size_bytes) {
     ASSIGN_OR_RETURN(const uint64_t file_size_bytes, file_->GetSizeBytes());
     const uint64_t remaining_bytes = file_size_bytes - std::min(file_size_bytes, offset);
-    std::string window(std::min(std::max(size_bytes, kReadWindowBytes), remaining_bytes), '\0');
-    ASSIGN_OR_RETURN(const size_t read_bytes, file_->Read(offset, window));
-    window.resize(read_bytes);
+    const uint64_t window_size_bytes =
+        has_read_error_ ? size_bytes : std::max(size_bytes, kReadWindowBytes);
+    std::string window(std::min(window_size_bytes, remaining_bytes), '\0');
+    const Result<size_t> read_bytes = file_->Read(offset, window);
+    if (!read_bytes.IsOk() && window.size() > size_bytes) {
+      has_read_error_ = true;
+      return ReadBytes(offset, size_bytes);
+    }
+    RETURN_IF_ERROR(read_bytes.GetStatus());
+    window.resize(*read_bytes);
     window_ = std::make_shared<const std::string>(std::move(window));
     window_offset_ = offset;
   }

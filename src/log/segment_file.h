@@ -79,6 +79,7 @@ class SegmentReader {
   // chain checksum then verifies each later batch, and none can be found after an invalid one.
   static Result<SegmentReader> Open(FileSystem& file_system, const std::string& path,
                                     std::optional<uint64_t> salt, BatchCursor cursor);
+  SegmentReader(std::shared_ptr<File> file, std::optional<uint64_t> salt, BatchCursor cursor);
 
   // If the batch at the cursor is valid, replaces `entries` with its entries and advances.
   Result<BatchState> ReadBatch(std::vector<LogEntry>& entries);
@@ -100,12 +101,13 @@ class SegmentReader {
   // Returns a view into window_, which is short only at the end of the file.
   Result<std::string_view> ReadBytes(uint64_t offset, uint64_t size_bytes);
 
-  std::unique_ptr<File> file_;
+  std::shared_ptr<File> file_;
   std::optional<uint64_t> salt_;
   BatchCursor cursor_;
   std::shared_ptr<const std::string> window_;
   uint64_t window_offset_ = 0;
-  bool is_chain_checksum_known_ = true;
+  bool is_chain_checksum_known_;
+  bool has_read_error_ = false;  // Disables readahead, which can reach an unrelated bad sector.
 };
 
 }  // namespace tallydb
