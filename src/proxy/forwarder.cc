@@ -9,6 +9,11 @@
 #include "pgwire/startup.h"
 
 namespace tallydb::proxy {
+namespace {
+
+constexpr auto kForwardingRetryDelay = std::chrono::milliseconds(250);
+
+}  // namespace
 
 Forwarder::Forwarder(EventLoop& loop, UniqueDescriptor descriptor, ChannelFactory open_channel,
                      absl::AnyInvocable<void(Forwarder&)> on_closed)
@@ -27,7 +32,26 @@ void Forwarder::HandleIoEvents(uint32_t epoll_events) {
   Status status = ReadStartupHeader();
   if (status.IsOk() && channel_) status = ForwardRequests();
   if (status.IsOk() && channel_) status = ForwardReplies();
-  if (!status.IsOk()) Close();
+  if (!status.IsOk()) return Close();
+  if (channel_ && (!channel_->GetInput().empty() || HasBlockedFinalRequests())) ScheduleRetry();
+}
+
+// True if the client has closed, and a full window keeps ForwardRequests from reading its end.
+bool Forwarder::HasBlockedFinalRequests() const {
+  return has_client_closed_ && channel_->GetWritableSize() == 0;
+}
+
+// Linux reports EPOLLOUT only when a third of the send buffer is free. Without earlier writes, the
+// server would get no window update for a slow reader, and end it after client_timeout_seconds.
+void Forwarder::ScheduleRetry() {
+  if (std::exchange(is_retry_scheduled_, true)) return;
+  has_forwarded_requests_ = false;
+  retry_timer_ = loop_.AddTimer(GetSystemMonotonicTime() + kForwardingRetryDelay, [this] {
+    is_retry_scheduled_ = false;
+    if (is_closed_) return;
+    if (HasBlockedFinalRequests() && !has_forwarded_requests_) return Close();
+    HandleIoEvents(0);
+  });
 }
 
 Result<size_t> Forwarder::ReadSocket(std::span<char> buffer) {
@@ -61,6 +85,7 @@ Status Forwarder::ForwardRequests() {
   while (is_readable_ && channel_->GetCloseCause().IsOk() && channel_->GetWritableSize() > 0) {
     ASSIGN_OR_RETURN(const size_t size_bytes, ReadSocket({buffer, channel_->GetWritableSize()}));
     RETURN_IF_ERROR(channel_->Write({buffer, size_bytes}).GetStatus());
+    has_forwarded_requests_ = true;
   }
   return MakeOkStatus();
 }

@@ -20,6 +20,7 @@ class Forwarder final : private IoHandler {
   // `loop` when either side has closed, and must destroy the forwarder.
   Forwarder(EventLoop& loop, UniqueDescriptor descriptor, ChannelFactory open_channel,
             absl::AnyInvocable<void(Forwarder&)> on_closed);
+  ~Forwarder() override { loop_.CancelTimer(retry_timer_); }
 
  private:
   // Passes the events of the channel on without their flags, which describe only the socket.
@@ -34,6 +35,8 @@ class Forwarder final : private IoHandler {
   Status ReadStartupHeader();
   Status ForwardRequests();
   Status ForwardReplies();
+  bool HasBlockedFinalRequests() const;
+  void ScheduleRetry();
   void Close();
 
   EventLoop& loop_;
@@ -46,6 +49,9 @@ class Forwarder final : private IoHandler {
   bool has_client_closed_ = false;
   bool has_server_replied_ = false;
   bool is_closed_ = false;
+  bool has_forwarded_requests_ = false;  // Since retry_timer_ was set.
+  bool is_retry_scheduled_ = false;
+  EventLoop::TimerId retry_timer_;
   ChannelFactory open_channel_;
   absl::AnyInvocable<void(Forwarder&)> on_closed_;
 };

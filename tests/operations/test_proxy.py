@@ -1,9 +1,11 @@
 """`tallydb proxy`, and the server's side of a multiplexed connection."""
 
 import contextlib
+import os
 import socket
 import struct
 import threading
+import time
 
 import psycopg
 import pytest
@@ -63,6 +65,37 @@ def test_client_that_does_not_read_loses_its_locks(limited_group):
         slow_client.execute("BEGIN; INSERT INTO locked VALUES (1)")
         slow_client.pgconn.send_query(b"SELECT repeat('x', 1000) FROM generate_series(1, 50000)")
         other_client.execute("INSERT INTO locked VALUES (1)")
+
+
+def test_client_that_exits_with_a_full_window_loses_its_locks(proxy):
+    with proxy.connect() as blocker, contextlib.closing(proxy.connect()) as client:
+        blocker.execute("CREATE TABLE accounts (id int PRIMARY KEY)")
+        blocker.execute("BEGIN; INSERT INTO accounts VALUES (1)")
+        client.pgconn.send_query(b"SET lock_timeout = 0; INSERT INTO accounts VALUES (1)")
+        with proxy.connect() as observer, socket.socket(fileno=os.dup(client.fileno())) as client_socket:
+            query = "SELECT count(*) FROM tallydb_lock_waits"
+            wait_until(lambda: query_value(observer, query) == 1, "the lock wait")
+            client_socket.settimeout(30)
+            client_socket.sendall(b"H\0\0\0\4" * (WINDOW_SIZE_BYTES // 4))  # Flush messages.
+            client_socket.shutdown(socket.SHUT_RDWR)
+
+            wait_until(lambda: query_value(observer, query) == 0, "the end of the lock wait")
+
+
+def test_client_that_reads_slowly_gets_its_whole_result(start_group):
+    ready_for_query = b"Z\0\0\0\5I"
+    group = start_group(1, client_timeout_seconds=4)
+    with ProxyProcess(group) as proxy, contextlib.closing(proxy.connect()) as client, \
+            socket.socket(fileno=os.dup(client.fileno())) as client_socket:
+        client.pgconn.send_query(b"SELECT repeat('x', 1000) FROM generate_series(1, 20000)")
+        client_socket.settimeout(60)
+        slow_phase_end_time, tail = time.monotonic() + 5, b""
+        while tail != ready_for_query:
+            data = client_socket.recv(20_000)
+            assert data, "the proxy has closed the connection"
+            tail = (tail + data)[-len(ready_for_query):]
+            if time.monotonic() < slow_phase_end_time:
+                time.sleep(0.1)
 
 
 def test_each_client_authenticates(proxy):
