@@ -131,6 +131,8 @@ class Engine {
 
   // The first kDataCorrupted of any read, flush or compaction, or OK. Does not block.
   virtual Status GetDamage() const = 0;
+  // Resets GetDamage until the next failed read. The error of a flush or compaction stays.
+  virtual void ClearReadDamage() {}
   // Returns the names of the files in which a read has failed since the last call. Does not block.
   virtual std::vector<std::string> TakeSuspectFiles() = 0;
   // The first error of a flush or compaction, or OK. Does not block.

@@ -1,12 +1,15 @@
 """`force-new-group` keeps the commits of a survivor that is damaged or has no engine."""
 
+import os
 import re
 import shutil
 
+import psycopg
 import pytest
 
 from support.commands import run_tallydb
 from support.repository import commit_event, list_events
+from support.waiting import wait_until
 
 
 @pytest.fixture
@@ -101,3 +104,58 @@ def test_log_of_another_group_is_not_appended(survivors, tmp_path):
                          "--append-log", tmp_path / "other", check=False)
 
     assert "is not a member" in result.stderr
+
+
+@pytest.fixture
+def node_with_table_file(start_group):
+    """A stopped node without peers, whose table files hold the table notes and the event 0."""
+    group = start_group(1)
+    with group.connect() as connection:
+        connection.execute("CREATE TABLE notes (note text)")
+        connection.execute("INSERT INTO notes SELECT md5(id::text) FROM generate_series(1, 20000) id")
+        commit_event(connection, 0)
+    group.stop()
+    return group.nodes[0]
+
+
+def invert_table_file_byte(node):
+    path = max(node.data_directory.glob("engine/*.sst"), key=lambda path: path.stat().st_size)
+    offset = path.stat().st_size // 2
+    with path.open("r+b") as file:
+        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 0xFF]), offset)
+
+
+def test_damaged_engine_founds_a_group_only_if_accepted(node_with_table_file):
+    node = node_with_table_file
+    invert_table_file_byte(node)
+    credentials = (node.data_directory / "group.pem").read_text()
+
+    result = run_tallydb("force-new-group", "--data-dir", node.data_directory, "--confirm", check=False)
+
+    assert result.returncode == 1 and "--accept-damaged-engine" in result.stderr
+    assert (node.data_directory / "group.pem").read_text() == credentials
+    assert force_group_and_list_events(node, "--accept-damaged-engine") == [0]
+    with node.run_alone(), node.group.wait_for_primary().connect() as connection:
+        with pytest.raises(psycopg.errors.DataCorrupted):
+            connection.execute("SELECT max(note) FROM notes")
+        commit_event(connection, 1)
+
+
+def test_only_node_takes_backups_again_after_a_transient_checksum_error(node_with_table_file, repository):
+    node = node_with_table_file
+
+    def run_backup():
+        return run_tallydb("backup", "--data-dir", node.data_directory, "--repository", repository,
+                           check=False)
+
+    node.group.start()
+    with node.group.connect() as connection:
+        invert_table_file_byte(node)
+        with pytest.raises(psycopg.errors.DataCorrupted):
+            connection.execute("SELECT max(note) FROM notes")
+        wait_until(lambda: node.group.get_node_status(node)["damage"], "the report of the damage")
+
+        invert_table_file_byte(node)
+
+        wait_until(lambda: run_backup().returncode == 0, "a backup")
+        assert list_events(connection) == [0]

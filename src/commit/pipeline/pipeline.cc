@@ -168,12 +168,16 @@ void Pipeline::ReadEntriesForReplica(const LogRead& read) {
   const Log& log = *state_.storage.log;
   Result<std::vector<LogEntry>> entries =
       log.ReadEntries(read.first_index, read.last_index, read.maximum_size_bytes);
-  if (entries.GetStatus().GetCode() == StatusCode::kDataCorrupted) {
+  if (entries.GetStatus().GetCode() == StatusCode::kDataCorrupted ||
+      IsReadError(entries.GetStatus())) {
     // Reading one entry at a time finds the index of the damage.
     entries = log.ReadEntries(read.first_index, read.first_index, 1);
   }
   const StatusCode code = entries.GetStatus().GetCode();
-  if (code == StatusCode::kDataCorrupted && maintenance_.DiscardDamagedEntry(read.first_index)) {
+  const bool is_damaged =
+      code == StatusCode::kDataCorrupted ||
+      (IsReadError(entries.GetStatus()) && maintenance_.ConfirmUnreadableEntry(read.first_index));
+  if (is_damaged && maintenance_.DiscardDamagedEntry(read.first_index)) {
     context_.damage.ReportDamagedFile(entries.GetStatus(), "a damaged log segment will be purged");
   } else if (!entries.IsOk() && code != StatusCode::kObjectNotInPrerequisiteState) {
     return HandleFailure(entries.GetStatus());

@@ -357,6 +357,80 @@ TEST_F(RebuildTest, ATransientReadErrorOnAnyNumberOfNodesNeedsNoSeedAndNoScrub) 
   }
 }
 
+TEST_F(RebuildTest, SegmentIsPurgedOnlyIfItIsStillUnreadableAfterARecovery) {
+  options_.log_retention = 1h;
+  options_.engine_sync_interval = 1s;
+  options_.scrub_bytes_per_second = 1;
+  StartGroup(3);
+  for (const bool is_permanent : {false, true}) {
+    SCOPED_TRACE(is_permanent);
+    const size_t primary = WaitForPrimary();
+    const size_t receiver = (primary + 1) % 3;
+    KillNode(receiver);
+    const std::string padding(options_.log_segment_size_bytes, 'p');
+    ASSERT_OK(CommitPut(primary, "padding", padding));
+    auto names = GetValueOrAbort(GetFileSystem(primary).ListDirectory("/data/log"));
+    std::erase_if(names, [](const std::string& name) { return !name.ends_with(".log"); });
+    for (int count = 0; count < 2; ++count) ASSERT_OK(CommitPut(primary, "padding", padding));
+    scheduler_.RunFor(3s);
+    KillNode((primary + 2) % 3);
+    KillNode(primary);  // Empties its cache of entries.
+    ASSERT_OK(OpenNode(primary));
+    GetFileSystem(primary).SetFaultInjector(
+        [name = std::ranges::max(names)](FileOperation operation, const std::string& path) {
+          return operation == FileOperation::kRead && path.ends_with(name) ? EIO : 0;
+        });
+    ASSERT_OK(OpenNode(receiver));
+    if (!is_permanent) {
+      ASSERT_TRUE(RunUntil([&] { return GetStatus(primary).statistics.reopen_count > 0; }));
+      GetFileSystem(primary).SetFaultInjector(nullptr);
+    }
+    scheduler_.RunFor(15s);
+
+    EXPECT_EQ(GetStatus(receiver).statistics.seed_count, is_permanent ? 1 : 0);
+    ASSERT_OK(OpenNode((primary + 2) % 3));
+    ASSERT_TRUE(WaitUntilConverged());
+  }
+}
+
+TEST_F(RebuildTest, ReplicasRetainTheLogOfAnAbsentMemberUntilItReturns) {
+  options_.log_retention = 1s;
+  options_.retains_log_for_absent_members = true;
+  const size_t primary = StartGroup(4);
+  const size_t absent_member = (primary + 1) % 4;
+  const size_t replica = (primary + 2) % 4;
+  const LogIndex needed_index = GetStatus(absent_member).last_log_index + 1;
+  KillNode(absent_member);
+  for (int count = 0; count < 4; ++count)
+    ASSERT_OK(CommitPut(primary, "padding", std::string(options_.log_segment_size_bytes, 'p')));
+  scheduler_.RunFor(20s);
+  EXPECT_LE(GetStatus(replica).first_log_index, needed_index);
+
+  ASSERT_OK(OpenNode(absent_member));
+  EXPECT_TRUE(RunUntil([&] { return GetStatus(replica).first_log_index > needed_index; }));
+}
+
+TEST_F(RebuildTest, RestartedReceiverWaitsForItsDonorForHalfTheCopyDuration) {
+  options_.engine_sync_interval = 1s;
+  options_.seed_bytes_per_second = 50'000;
+  const size_t primary = StartGroup(5);
+  ASSERT_OK(CommitPut(primary, "large", std::string(5'000'000, 'x')));
+  scheduler_.RunFor(3s);
+  const size_t receiver = (primary + 1) % 5;
+  RestartWithDamagedEngine(receiver);
+  scheduler_.RunFor(70s);
+  const std::string donor_address = GetStatus(receiver).seed_progress.value().donor_address;
+  const size_t donor = donor_address.back() - '0';
+  KillNode(donor);
+  KillNode(receiver);
+  ASSERT_OK(OpenNode(receiver));
+  scheduler_.RunFor(20s);
+  ASSERT_OK(OpenNode(donor));
+
+  ASSERT_TRUE(RunUntil([&] { return GetStatus(receiver).seed_progress.has_value(); }));
+  EXPECT_EQ(GetStatus(receiver).seed_progress->donor_address, donor_address);
+}
+
 TEST_F(RebuildTest, RecoveryRepairsEachStateFile) {
   StartGroupWithSlowSeeds(4);
   for (const char* name : {"identity", "durable_point", "raft_state", "log/manifest"}) {

@@ -18,6 +18,29 @@ constexpr Duration kMaximumDonorWait = std::chrono::minutes(5);
 // A partial download is kept this long for a retry.
 constexpr Duration kPartialSeedRetention = std::chrono::minutes(10);
 
+// Another donor has other files. Waiting for the previous one costs a fraction of a second copy.
+Duration ComputeDonorWait(const CommitOptions& options, uint64_t copied_size_bytes) {
+  const Duration copy_duration =
+      std::chrono::seconds(copied_size_bytes / options.seed_bytes_per_second);
+  return std::min(copy_duration / 2, kMaximumDonorWait);
+}
+
+// Omits the files that cannot be opened.
+uint64_t MeasurePartialSeed(const NodeContext& context) {
+  FileSystem& file_system = context.environment.file_system;
+  const std::string directory = context.directory.GetSeedPath();
+  const Result<std::vector<std::string>> names = file_system.ListDirectory(directory);
+  if (!names.IsOk()) return 0;
+  uint64_t total_size_bytes = 0;
+  for (const std::string& name : *names) {
+    const auto file = file_system.OpenFile(JoinPath(directory, name), OpenMode::kReadOnly);
+    if (!file.IsOk()) continue;
+    if (const auto size_bytes = (*file)->GetSizeBytes(); size_bytes.IsOk())
+      total_size_bytes += *size_bytes;
+  }
+  return total_size_bytes;
+}
+
 // Tells whether the group commits transactions, by the growth of this node's log.
 class CommitActivityDetector {
  public:
@@ -66,7 +89,8 @@ void Seeder::RequestSeed(SeedRequest request) {
   if (attempt_number_++ == 0) {
     if (const auto address = context_.directory.ReadAdvisoryFile(AdvisoryFile::kSeedDonor)) {
       previous_donor_address_ = *address;
-      previous_donor_deadline_ = now + kDonorOutageFactor * context_.options.election_timeout;
+      previous_donor_deadline_ = now + kDonorOutageFactor * context_.options.election_timeout +
+                                 ComputeDonorWait(context_.options, MeasurePartialSeed(context_));
     }
   }
   request_ = std::move(request);
@@ -202,10 +226,8 @@ void Seeder::FinishSeed(const Status& status) {
   if (status.GetCode() == StatusCode::kDataCorrupted) {
     ForgetPreviousDonor();
   } else if (progress.new_table_file_count > 0) {
-    // Another donor has other files. Waiting for this one costs a fraction of a second copy.
-    const Duration copy_duration =
-        std::chrono::seconds(progress.copied_size_bytes / context_.options.seed_bytes_per_second);
-    previous_donor_deadline_ = context_.GetTime() + std::min(copy_duration / 2, kMaximumDonorWait) +
+    previous_donor_deadline_ = context_.GetTime() +
+                               ComputeDonorWait(context_.options, progress.copied_size_bytes) +
                                3 * context_.options.election_timeout;
   }
   if (context_.GetTime() < previous_donor_deadline_) return AbandonAttempt(status);

@@ -19,7 +19,7 @@ bool HasIntactReportedFiles(const NodeContext& context, Engine& engine, const st
   const std::string directory = context.directory.GetEnginePath();
   if (report.find(directory) == std::string::npos && !IsReadErrorReport(report)) return false;
   // A compaction that has replaced a file has verified its blocks.
-  return engine.GetDamage().IsOk() && engine.VerifyMetadataFiles().IsOk() &&
+  return engine.GetBackgroundError().IsOk() && engine.VerifyMetadataFiles().IsOk() &&
          std::ranges::all_of(engine.ListTableFiles(), [&](const FileSetMember& file) {
            return report.find(file.name) == std::string::npos ||
                   VerifyEngineFile(environment.file_system, environment.engine_factory, directory,
@@ -45,11 +45,13 @@ bool HasReadableReportedFile(const NodeContext& context, const std::string& repo
 }  // namespace
 
 Result<bool> RecheckEngineDamage(NodeContext& context, const Storage& storage) {
+  if (storage.has_engine) context.damage.CollectFindings(*storage.engine);
   const std::set<std::string> reports = context.damage.GetEngineDamageReports();
   const bool is_intact = std::ranges::all_of(reports, [&](const std::string& report) {
     return storage.has_engine ? HasIntactReportedFiles(context, *storage.engine, report)
                               : HasReadableReportedFile(context, report);
   });
+  if (is_intact && storage.has_engine) storage.engine->ClearReadDamage();
   if (!is_intact || !context.damage.RefuteEngineDamage(reports)) return false;
   spdlog::info("the files that were reported as damaged are intact");
   RETURN_IF_ERROR(context.directory.RemoveAdvisoryFile(AdvisoryFile::kEngineDamage));

@@ -70,6 +70,16 @@ std::set<std::string> DamageRegistry::GetSuspectFiles() const {
   return suspect_names_;
 }
 
+void DamageRegistry::AddUnreadableLogIndex(LogIndex index) {
+  const std::lock_guard lock(mutex_);
+  unreadable_log_indexes_.insert(index);
+}
+
+std::set<LogIndex> DamageRegistry::GetUnreadableLogIndexes() const {
+  const std::lock_guard lock(mutex_);
+  return unreadable_log_indexes_;
+}
+
 void DamageRegistry::CollectFindings(Engine& engine) {
   for (const std::string& name : engine.TakeSuspectFiles()) AddSuspectFile(name);
   if (const Status damage = engine.GetDamage(); !damage.IsOk()) {

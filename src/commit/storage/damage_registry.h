@@ -35,6 +35,10 @@ class DamageRegistry {
   void RemoveSuspectFile(const std::string& name);
   std::set<std::string> GetSuspectFiles() const;
 
+  // The log indexes at which a read error has stopped a pipeline.
+  void AddUnreadableLogIndex(LogIndex index);
+  std::set<LogIndex> GetUnreadableLogIndexes() const;
+
   // Adds what the reads, flushes and compactions of `engine` have found.
   void CollectFindings(Engine& engine);
 
@@ -49,6 +53,7 @@ class DamageRegistry {
   std::set<std::string> engine_reports_;
   std::set<std::string> refuted_reports_;
   std::set<std::string> suspect_names_;
+  std::set<LogIndex> unreadable_log_indexes_;
 };
 
 }  // namespace tallydb

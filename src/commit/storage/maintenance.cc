@@ -30,6 +30,7 @@ Maintenance::Maintenance(NodeContext& context, Storage& storage, Applier& applie
       log_writer_(log_writer),
       driver_(driver),
       handle_failure_(std::move(handle_failure)),
+      previously_unreadable_indexes_(context.damage.GetUnreadableLogIndexes()),
       durable_index_(durable_point.position.index),
       durable_time_(context.GetTime()),
       durable_logged_bytes_(context.logged_bytes),
@@ -143,15 +144,18 @@ bool Maintenance::DiscardDamagedEntry(LogIndex index) {
   return true;
 }
 
+bool Maintenance::ConfirmUnreadableEntry(LogIndex index) {
+  context_.damage.AddUnreadableLogIndex(index);
+  return previously_unreadable_indexes_.contains(index);
+}
+
 // Returns the highest index that neither a checkpoint nor a replica needs.
 LogIndex Maintenance::GetRetainedIndex() {
   LogIndex index{UINT64_MAX};
   driver_.HandleInput([&](Raft& raft, MonotonicTime) {
+    if (context_.options.retains_log_for_absent_members) index = raft.GetRetainedIndex();
     for (const ReplicaStatus& replica : raft.GetReplicaStatuses()) {
-      if ((replica.is_active || context_.options.retains_log_for_absent_members) &&
-          !replica.needs_seed) {
-        index = std::min(index, replica.durable_index);
-      }
+      if (replica.is_active && !replica.needs_seed) index = std::min(index, replica.durable_index);
     }
   });
   const MonotonicTime now = context_.GetTime();

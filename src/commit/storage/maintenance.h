@@ -33,6 +33,9 @@ class Maintenance {
   // Has the segment of the unreadable entry at `index` purged, so that replicas are seeded instead.
   // Returns false if recovery still needs that entry.
   bool DiscardDamagedEntry(LogIndex index);
+  // Records a read error at `index`. Returns true if it proves damage: the same entry was
+  // unreadable before the last recovery, whose success rules out a failure of the whole disk.
+  bool ConfirmUnreadableEntry(LogIndex index);
 
   // Sets the fields about engine_durable_index and the free space.
   void FillStatus(CommitNodeStatus& status) const;
@@ -63,6 +66,7 @@ class Maintenance {
   LogWriter& log_writer_;
   ReplicationDriver& driver_;
   const FailureHandler handle_failure_;
+  const std::set<LogIndex> previously_unreadable_indexes_;
   std::atomic<LogIndex> durable_index_;
   std::atomic<LogIndex> damaged_index_{};
   std::atomic<uint64_t> available_bytes_ = 0;

@@ -7,10 +7,13 @@
 namespace tallydb {
 
 Result<std::unique_ptr<Log>> OpenLogReadOnly(FileSystem& file_system,
-                                             const std::string& data_directory) {
+                                             const std::string& data_directory,
+                                             bool keeps_segments_open) {
   const DataDirectory directory(file_system, data_directory);
   RETURN_IF_ERROR(directory.ReadNodeId().GetStatus());
-  return Log::Open(file_system, {.directory = directory.GetLogPath(), .is_read_only = true});
+  return Log::Open(file_system, {.directory = directory.GetLogPath(),
+                                 .is_read_only = true,
+                                 .keeps_segments_open = keeps_segments_open});
 }
 
 Status VisitEntries(const Log& log, LogIndex first_index, LogIndex last_index,

@@ -16,7 +16,8 @@ namespace tallydb {
 
 // Changes no file, and can be used beside a running node. The tail can be uncommitted.
 Result<std::unique_ptr<Log>> OpenLogReadOnly(FileSystem& file_system,
-                                             const std::string& data_directory);
+                                             const std::string& data_directory,
+                                             bool keeps_segments_open = false);
 
 // Calls `visitor` for each entry in [first_index, last_index], until it returns an error.
 Status VisitEntries(const Log& log, LogIndex first_index, LogIndex last_index,

@@ -145,6 +145,7 @@ Result<Duration> Scrubber::StartPass() {
     return log.RewriteManifest();
   });
   can_clear_damage_ = last_table_name_.empty() && context_.damage.HasEngineDamage();
+  if (can_clear_damage_) engine_.ClearReadDamage();  // FinishPass considers only later reads.
   if (const Status status = engine_.VerifyMetadataFiles(); !status.IsOk()) {
     ASSIGN_OR_RETURN(const bool is_damaged, ConfirmDamage(status));
     if (!is_damaged) return context_.options.reopen_delay;

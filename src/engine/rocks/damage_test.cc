@@ -129,6 +129,22 @@ TEST_F(EngineDamageTest, VerifiesOnlyTheBoundsOfAFileOfDeletions) {
             StatusCode::kDataCorrupted);
 }
 
+// The scrub confirms damage by the same error in two reads.
+TEST_F(EngineDamageTest, ErrorOfADamagedManifestIsTheSameAfterAFlush) {
+  std::string name = GetValueOrAbort(ReadWholeFile(file_system_, JoinPath(path_, "CURRENT")));
+  name.pop_back();
+  ASSERT_OK(GetValueOrAbort(file_system_.OpenFile(JoinPath(path_, name), OpenMode::kReadWrite))
+                ->Write(10, "corrupted"));
+  const Status error = engine_->VerifyMetadataFiles();
+  ASSERT_EQ(error.GetCode(), StatusCode::kDataCorrupted);
+
+  StageRows(1, 8);
+  ASSERT_OK(engine_->Ingest(LogIndex{1}, kId, {}));
+  ASSERT_OK(engine_->Sync());
+
+  EXPECT_EQ(engine_->VerifyMetadataFiles().ToString(), error.ToString());
+}
+
 TEST_F(EngineDamageTest, RecordsTheDamageThatAReadFindsAndKeepsRunning) {
   StageRows(1000, 200);
   ASSERT_OK(engine_->Ingest(LogIndex{1}, kId, {}));

@@ -4,11 +4,10 @@
 #include <mutex>
 #include <set>
 #include <string>
-#include <tuple>
+#include <utility>
 #include <vector>
 
 #include "engine/rocks/conversions.h"
-#include "engine/rocks/error_latch.h"
 
 namespace tallydb::rocks {
 
@@ -19,10 +18,20 @@ class DamageTracker {
   // Converts the result of a read, and records it if it shows damage.
   Status ConvertReadStatus(const rocksdb::Status& read_status) {
     Status status = ConvertStatus(read_status);
-    if (status.GetCode() == StatusCode::kDataCorrupted) std::ignore = damage_.Update(status);
+    if (status.GetCode() == StatusCode::kDataCorrupted) {
+      const std::lock_guard lock(mutex_);
+      if (damage_.IsOk()) damage_ = status;
+    }
     return status;
   }
-  Status GetDamage() const { return damage_.GetStatus(); }
+  Status GetDamage() const {
+    const std::lock_guard lock(mutex_);
+    return damage_;
+  }
+  void ClearDamage() {
+    const std::lock_guard lock(mutex_);
+    damage_ = MakeOkStatus();
+  }
 
   void AddSuspectFile(const std::string& path) {
     const std::lock_guard lock(mutex_);
@@ -35,8 +44,8 @@ class DamageTracker {
   }
 
  private:
-  ErrorLatch damage_;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
+  Status damage_;
   std::set<std::string> suspect_names_;
 };
 

@@ -25,8 +25,9 @@ Result<std::string> ReadSyncedManifest(const std::string& path, uint64_t synced_
   content.resize(std::min<uint64_t>(content.size(), synced_size_bytes));
   const size_t valid_size_bytes = FindValidPrefixSize(content);
   if (valid_size_bytes == synced_size_bytes) return content;
-  return MakeError(StatusCode::kDataCorrupted, "{} is damaged at offset {} of {} synced bytes",
-                   path, valid_size_bytes, synced_size_bytes);
+  // The scrub requires the same message twice, so it omits synced_size_bytes, which grows.
+  return MakeError(StatusCode::kDataCorrupted, "{} is damaged at offset {}, inside its synced part",
+                   path, valid_size_bytes);
 }
 
 Status CopyManifest(const std::string& source_path, uint64_t size_bytes,

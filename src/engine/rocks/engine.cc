@@ -265,6 +265,7 @@ class RocksDbEngine final : public Engine {
     return error.GetCode() == StatusCode::kDataCorrupted ? error : damage_->GetDamage();
   }
 
+  void ClearReadDamage() override { damage_->ClearDamage(); }
   std::vector<std::string> TakeSuspectFiles() override { return damage_->TakeSuspectFiles(); }
   Status GetBackgroundError() const override { return latch_->GetStatus(); }
   void SetSpaceLow(bool is_low) override { SetReclaimsEveryDeletion(options_, is_low); }

@@ -231,6 +231,9 @@ Status Raft::DispatchMessage(const wire::Message& message, std::vector<LogEntry>
   } else if (message.has_append_request() && !election_->HasPrimaryResigned(epoch)) {
     election_->HandlePrimaryContact(/*grants_lease=*/!message.append_request().waives_lease());
     repair_->Cancel();
+    received_retained_index_ = LogIndex{message.append_request().has_retained_index()
+                                            ? message.append_request().retained_index()
+                                            : UINT64_MAX};
     return replica_->HandleAppendRequest(message, std::move(entries));
   } else if (message.has_repair_offer() && replica_->GetPrimaryId() == NodeId{}) {
     repair_->HandleOffer(message);
@@ -448,6 +451,10 @@ std::string_view Raft::GetPeerAddress(NodeId id) const {
 
 std::vector<ReplicaStatus> Raft::GetReplicaStatuses() const {
   return primary_ != nullptr ? primary_->GetReplicaStatuses() : std::vector<ReplicaStatus>();
+}
+
+LogIndex Raft::GetRetainedIndex() const {
+  return primary_ != nullptr ? primary_->GetRetainedIndex() : received_retained_index_;
 }
 
 ApplyProgress Raft::GetMajorityApplyProgress() const {

@@ -130,6 +130,9 @@ class Raft {
   std::string_view GetPeerAddress(NodeId id) const;
   // Empty unless kPrimary.
   std::vector<ReplicaStatus> GetReplicaStatuses() const;
+  // The highest index that no member needs, whether it responds or not. A replica returns the last
+  // value of a primary, and zero before the first.
+  LogIndex GetRetainedIndex() const;
   // For each field, the highest value that a majority of the voters has reached, with the value of
   // SetApplyProgress for this node. Zero unless kPrimary.
   ApplyProgress GetMajorityApplyProgress() const;
@@ -151,6 +154,7 @@ class Raft {
   const std::unique_ptr<RaftBootstrap> bootstrap_;
   std::unique_ptr<RaftPrimary> primary_;  // Not null in kPrimary.
   MonotonicTime grace_end_;               // No election or step-down starts before this time.
+  LogIndex received_retained_index_{};
 };
 
 }  // namespace tallydb

@@ -453,6 +453,7 @@ void RaftPrimary::FillRequest(ReplicaProgress& replica, wire::AppendRequest& req
   request.set_round(context_.last_round);
   request.set_waives_lease(!context_.options.uses_lease);
   request.set_send_time_nanoseconds(context_.now.time_since_epoch().count());
+  request.set_retained_index(ToInteger(GetRetainedIndex()));
   request.set_catch_up_index(ToInteger(replica.catch_up_index));
   request.set_recipient_boot_nonce(replica.boot_nonce);
   if (HasCommittedOwnEntry())
@@ -552,6 +553,14 @@ std::vector<ReplicaStatus> RaftPrimary::GetReplicaStatuses() const {
          .supported_group_format = replica.supported_group_format});
   }
   return statuses;
+}
+
+LogIndex RaftPrimary::GetRetainedIndex() const {
+  LogIndex index{UINT64_MAX};
+  for (const ReplicaProgress& replica : replicas_) {
+    if (!replica.needs_seed) index = std::min(index, replica.durable_position.index);
+  }
+  return index;
 }
 
 ApplyProgress RaftPrimary::GetMajorityApplyProgress() const {

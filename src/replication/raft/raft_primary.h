@@ -40,6 +40,7 @@ class RaftPrimary {
   uint64_t GetConfirmedRound() const;
   ReadWitnesses ListReadWitnesses() const;
   std::vector<ReplicaStatus> GetReplicaStatuses() const;
+  LogIndex GetRetainedIndex() const;
   ApplyProgress GetMajorityApplyProgress() const;
   Status CheckOldDiskTolerance() const;
 
