@@ -48,6 +48,12 @@ void RequireDecimalIntegers(CLI::App& command) {
   for (CLI::App* subcommand : command.get_subcommands({})) RequireDecimalIntegers(*subcommand);
 }
 
+std::string CheckPositiveInteger(const std::string& text) {
+  const bool is_positive =
+      !text.starts_with('-') && text.find_first_not_of('0') != std::string::npos;
+  return is_positive || text.empty() ? "" : fmt::format("the value {} is less than 1", text);
+}
+
 CLI::Option* AddPathOption(CLI::App& command, const std::string& name, std::string& path,
                            const std::string& description) {
   const auto make_absolute = [](const std::string& text) {
@@ -79,7 +85,7 @@ void AddJsonFlag(CLI::App& command, bool& prints_json) {
 
 void AddTimeoutOption(CLI::App& command, int& timeout_seconds) {
   command.add_option("--timeout", timeout_seconds, "The longest wait, in seconds")
-      ->check(CLI::PositiveNumber.description(""));
+      ->check(CheckPositiveInteger);
 }
 
 }  // namespace tallydb::cli

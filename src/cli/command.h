@@ -29,6 +29,8 @@ void RefuseEmptyValues(CLI::App& command);
 // Makes every integer option of `command` and its subcommands decimal. CLI11 reads a leading zero
 // as octal, and the file names of a repository have zero-padded indexes.
 void RequireDecimalIntegers(CLI::App& command);
+// The check of an integer option. Returns an error message, or an empty string.
+std::string CheckPositiveInteger(const std::string& text);
 
 // Adds an option whose value becomes an absolute path without symbolic links.
 CLI::Option* AddPathOption(CLI::App& command, const std::string& name, std::string& path,

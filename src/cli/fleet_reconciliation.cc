@@ -10,6 +10,7 @@
 
 #include "cli/client_environment.h"
 #include "cli/fleet_groups.h"
+#include "cli/snapshot_keepalive.h"
 #include "client/connection.h"
 #include "server/change_stream/snapshot_service.h"
 #include "server/node_directory.h"
@@ -264,6 +265,10 @@ Result<std::vector<PaymentReport>> ReconcileFleet(const Topology& topology,
     ASSIGN_OR_RETURN(snapshots[index], OpenCurrentSnapshot(*primaries[index], options.timeout));
     return MakeOkStatus();
   }));
+  // The merge can take hours, during which it reads no page of a group with few outcomes.
+  std::vector<std::jthread> keepalive_threads;
+  for (const auto& snapshot : snapshots)
+    keepalive_threads.push_back(StartSnapshotKeepalive(*snapshot, std::chrono::minutes(1)));
   ASSIGN_OR_RETURN(Payments payments, FindUnsettledPayments(snapshots, options));
   Duration retention = Duration::max();
   for (const auto& primary : primaries) {

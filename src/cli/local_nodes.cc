@@ -2,6 +2,9 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/functional/function_ref.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <poll.h>
 #include <spawn.h>
@@ -30,6 +33,9 @@ namespace {
 // A node that needs longer, for a seed or because it is isolated, does not delay the command.
 constexpr auto kReplicaGracePeriod = std::chrono::seconds(5);
 constexpr auto kProbeTimeout = std::chrono::milliseconds(500);
+constexpr auto kProcessExitTimeout = std::chrono::seconds(60);
+// Ends each line of tallydb.toml that was written from GroupSpec::settings.
+constexpr char kGroupSettingComment[] = "  # From the group's settings.";
 
 SettingTexts MakeNodeSettings(const GroupSpec& group, const NodeSpec& node) {
   std::vector<std::string> join_addresses;
@@ -42,9 +48,35 @@ SettingTexts MakeNodeSettings(const GroupSpec& group, const NodeSpec& node) {
   return settings;
 }
 
+// Writes group.settings to the node's configuration, and removes those of an earlier call.
+Status ReplaceGroupSettings(const GroupSpec& group, const NodeSpec& node) {
+  const std::string path = JoinPath(node.data_directory, kConfigFileName);
+  ASSIGN_OR_RETURN(const std::string old_text, ReadWholeFile(GetPosixFileSystem(), path));
+  const SettingTexts initial_settings = MakeNodeSettings(group, node);
+  SettingTexts settings = group.settings;
+  std::vector<std::string> lines;
+  for (const absl::string_view line : absl::StrSplit(old_text, '\n')) {
+    if (absl::EndsWith(line, kGroupSettingComment)) {
+      const auto setting = initial_settings.find(std::string(line.substr(0, line.find(' '))));
+      if (setting == initial_settings.end()) continue;
+      settings.insert(*setting);
+    }
+    lines.emplace_back(line);
+  }
+  ASSIGN_OR_RETURN(std::string text, UpdateConfigText(absl::StrJoin(lines, "\n"), path, settings));
+  ASSIGN_OR_RETURN(const std::string group_text, UpdateConfigText("", path, group.settings));
+  const std::set<std::string> group_lines = absl::StrSplit(group_text, '\n', absl::SkipEmpty());
+  lines = absl::StrSplit(text, '\n');
+  for (std::string& line : lines) {
+    if (group_lines.contains(line)) line += kGroupSettingComment;
+  }
+  text = absl::StrJoin(lines, "\n");
+  return text == old_text ? MakeOkStatus()
+                          : ReplaceFileAtomically(GetPosixFileSystem(), path, text);
+}
+
 Status WriteGroupSettings(const GroupSpec& group, const NodeSpec& node) {
-  return RunPreservingOwner(node.data_directory,
-                            [&] { return UpdateNodeConfig(node.data_directory, group.settings); },
+  return RunPreservingOwner(node.data_directory, [&] { return ReplaceGroupSettings(group, node); },
                             {std::string(kConfigFileName)});
 }
 
@@ -116,6 +148,33 @@ Status CheckProcessesRun(const std::vector<StartedNode>& started_nodes) {
             fmt::format("{} ends with:{}", spec->GetLogPath(), ReadLastLines(spec->GetLogPath())));
   }
   return MakeOkStatus();
+}
+
+// True if the process has received SIGKILL, or its main thread has exited.
+bool IsProcessExiting(pid_t pid) {
+  std::ifstream file(fmt::format("/proc/{}/status", pid));
+  for (std::string line; std::getline(file, line);) {
+    if (line.starts_with("State:\tZ")) return true;
+    if (!line.starts_with("ShdPnd:")) continue;
+    const uint64_t signal_mask = std::strtoull(&line[line.find(':') + 1], nullptr, 16);
+    return (signal_mask & uint64_t{1} << (SIGKILL - 1)) != 0;
+  }
+  return false;
+}
+
+// Waits for an exiting process, which holds its lock until the kernel has freed its memory.
+Result<bool> IsNodeRunning(const NodeSpec& node) {
+  ASSIGN_OR_RETURN(const PidFile pid_file, PidFile::OpenForObservation(node.data_directory));
+  const MonotonicTime deadline = GetSystemMonotonicTime() + kProcessExitTimeout;
+  while (const std::optional<pid_t> pid = pid_file.FindOwner()) {
+    if (!IsProcessExiting(*pid)) return pid_file.FindOwner().has_value();
+    if (GetSystemMonotonicTime() >= deadline) {
+      return MakeError(StatusCode::kObjectInUse, "timeout waiting for {} (process {}) to exit",
+                       node.name, *pid);
+    }
+    SleepFor(kPollInterval);
+  }
+  return false;
 }
 
 using Reports = std::vector<Result<NodeReport>>;
@@ -208,8 +267,8 @@ Result<std::vector<StartedNode>> StartLocalNodes(const GroupSpec& group, bool pr
     if (!node.IsLocal()) continue;
     ASSIGN_OR_RETURN(const bool exists, HasNodeConfig(node.data_directory));
     if (exists) RETURN_IF_ERROR(CheckNodeCredentials(group, node, credentials));
-    ASSIGN_OR_RETURN(const PidFile pid_file, PidFile::OpenForObservation(node.data_directory));
-    if (pid_file.FindOwner()) continue;
+    ASSIGN_OR_RETURN(const bool is_running, IsNodeRunning(node));
+    if (is_running) continue;
     if (exists) {
       RETURN_IF_ERROR(WriteGroupSettings(group, node));
     } else if (MakeNodeSettings(group, node).at("join_addresses").empty()) {
@@ -219,6 +278,7 @@ Result<std::vector<StartedNode>> StartLocalNodes(const GroupSpec& group, bool pr
         return CreateNodeDirectory(node.data_directory, MakeNodeSettings(group, node), credentials,
                                    /*bootstrap=*/std::nullopt);
       }));
+      RETURN_IF_ERROR(WriteGroupSettings(group, node));
       RETURN_IF_ERROR(CreateArchiveIfInsideNode(node.data_directory));
     }
     if (prefers_systemd && HasSystemdUnit(node)) {

@@ -1,5 +1,6 @@
 #include <set>
 
+#include "base/socket.h"
 #include "cli/archive_dump.h"
 #include "cli/change_follower.h"
 #include "cli/command.h"
@@ -33,6 +34,18 @@ Result<std::unique_ptr<Engine>> OpenEngineReadOnly(EngineFactory& factory,
     auto engine = factory.OpenEngine(DataDirectory(GetPosixFileSystem(), path).GetEnginePath(),
                                      EngineOpenMode::kReadOnly);
     if (engine.IsOk() || attempt == kEngineOpenAttemptCount) return engine;
+  }
+}
+
+// Repeats the open if the running node purges a segment during it.
+Result<std::unique_ptr<Log>> OpenLogForDump(const std::string& path) {
+  constexpr int kLogOpenAttemptCount = 5;
+  RaiseDescriptorLimit();
+  for (int attempt = 1;; ++attempt) {
+    auto log = OpenLogReadOnly(GetPosixFileSystem(), path, /*keeps_segments_open=*/true);
+    if (log.GetStatus().GetCode() != StatusCode::kObjectNotInPrerequisiteState ||
+        attempt == kLogOpenAttemptCount)
+      return log;
   }
 }
 
@@ -72,7 +85,7 @@ Status DumpFiles(const DumpOptions& options) {
   // The engine's files can lack every schema change after this point.
   const Result<DurablePoint> point = DataDirectory(GetPosixFileSystem(), path).ReadDurablePoint();
   const Result<std::unique_ptr<Engine>> engine = OpenEngineReadOnly(*engine_factory, path);
-  ASSIGN_OR_RETURN(const std::unique_ptr<Log> log, OpenLogReadOnly(GetPosixFileSystem(), path));
+  ASSIGN_OR_RETURN(const std::unique_ptr<Log> log, OpenLogForDump(path));
   const LogIndex retained_index = log->GetStartPosition().index + 1;
   const LogIndex first_index{options.first_index.value_or(ToInteger(retained_index))};
   if (first_index < retained_index) {
@@ -125,7 +138,7 @@ void RegisterLogCommand(CLI::App& app) {
   AddTargetOptions(dump, options.target);
   CLI::Option* first_index =
       dump.add_option("--from-index", options.first_index, "Default: the first retained entry")
-          ->check(CLI::PositiveNumber.description(""));
+          ->check(CheckPositiveInteger);
   CLI::Option* follow =
       dump.add_flag("--follow", options.follows,
                     "Stream committed transactions from a running node, as JSON lines");

@@ -40,7 +40,11 @@ int main(int argument_count, char** arguments) {
   RegisterRepositoryCommand(app);
   RefuseEmptyValues(app);
   RequireDecimalIntegers(app);
-  CLI11_PARSE(app, argument_count, arguments);
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? EXIT_SUCCESS : EXIT_FAILURE;
+  }
   if (!app.get_subcommands().empty()) return EXIT_SUCCESS;
   fmt::print(stderr, "{}", app.help());
   return EXIT_FAILURE;

@@ -41,9 +41,14 @@ std::filesystem::path FindExistingAncestor(std::filesystem::path path, struct st
 
 Status RunPreservingOwner(const std::string& path, absl::FunctionRef<Status()> action,
                           const std::set<std::string>& modified_names) {
+  if (geteuid() != 0) return action();
+  // ChangeOwnerFromRoot follows no symbolic link.
+  std::error_code error;
+  const std::filesystem::path resolved_path = std::filesystem::weakly_canonical(path, error);
+  if (error) return MakeSystemError(error.value(), "resolve", path);
   struct stat owner {};
-  FindExistingAncestor(path, owner);
-  if (geteuid() != 0 || owner.st_uid == 0) return action();
+  const std::filesystem::path ancestor = FindExistingAncestor(resolved_path, owner);
+  if (owner.st_uid == 0) return action();
 
   std::set<std::string> unrelated_names;
   const auto names = GetPosixFileSystem().ListDirectory(path);
@@ -53,7 +58,14 @@ Status RunPreservingOwner(const std::string& path, absl::FunctionRef<Status()> a
   }
   for (const std::string& name : modified_names) unrelated_names.erase(name);
   Status status = action();
-  Status owner_status = ChangeOwnerFromRoot(path, owner, unrelated_names);
+  Status owner_status = ChangeOwnerFromRoot(resolved_path, owner, unrelated_names);
+  // `action` has created the directories between `ancestor` and `path`.
+  for (std::filesystem::path child = resolved_path;
+       owner_status.IsOk() && child != ancestor && child.parent_path() != ancestor;
+       child = child.parent_path()) {
+    if (lchown(child.parent_path().c_str(), owner.st_uid, owner.st_gid) != 0 && errno != ENOENT)
+      owner_status = MakeSystemError(errno, "chown", child.parent_path().string());
+  }
   return status.IsOk() ? owner_status : status;
 }
 

@@ -123,7 +123,7 @@ void RegisterRepositoryCommand(CLI::App& app) {
       .add_option("--keep", BindRepositoryCommand(expire, RunRepositoryExpire).kept_backup_count,
                   "The number of backups to keep")
       ->required()
-      ->check(CLI::PositiveNumber.description(""));
+      ->check(CheckPositiveInteger);
 }
 
 }  // namespace tallydb::cli

@@ -7,6 +7,7 @@ import resource
 import shutil
 import signal
 import subprocess
+import sys
 import time
 from pathlib import Path
 from unittest import mock
@@ -220,6 +221,25 @@ def test_purge_keeps_open_prepare_in_dump_and_refuses_old_index(start_group):
 
     assert [(line["gid"], line["rows"][0]["values"]) for line in prepares] == [("old", {"body": "held"})]
     assert "purged" in get_error("log", "dump", "--follow", "--dir", group.directory, "--from-index=1")
+
+
+def test_start_waits_for_the_lock_of_an_exiting_process(start_group):
+    group = start_group(2)
+    node = group.nodes[1]
+    node.kill()
+    # As in a killed server, the main thread exits before the last one releases the lock.
+    script = """if True:
+        import ctypes, fcntl, os, sys, threading
+        fcntl.lockf(os.open(sys.argv[1], os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
+        threading.Timer(1, os._exit, [0]).start()
+        ctypes.CDLL(None).pthread_exit(0)"""
+    with subprocess.Popen([sys.executable, "-c", script, node.data_directory / "tallydb.pid"]) as process:
+        wait_until(lambda: "State:\tZ" in Path(f"/proc/{process.pid}/status").read_text(),
+                   "the main thread's exit")
+
+        group.start()
+
+    assert node.get_pid() not in (None, process.pid)
 
 
 def test_fleet_starts_machine_by_machine(work_directory, base_port):

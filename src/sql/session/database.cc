@@ -14,6 +14,11 @@
 namespace tallydb::sql {
 namespace {
 
+bool HasExpiredPassword(const Role& role) {
+  return role.has_password_expiry &&
+         role.password_expiry_timestamp < ConvertToTimestamp(GetSystemWallTime());
+}
+
 // Splits the `options` startup parameter at spaces. A backslash escapes the next character.
 std::vector<std::string> SplitArguments(std::string_view text) {
   std::vector<std::string> arguments(1);
@@ -132,6 +137,10 @@ class NodeDatabase final : public Database {
       }
       role.can_login = true;
       role.password_verifier = password_verifier;
+      if (HasExpiredPassword(role)) {
+        role.has_password_expiry = false;
+        role.password_expiry_timestamp = 0;
+      }
       catalog.Put(std::move(role));
       RETURN_IF_ERROR(catalog.WriteChanges());
       RETURN_IF_ERROR(connection.Commit());
@@ -169,10 +178,7 @@ class NodeDatabase final : public Database {
     ASSIGN_OR_RETURN(const auto catalog, GetLatestCatalog());
     const Role* role = catalog->FindRole(user_name);
     if (role == nullptr || !role->can_login) return "";
-    const bool has_expired =
-        role->has_password_expiry &&
-        role->password_expiry_timestamp < ConvertToTimestamp(GetSystemWallTime());
-    return has_expired ? "" : role->password_verifier;
+    return HasExpiredPassword(*role) ? "" : role->password_verifier;
   }
 
   Result<std::unique_ptr<Session>> OpenSession(const SessionOptions& options,

@@ -1,0 +1,29 @@
+# A setting stayed in force after its removal from the topology
+
+## Found by
+
+An independent model tester (upgrade).
+
+## Symptom
+
+`upgrade/fleet_reload_keeps_removed_setting`.
+
+## Cause
+
+The commands only added and replaced keys, and could not tell theirs from an operator's.
+
+## Fix
+
+They end each of their lines with a comment, and remove marked lines that the topology no longer has.
+
+## Failed attempts
+
+None.
+
+## Cost
+
+A setting that was removed from the topology before this release first wrote the file has no comment, and stays.
+
+## Tests
+
+The reproduction.
