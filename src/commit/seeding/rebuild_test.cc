@@ -424,8 +424,9 @@ TEST_F(RebuildTest, RestartedReceiverWaitsForItsDonorForHalfTheCopyDuration) {
   KillNode(donor);
   KillNode(receiver);
   ASSERT_OK(OpenNode(receiver));
-  scheduler_.RunFor(20s);
+  scheduler_.RunFor(30s);
   ASSERT_OK(OpenNode(donor));
+  scheduler_.RunFor(30s);  // A call to the stopped donor ends only with its timeout.
 
   ASSERT_TRUE(RunUntil([&] { return GetStatus(receiver).seed_progress.has_value(); }));
   EXPECT_EQ(GetStatus(receiver).seed_progress->donor_address, donor_address);
