@@ -26,10 +26,13 @@ that stopped before the change. The manual therefore still requires a backup aft
 A gap alert would not change the result of the restore, and refusing every voter without an archive would refuse groups in which one node
 archives. Neither was built.
 
+The first fix did not follow the observations in an observed archive, as an independent model tester (query and upgrade fixes) showed with
+`restores/restore_ignores_observations_of_observed_archive`.
+
 ## Cost
 
 One small request to each member in each archive interval, and more fields in the progress record. Not measured.
 
 ## Tests
 
-The reproduction.
+Both reproductions.

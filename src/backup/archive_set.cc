@@ -102,13 +102,14 @@ Result<ArchiveSet> ArchiveSet::Open(const Repository& repository,
   if (is_member_archive) set.AddRepository(repository);
   set.AddMemberArchives(repository, member_archives);
   if (set.repositories_.empty()) set.AddRepository(repository);
-  RETURN_IF_ERROR(
-      set.ReadRecords(required_count, first_index, candidates, /*are_successors_required=*/false));
-
-  const size_t recorded_count = set.repositories_.size();
-  if (named_archives.empty()) set.AddObservedArchives(repository);
-  RETURN_IF_ERROR(
-      set.ReadRecords(recorded_count, first_index, candidates, /*are_successors_required=*/false));
+  // The records of an observed archive can name further ones.
+  size_t read_count = required_count;
+  do {
+    RETURN_IF_ERROR(
+        set.ReadRecords(read_count, first_index, candidates, /*are_successors_required=*/false));
+    read_count = set.repositories_.size();
+    if (named_archives.empty()) set.AddObservedArchives(repository);
+  } while (read_count < set.repositories_.size());
   return set;
 }
 
