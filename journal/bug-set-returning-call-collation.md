@@ -26,4 +26,4 @@ None known; not measured.
 
 ## Tests
 
-The reproduction, and `set_call_collations.sql`.
+The reproduction, and `tallydb_set_call_collations.sql`.

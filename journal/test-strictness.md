@@ -4,10 +4,10 @@ A model reader of the history listed the checks below as too permissive. The sim
 
 | Check | Verdict |
 |---|---|
-| After two statements resumed together, a schedule accepted any difference | Replaced. PostgreSQL must give all of TallyDB's results in some order of the racing sessions, which the runner forces by pausing a backend or exchanging two waits. Only routines that take a new snapshot can still overlap unchecked |
-| A schedule ended at its first accepted difference or deadlock, and none used escrow | Fixed. TallyDB runs the remaining steps alone, and `schedule_invariants.py` checks every constraint, every index and a conserved balance. Each batch also runs under escrow |
-| The accepted differences were wider than the manual | Narrowed. A statement may pass only where PostgreSQL's `pg_locks` shows a wait for a request, a deadlock needs such a pass, and 40001 at `COMMIT` needs a write and another commit or prepare. A dependency failure of PostgreSQL still ends the comparison, because its check has false positives; `test_anomalies.py` and the audit's serial replay cover write skew |
-| The audit accepted connection, resource, shutdown and I/O errors at any time | Fixed. They need a fault in progress, 25P02 and 3B001 need an earlier error, no lock may remain at the end, and a backup may fail only after file damage. The short history of `test_checker.py` still accepts them, because a saturated test machine is a fault. So does `faults/client_thread.py`, whose tests inject faults throughout |
+| After two statements resumed together, a schedule accepted any difference | Replaced. PostgreSQL must give all of TallyDB's results in some order of the racing sessions, which the runner forces by pausing a backend or exchanging two waits. Later differences are still accepted if the racing statements call routines that take a new snapshot |
+| A schedule ended at its first accepted difference or deadlock, and none used escrow | Fixed. TallyDB runs the remaining steps alone, and `schedule_invariants.py` checks every constraint, every index and a conserved balance. Each batch also runs under escrow, where an increment beside another one on the same table ends the comparison |
+| The accepted differences were wider than the manual | Narrowed. A statement may pass only where PostgreSQL's `pg_locks` shows a wait for a request, a deadlock needs a recent wait of that kind, and 40001 at `COMMIT` needs a write and another commit or prepare. A dependency failure of PostgreSQL still ends the comparison, because its check has false positives; `test_anomalies.py` and the audit's serial replay cover write skew |
+| The audit accepted connection, resource, shutdown and I/O errors at any time | Fixed. They need a fault in progress, 25P02 and 3B001 need an earlier error, no lock may remain at the end, and a backup may fail only after the first file damage of a run. The short history of `test_checker.py` still accepts them, because a saturated test machine is a fault. So do `--peer` and `faults/client_thread.py`, whose callers inject the faults |
 | The audit accepted any state error of a partition change | Fixed. The model must have that state during the statement |
 | XX001 was accepted before the damage | Fixed. It is accepted for the whole fault round, because the node finds damage only when it reads |
 | A READ COMMITTED lock may find no row without having waited | Kept. A client cannot observe the wait. The schedules compare this case exactly |
@@ -16,6 +16,7 @@ A model reader of the history listed the checks below as too permissive. The sim
 | `compare_if_accepted` passed every error, and partition statements any violation | Narrowed to class 22 and 0A000, and to statements other than `INSERT`. Generated conditions still cannot fail, because PostgreSQL does not specify their order |
 | The log comparison omits `is_incomplete` and `resume_token` | Kept. The first depends on each node's purge point. `test_change_stream.py` resumes from tokens |
 | Two tests were rewritten to avoid a case | Kept. The deferred check still follows a rewrite, and the other change avoids an error of the reference server |
+| `test_invariants_under_load.py` required 120 commits of 960 attempts | Replaced, because it tested timing: one case had 101 to 128 commits on a busy machine, also on 0.2.0. The clients now continue until 120 commits, for at most five times as many attempts |
 
 ## What the stricter checks found
 

@@ -21,7 +21,7 @@ class Cause:
 SUCCESS = "^(?!ERROR|waits)"
 FINISHED = "^(?!waits)"
 DDL = "(ALTER|CREATE|DROP|TRUNCATE) "
-WRITE = "UPDATE|INSERT|DELETE|ALTER|CREATE|DROP|TRUNCATE|try_|charge_posting|move_money"
+WRITE = f"UPDATE [a-z]|INSERT|DELETE|{DDL}|try_|charge_posting|move_money"
 CAUSES = [
     Cause("serializable failure of TallyDB", SUCCESS, "40001", statement="^(COMMIT$|PREPARE)",
           own_transaction=f"(?s)SERIALIZABLE.*({WRITE})",
@@ -36,9 +36,10 @@ CAUSES = [
           own_transaction="LATERAL .* UNION ALL.* -- waits"),
     Cause("statement passes a waiting request", "waits for a request", FINISHED),
     Cause("statement that has passed waiting DDL is in a deadlock", "", "40P01",
-          trace="waits for a request"),
+          trace=rf"(?m)^(.): .*waits for a request(?:\n(?!\1: .*  -- ).*)*(\n.*){{0,9}}\Z"),
     Cause("routines of resumed statements overlap", SUCCESS, SUCCESS,
-          trace="(?s)(write_note|copy_total|try_transfer).*-- race"),
+          trace=r"(write_note|copy_total)(?s:.*)-- race\n.*(\n.*(UPDATE|INTO|DELETE FROM) accounts.*){2}|"
+          r"-- race(\n.*){1,2}\n.*try_transfer.*-- SELECT"),
     Cause("snapshot precedes a commit in progress", "^SELECT", "^SELECT", statement="^(?!.* FOR )",
           concurrent=r"^COMMIT.*\n.*-- ERROR"),
     Cause("snapshot precedes DDL", "", "40001 table", own_transaction="REPEATABLE READ|SERIALIZABLE",
@@ -53,11 +54,12 @@ CAUSES = [
           own_transaction="-- DECLARE CURSOR|INSERT|UPDATE|DELETE"),
     Cause("stale plan of a trigger in PostgreSQL", "42804", "", trace="(?s)CREATE TRIGGER.*TYPE bigint"),
 ]
-INCREMENT = (r"move_money|try_payment|charge_posting|wallets SET balance = balance [+-]|"
-             r"postings SET amount = amount \+|total = total \+")
+INCREMENTS_BY_TABLE = [r"move_money|try_payment|wallets SET balance = balance [+-]",
+                       r"charge_posting|postings SET amount = amount \+", r"total = total \+"]
+INCREMENT = "|".join(INCREMENTS_BY_TABLE)
 ESCROW_CAUSES = [
-    Cause("reservation does not wait", "waits|40P01", "", statement=INCREMENT, other_transactions=INCREMENT,
-          trace="READ COMMITTED"),
+    *(Cause("reservation does not wait", "waits|40P01", "", statement=increment, other_transactions=increment,
+            trace="READ COMMITTED") for increment in INCREMENTS_BY_TABLE),
     Cause("reservation does not deadlock", "40P01", "waits", concurrent=INCREMENT, own_transaction=INCREMENT),
     Cause("bound is tested on the newest version", "23514|'-5,0'|INSERT 0 0", "waits|40001 row|40P01",
           statement=INCREMENT, trace=r"(?s)(wallets|move_money).*\n.: .*-- expected"),

@@ -43,6 +43,9 @@ def find_violations(connection):
         "branch index": has_wrong_index("accounts", "branch", accounts),
         "card index": has_wrong_index("accounts", "card", funded_accounts, "balance > 15"),
         "account_id index": has_wrong_index("postings", "account_id", postings),
+        "amount index": has_wrong_index("postings", "amount", postings),
+        "code is not null": any(row["code"] is None for row in accounts) and read_rows(
+            "pg_attribute WHERE attrelid = 'accounts'::regclass AND attname = 'code' AND attnotnull"),
         "wallet balance": any(
             wallet["balance"] - INITIAL_WALLET_BALANCE !=
             sum(row["amount"] for row in movements if row["wallet_id"] == wallet["id"])

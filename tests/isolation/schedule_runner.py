@@ -36,14 +36,16 @@ CREATE TABLE movements (wallet_id int, amount int);
 INSERT INTO wallets SELECT generate_series(1, 2), {INITIAL_WALLET_BALANCE}"""
 ESCROW_SCHEMA = SCHEMA + "".join(f"; ALTER TABLE {table} SET (row_locking = 'escrow')"
                                  for table in ["accounts", "postings", "notes", "wallets"])
-# Whether each blocker of a PostgreSQL process waits for the same lock, and holds it in no strong mode.
-QUEUE_WAIT_QUERY = """
+# The locks of other processes on the table or advisory key that a PostgreSQL process waits for.
+GRANTED_LOCKS_QUERY = """
 WITH locks AS MATERIALIZED (SELECT (locktype, relation, objid)::text AS tag, * FROM pg_locks)
-SELECT bool_and(EXISTS (SELECT FROM locks WHERE pid = blocker AND tag = own.tag AND NOT granted)
-                AND NOT EXISTS (SELECT FROM locks WHERE pid = blocker AND tag = own.tag AND granted
-                                AND locktype = 'relation' AND mode = 'AccessExclusiveLock'))
-FROM locks own, unnest(pg_blocking_pids(own.pid)) blocker
-WHERE own.pid = %s AND NOT own.granted AND own.locktype IN ('relation', 'advisory')"""
+SELECT mode, ARRAY(SELECT mode FROM locks WHERE tag = own.tag AND granted AND pid IS DISTINCT FROM own.pid)
+FROM locks own WHERE pid = %s AND NOT granted AND locktype IN ('relation', 'advisory')"""
+# For each lock mode, an X for each mode in this order with which it conflicts.
+LOCK_CONFLICTS = {"AccessShareLock": ".......X", "RowShareLock": "......XX", "RowExclusiveLock": "....XXXX",
+                  "ShareUpdateExclusiveLock": "...XXXXX", "ShareLock": "..XX.XXX",
+                  "ShareRowExclusiveLock": "..XXXXXX", "ExclusiveLock": ".XXXXXXX",
+                  "AccessExclusiveLock": "XXXXXXXX"}
 ROUTINES = Path(__file__).with_name("schedule_routines.sql").read_text()
 FINAL_QUERIES = ["SELECT * FROM accounts", "SELECT id, code FROM accounts WHERE code > 0",
                  "SELECT id, branch FROM accounts WHERE branch > 0",
@@ -93,20 +95,16 @@ class Exchange:
 
 
 def list_order_variants(history):
-    """In each race, either session resumes last, or the two have started to wait in the opposite order."""
+    """In each race, either session starts to wait first, and either resumes last."""
     variants = [[]]
     for exchange in history:
-        extended_variants = []
-        for variant in variants:
-            extended_variants += [[*variant, dataclasses.replace(exchange, delayed_index=index)]
-                                  for index in exchange.racing_indexes or [None]]
-            if exchange.racing_indexes:
-                last_positions = {entry.session_index: position for position, entry in enumerate(variant)}
-                first, second = sorted(map(last_positions.get, exchange.racing_indexes))
-                reordered = [*variant, exchange]
-                reordered.insert(second, reordered.pop(first))
-                extended_variants.append(reordered)
-        variants = extended_variants
+        for variant in variants * bool(exchange.racing_indexes):
+            last_positions = {entry.session_index: position for position, entry in enumerate(variant)}
+            first, second = sorted(map(last_positions.get, exchange.racing_indexes))
+            variants.append(variant.copy())
+            variants[-1].insert(second, variants[-1].pop(first))
+        variants = [[*variant, dataclasses.replace(exchange, delayed_index=index)]
+                    for variant in variants for index in exchange.racing_indexes or [None]]
     return variants
 
 
@@ -184,7 +182,11 @@ class Sessions:
 
     def describe_wait(self, session_index):
         pid = self._connections[session_index].pgconn.backend_pid
-        return WAITS + " for a request" * bool(self._monitor.execute(QUEUE_WAIT_QUERY, [pid]).fetchone()[0])
+        for mode, granted_modes in self._monitor.execute(GRANTED_LOCKS_QUERY, [pid]):
+            conflicts = dict(zip(LOCK_CONFLICTS, LOCK_CONFLICTS[mode]))
+            if "X" not in map(conflicts.get, granted_modes):
+                return f"{WAITS} for a request"
+        return WAITS
 
     def list_gids(self):
         return [gid for gid, in self._monitor.execute("SELECT gid FROM pg_prepared_xacts")]

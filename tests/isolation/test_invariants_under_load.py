@@ -21,10 +21,15 @@ def module_group(start_module_group):
 
 def run_clients(group, level, run_transaction, expected_errors=()):
     """Commits one transaction in four in two phases. Returns the results of the committed transactions."""
+    results = []
+
     def run_client(seed):
-        generator, results = random.Random(seed), []
+        generator = random.Random(seed)
         with group.connect() as connection:
-            for _ in range(TRANSACTION_COUNT):
+            # One undecided prepare can abort any number of attempts, so their ratio depends on timing.
+            for attempt_count in range(TRANSACTION_COUNT * 5):
+                if min(attempt_count, len(results)) >= TRANSACTION_COUNT:
+                    break
                 try:
                     connection.execute(f"BEGIN ISOLATION LEVEL {level}")
                     result = run_transaction(connection, generator)
@@ -37,10 +42,9 @@ def run_clients(group, level, run_transaction, expected_errors=()):
                     results.append(result)
                 except RETRYABLE_ERRORS + expected_errors:
                     connection.rollback()
-        return results
 
     with concurrent.futures.ThreadPoolExecutor(CLIENT_COUNT) as executor:
-        results = [result for results in executor.map(run_client, range(CLIENT_COUNT)) for result in results]
+        list(executor.map(run_client, range(CLIENT_COUNT)))
     assert len(results) >= TRANSACTION_COUNT
     return results
 
