@@ -29,7 +29,7 @@ Reading all rows before the first write was rejected: two workers that claim fro
 ## Cost
 
 The item's rows are stored, and spill. A driving table is not read from a covering index. A driving view that the plan joins after another input is
-read whole. An item written earlier now always multiplies a volatile item's runs, which the plan could avoid before. Speed: not measured.
+read whole. An item written earlier always multiplied a volatile item's runs, until [a later fix](bug-earlier-table-repeats-lateral-call.md). Speed: not measured.
 
 ## Tests
 

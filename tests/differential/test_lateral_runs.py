@@ -1,4 +1,4 @@
-"""A lateral item with side effects runs once for each row of its driving inputs, in every join order.
+"""A lateral item with side effects runs at most once for each row of its driving inputs, in every join order.
 
 PostgreSQL's number of runs depends on its plan, so it supplies only the rows of the join.
 """
@@ -77,7 +77,9 @@ def test_volatile_item_has_one_result_for_each_driving_row(single_node_group, se
             servers.compare(f"SELECT number > 0, {columns} {rows}")
             query = f"SELECT number, {columns} {rows}"
             runs = {(row[0], row[1:earlier_count + 1]) for row in connection.execute(query) if row[0]}
-            assert len({number for number, _ in runs}) == len(runs), f"reused result: {query}"
+            referenced_index = int(re.findall(r"t(\d)\.kind", join.partition(" item (number)")[0])[-1])
+            uses = {(number, driving_ids[referenced_index]) for number, driving_ids in runs}
+            assert len({number for number, _ in uses}) == len(uses), f"reused result: {query}"
             assert len({driving_ids for _, driving_ids in runs}) == len(runs), f"repeated run: {query}"
     servers.assert_no_differences(minimum_success_count=100)
 

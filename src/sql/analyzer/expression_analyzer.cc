@@ -504,9 +504,10 @@ Result<Expression*> MakeRecord(StatementBuilder& builder, ExpressionList fields)
     const int location = field->location;
     const bool is_literal = field->IsConstant() && field->type.id == TypeId::kUnknown;
     ASSIGN_OR_RETURN(field, builder.ResolveUnknown(field));
-    if (is_literal && builder.IsCheckingDefinition()) {
+    if (field->IsConstant() && builder.IsCheckingDefinition()) {
       ExpressionNode literal = *field;
-      literal.location = location;  // A cast of the record binds it with the type of its field.
+      // A cast of the record binds a literal with the type of its field.
+      literal.location = is_literal ? location : -1;
       field = builder.Add(std::move(literal));
     }
     descriptions.push_back({fmt::format("f{}", descriptions.size() + 1), field->type});

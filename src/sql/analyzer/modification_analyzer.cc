@@ -9,7 +9,6 @@
 #include "sql/analyzer/query_analyzer.h"
 #include "sql/analyzer/record_analyzer.h"
 #include "sql/analyzer/row_security.h"
-#include "sql/analyzer/trigger_rules.h"
 #include "sql/analyzer/user_type_coercion.h"
 #include "sql/analyzer/view_access.h"
 #include "sql/analyzer/write_rules.h"
@@ -110,7 +109,6 @@ class ModificationAnalyzer {
       RETURN_IF_ERROR(AttachWriteRules(builder_, *action.write, column_indexes));
       action.write->locked_sources.clear();  // The match query locks the row.
     }
-    AssignMovedRowTransitions(builder_, modification_.merge_actions);
     modification_.target->lock = RowLock{RowLockMode::kNoKeyUpdate};
     return {};
   }

@@ -153,6 +153,8 @@ Result<Expression*> MakeQuantifiedComparison(StatementBuilder& builder, Expressi
 }
 
 bool ReadsLocalSlot(const Scope& scope, const Expression* expression) {
+  // In the body of an inlined function, every slot belongs to an argument.
+  if (scope.query == nullptr && scope.variables != nullptr) return false;
   const SlotIndex first_slot = scope.query != nullptr ? scope.query->invocation_slot : 0;
   return ReadsSlotIn(*expression, {first_slot, std::numeric_limits<SlotIndex>::max()});
 }
@@ -302,14 +304,15 @@ Result<Expression*> AnalyzeDistinct(Scope& scope, const PgQuery__AExpr& node, bo
   return is_negated ? builder.MakeNot(test) : test;
 }
 
-Result<Expression*> AnalyzeNullIf(StatementBuilder& builder, const ExpressionList& operands) {
+Result<Expression*> AnalyzeNullIf(Scope& scope, const ExpressionList& operands) {
+  StatementBuilder& builder = scope.builder;
   ASSIGN_OR_RETURN(Expression* const test, builder.MakeOperator("=", operands));
   // The result has the type that the comparison gave to the first operand. PostgreSQL compares
   // dates and timestamps without a conversion. A stored definition keeps the converted type, which
   // index entries and view columns of earlier releases have.
   Expression* compared = test->arguments[0];
   const bool keeps_type = compared->is_compared_datetime && !builder.IsCheckingDefinition() &&
-                          !builder.IsReadingStoredDefinition();
+                          !builder.IsReadingStoredDefinition() && !scope.clause.is_conflict_target;
   return BindOperand(
       builder, keeps_type ? compared->arguments[0] : compared,
       [&](Expression* value) -> Result<Expression*> {
@@ -534,7 +537,7 @@ Result<Expression*> AnalyzeOperatorAndOperands(Scope& scope, const PgQuery__AExp
       return MakeQuantifiedComparison(builder, ExpressionKind::kAllElements, name, operands[0],
                                       operands[1]);
     case PG_QUERY__A__EXPR__KIND__AEXPR_NULLIF:
-      return AnalyzeNullIf(builder, operands);
+      return AnalyzeNullIf(scope, operands);
     default:
       return builder.MakeOperator(name, std::move(operands));
   }

@@ -497,7 +497,11 @@ Result<Expression*> StatementBuilder::CoerceLiteral(Expression* literal, const T
   const bool is_constant =
       is_immutable || (is_stored && GetLiteralVolatility(text, target, /*is_month_first=*/true) ==
                                         Volatility::kImmutable);
-  if (!is_constant && !literal_context_) return cast;
+  // A definition stores a field such as '3/1/2024'::text as it is written, so its cast stays
+  // stable.
+  const bool is_unbound_field = is_row_field_ && IsCheckingDefinition() &&
+                                stored_definition_ == nullptr && literal->location < 0;
+  if (!is_constant && (!literal_context_ || is_unbound_field)) return cast;
   has_resolved_literals_ |= !is_constant;
   bind_literal(is_immutable ? text : FormatValue(value, context));
   return MakeConstant(value, target);

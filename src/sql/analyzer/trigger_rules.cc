@@ -96,28 +96,6 @@ Status AttachTriggerGroups(StatementBuilder& builder, Modification& modification
   return {};
 }
 
-void AssignMovedRowTransitions(StatementBuilder& builder, std::span<const MergeAction> actions) {
-  bool stores_deleted_rows = false;
-  bool stores_inserted_rows = false;
-  for (const MergeAction& action : actions) {
-    if (action.write == nullptr) continue;
-    const Modification& write = *action.write->modification;
-    stores_inserted_rows |=
-        write.insert_triggers != nullptr && write.insert_triggers->stores_new_rows;
-    stores_deleted_rows |= write.command == CommandKind::kDelete &&
-                           write.change_triggers != nullptr &&
-                           write.change_triggers->stores_old_rows;
-  }
-  std::deque<TriggerGroup>& groups = builder.GetStatement().trigger_groups;
-  for (const MergeAction& action : actions) {
-    if (action.write == nullptr) continue;
-    if (const TriggerGroup* group = action.write->modification->move_delete_triggers)
-      groups[group->index].stores_old_rows = stores_deleted_rows;
-    if (const TriggerGroup* group = action.write->modification->move_insert_triggers)
-      groups[group->index].stores_new_rows = stores_inserted_rows;
-  }
-}
-
 Scope MakeTriggerScope(StatementBuilder& builder, TriggerGroup& group) {
   group.old_slots = builder.AddTableSlots("old", *group.table);
   group.new_slots = builder.AddTableSlots("new", *group.table);

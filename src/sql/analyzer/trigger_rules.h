@@ -12,10 +12,6 @@ namespace tallydb::sql {
 Status AttachTriggerGroups(StatementBuilder& builder, Modification& modification,
                            std::span<const int> merge_column_indexes);
 
-// As in PostgreSQL, a row that MERGE moves to another partition is not in the transition tables of
-// its UPDATE, but in those of any INSERT and DELETE in `actions`. Call after AttachTriggerGroups.
-void AssignMovedRowTransitions(StatementBuilder& builder, std::span<const MergeAction> actions);
-
 // Adds the slots of the relations "old" and "new" to `group`, and returns the scope of WHEN.
 Scope MakeTriggerScope(StatementBuilder& builder, TriggerGroup& group);
 

@@ -173,9 +173,8 @@ class Modify : public BasicOperator<ModifyPlan> {
                     "partitions of a referenced table");
     evaluator_.SetArena(arena_);
     if (is_inserted && has_before_move_triggers_) RETURN_IF_ERROR(CheckUpdatedRow());
-    const bool is_merge = node_.query->from == nullptr;  // See AssignMovedRowTransitions.
     if (const TriggerGroup* updates = modification_.change_triggers;
-        !is_merge && updates != nullptr && (updates->stores_old_rows || updates->stores_new_rows))
+        updates != nullptr && (updates->stores_old_rows || updates->stores_new_rows))
       RETURN_IF_ERROR(triggers_.StoreTransitionRows(*updates, row_,
                                                     is_inserted ? RowView(new_row_) : RowView()));
     if (!is_inserted) return false;

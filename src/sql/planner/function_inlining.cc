@@ -12,7 +12,7 @@
 namespace tallydb::sql {
 namespace {
 
-// Resolves the parameters of a SQL function to `arguments`, and counts their references.
+// Resolves the parameters of a SQL function to `arguments`.
 class ArgumentResolver final : public VariableResolver {
  public:
   ArgumentResolver(const Routine& routine, const ExpressionList& arguments)
@@ -27,13 +27,10 @@ class ArgumentResolver final : public VariableResolver {
       names = names.subspan(1);
     const std::optional<size_t> index = FindArgumentIndex(names[0]);
     if (!index || names.size() > 2) return nullptr;
-    ++reference_counts_[*index];
     if (names.size() == 1) return arguments_[*index];
     if (names[1] == "*" || arguments_[*index]->type.id != TypeId::kRecord) return nullptr;
     return builder.MakeFieldSelection(arguments_[*index], names[1]);
   }
-
-  int GetReferenceCount(size_t index) const { return reference_counts_[index]; }
 
  private:
   std::optional<size_t> FindArgumentIndex(std::string_view name) const {
@@ -48,7 +45,6 @@ class ArgumentResolver final : public VariableResolver {
 
   const Routine& routine_;
   const ExpressionList& arguments_;
-  std::vector<int> reference_counts_ = std::vector<int>(arguments_.size());
 };
 
 // Returns null unless `tree` is SELECT with one output and no other clause.
@@ -86,15 +82,40 @@ Expression* AnalyzeInlinedBody(StatementBuilder& builder, const RoutineCall& cal
 
 bool IsStrictExpression(const Expression* expression) {
   const ExpressionKind kind = expression->kind;
-  return (expression->arguments.empty() || kind == ExpressionKind::kCompare ||
-          kind == ExpressionKind::kCast || kind == ExpressionKind::kNot ||
+  return (expression->IsConstant() || kind == ExpressionKind::kSlot ||
+          kind == ExpressionKind::kCompare || kind == ExpressionKind::kCast ||
+          kind == ExpressionKind::kNot ||
           (kind == ExpressionKind::kCall && expression->is_strict)) &&
          std::ranges::all_of(expression->arguments, IsStrictExpression);
 }
 
+bool ContainsRoutineCall(const Expression* expression) {
+  return expression->routine != nullptr ||
+         std::ranges::any_of(expression->arguments, ContainsRoutineCall);
+}
+
+// Returns how often the analysis of `output` contains each of the slots `placeholders`, or nothing
+// after an error. Each is made volatile, because only then do BETWEEN and IN copy every operand.
+std::optional<std::vector<int>> CountOccurrences(StatementBuilder& builder, const RoutineCall& call,
+                                                 const ParseNode& output,
+                                                 const ExpressionList& placeholders) {
+  ExpressionList arguments;
+  for (const Expression* placeholder : placeholders) {
+    ExpressionNode argument = *placeholder;
+    argument.volatility = Volatility::kVolatile;
+    arguments.push_back(builder.Add(std::move(argument)));
+  }
+  ArgumentResolver resolver(*call.routine, arguments);
+  const Expression* body = AnalyzeInlinedBody(builder, call, output, resolver);
+  if (body == nullptr || !builder.CheckTreeDepth().IsOk()) return std::nullopt;
+  std::vector<int> counts(placeholders.size());
+  VisitSlots(*body, [&](SlotIndex slot) { ++counts.at(slot - placeholders[0]->index); });
+  return counts;
+}
+
 // Applies the conditions of PostgreSQL to `output`, with placeholders for the arguments of `call`.
 bool CanInlineBody(const Expression& call, const ParseNode& output) {
-  // Approximates PostgreSQL's limit of ten operators.
+  // Approximates PostgreSQL's limit of ten operators. A routine costs 100 there.
   constexpr size_t kMaximumRepeatedNodeCount = 21;
   const Routine& routine = *call.routine->routine;
   AnalyzedStatement statement;
@@ -116,12 +137,15 @@ bool CanInlineBody(const Expression& call, const ParseNode& output) {
         return nested.routine->volatility > routine.volatility;
       }))
     return false;
+  const auto counts = CountOccurrences(builder, *call.routine, output, placeholders);
+  if (!counts) return false;
   for (size_t index = 0; index < call.arguments.size(); ++index) {
     const Expression* argument = call.arguments[index];
-    const int count = resolver.GetReferenceCount(index);
+    const int count = (*counts)[index];
     if ((count == 0 && routine.is_strict) ||
         (count > 1 &&
-         (!CanRepeatCheaply(argument) || argument->node_count > kMaximumRepeatedNodeCount)))
+         (!CanRepeatCheaply(argument) || argument->node_count > kMaximumRepeatedNodeCount ||
+          ContainsRoutineCall(argument))))
       return false;
   }
   return true;

@@ -145,7 +145,8 @@ MemoizePlan MakeMemoizePlan(const Source& source) {
   plan.has_adjacent_keys = std::ranges::count_if(source.repeating_inputs, IsPlanned) == 1 &&
                            repeating.join_position + 1 == source.join_position;
   for (const Source* input : source.driving_inputs) {
-    CHECK(IsPlanned(input) && input->identity_slot, "driving input {} of {} has no row identity",
+    if (!IsPlanned(input)) continue;
+    CHECK(input->identity_slot.has_value(), "driving input {} of {} has no row identity",
           input->alias, source.alias);
     plan.key_slots.push_back(*input->identity_slot);
   }
@@ -166,11 +167,7 @@ bool DependsOn(const Source& source, SlotRange range) {
     return reads(source.condition) || DependsOn(*source.left, range) ||
            DependsOn(*source.right, range);
   }
-  const auto is_in_range = [&](const Source* input) {
-    return range.begin <= input->extent.begin && input->extent.end <= range.end;
-  };
-  return std::ranges::any_of(source.driving_inputs, is_in_range) ||
-         std::ranges::any_of(source.subqueries, query_reads) ||
+  return std::ranges::any_of(source.subqueries, query_reads) ||
          std::ranges::any_of(
              source.calls,
              [&](const SetCall& call) { return std::ranges::any_of(call.arguments, reads); }) ||

@@ -8,8 +8,10 @@
 // - unless it is a subquery that only selects and locks rows, every other input in the left operand
 //   of a join that has one of those, except for the target of the statement;
 // - their own driving inputs.
-// They precede the item in the plan. If another input does too, the item's rows are memoized by the
-// identities of the driving rows. Equal values would not do, because equal rows need separate runs.
+// Only those that it references must precede the item in the plan, and one that follows it causes
+// no further runs. If an input that does not drive the item precedes it, the item's rows are
+// memoized by the identities of the preceding driving rows. Equal values would not do, because
+// equal rows need separate runs.
 
 #include "sql/planner/plan_builder.h"
 

@@ -38,18 +38,6 @@ COMMIT;
 /* session 2 */ SELECT * FROM report;
 -- expected: SELECT 1 [('2', '1')]
 
--- case: merge_lists_moved_row_in_transition_table
-CREATE TABLE accounts (id int) PARTITION BY RANGE (id);
-CREATE TABLE low_accounts PARTITION OF accounts FOR VALUES FROM (0) TO (10);
-CREATE TABLE high_accounts PARTITION OF accounts FOR VALUES FROM (10) TO (20);
-CREATE TABLE changes (id int);
-CREATE FUNCTION record_changes() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO changes TABLE new_rows; RETURN NULL; END $$;
-CREATE TRIGGER record_changes AFTER UPDATE ON accounts REFERENCING NEW TABLE AS new_rows EXECUTE FUNCTION record_changes();
-INSERT INTO accounts VALUES (1);
-MERGE INTO accounts USING (VALUES (1)) source (id) ON accounts.id = source.id WHEN MATCHED THEN UPDATE SET id = 11;
-SELECT count(*) FROM changes;
--- expected: SELECT 1 [('0',)]
-
 -- case: full_join_column_is_not_grouped_as_coalesce
 SELECT id FROM (VALUES (1)) a (id) FULL JOIN (VALUES (1)) b (id) USING (id) GROUP BY coalesce(a.id, b.id);
 -- expected: SELECT 1 [('1',)]

@@ -38,6 +38,18 @@ SELECT add_twice(nextval('numbers')), ignore_strictly(nextval('numbers')), ignor
 CREATE FUNCTION count_down(n int, b bigint) RETURNS bigint LANGUAGE sql AS 'SELECT CASE WHEN n > 0 THEN count_down(n - 1, b) ELSE 0 END';
 SELECT count_down(3, nextval('numbers')), currval('numbers');
 > 0|12
+-- BETWEEN and IN repeat an operand of any size, NULLIF does not, and a list of parameters is evaluated whole.
+CREATE SEQUENCE calls;
+CREATE FUNCTION is_in_range(a bigint) RETURNS bool LANGUAGE sql AS 'SELECT a * 2 + 1 - 3 BETWEEN SYMMETRIC 100 AND -100';
+CREATE FUNCTION is_above_bound(a bigint) RETURNS bool LANGUAGE sql AS 'SELECT 50 BETWEEN SYMMETRIC 0 AND a';
+CREATE FUNCTION is_listed(a bigint, b bigint, c bigint) RETURNS bool LANGUAGE sql AS 'SELECT a IN (b, c)';
+CREATE FUNCTION replace_zero(a bigint, b bigint) RETURNS bigint LANGUAGE sql AS 'SELECT coalesce(nullif(a, 0), b)';
+SELECT is_in_range(nextval('calls')), is_in_range((SELECT nextval('calls'))), is_above_bound(nextval('calls')), currval('calls');
+> t|t|f|3
+SELECT is_listed(id, id + 0 * nextval('calls'), id + nextval('calls')), is_listed(nextval('calls'), id, id - 1), currval('calls') FROM entries;
+> t|t|6
+SELECT replace_zero(nextval('calls'), nextval('calls')), currval('calls');
+> 7|7
 -- A void result is NULL unless the function is inlined.
 CREATE FUNCTION lock_account(int) RETURNS void LANGUAGE sql AS 'SELECT pg_advisory_xact_lock($1)';
 CREATE FUNCTION discard_number() RETURNS void LANGUAGE sql AS 'SELECT 1';

@@ -5,7 +5,7 @@ CREATE TABLE fees (amount int);
 INSERT INTO fees VALUES (5), (5);
 CREATE TABLE jobs (id int PRIMARY KEY);
 INSERT INTO jobs VALUES (1), (2), (3);
--- Equal rows have separate runs. An earlier item multiplies them, and a later one does not.
+-- Equal rows have separate runs. An earlier item can multiply them, and a later one does not.
 SELECT count(*), count(DISTINCT number) FROM fees, allocate_number(amount) number, jobs;
 > 6|2
 SELECT count(*), count(DISTINCT number) FROM (VALUES (5), (5)) fees (amount), allocate_number(amount) number, jobs;

@@ -1,0 +1,75 @@
+-- case: inlined_function_repeats_volatile_argument
+-- CanInlineBody counts name resolutions, but BETWEEN and IN use one resolved operand in several comparisons.
+CREATE TABLE wallets (balance int);
+INSERT INTO wallets VALUES (100);
+CREATE FUNCTION debit_wallet(amount int) RETURNS int LANGUAGE sql AS $$ UPDATE wallets SET balance = balance - amount RETURNING balance $$;
+CREATE FUNCTION is_within_limits(balance int) RETURNS bool LANGUAGE sql IMMUTABLE AS $$ SELECT balance BETWEEN 0 AND 1000 $$;
+CREATE FUNCTION is_listed(balance int, first int, second int) RETURNS bool LANGUAGE sql AS $$ SELECT balance IN (first, second) $$;
+CREATE FUNCTION is_listed_pair(balance int) RETURNS bool LANGUAGE sql AS $$ SELECT (balance, 1) IN ((0, 1), (70, 1)) $$;
+SELECT is_within_limits(debit_wallet(10));
+SELECT balance FROM wallets;
+-- expected: SELECT 1 [('90',)]
+SELECT is_listed(debit_wallet(10), first, second) FROM (VALUES (0, 80)) bounds (first, second);
+-- expected: SELECT 1 [('t',)]
+SELECT is_listed_pair(debit_wallet(10));
+-- expected: SELECT 1 [('t',)]
+SELECT balance FROM wallets;
+-- expected: SELECT 1 [('70',)]
+
+-- case: inlined_strict_function_runs_for_null
+-- IsStrictExpression accepts every node without arguments, including a call of a function that is not strict.
+CREATE TABLE fees (amount int);
+CREATE FUNCTION charge_fee() RETURNS int LANGUAGE sql AS $$ INSERT INTO fees VALUES (5) RETURNING amount $$;
+CREATE FUNCTION find_amount() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN NULL; END $$;
+CREATE FUNCTION add_fee(amount int) RETURNS int LANGUAGE sql STRICT AS $$ SELECT amount + charge_fee() $$;
+SELECT add_fee(find_amount());
+SELECT count(*) FROM fees;
+-- expected: SELECT 1 [('0',)]
+DELETE FROM fees;
+CREATE FUNCTION sum_fees() RETURNS bigint LANGUAGE sql STABLE AS $$ SELECT coalesce(sum(amount), 0) FROM fees $$;
+CREATE FUNCTION sum_other_fees(amount int) RETURNS bigint LANGUAGE sql STRICT AS $$ SELECT sum_fees() - amount $$;
+SELECT sum_other_fees(charge_fee());
+-- expected: SELECT 1 [('0',)]
+
+-- case: conflict_target_misses_index_on_nullif
+-- AnalyzeNullIf gives the stored expression another type than the same text in ON CONFLICT.
+CREATE TABLE invoices (id int, due_date date);
+CREATE UNIQUE INDEX ON invoices (nullif(due_date, timestamp '1970-01-01'));
+CREATE UNIQUE INDEX ON invoices (id) WHERE nullif(due_date, timestamp '1970-01-01') IS NOT NULL;
+INSERT INTO invoices VALUES (1, '2020-02-01') ON CONFLICT (nullif(due_date, timestamp '1970-01-01')) DO NOTHING;
+-- expected: INSERT 0 1
+INSERT INTO invoices VALUES (1, '2020-02-02') ON CONFLICT (id) WHERE nullif(due_date, timestamp '1970-01-01') IS NOT NULL DO NOTHING;
+-- expected: INSERT 0 0
+
+-- case: function_with_repeated_stable_argument_is_inlined
+-- CanInlineBody counts the nodes of a repeated argument. PostgreSQL uses its cost, which is 100 for a routine, and does not inline.
+CREATE TABLE fees (amount int);
+CREATE FUNCTION charge_fee() RETURNS int LANGUAGE sql AS $$ INSERT INTO fees VALUES (5) RETURNING amount $$;
+CREATE FUNCTION get_limit() RETURNS int LANGUAGE plpgsql STABLE AS $$ BEGIN RETURN 0; END $$;
+CREATE FUNCTION select_fee(fee_limit int, fee int) RETURNS int LANGUAGE sql AS $$ SELECT CASE WHEN fee_limit > 0 THEN fee ELSE fee_limit END $$;
+SELECT select_fee(get_limit(), charge_fee());
+SELECT count(*) FROM fees;
+-- expected: SELECT 1 [('1',)]
+
+-- case: unused_aggregate_or_set_argument_is_evaluated
+-- The analyzer has added the aggregate or set-returning call to the query before InlineCall removes the argument.
+CREATE SEQUENCE numbers;
+CREATE FUNCTION get_first(first bigint, second numeric) RETURNS bigint LANGUAGE sql AS $$ SELECT first $$;
+SELECT get_first(7, sum(nextval('numbers'))) FROM generate_series(1, 3);
+SELECT nextval('numbers');
+-- expected: SELECT 1 [('1',)]
+SELECT get_first(7, generate_series(1, 3));
+-- expected: SELECT 1 [('7',)]
+
+-- case: earlier_table_repeats_lateral_call
+-- FindDrivingInputs makes every earlier item a driving input, although the call does not reference it.
+CREATE TABLE payments (id int PRIMARY KEY);
+CREATE TABLE lines (id int PRIMARY KEY, payment_id int);
+CREATE TABLE entries (payment_id int);
+INSERT INTO payments SELECT generate_series(1, 50);
+INSERT INTO lines SELECT n, 1 + n % 50 FROM generate_series(1, 500) n;
+CREATE FUNCTION create_entry(payment int) RETURNS int LANGUAGE sql AS $$ INSERT INTO entries VALUES (payment) RETURNING payment_id $$;
+ANALYZE;
+SELECT count(*) FROM payments p JOIN lines l ON l.payment_id = p.id, LATERAL create_entry(p.id) WHERE p.id = 1;
+DELETE FROM entries;
+-- expected: DELETE 1
