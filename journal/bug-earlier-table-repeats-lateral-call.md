@@ -16,15 +16,20 @@ One payment got 10 entries, where PostgreSQL and 0.2.0 create one: `querycheck/e
 
 That constraint is reverted, so the join order is again that of 0.2.0. Later items and the statement's target still never repeat a run.
 
+Of 3,000 joins from the generator of `test_lateral_runs.py`, 833 end with the item and have the same number of distinct results in 0.2.0 and PostgreSQL.
+The earlier rule differed in 64 of those, and this one in none. With later items, which deliberately repeat no run, the figures are 174 and 65 of 1,521.
+
 ## Failed attempts
 
 None was built. Memoizing by the referenced items alone would omit calls that both 0.2.0 and PostgreSQL make.
 
 ## Cost
 
-As in 0.2.0 and PostgreSQL, the plan decides whether an earlier item that the call does not reference multiplies its runs. Speed: not measured.
+As in 0.2.0 and PostgreSQL, the plan decides whether an earlier item that the call does not reference multiplies its runs. The two planners can
+disagree: `querycheck/earlier_table_precedes_lateral_call_in_plan` is open. Speed: not measured.
 
 ## Tests
 
 The reproduction. `test_lateral_runs.py` required a separate run for each row of every earlier item, which is this bug. It now requires one for each row of
-the referenced item, which is a weaker check. Its check against repeated runs is unchanged.
+the referenced item, which is a weaker check. Its check against repeated runs is unchanged. One case of `tallydb_lateral_runs.sql` expected 6 runs, and now expects
+the 2 of 0.2.0 and PostgreSQL.

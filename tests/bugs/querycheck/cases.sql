@@ -73,3 +73,25 @@ ANALYZE;
 SELECT count(*) FROM payments p JOIN lines l ON l.payment_id = p.id, LATERAL create_entry(p.id) WHERE p.id = 1;
 DELETE FROM entries;
 -- expected: DELETE 1
+
+-- case: earlier_table_precedes_lateral_call_in_plan
+-- The plan joins `lines` before the call, and PostgreSQL's plan after it. Release 0.2.0 also fails.
+CREATE TABLE payments (id int PRIMARY KEY);
+CREATE TABLE lines (id int PRIMARY KEY, payment_id int);
+CREATE TABLE entries (payment_id int);
+INSERT INTO payments SELECT generate_series(1, 50);
+INSERT INTO lines SELECT n, 1 + n % 50 FROM generate_series(1, 500) n;
+CREATE FUNCTION create_entry(payment int) RETURNS int LANGUAGE sql AS $$ INSERT INTO entries VALUES (payment) RETURNING payment_id $$;
+ANALYZE;
+SELECT count(*) FROM payments p JOIN lines l ON l.payment_id = p.id, LATERAL create_entry(p.id);
+DELETE FROM entries;
+-- expected: DELETE 50
+
+-- case: unused_field_of_argument_is_evaluated
+-- After inlining, PostgreSQL reduces a field of a row constructor to that field. Release 0.2.0 also fails.
+CREATE SEQUENCE numbers;
+CREATE TYPE pair AS (first bigint, second bigint);
+CREATE FUNCTION get_first(item pair) RETURNS bigint LANGUAGE sql AS $$ SELECT item.first $$;
+SELECT get_first(ROW(nextval('numbers'), nextval('numbers')));
+SELECT currval('numbers');
+-- expected: SELECT 1 [('1',)]

@@ -11,6 +11,8 @@ SELECT count(*), count(DISTINCT number) FROM fees, allocate_number(amount) numbe
 SELECT count(*), count(DISTINCT number) FROM (VALUES (5), (5)) fees (amount), allocate_number(amount) number, jobs;
 > 6|2
 SELECT count(*), count(DISTINCT number) FROM jobs, fees, LATERAL (SELECT allocate_number(amount)) number;
+> 6|2
+SELECT count(*), count(DISTINCT number) FROM jobs, fees, LATERAL (SELECT allocate_number(amount + id)) number;
 > 6|6
 SELECT count(*), count(DISTINCT number) FROM jobs, fees CROSS JOIN allocate_number(amount) number;
 > 6|2
