@@ -526,8 +526,9 @@ Status TableEditor::CompleteIndex(Index& index, std::string_view column_names,
 }
 
 Result<ObjectId> TableEditor::AddIndex(Index index, std::string_view name_label) {
-  RETURN_IF_ERROR(CompleteIndex(index, absl::StrJoin(ListIndexColumnNames(GetTable(), index), "_"),
-                                name_label));
+  RETURN_IF_ERROR(CompleteIndex(
+      index, absl::StrJoin(ListIndexColumnNames(editor_.GetCatalog(), GetTable(), index), "_"),
+      name_label));
   Table table = GetTable();
   index.is_newer_than_snapshot =
       !is_new_ && editor_.GetStatement().GetIsolationLevel() != IsolationLevel::kReadCommitted;

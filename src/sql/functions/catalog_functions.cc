@@ -56,7 +56,8 @@ OptionalText DescribeIndex(const SchemaContext& context, Oid oid, Arguments opti
   const int64_t position = options.empty() ? 0 : options[0].GetInteger();
   if (position == 0)
     return FormatIndexDefinition(context, *relation.table, *relation.index, IsPretty(options));
-  const std::vector<std::string> names = ListIndexColumnNames(*relation.table, *relation.index);
+  const std::vector<std::string> names =
+      ListIndexColumnNames(context.catalog, *relation.table, *relation.index);
   if (position < 0 || position > std::ssize(names)) return "";
   if (position > std::ssize(relation.index->columns)) return QuoteIdentifier(names[position - 1]);
   return FormatIndexColumn(context, *relation.table, relation.index->columns[position - 1],

@@ -27,19 +27,22 @@ ActiveStatement::ActiveStatement(SessionContext& context)
   environment_.statement = &scope_;
 }
 
-StatementScope* ActiveStatement::FindParentScope() const {
+ActiveStatement* ActiveStatement::FindParentStatement() const {
   ActiveStatement* outer = outer_statement_;
   while (outer != nullptr && !outer->has_begun_) outer = outer->outer_statement_;
-  return outer != nullptr ? &outer->scope_ : nullptr;
+  return outer;
 }
 
 Status ActiveStatement::Begin(NestedSnapshot snapshot) {
-  return BeginScope(FindParentScope(), snapshot);
+  ActiveStatement* parent = FindParentStatement();
+  return BeginScope(parent != nullptr ? &parent->scope_ : nullptr, snapshot);
 }
 
 Status ActiveStatement::BeginDetached() {
   // The outer statement must not see a later state than this one.
-  if (StatementScope* parent = FindParentScope()) RETURN_IF_ERROR(parent->TakeSnapshot());
+  if (ActiveStatement* parent = FindParentStatement();
+      parent != nullptr && !parent->is_scope_ended_)
+    RETURN_IF_ERROR(parent->scope_.TakeSnapshot());
   return BeginScope(nullptr, NestedSnapshot::kNewSnapshot);
 }
 
@@ -57,6 +60,7 @@ Status ActiveStatement::BeginScope(StatementScope* parent, NestedSnapshot snapsh
   TransactionCatalog& catalog = context_.GetTransactionCatalog();
   if (context_.open_statements_.empty()) catalog.ReleaseStaleObjects();
   if (!std::exchange(has_begun_, true)) context_.open_statements_.push_back(this);
+  is_scope_ended_ = false;
   if (parent == nullptr) {
     RETURN_IF_ERROR(scope_.Begin(context_.MakeStatementOptions()));
   } else {
@@ -82,6 +86,11 @@ void ActiveStatement::ReleaseResources() {
 
 void ActiveStatement::End() {
   ReleaseResources();
+  scope_.End();
+}
+
+void ActiveStatement::EndScope() {
+  is_scope_ended_ = true;
   scope_.End();
 }
 

@@ -49,6 +49,8 @@ class ActiveStatement {
   Status Resume();
   // Call before the transaction ends, or rolls back to a savepoint that precedes Begin.
   void End();
+  // As End, for a CALL or DO that continues in the next transaction without a snapshot.
+  void EndScope();
   // As End, after the successful execution or description of `plan`.
   void Complete(const CompiledStatement& plan);
 
@@ -80,7 +82,7 @@ class ActiveStatement {
 
  private:
   Status BeginScope(StatementScope* parent, NestedSnapshot snapshot);
-  StatementScope* FindParentScope() const;
+  ActiveStatement* FindParentStatement() const;
   void ReleaseResources();
 
   SessionContext& context_;
@@ -89,6 +91,7 @@ class ActiveStatement {
   ActiveStatement* outer_statement_ = nullptr;
   bool is_activated_ = false;
   bool has_begun_ = false;
+  bool is_scope_ended_ = false;  // From EndScope until the next Begin.
   std::span<const TableUse> used_tables_;
   const CompiledStatement* plan_ = nullptr;
   std::optional<StatementExecution> execution_;

@@ -234,7 +234,6 @@ Status CheckCanFreeze(SessionContext& context, const Table& table) {
 
 Result<uint64_t> CopyFromClient(SessionContext& context, ActiveStatement& copy,
                                 const PgQuery__CopyStmt& statement) {
-  RETURN_IF_ERROR(context.GetBlock().CheckWritable("COPY FROM"));
   for (;;) {
     const Catalog& catalog = context.GetCatalog();
     ASSIGN_OR_RETURN(const CopyTarget target, ResolveTarget(catalog, statement));
@@ -244,6 +243,7 @@ Result<uint64_t> CopyFromClient(SessionContext& context, ActiveStatement& copy,
     ASSIGN_OR_RETURN(const auto inserter,
                      BulkInserter::Create(catalog, *target.table, target.column_indexes,
                                           context.GetEnvironment()));
+    RETURN_IF_ERROR(context.GetBlock().CheckTablesAreWritable(inserter->GetTables(), "COPY FROM"));
     ASSIGN_OR_RETURN(const bool is_current, LockTables(context, catalog, inserter->GetTables()));
     if (!is_current) continue;
     copy.SetUsedTables(inserter->GetTables());

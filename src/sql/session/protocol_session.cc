@@ -118,7 +118,9 @@ class ProtocolSession final : public Session, private InterruptSource {
       ASSIGN_OR_RETURN(const auto portal, runner_.GetPortals().Find(portal_name));
       Status status =
           ExecutePortal(*portal, maximum_row_count == 0 ? UINT64_MAX : maximum_row_count);
-      if (portal->is_orphaned) runner_.GetPortals().Close(portal_name);
+      // A suspended portal has stored its rows, and is closed with the current transaction.
+      if (portal->is_orphaned && portal->state != Portal::State::kStarted)
+        runner_.GetPortals().Close(portal_name);
       return status;
     });
   }
@@ -291,18 +293,23 @@ class ProtocolSession final : public Session, private InterruptSource {
       if (request.parameter_values.empty()) return MakeOkStatus();
       RETURN_IF_ERROR(
           ScopedStatement(*context_).BeginAnalysis());  // A parameter can name a relation.
-      return BindParameters(request, portal);
+      std::vector<Type> types = statement.GetParameterTypes();
+      for (Type& type : types) {  // An enum can have gained a label.
+        if (IsUserDefinedType(type))
+          type = context_->GetCatalog().FindType(GetTypeOid(type)).value_or(type);
+      }
+      return BindParameters(request, types, portal);
     }
     context_->ReportActive(statement.GetParsed());
     const auto bind = [&]() -> Status {
       RETURN_IF_ERROR(statement.UpdatePlan(*context_));  // An enum can have gained a label.
-      RETURN_IF_ERROR(BindParameters(request, portal));
+      RETURN_IF_ERROR(BindParameters(request, statement.GetParameterTypes(), portal));
       return statement.LockAndAuthorize(*context_);
     };
     if (request.is_executed_next) return portal.StartQuery(bind);
     if (IsResumable(*statement.GetPlan())) return portal.StartCursor(bind);
     RETURN_IF_ERROR(statement.Analyze(*context_));
-    return BindParameters(request, portal);
+    return BindParameters(request, statement.GetParameterTypes(), portal);
   }
 
   static Status CheckBindRequest(const BindRequest& request, const PreparedStatement& statement) {
@@ -327,8 +334,8 @@ class ProtocolSession final : public Session, private InterruptSource {
     return CheckFormatCodes(request.result_formats);
   }
 
-  Status BindParameters(const BindRequest& request, Portal& portal) {
-    const std::vector<Type>& types = portal.statement->GetParameterTypes();
+  Status BindParameters(const BindRequest& request, const std::vector<Type>& types,
+                        Portal& portal) {
     if (types.empty()) return MakeOkStatus();
     EvaluationContext evaluation = context_->GetEvaluationContext();
     evaluation.arena = &portal.arena;

@@ -209,7 +209,7 @@ Status SessionRoutineHost::RestartTransaction(bool should_commit, bool is_chaine
   for (const std::shared_ptr<Portal>& cursor : std::vector(loop_cursors_))
     RETURN_IF_ERROR(cursor->Hold());
   // The statement of the CALL continues, with its deadline and without its snapshot.
-  context_.GetStatement().End();
+  context_.GetCurrentStatement()->EndScope();
   context_.GetStatement().SetOptions(context_.MakeStatementOptions());
   if (should_commit) {
     RETURN_IF_ERROR(CommitTransaction(context_, runner_.GetPortals()));

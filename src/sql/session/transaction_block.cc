@@ -105,7 +105,8 @@ Status TransactionBlock::FinishWrites(bool is_prepare) {
                                : FinishTemporaryObjects(context_));
   if (has_failed_call_) [[unlikely]]
     return {StatusCode::kInternalError, "the error of a routine was discarded without a rollback"};
-  context_.StartTimeout();  // For the waits of the commit, which PostgreSQL does not have.
+  // For the waits of the commit, which PostgreSQL does not have. A CALL keeps its own deadline.
+  if (!context_.HasCurrentStatement()) context_.StartTimeout();
   if (catalog_.GetChanges().objects.empty()) return MakeOkStatus();
   RETURN_IF_ERROR(catalog_.CheckStoredSize(context_.GetNode().options.maximum_catalog_size_bytes));
   return catalog_.WriteChanges(context_.MakeStatementOptions());
@@ -239,12 +240,17 @@ Status TransactionBlock::CheckWritable(std::string_view command_name) const {
 }
 
 Status TransactionBlock::CheckPlanIsWritable(const CompiledStatement& plan) const {
+  return CheckTablesAreWritable(plan.tables, plan.write_command_name);
+}
+
+Status TransactionBlock::CheckTablesAreWritable(std::span<const TableUse> tables,
+                                                std::string_view command_name) const {
   const auto is_allowed = [](const TableUse& use) {
     return use.table->IsTemporary() || (!use.is_written && !use.has_row_locks);
   };
-  if (is_read_only_ && transactions_.IsOnPrimary() && std::ranges::all_of(plan.tables, is_allowed))
+  if (is_read_only_ && transactions_.IsOnPrimary() && std::ranges::all_of(tables, is_allowed))
     return {};
-  return CheckWritable(plan.write_command_name);
+  return CheckWritable(command_name);
 }
 
 void TransactionBlock::RecordSuspendedWrites(std::span<const TableUse> tables) {

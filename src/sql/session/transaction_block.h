@@ -91,6 +91,8 @@ class TransactionBlock {
   Status CheckWritable(std::string_view command_name) const;
   // As CheckWritable, but a read-only transaction on the primary can write temporary tables.
   Status CheckPlanIsWritable(const CompiledStatement& plan) const;
+  Status CheckTablesAreWritable(std::span<const TableUse> tables,
+                                std::string_view command_name) const;
 
   // PostgreSQL hides the writes of a portal that has reached its row limit until a command
   // completes. Here they are visible at once, so a statement that could see them gets 0A000.

@@ -144,6 +144,8 @@ Result<std::string> StatementRunner::Prepare(const ParsedStatement& parsed) {
   if (!IsCompilableStatement(*statement.query)) {
     return MakeUnsupportedError(GetNodeTypeName(*statement.query));
   }
+  // Another session can have created a parameter type.
+  if (statement.n_argtypes > 0) RETURN_IF_ERROR(ScopedStatement(context_).BeginAnalysis());
   std::vector<Type> types;
   for (const ParseNode* type_node : PARSE_LIST(statement, argtypes)) {
     ASSIGN_OR_RETURN(const Type type,
@@ -185,6 +187,8 @@ Result<std::string> StatementRunner::RunDiscard(const PgQuery__DiscardStmt& stat
   context_.GetBlock().GetNotifications().DiscardChannels();
   context_.GetSettings().DiscardAll();
   context_.GetSettings().EndTransaction(/*is_committed=*/true);
+  // An error before the next Sync must not restore the temporary objects.
+  RETURN_IF_ERROR(CommitTransaction(context_, portals_));
   return "DISCARD ALL";
 }
 

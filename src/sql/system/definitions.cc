@@ -226,7 +226,8 @@ std::string FormatConstraintDefinition(const SchemaContext& context, const Const
   return constraint.is_validated ? text : text + " NOT VALID";
 }
 
-std::vector<std::string> ListIndexColumnNames(const Table& table, const Index& index) {
+std::vector<std::string> ListIndexColumnNames(const Catalog& catalog, const Table& table,
+                                              const Index& index) {
   std::vector<std::string> names;
   const auto add_name = [&](std::string_view base_name) {
     std::string name(base_name);
@@ -239,7 +240,7 @@ std::vector<std::string> ListIndexColumnNames(const Table& table, const Index& i
       add_name(table.columns[column.column_index].name);
       continue;
     }
-    const auto tree = ParseTree::ParseExpression(column.expression);
+    const auto tree = ParseTree::ParseExpression(FormatStoredText(catalog, column.expression));
     const std::string_view name = tree.IsOk() ? DeriveColumnName((*tree)->GetExpression()) : "expr";
     add_name(name == "?column?" ? "expr" : name);
   }

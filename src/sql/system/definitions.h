@@ -117,7 +117,8 @@ Value MakeAccessList(const Catalog& catalog, const AccessControl& access, Arena&
 Value MakeObjectAccessList(const Catalog& catalog, ObjectId id, Arena& arena);
 
 // Returns the names of the key columns and the included columns of `index`, as in pg_attribute.
-std::vector<std::string> ListIndexColumnNames(const Table& table, const Index& index);
+std::vector<std::string> ListIndexColumnNames(const Catalog& catalog, const Table& table,
+                                              const Index& index);
 // Returns the name or the expression of `column`, as in CREATE INDEX.
 std::string FormatIndexColumn(const SchemaContext& context, const Table& table,
                               const IndexColumn& column, bool is_pretty);

@@ -192,7 +192,8 @@ void ProduceAttributes(RowWriter& writer) {
     size_t position = 0;
     if (relation.index != nullptr) {
       const std::vector<int> column_indexes = ListKeyAndIncludedColumns(*relation.index);
-      for (const std::string& name : ListIndexColumnNames(*relation.table, *relation.index)) {
+      for (const std::string& name :
+           ListIndexColumnNames(catalog, *relation.table, *relation.index)) {
         const int index = column_indexes[position];
         AddAttribute(writer, oid, position,
                      {name, index < 0 ? relation.index->columns[position].expression_type
