@@ -1,31 +1,29 @@
-# `PREPARE TRANSACTION` succeeded after `REFRESH CONCURRENTLY`
+# `PREPARE TRANSACTION` failed after `REFRESH CONCURRENTLY`
 
 ## Found by
 
-A model's audit of the differences from PostgreSQL that the manual listed.
+`test_large_prepared_transaction_survives_a_failover`.
 
 ## Symptom
 
-PostgreSQL fails with 0A000.
+0A000, although the manual of 0.2.0 says that it succeeds. No release has this bug.
 
 ## Cause
 
-PostgreSQL's refresh uses temporary tables, and this one does not.
+An unreleased change copied the refusal from PostgreSQL, whose concurrent refresh uses temporary tables.
 
 ## Fix
 
-The transaction records the refresh, and `PREPARE TRANSACTION` fails with 0A000.
+The change is reverted.
 
 ## Failed attempts
 
-None. A related difference is unchanged, `recorded/waiting_refresh_takes_new_snapshot`: PostgreSQL joins the new rows of a refreshed source with the
-old rows of other tables, and reads a rewritten table as empty. A statement here has one snapshot, and a refusal would fail every chain of refreshes
-that overlap.
+None.
 
 ## Cost
 
-Such a transaction can no longer be prepared.
+A documented difference from PostgreSQL.
 
 ## Tests
 
-`commands_in_open_transactions.sql`.
+That test, and `tallydb_prepared_refresh.sql`, which replaces the case that required the refusal.

@@ -240,10 +240,11 @@ Result<uint64_t> CopyFromClient(SessionContext& context, ActiveStatement& copy,
     ASSIGN_OR_RETURN(const CopyOptions options,
                      ParseCopyOptions(statement, target.column_names,
                                       context.GetSettings().Get()->client_encoding));
+    const TableUse use{.table = target.table, .is_written = true};
+    RETURN_IF_ERROR(context.GetBlock().CheckTablesAreWritable({&use, 1}, "COPY FROM"));
     ASSIGN_OR_RETURN(const auto inserter,
                      BulkInserter::Create(catalog, *target.table, target.column_indexes,
                                           context.GetEnvironment()));
-    RETURN_IF_ERROR(context.GetBlock().CheckTablesAreWritable(inserter->GetTables(), "COPY FROM"));
     ASSIGN_OR_RETURN(const bool is_current, LockTables(context, catalog, inserter->GetTables()));
     if (!is_current) continue;
     copy.SetUsedTables(inserter->GetTables());

@@ -84,9 +84,6 @@ Result<std::string> StoreViewResult(SessionContext& context, PortalTable& portal
   QueryTarget target;
   ASSIGN_OR_RETURN(std::string tag, RunSchemaCommand(context, portals, node, &target));
   if (target.table_id == kNoObjectId) return tag;
-  if (node.node_case == PG_QUERY__NODE__NODE_REFRESH_MAT_VIEW_STMT &&
-      node.refresh_mat_view_stmt->concurrent)
-    context.GetBlock().RecordConcurrentRefresh();
   const std::shared_ptr<const Table> view = context.GetCatalog().GetTables().at(target.table_id);
   const RestrictedOperation operation(context, portals);
   const ScopedValue<std::optional<ObjectId>> refuse_definitions(context.GetAlteredTableId(),

@@ -81,9 +81,6 @@ Status TransactionBlock::Prepare(std::string_view gid, std::string_view owner,
     status = {StatusCode::kFeatureNotSupported,
               "cannot PREPARE a transaction that has executed LISTEN, UNLISTEN, or NOTIFY"};
   }
-  if (status.IsOk() && has_concurrent_refresh_)
-    status =
-        MakeUnsupportedError("PREPARE TRANSACTION after REFRESH MATERIALIZED VIEW CONCURRENTLY");
   // A primary of release 0.1.0 would compute another key, and pass the lock.
   if (status.IsOk() && HasEvaluatedHashFunction() && transactions_.IsOnPrimary() &&
       transactions_.GetLocks().HasTakenTransactionAdvisoryLock()) {
@@ -133,7 +130,7 @@ void TransactionBlock::Finish(bool is_committed) {
   deferred_checks_.Clear();
   if (notifications_) notifications_->RollbackToSavepoint({});
   state_ = BlockState::kIdle;
-  has_statement_ = has_executed_ = has_failed_call_ = has_concurrent_refresh_ = false;
+  has_statement_ = has_executed_ = has_failed_call_ = false;
 }
 
 void TransactionBlock::Abort() {

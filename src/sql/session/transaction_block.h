@@ -61,9 +61,6 @@ class TransactionBlock {
   // Makes Commit and Prepare fail, unless a rollback to an earlier savepoint precedes them.
   void RecordFailedCall() { has_failed_call_ = state_ != BlockState::kIdle; }
 
-  // Makes Prepare fail, as in PostgreSQL, whose concurrent refresh uses temporary tables.
-  void RecordConcurrentRefresh() { has_concurrent_refresh_ = true; }
-
   Status CreateSavepoint(std::string_view name);
   Status ReleaseSavepoint(std::string_view name);
   Status RollbackToSavepoint(std::string_view name);
@@ -147,7 +144,6 @@ class TransactionBlock {
   bool has_statement_ = false;
   bool has_executed_ = false;
   bool has_failed_call_ = false;
-  bool has_concurrent_refresh_ = false;
   bool is_in_multi_statement_query_ = false;
   uint64_t savepoint_number_ = 1;
   std::vector<NamedSavepoint> savepoints_;

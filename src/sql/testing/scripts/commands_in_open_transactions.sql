@@ -14,16 +14,3 @@ FETCH ALL account_rows;
 > 2
 ROLLBACK;
 DO $$ DECLARE account record; BEGIN FOR account IN SELECT 1 FROM accounts, generate_series(1, 50) LOOP DROP TRIGGER IF EXISTS skip_row ON accounts; END LOOP; END $$;
--- A concurrent refresh prevents PREPARE TRANSACTION, even after a rollback to a savepoint.
-CREATE MATERIALIZED VIEW account_ids AS SELECT id FROM accounts;
-CREATE UNIQUE INDEX ON account_ids (id);
-BEGIN;
-SAVEPOINT before_refresh;
-REFRESH MATERIALIZED VIEW CONCURRENTLY account_ids;
-ROLLBACK TO before_refresh;
-PREPARE TRANSACTION 'concurrent_refresh';
-> ERROR 0A000
-BEGIN;
-INSERT INTO accounts VALUES (3);
-PREPARE TRANSACTION 'concurrent_refresh';
-COMMIT PREPARED 'concurrent_refresh';
