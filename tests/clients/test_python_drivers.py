@@ -139,7 +139,9 @@ def test_a_replica_serves_reads_and_refuses_writes(module_group, connection):
     with module_group.connect(target_session_attrs="standby") as replica:
         replica.execute("SELECT tallydb_wait_for_index(%s)", (commit_index,))
         assert replica.execute("SELECT id, pg_is_in_recovery() FROM items").fetchall() == [(1, True)]
-        for statement in ("DELETE FROM items", "SELECT * FROM items FOR UPDATE", "DROP TABLE items"):
+    for statement in ("DELETE FROM items", "SELECT * FROM items FOR UPDATE", "DROP TABLE items"):
+        # A former primary closes the connection after it has refused a write.
+        with module_group.connect(target_session_attrs="standby") as replica:
             with pytest.raises(psycopg.errors.ReadOnlySqlTransaction):
                 replica.execute(statement)
 
