@@ -166,11 +166,13 @@ def test_change_of_the_implicit_columns_of_a_policy_is_refused(single_node_group
 
 
 @pytest.mark.parametrize("row", ["exported", "exported.*"])
-def test_rename_under_a_view_of_the_whole_row_is_refused(single_node_group, row):
+def test_view_of_whole_row_has_renamed_column(single_node_group, row):
     with contextlib.closing(single_node_group.connect()) as connection:
         connection.execute(f"""
             BEGIN;
             CREATE TABLE exported (amount int);
             CREATE VIEW documents AS SELECT to_jsonb({row}) FROM exported""")
-        with pytest.raises(psycopg.errors.FeatureNotSupported):
-            connection.execute("ALTER TABLE exported RENAME amount TO total")
+        connection.execute("INSERT INTO exported VALUES (5); ALTER TABLE exported RENAME amount TO total")
+        definition = query_value(connection, "SELECT pg_get_viewdef('documents')")
+        assert query_value(connection, "TABLE documents") == {"total": 5}
+        assert query_value(connection, definition) == {"total": 5}

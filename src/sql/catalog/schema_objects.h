@@ -133,7 +133,8 @@ inline constexpr IndexMethod kIndexMethods[] = {IndexMethod::kBtree, IndexMethod
 std::string_view GetIndexMethodName(IndexMethod method);
 
 // An element of the search path of an index. It means the schema that has `name`, or the one with
-// `id` if no schema has that name or if `id` is the schema of the table.
+// `id` if no schema has that name or if `id` is the schema of the table. "$user" is the name of
+// the table's owner. The schema need not exist.
 struct IndexSchema {
   ObjectId id = kNoObjectId;
   std::string name;

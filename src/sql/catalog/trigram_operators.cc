@@ -36,6 +36,14 @@ bool ContainsTrigramOperator(std::string_view stored_text) {
          });
 }
 
+bool AreStoredExpressionsEqual(std::string left, std::string right) {
+  for (std::string* text : {&left, &right}) {
+    for (const std::string_view name : kTrigramOperatorNames)
+      *text = ReplaceConstant(*text, FormatQualifiedOperator(kPublicSchemaName, name), name);
+  }
+  return left == right;
+}
+
 std::string FormatTrigramOperator(const Catalog& catalog, std::string_view name) {
   const Extension* extension = FindTrigramExtension(catalog);
   if (extension == nullptr || extension->schema_id == kCatalogSchemaOid ||

@@ -15,6 +15,8 @@ const Extension* FindTrigramExtension(const Catalog& catalog);
 
 bool IsTrigramOperation(std::string_view operator_name, TypeId result_type);
 bool ContainsTrigramOperator(std::string_view stored_text);
+// Ignores the schema of these operators, which release 0.2.0 did not store.
+bool AreStoredExpressionsEqual(std::string left, std::string right);
 
 // Returns `name`, with the schema of the extension unless that is in the search path.
 std::string FormatTrigramOperator(const Catalog& catalog, std::string_view name);

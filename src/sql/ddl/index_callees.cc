@@ -7,6 +7,7 @@
 #include "sql/catalog/bound_text.h"
 #include "sql/catalog/search_path.h"
 #include "sql/system/builtin_functions.h"
+#include "sql/types/session_services.h"
 #include "sql/types/strings.h"
 
 namespace tallydb::sql {
@@ -23,6 +24,10 @@ void RemoveTrailingCharacters(std::string_view& text, std::string_view character
   text = text.substr(0, text.find_last_not_of(characters) + 1);
 }
 
+bool IsIdentifierByte(unsigned char byte) {
+  return absl::ascii_isalnum(byte) || byte == '_' || byte == '$' || !absl::ascii_isascii(byte);
+}
+
 // Removes and returns the identifier at the end of `text`. Returns "" if there is none.
 std::string ConsumeLastIdentifier(std::string_view& text) {
   size_t begin = text.size();
@@ -33,10 +38,7 @@ std::string ConsumeLastIdentifier(std::string_view& text) {
     name = absl::StrReplaceAll(std::string(text.substr(begin + 1, text.size() - begin - 2)),
                                {{"\"\"", "\""}});
   } else {
-    const auto is_identifier_byte = [](unsigned char byte) {
-      return absl::ascii_isalnum(byte) || byte == '_' || byte == '$' || !absl::ascii_isascii(byte);
-    };
-    while (begin > 0 && is_identifier_byte(text[begin - 1])) --begin;
+    while (begin > 0 && IsIdentifierByte(text[begin - 1])) --begin;
     name = ConvertToLowercase(text.substr(begin));
   }
   text = text.substr(0, begin);
@@ -69,20 +71,66 @@ std::set<CalledName> ListCalledNames(std::string_view body) {
   return names;
 }
 
+struct BodyIdentifiers {
+  std::set<std::string> unqualified_names;
+  // The names that whitespace or a comment can separate from a name that they qualify.
+  std::set<std::string> detached_qualifiers;
+};
+
+// Includes the words in strings and comments.
+BodyIdentifiers ListBodyIdentifiers(std::string_view body) {
+  BodyIdentifiers identifiers;
+  for (size_t offset = 1; offset <= body.size(); ++offset) {
+    if (offset < body.size() && IsIdentifierByte(body[offset])) continue;
+    std::string_view prefix = body.substr(0, offset);
+    std::string_view suffix = body.substr(offset);
+    if (prefix.ends_with('"') && suffix.starts_with('"')) continue;
+    const std::string name = ConsumeLastIdentifier(prefix);
+    if (name.empty() || prefix.ends_with('.')) continue;
+    identifiers.unqualified_names.insert(name);
+    ConsumeWhile(suffix, kWhitespaceCharacters);
+    const bool has_dot = ConsumeCharacter(suffix, '.');
+    ConsumeWhile(suffix, kWhitespaceCharacters);
+    if (suffix.starts_with("--") || suffix.starts_with("/*") ||
+        (has_dot && offset + 1 + suffix.size() < body.size()))
+      identifiers.detached_qualifiers.insert(name);
+  }
+  return identifiers;
+}
+
+bool HasRecordedPath(const Index& index) {
+  return !std::ranges::all_of(index.search_schemas, &IndexSchema::is_inferred);
+}
+
+// Returns the elements of search_path without the temporary schema, or none if no schema exists.
+Result<std::vector<IndexSchema>> ListSessionSchemas(const Catalog& catalog,
+                                                    SessionServices& session) {
+  std::vector<IndexSchema> schemas;
+  if (catalog.GetSearchPath().schema_ids.empty()) return schemas;
+  ASSIGN_OR_RETURN(const std::string setting, session.GetSetting("search_path"));
+  for (const std::string& name :
+       SplitIdentifiers(setting, ',').value_or(std::vector<std::string>())) {
+    const Schema* schema = catalog.FindSchema(name);
+    if (name != kTemporarySchemaAlias && (schema == nullptr || !schema->IsTemporary()))
+      schemas.push_back({schema != nullptr ? schema->id : kNoObjectId, name});
+  }
+  return schemas;
+}
+
 class CalleeFinder {
  public:
   CalleeFinder(const Catalog& catalog, const Table& table, const CalleeSearch& search)
-      : catalog_(catalog), table_(table), can_infer_schemas_(search.can_infer_schemas) {
+      : catalog_(catalog),
+        table_(table),
+        can_infer_schemas_(search.can_infer_schemas),
+        searches_all_schemas_(search.searches_all_schemas) {
     if (search.overrides != nullptr) overrides_ = *search.overrides;
   }
 
   IndexCallees FindCallees(const Index& index) {
-    for (const IndexSchema& entry : index.search_schemas) {
-      const Schema* schema = entry.id == table_.schema_id ? nullptr : FindSchema(entry.name);
-      if (schema == nullptr) schema = FindObject<Schema>(entry.id);
-      path_.push_back(schema != nullptr ? IndexSchema{schema->id, schema->name, entry.is_inferred}
-                                        : entry);
-    }
+    for (const IndexSchema& entry : index.search_schemas)
+      path_.push_back({ResolvePathElement(entry), entry.name, entry.is_inferred});
+    searches_all_schemas_ &= !HasRecordedPath(index);
     const std::vector<const Routine*> routines = ListIndexRoutines(catalog_, index);
     if (path_.empty() && can_infer_schemas_) {
       InferSchema(table_.schema_id);
@@ -92,6 +140,7 @@ class CalleeFinder {
     // An inferred schema can also have routines for the names that precede its discovery.
     do {
       result_ = {.search_schemas = path_};
+      globally_searched_names_.clear();
       std::set<std::pair<ObjectId, Path>> visited;
       for (const Routine* routine : routines) pending_.emplace_back(routine->id, path_);
       while (!pending_.empty()) {
@@ -122,6 +171,32 @@ class CalleeFinder {
     return schema != nullptr && !overrides_.contains(schema->id) ? schema : nullptr;
   }
 
+  ObjectId FindUserSchemaId(ObjectId role_id) const {
+    const Role* role = catalog_.FindRole(role_id);
+    const Schema* schema = role != nullptr ? FindSchema(role->name) : nullptr;
+    return schema != nullptr ? schema->id : kNoObjectId;
+  }
+
+  ObjectId ResolvePathElement(const IndexSchema& entry) const {
+    if (entry.name == kUserSchemaAlias) return FindUserSchemaId(table_.access.owner_id);
+    const Schema* schema = entry.id == table_.schema_id ? nullptr : FindSchema(entry.name);
+    if (schema == nullptr) schema = FindObject<Schema>(entry.id);
+    return schema != nullptr ? schema->id : kNoObjectId;
+  }
+
+  // False for an inferred schema, and for a renamed one unless it has the table.
+  bool IsSearchedByWriters(const IndexSchema& entry, const Path& path) const {
+    if (entry.is_inferred) return false;
+    return entry.name.empty() || entry.name == kUserSchemaAlias || entry.id == table_.schema_id ||
+           std::ranges::count(path, FindObject<Schema>(entry.id)->name, &IndexSchema::name) > 0;
+  }
+
+  // An unrelated role must not be able to add its schema to the path.
+  bool HasTrustedOwner(const AccessControl& access, const Routine& caller) const {
+    return catalog_.HasPrivilegesOfRole(access.owner_id, table_.access.owner_id) ||
+           catalog_.HasPrivilegesOfRole(access.owner_id, caller.access.owner_id);
+  }
+
   std::vector<const Routine*> FindRoutines(ObjectId schema_id, std::string_view name) const {
     std::vector<const Routine*> routines = catalog_.FindRoutines(schema_id, name);
     std::erase_if(routines, [&](const Routine* other) { return overrides_.contains(other->id); });
@@ -149,14 +224,43 @@ class CalleeFinder {
       InferSchema(id);
     }
     if (is_found) return;
-    // An unrelated role must not be able to add its schema to the path.
     const auto is_trusted = [&](const Routine* routine) {
-      return catalog_.HasPrivilegesOfRole(routine->access.owner_id, table_.access.owner_id) ||
-             catalog_.HasPrivilegesOfRole(routine->access.owner_id, caller.access.owner_id);
+      return HasTrustedOwner(routine->access, caller);
     };
     for (const auto& [id, schema] : catalog_.GetSchemas()) {
       if (std::ranges::any_of(FindRoutines(id, name), is_trusted)) InferSchema(id);
     }
+  }
+
+  // With an unknown path, a call can select a routine outside the inferred schemas too.
+  void SearchRoutinesOutsidePath(const Path& path, const std::string& name) {
+    if (!globally_searched_names_.emplace(name, true).second) return;
+    for (const auto& [id, schema] : catalog_.GetSchemas()) {
+      if (schema->IsTemporary() || std::ranges::count(path, id, &IndexSchema::id) > 0) continue;
+      for (const Routine* routine : FindRoutines(id, name)) {
+        result_.is_ambiguous = true;
+        pending_.emplace_back(routine->id, path);
+      }
+    }
+  }
+
+  // Infers the schema of a type or relation if no other schema has that name.
+  void InferSchemaOfTypeOrRelation(const Routine& caller, const std::string& name) {
+    if (!globally_searched_names_.emplace(name, false).second) return;
+    std::vector<std::pair<ObjectId, const AccessControl*>> matches;
+    for (const auto& [id, schema] : catalog_.GetSchemas()) {
+      if (schema->IsTemporary() || IsSystemSchema(id)) continue;
+      if (const UserType* type = catalog_.FindUserType(id, name)) {
+        matches.emplace_back(id, &type->access);
+      } else if (const Relation relation = catalog_.FindRelation(id, name); relation.IsTable()) {
+        matches.emplace_back(id, &relation.table->access);
+      }
+    }
+    if (matches.empty()) return;
+    const auto [schema_id, access] = matches.front();
+    if (matches.size() == 1 && HasTrustedOwner(*access, caller)) InferSchema(schema_id);
+    result_.is_ambiguous |=
+        matches.size() > 1 || std::ranges::count(path_, schema_id, &IndexSchema::id) == 0;
   }
 
   Path ParseSetClause(const Routine& routine, std::string_view value) const {
@@ -175,20 +279,26 @@ class CalleeFinder {
   std::vector<const Routine*> SearchRoutines(const Path& path, const std::string& name) {
     std::vector<const Routine*> routines;
     std::set<std::vector<Oid>> hidden_signatures;
-    std::set<ObjectId> inferred_schema_ids;
-    for (const IndexSchema& schema : path) {
-      result_.searched_names.emplace(schema.id, name);
-      for (const Routine* routine : FindRoutines(schema.id, name)) {
+    std::set<ObjectId> matching_schema_ids;
+    bool has_uncertain_schema = false;
+    for (const IndexSchema& entry : path) {
+      const auto* schema = FindObject<Schema>(entry.id);
+      if (schema == nullptr) continue;
+      result_.searched_names.emplace(entry.id, name);
+      for (const Routine* routine : FindRoutines(entry.id, name)) {
         if (hidden_signatures.contains(routine->ListInputTypeOids())) continue;
         routines.push_back(routine);
-        if (schema.is_inferred) {
-          inferred_schema_ids.insert(schema.id);
-        } else {
+        matching_schema_ids.insert(entry.id);
+        if (!IsSearchedByWriters(entry, path)) {
+          has_uncertain_schema = true;
+        } else if ((catalog_.GetPrivileges(table_.access.owner_id, schema->access) &
+                    kPrivilegeUsage) != 0) {
           hidden_signatures.insert(routine->ListInputTypeOids());
         }
       }
     }
-    result_.is_ambiguous |= inferred_schema_ids.size() > 1;
+    result_.is_ambiguous |= has_uncertain_schema &&
+                            (matching_schema_ids.size() > 1 || !FindBuiltinFunctions(name).empty());
     return routines;
   }
 
@@ -199,17 +309,32 @@ class CalleeFinder {
     for (const RoutineParameter& parameter : routine.parameters)
       bound_text += ' ' + parameter.default_expression;
     for (const Oid oid : ListBoundReferences(bound_text)) pending_.emplace_back(oid, path);
+    for (IndexSchema& entry : path) {
+      if (routine.is_security_definer && entry.name == kUserSchemaAlias)
+        entry.id = FindUserSchemaId(routine.access.owner_id);
+    }
     for (const auto& [name, value] : routine.settings) {
       if (name == "search_path") path = ParseSetClause(routine, value);
+    }
+    const BodyIdentifiers identifiers = ListBodyIdentifiers(routine.body);
+    const bool is_path_unknown = searches_all_schemas_ && path == result_.search_schemas;
+    if (is_path_unknown) {
+      for (const std::string& name : identifiers.unqualified_names)
+        InferSchemaOfTypeOrRelation(routine, name);
     }
     for (size_t name_index = 0; const CalledName& called : ListCalledNames(routine.body)) {
       // Dynamic SQL can have a placeholder for the schema.
       const Schema* schema = FindSchema(called.schema);
-      const auto callees =
-          SearchRoutines(schema != nullptr ? Path{{schema->id}} : path, called.name);
+      auto callees = SearchRoutines(schema != nullptr ? Path{{schema->id}} : path, called.name);
       if (callees.empty() && called.schema.empty() && can_infer_schemas_ &&
           path == result_.search_schemas)
         InferSchemasOfName(routine, called.name);
+      if (is_path_unknown && schema == nullptr) SearchRoutinesOutsidePath(path, called.name);
+      for (const std::string& qualifier : identifiers.detached_qualifiers) {
+        if (const Schema* other = FindSchema(qualifier); other != nullptr && schema == nullptr)
+          std::ranges::copy(SearchRoutines({{other->id}}, called.name),
+                            std::back_inserter(callees));
+      }
       for (const Routine* callee : callees) {
         result_.calls.emplace(routine.id, name_index, callee->id);
         pending_.emplace_back(callee->id, path);
@@ -221,6 +346,8 @@ class CalleeFinder {
   const Catalog& catalog_;
   const Table& table_;
   const bool can_infer_schemas_;
+  bool searches_all_schemas_;
+  std::set<std::pair<std::string, bool>> globally_searched_names_;  // True for a routine.
   SchemaEditor::ObjectsById overrides_;
   Path path_;
   std::vector<std::pair<ObjectId, Path>> pending_;  // Routines, each with the path of its caller.
@@ -229,15 +356,6 @@ class CalleeFinder {
 
 }  // namespace
 
-std::vector<IndexSchema> ListSessionSchemas(const Catalog& catalog) {
-  std::vector<IndexSchema> schemas;
-  for (const ObjectId id : catalog.GetSearchPath().schema_ids) {
-    if (const Schema* schema = catalog.FindSchema(id); schema != nullptr && !schema->IsTemporary())
-      schemas.push_back({id, schema->name});
-  }
-  return schemas;
-}
-
 IndexCallees FindIndexCallees(const Catalog& catalog, const Table& table, const Index& index,
                               const CalleeSearch& search) {
   return CalleeFinder(catalog, table, search).FindCallees(index);
@@ -245,7 +363,19 @@ IndexCallees FindIndexCallees(const Catalog& catalog, const Table& table, const 
 
 Status LockIndexCallees(SchemaEditor& editor, const Table& table, Index& index) {
   if (ListIndexRoutines(editor.GetCatalog(), index).empty()) return {};
-  if (index.search_schemas.empty()) index.search_schemas = ListSessionSchemas(editor.GetCatalog());
+  if (index.search_schemas.empty()) {
+    ASSIGN_OR_RETURN(
+        index.search_schemas,
+        ListSessionSchemas(editor.GetCatalog(), *editor.GetEvaluationContext().session));
+  }
+  // A schema that takes the name of a missing one can hide a callee.
+  for (const IndexSchema& entry : index.search_schemas) {
+    const Role* owner = editor.GetCatalog().FindRole(table.access.owner_id);
+    const std::string name =
+        entry.name == kUserSchemaAlias && owner != nullptr ? owner->name : entry.name;
+    if (editor.GetCatalog().FindSchema(name) == nullptr)
+      RETURN_IF_ERROR(editor.LockName(kNoObjectId, name, TableLockMode::kRowShare));
+  }
   for (IndexCallees locked;;) {
     IndexCallees callees = FindIndexCallees(editor.GetCatalog(), table, index);
     if (callees.routine_ids == locked.routine_ids &&
@@ -262,18 +392,23 @@ Status LockIndexCallees(SchemaEditor& editor, const Table& table, Index& index) 
   }
 }
 
-Status CheckSessionHasIndexCallees(const Catalog& catalog, const Table& table) {
-  for (Index index : table.indexes) {
-    if (index.needs_rebuild) continue;
-    const IndexCallees expected = FindIndexCallees(catalog, table, index);
-    index.search_schemas = ListSessionSchemas(catalog);
-    if (std::ranges::includes(
-            expected.calls,
-            FindIndexCallees(catalog, table, index, {.can_infer_schemas = false}).calls))
+Status CheckSessionHasIndexCallees(const Catalog& catalog, SessionServices& session,
+                                   const Table& table, std::span<const Index> indexes) {
+  for (const Index& index : indexes) {
+    if (index.needs_rebuild || ListIndexRoutines(catalog, index).empty()) continue;
+    const CalleeSearch literal_search{.can_infer_schemas = false};
+    Index session_index = index;
+    ASSIGN_OR_RETURN(session_index.search_schemas, ListSessionSchemas(catalog, session));
+    const auto calls = FindIndexCallees(catalog, table, session_index, literal_search).calls;
+    const auto expected_calls = FindIndexCallees(catalog, table, index).calls;
+    if (calls == expected_calls ||
+        (HasRecordedPath(index)
+             ? calls == FindIndexCallees(catalog, table, index, literal_search).calls
+             : std::ranges::includes(expected_calls, calls)))
       continue;
     return MakeError(StatusCode::kObjectNotInPrerequisiteState,
-                     "cannot rewrite table \"{}\": with this search_path, the functions of index "
-                     "\"{}\" can call other functions than in its build",
+                     "cannot build the indexes of \"{}\": with this search_path, the functions of "
+                     "index \"{}\" can call other functions than in its build",
                      table.name, index.name)
         .WithHint("Set the search_path of the table's writers. If that has changed, run REINDEX.");
   }

@@ -4,11 +4,16 @@
 // the result is a superset, derived from the texts of the bodies.
 
 #include <set>
+#include <span>
 #include <tuple>
 
 #include "sql/ddl/schema_editor.h"
 
 namespace tallydb::sql {
+
+class SessionServices;
+
+inline constexpr std::string_view kUserSchemaAlias = "$user";
 
 struct IndexCallees {
   std::vector<IndexSchema> search_schemas;  // Those of the index, and then the newly inferred ones.
@@ -17,7 +22,8 @@ struct IndexCallees {
   // select.
   std::set<std::tuple<ObjectId, size_t, ObjectId>> calls;
   std::set<std::pair<ObjectId, std::string>> searched_names;  // Each with a schema.
-  bool is_ambiguous = false;  // Several inferred schemas have a routine for one call.
+  // The meaning of a name depends on a schema that the writers of the table may not search.
+  bool is_ambiguous = false;
 };
 
 struct CalleeSearch {
@@ -25,10 +31,9 @@ struct CalleeSearch {
   const SchemaEditor::ObjectsById* overrides = nullptr;
   // Adds an inferred schema for a name that Index::search_schemas does not resolve.
   bool can_infer_schemas = true;
+  // If the index has no recorded path, looks for its routines, types and relations in every schema.
+  bool searches_all_schemas = false;
 };
-
-// Returns the search path of `catalog` without the temporary schema.
-std::vector<IndexSchema> ListSessionSchemas(const Catalog& catalog);
 
 IndexCallees FindIndexCallees(const Catalog& catalog, const Table& table, const Index& index,
                               const CalleeSearch& search = {});
@@ -37,8 +42,9 @@ IndexCallees FindIndexCallees(const Catalog& catalog, const Table& table, const 
 // keeps other transactions from changing or redirecting its callees.
 Status LockIndexCallees(SchemaEditor& editor, const Table& table, Index& index);
 
-// Call before a rewrite of `table`, which computes all entries with the search path of the session.
-// Fails if that path selects another callee than the path of an index.
-Status CheckSessionHasIndexCallees(const Catalog& catalog, const Table& table);
+// Call before computing all entries of `indexes` with the search path of `session`. Fails if that
+// path has other callees than the path of an index.
+Status CheckSessionHasIndexCallees(const Catalog& catalog, SessionServices& session,
+                                   const Table& table, std::span<const Index> indexes);
 
 }  // namespace tallydb::sql

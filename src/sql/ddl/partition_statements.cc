@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "sql/catalog/trigram_operators.h"
 #include "sql/ddl/object_lookup.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/executor/partition_predicates.h"
@@ -160,7 +161,7 @@ Status CheckHasDefinitionOf(const Table& parent, const Table& table) {
   }
   for (const CheckConstraint& check : parent.checks) {
     const CheckConstraint* own = FindByName(table.checks, check.name);
-    if (own == nullptr || own->expression != check.expression)
+    if (own == nullptr || !AreStoredExpressionsEqual(own->expression, check.expression))
       return make_error("constraint", check.name);
   }
   if (std::ranges::equal(parent.columns, table.columns, CanInheritColumn)) return MakeOkStatus();

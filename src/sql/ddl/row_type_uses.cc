@@ -83,6 +83,8 @@ Status CheckRowTypeIsUnused(const Catalog& catalog, const Table& table) {
 Status CheckFieldNameIsUnused(const Catalog& catalog, const Table& table, std::string_view name) {
   std::string word(name);
   std::erase(word, '"');
+  ObjectId expanding_view_id = kNoObjectId;  // It can get the whole row from another view.
+  bool has_whole_row_view = false;
   for (const Dependency& dependency : ListAllDependencies(catalog)) {
     const bool has_row_value = ExposesRowType(catalog, dependency, table);
     if (!has_row_value && dependency.referenced != ObjectAddress{table.id}) continue;
@@ -92,11 +94,17 @@ Status CheckFieldNameIsUnused(const Catalog& catalog, const Table& table, std::s
                                text.find("].") != std::string::npos ||
                                ContainsIdentifier(text, "unnest");
     const Table* view = catalog.FindTable(dependency.dependent.id);
+    const bool reads_whole_row = CanViewReadWholeRow(view, table);
     if ((selects_field && ContainsIdentifier(text, word)) ||
-        (CanViewReadWholeRow(view, table) &&
-         InspectColumnSelection(view->view_query).RequiresFixedRowType()))
+        (reads_whole_row && InspectColumnSelection(view->view_query).RequiresFixedRowType()))
       return MakeRowTypeUseError(catalog, table, {dependency.dependent.id});
+    has_whole_row_view |= reads_whole_row;
+    if (has_row_value && view != nullptr && !view->view_query.empty() &&
+        InspectColumnSelection(view->view_query).can_expand_record)
+      expanding_view_id = view->id;
   }
+  if (has_whole_row_view && expanding_view_id != kNoObjectId)
+    return MakeRowTypeUseError(catalog, table, {expanding_view_id});
   return MakeOkStatus();
 }
 
@@ -130,6 +138,7 @@ bool CanPolicyOutliveColumn(const Policy& policy, const Table& table, int column
     const ColumnSelection selection = InspectColumnSelection("SELECT " + condition.text);
     return !selection.can_read_whole_row ||
            selection.names.contains(table.columns[column_index].name) ||
+           selection.field_names.contains(table.columns[column_index].name) ||
            condition.text.find("* FROM " + FormatBoundReference(table.id)) != std::string::npos;
   };
   return !needs_column(policy.using_condition) && !needs_column(policy.check_condition);

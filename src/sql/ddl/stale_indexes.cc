@@ -15,6 +15,7 @@ namespace {
 struct CalleeChanges {
   std::vector<ObjectId> replaced_routine_ids;
   bool has_changed_name = false;  // Of a routine or schema, which can be new or dropped.
+  bool has_removed_name = false;  // It was dropped, renamed or moved.
   bool has_new_type = false;
 };
 
@@ -53,6 +54,7 @@ Result<CalleeChanges> LockCalleeChanges(SchemaEditor& editor) {
       changes.replaced_routine_ids.push_back(id);
     }
     changes.has_changed_name |= has_changed_name;
+    changes.has_removed_name |= has_changed_name && old_object != nullptr;
     if (old_object != nullptr)
       RETURN_IF_ERROR(editor.LockObject(id, TableLockMode::kAccessExclusive));
   }
@@ -66,27 +68,39 @@ Status AppendIndexIfStale(const SchemaEditor& editor, const CalleeChanges& chang
   const IndexCallees old_callees =
       FindIndexCallees(catalog, table, index,
                        {.overrides = &editor.GetOriginalBodyDependencies(),
-                        .can_infer_schemas = !index.needs_rebuild});
+                        .can_infer_schemas = !index.needs_rebuild,
+                        .searches_all_schemas = !changes.replaced_routine_ids.empty()});
   const bool has_replaced_routine =
       std::ranges::any_of(changes.replaced_routine_ids,
                           [&](ObjectId id) { return old_callees.routine_ids.contains(id); });
-  // The recorded names stay, because a schema can take the former name of a renamed one.
-  index.search_schemas.insert(index.search_schemas.end(),
-                              old_callees.search_schemas.begin() + std::ssize(index.search_schemas),
-                              old_callees.search_schemas.end());
-  IndexCallees callees = FindIndexCallees(
-      catalog, table, index, {.can_infer_schemas = has_replaced_routine && !index.needs_rebuild});
   const bool should_retry = index.needs_rebuild && changes.has_new_type &&
                             catalog.HasPrivilegesOfRole(editor.GetRoleId(), table.access.owner_id);
-  if (!has_replaced_routine && !should_retry && callees.calls == old_callees.calls) return {};
-  if (callees.is_ambiguous || (old_callees.is_ambiguous && !has_replaced_routine)) {
-    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
-                     "cannot rebuild index \"{}\" of table \"{}\": its search_path is unknown, and "
-                     "several schemas have a function that it can call",
-                     index.name, table.name)
-        .WithHint("First run REINDEX with the search_path of the table's writers.");
+  index.search_schemas = old_callees.search_schemas;
+  if (!has_replaced_routine && !should_retry) {
+    if (!changes.has_changed_name) return {};
+    const IndexCallees new_callees =
+        FindIndexCallees(catalog, table, index, {.can_infer_schemas = false});
+    if (new_callees.calls == old_callees.calls &&
+        (old_callees.is_ambiguous || !new_callees.is_ambiguous))
+      return {};
   }
-  output.push_back({table.id, index.id, std::move(callees.search_schemas), has_replaced_routine});
+  IndexCallees callees =
+      FindIndexCallees(catalog, table, index,
+                       {.can_infer_schemas = has_replaced_routine && !index.needs_rebuild,
+                        .searches_all_schemas = true});
+  if (callees.is_ambiguous || (old_callees.is_ambiguous && !has_replaced_routine)) {
+    if (index.needs_rebuild) return {};  // It stays unusable until REINDEX.
+    return MakeError(
+               StatusCode::kObjectNotInPrerequisiteState,
+               "cannot rebuild index \"{}\" of table \"{}\": the search_path of its writers is "
+               "unknown, and a name in its functions has several possible meanings",
+               index.name, table.name)
+        .WithHint(
+            "First run REINDEX with the search_path of the table's writers. Before renaming a "
+            "schema, include its new name in that path.");
+  }
+  output.push_back({table.id, index.id, std::move(callees.search_schemas), has_replaced_routine,
+                    changes.has_removed_name});
   return {};
 }
 
@@ -96,16 +110,24 @@ bool IsNameResolutionError(const Status& status) {
           status.GetCode() != StatusCode::kInsufficientPrivilege);
 }
 
-Status RebuildWithSearchPath(SchemaEditor& editor, const StaleIndex& index,
-                             const std::vector<IndexSchema>& schemas) {
+bool IsInvalidEntryError(const Status& status) {
+  return status.GetCode() == StatusCode::kUniqueViolation ||
+         FormatSqlState(status.GetCode()).starts_with("22");
+}
+
+Status RebuildWithSearchPath(SchemaEditor& editor, const StaleIndex& index) {
   std::string search_path;
-  for (const IndexSchema& schema : schemas)
-    search_path += (search_path.empty() ? "" : ", ") + QuoteIdentifier(schema.name);
+  for (const IndexSchema& entry : index.search_schemas) {
+    const Schema* schema =
+        entry.name == kUserSchemaAlias ? nullptr : editor.GetCatalog().FindSchema(entry.id);
+    search_path += (search_path.empty() ? "" : ", ") +
+                   QuoteIdentifier(schema != nullptr ? schema->name : entry.name);
+  }
   return editor.RunSubtransaction([&] {
     return editor.GetRoutineHost().RunWithRoutineSettings(
         {.settings = {{"search_path", search_path}}, .access = {editor.GetRoleId()}}, [&] {
           return RebuildIndex(editor, index.table_id, index.index_id, /*is_concurrent=*/false,
-                              schemas);
+                              index.search_schemas);
         });
   });
 }
@@ -132,18 +154,10 @@ Status RebuildStaleIndex(SchemaEditor& editor, const StaleIndex& index) {
   const Index* locked_index = editor.GetCatalog().FindRelation(index.index_id).index;
   if (locked_index == nullptr) return {};
   const bool can_defer = locked_index->needs_rebuild || !index.has_replaced_routine;
-  Status status = RebuildWithSearchPath(editor, index, index.search_schemas);
-  // Only schemas with functions are inferred, so the session's can have a missing type or table.
-  if (status.GetCode() == StatusCode::kUndefinedObject ||
-      status.GetCode() == StatusCode::kUndefinedTable) {
-    std::vector<IndexSchema> schemas = index.search_schemas;
-    for (const IndexSchema& schema : ListSessionSchemas(editor.GetCatalog())) {
-      if (std::ranges::count(schemas, schema.id, &IndexSchema::id) == 0)
-        schemas.push_back({.id = schema.id, .name = schema.name, .is_inferred = true});
-    }
-    if (schemas != index.search_schemas) status = RebuildWithSearchPath(editor, index, schemas);
-  }
-  if (!can_defer || !IsNameResolutionError(status)) return status;
+  Status status = RebuildWithSearchPath(editor, index);
+  if (!can_defer ||
+      (!IsNameResolutionError(status) && !(index.has_removed_name && IsInvalidEntryError(status))))
+    return status;
   Table table = *editor.GetCatalog().FindTable(index.table_id);
   Index& deferred = table.GetMutableIndex(index.index_id);
   deferred.needs_rebuild = true;

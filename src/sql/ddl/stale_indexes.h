@@ -12,6 +12,7 @@ struct StaleIndex {
   ObjectId index_id = kNoObjectId;
   std::vector<IndexSchema> search_schemas;
   bool has_replaced_routine = false;  // Otherwise only a call is redirected.
+  bool has_removed_name = false;      // A later statement can restore the former callee.
 };
 
 // Call after the last change of a statement.

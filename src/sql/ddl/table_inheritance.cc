@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <tuple>
 
+#include "sql/catalog/trigram_operators.h"
 #include "sql/catalog/version1_expressions.h"
 #include "sql/ddl/drop_statement.h"
+#include "sql/ddl/index_callees.h"
 #include "sql/ddl/object_lookup.h"
 #include "sql/ddl/partition_statements.h"
 #include "sql/ddl/table_editor.h"
@@ -326,7 +328,7 @@ Status TableEditor::InheritConstraints(const Table& parent) {
   };
   for (const CheckConstraint& check : parent.checks) {
     const auto can_adopt = [&](const CheckConstraint& own) {
-      return own.name == check.name && own.expression == check.expression;
+      return own.name == check.name && AreStoredExpressionsEqual(own.expression, check.expression);
     };
     RETURN_IF_ERROR(inherit(check, table.checks, can_adopt).GetStatus());
   }
@@ -389,6 +391,10 @@ Status TableEditor::InheritIndex(const Table& parent, const Index& parent_index)
     table.GetMutableIndex(own->id).inherited_id = parent_index.id;
     editor_.Put(std::move(table));
     return MakeOkStatus();
+  }
+  if (!is_new_) {
+    RETURN_IF_ERROR(CheckSessionHasIndexCallees(
+        editor_.GetCatalog(), *editor_.GetEvaluationContext().session, parent, {&parent_index, 1}));
   }
   Index index = parent_index;
   index.inherited_id = parent_index.id;

@@ -205,7 +205,8 @@ Status TableEditor::Rewrite(Table table, std::vector<std::string> expressions,
       original != nullptr && original->keyspace == table.keyspace) {
     RETURN_IF_ERROR(CheckSnapshotHasNewestRows(editor_.GetStatement(), table));
   }
-  RETURN_IF_ERROR(CheckSessionHasIndexCallees(editor_.GetCatalog(), table));
+  RETURN_IF_ERROR(CheckSessionHasIndexCallees(
+      editor_.GetCatalog(), *editor_.GetEvaluationContext().session, table, table.indexes));
   RETURN_IF_ERROR(AssignNewKeyspaces(table));
   expressions.resize(table.columns.size());
   const Table old_table = GetTableWithDroppedColumns();

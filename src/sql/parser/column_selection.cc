@@ -46,6 +46,10 @@ ColumnSelection InspectColumnSelection(const std::string& query) {
       ++row_star_count;
     } else if (message.descriptor == &pg_query__a__indirection__descriptor) {
       const auto& indirection = reinterpret_cast<const PgQuery__AIndirection&>(message);
+      for (const ParseNode* step : PARSE_LIST(indirection, indirection)) {
+        if (step->node_case == PG_QUERY__NODE__NODE_STRING)
+          selection.field_names.emplace(GetStringValue(*step));
+      }
       selection.can_expand_record |=
           PARSE_LIST(indirection, indirection).back()->node_case == PG_QUERY__NODE__NODE_A_STAR;
     } else if (message.descriptor == &pg_query__range_function__descriptor) {

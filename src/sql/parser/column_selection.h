@@ -13,6 +13,7 @@ int64_t CountStarTargets(const PgQuery__SelectStmt& query);
 // How the query of a view selects columns.
 struct ColumnSelection {
   std::set<std::string, std::less<>> names;
+  std::set<std::string, std::less<>> field_names;  // As in (value).field.
   bool has_natural_join = false;
   bool has_join_alias = false;
   bool has_join_column_aliases = false;

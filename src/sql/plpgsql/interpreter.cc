@@ -5,6 +5,7 @@
 #include "sql/analyzer/scope.h"
 #include "sql/plpgsql/assignment.h"
 #include "sql/plpgsql/conditions.h"
+#include "sql/system/name_resolver.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql::plpgsql {
@@ -71,6 +72,7 @@ Status Interpreter::ExecuteWithHandlers(const Block& block) {
                            frame_.GetLocation()};
   const Status& error = caught.error;
   if (error.IsOk() || host_.IsFatal(error)) return error;
+  if (host_.HasUntrustedRoles() && IsUntrustedNameError(error)) return error;
   for (const ExceptionHandler& handler : block.handlers) {
     if (!CanHandle(handler, error.GetCode())) continue;
     flow_ = Flow::kNext;

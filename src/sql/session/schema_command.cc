@@ -178,6 +178,7 @@ Status RebuildStaleIndexes(SessionContext& context, PortalTable& portals, Schema
   if (indexes.empty()) return {};
   const OpenTableGuard guard(context, portals, {.node_case = PG_QUERY__NODE__NODE_REINDEX_STMT});
   RestrictedOperation index_build(context, portals);
+  const ScopedValue is_index_rebuild(context.GetNameTrust().is_index_rebuild, true);
   for (const StaleIndex& index : indexes) {
     RETURN_IF_ERROR(guard.CheckTableIsUnused(index.table_id, "rebuild an index of"));
     RETURN_IF_ERROR(RebuildStaleIndex(editor, index));

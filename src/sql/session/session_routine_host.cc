@@ -236,7 +236,7 @@ Status SessionRoutineHost::RunWithRoutineSettings(const Routine& routine, Action
     return context_.GetCatalog().HasPrivilegesOfRole(role_id, routine.access.owner_id);
   });
   if (trust.untrusted_role_ids.empty()) {
-    trust = {};
+    trust = {.is_index_rebuild = trust.is_index_rebuild && !HasUntrustedRoles()};
   } else {
     trust.trusted_role_ids = {routine.access.owner_id};
     if (!routine.is_security_definer) trust.trusted_role_ids.push_back(GetRoleId());
@@ -257,8 +257,13 @@ Status SessionRoutineHost::RunAsRole(ObjectId role_id, Action action) {
         role_ids.push_back(caller_id);
     }
   }
-  const ScopedValue scoped_trust(context_.GetNameTrust(),
-                                 role_ids.empty() ? NameTrust() : NameTrust{role_ids, {role_id}});
+  // A nested change of role does not inherit it.
+  const bool is_index_rebuild = context_.GetNameTrust().is_index_rebuild && !HasUntrustedRoles();
+  const ScopedValue scoped_trust(
+      context_.GetNameTrust(), role_ids.empty() ? NameTrust()
+                                                : NameTrust{.untrusted_role_ids = role_ids,
+                                                            .trusted_role_ids = {role_id},
+                                                            .is_index_rebuild = is_index_rebuild});
   if (!context_.GetAlteredTableId()) return RunAsDefiner(role_id, action);
   // Any DDL statement can build an index.
   const RestrictedOperation operation(context_, runner_.GetPortals());

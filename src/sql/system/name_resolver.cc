@@ -93,13 +93,12 @@ bool IsTrustedObject(const Catalog& catalog, std::string_view name, ObjectId obj
                      NameLookupKind kind) {
   const NameTrust& trust = catalog.GetSearchPath().name_trust;
   const ObjectId owner_id = FindObjectOwnerId(catalog, object_id);
-  if (owner_id == kNoObjectId ||
-      std::ranges::any_of(trust.untrusted_role_ids, [&](ObjectId role_id) {
-        return catalog.HasPrivilegesOfRole(role_id, owner_id);
-      }))
-    return false;
+  const bool is_caller_object = std::ranges::any_of(
+      trust.untrusted_role_ids,
+      [&](ObjectId role_id) { return catalog.HasPrivilegesOfRole(role_id, owner_id); });
+  if (owner_id == kNoObjectId || (is_caller_object && !trust.is_index_rebuild)) return false;
   if (std::ranges::any_of(trust.trusted_role_ids, [&](ObjectId role_id) {
-        return catalog.HasPrivilegesOfRole(owner_id, role_id);
+        return !is_caller_object && catalog.HasPrivilegesOfRole(owner_id, role_id);
       }))
     return true;
   // The temporary schema is searched even if a SET clause omits it.
@@ -107,15 +106,16 @@ bool IsTrustedObject(const Catalog& catalog, std::string_view name, ObjectId obj
          (trust.is_path_fixed || !IsNameAmbiguous(catalog, name, owner_id, kind));
 }
 
+constexpr std::string_view kUntrustedNameMessage =
+    "a function that runs as the owner of a table cannot use another role's object";
+
 Status CheckNameLookup(const Catalog& catalog, const QualifiedName& name, ObjectId object_id,
                        NameLookupKind kind) {
   if (catalog.GetSearchPath().name_trust.untrusted_role_ids.empty() || !name.schema.empty() ||
       IsTrustedObject(catalog, name.name, object_id, kind))
     return {};
-  return MakeError(StatusCode::kInsufficientPrivilege,
-                   "a function that runs as the owner of a table cannot use another role's object "
-                   "\"{}\" by an unqualified name",
-                   name.name)
+  return MakeError(StatusCode::kInsufficientPrivilege, "{} \"{}\" by an unqualified name",
+                   kUntrustedNameMessage, name.name)
       .WithHint("Qualify the name with its schema.");
 }
 
@@ -174,6 +174,11 @@ Result<std::vector<ObjectId>> ListSearchedSchemas(const Catalog& catalog,
                      schema->name);
   }
   return std::vector{schema->id};
+}
+
+bool IsUntrustedNameError(const Status& status) {
+  return status.GetCode() == StatusCode::kInsufficientPrivilege &&
+         status.GetMessage().starts_with(kUntrustedNameMessage);
 }
 
 Status CheckObjectIsTrusted(const Catalog& catalog, const QualifiedName& name, ObjectId object_id) {

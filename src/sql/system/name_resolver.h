@@ -33,6 +33,10 @@ Result<const Schema*> ResolveSchema(const Catalog& catalog, std::string_view nam
 // a caller can define the object, or can have selected it in place of another through the path.
 Status CheckObjectIsTrusted(const Catalog& catalog, const QualifiedName& name, ObjectId object_id);
 
+// True for an error of CheckObjectIsTrusted. Code under a NameTrust must not catch it, or an index
+// entry would depend on the role that writes it.
+bool IsUntrustedNameError(const Status& status);
+
 // Returns the schemas in which to look for `name`, in order. Fails with 3F000, with 42501 without
 // USAGE, and with 0A000 for another database.
 Result<std::vector<ObjectId>> ListSearchedSchemas(const Catalog& catalog,
