@@ -15,13 +15,13 @@ It gives 42501, where PostgreSQL warns if the role has any privilege on the obje
 
 ## Fix
 
-Such a role gets the warning 01007 or 01006, and takes no lock. A foreign key accepts `REFERENCES` on each referenced column.
+A foreign key accepts `REFERENCES` on each referenced column. `GRANT` is not fixed, and gives the documented 42501.
 
 Five other refusals stay open, without an attempt (`access/sufficient_privileges_are_refused`).
 
 ## Failed attempts
 
-None.
+The warnings 01007 and 01006 [were reverted](bug-audit-log-records-ignored-revoke.md).
 
 ## Cost
 

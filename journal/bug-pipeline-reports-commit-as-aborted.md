@@ -20,7 +20,7 @@ command, and the protocol defines the later ones up to Sync as skipped.
 as a warning and closes the connection, so each command gets a connection error.
 
 Two cases are beyond the server: a pooler can report the disconnection by an error of its own, and a separate Parse of the unnamed statement
-has the same messages as a single command. The limit of P2 therefore stays.
+has the same messages as a single command (`access/unnamed_prepare_reports_commit_as_aborted`, open). The limit of P2 therefore stays.
 
 ## Failed attempts
 

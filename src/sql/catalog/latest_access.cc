@@ -4,6 +4,8 @@
 #include <optional>
 #include <tuple>
 
+#include "sql/catalog/catalog_codec.h"
+
 namespace tallydb::sql {
 namespace {
 
@@ -32,7 +34,92 @@ std::optional<Object> CopyWithLatestGrants(const Object& original, const Object&
   return copy;
 }
 
+template <typename Object>
+std::string EncodeWithoutAccess(Object object) {
+  object.access = {};
+  if constexpr (std::is_same_v<Object, Table>) {
+    for (Column& column : object.columns) column.grants.clear();
+  }
+  return EncodeCatalogObject(CatalogObject(std::move(object)));
+}
+
+// Returns whether `latest` lacks an Object of `snapshot`, or differs in more than owner and grants.
+template <typename Object>
+bool HasChangedDefinition(const Catalog& snapshot, const Catalog& latest) {
+  return std::ranges::any_of(snapshot.GetObjects(), [&](const auto& entry) {
+    const Object* old_object = std::get_if<Object>(entry.second.get());
+    const Object* new_object = std::get_if<Object>(latest.FindObject(entry.first));
+    return old_object != nullptr && old_object != new_object &&
+           (new_object == nullptr ||
+            EncodeWithoutAccess(*old_object) != EncodeWithoutAccess(*new_object));
+  });
+}
+
+// Returns the values that decide what `role_id` can read through `object`.
+template <typename Object>
+std::vector<uint32_t> ListAccessInputs(const Catalog& catalog, const Object& object,
+                                       ObjectId role_id) {
+  const PrivilegeSet privileges =
+      catalog.GetPrivileges(role_id, object.access) & (kPrivilegeSelect | kPrivilegeExecute);
+  std::vector<uint32_t> inputs = {privileges, object.access.owner_id, catalog.IsSuperuser(role_id)};
+  if (const Schema* schema = catalog.FindSchema(object.schema_id))
+    inputs.push_back(catalog.GetPrivileges(role_id, schema->access) & kPrivilegeUsage);
+  if constexpr (std::is_same_v<Object, Routine>) {
+    inputs.push_back(object.is_security_definer);
+  } else {
+    for (const std::string_view option : {"security_invoker=true", "security_barrier=true"})
+      inputs.push_back(std::ranges::count(object.storage_parameters, option));
+    if (catalog.AppliesPolicies(role_id, object)) {
+      inputs.push_back(object.id);
+      const auto is_member = [&](ObjectId id) {
+        return id == kPublicRoleId || catalog.HasPrivilegesOfRole(role_id, id);
+      };
+      for (const Policy& policy : object.policies) {
+        if (std::ranges::any_of(policy.role_ids, is_member)) inputs.push_back(policy.id);
+      }
+    }
+    for (size_t index = 0; privileges == 0 && index < object.columns.size(); ++index) {
+      if ((catalog.GetColumnPrivileges(role_id, object.columns[index]) & kPrivilegeSelect) != 0)
+        inputs.push_back(index);
+    }
+  }
+  return inputs;
+}
+
+template <typename Object>
+Status CheckAccessIsUnchanged(const Catalog& snapshot, const Catalog& latest, ObjectId object_id,
+                              std::span<const ObjectId> role_ids) {
+  const Object* old_object = std::get_if<Object>(snapshot.FindObject(object_id));
+  const Object* new_object = std::get_if<Object>(latest.FindObject(object_id));
+  if (old_object == nullptr) return {};
+  const auto has_changed_access = [&](ObjectId role_id) {
+    // The last grants of a dropped object are unknown.
+    return new_object == nullptr ? !(snapshot.IsSuperuser(role_id) && latest.IsSuperuser(role_id))
+                                 : ListAccessInputs(snapshot, *old_object, role_id) !=
+                                       ListAccessInputs(latest, *new_object, role_id);
+  };
+  // A function can reach any object, so every definition counts.
+  if (std::ranges::none_of(role_ids, has_changed_access) ||
+      !(HasChangedDefinition<Table>(snapshot, latest) ||
+        HasChangedDefinition<Routine>(snapshot, latest)))
+    return {};
+  return MakeError(StatusCode::kSerializationFailure,
+                   "could not serialize access due to a concurrent change of definitions and of "
+                   "the privileges on \"{}\"",
+                   old_object->name);
+}
+
 }  // namespace
+
+Status CheckTableAccessIsUnchanged(const Catalog& snapshot, const Catalog& latest,
+                                   ObjectId table_id, std::span<const ObjectId> role_ids) {
+  return CheckAccessIsUnchanged<Table>(snapshot, latest, table_id, role_ids);
+}
+
+Status CheckRoutineAccessIsUnchanged(const Catalog& snapshot, const Catalog& latest,
+                                     ObjectId routine_id, std::span<const ObjectId> role_ids) {
+  return CheckAccessIsUnchanged<Routine>(snapshot, latest, routine_id, role_ids);
+}
 
 std::shared_ptr<const Catalog> ApplyLatestAccess(std::shared_ptr<const Catalog> snapshot,
                                                  const Catalog& latest) {

@@ -276,10 +276,13 @@ bool RequiresPartitionOwnership(const Table& table, const PgQuery__AlterTableCmd
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropColumn:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault:
-    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetNotNull:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropNotNull:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropExpression:
       return true;
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetNotNull: {
+      const std::optional<int> column_index = table.FindColumn(command.name);
+      return column_index && !table.columns[*column_index].is_not_null;
+    }
     case PG_QUERY__ALTER_TABLE_TYPE__AT_AddConstraint:
       return command.def->constraint->contype == PG_QUERY__CONSTR_TYPE__CONSTR_CHECK;
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropConstraint:

@@ -193,31 +193,6 @@ Result<ObjectAddress> LockNamedObject(SchemaEditor& editor, const ObjectReferenc
   return ObjectAddress{};
 }
 
-bool HasAnyPrivilege(const SchemaEditor& editor, const ObjectReference& reference) {
-  const Catalog& catalog = editor.GetCatalog();
-  const auto resolve_object = [&]() -> Result<ObjectId> {
-    if (reference.node->node_case != PG_QUERY__NODE__NODE_RANGE_VAR)
-      return ResolveWholeObject(catalog, reference);
-    ASSIGN_OR_RETURN(
-        const Relation relation,
-        ResolveRelation(catalog, QualifiedName::FromRangeVariable(*reference.node->range_var)));
-    return relation.system_table != nullptr ? kNoObjectId : relation.GetId();
-  };
-  const Result<ObjectId> id = resolve_object();
-  return id.IsOk() && HasAnyPrivilege(editor, *id);
-}
-
-bool HasAnyPrivilege(const SchemaEditor& editor, ObjectId id) {
-  const Catalog& catalog = editor.GetCatalog();
-  const CatalogObject* object = catalog.FindObject(id);
-  const AccessControl* access = object != nullptr ? FindObjectAccess(*object) : nullptr;
-  if (access != nullptr && catalog.GetPrivileges(editor.GetRoleId(), *access) != 0) return true;
-  const Table* table = std::get_if<Table>(object);
-  return table != nullptr && std::ranges::any_of(table->columns, [&](const Column& column) {
-           return catalog.GetColumnPrivileges(editor.GetRoleId(), column) != 0;
-         });
-}
-
 Status CheckCanCreateInSchema(const SchemaEditor& editor, ObjectId schema_id) {
   const Schema& schema = *editor.GetCatalog().FindSchema(schema_id);
   if (!IsSystemSchema(schema_id) &&

@@ -23,9 +23,6 @@ Result<std::string> GetObjectTypeKeyword(PgQuery__ObjectType type);
 Result<ObjectAddress> LockNamedObject(SchemaEditor& editor, const ObjectReference& reference,
                                       TableLockMode mode, bool is_missing_ok = false);
 
-// True if the role has a privilege on the object or on one of its columns. Takes no lock.
-bool HasAnyPrivilege(const SchemaEditor& editor, const ObjectReference& reference);
-bool HasAnyPrivilege(const SchemaEditor& editor, ObjectId id);
 // Requires the CREATE privilege on the schema.
 Status CheckCanCreateInSchema(const SchemaEditor& editor, ObjectId schema_id);
 

@@ -194,10 +194,10 @@ Status RenameObject(SchemaEditor& editor, const PgQuery__RenameStmt& statement) 
                                    statement.missing_ok));
   const CatalogObject* object = editor.GetCatalog().FindObject(address.id);
   if (object == nullptr) return MakeOkStatus();
+  const Table* table = std::get_if<Table>(object);
   if (*statement.subname != '\0') {
     if (const UserType* domain = std::get_if<UserType>(object))
       return RenameDomainConstraint(editor, *domain, statement.subname, statement.newname);
-    const Table* table = std::get_if<Table>(object);
     if (table == nullptr || address.part != ObjectPart::kWhole) {
       return MakeError(StatusCode::kWrongObjectType, "\"{}\" is not a table",
                        statement.relation->relname);
@@ -207,10 +207,13 @@ Status RenameObject(SchemaEditor& editor, const PgQuery__RenameStmt& statement) 
                                                             : statement.rename_type,
                                                statement.subname));
   } else if (!std::holds_alternative<UserType>(*object) &&
+             (table == nullptr || table->kind != TableKind::kCompositeType) &&
              !std::holds_alternative<EventTrigger>(*object)) {
     RETURN_IF_ERROR(CheckCanCreateInSchema(editor, GetObjectSchemaId(*object)));
   }
-  if (address.part == ObjectPart::kColumn)
+  if (address.part == ObjectPart::kColumn ||
+      (address.part == ObjectPart::kConstraint && table != nullptr &&
+       std::ranges::count(table->checks, address.part_id, &CheckConstraint::id) > 0))
     RETURN_IF_ERROR(editor.CheckPartitionPrivileges(address.id));
   if (address.part == ObjectPart::kWhole)
     return MoveObject(editor, address.id, GetObjectSchemaId(*object), statement.newname);

@@ -111,17 +111,6 @@ bool HasObjectType(const CatalogObject& object, PgQuery__ObjectType type) {
                                          : PG_QUERY__OBJECT_TYPE__OBJECT_PROCEDURE);
 }
 
-// Only an owner can change privileges. As in PostgreSQL, a role that has one gets no error.
-void WarnAboutUnchangedPrivileges(SchemaEditor& editor, const PgQuery__GrantStmt& statement,
-                                  const Status& ownership_error) {
-  constexpr StatusCode kPrivilegeNotRevoked{PackSqlState("01006")};
-  constexpr StatusCode kPrivilegeNotGranted{PackSqlState("01007")};
-  editor.SendNotice(
-      fmt::format("no privileges were {}: {}", statement.is_grant ? "granted" : "revoked",
-                  ownership_error.GetMessage()),
-      statement.is_grant ? kPrivilegeNotGranted : kPrivilegeNotRevoked);
-}
-
 Status ChangePrivilegesInSchema(SchemaEditor& editor, const PgQuery__GrantStmt& statement,
                                 std::string_view schema_name) {
   ASSIGN_OR_RETURN(const auto schema_ids,
@@ -134,11 +123,8 @@ Status ChangePrivilegesInSchema(SchemaEditor& editor, const PgQuery__GrantStmt& 
           if (object == nullptr || GetObjectSchemaId(*object) != schema_ids[0] ||
               !HasObjectType(*object, statement.objtype))
             return kNoObjectId;
-          Status status = editor.CheckOwnership(entry.first);
-          if (status.IsOk()) return entry.first;
-          if (!HasAnyPrivilege(editor, entry.first)) return status;
-          WarnAboutUnchangedPrivileges(editor, statement, status);
-          return kNoObjectId;
+          RETURN_IF_ERROR(editor.CheckOwnership(entry.first));
+          return entry.first;
         }));
     if (id != kNoObjectId) RETURN_IF_ERROR(ChangeObjectPrivileges(editor, statement, id));
   }
@@ -184,15 +170,9 @@ Status ChangePrivileges(SchemaEditor& editor, const PgQuery__GrantStmt& statemen
       RETURN_IF_ERROR(ChangePrivilegesInSchema(editor, statement, GetStringValue(*node)));
       continue;
     }
-    const ObjectReference reference{statement.objtype, node};
-    Result<ObjectAddress> locked =
-        LockNamedObject(editor, reference, TableLockMode::kShareUpdateExclusive);
-    if (locked.GetStatus().GetCode() == StatusCode::kInsufficientPrivilege &&
-        HasAnyPrivilege(editor, reference)) {
-      WarnAboutUnchangedPrivileges(editor, statement, locked.GetStatus());
-      continue;
-    }
-    ASSIGN_OR_RETURN(const ObjectAddress address, std::move(locked));
+    ASSIGN_OR_RETURN(
+        const ObjectAddress address,
+        LockNamedObject(editor, {statement.objtype, node}, TableLockMode::kShareUpdateExclusive));
     if (address.part == ObjectPart::kIndex)
       return {StatusCode::kWrongObjectType, "an index has no privileges"};
     RETURN_IF_ERROR(ChangeObjectPrivileges(editor, statement, address.id));

@@ -241,7 +241,11 @@ Status TableEditor::UpdatePartitions(bool has_only_keyword) {
     RETURN_IF_ERROR(partition.InheritColumns(*old_parent, parent));
     RETURN_IF_ERROR(partition.InheritConstraints(parent));
     RETURN_IF_ERROR(partition.InheritTriggers(parent));
+    const size_t old_index_count = partition.GetTable().ListIndexes().size();
     for (const Index* index : new_indexes) RETURN_IF_ERROR(partition.InheritIndex(parent, *index));
+    // Attaching an existing index needs no privilege.
+    if (partition.GetTable().ListIndexes().size() > old_index_count)
+      RETURN_IF_ERROR(CheckCanCreateInSchema(editor_, partition.GetTable().schema_id));
   }
   return MakeOkStatus();
 }

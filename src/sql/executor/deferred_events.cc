@@ -14,10 +14,11 @@ Status DeferredEvents::AddEvent(const Handler& handler, std::string_view payload
   AppendVarint(record_, handler.table_id);
   AppendVarint(record_, static_cast<uint8_t>(handler.foreign_key_event));
   record_ += payload;
+  const EventLocation location{event_count_, events_.GetEndPosition()};
   RETURN_IF_ERROR(events_.Append({{}, record_}));
   TrimBuffer(record_);
-  pending_ranges_.try_emplace(handler, PendingRange{event_count_}).first->second.end =
-      event_count_ + 1;
+  const PendingRange new_range{.begin = event_count_, .first_event = location};
+  pending_ranges_.try_emplace(handler, new_range).first->second.end = event_count_ + 1;
   ++event_count_;
   return {};
 }
@@ -34,9 +35,14 @@ Status DeferredEvents::RunEvents(
     absl::FunctionRef<Status(const Handler&, std::string_view payload)> run_event) {
   const bool was_running = is_running_;
   const ScopedValue running(is_running_, true);
-  RecordStore::GrowingReader records(events_);
+  // No discarded range contains the first event of a pending range.
+  EventLocation start{event_count_, events_.GetEndPosition()};
+  for (const auto& [handler, range] : pending_ranges_) {
+    if (range.first_event.number < start.number && is_selected(handler)) start = range.first_event;
+  }
+  RecordStore::GrowingReader records(events_, start.position);
   uint64_t discarded_end = 0;
-  for (uint64_t number = 0; number < event_count_ && HasPendingEvents(); ++number) {
+  for (uint64_t number = start.number; number < event_count_ && HasPendingEvents(); ++number) {
     RETURN_IF_ERROR(statement.CheckInterrupts());
     ASSIGN_OR_RETURN(const std::string_view record, records.ReadNextPayload());
     if (const auto range = discarded_ranges_.find(number); range != discarded_ranges_.end()) {
@@ -54,7 +60,6 @@ Status DeferredEvents::RunEvents(
     if (entry->second.begin == entry->second.end) pending_ranges_.erase(entry);
     RETURN_IF_ERROR(run_event(handler, reader.GetRemaining()));
   }
-  // A transaction that alternates writes and SET CONSTRAINTS must not read its old events again.
   if (!HasPendingEvents() && !has_savepoint_ && !was_running) Clear();
   return {};
 }

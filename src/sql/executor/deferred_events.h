@@ -24,10 +24,15 @@ class DeferredEvents {
     bool IsForeignKey() const { return foreign_key_event != CommandKind::kSelect; }
     auto operator<=>(const Handler&) const = default;
   };
+  struct EventLocation {
+    uint64_t number = 0;
+    RecordStore::Position position;
+  };
   // The events of one handler with numbers in [begin, end) are pending.
   struct PendingRange {
     uint64_t begin = 0;
     uint64_t end = 0;
+    EventLocation first_event;  // Of the initial `begin`.
   };
   struct Savepoint {
     uint64_t event_count = 0;

@@ -41,10 +41,16 @@ class RecordStore {
     size_t buffered_block_index_ = SIZE_MAX;
   };
 
-  // Reads from the first record, and allows Append calls between its own.
+  struct Position {
+    size_t block_index = 0;
+    size_t offset_bytes = 0;  // In that block.
+  };
+
+  // Reads from `start`, and allows Append calls between its own.
   class GrowingReader {
    public:
-    explicit GrowingReader(const RecordStore& store) : store_(&store) {}
+    explicit GrowingReader(const RecordStore& store, Position start = {0, 0})
+        : store_(&store), block_index_(start.block_index), copied_size_bytes_(start.offset_bytes) {}
 
     // Requires a further record. The result is valid until the next call.
     Result<std::string_view> ReadNextPayload();
@@ -63,6 +69,8 @@ class RecordStore {
       : environment_(environment), is_on_disk_(is_on_disk), block_size_bytes_(block_size_bytes) {}
 
   Status Append(Record record);
+  // Returns the position of the next appended record. It is valid until Clear.
+  Position GetEndPosition() const { return {blocks_.size(), open_block_.bytes.size()}; }
   bool IsEmpty() const { return blocks_.empty() && open_block_.bytes.empty(); }
   void Clear();
 

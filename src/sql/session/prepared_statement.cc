@@ -52,15 +52,26 @@ Status CheckTablePrivileges(SessionContext& context, std::span<const TableUse> t
   return MakeOkStatus();
 }
 
-Status CheckSnapshotHasLatestPolicies(SessionContext& context, std::span<const TableUse> tables) {
-  const Catalog* latest = context.GetTransactionCatalog().FindNewerCatalog();
+Status CheckSnapshotHasLatestAccess(SessionContext& context, std::span<const TableUse> tables) {
+  const TransactionCatalog& catalog = context.GetTransactionCatalog();
+  const Catalog* latest = catalog.FindNewerCatalog();
   if (latest == nullptr) return {};
-  // The policies of a view's owner apply to its tables.
-  const bool reads_view = std::ranges::any_of(
-      tables, [](const TableUse& use) { return use.table->kind == TableKind::kView; });
-  for (const TableUse& use : tables)
+  // The session's role decides SET ROLE.
+  std::vector<ObjectId> role_ids = {context.GetRoleId(), context.GetSessionRoleId()};
+  // The privileges and policies of a view's owner apply to its tables.
+  bool reads_view = false;
+  for (const TableUse& use : tables) {
+    if (use.table->kind != TableKind::kView) continue;
+    reads_view = true;
+    role_ids.push_back(use.table->access.owner_id);
+  }
+  for (const TableUse& use : tables) {
     RETURN_IF_ERROR(CheckPoliciesAreUnchanged(
         *use.table, reads_view ? kNoObjectId : context.GetRoleId(), *latest));
+    if (!use.is_implicit)
+      RETURN_IF_ERROR(
+          CheckTableAccessIsUnchanged(*catalog.GetCommitted(), *latest, use.table->id, role_ids));
+  }
   return {};
 }
 
@@ -192,7 +203,7 @@ Result<bool> LockTables(SessionContext& context, const Catalog& catalog,
   StatementScope& statement = context.GetStatement();
   // A replica reads the catalog and the rows from one snapshot.
   if (!statement.GetConnection().IsOnPrimary()) {
-    RETURN_IF_ERROR(CheckSnapshotHasLatestPolicies(context, tables));
+    RETURN_IF_ERROR(CheckSnapshotHasLatestAccess(context, tables));
     return true;
   }
   for (const TableUse& use : tables) {

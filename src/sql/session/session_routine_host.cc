@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "sql/analyzer/scope.h"
+#include "sql/catalog/latest_access.h"
 #include "sql/routines/embedded_query.h"
 #include "sql/routines/frame.h"
 #include "sql/routines/invocation.h"
@@ -227,6 +228,13 @@ Status SessionRoutineHost::RestartTransaction(bool should_commit, bool is_chaine
 // ---- Settings ----
 
 Status SessionRoutineHost::RunWithRoutineSettings(const Routine& routine, Action action) {
+  const TransactionCatalog& catalog = context_.GetTransactionCatalog();
+  if (const Catalog* latest = catalog.FindNewerCatalog();
+      latest != nullptr && routine.is_security_definer) {
+    const ObjectId role_ids[] = {GetRoleId(), context_.GetSessionRoleId(), routine.access.owner_id};
+    RETURN_IF_ERROR(
+        CheckRoutineAccessIsUnchanged(*catalog.GetCommitted(), *latest, routine.id, role_ids));
+  }
   const auto run = [&] {
     return routine.settings.empty() ? action() : RunWithSettings(routine.settings, action);
   };

@@ -24,7 +24,11 @@ CASES = [
      "ALTER POLICY visible ON bank.cards USING (false)", "40001"),
     ("ALTER ROLE analyst SUPERUSER", ROW_SECURITY, [(4111,)]),
     (GRANT, "REVOKE staff FROM analyst; GRANT ALL ON bank.cards TO staff; TRUNCATE bank.cards", [(4111,)]),
-    (GRANT, "DROP ROLE staff; DROP TABLE bank.cards", [(4111,)])]
+    (GRANT, "ALTER TABLE bank.cards ADD note text; CREATE INDEX ON bank.cards (number)", [(4111,)]),
+    (GRANT, "ALTER TABLE bank.cards OWNER TO staff", [(4111,)]),
+    ("ALTER ROLE analyst SUPERUSER", "DROP ROLE staff; DROP TABLE bank.cards", [(4111,)]),
+    (GRANT, "DROP ROLE staff", [(4111,)]),
+    (GRANT, "REVOKE ALL ON bank.cards FROM analyst; DROP TABLE bank.cards", "40001")]
 QUERY = "SELECT number FROM bank.cards WHERE number = bank.get_number()"
 CATALOG_QUERY = "SELECT relacl::text, relowner FROM pg_class WHERE relname = 'cards'"
 
