@@ -20,6 +20,8 @@ A statement fails with 40001 if the access to an object that it uses differs bet
 Access is compared for the current role, the session's role, and the owners of the views and `SECURITY DEFINER` routines. The last grants of a
 dropped object are unknown, so only a superuser keeps access to it.
 
+A dropped sequence or `SECURITY INVOKER` function keeps its old grants (`access/replica_keeps_access_to_dropped_sequence_or_function`, open).
+
 ## Failed attempts
 
 None. Requiring a privilege in both catalogs was rejected, because a plain `GRANT` must apply at the next statement.
