@@ -26,8 +26,8 @@ def run_clients(group, level, run_transaction, expected_errors=()):
     def run_client(seed):
         generator = random.Random(seed)
         with group.connect() as connection:
-            # One undecided prepare can abort any number of attempts, so their ratio depends on timing.
-            for attempt_count in range(TRANSACTION_COUNT * 5):
+            # At SERIALIZABLE, one undecided prepare can abort any number of attempts.
+            for attempt_count in range(TRANSACTION_COUNT * (5 if level == "SERIALIZABLE" else 1)):
                 if min(attempt_count, len(results)) >= TRANSACTION_COUNT:
                     break
                 try:
