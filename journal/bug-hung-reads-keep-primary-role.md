@@ -21,7 +21,7 @@ Every table read that can wait for the disk, of any thread or fiber, is counted 
 each second, and makes the node unfit once a read has lasted for `disk_timeout_ms`. It counts polls, so a pause of the process is
 no hang. An engine that stays overloaded for six disk timeouts is unfit too, which covers hung flushes and very slow compactions.
 
-An unfit primary hands over only if a voter is better. A node stays marginal for five disk timeouts after either condition, so an
+An unfit primary hands over only if a voter is better. A node stays [recovering](bug-past-stall-prevents-handover.md) for five disk timeouts after either condition, so an
 overload that the replicas share moves nothing. After 10 s, a blocked primary also accepts a marginal voter: otherwise disks that
 are nearly full would disable the handover. A blocked replica fails `/replica` and `/health`.
 

@@ -16,12 +16,12 @@ the process did not run.
 
 ## Fix
 
-A stall also requires that nothing was published for the timeout. After a late timer, the check waits as long as the timer was
+The age excludes the wait for the limit of in-flight entries. After a late timer, the check waits as long as the timer was
 late, up to one disk timeout. Further pauses do not extend that wait for the same stall.
 
 ## Failed attempts
 
-None.
+Requiring that nothing was published for the timeout [kept slow primaries](bug-slow-pipeline-keeps-primary-role.md).
 
 ## Cost
 

@@ -20,7 +20,8 @@ failed query changes nothing.
 
 ## Failed attempts
 
-None. Comparing the name with the address that the server states was rejected, because commands and joining nodes may use another
+Closing without a probe of the new address [stopped healthy groups](bug-partial-dns-failure-stops-group.md).
+Comparing the name with the address that the server states was rejected, because commands and joining nodes may use another
 name of a node.
 
 ## Cost

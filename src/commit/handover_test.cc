@@ -133,6 +133,39 @@ TEST_F(HandoverTest, LongQueueThatAdvancesCausesNoElection) {
   EXPECT_EQ(GetStatus(WaitForPrimary()).epoch, epoch);
 }
 
+TEST_F(HandoverTest, PrimaryResignsIfEntriesExceedDiskTimeoutWhileOthersArePublished) {
+  const size_t primary = StartGroup(4);
+  // The first delay fills the pipeline, so no interval between publications reaches disk_timeout.
+  for (const Duration delay : {2s, 4s}) {
+    ASSERT_EQ(WaitForPrimary(), primary);
+    machines_[primary].process->SetTaskDelay("prepare", delay);
+    machines_[primary].process->SetTaskDelay("apply", delay);
+    RunLoad(20s);
+  }
+  EXPECT_NE(WaitForPrimary(), primary);
+}
+
+TEST_F(HandoverTest, FullDiskIsHandedOverToReplicaThatWasBlockedRecently) {
+  const size_t primary = StartGroup(4);
+  for (const bool is_blocked : {true, false}) {
+    for (const size_t offset : {1, 2, 3})
+      GetNode((primary + offset) % 4).SetServiceBlocked(is_blocked);
+    scheduler_.RunFor(1s);
+  }
+  GetFileSystem(primary).SetAvailableBytes(options_.minimum_free_space_bytes / 2);
+  scheduler_.RunFor(1s);
+  EXPECT_NE(WaitForPrimary(), primary);
+}
+
+TEST_F(HandoverTest, SlowPrimaryHandsOverToReplicaThatWasOverloadedRecently) {
+  const size_t primary = StartGroup(4);
+  for (const bool is_overloaded : {true, false}) {
+    for (Machine& machine : machines_) machine.is_engine_overloaded = is_overloaded;
+    scheduler_.RunFor(1s);
+  }
+  EXPECT_NE(RunLoadWithSlowPrimary(4s), primary);
+}
+
 TEST_F(HandoverTest, VotersWithSlowDisksElectPrimary) {
   options_.disk_timeout = 1min;
   size_t primary = StartGroup(4);

@@ -54,6 +54,7 @@ void PreferredPrimaryMonitor::RecordAttempt(int attempt_count) {
 
 void PreferredPrimaryMonitor::PollReplicas() {
   executor_->PostAfter(poll_interval_, [this] { PollReplicas(); });
+  std::map<NodeId, int> previous_poll_counts = std::exchange(healthy_poll_counts_, {});
   const std::shared_ptr<const NodeConfig> config = reloader_.GetConfig();
   const auto is_preferred = [&](const std::string& peer_address, const std::string& sql_address) {
     return std::ranges::any_of(config->preferred_primaries, [&](const std::string& address) {
@@ -65,33 +66,30 @@ void PreferredPrimaryMonitor::PollReplicas() {
     return;
   const CommitNodeStatus status = node_.GetStatus();
   const LogIndex required_index = std::exchange(previous_commit_index_, status.commit_index);
-  const auto candidate = std::ranges::find_if(status.replicas, [&](const ReplicaStatus& replica) {
-    return is_preferred(replica.member.peer_address, replica.member.sql_address) &&
-           CanTakeOver(replica, required_index);
-  });
-  if (status.role != NodeRole::kPrimary || candidate == status.replicas.end() ||
-      std::exchange(candidate_id_, candidate->member.id) != candidate->member.id) {
-    healthy_poll_count_ = 0;
-    return;
+  if (status.role != NodeRole::kPrimary) return;
+  if (GetSystemMonotonicTime() > last_attempt_time_ + kAttemptCountResetDelay) attempt_count_ = 0;
+  for (const ReplicaStatus& replica : status.replicas) {
+    if (!is_preferred(replica.member.peer_address, replica.member.sql_address) ||
+        !CanTakeOver(replica, required_index))
+      continue;
+    const int poll_count = previous_poll_counts[replica.member.id];
+    const int remaining_poll_count = (kInitialHealthyPollCount << attempt_count_) - poll_count;
+    if (remaining_poll_count < kMeasuredPollCount && !replica.has_acceptable_delay) continue;
+    if (remaining_poll_count <= 0) return StartAttempt(status, replica.member.id);
+    healthy_poll_counts_[replica.member.id] = poll_count + 1;
+    if (remaining_poll_count <= kMeasuredPollCount) node_.MeasureCommitDelays(2 * poll_interval_);
   }
-  const MonotonicTime now = GetSystemMonotonicTime();
-  if (now > last_attempt_time_ + kAttemptCountResetDelay) attempt_count_ = 0;
-  const int remaining_poll_count =
-      (kInitialHealthyPollCount << attempt_count_) - ++healthy_poll_count_;
-  if (remaining_poll_count < kMeasuredPollCount && !candidate->has_acceptable_delay) {
-    healthy_poll_count_ = 0;
-    return;
-  }
-  if (remaining_poll_count > kMeasuredPollCount) return;
-  if (remaining_poll_count > 0) return node_.MeasureCommitDelays(2 * poll_interval_);
-  healthy_poll_count_ = 0;
+}
+
+void PreferredPrimaryMonitor::StartAttempt(const CommitNodeStatus& status, NodeId candidate_id) {
+  healthy_poll_counts_.clear();
   RecordAttempt(attempt_count_ + 1);
   for (const ReplicaStatus& replica : status.replicas) {
     transport_.Call(replica.member.peer_address, kRecordAttemptMethod,
                     std::string(1, static_cast<char>(attempt_count_)), kPreferredHandoverTimeout,
                     [](const Result<std::string>&) {});
   }
-  node_.TransferPrimary(candidate_id_, kPreferredHandoverTimeout, [](const Status& outcome) {
+  node_.TransferPrimary(candidate_id, kPreferredHandoverTimeout, [](const Status& outcome) {
     spdlog::info("switchover to a preferred primary: {}", outcome.ToString());
   });
 }

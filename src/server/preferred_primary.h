@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "base/executor.h"
@@ -19,15 +20,15 @@ class PreferredPrimaryMonitor {
 
  private:
   void PollReplicas();
+  void StartAttempt(const CommitNodeStatus& status, NodeId candidate_id);
   void RecordAttempt(int attempt_count);
 
   CommitNode& node_;
   Transport& transport_;
   const ConfigReloader& reloader_;
   const Duration poll_interval_;
-  NodeId candidate_id_{};
   LogIndex previous_commit_index_{};
-  int healthy_poll_count_ = 0;
+  std::map<NodeId, int> healthy_poll_counts_;  // Consecutive polls, for each preferred voter.
   int attempt_count_ = 0;
   MonotonicTime last_attempt_time_{};
   const std::unique_ptr<Executor> executor_;

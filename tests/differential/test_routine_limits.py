@@ -70,6 +70,20 @@ def test_quadratic_function_obeys_the_timeout(connection, expression):
         connection.execute(f"SELECT {expression}")
 
 
+def test_conversion_to_jsonb_is_canceled_before_its_invalid_last_element(connection):
+    document = r"""('[' || repeat('1,', 1000000)
+                    || CASE WHEN pg_cancel_backend(pg_backend_pid()) THEN '"\u0000"]' END)"""
+    with pytest.raises(psycopg.errors.QueryCanceled):
+        connection.execute(f"SELECT {document}::jsonb")
+
+
+def test_large_jsonb_object_has_sorted_keys_and_the_last_duplicates(connection):
+    expected = {str(index * 7919 % 3001): index for index in range(1, 20001)}
+    actual, = connection.execute(
+        "SELECT jsonb_object_agg(i * 7919 % 3001, i) FROM generate_series(1, 20000) i").fetchone()
+    assert list(actual.items()) == sorted(expected.items(), key=lambda item: int(item[0]))
+
+
 def test_searches_in_large_values_finish(connection):
     assert connection.execute("""
         SELECT strpos(t, s), length(replace(t, s, '')), j ?& a, j - a

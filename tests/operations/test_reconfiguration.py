@@ -159,9 +159,10 @@ def test_preferred_primary_regains_its_role(start_group):
     wait_until(preferred.is_primary, "the preferred node is the primary again")
 
 
-def prefer_node(group, preferred):
+def prefer_node(group, *preferred_nodes):
+    addresses = [f"{HOST}:{node.sql_port + 10}" for node in preferred_nodes]
     for node in group.nodes:
-        change_settings(node, preferred_primaries=[f"{HOST}:{preferred.sql_port + 10}"])
+        change_settings(node, preferred_primaries=addresses)
     run_tallydb("reload", "--dir", group.directory)
 
 
@@ -196,3 +197,17 @@ def test_preferred_voter_with_slow_disk_gets_no_handover(work_directory):
         time.sleep(18 * 0.3)
         assert not any(PREFERRED_HANDOVER_TEXT in path.read_text() for path in group.directory.glob("*.log"))
         assert not group.nodes[2].is_primary()
+
+
+def test_healthy_preferred_voter_gets_the_role_although_an_earlier_one_is_slow(work_directory):
+    disk = PowerLossDisk(work_directory / "node1")
+    group = ReplicaGroup(work_directory, node_count=3, election_timeout_ms=300)
+    with contextlib.closing(disk), contextlib.closing(group):
+        group.start()
+        group.promote_node(group.nodes[0])
+        group.wait_for_replicas()
+        disk.add_rule("delay", ["sync"], "*raft_state*", delay_ms=500)
+
+        prefer_node(group, *group.nodes[1:])
+
+        wait_until(group.nodes[2].is_primary, "the healthy preferred voter is the primary")

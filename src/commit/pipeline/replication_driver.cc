@@ -303,15 +303,13 @@ void ReplicationDriver::CheckDiskTimeout(MonotonicTime now) {
   }
 }
 
-// A stalled entry also reveals hung disks on a majority of the replicas. The time for which an
-// entry queues behind others that are being published is no stall.
+// A stalled entry also reveals hung disks on a majority of the replicas.
 bool ReplicationDriver::IsPipelineStalled(MonotonicTime now) const {
   // On slow disks that still respond, an entry can need two writes: the Raft state, then the log.
   const Duration timeout = context_.options.disk_timeout;
   const MonotonicTime limit =
       now - timeout - 2 * std::min(context_.log_timer.GetLastDuration(), timeout);
-  return context_.sequencer.IsStalledSince(limit) &&
-         context_.sequencer.GetLastPublicationTime() <= limit;
+  return context_.sequencer.HasEntryAdmittedBefore(limit);
 }
 
 // An overloaded engine throttles the writers before they reach the pipeline. If the load is the
@@ -319,7 +317,7 @@ bool ReplicationDriver::IsPipelineStalled(MonotonicTime now) const {
 void ReplicationDriver::CheckEngineOverload(MonotonicTime now) {
   const Duration timeout = context_.options.disk_timeout;
   const bool is_overloaded = dependencies_.engine.IsOverloaded();
-  if (is_overloaded) stall_penalty_end_ = now + kStallPenaltyFactor * timeout;
+  if (is_overloaded) recovery_end_ = now + kStallPenaltyFactor * timeout;
   overload_start_time_ = is_overloaded ? std::min(overload_start_time_, now) : kNoDeadline;
   const bool has_timed_out = overload_start_time_ <= now - kOverloadTimeoutFactor * timeout;
   if (!std::exchange(has_overload_timed_out_, has_timed_out) && has_timed_out) {
@@ -331,13 +329,16 @@ void ReplicationDriver::CheckEngineOverload(MonotonicTime now) {
 
 void ReplicationDriver::UpdateFitness(MonotonicTime now) {
   const bool is_blocked = context_.is_service_blocked || has_overload_timed_out_;
-  if (is_blocked) stall_penalty_end_ = now + kStallPenaltyFactor * context_.options.disk_timeout;
+  if (is_blocked) recovery_end_ = now + kStallPenaltyFactor * context_.options.disk_timeout;
   raft_->SetServiceBlocked(context_.is_service_blocked);
   const bool is_eligible = !is_disk_hung_ && !context_.is_shutting_down;
   raft_->SetEligible(is_eligible);
   const bool is_preferred = is_eligible && !context_.is_rebuilding && now >= stall_penalty_end_;
-  const NodeFitness fitness = std::min(context_.disk_space_fitness.load(),
-                                       is_preferred ? NodeFitness::kFit : NodeFitness::kMarginal);
+  const NodeFitness disk_space_fitness = context_.disk_space_fitness;
+  raft_->SetDiskSpaceLow(disk_space_fitness == NodeFitness::kUnfit);
+  NodeFitness fitness =
+      std::min(disk_space_fitness, is_preferred ? NodeFitness::kFit : NodeFitness::kMarginal);
+  if (fitness == NodeFitness::kFit && now < recovery_end_) fitness = NodeFitness::kRecovering;
   raft_->SetFitness(is_blocked ? NodeFitness::kUnfit : fitness);
 }
 

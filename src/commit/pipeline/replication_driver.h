@@ -112,6 +112,7 @@ class ReplicationDriver {
   MonotonicTime overload_start_time_ = kNoDeadline;
   MonotonicTime disk_grace_end_;  // After a pause of the process, no disk timeout starts before it.
   MonotonicTime stall_penalty_end_;
+  MonotonicTime recovery_end_;  // Of NodeFitness::kRecovering.
   MonotonicTime timer_deadline_ = kNoDeadline;
   const MonotonicTime start_time_ = context_.GetTime();
   LagTracker lag_tracker_{start_time_};

@@ -195,8 +195,8 @@ std::optional<LogEntry> Sequencer::TakeEntry() {
   pending_entries_.pop_front();
   const LogPosition position{epoch_, entry.index};
   previous_size_bytes_ = std::min(entry.buffer.size(), kFullGroupSizeBytes / 16);
-  in_flight_entries_.push_back(
-      {entry.index, entry.buffer.size() - LogEntry::kHeaderSizeBytes, entry.open_time});
+  in_flight_entries_.push_back({entry.index, entry.buffer.size() - LogEntry::kHeaderSizeBytes,
+                                entry.open_time, GetAdmissionTime(entry)});
   lock.unlock();
   return LogEntry::CreateFromBuffer(position, entry.type, clock_.GetWallTime(),
                                     std::move(entry.buffer));
@@ -218,9 +218,14 @@ void Sequencer::HandleLogSync(LogPosition position) {
 void Sequencer::HandlePublication(LogPosition position) {
   std::unique_lock lock(mutex_);
   const MonotonicTime now = clock_.GetMonotonicTime();
-  last_publication_time_ = now;
-  if (position.epoch != epoch_) return;
+  if (position.epoch != epoch_) {
+    // The entries of this epoch queue behind those of earlier epochs.
+    queue_advance_time_ = now;
+    for (auto& entry : in_flight_entries_) entry.admission_time = now;
+    return;
+  }
   while (!in_flight_entries_.empty() && in_flight_entries_.front().index <= position.index) {
+    if (in_flight_entries_.size() == kMaximumInFlightEntryCount) queue_advance_time_ = now;
     unpublished_size_bytes_ -= in_flight_entries_.front().size_bytes;
     group_timing_.Add(now - in_flight_entries_.front().open_time);
     in_flight_entries_.pop_front();
@@ -234,9 +239,14 @@ bool Sequencer::IsStalledSince(MonotonicTime time) const {
   return !pending_entries_.empty() && pending_entries_.front().open_time <= time;
 }
 
-MonotonicTime Sequencer::GetLastPublicationTime() const {
+bool Sequencer::HasEntryAdmittedBefore(MonotonicTime time) const {
   const std::lock_guard lock(mutex_);
-  return last_publication_time_;
+  if (!in_flight_entries_.empty()) return in_flight_entries_.front().admission_time <= time;
+  return !pending_entries_.empty() && GetAdmissionTime(pending_entries_.front()) <= time;
+}
+
+MonotonicTime Sequencer::GetAdmissionTime(const PendingEntry& entry) const {
+  return std::max(entry.open_time, queue_advance_time_);
 }
 
 void Sequencer::FillStatistics(CommitStatistics& statistics) const {

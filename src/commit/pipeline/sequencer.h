@@ -55,8 +55,9 @@ class Sequencer {
   void HandlePublication(LogPosition position);
   // True if the oldest unpublished entry was opened at or before `time`.
   bool IsStalledSince(MonotonicTime time) const;
-  // Includes the entries of earlier epochs.
-  MonotonicTime GetLastPublicationTime() const;
+  // Like IsStalledSince, but excludes the time that depends on the load: the wait for the limit of
+  // in-flight entries, and for the entries of earlier epochs while they are being published.
+  bool HasEntryAdmittedBefore(MonotonicTime time) const;
 
   // Sets the fields that describe stage 1 and whole commit groups.
   void FillStatistics(CommitStatistics& statistics) const;
@@ -74,10 +75,12 @@ class Sequencer {
     LogIndex index;
     size_t size_bytes;
     MonotonicTime open_time;
+    MonotonicTime admission_time;
   };
 
   Status CheckRecord(Epoch epoch, const GroupRecord& record) const;
   PendingEntry& OpenEntry(EntryType type, MonotonicTime now);
+  MonotonicTime GetAdmissionTime(const PendingEntry& entry) const;
   bool IsEntryReady(MonotonicTime now) const;
   // Updates the throttle, unlocks, and wakes the consumer if it has work.
   void FinishUpdate(std::unique_lock<AdaptiveMutex>& lock, MonotonicTime now);
@@ -90,7 +93,8 @@ class Sequencer {
   Epoch epoch_{};  // Zero outside an epoch.
   LogIndex last_index_{};
   LogIndex synced_index_{};
-  MonotonicTime last_publication_time_;
+  // The last publication of an earlier epoch, or at the limit of in-flight entries.
+  MonotonicTime queue_advance_time_;
   bool is_paused_ = false;
   bool is_disk_space_low_ = false;
   bool accepts_deletions_ = true;

@@ -56,18 +56,24 @@ std::optional<Handover> HandoverPolicy::FindHandover(std::span<ReplicaProgress> 
   if (!context_.health.is_service_blocked) unblocked_time_ = context_.now;
   // A voter with little disk space or a recent stall is better than a primary that stays blocked.
   const bool accepts_marginal = context_.now > unblocked_time_ + kRecoveryPeriodFactor * unit;
+  const auto get_rank = [](const ReplicaProgress& replica) {
+    return std::pair(replica.fitness == NodeFitness::kFit, replica.last_response_time);
+  };
   const ReplicaProgress* successor = nullptr;
   for (const ReplicaProgress& replica : replicas) {
-    const bool is_acceptable = replica.fitness == NodeFitness::kFit ||
-                               (accepts_marginal && replica.fitness == NodeFitness::kMarginal &&
-                                !replica.apply_progress.is_rebuilding);
+    const bool is_recovering = replica.fitness == NodeFitness::kRecovering;
+    const bool is_acceptable =
+        replica.fitness == NodeFitness::kFit ||
+        (is_recovering && (!is_unfit || context_.health.is_disk_space_low)) ||
+        (accepts_marginal && (is_recovering || replica.fitness == NodeFitness::kMarginal) &&
+         !replica.apply_progress.is_rebuilding);
     const bool is_ready =
         replica.member.IsVoter() && is_acceptable &&
         replica.HasRespondedSince(context_.now - context_.options.election_timeout) &&
         replica.HasCaughtUp() && replica.durable_position.index >= durable_index &&
         replica.apply_progress.applied_index >= applied_index;
     if (is_ready && (is_unfit || replica.handover_evidence >= kRequiredEvidenceFactor * unit) &&
-        (successor == nullptr || replica.last_response_time > successor->last_response_time)) {
+        (successor == nullptr || get_rank(replica) > get_rank(*successor))) {
       successor = &replica;
     }
   }

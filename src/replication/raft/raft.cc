@@ -285,6 +285,8 @@ void Raft::SetFitness(NodeFitness fitness) { context_->health.fitness = fitness;
 
 void Raft::SetServiceBlocked(bool is_blocked) { context_->health.is_service_blocked = is_blocked; }
 
+void Raft::SetDiskSpaceLow(bool is_low) { context_->health.is_disk_space_low = is_low; }
+
 void Raft::HandlePipelineStall() {
   if (primary_ != nullptr) primary_->HandlePipelineStall();
 }

@@ -59,6 +59,7 @@ class Raft {
   void SetFitness(NodeFitness fitness);
   // Statements hang on this node. As an unfit primary, it then also accepts a marginal successor.
   void SetServiceBlocked(bool is_blocked);
+  void SetDiskSpaceLow(bool is_low);
   // An entry is overdue, perhaps in a stage that Raft does not see. A primary then compares its
   // disk with the replicas'.
   void HandlePipelineStall();

@@ -97,6 +97,9 @@ enum class NodeFitness : uint8_t {
   kUnfit,     // As the primary, it hands over to a fit replica.
   kMarginal,  // It keeps the role, but is not chosen for it, and campaigns late.
   kFit,
+  // Would be kFit, but its service was blocked or its engine overloaded recently. Like kMarginal,
+  // except that it replaces a primary that is slow or low on disk space. Outside the order above.
+  kRecovering,
 };
 
 struct Handover {

@@ -28,28 +28,26 @@ constexpr Duration kNameCheckInterval = std::chrono::seconds(1);
 constexpr Duration kWarningInterval = std::chrono::seconds(10);
 constexpr size_t kMaximumUnauthenticatedCount = 128;
 
-// The outgoing connections to one peer: one for each PeerChannel, then one for calls.
+// The outgoing connections to one peer: one for each PeerChannel, one for calls, and one that
+// tests a changed DNS answer.
 constexpr size_t kControlLinkIndex = ToInteger(PeerChannel::kControl);
 constexpr size_t kRpcLinkIndex = 2;
+constexpr size_t kProbeLinkIndex = 3;
 struct Link {
   std::shared_ptr<PeerConnection> connection;
   MonotonicTime reconnect_time;
   std::vector<SocketAddress> addresses;  // Of the last successful resolution.
 };
-using PeerLinks = std::array<Link, kRpcLinkIndex + 1>;
+using PeerLinks = std::array<Link, kProbeLinkIndex + 1>;
 
-void CloseOutdatedConnections(const PeerLinks& links, const AddressResolver::Addresses& addresses) {
-  if (!addresses.IsOk()) return;
+// True if `link` is connected to an address that `addresses` lacks.
+bool IsLinkOutdated(const std::vector<SocketAddress>& addresses, const Link& link) {
   const auto format_address = [](const SocketAddress& address) {
     return address.ToHostAndPort().ToString();
   };
-  for (const Link& link : links) {
-    if (link.connection == nullptr || !link.connection->IsAuthenticated()) continue;
-    const std::string connected_address = format_address(link.connection->GetConnectedAddress());
-    if (std::ranges::count(*addresses, connected_address, format_address) > 0) continue;
-    link.connection->Close(MakeError(StatusCode::kConnectionFailure,
-                                     "the name no longer resolves to {}", connected_address));
-  }
+  return link.connection != nullptr && link.connection->IsAuthenticated() &&
+         std::ranges::count(addresses, format_address(link.connection->GetConnectedAddress()),
+                            format_address) == 0;
 }
 
 void SendResponse(PeerConnection& connection, uint64_t call_id, Result<std::string> result) {
@@ -182,8 +180,32 @@ class TcpTransport final : public HandlerRegistry,
           std::ranges::none_of(links, [](const Link& link) { return link.connection != nullptr; }))
         continue;
       ScheduleNameCheck();
-      resolver_->ResolveAddress(address, std::bind_front(CloseOutdatedConnections, links));
+      resolver_->ResolveAddress(
+          address, std::bind_front(&TcpTransport::CloseOutdatedConnections, this, address));
     }
+  }
+
+  // A successful answer can be incomplete or wrong, so a connection is closed only after a probe
+  // has authenticated at one of `addresses`.
+  void CloseOutdatedConnections(const std::string& peer_address,
+                                const AddressResolver::Addresses& addresses) {
+    if (!addresses.IsOk()) return;
+    std::unique_lock lock(links_mutex_);
+    const PeerLinks links = links_[peer_address];
+    lock.unlock();
+    const auto is_outdated = std::bind_front(IsLinkOutdated, std::cref(*addresses));
+    const Link& probe = links[kProbeLinkIndex];
+    const Status cause(StatusCode::kConnectionFailure, "the name resolves to another address");
+    if (!is_outdated(probe) && std::ranges::any_of(links, is_outdated)) {
+      if (probe.connection == nullptr || !probe.connection->IsAuthenticated()) {
+        GetConnection(peer_address, kProbeLinkIndex);
+        return;
+      }
+      for (const Link& link : links) {
+        if (is_outdated(link)) link.connection->Close(cause);
+      }
+    }
+    if (probe.connection != nullptr) probe.connection->Close(cause);
   }
 
   void HandleIoEvents(uint32_t /*epoll_events*/) override {

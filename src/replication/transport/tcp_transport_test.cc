@@ -156,6 +156,23 @@ TEST_F(TcpTransportTest, ReplacesOpenConnectionAfterNameResolvesToAnotherAddress
   }
 }
 
+TEST_F(TcpTransportTest, KeepsOpenConnectionWhileNameResolvesToUnreachableAddress) {
+  const ReservedPort closed_port;
+  const auto query_count = std::make_shared<std::atomic<int>>(0);
+  client_ = *CreateTcpTransport(
+      {.credentials = credentials_,
+       .lookup_addresses = [query_count, server_address = address_,
+                            closed_address = closed_port.GetAddress()](std::string_view) {
+         return ResolveAddresses(++*query_count == 1 ? server_address : closed_address);
+       }});
+  const MonotonicTime deadline = GetSystemMonotonicTime() + 1min;
+  while (*query_count < 5) {
+    ASSERT_OK(CallAndWait(*client_, "name:1", "echo", "", kTimeout).GetStatus());
+    ASSERT_LT(GetSystemMonotonicTime(), deadline);
+    std::this_thread::sleep_for(20ms);
+  }
+}
+
 TEST_F(TcpTransportTest, ReportsPeerWhoseProcessHasEndedWithoutFurtherSend) {
   std::promise<void> delivery;
   server_->SetMessageHandler([&](const PeerMessage&) { delivery.set_value(); });

@@ -99,7 +99,7 @@ Status StoreJson(EvaluationContext& context, TypeId type, std::string_view text,
   RETURN_IF_ERROR(CheckJsonDepth(text));
   std::string canonical_text;
   if (type == TypeId::kJsonb) {
-    RETURN_IF_ERROR(AppendCanonicalJson(TrimWhitespace(text), canonical_text));
+    RETURN_IF_ERROR(AppendCanonicalJson(context, TrimWhitespace(text), canonical_text));
     text = canonical_text;
   }
   RETURN_IF_ERROR(CheckValueSize(text.size()));

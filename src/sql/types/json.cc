@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <span>
 
 #include "sql/types/errors.h"
 #include "sql/types/numeric.h"
@@ -28,11 +29,13 @@ size_t SkipString(std::string_view json, size_t offset) {
   return offset + 1;
 }
 
-// Rewrites a document. With `trims_numbers`, equal jsonb values give equal text.
+// Rewrites a document. With `trims_numbers`, equal jsonb values give equal text. Checks the
+// interrupts of `context` unless it is null.
 class JsonCanonicalizer {
  public:
-  JsonCanonicalizer(std::string& output, bool trims_numbers)
-      : output_(output), trims_numbers_(trims_numbers) {}
+  JsonCanonicalizer(std::string& output, bool trims_numbers,
+                    const EvaluationContext* context = nullptr)
+      : output_(output), trims_numbers_(trims_numbers), context_(context) {}
 
   Status AppendValue(std::string_view json) {
     switch (GetJsonKind(json)) {
@@ -42,8 +45,11 @@ class JsonCanonicalizer {
         return AppendNumber(json);
       case JsonKind::kArray:
         return AppendMembers(SplitJsonContainer(json), /*is_object=*/false);
-      case JsonKind::kObject:
-        return AppendMembers(SortMembers(SplitJsonContainer(json)), /*is_object=*/true);
+      case JsonKind::kObject: {
+        std::vector<JsonMember> members = SplitJsonContainer(json);
+        RETURN_IF_ERROR(SortMembers(members));
+        return AppendMembers(members, /*is_object=*/true);
+      }
       default:
         output_ += json;
         return MakeOkStatus();
@@ -51,6 +57,14 @@ class JsonCanonicalizer {
   }
 
  private:
+  Status CheckInterrupts() const {
+    return context_ == nullptr ? Status() : CheckElementInterrupts(*context_);
+  }
+
+  static std::pair<size_t, std::string_view> GetKeyRank(const JsonMember& member) {
+    return {member.key.size(), member.key};
+  }
+
   Status AppendString(std::string_view text) {
     RETURN_IF_ERROR(CheckJsonStringIsText(text));
     AppendJsonString(text, output_);
@@ -66,22 +80,42 @@ class JsonCanonicalizer {
   }
 
   // Unescapes the keys and orders them by length, then by bytes. The last duplicate is kept.
-  std::vector<JsonMember> SortMembers(std::vector<JsonMember> members) {
-    for (JsonMember& member : members) member.key = UnescapeJsonString(member.key, arena_);
-    const auto get_rank = [](const JsonMember& member) {
-      return std::pair(member.key.size(), member.key);
-    };
-    if (std::ranges::adjacent_find(members, std::greater_equal(), get_rank) == members.end())
-      return members;
+  Status SortMembers(std::vector<JsonMember>& members) {
+    for (JsonMember& member : members) {
+      RETURN_IF_ERROR(CheckInterrupts());
+      member.key = UnescapeJsonString(member.key, arena_);
+    }
+    if (std::ranges::adjacent_find(members, std::greater_equal(), GetKeyRank) == members.end())
+      return MakeOkStatus();
     std::ranges::reverse(members);
-    std::ranges::stable_sort(members, {}, get_rank);
+    RETURN_IF_ERROR(MergeSortMembers(members));
     members.erase(std::ranges::unique(members, {}, &JsonMember::key).begin(), members.end());
-    return members;
+    return MakeOkStatus();
+  }
+
+  // A stable sort. After an interrupt, it finishes only the current run or merge.
+  Status MergeSortMembers(std::span<JsonMember> members) {
+    constexpr size_t kMaximumRunLength = 1024;
+    Status status;
+    const auto is_less = [&](const JsonMember& left, const JsonMember& right) {
+      if (context_ != nullptr && status.IsOk()) status = CheckInterrupts();
+      return GetKeyRank(left) < GetKeyRank(right);
+    };
+    if (members.size() <= kMaximumRunLength) {
+      std::ranges::stable_sort(members, is_less);
+      return status;
+    }
+    const std::span<JsonMember> first_half = members.first(members.size() / 2);
+    RETURN_IF_ERROR(MergeSortMembers(first_half));
+    RETURN_IF_ERROR(MergeSortMembers(members.subspan(first_half.size())));
+    std::ranges::inplace_merge(members, members.begin() + std::ssize(first_half), is_less);
+    return status;
   }
 
   Status AppendMembers(const std::vector<JsonMember>& members, bool is_object) {
     output_ += is_object ? '{' : '[';
     for (const JsonMember& member : members) {
+      RETURN_IF_ERROR(CheckInterrupts());
       if (&member != members.data()) output_ += ", ";
       if (is_object) {
         RETURN_IF_ERROR(AppendString(member.key));
@@ -95,6 +129,7 @@ class JsonCanonicalizer {
 
   std::string& output_;
   bool trims_numbers_;
+  const EvaluationContext* context_;
   Arena arena_;
 };
 
@@ -121,8 +156,12 @@ Status ValidateJson(std::string_view text) {
   return MakeOkStatus();
 }
 
-Status AppendCanonicalJson(std::string_view json, std::string& output) {
-  return JsonCanonicalizer(output, /*trims_numbers=*/false).AppendValue(json);
+Status AppendCanonicalJson(const EvaluationContext& context, std::string_view json,
+                           std::string& output) {
+  constexpr size_t kMinimumInterruptibleSizeBytes = 64 << 10;
+  return JsonCanonicalizer(output, /*trims_numbers=*/false,
+                           json.size() < kMinimumInterruptibleSizeBytes ? nullptr : &context)
+      .AppendValue(json);
 }
 
 std::string TrimJsonNumbers(std::string_view json) {

@@ -13,6 +13,8 @@
 
 namespace tallydb::sql {
 
+struct EvaluationContext;
+
 inline constexpr int kMaximumJsonDepth = 100;
 
 // In the sort order of jsonb. The numbers are stored in keys.
@@ -29,7 +31,9 @@ Status CheckJsonDepth(std::string_view text);
 Status ValidateJson(std::string_view text);
 
 // Appends the jsonb form: keys sorted and unique, numbers as numeric, minimal string escapes.
-Status AppendCanonicalJson(std::string_view json, std::string& output);
+// Can suspend the calling fiber if `json` is large.
+Status AppendCanonicalJson(const EvaluationContext& context, std::string_view json,
+                           std::string& output);
 
 // Returns the jsonb `json` without trailing fractional zeros in its numbers.
 std::string TrimJsonNumbers(std::string_view json);

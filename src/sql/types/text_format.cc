@@ -191,7 +191,7 @@ Status ParseScalar(EvaluationContext& context, const Type& type, std::string_vie
     case TypeId::kJsonb: {
       RETURN_IF_ERROR(ValidateJson(text));
       std::string canonical_text;
-      RETURN_IF_ERROR(AppendCanonicalJson(TrimWhitespace(text), canonical_text));
+      RETURN_IF_ERROR(AppendCanonicalJson(context, TrimWhitespace(text), canonical_text));
       text = context.arena->CopyBytes(canonical_text);
       break;
     }

@@ -16,12 +16,13 @@ from consensus_support import (IS_CONTROL, check_equal, execute_sql, exit_with_r
                                open_group, require_result, wait_until)
 
 CLIENT_COUNT, ROW_SIZE_BYTES, LOAD_SECONDS = 8 if IS_CONTROL else 64, 500_000, 45
+PEER_BANDWIDTH = globals().get("PEER_BANDWIDTH", "100mbit")  # shared_20_mbit_network_deposes_primary sets it.
 
 with open_group(4, ["memory_budget_mb=2048"]) as group:
     primary = group.find_primary()
     group.commit_sql("CREATE TABLE documents (id bigserial PRIMARY KEY, body text)")
     initial_epoch = group.get_primary_report(primary)["epoch"]
-    limit_peer_bandwidth(group.nodes, "100mbit")
+    limit_peer_bandwidth(group.nodes, PEER_BANDWIDTH)
     commit_times, sqlstates, deadline = [], [], time.monotonic() + LOAD_SECONDS
 
     def run_client():

@@ -1030,6 +1030,11 @@ def check_planted_anomalies(history, known_violations):
         line = next(line for line in reversed(changed["stream"]) if line["type"] == "commit" and {"wallets", "operations"} <= {row[0] for row in line["rows"]})
         line["rows"] = [(*row[:3], row[3] + 1, *row[4:]) if row[0] == "wallets" else row for row in line["rows"]]
 
+    def remove_rollback():
+        # The stream also has the rollbacks of run_ddl, which records no transaction.
+        gids = {transaction["id"] for transaction in changed["transactions"] if "prepare_outcome" in transaction}
+        changed["stream"].remove(next(line for line in changed["stream"] if line["type"] == "rollback_prepared" and int(line["gid"]) in gids))
+
     def get_last_snapshot(was_primary):
         return max((snapshot for snapshot in changed["snapshots"] if snapshot["was_primary"] == was_primary), key=lambda snapshot: snapshot["start"])
     anomalies = {
@@ -1052,7 +1057,7 @@ def check_planted_anomalies(history, known_violations):
         "applied_index_decreased": lambda: get_last_snapshot(False).update(index=1),
         "read_before_catch_up": lambda: (get_last_snapshot(False).update(connect_time=INFINITY), changed["starts"].append((get_last_snapshot(False)["start"], get_last_snapshot(False)["node"]))),
         "prepare_listing": lambda: changed["listings"].append({"start": INFINITY, "end": INFINITY, "gids": [take_step("marker")[0]["id"]]}),
-        "prepare_in_log": lambda: changed["stream"].remove(next(line for line in changed["stream"] if line["type"] == "rollback_prepared")),
+        "prepare_in_log": remove_rollback,
         "prepare_locked": lambda: next(other for other in changed["transactions"] if "locked" in other.get("probes", ()))["probes"].update(locked=(None, "55P03")),
         "notification_delivery": lambda: next(session for session in changed["listeners"] if len(session["ids"]) > 9)["ids"].pop(1),
         "notification_order": lambda: (ids := next(session for session in changed["listeners"] if len(session["ids"]) > 20)["ids"]).insert(1, ids.pop(15)),
