@@ -15,7 +15,7 @@ The catalog could grow until the primary had no memory left. A restart needs sev
 ## Fix
 
 A commit or prepare that enlarges the stored catalog by more than 4 KiB, to more than an eighth of the budget, fails with 53200. A larger catalog
-still loads.
+still loads. [Temporary objects and superusers](bug-temporary-objects-exhaust-catalog-limit.md) have their own rules.
 
 ## Failed attempts
 
@@ -28,4 +28,4 @@ can still pass the limit, until `CREATE` is refused for lack of memory.
 
 ## Tests
 
-That reproduction, and `test_catalog_is_limited_to_an_eighth_of_the_budget` in `tests/clients/test_greedy_statements.py`.
+That reproduction, and `test_temporary_objects_are_limited_to_a_sixteenth_of_the_budget` in `tests/clients/test_greedy_statements.py`.

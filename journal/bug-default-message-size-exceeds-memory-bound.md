@@ -14,18 +14,18 @@ The bound needs a budget of 24 messages. The default budget followed the machine
 
 ## Fix
 
-That default is a 24th of the budget or of the default budget, whichever is more, up to 128 MB. Where it is lower, it also limits new table rows.
-Reading a wider stored row raises both limits until the node restarts, so such a row stays usable. Statements are not copied, and get a larger share.
+None: the bug is open. A fix must process a wide row with fewer copies, because a lower limit refuses stored data.
 
 ## Failed attempts
 
-At first only unlocked reads raised the limits, so an `UPDATE` of a wide row by its key failed after a restart.
+The default message size became a 24th of the budget, with a row limit that rose to the widest row seen. An independent model tester showed that it
+[refused stored rows](bug-scaled-limits-refuse-stored-rows.md), and that each write raised the row limit by 256 KiB
+(`runtime/row_limit_grows_with_each_write`), so the bound still did not hold. It was reverted: a failed restore is worse than this bug.
 
 ## Cost
 
-On a machine with under 24 GB, larger messages and rows need the setting. A budget that is set below its default does not lower the size, and still
-needs it too. The tests' groups now set their former size of 128 MB, so that they do not depend on the machine.
+On a machine with under 24 GB, the bound needs an explicit `max_message_size_mb`.
 
 ## Tests
 
-That reproduction, and `MachineResourcesTest.DefaultMessageSizeFitsTheDefaultBudget`.
+Both reproductions are marked `open`. `MachineResourcesTest.DefaultMessageSizeFitsTheDefaultBudget` was deleted with the code that it tested.

@@ -3,7 +3,6 @@
 #include <absl/functional/function_ref.h>
 
 #include <algorithm>
-#include <atomic>
 #include <cstdint>
 
 #include "base/clock.h"
@@ -52,13 +51,7 @@ class MemoryAccount {
   // Extends the guarantee by the copies of the widest row, so that any stored row can be read.
   void RecordRowSize(size_t size_bytes) {
     maximum_row_size_bytes_ = std::max(maximum_row_size_bytes_, static_cast<int64_t>(size_bytes));
-    for (size_t widest_bytes = widest_row_size_bytes_;
-         size_bytes > widest_bytes &&
-         !widest_row_size_bytes_.compare_exchange_weak(widest_bytes, size_bytes);)
-      continue;
   }
-  // The maximum of RecordRowSize over all accounts of this process.
-  static size_t GetWidestRowSizeBytes() { return widest_row_size_bytes_; }
 
   bool IsCharged() const { return charged_bytes_ > 0; }
   bool NeedsAdmission() const {
@@ -79,8 +72,6 @@ class MemoryAccount {
   }
   void SetCharge(int64_t size_bytes);
   Status WaitForMemory(absl::FunctionRef<bool()> is_exempt, SleepFunction sleep);
-
-  alignas(64) static inline std::atomic<size_t> widest_row_size_bytes_ = 0;
 
   MemoryGovernor* const governor_;
   bool is_measuring_ = false;

@@ -25,29 +25,6 @@ uint64_t GetMemoryBudget(const NodeConfig& config, const MachineResources& machi
   return std::max(machine.memory_size_bytes / 8, ConvertMebibytes(128));
 }
 
-constexpr uint64_t kLargestDefaultMessageSizeMb = 128;
-
-// The memory bound holds the copies of a message of up to a 24th of the budget. A budget below the
-// default leaves memory of the machine unused, so it does not reduce the size.
-uint64_t GetMaximumMessageSize(const NodeConfig& config, const MachineResources& machine) {
-  if (config.max_message_size_mb != 0) return ConvertMebibytes(config.max_message_size_mb);
-  const uint64_t budget_mb =
-      std::max(GetMemoryBudget(config, machine), GetMemoryBudget(NodeConfig(), machine)) >> 20;
-  return std::min(budget_mb / 24, kLargestDefaultMessageSizeMb) << 20;
-}
-
-sql::LargeValueLimits MakeLargeValueLimits(const NodeConfig& config, uint64_t message_size_bytes,
-                                           uint64_t budget_bytes) {
-  // A parameter of the maximum message size must fit together with a copy.
-  sql::LargeValueLimits limits{.total_bytes = std::max(3 * message_size_bytes, budget_bytes / 8)};
-  if (config.max_message_size_mb == 0 && message_size_bytes >> 20 < kLargestDefaultMessageSizeMb) {
-    limits.stored_row_bytes = message_size_bytes + ConvertMebibytes(1);
-    // The difference between the memory bound and the size at which the caches shrink.
-    limits.statement_bytes = budget_bytes / 4 + ConvertMebibytes(32);
-  }
-  return limits;
-}
-
 CommitOptions MakeCommitOptions(const NodeConfig& config) {
   CommitOptions options;
   options.peer_address = config.peer_address;
@@ -97,7 +74,7 @@ pgwire::WireOptions MakeWireOptions(const NodeConfig& config, const MachineResou
   options.maximum_socket_count =
       machine.descriptor_limit -
       GetReservedDescriptorCount(machine.descriptor_limit, options.event_loop_count);
-  options.maximum_message_size_bytes = GetMaximumMessageSize(config, machine);
+  options.maximum_message_size_bytes = ConvertMebibytes(config.max_message_size_mb);
   options.input_memory_limit_bytes =
       std::max(2 * options.maximum_message_size_bytes, memory_budget_bytes / 8);
   options.authentication_timeout = seconds(config.authentication_timeout_seconds);
@@ -138,8 +115,9 @@ Result<ComponentOptions> MakeComponentOptions(const NodeConfig& config,
   options.spill = {.maximum_file_count = machine.descriptor_limit / 16,
                    .reserved_space_bytes = options.commit.minimum_free_space_bytes / 2 * 3,
                    .guaranteed_size_bytes = options.commit.minimum_free_space_bytes / 4};
-  options.large_values =
-      MakeLargeValueLimits(config, options.wire.maximum_message_size_bytes, budget_bytes);
+  // A parameter of the maximum message size must fit together with a copy.
+  options.large_value_memory_bytes =
+      std::max(3 * options.wire.maximum_message_size_bytes, budget_bytes / 8);
   options.database.maximum_catalog_size_bytes = options.governor_budget_bytes / 8;
   options.engine.memory_budget_bytes = budget_bytes / 100 * kEnginePercent;
   options.engine.machine_memory_bytes = machine.memory_size_bytes;

@@ -13,14 +13,13 @@
 #include "server/machine_resources.h"
 #include "server/node_config.h"
 #include "sql/session/database.h"
-#include "sql/types/large_values.h"
 #include "transaction/transaction_manager.h"
 
 namespace tallydb {
 
 struct ComponentOptions {
   uint64_t memory_budget_bytes = 0;
-  sql::LargeValueLimits large_values;
+  uint64_t large_value_memory_bytes = 0;
   // Has a minimum, because a node needs memory that does not depend on its budget.
   uint64_t governor_budget_bytes = 0;
   SpillFile::Limits spill;

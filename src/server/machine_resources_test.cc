@@ -44,17 +44,6 @@ TEST(MachineResourcesTest, ReadsVersion1AndTheRootOfAContainer) {
               ::testing::Pair(2, 4000));
 }
 
-TEST(MachineResourcesTest, DefaultMessageSizeFitsTheDefaultBudget) {
-  for (const auto& [memory_gb, expected_mb] :
-       {std::pair<uint64_t, uint64_t>{1, 5}, {8, 42}, {64, 128}}) {
-    const auto options = MakeComponentOptions({}, "", {.memory_size_bytes = memory_gb << 30});
-    ASSERT_TRUE(options.IsOk());
-    EXPECT_EQ(options->wire.maximum_message_size_bytes, expected_mb << 20);
-    EXPECT_LE(24 * options->wire.maximum_message_size_bytes, options->memory_budget_bytes);
-    EXPECT_EQ(options->large_values.total_bytes, options->memory_budget_bytes / 8);
-  }
-}
-
 TEST(MachineResourcesTest, RefusesABudgetAboveTheMemory) {
   NodeConfig config;
   config.memory_budget_mb = 1024;

@@ -101,7 +101,7 @@ class ServerNode final : public Node {
     }
     ASSIGN_OR_RETURN(ComponentOptions options,
                      MakeComponentOptions(config_, data_directory_, DetectMachineResources()));
-    sql::SetLargeValueLimits(options.large_values);
+    sql::SetLargeValueMemoryLimit(options.large_value_memory_bytes);
     StartMemoryGovernor(options);
     SpillFile::SetLimits(options.spill);
     SetMaximumBlockingThreadCount(config_.disk_read_thread_count);

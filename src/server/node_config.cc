@@ -67,7 +67,7 @@ const std::vector<Setting>& GetSettings() {
       SETTING(client_timeout_seconds, IntegerField, 1, 86'400),
       SETTING(max_connections, IntegerField, 1, 1'000'000),
       SETTING(max_pending_logins, IntegerField, 1, 1'000'000),
-      SETTING(max_message_size_mb, IntegerField, 1, 1024, /*allows_zero=*/true),
+      SETTING(max_message_size_mb, IntegerField, 1, 1024),
       SETTING(memory_budget_mb, IntegerField, 32, kLargeLimit, /*allows_zero=*/true),
       SETTING(sql_thread_count, IntegerField, 0, 1024),
       SETTING(busy_poll_us, IntegerField, 0, 10'000),

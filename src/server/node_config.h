@@ -33,7 +33,7 @@ struct NodeConfig {
   int64_t client_timeout_seconds = 60;
   int64_t max_connections = 12000;
   int64_t max_pending_logins = 12000;
-  int64_t max_message_size_mb = 0;  // Zero selects a value from the machine's memory.
+  int64_t max_message_size_mb = 128;
 
   // Zero selects a value from the machine's memory or core count.
   int64_t memory_budget_mb = 0;

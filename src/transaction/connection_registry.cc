@@ -18,6 +18,15 @@ Status SharedConnection::PeekInterrupt() const {
   return interrupt_;
 }
 
+void SharedConnection::AcknowledgeCancellation(const Status& error) {
+  if (error.GetCode() != StatusCode::kQueryCanceled) return;
+  const MutexLock lock(mutex_);
+  if (interrupt_.GetCode() != error.GetCode() || interrupt_.GetMessage() != error.GetMessage())
+    return;
+  has_interrupt_.store(false);
+  interrupt_ = Status();
+}
+
 Status SharedConnection::TakePendingInterrupt() {
   const MutexLock lock(mutex_);
   has_interrupt_.store(false);

@@ -36,6 +36,8 @@ class SharedConnection {
 
   void Interrupt(Status error);
   Status PeekInterrupt() const;
+  // Consumes the pending interrupt if it is the cancellation that `error` reports.
+  void AcknowledgeCancellation(const Status& error);
   Status TakeInterrupt() {
     return has_interrupt_.load(std::memory_order_relaxed) ? TakePendingInterrupt() : Status();
   }

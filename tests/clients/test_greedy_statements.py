@@ -135,9 +135,9 @@ def test_waiting_sessions_release_their_deep_stacks(start_group):
         assert sum(map(int, stack_sizes_kb)) < 40 * session_count + BUDGET_MB * 1024 / 16
 
 
-def test_catalog_is_limited_to_an_eighth_of_the_budget(connection):
+def test_temporary_objects_are_limited_to_a_sixteenth_of_the_budget(connection):
     statement = "CREATE TEMP TABLE noted_{0} (id int); COMMENT ON TABLE noted_{0} IS '{1}'"
-    for number in range(8):
+    for number in range(4):
         connection.execute(statement.format(number, "x" * 2_000_000))
     with pytest.raises(psycopg.errors.OutOfMemory, match="catalog"):
         connection.execute(statement.format(8, "x" * 2_000_000))

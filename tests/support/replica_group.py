@@ -18,7 +18,7 @@ from support.ports import PortBlock
 from support.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
 
 HOST = "127.0.0.1"
-DEFAULT_SETTINGS = {"memory_budget_mb": 256, "max_message_size_mb": 128, "log_segment_size_mb": 4}
+DEFAULT_SETTINGS = {"memory_budget_mb": 256, "log_segment_size_mb": 4}
 
 
 def query_value(connection, statement, parameters=None):

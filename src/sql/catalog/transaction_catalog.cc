@@ -252,24 +252,50 @@ void TransactionCatalog::ReleaseIdentifiers() {
     GetIdentifierPool().AddUnusedKeyspace(keyspace, epoch);
 }
 
-Status TransactionCatalog::CheckStoredSize(size_t limit_bytes) const {
+Status TransactionCatalog::CheckStoredSize(size_t limit_bytes, bool is_superuser) const {
   // A full catalog must not prevent changes such as a new password, role or index.
-  constexpr size_t kExemptGrowthBytes = 4 << 10;
-  size_t size_bytes = committed_.stored_size_bytes;
-  for (const auto& [id, object] : changes_.objects) {
-    if (object) size_bytes += EncodeCatalogObject(*object).size();
+  constexpr int64_t kExemptGrowthBytes = 4 << 10;
+  struct StoredSize {
+    static bool IsTemporaryObject(const Catalog& catalog, const CatalogObject& object) {
+      return catalog.IsTemporarySchema(GetObjectSchemaId(object)) ||
+             catalog.IsTemporarySchema(GetObjectId(object));
+    }
+    void AddObject(const Catalog& catalog, const CatalogObject* object) {
+      if (object == nullptr) return;
+      (IsTemporaryObject(catalog, *object) ? temporary_bytes : permanent_bytes) +=
+          std::ssize(EncodeCatalogObject(*object));
+    }
+    int64_t GetTotalBytes() const { return permanent_bytes + temporary_bytes; }
+
+    int64_t permanent_bytes = 0;
+    int64_t temporary_bytes = 0;
+  };
+  const auto check_size = [](std::string_view kind, int64_t bytes, size_t maximum_bytes) -> Status {
+    if (std::cmp_less_equal(bytes, maximum_bytes)) return {};
+    return MakeError(StatusCode::kOutOfMemory,
+                     "{} catalog objects of {} bytes exceed the limit of {}", kind, bytes,
+                     maximum_bytes)
+        .WithHint("Drop unused objects and comments, or raise memory_budget_mb.");
+  };
+  const size_t temporary_limit_bytes = limit_bytes / 2;
+  StoredSize added;
+  for (const auto& [id, object] : changes_.objects) added.AddObject(*catalog_, object.get());
+  int64_t size_bytes = static_cast<int64_t>(committed_.stored_size_bytes) + added.GetTotalBytes();
+  if (std::cmp_less_equal(size_bytes, temporary_limit_bytes)) return {};
+  StoredSize removed;
+  for (const auto& [id, object] : changes_.objects)
+    removed.AddObject(*committed_.catalog, committed_.catalog->FindObject(id));
+  size_bytes -= removed.GetTotalBytes();
+  int64_t temporary_bytes = 0;
+  for (const auto& [id, object] : catalog_->GetObjects()) {
+    if (StoredSize::IsTemporaryObject(*catalog_, *object))
+      temporary_bytes += std::ssize(EncodeCatalogObject(*object));
   }
-  const size_t allowed_bytes =
-      std::max(limit_bytes, committed_.stored_size_bytes + kExemptGrowthBytes);
-  for (const auto& [id, object] : changes_.objects) {
-    const CatalogObject* old_object = committed_.catalog->FindObject(id);
-    if (size_bytes > allowed_bytes && old_object != nullptr)
-      size_bytes -= std::min(size_bytes, EncodeCatalogObject(*old_object).size());
-  }
-  if (size_bytes <= allowed_bytes) return {};
-  return MakeError(StatusCode::kOutOfMemory, "catalog of {} bytes exceeds the limit of {}",
-                   size_bytes, limit_bytes)
-      .WithHint("Drop unused objects and comments, or raise memory_budget_mb.");
+  if (added.temporary_bytes > removed.temporary_bytes)
+    RETURN_IF_ERROR(check_size("temporary", temporary_bytes, temporary_limit_bytes));
+  if (is_superuser || added.permanent_bytes - removed.permanent_bytes <= kExemptGrowthBytes)
+    return {};
+  return check_size("permanent", size_bytes - temporary_bytes, limit_bytes);
 }
 
 Status TransactionCatalog::WriteChanges(const StatementOptions& options) {

@@ -139,8 +139,9 @@ class TransactionCatalog {
 
   const Changes& GetChanges() const { return changes_; }
   void RestoreChanges(const Changes& changes);
-  // Fails with kOutOfMemory if the changes enlarge the stored catalog beyond `limit_bytes`.
-  Status CheckStoredSize(size_t limit_bytes) const;
+  // Fails with kOutOfMemory if the changes enlarge the permanent objects beyond `limit_bytes`, or
+  // the temporary ones beyond half of it. `is_superuser` skips the first check, for restores.
+  Status CheckStoredSize(size_t limit_bytes, bool is_superuser) const;
   // Call immediately before Commit or Prepare.
   Status WriteChanges(const StatementOptions& options = {});
   // Call when the transaction has ended.

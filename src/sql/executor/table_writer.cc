@@ -101,7 +101,8 @@ Status TableWriter::Insert(RowView row) {
 
 Status TableWriter::InsertRowAndEntries(RowView row) {
   RecordPartitionWrite(execution_.GetStatement(), table_);
-  RETURN_IF_ERROR(EncodeTableRow(row, value_));
+  value_.clear();
+  RETURN_IF_ERROR(TryAppendRow(value_, row));
   ASSIGN_OR_RETURN(const bool is_inserted, InsertRow());
   if (!is_inserted) {
     if (table_.primary_key) return MakeDuplicateError(*table_.primary_key, row);
@@ -142,7 +143,8 @@ Status TableWriter::Update(std::string_view key, RowView old_row, RowView new_ro
     RETURN_IF_ERROR(DeleteEntry(*index, old_entry_));
     RETURN_IF_ERROR(InsertRowEntry(*index, key, new_row));
   }
-  RETURN_IF_ERROR(EncodeTableRow(new_row, value_));
+  value_.clear();
+  RETURN_IF_ERROR(TryAppendRow(value_, new_row));
   bool is_own_row = false;
   if (std::ranges::any_of(triggers_, &ReferentialTrigger::IsOnChild)) {
     ASSIGN_OR_RETURN(is_own_row, execution_.GetStatement().IsWrittenSince(key, 0));

@@ -96,7 +96,7 @@ Result<LargeValueCharge> ChargeStatementMemory(std::string_view text) {
                      kMaximumTokenCount)
         .WithHint("Use COPY, or pass the values as array parameters.");
   }
-  RETURN_IF_ERROR(charge.GrowTo(ScaleStatementCharge(text.size() + token_count * kTokenSizeBytes)));
+  RETURN_IF_ERROR(charge.GrowTo(text.size() + token_count * kTokenSizeBytes));
   return charge;
 }
 

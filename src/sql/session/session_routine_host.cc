@@ -4,6 +4,7 @@
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
+#include "base/interrupt_scope.h"
 #include "sql/analyzer/scope.h"
 #include "sql/catalog/latest_access.h"
 #include "sql/routines/embedded_query.h"
@@ -15,6 +16,7 @@
 #include "sql/session/statement_runner.h"
 #include "sql/session/transaction_statements.h"
 #include "sql/types/array.h"
+#include "transaction/connection_registry.h"
 
 namespace tallydb::sql {
 namespace {
@@ -189,8 +191,13 @@ Status SessionRoutineHost::RunSubtransaction(Action action) {
   TransactionBlock& block = context_.GetBlock();
   // No client can give a savepoint the empty name.
   RETURN_IF_ERROR(block.CreateSavepoint(""));
+  // The InterruptScope of a calling DDL statement must not retain an error that a handler catches.
+  Status* const outer_scope_error = std::exchange(fiber_interrupt_state.scope_error, nullptr);
   Status status = action();
+  fiber_interrupt_state.scope_error = outer_scope_error;
   if (!status.IsOk()) {
+    // InterruptSource::PollInterrupts leaves a cancellation pending.
+    context_.GetTransactionConnection().GetShared()->AcknowledgeCancellation(status);
     context_.GetTransactionConnection().GetReplyBarrier().RecordError();
     runner_.GetPortals().CloseAfterSavepoint(block.GetLastSavepointNumber());
     RETURN_IF_ERROR(block.RollbackToSavepoint(""));

@@ -105,7 +105,9 @@ Status TransactionBlock::FinishWrites(bool is_prepare) {
   // For the waits of the commit, which PostgreSQL does not have. A CALL keeps its own deadline.
   if (!context_.HasCurrentStatement()) context_.StartTimeout();
   if (catalog_.GetChanges().objects.empty()) return MakeOkStatus();
-  RETURN_IF_ERROR(catalog_.CheckStoredSize(context_.GetNode().options.maximum_catalog_size_bytes));
+  RETURN_IF_ERROR(
+      catalog_.CheckStoredSize(context_.GetNode().options.maximum_catalog_size_bytes,
+                               context_.GetCatalog().IsSuperuser(context_.GetRoleId())));
   return catalog_.WriteChanges(context_.MakeStatementOptions());
 }
 

@@ -36,7 +36,8 @@ namespace tallydb::sql {
           "input of anonymous composite types is not implemented"};
 }
 
-// Call before a value of `size_bytes` is built, or while it grows.
+// Call before a value of `size_bytes` is built, or while it grows. The current usage is
+// ignored, because it includes the copies that a statement needs to read or update a stored row.
 inline Status CheckValueSize(size_t size_bytes) {
   if (size_bytes < kLargeValueSizeBytes) [[likely]]
     return MakeOkStatus();
@@ -56,12 +57,13 @@ inline Status CheckConvertedElements(const EvaluationContext& context, size_t to
   return CheckElementInterrupts(context);
 }
 
-// Call before a row or key of `size_bytes` is encoded, or while it grows.
+// Call before a row or key of `size_bytes` is encoded, or while it grows. The current usage is
+// ignored, because it includes the copies that a statement needs to read or update a stored row.
 inline Status CheckRecordPartSize(size_t size_bytes) {
   constexpr size_t kMaximumSizeBytes = size_t{1} << 30;
   if (size_bytes < kLargeValueSizeBytes) [[likely]]
     return MakeOkStatus();
-  if (size_bytes <= kMaximumSizeBytes) return CheckLargeValueMemory(size_bytes);
+  if (size_bytes <= kMaximumSizeBytes) return CheckLargeValueSize(size_bytes);
   return MakeError(StatusCode::kProgramLimitExceeded,
                    "intermediate row or key of {} bytes exceeds the limit of {}", size_bytes,
                    kMaximumSizeBytes);

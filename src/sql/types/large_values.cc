@@ -1,31 +1,26 @@
 #include "sql/types/large_values.h"
 
-#include <algorithm>
 #include <atomic>
 #include <cstdint>
-
-#include "base/memory_account.h"
 
 namespace tallydb::sql {
 namespace {
 
 std::atomic<size_t> large_value_limit_bytes = SIZE_MAX;
-std::atomic<size_t> stored_row_limit_bytes = SIZE_MAX;
-std::atomic<size_t> statement_limit_bytes = 0;
 std::atomic<size_t> large_value_usage_bytes = 0;
 std::atomic<bool (*)()> large_value_reclaimer = nullptr;
 
 // Returns the usage, after an attempt to make room for `size_bytes`.
 size_t ReclaimLargeValueMemory(size_t size_bytes) {
   const auto reclaim = large_value_reclaimer.load();
-  while (large_value_usage_bytes + size_bytes > GetLargeValueMemoryLimit() && reclaim != nullptr &&
+  while (large_value_usage_bytes + size_bytes > large_value_limit_bytes && reclaim != nullptr &&
          reclaim())
     continue;
   return large_value_usage_bytes;
 }
 
 Status CheckLargeValueTotal(size_t usage_bytes, size_t size_bytes) {
-  const size_t limit_bytes = GetLargeValueMemoryLimit();
+  const size_t limit_bytes = large_value_limit_bytes.load();
   if (usage_bytes + size_bytes <= limit_bytes) return {};
   return MakeError(StatusCode::kOutOfMemory,
                    "cannot allocate {} bytes: the large values, rows and statements of all "
@@ -36,33 +31,9 @@ Status CheckLargeValueTotal(size_t usage_bytes, size_t size_bytes) {
 
 }  // namespace
 
-void SetLargeValueLimits(const LargeValueLimits& limits) {
-  large_value_limit_bytes = limits.total_bytes;
-  stored_row_limit_bytes = limits.stored_row_bytes;
-  statement_limit_bytes = limits.statement_bytes;
-}
+void SetLargeValueMemoryLimit(size_t limit_bytes) { large_value_limit_bytes = limit_bytes; }
 
-size_t GetLargeValueMemoryLimit() {
-  if (stored_row_limit_bytes == SIZE_MAX) return large_value_limit_bytes;
-  return std::max(large_value_limit_bytes.load(), 3 * MemoryAccount::GetWidestRowSizeBytes());
-}
-
-size_t ScaleStatementCharge(size_t size_bytes) {
-  if (statement_limit_bytes <= large_value_limit_bytes) return size_bytes;
-  return size_bytes * large_value_limit_bytes / statement_limit_bytes;
-}
-
-Status CheckStoredRowSize(size_t size_bytes) {
-  if (size_bytes <= stored_row_limit_bytes) [[likely]]
-    return {};
-  // An update of other columns can enlarge a wide row slightly.
-  if (size_bytes <= MemoryAccount::GetWidestRowSizeBytes() + kLargeValueSizeBytes &&
-      MemoryAccount::GetWidestRowSizeBytes() > stored_row_limit_bytes)
-    return {};
-  return MakeError(StatusCode::kOutOfMemory, "table row of {} bytes exceeds the limit of {}",
-                   size_bytes, stored_row_limit_bytes.load())
-      .WithHint("Raise memory_budget_mb or max_message_size_mb.");
-}
+size_t GetLargeValueMemoryLimit() { return large_value_limit_bytes; }
 
 size_t GetLargeValueMemoryUsage() { return large_value_usage_bytes; }
 
@@ -75,6 +46,11 @@ void EvictCachedLargeValues() {
 
 Status CheckLargeValueMemory(size_t size_bytes) {
   return CheckLargeValueTotal(ReclaimLargeValueMemory(size_bytes), size_bytes);
+}
+
+Status CheckLargeValueSize(size_t size_bytes) {
+  if (size_bytes <= large_value_limit_bytes) return {};
+  return CheckLargeValueTotal(large_value_usage_bytes, size_bytes);
 }
 
 LargeValueCharge::LargeValueCharge(size_t size_bytes) {

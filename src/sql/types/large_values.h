@@ -4,7 +4,6 @@
 // The total is per process, because arenas and functions do not know their node. Thread-safe.
 
 #include <cstddef>
-#include <cstdint>
 #include <utility>
 
 #include "base/status.h"
@@ -14,21 +13,9 @@ namespace tallydb::sql {
 // A smaller object is neither counted nor refused, so that it never touches the shared counter.
 inline constexpr size_t kLargeValueSizeBytes = 256 << 10;
 
-struct LargeValueLimits {
-  size_t total_bytes = SIZE_MAX;
-  // If it is set, a wider row that was stored under other limits raises this one and the total when
-  // it is read, so that it stays usable.
-  size_t stored_row_bytes = SIZE_MAX;
-  // If it is above total_bytes, statements of this size fill the total. They are not copied.
-  size_t statement_bytes = 0;
-};
-
-void SetLargeValueLimits(const LargeValueLimits& limits);
+// The default is unlimited.
+void SetLargeValueMemoryLimit(size_t limit_bytes);
 size_t GetLargeValueMemoryLimit();
-// Returns the share of the total that a statement of `size_bytes` takes.
-size_t ScaleStatementCharge(size_t size_bytes);
-// Fails with kOutOfMemory if a table row is wider than LargeValueLimits::stored_row_bytes.
-Status CheckStoredRowSize(size_t size_bytes);
 size_t GetLargeValueMemoryUsage();
 // Before a refusal, `reclaim` is called to free cached objects until it returns false.
 void SetLargeValueReclaimer(bool (*reclaim)());
@@ -37,6 +24,8 @@ void EvictCachedLargeValues();
 
 // Fails with kOutOfMemory if `size_bytes` more would exceed the limit. Reserves nothing.
 Status CheckLargeValueMemory(size_t size_bytes);
+// Fails with kOutOfMemory if `size_bytes` alone exceeds the limit.
+Status CheckLargeValueSize(size_t size_bytes);
 
 // The share of the total that one object holds.
 class LargeValueCharge {

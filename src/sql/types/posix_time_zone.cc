@@ -53,23 +53,23 @@ std::array<PosixZoneRule::Transition, 2> PosixZoneRule::ComputeTransitions(int64
   return {end, start};
 }
 
-int PosixZoneRule::GetOffsetSeconds(int64_t unix_seconds) const {
+int PosixZoneRule::FindOffsetSeconds(int64_t seconds, bool is_local_time) const {
   // The time of a transition can move it into an adjacent year.
-  for (int64_t year = (absl::CivilSecond() + unix_seconds).year() + 1;; --year) {
+  for (int64_t year = (absl::CivilSecond() + seconds).year() + 1;; --year) {
     const auto [first, second] = ComputeTransitions(year);
-    if (second.unix_seconds <= unix_seconds) return second.offset_seconds;
-    if (first.unix_seconds <= unix_seconds) return first.offset_seconds;
+    for (const Transition& transition : {second, first}) {
+      if (transition.unix_seconds + (is_local_time ? transition.offset_seconds : 0) <= seconds)
+        return transition.offset_seconds;
+    }
   }
 }
 
+int PosixZoneRule::GetOffsetSeconds(int64_t unix_seconds) const {
+  return FindOffsetSeconds(unix_seconds, /*is_local_time=*/false);
+}
+
 int64_t PosixZoneRule::ConvertToUnixSeconds(int64_t local_seconds) const {
-  const auto [smaller_offset, larger_offset] = std::minmax(fields_.std_offset, fields_.dst_offset);
-  const auto is_valid_offset = [&](int64_t offset_seconds) {
-    return GetOffsetSeconds(local_seconds - offset_seconds) == offset_seconds;
-  };
-  const bool uses_smaller_offset =
-      is_valid_offset(smaller_offset) || !is_valid_offset(larger_offset);
-  return local_seconds - (uses_smaller_offset ? smaller_offset : larger_offset);
+  return local_seconds - FindOffsetSeconds(local_seconds, /*is_local_time=*/true);
 }
 
 }  // namespace tallydb::sql

@@ -28,6 +28,9 @@ class PosixZoneRule {
 
   // Returns the transitions of `year` in ascending order.
   std::array<Transition, 2> ComputeTransitions(int64_t year) const;
+  // Returns the offset of the last transition at or before `seconds`. If `is_local_time`, each
+  // transition is compared in the local time of its new offset. Stored index keys depend on this.
+  int FindOffsetSeconds(int64_t seconds, bool is_local_time) const;
 
   absl::time_internal::cctz::PosixTimeZone fields_{};
 };

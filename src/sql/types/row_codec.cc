@@ -102,12 +102,6 @@ Status TryAppendRow(std::string& row, std::span<const Value> values) {
   return {};
 }
 
-Status EncodeTableRow(std::span<const Value> values, std::string& row) {
-  row.clear();
-  RETURN_IF_ERROR(TryAppendRow(row, values));
-  return CheckStoredRowSize(row.size());
-}
-
 void AppendRow(std::string& row, std::span<const Value> values) {
   size_t maximum_size_bytes = values.size() * kMaximumFixedSizeBytes;
   for (const Value& value : values) {

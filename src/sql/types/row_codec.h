@@ -17,8 +17,6 @@ void AppendRow(std::string& row, std::span<const Value> values);
 // As AppendRow, for a row whose values can share their bytes, so that it can be far larger than the
 // memory in use. Fails with 53200 or 54000.
 Status TryAppendRow(std::string& row, std::span<const Value> values);
-// Replaces `row` with the stored form of a table row. Fails as TryAppendRow does.
-Status EncodeTableRow(std::span<const Value> values, std::string& row);
 inline void AppendRowValue(std::string& row, const Value& value) { AppendRow(row, {&value, 1}); }
 
 // Decodes at most values.size() leading values and returns their count. The other elements of

@@ -1,6 +1,6 @@
 """With default settings on a machine with 1 GiB, one wide row takes a node far above its memory bound (C66).
 
-The default budget was an eighth of the memory, but the limits of messages and large values did not follow it. A row that was
+The default budget is an eighth of the memory, but the limits of messages and large values do not follow it. A row that was
 stored under higher limits must stay usable. The script mocks a control group in a mount namespace of its own.
 --control uses a narrow row.
 """
