@@ -9,6 +9,8 @@
 #include "cli/ownership.h"
 #include "cli/repository_creation.h"
 #include "cli/repository_options.h"
+#include "commit/storage/data_directory.h"
+#include "log/log.h"
 #include "replication/membership/quorum.h"
 #include "server/forced_group.h"
 #include "server/node_directory.h"
@@ -88,6 +90,20 @@ Status FoundForcedGroup(const ForceOptions& options, NodeId node_id) {
   return MakeOkStatus();
 }
 
+// Without the marker, a damaged last batch is indistinguishable from a torn write. A refusal would
+// also lose the intact entries of `source_directory`.
+void ReportLostEndMarker(const std::string& source_directory) {
+  FileSystem& file_system = GetPosixFileSystem();
+  const std::string log_path = DataDirectory(file_system, source_directory).GetLogPath();
+  if (Log::ReadEndMarker(file_system, log_path)) return;
+  const Status status = Log::VerifyEndMarker(file_system, log_path);
+  if (status.IsOk()) return;
+  fmt::print(
+      "The log in {} has no usable end marker ({}), so it can have reached a later position. "
+      "Acknowledged commits that no other survivor holds can be lost.\n",
+      source_directory, status.GetMessage());
+}
+
 Status InspectAndForce(const ForceOptions& options) {
   ASSIGN_OR_RETURN(const PidFile pid_file, PidFile::Acquire(options.data_directory));
   const absl::Cleanup remove_pid_file = [&] { pid_file.Remove(); };
@@ -107,6 +123,7 @@ Status InspectAndForce(const ForceOptions& options) {
         "It was damaged, and can have reached a later position. Acknowledged commits that no "
         "other survivor holds can be lost.\n");
   }
+  if (!options.log_source_directory.empty()) ReportLostEndMarker(options.log_source_directory);
   if (state.engine_damage) {
     fmt::print(
         "The engine of this node is damaged: {}\nPass a copy of this directory to "

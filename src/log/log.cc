@@ -309,7 +309,8 @@ class Log::Implementation {
     const auto open_segment = open_segments_.find(segment.number);
     Result<SegmentReader> reader =
         open_segment != open_segments_.end()
-            ? SegmentReader(open_segment->second, segment.GetKnownSalt(), cursor)
+            ? SegmentReader(file_system_, path, open_segment->second, segment.GetKnownSalt(),
+                            cursor)
             : SegmentReader::Open(file_system_, path, segment.GetKnownSalt(), cursor);
     if (reader.GetStatus().GetCode() == StatusCode::kUndefinedFile) {
       return MakeError(StatusCode::kDataCorrupted, "log segment {} is missing", path);

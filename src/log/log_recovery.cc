@@ -80,7 +80,8 @@ Status ScanSegment(FileSystem& file_system, const std::string& path, const Segme
       open_manifest->AddEntry(entry.GetPosition(), entry.GetTime());
     }
   }
-  return MakeOkStatus();
+  // Only the end marker proves that an unreadable sector holds no later entry.
+  return reader.GetMaskedReadError();
 }
 
 // After a process crash or a failed sync, the last batch can be in the page cache only, even marked
@@ -166,6 +167,7 @@ uint64_t ComputeSegmentSalt(uint64_t segment_number, uint64_t previous_chain_che
 
 Result<BatchState> ReadBatchWithReference(SegmentReader& reader, const Log* reference_log,
                                           std::vector<LogEntry>& entries) {
+  if (reference_log != nullptr) reader.MaskReadErrors();
   ASSIGN_OR_RETURN(const BatchState state, reader.ReadBatch(entries));
   if (state == BatchState::kValid || reference_log == nullptr) return state;
   const auto read_entry = [&](LogIndex index) -> std::optional<LogEntry> {

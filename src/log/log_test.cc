@@ -317,6 +317,20 @@ TEST_F(LogTest, ReadErrorFailsOpenOnlyUpToTheEndMarker) {
   EXPECT_TRUE(IsReadError(Reopen()));
 }
 
+TEST_F(LogTest, ReferenceLogDoesNotHideAnUnreadableLastBatch) {
+  AppendEntries(1, 3);
+  const auto reference = GetValueOrAbort(Log::Open(file_system_, {.directory = "/reference"}));
+  options_.is_read_only = true;
+  options_.reference_log = reference.get();
+  file_system_.SetFaultInjector([](FileOperation operation, const std::string& path) {
+    return operation == FileOperation::kRead && path.ends_with(".log") ? EIO : 0;
+  });
+
+  EXPECT_TRUE(IsReadError(Reopen()));
+  ASSERT_OK(file_system_.Remove("/log/end_marker"));
+  EXPECT_TRUE(IsReadError(Reopen()));
+}
+
 TEST_F(LogTest, AppendRestoresARemovedEndMarker) {
   AppendEntries(1, 1);
   ASSERT_OK(file_system_.Remove("/log/end_marker"));

@@ -1,6 +1,7 @@
 #include "log/segment_file.h"
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 #include <optional>
 
@@ -138,12 +139,14 @@ Status SegmentWriter::AppendBatch(std::span<const LogEntry> entries) {
 Result<SegmentReader> SegmentReader::Open(FileSystem& file_system, const std::string& path,
                                           std::optional<uint64_t> salt, BatchCursor cursor) {
   ASSIGN_OR_RETURN(auto file, file_system.OpenFile(path, OpenMode::kReadOnly));
-  return SegmentReader(std::move(file), salt, cursor);
+  return SegmentReader(file_system, path, std::move(file), salt, cursor);
 }
 
-SegmentReader::SegmentReader(std::shared_ptr<File> file, std::optional<uint64_t> salt,
-                             BatchCursor cursor)
-    : file_(std::move(file)),
+SegmentReader::SegmentReader(FileSystem& file_system, std::string path, std::shared_ptr<File> file,
+                             std::optional<uint64_t> salt, BatchCursor cursor)
+    : file_system_(&file_system),
+      path_(std::move(path)),
+      file_(std::move(file)),
       salt_(salt),
       cursor_(cursor),
       is_chain_checksum_known_(salt.has_value() || cursor.offset > 0) {}
@@ -161,12 +164,37 @@ Result<std::string_view> SegmentReader::ReadBytes(uint64_t offset, uint64_t size
       has_read_error_ = true;
       return ReadBytes(offset, size_bytes);
     }
-    RETURN_IF_ERROR(read_bytes.GetStatus());
-    window.resize(*read_bytes);
+    if (IsReadError(read_bytes.GetStatus())) {
+      RETURN_IF_ERROR(ReadSectorsDirectly(offset, window, read_bytes.GetStatus()));
+    } else {
+      RETURN_IF_ERROR(read_bytes.GetStatus());
+      window.resize(*read_bytes);
+    }
     window_ = std::make_shared<const std::string>(std::move(window));
     window_offset_ = offset;
   }
   return std::string_view(*window_).substr(offset - window_offset_, size_bytes);
+}
+
+Status SegmentReader::ReadSectorsDirectly(uint64_t offset, std::span<char> buffer,
+                                          const Status& read_error) {
+  const auto file = file_system_->OpenFile(path_, OpenMode::kDirectReadOnly);
+  if (!file.IsOk()) return read_error;
+  alignas(kDirectBufferAlignment) std::array<char, kSectorSizeBytes> sector{};
+  while (!buffer.empty()) {
+    const size_t prefix_bytes = offset % sector.size();
+    const size_t size_bytes = std::min(sector.size() - prefix_bytes, buffer.size());
+    const Result<size_t> read_bytes = (*file)->Read(offset - prefix_bytes, sector);
+    if (!read_bytes.IsOk() || *read_bytes < prefix_bytes + size_bytes) {
+      if (!masks_read_errors_) return read_error;
+      masked_read_error_ = read_error;
+      sector.fill('\0');
+    }
+    std::memcpy(buffer.data(), sector.data() + prefix_bytes, size_bytes);
+    buffer = buffer.subspan(size_bytes);
+    offset += size_bytes;
+  }
+  return MakeOkStatus();
 }
 
 Result<BatchState> SegmentReader::ReadBatch(std::vector<LogEntry>& entries) {

@@ -79,7 +79,12 @@ class SegmentReader {
   // chain checksum then verifies each later batch, and none can be found after an invalid one.
   static Result<SegmentReader> Open(FileSystem& file_system, const std::string& path,
                                     std::optional<uint64_t> salt, BatchCursor cursor);
-  SegmentReader(std::shared_ptr<File> file, std::optional<uint64_t> salt, BatchCursor cursor);
+  SegmentReader(FileSystem& file_system, std::string path, std::shared_ptr<File> file,
+                std::optional<uint64_t> salt, BatchCursor cursor);
+
+  // From now on, an unreadable sector reads as zeros, and GetMaskedReadError returns its error.
+  void MaskReadErrors() { masks_read_errors_ = true; }
+  const Status& GetMaskedReadError() const { return masked_read_error_; }
 
   // If the batch at the cursor is valid, replaces `entries` with its entries and advances.
   Result<BatchState> ReadBatch(std::vector<LogEntry>& entries);
@@ -100,7 +105,12 @@ class SegmentReader {
   Result<std::optional<BatchCursor>> FindLaterBatch();
   // Returns a view into window_, which is short only at the end of the file.
   Result<std::string_view> ReadBytes(uint64_t offset, uint64_t size_bytes);
+  // Repeats a read that failed with `read_error`, with one direct read for each sector: the page
+  // cache fails a whole page for one bad sector.
+  Status ReadSectorsDirectly(uint64_t offset, std::span<char> buffer, const Status& read_error);
 
+  FileSystem* file_system_;
+  std::string path_;
   std::shared_ptr<File> file_;
   std::optional<uint64_t> salt_;
   BatchCursor cursor_;
@@ -108,6 +118,8 @@ class SegmentReader {
   uint64_t window_offset_ = 0;
   bool is_chain_checksum_known_;
   bool has_read_error_ = false;  // Disables readahead, which can reach an unrelated bad sector.
+  bool masks_read_errors_ = false;
+  Status masked_read_error_;
 };
 
 }  // namespace tallydb

@@ -180,6 +180,12 @@ void Pipeline::ReadEntriesForReplica(const LogRead& read) {
   if (is_damaged && maintenance_.DiscardDamagedEntry(read.first_index)) {
     context_.damage.ReportDamagedFile(entries.GetStatus(), "a damaged log segment will be purged");
   } else if (!entries.IsOk() && code != StatusCode::kObjectNotInPrerequisiteState) {
+    // No peer repairs the log of an only voter, so its recovery must not read this segment.
+    if (IsReadError(entries.GetStatus()) && state_.storage.has_engine &&
+        applier_.GetMembershipAt(applier_.GetAppliedIndex()).membership.ListVoterIds().size() ==
+            1) {
+      return maintenance_.ReportFailureAfterRotation(entries.GetStatus());
+    }
     return HandleFailure(entries.GetStatus());
   }
   driver_.HandleInput([&](Raft& raft, MonotonicTime now) {

@@ -17,6 +17,7 @@ constexpr uint64_t kLowSpaceLevel0FileCount = 24;
 constexpr uint64_t kLowSpaceSyncSizeBytes = 1 << 20;
 constexpr int kMaximumDrainSyncCount = 3;
 constexpr Duration kShortSyncDuration = std::chrono::milliseconds(20);
+constexpr Duration kMaximumApplyWait = std::chrono::minutes(1);
 
 }  // namespace
 
@@ -147,6 +148,27 @@ bool Maintenance::DiscardDamagedEntry(LogIndex index) {
 bool Maintenance::ConfirmUnreadableEntry(LogIndex index) {
   context_.damage.AddUnreadableLogIndex(index);
   return previously_unreadable_indexes_.contains(index);
+}
+
+void Maintenance::ReportFailureAfterRotation(Status read_error) {
+  log_writer_.EnqueueOperation([this, error = std::move(read_error)] {
+    RETURN_IF_ERROR(log_.Rotate());
+    const LogIndex index = log_.GetLastPosition().index;
+    const MonotonicTime deadline = context_.GetTime() + kMaximumApplyWait;
+    executor_.Post([=, this] { ReportFailureAfterSync(index, deadline, error); });
+    return MakeOkStatus();
+  });
+}
+
+void Maintenance::ReportFailureAfterSync(LogIndex index, MonotonicTime deadline,
+                                         const Status& error) {
+  if (applier_.GetAppliedIndex() < index && context_.GetTime() < deadline) {
+    executor_.PostAfter(context_.options.maintenance_interval,
+                        [=, this] { ReportFailureAfterSync(index, deadline, error); });
+    return;
+  }
+  const Status status = SyncEngine();
+  handle_failure_(status.IsOk() ? error : status);
 }
 
 // Returns the highest index that neither a checkpoint nor a replica needs.

@@ -36,6 +36,9 @@ class Maintenance {
   // Records a read error at `index`. Returns true if it proves damage: the same entry was
   // unreadable before the last recovery, whose success rules out a failure of the whole disk.
   bool ConfirmUnreadableEntry(LogIndex index);
+  // Rotates the log and syncs the engine, so that a recovery reads none of the current segments.
+  // Then passes `read_error` to the failure handler.
+  void ReportFailureAfterRotation(Status read_error);
 
   // Sets the fields about engine_durable_index and the free space.
   void FillStatus(CommitNodeStatus& status) const;
@@ -48,6 +51,8 @@ class Maintenance {
   };
 
   void RunPeriodically();
+  // Syncs the engine once `index` is applied, or at `deadline`, and then reports `error`.
+  void ReportFailureAfterSync(LogIndex index, MonotonicTime deadline, const Status& error);
   Status RunOnce();
   Status CheckFreeSpace();
   bool NeedsEngineSync(LogIndex purge_index) const;

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
+#include <fcntl.h>
 #include <rocksdb/utilities/transaction_db.h>
 #include <rocksdb/utilities/write_batch_with_index.h>
 
@@ -12,6 +13,7 @@
 #include <optional>
 
 #include "base/file_system.h"
+#include "base/socket.h"
 #include "engine/engine_common.h"
 #include "engine/rocks/compaction_space_guard.h"
 #include "engine/rocks/compatibility.h"
@@ -265,7 +267,18 @@ class RocksDbEngine final : public Engine {
     return error.GetCode() == StatusCode::kDataCorrupted ? error : damage_->GetDamage();
   }
 
-  void ClearReadDamage() override { damage_->ClearDamage(); }
+  void ClearReadDamage() override {
+    // A verification uses direct reads, so the page cache can still hold the corrupted page.
+    const Status damage = damage_->GetDamage();
+    for (const FileSetMember& file : ListTableFiles()) {
+      if (damage.GetMessage().find(file.name) == std::string::npos) continue;
+      const UniqueDescriptor descriptor(
+          open(JoinPath(directory_, file.name).c_str(), O_RDONLY | O_CLOEXEC));
+      if (descriptor.IsOpen()) posix_fadvise(descriptor.Get(), 0, 0, POSIX_FADV_DONTNEED);
+    }
+    damage_->ClearDamage();
+  }
+
   std::vector<std::string> TakeSuspectFiles() override { return damage_->TakeSuspectFiles(); }
   Status GetBackgroundError() const override { return latch_->GetStatus(); }
   void SetSpaceLow(bool is_low) override { SetReclaimsEveryDeletion(options_, is_low); }
