@@ -1,8 +1,11 @@
+#include <filesystem>
+
 #include "base/file_system.h"
 #include "cli/admin_target.h"
 #include "cli/client_environment.h"
 #include "cli/cluster_directory.h"
 #include "cli/command.h"
+#include "cli/ownership.h"
 #include "server/node_directory.h"
 
 namespace tallydb::cli {
@@ -62,8 +65,13 @@ Status ResetPassword(const CredentialsOptions& options) {
   const std::string& directory = options.target.cluster_directory;
   if (directory.empty() || options.role_name != kAdministratorName) return MakeOkStatus();
   ASSIGN_OR_RETURN(const GroupSpec group, LoadCluster(directory));
-  RETURN_IF_ERROR(ReplaceFileAtomically(file_system, group.password_path, password + "\n"));
-  return WriteGroupEnvironment(group, JoinPath(directory, kClientEnvironmentFileName));
+  const auto write_files = [&]() -> Status {
+    RETURN_IF_ERROR(ReplaceFileAtomically(file_system, group.password_path, password + "\n"));
+    return WriteGroupEnvironment(group, JoinPath(directory, kClientEnvironmentFileName));
+  };
+  return RunPreservingOwner(directory, write_files,
+                            {std::filesystem::path(group.password_path).filename().string(),
+                             std::string(kClientEnvironmentFileName)});
 }
 
 }  // namespace

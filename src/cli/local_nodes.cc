@@ -299,10 +299,20 @@ Result<std::vector<std::string>> ReloadLocalNodes(const GroupSpec& group, Durati
   std::vector<std::string> pending_names;
   for (size_t index = 0; index < addresses.size(); ++index) {
     if (!group.nodes[index].IsLocal()) continue;
-    RETURN_IF_ERROR(WriteGroupSettings(group, group.nodes[index]));
-    ASSIGN_OR_RETURN(const auto names,
-                     client.Call(addresses[index], kReloadMethod, EmptyMessage{}, timeout));
-    pending_names.insert(pending_names.end(), names.begin(), names.end());
+    const NodeSpec& node = group.nodes[index];
+    const std::string path = JoinPath(node.data_directory, kConfigFileName);
+    ASSIGN_OR_RETURN(const std::string old_text, ReadWholeFile(GetPosixFileSystem(), path));
+    RETURN_IF_ERROR(WriteGroupSettings(group, node));
+    const auto names = client.Call(addresses[index], kReloadMethod, EmptyMessage{}, timeout);
+    if (!names.IsOk()) {
+      // A value that the node has not accepted can prevent its next start.
+      RETURN_IF_ERROR(RunPreservingOwner(
+          node.data_directory,
+          [&] { return ReplaceFileAtomically(GetPosixFileSystem(), path, old_text); },
+          {std::string(kConfigFileName)}));
+      return names.GetStatus();
+    }
+    pending_names.insert(pending_names.end(), names->begin(), names->end());
   }
   return pending_names;
 }
