@@ -150,14 +150,16 @@ Status CheckProcessesRun(const std::vector<StartedNode>& started_nodes) {
   return MakeOkStatus();
 }
 
-// True if the process has received SIGKILL, or its main thread has exited.
+// True if the process has a pending signal that ends a server, or its main thread has exited.
 bool IsProcessExiting(pid_t pid) {
+  constexpr uint64_t kExitSignalMask =
+      1U << (SIGKILL - 1) | 1U << (SIGTERM - 1) | 1U << (SIGINT - 1);
   std::ifstream file(fmt::format("/proc/{}/status", pid));
   for (std::string line; std::getline(file, line);) {
     if (line.starts_with("State:\tZ")) return true;
     if (!line.starts_with("ShdPnd:")) continue;
     const uint64_t signal_mask = std::strtoull(&line[line.find(':') + 1], nullptr, 16);
-    return (signal_mask & uint64_t{1} << (SIGKILL - 1)) != 0;
+    return (signal_mask & kExitSignalMask) != 0;
   }
   return false;
 }

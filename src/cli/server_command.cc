@@ -1,4 +1,6 @@
+#include <poll.h>
 #include <spdlog/spdlog.h>
+#include <sys/signalfd.h>
 
 #include <csignal>
 #include <cstdlib>
@@ -20,6 +22,7 @@ namespace {
 
 constexpr auto kShutdownTimeout = std::chrono::seconds(9);
 constexpr auto kSettingsRetryDelay = std::chrono::milliseconds(200);
+constexpr auto kSignalPollRetryDelay = std::chrono::milliseconds(10);
 constexpr int kSettingsAttemptsPerWarning = 50;
 
 struct ServerOptions {
@@ -33,15 +36,21 @@ sigset_t MakeSignalSet(std::initializer_list<int> signal_numbers) {
   return signals;
 }
 
-// Returns the first of `signals`, which every thread must block. kShutdownTimeout later the process
-// ends, whatever hangs; the next start then recovers as after a crash.
-std::future<int> WatchForStopSignal(const sigset_t& signals) {
+// Returns the first SIGTERM or SIGINT, which every thread must block. kShutdownTimeout later the
+// process ends, whatever hangs; the next start then recovers as after a crash.
+// The signal stays pending, so that `cluster start` and `fleet start` see the shutdown in /proc.
+Result<std::future<int>> WatchForStopSignal() {
+  const sigset_t signals = MakeSignalSet({SIGTERM, SIGINT});
+  UniqueDescriptor descriptor(signalfd(-1, &signals, SFD_CLOEXEC));
+  if (!descriptor.IsOpen()) return MakeSystemError(errno, "signalfd", "SIGTERM and SIGINT");
   std::promise<int> promise;
   std::future<int> future = promise.get_future();
-  std::thread([signals, promise = std::move(promise)]() mutable {
-    int signal_number = 0;
-    sigwait(&signals, &signal_number);
-    promise.set_value(signal_number);
+  std::thread([descriptor = std::move(descriptor), promise = std::move(promise)]() mutable {
+    pollfd request{.fd = descriptor.Get(), .events = POLLIN};
+    while (poll(&request, 1, -1) <= 0) std::this_thread::sleep_for(kSignalPollRetryDelay);
+    sigset_t pending_signals;
+    sigpending(&pending_signals);
+    promise.set_value(sigismember(&pending_signals, SIGINT) == 1 ? SIGINT : SIGTERM);
     std::this_thread::sleep_for(kShutdownTimeout);
     spdlog::error("the shutdown did not complete within {} s; exiting without it",
                   kShutdownTimeout.count());
@@ -116,8 +125,8 @@ Status RunServer(const ServerOptions& options) {
   ReserveDescriptorTable();
   StartServerLog();
 
-  Status status =
-      RunNode(options.data_directory, WatchForStopSignal(MakeSignalSet({SIGTERM, SIGINT})));
+  ASSIGN_OR_RETURN(std::future<int> stop_signal, WatchForStopSignal());
+  Status status = RunNode(options.data_directory, std::move(stop_signal));
   // A normal exit would wait for the log's thread.
   if (!FlushServerLog()) std::_Exit(status.IsOk() ? EXIT_SUCCESS : EXIT_FAILURE);
   return status;

@@ -8,6 +8,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
 from unittest import mock
@@ -240,6 +241,21 @@ def test_start_waits_for_the_lock_of_an_exiting_process(start_group):
         group.start()
 
     assert node.get_pid() not in (None, process.pid)
+
+
+def test_start_waits_for_a_node_that_has_received_sigterm(start_group):
+    group = start_group(3)
+    node = group.get_replicas()[0]
+    old_pid = node.get_pid()
+    node.pause()
+    node.send_signal(signal.SIGTERM)
+    timer = threading.Timer(1, node.resume)
+    timer.start()
+
+    group.start()
+
+    timer.join()
+    assert node.get_pid() not in (None, old_pid)
 
 
 def test_fleet_starts_machine_by_machine(work_directory, base_port):
