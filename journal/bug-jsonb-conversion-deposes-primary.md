@@ -16,7 +16,8 @@ loop](bug-spinning-primary-keeps-role.md).
 
 ## Fix
 
-For a document of 64 KiB or more, it checks for interrupts at each member and each comparison of its sort.
+For a document of 64 KiB or more, it checks for interrupts at each member and each comparison of its sort. The operator `@>` also sorted
+without yielding (13.8 s for 14 million keys on a busy machine). It now searches the stored key order.
 
 ## Failed attempts
 

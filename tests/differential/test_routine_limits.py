@@ -84,6 +84,14 @@ def test_large_jsonb_object_has_sorted_keys_and_the_last_duplicates(connection):
     assert list(actual.items()) == sorted(expected.items(), key=lambda item: int(item[0]))
 
 
+def test_jsonb_containment_finds_keys_with_escapes(connection):
+    keys = ["", "\n", '"', "a", "\\", "\x01\x01", "aa", "é", "zzz"]
+    assert connection.execute("""
+        SELECT bool_and(j @> jsonb_build_object(k, 1)), bool_or(j @> jsonb_build_object(k || '!', 1))
+        FROM (SELECT jsonb_object_agg(k, 1) FROM unnest(%s::text[]) k) q (j), unnest(%s::text[]) k
+        """, [keys, keys]).fetchone() == (True, False)
+
+
 def test_searches_in_large_values_finish(connection):
     assert connection.execute("""
         SELECT strpos(t, s), length(replace(t, s, '')), j ?& a, j - a

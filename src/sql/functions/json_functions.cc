@@ -192,13 +192,21 @@ Result<bool> ContainsNested(Text json, Text probe, WorkMeter& meter) {
   if (GetJsonKind(json) == JsonKind::kNumber)
     return TrimJsonNumbers(json) == TrimJsonNumbers(probe);
   if (!IsContainer(json)) return json == probe;
-  // The members of an array all have the empty key.
+  // jsonb stores its keys in the order of GetJsonKeyRank. Those of an array are all empty.
+  Arena arena;
   Members members = SplitJsonContainer(json);
-  std::ranges::sort(members, {}, &JsonMember::key);
-  for (const JsonMember& expected : SplitJsonContainer(probe)) {
+  Members expected_members = SplitJsonContainer(probe);
+  for (Members* const list : {&members, &expected_members}) {
+    for (JsonMember& member : *list) {
+      if (member.key.empty()) break;
+      RETURN_IF_ERROR(meter.AddSteps(member.key.size()));
+      member.key = UnescapeJsonString(member.key, arena);
+    }
+  }
+  for (const JsonMember& expected : expected_members) {
     bool is_contained = false;
     for (const JsonMember& member :
-         std::ranges::equal_range(members, expected.key, {}, &JsonMember::key)) {
+         std::ranges::equal_range(members, GetJsonKeyRank(expected), {}, GetJsonKeyRank)) {
       ASSIGN_OR_RETURN(is_contained, ContainsNested(member.value, expected.value, meter));
       if (is_contained) break;
     }

@@ -61,10 +61,6 @@ class JsonCanonicalizer {
     return context_ == nullptr ? Status() : CheckElementInterrupts(*context_);
   }
 
-  static std::pair<size_t, std::string_view> GetKeyRank(const JsonMember& member) {
-    return {member.key.size(), member.key};
-  }
-
   Status AppendString(std::string_view text) {
     RETURN_IF_ERROR(CheckJsonStringIsText(text));
     AppendJsonString(text, output_);
@@ -85,7 +81,7 @@ class JsonCanonicalizer {
       RETURN_IF_ERROR(CheckInterrupts());
       member.key = UnescapeJsonString(member.key, arena_);
     }
-    if (std::ranges::adjacent_find(members, std::greater_equal(), GetKeyRank) == members.end())
+    if (std::ranges::adjacent_find(members, std::greater_equal(), GetJsonKeyRank) == members.end())
       return MakeOkStatus();
     std::ranges::reverse(members);
     RETURN_IF_ERROR(MergeSortMembers(members));
@@ -99,7 +95,7 @@ class JsonCanonicalizer {
     Status status;
     const auto is_less = [&](const JsonMember& left, const JsonMember& right) {
       if (context_ != nullptr && status.IsOk()) status = CheckInterrupts();
-      return GetKeyRank(left) < GetKeyRank(right);
+      return GetJsonKeyRank(left) < GetJsonKeyRank(right);
     };
     if (members.size() <= kMaximumRunLength) {
       std::ranges::stable_sort(members, is_less);

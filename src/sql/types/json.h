@@ -6,6 +6,7 @@
 
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/status.h"
@@ -24,6 +25,11 @@ struct JsonMember {
   std::string_view key;  // With its quotes; empty for an array element.
   std::string_view value;
 };
+
+// The order of the keys in jsonb. Requires an unescaped `member.key`.
+inline std::pair<size_t, std::string_view> GetJsonKeyRank(const JsonMember& member) {
+  return {member.key.size(), member.key};
+}
 
 // Fails with 54001 above kMaximumJsonDepth.
 Status CheckJsonDepth(std::string_view text);
