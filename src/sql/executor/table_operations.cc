@@ -255,6 +255,7 @@ Status RewriteTable(const Catalog& catalog, const Table& old_table, const Table&
           validated_table.indexes[i], new_row, key,
           [&](const IndexEntry& entry) { return entries[i].AddRow(entry.key, entry.value); }));
     }
+    encoded_row.clear();
     RETURN_IF_ERROR(TryAppendRow(encoded_row, new_row));
     return rows.AddRow(key, encoded_row);
   }));

@@ -36,8 +36,7 @@ namespace tallydb::sql {
           "input of anonymous composite types is not implemented"};
 }
 
-// Call before a value of `size_bytes` is built, or while it grows. The current usage is
-// ignored, because it includes the copies that a statement needs to read or update a stored row.
+// Call before a value of `size_bytes` is built, or while it grows.
 inline Status CheckValueSize(size_t size_bytes) {
   if (size_bytes < kLargeValueSizeBytes) [[likely]]
     return MakeOkStatus();
