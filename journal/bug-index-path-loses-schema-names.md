@@ -14,16 +14,18 @@ The index recorded only the schemas that existed at its build, followed a rename
 
 ## Fix
 
-It records the names in the setting, including `"$user"`, and a rebuild keeps them. The writers may or may not follow a renamed schema, so the rename fails
-with 55000 if a call could select another function without it. The table's own schema is still followed. A build locks the names of the missing schemas.
+It records the names in the setting, including `"$user"`, and a rebuild keeps them. The writers may or may not follow a renamed schema, so a later
+replacement fails with 55000 if a call could select another function without it. The table's own schema is still followed.
+
+The reproduction stays open, as in PostgreSQL: DDL on a schema rebuilds nothing.
 
 ## Failed attempts
 
-None.
+Rebuilding after such DDL, or refusing it, was undone ([bug-rebuild-in-intermediate-state.md](bug-rebuild-in-intermediate-state.md)).
 
 ## Cost
 
-That refusal. `CREATE SCHEMA` can wait for a build. Speed was not measured.
+That refusal. Speed was not measured.
 
 ## Tests
 

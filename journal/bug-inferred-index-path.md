@@ -17,7 +17,8 @@ A qualifier before a newline or comment was lost.
 ## Fix
 
 A rebuild with an unknown path runs only if the path is irrelevant: each name in the bodies has one meaning among all schemas and the built-in functions.
-Otherwise the DDL fails with 55000 until `REINDEX` records a path. The path of the DDL session is never used. A detached qualifier applies to every call in its body.
+Otherwise the DDL fails with 55000 until `REINDEX` records a path. [A later fix](bug-rebuild-in-intermediate-state.md) narrowed this rule for types and relations.
+A detached qualifier applies to every call in its body.
 
 ## Failed attempts
 
@@ -30,8 +31,7 @@ These cases stay open:
 | Reproduction | PostgreSQL 15 |
 |---|---|
 | `schema/changed_type_or_view_leaves_index_stale` | Accepts the duplicate in all four cases too. In the first three, the function is not really immutable |
-| `schema/writers_path_differs_from_index_path` | Refuses `CREATE INDEX` in the first case; the second was not run. Release 0.2.0 rebuilt in the first case, with the path of the DDL session |
-| `schema/unused_overload_rebuilds_with_session_settings` | Passes, as release 0.2.0 does, because it does not rebuild. The function depends on `TimeZone`, so it is not really immutable. The settings of the build need not be those of the writers either |
+| `schema/writers_path_differs_from_index_path` | Never rebuilds; not run. Release 0.2.0 rebuilt in the first case, with the path of the DDL session, which cannot be distinguished from that of another tenant |
 
 ## Cost
 

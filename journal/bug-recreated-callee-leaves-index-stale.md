@@ -15,9 +15,7 @@ A body calls functions by name, but only the replacement of an existing function
 
 ## Fix
 
-After each DDL statement, `ddl/stale_indexes.cc` compares the routines that an index can call, in its own search path, with those before the statement, and
-rebuilds it if they differ. If the function cannot run then, the index gets `needs_rebuild`: no plan reads it, and its writers fail until later DDL or
-`REINDEX` rebuilds it. A build locks its callees and their names against concurrent DDL.
+None: the bug is open, as in PostgreSQL. Use `CREATE OR REPLACE FUNCTION`, or run `REINDEX` after such a migration.
 
 ## Failed attempts
 
@@ -30,11 +28,14 @@ release:
 
 The attempt was undone, because it damaged indexes whose functions had not changed.
 
+The second attempt compared, after each DDL statement, the routines that an index can call in its recorded path, and rebuilt it if they differed. If the function could
+not run, the index refused writes until a later rebuild. A third added refusals for uncertain paths. Both were undone, because they corrupted indexes and stopped writes in
+migrations that preserve every result ([bug-rebuild-in-intermediate-state.md](bug-rebuild-in-intermediate-state.md)).
+
 ## Cost
 
-Such DDL now blocks the table for a rebuild. Argument types are not inferred, so this includes any overload of a called name in a searched schema.
-Not measured. Release 0.2.0 ignores and drops `needs_rebuild`.
+None.
 
 ## Tests
 
-The five reproductions, `tallydb_index_callees.sql`, `tests/isolation/test_index_callees.py` and `test_differential_migrations.py`.
+The two open reproductions. The three of the regressions pass.

@@ -29,7 +29,7 @@ stale.
 
 ## Cost
 
-The three refusals, and an optional catalog field that release 0.2.0 ignores and drops. DDL on a routine or schema reads the bodies of all indexed functions; not measured.
+The three refusals, and an optional catalog field that release 0.2.0 ignores and drops. A replacement reads the bodies of all indexed functions; not measured.
 
 ## Tests
 

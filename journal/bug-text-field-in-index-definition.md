@@ -22,7 +22,9 @@ None.
 
 ## Cost
 
-An existing index of this form keeps the defect, and its dump is refused. Write the date in ISO format.
+An existing index of this form keeps the defect, and its dump is refused. A column type change of its table also fails with 42P17
+(`upgrade/row_literal_of_previous_release_blocks_type_change`, open). An exemption was rejected without being built, because the rewrite would evaluate the predicate with
+the `DateStyle` of its session. Create the index again with the date in ISO format.
 
 ## Tests
 

@@ -89,7 +89,7 @@ DEFINITIONS = ["CREATE VIEW view_{serial} AS {query}"] * 8 + [
     "CREATE INDEX index_{serial} ON {t} ({function}({x}))",
     "CREATE UNIQUE INDEX index_{serial} ON {t} ({x}, ({y} + id % 100)) WHERE {condition}",
 ]
-# TallyDB rebuilds the indexes of a changed function itself.
+# TallyDB rebuilds the indexes of a replaced function itself.
 REINDEX_REFERENCE = """DO $$ DECLARE name text; BEGIN
     FOR name IN SELECT indexname FROM pg_indexes
                 WHERE indexname LIKE 'index%' AND current_setting('test.needs_reindex', true) = 'on' LOOP
@@ -110,7 +110,9 @@ CHANGES = ["ALTER TABLE {t} RENAME {x} TO {name}", "ALTER TABLE {t} ADD {name} i
     "ALTER FUNCTION ledger.{function}(numeric) SET SCHEMA archive",
     "CREATE FUNCTION {schema}.{other_function}(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT -$1'",
     "DROP FUNCTION library.get_rate;"
-    "CREATE FUNCTION library.get_rate() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT {number} + 2';"
+    "CREATE FUNCTION library.get_rate() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 0';"
+    "CREATE OR REPLACE FUNCTION library.get_rate() RETURNS int IMMUTABLE LANGUAGE sql"
+    " AS 'SELECT {number} + 2';"
     + REINDEX_REFERENCE,
     "DROP EXTENSION pg_trgm; CREATE EXTENSION pg_trgm SCHEMA {schema}",
 ]

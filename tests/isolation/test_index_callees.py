@@ -1,18 +1,17 @@
-"""DDL that redirects a call of an index's function waits for an uncommitted build of the index."""
+"""DDL that changes a callee of an index's function waits for an uncommitted build of the index."""
 
 import psycopg
 import pytest
 
-DEFINITION = "CREATE FUNCTION {} RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT {}';"
+DEFINITION = "CREATE OR REPLACE FUNCTION {} RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT {}';"
 
 
 @pytest.mark.parametrize("migration", [
-    DEFINITION.format("library.add_offset(int)", "$1 + 2"),
+    DEFINITION.format("library.add_offset(bigint)", "$1::int + 2"),
+    "ALTER FUNCTION library.add_offset STRICT",
     "DROP FUNCTION library.add_offset",
-    "ALTER FUNCTION library.add_offset RENAME TO add_one",
-    "ALTER SCHEMA library RENAME TO archive",
 ])
-def test_redirection_waits_for_index_build(single_node_group, migration):
+def test_callee_change_waits_for_index_build(single_node_group, migration):
     with single_node_group.connect() as builder, single_node_group.connect() as migrator:
         builder.execute(f"""DROP SCHEMA IF EXISTS ledger, library, archive CASCADE;
             CREATE SCHEMA ledger; CREATE SCHEMA library; SET search_path = ledger;

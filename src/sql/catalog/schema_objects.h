@@ -185,9 +185,6 @@ struct Index {
   // Only if the index calls a routine: the search path of its build, which an automatic rebuild
   // uses too (ddl/stale_indexes.h). Empty if it is unknown.
   std::vector<IndexSchema> search_schemas;
-  // A call in its functions was redirected, and they could not run afterwards. No plan reads the
-  // index, and its writers fail.
-  bool needs_rebuild = false;
 
   bool IsDeclaredUnique() const { return is_unique || is_deferrable; }
   bool IsInverted() const { return method == IndexMethod::kGin; }

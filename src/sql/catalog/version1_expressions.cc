@@ -174,7 +174,7 @@ std::string FindVersion2Name(const ParseNode& expression) {
 }
 
 bool HasOutdatedEntries(const Index& index) {
-  if (index.needs_rebuild || index.predicate.starts_with(kVersion1Prefix)) return true;
+  if (index.predicate.starts_with(kVersion1Prefix)) return true;
   if (index.has_version2_entries || index.predicate.empty()) return false;
   const auto tree = ParseTree::ParseExpression(index.predicate);
   return !tree.IsOk() || RunInlineIf(index.predicate.size() <= kMaximumInlineSizeBytes, [&] {

@@ -26,7 +26,7 @@ inline std::string GetVersion1Prefix(std::string_view text) {
 void ConvertVersion1Table(Table& table);
 
 // True if release 0.1.0 can have written entries of `index`, and its predicate can select other
-// rows in this release; also if index.needs_rebuild. No plan reads such an index, and
+// rows in this release. No plan reads such an index, and
 // CheckIndexIsTrusted precedes each test for a duplicate in it.
 bool HasOutdatedEntries(const Index& index);
 

@@ -98,41 +98,25 @@ BodyIdentifiers ListBodyIdentifiers(std::string_view body) {
   return identifiers;
 }
 
-bool HasRecordedPath(const Index& index) {
-  return !std::ranges::all_of(index.search_schemas, &IndexSchema::is_inferred);
-}
-
-// Returns the elements of search_path without the temporary schema, or none if no schema exists.
-Result<std::vector<IndexSchema>> ListSessionSchemas(const Catalog& catalog,
-                                                    SessionServices& session) {
-  std::vector<IndexSchema> schemas;
-  if (catalog.GetSearchPath().schema_ids.empty()) return schemas;
-  ASSIGN_OR_RETURN(const std::string setting, session.GetSetting("search_path"));
-  for (const std::string& name :
-       SplitIdentifiers(setting, ',').value_or(std::vector<std::string>())) {
-    const Schema* schema = catalog.FindSchema(name);
-    if (name != kTemporarySchemaAlias && (schema == nullptr || !schema->IsTemporary()))
-      schemas.push_back({schema != nullptr ? schema->id : kNoObjectId, name});
-  }
-  return schemas;
-}
-
 class CalleeFinder {
  public:
   CalleeFinder(const Catalog& catalog, const Table& table, const CalleeSearch& search)
       : catalog_(catalog),
         table_(table),
         can_infer_schemas_(search.can_infer_schemas),
-        searches_all_schemas_(search.searches_all_schemas) {
-    if (search.overrides != nullptr) overrides_ = *search.overrides;
-  }
+        searches_all_schemas_(search.searches_all_schemas) {}
 
   IndexCallees FindCallees(const Index& index) {
-    for (const IndexSchema& entry : index.search_schemas)
-      path_.push_back({ResolvePathElement(entry), entry.name, entry.is_inferred});
     searches_all_schemas_ &= !HasRecordedPath(index);
     const std::vector<const Routine*> routines = ListIndexRoutines(catalog_, index);
-    if (path_.empty() && can_infer_schemas_) {
+    if (HasRecordedPath(index)) {
+      for (const IndexSchema& entry : index.search_schemas)
+        path_.push_back({ResolvePathElement(entry), entry.name, entry.is_inferred});
+    } else if (searches_all_schemas_) {
+      // Only the schemas that a name requires are added, so an ambiguous type name stays
+      // unresolved.
+      path_.push_back({.id = kCatalogSchemaOid, .name = "pg_catalog", .is_inferred = true});
+    } else if (can_infer_schemas_) {
       InferSchema(table_.schema_id);
       for (const Routine* routine : routines) InferSchema(routine->schema_id);
       InferSchema(kPublicSchemaOid);
@@ -146,7 +130,7 @@ class CalleeFinder {
       while (!pending_.empty()) {
         const auto [entry, is_new] = visited.insert(std::move(pending_.back()));
         pending_.pop_back();
-        if (const auto* routine = FindObject<Routine>(entry->first); is_new && routine != nullptr)
+        if (const auto* routine = catalog_.FindRoutine(entry->first); is_new && routine != nullptr)
           VisitRoutine(*routine, entry->second);
       }
     } while (result_.search_schemas != path_);
@@ -156,31 +140,16 @@ class CalleeFinder {
  private:
   using Path = std::vector<IndexSchema>;
 
-  template <typename Object>
-  const Object* FindObject(ObjectId id) const {
-    const auto entry = overrides_.find(id);
-    return std::get_if<Object>(entry != overrides_.end() ? entry->second : catalog_.FindObject(id));
-  }
-
-  const Schema* FindSchema(std::string_view name) const {
-    for (const auto& [id, object] : overrides_) {
-      if (const auto* schema = std::get_if<Schema>(object); schema && schema->name == name)
-        return schema;
-    }
-    const Schema* schema = catalog_.FindSchema(name);
-    return schema != nullptr && !overrides_.contains(schema->id) ? schema : nullptr;
-  }
-
   ObjectId FindUserSchemaId(ObjectId role_id) const {
     const Role* role = catalog_.FindRole(role_id);
-    const Schema* schema = role != nullptr ? FindSchema(role->name) : nullptr;
+    const Schema* schema = role != nullptr ? catalog_.FindSchema(role->name) : nullptr;
     return schema != nullptr ? schema->id : kNoObjectId;
   }
 
   ObjectId ResolvePathElement(const IndexSchema& entry) const {
     if (entry.name == kUserSchemaAlias) return FindUserSchemaId(table_.access.owner_id);
-    const Schema* schema = entry.id == table_.schema_id ? nullptr : FindSchema(entry.name);
-    if (schema == nullptr) schema = FindObject<Schema>(entry.id);
+    const Schema* schema = entry.id == table_.schema_id ? nullptr : catalog_.FindSchema(entry.name);
+    if (schema == nullptr) schema = catalog_.FindSchema(entry.id);
     return schema != nullptr ? schema->id : kNoObjectId;
   }
 
@@ -188,7 +157,7 @@ class CalleeFinder {
   bool IsSearchedByWriters(const IndexSchema& entry, const Path& path) const {
     if (entry.is_inferred) return false;
     return entry.name.empty() || entry.name == kUserSchemaAlias || entry.id == table_.schema_id ||
-           std::ranges::count(path, FindObject<Schema>(entry.id)->name, &IndexSchema::name) > 0;
+           std::ranges::count(path, catalog_.FindSchema(entry.id)->name, &IndexSchema::name) > 0;
   }
 
   // An unrelated role must not be able to add its schema to the path.
@@ -197,19 +166,8 @@ class CalleeFinder {
            catalog_.HasPrivilegesOfRole(access.owner_id, caller.access.owner_id);
   }
 
-  std::vector<const Routine*> FindRoutines(ObjectId schema_id, std::string_view name) const {
-    std::vector<const Routine*> routines = catalog_.FindRoutines(schema_id, name);
-    std::erase_if(routines, [&](const Routine* other) { return overrides_.contains(other->id); });
-    for (const auto& [id, object] : overrides_) {
-      const auto* routine = std::get_if<Routine>(object);
-      if (routine != nullptr && routine->schema_id == schema_id && routine->name == name)
-        routines.push_back(routine);
-    }
-    return routines;
-  }
-
   void InferSchema(ObjectId id) {
-    const auto* schema = FindObject<Schema>(id);
+    const auto* schema = catalog_.FindSchema(id);
     if (schema != nullptr && !schema->IsTemporary() &&
         std::ranges::count(path_, id, &IndexSchema::id) == 0)
       path_.push_back({.id = id, .name = schema->name, .is_inferred = true});
@@ -219,7 +177,7 @@ class CalleeFinder {
     if (!FindBuiltinFunctions(name).empty()) return;
     bool is_found = false;
     for (const ObjectId id : {table_.schema_id, caller.schema_id, kPublicSchemaOid}) {
-      if (FindRoutines(id, name).empty()) continue;
+      if (catalog_.FindRoutines(id, name).empty()) continue;
       is_found = true;
       InferSchema(id);
     }
@@ -228,7 +186,7 @@ class CalleeFinder {
       return HasTrustedOwner(routine->access, caller);
     };
     for (const auto& [id, schema] : catalog_.GetSchemas()) {
-      if (std::ranges::any_of(FindRoutines(id, name), is_trusted)) InferSchema(id);
+      if (std::ranges::any_of(catalog_.FindRoutines(id, name), is_trusted)) InferSchema(id);
     }
   }
 
@@ -237,7 +195,7 @@ class CalleeFinder {
     if (!globally_searched_names_.emplace(name, true).second) return;
     for (const auto& [id, schema] : catalog_.GetSchemas()) {
       if (schema->IsTemporary() || std::ranges::count(path, id, &IndexSchema::id) > 0) continue;
-      for (const Routine* routine : FindRoutines(id, name)) {
+      for (const Routine* routine : catalog_.FindRoutines(id, name)) {
         result_.is_ambiguous = true;
         pending_.emplace_back(routine->id, path);
       }
@@ -259,8 +217,18 @@ class CalleeFinder {
     if (matches.empty()) return;
     const auto [schema_id, access] = matches.front();
     if (matches.size() == 1 && HasTrustedOwner(*access, caller)) InferSchema(schema_id);
-    result_.is_ambiguous |=
-        matches.size() > 1 || std::ranges::count(path_, schema_id, &IndexSchema::id) == 0;
+    const auto has_match = [&](ObjectId id) {
+      return std::ranges::any_of(matches, [&](const auto& match) { return match.first == id; });
+    };
+    const auto& session_ids = catalog_.GetSearchPath().schema_ids;
+    const auto session_match = std::ranges::find_if(session_ids, has_match);
+    const ObjectId session_schema_id =
+        session_match != session_ids.end() ? *session_match : kNoObjectId;
+    const bool is_hidden = has_match(table_.schema_id) && session_schema_id != table_.schema_id;
+    result_.has_type_hidden_from_session |= is_hidden;
+    const auto path_match = std::ranges::find_if(path_, has_match, &IndexSchema::id);
+    result_.is_ambiguous |= matches.size() > 1 && path_match != path_.end() &&
+                            (is_hidden || path_match->id != session_schema_id);
   }
 
   Path ParseSetClause(const Routine& routine, std::string_view value) const {
@@ -269,7 +237,8 @@ class CalleeFinder {
     Path path;
     for (const std::string& name :
          SplitIdentifiers(value, ',').value_or(std::vector<std::string>())) {
-      if (const Schema* schema = FindSchema(name == "$user" && role != nullptr ? role->name : name))
+      if (const Schema* schema =
+              catalog_.FindSchema(name == "$user" && role != nullptr ? role->name : name))
         path.push_back({.id = schema->id});
     }
     return path;
@@ -282,10 +251,9 @@ class CalleeFinder {
     std::set<ObjectId> matching_schema_ids;
     bool has_uncertain_schema = false;
     for (const IndexSchema& entry : path) {
-      const auto* schema = FindObject<Schema>(entry.id);
+      const auto* schema = catalog_.FindSchema(entry.id);
       if (schema == nullptr) continue;
-      result_.searched_names.emplace(entry.id, name);
-      for (const Routine* routine : FindRoutines(entry.id, name)) {
+      for (const Routine* routine : catalog_.FindRoutines(entry.id, name)) {
         if (hidden_signatures.contains(routine->ListInputTypeOids())) continue;
         routines.push_back(routine);
         matching_schema_ids.insert(entry.id);
@@ -324,14 +292,15 @@ class CalleeFinder {
     }
     for (size_t name_index = 0; const CalledName& called : ListCalledNames(routine.body)) {
       // Dynamic SQL can have a placeholder for the schema.
-      const Schema* schema = FindSchema(called.schema);
+      const Schema* schema = catalog_.FindSchema(called.schema);
       auto callees = SearchRoutines(schema != nullptr ? Path{{schema->id}} : path, called.name);
       if (callees.empty() && called.schema.empty() && can_infer_schemas_ &&
           path == result_.search_schemas)
         InferSchemasOfName(routine, called.name);
       if (is_path_unknown && schema == nullptr) SearchRoutinesOutsidePath(path, called.name);
       for (const std::string& qualifier : identifiers.detached_qualifiers) {
-        if (const Schema* other = FindSchema(qualifier); other != nullptr && schema == nullptr)
+        if (const Schema* other = catalog_.FindSchema(qualifier);
+            other != nullptr && schema == nullptr)
           std::ranges::copy(SearchRoutines({{other->id}}, called.name),
                             std::back_inserter(callees));
       }
@@ -348,13 +317,46 @@ class CalleeFinder {
   const bool can_infer_schemas_;
   bool searches_all_schemas_;
   std::set<std::pair<std::string, bool>> globally_searched_names_;  // True for a routine.
-  SchemaEditor::ObjectsById overrides_;
   Path path_;
   std::vector<std::pair<ObjectId, Path>> pending_;  // Routines, each with the path of its caller.
   IndexCallees result_;
 };
 
 }  // namespace
+
+bool HasRecordedPath(const Index& index) {
+  return !std::ranges::all_of(index.search_schemas, &IndexSchema::is_inferred);
+}
+
+Result<std::vector<IndexSchema>> ListSessionSchemas(const Catalog& catalog,
+                                                    SessionServices& session) {
+  std::vector<IndexSchema> schemas;
+  if (catalog.GetSearchPath().schema_ids.empty()) return schemas;
+  ASSIGN_OR_RETURN(const std::string setting, session.GetSetting("search_path"));
+  for (const std::string& name :
+       SplitIdentifiers(setting, ',').value_or(std::vector<std::string>())) {
+    const Schema* schema = catalog.FindSchema(name);
+    if (name != kTemporarySchemaAlias && (schema == nullptr || !schema->IsTemporary()))
+      schemas.push_back({schema != nullptr ? schema->id : kNoObjectId, name});
+  }
+  return schemas;
+}
+
+const std::vector<IndexSchema>& GetPartitionSearchSchemas(const Catalog& catalog,
+                                                          const Index& index) {
+  if (ListIndexRoutines(catalog, index).empty()) return index.search_schemas;
+  const std::vector<IndexSchema>* shared_schemas = nullptr;
+  for (const auto& [id, table] : catalog.GetTables()) {
+    const Index* partition_index = table->FindInheritedIndex(index.id);
+    if (partition_index == nullptr) continue;
+    const auto& schemas = GetPartitionSearchSchemas(catalog, *partition_index);
+    if (schemas == index.search_schemas ||
+        (shared_schemas != nullptr && schemas != *shared_schemas))
+      return index.search_schemas;
+    shared_schemas = &schemas;
+  }
+  return shared_schemas != nullptr ? *shared_schemas : index.search_schemas;
+}
 
 IndexCallees FindIndexCallees(const Catalog& catalog, const Table& table, const Index& index,
                               const CalleeSearch& search) {
@@ -368,24 +370,9 @@ Status LockIndexCallees(SchemaEditor& editor, const Table& table, Index& index) 
         index.search_schemas,
         ListSessionSchemas(editor.GetCatalog(), *editor.GetEvaluationContext().session));
   }
-  // A schema that takes the name of a missing one can hide a callee.
-  for (const IndexSchema& entry : index.search_schemas) {
-    const Role* owner = editor.GetCatalog().FindRole(table.access.owner_id);
-    const std::string name =
-        entry.name == kUserSchemaAlias && owner != nullptr ? owner->name : entry.name;
-    if (editor.GetCatalog().FindSchema(name) == nullptr)
-      RETURN_IF_ERROR(editor.LockName(kNoObjectId, name, TableLockMode::kRowShare));
-  }
   for (IndexCallees locked;;) {
     IndexCallees callees = FindIndexCallees(editor.GetCatalog(), table, index);
-    if (callees.routine_ids == locked.routine_ids &&
-        callees.searched_names == locked.searched_names)
-      return {};
-    for (const auto& [schema_id, name] : callees.searched_names) {
-      if (IsSystemSchema(schema_id)) continue;
-      RETURN_IF_ERROR(editor.LockObject(schema_id, TableLockMode::kAccessShare));
-      RETURN_IF_ERROR(editor.LockName(schema_id, name, TableLockMode::kRowShare));
-    }
+    if (callees.routine_ids == locked.routine_ids) return {};
     for (const ObjectId id : callees.routine_ids)
       RETURN_IF_ERROR(editor.LockObject(id, TableLockMode::kAccessShare));
     locked = std::move(callees);
@@ -395,7 +382,7 @@ Status LockIndexCallees(SchemaEditor& editor, const Table& table, Index& index) 
 Status CheckSessionHasIndexCallees(const Catalog& catalog, SessionServices& session,
                                    const Table& table, std::span<const Index> indexes) {
   for (const Index& index : indexes) {
-    if (index.needs_rebuild || ListIndexRoutines(catalog, index).empty()) continue;
+    if (ListIndexRoutines(catalog, index).empty()) continue;
     const CalleeSearch literal_search{.can_infer_schemas = false};
     Index session_index = index;
     ASSIGN_OR_RETURN(session_index.search_schemas, ListSessionSchemas(catalog, session));

@@ -86,7 +86,6 @@ void SwapIndexEntries(Table& table, ObjectId index_id, ObjectId copy_id) {
   std::swap(index.has_version2_entries, replaced.has_version2_entries);
   std::swap(index.is_unmaintained, replaced.is_unmaintained);
   std::swap(index.search_schemas, replaced.search_schemas);
-  index.needs_rebuild = false;
   index.is_newer_than_snapshot = replaced.is_newer_than_snapshot;
   index.is_valid = true;
   replaced.is_valid = false;

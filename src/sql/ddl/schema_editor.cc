@@ -131,15 +131,9 @@ void SchemaEditor::Put(CatalogObject object) {
   }
   const ObjectId id = GetObjectId(object);
   old_objects_.try_emplace(id, GetCatalog().FindObject(id));
-  RecordBodyDependency(object);
+  if (const Routine* routine = GetCatalog().FindRoutine(id))
+    original_routines_.try_emplace(id, routine);
   inputs_.catalog.Put(std::move(object));
-}
-
-void SchemaEditor::RecordBodyDependency(const CatalogObject& object) {
-  const ObjectId id = GetObjectId(object);
-  if (std::holds_alternative<Routine>(object) || std::holds_alternative<Schema>(object) ||
-      std::holds_alternative<UserType>(object))
-    original_body_dependencies_.try_emplace(id, GetCatalog().FindObject(id));
 }
 
 Status SchemaEditor::RunSubtransaction(absl::FunctionRef<Status()> action) {
@@ -149,7 +143,6 @@ Status SchemaEditor::RunSubtransaction(absl::FunctionRef<Status()> action) {
 }
 
 void SchemaEditor::Remove(ObjectId id) {
-  if (const CatalogObject* object = GetCatalog().FindObject(id)) RecordBodyDependency(*object);
   if (id != kPublicSchemaOid) return inputs_.catalog.Remove(id);
   DatabaseDefinition database = GetCatalog().GetDatabase();
   database.has_public_schema = false;

@@ -68,8 +68,6 @@ class SchemaEditor {
     QueryTarget* query_target = nullptr;
   };
 
-  using ObjectsById = std::map<ObjectId, const CatalogObject*>;
-
   explicit SchemaEditor(const Inputs& inputs) : inputs_(inputs) {}
 
   const Catalog& GetCatalog() const { return *inputs_.catalog.Get(); }
@@ -85,7 +83,7 @@ class SchemaEditor {
   Status RestartTransaction(bool should_commit) {
     if (should_commit) RETURN_IF_ERROR(FinishStatement());
     old_objects_.clear();
-    original_body_dependencies_.clear();
+    original_routines_.clear();
     identifier_allocator_.reset();
     return inputs_.restart_transaction(should_commit);
   }
@@ -108,9 +106,10 @@ class SchemaEditor {
   GroupFormat GetGroupFormat() const;
   // Returns a table as it was before the statement, or nullptr if the statement has created it.
   const Table* FindOriginalTable(ObjectId id) const;
-  // The routines, schemas, enums and domains that the statement has changed or removed, as they
-  // were before it; null for a new one.
-  const ObjectsById& GetOriginalBodyDependencies() const { return original_body_dependencies_; }
+  // The existing routines that the statement has changed, as they were before it.
+  const std::map<ObjectId, const Routine*>& GetOriginalRoutines() const {
+    return original_routines_;
+  }
 
   SchemaContext GetSchemaContext() const { return {GetCatalog(), GetEvaluationContext()}; }
   // Returns the catalog's text for an expression on at most one table.
@@ -168,14 +167,13 @@ class SchemaEditor {
  private:
   Status CheckPermission(const Relation& relation, const RelationRequest& request) const;
   Result<ObjectId> EnsureTemporarySchema();
-  void RecordBodyDependency(const CatalogObject& object);
   Status LockNewDependencies(const CatalogObject* old_object, const CatalogObject& object);
 
   const Inputs inputs_;
   const std::shared_ptr<const Catalog> initial_catalog_ = inputs_.catalog.GetCommitted();
   // The objects that the statement has changed, as they were before it; null for a new one.
-  ObjectsById old_objects_;
-  ObjectsById original_body_dependencies_;
+  std::map<ObjectId, const CatalogObject*> old_objects_;
+  std::map<ObjectId, const Routine*> original_routines_;
   std::optional<IdentifierAllocator> identifier_allocator_;
 
   bool has_only_keyword_ = false;

@@ -1,23 +1,17 @@
 #include "sql/ddl/stale_indexes.h"
 
 #include "base/fiber.h"
+#include "sql/analyzer/scope.h"
 #include "sql/analyzer/write_rules.h"
 #include "sql/ddl/concurrent_index.h"
 #include "sql/ddl/index_callees.h"
 #include "sql/ddl/index_statements.h"
 #include "sql/routines/routine_host.h"
+#include "sql/system/name_resolver.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {
 namespace {
-
-// The effects of one statement.
-struct CalleeChanges {
-  std::vector<ObjectId> replaced_routine_ids;
-  bool has_changed_name = false;  // Of a routine or schema, which can be new or dropped.
-  bool has_removed_name = false;  // It was dropped, renamed or moved.
-  bool has_new_type = false;
-};
 
 bool HaveEqualBehavior(const Routine& left, const Routine& right) {
   const auto get_fields = [](const Routine& routine) {
@@ -33,116 +27,113 @@ bool HaveEqualBehavior(const Routine& left, const Routine& right) {
                             get_parameter_fields);
 }
 
-// Waits for the transactions that build an index with a changed object; see LockIndexCallees.
-Result<CalleeChanges> LockCalleeChanges(SchemaEditor& editor) {
-  CalleeChanges changes;
-  for (const auto& [id, old_object] : editor.GetOriginalBodyDependencies()) {
-    const CatalogObject* object = editor.GetCatalog().FindObject(id);
-    const bool has_changed_name = old_object == nullptr || object == nullptr ||
-                                  GetObjectName(*old_object) != GetObjectName(*object) ||
-                                  GetObjectSchemaId(*old_object) != GetObjectSchemaId(*object);
-    const CatalogObject* last_version = object != nullptr ? object : old_object;
-    if (std::get_if<UserType>(last_version) != nullptr) {
-      changes.has_new_type |= has_changed_name && object != nullptr;
+// Waits for the transactions that build an index with such a routine; see LockIndexCallees.
+Result<std::vector<ObjectId>> LockReplacedRoutines(SchemaEditor& editor) {
+  std::vector<ObjectId> routine_ids;
+  for (const auto& [id, old_routine] : editor.GetOriginalRoutines()) {
+    const Routine* routine = editor.GetCatalog().FindRoutine(id);
+    if (routine == nullptr || routine->IsTriggerFunction() ||
+        HaveEqualBehavior(*old_routine, *routine))
       continue;
-    }
-    const Routine* routine = std::get_if<Routine>(last_version);
-    if (routine != nullptr && routine->IsTriggerFunction()) continue;
-    if (!has_changed_name) {
-      if (routine == nullptr || HaveEqualBehavior(std::get<Routine>(*old_object), *routine))
-        continue;
-      changes.replaced_routine_ids.push_back(id);
-    }
-    changes.has_changed_name |= has_changed_name;
-    changes.has_removed_name |= has_changed_name && old_object != nullptr;
-    if (old_object != nullptr)
-      RETURN_IF_ERROR(editor.LockObject(id, TableLockMode::kAccessExclusive));
+    RETURN_IF_ERROR(editor.LockObject(id, TableLockMode::kAccessExclusive));
+    routine_ids.push_back(id);
   }
-  return changes;
+  return routine_ids;
 }
 
-Status AppendIndexIfStale(const SchemaEditor& editor, const CalleeChanges& changes,
-                          const Table& table, Index index, std::vector<StaleIndex>& output) {
+Status MakeUnknownIndexPathError(
+    const Catalog& catalog, ObjectId index_id,
+    std::string_view reason = "a name in its functions has several possible meanings") {
+  const Relation relation = catalog.FindRelation(index_id);
+  return MakeError(
+             StatusCode::kObjectNotInPrerequisiteState,
+             "cannot rebuild index \"{}.{}\": the search_path of its writers is unknown, and {}",
+             catalog.FindSchema(relation.table->schema_id)->name, relation.index->name, reason)
+      .WithHint("Set the search_path of the table's writers, and first run REINDEX.");
+}
+
+// True if `session_schemas` has each existing schema of `schemas`.
+bool ContainsIndexSchemas(const std::vector<IndexSchema>& session_schemas,
+                          const std::vector<IndexSchema>& schemas) {
+  return std::ranges::all_of(schemas, [&](const IndexSchema& entry) {
+    return entry.id == kNoObjectId || entry.id == kCatalogSchemaOid ||
+           std::ranges::count(session_schemas, entry.id, &IndexSchema::id) > 0;
+  });
+}
+
+Status AppendIndexIfStale(const SchemaEditor& editor,
+                          std::span<const ObjectId> replaced_routine_ids, const Table& table,
+                          const Index& index, std::vector<StaleIndex>& output) {
   const Catalog& catalog = editor.GetCatalog();
-  // The missing callee of an index that needs a rebuild must not be taken from another schema.
-  const IndexCallees old_callees =
-      FindIndexCallees(catalog, table, index,
-                       {.overrides = &editor.GetOriginalBodyDependencies(),
-                        .can_infer_schemas = !index.needs_rebuild,
-                        .searches_all_schemas = !changes.replaced_routine_ids.empty()});
-  const bool has_replaced_routine =
-      std::ranges::any_of(changes.replaced_routine_ids,
-                          [&](ObjectId id) { return old_callees.routine_ids.contains(id); });
-  const bool should_retry = index.needs_rebuild && changes.has_new_type &&
-                            catalog.HasPrivilegesOfRole(editor.GetRoleId(), table.access.owner_id);
-  index.search_schemas = old_callees.search_schemas;
-  if (!has_replaced_routine && !should_retry) {
-    if (!changes.has_changed_name) return {};
-    const IndexCallees new_callees =
-        FindIndexCallees(catalog, table, index, {.can_infer_schemas = false});
-    if (new_callees.calls == old_callees.calls &&
-        (old_callees.is_ambiguous || !new_callees.is_ambiguous))
-      return {};
+  const auto has_replaced_routine = [&](const IndexCallees& candidates) {
+    return std::ranges::any_of(replaced_routine_ids,
+                               [&](ObjectId id) { return candidates.routine_ids.contains(id); });
+  };
+  const IndexCallees callees = FindIndexCallees(
+      catalog, table, index,
+      {.can_infer_schemas = !HasRecordedPath(index), .searches_all_schemas = true});
+  StaleIndex stale_index{.table_id = table.id,
+                         .index_id = index.id,
+                         .search_schemas = callees.search_schemas,
+                         .calls_replaced_routine = has_replaced_routine(callees)};
+  // An index that was built on an empty table can have a path that lacks its callees.
+  bool can_be_stale = stale_index.calls_replaced_routine ||
+                      has_replaced_routine(FindIndexCallees(catalog, table, index));
+
+  ASSIGN_OR_RETURN(auto session_schemas,
+                   ListSessionSchemas(catalog, *editor.GetEvaluationContext().session));
+  Index session_index = index;
+  session_index.search_schemas = session_schemas;
+  for (IndexSchema& entry : session_index.search_schemas) {
+    entry.is_inferred =
+        HasRecordedPath(index) &&
+        std::ranges::count(index.search_schemas, entry.name, &IndexSchema::name) == 0;
   }
-  IndexCallees callees =
-      FindIndexCallees(catalog, table, index,
-                       {.can_infer_schemas = has_replaced_routine && !index.needs_rebuild,
-                        .searches_all_schemas = true});
-  if (callees.is_ambiguous || (old_callees.is_ambiguous && !has_replaced_routine)) {
-    if (index.needs_rebuild) return {};  // It stays unusable until REINDEX.
-    return MakeError(
-               StatusCode::kObjectNotInPrerequisiteState,
-               "cannot rebuild index \"{}\" of table \"{}\": the search_path of its writers is "
-               "unknown, and a name in its functions has several possible meanings",
-               index.name, table.name)
-        .WithHint(
-            "First run REINDEX with the search_path of the table's writers. Before renaming a "
-            "schema, include its new name in that path.");
+  const IndexCallees session_callees =
+      FindIndexCallees(catalog, table, session_index, {.can_infer_schemas = false});
+  // The path of another role or tenant says nothing about the writers.
+  if (catalog.HasPrivilegesOfRole(editor.GetRoleId(), table.access.owner_id) &&
+      !callees.has_type_hidden_from_session &&
+      ContainsIndexSchemas(session_callees.search_schemas, callees.search_schemas)) {
+    const bool hides_callee = !std::ranges::includes(session_callees.calls, callees.calls);
+    can_be_stale |= !hides_callee && has_replaced_routine(session_callees);
+    stale_index.has_ambiguous_call = hides_callee || session_callees.is_ambiguous;
+    if (!hides_callee) stale_index.fallback_schemas = std::move(session_schemas);
   }
-  output.push_back({table.id, index.id, std::move(callees.search_schemas), has_replaced_routine,
-                    changes.has_removed_name});
+  if (!can_be_stale) return {};
+  if (callees.is_ambiguous) return MakeUnknownIndexPathError(catalog, index.id);
+  output.push_back(std::move(stale_index));
   return {};
 }
 
-bool IsNameResolutionError(const Status& status) {
-  return status.GetCode() == StatusCode::kInvalidSchemaName ||
-         (FormatSqlState(status.GetCode()).starts_with("42") &&
-          status.GetCode() != StatusCode::kInsufficientPrivilege);
-}
-
-bool IsInvalidEntryError(const Status& status) {
-  return status.GetCode() == StatusCode::kUniqueViolation ||
-         FormatSqlState(status.GetCode()).starts_with("22");
-}
-
-Status RebuildWithSearchPath(SchemaEditor& editor, const StaleIndex& index) {
+Status RebuildWithSearchPath(SchemaEditor& editor, const StaleIndex& index,
+                             const std::vector<IndexSchema>& schemas) {
   std::string search_path;
-  for (const IndexSchema& entry : index.search_schemas) {
+  for (const IndexSchema& entry : schemas) {
     const Schema* schema =
         entry.name == kUserSchemaAlias ? nullptr : editor.GetCatalog().FindSchema(entry.id);
     search_path += (search_path.empty() ? "" : ", ") +
                    QuoteIdentifier(schema != nullptr ? schema->name : entry.name);
   }
-  return editor.RunSubtransaction([&] {
-    return editor.GetRoutineHost().RunWithRoutineSettings(
-        {.settings = {{"search_path", search_path}}, .access = {editor.GetRoleId()}}, [&] {
-          return RebuildIndex(editor, index.table_id, index.index_id, /*is_concurrent=*/false,
-                              index.search_schemas);
-        });
-  });
+  // A handler would compute other keys than for a writer that can resolve the name.
+  const ScopedValue propagates_name_errors(editor.GetRoutineHost().GetNameErrorPropagation(), true);
+  return editor.GetRoutineHost().RunWithRoutineSettings(
+      {.settings = {{"search_path", search_path}}, .access = {editor.GetRoleId()}}, [&] {
+        return RebuildIndex(editor, index.table_id, index.index_id, /*is_concurrent=*/false,
+                            schemas);
+      });
 }
 
 }  // namespace
 
 Result<std::vector<StaleIndex>> ListStaleIndexes(SchemaEditor& editor) {
-  ASSIGN_OR_RETURN(const CalleeChanges changes, LockCalleeChanges(editor));
+  ASSIGN_OR_RETURN(const std::vector<ObjectId> routine_ids, LockReplacedRoutines(editor));
   std::vector<StaleIndex> indexes;
-  if (changes.replaced_routine_ids.empty() && !changes.has_changed_name && !changes.has_new_type)
-    return indexes;
+  if (routine_ids.empty()) return indexes;
   for (const auto& [id, table] : editor.GetCatalog().GetTables()) {
     for (const Index& index : table->indexes) {
       if (table->IsPartitioned() || ListIndexRoutines(editor.GetCatalog(), index).empty()) continue;
-      RETURN_IF_ERROR(AppendIndexIfStale(editor, changes, *table, index, indexes));
+      RETURN_IF_ERROR(AppendIndexIfStale(editor, routine_ids, *table, index, indexes));
       YieldIfTimeSliceExpired();
     }
   }
@@ -151,21 +142,22 @@ Result<std::vector<StaleIndex>> ListStaleIndexes(SchemaEditor& editor) {
 
 Status RebuildStaleIndex(SchemaEditor& editor, const StaleIndex& index) {
   RETURN_IF_ERROR(editor.LockObject(index.table_id, TableLockMode::kAccessExclusive));
-  const Index* locked_index = editor.GetCatalog().FindRelation(index.index_id).index;
-  if (locked_index == nullptr) return {};
-  const bool can_defer = locked_index->needs_rebuild || !index.has_replaced_routine;
-  Status status = RebuildWithSearchPath(editor, index);
-  if (!can_defer ||
-      (!IsNameResolutionError(status) && !(index.has_removed_name && IsInvalidEntryError(status))))
+  if (editor.GetCatalog().FindRelation(index.index_id).index == nullptr) return {};
+  bool is_unaffected = false;
+  Status status = editor.RunSubtransaction([&]() -> Status {
+    RETURN_IF_ERROR(RebuildWithSearchPath(editor, index, index.search_schemas));
+    // If the functions run without the replaced routine, the rollback keeps the writers' entries.
+    is_unaffected = !index.calls_replaced_routine;
+    if (!is_unaffected && !index.has_ambiguous_call) return {};
+    return MakeUnknownIndexPathError(editor.GetCatalog(), index.index_id);
+  });
+  if (is_unaffected) return {};
+  if (!IsNameResolutionError(status) || status.GetCode() == StatusCode::kInsufficientPrivilege)
     return status;
-  Table table = *editor.GetCatalog().FindTable(index.table_id);
-  Index& deferred = table.GetMutableIndex(index.index_id);
-  deferred.needs_rebuild = true;
-  deferred.search_schemas = index.search_schemas;
-  editor.SendNotice(fmt::format("index \"{}\" refuses writes until it can be rebuilt: {}",
-                                deferred.name, status.GetMessage()));
-  editor.Put(std::move(table));
-  return {};
+  // No writer can use a path with which the functions fail.
+  if (!index.fallback_schemas.empty())
+    return RebuildWithSearchPath(editor, index, index.fallback_schemas);
+  return MakeUnknownIndexPathError(editor.GetCatalog(), index.index_id, status.GetMessage());
 }
 
 }  // namespace tallydb::sql

@@ -1,7 +1,8 @@
 #pragma once
 
 // A writer finds the old entry of a row by computing it again, so an index is rebuilt after a
-// statement that changes what its functions compute or call.
+// statement that replaces a function that it can call. Creating, dropping or renaming a function
+// rebuilds nothing, because the resulting state is often only a step of a migration.
 
 #include "sql/ddl/schema_editor.h"
 
@@ -11,15 +12,15 @@ struct StaleIndex {
   ObjectId table_id = kNoObjectId;
   ObjectId index_id = kNoObjectId;
   std::vector<IndexSchema> search_schemas;
-  bool has_replaced_routine = false;  // Otherwise only a call is redirected.
-  bool has_removed_name = false;      // A later statement can restore the former callee.
+  // The path of the session, if it may replace `search_schemas` when they cannot resolve a name.
+  std::vector<IndexSchema> fallback_schemas;
+  bool calls_replaced_routine = false;  // With `search_schemas`.
+  bool has_ambiguous_call = false;      // An additional schema of the session can redirect a call.
 };
 
 // Call after the last change of a statement.
 Result<std::vector<StaleIndex>> ListStaleIndexes(SchemaEditor& editor);
 
-// If a redirected call cannot be resolved, as between DROP FUNCTION and CREATE FUNCTION, sets
-// Index::needs_rebuild instead of failing.
 Status RebuildStaleIndex(SchemaEditor& editor, const StaleIndex& index);
 
 }  // namespace tallydb::sql

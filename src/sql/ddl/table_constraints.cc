@@ -511,7 +511,6 @@ Status TableEditor::CompleteIndex(Index& index, std::string_view column_names,
   }
   RETURN_IF_ERROR(ResolveOperatorClasses(editor_.GetCatalog(), GetTable(), index));
   RETURN_IF_ERROR(LockIndexCallees(editor_, GetTable(), index));
-  index.needs_rebuild = false;
   if (index.name.empty()) {
     ASSIGN_OR_RETURN(index.name,
                      editor_.ReserveGeneratedName(GetTable(), column_names, name_label));

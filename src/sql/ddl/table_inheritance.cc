@@ -396,11 +396,12 @@ Status TableEditor::InheritIndex(const Table& parent, const Index& parent_index)
     editor_.Put(std::move(table));
     return MakeOkStatus();
   }
+  Index index = parent_index;
+  index.search_schemas = GetPartitionSearchSchemas(editor_.GetCatalog(), parent_index);
   if (!is_new_) {
     RETURN_IF_ERROR(CheckSessionHasIndexCallees(
-        editor_.GetCatalog(), *editor_.GetEvaluationContext().session, parent, {&parent_index, 1}));
+        editor_.GetCatalog(), *editor_.GetEvaluationContext().session, parent, {&index, 1}));
   }
-  Index index = parent_index;
   index.inherited_id = parent_index.id;
   index.comment.clear();
   return AddIndexCopy(parent, std::move(index));

@@ -238,7 +238,6 @@ Status TableEditor::AssignNewKeyspaces(Table& table) {
     ASSIGN_OR_RETURN(index.keyspace, editor_.AllocateKeyspace());
     index.has_version2_entries = editor_.GetGroupFormat() >= GroupFormat::kVersion2;
     index.is_unmaintained = false;
-    index.needs_rebuild = false;
     RETURN_IF_ERROR(MarkIndexAsTrusted(editor_.GetStatement(), index));
   }
   if (table.IsPartitioned()) return MakeOkStatus();  // Its partitions can keep their rows.

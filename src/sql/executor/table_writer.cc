@@ -214,11 +214,7 @@ Result<bool> TableWriter::EvaluateIndex(const Index& index, RowView row) {
         is_indexed = EvaluateIndexExpressions(expressions, row);
         return is_indexed.GetStatus();
       }));
-  if (!index.needs_rebuild) return is_indexed;
-  return MakeError(StatusCode::kObjectNotInPrerequisiteState,
-                   "index \"{}\" was not rebuilt after a change of the functions that it calls",
-                   index.name)
-      .WithHint("Run REINDEX with the search_path of the table's writers.");
+  return is_indexed;
 }
 
 Result<bool> TableWriter::EvaluateIndexExpressions(const IndexExpressions& expressions,

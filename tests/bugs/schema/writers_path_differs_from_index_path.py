@@ -10,11 +10,10 @@ from servers import Session, TallyServer
 CREATE_TABLE = "CREATE TABLE accounts (id int); CREATE UNIQUE INDEX ON accounts (make_code(id));"
 # Each value has the setup and the migration.
 CASES = {
-    "the path of the build lacks an overload of a built-in function": (
-        format_function("library.round(float8, int)", "$1::int")
-        + format_function("public.make_code(int)", "round($1::float8, 2)")
-        + f"SET search_path = public; {CREATE_TABLE}",
-        format_function("library.round(float8, int)", "$1::int + 100")),
+    "the writers leave a schema without REINDEX": (
+        format_function("library.add_offset(int)", "$1") + format_function("public.add_offset(int)", "$1")
+        + format_function("public.make_code(int)", "add_offset($1)") + CREATE_TABLE,
+        "SET search_path = public;" + format_function("public.add_offset(int)", "$1 + 100")),
     "the table moves to the successor of its schema": (
         format_function("add_offset(int)", "$1")
         + format_function("public.make_code(int)", "add_offset($1)") + CREATE_TABLE,

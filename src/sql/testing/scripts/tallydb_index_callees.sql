@@ -1,4 +1,4 @@
--- An index follows the functions that its function calls. PostgreSQL never rebuilds one.
+-- An index follows replacements of the functions that its function calls. PostgreSQL never rebuilds one.
 CREATE SCHEMA first; CREATE SCHEMA second; CREATE SCHEMA library;
 CREATE FUNCTION library.add_offset(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 + 1';
 CREATE FUNCTION second.add_offset(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 + 50';
@@ -19,19 +19,13 @@ SET search_path = first, library;
 TABLE lookup;
 > 98
 ALTER TABLE accounts ADD PRIMARY KEY (id);
--- A new function hides the callee. A change that would duplicate a key fails.
-CREATE FUNCTION first.add_offset(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 0';
+-- A replacement that would duplicate a key fails.
+CREATE OR REPLACE FUNCTION library.add_offset(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 0';
 > ERROR 23505
-CREATE FUNCTION first.add_offset(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 + 3';
+BEGIN; CREATE OR REPLACE FUNCTION library.add_offset(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 + 3';
 TABLE lookup;
 > 97
-BEGIN; ALTER FUNCTION first.add_offset RENAME TO add_three;
-TABLE lookup;
-> 98
 ROLLBACK;
-TABLE lookup;
-> 97
-ALTER FUNCTION first.add_offset SET SCHEMA public;
 TABLE lookup;
 > 98
 -- An open statement would write the entries to the replaced index.
@@ -41,27 +35,22 @@ CREATE OR REPLACE FUNCTION library.add_offset(int) RETURNS int IMMUTABLE LANGUAG
 ROLLBACK;
 -- A missing callee is not taken from another schema.
 DROP FUNCTION library.add_offset;
-TABLE lookup;
-> ERROR 42883
-SELECT indcheckxmin FROM pg_index WHERE indexrelid = 'codes'::regclass;
-> t
-CREATE FUNCTION add_offset(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1::code + 4; END';
-CREATE DOMAIN code AS int;
-TABLE lookup;
-> 96
 INSERT INTO accounts VALUES (501);
--- The index stays unusable if other DDL makes its function valid.
-DROP FUNCTION add_offset;
-CREATE FUNCTION add_offset(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1 + (TABLE offsets); END';
-CREATE VIEW offsets AS SELECT 5;
+> ERROR 42883
+@other
+CREATE OR REPLACE FUNCTION second.add_offset(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 50 + $1';
+> ERROR 55000
+@writer
+-- The intermediate states of a migration change no entry, and writes work after its last step.
+CREATE FUNCTION add_offset(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1::code + (TABLE offsets); END';
+CREATE DOMAIN code AS int;
+CREATE VIEW offsets AS SELECT 2;
 TABLE lookup;
-> 95
-INSERT INTO accounts VALUES (502);
-> ERROR 55000
+> 98
+INSERT INTO accounts VALUES (500);
+> ERROR 23505
+INSERT INTO accounts VALUES (501);
 DELETE FROM accounts WHERE id = 1;
-> ERROR 55000
-REINDEX INDEX codes;
-INSERT INTO accounts VALUES (502);
 -- The schema of the table keeps its position in the path when another takes its name.
 @other
 ALTER SCHEMA first RENAME TO archive; CREATE SCHEMA first;
@@ -91,10 +80,11 @@ INSERT INTO entries SELECT generate_series(1, 500);
 CREATE OR REPLACE FUNCTION library.get_base() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 2';
 SELECT id FROM entries WHERE add_base(id) = 100;
 > 98
-CREATE FUNCTION public.get_base() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 3';
+CREATE FUNCTION public.get_base() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 2';
+CREATE OR REPLACE FUNCTION public.get_base() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 3';
 > ERROR 55000
 REINDEX TABLE entries;
-CREATE FUNCTION public.get_base() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 3';
+CREATE OR REPLACE FUNCTION public.get_base() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 3';
 SELECT id FROM entries WHERE add_base(id) = 100;
 > 97
 -- A partition has the path of the partitioned index.
@@ -103,6 +93,6 @@ CREATE TABLE postings (id int) PARTITION BY RANGE (id); CREATE INDEX ON postings
 CREATE TABLE public.all_postings PARTITION OF public.postings DEFAULT;
 @other
 INSERT INTO postings SELECT generate_series(1, 500);
-DROP FUNCTION public.get_base;
+CREATE OR REPLACE FUNCTION public.get_base() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 2';
 SELECT id FROM postings WHERE add_base(id) = 100;
 > 98
