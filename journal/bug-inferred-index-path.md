@@ -32,6 +32,7 @@ These cases stay open:
 |---|---|
 | `schema/changed_type_or_view_leaves_index_stale` | Accepts the duplicate in all four cases too. In the first three, the function is not really immutable |
 | `schema/writers_path_differs_from_index_path` | Never rebuilds; not run. Release 0.2.0 rebuilt in the first case, with the path of the DDL session, which cannot be distinguished from that of another tenant |
+| `schema/uncertain_index_path_refuses_valid_ddl` | Accepts the statements, as release 0.2.0 does. The refusals ignore the arguments of a call; not attempted |
 
 ## Cost
 
