@@ -12,7 +12,8 @@ CREATE_TABLE = "CREATE TABLE accounts (id int); CREATE UNIQUE INDEX ON accounts 
 CASES = {
     "the writers leave a schema without REINDEX": (
         format_function("library.add_offset(int)", "$1") + format_function("public.add_offset(int)", "$1")
-        + format_function("public.make_code(int)", "add_offset($1)") + CREATE_TABLE,
+        + format_function("public.make_code(int)", "add_offset($1)") + CREATE_TABLE
+        + "ALTER TABLE accounts SET SCHEMA public;",
         "SET search_path = public;" + format_function("public.add_offset(int)", "$1 + 100")),
     "the table moves to the successor of its schema": (
         format_function("add_offset(int)", "$1")
