@@ -217,8 +217,11 @@ Status PipelineSupervisor::RepairEngine(Pipeline& pipeline) {
   pipeline.CollectDamage();
   const bool is_damaged = context_.damage.HasEngineDamage();
   const std::optional<SeedProgress> progress = seeder_.GetProgress();
+  const std::optional<uint64_t> missing_size_bytes =
+      progress ? progress->download.total_size_bytes - progress->download.copied_size_bytes
+               : seeder_.GetOversizedSeedBytes();
   const MonotonicTime now = context_.GetTime();
-  if (pipeline.HasEngine() || progress) donor_search_start_time_ = now;
+  if (pipeline.HasEngine() || missing_size_bytes) donor_search_start_time_ = now;
   if (!is_damaged) is_damage_stored_ = accepts_damaged_engine_ = is_discard_refused_ = false;
   if (pipeline.HasEngine() && !is_damaged) return MakeOkStatus();
 
@@ -232,13 +235,12 @@ Status PipelineSupervisor::RepairEngine(Pipeline& pipeline) {
     if (!accepts_damaged_engine_) return RestartPipeline(KeepStorage);
   }
   RETURN_IF_ERROR(store_status);
-  if (progress) {
+  if (missing_size_bytes) {
     // An eighth more is for the log that arrives meanwhile.
     required_seed_space_bytes_ =
-        (progress->download.total_size_bytes - progress->download.copied_size_bytes) / 8 * 9 +
-        context_.options.minimum_free_space_bytes;
+        *missing_size_bytes / 8 * 9 + context_.options.minimum_free_space_bytes;
   }
-  if (progress || is_discard_refused_) RETURN_IF_ERROR(FreeSpaceForSeed(pipeline));
+  if (missing_size_bytes || is_discard_refused_) RETURN_IF_ERROR(FreeSpaceForSeed(pipeline));
   if (!is_discard_refused_) RequestSeed(pipeline, /*source_address=*/"");
   if (!is_damaged || pipeline.HasEngine() ||
       now - donor_search_start_time_ <
@@ -292,7 +294,9 @@ Status PipelineSupervisor::FreeSpaceForSeed(Pipeline& pipeline) {
 void PipelineSupervisor::HandleDiscardPermission(const Status& permission) {
   const bool was_refused = std::exchange(is_discard_refused_, !permission.IsOk());
   const std::shared_ptr<Pipeline> pipeline = GetPipeline();
-  if (!pipeline || pipeline->HasEngine() || !seeder_.GetProgress()) return;
+  if (!pipeline || pipeline->HasEngine() ||
+      (!seeder_.GetProgress() && !seeder_.GetOversizedSeedBytes()))
+    return;
   if (is_discard_refused_) {
     if (!was_refused) {
       spdlog::warn("the seed needs the space of the damaged engine, which must stay for now: {}",

@@ -267,6 +267,26 @@ TEST_P(EngineDiscardTest, StoppedVoterBlocksTheDiscardUnlessTwoIntactEnginesRema
   EXPECT_EQ(RunUntil([&] { return GetNode(receiver).GetReadView() != nullptr; }), voter_count == 4);
 }
 
+TEST_F(RebuildTest, DiscardsDamagedEngineIfDownloadFillsVolumeBetweenMaintenanceTicks) {
+  const size_t primary = StartGroup(4);
+  ASSERT_OK(CommitPut(primary, "a", "1"));
+  ASSERT_TRUE(WaitUntilConverged());
+  const size_t receiver = (primary + 1) % 4;
+  ASSERT_OK(GetNode(receiver).Shutdown());
+  KillNode(receiver);
+  DamageFile(receiver, "engine/image");
+  GetFileSystem(receiver).SetAvailableBytes(options_.minimum_free_space_bytes);
+  GetFileSystem(receiver).SetFaultInjector([](FileOperation operation, const std::string& path) {
+    return operation == FileOperation::kWrite && path.find("/seed/") != std::string::npos ? ENOSPC
+                                                                                          : 0;
+  });
+  ASSERT_OK(OpenNode(receiver));
+  ASSERT_TRUE(RunUntil([&] { return !HasFile(receiver, "engine"); }));
+  GetFileSystem(receiver).SetFaultInjector(nullptr);
+  ASSERT_TRUE(WaitUntilConverged());
+  EXPECT_EQ(ReadValue(receiver, "a"), "1");
+}
+
 TEST_F(RebuildTest, NodesWithoutSpaceDiscardTheirDamagedEnginesOneAtATime) {
   const size_t primary = StartGroupWithSlowSeeds(4);
   const std::array damaged = {(primary + 1) % 4, (primary + 2) % 4};

@@ -194,6 +194,16 @@ Status Seeder::StartDownload(const std::string& address, const Result<std::strin
 }
 
 void Seeder::FinishDownload(const ExportedCheckpoint& checkpoint, const Status& status) {
+  if (status.GetCode() == StatusCode::kDiskFull && context_.damage.HasEngineDamage()) {
+    // On a full volume, the node could neither write its log nor discard its engine.
+    const Result<bool> is_discarded = context_.directory.IsWaitingForSeed();
+    if (is_discarded.IsOk() && !*is_discarded && ClearSeedDirectory().IsOk()) {
+      const uint64_t size_bytes = download_->GetProgress().total_size_bytes;
+      AbandonAttempt(status);
+      oversized_seed_bytes_ = size_bytes;
+      return;
+    }
+  }
   if (!status.IsOk()) return FinishSeed(status);
   const Result<LogIndex> highest_written_index = VerifySeed(checkpoint);
   if (!highest_written_index.IsOk()) return FinishSeed(highest_written_index.GetStatus());
@@ -244,10 +254,15 @@ Result<LogIndex> Seeder::VerifySeed(const ExportedCheckpoint& checkpoint) {
   if (IsDamage(highest_written_index.GetStatus())) {
     context_.damage.ReportDamagedFile(highest_written_index.GetStatus(),
                                       "the seed is copied again");
-    RETURN_IF_ERROR(environment.file_system.Remove(directory));
-    RETURN_IF_ERROR(CreateDurableDirectory(environment.file_system, directory));
+    RETURN_IF_ERROR(ClearSeedDirectory());
   }
   return highest_written_index;
+}
+
+Status Seeder::ClearSeedDirectory() {
+  FileSystem& file_system = context_.environment.file_system;
+  RETURN_IF_ERROR(file_system.Remove(context_.directory.GetSeedPath()));
+  return CreateDurableDirectory(file_system, context_.directory.GetSeedPath());
 }
 
 void Seeder::ForgetPreviousDonor() {
@@ -276,6 +291,7 @@ void Seeder::CancelAttempt() {
   StopDownload();
   ++attempt_number_;
   request_.reset();
+  oversized_seed_bytes_.reset();
 }
 
 void Seeder::StopDownload() {

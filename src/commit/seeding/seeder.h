@@ -52,6 +52,10 @@ class Seeder {
   // Returns nullopt unless a download runs. Thread-safe.
   std::optional<SeedProgress> GetProgress() const;
 
+  // The size of the seed that filled the volume beside a damaged engine, until the next attempt
+  // ends or is canceled.
+  std::optional<uint64_t> GetOversizedSeedBytes() const { return oversized_seed_bytes_; }
+
  private:
   using ExportedCheckpoint = CommitNode::ExportedCheckpoint;
 
@@ -66,6 +70,7 @@ class Seeder {
   Result<LogIndex> VerifySeed(const ExportedCheckpoint& checkpoint);
   void InstallAfterEntries(const ExportedCheckpoint& checkpoint, LogIndex highest_written_index);
   void FinishSeed(const Status& status);
+  Status ClearSeedDirectory();
   void ForgetPreviousDonor();
   void StopDownload();
   void AbandonAttempt(const Status& error);
@@ -81,6 +86,7 @@ class Seeder {
   int export_timeout_count_ = 0;
   MonotonicTime next_attempt_time_ = MonotonicTime::min();
   std::string last_error_;
+  std::optional<uint64_t> oversized_seed_bytes_;
   // The source of the files in the seed directory. Until the deadline, no other donor is asked.
   std::string previous_donor_address_;
   MonotonicTime previous_donor_deadline_ = MonotonicTime::min();
