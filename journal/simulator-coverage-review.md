@@ -24,5 +24,11 @@ The new scenarios follow the earlier ones in a run, so they do not change what t
 Two first versions of these scenarios required too much:
 
 - Seed 4324 paused a voter during a demotion, 82 ms after that voter had resumed from an earlier pause. Its 559 late responses still occupied a primary
-  with slow threads, which answered no vote request for 540 ms. That is a second faulty machine, so the scenario now starts after an idle period.
+  with slow threads, which answered no vote request for 540 ms. The manual bounds the outage for one faulty machine, and this run had two:
+  - By the manual's own definition that primary was [degraded](../docs/replication.md#a-degraded-primary): it measured 97 ms against a `max_primary_delay_ms`
+    of 5. Each of its tasks, and so each message, waited up to a fortieth of an election timeout. With the other voter paused, every majority included it.
+  - A replay that is identical up to the second pause, and then gives only that node normal threads, keeps the backlog and commits after 70 ms. The limit is 800 ms.
+  - On real processes under one writer, a pause of 32 s, a second one 0.8 s later and a demotion delayed no commit by more than 47 ms (one run).
+
+  The first correction added an idle period to every run, which was more than this justifies. The original timing and load now apply unless the primary has slow threads.
 - Seed 13 required the promotion of a node with slow threads whose log lagged by 92 entries under the load. The load now ends after eight election timeouts.

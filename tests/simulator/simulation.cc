@@ -21,6 +21,7 @@ constexpr Duration kFaultPhaseDuration = 25 * kElectionTimeout;
 constexpr Duration kRecoveryTimeout = 180s;
 // Covers the disk timeout or the election timeout, and elections with split votes.
 constexpr Duration kMaximumOutage = 8 * kElectionTimeout;
+constexpr Duration kNormalTaskDelay = kElectionTimeout / 400;
 constexpr Duration kPollInterval = 20ms;
 constexpr Duration kOperatorDelay = 500 * kPollInterval;
 
@@ -155,8 +156,7 @@ class Simulation {
 
   // A process that has drawn slow threads is itself a degraded primary.
   void StartLoadOnEqualMachines() {
-    for (Machine& machine : machines_)
-      machine.GetProcess()->SetMaximumTaskDelay(kElectionTimeout / 400);
+    for (Machine& machine : machines_) machine.GetProcess()->SetMaximumTaskDelay(kNormalTaskDelay);
     // A handover that the slow threads have caused can still be draining, for two timeouts.
     context_.scheduler.RunFor(3 * kElectionTimeout);
     // Ends the hold-down that follows a handover.
@@ -256,10 +256,12 @@ class Simulation {
   void RequireProgressDuringJointMembership(FaultSchedule& faults) {
     // A replica that has resumed answers each heartbeat of its pause. That backlog blocks a primary
     // with slow threads, which would be a second faulty machine.
-    context_.accepts_new_work = false;
-    context_.scheduler.RunFor(2 * kMaximumOutage);
-    RequireCondition("have a primary", kMaximumOutage,
-                     [&] { return FindPrimary(machines_) != nullptr; });
+    if (FindPrimary(machines_)->GetProcess()->GetMaximumTaskDelay() > kNormalTaskDelay) {
+      context_.accepts_new_work = false;
+      context_.scheduler.RunFor(2 * kMaximumOutage);
+      RequireCondition("have a primary", kMaximumOutage,
+                       [&] { return FindPrimary(machines_) != nullptr; });
+    }
     CommitNode& primary = *FindPrimary(machines_)->GetNode();
     const Membership membership = primary.GetStatus().membership;
     const Machine& machine = machines_[context_.random.DrawBelow(machines_.size())];

@@ -88,6 +88,7 @@ class SimulatedProcess final : public Clock, public ExecutorFactory {
   void SetTaskDelay(const std::string& name, Duration task_delay) {
     task_delays_[name] = task_delay;
   }
+  Duration GetMaximumTaskDelay() const { return maximum_task_delay_; }
   void SetMaximumTaskDelay(Duration delay) { maximum_task_delay_ = delay; }
   std::vector<std::string> ListExecutorNames() const;
   void ShiftWallTime(Duration offset) { wall_time_offset_ += offset; }
