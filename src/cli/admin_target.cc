@@ -68,12 +68,23 @@ Result<MemberReport> SelectMember(const AdminTarget& target, const NodeReport& p
     const Result<NodeReport> report = target.client.GetReport(target.node_address);
     key = report.IsOk() ? std::to_string(report->node_id) : target.node_address;
   }
+  const MemberReport* selected = nullptr;
   for (const MemberReport& member : primary.members) {
-    if (key == std::to_string(member.node_id) || key == member.peer_address ||
-        key == member.sql_address) {
-      return member;
+    if (key != std::to_string(member.node_id) && key != member.peer_address &&
+        key != member.sql_address)
+      continue;
+    // Of the successive identities of an erased node, the address selects the oldest.
+    if (selected == nullptr) {
+      selected = &member;
+    } else if (selected->is_address_reassigned || member.is_address_reassigned ||
+               selected->peer_address != member.peer_address) {
+      return MakeError(StatusCode::kInvalidParameterValue,
+                       "the address \"{}\" is ambiguous: it matches node {} ({}) and node {} ({})",
+                       key, selected->node_id, selected->role, member.node_id, member.role)
+          .WithHint("Pass a node id to --member.");
     }
   }
+  if (selected != nullptr) return *selected;
   return MakeError(StatusCode::kUndefinedObject, "\"{}\" is not a member of the group", key)
       .WithHint("`tallydb status` lists the members.");
 }

@@ -33,7 +33,7 @@ struct AdminTarget {
 Result<AdminTarget> ResolveTarget(const TargetOptions& options);
 
 // Returns the member that `name` identifies by node id, peer address or SQL address; or, if `name`
-// is empty, the target's node.
+// is empty, the target's node. Fails for an address of unrelated members.
 Result<MemberReport> SelectMember(const AdminTarget& target, const NodeReport& primary,
                                   const std::string& name);
 

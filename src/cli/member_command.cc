@@ -31,7 +31,10 @@ Result<MemberReport> WaitForMember(const AdminTarget& target, MemberRole role, D
                      target.client.WaitForPrimary(target.group_addresses, timeout));
     Result<MemberReport> member = SelectMember(target, primary, std::to_string(node->node_id));
     const bool has_predecessor =
-        std::ranges::count(primary.members, node->peer_address, &MemberReport::peer_address) > 1;
+        std::ranges::any_of(primary.members, [&](const MemberReport& other) {
+          return other.node_id != node->node_id && other.peer_address == node->peer_address &&
+                 !other.is_address_reassigned;
+        });
     if (member.IsOk() && !has_predecessor && !primary.is_membership_changing &&
         member->role == GetMemberRoleName(role) && node->role != kUnavailableRoleName) {
       return member;
@@ -119,6 +122,11 @@ Status AddMember(const MemberOptions& options) {
                                        "`member replace`"));
     ASSIGN_OR_RETURN(const MemberReport predecessor,
                      SelectMember(target, primary, options.member_name));
+    if (options.member_name == std::to_string(node.node_id)) {
+      return MakeError(StatusCode::kInvalidParameterValue, "node {} cannot replace itself",
+                       node.node_id)
+          .WithHint("The target of `member replace` is the new node.");
+    }
     // A node that joins at the peer address of a voter replaces it by itself, at any moment.
     has_predecessor_address = predecessor.peer_address == node.peer_address &&
                               predecessor.role != GetMemberRoleName(MemberRole::kNonVoter);
@@ -173,7 +181,8 @@ void RegisterMemberCommand(CLI::App& app) {
   add.add_flag("--non-voter", add_options.is_non_voter,
                "The node replicates and serves reads, but does not vote");
   add.add_flag("--old-copies-deleted", add_options.are_only_voter_copies_deleted,
-               "Assert that no copy of any node's disk remains from when it was the only voter");
+               "Assert that every removed voter is erased, and that no copy of any node's disk "
+               "remains from when it was the only voter");
 
   CLI::App& replace = *member.add_subcommand(
       "replace", "Make the running target node a voter in place of another, once it has caught up");

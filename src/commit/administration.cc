@@ -162,7 +162,8 @@ ReplicationDriver::Condition MakeMemberUpdate(NodeContext& context, const Member
         return found != nullptr && found->peer_address == member.peer_address &&
                found->sql_address == member.sql_address &&
                (!member.are_only_voter_copies_deleted ||
-                membership.ListOnlyVoterCopyAddresses().empty()) &&
+                (membership.ListOnlyVoterCopyAddresses().empty() &&
+                 !membership.HasUnconfirmedRemovedVoter())) &&
                (found->IsVoter() || found->predecessor_id == member.predecessor_id) &&
                (found->role == MemberRole::kNonVoter) == (member.role == MemberRole::kNonVoter);
       });

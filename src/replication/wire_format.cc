@@ -44,6 +44,15 @@ std::string EncodeMembership(const Membership& membership) {
     EncodeMember(member, *message.add_removed_only_voters());
   message.set_has_address_change(membership.has_address_change);
   for (const NodeId id : membership.removed_ids) message.add_removed_ids(ToInteger(id));
+  for (const std::string& address : membership.removed_peer_addresses)
+    message.add_removed_peer_addresses(address);
+  for (const FormerVoterSet& voter_set : membership.former_voter_sets) {
+    wire::FormerVoterSet& encoded_set = *message.add_former_voter_sets();
+    encoded_set.set_end_index(ToInteger(voter_set.end_index));
+    encoded_set.set_voter_count(voter_set.voter_count);
+    for (const Member& voter : voter_set.unconfirmed_voters)
+      EncodeMember(voter, *encoded_set.add_unconfirmed_voters());
+  }
   return message.SerializeAsString();
 }
 
@@ -76,6 +85,17 @@ Result<Membership> DecodeMembership(std::string_view bytes) {
   }
   membership.has_address_change = message.has_address_change();
   for (const uint64_t id : message.removed_ids()) membership.removed_ids.push_back(NodeId{id});
+  membership.removed_peer_addresses.assign(message.removed_peer_addresses().begin(),
+                                           message.removed_peer_addresses().end());
+  membership.removed_peer_addresses.resize(membership.removed_ids.size());
+  for (const wire::FormerVoterSet& encoded_set : message.former_voter_sets()) {
+    FormerVoterSet voter_set{LogIndex{encoded_set.end_index()}, encoded_set.voter_count(), {}};
+    for (const wire::Member& encoded_voter : encoded_set.unconfirmed_voters()) {
+      ASSIGN_OR_RETURN(Member voter, DecodeMember(encoded_voter));
+      voter_set.unconfirmed_voters.push_back(std::move(voter));
+    }
+    membership.former_voter_sets.push_back(std::move(voter_set));
+  }
   if (!membership.members.empty() && membership.GetVoterCount() == 0) {
     return MakeError(StatusCode::kDataCorrupted, "membership has no voter");
   }

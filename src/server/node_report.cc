@@ -39,6 +39,7 @@ void AddSeedProgress(const SeedProgress& progress, NodeReport& report) {
 MemberReport MakeMemberReport(const Member& member, const CommitNodeStatus& status) {
   MemberReport report{ToInteger(member.id), member.peer_address, member.sql_address,
                       std::string(GetMemberRoleName(member.role))};
+  report.is_address_reassigned = member.is_address_reassigned;
   if (member.id == status.node_id) {
     report.is_active = true;
     report.durable_index = ToInteger(status.last_log_index);

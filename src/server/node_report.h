@@ -27,9 +27,12 @@ struct MemberReport {
   bool is_active = false;
   uint64_t durable_index = 0;
   uint64_t applied_index = 0;
+
+  bool is_address_reassigned = false;  // Another member has moved to peer_address.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberReport, node_id, peer_address, sql_address,
-                                                role, is_active, durable_index, applied_index)
+                                                role, is_active, durable_index, applied_index,
+                                                is_address_reassigned)
 
 struct NodeReport {
   std::string version;
@@ -50,7 +53,7 @@ struct NodeReport {
   std::string old_disk_risk;
   // On the primary: `members` is joint or not committed.
   bool is_membership_changing = false;
-  bool has_only_voter_copy_risk = false;  // old_disk_risk is only the copy of a former only voter.
+  bool has_only_voter_copy_risk = false;  // old_disk_risk is only the disk of a former voter.
 
   uint64_t first_log_index = 0;
   uint64_t last_log_index = 0;

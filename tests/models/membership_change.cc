@@ -14,6 +14,8 @@ enum OldDiskCondition {
   // Also, the removed voter is neither a primary nor a candidate: its process has ended, or it has
   // answered the primary that removed it.
   kRemovedVoterIsReplica,
+  // kNewVotersHoldChange, and the old voters that lack the change are no majority with one more.
+  kFormerVotersConfirmed,
 };
 
 struct Options {
@@ -75,15 +77,18 @@ struct Model : Options {
   bool CanRestoreOldDisk(const State& state) const {
     if (old_disk_condition < kChangeCommitted) return old_disk_condition != kNever;
     if (!state.committed.FindEntry(raft.GetLastEntryTypeOfChange())) return false;
+    int unconfirmed_count = 0;
     for (int id = 0; id < raft.GetNodeCount(); ++id) {
       const Node& node = state.nodes[id];
+      if (HasBit(raft.old_voters, id) && !node.log.FindEntry(kMembership)) ++unconfirmed_count;
       const bool is_unsettled =
           HasBit(raft.new_voters, id)
               ? old_disk_condition >= kNewVotersHoldChange && !node.log.FindEntry(kMembership)
               : old_disk_condition == kRemovedVoterIsReplica && node.role != kReplica;
       if (is_unsettled) return false;
     }
-    return true;
+    return old_disk_condition != kFormerVotersConfirmed ||
+           unconfirmed_count < CountBits(raft.old_voters) / 2;
   }
 };
 
@@ -104,6 +109,12 @@ int main(int argument_count, char** arguments) {
   constexpr RaftRules kFiveToFour = {.maximum_epoch = 2, .old_voters = kAllNodes};
   constexpr RaftRules kFiveToFourWithoutPrimary = {
       .maximum_epoch = 2, .old_voters = kAllNodes, .new_voters = 0b11110};
+  constexpr RaftRules kThreeToTwo = {.old_voters = 0b111, .new_voters = 0b011};
+  // These two combine successive changes.
+  constexpr RaftRules kReplaceOneOfThreeAndGrow = {
+      .maximum_epoch = 2, .old_voters = 0b111, .new_voters = 0b11011};
+  constexpr RaftRules kFiveToTwo = {
+      .maximum_epoch = 2, .old_voters = kAllNodes, .new_voters = 0b11};
   const std::vector<Variant<Options>> variants = {
       {"safe/replace_voter", kSafe, {kCompetingCampaigns, kAtAnyTime, 0b11011}},
       {"safe/replace_voter_in_three_epochs", kSafe, make_replacement(kJointChange, 3)},
@@ -120,6 +131,13 @@ int main(int argument_count, char** arguments) {
         .old_disk_condition = kNewVotersHoldChange,
         .confirms_epoch_for_new_process = true}},
       {"safe/remove_paused_candidate", kSafe, {kFiveToFour, kNewVotersHoldChange}},
+      {"safe/three_to_two_voters", kSafe, {kThreeToTwo, kFormerVotersConfirmed}},
+      {"safe/replace_one_of_three", kSafe, {kReplaceOneOfThreeAndGrow, kFormerVotersConfirmed}},
+      {"safe/five_to_two_voters", kSafe, {kFiveToTwo, kFormerVotersConfirmed}},
+      {"weakened/one_of_three_misses_removal",
+       "lost_commit",
+       {kReplaceOneOfThreeAndGrow, kNewVotersHoldChange}},
+      {"weakened/two_of_five_miss_removal", "lost_commit", {kFiveToTwo, kNewVotersHoldChange}},
       {"weakened/single_entry_replacement", "lost_commit", make_replacement(kSingleEntry, 3)},
       {"weakened/single_entry_removal",
        "lost_commit",

@@ -36,6 +36,15 @@ std::vector<std::string> Membership::ListOnlyVoterCopyAddresses() const {
   return addresses;
 }
 
+bool Membership::HasUnconfirmedRemovedVoter() const {
+  for (const FormerVoterSet& voter_set : former_voter_sets) {
+    for (const Member& voter : voter_set.unconfirmed_voters) {
+      if (FindMember(voter.id) == nullptr) return true;
+    }
+  }
+  return false;
+}
+
 std::string_view GetMemberRoleName(MemberRole role) {
   switch (role) {
     case MemberRole::kVoter:

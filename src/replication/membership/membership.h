@@ -50,6 +50,16 @@ struct Member {
   bool operator==(const Member&) const = default;
 };
 
+// An odd number of voters that the joint membership at end_index has superseded. Any
+// voter_count / 2 of them that lack that entry can elect a primary together with one old disk.
+struct FormerVoterSet {
+  LogIndex end_index{};
+  size_t voter_count = 0;
+  std::vector<Member> unconfirmed_voters;  // Not known to hold end_index, nor to be erased.
+
+  bool operator==(const FormerVoterSet&) const = default;
+};
+
 struct Membership {
   std::vector<Member> members;
   // Also the version of the encoding, so that an older release refuses the entry. A newer format
@@ -66,8 +76,10 @@ struct Membership {
   // node that restarts with an earlier commit index.
   bool has_address_change = false;
   // The last nodes that the operator has removed or replaced, oldest first. Their join requests are
-  // ignored.
+  // ignored, until a new member is admitted at their peer address.
   std::vector<NodeId> removed_ids;
+  std::vector<std::string> removed_peer_addresses;  // One for each of removed_ids.
+  std::vector<FormerVoterSet> former_voter_sets;
 
   bool IsJoint() const { return !former_voter_ids.empty(); }
   // Returns nullptr if `id` is not a member.
@@ -77,6 +89,8 @@ struct Membership {
   std::vector<NodeId> ListVoterIds() const;  // Ascending.
   // The peer addresses of the former only voters whose copies from that time can still exist.
   std::vector<std::string> ListOnlyVoterCopyAddresses() const;
+  // True if former_voter_sets has an unconfirmed voter that is no longer a member.
+  bool HasUnconfirmedRemovedVoter() const;
 
   bool operator==(const Membership&) const = default;
 };

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "replication/membership/old_disk_tolerance.h"
+
 namespace tallydb {
 namespace {
 
@@ -16,10 +18,24 @@ void EraseMember(Membership& membership, NodeId id) {
   std::erase_if(membership.members, [id](const Member& member) { return member.id == id; });
 }
 
-void RecordRemoval(Membership& membership, NodeId id) {
-  std::vector<NodeId>& ids = membership.removed_ids;
-  if (ids.size() >= kMaximumRemovedIdCount) ids.erase(ids.begin());
-  ids.push_back(id);
+void EraseRemovalRecord(Membership& membership, ptrdiff_t index) {
+  membership.removed_ids.erase(membership.removed_ids.begin() + index);
+  membership.removed_peer_addresses.erase(membership.removed_peer_addresses.begin() + index);
+}
+
+void RecordRemoval(Membership& membership, const Member& member) {
+  if (membership.removed_ids.size() >= kMaximumRemovedIdCount) EraseRemovalRecord(membership, 0);
+  membership.removed_ids.push_back(member.id);
+  membership.removed_peer_addresses.push_back(member.peer_address);
+}
+
+// The disk of a new member can return to a copy with a removed identity, which must then rejoin.
+void RecordAdmission(Membership& membership, const Member& member) {
+  for (ptrdiff_t index = std::ssize(membership.removed_ids) - 1; index >= 0; --index) {
+    if (membership.removed_ids[index] == member.id ||
+        membership.removed_peer_addresses[index] == member.peer_address)
+      EraseRemovalRecord(membership, index);
+  }
 }
 
 void CancelPromotion(Member& member) {
@@ -27,8 +43,16 @@ void CancelPromotion(Member& member) {
   member.predecessor_id = NodeId{};
 }
 
-// Updates the other members of `target` after `moved` has left `old_address`.
-void ApplyAddressChange(Membership& target, const Member& moved, std::string_view old_address) {
+// Cancels each `member replace` of `voter`. A node at its address has only lost its disk.
+void CancelReplacements(Membership& membership, const Member& voter) {
+  for (Member& other : membership.members) {
+    if (other.predecessor_id == voter.id && other.peer_address != voter.peer_address)
+      CancelPromotion(other);
+  }
+}
+
+// Updates the members of `target` after `moved`, which is one of them, has left `old_address`.
+void ApplyAddressChange(Membership& target, Member& moved, std::string_view old_address) {
   target.has_address_change = true;
   for (Member& other : target.members) {
     if (other.peer_address == moved.peer_address) {
@@ -37,11 +61,28 @@ void ApplyAddressChange(Membership& target, const Member& moved, std::string_vie
       other.is_address_reassigned = false;
       // The voter still has its disk, so the node at its old address is not its successor.
       if (other.predecessor_id == moved.id) CancelPromotion(other);
+      // Only the shared address made `moved` a successor.
+      if (moved.predecessor_id == other.id) CancelPromotion(moved);
     }
   }
 }
 
-Membership MakeFinalMembership(Membership membership) {
+// Returns nullopt, for at most about one election timeout, while a responding kLeavingVoter has yet
+// to confirm the joint membership. After its removal, only the operator could confirm it.
+std::optional<Membership> MakeFinalMembership(const RaftContext& context,
+                                              std::span<const ReplicaProgress> replicas,
+                                              LogIndex recent_commit_index) {
+  Membership membership = context.log.GetMembership();
+  membership.former_voter_sets = ListUnconfirmedVoterSets(context, replicas);
+  const LogIndex joint_index = context.log.GetMembershipIndex();
+  const auto is_confirmation_pending = [&](const ReplicaProgress& replica) {
+    return replica.member.role == MemberRole::kLeavingVoter &&
+           replica.durable_position.index < joint_index &&
+           replica.HasRespondedSince(context.now - 2 * context.GetHeartbeatInterval());
+  };
+  if (!membership.former_voter_sets.empty() && recent_commit_index < joint_index &&
+      std::ranges::any_of(replicas, is_confirmation_pending))
+    return std::nullopt;
   membership.former_voter_ids.clear();
   std::erase_if(membership.members,
                 [](const Member& member) { return member.role == MemberRole::kLeavingVoter; });
@@ -95,7 +136,7 @@ std::optional<Membership> MakePromotion(const RaftContext& context,
     });
     if (!is_replaced) return std::nullopt;
   } else if (predecessor != nullptr) {
-    RecordRemoval(membership, predecessor_id);
+    RecordRemoval(membership, *predecessor);
   }
   // Another successor of the same voter would become an additional voter, unless it has `address`.
   for (Member& other : membership.members) {
@@ -164,10 +205,15 @@ Result<Membership> MakeMembershipWith(Membership membership, Member member, Node
   if (member.predecessor_id != NodeId{}) {
     RETURN_IF_ERROR(CheckPredecessor(membership, member, primary_id));
   }
-  std::erase(membership.removed_ids, member.id);
+  if (member.role == MemberRole::kNonVoter) CancelReplacements(membership, member);
   if (member.are_only_voter_copies_deleted) {
     // The assertion covers every node that CheckVotersTolerateOldDisk names.
     membership.removed_only_voters.clear();
+    for (FormerVoterSet& voter_set : membership.former_voter_sets) {
+      std::erase_if(voter_set.unconfirmed_voters, [&](const Member& voter) {
+        return membership.FindMember(voter.id) == nullptr;
+      });
+    }
     for (Member& other : membership.members) {
       if (other.CanHaveOnlyVoterCopy()) other.are_only_voter_copies_deleted = true;
     }
@@ -189,17 +235,23 @@ Result<Membership> MakeMembershipWith(Membership membership, Member member, Node
     }
     membership.members.erase(predecessor);
   }
+  RecordAdmission(membership, member);
   membership.members.push_back(std::move(member));
   return membership;
 }
 
 Result<Membership> MakeMembershipWithout(Membership membership, NodeId id, NodeId primary_id) {
   if (id == primary_id) return MakePrimaryChangeError(primary_id);
-  if (membership.FindMember(id) == nullptr) {
+  const Member* member = membership.FindMember(id);
+  if (member == nullptr) {
     return MakeError(StatusCode::kUndefinedObject, "node {} is not a member", id);
   }
+  CancelReplacements(membership, *member);
+  // See RecordAdmission: the successor of an erased voter can have been admitted already.
+  if (!member->IsVoter() ||
+      std::ranges::count(membership.members, member->peer_address, &Member::peer_address) == 1)
+    RecordRemoval(membership, *member);
   EraseMember(membership, id);
-  RecordRemoval(membership, id);
   return membership;
 }
 
@@ -216,7 +268,7 @@ std::optional<Membership> FindAutomaticMembershipChange(const RaftContext& conte
                                                         std::span<const ReplicaProgress> replicas,
                                                         LogIndex recent_commit_index) {
   const Membership& current = context.log.GetMembership();
-  if (current.IsJoint()) return MakeFinalMembership(current);
+  if (current.IsJoint()) return MakeFinalMembership(context, replicas, recent_commit_index);
   if (const Member& self = context.options.self;
       !current.FindMember(self.id)->HasAddressesOf(self)) {
     return MakeMembershipWithAddresses(current, self);
@@ -241,12 +293,17 @@ Result<Membership> MakeNextMembership(const Membership& current, Membership targ
                                       LogIndex next_index) {
   target.has_address_change = false;
   for (const Member& member : current.members) {
-    if (const Member* next = target.FindMember(member.id)) {
+    if (const auto next = std::ranges::find(target.members, member.id, &Member::id);
+        next != target.members.end()) {
       if (next->peer_address != member.peer_address)
         ApplyAddressChange(target, *next, member.peer_address);
     } else if (!member.IsVoter() && member.CanHaveOnlyVoterCopy()) {
       target.removed_only_voters.push_back(member);  // A voter becomes kLeavingVoter first.
     }
+  }
+  for (Member& member : target.members) {
+    if (std::ranges::count(target.members, member.peer_address, &Member::peer_address) == 1)
+      member.is_address_reassigned = false;
   }
   if (current.ListVoterIds() == target.ListVoterIds()) return target;
   RETURN_IF_ERROR(RequireJointFormat(current));

@@ -60,6 +60,13 @@ class MembershipChangeTest : public RaftTestGroup {
     return scheduler_.RunUntil([&] { return GetRaft(0).CheckOldDiskTolerance().IsOk(); }, kTimeout);
   }
 
+  void AssertOldCopiesDeleted() {
+    Member member = machines_[0].options.self;
+    member.are_only_voter_copies_deleted = true;
+    ASSERT_TRUE(GetRaft(0).SetMember(member).IsOk());
+    scheduler_.RunFor(1s);
+  }
+
   bool ElectsPrimary() {
     return scheduler_.RunUntil([&] { return FindPrimary().has_value(); }, kTimeout);
   }
@@ -373,6 +380,109 @@ TEST_F(MembershipChangeTest, ForwardedJoinRequestCorrectsUnreachableAddress) {
   scheduler_.RunFor(1s);
   ExpectMembers({0, 1, 2}, /*member_count=*/4);
   MoveNode(3, "corrected");
+  scheduler_.RunFor(kTimeout);
+  ExpectMembers({0, 1, 2, 3}, /*member_count=*/4);
+}
+
+TEST_F(MembershipChangeTest, OneOfThreeVotersThatMissedItsRemovalPreventsOldDiskTolerance) {
+  StartGroup(3);
+  StopNodes({2});
+  RequestRemoval(2);
+  EXPECT_FALSE(WaitForOldDiskTolerance());
+  AssertOldCopiesDeleted();
+  EXPECT_TRUE(WaitForOldDiskTolerance());
+}
+
+TEST_F(MembershipChangeTest, VoterThatMissedGrowthPreventsOldDiskToleranceAfterItsReplacement) {
+  StartGroup(3);
+  StopNodes({2});
+  StartEmptyNode(3);
+  StartEmptyNode(4, MemberRole::kNonVoter);
+  scheduler_.RunFor(kTimeout);
+  AssertOldCopiesDeleted();  // Does not cover node 2, which is still a member.
+  ASSERT_TRUE(
+      GetRaft(0).SetMember({GetId(4), GetAddress(4), "", MemberRole::kVoter, GetId(2)}).IsOk());
+  EXPECT_FALSE(WaitForOldDiskTolerance());
+  ExpectMembers({0, 1, 3, 4}, /*member_count=*/4);
+  AssertOldCopiesDeleted();
+  EXPECT_TRUE(WaitForOldDiskTolerance());
+}
+
+TEST_F(MembershipChangeTest, DemotedVoterPreventsOldDiskToleranceUntilItHoldsTheChange) {
+  StartGroup(3);
+  StopNodes({2});
+  Member member = machines_[2].options.self;
+  member.role = MemberRole::kNonVoter;
+  ASSERT_TRUE(GetRaft(0).SetMember(member).IsOk());
+  EXPECT_FALSE(WaitForOldDiskTolerance());
+  RestartNode(2);
+  EXPECT_TRUE(WaitForOldDiskTolerance());
+}
+
+TEST_F(MembershipChangeTest, RunningVoterWithSlowLogConfirmsItsRemoval) {
+  StartGroup(3);
+  GetNode(2).GetProcess().StallExecutor(RaftTestNode::kLogExecutorName,
+                                        machines_[2].options.election_timeout / 2);
+  RequestRemoval(2);
+  EXPECT_TRUE(WaitForOldDiskTolerance());
+}
+
+TEST_F(MembershipChangeTest, JoiningNodeThatLeavesAddressOfVoterDoesNotReplaceIt) {
+  StartGroup(4);
+  StopNodes({3});
+  ResetMachine(4, MemberRole::kNonVoter);
+  machines_[4].options.join_addresses = {GetAddress(1)};
+  network_.BlockLink(GetAddress(0), GetAddress(3));
+  MoveNode(4, GetAddress(3));
+  scheduler_.RunFor(1s);
+  ExpectMembers({0, 1, 2, 3}, /*member_count=*/5);
+  network_.BlockLink(GetAddress(0), "corrected");
+  MoveNode(4, "corrected");
+  scheduler_.RunFor(3s);
+  network_.HealLinks();
+  RestartNode(3);
+  scheduler_.RunFor(kTimeout);
+  ExpectMembers({0, 1, 2, 3}, /*member_count=*/5);
+}
+
+TEST_F(MembershipChangeTest, OldDiskOfRemovedIdentityRejoinsAfterReadmissionOfItsAddress) {
+  StartGroup(4);
+  const RaftTestDisk old_disk = machines_[3].disk;
+  const RaftOptions old_options = machines_[3].options;
+  RequestRemoval(3);
+  scheduler_.RunFor(1s);
+  StartEmptyNode(3);
+  ASSERT_TRUE(WaitForOldDiskTolerance());
+  StopNodes({3});
+  machines_[3].disk = old_disk;
+  machines_[3].options = old_options;
+  RestartNode(3);
+  scheduler_.RunFor(kTimeout);
+  ExpectMembers({0, 1, 2, 3}, /*member_count=*/4);
+}
+
+TEST_F(MembershipChangeTest, RemovalOfPredecessorCancelsReplacement) {
+  StartGroup(4);
+  AddStoppedSuccessor(4);
+  RequestRemoval(3);
+  StartEmptyNode(5);
+  scheduler_.RunFor(kTimeout);
+  RestartNode(4);
+  scheduler_.RunFor(kTimeout);
+  ExpectMembers({0, 1, 2, 5}, /*member_count=*/5);
+}
+
+TEST_F(MembershipChangeTest, ErasedVoterKeepsRoleAfterRemovalOfMemberThatMovedToItsAddress) {
+  StartGroup(4);
+  StartEmptyNode(4, MemberRole::kNonVoter);
+  scheduler_.RunFor(1s);
+  StopNodes({3});
+  MoveNode(4, GetAddress(3));
+  scheduler_.RunFor(kTimeout);
+  StopNodes({4});
+  RequestRemoval(4);
+  scheduler_.RunFor(1s);
+  StartEmptyNode(3, MemberRole::kNonVoter);
   scheduler_.RunFor(kTimeout);
   ExpectMembers({0, 1, 2, 3}, /*member_count=*/4);
 }

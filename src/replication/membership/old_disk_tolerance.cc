@@ -3,8 +3,38 @@
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
+#include <set>
 
 namespace tallydb {
+
+std::vector<FormerVoterSet> ListUnconfirmedVoterSets(const RaftContext& context,
+                                                     std::span<const ReplicaProgress> replicas) {
+  const Membership& membership = context.log.GetMembership();
+  std::vector<FormerVoterSet> voter_sets = membership.former_voter_sets;
+  if (const size_t voter_count = membership.former_voter_ids.size();
+      voter_count > 1 && voter_count % 2 == 1) {
+    voter_sets.push_back({context.log.GetMembershipIndex(), voter_count, {}});
+    for (const NodeId id : membership.former_voter_ids)
+      voter_sets.back().unconfirmed_voters.push_back(*membership.FindMember(id));
+  }
+  for (FormerVoterSet& voter_set : voter_sets) {
+    const auto confirm_member = [&](const Member& member) {
+      // If another voter has taken a node's address, that node's return is itself the old disk.
+      std::erase_if(voter_set.unconfirmed_voters, [&](const Member& voter) {
+        return voter.id == member.id ||
+               (membership.IsVoter(member.id) && voter.peer_address == member.peer_address);
+      });
+    };
+    if (context.log.GetDurableIndex() >= voter_set.end_index) confirm_member(context.options.self);
+    for (const ReplicaProgress& replica : replicas) {
+      if (replica.durable_position.index >= voter_set.end_index) confirm_member(replica.member);
+    }
+  }
+  std::erase_if(voter_sets, [](const FormerVoterSet& voter_set) {
+    return voter_set.unconfirmed_voters.size() < voter_set.voter_count / 2;
+  });
+  return voter_sets;
+}
 
 Status CheckVotersTolerateOldDisk(const RaftContext& context,
                                   std::span<const ReplicaProgress> replicas) {
@@ -29,15 +59,29 @@ Status CheckVotersTolerateOldDisk(const RaftContext& context,
       return MakeError(kCode, "the voter at {} has not caught up", replica.member.peer_address);
     }
   }
+  std::vector<std::string> risks;  // One assertion covers both kinds, so the error names both.
   if (const auto addresses = context.log.GetMembership().ListOnlyVoterCopyAddresses();
       !addresses.empty()) {
-    return MakeError(StatusCode::kDuplicateObject,
-                     "the node at {} was the only voter, and a copy of its disk from that time can "
-                     "elect itself. Delete such copies, then run `tallydb member add "
-                     "--old-copies-deleted` on the primary",
-                     absl::StrJoin(addresses, " and the node at "));
+    risks.push_back(
+        fmt::format("the node at {} was the only voter, and a copy of its disk from that time can "
+                    "elect itself. Delete such copies",
+                    absl::StrJoin(addresses, " and the node at ")));
   }
-  return MakeOkStatus();
+  std::set<std::string> unconfirmed_addresses;
+  for (const FormerVoterSet& voter_set : ListUnconfirmedVoterSets(context, replicas)) {
+    for (const Member& voter : voter_set.unconfirmed_voters)
+      unconfirmed_addresses.insert(voter.peer_address);
+  }
+  if (!unconfirmed_addresses.empty()) {
+    risks.push_back(fmt::format(
+        "the former voter at {} missed a change of the voters, and can elect a primary together "
+        "with an old disk. Remove and erase such nodes",
+        absl::StrJoin(unconfirmed_addresses, " and the one at ")));
+  }
+  if (risks.empty()) return MakeOkStatus();
+  return MakeError(StatusCode::kDuplicateObject,
+                   "{}, then run `tallydb member add --old-copies-deleted` on the primary",
+                   absl::StrJoin(risks, ". Also, "));
 }
 
 }  // namespace tallydb

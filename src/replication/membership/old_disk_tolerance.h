@@ -1,6 +1,7 @@
 #pragma once
 
 #include <span>
+#include <vector>
 
 #include "base/status.h"
 #include "replication/raft/raft_context.h"
@@ -8,11 +9,17 @@
 
 namespace tallydb {
 
+// Returns the former_voter_sets of the current membership, and its former voters if it is joint,
+// without the voters that `replicas` confirm. Omits the sets in which one old disk cannot complete
+// a majority.
+std::vector<FormerVoterSet> ListUnconfirmedVoterSets(const RaftContext& context,
+                                                     std::span<const ReplicaProgress> replicas);
+
 // Succeeds if the primary knows that no acknowledged commit is lost should one disk return to an
 // older state now; the error says what is missing. Requires that no membership change is in
 // progress. The conditions are those of tests/models/membership_change.cc and of the two successive
 // old disks in tests/models/read_confirmation.cc. The error is kDuplicateObject if the only risk is
-// a copy of a former only voter.
+// the disk of a former voter, or a copy of a former only voter.
 Status CheckVotersTolerateOldDisk(const RaftContext& context,
                                   std::span<const ReplicaProgress> replicas);
 
