@@ -18,20 +18,21 @@ the invoker's privileges (`access/replica_keeps_access_after_definition_change`)
 
 A statement fails with 40001 if the access to an object that it uses differs between the two catalogs, and any table, view or routine differs too.
 Access is compared for the current role, the session's role, and the owners of the views and `SECURITY DEFINER` routines. The last grants of a
-dropped object are unknown, so only a superuser keeps access to it.
+dropped object are unknown, so it keeps those of the snapshot. `REVOKE` followed by a drop is not fixed
+(`access/replica_keeps_access_to_dropped_relation_or_column`, open).
 
 A dropped sequence or `SECURITY INVOKER` function keeps its old grants (`access/replica_keeps_access_to_dropped_sequence_or_function`, open).
 
 ## Failed attempts
 
-None. Requiring a privilege in both catalogs was rejected, because a plain `GRANT` must apply at the next statement.
+Refusing every dropped object [failed dumps and reports](bug-replica-read-fails-after-migration.md), and was reverted.
+Requiring a privilege in both catalogs was rejected, because a plain `GRANT` must apply at the next statement.
 
 ## Cost
 
-An ordinary role can no longer read a dropped table from an old snapshot on a replica. After unrelated DDL, a change of its privileges gives 40001
+After unrelated DDL, a change of a role's privileges gives 40001
 in place of the rows or 42501. Each use of an object with changed access compares all definitions. Speed not measured.
 
 ## Tests
 
 The two reproductions, and `access/replica_applies_new_membership_to_old_definition`.
-In `access/replica_transaction_keeps_old_access`, the case of a dropped table now expects its rows only for a superuser.

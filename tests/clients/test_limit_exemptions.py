@@ -40,6 +40,23 @@ def test_caught_cancellation_is_not_raised_again(connection, prefix):
     assert connection.execute("TABLE canceled_jobs").fetchall() == [(1,)]
 
 
+def test_caught_timeout_is_not_raised_again(connection):
+    connection.execute("""
+        CREATE FUNCTION pg_temp.run_job() RETURNS int LANGUAGE plpgsql AS $$
+        BEGIN PERFORM pg_sleep(60); RETURN 0;
+        EXCEPTION WHEN query_canceled THEN RETURN (SELECT count(*) FROM generate_series(1, 2000)); END $$""")
+    connection.execute("""SET statement_timeout = '2s';
+        CREATE TEMP TABLE results AS SELECT generate_series(1, pg_temp.run_job()); RESET statement_timeout""")
+    assert connection.execute("SELECT count(*) FROM results").fetchall() == [(2000,)]
+
+
+def test_handler_keeps_unexpired_timeout(connection):
+    with pytest.raises(psycopg.errors.QueryCanceled, match="statement timeout"):
+        connection.execute("""SET statement_timeout = '200ms';
+            DO $$ BEGIN RAISE query_canceled;
+            EXCEPTION WHEN query_canceled THEN PERFORM pg_sleep(10); END $$""")
+
+
 def test_catalog_limit_separates_temporary_objects_and_exempts_superusers(start_group):
     with start_group(node_count=1, memory_budget_mb=128).connect() as connection:
         def create_table(name, size_bytes):

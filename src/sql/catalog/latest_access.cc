@@ -55,20 +55,30 @@ bool HasChangedDefinition(const Catalog& snapshot, const Catalog& latest) {
   });
 }
 
-// Returns the values that decide what `role_id` can read through `object`.
+// Returns the values that decide what `role_id` can read through `old_object`, an object of
+// `snapshot`, with the roles and grants of `catalog`. As in ApplyLatestAccess, a dropped object,
+// column or schema has its grants of `snapshot`.
 template <typename Object>
-std::vector<uint32_t> ListAccessInputs(const Catalog& catalog, const Object& object,
-                                       ObjectId role_id) {
+std::vector<uint32_t> ListAccessInputs(const Catalog& catalog, const Catalog& snapshot,
+                                       const Object& old_object, ObjectId role_id) {
+  const Object* new_object = std::get_if<Object>(catalog.FindObject(old_object.id));
+  if (new_object == nullptr) new_object = &old_object;
+  const std::optional<Object> copy = CopyWithLatestGrants(old_object, *new_object);
+  const Object& object = copy ? *copy : old_object;
   const PrivilegeSet privileges =
       catalog.GetPrivileges(role_id, object.access) & (kPrivilegeSelect | kPrivilegeExecute);
-  std::vector<uint32_t> inputs = {privileges, object.access.owner_id, catalog.IsSuperuser(role_id)};
-  if (const Schema* schema = catalog.FindSchema(object.schema_id))
+  std::vector<uint32_t> inputs = {privileges, catalog.IsSuperuser(role_id)};
+  const Schema* schema = catalog.FindSchema(object.schema_id);
+  if (schema == nullptr) schema = snapshot.FindSchema(object.schema_id);
+  if (schema != nullptr)
     inputs.push_back(catalog.GetPrivileges(role_id, schema->access) & kPrivilegeUsage);
   if constexpr (std::is_same_v<Object, Routine>) {
-    inputs.push_back(object.is_security_definer);
+    inputs.push_back(object.access.owner_id);
+    inputs.push_back(new_object->is_security_definer);
   } else {
+    if (object.kind == TableKind::kView) inputs.push_back(object.access.owner_id);
     for (const std::string_view option : {"security_invoker=true", "security_barrier=true"})
-      inputs.push_back(std::ranges::count(object.storage_parameters, option));
+      inputs.push_back(std::ranges::count(new_object->storage_parameters, option));
     if (catalog.AppliesPolicies(role_id, object)) {
       inputs.push_back(object.id);
       const auto is_member = [&](ObjectId id) {
@@ -90,13 +100,10 @@ template <typename Object>
 Status CheckAccessIsUnchanged(const Catalog& snapshot, const Catalog& latest, ObjectId object_id,
                               std::span<const ObjectId> role_ids) {
   const Object* old_object = std::get_if<Object>(snapshot.FindObject(object_id));
-  const Object* new_object = std::get_if<Object>(latest.FindObject(object_id));
   if (old_object == nullptr) return {};
   const auto has_changed_access = [&](ObjectId role_id) {
-    // The last grants of a dropped object are unknown.
-    return new_object == nullptr ? !(snapshot.IsSuperuser(role_id) && latest.IsSuperuser(role_id))
-                                 : ListAccessInputs(snapshot, *old_object, role_id) !=
-                                       ListAccessInputs(latest, *new_object, role_id);
+    return ListAccessInputs(snapshot, snapshot, *old_object, role_id) !=
+           ListAccessInputs(latest, snapshot, *old_object, role_id);
   };
   // A function can reach any object, so every definition counts.
   if (std::ranges::none_of(role_ids, has_changed_access) ||

@@ -20,8 +20,8 @@ std::shared_ptr<const Catalog> ApplyLatestAccess(std::shared_ptr<const Catalog> 
 Status CheckPoliciesAreUnchanged(const Table& table, ObjectId role_id, const Catalog& latest);
 
 // The result of ApplyLatestAccess can permit a read that no committed catalog permits: a view can
-// be masked and then granted, or revoked and then dropped. These two fail with 40001 if the access
-// of one of `role_ids` to the object differs in `latest`, and any definition differs too.
+// be masked and then granted. These two fail with 40001 if the access of one of `role_ids` to the
+// object differs in `latest`, and any definition differs too.
 Status CheckTableAccessIsUnchanged(const Catalog& snapshot, const Catalog& latest,
                                    ObjectId table_id, std::span<const ObjectId> role_ids);
 Status CheckRoutineAccessIsUnchanged(const Catalog& snapshot, const Catalog& latest,

@@ -76,6 +76,7 @@ Status Interpreter::ExecuteWithHandlers(const Block& block) {
   if (host_.GetNameErrorPropagation() && IsNameResolutionError(error)) return error;
   for (const ExceptionHandler& handler : block.handlers) {
     if (!CanHandle(handler, error.GetCode())) continue;
+    if (error.GetCode() == StatusCode::kQueryCanceled) host_.ClearExpiredTimeout();
     flow_ = Flow::kNext;
     RETURN_IF_ERROR(
         frame_.Assign(block.sqlstate_variable, MakeTypedText(FormatSqlState(error.GetCode()))));

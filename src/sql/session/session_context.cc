@@ -73,7 +73,7 @@ void SessionContext::BeginMessage() {
     }
   }
   // A timeout that has expired between two messages has no effect.
-  if (deadline_ != kNoDeadline && deadline_ <= GetSystemMonotonicTime()) deadline_ = kNoDeadline;
+  ClearExpiredTimeout();
   StartTimeout();
 }
 
@@ -83,6 +83,17 @@ void SessionContext::StartTimeout() {
     deadline_ = kNoDeadline;
   } else if (deadline_ == kNoDeadline) {
     deadline_ = GetSystemMonotonicTime() + timeout;
+  }
+}
+
+void SessionContext::ClearExpiredTimeout() {
+  if (deadline_ == kNoDeadline || deadline_ > GetSystemMonotonicTime()) return;
+  deadline_ = kNoDeadline;
+  for (ActiveStatement* statement = current_statement_; statement != nullptr;
+       statement = statement->GetOuterStatement()) {
+    StatementOptions options = statement->GetScope().GetOptions();
+    options.deadline = kNoDeadline;
+    statement->GetScope().SetOptions(options);
   }
 }
 

@@ -74,6 +74,8 @@ class SessionContext final : public SessionServices, private SystemState {
   // As in PostgreSQL, statement_timeout runs from the first message of a statement until it
   // completes, and not during the deferred work of a commit. StartTimeout keeps a running timeout.
   void StartTimeout();
+  // Removes the deadline of the session and its running statements, if it has expired.
+  void ClearExpiredTimeout();
   void StopTimeoutOutsideStatement() {
     if (!HasCurrentStatement()) deadline_ = kNoDeadline;
   }

@@ -37,6 +37,7 @@ class SessionRoutineHost final : public RoutineHost {
   Status RunSubtransaction(Action action) override;
   void RecordFailedCall() override { context_.GetBlock().RecordFailedCall(); }
   bool IsFatal(const Status& error) override;
+  void ClearExpiredTimeout() override { context_.ClearExpiredTimeout(); }
   Status RestartTransaction(bool should_commit, bool is_chained) override;
   Status RunWithRoutineSettings(const Routine& routine, Action action) override;
   Status RunAsRole(ObjectId role_id, Action action) override;

@@ -1,10 +1,8 @@
 """An open REPEATABLE READ transaction on a replica keeps access that the primary has removed.
 
-Trigger: REVOKE followed by a drop of the column or view, or a change of a view or function to the privileges
-of its invoker.
+Trigger: a change of a view or function to the privileges of its invoker.
 
-Cause: ApplyLatestAccess (src/sql/catalog/latest_access.cc) keeps the snapshot's grants for a dropped object
-or column, and does not copy security_invoker or is_security_definer.
+Cause: ApplyLatestAccess (src/sql/catalog/latest_access.cc) does not copy security_invoker or is_security_definer.
 
 --control begins each transaction after the change.
 """
@@ -14,15 +12,9 @@ from audit_support import check_equal, execute_sql, exit_with_result, open_group
 
 SETUP = """CREATE ROLE analyst; CREATE SCHEMA bank; GRANT USAGE ON SCHEMA bank TO analyst;
     CREATE TABLE bank.cards AS SELECT 4111 AS number;
-    CREATE TABLE bank.charges AS SELECT 1 AS id, 4111 AS number;
-    CREATE VIEW bank.report AS TABLE bank.cards; CREATE VIEW bank.export AS TABLE bank.cards;
-    GRANT SELECT ON bank.report, bank.export TO analyst; GRANT SELECT (number) ON bank.charges TO analyst;
+    CREATE VIEW bank.report AS TABLE bank.cards; GRANT SELECT ON bank.report TO analyst;
     CREATE FUNCTION bank.get_number() RETURNS int LANGUAGE sql SECURITY DEFINER AS 'TABLE bank.cards'"""
 CHANGES_BY_QUERY = {
-    "TABLE bank.export": """REVOKE ALL ON bank.export FROM analyst; DROP VIEW bank.export;
-        CREATE VIEW bank.export AS TABLE bank.cards""",
-    "SELECT number FROM bank.charges": """REVOKE ALL ON bank.charges FROM analyst;
-        ALTER TABLE bank.charges DROP number""",
     "TABLE bank.report": "ALTER VIEW bank.report SET (security_invoker)",
     "SELECT bank.get_number()": "ALTER FUNCTION bank.get_number SECURITY INVOKER"}
 

@@ -10,6 +10,7 @@ SETUP = """CREATE ROLE analyst; CREATE ROLE staff; GRANT staff TO analyst; CREAT
     CREATE TABLE bank.cards AS SELECT 4111 AS number; GRANT USAGE ON SCHEMA bank TO analyst;
     CREATE FUNCTION bank.get_number() RETURNS int LANGUAGE sql AS 'SELECT 4111';"""
 GRANT = "GRANT SELECT ON bank.cards TO analyst;"
+CREATE_VIEW = f"CREATE VIEW bank.cards AS TABLE bank.stored_cards; {GRANT}"
 ROW_SECURITY = "ALTER TABLE bank.cards ENABLE ROW LEVEL SECURITY;"
 # Each case has the initial grants, the concurrent change and the expected result.
 CASES = [
@@ -28,7 +29,17 @@ CASES = [
     (GRANT, "ALTER TABLE bank.cards OWNER TO staff", [(4111,)]),
     ("ALTER ROLE analyst SUPERUSER", "DROP ROLE staff; DROP TABLE bank.cards", [(4111,)]),
     (GRANT, "DROP ROLE staff", [(4111,)]),
-    (GRANT, "REVOKE ALL ON bank.cards FROM analyst; DROP TABLE bank.cards", "40001")]
+    (GRANT, "DROP ROLE staff; DROP TABLE bank.cards", [(4111,)]),
+    ("GRANT SELECT ON bank.cards TO staff", "REVOKE staff FROM analyst; DROP TABLE bank.cards", "42501"),
+    (GRANT, "ALTER TABLE bank.cards OWNER TO staff; ALTER TABLE bank.cards ADD note text", [(4111,)]),
+    (GRANT, "REVOKE ALL ON bank.cards FROM analyst; ALTER TABLE bank.cards ADD note text", "42501"),
+    ("ALTER TABLE bank.cards ADD note text; GRANT SELECT (number, note) ON bank.cards TO analyst",
+     "ALTER TABLE bank.cards DROP note", [(4111,)]),
+    (f"ALTER TABLE bank.cards RENAME TO stored_cards; {CREATE_VIEW}", f"DROP VIEW bank.cards; {CREATE_VIEW}",
+     [(4111,)]),
+    (GRANT + "ALTER FUNCTION bank.get_number SECURITY DEFINER",
+     "DROP FUNCTION bank.get_number; CREATE FUNCTION bank.get_number() RETURNS int LANGUAGE sql AS 'SELECT 4111'",
+     [(4111,)])]
 QUERY = "SELECT number FROM bank.cards WHERE number = bank.get_number()"
 CATALOG_QUERY = "SELECT relacl::text, relowner FROM pg_class WHERE relname = 'cards'"
 
