@@ -22,8 +22,7 @@ None.
 
 ## Cost
 
-The failing command no longer changes the file of a stopped node; `fleet start` does. After a timeout, the node can have applied settings that its file lacks,
-until the command is repeated.
+It caused a [regression for stopped nodes](bug-fleet-reload-of-stopped-node.md).
 
 ## Tests
 

@@ -24,6 +24,7 @@
 #include "cli/ownership.h"
 #include "cli/repository_creation.h"
 #include "cli/systemd_units.h"
+#include "server/component_options.h"
 #include "server/node_directory.h"
 #include "server/pid_file.h"
 
@@ -78,6 +79,22 @@ Status ReplaceGroupSettings(const GroupSpec& group, const NodeSpec& node) {
 Status WriteGroupSettings(const GroupSpec& group, const NodeSpec& node) {
   return RunPreservingOwner(node.data_directory, [&] { return ReplaceGroupSettings(group, node); },
                             {std::string(kConfigFileName)});
+}
+
+// Validates the configuration file in `data_directory` for a node that does not answer.
+Status ValidateConfigOffline(const std::string& data_directory,
+                             const Result<NodeConfig>& old_config) {
+  ASSIGN_OR_RETURN(const NodeConfig config, LoadNodeConfig(data_directory));
+  ASSIGN_OR_RETURN(const ComponentOptions options,
+                   MakeComponentOptions(config, data_directory, DetectMachineResources()));
+  RETURN_IF_ERROR(sql::ValidateDefaultSettings(options.database));
+  if (!old_config.IsOk()) return MakeOkStatus();
+  for (const std::string& name : ListChangedSettings(*old_config, config)) {
+    // The server's user can lack read access to a key file that this process can read.
+    if (name.starts_with("tls_"))
+      return MakeError(StatusCode::kConfigFileError, "only a running node can validate {}", name);
+  }
+  return MakeOkStatus();
 }
 
 // The nodes from before a restore would elect a second primary at the same addresses.
@@ -304,15 +321,27 @@ Result<std::vector<std::string>> ReloadLocalNodes(const GroupSpec& group, Durati
     const NodeSpec& node = group.nodes[index];
     const std::string path = JoinPath(node.data_directory, kConfigFileName);
     ASSIGN_OR_RETURN(const std::string old_text, ReadWholeFile(GetPosixFileSystem(), path));
+    const Result<NodeConfig> old_config = LoadNodeConfig(node.data_directory);
     RETURN_IF_ERROR(WriteGroupSettings(group, node));
     const auto names = client.Call(addresses[index], kReloadMethod, EmptyMessage{}, timeout);
     if (!names.IsOk()) {
-      // A value that the node has not accepted can prevent its next start.
+      Status status = names.GetStatus();
+      if (status.GetCode() == StatusCode::kConnectionFailure ||
+          status.GetCode() == StatusCode::kCannotConnectNow) {
+        const Status validation_status = ValidateConfigOffline(node.data_directory, old_config);
+        if (validation_status.IsOk()) {
+          return std::move(status).WithDetail(
+              fmt::format("{} has the new settings for the node's next start.", path));
+        }
+        status = std::move(status).WithDetail(
+            fmt::format("{} is unchanged: {}", path, validation_status.GetMessage()));
+      }
+      // A value that has not passed validation can prevent the next start.
       RETURN_IF_ERROR(RunPreservingOwner(
           node.data_directory,
           [&] { return ReplaceFileAtomically(GetPosixFileSystem(), path, old_text); },
           {std::string(kConfigFileName)}));
-      return names.GetStatus();
+      return status;
     }
     pending_names.insert(pending_names.end(), names->begin(), names->end());
   }

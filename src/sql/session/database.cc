@@ -247,6 +247,10 @@ class NodeDatabase final : public Database {
 
 }  // namespace
 
+Status ValidateDefaultSettings(const DatabaseOptions& options) {
+  return MakeDefaultSettings(options.default_settings).GetStatus();
+}
+
 Result<std::unique_ptr<Database>> Database::Create(TransactionManager& transaction_manager,
                                                    DatabaseOptions options) {
   ASSIGN_OR_RETURN(auto settings, MakeDefaultSettings(options.default_settings));

@@ -77,4 +77,7 @@ class Database {
                                                        ClientConnection& connection) = 0;
 };
 
+// Returns the error that Database::Create would return for options.default_settings.
+Status ValidateDefaultSettings(const DatabaseOptions& options);
+
 }  // namespace tallydb::sql

@@ -47,6 +47,9 @@ try:
     write_topology('lock_timeout = "7s"')
     for command in ("reload", "stop") if IS_CONTROL else ("stop", "reload"):
         run_fleet(command)
+    for invalid_setting in ('lock_timeout = "5 sec"', 'tls_certificate_file = "missing.crt"'):
+        write_topology(invalid_setting)
+        assert run_fleet("reload") == 1
     start_server()
     check_equal("lock_timeout of the restarted node", get_lock_timeout(), "7s")
 finally:
