@@ -90,6 +90,9 @@ class RocksDbEngine final : public Engine {
     readers_->Close();
     prepared_.clear();  // Leaves the branches prepared in the write-ahead log.
     database_.reset();
+    // The next open must not read the same corrupted page from the page cache.
+    EvictReportedFiles(latch_->GetStatus());
+    EvictReportedFiles(damage_->GetDamage());
   }
 
   Status Open(EngineOpenMode mode) {
@@ -269,13 +272,7 @@ class RocksDbEngine final : public Engine {
 
   void ClearReadDamage() override {
     // A verification uses direct reads, so the page cache can still hold the corrupted page.
-    const Status damage = damage_->GetDamage();
-    for (const FileSetMember& file : ListTableFiles()) {
-      if (damage.GetMessage().find(file.name) == std::string::npos) continue;
-      const UniqueDescriptor descriptor(
-          open(JoinPath(directory_, file.name).c_str(), O_RDONLY | O_CLOEXEC));
-      if (descriptor.IsOpen()) posix_fadvise(descriptor.Get(), 0, 0, POSIX_FADV_DONTNEED);
-    }
+    EvictReportedFiles(damage_->GetDamage());
     damage_->ClearDamage();
   }
 
@@ -314,6 +311,20 @@ class RocksDbEngine final : public Engine {
     options.listeners.push_back(CreateIteratorReleaseListener(readers_));
     ObservePointReads(options, readers_);
     return options;
+  }
+
+  // Evicts the files that a kDataCorrupted `status` names from the page cache.
+  void EvictReportedFiles(const Status& status) const {
+    if (status.GetCode() != StatusCode::kDataCorrupted) return;
+    const Result<std::vector<std::string>> names = GetPosixFileSystem().ListDirectory(directory_);
+    if (!names.IsOk()) return;
+    for (const std::string& name : *names) {
+      // Closing a descriptor of LOCK would release the process's lock.
+      if (name == "LOCK" || status.GetMessage().find(name) == std::string::npos) continue;
+      const UniqueDescriptor descriptor(
+          open(JoinPath(directory_, name).c_str(), O_RDONLY | O_CLOEXEC));
+      if (descriptor.IsOpen()) posix_fadvise(descriptor.Get(), 0, 0, POSIX_FADV_DONTNEED);
+    }
   }
 
   Status OpenReadOnly() {
