@@ -24,7 +24,7 @@ None.
 
 ## Cost
 
-An outdated connection is replaced one second later. New connections still use only the latest successful answer.
+An outdated connection is replaced one second later. New connections needed [another fix](bug-partial-dns-answer-prevents-reconnection.md).
 
 ## Tests
 

@@ -17,6 +17,7 @@
 #include "commit/commit_node.h"
 #include "pgwire/wire_server.h"
 #include "replication/transport/tcp_transport.h"
+#include "server/address_prefetcher.h"
 #include "server/admin_protocol.h"
 #include "server/admin_service.h"
 #include "server/call_authorization.h"
@@ -148,6 +149,7 @@ class ServerNode final : public Node {
         config_,           *commit_node_,   *transaction_manager_, *database_,
         *wire_server_,     log_archiver_,   *read_index_service_,  group_id_,
         *memory_governor_, config_reloader_};
+    address_prefetcher_.emplace(*commit_node_, *transport_);
     preferred_primary_monitor_.emplace(*commit_node_, *transport_, config_reloader_);
     if (!config_.http_address.empty()) {
       ASSIGN_OR_RETURN(http_server_,
@@ -316,6 +318,7 @@ class ServerNode final : public Node {
 
   void StopServices() {
     preferred_primary_monitor_.reset();
+    address_prefetcher_.reset();
     admin_service_.reset();
     http_server_.reset();
     std::unique_lock lock(wire_server_mutex_);
@@ -359,6 +362,7 @@ class ServerNode final : public Node {
   std::unique_ptr<pgwire::WireServer> wire_server_;
   std::unique_ptr<HttpServer> http_server_;
   std::unique_ptr<AdminService> admin_service_;
+  std::optional<AddressPrefetcher> address_prefetcher_;
   std::optional<PreferredPrimaryMonitor> preferred_primary_monitor_;
   std::unique_ptr<Executor> scan_executor_ =
       GetThreadExecutorFactory().CreateExecutor("admin-scan");

@@ -1,10 +1,23 @@
 #include "replication/transport/address_resolver.h"
 
+#include <netdb.h>
+
+#include <algorithm>
 #include <map>
 #include <mutex>
 #include <thread>
 
 namespace tallydb {
+
+bool HasTemporaryDnsFailure(std::string_view host_and_port, int address_family) {
+  const Result<HostAndPort> parsed = HostAndPort::Parse(host_and_port);
+  if (!parsed.IsOk()) return false;
+  const addrinfo hints{.ai_family = address_family, .ai_socktype = SOCK_STREAM};
+  addrinfo* results = nullptr;
+  const int error_code = getaddrinfo(parsed->host.c_str(), nullptr, &hints, &results);
+  if (error_code == 0) freeaddrinfo(results);
+  return error_code == EAI_AGAIN;
+}
 
 struct AddressResolver::State {
   struct Name {
@@ -19,8 +32,28 @@ struct AddressResolver::State {
     });
   }
 
+  // getaddrinfo succeeds if either its A or its AAAA query does. Appends the cached addresses of a
+  // family whose query fails to `addresses`, but not those whose records were deleted.
+  void CompletePartialAnswer(const std::string& host_and_port,
+                             std::vector<SocketAddress>& addresses) {
+    std::unique_lock lock(mutex);
+    const std::vector<SocketAddress> cached_addresses = names[host_and_port].addresses;
+    lock.unlock();
+    for (const int address_family : {AF_INET, AF_INET6}) {
+      const auto has_family = [address_family](const SocketAddress& address) {
+        return address.storage.ss_family == address_family;
+      };
+      if (std::ranges::none_of(addresses, has_family) &&
+          std::ranges::any_of(cached_addresses, has_family) &&
+          has_temporary_failure(host_and_port, address_family)) {
+        std::ranges::copy_if(cached_addresses, std::back_inserter(addresses), has_family);
+      }
+    }
+  }
+
   void RunQuery(const std::string& host_and_port) {
-    const Addresses result = lookup(host_and_port);
+    Addresses result = lookup(host_and_port);
+    if (result.IsOk()) CompletePartialAnswer(host_and_port, *result);
     const std::lock_guard lock(mutex);
     if (executor == nullptr) return;
     Name& name = names[host_and_port];
@@ -31,13 +64,15 @@ struct AddressResolver::State {
   }
 
   const LookupFunction lookup;
+  const FailurePredicate has_temporary_failure;
   Executor* executor;  // Null once the resolver is destroyed.
   std::mutex mutex;
   std::map<std::string, Name> names;
 };
 
-AddressResolver::AddressResolver(Executor& executor, LookupFunction lookup)
-    : state_(new State{std::move(lookup), &executor}) {}
+AddressResolver::AddressResolver(Executor& executor, LookupFunction lookup,
+                                 FailurePredicate has_temporary_failure)
+    : state_(new State{std::move(lookup), std::move(has_temporary_failure), &executor}) {}
 
 AddressResolver::~AddressResolver() {
   const std::lock_guard lock(state_->mutex);

@@ -28,5 +28,26 @@ TEST(AddressResolverTest, HungQueryDelaysNeitherOtherNamesNorCachedAddressesNorD
   }
 }
 
+TEST(AddressResolverTest, RetainsMissingAddressFamilyOnlyAfterTemporaryFailure) {
+  for (const bool is_temporary : {true, false}) {
+    const auto query_count = std::make_shared<std::atomic<int>>(0);
+    const auto lookup = [query_count](std::string_view) {
+      std::vector addresses{*ResolveAddress("[::1]:1")};
+      if (++*query_count == 1) addresses.push_back(*ResolveAddress("127.0.0.1:1"));
+      return AddressResolver::Addresses(addresses);
+    };
+    const std::unique_ptr<Executor> executor = GetThreadExecutorFactory().CreateExecutor("test");
+    AddressResolver resolver(*executor, lookup,
+                             [is_temporary](std::string_view, int) { return is_temporary; });
+    const auto count_addresses = [&] {
+      const auto addresses = WaitForCallback<AddressResolver::Addresses>(
+          [&](auto callback) { resolver.ResolveAddress("name:1", std::move(callback)); });
+      return addresses->size();
+    };
+    while (*query_count < 4) count_addresses();
+    EXPECT_EQ(count_addresses(), is_temporary ? 2 : 1);
+  }
+}
+
 }  // namespace
 }  // namespace tallydb

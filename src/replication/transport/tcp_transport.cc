@@ -90,6 +90,10 @@ class TcpTransport final : public HandlerRegistry,
     return RunOnLoop([this] { return loop_.Watch(listener_.Get(), EPOLLIN | EPOLLET, *this); });
   }
 
+  void PrefetchAddress(const std::string& peer_address) override {
+    if (!HasNumericHost(peer_address)) resolver_->ResolveAddress(peer_address, [](const auto&) {});
+  }
+
   void Send(OutgoingMessage outgoing) override {
     const std::shared_ptr<PeerConnection> connection =
         GetConnection(outgoing.peer_address, ToInteger(outgoing.channel));

@@ -133,6 +133,23 @@ TEST_F(TcpTransportTest, TriesEveryAddressOfName) {
   EXPECT_OK(CallAndWait(*client_, "name:1", "echo", "", kTimeout).GetStatus());
 }
 
+TEST_F(TcpTransportTest, ConnectsToPrefetchedAddressWhileDnsFails) {
+  const auto query_count = std::make_shared<std::atomic<int>>(0);
+  const auto lookup = [query_count,
+                       address = address_](std::string_view) -> AddressResolver::Addresses {
+    if (++*query_count == 1) return ResolveAddresses(address);
+    return MakeError(StatusCode::kConnectionFailure, "SERVFAIL");
+  };
+  client_ = *CreateTcpTransport({.credentials = credentials_, .lookup_addresses = lookup});
+  client_->PrefetchAddress("name:1");
+  const MonotonicTime deadline = GetSystemMonotonicTime() + kTimeout;
+  while (*query_count == 0) {
+    ASSERT_LT(GetSystemMonotonicTime(), deadline);
+    std::this_thread::sleep_for(1ms);
+  }
+  EXPECT_OK(CallAndWait(*client_, "name:1", "echo", "", kTimeout).GetStatus());
+}
+
 TEST_F(TcpTransportTest, ReplacesOpenConnectionAfterNameResolvesToAnotherAddress) {
   const ReservedPort other_port;
   const std::unique_ptr<Transport> other_server =

@@ -35,6 +35,9 @@ class Transport {
   // process.
   virtual void SetUnreachableHandler(UnreachableHandler handler) = 0;
 
+  // Resolves `peer_address` in the background, so that a later connection does not depend on DNS.
+  virtual void PrefetchAddress(const std::string& /*peer_address*/) {}
+
   // A message can be lost, delayed, reordered or duplicated, but not altered.
   virtual void Send(OutgoingMessage message) = 0;
 
