@@ -14,16 +14,17 @@ A rewrite accepted a path with a subset of the recorded callees, so a call selec
 
 ## Fix
 
-All three require the callees of the recorded path, or fail with 55000.
+None: the bug is open. Run these commands with the writers' `search_path`, or run `REINDEX` with it afterwards.
 
 ## Failed attempts
 
-None.
+The three commands required the callees of the recorded path. That refused valid DDL, and was undone with the recorded paths
+([bug-recorded-index-path-regressions.md](bug-recorded-index-path-regressions.md)).
 
 ## Cost
 
-The refusal applies even if the missing overload is unused. Speed was not measured.
+None.
 
 ## Tests
 
-The reproduction and `tallydb_index_search_path.sql`.
+The reproductions under Symptom.

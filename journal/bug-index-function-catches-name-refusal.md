@@ -15,13 +15,12 @@ Code that runs as a table's owner gets 42501 for an unqualified name of the call
 
 ## Fix
 
-That code cannot catch the error. In an automatic rebuild the caller does not choose the path, so its objects have the rules of a third role. After a drop or
-rename, a duplicate key or data error defers the rebuild, as a missing function does.
+That code cannot catch the error. An automatic rebuild must call the replaced function, so there the caller's objects have the rules of a third role: a name that
+also belongs to another role's object or to a built-in one still gives 42501.
 
 ## Failed attempts
 
-None was built. The second reproduction stays open for one case: a role that adds an overload of a called name to the path gets 42501. Trusting the overload
-would let that role run its code as the table's owner.
+Deferring a rebuild that failed after a drop or rename was undone ([bug-rebuild-in-intermediate-state.md](bug-rebuild-in-intermediate-state.md)).
 
 ## Cost
 

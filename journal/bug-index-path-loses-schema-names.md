@@ -14,19 +14,17 @@ The index recorded only the schemas that existed at its build, followed a rename
 
 ## Fix
 
-It records the names in the setting, including `"$user"`, and a rebuild keeps them. The writers may or may not follow a renamed schema, so a later
-replacement fails with 55000 if a call could select another function without it. The table's own schema is still followed.
-
-The reproduction stays open, as in PostgreSQL: DDL on a schema rebuilds nothing.
+None. The reproduction stays open, as in PostgreSQL: DDL on a schema rebuilds nothing.
 
 ## Failed attempts
 
 Rebuilding after such DDL, or refusing it, was undone ([bug-rebuild-in-intermediate-state.md](bug-rebuild-in-intermediate-state.md)).
+So was recording the names of the path ([bug-recorded-index-path-regressions.md](bug-recorded-index-path-regressions.md)).
 
 ## Cost
 
-That refusal. Speed was not measured.
+None.
 
 ## Tests
 
-The reproduction and `tallydb_index_search_path.sql`.
+The reproductions under Symptom.

@@ -14,16 +14,16 @@ After a function was replaced, a lookup missed rows, and `ATTACH PARTITION` fail
 
 ## Fix
 
-It copies the path that all existing partitions share, if there is one.
+Recorded and inferred paths are deleted, and a rebuild uses the path of its session ([bug-recorded-index-path-regressions.md](bug-recorded-index-path-regressions.md)).
 
 ## Failed attempts
 
-None. Updating the parent in `REINDEX` was rejected, because it would lock the parent after the partition.
+Copying the path that all partitions share still recorded a wrong one for a restored table.
 
 ## Cost
 
-A scan of the catalog's tables for each inherited index that calls a function; not measured. If all partitions are dropped, the original path applies again.
+None.
 
 ## Tests
 
-The reproduction.
+The reproductions under Symptom.

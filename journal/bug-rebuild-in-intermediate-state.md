@@ -23,18 +23,16 @@ could not run with it.
 ## Fix
 
 Only a replacement rebuilds, as in release 0.2.0, and it succeeds or fails as a whole. The state in which an index refused writes, and the locks on names, are deleted.
-In a rebuild, no handler catches a name resolution error. If the index's path gives one, the rebuild uses the session's path, provided that it extends the index's, hides no callee
-and belongs to a role with the owner's privileges. An inferred path has only the schemas that a name requires, so a word that is no type has no effect.
 
 ## Failed attempts
 
 The deleted mechanism was the attempt to fix [bug-recreated-callee-leaves-index-stale.md](bug-recreated-callee-leaves-index-stale.md), which is open again.
 Deferring on more errors and retrying after `GRANT` was rejected without being built: a call can also select another overload temporarily, with no error.
+Uncatchable name resolution errors were undone too ([bug-recorded-index-path-regressions.md](bug-recorded-index-path-regressions.md)).
 
 ## Cost
 
-Three reproductions are open again, all of migrations that change an immutable function's results without replacing it. A replacement fails if a callee is missing or not yet
-granted to the table's owner, even if the function means to catch that error. Speed was not measured.
+Three reproductions are open again, all of migrations that change an immutable function's results without replacing it. Speed was not measured.
 
 ## Tests
 

@@ -18,19 +18,22 @@ call could then select another function than it does for the table's writers. A 
 
 ## Fix
 
-An index records the path of its build (`Index::search_schemas`). `ddl/index_callees.cc` resolves the calls in that path, and the rebuild uses it.
-An index of release 0.2.0 or of a restored dump has none, so the path is inferred, and the DDL fails with 55000 if that is ambiguous. A rewrite fails
-with 55000 if the path of its session selects other functions. A rebuild under an open cursor or statement of the session fails with 55006, as `REINDEX` does.
+Partial; the first reproduction stays open. `CheckPathHasTableCallees` refuses its first two cases with 55000: the session's path
+omits the table's schema, whose function a body calls by an unqualified name. Other wrong paths still corrupt an index, as in release 0.2.0: for example, that of the third case, which has both
+schemas in another order, or one that omits a callee's schema which is not the table's.
+
+A temporary function matches only a body that contains `pg_temp`. A role with a schema of its own can still cause a rebuild of another role's index, and so lock the table:
+the name trust rule does not restrict the owner's own writes, so the owner may really call that role's function.
+A rebuild under an open cursor or statement of the session fails with 55006, as `REINDEX` does.
 
 ## Failed attempts
 
-None was built. Ignoring callers in other schemas was rejected: their unqualified calls can select the replaced function, so their indexes would become
-stale.
+Recording the path of each build was undone ([bug-recorded-index-path-regressions.md](bug-recorded-index-path-regressions.md)).
 
 ## Cost
 
-The three refusals, and an optional catalog field that release 0.2.0 ignores and drops. A replacement reads the bodies of all indexed functions; not measured.
+The two refusals. Tenants with equal function names need a `SET search_path` clause on each indexed function before they can replace a callee. Speed was not measured.
 
 ## Tests
 
-The reproduction, `tallydb_index_callees.sql`, and `test_definitions_of_previous_release` in `test_schema_repairs.py`.
+The reproductions, `tallydb_index_callees.sql` and `tallydb_index_search_path.sql`.

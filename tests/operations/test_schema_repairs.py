@@ -165,7 +165,7 @@ def test_definitions_of_previous_release(old_group):
         assert query_value(writer, lookup) == 99
         writer.execute("REINDEX TABLE accounts")
         assert query_value(writer, lookup) == 98
-        migration.execute(function.format("tenant.add_offset", "$1 + 3"))
+        migration.execute("SET search_path = tenant;" + function.format("add_offset", "$1 + 3"))
         assert query_value(writer, lookup) == 97
         with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="finalize"):
             writer.execute("ALTER TABLE accounts DROP note CASCADE")
@@ -175,13 +175,12 @@ def test_definitions_of_previous_release(old_group):
             writer.execute("DROP EXTENSION pg_trgm")
     restart_group(old_group, get_release_executable("0.2.0"))
     with old_group.connect() as writer:
-        # The comment makes this release store the table without the path of its index.
-        writer.execute("SET search_path = tenant; COMMENT ON TABLE accounts IS 'x'")
+        writer.execute("SET search_path = tenant")
         writer.execute("BEGIN; ALTER FUNCTION make_code RENAME TO get_code")
         assert query_value(writer, "TABLE codes") is False
         writer.execute("ROLLBACK")
     restart_group(old_group)
     with old_group.connect() as writer:
-        writer.execute(function.format("tenant.add_offset", "$1 + 4") + "SET search_path = tenant")
+        writer.execute("SET search_path = tenant;" + function.format("add_offset", "$1 + 4"))
         assert query_value(writer, lookup) == 96
     stop_and_verify(old_group)

@@ -67,7 +67,7 @@ struct NameTrust {
   std::vector<ObjectId> untrusted_role_ids;  // The callers, which control the search path.
   std::vector<ObjectId> trusted_role_ids;    // The current role, and the running routine's owner.
   bool is_path_fixed = false;  // A routine's SET clause has replaced the callers' path.
-  // An automatic rebuild uses the path of its index, so a caller counts as a third role.
+  // An automatic rebuild must call the replaced function, so its owner counts as a third role.
   bool is_index_rebuild = false;
 
   auto operator<=>(const NameTrust&) const = default;

@@ -132,17 +132,6 @@ inline constexpr IndexMethod kIndexMethods[] = {IndexMethod::kBtree, IndexMethod
 // Returns, for example, "btree".
 std::string_view GetIndexMethodName(IndexMethod method);
 
-// An element of the search path of an index. It means the schema that has `name`, or the one with
-// `id` if no schema has that name or if `id` is the schema of the table. "$user" is the name of
-// the table's owner. The schema need not exist.
-struct IndexSchema {
-  ObjectId id = kNoObjectId;
-  std::string name;
-  bool is_inferred = false;  // It was not in the path of a session, so its precedence is unknown.
-
-  auto operator<=>(const IndexSchema&) const = default;
-};
-
 struct Index {
   ObjectId id = kNoObjectId;
   std::string name;
@@ -181,10 +170,6 @@ struct Index {
   // is false.
   bool is_deferrable = false;
   bool is_initially_deferred = false;
-
-  // Only if the index calls a routine: the search path of its build, which an automatic rebuild
-  // uses too (ddl/stale_indexes.h). Empty if it is unknown.
-  std::vector<IndexSchema> search_schemas;
 
   bool IsDeclaredUnique() const { return is_unique || is_deferrable; }
   bool IsInverted() const { return method == IndexMethod::kGin; }

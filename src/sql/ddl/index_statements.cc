@@ -85,7 +85,6 @@ void SwapIndexEntries(Table& table, ObjectId index_id, ObjectId copy_id) {
   std::swap(index.keyspace, replaced.keyspace);
   std::swap(index.has_version2_entries, replaced.has_version2_entries);
   std::swap(index.is_unmaintained, replaced.is_unmaintained);
-  std::swap(index.search_schemas, replaced.search_schemas);
   index.is_newer_than_snapshot = replaced.is_newer_than_snapshot;
   index.is_valid = true;
   replaced.is_valid = false;
@@ -93,8 +92,8 @@ void SwapIndexEntries(Table& table, ObjectId index_id, ObjectId copy_id) {
 
 }  // namespace
 
-Status RebuildIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id, bool is_concurrent,
-                    std::vector<IndexSchema> search_schemas) {
+Status RebuildIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id,
+                    bool is_concurrent) {
   ASSIGN_OR_RETURN(const Relation relation,
                    LockIndex(editor, table_id, index_id,
                              is_concurrent ? TableLockMode::kShareUpdateExclusive
@@ -103,7 +102,6 @@ Status RebuildIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id, 
   if (IsPrimaryKey(*relation.table, index_id)) return MakeOkStatus();
   Index copy = *relation.index;
   copy.name.clear();
-  copy.search_schemas = std::move(search_schemas);
   copy.constraint_id = kNoObjectId;
 
   copy.inherited_id = kNoObjectId;

@@ -8,9 +8,7 @@ Status CreateIndex(SchemaEditor& editor, const PgQuery__IndexStmt& statement);
 Status RebuildIndexes(SchemaEditor& editor, const PgQuery__ReindexStmt& statement);
 bool IsConcurrentRebuild(const PgQuery__ReindexStmt& statement);
 
-// Builds a copy of a secondary index, and gives the index the keyspace of the copy. It records
-// `search_schemas` or, if that is empty, the search path of the session.
-Status RebuildIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id, bool is_concurrent,
-                    std::vector<IndexSchema> search_schemas = {});
+// Builds a copy of a secondary index, and gives the index the keyspace of the copy.
+Status RebuildIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id, bool is_concurrent);
 
 }  // namespace tallydb::sql

@@ -12,7 +12,6 @@
 #include "sql/ddl/policy_statements.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_editor.h"
-#include "sql/routines/routine_host.h"
 #include "sql/system/object_names.h"
 #include "sql/types/session_services.h"
 #include "sql/types/strings.h"
@@ -134,12 +133,6 @@ void SchemaEditor::Put(CatalogObject object) {
   if (const Routine* routine = GetCatalog().FindRoutine(id))
     original_routines_.try_emplace(id, routine);
   inputs_.catalog.Put(std::move(object));
-}
-
-Status SchemaEditor::RunSubtransaction(absl::FunctionRef<Status()> action) {
-  Status status = GetRoutineHost().RunSubtransaction(action);
-  if (!status.IsOk()) identifier_allocator_.reset();  // The rollback has released its locks.
-  return status;
 }
 
 void SchemaEditor::Remove(ObjectId id) {
@@ -436,12 +429,13 @@ Result<ObjectId> SchemaEditor::BeginCreate(const PgQuery__RangeVar& variable, bo
   return kNoObjectId;
 }
 
-Status SchemaEditor::LockName(ObjectId schema_id, std::string_view name, TableLockMode mode) {
+Status SchemaEditor::LockName(ObjectId schema_id, std::string_view name) {
   if (schema_id == kBootstrapRoleId)  // The name of a role.
     RETURN_IF_ERROR(LockVersion1Roles(GetStatement(), kRoleChangeLock));
   // Prepared transactions store their locks, so the hash function must never change.
   const uint32_t seed = schema_id ^ kPublicSchemaOid;
-  return LockObject(XXH32(name.data(), name.size(), seed) | kNameLockFlag, mode);
+  return LockObject(XXH32(name.data(), name.size(), seed) | kNameLockFlag,
+                    TableLockMode::kExclusive);
 }
 
 Status SchemaEditor::ReserveName(ObjectId schema_id, std::string_view name) {

@@ -87,8 +87,6 @@ class SchemaEditor {
     identifier_allocator_.reset();
     return inputs_.restart_transaction(should_commit);
   }
-  // Undoes the effects of `action` if it fails.
-  Status RunSubtransaction(absl::FunctionRef<Status()> action);
   void SendNotice(std::string message, StatusCode code = StatusCode::kSuccessfulCompletion);
   // For IF EXISTS and IF NOT EXISTS: turns `error` into a notice if `should_skip`.
   Status SkipErrorIf(bool should_skip, Status error);
@@ -149,8 +147,7 @@ class SchemaEditor {
   Result<ObjectId> BeginCreate(const PgQuery__RangeVar& variable, bool is_existing_ok);
   // Keeps other transactions from taking the name. `schema_id` is kNoObjectId for that of a schema,
   // kBootstrapRoleId for that of a role, and kDatabaseObjectId for that of an extension.
-  Status LockName(ObjectId schema_id, std::string_view name,
-                  TableLockMode mode = TableLockMode::kExclusive);
+  Status LockName(ObjectId schema_id, std::string_view name);
   // Locks a relation name. Fails with kDuplicateTable.
   Status ReserveName(ObjectId schema_id, std::string_view name);
   // Locks the name of a type or of a table's row type. Fails with kDuplicateObject.

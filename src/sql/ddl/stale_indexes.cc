@@ -1,163 +1,147 @@
 #include "sql/ddl/stale_indexes.h"
 
+#include <absl/strings/str_replace.h>
+
 #include "base/fiber.h"
-#include "sql/analyzer/scope.h"
 #include "sql/analyzer/write_rules.h"
-#include "sql/ddl/concurrent_index.h"
-#include "sql/ddl/index_callees.h"
+#include "sql/catalog/bound_text.h"
 #include "sql/ddl/index_statements.h"
-#include "sql/routines/routine_host.h"
-#include "sql/system/name_resolver.h"
-#include "sql/types/text_format.h"
+#include "sql/ddl/row_type_uses.h"
+#include "sql/system/builtin_functions.h"
+#include "sql/types/strings.h"
 
 namespace tallydb::sql {
 namespace {
 
 bool HaveEqualBehavior(const Routine& left, const Routine& right) {
   const auto get_fields = [](const Routine& routine) {
-    return std::tie(routine.body, routine.is_strict, routine.settings,
-                    routine.aggregate.transition_function, routine.aggregate.final_function,
-                    routine.aggregate.initial_value);
-  };
-  const auto get_parameter_fields = [](const RoutineParameter& parameter) {
-    return std::tie(parameter.name, parameter.mode, parameter.default_expression);
+    return std::tie(routine.body, routine.is_strict, routine.settings);
   };
   return get_fields(left) == get_fields(right) &&
-         std::ranges::equal(left.parameters, right.parameters, {}, get_parameter_fields,
-                            get_parameter_fields);
+         std::ranges::equal(left.parameters, right.parameters, {},
+                            &RoutineParameter::default_expression,
+                            &RoutineParameter::default_expression);
 }
 
-// Waits for the transactions that build an index with such a routine; see LockIndexCallees.
-Result<std::vector<ObjectId>> LockReplacedRoutines(SchemaEditor& editor) {
+// A body resolves its calls when it runs, so any body that has the name can be a caller.
+bool CanCallRoutine(const Catalog& catalog, const Routine& caller, const Routine& callee) {
+  const auto calls_in_default = [&](const RoutineParameter& parameter) {
+    return std::ranges::count(ListBoundReferences(parameter.default_expression), callee.id) != 0;
+  };
+  if (std::ranges::any_of(caller.parameters, calls_in_default)) return true;
+  const std::string body = ' ' + ConvertToLowercase(caller.body) + ' ';
+  // Only a qualified name selects a temporary function.
+  if (catalog.IsTemporarySchema(callee.schema_id) && body.find("pg_temp") == std::string::npos)
+    return false;
+  return ContainsIdentifier(body, ConvertToLowercase(callee.name));
+}
+
+// Returns the replaced routines and their immutable callers. Waits for the transactions that build
+// an index with one of them.
+Result<std::vector<ObjectId>> LockAffectedRoutines(SchemaEditor& editor) {
   std::vector<ObjectId> routine_ids;
   for (const auto& [id, old_routine] : editor.GetOriginalRoutines()) {
     const Routine* routine = editor.GetCatalog().FindRoutine(id);
-    if (routine == nullptr || routine->IsTriggerFunction() ||
-        HaveEqualBehavior(*old_routine, *routine))
-      continue;
-    RETURN_IF_ERROR(editor.LockObject(id, TableLockMode::kAccessExclusive));
-    routine_ids.push_back(id);
+    if (routine != nullptr && !routine->IsTriggerFunction() &&
+        !HaveEqualBehavior(*old_routine, *routine))
+      routine_ids.push_back(id);
+  }
+  for (size_t i = 0; i < routine_ids.size(); ++i) {
+    RETURN_IF_ERROR(editor.LockObject(routine_ids[i], TableLockMode::kAccessExclusive));
+    const Catalog& catalog = editor.GetCatalog();
+    const Routine* callee = catalog.FindRoutine(routine_ids[i]);
+    for (const auto& [id, caller] : catalog.GetRoutines()) {
+      if (callee != nullptr && caller->volatility == Volatility::kImmutable &&
+          std::ranges::count(routine_ids, id) == 0 && CanCallRoutine(catalog, *caller, *callee))
+        routine_ids.push_back(id);
+    }
   }
   return routine_ids;
 }
 
-Status MakeUnknownIndexPathError(
-    const Catalog& catalog, ObjectId index_id,
-    std::string_view reason = "a name in its functions has several possible meanings") {
-  const Relation relation = catalog.FindRelation(index_id);
-  return MakeError(
-             StatusCode::kObjectNotInPrerequisiteState,
-             "cannot rebuild index \"{}.{}\": the search_path of its writers is unknown, and {}",
-             catalog.FindSchema(relation.table->schema_id)->name, relation.index->name, reason)
-      .WithHint("Set the search_path of the table's writers, and first run REINDEX.");
+bool HasUnqualifiedCall(const Routine& caller, std::string_view callee_name) {
+  const std::string call = ConvertToLowercase(callee_name) + '(';
+  // The space ends the identifier, and the underscore joins a qualified name to its schema.
+  const std::string body =
+      absl::StrReplaceAll(ConvertToLowercase(caller.body), {{"(", "( "}, {".", "_"}});
+  return ContainsIdentifier(' ' + body + ' ', call);
 }
 
-// True if `session_schemas` has each existing schema of `schemas`.
-bool ContainsIndexSchemas(const std::vector<IndexSchema>& session_schemas,
-                          const std::vector<IndexSchema>& schemas) {
-  return std::ranges::all_of(schemas, [&](const IndexSchema& entry) {
-    return entry.id == kNoObjectId || entry.id == kCatalogSchemaOid ||
-           std::ranges::count(session_schemas, entry.id, &IndexSchema::id) > 0;
-  });
-}
-
-Status AppendIndexIfStale(const SchemaEditor& editor,
-                          std::span<const ObjectId> replaced_routine_ids, const Table& table,
-                          const Index& index, std::vector<StaleIndex>& output) {
+// Fails if the session's path omits the schema of `table`, and one of `callers` has an unqualified
+// call of a function in it. For the table's owner, only the name of an affected routine of another
+// schema counts.
+Status CheckPathHasTableCallees(const SchemaEditor& editor, const Table& table, const Index& index,
+                                std::vector<const Routine*> callers,
+                                std::span<const ObjectId> affected_ids) {
   const Catalog& catalog = editor.GetCatalog();
-  const auto has_replaced_routine = [&](const IndexCallees& candidates) {
-    return std::ranges::any_of(replaced_routine_ids,
-                               [&](ObjectId id) { return candidates.routine_ids.contains(id); });
-  };
-  const IndexCallees callees = FindIndexCallees(
-      catalog, table, index,
-      {.can_infer_schemas = !HasRecordedPath(index), .searches_all_schemas = true});
-  StaleIndex stale_index{.table_id = table.id,
-                         .index_id = index.id,
-                         .search_schemas = callees.search_schemas,
-                         .calls_replaced_routine = has_replaced_routine(callees)};
-  // An index that was built on an empty table can have a path that lacks its callees.
-  bool can_be_stale = stale_index.calls_replaced_routine ||
-                      has_replaced_routine(FindIndexCallees(catalog, table, index));
-
-  ASSIGN_OR_RETURN(auto session_schemas,
-                   ListSessionSchemas(catalog, *editor.GetEvaluationContext().session));
-  Index session_index = index;
-  session_index.search_schemas = session_schemas;
-  for (IndexSchema& entry : session_index.search_schemas) {
-    entry.is_inferred =
-        HasRecordedPath(index) &&
-        std::ranges::count(index.search_schemas, entry.name, &IndexSchema::name) == 0;
+  if (std::ranges::count(catalog.GetSearchPath().schema_ids, table.schema_id) != 0 ||
+      catalog.IsTemporarySchema(table.schema_id))
+    return {};
+  const bool is_owner = catalog.HasPrivilegesOfRole(editor.GetRoleId(), table.access.owner_id);
+  const auto is_path_setting = [](const auto& setting) { return setting.first == "search_path"; };
+  for (size_t i = 0; i < callers.size(); ++i) {
+    const Routine& caller = *callers[i];
+    if (std::ranges::any_of(caller.settings, is_path_setting)) continue;
+    std::set<std::string_view> external_names;
+    for (const ObjectId id : affected_ids) {
+      const Routine* callee = catalog.FindRoutine(id);
+      if (callee == nullptr || !CanCallRoutine(catalog, caller, *callee)) continue;
+      if (callee->schema_id != table.schema_id) external_names.insert(callee->name);
+      if ((callee->schema_id == table.schema_id || callee->schema_id == caller.schema_id) &&
+          std::ranges::count(callers, callee) == 0)
+        callers.push_back(callee);
+    }
+    for (const auto& [id, callee] : catalog.GetRoutines()) {
+      if (callee->schema_id != table.schema_id || id == caller.id ||
+          (is_owner && !external_names.contains(callee->name)) ||
+          !FindBuiltinFunctions(callee->name).empty() || !HasUnqualifiedCall(caller, callee->name))
+        continue;
+      return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                       "cannot rebuild index \"{}\": function \"{}\" can call \"{}\" of schema "
+                       "\"{}\", which is not in search_path",
+                       index.name, caller.name, callee->name,
+                       catalog.FindSchema(table.schema_id)->name)
+          .WithHint(
+              "Give the function of the index a SET search_path clause, or qualify the call.");
+    }
+    YieldIfTimeSliceExpired();
   }
-  const IndexCallees session_callees =
-      FindIndexCallees(catalog, table, session_index, {.can_infer_schemas = false});
-  // The path of another role or tenant says nothing about the writers.
-  if (catalog.HasPrivilegesOfRole(editor.GetRoleId(), table.access.owner_id) &&
-      !callees.has_type_hidden_from_session &&
-      ContainsIndexSchemas(session_callees.search_schemas, callees.search_schemas)) {
-    const bool hides_callee = !std::ranges::includes(session_callees.calls, callees.calls);
-    can_be_stale |= !hides_callee && has_replaced_routine(session_callees);
-    stale_index.has_ambiguous_call = hides_callee || session_callees.is_ambiguous;
-    if (!hides_callee) stale_index.fallback_schemas = std::move(session_schemas);
-  }
-  if (!can_be_stale) return {};
-  if (callees.is_ambiguous) return MakeUnknownIndexPathError(catalog, index.id);
-  output.push_back(std::move(stale_index));
   return {};
 }
 
-Status RebuildWithSearchPath(SchemaEditor& editor, const StaleIndex& index,
-                             const std::vector<IndexSchema>& schemas) {
-  std::string search_path;
-  for (const IndexSchema& entry : schemas) {
-    const Schema* schema =
-        entry.name == kUserSchemaAlias ? nullptr : editor.GetCatalog().FindSchema(entry.id);
-    search_path += (search_path.empty() ? "" : ", ") +
-                   QuoteIdentifier(schema != nullptr ? schema->name : entry.name);
-  }
-  // A handler would compute other keys than for a writer that can resolve the name.
-  const ScopedValue propagates_name_errors(editor.GetRoutineHost().GetNameErrorPropagation(), true);
-  return editor.GetRoutineHost().RunWithRoutineSettings(
-      {.settings = {{"search_path", search_path}}, .access = {editor.GetRoleId()}}, [&] {
-        return RebuildIndex(editor, index.table_id, index.index_id, /*is_concurrent=*/false,
-                            schemas);
-      });
+// A statement locks a partition after planning. The lock on the parent makes it plan again.
+Status LockTableAfterParent(SchemaEditor& editor, ObjectId table_id) {
+  if (const Table* table = editor.GetCatalog().FindTable(table_id);
+      table != nullptr && table->IsPartition())
+    RETURN_IF_ERROR(LockTableAfterParent(editor, table->partition_bound.parent_id));
+  return editor.LockObject(table_id, TableLockMode::kAccessExclusive);
 }
 
 }  // namespace
 
 Result<std::vector<StaleIndex>> ListStaleIndexes(SchemaEditor& editor) {
-  ASSIGN_OR_RETURN(const std::vector<ObjectId> routine_ids, LockReplacedRoutines(editor));
+  ASSIGN_OR_RETURN(const std::vector<ObjectId> routine_ids, LockAffectedRoutines(editor));
   std::vector<StaleIndex> indexes;
   if (routine_ids.empty()) return indexes;
+  const auto is_affected = [&](const Routine* routine) {
+    return std::ranges::count(routine_ids, routine->id) != 0;
+  };
   for (const auto& [id, table] : editor.GetCatalog().GetTables()) {
+    if (table->IsPartitioned()) continue;
     for (const Index& index : table->indexes) {
-      if (table->IsPartitioned() || ListIndexRoutines(editor.GetCatalog(), index).empty()) continue;
-      RETURN_IF_ERROR(AppendIndexIfStale(editor, routine_ids, *table, index, indexes));
-      YieldIfTimeSliceExpired();
+      const std::vector<const Routine*> routines = ListIndexRoutines(editor.GetCatalog(), index);
+      if (std::ranges::none_of(routines, is_affected)) continue;
+      RETURN_IF_ERROR(CheckPathHasTableCallees(editor, *table, index, routines, routine_ids));
+      indexes.push_back({id, index.id});
     }
   }
   return indexes;
 }
 
 Status RebuildStaleIndex(SchemaEditor& editor, const StaleIndex& index) {
-  RETURN_IF_ERROR(editor.LockObject(index.table_id, TableLockMode::kAccessExclusive));
+  RETURN_IF_ERROR(LockTableAfterParent(editor, index.table_id));
   if (editor.GetCatalog().FindRelation(index.index_id).index == nullptr) return {};
-  bool is_unaffected = false;
-  Status status = editor.RunSubtransaction([&]() -> Status {
-    RETURN_IF_ERROR(RebuildWithSearchPath(editor, index, index.search_schemas));
-    // If the functions run without the replaced routine, the rollback keeps the writers' entries.
-    is_unaffected = !index.calls_replaced_routine;
-    if (!is_unaffected && !index.has_ambiguous_call) return {};
-    return MakeUnknownIndexPathError(editor.GetCatalog(), index.index_id);
-  });
-  if (is_unaffected) return {};
-  if (!IsNameResolutionError(status) || status.GetCode() == StatusCode::kInsufficientPrivilege)
-    return status;
-  // No writer can use a path with which the functions fail.
-  if (!index.fallback_schemas.empty())
-    return RebuildWithSearchPath(editor, index, index.fallback_schemas);
-  return MakeUnknownIndexPathError(editor.GetCatalog(), index.index_id, status.GetMessage());
+  return RebuildIndex(editor, index.table_id, index.index_id, /*is_concurrent=*/false);
 }
 
 }  // namespace tallydb::sql

@@ -7,7 +7,6 @@
 #include "sql/analyzer/schema_expressions.h"
 #include "sql/analyzer/write_rules.h"
 #include "sql/ddl/drop_statement.h"
-#include "sql/ddl/index_callees.h"
 #include "sql/ddl/index_methods.h"
 #include "sql/ddl/object_lookup.h"
 #include "sql/ddl/partition_statements.h"
@@ -510,7 +509,9 @@ Status TableEditor::CompleteIndex(Index& index, std::string_view column_names,
                      kMaximumIndexColumnCount);
   }
   RETURN_IF_ERROR(ResolveOperatorClasses(editor_.GetCatalog(), GetTable(), index));
-  RETURN_IF_ERROR(LockIndexCallees(editor_, GetTable(), index));
+  // No function may be replaced between the first entry and the commit.
+  for (const Routine* routine : ListIndexRoutines(editor_.GetCatalog(), index))
+    RETURN_IF_ERROR(editor_.LockObject(routine->id, TableLockMode::kAccessShare));
   if (index.name.empty()) {
     ASSIGN_OR_RETURN(index.name,
                      editor_.ReserveGeneratedName(GetTable(), column_names, name_label));

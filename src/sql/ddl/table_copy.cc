@@ -44,7 +44,6 @@ Status TableEditor::CopyIndexes(const Table& source, uint32_t options) {
   for (const Index* source_index : source.ListIndexes()) {
     Index index = *source_index;
     index.inherited_id = kNoObjectId;
-    index.search_schemas.clear();
 
     if ((options & kLikeComments) == 0) index.comment.clear();
     for (IndexColumn& column : index.columns) translate(column.column_index);

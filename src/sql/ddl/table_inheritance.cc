@@ -6,7 +6,6 @@
 #include "sql/catalog/trigram_operators.h"
 #include "sql/catalog/version1_expressions.h"
 #include "sql/ddl/drop_statement.h"
-#include "sql/ddl/index_callees.h"
 #include "sql/ddl/object_lookup.h"
 #include "sql/ddl/partition_statements.h"
 #include "sql/ddl/table_editor.h"
@@ -397,11 +396,6 @@ Status TableEditor::InheritIndex(const Table& parent, const Index& parent_index)
     return MakeOkStatus();
   }
   Index index = parent_index;
-  index.search_schemas = GetPartitionSearchSchemas(editor_.GetCatalog(), parent_index);
-  if (!is_new_) {
-    RETURN_IF_ERROR(CheckSessionHasIndexCallees(
-        editor_.GetCatalog(), *editor_.GetEvaluationContext().session, parent, {&index, 1}));
-  }
   index.inherited_id = parent_index.id;
   index.comment.clear();
   return AddIndexCopy(parent, std::move(index));

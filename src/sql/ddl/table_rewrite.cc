@@ -6,7 +6,6 @@
 #include "sql/analyzer/schema_expressions.h"
 #include "sql/analyzer/user_type_coercion.h"
 #include "sql/catalog/version1_expressions.h"
-#include "sql/ddl/index_callees.h"
 #include "sql/ddl/index_methods.h"
 #include "sql/ddl/row_type_uses.h"
 #include "sql/ddl/sequence_statements.h"
@@ -205,8 +204,6 @@ Status TableEditor::Rewrite(Table table, std::vector<std::string> expressions,
       original != nullptr && original->keyspace == table.keyspace) {
     RETURN_IF_ERROR(CheckSnapshotHasNewestRows(editor_.GetStatement(), table));
   }
-  RETURN_IF_ERROR(CheckSessionHasIndexCallees(
-      editor_.GetCatalog(), *editor_.GetEvaluationContext().session, table, table.indexes));
   RETURN_IF_ERROR(AssignNewKeyspaces(table));
   expressions.resize(table.columns.size());
   const Table old_table = GetTableWithDroppedColumns();

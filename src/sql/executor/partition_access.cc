@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/analyzer/write_rules.h"
 #include "sql/catalog/transaction_catalog.h"
 #include "transaction/errors.h"
 
@@ -31,6 +32,28 @@ Result<bool> TryLockPartitions(Execution& execution, const TableScanPlan& scan,
     return false;
   }
   return true;
+}
+
+// A plan keeps the bodies of its SQL functions. Returns true if an index of `partition` can have
+// been built with newer ones.
+bool HasIndexWithNewerFunction(const AnalyzedStatement& statement, const Catalog& catalog,
+                               const Table& partition) {
+  if (statement.routine_calls.empty()) return false;
+  const Catalog* planned_catalog = statement.routine_calls.front().catalog.get();
+  if (planned_catalog == nullptr || planned_catalog == &catalog) return false;
+  const auto is_new_function_index = [&](const Index& index) {
+    const Index* planned_index = planned_catalog->FindRelation(index.id).index;
+    return (planned_index == nullptr || planned_index->keyspace != index.keyspace) &&
+           !ListIndexRoutines(catalog, index).empty();
+  };
+  if (std::ranges::none_of(partition.indexes, is_new_function_index)) return false;
+  for (const auto& [id, planned_routine] : planned_catalog->GetRoutines()) {
+    const Routine* routine = catalog.FindRoutine(id);
+    if (routine != nullptr && planned_routine->language == RoutineLanguage::kSql &&
+        routine->body != planned_routine->body)
+      return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -92,6 +115,8 @@ Result<const Table*> LockPartition(Execution& execution, const Table& parent, Ob
                      "cannot use partition \"{}\" before its primary key is attached to \"{}\"",
                      partition->name, parent.primary_key->name);
   }
+  if (HasIndexWithNewerFunction(execution.GetPlan().statement, *catalog.Get(), *partition))
+    return MakePartitionChangedError(*partition);
   return partition;
 }
 

@@ -73,7 +73,6 @@ Status Interpreter::ExecuteWithHandlers(const Block& block) {
   const Status& error = caught.error;
   if (error.IsOk() || host_.IsFatal(error)) return error;
   if (host_.HasUntrustedRoles() && IsUntrustedNameError(error)) return error;
-  if (host_.GetNameErrorPropagation() && IsNameResolutionError(error)) return error;
   for (const ExceptionHandler& handler : block.handlers) {
     if (!CanHandle(handler, error.GetCode())) continue;
     if (error.GetCode() == StatusCode::kQueryCanceled) host_.ClearExpiredTimeout();

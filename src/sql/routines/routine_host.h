@@ -139,8 +139,6 @@ class RoutineHost : public RoutineCaller {
   // Runs `action` and closes the cursor, whose remaining rows survive RestartTransaction until
   // then.
   virtual Status RunCursorLoop(std::string_view name, Action action) = 0;
-  // While true, no exception handler catches an error that satisfies IsNameResolutionError.
-  bool& GetNameErrorPropagation() { return propagates_name_errors_; }
 
  protected:
   ~RoutineHost() = default;
@@ -148,7 +146,6 @@ class RoutineHost : public RoutineCaller {
  private:
   const Frame* innermost_frame_ = nullptr;
   int trigger_depth_ = 0;
-  bool propagates_name_errors_ = false;
   const TriggerCall* trigger_call_ = nullptr;
   Type last_record_type_;
 };

@@ -6,7 +6,6 @@
 
 #include "sql/analyzer/scope.h"
 #include "sql/catalog/bound_text.h"
-#include "sql/ddl/index_callees.h"
 #include "sql/executor/table_operations.h"
 #include "sql/planner/plan.h"
 #include "sql/session/restricted_operation.h"
@@ -86,7 +85,6 @@ Result<std::string> StoreViewResult(SessionContext& context, PortalTable& portal
   ASSIGN_OR_RETURN(std::string tag, RunSchemaCommand(context, portals, node, &target));
   if (target.table_id == kNoObjectId) return tag;
   const std::shared_ptr<const Table> view = context.GetCatalog().GetTables().at(target.table_id);
-  RETURN_IF_ERROR(CheckSessionHasIndexCallees(context.GetCatalog(), context, *view, view->indexes));
   const RestrictedOperation operation(context, portals);
   const ScopedValue<std::optional<ObjectId>> refuse_definitions(context.GetAlteredTableId(),
                                                                 view->id);

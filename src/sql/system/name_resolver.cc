@@ -181,13 +181,6 @@ bool IsUntrustedNameError(const Status& status) {
          status.GetMessage().starts_with(kUntrustedNameMessage);
 }
 
-bool IsNameResolutionError(const Status& status) {
-  const StatusCode code = status.GetCode();
-  return code == StatusCode::kUndefinedFunction || code == StatusCode::kAmbiguousFunction ||
-         code == StatusCode::kUndefinedObject || code == StatusCode::kUndefinedTable ||
-         code == StatusCode::kInvalidSchemaName || code == StatusCode::kInsufficientPrivilege;
-}
-
 Status CheckObjectIsTrusted(const Catalog& catalog, const QualifiedName& name, ObjectId object_id) {
   return CheckNameLookup(catalog, name, object_id, NameLookupKind::kRoutineOrType);
 }

@@ -36,8 +36,6 @@ Status CheckObjectIsTrusted(const Catalog& catalog, const QualifiedName& name, O
 // True for an error of CheckObjectIsTrusted. Code under a NameTrust must not catch it, or an index
 // entry would depend on the role that writes it.
 bool IsUntrustedNameError(const Status& status);
-// True if `status` reports a missing, ambiguous or inaccessible object.
-bool IsNameResolutionError(const Status& status);
 
 // Returns the schemas in which to look for `name`, in order. Fails with 3F000, with 42501 without
 // USAGE, and with 0A000 for another database.

@@ -19,7 +19,7 @@ SETUP = f"""DROP SCHEMA IF EXISTS tenant1, tenant2 CASCADE; CREATE SCHEMA tenant
 failures = []
 with TallyServer(24640) as server:
     first, second = Session(server.dsn), Session(server.dsn)
-    for search_path in ("tenant2", "DEFAULT"):
+    for search_path in ("tenant2", "DEFAULT", "tenant2, tenant1"):
         execute_checked(first, SETUP)
         execute_checked(second, f"SET search_path = {search_path}")
         if (result := second.execute(DEFINITION.format("tenant2.add_offset", "$1 + 1001"))).sqlstate:

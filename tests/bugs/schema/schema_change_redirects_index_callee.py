@@ -35,7 +35,7 @@ with TallyServer(24640) as server:
             {setup} CREATE TABLE public.accounts AS SELECT generate_series(1, 20) AS id, 0 AS balance;
             CREATE UNIQUE INDEX ON accounts (make_code(id))""")
         result = session.execute(migration)
-        assert result.sqlstate in ("", "55000", "0A000"), f"migration={migration!r} result={result}"
+        assert result.sqlstate in ("", "55000", "0A000", "42883"), f"case={name!r} result={result}"
         if IS_CONTROL:
             execute_checked(session, "REINDEX TABLE accounts")
         rows = execute_checked(session, "SELECT id FROM accounts WHERE make_code(id) = make_code(1)")

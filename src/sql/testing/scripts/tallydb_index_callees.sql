@@ -7,13 +7,9 @@ CREATE FUNCTION make_code(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGI
 CREATE TABLE accounts AS SELECT generate_series(1, 500) AS id;
 CREATE UNIQUE INDEX codes ON accounts (make_code(id));
 CREATE VIEW lookup AS SELECT id FROM accounts WHERE make_code(id) = 100;
--- A rebuild uses the path of the build.
 @other
-SET search_path = second;
+SET search_path = first, library;
 CREATE OR REPLACE FUNCTION library.add_offset(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 + 2';
--- A rewrite would use that of the session.
-ALTER TABLE first.accounts ADD PRIMARY KEY (id);
-> ERROR 55000
 @writer
 SET search_path = first, library;
 TABLE lookup;
@@ -37,10 +33,6 @@ ROLLBACK;
 DROP FUNCTION library.add_offset;
 INSERT INTO accounts VALUES (501);
 > ERROR 42883
-@other
-CREATE OR REPLACE FUNCTION second.add_offset(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 50 + $1';
-> ERROR 55000
-@writer
 -- The intermediate states of a migration change no entry, and writes work after its last step.
 CREATE FUNCTION add_offset(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1::code + (TABLE offsets); END';
 CREATE DOMAIN code AS int;
@@ -51,14 +43,6 @@ INSERT INTO accounts VALUES (500);
 > ERROR 23505
 INSERT INTO accounts VALUES (501);
 DELETE FROM accounts WHERE id = 1;
--- The schema of the table keeps its position in the path when another takes its name.
-@other
-ALTER SCHEMA first RENAME TO archive; CREATE SCHEMA first;
-CREATE FUNCTION first.add_offset(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 + 60';
-CREATE OR REPLACE FUNCTION archive.add_offset(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 + 6';
-SET search_path = archive;
-TABLE lookup;
-> 94
 -- A SET clause applies to the callees, and dynamic SQL has callees too.
 ALTER FUNCTION make_code SET search_path = second;
 TABLE lookup;
@@ -69,30 +53,3 @@ CREATE OR REPLACE FUNCTION second.add_offset(int) RETURNS int IMMUTABLE LANGUAGE
 CREATE OR REPLACE FUNCTION second."Get Offset"() RETURNS int STABLE LANGUAGE sql AS 'SELECT 8';
 TABLE lookup;
 > 92
--- A restore builds an index with an empty path, so the path is inferred.
-CREATE FUNCTION library.get_base() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 1';
-CREATE DOMAIN second.amount AS int;
-CREATE FUNCTION public.add_base(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1::amount + get_base(); END';
-SET search_path = '';
-CREATE TABLE public.entries (id int); CREATE INDEX ON public.entries (public.add_base(id));
-SET search_path = public, library, second;
-INSERT INTO entries SELECT generate_series(1, 500);
-CREATE OR REPLACE FUNCTION library.get_base() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 2';
-SELECT id FROM entries WHERE add_base(id) = 100;
-> 98
-CREATE FUNCTION public.get_base() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 2';
-CREATE OR REPLACE FUNCTION public.get_base() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 3';
-> ERROR 55000
-REINDEX TABLE entries;
-CREATE OR REPLACE FUNCTION public.get_base() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 3';
-SELECT id FROM entries WHERE add_base(id) = 100;
-> 97
--- A partition has the path of the partitioned index.
-CREATE TABLE postings (id int) PARTITION BY RANGE (id); CREATE INDEX ON postings (add_base(id));
-@writer
-CREATE TABLE public.all_postings PARTITION OF public.postings DEFAULT;
-@other
-INSERT INTO postings SELECT generate_series(1, 500);
-CREATE OR REPLACE FUNCTION public.get_base() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 2';
-SELECT id FROM postings WHERE add_base(id) = 100;
-> 98

@@ -1,37 +1,5 @@
--- An automatic rebuild does not guess the search_path of the writers. A restore records none.
-CREATE SCHEMA library; CREATE ROLE maintainer; CREATE ROLE ledger; GRANT ALL ON SCHEMA public TO maintainer, ledger;
-CREATE FUNCTION library.round(float8, int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1::int';
-CREATE DOMAIN library.amount AS numeric(9, 2); CREATE DOMAIN public.amount AS numeric(9, 1);
-CREATE FUNCTION make_code(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN round($1::float8, 2); END';
-CREATE TABLE accounts (id int);
-SET search_path = '';
-CREATE UNIQUE INDEX ON public.accounts (public.make_code(id));
-SET search_path = library, public;
-INSERT INTO accounts VALUES (1);
-CREATE OR REPLACE FUNCTION round(float8, int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1::int + 100';
-> ERROR 55000
-CREATE OR REPLACE FUNCTION public.make_code(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1::amount::int';
-> ERROR 55000
-REINDEX TABLE accounts;
-CREATE OR REPLACE FUNCTION round(float8, int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1::int + 100';
-INSERT INTO accounts VALUES (1);
-> ERROR 23505
--- The writers may or may not follow a renamed schema, unless the path has both names.
-BEGIN; ALTER SCHEMA library RENAME TO archive;
-CREATE OR REPLACE FUNCTION archive.round(float8, int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 0';
-> ERROR 55000
-ROLLBACK;
-SET search_path = library, archive, public;
-REINDEX TABLE accounts;
-ALTER SCHEMA library RENAME TO archive;
-INSERT INTO accounts VALUES (1);
-> ERROR 23505
--- REFRESH computes the entries with the path of its session.
-CREATE MATERIALIZED VIEW public.copies AS TABLE accounts; CREATE INDEX ON copies (make_code(id));
-REFRESH MATERIALIZED VIEW copies;
-RESET search_path;
-REFRESH MATERIALIZED VIEW copies;
-> ERROR 55000
+-- An automatic rebuild uses the search_path of its session.
+CREATE ROLE maintainer; CREATE ROLE ledger; GRANT ALL ON SCHEMA public TO maintainer, ledger;
 -- The owner of a callee can change it without privileges on the table.
 SET ROLE maintainer;
 CREATE FUNCTION add_offset(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1';
@@ -61,34 +29,24 @@ CREATE OR REPLACE FUNCTION add_offset(bigint) RETURNS int IMMUTABLE LANGUAGE sql
 > ERROR 42501
 DROP FUNCTION add_offset(bigint);
 RESET ROLE;
--- "$user" is the owner of the table, whose schema did not exist at the build.
-CREATE SCHEMA AUTHORIZATION ledger;
-CREATE FUNCTION ledger.add_offset(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 + 10';
-CREATE OR REPLACE FUNCTION ledger.add_offset(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 + 40';
-INSERT INTO entries VALUES (1);
-> ERROR 23505
--- A comment separates a qualifier from its name.
-GRANT USAGE ON SCHEMA archive TO ledger;
-CREATE OR REPLACE FUNCTION ledger.add_offset(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT archive./* */round($1::float8, 2)';
-CREATE OR REPLACE FUNCTION archive.round(float8, int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1::int + 200';
-INSERT INTO entries VALUES (1);
-> ERROR 23505
--- In a rebuild, a handler does not turn a missing or inaccessible callee into a NULL key.
-CREATE FUNCTION try_key(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT floor($1)::int';
-CREATE TABLE payments AS SELECT 1 AS id; CREATE UNIQUE INDEX ON payments (try_key(id));
-ALTER TABLE payments OWNER TO ledger;
-CREATE OR REPLACE FUNCTION try_key(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS
-  'BEGIN RETURN tenant.floor($1); EXCEPTION WHEN others THEN RETURN NULL; END';
-> ERROR 3F000
-CREATE SCHEMA tenant; CREATE FUNCTION tenant.floor(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 7';
-CREATE OR REPLACE FUNCTION try_key(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS
-  'BEGIN RETURN tenant.floor($1); EXCEPTION WHEN others THEN RETURN NULL; END';
-> ERROR 42501
--- A tenant's overload does not reach the index of a shared table.
-SET search_path = tenant, "$user", public;
-CREATE OR REPLACE FUNCTION tenant.floor(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 8';
-CREATE OR REPLACE FUNCTION public.try_key(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT floor($1)::int + 0';
+-- It does not call another tenant's function in place of the one in the table's schema.
+CREATE SCHEMA tenant1; CREATE SCHEMA tenant2 AUTHORIZATION maintainer; SET search_path = tenant1;
+CREATE FUNCTION add_fee(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 + 1';
+CREATE FUNCTION make_code(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS
+  'BEGIN RETURN add_fee($1); EXCEPTION WHEN others THEN RETURN NULL; END';
+CREATE FUNCTION make_qualified_code(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT tenant1.add_fee($1)';
+CREATE TABLE accounts AS SELECT 1 AS id;
+CREATE UNIQUE INDEX ON accounts (make_code(id)); CREATE INDEX ON accounts (make_qualified_code(id));
+SET ROLE maintainer; SET search_path = tenant2;
+CREATE FUNCTION add_fee(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 + 1';
+CREATE OR REPLACE FUNCTION add_fee(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 + 2';
 > ERROR 55000
-RESET search_path;
-INSERT INTO payments VALUES (1);
+-- Another role cannot hide the callee by changing a function whose name is any word of the body.
+CREATE FUNCTION "begin"() RETURNS int LANGUAGE sql AS 'SELECT 1';
+ALTER FUNCTION "begin" STRICT;
+> ERROR 55000
+RESET ROLE;
+ALTER FUNCTION tenant1.make_code SET search_path = tenant1;
+CREATE OR REPLACE FUNCTION add_fee(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 + 2';
+INSERT INTO tenant1.accounts VALUES (1);
 > ERROR 23505
