@@ -19,7 +19,7 @@ call could then select another function than it does for the table's writers. A 
 ## Fix
 
 Partial; the first reproduction stays open. `CheckPathHasTableCallees` refuses its first two cases with 55000: the session's path
-omits the table's schema, whose function a body calls by an unqualified name. Other wrong paths still corrupt an index, as in release 0.2.0: for example, that of the third case, which has both
+omits the schema of a nonempty table, and a body calls a function of that schema by an unqualified name. Other wrong paths still corrupt an index, as in release 0.2.0: for example, that of the third case, which has both
 schemas in another order, or one that omits a callee's schema which is not the table's.
 
 A temporary function matches only a body that contains `pg_temp`. A role with a schema of its own can still cause a rebuild of another role's index, and so lock the table:

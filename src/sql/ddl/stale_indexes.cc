@@ -131,8 +131,8 @@ Result<std::vector<StaleIndex>> ListStaleIndexes(SchemaEditor& editor) {
     for (const Index& index : table->indexes) {
       const std::vector<const Routine*> routines = ListIndexRoutines(editor.GetCatalog(), index);
       if (std::ranges::none_of(routines, is_affected)) continue;
-      RETURN_IF_ERROR(CheckPathHasTableCallees(editor, *table, index, routines, routine_ids));
-      indexes.push_back({id, index.id});
+      indexes.push_back(
+          {id, index.id, CheckPathHasTableCallees(editor, *table, index, routines, routine_ids)});
     }
   }
   return indexes;
@@ -141,6 +141,14 @@ Result<std::vector<StaleIndex>> ListStaleIndexes(SchemaEditor& editor) {
 Status RebuildStaleIndex(SchemaEditor& editor, const StaleIndex& index) {
   RETURN_IF_ERROR(LockTableAfterParent(editor, index.table_id));
   if (editor.GetCatalog().FindRelation(index.index_id).index == nullptr) return {};
+  if (!index.path_status.IsOk()) {
+    const KeyRange range =
+        MakeKeyspaceRange(editor.GetCatalog().FindTable(index.table_id)->keyspace);
+    ASSIGN_OR_RETURN(const auto rows, editor.GetStatement().Scan(range, ScanDirection::kForward,
+                                                                 ReadScope::kLatest));
+    ASSIGN_OR_RETURN(const bool has_row, rows->Advance());
+    if (has_row) return index.path_status;
+  }
   return RebuildIndex(editor, index.table_id, index.index_id, /*is_concurrent=*/false);
 }
 

@@ -11,6 +11,7 @@ namespace tallydb::sql {
 struct StaleIndex {
   ObjectId table_id = kNoObjectId;
   ObjectId index_id = kNoObjectId;
+  Status path_status;  // An error refuses the rebuild unless the table is empty.
 };
 
 // Call after the last change of a statement.
