@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <mutex>
+#include <system_error>
 #include <thread>
 
 namespace tallydb {
@@ -94,8 +95,17 @@ void AddressResolver::ResolveAddress(const std::string& host_and_port, Callback 
     state_->PostResult(std::move(callback), name.addresses);
   }
   if (std::exchange(name.has_query, true)) return;
-  // getaddrinfo cannot be canceled.
-  std::thread([state = state_, host_and_port] { state->RunQuery(host_and_port); }).detach();
+  try {
+    // getaddrinfo cannot be canceled.
+    std::thread([state = state_, host_and_port] { state->RunQuery(host_and_port); }).detach();
+  } catch (const std::system_error& error) {
+    name.has_query = false;
+    for (Callback& waiter : std::exchange(name.waiters, {})) {
+      state_->PostResult(std::move(waiter), MakeError(StatusCode::kOutOfMemory,
+                                                      "cannot start a thread to resolve {}: {}",
+                                                      host_and_port, error.what()));
+    }
+  }
 }
 
 }  // namespace tallydb
