@@ -1,7 +1,7 @@
-"""An index becomes stale if its writers search other schemas than its recorded search_path selects.
+"""An index becomes stale if its writers search other schemas than the session that builds it.
 
-Cause: writers evaluate its function with their own search_path, and ListStaleIndexes
-(src/sql/ddl/stale_indexes.cc) knows only the recorded one. --control runs REINDEX.
+Cause: writers evaluate its function with their own search_path, and a rebuild
+with that of its session. --control runs REINDEX.
 """
 from function_definitions import format_function
 from schema_support import IS_CONTROL, execute_checked, report_failures
