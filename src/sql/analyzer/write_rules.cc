@@ -227,6 +227,16 @@ Result<Expression*> AnalyzeStoredCondition(StatementBuilder& builder, std::strin
   return builder.CoerceArgument(value, TypeId::kBool, "CHECK");
 }
 
+bool HaveEqualBehavior(const Routine& left, const Routine& right) {
+  const auto get_fields = [](const Routine& routine) {
+    return std::tie(routine.body, routine.is_strict, routine.settings);
+  };
+  return get_fields(left) == get_fields(right) &&
+         std::ranges::equal(left.parameters, right.parameters, {},
+                            &RoutineParameter::default_expression,
+                            &RoutineParameter::default_expression);
+}
+
 std::vector<const Routine*> ListIndexRoutines(const Catalog& catalog, const Index& index) {
   std::string text = index.predicate;
   for (const IndexColumn& column : index.columns) text += ' ' + column.expression;

@@ -17,6 +17,8 @@ Result<Expression*> AnalyzeStoredCondition(StatementBuilder& builder, std::strin
                                            const Table& table, SlotRange row_slots);
 // Returns the functions that the expressions and the predicate of `index` name.
 std::vector<const Routine*> ListIndexRoutines(const Catalog& catalog, const Index& index);
+// Compares the properties of two versions of a routine that determine its results.
+bool HaveEqualBehavior(const Routine& left, const Routine& right);
 
 Result<IndexExpressions> AnalyzeIndexExpressions(StatementBuilder& builder, const Table& table,
                                                  const Index& index, SlotRange row_slots);

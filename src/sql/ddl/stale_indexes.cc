@@ -1,6 +1,7 @@
 #include "sql/ddl/stale_indexes.h"
 
 #include <absl/strings/str_replace.h>
+#include <re2/re2.h>
 
 #include "base/fiber.h"
 #include "sql/analyzer/write_rules.h"
@@ -12,16 +13,6 @@
 
 namespace tallydb::sql {
 namespace {
-
-bool HaveEqualBehavior(const Routine& left, const Routine& right) {
-  const auto get_fields = [](const Routine& routine) {
-    return std::tie(routine.body, routine.is_strict, routine.settings);
-  };
-  return get_fields(left) == get_fields(right) &&
-         std::ranges::equal(left.parameters, right.parameters, {},
-                            &RoutineParameter::default_expression,
-                            &RoutineParameter::default_expression);
-}
 
 // A body resolves its calls when it runs, so any body that has the name can be a caller.
 bool CanCallRoutine(const Catalog& catalog, const Routine& caller, const Routine& callee) {
@@ -61,9 +52,13 @@ Result<std::vector<ObjectId>> LockAffectedRoutines(SchemaEditor& editor) {
 
 bool HasUnqualifiedCall(const Routine& caller, std::string_view callee_name) {
   const std::string call = ConvertToLowercase(callee_name) + '(';
+  static const RE2 kCommentOrLiteral(R"((?s)--[^\n]*|/\*.*?\*/|'[^']*')");
+  static const RE2 kSpaceBeforeArguments(R"(\s+\()");
+  std::string body = ConvertToLowercase(caller.body);
+  RE2::GlobalReplace(&body, kCommentOrLiteral, " ");
+  RE2::GlobalReplace(&body, kSpaceBeforeArguments, "(");
   // The space ends the identifier, and the underscore joins a qualified name to its schema.
-  const std::string body =
-      absl::StrReplaceAll(ConvertToLowercase(caller.body), {{"(", "( "}, {".", "_"}});
+  absl::StrReplaceAll({{"(", "( "}, {".", "_"}, {"\"", ""}}, &body);
   return ContainsIdentifier(' ' + body + ' ', call);
 }
 

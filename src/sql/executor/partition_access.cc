@@ -50,7 +50,7 @@ bool HasIndexWithNewerFunction(const AnalyzedStatement& statement, const Catalog
   for (const auto& [id, planned_routine] : planned_catalog->GetRoutines()) {
     const Routine* routine = catalog.FindRoutine(id);
     if (routine != nullptr && planned_routine->language == RoutineLanguage::kSql &&
-        routine->body != planned_routine->body)
+        !HaveEqualBehavior(*routine, *planned_routine))
       return true;
   }
   return false;

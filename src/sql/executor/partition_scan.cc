@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "sql/analyzer/write_rules.h"
 #include "sql/catalog/transaction_catalog.h"
 #include "sql/executor/key_ranges.h"
 #include "sql/executor/operators.h"
@@ -148,6 +149,22 @@ class PartitionScan final : public BasicOperator<TableScanPlan> {
     return current_->scan->Open();
   }
 
+  // `index` can be that of the snapshot, but the scan computes its bounds with current functions.
+  Result<bool> HasKeysOfReplacedFunction(const Index& index) {
+    ASSIGN_OR_RETURN(const Catalog* old_catalog, FindSnapshotCatalog());
+    if (old_catalog == nullptr) return false;
+    const Catalog& catalog = *execution_.GetEnvironment().catalog->Get();
+    const Index* current_index = catalog.FindRelation(index.id).index;
+    if ((current_index != nullptr && current_index->keyspace == index.keyspace) ||
+        ListIndexRoutines(*old_catalog, index).empty())
+      return false;
+    for (const auto& [id, old_routine] : old_catalog->GetRoutines()) {
+      const Routine* routine = catalog.FindRoutine(id);
+      if (routine != nullptr && !HaveEqualBehavior(*routine, *old_routine)) return true;
+    }
+    return false;
+  }
+
   Result<std::unique_ptr<Input>> CreateInput(const Table& partition) {
     auto input = std::make_unique<Input>();
     input->source = source_;
@@ -158,6 +175,8 @@ class PartitionScan final : public BasicOperator<TableScanPlan> {
       index = partition.FindInheritedIndex(index->id);
       if (index == nullptr || (reads_snapshot_ && index->is_newer_than_snapshot))
         return MakePartitionChangedError(partition);
+      ASSIGN_OR_RETURN(const bool has_outdated_keys, HasKeysOfReplacedFunction(*index));
+      if (has_outdated_keys) return MakePartitionChangedError(partition);
     }
     input->scan = CreateTableScan(input->plan, execution_);
     return input;

@@ -1,0 +1,32 @@
+# A partition's index and a statement used different versions of a function
+
+## Found by
+
+An independent model tester (index rebuilds and replica access).
+
+## Symptom
+
+A `STABLE` function missed a row while an indexed function was replaced: `schema/partition_read_misses_row_after_replacement`. An insertion
+stored a duplicate in a partition that was attached after a change of `STRICT` or a default:
+`schema/attached_partition_uses_previous_function`.
+
+## Cause
+
+The scan searched the index of its snapshot with a key of the current function. The check for the opposite order compared only function
+bodies.
+
+## Fix
+
+Both cases fail with 40001, by the comparison that decides a rebuild.
+
+## Failed attempts
+
+None.
+
+## Cost
+
+That 40001 can occur at READ COMMITTED.
+
+## Tests
+
+Both reproductions.

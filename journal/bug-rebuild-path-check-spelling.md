@@ -1,0 +1,31 @@
+# The path check of an index rebuild depended on the spelling of a call
+
+## Found by
+
+An independent model tester (index rebuilds and replica access).
+
+## Symptom
+
+`add_fee ($1)` and a quoted name passed the check and corrupted another schema's index: `schema/rebuild_path_check_misses_call`. A comment
+or literal caused a false 55000.
+
+## Cause
+
+The check searched the body for the name and a parenthesis.
+
+## Fix
+
+It first removes comments, literals, identifier quotes and spaces before a parenthesis.
+
+## Failed attempts
+
+None.
+
+## Cost
+
+A call in dynamic SQL is not checked. Tenants with equal unqualified helpers still get 55000, which 0.2.0 did not give:
+`schema/tenant_migration_is_refused`, marked `open`. The refusal stays, because the rebuild can corrupt the other tenant's index.
+
+## Tests
+
+The first reproduction.
