@@ -39,6 +39,9 @@ An old disk that returns while `status` reports no tolerance can therefore still
 Removing a stopped voter of three needs `member add --old-copies-deleted` before an even group reports the tolerance, even if that node later learns
 of its removal. Groups of four, and one stopped voter of five, need nothing. One optional membership field. Speed: not measured.
 
+Later fixes: [dropped records](bug-upgrade-drops-voter-records.md), [late confirmations](bug-stale-former-voter-record.md) and
+[the exit code](bug-removal-ignores-former-voter.md).
+
 ## Tests
 
 In the `membership_change` model, `safe/three_to_two_voters`, `safe/replace_one_of_three` and `safe/five_to_two_voters` check the condition;

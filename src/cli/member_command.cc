@@ -98,7 +98,8 @@ Status ChangeMembership(const AdminTarget& target, const NodeReport& primary,
                      "disk yet: {}",
                      request.node_id, voter_count, report.old_disk_risk)
         .WithHint(
-            "Start or replace that voter. `tallydb status` shows when the tolerance has returned.");
+            "Start or replace a voter that is down. `tallydb status` shows when the tolerance has "
+            "returned.");
   }
 }
 

@@ -42,6 +42,7 @@ std::string EncodeMembership(const Membership& membership) {
   for (const NodeId id : membership.former_voter_ids) message.add_former_voter_ids(ToInteger(id));
   for (const Member& member : membership.removed_only_voters)
     EncodeMember(member, *message.add_removed_only_voters());
+  message.set_has_complete_voter_records(!membership.can_lack_voter_records);
   message.set_has_address_change(membership.has_address_change);
   for (const NodeId id : membership.removed_ids) message.add_removed_ids(ToInteger(id));
   for (const std::string& address : membership.removed_peer_addresses)
@@ -83,6 +84,7 @@ Result<Membership> DecodeMembership(std::string_view bytes) {
     ASSIGN_OR_RETURN(Member member, DecodeMember(encoded_member));
     membership.removed_only_voters.push_back(std::move(member));
   }
+  membership.can_lack_voter_records = !message.has_complete_voter_records();
   membership.has_address_change = message.has_address_change();
   for (const uint64_t id : message.removed_ids()) membership.removed_ids.push_back(NodeId{id});
   membership.removed_peer_addresses.assign(message.removed_peer_addresses().begin(),

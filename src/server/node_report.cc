@@ -101,7 +101,8 @@ NodeReport CollectNodeReport(const NodeComponents& node) {
     report.old_disk_risk = status.old_disk_tolerance.GetMessage();
     report.is_membership_changing = status.old_disk_tolerance.GetCode() == StatusCode::kObjectInUse;
     report.has_only_voter_copy_risk =
-        status.old_disk_tolerance.GetCode() == StatusCode::kDuplicateObject;
+        status.old_disk_tolerance.GetCode() == StatusCode::kDuplicateObject &&
+        status.membership.former_voter_sets.empty();
   }
   report.is_rebuilding = status.is_rebuilding;
   report.damage = status.damage.engine_damage;

@@ -53,7 +53,8 @@ struct NodeReport {
   std::string old_disk_risk;
   // On the primary: `members` is joint or not committed.
   bool is_membership_changing = false;
-  bool has_only_voter_copy_risk = false;  // old_disk_risk is only the disk of a former voter.
+  // old_disk_risk is only a copy of a former only voter, or an unknown history of the voters.
+  bool has_only_voter_copy_risk = false;
 
   uint64_t first_log_index = 0;
   uint64_t last_log_index = 0;

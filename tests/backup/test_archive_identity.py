@@ -287,7 +287,7 @@ def test_restore_needs_the_archives_of_the_other_voters(start_archiving_group, r
     archive = node.data_directory / "archive"
     create_backup(node, repository)
     if is_removed:
-        run_tallydb("member", "remove", "--dir", group.directory, "--node", node.index)
+        group.remove_node(node)
         arguments = ["verify", repository, "--archive", archive]
         wait_until(lambda: "was removed" in run_maintenance(*arguments).stderr,
                    "the archive records the removal")

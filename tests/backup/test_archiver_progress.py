@@ -37,7 +37,7 @@ def test_removed_node_archives_its_log(start_archiving_group):
     unmounted_path = archive.rename(archive.with_name("unmounted"))
     index = commit_events(group, [0])
     group.wait_for_replicas()
-    run_tallydb("member", "remove", "--dir", group.directory, "--node", node.index)
+    group.remove_node(node)
     unmounted_path.rename(archive)
 
     wait_until_archived(archive, index)

@@ -183,6 +183,12 @@ class ReplicaGroup:
         return run_command(
             self.executable, "promote", "--dir", self.directory, "--node", node.index, **options)
 
+    def remove_node(self, node):
+        """Commits the removal of `node`. A voter that stalls meanwhile can end the old-disk tolerance."""
+        result = run_command(self.executable, "member", "remove", "--dir", self.directory,
+                             "--node", node.index, "--timeout", 20, check=False)
+        assert result.returncode == 0 or "missed a change of the voters" in result.stderr, result.stderr
+
     def wait_for_voters(self):
         """Waits until the members are exactly the group's nodes, each an active voter."""
         def are_all_voters():

@@ -57,6 +57,7 @@ struct FormerVoterSet {
   size_t voter_count = 0;
   std::vector<Member> unconfirmed_voters;  // Not known to hold end_index, nor to be erased.
 
+  bool IsMajorityPrevented() const { return unconfirmed_voters.size() < voter_count / 2; }
   bool operator==(const FormerVoterSet&) const = default;
 };
 
@@ -80,6 +81,9 @@ struct Membership {
   std::vector<NodeId> removed_ids;
   std::vector<std::string> removed_peer_addresses;  // One for each of removed_ids.
   std::vector<FormerVoterSet> former_voter_sets;
+  // A release before 0.3.0 has encoded this membership or an earlier one, so former_voter_sets and
+  // the records of only voters can be incomplete. Only the operator's assertion replaces them.
+  bool can_lack_voter_records = false;
 
   bool IsJoint() const { return !former_voter_ids.empty(); }
   // Returns nullptr if `id` is not a member.

@@ -1,6 +1,7 @@
 #include "replication/membership/membership_change.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "replication/membership/old_disk_tolerance.h"
@@ -208,12 +209,14 @@ Result<Membership> MakeMembershipWith(Membership membership, Member member, Node
   if (member.role == MemberRole::kNonVoter) CancelReplacements(membership, member);
   if (member.are_only_voter_copies_deleted) {
     // The assertion covers every node that CheckVotersTolerateOldDisk names.
+    membership.can_lack_voter_records = false;
     membership.removed_only_voters.clear();
     for (FormerVoterSet& voter_set : membership.former_voter_sets) {
       std::erase_if(voter_set.unconfirmed_voters, [&](const Member& voter) {
         return membership.FindMember(voter.id) == nullptr;
       });
     }
+    std::erase_if(membership.former_voter_sets, std::mem_fn(&FormerVoterSet::IsMajorityPrevented));
     for (Member& other : membership.members) {
       if (other.CanHaveOnlyVoterCopy()) other.are_only_voter_copies_deleted = true;
     }
@@ -248,8 +251,11 @@ Result<Membership> MakeMembershipWithout(Membership membership, NodeId id, NodeI
   }
   CancelReplacements(membership, *member);
   // See RecordAdmission: the successor of an erased voter can have been admitted already.
-  if (!member->IsVoter() ||
-      std::ranges::count(membership.members, member->peer_address, &Member::peer_address) == 1)
+  const auto is_successor = [&](const Member& other) {
+    return other.id != id && other.peer_address == member->peer_address &&
+           !other.is_address_reassigned && !member->is_address_reassigned;
+  };
+  if (!member->IsVoter() || std::ranges::none_of(membership.members, is_successor))
     RecordRemoval(membership, *member);
   EraseMember(membership, id);
   return membership;
@@ -284,6 +290,13 @@ std::optional<Membership> FindAutomaticMembershipChange(const RaftContext& conte
     if (!IsObsolete(context, replicas, replica)) continue;
     Membership membership = current;
     EraseMember(membership, replica.member.id);
+    return membership;
+  }
+  // Only this primary has the confirmations in `replicas`, until an entry records them.
+  if (auto voter_sets = ListUnconfirmedVoterSets(context, replicas);
+      voter_sets != current.former_voter_sets) {
+    Membership membership = current;
+    membership.former_voter_sets = std::move(voter_sets);
     return membership;
   }
   return std::nullopt;

@@ -25,7 +25,8 @@ Membership MakeMembershipWithAddresses(Membership membership, const Member& move
 
 // Returns the first that is due: the end of a joint membership; the primary's new addresses; the
 // promotion of a joining member that holds `recent_commit_index`, in place of its predecessor; the
-// removal of a non-voter whose peer address now belongs to another member.
+// removal of a non-voter whose peer address now belongs to another member; the confirmation of
+// a voter in former_voter_sets.
 std::optional<Membership> FindAutomaticMembershipChange(const RaftContext& context,
                                                         std::span<const ReplicaProgress> replicas,
                                                         LogIndex recent_commit_index);

@@ -57,13 +57,32 @@ class MembershipChangeTest : public RaftTestGroup {
   }
 
   bool WaitForOldDiskTolerance() {
-    return scheduler_.RunUntil([&] { return GetRaft(0).CheckOldDiskTolerance().IsOk(); }, kTimeout);
+    const size_t primary_index = WaitForPrimary();
+    return scheduler_.RunUntil(
+        [&] { return GetRaft(primary_index).CheckOldDiskTolerance().IsOk(); }, kTimeout);
+  }
+
+  // Rewrites the memberships of the nodes without the fields that release 0.2.0 drops.
+  void RestartWithoutVoterRecords(std::initializer_list<size_t> indexes) {
+    StopNodes(indexes);
+    for (const size_t index : indexes) {
+      for (LogEntry& entry : machines_[index].disk.entries) {
+        if (entry.GetType() != EntryType::kMembership) continue;
+        wire::Membership message;
+        ASSERT_TRUE(message.ParseFromString(std::string(entry.GetPayload())));
+        message.clear_former_voter_sets();
+        message.clear_has_complete_voter_records();
+        entry = LogEntry::Create(entry.GetPosition(), EntryType::kMembership, {},
+                                 message.SerializeAsString());
+      }
+      RestartNode(index);
+    }
   }
 
   void AssertOldCopiesDeleted() {
     Member member = machines_[0].options.self;
     member.are_only_voter_copies_deleted = true;
-    ASSERT_TRUE(GetRaft(0).SetMember(member).IsOk());
+    ASSERT_TRUE(GetRaft(WaitForPrimary()).SetMember(member).IsOk());
     scheduler_.RunFor(1s);
   }
 
@@ -417,6 +436,52 @@ TEST_F(MembershipChangeTest, DemotedVoterPreventsOldDiskToleranceUntilItHoldsThe
   EXPECT_FALSE(WaitForOldDiskTolerance());
   RestartNode(2);
   EXPECT_TRUE(WaitForOldDiskTolerance());
+}
+
+TEST_F(MembershipChangeTest, DroppedVoterRecordsPreventOldDiskTolerance) {
+  StartGroup(3);
+  StopNodes({2});
+  RequestRemoval(2);
+  scheduler_.RunFor(1s);
+  RestartWithoutVoterRecords({0, 1});
+  StartEmptyNode(3, MemberRole::kNonVoter);  // A later entry must not hide the loss.
+  EXPECT_FALSE(WaitForOldDiskTolerance());
+  AssertOldCopiesDeleted();
+  EXPECT_TRUE(WaitForOldDiskTolerance());
+}
+
+TEST_F(MembershipChangeTest, FoundingMembershipNeedsNoVoterRecords) {
+  StartGroup(2);
+  RestartWithoutVoterRecords({0, 1});
+  EXPECT_TRUE(WaitForOldDiskTolerance());
+  StartEmptyNode(2, MemberRole::kNonVoter);
+  scheduler_.RunFor(kTimeout);
+  ExpectMembers({0, 1}, /*member_count=*/3);
+  EXPECT_TRUE(WaitForOldDiskTolerance());
+}
+
+TEST_F(MembershipChangeTest, LateConfirmationOfFormerVoterIsReplicated) {
+  StartGroup(3);
+  StopNodes({2});
+  StartEmptyNode(3);
+  scheduler_.RunFor(kTimeout);
+  EXPECT_EQ(GetRaft(1).GetCommittedMembership().former_voter_sets.size(), 1);
+  RestartNode(2);
+  scheduler_.RunFor(kTimeout);
+  EXPECT_TRUE(GetRaft(1).GetCommittedMembership().former_voter_sets.empty());
+}
+
+TEST_F(MembershipChangeTest, RemovedVoterAtAddressOfStoppedNonVoterDoesNotRejoin) {
+  StartGroup(4);
+  StartEmptyNode(4, MemberRole::kNonVoter);
+  scheduler_.RunFor(1s);
+  StopNodes({4});
+  MoveNode(3, GetAddress(4));
+  scheduler_.RunFor(kTimeout);
+  RequestRemoval(3);
+  scheduler_.RunFor(kTimeout);
+  EXPECT_EQ(GetRaft(0).GetCommittedMembership().removed_ids, std::vector{GetId(3)});
+  ExpectMembers({0, 1, 2}, /*member_count=*/4);
 }
 
 TEST_F(MembershipChangeTest, RunningVoterWithSlowLogConfirmsItsRemoval) {

@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
+#include <functional>
 #include <set>
 
 namespace tallydb {
@@ -30,10 +31,13 @@ std::vector<FormerVoterSet> ListUnconfirmedVoterSets(const RaftContext& context,
       if (replica.durable_position.index >= voter_set.end_index) confirm_member(replica.member);
     }
   }
-  std::erase_if(voter_sets, [](const FormerVoterSet& voter_set) {
-    return voter_set.unconfirmed_voters.size() < voter_set.voter_count / 2;
-  });
+  std::erase_if(voter_sets, std::mem_fn(&FormerVoterSet::IsMajorityPrevented));
   return voter_sets;
+}
+
+bool IsVoterHistoryUnknown(const RaftLog& log) {
+  // No change precedes the founding membership at index 1.
+  return log.GetMembership().can_lack_voter_records && log.GetMembershipIndex() > LogIndex{1};
 }
 
 Status CheckVotersTolerateOldDisk(const RaftContext& context,
@@ -59,7 +63,7 @@ Status CheckVotersTolerateOldDisk(const RaftContext& context,
       return MakeError(kCode, "the voter at {} has not caught up", replica.member.peer_address);
     }
   }
-  std::vector<std::string> risks;  // One assertion covers both kinds, so the error names both.
+  std::vector<std::string> risks;  // One assertion covers every kind, so the error names all.
   if (const auto addresses = context.log.GetMembership().ListOnlyVoterCopyAddresses();
       !addresses.empty()) {
     risks.push_back(
@@ -77,6 +81,11 @@ Status CheckVotersTolerateOldDisk(const RaftContext& context,
         "the former voter at {} missed a change of the voters, and can elect a primary together "
         "with an old disk. Remove and erase such nodes",
         absl::StrJoin(unconfirmed_addresses, " and the one at ")));
+  }
+  if (IsVoterHistoryUnknown(context.log)) {
+    risks.emplace_back(
+        "a release before 0.3.0 has stored the membership without its history. Erase every removed "
+        "voter, and delete every copy of a disk from when its node was the sole voter");
   }
   if (risks.empty()) return MakeOkStatus();
   return MakeError(StatusCode::kDuplicateObject,

@@ -326,6 +326,7 @@ Status RaftPrimary::AppendNextMembership(Membership target) {
                      std::ranges::count_if(target.ListVoterIds(), is_active),
                      target.GetVoterCount());
   }
+  target.can_lack_voter_records &= IsVoterHistoryUnknown(context_.log);
   ASSIGN_OR_RETURN(context_.output.membership_to_append,
                    MakeNextMembership(context_.log.GetMembership(), std::move(target),
                                       context_.log.GetLastIndex() + 1));
