@@ -21,12 +21,13 @@ Both cases fail with 40001, by the comparison that decides a rebuild.
 
 ## Failed attempts
 
-None.
+The first fix ignored dropped and renamed functions: `schema/partition_read_misses_row_after_recreated_helper`.
 
 ## Cost
 
-That 40001 can occur at READ COMMITTED.
+That 40001 can occur at READ COMMITTED, also after a `REINDEX` beside the change of an unrelated function:
+`schema/partition_read_fails_after_unrelated_replacement`, marked `open`.
 
 ## Tests
 
-Both reproductions.
+The reproductions.

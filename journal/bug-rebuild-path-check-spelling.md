@@ -19,13 +19,14 @@ It first removes comments, literals, identifier quotes and spaces before a paren
 
 ## Failed attempts
 
-None.
+Removing every literal hid calls in dynamic SQL, as an independent model tester (final fixes) showed with
+`schema/rebuild_path_check_misses_dynamic_call`. A body with `EXECUTE`, a backslash or a dollar quote now keeps them.
 
 ## Cost
 
-A call in dynamic SQL is not checked. Tenants with equal unqualified helpers still get 55000, which 0.2.0 did not give:
+Tenants with equal unqualified helpers still get 55000, which 0.2.0 did not give:
 `schema/tenant_migration_is_refused`, marked `open`. The refusal stays, because the rebuild can corrupt the other tenant's index.
 
 ## Tests
 
-The first reproduction.
+Both `rebuild_path_check_*` reproductions.

@@ -55,7 +55,10 @@ bool HasUnqualifiedCall(const Routine& caller, std::string_view callee_name) {
   static const RE2 kCommentOrLiteral(R"((?s)--[^\n]*|/\*.*?\*/|'[^']*')");
   static const RE2 kSpaceBeforeArguments(R"(\s+\()");
   std::string body = ConvertToLowercase(caller.body);
-  RE2::GlobalReplace(&body, kCommentOrLiteral, " ");
+  // A literal can be dynamic SQL, and escapes or dollar quotes hide where it ends.
+  static const RE2 kAmbiguousQuoting(R"(execute|\\|\$\w*\$)");
+  if (!RE2::PartialMatch(body, kAmbiguousQuoting))
+    RE2::GlobalReplace(&body, kCommentOrLiteral, " ");
   RE2::GlobalReplace(&body, kSpaceBeforeArguments, "(");
   // The space ends the identifier, and the underscore joins a qualified name to its schema.
   absl::StrReplaceAll({{"(", "( "}, {".", "_"}, {"\"", ""}}, &body);

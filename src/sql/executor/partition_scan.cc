@@ -160,7 +160,10 @@ class PartitionScan final : public BasicOperator<TableScanPlan> {
       return false;
     for (const auto& [id, old_routine] : old_catalog->GetRoutines()) {
       const Routine* routine = catalog.FindRoutine(id);
-      if (routine != nullptr && !HaveEqualBehavior(*routine, *old_routine)) return true;
+      if (routine == nullptr || routine->name != old_routine->name ||
+          routine->schema_id != old_routine->schema_id ||
+          !HaveEqualBehavior(*routine, *old_routine))
+        return true;
     }
     return false;
   }
