@@ -21,11 +21,13 @@ Both cases fail with 40001, by the comparison that decides a rebuild.
 
 ## Failed attempts
 
-The first fix ignored dropped and renamed functions: `schema/partition_read_misses_row_after_recreated_helper`.
+The first fix ignored dropped and renamed functions: `schema/partition_read_misses_row_after_recreated_helper`. The second ignored
+new overloads, renamed schemas and replaced views, as an independent model tester (query results) showed with
+`schema/partition_read_misses_row_after_new_overload`. Any change of a routine, view or type, or of a schema's name, now counts.
 
 ## Cost
 
-That 40001 can occur at READ COMMITTED, also after a `REINDEX` beside the change of an unrelated function:
+That 40001 can occur at READ COMMITTED, also after a `REINDEX` beside the change of an unrelated function, view, type or schema:
 `schema/partition_read_fails_after_unrelated_replacement`, marked `open`.
 
 ## Tests

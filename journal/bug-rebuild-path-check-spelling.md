@@ -15,12 +15,14 @@ The check searched the body for the name and a parenthesis.
 
 ## Fix
 
-It first removes comments, literals, identifier quotes and spaces before a parenthesis.
+It reads the body with PostgreSQL's scanner. In a body with `EXECUTE`, a literal counts if it has the call or equals the name.
 
 ## Failed attempts
 
 Removing every literal hid calls in dynamic SQL, as an independent model tester (final fixes) showed with
-`schema/rebuild_path_check_misses_dynamic_call`. A body with `EXECUTE`, a backslash or a dollar quote now keeps them.
+`schema/rebuild_path_check_misses_dynamic_call`. Keeping comments and literals in a body with `EXECUTE`, a backslash or a dollar quote then hid
+a call with a comment before its arguments, and the regular expressions misread nested comments and quoted identifiers. An independent model tester
+(query results) showed that with `schema/rebuild_path_check_misses_call_before_comment`.
 
 ## Cost
 
@@ -29,4 +31,4 @@ Tenants with equal unqualified helpers still get 55000, which 0.2.0 did not give
 
 ## Tests
 
-Both `rebuild_path_check_*` reproductions.
+The `rebuild_path_check_*` reproductions.

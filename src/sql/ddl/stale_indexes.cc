@@ -1,6 +1,5 @@
 #include "sql/ddl/stale_indexes.h"
 
-#include <absl/strings/str_replace.h>
 #include <re2/re2.h>
 
 #include "base/fiber.h"
@@ -8,6 +7,7 @@
 #include "sql/catalog/bound_text.h"
 #include "sql/ddl/index_statements.h"
 #include "sql/ddl/row_type_uses.h"
+#include "sql/plpgsql/token_stream.h"
 #include "sql/system/builtin_functions.h"
 #include "sql/types/strings.h"
 
@@ -50,19 +50,32 @@ Result<std::vector<ObjectId>> LockAffectedRoutines(SchemaEditor& editor) {
   return routine_ids;
 }
 
-bool HasUnqualifiedCall(const Routine& caller, std::string_view callee_name) {
-  const std::string call = ConvertToLowercase(callee_name) + '(';
-  static const RE2 kCommentOrLiteral(R"((?s)--[^\n]*|/\*.*?\*/|'[^']*')");
-  static const RE2 kSpaceBeforeArguments(R"(\s+\()");
-  std::string body = ConvertToLowercase(caller.body);
-  // A literal can be dynamic SQL, and escapes or dollar quotes hide where it ends.
-  static const RE2 kAmbiguousQuoting(R"(execute|\\|\$\w*\$)");
-  if (!RE2::PartialMatch(body, kAmbiguousQuoting))
-    RE2::GlobalReplace(&body, kCommentOrLiteral, " ");
-  RE2::GlobalReplace(&body, kSpaceBeforeArguments, "(");
-  // The space ends the identifier, and the underscore joins a qualified name to its schema.
-  absl::StrReplaceAll({{"(", "( "}, {".", "_"}, {"\"", ""}}, &body);
-  return ContainsIdentifier(' ' + body + ' ', call);
+// `literal` has its quotes. It can be a dynamic statement, or the name that one receives.
+bool CanLiteralCallFunction(std::string_view literal, const std::string& name) {
+  const RE2 call(fmt::format(R"((?is)[^\w."]"?{0}"?(\s|/\*.*?\*/|--[^\n]*)*\(|^'{0}'$)",
+                             RE2::QuoteMeta(name)));
+  return RE2::PartialMatch(literal, call);
+}
+
+bool HasUnqualifiedCall(const Routine& caller, const std::string& callee_name) {
+  const Result<plpgsql::TokenStream> tokens = plpgsql::TokenStream::Scan(caller.body);
+  if (!tokens.IsOk()) return false;  // Such a body cannot run.
+  bool has_dynamic_statement = false;
+  bool has_call_in_literal = false;
+  for (size_t i = 0; tokens->GetToken(i).kind != plpgsql::TokenKind::kEnd; ++i) {
+    const plpgsql::Token& token = tokens->GetToken(i);
+    if (token.text == callee_name && tokens->GetToken(i + 1).Is("(") &&
+        (i == 0 || !tokens->GetToken(i - 1).Is(".")))
+      return true;
+    has_dynamic_statement |= token.Is("execute");
+    has_call_in_literal |=
+        token.kind == plpgsql::TokenKind::kString &&
+        CanLiteralCallFunction(
+            std::string_view(caller.body)
+                .substr(token.begin_offset, token.end_offset - token.begin_offset),
+            callee_name);
+  }
+  return has_dynamic_statement && has_call_in_literal;
 }
 
 // Fails if the session's path omits the schema of `table`, and one of `callers` has an unqualified
@@ -92,7 +105,8 @@ Status CheckPathHasTableCallees(const SchemaEditor& editor, const Table& table, 
     for (const auto& [id, callee] : catalog.GetRoutines()) {
       if (callee->schema_id != table.schema_id || id == caller.id ||
           (is_owner && !external_names.contains(callee->name)) ||
-          !FindBuiltinFunctions(callee->name).empty() || !HasUnqualifiedCall(caller, callee->name))
+          !FindBuiltinFunctions(callee->name).empty() ||
+          !CanCallRoutine(catalog, caller, *callee) || !HasUnqualifiedCall(caller, callee->name))
         continue;
       return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                        "cannot rebuild index \"{}\": function \"{}\" can call \"{}\" of schema "

@@ -15,6 +15,31 @@
 namespace tallydb::sql {
 namespace {
 
+// True if every routine body resolves its names to equal definitions in both catalogs. Stored
+// tables do not count, because an index's function must not depend on them.
+bool HaveEqualNameTargets(const Catalog& left, const Catalog& right) {
+  const auto is_equal_routine = [](const auto& a, const auto& b) {
+    return a->id == b->id && a->name == b->name && a->schema_id == b->schema_id &&
+           HaveEqualBehavior(*a, *b);
+  };
+  const auto is_equal_schema = [](const auto& a, const auto& b) {
+    return a->id == b->id && a->name == b->name;
+  };
+  const auto list_schemas = [](const Catalog& catalog) {
+    return catalog.GetSchemas() | std::views::values |
+           std::views::filter([](const auto& schema) { return !schema->IsTemporary(); });
+  };
+  const auto list_views_and_row_types = [](const Catalog& catalog) {
+    return catalog.GetTablesOfAllKinds() | std::views::values |
+           std::views::filter([](const auto& table) { return table->kind != TableKind::kTable; });
+  };
+  return std::ranges::equal(left.GetRoutines() | std::views::values,
+                            right.GetRoutines() | std::views::values, is_equal_routine) &&
+         std::ranges::equal(list_schemas(left), list_schemas(right), is_equal_schema) &&
+         std::ranges::equal(list_views_and_row_types(left), list_views_and_row_types(right)) &&
+         left.GetUserTypes() == right.GetUserTypes();
+}
+
 class PartitionScan final : public BasicOperator<TableScanPlan> {
  public:
   using BasicOperator::BasicOperator;
@@ -158,14 +183,7 @@ class PartitionScan final : public BasicOperator<TableScanPlan> {
     if ((current_index != nullptr && current_index->keyspace == index.keyspace) ||
         ListIndexRoutines(*old_catalog, index).empty())
       return false;
-    for (const auto& [id, old_routine] : old_catalog->GetRoutines()) {
-      const Routine* routine = catalog.FindRoutine(id);
-      if (routine == nullptr || routine->name != old_routine->name ||
-          routine->schema_id != old_routine->schema_id ||
-          !HaveEqualBehavior(*routine, *old_routine))
-        return true;
-    }
-    return false;
+    return !HaveEqualNameTargets(*old_catalog, catalog);
   }
 
   Result<std::unique_ptr<Input>> CreateInput(const Table& partition) {
