@@ -19,8 +19,9 @@ command, and the protocol defines the later ones up to Sync as skipped.
 `WithheldCommands` detects a command cycle that can have committed after a command whose reply is withheld. The server then sends the reason
 as a warning and closes the connection, so each command gets a connection error.
 
-Two cases are beyond the server: a pooler can report the disconnection by an error of its own, and a separate Parse of the unnamed statement
-has the same messages as a single command (`access/unnamed_prepare_reports_commit_as_aborted`, open). The limit of P2 therefore stays.
+A separate Parse of the unnamed statement has the same messages as a single command (`access/unnamed_prepare_reports_commit_as_aborted`), so every
+Parse counts as a command. So does a Describe of a portal that follows no Bind. A pooler can report the disconnection by an error of its own, so the
+limit of P2 stays.
 
 ## Failed attempts
 
@@ -28,8 +29,8 @@ None. Sending the earlier replies was rejected: they can reveal writes that are 
 
 ## Cost
 
-Such a client gets a disconnection instead of 08006 or 08007. Speed not measured.
+Such a client gets a disconnection instead of 08006 or 08007. That includes a single statement that is parsed and committed in one round trip. Speed not measured.
 
 ## Tests
 
-The reproduction, and `WireServerTest.SendsNoErrorForCommandBeforeUnknownCommit`.
+The two reproductions, and `WireServerTest.SendsNoErrorForCommandBeforeUnknownCommit`. Its single command, which must get 08007, is now parsed in an earlier round trip.

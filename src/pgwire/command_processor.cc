@@ -140,7 +140,7 @@ Status CommandProcessor::HandleParse(ByteReader& reader) {
   RETURN_IF_ERROR(CheckMessageEnd(reader, "Parse"));
   RETURN_IF_ERROR(session_->Parse(statement_name, text, type_oids));
   Send(BackendType::kParseComplete);
-  if (!statement_name.empty()) withheld_commands_.RecordCommand();
+  withheld_commands_.RecordCommand();  // A separate prepare has the same message.
   return MakeOkStatus();
 }
 
@@ -164,6 +164,7 @@ Status CommandProcessor::HandleBind(ByteReader& reader) {
       session_->Bind({portal_name, statement_name, parameter_formats, values, result_formats,
                       IsExecutedNext(portal_name, stream_.PeekInput())}));
   Send(BackendType::kBindComplete);
+  withheld_commands_.RecordBind();
   return MakeOkStatus();
 }
 
@@ -171,7 +172,7 @@ Status CommandProcessor::HandleDescribe(ByteReader& reader) {
   const bool is_statement = ReadIsStatement(reader);
   const std::string_view name = reader.ReadNulTerminated();
   RETURN_IF_ERROR(CheckMessageEnd(reader, "Describe"));
-  if (is_statement) withheld_commands_.RecordCommand();
+  if (is_statement || !withheld_commands_.HasBind()) withheld_commands_.RecordCommand();
   return is_statement ? session_->DescribeStatement(name) : session_->DescribePortal(name);
 }
 

@@ -153,9 +153,25 @@ TEST_F(WireServerTest, DiscardsRepliesIfOutcomeIsUnknown) {
 TEST_F(WireServerTest, SendsNoErrorForCommandBeforeUnknownCommit) {
   database_.barrier_state = BarrierState::kFailed;
   const std::string commit = EncodeExtendedQuery("commit") + EncodeFrontendMessage('H');
+  const std::string parse = EncodeFrontendMessage('P', "\0commit\0\0\0"s);
+  const std::string describe = EncodeFrontendMessage('D', "P\0"s);
+  const std::string execution = EncodeFrontendMessage('B', std::string(8, '\0')) + describe +
+                                EncodeFrontendMessage('E', std::string(5, '\0')) +
+                                EncodeFrontendMessage('H');
   RawClient single_client = LogIn();
-  single_client.Send(commit);
+  single_client.Send(parse + EncodeFrontendMessage('S'));
+  EXPECT_EQ(single_client.ReadTranscript(), "1Z");
+  single_client.Send(execution);
   EXPECT_EQ(single_client.ReadTranscript(), "E(08007)$");
+
+  // Each of these can be a separate command of a pipeline.
+  for (const std::string& command : {parse, describe}) {
+    RawClient client = LogIn();
+    client.Send(parse + EncodeFrontendMessage('S'));
+    EXPECT_EQ(client.ReadTranscript(), "1Z");
+    client.Send(command + execution);
+    EXPECT_EQ(client.ReadTranscript(), "N$");
+  }
 
   RawClient pipeline_client = LogIn();
   pipeline_client.Send(EncodeExtendedQuery("begin") + commit);

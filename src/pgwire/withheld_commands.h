@@ -9,10 +9,13 @@ class WithheldCommands {
  public:
   // Call after a message whose reply can be the whole result of a client's command.
   void RecordCommand() { has_command_ = true; }
+  // A Describe of a portal is a command of its own unless it follows a Bind.
+  void RecordBind() { has_bind_ = true; }
+  bool HasBind() const { return has_bind_; }
   void BeginExecute() { has_later_execute_ |= has_command_; }
   void EndCycle(bool has_committed) {
     has_pipelined_commit_ = HasPipelinedCommit(has_committed);
-    has_command_ = has_later_execute_ = false;
+    has_bind_ = has_command_ = has_later_execute_ = false;
   }
   void RecordRelease() { *this = {}; }
 
@@ -22,6 +25,7 @@ class WithheldCommands {
   }
 
  private:
+  bool has_bind_ = false;
   bool has_command_ = false;
   bool has_later_execute_ = false;
   bool has_pipelined_commit_ = false;
