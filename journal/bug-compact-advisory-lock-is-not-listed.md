@@ -14,7 +14,8 @@ An independent model tester (routines).
 
 ## Fix
 
-A compact lock set keeps the keys of its advisory locks, and `VisitHolders` reports them.
+A compact lock set keeps the keys of its advisory locks, and `VisitHolders` reports them. A prepare record has those keys among its row locks, which
+every release reads; a new primary makes them compact again. Without them, the locks were held but not listed after a restart (`schema/restored_prepare_hides_advisory_lock`).
 
 ## Failed attempts
 
@@ -22,9 +23,8 @@ None.
 
 ## Cost
 
-Memory for the key of each such lock; not measured. A lock that is held in both modes is listed once. A prepared transaction stores only the hashes, so after a restart
-or failover its compact advisory locks are held but not listed (`schema/restored_prepare_hides_advisory_lock`, open).
+Memory for the key of each such lock, and its size in the prepare record, which is limited to 128 MiB; not measured. A lock that is held in both modes is listed once.
 
 ## Tests
 
-The reproduction and `tallydb_compact_advisory_locks.sql`.
+The two reproductions and `tallydb_compact_advisory_locks.sql`.

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "transaction/engine_reads.h"
+#include "transaction/locks/row_shard.h"
 #include "transaction/two_phase/version1_locks.h"
 
 namespace tallydb {
@@ -109,6 +110,10 @@ Status PrimaryState::RestorePreparedTransactions(const ReadView& view) {
       owner.removals.Add(RowRemoval::Kind::kUnknown, MakeKey(kEveryKeyspace));
     }
     for (const ExportedRowLock& lock : std::exchange(record.row_locks, {})) {
+      if (record.lock_row_count > 0 && IsAdvisoryKey(lock.key)) {
+        rows.RestoreCompactAdvisoryLock(owner, lock);
+        continue;
+      }
       RowLockAttempt attempt;
       attempt.owner = &owner;
       attempt.key = lock.key;

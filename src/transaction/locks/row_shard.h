@@ -98,7 +98,7 @@ struct CompactLockSet {
 
   const LockOwner* owner;
   absl::flat_hash_set<uint64_t, Hash, Equal> locks;
-  // The keys of the advisory locks that are or were in `locks`, except in a restored prepare.
+  // The keys of the advisory locks that are or were in `locks`.
   absl::flat_hash_set<std::string> advisory_keys;
 };
 

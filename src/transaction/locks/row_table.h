@@ -184,8 +184,11 @@ class RowTable {
   Status ExportCompactLocks(const LockOwner& owner, GroupFormat format,
                             absl::FunctionRef<Status(std::span<const uint64_t>)> consume);
   void RestoreCompactLock(LockOwner& owner, uint64_t compact_lock, GroupFormat format);
+  void RestoreCompactAdvisoryLock(LockOwner& owner, const ExportedRowLock& lock);
   // A key that occurs twice was written under its first mode.
   std::vector<ExportedRowLock> ExportLocks(const LockOwner& owner);
+  // Adds the compact advisory locks of `owner`, whose keys ExportCompactLocks omits, to `locks`.
+  void ExportCompactAdvisoryLocks(const LockOwner& owner, std::vector<ExportedRowLock>& locks);
 
   // Returns the holders that a request waits for now. As in PostgreSQL, it waits for the holders of
   // a row in turn. It waits at once for all reservations, and all holders of an advisory lock.

@@ -105,6 +105,15 @@ void RowTable::RestoreCompactLock(LockOwner& owner, uint64_t compact_lock, Group
   ++owner.compacted_lock_count;
 }
 
+void RowTable::RestoreCompactAdvisoryLock(LockOwner& owner, const ExportedRowLock& lock) {
+  const uint64_t hash = HashRowKey(lock.key);
+  RowShard& shard = GetShard(hash);
+  const ShardGuard guard(shard);
+  InsertCompactLock(shard.compact_sets, owner, MakeCompactLock(hash, ToModeSet(lock.mode)));
+  FindCompactSet(shard.compact_sets, owner)->advisory_keys.emplace(lock.key);
+  ++owner.compacted_lock_count;
+}
+
 void RowTable::ReleaseCompactLocks(LockOwner& owner, std::optional<LogIndex> written_index) {
   if (std::exchange(owner.compacted_lock_count, 0) == 0) return;
   owner.compact_undo_log = std::vector<uint64_t>();
@@ -163,6 +172,20 @@ Status RowTable::ExportCompactLocks(const LockOwner& owner, GroupFormat format,
     YieldIfTimeSliceExpired();
   }
   return {};
+}
+
+void RowTable::ExportCompactAdvisoryLocks(const LockOwner& owner,
+                                          std::vector<ExportedRowLock>& locks) {
+  for (RowShard& shard : shards_) {
+    YieldIfTimeSliceExpired();
+    const ShardGuard guard(shard);
+    const auto set = FindCompactSet(shard.compact_sets, owner);
+    if (set == shard.compact_sets.end()) continue;
+    for (const std::string& key : set->advisory_keys) {
+      if (const RowModeSet modes = set->GetModes(HashRowKey(key)); modes != 0)
+        locks.push_back({key, GetStrongestMode(modes)});
+    }
+  }
 }
 
 }  // namespace tallydb

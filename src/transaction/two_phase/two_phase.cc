@@ -93,8 +93,10 @@ Result<LogIndex> SequencePrepare(TransactionConnection& connection, StatementWai
       size_bytes, connection.GetNode().options.prepare_memory_size_bytes));
   transaction.memory_size_bytes = size_bytes;
   record.row_locks = primary.rows.ExportLocks(owner);
-  if (owner.compacted_lock_count > 0)
+  if (owner.compacted_lock_count > 0) {
+    primary.rows.ExportCompactAdvisoryLocks(owner, record.row_locks);
     RETURN_IF_ERROR(StoreCompactLocks(primary, owner, transaction));
+  }
 
   std::string mutation_list;
   AppendMutation(mutation_list, {MutationType::kPut, MakePrepareKey(transaction.slot),
