@@ -139,8 +139,10 @@ Status AlterColumn(SchemaEditor& editor, TableEditor& table,
   }
 }
 
-Status ApplyCommand(SchemaEditor& editor, TableEditor& table,
-                    const PgQuery__AlterTableCmd& command) {
+// Unless `added_columns` is null, it receives a new column, whose checks and foreign keys the
+// caller must add.
+Status ApplyCommand(SchemaEditor& editor, TableEditor& table, const PgQuery__AlterTableCmd& command,
+                    std::vector<ParseNode*>* added_columns) {
   if (IsTriggerModeCommand(command)) return SetTriggerMode(editor, table.GetTable(), command);
   switch (command.subtype) {
     case PG_QUERY__ALTER_TABLE_TYPE__AT_EnableRowSecurity:
@@ -158,7 +160,10 @@ Status ApplyCommand(SchemaEditor& editor, TableEditor& table,
         return MakeOkStatus();
       }
       RETURN_IF_ERROR(table.AddColumn(*command.def->column_def));
-      RETURN_IF_ERROR(table.AddConstraints({&command.def, 1}));
+      RETURN_IF_ERROR(table.AddConstraints(
+          {&command.def, 1}, added_columns ? TableEditor::ConstraintFilter::kIndependent
+                                           : TableEditor::ConstraintFilter::kAll));
+      if (added_columns) added_columns->push_back(command.def);
       // The partitions must fill the column before a later command replaces its default.
       return table.GetTable().IsPartitioned() ? editor.FinishStatement() : MakeOkStatus();
     case PG_QUERY__ALTER_TABLE_TYPE__AT_AddConstraint:
@@ -196,13 +201,15 @@ Status ApplyCommand(SchemaEditor& editor, TableEditor& table,
   }
 }
 
+constexpr int kLastCommandStep = 5;
+
 // Returns the step in which a command runs. As in PostgreSQL, what a statement drops does not
 // constrain its type changes, and what it adds sees the new types.
 int GetCommandStep(const ParseNode* node) {
   const PgQuery__AlterTableCmd& command = *node->alter_table_cmd;
   switch (command.subtype) {
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault:
-      return command.def == nullptr ? 0 : 4;
+      return command.def == nullptr ? 0 : kLastCommandStep;
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropColumn:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropConstraint:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropIdentity:
@@ -215,8 +222,14 @@ int GetCommandStep(const ParseNode* node) {
       return 2;
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetNotNull:
       return 3;
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AddConstraint: {
+      const PgQuery__ConstrType type = command.def->constraint->contype;
+      const bool is_key = type == PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY ||
+                          type == PG_QUERY__CONSTR_TYPE__CONSTR_UNIQUE;
+      return is_key ? 4 : kLastCommandStep;
+    }
     default:
-      return 4;
+      return kLastCommandStep;
   }
 }
 
@@ -328,9 +341,20 @@ Status AlterTable(SchemaEditor& editor, const PgQuery__AlterTableStmt& statement
       editor.LockRelation(QualifiedName::FromRangeVariable(*statement.relation), request));
   if (!relation.Exists()) return MakeOkStatus();
   if (!statement.relation->inh) editor.SetOnlyKeyword();
+  const ObjectId relation_id = relation.GetId();
 
+  // The checks and foreign keys of a new column can need the columns and keys of other commands.
+  std::vector<ParseNode*> added_columns;
+  const auto add_dependent_constraints = [&]() -> Status {
+    for (ParseNode* const& column : std::exchange(added_columns, {})) {
+      RETURN_IF_ERROR(TableEditor(editor, relation_id)
+                          .AddConstraints({&column, 1}, TableEditor::ConstraintFilter::kDependent));
+    }
+    return {};
+  };
   bool has_changed_types = false;
   for (const ParseNode* node : commands) {
+    if (GetCommandStep(node) == kLastCommandStep) RETURN_IF_ERROR(add_dependent_constraints());
     const PgQuery__AlterTableCmd& command = *node->alter_table_cmd;
     RETURN_IF_ERROR(CheckCommandAppliesTo(relation, command, statement.objtype));
     if (statement.relation->inh && relation.IsTable() &&
@@ -343,7 +367,8 @@ Status AlterTable(SchemaEditor& editor, const PgQuery__AlterTableStmt& statement
     } else if (relation.IsTable()) {
       TableEditor table(editor, relation.table->id);
       if (command.subtype != PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType) {
-        RETURN_IF_ERROR(ApplyCommand(editor, table, command));
+        RETURN_IF_ERROR(
+            ApplyCommand(editor, table, command, commands.size() > 1 ? &added_columns : nullptr));
       } else if (!std::exchange(has_changed_types, true)) {
         RETURN_IF_ERROR(ApplyTypeChanges(table, commands));
       }
@@ -357,7 +382,7 @@ Status AlterTable(SchemaEditor& editor, const PgQuery__AlterTableStmt& statement
       editor.Put(std::move(table));
     }
   }
-  return MakeOkStatus();
+  return add_dependent_constraints();
 }
 
 }  // namespace tallydb::sql

@@ -186,7 +186,7 @@ Status ValidateReferencingRows(SchemaEditor& editor, const Table& table, const F
 
 }  // namespace
 
-Status TableEditor::AddConstraints(ParseNodeList elements) {
+Status TableEditor::AddConstraints(ParseNodeList elements, ConstraintFilter filter) {
   std::multimap<int, ConstraintElement> elements_by_step;
   for (ParseNode* const& element : elements) {
     const bool is_column = element->node_case == PG_QUERY__NODE__NODE_COLUMN_DEF;
@@ -211,6 +211,10 @@ Status TableEditor::AddConstraints(ParseNodeList elements) {
   for (const auto& [step, element] : elements_by_step) {
     RETURN_IF_ERROR(BeginElement());
     const PgQuery__Constraint& constraint = *element.constraint;
+    const bool is_dependent = constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_FOREIGN ||
+                              constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_CHECK;
+    if (filter == (is_dependent ? ConstraintFilter::kIndependent : ConstraintFilter::kDependent))
+      continue;
     if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_FOREIGN) {
       RETURN_IF_ERROR(AddForeignKey(constraint, element.column_name,
                                     {.is_deferrable = element.is_deferrable,

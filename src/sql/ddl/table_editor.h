@@ -42,8 +42,10 @@ class TableEditor {
 
   Status DropGeneration(int column_index, bool is_missing_ok);
 
+  // kDependent selects the checks and foreign keys, and kIndependent all others.
+  enum class ConstraintFilter : uint8_t { kAll, kIndependent, kDependent };
   // Adds the constraints among `elements`, which are ColumnDef and Constraint nodes.
-  Status AddConstraints(ParseNodeList elements);
+  Status AddConstraints(ParseNodeList elements, ConstraintFilter filter = ConstraintFilter::kAll);
   Status DropConstraint(std::string_view name, bool is_missing_ok, bool should_cascade);
   Status ValidateConstraint(std::string_view name);
   // ALTER CONSTRAINT: sets whether a foreign key is deferred.
