@@ -75,6 +75,20 @@ Status CheckSnapshotHasLatestAccess(SessionContext& context, std::span<const Tab
   return {};
 }
 
+// Analysis checks the privileges of a view's owner. On a replica it combines the snapshot's view
+// with the latest grants, which can refuse what every committed catalog permits.
+Status CheckRefusalIsCurrent(SessionContext& context, const ParsedStatement& parsed) {
+  const TransactionCatalog& catalog = context.GetTransactionCatalog();
+  if (catalog.FindNewerCatalog() == nullptr ||
+      catalog.GetCommitted()->FindRole(context.GetRoleId()) == nullptr)
+    return {};
+  const auto plan = CompileStatement(
+      parsed.GetNode(), parsed.GetTree(),
+      catalog.GetCommitted()->ShareWithSearchPath(context.GetCatalog().GetSearchPath()),
+      parsed.GetDeclaredTypes(), &context.GetEvaluationContext());
+  return plan.IsOk() ? CheckSnapshotHasLatestAccess(context, (*plan)->tables) : Status();
+}
+
 // Returns the query that determines the parameter types of a utility statement, or nullptr.
 const ParseNode* FindParameterizedQuery(const ParseNode& statement) {
   if (statement.node_case != PG_QUERY__NODE__NODE_DECLARE_CURSOR_STMT &&
@@ -120,7 +134,10 @@ Status PreparedStatement::UpdatePlan(SessionContext& context) {
   const EvaluationContext& literal_context = literal_context_ && HasSameTables(*plan_, *catalog)
                                                  ? *literal_context_
                                                  : context.GetEvaluationContext();
-  ASSIGN_OR_RETURN(auto plan, parsed_->GetPlan(catalog, literal_context));
+  auto analyzed = parsed_->GetPlan(catalog, literal_context);
+  if (analyzed.GetStatus().GetCode() == StatusCode::kInsufficientPrivilege)
+    RETURN_IF_ERROR(CheckRefusalIsCurrent(context, *parsed_));
+  ASSIGN_OR_RETURN(auto plan, std::move(analyzed));
   if (has_fixed_types_) {
     if (plan->parameter_types != plan_->parameter_types) {
       ASSIGN_OR_RETURN(plan, CompileStatement(parsed_->GetNode(), parsed_->GetTree(), catalog,
