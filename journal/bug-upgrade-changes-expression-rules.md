@@ -26,9 +26,7 @@ must not change again. So the conversion applies only at group format 1, or if `
 
 Not recoverable: once 0.2.0 has rewritten a table's row, `name text COLLATE "C"` and `name text`, each created by 0.1.0, and `name text`, created by
 0.2.0, are the same bytes. Such a table, and a group that 0.2.0 has finalized, keep the rules of 0.2.0; an RE2 pattern there still fails with 2201B
-until it is replaced. `pg_dump` prints the collation but not the comment, so restored expressions have the current rules.
-
-The dump stays open as `upgrade/dump_loses_rules_of_old_expression`. Its fix needs SQL syntax for the old rules, and was not attempted.
+until it is replaced. A dump [names the old functions](bug-dump-loses-expression-rules.md).
 
 ## Failed attempts
 

@@ -1,9 +1,12 @@
 """The definitions and prepares of release 0.1.0 keep their meaning. definition_fixture.py lists them."""
 
+import os
+import subprocess
+
 import psycopg
 import pytest
 
-from definition_fixture import extract_fixture
+from definition_fixture import CHANGED_EXPRESSIONS, extract_fixture
 from format_fixture import PASSWORD, install_stored_data
 from support.commands import run_tallydb
 from support.replica_group import query_value
@@ -176,6 +179,7 @@ def test_group_that_release_2_finalized_keeps_the_meaning_of_that_release(node, 
     "BEGIN; SELECT hashtext('a'); SELECT pg_advisory_xact_lock(1); PREPARE TRANSACTION 'new'",
     r"CREATE TABLE t (value text CHECK (value ~ '\mEUR\M'))",
     r"CREATE TABLE t (value text CHECK (value ~ ANY (ARRAY['a', '\mEUR\M'])))",
+    "CREATE TABLE t (value text CHECK (value ~# 'a'))",
     "CREATE TABLE t (value text DEFAULT regexp_replace('a', 'a', 'b', 'n'))",
     "CREATE TABLE t (value timestamp DEFAULT (now() AT TIME ZONE 'CET-1CEST,M3.5.0,M10.5.0/3'))"])
 def test_statement_that_release_1_would_misread_needs_the_finalization(node, statement):
@@ -193,3 +197,35 @@ def test_forced_group_keeps_its_format(node):
     run_tallydb("force-new-group", "--data-dir", node.data_directory, "--confirm")
     with node.start() as connection:
         assert get_sqlstate(connection, "CREATE SCHEMA books") == "55000"
+
+
+def test_restored_dump_keeps_patterns_and_hashes(node, start_group):
+    group = start_group(node_count=1)
+    with start_stored_node(node) as source, group.connect() as target:
+        # The letter case belongs to the database, as in PostgreSQL.
+        for index, expression in enumerate(CHANGED_EXPRESSIONS):
+            if expression.startswith(("lower", "upper")) or "ILIKE" in expression:
+                source.execute(f"ALTER TABLE expressions DROP c{index}")
+        expected_row = source.execute("TABLE expressions").fetchone()
+        dump = subprocess.check_output(["pg_dump", "-t", "expressions", "-t", "payees", source.info.dsn],
+                                       env={**os.environ, "PGPASSWORD": source.info.password})
+        subprocess.run(["psql", "-Xq", "-v", "ON_ERROR_STOP=1", target.info.dsn], input=dump, check=True,
+                       env={**os.environ, "PGPASSWORD": target.info.password})
+        assert target.execute("INSERT INTO expressions DEFAULT VALUES RETURNING *").fetchone() == expected_row
+        assert get_sqlstate(target, "INSERT INTO payees VALUES (1, 'c-d')") == "23505"
+        assert get_sqlstate(target, "INSERT INTO payees VALUES (1, 'ü')") is None
+
+
+def test_only_changed_operations_are_printed_with_other_names(node):
+    expected_texts_by_expression = {
+        r"name ~ '^\(?[A-Z]{3}\d+$'": r"(name ~ '^\(?[A-Z]{3}\d+$'::text)",
+        r"name !~ '\w'": r"(name !~# '\w'::text)",
+        "name ~* 's'": "(name ~*# 's'::text)",
+        "~ code": "(~ code)",
+        "substring(name FROM code)": "SUBSTRING(name FROM code)",
+        "substring(name FROM name)": "tallydb_version1_substring(name, name)"}
+    with start_stored_node(node) as connection:
+        assert expected_texts_by_expression == {
+            expression: connection.execute("SELECT pg_get_expr('/* version 1 */ ' || %s, 'payees'::regclass)",
+                                           [expression]).fetchone()[0]
+            for expression in expected_texts_by_expression}

@@ -2,12 +2,12 @@
 
 #include <set>
 
-#include "sql/catalog/trigram_operators.h"
 #include "sql/ddl/object_lookup.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/executor/partition_predicates.h"
 #include "sql/executor/table_operations.h"
 #include "sql/system/definitions.h"
+#include "sql/system/version1_text.h"
 #include "sql/types/key_codec.h"
 #include "sql/types/strings.h"
 
@@ -144,7 +144,7 @@ Status AddPartition(SchemaEditor& editor, const Table& parent, Table table,
   return partition.InheritTriggers(parent);
 }
 
-Status CheckHasDefinitionOf(const Table& parent, const Table& table) {
+Status CheckHasDefinitionOf(const Catalog& catalog, const Table& parent, const Table& table) {
   const auto make_error = [&](std::string_view kind, std::string_view name) {
     return MakeError(StatusCode::kDatatypeMismatch,
                      "{} \"{}\" is missing or different in table \"{}\" or \"{}\"", kind, name,
@@ -161,7 +161,7 @@ Status CheckHasDefinitionOf(const Table& parent, const Table& table) {
   }
   for (const CheckConstraint& check : parent.checks) {
     const CheckConstraint* own = FindByName(table.checks, check.name);
-    if (own == nullptr || !AreStoredExpressionsEqual(own->expression, check.expression))
+    if (own == nullptr || !AreChecksEqual(catalog, parent, *own, check))
       return make_error("constraint", check.name);
   }
   if (std::ranges::equal(parent.columns, table.columns, CanInheritColumn)) return MakeOkStatus();
@@ -177,7 +177,7 @@ Status AttachTable(SchemaEditor& editor, const Table& parent, const Table& table
   if (table.IsPartitioned()) return MakeUnsupportedError("a partitioned partition");
   if (!editor.GetCatalog().ListReferencingKeys(table.id).empty())
     return MakeUnsupportedError("a foreign key that references a partition");
-  RETURN_IF_ERROR(CheckHasDefinitionOf(parent, table));
+  RETURN_IF_ERROR(CheckHasDefinitionOf(editor.GetCatalog(), parent, table));
   TableEditor partition(editor, table.id);
   // A locked row is decoded with the definition of the partitioned table.
   if (!std::ranges::equal(parent.columns, table.columns, {}, &Column::missing_value_row,

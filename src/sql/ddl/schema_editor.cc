@@ -13,6 +13,7 @@
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/system/object_names.h"
+#include "sql/system/version1_text.h"
 #include "sql/types/session_services.h"
 #include "sql/types/strings.h"
 #include "transaction/primary_state.h"
@@ -292,6 +293,10 @@ const Table* SchemaEditor::FindOriginalTable(ObjectId id) const {
 
 Result<std::string> SchemaEditor::FormatExpression(const ParseNode& expression,
                                                    const NameBindings& bindings) const {
+  if (GetGroupFormat() < GroupFormat::kVersion3 && CallsVersion1Function(expression)) {
+    return RequireGroupFormat(GetGroupFormat(), GroupFormat::kVersion3,
+                              "a stored expression that names a function of release 0.1.0");
+  }
   if (GetGroupFormat() < GroupFormat::kVersion2) {
     std::string name = FindVersion2Name(expression);
     if (name.empty()) name = bindings.version2_feature;

@@ -3,13 +3,13 @@
 #include <algorithm>
 #include <tuple>
 
-#include "sql/catalog/trigram_operators.h"
 #include "sql/catalog/version1_expressions.h"
 #include "sql/ddl/drop_statement.h"
 #include "sql/ddl/object_lookup.h"
 #include "sql/ddl/partition_statements.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/executor/table_operations.h"
+#include "sql/system/version1_text.h"
 
 namespace tallydb::sql {
 namespace {
@@ -331,7 +331,7 @@ Status TableEditor::InheritConstraints(const Table& parent) {
   };
   for (const CheckConstraint& check : parent.checks) {
     const auto can_adopt = [&](const CheckConstraint& own) {
-      return own.name == check.name && AreStoredExpressionsEqual(own.expression, check.expression);
+      return own.name == check.name && AreChecksEqual(editor_.GetCatalog(), parent, own, check);
     };
     RETURN_IF_ERROR(inherit(check, table.checks, can_adopt).GetStatus());
   }

@@ -1,5 +1,7 @@
 #include "sql/functions/registry.h"
 
+#include "sql/functions/version1_functions.h"
+
 namespace tallydb::sql {
 
 FunctionDefinition& FunctionRegistry::AddDefinition(std::string_view name,
@@ -78,6 +80,7 @@ const FunctionRegistry& GetFunctionRegistry() {
     RegisterObjectIdentityFunctions(registry);
     RegisterOpenPgpFunctions(registry);
     RegisterTextSearchFunctions(registry);
+    RegisterVersion1Functions(registry);
     return registry;
   }();
   return kRegistry;

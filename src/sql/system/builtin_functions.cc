@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/catalog/bound_text.h"
+#include "sql/functions/version1_functions.h"
 #include "sql/system/table_builder.h"
 #include "sql/system/type_representations.h"
 
@@ -49,6 +50,8 @@ void AddTypeFunctions(std::vector<BuiltinFunction>& functions) {
 std::vector<BuiltinFunction> ListBuiltinFunctions() {
   std::vector<BuiltinFunction> functions;
   for (const auto& [name, overloads] : GetFunctionRegistry().GetOverloadsByName()) {
+    // They would shift the OIDs of the others, which release 0.2.0 can have stored.
+    if (IsVersion1FunctionName(name)) continue;
     for (const FunctionDefinition& definition : overloads) {
       std::vector<Oid> oids;
       std::ranges::transform(definition.function.argument_types, std::back_inserter(oids),

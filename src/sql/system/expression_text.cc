@@ -14,6 +14,7 @@
 #include "sql/system/object_names.h"
 #include "sql/system/printed_expression.h"
 #include "sql/system/restorable_text.h"
+#include "sql/system/version1_text.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {
@@ -490,6 +491,8 @@ Result<std::string> PrintExpressionList(const SchemaContext& context,
 std::string FormatExpressionText(const SchemaContext& context, const ExpressionSource& source,
                                  std::string_view text, bool is_pretty) {
   if (text.empty()) return "";
+  const std::string expanded_text = ExpandVersion1Prefix(context.catalog, source.table, text);
+  text = expanded_text;
   constexpr size_t kMaximumShallowTextSizeBytes = 200;
   Result<std::string> printed = RunInlineIf(text.size() <= kMaximumShallowTextSizeBytes, [&] {
     return PrintExpressionList(context, source, text, is_pretty);

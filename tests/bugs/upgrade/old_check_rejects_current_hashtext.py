@@ -1,6 +1,7 @@
 """After an upgrade from 0.1.0, a CHECK of that release rejects the hashtext that a statement computes.
 
-Cause: the CHECK keeps the hash function of 0.1.0, which no statement can call. --control creates the table with the new release.
+Cause: the CHECK keeps the hash function of 0.1.0, which a statement can call only as tallydb_version1_hashtext.
+--control creates the table with the new release.
 """
 from audit_support import check_equal, execute_sql, exit_with_result, try_sql
 from upgrade_support import IS_CONTROL, NEW_EXECUTABLE, OLD_EXECUTABLE, finalize_upgrade, open_release_group, restart_nodes
