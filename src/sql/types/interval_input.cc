@@ -14,6 +14,9 @@ namespace {
 
 using enum TimeUnit;
 
+// Whitespace, and the punctuation that PostgreSQL ignores between fields.
+constexpr std::string_view kFieldSeparators = " \t\r\n!\"#$%&'()*,;<=>?@[\\]^`{|}~";
+
 class IntervalParser {
  public:
   IntervalParser(std::string_view text, const std::vector<TimeUnit>& units)
@@ -36,7 +39,11 @@ class IntervalParser {
     }
     Result<Interval> interval =
         BuildInterval(months_ * sign_, days_ * sign_, microseconds_ * sign_);
-    if (has_overflow_ || !interval.IsOk()) {
+    // Only the sum of the years and the months is not a field.
+    if (has_overflow_ || years_ > INT32_MAX || years_ * sign_ > INT32_MAX || years_ < INT32_MIN ||
+        !BuildInterval((months_ - years_ * kMonthsPerYear) * sign_, days_ * sign_,
+                       microseconds_ * sign_)
+             .IsOk()) {
       return MakeError(StatusCode::kIntervalFieldOverflow,
                        "interval field value out of range: \"{}\"", text_);
     }
@@ -79,6 +86,7 @@ class IntervalParser {
     days_ += whole * length.days;
     microseconds_ += whole * length.microseconds;
     if (unit >= kYear) {
+      years_ += whole * (length.months / kMonthsPerYear);
       months_ += std::llrint(fraction * length.months);
       return true;
     }
@@ -117,31 +125,37 @@ class IntervalParser {
       return false;
     has_overflow_ |= months->whole >= kMonthsPerYear;
     months->sign = years.sign;
-    return AddQuantity(years, kYear) && AddQuantity(*months, kMonth);
+    const __int128 other_years = years_;
+    const bool is_valid = AddQuantity(years, kYear) && AddQuantity(*months, kMonth);
+    years_ = other_years;  // This form is one field, which counts months.
+    return is_valid;
   }
 
   // A number without a unit counts days before a clock time, and default_unit_ at the end.
   bool ParseUnit(const Quantity& quantity) {
     ConsumeWhile(remaining_, kWhitespaceCharacters);
+    ConsumeWhile(remaining_, kFieldSeparators);
     const std::string_view name = ConsumeWhile(remaining_, kLowercaseLetters);
     if (name.empty()) {
       if (remaining_.empty()) return AddQuantity(quantity, default_unit_);
-      const std::string_view next_field = remaining_.substr(0, remaining_.find(' '));
+      const std::string_view next_field =
+          remaining_.substr(0, remaining_.find_first_of(kFieldSeparators));
       return (next_field.find(':') != std::string_view::npos || default_unit_ == kHour) &&
              AddQuantity(quantity, kDay);
     }
     const std::optional<TimeUnit> unit = FindTimeUnit(name);
     // Only a one-letter unit can touch the next number, as in "1h30m".
     const bool is_delimited =
-        remaining_.empty() || remaining_.find_first_of(", \t\r\n") == 0 ||
+        remaining_.empty() || remaining_.find_first_of(kFieldSeparators) == 0 ||
         (name.size() == 1 && unit != kWeek && remaining_.find_first_of(kDigitCharacters) == 0);
     return unit && is_delimited && AddQuantity(quantity, *unit);
   }
 
   bool ParseFields() {
-    for (ConsumeWhile(remaining_, "@ \t\r\n"); !remaining_.empty();
-         ConsumeWhile(remaining_, ", \t\r\n")) {
-      if (TrimWhitespace(remaining_) == "ago") {
+    for (ConsumeWhile(remaining_, kFieldSeparators); !remaining_.empty();
+         ConsumeWhile(remaining_, kFieldSeparators)) {
+      if (TrimWhitespace(remaining_) == "ago" ||
+          remaining_.substr(0, remaining_.find_last_not_of(kFieldSeparators) + 1) == "ago") {
         sign_ = -1;
         return true;
       }
@@ -182,6 +196,7 @@ class IntervalParser {
   uint32_t used_units_ = 0;
   bool has_overflow_ = false;
   int sign_ = 1;
+  __int128 years_ = 0;  // Also included in months_.
   __int128 months_ = 0;
   __int128 days_ = 0;
   __int128 microseconds_ = 0;
