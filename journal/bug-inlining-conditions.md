@@ -26,8 +26,7 @@ None.
 
 ## Cost
 
-One more analysis of the body for each plan; not measured. An unused aggregate or set-returning argument is still evaluated, as in 0.2.0:
-`querycheck/unused_aggregate_or_set_argument_is_evaluated` is open. So is `querycheck/unused_field_of_argument_is_evaluated`.
+One more analysis of the body for each plan; not measured. Unused aggregate, set-returning and row arguments have [their own fix](bug-unused-call-in-argument.md).
 
 ## Tests
 

@@ -8,6 +8,7 @@
 #include "base/interrupt_scope.h"
 #include "sql/analyzer/expression_rewriter.h"
 #include "sql/analyzer/properties.h"
+#include "sql/analyzer/user_type_coercion.h"
 #include "sql/evaluator/evaluator.h"
 #include "sql/planner/function_inlining.h"
 
@@ -20,8 +21,8 @@ bool IsNullConstant(const Expression* expression) {
 
 class ConstantFolder {
  public:
-  ConstantFolder(StatementBuilder& builder, bool inlines_functions)
-      : builder_(builder), inlines_functions_(inlines_functions) {}
+  ConstantFolder(StatementBuilder& builder, bool inlines_functions, const Query* query = nullptr)
+      : builder_(builder), inlines_functions_(inlines_functions), query_(query) {}
 
   Result<Expression*> Fold(Expression* expression) {
     if (expression->node_count < kMinimumMemoizedNodeCount) return FoldNode(expression);
@@ -31,6 +32,9 @@ class ConstantFolder {
     results_[expression] = result;
     return result;
   }
+
+  // The slots of the query's observable calls whose references inlining can have removed.
+  const std::set<SlotIndex>& GetInlinedCallSlots() const { return inlined_call_slots_; }
 
  private:
   Result<Expression*> FoldNode(Expression* expression) {
@@ -137,9 +141,13 @@ class ConstantFolder {
                            expression->kind == ExpressionKind::kCompare ||
                            expression->kind == ExpressionKind::kCast;
     if (is_strict && std::ranges::any_of(expression->arguments, IsNullConstant)) {
+      if (expression->routine != nullptr) RecordCallSlots(*expression);
       return MakeValueOf(expression, Value());
     }
     if (expression->routine != nullptr && inlines_functions_) return InlineCall(expression);
+    if (inlines_functions_ && FindSelectedField(*expression) != nullptr) {
+      if (Expression* field = FindConstructorField(*expression)) return field;
+    }
     if (!IsImmutable(expression) ||
         !std::ranges::all_of(expression->arguments, &Expression::IsConstant)) {
       return expression;
@@ -147,7 +155,42 @@ class ConstantFolder {
     return EvaluateOperation(expression);
   }
 
+  // Returns the result of ListObservableCallSlots, and adds it to inlined_call_slots_.
+  std::set<SlotIndex> RecordCallSlots(const Expression& expression) {
+    if (query_ == nullptr) return {};
+    std::set<SlotIndex> slots = ListObservableCallSlots(*query_, expression);
+    inlined_call_slots_.insert(slots.begin(), slots.end());
+    return slots;
+  }
+
+  // PostgreSQL evaluates only the selected field of a row constructor. Returns that field, or null
+  // if `selection` reads another record or the difference is not observable.
+  Expression* FindConstructorField(const Expression& selection) {
+    const Expression* record = StripInlinedCalls(selection.arguments[0]);
+    if (record->kind != ExpressionKind::kArray ||
+        (RecordCallSlots(*record).empty() && CanRepeat(record)))
+      return nullptr;
+    Expression* field = record->arguments.at(selection.arguments[1]->constant.GetInteger() - 1);
+    return field->type == selection.type && field->collation == selection.collation ? field
+                                                                                    : nullptr;
+  }
+
+  // A call whose inlining is not observable by itself is replaced only if that removes a reference
+  // to an observable call of the query.
   Result<Expression*> InlineCall(Expression* call) {
+    const std::set<SlotIndex> slots = RecordCallSlots(*call);
+    if (CanObserveInlining(*call->routine, call->arguments)) return ReplaceCallWithBody(call);
+    if (slots.empty()) return call;
+    std::vector<const RoutineCall*>& inlined_calls = builder_.GetStatement().inlined_calls;
+    const size_t inlined_call_count = inlined_calls.size();
+    Result<Expression*> replacement = ReplaceCallWithBody(call);
+    if (replacement.IsOk() && ListObservableCallSlots(*query_, **replacement) != slots)
+      return replacement;
+    inlined_calls.resize(inlined_call_count);
+    return call;
+  }
+
+  Result<Expression*> ReplaceCallWithBody(Expression* call) {
     // Bodies that each have several calls would grow exponentially.
     constexpr int kMaximumNestedCallCount = 100;
     const Routine* routine = call->routine->routine;
@@ -155,12 +198,19 @@ class ConstantFolder {
     if (nested_call_count_ > kMaximumNestedCallCount ||
         std::ranges::count(inlined_routines_, routine) > 0)
       return call;
-    Expression* body = ExpandFunctionBody(builder_, *call);
+    Expression* body = ExpandFunctionBody(builder_, *call, query_);
     if (body == nullptr) return call;
     RETURN_IF_ERROR(builder_.CheckTreeDepth());
+    // A constant argument can make the body's reference to such a call unreachable.
+    builder_.GetStatement().description.distinguishes_literals |=
+        !RecordCallSlots(*body).empty() &&
+        std::ranges::any_of(call->arguments, [](const Expression* argument) {
+          return !argument->IsConstant() && ReadsOnlySlotsIn(*argument, {});
+        });
     inlined_routines_.push_back(routine);
-    ASSIGN_OR_RETURN(body, Fold(body));
+    const Result<Expression*> folded_body = Fold(body);
     inlined_routines_.pop_back();
+    ASSIGN_OR_RETURN(body, folded_body);
     return MakeInlinedCall(builder_, *call, body);
   }
 
@@ -185,8 +235,10 @@ class ConstantFolder {
 
   StatementBuilder& builder_;
   const bool inlines_functions_;
+  const Query* const query_;
   std::vector<const Routine*> inlined_routines_;  // Their bodies are being folded.
   int nested_call_count_ = 0;
+  std::set<SlotIndex> inlined_call_slots_;
   absl::flat_hash_map<Expression*, Expression*> results_;
 };
 
@@ -201,6 +253,42 @@ void AppendSourceReferences(StatementBuilder& builder, Source* source,
   references.push_back(&source->condition);
   AppendSourceReferences(builder, source->left, references);
   AppendSourceReferences(builder, source->right, references);
+}
+
+// Returns the observable calls' slots that the expressions above the grouping of `query` read.
+std::set<SlotIndex> ListReadCallSlots(Query& query, const ExpressionList& pushed_conditions) {
+  std::set<SlotIndex> slots;
+  ExpressionReferences references = ListUpperExpressions(query);
+  if (query.modification) AppendReferences(*query.modification, references);
+  for (Expression** reference : references) {
+    if (*reference != nullptr) slots.merge(ListObservableCallSlots(query, **reference));
+  }
+  for (const Expression* condition : pushed_conditions)
+    slots.merge(ListObservableCallSlots(query, *condition));
+  return slots;
+}
+
+// Removes each call of `query` that has a slot in `earlier_slots` and has lost all its readers.
+void RemoveUnreadCalls(Query& query, const std::set<SlotIndex>& earlier_slots,
+                       const ExpressionList& pushed_conditions) {
+  // A removed call can be the only reader of another.
+  for (size_t removed_count = earlier_slots.size(); removed_count > 0;) {
+    const std::set<SlotIndex> read_slots = ListReadCallSlots(query, pushed_conditions);
+    const auto is_unread = [&](SlotRange range) {
+      const auto overlaps = [&](const std::set<SlotIndex>& slots) {
+        return slots.lower_bound(range.begin) != slots.lower_bound(range.end);
+      };
+      return overlaps(earlier_slots) && !overlaps(read_slots);
+    };
+    const auto is_result_unread = [&](const AggregateCall& call) {
+      return is_unread({call.result_slot, call.result_slot + 1});
+    };
+    removed_count =
+        std::erase_if(query.set_calls, [&](const SetCall& call) { return is_unread(call.slots); }) +
+        std::erase_if(query.window_calls,
+                      [&](const WindowCall& window) { return is_result_unread(window.call); }) +
+        std::erase_if(query.aggregates, is_result_unread);
+  }
 }
 
 }  // namespace
@@ -273,7 +361,8 @@ bool CanFoldOperations(std::span<const Expression* const> operations,
   });
 }
 
-Status FoldQueryConstants(StatementBuilder& builder, Query& query) {
+Status FoldQueryConstants(StatementBuilder& builder, Query& query,
+                          const ExpressionList& pushed_conditions) {
   ExpressionReferences references = ListUpperExpressions(query);
   references.insert(references.end(), {&query.where, &query.offset, &query.limit});
   for (GroupKey& key : query.group_keys) references.push_back(&key.value);
@@ -284,11 +373,12 @@ Status FoldQueryConstants(StatementBuilder& builder, Query& query) {
   AppendSourceReferences(builder, query.from, references);
   // A referential action runs as another role, with other privileges and name resolution.
   const bool is_action = query.modification && query.modification->target->reads_latest;
-  ConstantFolder folder(builder, /*inlines_functions=*/!is_action);
+  ConstantFolder folder(builder, /*inlines_functions=*/!is_action, &query);
   for (Expression** reference : references) {
     if (*reference == nullptr) continue;
     ASSIGN_OR_RETURN(*reference, folder.Fold(*reference));
   }
+  RemoveUnreadCalls(query, folder.GetInlinedCallSlots(), pushed_conditions);
   return {};
 }
 

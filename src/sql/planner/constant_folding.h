@@ -22,7 +22,10 @@ std::vector<const Expression*> ListParameterOperations(const AnalyzedStatement& 
 bool CanFoldOperations(std::span<const Expression* const> operations,
                        std::span<const Value> parameters);
 
-// Applies FoldConstants, with inlining, to every expression of `query` and of its FROM clause.
-Status FoldQueryConstants(StatementBuilder& builder, Query& query);
+// Applies FoldConstants, with inlining, to every expression of `query` and of its FROM clause. As
+// in PostgreSQL, a set-returning, aggregate or window call disappears if inlining removes its last
+// reference, unless one of `pushed_conditions` reads it.
+Status FoldQueryConstants(StatementBuilder& builder, Query& query,
+                          const ExpressionList& pushed_conditions);
 
 }  // namespace tallydb::sql

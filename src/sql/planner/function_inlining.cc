@@ -113,8 +113,32 @@ std::optional<std::vector<int>> CountOccurrences(StatementBuilder& builder, cons
   return counts;
 }
 
+bool HasVolatileInput(const AggregateCall& call) {
+  return !std::ranges::all_of(call.arguments, CanRepeat) ||
+         (call.filter != nullptr && !CanRepeat(call.filter)) ||
+         !std::ranges::all_of(call.order, CanRepeat, &SortKey::value);
+}
+
+// Returns true if `slot` has the result of an aggregate or window call with a volatile input.
+bool IsVolatileAggregateSlot(const Query& query, SlotIndex slot) {
+  const auto matches = [&](const AggregateCall& call) {
+    return call.result_slot == slot && HasVolatileInput(call);
+  };
+  return std::ranges::any_of(query.aggregates, matches) ||
+         std::ranges::any_of(query.window_calls, matches, &WindowCall::call);
+}
+
+// Returns true if `argument` reads a call of `query` that PostgreSQL does not repeat by inlining.
+bool ReadsUnrepeatableCall(const Query& query, const Expression& argument) {
+  bool is_found = std::ranges::any_of(query.set_calls, [&](const SetCall& call) {
+    return (call.routine != nullptr || !CanRepeatCall(call)) && ReadsSlotIn(argument, call.slots);
+  });
+  VisitSlots(argument, [&](SlotIndex slot) { is_found |= IsVolatileAggregateSlot(query, slot); });
+  return is_found;
+}
+
 // Applies the conditions of PostgreSQL to `output`, with placeholders for the arguments of `call`.
-bool CanInlineBody(const Expression& call, const ParseNode& output) {
+bool CanInlineBody(const Expression& call, const ParseNode& output, const Query* query) {
   // Approximates PostgreSQL's limit of ten operators. A routine costs 100 there.
   constexpr size_t kMaximumRepeatedNodeCount = 21;
   const Routine& routine = *call.routine->routine;
@@ -145,15 +169,11 @@ bool CanInlineBody(const Expression& call, const ParseNode& output) {
     if ((count == 0 && routine.is_strict) ||
         (count > 1 &&
          (!CanRepeatCheaply(argument) || argument->node_count > kMaximumRepeatedNodeCount ||
-          ContainsRoutineCall(argument))))
+          ContainsRoutineCall(argument) ||
+          (query != nullptr && ReadsUnrepeatableCall(*query, *argument)))))
       return false;
   }
   return true;
-}
-
-bool CanObserveInlining(const RoutineCall& call, const ExpressionList& arguments) {
-  return IsInliningCandidate(call) &&
-         (call.result_type.id == TypeId::kVoid || !std::ranges::all_of(arguments, CanRepeat));
 }
 
 Status ReturnInlinedResult(EvaluationContext& /*context*/, Arguments arguments, Value& result) {
@@ -163,16 +183,39 @@ Status ReturnInlinedResult(EvaluationContext& /*context*/, Arguments arguments, 
 
 }  // namespace
 
-Expression* ExpandFunctionBody(StatementBuilder& builder, const Expression& call) {
+bool CanObserveInlining(const RoutineCall& call, const ExpressionList& arguments) {
+  return IsInliningCandidate(call) &&
+         (call.result_type.id == TypeId::kVoid || !std::ranges::all_of(arguments, CanRepeat));
+}
+
+std::set<SlotIndex> ListObservableCallSlots(const Query& query, const Expression& expression) {
+  std::set<SlotIndex> slots;
+  if (query.aggregates.empty() && query.window_calls.empty() && query.set_calls.empty())
+    return slots;
+  VisitSlots(expression, [&](SlotIndex slot) {
+    const auto has_slot = [&](const SetCall& call) { return call.slots.Contains(slot); };
+    if (IsVolatileAggregateSlot(query, slot) || std::ranges::any_of(query.set_calls, has_slot))
+      slots.insert(slot);
+  });
+  return slots;
+}
+
+Expression* StripInlinedCalls(Expression* expression) {
+  while (expression->function == ReturnInlinedResult) expression = expression->arguments[0];
+  return expression;
+}
+
+Expression* ExpandFunctionBody(StatementBuilder& builder, const Expression& call,
+                               const Query* query) {
   const Routine& routine = *call.routine->routine;
-  if (!CanObserveInlining(*call.routine, call.arguments) ||
+  if (!IsInliningCandidate(*call.routine) ||
       (call.type.id == TypeId::kRecord && !IsUserDefinedType(call.type)))
     return nullptr;
   // With untrusted roles, a body has another NameTrust than the statement that calls it.
   if (!builder.GetCatalog().GetSearchPath().name_trust.untrusted_role_ids.empty()) return nullptr;
   const auto tree = ParseTree::Parse(routine.body);
   const ParseNode* output = tree.IsOk() ? FindOnlyOutput(**tree) : nullptr;
-  if (output == nullptr || !CanInlineBody(call, *output)) return nullptr;
+  if (output == nullptr || !CanInlineBody(call, *output, query)) return nullptr;
   std::deque<RoutineCall>& calls = builder.GetStatement().routine_calls;
   const size_t earlier_call_count = calls.size();
   ArgumentResolver resolver(routine, call.arguments);

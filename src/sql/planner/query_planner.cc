@@ -525,7 +525,7 @@ Result<PlanNode*> PlanBuilder::PlanQuery(Query& query, ExpressionList pushed_con
                                CanChoosePlanByCost(query) && !query.from->reads_latest);
   if (chooses_by_cost_ && !estimator_->GetInputs().is_generic)
     BindConditionParameters(builder_, query, estimator_->GetInputs().parameters);
-  RETURN_IF_ERROR(FoldQueryConstants(builder_, query));
+  RETURN_IF_ERROR(FoldQueryConstants(builder_, query, pushed_conditions));
   for (Expression*& condition : pushed_conditions) {
     ASSIGN_OR_RETURN(condition, FoldConstants(builder_, condition));
   }

@@ -95,3 +95,8 @@ CREATE FUNCTION get_first(item pair) RETURNS bigint LANGUAGE sql AS $$ SELECT it
 SELECT get_first(ROW(nextval('numbers'), nextval('numbers')));
 SELECT currval('numbers');
 -- expected: SELECT 1 [('1',)]
+
+-- case: null_operand_keeps_set_returning_call
+-- PostgreSQL folds a strict operator with a NULL constant, and the set-returning call disappears with it.
+SELECT NULL::int + generate_series(1, 3);
+-- expected: SELECT 1 [(None,)]
