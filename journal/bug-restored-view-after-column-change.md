@@ -17,6 +17,8 @@ The changed table was printed as a subquery. A star was replaced with names that
 
 `system/view_source_text.cc` prints the old names as column aliases, gives a conflicting new column an unused alias, and expands the stars that would select it.
 A star of a `WITH` query with equal names gets an enclosing query.
+The column aliases of a join apply by position, so `SetJoinAliases` derives the join's current columns from its inputs and moves each alias to its column.
+All of 579 random views of nested, natural and aliased joins restored with PostgreSQL's rows, and without a subquery, after random column changes.
 
 ## Failed attempts
 
@@ -24,9 +26,9 @@ None.
 
 ## Cost
 
-Printing a view parses it more often; not measured. The subquery remains for an added or dropped column beside column aliases of a join, a whole row with an alias of a join, or an ambiguous star.
-Such a view is never updatable, but it cannot be restored if it groups by the primary key (`schema/dump_loses_grouped_view_with_join_alias`, open).
+Printing a view parses it more often; not measured. The subquery remains for an added column beside an ambiguous star, or beside an alias of a join and a name that can be a whole row.
+Such a view is never updatable, but it cannot be restored if it groups by the primary key (`schema/dump_loses_grouped_view_with_ambiguous_star`, open).
 
 ## Tests
 
-The reproduction, `schema/dump_loses_view_after_column_change` and `test_differential_migrations.py`.
+The reproduction, `schema/dump_loses_grouped_view_with_join_alias`, `schema/dump_loses_view_after_column_change` and `test_differential_migrations.py`.

@@ -16,16 +16,20 @@ converted type.
 
 ## Fix
 
-A stored definition keeps the converted type, also when it is created. A query has PostgreSQL's.
+Stored text keeps the converted type. A query has PostgreSQL's, and so has a new view: it is stored with a cast to the type of the operand, which earlier
+releases read as the same type. The text of an old view is printed with its conversion, so a restored dump keeps its column types.
 
 ## Failed attempts
 
-None was built. Refusing new definitions would refuse the dump of an old one.
+None was built. Refusing new definitions would refuse the dump of an old one. The cast is not stored in a table's expressions: it would truncate the values
+after `ALTER COLUMN TYPE`, which only a view prevents.
 
 ## Cost
 
-In a view or other stored definition, that date still prints as a timestamp: `upgrade/stored_nullif_converts_date`, marked `open`.
+In an index, default, constraint, policy or trigger condition, that date is still a timestamp: `upgrade/default_nullif_converts_date`, marked `open`.
+`CREATE OR REPLACE VIEW` of an old view with such a column needs the cast in its text, because it cannot change a column's type.
 
 ## Tests
 
-The reproduction. `upgrade/stored_nullif_keeps_one_type` guards the agreement of new definitions with their data.
+The reproduction, `upgrade/stored_nullif_converts_date`, `upgrade/dump_changes_type_of_stored_nullif` and `view_nullif_types.sql`.
+`upgrade/stored_nullif_keeps_one_type` guards the agreement of new definitions with their data.

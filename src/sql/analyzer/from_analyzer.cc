@@ -49,6 +49,14 @@ class FromAnalyzer {
       : scope_(scope), builder_(scope.builder), hidden_count_(hidden_count) {}
 
   Status AnalyzeItem(const ParseNode& node) {
+    RETURN_IF_ERROR(AddItemRelations(node));
+    const StoredDefinitionScope* definition = builder_.GetStoredDefinition();
+    if (definition == nullptr || !definition->GetVisitors().visit_from_item) return {};
+    return definition->GetVisitors().visit_from_item(scope_, node);
+  }
+
+ private:
+  Status AddItemRelations(const ParseNode& node) {
     if (scope_.relations.size() >= kMaximumRelationCount) {
       return MakeError(StatusCode::kStatementTooComplex,
                        "FROM clause has more than {} relations and joins", kMaximumRelationCount);
@@ -68,7 +76,6 @@ class FromAnalyzer {
     }
   }
 
- private:
   Status AddSource(Source* source, std::span<const ResultColumn> columns,
                    const PgQuery__Alias* alias) {
     ScopeRelation relation = MakeRelation(source->alias, columns, source->columns);

@@ -6,11 +6,11 @@
 namespace tallydb::sql {
 
 StoredDefinitionScope::StoredDefinitionScope(StatementBuilder& builder, const Table* view,
-                                             StarVisitor star_visitor)
+                                             ViewVisitors visitors)
     : builder_(builder),
       catalog_(builder.GetCatalog().CopyForStoredDefinitions()),
       view_(view),
-      star_visitor_(std::move(star_visitor)),
+      visitors_(std::move(visitors)),
       outer_text_(builder.ExchangeText({})),
       outer_(builder.ExchangeStoredDefinition(this)) {}
 
@@ -20,12 +20,12 @@ StoredDefinitionScope::~StoredDefinitionScope() {
 }
 
 Status AnalyzeStoredView(const Catalog& catalog, Table view, const ParseNode& query,
-                         AnalyzedStatement& statement, StarVisitor star_visitor) {
+                         AnalyzedStatement& statement, ViewVisitors visitors) {
   StatementBuilder builder(statement, &catalog, /*text=*/{});
   NameBindings unused_bindings;
   builder.CollectBindings(unused_bindings);
   view.storage_parameters = {"security_invoker=true"};
-  const StoredDefinitionScope definition(builder, &view, std::move(star_visitor));
+  const StoredDefinitionScope definition(builder, &view, std::move(visitors));
   return AnalyzeStatement(builder, query);
 }
 

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -20,6 +21,15 @@ struct Scope;
 using StarVisitor =
     std::function<Status(const Scope&, const ParseNode& star, std::string_view qualifier)>;
 
+// Callbacks for the inspection of a view's query. Each can be null.
+struct ViewVisitors {
+  StarVisitor visit_star;
+  // Receives each FROM item after its inputs. The last relation of the scope has its columns.
+  std::function<Status(const Scope&, const ParseNode& item)> visit_from_item;
+  // Receives each NULLIF whose result is its first operand converted to the date/time `type`.
+  std::function<void(const PgQuery__AExpr&, TypeId type)> visit_converting_nullif;
+};
+
 // What analysis has resolved in an expression or query that DDL will store, by the location of the
 // node. StoredExpression writes it into the text.
 struct NameBindings {
@@ -33,6 +43,8 @@ struct NameBindings {
   // By each of its calls, the columns of a ROWS FROM that has several.
   std::map<int, std::vector<std::string>> function_column_names;
   std::map<int, Literal> literals;
+  // Only for a view: the type of each NULLIF whose stored text needs a cast. See AnalyzeNullIf.
+  std::optional<std::map<int, Type>> nullif_types;
   std::vector<std::pair<const Table*, SlotRange>> sources;  // The tables and views in FROM clauses.
 
   std::vector<SlotIndex> key_dependent_slots;  // Ungrouped, but determined by a grouped key.
@@ -46,13 +58,14 @@ class StoredDefinitionScope {
  public:
   // `view` is set if the text is its query.
   explicit StoredDefinitionScope(StatementBuilder& builder, const Table* view = nullptr,
-                                 StarVisitor star_visitor = nullptr);
+                                 ViewVisitors visitors = {});
   StoredDefinitionScope(const StoredDefinitionScope&) = delete;
   ~StoredDefinitionScope();
 
   const Catalog& GetCatalog() const { return catalog_; }
   const Table* GetView() const { return view_; }
-  const StarVisitor& GetStarVisitor() const { return star_visitor_; }
+  const StarVisitor& GetStarVisitor() const { return visitors_.visit_star; }
+  const ViewVisitors& GetVisitors() const { return visitors_; }
   bool IsInsideView(const Table& view) const {
     return view_ == &view || (outer_ != nullptr && outer_->IsInsideView(view));
   }
@@ -61,7 +74,7 @@ class StoredDefinitionScope {
   StatementBuilder& builder_;
   const Catalog catalog_;
   const Table* const view_;
-  const StarVisitor star_visitor_;
+  const ViewVisitors visitors_;
   const std::string_view outer_text_;
   const StoredDefinitionScope* const outer_;
 };
@@ -69,6 +82,6 @@ class StoredDefinitionScope {
 // Analyzes `query`, which is that of `view` or a rewrite of it, for inspection. Applies no policy,
 // and does not check the privileges of the owner of `view`.
 Status AnalyzeStoredView(const Catalog& catalog, Table view, const ParseNode& query,
-                         AnalyzedStatement& statement, StarVisitor star_visitor = nullptr);
+                         AnalyzedStatement& statement, ViewVisitors visitors = {});
 
 }  // namespace tallydb::sql

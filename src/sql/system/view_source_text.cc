@@ -55,8 +55,9 @@ class StarExpander {
     ASSIGN_OR_RETURN(const auto tree, ParseTree::Parse(view.view_query));
     const StoredExpression query(tree->GetStatement(0));
     AnalyzedStatement statement;
-    RETURN_IF_ERROR(AnalyzeStoredView(catalog, view, query.GetNode(), statement,
-                                      std::bind_front(&StarExpander::RecordStar, this)));
+    RETURN_IF_ERROR(
+        AnalyzeStoredView(catalog, view, query.GetNode(), statement,
+                          {.visit_star = std::bind_front(&StarExpander::RecordStar, this)}));
     for (auto* row : ListMessages<PgQuery__RowExpr>(query, pg_query__row_expr__descriptor))
       ReplaceStars(row->args, row->n_args);
     for (auto* list : ListMessages<PgQuery__List>(query, pg_query__list__descriptor))
@@ -134,11 +135,19 @@ class ColumnAliasWriter {
   Result<std::string> AddAliases(const std::set<ObjectId>& table_ids) {
     ASSIGN_OR_RETURN(const auto tree, ParseTree::Parse(query_));
     const StoredExpression query(tree->GetStatement(0));
+    if (selection_.has_join_column_aliases) {
+      AnalyzedStatement statement;
+      RETURN_IF_ERROR(AnalyzeStoredView(
+          catalog_, view_, query.GetNode(), statement,
+          {.visit_from_item = std::bind_front(&ColumnAliasWriter::RecordFromItem, this)}));
+    }
     for (auto* relation : ListMessages<PgQuery__RangeVar>(query, pg_query__range_var__descriptor)) {
       if (const ViewSource* source = FindSource(*relation);
           source && table_ids.contains(source->table_id))
-        SetColumnAliases(*source, *relation->alias);
+        SetColumnAliases(*source, *relation);
     }
+    // Inputs precede their join.
+    for (const PgQuery__JoinExpr* join : joins_) RETURN_IF_ERROR(SetJoinAliases(*join));
     return query.Format();
   }
 
@@ -171,6 +180,72 @@ class ColumnAliasWriter {
     ParseNode node = PG_QUERY__NODE__INIT;
   };
 
+  // A column of a FROM item, in the view's definition or in the printed query.
+  struct ItemColumn {
+    std::string name;
+    bool is_added = false;    // Only the printed query has it.
+    bool is_dropped = false;  // Only the definition has it.
+  };
+
+  static const void* GetItemKey(const ParseNode& item) {
+    if (item.node_case == PG_QUERY__NODE__NODE_JOIN_EXPR) return item.join_expr;
+    if (item.node_case == PG_QUERY__NODE__NODE_RANGE_VAR) return item.range_var;
+    return &item;
+  }
+
+  Status RecordFromItem(const Scope& scope, const ParseNode& item) {
+    const auto [entry, is_new] = columns_by_item_.try_emplace(GetItemKey(item));
+    if (!is_new) return {};  // A subquery can be analyzed twice.
+    if (item.node_case == PG_QUERY__NODE__NODE_JOIN_EXPR) {
+      joins_.push_back(item.join_expr);
+    } else {
+      for (const ScopeColumn& column : scope.relations.back().columns)
+        entry->second.push_back({column.description.name});
+    }
+    return {};
+  }
+
+  // Returns the columns of `join` before its aliases apply: those of USING, then those of each
+  // input.
+  std::vector<ItemColumn> ListJoinColumns(const PgQuery__JoinExpr& join) {
+    const std::vector<ItemColumn>& left = columns_by_item_[GetItemKey(*join.larg)];
+    const std::vector<ItemColumn>& right = columns_by_item_[GetItemKey(*join.rarg)];
+    std::vector<ItemColumn> using_columns;
+    for (const ParseNode* name : PARSE_LIST(join, using_clause))
+      using_columns.push_back({std::string(GetStringValue(*name))});
+    for (const ItemColumn& column : left) {
+      if (join.is_natural && std::ranges::count(right, column.name, &ItemColumn::name) > 0)
+        using_columns.push_back(column);
+    }
+    std::vector<ItemColumn> columns = using_columns;
+    for (const std::vector<ItemColumn>* input : {&left, &right}) {
+      std::ranges::copy_if(*input, std::back_inserter(columns), [&](const ItemColumn& column) {
+        return std::ranges::count(using_columns, column.name, &ItemColumn::name) == 0;
+      });
+    }
+    return columns;
+  }
+
+  // Moves each column alias of `join` to the current position of its column.
+  Status SetJoinAliases(const PgQuery__JoinExpr& join) {
+    std::vector<ItemColumn>& columns = columns_by_item_[&join] = ListJoinColumns(join);
+    if (join.alias == nullptr) return {};
+    PgQuery__Alias& alias = *join.alias;
+    NodeVector& list = lists_.emplace_back();
+    size_t alias_index = 0;
+    for (ItemColumn& column : columns) {
+      if (alias_index == alias.n_colnames) break;
+      if (!column.is_added) column.name = GetStringValue(*alias.colnames[alias_index++]);
+      if (!column.is_dropped) list.push_back(MakeAliasNode(column.name));
+    }
+    if (alias_index < alias.n_colnames)
+      return MakeError(StatusCode::kInternalError, "join \"{}\" has more aliases than columns",
+                       alias.aliasname);
+    alias.colnames = list.data();
+    alias.n_colnames = list.size();
+    return {};
+  }
+
   const ViewSource* FindSource(const PgQuery__RangeVar& relation) const {
     for (const ViewSource& source : view_.view_sources) {
       if (relation.schemaname == kObjectIdSchemaName &&
@@ -180,7 +255,10 @@ class ColumnAliasWriter {
     return nullptr;
   }
 
-  void SetColumnAliases(const ViewSource& source, PgQuery__Alias& alias) {
+  void SetColumnAliases(const ViewSource& source, const PgQuery__RangeVar& relation) {
+    PgQuery__Alias& alias = *relation.alias;
+    std::vector<ItemColumn>& columns = columns_by_item_[&relation];
+    columns.clear();
     const Table& table = *catalog_.FindTable(source.table_id);
     NodeVector& list = lists_.emplace_back();
     size_t required_count = 0;
@@ -196,6 +274,9 @@ class ColumnAliasWriter {
                      0) {
         name = GenerateUnusedName();
       }
+      const bool is_added = index >= source.column_names.size();
+      if (!column.is_dropped || (!is_added && !source.column_names[index].empty()))
+        columns.push_back({name, is_added, column.is_dropped});
       if (column.is_dropped) continue;
       list.push_back(MakeAliasNode(name));
       if (name != column.name) required_count = list.size();
@@ -229,6 +310,8 @@ class ColumnAliasWriter {
   const std::string& query_;
   const ColumnSelection selection_;
   size_t generated_name_count_ = 0;
+  std::map<const void*, std::vector<ItemColumn>> columns_by_item_;  // By GetItemKey.
+  std::vector<const PgQuery__JoinExpr*> joins_;
   std::deque<AliasNode> nodes_;
   std::deque<NodeVector> lists_;
 };
@@ -238,9 +321,8 @@ bool NeedsSubquery(const Table& table, const ViewSource& source, const std::stri
                    bool are_stars_expanded) {
   if (!HasAddedOrDroppedColumns(table, source)) return false;
   const ColumnSelection selection = InspectColumnSelection(query);
-  return selection.has_join_column_aliases ||
-         (table.columns.size() > source.column_names.size() &&
-          (!are_stars_expanded || (selection.has_join_alias && selection.can_read_whole_row)));
+  return table.columns.size() > source.column_names.size() &&
+         (!are_stars_expanded || (selection.has_join_alias && selection.can_read_whole_row));
 }
 
 // Returns a subquery that has the columns that `source` had when its view was created.
@@ -265,7 +347,33 @@ void RemoveRedundantAlias(const Table& table, std::string& query) {
   RE2::GlobalReplace(&query, pattern, reference + "\\1");
 }
 
+Result<std::string> RewriteNullIfOperands(const Catalog& catalog, const Table& view) {
+  ASSIGN_OR_RETURN(const auto tree, ParseTree::Parse(view.view_query));
+  const StoredExpression query(tree->GetStatement(0));
+  std::map<const PgQuery__AExpr*, TypeId> types;
+  AnalyzedStatement statement;
+  RETURN_IF_ERROR(
+      AnalyzeStoredView(catalog, view, query.GetNode(), statement,
+                        {.visit_converting_nullif = [&](const PgQuery__AExpr& node, TypeId type) {
+                          types[&node] = type;
+                        }}));
+  if (types.empty()) return view.view_query;
+  std::deque<StoredExpression> casts;
+  for (const auto& [node, type] : types) {
+    ASSIGN_OR_RETURN(const auto cast_tree, ParseTree::ParseExpression("NULL::" + FormatType(type)));
+    auto* cast = const_cast<ParseNode*>(&casts.emplace_back(cast_tree->GetExpression()).GetNode());
+    cast->type_cast->arg = std::exchange(const_cast<PgQuery__AExpr*>(node)->lexpr, cast);
+  }
+  return query.Format();
+}
+
 }  // namespace
+
+std::string CastNullIfOperands(const Catalog& catalog, const Table& view) {
+  if (view.view_query.find("NULLIF(") == std::string::npos) return view.view_query;
+  auto query = RunInlineIf(false, [&] { return RewriteNullIfOperands(catalog, view); });
+  return query.IsOk() ? *std::move(query) : view.view_query;
+}
 
 std::string RenameDuplicateColumns(const Catalog& catalog, const Table& view) {
   auto query = RunInlineIf(false, [&] {
