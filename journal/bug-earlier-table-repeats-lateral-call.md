@@ -28,6 +28,16 @@ None was built. Memoizing by the referenced items alone would omit calls that bo
 As in 0.2.0 and PostgreSQL, the plan decides whether an earlier item that the call does not reference multiplies its runs. The two planners can
 disagree: `querycheck/earlier_table_precedes_lateral_call_in_plan` is open. Speed: not measured.
 
+PostgreSQL 15 has no single answer for that case. With its 50 payments and 500 lines:
+
+| PostgreSQL's state | Plan | Entries |
+|---|---|---|
+| After `ANALYZE` | `lines` hash-joined with (`payments` nested loop `create_entry`) | 50 |
+| After `ANALYZE`, with `from_collapse_limit` and `join_collapse_limit` of 1 | (`lines` hash-joined with `payments`) nested loop `create_entry` | 500 |
+| Before `ANALYZE`, with default settings | Not recorded | 500 |
+
+TallyDB creates 500, with the second plan. Any fixed rule, or a refusal, would differ from PostgreSQL in one of these rows.
+
 ## Tests
 
 The reproduction. `test_lateral_runs.py` required a separate run for each row of every earlier item, which is this bug. It now requires one for each row of
