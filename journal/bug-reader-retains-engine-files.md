@@ -18,7 +18,7 @@ A node keeps at most 64 remote snapshots and 32 checkpoints of backups, and a re
 lack of space, it releases the snapshots within a second, and each checkpoint at its next read or idle timeout. Those opened later stay, so that a
 full disk can be backed up.
 
-Not limited: a reader's connections and pipelined requests, each of which takes memory.
+A [later fix](bug-reader-exhausts-memory.md) limits the memory of a reader's connections and requests.
 
 ## Failed attempts
 

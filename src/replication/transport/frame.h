@@ -42,6 +42,8 @@ Result<PeerMessage> DecodePeerMessage(Frame frame);
 class FrameDecoder {
  public:
   Status ConsumeBytes(std::string_view bytes, absl::FunctionRef<Status(Frame)> handle_frame);
+  // Of the incomplete frame.
+  size_t GetBufferSizeBytes() const { return frame_.header.capacity() + frame_.body.capacity(); }
 
  private:
   Status DecodePrefix();

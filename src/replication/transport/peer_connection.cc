@@ -19,6 +19,11 @@ constexpr size_t kMaximumQueuedSizeBytes = 16 << 20;
 constexpr size_t kMaximumInlineWriteSizeBytes = 64 << 10;
 // After one slice, the other connections of the loop get their turn.
 constexpr size_t kIoSliceSizeBytes = 256 << 10;
+// An upper bound of the TLS state and buffers.
+constexpr size_t kConnectionChargeBytes = 128 << 10;
+constexpr size_t kBufferOverheadBytes = 128;
+// A larger response has a single large entry or row, which a reader must be able to receive.
+constexpr size_t kMaximumResponseChargeBytes = 16 << 20;
 
 // After a partition, TCP's exponential backoff would delay recovery for up to minutes, so a
 // connection with unacknowledged data is dropped early. Keepalive reaps those of dead peers.
@@ -42,8 +47,12 @@ Status ConfigureFailureDetection(int descriptor) {
 }  // namespace
 
 PeerConnection::PeerConnection(EventLoop& loop, Observer& observer, std::string peer_address,
-                               TlsRole role)
-    : loop_(loop), observer_(observer), peer_address_(std::move(peer_address)), role_(role) {}
+                               TlsRole role, std::shared_ptr<ReaderMemoryBudget> reader_budget)
+    : loop_(loop),
+      observer_(observer),
+      peer_address_(std::move(peer_address)),
+      role_(role),
+      reader_budget_(std::move(reader_budget)) {}
 
 void PeerConnection::Connect(const std::vector<SocketAddress>& addresses,
                              const TlsContext& tls_context) {
@@ -104,6 +113,7 @@ void PeerConnection::Close(const Status& cause) {
     const std::lock_guard lock(mutex_);
     is_closed_ = true;
     queued_buffers_.clear();
+    queued_charges_.clear();
   }
   ReleaseSocket();
   observer_.HandleClose(*this, cause);
@@ -116,12 +126,28 @@ bool PeerConnection::SendFrame(FrameKind kind, std::string_view header,
   const size_t size_bytes = buffer.size();
   const std::lock_guard lock(mutex_);
   if (is_closed_ || queued_size_bytes_ > kMaximumQueuedSizeBytes) return false;
+  if (!ChargeQueuedBuffer(size_bytes).IsOk()) return false;
   queued_size_bytes_ += size_bytes;
   queued_buffers_.push_back(std::move(buffer));
   // An earlier buffer is waiting for an event, which also writes this one.
   if (!is_authenticated_ || queued_buffers_.size() > 1) return true;
   if (size_bytes > kMaximumInlineWriteSizeBytes || !WriteFirstBuffer().IsOk()) ScheduleIo();
   return true;
+}
+
+// After a failure, the loop closes the connection, so that the reader does not wait for a timeout.
+Status PeerConnection::ChargeQueuedBuffer(size_t size_bytes) {
+  if (!is_authenticated_ || !reader_) return MakeOkStatus();
+  RETURN_IF_ERROR(write_status_);
+  ReaderMemoryCharge charge(reader_budget_);
+  write_status_ =
+      charge.SetSize(std::min(size_bytes + kBufferOverheadBytes, kMaximumResponseChargeBytes));
+  if (write_status_.IsOk()) {
+    queued_charges_.push_back(std::move(charge));
+  } else {
+    ScheduleIo();
+  }
+  return write_status_;
 }
 
 void PeerConnection::HandleIoEvents(uint32_t epoll_events) {
@@ -146,6 +172,7 @@ Status PeerConnection::ContinueHandshake() {
   RETURN_IF_ERROR(is_complete.GetStatus());
   if (*is_complete) {
     if (const CertificateSummary* reader = stream_->FindIssuedPeerCertificate()) reader_ = *reader;
+    if (reader_) input_charge_ = ReaderMemoryCharge(reader_budget_);
     loop_.CancelTimer(*handshake_timer_);
     const std::lock_guard lock(mutex_);
     is_authenticated_ = true;
@@ -161,13 +188,15 @@ Status PeerConnection::ReadFrames() {
     ASSIGN_OR_RETURN(size_bytes, stream_->Read(buffer));
     if (size_bytes == buffer.size() || (has_hangup_ && size_bytes > 0)) ScheduleIo();
   }
-  return decoder_.ConsumeBytes({buffer.data(), size_bytes}, [this](Frame frame) {
+  RETURN_IF_ERROR(decoder_.ConsumeBytes({buffer.data(), size_bytes}, [this](Frame frame) {
     return observer_.HandleFrame(*this, std::move(frame));
-  });
+  }));
+  return input_charge_.SetSize(kConnectionChargeBytes + decoder_.GetBufferSizeBytes());
 }
 
 Status PeerConnection::WriteQueuedBytes() {
   const std::lock_guard lock(mutex_);
+  RETURN_IF_ERROR(write_status_);
   const size_t initial_size_bytes = queued_size_bytes_;
   while (!queued_buffers_.empty()) {
     if (initial_size_bytes - queued_size_bytes_ >= kIoSliceSizeBytes) {
@@ -193,6 +222,7 @@ Result<bool> PeerConnection::WriteFirstBuffer() {
   if (first_buffer_offset_ == buffer.size()) {
     first_buffer_offset_ = 0;
     queued_buffers_.pop_front();
+    if (!queued_charges_.empty()) queued_charges_.pop_front();
   }
   return *size_bytes == slice.size();
 }

@@ -12,6 +12,7 @@
 #include "base/event_loop.h"
 #include "base/socket_stream.h"
 #include "replication/transport/frame.h"
+#include "replication/transport/reader_memory.h"
 
 namespace tallydb {
 
@@ -27,8 +28,10 @@ class PeerConnection final : public IoHandler, public std::enable_shared_from_th
     virtual void HandleClose(PeerConnection& connection, const Status& cause) = 0;
   };
 
-  // `loop` and `observer` must live until Close.
-  PeerConnection(EventLoop& loop, Observer& observer, std::string peer_address, TlsRole role);
+  // `loop` and `observer` must live until Close. The buffers count against `reader_budget` if
+  // the peer is a reader.
+  PeerConnection(EventLoop& loop, Observer& observer, std::string peer_address, TlsRole role,
+                 std::shared_ptr<ReaderMemoryBudget> reader_budget = nullptr);
 
   const std::string& GetPeerAddress() const { return peer_address_; }
   // Requires a connection that Connect has authenticated.
@@ -58,7 +61,8 @@ class PeerConnection final : public IoHandler, public std::enable_shared_from_th
   Status ContinueHandshake();
   Status ReadFrames();
   Status WriteQueuedBytes();
-  // These two require mutex_.
+  // These three require mutex_.
+  Status ChargeQueuedBuffer(size_t size_bytes);
   Result<bool> WriteFirstBuffer();
   void ScheduleIo();
 
@@ -66,7 +70,9 @@ class PeerConnection final : public IoHandler, public std::enable_shared_from_th
   Observer& observer_;
   const std::string peer_address_;
   const TlsRole role_;
+  const std::shared_ptr<ReaderMemoryBudget> reader_budget_;
   FrameDecoder decoder_;
+  ReaderMemoryCharge input_charge_;
   std::optional<EventLoop::TimerId> handshake_timer_;
   bool has_hangup_ = false;
   std::optional<CertificateSummary> reader_;
@@ -85,6 +91,7 @@ class PeerConnection final : public IoHandler, public std::enable_shared_from_th
   std::deque<std::string> queued_buffers_;
   size_t first_buffer_offset_ = 0;
   size_t queued_size_bytes_ = 0;
+  std::deque<ReaderMemoryCharge> queued_charges_;  // For a reader, parallel to `queued_buffers_`.
 };
 
 }  // namespace tallydb

@@ -27,6 +27,8 @@ constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
 constexpr Duration kNameCheckInterval = std::chrono::seconds(1);
 constexpr Duration kWarningInterval = std::chrono::seconds(10);
 constexpr size_t kMaximumUnauthenticatedCount = 128;
+// Added to the size of a reader's request, which also limits the number of pending ones.
+constexpr size_t kRequestChargeBytes = 16 << 10;
 
 // The outgoing connections to one peer: one for each PeerChannel, one for calls, and one that
 // tests a changed DNS answer.
@@ -76,6 +78,7 @@ class TcpTransport final : public HandlerRegistry,
                const TcpTransportOptions& options)
       : tls_context_(std::move(tls_context)),
         authorize_call_(options.authorize_call),
+        reader_budget_(new ReaderMemoryBudget{options.reader_memory_limit_bytes}),
         listener_(std::move(listener)),
         loop_("peer-transport", {}, {.polling = options.serial_polling, .serves_peers = true}) {
     resolver_.emplace(loop_, options.lookup_addresses);
@@ -163,7 +166,8 @@ class TcpTransport final : public HandlerRegistry,
 
   std::shared_ptr<PeerConnection> CreateConnection(std::string address, TlsRole role) {
     Observer& observer = *this;
-    return std::make_shared<PeerConnection>(loop_, observer, std::move(address), role);
+    return std::make_shared<PeerConnection>(loop_, observer, std::move(address), role,
+                                            role == TlsRole::kServer ? reader_budget_ : nullptr);
   }
 
   // The remaining methods run on the loop's thread.
@@ -295,10 +299,13 @@ class TcpTransport final : public HandlerRegistry,
         SendResponse(connection, header.call_id(), std::move(status));
         return MakeOkStatus();
       }
-      DispatchRequest(
-          header.method(), std::move(frame.body),
-          [caller = connection.shared_from_this(), call_id = header.call_id()](
-              Result<std::string> result) { SendResponse(*caller, call_id, std::move(result)); });
+      ReaderMemoryCharge charge(reader != nullptr ? reader_budget_ : nullptr);
+      RETURN_IF_ERROR(charge.SetSize(kRequestChargeBytes + frame.body.capacity()));
+      DispatchRequest(header.method(), std::move(frame.body),
+                      [caller = connection.shared_from_this(), call_id = header.call_id(),
+                       charge = std::move(charge)](Result<std::string> result) {
+                        SendResponse(*caller, call_id, std::move(result));
+                      });
     } else if (header.error_code() == 0) {
       FinishCall(header.call_id(), std::move(frame.body));
     } else {
@@ -385,6 +392,7 @@ class TcpTransport final : public HandlerRegistry,
 
   const std::shared_ptr<TlsContext> tls_context_;
   const CallAuthorizer authorize_call_;
+  const std::shared_ptr<ReaderMemoryBudget> reader_budget_;
 
   std::mutex links_mutex_;
   absl::flat_hash_map<std::string, PeerLinks> links_;

@@ -24,12 +24,17 @@ struct IncomingCall {
 // Runs on the transport's thread before the handler of each call. An error becomes the response.
 using CallAuthorizer = std::function<Status(const IncomingCall&)>;
 
+inline constexpr size_t kMinimumReaderMemoryLimitBytes = size_t{64} << 20;
+
 struct TcpTransportOptions {
   std::string listen_address;  // "host:port"; empty for a client that only makes calls.
   GroupCredentials credentials;
   const SerialCommitPolling* serial_polling = nullptr;  // See EventLoop's constructor.
   AddressResolver::LookupFunction lookup_addresses = ResolveAddresses;
   CallAuthorizer authorize_call;  // If it is empty, readers are refused.
+  // For the connections, requests and queued responses of all readers. A connection that would
+  // exceed it is closed.
+  size_t reader_memory_limit_bytes = kMinimumReaderMemoryLimitBytes;
 };
 
 // Returns a transport over TLS 1.3 with mutual authentication, with one thread of its own. Send
