@@ -20,6 +20,7 @@ archive that was observed after the newest backup, and fails if a voter's is abs
 
 One case has no fix. If no node writes to a recorded archive after the change, the repository is the same, byte for byte, as that of a group
 that stopped before the change. The manual therefore still requires a backup after setting the option.
+`restores/restore_omits_archives_enabled_after_last_archiver` shows that loss, and is open.
 
 ## Failed attempts
 

@@ -1,1 +1,2 @@
-tallydb_add_component(backup DEPENDS tallydb_commit absl::time zstd TEST_DEPENDS tallydb_base_testing)
+tallydb_add_component(backup DEPENDS tallydb_commit absl::time nlohmann_json::nlohmann_json zstd
+  TEST_DEPENDS tallydb_base_testing)

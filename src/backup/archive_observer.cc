@@ -1,9 +1,23 @@
 #include "backup/archive_observer.h"
 
+#include <nlohmann/json.hpp>
+
 namespace tallydb::backup {
 namespace {
 
 constexpr uint8_t kIdentityFormatVersion = 1;
+constexpr Duration kIdentityRequestTimeout = std::chrono::seconds(2);
+// The administrative call of release 0.2.0, which lacks kIdentifyArchiveMethod.
+constexpr std::string_view kVersion2DescribeMethod = "describe_repository";
+
+// Returns a reference without an id. Only later releases report `node_id`.
+std::optional<ArchiveReference> DecodeVersion2Report(std::string_view response) {
+  const auto report = nlohmann::json::parse(response, nullptr, /*allow_exceptions=*/false);
+  const auto path = report.find("archive_path");
+  if (path == report.end() || !path->is_string() || report.contains("node_id")) return std::nullopt;
+  ArchiveReference archive{.path = path->get<std::string>()};
+  return archive.path.empty() ? std::nullopt : std::optional(std::move(archive));
+}
 
 std::optional<ArchiveReference> DecodeArchiveIdentity(std::string_view response) {
   ByteReader reader(response);
@@ -25,16 +39,25 @@ std::string EncodeArchiveIdentity(const ArchiveReference& archive) {
 }
 
 void ArchiveObserver::RequestIdentity(Transport& transport, const Member& member,
-                                      LogIndex applied_index) {
+                                      LogIndex applied_index, bool can_run_version2) {
   if (const std::lock_guard lock(mutex_); !requested_ids_.insert(member.id).second) return;
-  constexpr Duration kRequestTimeout = std::chrono::seconds(2);
+  const auto finish = [self = shared_from_this(), id = member.id,
+                       applied_index](const std::optional<ArchiveReference>& archive) {
+    if (archive) self->AddObservation({id, *archive, applied_index});
+    const std::lock_guard lock(self->mutex_);
+    self->requested_ids_.erase(id);
+  };
   transport.Call(
-      member.peer_address, kIdentifyArchiveMethod, "", kRequestTimeout,
-      [self = shared_from_this(), id = member.id, applied_index](Result<std::string> response) {
-        if (const auto archive = response.IsOk() ? DecodeArchiveIdentity(*response) : std::nullopt)
-          self->AddObservation({id, *archive, applied_index});
-        const std::lock_guard lock(self->mutex_);
-        self->requested_ids_.erase(id);
+      member.peer_address, kIdentifyArchiveMethod, "", kIdentityRequestTimeout,
+      [&transport, address = member.peer_address, finish,
+       can_run_version2](Result<std::string> response) {
+        if (response.IsOk()) return finish(DecodeArchiveIdentity(*response));
+        if (!can_run_version2 || response.GetStatus().GetCode() != StatusCode::kCannotConnectNow)
+          return finish(std::nullopt);
+        transport.Call(address, kVersion2DescribeMethod, "{}", kIdentityRequestTimeout,
+                       [finish](Result<std::string> report) {
+                         finish(report.IsOk() ? DecodeVersion2Report(*report) : std::nullopt);
+                       });
       });
 }
 

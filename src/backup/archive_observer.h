@@ -23,7 +23,9 @@ std::string EncodeArchiveIdentity(const ArchiveReference& archive);
 class ArchiveObserver : public std::enable_shared_from_this<ArchiveObserver> {
  public:
   // Does not wait for the response. Does nothing while a request to `member` is in progress.
-  void RequestIdentity(Transport& transport, const Member& member, LogIndex applied_index);
+  // With `can_run_version2`, also asks as release 0.2.0 expects, which reports only a path.
+  void RequestIdentity(Transport& transport, const Member& member, LogIndex applied_index,
+                       bool can_run_version2);
   // Keeps the observation with the highest index for each node.
   void AddObservation(const ObservedArchive& observation);
   std::vector<ObservedArchive> ListObservations(const std::vector<Member>& members) const;

@@ -209,7 +209,8 @@ class LogArchiver::Worker {
     const std::lock_guard lock(node_mutex_);
     for (const Member& member : status.membership.members) {
       if (node_ != nullptr && member.id != status.node_id)
-        observer_->RequestIdentity(transport_, member, status.applied_index);
+        observer_->RequestIdentity(transport_, member, status.applied_index,
+                                   status.membership.group_format <= GroupFormat::kVersion2);
     }
   }
 
