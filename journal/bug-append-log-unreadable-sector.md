@@ -15,16 +15,16 @@ The reference log was used only after a checksum mismatch.
 ## Fix
 
 With a reference log, `SegmentReader` returns zeros for an unreadable sector, so the same checksums decide as for a corrupted one. The scan still fails
-with the read error unless an intact end marker proves that it has reached every acknowledged entry.
+with the read error unless a valid batch follows every unreadable sector, or an intact end marker proves that it has reached every acknowledged entry.
 
 ## Failed attempts
 
-None.
+The first fix required the end marker, which release 0.2.0 does not write (`consensus/append_log_refuses_unreadable_sector_without_marker`).
 
 ## Cost
 
-None. A source without an end marker is still refused if its open segment has an unreadable sector.
+None. A source without an end marker is still refused if its open segment has an unreadable sector after the last valid batch.
 
 ## Tests
 
-The reproduction, and `LogTest.ReferenceLogDoesNotHideAnUnreadableLastBatch` for the refusal.
+Both reproductions, and `LogTest.ReferenceLogDoesNotHideAnUnreadableLastBatch` for the refusal.

@@ -97,11 +97,12 @@ void ReportLostEndMarker(const std::string& source_directory) {
   const std::string log_path = DataDirectory(file_system, source_directory).GetLogPath();
   if (Log::ReadEndMarker(file_system, log_path)) return;
   const Status status = Log::VerifyEndMarker(file_system, log_path);
-  if (status.IsOk()) return;
   fmt::print(
       "The log in {} has no usable end marker ({}), so it can have reached a later position. "
       "Acknowledged commits that no other survivor holds can be lost.\n",
-      source_directory, status.GetMessage());
+      source_directory,
+      status.IsOk() ? std::string("releases before 0.3.0 write none")
+                    : std::string(status.GetMessage()));
 }
 
 Status InspectAndForce(const ForceOptions& options) {

@@ -80,8 +80,8 @@ Status ScanSegment(FileSystem& file_system, const std::string& path, const Segme
       open_manifest->AddEntry(entry.GetPosition(), entry.GetTime());
     }
   }
-  // Only the end marker proves that an unreadable sector holds no later entry.
-  return reader.GetMaskedReadError();
+  // After the last valid batch, only the end marker proves that an unreadable sector has no entry.
+  return reader.GetMaskedReadError(scan.end.offset);
 }
 
 // After a process crash or a failed sync, the last batch can be in the page cache only, even marked

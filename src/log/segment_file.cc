@@ -188,6 +188,7 @@ Status SegmentReader::ReadSectorsDirectly(uint64_t offset, std::span<char> buffe
     if (!read_bytes.IsOk() || *read_bytes < prefix_bytes + size_bytes) {
       if (!masks_read_errors_) return read_error;
       masked_read_error_ = read_error;
+      last_masked_offset_ = std::max(last_masked_offset_, offset);
       sector.fill('\0');
     }
     std::memcpy(buffer.data(), sector.data() + prefix_bytes, size_bytes);

@@ -82,9 +82,12 @@ class SegmentReader {
   SegmentReader(FileSystem& file_system, std::string path, std::shared_ptr<File> file,
                 std::optional<uint64_t> salt, BatchCursor cursor);
 
-  // From now on, an unreadable sector reads as zeros, and GetMaskedReadError returns its error.
+  // From now on, an unreadable sector reads as zeros.
   void MaskReadErrors() { masks_read_errors_ = true; }
-  const Status& GetMaskedReadError() const { return masked_read_error_; }
+  // Returns the error of such a sector if one is at or after `first_offset`.
+  Status GetMaskedReadError(uint64_t first_offset) const {
+    return last_masked_offset_ >= first_offset ? masked_read_error_ : MakeOkStatus();
+  }
 
   // If the batch at the cursor is valid, replaces `entries` with its entries and advances.
   Result<BatchState> ReadBatch(std::vector<LogEntry>& entries);
@@ -120,6 +123,7 @@ class SegmentReader {
   bool has_read_error_ = false;  // Disables readahead, which can reach an unrelated bad sector.
   bool masks_read_errors_ = false;
   Status masked_read_error_;
+  uint64_t last_masked_offset_ = 0;
 };
 
 }  // namespace tallydb
