@@ -164,7 +164,7 @@ void Pipeline::HandlePeerMessage(PeerMessage message) {
   if (!status.IsOk()) spdlog::warn("ignored a peer message: {}", status.GetMessage());
 }
 
-void Pipeline::ReadEntriesForReplica(const LogRead& read) {
+void Pipeline::ReadEntriesForReplica(const LogRead& read, bool is_retry) {
   const Log& log = *state_.storage.log;
   Result<std::vector<LogEntry>> entries =
       log.ReadEntries(read.first_index, read.last_index, read.maximum_size_bytes);
@@ -186,11 +186,39 @@ void Pipeline::ReadEntriesForReplica(const LogRead& read) {
             1) {
       return maintenance_.ReportFailureAfterRotation(entries.GetStatus());
     }
-    return HandleFailure(entries.GetStatus());
+    // A recovery that fails in the open segment needs another voter's log. Without one, the node
+    // keeps running, and Raft seeds the replica after repeated failed reads.
+    const bool can_seed_replica = IsReadError(entries.GetStatus()) && state_.storage.has_engine &&
+                                  read.first_index >= log.ListSegments().back().first_index &&
+                                  read.first_index <= applier_.GetAppliedIndex();
+    if (!can_seed_replica) return HandleFailure(entries.GetStatus());
+    if (!IsOnlyActiveHolderOfLog()) {
+      if (is_retry) return HandleFailure(entries.GetStatus());
+      // A voter that has just failed counts as active for one election timeout.
+      return read_executor_.PostAfter(context_.options.election_timeout, [this, read] {
+        ReadEntriesForReplica(read, /*is_retry=*/true);
+      });
+    }
+    spdlog::warn("cannot read log entry {} for a replica: {}", read.first_index,
+                 entries.GetStatus().GetMessage());
   }
   driver_.HandleInput([&](Raft& raft, MonotonicTime now) {
     raft.HandleLogRead(read, entries.IsOk() ? *std::move(entries) : std::vector<LogEntry>(), now);
   });
+}
+
+bool Pipeline::IsOnlyActiveHolderOfLog() {
+  const LogIndex applied_index = applier_.GetAppliedIndex();
+  bool is_only_holder = false;
+  driver_.HandleInput([&](Raft& raft, MonotonicTime) {
+    is_only_holder =
+        raft.GetRole() == RaftRole::kPrimary &&
+        std::ranges::none_of(raft.GetReplicaStatuses(), [&](const ReplicaStatus& replica) {
+          return replica.member.IsVoter() && replica.is_active &&
+                 replica.durable_index >= applied_index;
+        });
+  });
+  return is_only_holder;
 }
 
 void Pipeline::WaitForStaging(LogPosition seal_position, StatusCallback callback) {

@@ -68,7 +68,9 @@ class Pipeline {
   void HandleLogWritten(uint64_t write_id);
   void HandlePeerMessage(PeerMessage message);
   Result<std::string> ListSeedDonors();
-  void ReadEntriesForReplica(const LogRead& read);
+  void ReadEntriesForReplica(const LogRead& read, bool is_retry = false);
+  // True on a primary if no voter that responds holds every applied entry.
+  bool IsOnlyActiveHolderOfLog();
 
   NodeContext& context_;
   const FailureHandler report_failure_;

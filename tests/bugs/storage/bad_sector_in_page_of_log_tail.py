@@ -36,14 +36,16 @@ with open_group(15600, 1, ["memory_budget_mb=128", "minimum_free_space_mb=8"]) a
         subprocess.run(["mkfs.ext4", "-q", "-b", "4096", image_path, "64M"], check=True, capture_output=True)
         subprocess.run(["mount", "-o", "loop", image_path, directory], check=True)
         subprocess.run(["cp", "-a", f"{group.root}/initial/.", directory], check=True)
-        group.start_node(0)
+        server = group.start_node(0)
         connection = group.connect()
         execute_sql(connection, "CREATE TABLE events (payload text)")
         segment_path = max(directory.glob("log/*.log"))
         while not 0 < len(read_last_page(segment_path)) <= PAGE_SIZE_BYTES // 2 or count_rows() < [(20,)]:
             execute_sql(connection, "INSERT INTO events VALUES (md5(random()::text))")
         group.stop_node(0)
+        server.wait(60)  # stop_node can return before the kernel has closed the files, which fails umount.
         last_page = read_last_page(segment_path)
+        assert 0 < len(last_page) < PAGE_SIZE_BYTES, f"no unused sector in the last page: size={len(last_page)}"
         subprocess.run(["umount", directory], check=True)
         offset = image_path.read_bytes().index(last_page)
         offset += PAGE_SIZE_BYTES if IS_CONTROL else len(last_page)
