@@ -125,9 +125,17 @@ Status StopFleet(const FleetOptions& options) {
   return MakeOkStatus();
 }
 
+// A node that lacks the group's format version receives no entries, but reports itself as a
+// replica.
+bool IsIgnoredByPrimary(const NodeReport& report, const NodeReport& primary) {
+  return (report.version == "0.1.0" && primary.group_format > ToInteger(GroupFormat::kVersion1)) ||
+         (report.version == "0.2.0" && primary.group_format > ToInteger(GroupFormat::kVersion2));
+}
+
 TableRow SummarizeGroup(const GroupSpec& group, const std::vector<Result<NodeReport>>& reports) {
   const NodeReport* newest = FindNewestReport(reports);
   const auto members = newest != nullptr ? newest->members : std::vector<MemberReport>();
+  const NodeReport* primary = FindPrimary(reports);
   size_t serving_count = 0;
   double lag_seconds = 0;
   bool is_lag_known = true;
@@ -137,13 +145,12 @@ TableRow SummarizeGroup(const GroupSpec& group, const std::vector<Result<NodeRep
              candidate->role != kUnavailableRoleName;
     });
     if (report == reports.end()) continue;
-    ++serving_count;
+    if (primary == nullptr || !IsIgnoredByPrimary(**report, *primary)) ++serving_count;
     lag_seconds = std::max(lag_seconds, (*report)->apply_lag_seconds);
     is_lag_known &= (*report)->is_apply_lag_known;
   }
   const std::string serving =
       fmt::format("{}/{}", serving_count, members.empty() ? reports.size() : members.size());
-  const NodeReport* primary = FindPrimary(reports);
   if (primary == nullptr) return {group.name, "none", serving, "-", "-", "-", "-", "-"};
   return {group.name,
           primary->sql_address,

@@ -88,6 +88,8 @@ Status ValidateConfigOffline(const std::string& data_directory,
   ASSIGN_OR_RETURN(const ComponentOptions options,
                    MakeComponentOptions(config, data_directory, DetectMachineResources()));
   RETURN_IF_ERROR(sql::ValidateDefaultSettings(options.database));
+  RETURN_IF_ERROR(ValidateChangedArchiveKey(old_config.IsOk() ? *old_config : NodeConfig(), config,
+                                            data_directory));
   if (!old_config.IsOk()) return MakeOkStatus();
   for (const std::string& name : ListChangedSettings(*old_config, config)) {
     // The server's user can lack read access to a key file that this process can read.

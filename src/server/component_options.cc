@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "backup/encryption.h"
+
 namespace tallydb {
 namespace {
 
@@ -140,6 +142,15 @@ Result<ComponentOptions> MakeComponentOptions(const NodeConfig& config,
   options.transaction.outcome_retention = seconds(config.outcome_retention_seconds);
   options.database.default_settings = ListDefaultSqlSettings(config);
   return options;
+}
+
+Status ValidateChangedArchiveKey(const NodeConfig& old_config, const NodeConfig& config,
+                                 const std::string& data_directory) {
+  if (config.log_archive_directory.empty() ||
+      (!old_config.log_archive_directory.empty() &&
+       old_config.repository_key_file == config.repository_key_file))
+    return MakeOkStatus();
+  return backup::RepositoryKey::Load(config.GetRepositoryKeyPath(data_directory)).GetStatus();
 }
 
 }  // namespace tallydb

@@ -35,4 +35,8 @@ Result<ComponentOptions> MakeComponentOptions(const NodeConfig& config,
                                               const std::string& data_directory,
                                               const MachineResources& machine);
 
+// Loads the key of the node's archive as a start does, unless `old_config` uses the same key file.
+Status ValidateChangedArchiveKey(const NodeConfig& old_config, const NodeConfig& config,
+                                 const std::string& data_directory);
+
 }  // namespace tallydb

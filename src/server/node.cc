@@ -195,6 +195,8 @@ class ServerNode final : public Node {
   Status ApplyReloadedConfig(const NodeConfig& config) {
     ASSIGN_OR_RETURN(ComponentOptions options,
                      MakeComponentOptions(config, data_directory_, DetectMachineResources()));
+    RETURN_IF_ERROR(
+        ValidateChangedArchiveKey(*config_reloader_.GetConfig(), config, data_directory_));
     ASSIGN_OR_RETURN(options.wire.tls_context,
                      LoadClientTlsContext(config, data_directory_, listens_on_loopback_));
     RETURN_IF_ERROR(
@@ -219,12 +221,15 @@ class ServerNode final : public Node {
   Status OpenCommitNode(const ComponentOptions& options, GroupCredentials credentials,
                         const std::string& listen_address) {
     ASSIGN_OR_RETURN(group_id_, GetGroupId(credentials));
-    ASSIGN_OR_RETURN(transport_,
-                     CreateTcpTransport({.listen_address = listen_address,
-                                         .credentials = std::move(credentials),
-                                         .serial_polling = serial_polling_.get(),
-                                         .authorize_call = std::bind_front(
-                                             AuthorizeCall, std::cref(config_reloader_))}));
+    ASSIGN_OR_RETURN(
+        transport_,
+        CreateTcpTransport(
+            {.listen_address = listen_address,
+             .credentials = std::move(credentials),
+             .serial_polling = serial_polling_.get(),
+             .authorize_call = std::bind_front(AuthorizeCall, std::cref(config_reloader_)),
+             .reader_memory_limit_bytes = std::max<size_t>(kMinimumReaderMemoryLimitBytes,
+                                                           options.governor_budget_bytes / 8)}));
     engine_factory_ = CreateRocksDbEngineFactory(options.engine);
     const DataDirectory directory(GetPosixFileSystem(), data_directory_);
     ASSIGN_OR_RETURN(const bool is_initialized, directory.IsInitialized());
