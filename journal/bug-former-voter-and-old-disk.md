@@ -47,3 +47,4 @@ Later fixes: [dropped records](bug-upgrade-drops-voter-records.md), [late confir
 In the `membership_change` model, `safe/three_to_two_voters`, `safe/replace_one_of_three` and `safe/five_to_two_voters` check the condition;
 `weakened/one_of_three_misses_removal` and `weakened/two_of_five_miss_removal` lose a commit without it. The model combines successive changes into one.
 `MembershipChangeTest.*PreventsOldDiskTolerance*`, `RunningVoterWithSlowLogConfirmsItsRemoval`, and the reproduction.
+`consensus/removed_voter_and_old_disk_lose_commit` shows the loss of run 2, and is open.
