@@ -2,8 +2,11 @@
 
 import ast
 import json
+import os
+import pwd
 import re
 import shutil
+import stat
 from pathlib import Path
 
 import psycopg
@@ -122,6 +125,11 @@ def test_renew_a_certificate(start_group, tmp_path):
     certificate_path = create_certificate(tmp_path, 10)
     group = start_group(1, tls_certificate_file=certificate_path, tls_key_file=tmp_path / "tls.key")
     new_path = create_certificate(group.directory, 90)
+    service_user_id = pwd.getpwnam("nobody").pw_uid if os.geteuid() == 0 else os.geteuid()
+    tls_paths = [certificate_path, tmp_path / "tls.key"]
+    for path in tls_paths:
+        os.chown(path, service_user_id, -1)
+        path.chmod(0o600)
     with group.connect(sslmode="verify-full", sslrootcert=certificate_path) as connection:
         run_runbook(group, "Renew a certificate", group.nodes[0].data_directory, NEW_CERTIFICATE=new_path,
                     NEW_KEY=new_path.with_suffix(".key"), CERTIFICATE_FILE=certificate_path,
@@ -130,6 +138,8 @@ def test_renew_a_certificate(start_group, tmp_path):
         assert query_value(connection, "SELECT 1") == 1
     group.connect(sslmode="verify-full", sslrootcert=new_path, channel_binding="require").close()
     assert get_certificate_day_count(group.nodes[0]) == 90
+    for path in tls_paths:
+        assert (path.stat().st_uid, stat.S_IMODE(path.stat().st_mode)) == (service_user_id, 0o600)
 
 
 def test_lost_administrator_password(group, tmp_path):
