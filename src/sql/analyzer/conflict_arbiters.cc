@@ -3,6 +3,7 @@
 #include <set>
 
 #include "sql/analyzer/expression_analyzer.h"
+#include "sql/analyzer/expression_rewriter.h"
 #include "sql/analyzer/implication.h"
 #include "sql/analyzer/write_rules.h"
 #include "sql/planner/constant_folding.h"
@@ -81,6 +82,22 @@ Status CheckArbiterCondition(EvaluationContext& /*context*/, Arguments arguments
   return result.GetBool() ? Status() : MakeNoArbiterError();
 }
 
+// Returns `condition` with the operand of each outermost kLet in place of its references, which
+// ImpliesPredicate cannot read.
+Expression* ExpandBoundOperands(StatementBuilder& builder, Expression* condition) {
+  constexpr size_t kMaximumExpandedNodeCount = 1000;
+  if (condition->node_count > kMaximumExpandedNodeCount) return condition;
+  return RewriteExpression(builder, condition, [&](Expression* binding) -> Expression* {
+    if (binding->kind != ExpressionKind::kLet) return nullptr;
+    bool has_nested_binding = false;
+    Expression* body = RewriteExpression(builder, binding->arguments[1], [&](Expression* node) {
+      has_nested_binding |= node->kind == ExpressionKind::kLet;
+      return node->kind == ExpressionKind::kOperand ? binding->arguments[0] : nullptr;
+    });
+    return has_nested_binding ? binding : body;
+  });
+}
+
 // Returns the `candidates` that are complete or whose predicate follows from `condition`. If that
 // depends on parameters, the statement checks their values before it inserts a row.
 Result<std::vector<const Index*>> SelectImpliedIndexes(Scope& scope, const Source& target,
@@ -90,6 +107,9 @@ Result<std::vector<const Index*>> SelectImpliedIndexes(Scope& scope, const Sourc
   ASSIGN_OR_RETURN(condition, FoldConstants(builder, condition));
   ExpressionList conjuncts;
   AppendConjuncts(condition, conjuncts);
+  ExpressionList expanded_conjuncts;
+  if (condition != nullptr)
+    AppendConjuncts(ExpandBoundOperands(builder, condition), expanded_conjuncts);
   std::vector<const Index*> arbiters;
   std::vector<const Index*> conditional_arbiters;
   Expression* parameter_condition = nullptr;
@@ -99,7 +119,8 @@ Result<std::vector<const Index*>> SelectImpliedIndexes(Scope& scope, const Sourc
     Expression* predicate = expressions.predicate;
     builder.GetStatement().description.prefers_constants |=
         predicate != nullptr && condition != nullptr;
-    if (predicate == nullptr || ImpliesPredicate(conjuncts, *predicate)) {
+    if (predicate == nullptr || ImpliesPredicate(conjuncts, *predicate) ||
+        ImpliesPredicate(expanded_conjuncts, *ExpandBoundOperands(builder, predicate))) {
       arbiters.push_back(index);
     } else if (Expression* derived = DeriveParameterCondition(builder, conjuncts, predicate)) {
       conditional_arbiters.push_back(index);

@@ -15,21 +15,32 @@ bool IsGrouped(const Query& query, SlotIndex slot) {
   return std::ranges::find(query.group_keys, slot, &GroupKey::slot) != query.group_keys.end();
 }
 
+// Returns true if the column `slot` is a key of every grouping set.
+bool IsAlwaysGrouped(const Scope& scope, SlotIndex slot) {
+  const auto has_slot = [&](const std::vector<size_t>& set) {
+    return std::ranges::any_of(
+        set, [&](size_t index) { return scope.query->group_keys[index].value->IsSlot(slot); });
+  };
+  return IsGrouped(*scope.query, slot) ||
+         (!scope.grouping_sets.empty() && std::ranges::all_of(scope.grouping_sets, has_slot));
+}
+
 // Returns true if `slot` is a column of a table in `source` whose primary key is grouped, or the
 // conversion of a grouped column.
-bool DependsOnGroupedKey(const Query& query, const Source& source, SlotIndex slot) {
+bool DependsOnGroupedKey(const Scope& scope, const Source& source, SlotIndex slot) {
+  const Query& query = *scope.query;
   if (source.IsJoin()) {
-    return DependsOnGroupedKey(query, *source.left, slot) ||
-           DependsOnGroupedKey(query, *source.right, slot);
+    return DependsOnGroupedKey(scope, *source.left, slot) ||
+           DependsOnGroupedKey(scope, *source.right, slot);
   }
   if (!source.merged_slots.empty() && source.columns.Contains(slot)) {
     return std::ranges::all_of(source.merged_slots, [&](SlotIndex input) {
-      return IsGrouped(query, input) || DependsOnGroupedKey(query, *query.from, input);
+      return IsGrouped(query, input) || DependsOnGroupedKey(scope, *query.from, input);
     });
   }
   return source.extent.Contains(slot) && source.table != nullptr && source.table->primary_key &&
          std::ranges::all_of(source.table->primary_key->columns, [&](const IndexColumn& column) {
-           return IsGrouped(query, source.columns.begin + column.column_index);
+           return IsAlwaysGrouped(scope, source.columns.begin + column.column_index);
          });
 }
 
@@ -38,7 +49,7 @@ Status CheckSlotIsGrouped(Scope& scope, SlotIndex slot, int location) {
   if (query.from == nullptr || !query.from->extent.Contains(slot) || IsGrouped(query, slot)) {
     return {};
   }
-  if (DependsOnGroupedKey(query, *query.from, slot)) {
+  if (DependsOnGroupedKey(scope, *query.from, slot)) {
     query.group_keys.push_back({scope.builder.MakeSlot(slot), slot, /*is_dependent=*/true});
 
     scope.builder.RecordKeyDependence(slot);
@@ -74,6 +85,29 @@ bool HaveSameSyntax(const Expression* left, const Expression* right) {
          std::ranges::equal(left->arguments, right->arguments, HaveSameSyntax);
 }
 
+// Returns the COALESCE that `value` stands for if it is a USING column of a FULL JOIN in `source`,
+// and otherwise `value`.
+const Expression* ExpandFullJoinColumn(const Source* source, const Expression* value) {
+  if (source == nullptr || value->kind != ExpressionKind::kSlot ||
+      !source->extent.Contains(value->index))
+    return value;
+  if (source->IsJoin()) {
+    const Expression* expansion = ExpandFullJoinColumn(source->left, value);
+    return expansion != value ? expansion : ExpandFullJoinColumn(source->right, value);
+  }
+  if (source->merged_slots.empty()) return value;
+  const Expression* definition = source->calls[0].arguments[0];
+  return definition->kind == ExpressionKind::kCoalesce ? definition : value;
+}
+
+// Returns true if one operand is a USING column of a FULL JOIN, and the other is its COALESCE.
+bool AreSameFullJoinColumn(const Query& query, const Expression* left, const Expression* right) {
+  if (left->kind == ExpressionKind::kCoalesce) std::swap(left, right);
+  return right->kind == ExpressionKind::kCoalesce && left->kind == ExpressionKind::kSlot &&
+         left->collation == right->collation &&
+         AreExpressionsEqual(*ExpandFullJoinColumn(query.from, left), *right);
+}
+
 Status ReplaceGroupKeys(Scope& scope, Expression*& expression) {
   Status status;
   expression = RewriteExpression(scope.builder, expression, [&](Expression* node) -> Expression* {
@@ -87,6 +121,10 @@ Status ReplaceGroupKeys(Scope& scope, Expression*& expression) {
       // A key is NULL in the sets that lack it, so it must not replace a mere equivalent.
       if (AreExpressionsEqual(*key.value, *node) &&
           (scope.grouping_sets.empty() || HaveSameSyntax(key.value, node)))
+        return scope.builder.MakeSlot(key.slot);
+    }
+    for (const GroupKey& key : keys) {
+      if (scope.grouping_sets.empty() && AreSameFullJoinColumn(*scope.query, key.value, node))
         return scope.builder.MakeSlot(key.slot);
     }
     status = CheckNodeIsGrouped(scope, *node);

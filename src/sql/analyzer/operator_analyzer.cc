@@ -134,6 +134,14 @@ Result<Expression*> MakeQuantifiedComparison(StatementBuilder& builder, Expressi
   RETURN_IF_ERROR(builder.CoerceArguments(function, operands));
   if (builder.GetStoredDefinition() == nullptr)
     RETURN_IF_ERROR(CheckSameFieldTypes(operands[0]->type, operands[1]->type));
+  // As in a single comparison, a value beyond the range of the other type is not an error.
+  if (FindComparison(name) != Comparison::kNone && operands[0] != left &&
+      operands[0]->kind == ExpressionKind::kCast && operands[0]->type.id != left->type.id &&
+      (left->type.id == TypeId::kDate || left->type.id == TypeId::kTimestamp)) {
+    ExpressionNode conversion = *operands[0];
+    conversion.is_compared_datetime = true;
+    operands[0] = builder.Add(std::move(conversion));
+  }
   left = operands[0];
 
   if (IsArrayType(function.argument_types[1])) {

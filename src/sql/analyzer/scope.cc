@@ -85,6 +85,18 @@ Result<const ScopeRelation*> Scope::ResolveQualifier(ParseNodeList parts) const 
   const Result<std::vector<ObjectId>> ids = ListSearchedSchemas(builder.GetCatalog(), name);
   if (ids.GetStatus().GetCode() != StatusCode::kInvalidSchemaName) RETURN_IF_ERROR(ids.GetStatus());
   if (ids.IsOk() && ids->front() == relation->schema_id) return relation;
+  for (const Scope* scope = parent; scope != nullptr && ids.IsOk(); scope = scope->parent) {
+    for (const ScopeRelation& outer :
+         std::span(scope->relations).subspan(scope->first_visible_relation)) {
+      if (outer.name != name.name || outer.schema_id != ids->front()) continue;
+      RETURN_IF_ERROR(CheckReference(outer));
+      // Stored text omits the schema of a column, so it would name the inner relation.
+      if (!builder.IsCheckingDefinition()) return &outer;
+      return MakeUnsupportedError(
+                 "a stored reference to a table that an inner one of the same name hides")
+          .WithHint("Give one of them an alias.");
+    }
+  }
   return MakeError(StatusCode::kUndefinedTable,
                    "invalid reference to FROM-clause entry for table \"{}\"", name.name);
 }

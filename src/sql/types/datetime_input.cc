@@ -156,8 +156,10 @@ class DateTimeParser {
                        digits.substr(year_size + 2)};
       is_year_first_ = true;
     } else {
-      if (digits.size() > 5 || remaining_.find_first_of(kLowercaseLetters) == 0)
-        return MakeSyntaxError();
+      // Only the name of a month can touch the number, as in 01JAN17.
+      const std::string_view word =
+          remaining_.substr(0, remaining_.find_first_not_of(kLowercaseLetters));
+      if (digits.size() > 5 || (!word.empty() && !FindMonth(word))) return MakeSyntaxError();
       date_numbers_.push_back(digits);
       needs_month_name_ = true;
     }
