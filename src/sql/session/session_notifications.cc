@@ -106,6 +106,8 @@ void SessionNotifications::ApplyChannelChanges() {
 Status SessionNotifications::CommitTransaction() {
   TransactionConnection& connection = context_.GetTransactionConnection();
   const bool has_writes = connection.GetTransaction().HasWrites();
+  // Only the primary has listeners. The transaction's log entry, if any, is that confirmation.
+  if (!notifications_.empty()) connection.GetReplyBarrier().RequireConfirmation();
   const NotificationHub::Ticket ticket = hub_.BeginCommit();
   // A transaction without writes keeps this number, which it takes before it releases its locks.
   uint64_t commit_number = hub_.AllocateCommitNumber();

@@ -36,11 +36,13 @@ class ReplyBarrier {
   // connection must be neither used nor destroyed.
   Status Wait();
   void Notify(StatusCallback callback);
-  // Call for every error that the client receives, because it reveals rows or the catalog.
-  void RecordError() {
+  // Makes the replies produced so far wait for a round that starts after this call.
+  void RequireConfirmation() {
     read_round_ = kFreshRound;
     Raise();
   }
+  // Call for every error that the client receives, because it reveals rows or the catalog.
+  void RecordError() { RequireConfirmation(); }
 
   // ---- For the transaction layer ----
 
