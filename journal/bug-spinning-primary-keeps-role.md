@@ -26,7 +26,7 @@ that, so clients never reached the new primary. Now it happens once, and later l
 ## Cost
 
 A statement that does not yield for 10 s of CPU time causes a switchover. Each proxy connection takes a second descriptor.
-`consensus/straight_line_expression_deposes_primary` shows one, with 10,000 calls of `md5` on 4 MB, and is open. A `CASE` with 100,000 branches
+One such statement is [fixed](bug-large-arguments-depose-primary.md). A `CASE` with 100,000 branches
 under `GROUP BY` ignores its timeout for 6 s. About 50 other statements with large patterns, numbers, arrays, documents or texts of the query
 yielded or ended within 2 s.
 

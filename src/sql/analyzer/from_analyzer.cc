@@ -346,6 +346,7 @@ class FromAnalyzer {
       return MakeUnsupportedError(
           "ROWS FROM with a lateral call and a volatile call that is not lateral");
     }
+    if (HasSideEffects(*source)) builder_.RepeatCallsForEachOuterRow(*source);
     for (const ParseNode* item : PARSE_LIST(node, functions)) {
       if (const ParseNode& call = *item->list->items[0];
           node.n_functions > 1 && call.node_case == PG_QUERY__NODE__NODE_FUNC_CALL)

@@ -106,6 +106,23 @@ bool CanCacheForExecution(const AnalyzedStatement& statement, const Expression* 
          IsIndependentOfRows(expression);
 }
 
+bool CanStoreForAllOuterRows(const AnalyzedStatement& statement, const Source& source,
+                             const ExpressionList& conditions) {
+  if (!statement.calls_volatile_function || HasSideEffects(source)) return true;
+  const auto is_stable_call = [](const Expression& node) {
+    return node.subquery == nullptr && node.volatility == Volatility::kStable;
+  };
+  const auto has_subquery = [](const Expression* condition) {
+    return ContainsSubquery(*condition);
+  };
+  if (source.subqueries.empty() && std::ranges::none_of(conditions, has_subquery)) {
+    return std::ranges::none_of(
+        conditions, [&](const Expression* condition) { return is_stable_call(*condition); });
+  }
+  // Any expression of the statement can belong to such a subquery.
+  return std::ranges::none_of(statement.expressions, is_stable_call);
+}
+
 bool CanFailForSomeRow(const Expression* expression, SlotRange row) {
   expression = StripOrderPreservingCasts(expression);
   if (IsFallibleNode(*expression)) return ReadsSlotIn(*expression, row);

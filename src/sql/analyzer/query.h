@@ -176,6 +176,9 @@ struct Source {
 
   const VirtualTable* virtual_table = nullptr;
   std::vector<SetCall> calls;  // Advanced together until all are exhausted.
+  // If `calls` have side effects: those of the queries that are opened for each outer row they
+  // read.
+  std::vector<SlotIndex> outer_invocation_slots;
   std::optional<SlotIndex> ordinality_slot;
   std::vector<SlotIndex> merged_slots;  // The only call computes a column of USING from these.
   std::vector<ExpressionList> rows;

@@ -94,18 +94,33 @@ void StatementBuilder::EndQuery() {
   Query& query = *open_queries_.back().query;
   if (!CanReuseForEqualOuterValues(query)) {
     for (const SlotIndex slot : std::vector(query.outer_slots)) {
-      // The outermost query to which `slot` is external is opened once for each of its rows.
-      const auto invoked =
-          std::ranges::upper_bound(open_queries_, slot, {}, &OpenQuery::first_slot);
-      if (invoked == open_queries_.begin() || invoked >= open_queries_.end() - 1 ||
-          slot == std::prev(invoked)->query->invocation_slot) {
-        continue;
-      }
-      RecordSlotUse(invoked->query->invocation_slot);
-      invoked->query->counts_invocations = query.counts_invocations = true;
+      Query* invoked = FindInvokedQuery(slot);
+      if (invoked == nullptr || invoked == &query) continue;
+      RecordSlotUse(invoked->invocation_slot);
+      invoked->counts_invocations = query.counts_invocations = true;
     }
   }
   open_queries_.pop_back();
+}
+
+void StatementBuilder::RepeatCallsForEachOuterRow(Source& source) {
+  const auto add_invocation_slot = [&](SlotIndex slot) {
+    Query* invoked = FindInvokedQuery(slot);
+    if (invoked == nullptr) return;
+    invoked->counts_invocations = true;
+    source.outer_invocation_slots.push_back(invoked->invocation_slot);
+  };
+  for (const SetCall& call : source.calls) {
+    for (const Expression* argument : call.arguments) VisitSlots(*argument, add_invocation_slot);
+  }
+}
+
+Query* StatementBuilder::FindInvokedQuery(SlotIndex slot) const {
+  const auto invoked = std::ranges::upper_bound(open_queries_, slot, {}, &OpenQuery::first_slot);
+  if (invoked == open_queries_.begin() || invoked == open_queries_.end() ||
+      slot == std::prev(invoked)->query->invocation_slot)
+    return nullptr;
+  return invoked->query;
 }
 
 void StatementBuilder::RecordSideEffect() {

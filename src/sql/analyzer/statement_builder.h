@@ -67,6 +67,9 @@ class StatementBuilder {
   // Queries nest: each BeginQuery is followed by the EndQuery of the same query.
   Query* BeginQuery();
   void EndQuery();
+  // Keeps stored rows of the function calls of `source`, an item of the innermost open query, from
+  // being reused for another outer row with equal values.
+  void RepeatCallsForEachOuterRow(Source& source);
   // Marks every open query.
   void RecordSideEffect();
   // The result is valid until the next call.
@@ -162,6 +165,10 @@ class StatementBuilder {
   Result<Type> CoerceToCommonType(std::span<Expression*> values, std::string_view construct_name);
 
  private:
+  // Returns the outermost open query to which `slot` is external, or null. It is opened once for
+  // each row that has the slot.
+  Query* FindInvokedQuery(SlotIndex slot) const;
+
   struct OpenQuery {
     Query* query;
     SlotIndex first_slot;

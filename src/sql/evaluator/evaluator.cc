@@ -166,6 +166,10 @@ Status Evaluator::EvaluateCall(const Expression& expression, Value& result) {
   for (size_t index = 0; index < arguments.size(); ++index) {
     RETURN_IF_ERROR(Evaluate(*expression.arguments[index], arguments[index]));
     has_null |= arguments[index].IsNull();
+    // A call can take long although its result is small.
+    if (arguments[index].HasBytes() && arguments[index].GetBytes().size() >= kLargeValueSizeBytes)
+        [[unlikely]]
+      RETURN_IF_ERROR(CheckElementInterrupts(context_));
   }
   result = {};
   if (has_null && expression.is_strict) return {};

@@ -268,7 +268,10 @@ class JoinPlanner {
 
   // A correlated subquery without a useful index would scan its table for every outer row.
   void ConsiderHashingCorrelatedInput(JoinStep& step, std::span<const SlotIndex> outer_slots) {
-    if (outer_slots.empty() || step.source->IsJoin()) return;
+    if (outer_slots.empty() || step.source->IsJoin() ||
+        !CanStoreForAllOuterRows(planner_.GetStatementBuilder().GetStatement(), *step.source,
+                                 step.conditions))
+      return;
     std::vector<SlotRange> outer_extents;
     for (const SlotIndex slot : outer_slots) outer_extents.push_back({slot, slot + 1});
     JoinStep hashed = MakeInnerStep(*step.source, step.conditions, outer_extents, {});

@@ -37,6 +37,9 @@ void AddReadSlots(const PlanNode& node, SlotSet& slots) {
           AddList(slots, table->query->outer_slots);
         if (plan.source->kind == SourceKind::kWorkingTable) slots.set(*table->iteration_slot);
       },
+      [&](const FunctionScanPlan& plan) {
+        if (plan.source != nullptr) AddList(slots, plan.source->outer_invocation_slots);
+      },
       [&](const InvocationPlan& plan) { AddList(slots, plan.query->outer_slots); },
       [&](const MemoizePlan& plan) { AddList(slots, plan.key_slots); },
       [&](const RecursiveUnionPlan& plan) { AddRange(slots, plan.source->columns); },

@@ -100,3 +100,49 @@ SELECT currval('numbers');
 -- PostgreSQL folds a strict operator with a NULL constant, and the set-returning call disappears with it.
 SELECT NULL::int + generate_series(1, 3);
 -- expected: SELECT 1 [(None,)]
+
+-- case: text_cast_to_interval_uses_its_fields_for_input
+-- types/cast.cc, ConvertScalar: passes the modifier to the input function for a text value. PostgreSQL does so only for a literal.
+SELECT ('{"days": "30"}'::jsonb ->> 'days')::interval day;
+-- expected: SELECT 1 [('00:00:00',)]
+
+-- case: hashed_subquery_keeps_setting_of_earlier_row
+-- planner/join_planner.cc, ConsiderHashingCorrelatedInput: the hash table is built once, with a stable condition.
+CREATE TABLE tenants AS SELECT id, 'EUR' AS currency FROM generate_series(1, 4) id;
+CREATE TABLE payments AS SELECT id AS tenant_id, currency, id * 100 AS amount FROM tenants;
+SET app.tenant_id = 0;
+SELECT set_config('app.tenant_id', id::text, true), (SELECT sum(amount) FROM payments p WHERE p.currency = t.currency AND tenant_id = current_setting('app.tenant_id')::int) FROM tenants t;
+-- expected: SELECT 4 [('1', '100'), ('2', '200'), ('3', '300'), ('4', '400')]
+
+-- case: joined_function_of_outer_row_runs_once_for_equal_arguments
+-- planner/slot_liveness.cc, ListLookupOuterSlots: the hash lookup above a volatile function in FROM is built again only if the values of
+-- its arguments change. StatementBuilder::EndQuery adds the invocation slot only to subqueries, so equal consecutive arguments share one call.
+CREATE TABLE merchants (id int PRIMARY KEY);
+CREATE TABLE payments (id int PRIMARY KEY, merchant_id int, fee_id int);
+CREATE TABLE fees (id serial PRIMARY KEY, merchant_id int);
+INSERT INTO merchants VALUES (1);
+INSERT INTO payments SELECT n, 1 FROM generate_series(1, 4) n;
+CREATE FUNCTION charge_fee(int) RETURNS int LANGUAGE sql AS 'INSERT INTO fees (merchant_id) VALUES ($1) RETURNING id';
+UPDATE payments p SET fee_id = (SELECT f FROM merchants m LEFT JOIN charge_fee(p.merchant_id) f ON true WHERE m.id = p.merchant_id);
+SELECT count(DISTINCT fee_id), (SELECT count(*) FROM fees) FROM payments;
+-- expected: SELECT 1 [('4', '4')]
+
+-- case: function_in_lateral_join_runs_once_for_equal_arguments
+-- The same cause, with an inner join in a LATERAL subquery.
+CREATE TABLE payments AS SELECT n AS id, 1 AS merchant_id FROM generate_series(1, 4) n;
+CREATE TABLE sides AS SELECT unnest(ARRAY[-1, 1]) AS sign;
+CREATE TABLE entries (id serial PRIMARY KEY, merchant_id int);
+CREATE FUNCTION create_entry(int) RETURNS int LANGUAGE sql AS 'INSERT INTO entries (merchant_id) VALUES ($1) RETURNING id';
+SELECT count(*), count(DISTINCT entry_id) FROM payments p, LATERAL (SELECT entry_id, sign FROM create_entry(p.merchant_id) entry_id, sides WHERE sign = 1) l;
+-- expected: SELECT 1 [('4', '4')]
+
+-- case: cursor_keeps_setting_of_first_fetch
+-- planner/planner.cc, CacheInvariants: a stable expression without a column is computed once for a cursor, although SET can run between two fetches.
+CREATE TABLE payments AS SELECT n AS id FROM generate_series(1, 2) n;
+SET app.rate = 1;
+BEGIN;
+DECLARE amounts CURSOR FOR SELECT id * current_setting('app.rate')::int FROM payments;
+FETCH 1 FROM amounts;
+SET app.rate = 10;
+FETCH 1 FROM amounts;
+-- expected: FETCH 1 [('20',)]

@@ -1,0 +1,29 @@
+# A cast of text to an interval with fields reads a bare number differently
+
+## Found by
+
+An independent model tester (query results).
+
+## Symptom
+
+`'30'::text::interval day` is 30 days. PostgreSQL reads 30 seconds, and truncates them to zero. Release 0.2.0 has this bug too.
+
+## Cause
+
+`ConvertScalar` passes the modifier to the input function for every string type. PostgreSQL does so only for a literal.
+
+## Fix
+
+None: the bug is open.
+
+## Failed attempts
+
+None was built. The one-line change would silently turn 30 days into zero in stored defaults, checks and views of earlier releases, so it needs a version for that cast.
+
+## Cost
+
+None.
+
+## Tests
+
+`querycheck/text_cast_to_interval_uses_its_fields_for_input`, marked `open`.
