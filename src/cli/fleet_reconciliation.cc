@@ -22,7 +22,7 @@
 namespace tallydb::cli {
 namespace {
 
-using Snapshots = std::vector<std::unique_ptr<EngineSnapshot>>;
+using Snapshots = std::vector<std::shared_ptr<const EngineSnapshot>>;
 using Payments = std::map<std::string, std::vector<PaymentBranch>>;  // By payment id.
 
 // pgJDBC encodes each part of an XA id as Base64 with padding.
@@ -268,7 +268,7 @@ Result<std::vector<PaymentReport>> ReconcileFleet(const Topology& topology,
   // The merge can take hours, during which it reads no page of a group with few outcomes.
   std::vector<std::jthread> keepalive_threads;
   for (const auto& snapshot : snapshots)
-    keepalive_threads.push_back(StartSnapshotKeepalive(*snapshot, std::chrono::minutes(1)));
+    keepalive_threads.push_back(StartSnapshotKeepalive(snapshot, std::chrono::minutes(1)));
   ASSIGN_OR_RETURN(Payments payments, FindUnsettledPayments(snapshots, options));
   Duration retention = Duration::max();
   for (const auto& primary : primaries) {
@@ -314,6 +314,7 @@ Result<std::vector<PaymentReport>> ReconcileFleet(const Topology& topology,
     reports.push_back(
         {std::move(branches), state, is_matched ? ChooseDecision(state, options) : std::nullopt});
   }
+  keepalive_threads.clear();
   snapshots.clear();
   RETURN_IF_ERROR(RunForEachGroup(topology, [&](size_t index) {
     return ApplyDecisions(topology.groups[index], index, primaries[index]->report.sql_address,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <thread>
 
 #include "base/clock.h"
@@ -8,7 +9,8 @@
 namespace tallydb::cli {
 
 // Reads from `snapshot` after each `interval`, so that its node does not release it as idle.
-// `snapshot` must outlive the result.
-std::jthread StartSnapshotKeepalive(const EngineSnapshot& snapshot, Duration interval);
+// The thread retains `snapshot` until it ends.
+std::jthread StartSnapshotKeepalive(std::shared_ptr<const EngineSnapshot> snapshot,
+                                    Duration interval);
 
 }  // namespace tallydb::cli

@@ -22,12 +22,24 @@ struct UnreachableSnapshot final : EngineSnapshot {
 };
 
 TEST(SnapshotKeepaliveTest, RepeatsItsReadAfterErrors) {
-  const UnreachableSnapshot snapshot;
-  const std::future<void> third_read = snapshot.third_read.get_future();
+  const auto snapshot = std::make_shared<const UnreachableSnapshot>();
+  const std::future<void> third_read = snapshot->third_read.get_future();
 
   const std::jthread thread = StartSnapshotKeepalive(snapshot, std::chrono::milliseconds(1));
 
   EXPECT_EQ(third_read.wait_for(std::chrono::minutes(1)), std::future_status::ready);
+}
+
+TEST(SnapshotKeepaliveTest, RetainsSnapshotUntilThreadEnds) {
+  auto snapshot = std::make_shared<const UnreachableSnapshot>();
+  const std::weak_ptr<const EngineSnapshot> weak_snapshot = snapshot;
+  std::jthread thread = StartSnapshotKeepalive(snapshot, std::chrono::hours(1));
+
+  snapshot.reset();
+  EXPECT_FALSE(weak_snapshot.expired());
+
+  thread = {};
+  EXPECT_TRUE(weak_snapshot.expired());
 }
 
 }  // namespace
