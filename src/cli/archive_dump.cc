@@ -127,7 +127,7 @@ Status DumpArchive(const ArchiveDumpOptions& options, const AdminTarget* target,
                                                 : formatter.WriteEntry(*entry, write_output));
     }
   }
-  return MakeOkStatus();
+  return formatter.GetDefinitionStatus();
 }
 
 }  // namespace tallydb::cli

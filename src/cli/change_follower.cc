@@ -101,6 +101,7 @@ class ChangeFollower {
 
     formatter_.emplace(LogFormat::kJson, /*is_resumed=*/requested_index_.has_value());
     RETURN_IF_ERROR(formatter_->LoadCatalog(*state.snapshot, first_index));
+    RETURN_IF_ERROR(formatter_->EnableChunkCheck(*state.snapshot, state.applied_index));
     if (token_ && !formatter_->RestoreState(token_->formatter_state))
       return MakeError(StatusCode::kInvalidParameterValue, "the resume token is malformed");
     if (!requested_index_ && first_index > LogIndex{1}) {
@@ -148,6 +149,7 @@ class ChangeFollower {
                          "rows of the large transaction at index {} were purged", next_index_)
             .WithHint("Start with --from-now.");
       }
+      RETURN_IF_ERROR(formatter_->GetDefinitionStatus());
       if (!lines.empty()) {
         lines.insert(lines.find('\n') - 1,
                      fmt::format(R"(,"resume_token":"{}")", FormatResumeToken(token)));

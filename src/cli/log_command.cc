@@ -73,6 +73,21 @@ Status WritePurgedPrepares(const EngineSnapshot& snapshot, const Log& log,
   return formatter.WriteOpenTransactions(snapshot, filter, WriteOutput);
 }
 
+// Appends the earlier table definitions that the entries from `first_index` on store.
+Status AppendLoggedHistory(const Log& log, LogIndex first_index, std::string& mutation_list) {
+  const auto append_rows = [&](const GroupRecord& record) {
+    if (record.type == GroupRecordType::kLargeWriteChunk) return MakeOkStatus();
+    for (ByteReader reader(record.mutation_list); const auto mutation = ReadMutation(reader);) {
+      if (mutation->type == MutationType::kPut &&
+          GetKeyspace(mutation->key) == kTableHistoryKeyspace)
+        AppendMutation(mutation_list, *mutation);
+    }
+    return MakeOkStatus();
+  };
+  return VisitEntries(log, first_index, log.GetLastPosition().index,
+                      [&](const LogEntry& entry) { return VisitRecords(entry, append_rows); });
+}
+
 Status DumpFiles(const DumpOptions& options) {
   const std::string& path = options.target.data_directory;
   if (path.empty()) {
@@ -80,9 +95,10 @@ Status DumpFiles(const DumpOptions& options) {
                      "without --follow, --data-dir or --repository is required");
   }
   LogFormatter formatter(options.prints_json ? LogFormat::kJson : LogFormat::kText,
-                         /*is_resumed=*/options.first_index.has_value());
+                         /*is_resumed=*/false);
   const std::unique_ptr<EngineFactory> engine_factory = CreateRocksDbEngineFactory({});
-  // The engine's files can lack every schema change after this point.
+  // The engine's files can lack any schema change after this point, and have later ones: a replica
+  // bypasses the write-ahead log.
   const Result<DurablePoint> point = DataDirectory(GetPosixFileSystem(), path).ReadDurablePoint();
   const Result<std::unique_ptr<Engine>> engine = OpenEngineReadOnly(*engine_factory, path);
   ASSIGN_OR_RETURN(const std::unique_ptr<Log> log, OpenLogForDump(path));
@@ -92,12 +108,17 @@ Status DumpFiles(const DumpOptions& options) {
     return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                      "log index {} was purged: the log starts at {}", first_index, retained_index);
   }
-  const LogIndex catalog_index = std::clamp(
-      point.IsOk() ? point->position.index + 1 : retained_index, retained_index, first_index);
-  // The log of a node with a damaged engine is still printed; the command then fails.
+  const LogIndex replay_index =
+      point.IsOk() ? std::max(point->position.index + 1, retained_index) : retained_index;
+  const LogIndex catalog_index = std::min(replay_index, first_index);
+  // The log of a node with a damaged engine is still printed, as are the entries before a damaged
+  // one; the command then fails.
+  Status history_status;
   if (engine.IsOk()) {
     const std::shared_ptr<const EngineSnapshot> snapshot = (*engine)->TakeSnapshot();
-    RETURN_IF_ERROR(formatter.LoadCatalog(*snapshot, catalog_index));
+    std::string logged_history;
+    history_status = AppendLoggedHistory(*log, replay_index, logged_history);
+    RETURN_IF_ERROR(formatter.LoadCatalog(*snapshot, catalog_index, logged_history));
     if (!options.first_index) {
       RETURN_IF_ERROR(WritePurgedPrepares(*snapshot, *log, formatter));
     }
@@ -107,7 +128,9 @@ Status DumpFiles(const DumpOptions& options) {
         return entry.GetIndex() < first_index ? formatter.SkipEntry(entry)
                                               : formatter.WriteEntry(entry, WriteOutput);
       }));
-  return engine.GetStatus();
+  RETURN_IF_ERROR(engine.GetStatus());
+  RETURN_IF_ERROR(history_status);
+  return formatter.GetDefinitionStatus();
 }
 
 Status DumpRepository(const DumpOptions& options) {

@@ -1,11 +1,17 @@
 #include "server/change_stream/log_formatter.h"
 
+#include <algorithm>
+
 #include "commit/large_write/large_write_rows.h"
 #include "transaction/engine_reads.h"
 #include "transaction/two_phase/two_phase_rows.h"
 
 namespace tallydb {
 namespace {
+
+// The flags of a large write in the result of EncodeState.
+constexpr uint64_t kHasFirstChunkFlag = 1;
+constexpr uint64_t kLacksDefinitionsFlag = 2;
 
 // True for the records with which a group maintains itself.
 bool IsInternalRecord(const GroupRecord& record) {
@@ -39,7 +45,8 @@ Result<std::set<std::string>> ListOpenPrepareGids(const EngineSnapshot& snapshot
   return gids;
 }
 
-Status LogFormatter::LoadCatalog(const EngineSnapshot& snapshot, LogIndex first_index) {
+Status LogFormatter::LoadCatalog(const EngineSnapshot& snapshot, LogIndex first_index,
+                                 std::string_view logged_history) {
   if (is_resumed_) {
     ASSIGN_OR_RETURN(const std::vector<LargeWriteSummary> summaries, ListLargeWrites(snapshot));
     for (const LargeWriteSummary& summary : summaries) {
@@ -47,7 +54,16 @@ Status LogFormatter::LoadCatalog(const EngineSnapshot& snapshot, LogIndex first_
         large_writes_.try_emplace(summary.id);
     }
   }
-  return records_.LoadCatalog(snapshot, first_index);
+  return records_.LoadCatalog(snapshot, first_index, logged_history);
+}
+
+Status LogFormatter::EnableChunkCheck(const EngineSnapshot& snapshot, LogIndex applied_index) {
+  ASSIGN_OR_RETURN(const std::vector<LargeWriteSummary> summaries, ListLargeWrites(snapshot));
+  for (const LargeWriteSummary& summary : summaries) {
+    if (summary.state != LargeWriteState::kFinished) open_snapshot_writes_.insert(summary.id);
+  }
+  snapshot_index_ = applied_index;
+  return MakeOkStatus();
 }
 
 std::string LogFormatter::EncodeState() const {
@@ -57,7 +73,8 @@ std::string LogFormatter::EncodeState() const {
     AppendVarint(state, ToInteger(id.epoch));
     AppendVarint(state, ToInteger(id.index));
     AppendVarint(state, write.chunk_count);
-    AppendVarint(state, write.has_first_chunk ? 1 : 0);
+    AppendVarint(state, (write.has_first_chunk ? kHasFirstChunkFlag : 0) |
+                            (write.lacks_definitions ? kLacksDefinitionsFlag : 0));
     AppendVarint(state, write.is_prepared ? 1 : 0);
   }
   return state;
@@ -69,9 +86,13 @@ bool LogFormatter::RestoreState(std::string_view state) {
   large_writes_.clear();
   while (!reader.IsAtEnd() && !reader.HasFailed()) {
     const LargeWriteId id{Epoch{reader.ReadVarint()}, LogIndex{reader.ReadVarint()}};
-    large_writes_[id] = {.chunk_count = static_cast<uint32_t>(reader.ReadVarint()),
-                         .has_first_chunk = reader.ReadVarint() != 0,
-                         .is_prepared = reader.ReadVarint() != 0};
+    LargeWrite& write = large_writes_[id];
+    write.chunk_count = static_cast<uint32_t>(reader.ReadVarint());
+    const uint64_t flags = reader.ReadVarint();
+    write.has_first_chunk = (flags & kHasFirstChunkFlag) != 0;
+    write.lacks_definitions = (flags & kLacksDefinitionsFlag) != 0;
+    if (write.lacks_definitions) write.keyspaces.reset();
+    write.is_prepared = reader.ReadVarint() != 0;
   }
   return !reader.HasFailed();
 }
@@ -131,6 +152,7 @@ Result<bool> LogFormatter::AppendEntry(const LogEntry& entry, std::string& outpu
   bool is_complete = true;
   RETURN_IF_ERROR(VisitRecords(entry, [&](const GroupRecord& record) {
     if (IsInternalRecord(record)) return MakeOkStatus();
+    std::optional<LargeWrite> committed_write;
     if (record.large_write_id) {
       LargeWrite& write = large_writes_[*record.large_write_id];
       if (record.type == GroupRecordType::kLargeWriteChunk) {
@@ -141,6 +163,7 @@ Result<bool> LogFormatter::AppendEntry(const LogEntry& entry, std::string& outpu
         write.is_prepared = true;
       } else if (record.type != GroupRecordType::kLargeWriteSeal) {
         is_complete = !record.CommitsLargeWrite() || write.has_first_chunk || is_resumed_;
+        if (record.CommitsLargeWrite()) committed_write = std::move(write);
         large_writes_.erase(*record.large_write_id);
       }
     }
@@ -148,7 +171,12 @@ Result<bool> LogFormatter::AppendEntry(const LogEntry& entry, std::string& outpu
         record.type == GroupRecordType::kPrepare) {
       return MakeOkStatus();
     }
-    return records_.AppendRecord(record, output, /*is_incomplete=*/!is_complete);
+    RETURN_IF_ERROR(records_.AppendRecord(record, output, /*is_incomplete=*/!is_complete));
+    Status status = record.type == GroupRecordType::kLargeWriteChunk
+                        ? CheckChunkDefinitions(entry.GetIndex(), *record.large_write_id)
+                        : CheckCommittedDefinitions(entry.GetIndex(), committed_write);
+    if (definition_status_.IsOk()) definition_status_ = std::move(status);
+    return MakeOkStatus();
   }));
   return is_complete;
 }
@@ -161,8 +189,54 @@ Status LogFormatter::WriteEntry(const LogEntry& entry, OutputWriter write_output
 
 Status LogFormatter::SkipEntry(const LogEntry& entry) {
   ASSIGN_OR_RETURN(const bool changes_catalog, ChangesCatalog(entry));
+  if (!changes_catalog) return MakeOkStatus();
   std::string lines;
-  return changes_catalog ? AppendEntry(entry, lines).GetStatus() : MakeOkStatus();
+  RETURN_IF_ERROR(AppendEntry(entry, lines).GetStatus());
+  definition_status_ = MakeOkStatus();
+  return MakeOkStatus();
+}
+
+Status LogFormatter::CheckChunkDefinitions(LogIndex index, LargeWriteId id) {
+  const RecordSummary& summary = records_.GetLastRecordSummary();
+  LargeWrite& write = large_writes_[id];
+  write.lacks_definitions |= !summary.chunk_keyspaces.empty();
+  write.has_unknown_rows |= summary.has_unknown_rows;
+  if (write.keyspaces)
+    write.keyspaces->insert(summary.chunk_keyspaces.begin(), summary.chunk_keyspaces.end());
+  // A snapshot has the definitions of a transaction that it has committed, so this one was aborted.
+  if (!summary.has_unknown_rows || !snapshot_index_ ||
+      (index <= *snapshot_index_ && !open_snapshot_writes_.contains(id)))
+    return MakeOkStatus();
+  return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                   "the chunk at index {} has rows without a table definition, as release 0.1.0 "
+                   "logs them for a large transaction with DDL",
+                   index)
+      .WithHint("Continue with --resume after that transaction has ended.");
+}
+
+Status LogFormatter::CheckCommittedDefinitions(LogIndex index,
+                                               const std::optional<LargeWrite>& write) const {
+  const sql::DefinitionChanges& changes = records_.GetLastRecordSummary().changes;
+  constexpr const char* kCopyHint = "Start a consumer from a new copy, with --follow --from-now.";
+  if (!changes.table_with_changed_key.empty()) {
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "at index {}, an earlier release removed the scale or length of the primary "
+                     "key of table {}, which changes the key text of its rows",
+                     index, changes.table_with_changed_key)
+        .WithHint(kCopyHint);
+  }
+  if (!write || !write->lacks_definitions) return MakeOkStatus();
+  const auto has_chunk_rows = [&](KeyspaceId keyspace) {
+    return !write->keyspaces || write->keyspaces->contains(keyspace);
+  };
+  if (!write->has_unknown_rows && std::ranges::none_of(changes.renamed_keyspaces, has_chunk_rows))
+    return MakeOkStatus();
+  return MakeError(
+             StatusCode::kObjectNotInPrerequisiteState,
+             "the chunks of the large transaction at index {} have the table and column names from "
+             "before its DDL, because release 0.1.0 logged them without definitions",
+             index)
+      .WithHint(kCopyHint);
 }
 
 // A new epoch discards the chunks that no prepare holds, without a record.

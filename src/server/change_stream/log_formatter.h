@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
@@ -31,8 +32,12 @@ class LogFormatter {
   LogFormatter(LogFormat format, bool is_resumed) : format_(format), is_resumed_(is_resumed) {}
 
   // Reads the table definitions at `first_index`. A resumed stream also learns of the large writes
-  // that are still being logged.
-  Status LoadCatalog(const EngineSnapshot& snapshot, LogIndex first_index);
+  // that are still being logged. RowFormatter::LoadCatalog describes `logged_history`.
+  Status LoadCatalog(const EngineSnapshot& snapshot, LogIndex first_index,
+                     std::string_view logged_history = {});
+  // Makes GetDefinitionStatus report unknown rows at their chunk instead of its commit, unless its
+  // transaction has ended in `snapshot`, which is at `applied_index`.
+  Status EnableChunkCheck(const EngineSnapshot& snapshot, LogIndex applied_index);
   // Makes the next epoch abort `id`, whose chunks precede the stream.
   void AddUnfinishedWrite(LargeWriteId id) { large_writes_.try_emplace(id); }
   // The state of the large writes of which the reader has lines.
@@ -50,14 +55,24 @@ class LogFormatter {
   Status WriteEntry(const LogEntry& entry, OutputWriter write_output);
   // For an entry between the index of LoadCatalog and the first line: applies its schema changes.
   Status SkipEntry(const LogEntry& entry);
+  // The first error for an entry of an earlier release whose lines would corrupt a consumer's copy.
+  const Status& GetDefinitionStatus() const { return definition_status_; }
 
  private:
   struct LargeWrite {
     uint32_t chunk_count = 0;  // The number of the next chunk to render.
     bool has_first_chunk = false;
     bool is_prepared = false;
+    // A chunk had no schema_mutations: its transaction has no DDL, or release 0.1.0 logged it.
+    bool lacks_definitions = false;
+    bool has_unknown_rows = false;
+    // Those of such chunks; nullopt if an earlier command has rendered some.
+    std::optional<std::set<KeyspaceId>> keyspaces = std::set<KeyspaceId>();
   };
 
+  // These two check the last rendered record.
+  Status CheckChunkDefinitions(LogIndex index, LargeWriteId id);
+  Status CheckCommittedDefinitions(LogIndex index, const std::optional<LargeWrite>& write) const;
   Status AbortInterruptedWrites(const LogEntry& entry, std::string& output);
 
   const LogFormat format_;
@@ -65,6 +80,9 @@ class LogFormatter {
   RecordFormatter records_{format_};
   std::map<LargeWriteId, LargeWrite> large_writes_;  // The open ones.
   std::set<std::string> rendered_gids_;              // By WriteOpenTransactions, and undecided.
+  std::optional<LogIndex> snapshot_index_;           // These two are from EnableChunkCheck.
+  std::set<LargeWriteId> open_snapshot_writes_;
+  Status definition_status_;
 };
 
 }  // namespace tallydb

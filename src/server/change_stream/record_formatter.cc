@@ -117,27 +117,37 @@ Status RecordFormatter::AppendRows(const GroupRecord& record, std::string& outpu
     }
     return MakeOkStatus();
   }));
+  const bool is_chunk = record.type == GroupRecordType::kLargeWriteChunk;
+  const bool lacks_definitions = is_chunk && record.schema_mutations.empty();
   const auto append_rows = [&](MutationClass selected_class) {
     return VisitMutations(mutation_list, [&](const Mutation& mutation) {
-      if (ClassifyMutation(mutation, rows_) == selected_class) AppendRow(mutation, output);
+      if (ClassifyMutation(mutation, rows_) == selected_class)
+        AppendRow(mutation, lacks_definitions, output);
       return MakeOkStatus();
     });
   };
-  const bool is_chunk = record.type == GroupRecordType::kLargeWriteChunk;
+  summary_ = {};
   RETURN_IF_ERROR(rows_.BeginTransaction(mutation_list));
   RETURN_IF_ERROR(append_rows(MutationClass::kDrop));
-  RETURN_IF_ERROR(rows_.ApplyDefinitions(
-      is_chunk ? record.schema_mutations : mutation_list,
-      /*is_committed=*/!is_chunk && record.type != GroupRecordType::kPrepare));
+  ASSIGN_OR_RETURN(summary_.changes,
+                   rows_.ApplyDefinitions(
+                       is_chunk ? record.schema_mutations : mutation_list,
+                       /*is_committed=*/!is_chunk && record.type != GroupRecordType::kPrepare));
   // A new table can take a renamed table's name and, after a wraparound, have a lower identifier.
   RETURN_IF_ERROR(append_rows(MutationClass::kRename));
   RETURN_IF_ERROR(append_rows(MutationClass::kDefinition));
   return append_rows(MutationClass::kRow);
 }
 
-void RecordFormatter::AppendRow(const Mutation& mutation, std::string& output) const {
+void RecordFormatter::AppendRow(const Mutation& mutation, bool lacks_definitions,
+                                std::string& output) {
   sql::FormattedMutation row = rows_.Format(mutation);
   if (row.target == Target::kInternal) return;
+  if (lacks_definitions) {
+    summary_.chunk_keyspaces.insert(GetKeyspace(mutation.key));
+    summary_.has_unknown_rows |=
+        rows_.HasCatalog() && (row.target == Target::kUnknown || row.has_unknown_columns);
+  }
   if (row.target == Target::kCatalog) row.relation_name = "pg_catalog";
   if (row.target == Target::kUnknown)
     row.relation_name = fmt::format("keyspace_{}", GetKeyspace(mutation.key));

@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 
 #include <algorithm>
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "sql/catalog/catalog_codec.h"
@@ -18,6 +19,7 @@ namespace {
 void AddColumn(const Table* table, size_t column_index, const Value& value,
                FormattedMutation& output) {
   const bool is_known = table != nullptr && column_index < table->columns.size();
+  output.has_unknown_columns |= !is_known;
   if (is_known && table->columns[column_index].is_dropped) return;
   output.columns.push_back(
       {is_known ? table->columns[column_index].name : fmt::format("column{}", column_index + 1),
@@ -75,13 +77,13 @@ Status AddIfTable(std::string_view catalog_row, std::vector<Table>& tables) {
   return MakeOkStatus();
 }
 
-Status ReadTables(const EngineSnapshot& snapshot, const KeyRange& range,
-                  std::vector<Table>& tables) {
+Status ReadRows(const EngineSnapshot& snapshot, const KeyRange& range,
+                std::map<std::string, std::string>& rows) {
   const auto cursor = snapshot.OpenCursor(range, ScanDirection::kForward);
   for (;;) {
     ASSIGN_OR_RETURN(const ReadOutcome outcome, cursor->Advance(ReadTier::kAllowDisk));
     if (outcome != ReadOutcome::kFound) return MakeOkStatus();
-    RETURN_IF_ERROR(AddIfTable(cursor->GetValue(), tables));
+    rows.emplace(cursor->GetKey(), cursor->GetValue());
   }
 }
 
@@ -114,15 +116,42 @@ std::string FormatLayout(const Table& table) {
   return layout.dump(-1, ' ', false, nlohmann::ordered_json::error_handler_t::replace);
 }
 
+void AddDefinitionChanges(const Table& old_table, const Table& table, DefinitionChanges& changes) {
+  if (table.IsTemporary()) return;
+  bool is_renamed = old_table.FormatStreamName() != table.FormatStreamName();
+  for (int i = 0; i < std::min(std::ssize(old_table.columns), std::ssize(table.columns)); ++i) {
+    is_renamed |= old_table.columns[i].name != table.columns[i].name;
+    if (!table.columns[i].is_dropped && ChangesStreamKey(old_table, i, table.columns[i].type))
+      changes.table_with_changed_key = table.FormatStreamName();
+  }
+  if (is_renamed) changes.renamed_keyspaces.push_back(table.keyspace);
+}
+
 }  // namespace
 
-Status RowFormatter::LoadCatalog(const EngineSnapshot& snapshot, LogIndex first_index) {
+bool ChangesStreamKey(const Table& old_table, int column_index, const Type& new_type) {
+  const Type& old_type = old_table.columns[column_index].type;
+  return old_table.primary_key && old_table.primary_key->HasColumn(column_index) &&
+         old_type.modifier != kNoTypeModifier && new_type.modifier == kNoTypeModifier &&
+         (old_type.id == TypeId::kBpchar ||
+          (old_type.id == TypeId::kNumeric && GetModifierScale(old_type.modifier) > 0));
+}
+
+Status RowFormatter::LoadCatalog(const EngineSnapshot& snapshot, LogIndex first_index,
+                                 std::string_view logged_history) {
+  const std::string first_key = MakeTableHistoryKey(first_index, kNoObjectId);
+  std::map<std::string, std::string> history_rows;
+  std::map<std::string, std::string> catalog_rows;
+  RETURN_IF_ERROR(
+      ReadRows(snapshot, {first_key, MakeKeyspaceRange(kTableHistoryKeyspace).end}, history_rows));
+  for (ByteReader reader(logged_history); const auto mutation = ReadMutation(reader);) {
+    if (mutation->key >= first_key) history_rows.emplace(mutation->key, mutation->value);
+  }
+  RETURN_IF_ERROR(ReadRows(snapshot, MakeKeyspaceRange(kCatalogKeyspace), catalog_rows));
   std::vector<Table> tables;
-  RETURN_IF_ERROR(ReadTables(
-      snapshot,
-      {MakeTableHistoryKey(first_index, kNoObjectId), MakeKeyspaceRange(kTableHistoryKeyspace).end},
-      tables));
-  RETURN_IF_ERROR(ReadTables(snapshot, MakeKeyspaceRange(kCatalogKeyspace), tables));
+  for (const auto* rows : {&history_rows, &catalog_rows}) {
+    for (const auto& [key, row] : *rows) RETURN_IF_ERROR(AddIfTable(row, tables));
+  }
   // The oldest definition of a keyspace is registered last, and replaces the others.
   for (; !tables.empty(); tables.pop_back()) RegisterTable(std::move(tables.back()), tables_);
   has_catalog_ = true;
@@ -141,13 +170,19 @@ Status RowFormatter::BeginTransaction(std::string_view mutation_list) {
   return MakeOkStatus();
 }
 
-Status RowFormatter::ApplyDefinitions(std::string_view mutation_list, bool is_committed) {
+Result<DefinitionChanges> RowFormatter::ApplyDefinitions(std::string_view mutation_list,
+                                                         bool is_committed) {
   ASSIGN_OR_RETURN(std::vector<Table> tables, ListWrittenTables(mutation_list, kCatalogKeyspace));
+  DefinitionChanges changes;
   for (Table& table : tables) {
-    if (is_committed) logged_keyspaces_.insert(table.keyspace);
+    if (is_committed) {
+      if (const Table* old_table = FindTable(table.keyspace))
+        AddDefinitionChanges(*old_table, table, changes);
+      logged_keyspaces_.insert(table.keyspace);
+    }
     RegisterTable(std::move(table), is_committed ? tables_ : uncommitted_tables_);
   }
-  return MakeOkStatus();
+  return changes;
 }
 
 FormattedMutation RowFormatter::Format(const Mutation& mutation) const {

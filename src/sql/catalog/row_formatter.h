@@ -31,19 +31,33 @@ struct FormattedMutation {
   // For a put: the key columns of the row's delete, if their text differs from that in `columns`.
   std::vector<FormattedColumn> key_columns;
   std::string row_id;  // Identifies a row of a table without a primary key.
+  bool has_unknown_columns = false;
 };
+
+// What ApplyDefinitions has changed in tables that keep their keyspace.
+struct DefinitionChanges {
+  std::vector<KeyspaceId> renamed_keyspaces;  // The table or one of its columns has another name.
+  std::string table_with_changed_key;         // Empty unless ChangesStreamKey holds for a table.
+};
+
+// The change stream takes the padding and the scale of a primary key from the column's modifier, so
+// its consumers need the rows again if that is removed.
+bool ChangesStreamKey(const Table& old_table, int column_index, const Type& new_type);
 
 // Decodes the mutations of log entries for `log dump`. Not thread-safe.
 class RowFormatter {
  public:
   // Loads from `snapshot` the tables as they were at the log entry `first_index`, and those created
-  // later. Optional: without it, names come from the log alone.
-  Status LoadCatalog(const EngineSnapshot& snapshot, LogIndex first_index);
+  // later. Optional: without it, names come from the log alone. `logged_history` is a mutation list
+  // with the rows of kTableHistoryKeyspace that `snapshot` can lack.
+  Status LoadCatalog(const EngineSnapshot& snapshot, LogIndex first_index,
+                     std::string_view logged_history = {});
+  bool HasCatalog() const { return has_catalog_; }
   // For each transaction, in log order: after BeginTransaction, Format uses the definitions that
   // preceded it, and after ApplyDefinitions its own. Those last until the next transaction unless
   // `is_committed`.
   Status BeginTransaction(std::string_view mutation_list);
-  Status ApplyDefinitions(std::string_view mutation_list, bool is_committed);
+  Result<DefinitionChanges> ApplyDefinitions(std::string_view mutation_list, bool is_committed);
   FormattedMutation Format(const Mutation& mutation) const;
   // True if the catalog row `definition` is formatted with a previous_name.
   bool RenamesTable(const Mutation& definition) const;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "sql/catalog/row_formatter.h"
 #include "sql/catalog/version1_expressions.h"
 #include "sql/ddl/drop_statement.h"
 #include "sql/ddl/object_lookup.h"
@@ -274,7 +275,8 @@ Status TableEditor::RemoveDisinheritedParts(const Table& parent) {
 
 Status TableEditor::InheritColumns(const Table& old_parent, const Table& parent) {
   const int old_count = std::ssize(old_parent.columns);
-  const bool is_rewritten = old_parent.keyspace != parent.keyspace;
+  const bool rewrites_partition =
+      old_parent.keyspace != parent.keyspace && old_count < std::ssize(parent.columns);
   for (int i = 0; i < old_count; ++i) {
     const Column& column = parent.columns[i];
     if (column.name != GetTable().columns[i].name) RETURN_IF_ERROR(RenameColumn(i, column.name));
@@ -285,7 +287,9 @@ Status TableEditor::InheritColumns(const Table& old_parent, const Table& parent)
   for (int i = 0; i < old_count; ++i) {
     const Column inherited = MakeInheritedColumn(parent.columns[i]);
     Column& column = table.columns[i];
-
+    // A partition can have a primary key that its parent lacks.
+    if (!rewrites_partition && !table.IsTemporary() && ChangesStreamKey(table, i, inherited.type))
+      return MakeUnsupportedError("a type change that rewrites partitions");
     column.type = inherited.type;
     column.is_generated = inherited.is_generated;
     if (inherited.default_expression !=
@@ -298,7 +302,7 @@ Status TableEditor::InheritColumns(const Table& old_parent, const Table& parent)
               "cannot add an identity column to a table that has partitions"};
     table.columns.push_back(MakeInheritedColumn(column));
   }
-  if (is_rewritten && old_count < std::ssize(table.columns)) return Rewrite(std::move(table));
+  if (rewrites_partition) return Rewrite(std::move(table));
   for (int i = old_count; i < std::ssize(table.columns); ++i) {
     if (table.columns[i].is_not_null && table.columns[i].missing_value_row.empty())
       RETURN_IF_ERROR(ValidateNotNull(table, i, editor_.GetEnvironment()));

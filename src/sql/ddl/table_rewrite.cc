@@ -5,6 +5,7 @@
 #include "engine/keyspace.h"
 #include "sql/analyzer/schema_expressions.h"
 #include "sql/analyzer/user_type_coercion.h"
+#include "sql/catalog/row_formatter.h"
 #include "sql/catalog/version1_expressions.h"
 #include "sql/ddl/index_methods.h"
 #include "sql/ddl/row_type_uses.h"
@@ -28,16 +29,6 @@ bool IsWideningConversion(Type old_type, Type new_type) {
   return old_type.id == TypeId::kVarchar ||
          (old_type.id == TypeId::kNumeric &&
           GetModifierScale(old_type.modifier) == GetModifierScale(new_type.modifier));
-}
-
-// The change stream takes the padding and the scale of a primary key from the column's modifier, so
-// its consumers need the rows again if that is removed.
-bool ChangesStreamKey(const Table& old_table, int column_index, const Type& new_type) {
-  const Type& old_type = old_table.columns[column_index].type;
-  return old_table.primary_key && old_table.primary_key->HasColumn(column_index) &&
-         old_type.modifier != kNoTypeModifier && new_type.modifier == kNoTypeModifier &&
-         (old_type.id == TypeId::kBpchar ||
-          (old_type.id == TypeId::kNumeric && GetModifierScale(old_type.modifier) > 0));
 }
 
 // Returns the expression that converts the stored values, or an empty string if they need no
