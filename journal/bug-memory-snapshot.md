@@ -29,9 +29,8 @@ Requests, acknowledgements, commit indexes, votes and repairs carry the entry's 
 Run 1: the replica is isolated at time T, and a client reads. Run 2: it is saved at T, applies and shows a commit, returns to T, is isolated,
 and the client reads. Memory, disk and inputs are equal, and run 1 must answer.
 
-**Not covered:** an entry whose checksum one side no longer has (the last purged one, or a seed's position) is compared by position, as is
-every entry of a peer before 0.3.0. A primary that resumes before any election can answer a read before its first heartbeat response; that
-is from reading, and was not reproduced.
+**Not covered:** an entry whose checksum one side no longer has (the last purged one, or a seed's position) is compared by position.
+See also [peers before 0.3.0](bug-memory-snapshot-in-mixed-group.md) and [reads of the resumed primary](bug-memory-snapshot-stale-read.md).
 
 ## Failed attempts
 

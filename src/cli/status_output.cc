@@ -88,6 +88,12 @@ void PrintGroupStatus(const std::vector<std::string>& names,
   const NodeReport* primary = FindPrimary(reports);
   if (primary != nullptr && primary->tolerates_old_disk) {
     fmt::print("The group tolerates one old disk.\n");
+    const auto lacks_checksums = [](const Result<NodeReport>& report) {
+      return report.IsOk() &&
+             (report->version.starts_with("0.1.") || report->version.starts_with("0.2."));
+    };
+    if (std::ranges::any_of(reports, lacks_checksums))
+      fmt::print("It tolerates no memory snapshot: a node runs a release before 0.3.0.\n");
   } else if (primary != nullptr && !primary->old_disk_risk.empty()) {
     fmt::print("The group tolerates no old disk: {}.\n", primary->old_disk_risk);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <string>
 #include <vector>
@@ -11,10 +12,12 @@
 
 namespace tallydb {
 
-inline constexpr std::string_view kProbeEpochMethod = "probe_epoch";
+inline constexpr std::string_view kProbeEpochMethod = "probe_epoch";  // Sent by release 0.2.0.
+inline constexpr std::string_view kProbeLastEntryMethod = "probe_last_entry";
 
 // Both ends of an epoch probe, which confirms reads without the Raft mutex of either node: the
-// primary asks one ReadWitness for its epoch and boot nonce. Thread-safe.
+// primary asks one ReadWitness for its epoch, boot nonce and last entry. That entry shows whether
+// the primary has returned to a memory snapshot. Thread-safe.
 class EpochProber : public std::enable_shared_from_this<EpochProber> {
  public:
   // Call after each input, before any message of its output is sent. Calls to these two are
@@ -24,14 +27,20 @@ class EpochProber : public std::enable_shared_from_this<EpochProber> {
 
   // As CommitService::ProbeEpoch.
   bool SendProbe(Transport& transport, Epoch epoch, size_t selector, ProbeCallback callback);
-  std::string MakeResponse() const;
+  // kProbeEpochMethod omits the last entry.
+  std::string MakeResponse(std::string_view method) const;
+  bool IsConfirmation(Epoch epoch, std::string_view response) const;
 
  private:
-  bool IsConfirmation(Epoch epoch, std::string_view response) const;
+  void CopyRecentEntries(const Raft& raft);
+  // Requires mutex_.
+  bool IsForgottenEntry(EntryChecksum entry) const;
 
   mutable AdaptiveMutex mutex_;
   Epoch epoch_{};
   uint64_t boot_nonce_ = 0;
+  // The newest entries of the log, and at least its last one.
+  std::deque<EntryChecksum> recent_entries_{EntryChecksum()};
   ReadWitnesses witnesses_;
   std::vector<std::string> addresses_;  // Of the preferred witnesses.
 };

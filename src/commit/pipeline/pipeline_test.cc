@@ -195,6 +195,60 @@ TEST_F(PipelineTest, AcceptsTheRecordsThatPrecedeADropWhileSpaceIsLow) {
   }
 }
 
+TEST_F(PipelineTest, LimitsTheRowsThatDropsPutWhileSpaceIsLow) {
+  const size_t primary = StartGroup(1);
+  const auto set_available_bytes = [&](uint64_t available_bytes) {
+    GetFileSystem(primary).SetAvailableBytes(available_bytes);
+    scheduler_.RunFor(2s);
+  };
+  const auto commit_drop = [&](size_t value_size_bytes) {
+    std::string mutation_list;
+    AppendMutation(mutation_list, {MutationType::kDropKeyspace, MakeKey(kFirstUserKeyspace)});
+    if (value_size_bytes > 0) mutation_list += MakePut("a", std::string(value_size_bytes, 'x'));
+    return Commit(primary, {.mutation_list = mutation_list});
+  };
+  set_available_bytes(options_.minimum_free_space_bytes / 5);
+  EXPECT_OK(commit_drop(1000));
+  EXPECT_EQ(commit_drop(100'000).GetCode(), StatusCode::kDiskFull);
+  uint64_t put_bytes = 0;
+  const uint64_t limit_bytes = std::max<uint64_t>(options_.minimum_free_space_bytes / 32, 1 << 20);
+  while (put_bytes <= limit_bytes && commit_drop(60'000).IsOk()) put_bytes += 60'000;
+  EXPECT_LE(put_bytes, limit_bytes);
+  EXPECT_OK(commit_drop(0));
+
+  set_available_bytes(options_.minimum_free_space_bytes * 2);
+  EXPECT_OK(commit_drop(100'000));
+  set_available_bytes(options_.minimum_free_space_bytes - 1);
+  EXPECT_OK(commit_drop(60'000));
+}
+
+TEST_F(PipelineTest, RefusesCommitsWhileTheMajorityNeedsAReplicaWithLowSpace) {
+  const size_t primary = StartGroup(4);
+  const auto set_available_bytes = [&](size_t offset, uint64_t available_bytes) {
+    GetFileSystem((primary + offset) % 4).SetAvailableBytes(available_bytes);
+    scheduler_.RunFor(2s);
+  };
+  const auto commit_mutation = [&](MutationType type, std::string_view key) {
+    std::string mutation_list;
+    AppendMutation(mutation_list, {type, MakeKey(kFirstUserKeyspace, key)});
+    return Commit(primary, {.mutation_list = mutation_list});
+  };
+  set_available_bytes(1, options_.minimum_free_space_bytes / 5);
+  EXPECT_OK(CommitPut(primary, "a", "1"));
+  set_available_bytes(2, options_.minimum_free_space_bytes - 1);
+  EXPECT_EQ(CommitPut(primary, "a", "2").GetCode(), StatusCode::kDiskFull);
+  EXPECT_OK(commit_mutation(MutationType::kDelete, "a"));
+  set_available_bytes(2, options_.minimum_free_space_bytes / 5);
+  EXPECT_EQ(commit_mutation(MutationType::kDelete, "a").GetCode(), StatusCode::kDiskFull);
+  EXPECT_OK(commit_mutation(MutationType::kDropKeyspace, ""));
+  set_available_bytes(2, options_.minimum_free_space_bytes * 2);
+  EXPECT_OK(CommitPut(primary, "a", "3"));
+
+  network_.IsolateAddress(GetAddress((primary + 3) % 4));
+  scheduler_.RunFor(2s);
+  EXPECT_EQ(CommitPut(primary, "a", "4").GetCode(), StatusCode::kDiskFull);
+}
+
 TEST_F(PipelineTest, ReleasesTheSnapshotOfAnIdleNodeWhileSpaceIsLow) {
   const size_t primary = StartGroup(1);
   ASSERT_OK(CommitPut(primary, "a", "1"));

@@ -110,6 +110,7 @@ void ReplicationDriver::ProcessOutput(MonotonicTime now, Completions& completion
   const uint64_t confirmed_round = raft_->GetConfirmedRound();
   if (context_.confirmed_round != confirmed_round) context_.confirmed_round = confirmed_round;
   context_.epoch_prober->CopyState(*raft_);
+  context_.sequencer.SetReplicaDiskSpaceLevel(raft_->GetReplicaDiskSpaceLevel());
   ExecuteOutput(std::move(output));
   UpdateCommitIndex();
   UpdateThrottle(now);
@@ -335,7 +336,7 @@ void ReplicationDriver::UpdateFitness(MonotonicTime now) {
   raft_->SetEligible(is_eligible);
   const bool is_preferred = is_eligible && !context_.is_rebuilding && now >= stall_penalty_end_;
   const NodeFitness disk_space_fitness = context_.disk_space_fitness;
-  raft_->SetDiskSpaceLow(disk_space_fitness == NodeFitness::kUnfit);
+  raft_->SetDiskSpaceLevel(context_.sequencer.GetDiskSpaceLevel());
   NodeFitness fitness =
       std::min(disk_space_fitness, is_preferred ? NodeFitness::kFit : NodeFitness::kMarginal);
   if (fitness == NodeFitness::kFit && now < recovery_end_) fitness = NodeFitness::kRecovering;

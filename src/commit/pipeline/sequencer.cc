@@ -1,5 +1,7 @@
 #include "commit/pipeline/sequencer.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "commit/large_write/chunk_codec.h"
@@ -12,38 +14,52 @@ constexpr size_t kFullGroupSizeBytes = size_t{1} << 20;
 constexpr size_t kMaximumRecordSizeBytes = LogEntry::kMaximumPayloadSizeBytes / 2;
 // When a later stage is the bottleneck, this limit makes the groups grow instead of their number.
 constexpr size_t kMaximumInFlightEntryCount = 8;
+// With little free space, a record that drops keyspaces can also put users' rows, for a trigger's
+// audit table. These limit their size in one record, and in all records together.
+constexpr uint64_t kPutBytesPerDropRecord = 64 << 10;
+constexpr uint64_t kPutBytesPerDroppedKeyspace = 4 << 10;
+constexpr uint64_t kMinimumTotalPutBytes = 1 << 20;
+constexpr uint64_t kTotalPutBytesDivisor = 32;  // Of CommitOptions::minimum_free_space_bytes.
 
-// True if `mutation_list` drops a keyspace or, with `includes_deletions`, puts no user's row. Such
-// statements can commit other records first: TRUNCATE advances the counter of identifiers, and DROP
-// INDEX CONCURRENTLY and DETACH PARTITION change the catalog.
-bool ReleasesSpace(std::string_view mutation_list, bool includes_deletions) {
+// Returns the size of the users' rows that `mutation_list` puts, or nullopt if `level` refuses it.
+// Statements that release space can commit other records first: TRUNCATE advances the counter of
+// identifiers, and DROP INDEX CONCURRENTLY and DETACH PARTITION change the catalog.
+std::optional<uint64_t> MeasureAllowedPuts(std::string_view mutation_list, DiskSpaceLevel level) {
+  uint64_t drop_count = 0;
+  uint64_t put_bytes = 0;
   bool has_deletion = false;
-  bool has_put = false;
   bool changes_catalog = false;
   bool has_only_counters = !mutation_list.empty();
   ByteReader reader(mutation_list);
   while (const std::optional<Mutation> mutation = ReadMutation(reader)) {
-    if (mutation->type == MutationType::kDropKeyspace) return true;
     const KeyspaceId keyspace = GetKeyspace(mutation->key);
     changes_catalog |= keyspace == kCatalogKeyspace;
     has_only_counters &= keyspace == kCounterKeyspace;
+    drop_count += mutation->type == MutationType::kDropKeyspace ? 1 : 0;
     if (keyspace < kFirstUserKeyspace) continue;
-    (mutation->type == MutationType::kPut ? has_put : has_deletion) = true;
+    has_deletion |= mutation->type != MutationType::kPut;
+    if (mutation->type == MutationType::kPut)
+      put_bytes += mutation->key.size() + mutation->value.size();
   }
-  return has_only_counters || (includes_deletions && (has_deletion || changes_catalog) && !has_put);
+  const bool is_deletion = (has_deletion || changes_catalog) && put_bytes == 0;
+  const bool is_allowed =
+      drop_count > 0
+          ? put_bytes <= kPutBytesPerDropRecord + drop_count * kPutBytesPerDroppedKeyspace
+          : has_only_counters || (is_deletion && level < DiskSpaceLevel::kCritical);
+  return is_allowed ? std::optional(put_bytes) : std::nullopt;
 }
 
 // With little free space, decisions must still succeed (a coordinator abandons the branch
 // otherwise), and so must the records that release space.
-bool IsAllowedWithLowSpace(const GroupRecord& record, bool accepts_deletions) {
-  if (record.type == GroupRecordType::kPrepare) return false;
+std::optional<uint64_t> MeasureAllowedPuts(const GroupRecord& record, DiskSpaceLevel level) {
+  if (record.type == GroupRecordType::kPrepare) return std::nullopt;
   // The commit of a large write needs no further space, and releases its chunks.
   const bool has_rows = record.type == GroupRecordType::kLargeWriteChunk ||
                         (record.type == GroupRecordType::kCommit && !record.large_write_id);
-  if (!has_rows) return true;
+  if (!has_rows) return 0;
   std::string buffer;
   const Result<std::string_view> mutation_list = DecodeChunk(record.mutation_list, buffer);
-  return mutation_list.IsOk() && ReleasesSpace(*mutation_list, accepts_deletions);
+  return mutation_list.IsOk() ? MeasureAllowedPuts(*mutation_list, level) : std::nullopt;
 }
 
 }  // namespace
@@ -82,10 +98,10 @@ LogIndex Sequencer::GetLastIndex() const {
   return last_index_;
 }
 
-void Sequencer::SetDiskSpaceLow(bool is_low, bool accepts_deletions) {
-  const std::lock_guard lock(mutex_);
-  is_disk_space_low_ = is_low;
-  accepts_deletions_ = accepts_deletions;
+void Sequencer::SetReplicaDiskSpaceLevel(DiskSpaceLevel level) {
+  if (level == replica_disk_space_level_) return;
+  if (replica_disk_space_level_.exchange(level) == DiskSpaceLevel::kSufficient)
+    spdlog::warn("a replica that the majority needs is low on disk space: commits are refused");
 }
 
 Status Sequencer::CheckRecord(Epoch epoch, const GroupRecord& record) const {
@@ -100,16 +116,31 @@ Status Sequencer::CheckRecord(Epoch epoch, const GroupRecord& record) const {
                      "log record of {} bytes exceeds the limit of {} bytes",
                      record.mutation_list.size(), kMaximumRecordSizeBytes);
   }
-  if (is_disk_space_low_ && !IsAllowedWithLowSpace(record, accepts_deletions_)) {
-    return MakeError(StatusCode::kDiskFull,
-                     "cannot commit: the data directory has less than {} MiB of free space, or too "
-                     "little for its next compaction",
-                     options_.minimum_free_space_bytes >> 20)
-        .WithHint(
-            "Commits resume by themselves when space is available. DELETE, TRUNCATE and DROP TABLE "
-            "release space.");
-  }
   return MakeOkStatus();
+}
+
+Status Sequencer::ReserveDiskSpace(const GroupRecord& record) {
+  const DiskSpaceLevel own_level = disk_space_level_;
+  const DiskSpaceLevel level = std::max(own_level, replica_disk_space_level_.load());
+  if (level == DiskSpaceLevel::kSufficient) {
+    low_space_put_bytes_ = 0;
+    return MakeOkStatus();
+  }
+  const uint64_t limit_bytes =
+      std::max(kMinimumTotalPutBytes, options_.minimum_free_space_bytes / kTotalPutBytesDivisor);
+  if (const std::optional<uint64_t> put_bytes = MeasureAllowedPuts(record, level);
+      put_bytes && low_space_put_bytes_ + *put_bytes <= limit_bytes) {
+    low_space_put_bytes_ += *put_bytes;
+    return MakeOkStatus();
+  }
+  return MakeError(StatusCode::kDiskFull,
+                   "cannot commit: the data directory{} has less than {} MiB of free space, or too "
+                   "little for its next compaction",
+                   own_level == level ? "" : " of a replica that the majority needs",
+                   options_.minimum_free_space_bytes >> 20)
+      .WithHint(
+          "Commits resume by themselves when space is available. DELETE, TRUNCATE and DROP TABLE "
+          "release space, if their transaction and its triggers write no other rows.");
 }
 
 Result<LogIndex> Sequencer::SequenceRecord(Epoch epoch, const GroupRecord& record,
@@ -119,6 +150,7 @@ Result<LogIndex> Sequencer::SequenceRecord(Epoch epoch, const GroupRecord& recor
   const MonotonicTime now = clock_.GetMonotonicTime();
   std::unique_lock lock(mutex_);
   RETURN_IF_ERROR(CheckRecord(epoch, record));
+  RETURN_IF_ERROR(ReserveDiskSpace(record));
 
   const bool joins_open_group =
       !needs_own_entry && !pending_entries_.empty() && pending_entries_.back().accepts_records;

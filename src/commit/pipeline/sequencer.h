@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <functional>
 #include <memory>
@@ -13,6 +14,7 @@
 #include "commit/pipeline/commit_group.h"
 #include "commit/pipeline/publisher.h"
 #include "log/log_entry.h"
+#include "replication/raft/raft_types.h"
 
 namespace tallydb {
 
@@ -37,7 +39,10 @@ class Sequencer {
   // While paused, for a switchover, nothing is sequenced. Returns the last assigned index.
   LogIndex SetPaused(Epoch epoch, bool is_paused);
   LogIndex GetLastIndex() const;
-  void SetDiskSpaceLow(bool is_low, bool accepts_deletions);
+  void SetDiskSpaceLevel(DiskSpaceLevel level) { disk_space_level_ = level; }
+  DiskSpaceLevel GetDiskSpaceLevel() const { return disk_space_level_; }
+  // Takes Raft::GetReplicaDiskSpaceLevel. Calls are serialized.
+  void SetReplicaDiskSpaceLevel(DiskSpaceLevel level);
 
   // Returns the index of the entry that holds `record`. After an error nothing was sequenced.
   // `sequenced_callback` is as in TransactionRecord.
@@ -79,6 +84,8 @@ class Sequencer {
   };
 
   Status CheckRecord(Epoch epoch, const GroupRecord& record) const;
+  // Charges the rows of an accepted drop to low_space_put_bytes_.
+  Status ReserveDiskSpace(const GroupRecord& record);
   PendingEntry& OpenEntry(EntryType type, MonotonicTime now);
   MonotonicTime GetAdmissionTime(const PendingEntry& entry) const;
   bool IsEntryReady(MonotonicTime now) const;
@@ -88,6 +95,8 @@ class Sequencer {
   const CommitOptions& options_;
   const Clock& clock_;
   Publisher& publisher_;
+  std::atomic<DiskSpaceLevel> disk_space_level_ = DiskSpaceLevel::kSufficient;
+  std::atomic<DiskSpaceLevel> replica_disk_space_level_ = DiskSpaceLevel::kSufficient;
 
   mutable AdaptiveMutex mutex_;
   Epoch epoch_{};  // Zero outside an epoch.
@@ -96,8 +105,8 @@ class Sequencer {
   // The last publication of an earlier epoch, or at the limit of in-flight entries.
   MonotonicTime queue_advance_time_;
   bool is_paused_ = false;
-  bool is_disk_space_low_ = false;
-  bool accepts_deletions_ = true;
+  // The users' rows that drops have put since a record last found sufficient space.
+  uint64_t low_space_put_bytes_ = 0;
   bool is_consumer_awake_ = false;
   WakeFunction wake_consumer_;
   std::deque<PendingEntry> pending_entries_;     // Only the last one can accept records.

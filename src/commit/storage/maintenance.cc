@@ -67,8 +67,10 @@ Status Maintenance::CheckFreeSpace() {
                                            engine_.GetStatistics().compaction_space_bytes);
   const bool is_low = space.available_bytes < required_bytes;
   // A deletion needs space before it releases any, and must leave enough for its compactions.
-  context_.sequencer.SetDiskSpaceLow(is_low, /*accepts_deletions=*/space.available_bytes >=
-                                                 context_.options.minimum_free_space_bytes / 4);
+  const bool is_critical = space.available_bytes < context_.options.minimum_free_space_bytes / 4;
+  context_.sequencer.SetDiskSpaceLevel(is_critical ? DiskSpaceLevel::kCritical
+                                       : is_low    ? DiskSpaceLevel::kLow
+                                                   : DiskSpaceLevel::kSufficient);
   engine_.SetSpaceLow(is_low);
   if (is_low) applier_.RefreshView();
   // The margin keeps the role from moving among disks that fill at the same rate.

@@ -64,7 +64,8 @@ std::optional<Handover> HandoverPolicy::FindHandover(std::span<ReplicaProgress> 
     const bool is_recovering = replica.fitness == NodeFitness::kRecovering;
     const bool is_acceptable =
         replica.fitness == NodeFitness::kFit ||
-        (is_recovering && (!is_unfit || context_.health.is_disk_space_low)) ||
+        (is_recovering &&
+         (!is_unfit || context_.health.disk_space_level != DiskSpaceLevel::kSufficient)) ||
         (accepts_marginal && (is_recovering || replica.fitness == NodeFitness::kMarginal) &&
          !replica.apply_progress.is_rebuilding);
     const bool is_ready =

@@ -42,7 +42,7 @@ struct NodeHealth {
 
   NodeFitness fitness = NodeFitness::kFit;
   bool is_service_blocked = false;
-  bool is_disk_space_low = false;
+  DiskSpaceLevel disk_space_level = DiskSpaceLevel::kSufficient;
   DelayMeter disk_write;  // Of log entries or the Raft state.
   // From the time at which a round was due, so it includes the wait for a CPU.
   DelayMeter quorum_round_trip;

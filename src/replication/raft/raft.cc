@@ -285,7 +285,7 @@ void Raft::SetFitness(NodeFitness fitness) { context_->health.fitness = fitness;
 
 void Raft::SetServiceBlocked(bool is_blocked) { context_->health.is_service_blocked = is_blocked; }
 
-void Raft::SetDiskSpaceLow(bool is_low) { context_->health.is_disk_space_low = is_low; }
+void Raft::SetDiskSpaceLevel(DiskSpaceLevel level) { context_->health.disk_space_level = level; }
 
 void Raft::HandlePipelineStall() {
   if (primary_ != nullptr) primary_->HandlePipelineStall();
@@ -403,6 +403,8 @@ NodeId Raft::GetPrimaryId() const {
 
 LogPosition Raft::GetLastPosition() const { return context_->log.GetLastPosition(); }
 
+uint64_t Raft::FindChecksum(LogIndex index) const { return context_->log.FindChecksum(index); }
+
 LogIndex Raft::GetCommitIndex() const {
   return std::min(context_->log.GetCommitIndex(), context_->log.GetDurableIndex());
 }
@@ -461,6 +463,10 @@ LogIndex Raft::GetRetainedIndex() const {
 
 ApplyProgress Raft::GetMajorityApplyProgress() const {
   return primary_ != nullptr ? primary_->GetMajorityApplyProgress() : ApplyProgress();
+}
+
+DiskSpaceLevel Raft::GetReplicaDiskSpaceLevel() const {
+  return primary_ != nullptr ? primary_->GetReplicaDiskSpaceLevel() : DiskSpaceLevel::kSufficient;
 }
 
 void Raft::AdvanceTime(MonotonicTime now) { context_->now = std::max(context_->now, now); }

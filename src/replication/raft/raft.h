@@ -59,7 +59,7 @@ class Raft {
   void SetFitness(NodeFitness fitness);
   // Statements hang on this node. As an unfit primary, it then also accepts a marginal successor.
   void SetServiceBlocked(bool is_blocked);
-  void SetDiskSpaceLow(bool is_low);
+  void SetDiskSpaceLevel(DiskSpaceLevel level);
   // An entry is overdue, perhaps in a stage that Raft does not see. A primary then compares its
   // disk with the replicas'.
   void HandlePipelineStall();
@@ -97,6 +97,7 @@ class Raft {
   // Why this node's vote does not count, and what the operator can do; empty if it counts.
   std::string DescribeLogLoss() const;
   LogPosition GetLastPosition() const;
+  uint64_t FindChecksum(LogIndex index) const;  // As in RaftLog.
   // Entries up to this index are committed, and durable in the local log. Never decreases.
   LogIndex GetCommitIndex() const;
   // An index that covers every commit acknowledged before this object was constructed. Reads are
@@ -137,6 +138,9 @@ class Raft {
   // For each field, the highest value that a majority of the voters has reached, with the value of
   // SetApplyProgress for this node. Zero unless kPrimary.
   ApplyProgress GetMajorityApplyProgress() const;
+  // The most severe level of the replicas that a majority of responding voters needs. kSufficient
+  // unless kPrimary.
+  DiskSpaceLevel GetReplicaDiskSpaceLevel() const;
 
  private:
   Status DispatchMessage(const wire::Message& message, std::vector<LogEntry> entries);

@@ -132,6 +132,7 @@ Status RaftPrimary::HandleAppendResponse(const wire::Message& message) {
     replica->has_lost_vote = response.has_lost_vote();
     replica->apply_progress.is_rebuilding = response.is_rebuilding();
     replica->fitness = static_cast<NodeFitness>(response.fitness());
+    replica->disk_space_level = static_cast<DiskSpaceLevel>(response.disk_space_level());
     replica->commit_delay = Duration(response.commit_delay_nanoseconds());
   }
   replica->supported_group_format = DecodeSupportedGroupFormat(message);
@@ -523,7 +524,7 @@ ReadWitnesses RaftPrimary::ListReadWitnesses() const {
   Duration shortest_round_trip = Duration::max();
   for (const ReplicaProgress& replica : replicas_) {
     if (!IsActive(replica) || replica.has_moved || majority_round < replica.catch_up_round ||
-        replica.supported_group_format < GroupFormat::kVersion2 ||
+        replica.supported_group_format < GroupFormat::kVersion3 ||
         !is_read_quorum(replica.member.id)) {
       continue;
     }
@@ -582,6 +583,27 @@ ApplyProgress RaftPrimary::GetMajorityApplyProgress() const {
   };
   return {.applied_index = get_majority_index(&ApplyProgress::applied_index),
           .staged_index = get_majority_index(&ApplyProgress::staged_index)};
+}
+
+DiskSpaceLevel RaftPrimary::GetReplicaDiskSpaceLevel() const {
+  const Quorum& quorum = context_.log.GetQuorum();
+  // Unlike IsActive, this includes a replica whose first response in this epoch is not due yet.
+  const auto is_responding = [&](const ReplicaProgress& replica) {
+    return replica.last_response_time > context_.now - context_.options.election_timeout;
+  };
+  for (const DiskSpaceLevel level : {DiskSpaceLevel::kCritical, DiskSpaceLevel::kLow}) {
+    const auto lacks_space = [&](const ReplicaProgress& replica) {
+      return replica.disk_space_level >= level && is_responding(replica) &&
+             quorum.IsVoter(replica.member.id);
+    };
+    const auto has_space = [&](const ReplicaProgress& replica) {
+      return replica.disk_space_level < level && is_responding(replica);
+    };
+    if (std::ranges::any_of(replicas_, lacks_space) &&
+        !quorum.HasMajority(MakeVoterGetter(true, has_space)))
+      return level;
+  }
+  return DiskSpaceLevel::kSufficient;
 }
 
 Status RaftPrimary::CheckOldDiskTolerance() const {

@@ -42,6 +42,7 @@ class RaftPrimary {
   std::vector<ReplicaStatus> GetReplicaStatuses() const;
   LogIndex GetRetainedIndex() const;
   ApplyProgress GetMajorityApplyProgress() const;
+  DiskSpaceLevel GetReplicaDiskSpaceLevel() const;
   Status CheckOldDiskTolerance() const;
 
  private:

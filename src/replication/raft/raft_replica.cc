@@ -66,16 +66,23 @@ Status RaftReplica::HandleAppendRequest(const wire::Message& message,
     context_.catch_up_index = LogIndex{request.catch_up_index()};
   }
 
+  // A primary before release 0.3.0 sends no previous_checksum, but its entries have checksums. So
+  // it must resend the uncommitted ones.
+  const LogIndex known_index = std::max(log.GetCommitIndex(), received_index_);
+  const bool has_unverified_entries =
+      DecodeSupportedGroupFormat(message) < GroupFormat::kVersion3 &&
+      previous.index > known_index && !request.is_log_start();
   LogIndex verified_index{};
-  if (log.HasPosition(previous)) {
+  if (has_unverified_entries) {
+    RejectRequest(request, log.GetPosition(known_index));
+  } else if (log.HasPosition(previous)) {
     RETURN_IF_ERROR(context_.CheckAppliedEntry(previous, entries));
     // A probe can lack the checksum that the request with the next entries will have.
     const bool awaits_checksum = entries.empty() && request.previous_checksum() == 0 &&
                                  !request.is_log_start() &&
                                  DecodeSupportedGroupFormat(message) >= GroupFormat::kVersion3;
     if (!awaits_checksum) verified_index = previous.index + entries.size();
-    RETURN_IF_ERROR(
-        log.MergeEntries(std::move(entries), std::max(log.GetCommitIndex(), received_index_)));
+    RETURN_IF_ERROR(log.MergeEntries(std::move(entries), known_index));
     received_index_ = std::max(received_index_, verified_index);
   } else {
     RejectRequest(request, previous);
@@ -247,6 +254,7 @@ void RaftReplica::SendResponse(wire::Message& message) {
   response.set_response_time_nanoseconds(context_.now.time_since_epoch().count());
   response.set_is_rebuilding(context_.apply_progress.is_rebuilding);
   response.set_fitness(ToInteger(context_.health.fitness));
+  response.set_disk_space_level(ToInteger(context_.health.disk_space_level));
   if (health_probe_.IsActive()) {
     response.set_commit_delay_nanoseconds(context_.health.GetCommitDelay(context_.now).count());
   }

@@ -102,6 +102,13 @@ enum class NodeFitness : uint8_t {
   kRecovering,
 };
 
+// Which commits a node has space for, in ascending order of severity.
+enum class DiskSpaceLevel : uint8_t {
+  kSufficient,
+  kLow,       // Only deletions and drops.
+  kCritical,  // Only drops.
+};
+
 struct Handover {
   NodeId successor_id{};
   Duration drain_timeout{};  // The longest wait for the entries in flight.

@@ -60,6 +60,7 @@ struct ReplicaProgress {
   bool has_lost_entries = false;
   bool has_lost_vote = false;
   NodeFitness fitness = NodeFitness::kUnknown;
+  DiskSpaceLevel disk_space_level = DiskSpaceLevel::kSufficient;
   Duration commit_delay{};  // Zero unless it has been asked to measure it.
 
   Duration round_trip = std::chrono::seconds(1);

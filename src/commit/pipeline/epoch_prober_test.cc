@@ -1,0 +1,63 @@
+#include "commit/pipeline/epoch_prober.h"
+
+#include <gtest/gtest.h>
+
+#include "replication/testing/raft_test_group.h"
+
+namespace tallydb {
+namespace {
+
+class EpochProberTest : public RaftTestGroup {
+ protected:
+  std::string ProbeNode(size_t index, std::string_view method = kProbeLastEntryMethod) {
+    EpochProber prober;
+    prober.CopyState(GetRaft(index));
+    return prober.MakeResponse(method);
+  }
+  bool IsConfirmation(std::string_view response) {
+    prober_.CopyState(GetRaft(0));
+    return prober_.IsConfirmation(GetRaft(0).GetEpoch(), response);
+  }
+
+  EpochProber prober_;
+};
+
+TEST_F(EpochProberTest, WitnessWithForgottenEntryConfirmsNoRead) {
+  StartGroup(4);
+  scheduler_.RunFor(std::chrono::seconds(1));
+  EXPECT_TRUE(IsConfirmation(ProbeNode(1)));
+  // Node 0 has sent this entry, and has then returned to a memory snapshot.
+  network_.IsolateAddress(GetAddress(0));
+  const LogPosition last = GetRaft(0).GetLastPosition();
+  StopNodes({1});
+  machines_[1].disk.entries.push_back(
+      LogEntry::Create({last.epoch, last.index + 1}, EntryType::kCommitGroup, {}, "forgotten"));
+  RestartNode(1);
+  // Keeps the epoch and the boot nonce of the witness, which the restart has replaced.
+  const std::string header = ProbeNode(2, kProbeEpochMethod);
+  const std::string response = header + ProbeNode(1).substr(header.size());
+  EXPECT_FALSE(IsConfirmation(response));
+  GetNode(0).AppendEntry("reused");
+  GetNode(0).AppendEntry("later");
+  EXPECT_FALSE(IsConfirmation(response));
+  EXPECT_TRUE(IsConfirmation(ProbeNode(2)));
+}
+
+TEST_F(EpochProberTest, LaggingWitnessConfirmsRead) {
+  StartGroup(4);
+  scheduler_.RunFor(std::chrono::seconds(1));
+  const std::string response = ProbeNode(1);
+  for (int count = 0; count < 100; ++count) {
+    ASSERT_TRUE(CommitEntry(0, std::to_string(count)));
+    EXPECT_TRUE(IsConfirmation(response));
+    EXPECT_TRUE(IsConfirmation(ProbeNode(1)));
+  }
+}
+
+TEST_F(EpochProberTest, ResponseToEarlierReleaseKeepsItsSize) {
+  StartGroup(4);
+  EXPECT_EQ(ProbeNode(1, kProbeEpochMethod).size(), 16);
+}
+
+}  // namespace
+}  // namespace tallydb
