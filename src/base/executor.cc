@@ -1,6 +1,7 @@
 #include "base/executor.h"
 
 #include <pthread.h>
+#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -8,13 +9,50 @@
 #include <deque>
 #include <map>
 #include <mutex>
+#include <set>
 #include <string>
+#include <system_error>
 #include <thread>
 
 #include "base/stage_pool.h"
 
 namespace tallydb {
 namespace {
+
+constexpr Duration kThreadStartRetryInterval = std::chrono::milliseconds(100);
+
+class ThreadExecutor;
+
+// Starts the threads that the operating system has refused, as at the task limit of a control
+// group. Their tasks stay queued meanwhile. Its mutex precedes that of an executor.
+class ThreadStarter {
+ public:
+  // The first call starts the retry thread, so it must precede any failure.
+  static ThreadStarter& GetInstance() {
+    static auto* const starter = new ThreadStarter();
+    return *starter;
+  }
+
+  void AddExecutor(ThreadExecutor& executor) {
+    const std::lock_guard lock(mutex_);
+    executors_.insert(&executor);
+    condition_.notify_one();
+  }
+  void RemoveExecutor(ThreadExecutor& executor) {
+    const std::lock_guard lock(mutex_);
+    executors_.erase(&executor);
+  }
+
+ private:
+  ThreadStarter() {
+    std::thread([this] { RetryStarts(); }).detach();
+  }
+  void RetryStarts();
+
+  std::mutex mutex_;
+  std::condition_variable condition_;
+  std::set<ThreadExecutor*> executors_;
+};
 
 class ThreadExecutor final : public Executor {
  public:
@@ -25,6 +63,7 @@ class ThreadExecutor final : public Executor {
       const std::lock_guard lock(mutex_);
       is_stopping_ = true;
     }
+    if (has_start_failed_) ThreadStarter::GetInstance().RemoveExecutor(*this);
     condition_.notify_one();
     if (thread_.joinable()) thread_.join();
   }
@@ -43,11 +82,33 @@ class ThreadExecutor final : public Executor {
 
   void MarkBackground() override { is_background_ = true; }
 
+  bool RetryThreadStart() {
+    const std::lock_guard lock(mutex_);
+    return TryStartThread();
+  }
+
  private:
+  // Requires mutex_. Returns false if the executor still needs a thread.
+  bool TryStartThread() {
+    if (is_stopping_ || thread_.joinable()) return true;
+    try {
+      thread_ = std::thread([this] { RunTasks(); });
+      return true;
+    } catch (const std::system_error&) {
+      return false;
+    }
+  }
+
   void WakeThread(std::unique_lock<std::mutex>& lock) {
-    if (!is_stopping_ && !thread_.joinable()) thread_ = std::thread([this] { RunTasks(); });
+    ThreadStarter& starter = ThreadStarter::GetInstance();
+    const bool needs_retry = !has_start_failed_ && !TryStartThread();
+    if (needs_retry) has_start_failed_ = true;
     lock.unlock();
     condition_.notify_one();
+    if (!needs_retry) return;
+    spdlog::warn("cannot start the thread {}: retrying; check the task limit of this process",
+                 name_);
+    starter.AddExecutor(*this);
   }
 
   void RunTasks() {
@@ -81,8 +142,20 @@ class ThreadExecutor final : public Executor {
   std::deque<Task> ready_tasks_;
   std::multimap<MonotonicTime, Task> delayed_tasks_;
   bool is_stopping_ = false;
+  bool has_start_failed_ = false;
   std::thread thread_;
 };
+
+void ThreadStarter::RetryStarts() {
+  SetThreadName("thread-starter");
+  while (true) {
+    std::this_thread::sleep_for(kThreadStartRetryInterval);
+    std::unique_lock lock(mutex_);
+    std::erase_if(executors_,
+                  [](ThreadExecutor* executor) { return executor->RetryThreadStart(); });
+    condition_.wait(lock, [this] { return !executors_.empty(); });
+  }
+}
 
 class ThreadExecutorFactory final : public ExecutorFactory {
  public:

@@ -1,0 +1,39 @@
+"""A node whose control group has reached its task limit aborts at its first large transaction.
+
+Cause: ThreadExecutor::WakeThread (base/executor.cc) starts the thread of an executor such as "staging" on demand, and
+nothing catches std::system_error. Every replica starts that thread for the same entry. --control sets no limit.
+Needs root and the pids controller.
+"""
+import os
+import time
+from pathlib import Path
+
+from audit_support import check_equal, execute_sql, exit_with_result, open_group, try_sql
+from storage_support import IS_CONTROL, read_server_log
+
+
+def find_own_control_group():
+    paths = dict(line.split(":", 2)[1:] for line in Path("/proc/self/cgroup").read_text().splitlines())
+    return Path(f"/sys/fs/cgroup/pids{paths['pids']}" if "pids" in paths else f"/sys/fs/cgroup{paths['']}")
+
+
+control_groups = [find_own_control_group() / f"tallydb-test-{os.getpid()}-{index}" for index in range(4)]
+try:
+    with open_group(15600, 4, ["memory_budget_mb=128", "sql_thread_count=2"]) as group:
+        connection = group.connect()
+        execute_sql(connection, "CREATE TABLE events (id int PRIMARY KEY, content text); INSERT INTO events VALUES (0)")
+        time.sleep(1)
+        for index, path in enumerate(control_groups):
+            path.mkdir()
+            (path / "cgroup.procs").write_text(str(group.get_pid(index)))
+            if not IS_CONTROL:
+                (path / "pids.max").write_text((path / "pids.current").read_text())
+        result = try_sql(connection, """SET statement_timeout = '10s';
+            INSERT INTO events SELECT n, repeat(md5(n::text), 30) FROM generate_series(1, 20000) n""")
+        time.sleep(2)
+        aborted_indexes = [index for index in range(4) if any("std::system_error" in line for line in read_server_log(group, index))]
+        check_equal(f"nodes that aborted, result={result}", aborted_indexes, [])
+finally:
+    for path in filter(Path.exists, control_groups):
+        path.rmdir()
+exit_with_result()
