@@ -14,17 +14,19 @@ An executor starts its thread at its first task, and nothing caught the failure.
 
 ## Fix
 
-The task stays queued, the node logs a warning, and one thread retries the start every 100 ms.
+The executors of the commit path start their threads when they are created. If any start fails, the task stays queued, the node logs a warning,
+and one thread retries every 100 ms.
 
-**Not covered:** the threads that start when the storage is opened again, after a disk error or a seed.
+**Not covered:** the engine's and the stage pool's threads, which start when the storage is opened again, after a disk error or a seed.
+A statement that needs the first thread of the blocking pool waits until the limit permits it, as before.
 
 ## Failed attempts
 
-None was built. Starting each thread with its executor would only move the failure, because some executors are created at their first use.
+Retries alone avoid the abort, but a large commit would wait for the `staging` threads as long as the limit lasts.
 
 ## Cost
 
-One idle thread per process. Work that needs a refused thread waits until the limit permits it.
+A few idle threads per node. Background work that needs a refused thread waits until the limit permits it.
 
 ## Tests
 

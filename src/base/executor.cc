@@ -80,7 +80,7 @@ class ThreadExecutor final : public Executor {
     WakeThread(lock);
   }
 
-  void MarkBackground() override { is_background_ = true; }
+  void MarkBackground() override { Post(LowerThreadPriority); }
 
   bool RetryThreadStart() {
     const std::lock_guard lock(mutex_);
@@ -113,7 +113,6 @@ class ThreadExecutor final : public Executor {
 
   void RunTasks() {
     SetThreadName(name_);
-    if (is_background_) LowerThreadPriority();
     std::unique_lock lock(mutex_);
     while (!is_stopping_) {
       const MonotonicTime now = delayed_tasks_.empty() ? MonotonicTime() : GetSystemMonotonicTime();
@@ -136,7 +135,6 @@ class ThreadExecutor final : public Executor {
   }
 
   const std::string name_;
-  bool is_background_ = false;
   std::mutex mutex_;
   std::condition_variable condition_;
   std::deque<Task> ready_tasks_;
@@ -159,11 +157,13 @@ void ThreadStarter::RetryStarts() {
 
 class ThreadExecutorFactory final : public ExecutorFactory {
  public:
-  explicit ThreadExecutorFactory(const SerialCommitPolling* serial_polling)
-      : stage_pool_(serial_polling) {}
+  ThreadExecutorFactory(const SerialCommitPolling* serial_polling, bool starts_threads_at_creation)
+      : stage_pool_(serial_polling), starts_threads_at_creation_(starts_threads_at_creation) {}
 
   std::unique_ptr<Executor> CreateExecutor(std::string_view name) override {
-    return std::make_unique<ThreadExecutor>(name);
+    auto executor = std::make_unique<ThreadExecutor>(name);
+    if (starts_threads_at_creation_) executor->Post([] {});
+    return executor;
   }
 
   std::unique_ptr<Executor> CreateStageExecutor(std::string_view /*name*/) override {
@@ -172,18 +172,21 @@ class ThreadExecutorFactory final : public ExecutorFactory {
 
  private:
   StagePool stage_pool_;
+  const bool starts_threads_at_creation_;
 };
 
 }  // namespace
 
 ExecutorFactory& GetThreadExecutorFactory() {
-  static ThreadExecutorFactory factory(nullptr);
+  static ThreadExecutorFactory factory(nullptr, /*starts_threads_at_creation=*/false);
   return factory;
 }
 
 std::unique_ptr<ExecutorFactory> CreateThreadExecutorFactory(
     const SerialCommitPolling* serial_polling) {
-  return std::make_unique<ThreadExecutorFactory>(serial_polling);
+  // A commit cannot be canceled, so it must not wait for a thread that the task limit refuses.
+  return std::make_unique<ThreadExecutorFactory>(serial_polling,
+                                                 /*starts_threads_at_creation=*/true);
 }
 
 void SetThreadName(std::string_view name) {

@@ -4,8 +4,8 @@ Cause: ThreadExecutor::WakeThread (base/executor.cc) starts the thread of an exe
 nothing catches std::system_error. Every replica starts that thread for the same entry. --control sets no limit.
 Needs root and the pids controller.
 """
-import os
 import time
+import uuid
 from pathlib import Path
 
 from audit_support import check_equal, execute_sql, exit_with_result, open_group, try_sql
@@ -17,7 +17,7 @@ def find_own_control_group():
     return Path(f"/sys/fs/cgroup/pids{paths['pids']}" if "pids" in paths else f"/sys/fs/cgroup{paths['']}")
 
 
-control_groups = [find_own_control_group() / f"tallydb-test-{os.getpid()}-{index}" for index in range(4)]
+control_groups = [find_own_control_group() / f"tallydb-test-{uuid.uuid4()}" for _ in range(4)]
 try:
     with open_group(15600, 4, ["memory_budget_mb=128", "sql_thread_count=2"]) as group:
         connection = group.connect()
@@ -26,13 +26,15 @@ try:
         for index, path in enumerate(control_groups):
             path.mkdir()
             (path / "cgroup.procs").write_text(str(group.get_pid(index)))
-            if not IS_CONTROL:
+            # On the primary, the statement would first wait for a thread of the blocking pool.
+            if not IS_CONTROL and connection.info.port != group.base_port + index:
                 (path / "pids.max").write_text((path / "pids.current").read_text())
         result = try_sql(connection, """SET statement_timeout = '10s';
             INSERT INTO events SELECT n, repeat(md5(n::text), 30) FROM generate_series(1, 20000) n""")
         time.sleep(2)
         aborted_indexes = [index for index in range(4) if any("std::system_error" in line for line in read_server_log(group, index))]
         check_equal(f"nodes that aborted, result={result}", aborted_indexes, [])
+        check_equal("inserted rows", result, 20000)
 finally:
     for path in filter(Path.exists, control_groups):
         path.rmdir()
