@@ -111,19 +111,20 @@ Status InspectAndForce(const ForceOptions& options) {
   // The operator must learn the position of a survivor that is refused below, too.
   ASSIGN_OR_RETURN(const LogPosition position, ReadLastLogPosition(options.data_directory));
   fmt::print("The log ends at epoch {}, index {}.\n", position.epoch, position.index);
-  std::fflush(stdout);
-  ASSIGN_OR_RETURN(const SurvivorState state, ReadSurvivorState(options.data_directory));
-  if (state.lost_position) {
+  ASSIGN_OR_RETURN(const SurvivorLoss loss, ReadSurvivorLoss(options.data_directory, position));
+  if (loss.lost_position) {
     fmt::print(
         "Before it was damaged, it reached epoch {}, index {}. Unless a survivor reaches that "
         "position, acknowledged commits can be lost.\n",
-        state.lost_position->epoch, state.lost_position->index);
+        loss.lost_position->epoch, loss.lost_position->index);
   }
-  if (state.has_unbounded_loss) {
+  if (loss.has_unbounded_loss) {
     fmt::print(
         "It was damaged, and can have reached a later position. Acknowledged commits that no "
         "other survivor holds can be lost.\n");
   }
+  std::fflush(stdout);
+  ASSIGN_OR_RETURN(const SurvivorState state, ReadSurvivorState(options.data_directory));
   if (!options.log_source_directory.empty()) ReportLostEndMarker(options.log_source_directory);
   if (state.engine_damage) {
     fmt::print(

@@ -101,21 +101,26 @@ Result<LogPosition> ReadLastLogPosition(const std::string& data_directory) {
   return marker->last_position;
 }
 
+Result<SurvivorLoss> ReadSurvivorLoss(const std::string& data_directory,
+                                      LogPosition last_position) {
+  const DataDirectory directory(GetPosixFileSystem(), data_directory);
+  ASSIGN_OR_RETURN(const RaftPersistentState raft_state, ReadRaftStateIfIntact(directory));
+  const std::optional<LogPosition>& bound = raft_state.loss.position_bound;
+  return SurvivorLoss{
+      bound > last_position ? bound : std::nullopt,
+      (raft_state.has_lost_entries && !bound) ||
+          !Log::VerifyEndMarker(GetPosixFileSystem(), directory.GetLogPath()).IsOk()};
+}
+
 Result<SurvivorState> ReadSurvivorState(const std::string& data_directory) {
   const DataDirectory directory(GetPosixFileSystem(), data_directory);
   RETURN_IF_ERROR(directory.FinishSeedInstallation());
   ASSIGN_OR_RETURN(const auto log, OpenLogReadOnly(GetPosixFileSystem(), data_directory));
-  ASSIGN_OR_RETURN(const RaftPersistentState raft_state, ReadRaftStateIfIntact(directory));
   ASSIGN_OR_RETURN(const DurablePoint point, directory.ReadDurablePoint());
   ASSIGN_OR_RETURN(const NodeId node_id, directory.ReadNodeId());
   RETURN_IF_ERROR(CheckLogCoversEngine(directory, point, *log));
-  const std::optional<LogPosition>& bound = raft_state.loss.position_bound;
-  SurvivorState state{bound > log->GetLastPosition() ? bound : std::nullopt, node_id,
-                      point.membership.membership,
+  SurvivorState state{node_id, point.membership.membership,
                       directory.ReadAdvisoryFile(AdvisoryFile::kEngineDamage)};
-  state.has_unbounded_loss =
-      (raft_state.has_lost_entries && !bound) ||
-      !Log::VerifyEndMarker(GetPosixFileSystem(), directory.GetLogPath()).IsOk();
   ASSIGN_OR_RETURN(const auto memberships, ReadMembershipsAfter(*log, point.position.index));
   if (!memberships.empty()) state.membership = memberships.back();
   return state;

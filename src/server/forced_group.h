@@ -11,18 +11,24 @@
 
 namespace tallydb {
 
-struct SurvivorState {
+struct SurvivorLoss {
   // Set if the node has discarded a damaged part of its log, which reached this position.
   std::optional<LogPosition> lost_position;
-  NodeId node_id{};
-  Membership membership;  // The newest in its log.
-  std::optional<std::string> engine_damage;
   // The log can have lost entries, and their last position is unknown.
   bool has_unbounded_loss = false;
 };
 
+struct SurvivorState {
+  NodeId node_id{};
+  Membership membership;  // The newest in its log.
+  std::optional<std::string> engine_damage;
+};
+
 // Returns the last position of the log, even if an earlier part of it is damaged.
 Result<LogPosition> ReadLastLogPosition(const std::string& data_directory);
+
+// `last_position` is the result of ReadLastLogPosition. Does not open the engine.
+Result<SurvivorLoss> ReadSurvivorLoss(const std::string& data_directory, LogPosition last_position);
 
 // Fails if a replay of the log over the engine would not yield whole transactions.
 Result<SurvivorState> ReadSurvivorState(const std::string& data_directory);
