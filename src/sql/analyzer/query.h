@@ -349,7 +349,9 @@ struct Query {
   bool counts_invocations = false;
   // A subquery with side effects that runs again only when its `outer_slots` have changed.
   bool runs_once_per_invocation = false;
-  bool is_existence_test = false;    // The subquery of EXISTS.
+  bool is_existence_test = false;  // The subquery of EXISTS.
+  bool has_with_clause = false;
+  bool is_joinable = false;          // Set by MarkJoinableSubqueries.
   bool is_read_to_end = false;       // The subquery of ARRAY.
   bool is_set_difference = false;    // The grouping that implements EXCEPT.
   bool is_security_barrier = false;  // No condition that can fail may see a row that it hides.

@@ -213,6 +213,7 @@ Result<Query*> AnalyzeSelect(Scope& parent, const PgQuery__SelectStmt& node,
   if (node.into_clause != nullptr) return MakeUnsupportedError("SELECT INTO");
   Scope scope = parent.MakeChild(parent.builder.BeginQuery());
   const absl::Cleanup end_query = [&] { parent.builder.EndQuery(); };
+  scope.query->has_with_clause = node.with_clause != nullptr;
   RETURN_IF_ERROR(AnalyzeWithClause(scope, node.with_clause));
   if (node.n_values_lists > 0) {
     RETURN_IF_ERROR(AnalyzeValues(scope, node));

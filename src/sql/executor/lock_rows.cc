@@ -181,10 +181,16 @@ Result<bool> LockRows::RecheckChangedRows(std::string_view original_key) {
     ASSIGN_OR_RETURN(const bool has_inner_rows, evaluator_.TestConditions(node_.semi_joins->tests));
     if (!has_inner_rows) return false;
   }
+  std::string old_arguments;
+  RETURN_IF_ERROR(execution_.EncodeSlots(node_.function_argument_slots, old_arguments));
   for (size_t index = 0; index < sources_.size(); ++index) {
     if (rows_[index].has_changed) RETURN_IF_ERROR(LoadRow(*sources_[index], rows_[index]));
   }
   ASSIGN_OR_RETURN(const bool is_match, TestLockedVersions(original_key));
+  std::string new_arguments;
+  RETURN_IF_ERROR(execution_.EncodeSlots(node_.function_argument_slots, new_arguments));
+  if (new_arguments != old_arguments)
+    return execution_.GetStatement().ReportConcurrentWrite(/*is_present=*/true);
   const ProjectPlan& outputs = node_.outputs;
   for (size_t index = 0; is_match && index < outputs.values.size(); ++index) {
     RETURN_IF_ERROR(

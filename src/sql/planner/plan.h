@@ -256,8 +256,10 @@ struct SemiJoinRecheck {
 
 struct LockRowsPlan : RowAccessPlan {
   std::optional<SemiJoinRecheck> semi_joins;
-  ProjectPlan outputs;      // Those that the input has computed. A changed row computes them again.
-  Recheck from_recheck;     // Precedes the test of `conditions`.
+  ProjectPlan outputs;   // Those that the input has computed. A changed row computes them again.
+  Recheck from_recheck;  // Precedes the test of `conditions`.
+  // A recheck keeps the rows of the functions that read these slots, so it fails if one changes.
+  std::vector<SlotIndex> function_argument_slots;
   bool has_filter = false;  // Above an unread key: not every condition is on that key.
 };
 

@@ -97,6 +97,7 @@ class QueryPlanner {
     ExpressionList conditions;
     for (Expression* condition : conditions_) {
       if (sources.size() <= kMaximumSemiJoinCount && IsSemiJoin(*condition) &&
+          (condition->subquery->is_joinable || !LocksScannedRows(builder_.GetStatement())) &&
           ReadsSlotIn(*condition, query_.from->extent)) {
         sources.push_back(MakeSemiJoinSource(*condition, conditions));
       } else {
@@ -523,6 +524,7 @@ Result<PlanNode*> PlanBuilder::PlanQuery(Query& query, ExpressionList pushed_con
   const ScopedValue method(chooses_by_cost_,
                            estimator_ != nullptr && !estimator_->GetInputs().keeps_rules &&
                                CanChoosePlanByCost(query) && !query.from->reads_latest);
+  MarkJoinableSubqueries(query);
   if (chooses_by_cost_ && !estimator_->GetInputs().is_generic)
     BindConditionParameters(builder_, query, estimator_->GetInputs().parameters);
   RETURN_IF_ERROR(FoldQueryConstants(builder_, query, pushed_conditions));

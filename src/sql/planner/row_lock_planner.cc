@@ -75,6 +75,9 @@ Recheck MakeSourceRecheck(StatementBuilder& builder, const Source& source,
     for (size_t index = 0; index < source.subqueries.size(); ++index) {
       recheck.inputs.push_back(MakeBranchRecheck(builder, source, index, needs_original_row));
     }
+  } else if (!source.merged_slots.empty()) {
+    recheck.values = source.calls[0].arguments;
+    recheck.slots = source.columns;
   } else if (source.IsJoin() && source.kind != SourceKind::kFullJoin) {
     const bool is_outer_join = source.kind != SourceKind::kInnerJoin;
     recheck.inputs.push_back(MakeSourceRecheck(builder, *source.left, /*needs_original_row=*/true));
@@ -107,14 +110,71 @@ bool IsCorrelated(const Source& source, SlotRange outer) {
          (source.kind == SourceKind::kCommonTable && is_correlated(source.common_table->query));
 }
 
+// Omits the conjuncts that read the slots `preserved` of an outer join.
+void MarkJoinableConjuncts(Expression* condition, SlotRange preserved) {
+  ExpressionList conjuncts;
+  AppendConjuncts(condition, conjuncts);
+  for (const Expression* test : conjuncts) {
+    if (test->kind == ExpressionKind::kNot) test = test->arguments[0];
+    if (test->subquery != nullptr && !ReadsSlotIn(*test, preserved))
+      test->subquery->is_joinable = true;
+  }
+}
+
+void MarkJoinableJoinConditions(const Source& source) {
+  if (!source.IsJoin()) return;
+  if (source.kind != SourceKind::kFullJoin) {
+    MarkJoinableConjuncts(source.condition,
+                          source.kind == SourceKind::kLeftJoin ? source.left->extent : SlotRange());
+  }
+  MarkJoinableJoinConditions(*source.left);
+  MarkJoinableJoinConditions(*source.right);
+}
+
+// PostgreSQL replaces such a call by the query of its function, which its recheck runs again.
+bool IsInlinedByPostgresql(const SetCall& call) {
+  if (call.routine == nullptr || !CanRepeatCall(call)) return false;
+  const Routine& routine = *call.routine->routine;
+  return routine.language == RoutineLanguage::kSql && routine.returns_set && !routine.is_strict &&
+         !routine.is_security_definer && routine.settings.empty();
+}
+
+void AddInlinedCallSlots(const Source& source, std::vector<SlotIndex>& slots) {
+  if (source.IsJoin()) {
+    AddInlinedCallSlots(*source.left, slots);
+    return AddInlinedCallSlots(*source.right, slots);
+  }
+  if (source.calls.size() == 1 && !source.ordinality_slot &&
+      IsInlinedByPostgresql(source.calls[0])) {
+    for (const Expression* argument : source.calls[0].arguments)
+      VisitSlots(*argument, [&](SlotIndex slot) { slots.push_back(slot); });
+  }
+  if (!source.branch_slot) return;
+  for (const Query* query : source.subqueries) {
+    if (query->from != nullptr && IsMergeableSubquery(*query))
+      AddInlinedCallSlots(*query->from, slots);
+  }
+}
+
+std::vector<SlotIndex> ListFunctionArgumentSlots(const Source& from) {
+  std::vector<SlotIndex> slots;
+  AddInlinedCallSlots(from, slots);
+  if (slots.empty()) return slots;
+  const std::vector<SlotIndex> columns = ListColumnSlots(from);
+  std::erase_if(slots, [&](SlotIndex slot) { return std::ranges::count(columns, slot) == 0; });
+  return slots;
+}
+
 // Returns true if PostgreSQL always converts `test` to a join with the slots `outer`.
 bool IsJoinedExistenceTest(const Expression& test, SlotRange outer) {
   if (test.kind != ExpressionKind::kExistsSubquery) return false;
   const Query& query = *test.subquery;
-  return query.from != nullptr && query.where != nullptr && query.outputs.empty() &&
-         !query.is_grouped && query.offset == nullptr &&
-         (query.limit == nullptr || CanEvaluateBeforeExecution(query.limit)) && CanInline(query) &&
-         ReadsSlotIn(*query.where, outer) && !IsCorrelated(*query.from, outer);
+  return query.is_joinable && !query.has_with_clause && query.from != nullptr &&
+         query.where != nullptr && query.outputs.empty() && !query.is_grouped &&
+         query.offset == nullptr &&
+         (query.limit == nullptr ||
+          (IsImmutable(query.limit) && CanEvaluateBeforeExecution(query.limit))) &&
+         CanInline(query) && ReadsSlotIn(*query.where, outer) && !IsCorrelated(*query.from, outer);
 }
 
 // Replaces each such test in `conditions` by its join conditions, and removes its negation.
@@ -184,6 +244,11 @@ bool LocksScannedRows(const AnalyzedStatement& statement) {
       statement.sources, [](const Source& source) { return source.lock && !source.reads_latest; });
 }
 
+void MarkJoinableSubqueries(const Query& query) {
+  MarkJoinableConjuncts(query.where, {});
+  if (query.from != nullptr) MarkJoinableJoinConditions(*query.from);
+}
+
 void MarkRecheckedSubqueries(StatementBuilder& builder, const Query& query) {
   if (!query.locked_sources.empty())
     MarkLateralSubqueries(builder, *query.from, query.from->extent);
@@ -221,6 +286,7 @@ PlanNode* PlanRowLocks(PlanBuilder& planner, Query& query, PlanNode* input) {
     input = scan;
   } else {
     lock.from_recheck = MakeSourceRecheck(builder, *query.from, /*needs_original_row=*/true);
+    lock.function_argument_slots = ListFunctionArgumentSlots(*query.from);
     ExtractSemiJoins(lock.from_recheck, query.from->extent, lock.semi_joins);
     if (lock.semi_joins) lock.semi_joins->conditions = std::move(rechecked_conditions);
   }

@@ -9,6 +9,11 @@ namespace tallydb::sql {
 // Returns true if `statement` locks rows other than those of its foreign key queries.
 bool LocksScannedRows(const AnalyzedStatement& statement);
 
+// Sets Query::is_joinable for the subqueries that PostgreSQL can convert to joins of `query`. A
+// recheck repeats every other one. PostgreSQL decides by the written form, so call it before
+// constants are folded or outer joins reduced.
+void MarkJoinableSubqueries(const Query& query);
+
 // Sets Source::branch_slot for the lateral subqueries that the recheck of `query` computes again.
 // Call it after PrepareSource, and before the FROM clause is planned.
 void MarkRecheckedSubqueries(StatementBuilder& builder, const Query& query);

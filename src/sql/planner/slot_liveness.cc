@@ -44,6 +44,7 @@ void AddReadSlots(const PlanNode& node, SlotSet& slots) {
       [&](const MemoizePlan& plan) { AddList(slots, plan.key_slots); },
       [&](const RecursiveUnionPlan& plan) { AddRange(slots, plan.source->columns); },
       [&](const LockRowsPlan& plan) {
+        AddList(slots, plan.function_argument_slots);
         for (const Source* source : plan.query->locked_sources) {
           slots.set(source->key_slot).set(source->row_slot);
         }

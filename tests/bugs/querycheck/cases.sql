@@ -146,3 +146,69 @@ FETCH 1 FROM amounts;
 SET app.rate = 10;
 FETCH 1 FROM amounts;
 -- expected: FETCH 1 [('20',)]
+
+-- case: recheck_keeps_old_value_of_converted_using_column
+-- planner/row_lock_planner.cc, MakeSourceRecheck: omits the source that converts a USING column (analyzer/from_analyzer.cc, AddComputedColumn).
+-- The second worker waits, and then claims the payout that the first one has claimed.
+CREATE TABLE workers (worker_id bigint PRIMARY KEY);
+CREATE TABLE payouts (id int PRIMARY KEY, worker_id int);
+INSERT INTO workers VALUES (7);
+INSERT INTO payouts VALUES (1, NULL);
+BEGIN;
+UPDATE payouts SET worker_id = 7 WHERE id = 1;
+/* session 2 */ SELECT id, worker_id FROM payouts LEFT JOIN workers USING (worker_id) WHERE worker_id IS NULL FOR UPDATE OF payouts;
+-- expected: SELECT 0
+COMMIT;
+
+-- case: recheck_omits_not_exists_after_constant_folding
+-- planner/row_lock_planner.cc, ExtractSemiJoins: runs after FoldQueryConstants, so `false OR NOT EXISTS` becomes an anti-join, which is not
+-- repeated. PostgreSQL converts subqueries before it folds constants, and tests this condition again.
+CREATE TABLE accounts (id int PRIMARY KEY, balance int);
+CREATE TABLE reserves (account_id int, amount int);
+INSERT INTO accounts VALUES (1, 100);
+INSERT INTO reserves VALUES (1, 30);
+BEGIN;
+UPDATE accounts SET balance = balance - 60 WHERE id = 1;
+/* session 2 */ UPDATE accounts a SET balance = balance - 60 WHERE id = 1 AND (false OR NOT EXISTS (SELECT FROM reserves r WHERE r.account_id = a.id AND r.amount > a.balance - 60));
+-- expected: UPDATE 0
+COMMIT;
+SELECT balance FROM accounts;
+-- expected: SELECT 1 [('40',)]
+
+-- case: recheck_omits_not_exists_with_own_with_clause
+-- planner/row_lock_planner.cc, IsJoinedExistenceTest: PostgreSQL never converts an EXISTS that has its own WITH clause, and so tests it again.
+CREATE TABLE accounts (id int PRIMARY KEY, balance int);
+CREATE TABLE holds (account_id int, amount int);
+INSERT INTO accounts VALUES (1, 100);
+INSERT INTO holds VALUES (1, 30);
+BEGIN;
+UPDATE accounts SET balance = balance - 60 WHERE id = 1;
+/* session 2 */ UPDATE accounts a SET balance = balance - 60 WHERE id = 1 AND NOT EXISTS (WITH totals AS (SELECT account_id, sum(amount) AS amount FROM holds GROUP BY 1) SELECT FROM totals t WHERE t.account_id = a.id AND t.amount > a.balance - 60);
+-- expected: UPDATE 0
+COMMIT;
+
+-- case: recheck_omits_not_exists_in_reduced_outer_join
+-- planner/row_lock_planner.cc, ExtractSemiJoins: runs after ReduceOuterJoins. PostgreSQL converts subqueries before that, and cannot convert this one.
+CREATE TABLE accounts (id int PRIMARY KEY, balance int);
+CREATE TABLE payouts (account_id int, amount int);
+CREATE TABLE holds (account_id int, amount int);
+INSERT INTO accounts VALUES (1, 100);
+INSERT INTO payouts VALUES (1, 60);
+INSERT INTO holds VALUES (1, 50);
+BEGIN;
+UPDATE accounts SET balance = 40 WHERE id = 1;
+/* session 2 */ SELECT a.id FROM accounts a LEFT JOIN payouts p ON p.account_id = a.id AND NOT EXISTS (SELECT FROM holds h WHERE h.amount > a.balance) WHERE p.amount > 0 FOR UPDATE OF a;
+-- expected: SELECT 0
+COMMIT;
+
+-- case: recheck_skips_row_of_folded_in_subquery
+-- planner/query_planner.cc, CollectSources: `false OR ... IN` became a join, whose recheck tests only the row that had matched.
+CREATE TABLE payouts (id int PRIMARY KEY, worker_id int);
+CREATE TABLE workers (id int PRIMARY KEY);
+INSERT INTO payouts VALUES (1, 7);
+INSERT INTO workers VALUES (7), (8);
+BEGIN;
+UPDATE payouts SET worker_id = 8;
+/* session 2 */ SELECT worker_id FROM payouts WHERE false OR worker_id IN (SELECT id FROM workers) FOR UPDATE;
+-- expected: SELECT 1 [('8',)]
+COMMIT;
