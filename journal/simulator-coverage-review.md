@@ -31,4 +31,5 @@ Two first versions of these scenarios required too much:
   - On real processes under one writer, a pause of 32 s, a second one 0.8 s later and a demotion delayed no commit by more than 47 ms (one run).
 
   The first correction added an idle period to every run, which was more than this justifies. The original timing and load now apply unless the primary has slow threads.
-- Seed 13 required the promotion of a node with slow threads whose log lagged by 92 entries under the load. The load now ends after eight election timeouts.
+- Seed 13 required the promotion of a node with slow threads whose log lagged by 92 entries under the load. Ending the load after eight election timeouts was weaker, as a second
+  reader found. Now the load continues, and the threads regain their normal speed at that time.

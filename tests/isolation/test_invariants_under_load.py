@@ -21,27 +21,35 @@ def module_group(start_module_group):
 
 def run_clients(group, level, run_transaction, expected_errors=()):
     """Commits one transaction in four in two phases. Returns the results of the committed transactions."""
-    results = []
+    results, undecided_gids = [], set()
 
     def run_client(seed):
-        generator = random.Random(seed)
+        generator, attempt_count, previous_gids = random.Random(seed), 0, set()
         with group.connect() as connection:
-            # At SERIALIZABLE, one undecided prepare can abort any number of attempts.
-            for attempt_count in range(TRANSACTION_COUNT * (5 if level == "SERIALIZABLE" else 1)):
-                if min(attempt_count, len(results)) >= TRANSACTION_COUNT:
-                    break
+            while attempt_count < TRANSACTION_COUNT:
+                attempt_count += 1
                 try:
                     connection.execute(f"BEGIN ISOLATION LEVEL {level}")
                     result = run_transaction(connection, generator)
                     if generator.random() < 0.25:
                         gid = uuid.uuid4()
-                        connection.execute(f"PREPARE TRANSACTION '{gid}'")
-                        connection.execute(f"COMMIT PREPARED '{gid}'")
+                        undecided_gids.add(gid)
+                        try:
+                            connection.execute(f"PREPARE TRANSACTION '{gid}'")
+                            connection.execute(f"COMMIT PREPARED '{gid}'")
+                        finally:
+                            undecided_gids.remove(gid)
                     else:
                         connection.execute("COMMIT")
                     results.append(result)
+                    previous_gids = set()
                 except RETRYABLE_ERRORS + expected_errors:
                     connection.rollback()
+                    # At SERIALIZABLE, consecutive aborts during one undecided prepare count as one attempt.
+                    current_gids = undecided_gids.copy()
+                    if level == "SERIALIZABLE" and current_gids & previous_gids:
+                        attempt_count -= 1
+                    previous_gids = current_gids
 
     with concurrent.futures.ThreadPoolExecutor(CLIENT_COUNT) as executor:
         list(executor.map(run_client, range(CLIENT_COUNT)))

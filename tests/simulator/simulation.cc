@@ -325,9 +325,9 @@ class Simulation {
       CHECK(elapsed < kRecoveryTimeout, "the group does not replace node {}:{}", erased_id,
             DescribeMachines());
       // A process with slow threads can fall behind the load, and is rightly not promoted then.
-      if (elapsed == kMaximumOutage) {
-        context_.TraceEvent("the load ends:{}", DescribeMachines());
-        context_.accepts_new_work = false;
+      for (Machine& machine : machines_) {
+        if (elapsed >= kMaximumOutage && machine.GetProcess() != nullptr)
+          machine.GetProcess()->SetMaximumTaskDelay(kNormalTaskDelay);
       }
       context_.scheduler.RunFor(500us);
     }

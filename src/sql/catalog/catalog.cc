@@ -17,6 +17,7 @@ void VisitTypes(UserType& type, const auto& visit) { visit(type.base_type); }
 void VisitTypes(Routine& routine, const auto& visit) {
   for (RoutineParameter& parameter : routine.parameters) visit(parameter.type.type);
   visit(routine.result_type.type);
+  visit(routine.aggregate.state_type.type);
 }
 void VisitTypes(auto& /*object*/, const auto& /*visit*/) {}
 

@@ -90,16 +90,23 @@ void SessionNotifications::RollbackToSavepoint(Savepoint savepoint) {
 void SessionNotifications::ApplyChannelChanges() {
   TransactionConnection& connection = context_.GetTransactionConnection();
   listener_.epoch = connection.GetEpoch();
+  if (changes_.empty()) return;
+  // A listener without channels loses its unread notifications, so the removals come last.
+  auto remaining_channels = listener_.channels;
   for (const ChannelChange& change : changes_) {
     if (change.is_addition) {
+      remaining_channels.insert(change.channel);
       // The next snapshot must have every commit whose notification this session does not get.
       connection.GetReplyBarrier().AddDependency(hub_.AddChannel(listener_, change.channel));
       connection.GetReplyBarrier().Raise();
     } else if (change.channel.empty()) {
-      hub_.RemoveAllChannels(listener_);
+      remaining_channels.clear();
     } else {
-      hub_.RemoveChannel(listener_, change.channel);
+      remaining_channels.erase(change.channel);
     }
+  }
+  for (const std::string& channel : std::set(listener_.channels)) {
+    if (!remaining_channels.contains(channel)) hub_.RemoveChannel(listener_, channel);
   }
 }
 

@@ -88,11 +88,16 @@ std::string MakeAdvisoryKey(std::string_view name) {
 
 std::vector<LockInfo> ListPrimaryLocks(TransactionNodeContext& node, PrimaryState& primary) {
   std::vector<LockInfo> locks = primary.tables.ListHeldLocks();
+  // A connection has one owner for its session and one for its transaction.
+  std::set<std::tuple<ConnectionId, std::string, RowLockMode>> listed_locks;
   primary.rows.VisitHolders(
       MakeAdvisoryKey(""), [&](std::string_view key, const LockOwner& owner, RowModeSet modes) {
+        const LockHolderInfo holder = owner.GetInfo();
         for (const RowLockMode mode : {RowLockMode::kShare, RowLockMode::kUpdate}) {
-          if ((modes & ToModeSet(mode)) != 0)
-            locks.push_back(DescribeKeyLock(owner.GetInfo(), key, mode == RowLockMode::kShare));
+          if ((modes & ToModeSet(mode)) != 0 &&
+              (holder.connection_id == ConnectionId{} ||
+               listed_locks.emplace(holder.connection_id, key, mode).second))
+            locks.push_back(DescribeKeyLock(holder, key, mode == RowLockMode::kShare));
         }
       });
   for (const auto& connection : node.connections.ListConnections()) {

@@ -44,3 +44,10 @@ SELECT last_value FROM numbers;
 COMMIT;
 /* session 2 */ SELECT last_value FROM numbers;
 -- expected: SELECT 1 [('100',)]
+
+-- case: advisory_lock_at_both_levels_is_listed_twice
+SELECT pg_advisory_lock(1);
+BEGIN;
+SELECT pg_advisory_xact_lock(1);
+SELECT count(*) FROM pg_locks WHERE locktype = 'advisory';
+-- expected: SELECT 1 [('1',)]
