@@ -35,19 +35,21 @@ class ChangeFollower {
   Status Run() {
     RETURN_IF_ERROR(ResolveStartingPoint());
     const std::chrono::seconds timeout(options_.timeout_seconds);
-    for (size_t address_index = 0, refusal_count = 0, failure_count = 0;;) {
+    std::set<size_t> refusing_address_indexes;
+    for (size_t address_index = 0, failure_count = 0;;) {
       const std::string& address = addresses_[address_index];
       Status status = next_index_ == LogIndex{} ? StartStream(address) : ReadBatch(address);
       if (status.IsOk()) {
-        refusal_count = failure_count = 0;
+        refusing_address_indexes.clear();
+        failure_count = 0;
         continue;
       }
       const StatusCode code = status.GetCode();
-      refusal_count +=
-          code != StatusCode::kConnectionFailure && code != StatusCode::kCannotConnectNow;
+      if (code != StatusCode::kConnectionFailure && code != StatusCode::kCannotConnectNow)
+        refusing_address_indexes.insert(address_index);
       // One node that does not answer can use up the timeout, so every node is asked.
       ++failure_count;
-      if (is_writing_ || refusal_count >= addresses_.size() ||
+      if (is_writing_ || refusing_address_indexes.size() >= addresses_.size() ||
           (failure_count >= addresses_.size() &&
            GetSystemMonotonicTime() >= progress_time_ + timeout)) {
         if (next_index_ == LogIndex{}) return status;
