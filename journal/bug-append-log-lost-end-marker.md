@@ -14,26 +14,19 @@ A read-only `Log::Open` ignores a lost marker. `force-new-group` checked the mar
 
 ## Fix
 
-It also reports the possible loss for the source, with or without `--confirm`. This fixes only the missing report: the commit's only copy is damaged,
-and stays lost. The first fix did not report a log of release 0.2.0, which never had a marker.
-
-No command can prevent that loss, or refuse only when it occurs:
-
-| Run | The source's last batch |
-|---|---|
-| 1 | Is synced and acknowledged. The other voter that holds it is destroyed, and one of its sectors later reads as zeros |
-| 2 | Is being written at a power cut, and that sector does not reach the disk. Nobody has acknowledged it |
-
-Without a marker, both leave the same `log/`. Run 2 must succeed, and in run 1 no copy of the lost bytes exists.
+With `--confirm`, the command fails before any change if the source has no usable end marker, unless `--accept-missing-end-marker` is given.
+Without a marker, an acknowledged batch that was damaged later and one that a power cut interrupted leave the same `log/`, so both are refused.
+The refusal recovers no bytes.
 
 ## Failed attempts
 
-None. A refusal was rejected: it would also lose the source's intact entries.
+The first fix only printed a warning, and none for a log of release 0.2.0. The second warned for that log too, and still exited with 0.
+An independent model tester (review of the operator fixes) showed that nothing requires the harmless case to succeed without an option.
 
 ## Cost
 
-None.
+Every source of release 0.2.0 or earlier needs the option, even if it is intact.
 
 ## Tests
 
-The reproduction and `consensus/append_log_does_not_report_log_without_marker`. `consensus/append_log_omits_damaged_last_batch` shows the loss, and is open.
+The reproduction, `consensus/append_log_does_not_report_log_without_marker` and `consensus/append_log_omits_damaged_last_batch`.

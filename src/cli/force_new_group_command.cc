@@ -23,6 +23,7 @@ struct ForceOptions {
   std::string data_directory;
   bool is_confirmed = false;
   bool accepts_damaged_engine = false;
+  bool accepts_missing_end_marker = false;
   std::string archive_path;
   std::string log_source_directory;
 };
@@ -90,8 +91,7 @@ Status FoundForcedGroup(const ForceOptions& options, NodeId node_id) {
   return MakeOkStatus();
 }
 
-// Without the marker, a damaged last batch is indistinguishable from a torn write. A refusal would
-// also lose the intact entries of `source_directory`.
+// Without the marker, a damaged last batch is indistinguishable from a torn write.
 void ReportLostEndMarker(const std::string& source_directory) {
   FileSystem& file_system = GetPosixFileSystem();
   const std::string log_path = DataDirectory(file_system, source_directory).GetLogPath();
@@ -141,8 +141,10 @@ Status InspectAndForce(const ForceOptions& options) {
   RETURN_IF_ERROR(CheckMajorityIsLost(options.data_directory, state));
   if (!options.accepts_damaged_engine)
     RETURN_IF_ERROR(VerifySurvivorEngine(options.data_directory));
-  if (!options.log_source_directory.empty())
-    RETURN_IF_ERROR(AppendSurvivorLog(options.data_directory, state, options.log_source_directory));
+  if (!options.log_source_directory.empty()) {
+    RETURN_IF_ERROR(AppendSurvivorLog(options.data_directory, state, options.log_source_directory,
+                                      options.accepts_missing_end_marker));
+  }
   RETURN_IF_ERROR(FoundForcedGroup(options, state.node_id));
   fmt::print("The node is now the only member of a new group. Other nodes join it with {}.\n",
              JoinPath(options.data_directory, kCredentialsFileName));
@@ -173,6 +175,8 @@ void RegisterForceNewGroupCommand(CLI::App& app) {
                 "The directory of a refused survivor with a more recent log");
   command.add_flag("--accept-damaged-engine", options.accepts_damaged_engine,
                    "Do not verify the table files; damaged rows stay unreadable");
+  command.add_flag("--accept-missing-end-marker", options.accepts_missing_end_marker,
+                   "Append a log that can have lost its last write");
   command.add_flag("--confirm", options.is_confirmed,
                    "Make the change; without it, only print where the log ends");
 }

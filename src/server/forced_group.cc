@@ -89,6 +89,33 @@ bool HasJoinedLater(NodeId node_id, const Membership& membership,
   return false;
 }
 
+// Fails if the log of `source` can have lost committed entries after `last_position`.
+Status CheckSourceLogIsComplete(const DataDirectory& source, const std::string& source_directory,
+                                LogPosition last_position, bool accepts_missing_end_marker) {
+  // The copy of a directory can lack the file.
+  if (const Result<DurablePoint> point = source.ReadDurablePoint();
+      point.IsOk() && point->position > last_position) {
+    return MakeError(StatusCode::kDataCorrupted,
+                     "the node in {} has committed epoch {}, index {}, but both logs end at or "
+                     "before epoch {}, index {}",
+                     source_directory, point->position.epoch, point->position.index,
+                     last_position.epoch, last_position.index)
+        .WithHint(
+            "Use another survivor that reaches that position, or restore a backup whose archive "
+            "does. To continue without those commits, pass a copy of only `identity` and `log/`, "
+            "and keep the original: its engine has their rows.");
+  }
+  if (accepts_missing_end_marker || Log::ReadEndMarker(GetPosixFileSystem(), source.GetLogPath()))
+    return MakeOkStatus();
+  return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                   "the log in {} has no usable end marker, so a damaged last write with "
+                   "acknowledged commits after index {} cannot be detected",
+                   source_directory, last_position.index)
+      .WithHint(
+          "If no other survivor and no archive reaches a later index, pass "
+          "--accept-missing-end-marker, and compare the last commits with the clients' records.");
+}
+
 }  // namespace
 
 Result<LogPosition> ReadLastLogPosition(const std::string& data_directory) {
@@ -140,7 +167,7 @@ Status VerifySurvivorEngine(const std::string& data_directory) {
 }
 
 Status AppendSurvivorLog(const std::string& data_directory, const SurvivorState& state,
-                         const std::string& source_directory) {
+                         const std::string& source_directory, bool accepts_missing_end_marker) {
   constexpr size_t kBatchSizeBytes = size_t{4} << 20;
   constexpr StatusCode kCode = StatusCode::kObjectNotInPrerequisiteState;
   FileSystem& file_system = GetPosixFileSystem();
@@ -162,7 +189,11 @@ Status AppendSurvivorLog(const std::string& data_directory, const SurvivorState&
                                                               .is_read_only = true,
                                                               .reference_log = log.get()}));
   const LogPosition last_position = source->GetLastPosition();
-  if (last_position <= log->GetLastPosition()) return membership_status;
+  const Status completeness_status = CheckSourceLogIsComplete(
+      DataDirectory(file_system, source_directory), source_directory,
+      std::max(last_position, log->GetLastPosition()), accepts_missing_end_marker);
+  if (last_position <= log->GetLastPosition())
+    return membership_status.IsOk() ? completeness_status : membership_status;
 
   LogIndex index = log->GetLastPosition().index;
   while (index > applied_index && source->FindEpoch(index) != log->FindEpoch(index))
@@ -176,6 +207,7 @@ Status AppendSurvivorLog(const std::string& data_directory, const SurvivorState&
   // Damage to the source must not leave a part of its entries here.
   ASSIGN_OR_RETURN(const auto memberships, ReadMembershipsAfter(*source, index));
   if (!HasJoinedLater(source_id, state.membership, memberships)) RETURN_IF_ERROR(membership_status);
+  RETURN_IF_ERROR(completeness_status);
   // A writable Open replaces a lost end marker, which a refused command must not do.
   ASSIGN_OR_RETURN(const auto writable_log, OpenSurvivorLog(directory));
   RETURN_IF_ERROR(writable_log->TruncateAfter(index));

@@ -37,9 +37,10 @@ Result<SurvivorState> ReadSurvivorState(const std::string& data_directory);
 Status VerifySurvivorEngine(const std::string& data_directory);
 
 // Continues the log with the more recent one of another member, of whose `source_directory` only
-// `identity` and `log` are read. Requires a successful ReadSurvivorState, which returned `state`.
+// `identity`, `durable_point` and `log` are read. Requires a successful ReadSurvivorState, which
+// returned `state`.
 Status AppendSurvivorLog(const std::string& data_directory, const SurvivorState& state,
-                         const std::string& source_directory);
+                         const std::string& source_directory, bool accepts_missing_end_marker);
 
 // Makes the node the only member of a new group, which commits the node's whole log. New
 // credentials keep the nodes of the old group out. After a crash, call it again.

@@ -23,8 +23,8 @@ with open_group(0) as group:
     corrupt_log_entry(source, b"last payment")
 
     result = run_command("force-new-group", "--data-dir", founder.directory, "--confirm",
-                         "--append-log", source.directory, check=False)
+                         "--append-log", source.directory, "--accept-missing-end-marker", check=False)
     print(result.stdout, result.stderr)
-    if result.returncode == 0:
-        check_equal("the output reports a possible loss", "no usable end marker" in result.stdout, True)
+    check_equal("exit code of force-new-group", result.returncode, 0)
+    check_equal("the output reports a possible loss", "no usable end marker" in result.stdout, True)
 exit_with_result()

@@ -35,7 +35,7 @@ with open_group(0) as group:
                                      begin=offset, end=offset + 512)
 
     result = run_command("force-new-group", "--data-dir", founder.directory, "--confirm",
-                         "--append-log", source.directory, check=False)
+                         "--append-log", source.directory, "--accept-missing-end-marker", check=False)
     check_equal("result of force-new-group", (result.returncode, result.stderr), (0, ""))
     if result.returncode == 0:
         founder.executable = os.environ["TALLYDB"]
