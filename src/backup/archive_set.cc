@@ -119,9 +119,12 @@ void ArchiveSet::AddObservedArchives(const Repository& repository) {
   for (const ArchiveProgress& record : records_) {
     for (const auto& [node_id, archive, applied_index] : record.observed_archives) {
       const auto member = std::ranges::find(members, node_id, &MemberArchive::node_id);
-      if (member == members.end() || !member->archive.path.empty() ||
-          applied_index <= newest_backup_.end_position.index)
+      if (member == members.end() || applied_index < newest_backup_.end_position.index) continue;
+      if (!member->archive.path.empty()) {
+        if (!IsArchiveRecorded(node_id, archive)) paths_and_ids.emplace(archive.path, archive.id);
         continue;
+      }
+      if (applied_index == newest_backup_.end_position.index) continue;
       // CheckVoterArchive then requires an archive with the member's own progress record.
       member->is_known = false;
       // A copy of a shared repository has that record, and must not read the original.
@@ -130,6 +133,69 @@ void ArchiveSet::AddObservedArchives(const Repository& repository) {
     }
   }
   AddMemberArchives(repository, paths_and_ids);
+}
+
+bool ArchiveSet::IsArchiveRecorded(NodeId node_id, const ArchiveReference& archive) const {
+  const auto is_same = [&](const ArchiveReference& other) {
+    return other.path == archive.path &&
+           (other.id.empty() || archive.id.empty() || other.id == archive.id);
+  };
+  return std::ranges::any_of(newest_backup_.archives.members,
+                             [&](const MemberArchive& member) {
+                               return member.node_id == node_id && is_same(member.archive);
+                             }) ||
+         std::ranges::any_of(records_, [&](const ArchiveProgress& record) {
+           return record.node_id == node_id && is_same(record.successor) &&
+                  record.change_index >= newest_backup_.end_position.index;
+         });
+}
+
+bool ArchiveSet::HasObservedArchive(const ObservedArchive& observation) const {
+  const auto& [node_id, reference, applied_index] = observation;
+  if (IsArchiveRecorded(node_id, reference)) return true;
+  // Without a recorded path, the member can have used the original of a copy in this set.
+  const bool accepts_copy =
+      std::ranges::none_of(newest_backup_.archives.members, [&](const MemberArchive& member) {
+        return member.node_id == observation.node_id && !member.archive.path.empty();
+      });
+  if (accepts_copy && !reference.id.empty() && HasRepositoryId(reference.id)) return true;
+  const Result<Repository> archive = OpenReferencedArchive(reference, repositories_.front());
+  if (!archive.IsOk()) return false;
+  // Release 0.2.0 reports no id, and its path can name another directory on this machine.
+  const Result<ArchiveProgress> progress = ReadArchiveProgress(*archive, node_id);
+  if (!progress.IsOk() || progress->archived_index == LogIndex{}) return false;
+  const auto is_same = [&](const Repository& other) { return other.IsSameDirectory(*archive); };
+  if (std::ranges::any_of(repositories_, is_same)) return true;
+  const Result<std::string> id = archive->ReadId();
+  return accepts_copy && id.IsOk() && !id->empty() && HasRepositoryId(*id);
+}
+
+Status ArchiveSet::CheckObservedArchive(NodeId node_id) const {
+  LogIndex latest_index = newest_backup_.end_position.index;
+  std::vector<ObservedArchive> observations;
+  for (const ArchiveProgress& record : records_) {
+    for (const ObservedArchive& observation : record.observed_archives) {
+      if (observation.node_id != node_id) continue;
+      observations.push_back(observation);
+      latest_index = std::max(latest_index, observation.applied_index);
+    }
+  }
+  for (const ObservedArchive& observation : observations) {
+    if (observation.applied_index < latest_index || HasObservedArchive(observation)) continue;
+    return MakeError(StatusCode::kUndefinedFile,
+                     "the archive \"{}\" of voter {} can have later commits, and is not available",
+                     observation.archive.path, node_id);
+  }
+  return MakeOkStatus();
+}
+
+bool ArchiveSet::HasGroupArchive() const {
+  return std::ranges::any_of(
+             newest_backup_.archives.members,
+             [](const MemberArchive& member) { return !member.archive.path.empty(); }) ||
+         std::ranges::any_of(records_, [&](const ArchiveProgress& record) {
+           return record.archived_index > newest_backup_.end_position.index;
+         });
 }
 
 void ArchiveSet::AddRepository(const Repository& archive) {
@@ -235,16 +301,18 @@ Status ArchiveSet::CheckVoterArchive(NodeId node_id) const {
   const auto change = unread_change_indexes_.find(node_id);
   const LogIndex change_index =
       change == unread_change_indexes_.end() ? LogIndex{} : change->second;
-  if (member != members.end() && member->is_known) {
+  // A voter without an archive can have got one after the last archiving node had stopped.
+  if (member != members.end() && member->is_known &&
+      (!member->archive.path.empty() || !HasGroupArchive())) {
     if (!member->archive.path.empty() && !HasMemberArchive(*member)) {
       return MakeError(
           StatusCode::kUndefinedFile,
           "the archive \"{}\" of voter {} can have later commits, and is not available",
           member->archive.path, node_id);
     }
-    if (change_index < newest_backup_.end_position.index) return MakeOkStatus();
+    if (change_index < newest_backup_.end_position.index) return CheckObservedArchive(node_id);
   }
-  if (FindArchivedIndex(records_, node_id) > change_index) return MakeOkStatus();
+  if (FindArchivedIndex(records_, node_id) > change_index) return CheckObservedArchive(node_id);
   return MakeError(
       StatusCode::kUndefinedFile,
       "voter {} uses none of the available archives, and its own can have later commits", node_id);

@@ -38,7 +38,7 @@ class ArchiveSet {
   // Fails if the archives end with the removal of their node, after which the group went on.
   Status CheckNodeIsMember() const;
   // Fails unless the set has the current archive of that voter, which can have outlived the other
-  // nodes, or it has had none since the newest backup.
+  // nodes, or no member is known to have had one since the newest backup.
   Status CheckVoterArchive(NodeId node_id) const;
   // Fails if `force-new-group` has abandoned the entry at `index`.
   Status CheckNotForkedBefore(LogIndex index) const;
@@ -52,8 +52,15 @@ class ArchiveSet {
   void AddRequiredArchive(const Result<Repository>& archive);
   void AddMemberArchives(const Repository& repository,
                          const std::set<std::pair<std::string, std::string>>& paths_and_ids);
-  // Adds the archives that members without one have got after the newest backup.
+  // Adds the archives that members have got after the newest backup without a successor record.
   void AddObservedArchives(const Repository& repository);
+  // True if the newest backup or a later successor record names `archive` for `node_id`.
+  bool IsArchiveRecorded(NodeId node_id, const ArchiveReference& archive) const;
+  bool HasObservedArchive(const ObservedArchive& observation) const;
+  // Fails if the set lacks the archive that `node_id` last reported after the newest backup.
+  Status CheckObservedArchive(NodeId node_id) const;
+  // True if a member had an archive at the newest backup, or has archived a later entry.
+  bool HasGroupArchive() const;
   bool HasRepositoryId(const std::string& id) const;
   // An equal id is not sufficient: archives that began as copies of one repository share it.
   bool HasMemberArchive(const MemberArchive& member) const;

@@ -164,22 +164,63 @@ Result<LogIndex> FindNewestIndex(const Repository& repository, const ArchiveSet&
   return AddIncompleteRestoreHint(std::move(status), end_index);
 }
 
-std::vector<NodeId> FindVotersAfterBackup(const BackupDescription& backup,
-                                          const RestoreReport& report, const ArchiveSet& archives) {
-  if (!report.replayed_members.empty()) return ListVoterIds(report.replayed_members);
-  // FindNewestIndex checks the listed members.
-  if (!backup.archives.members.empty()) return {};
-  // A backup of release 0.2.0 or earlier lists no members.
-  ArchiveProgress newest;
-  for (const ArchiveProgress& record : archives.GetProgressRecords()) {
-    if (!record.voter_ids.empty() && record.archived_index > newest.archived_index) newest = record;
+// Returns the members of the last membership entry up to `end_index`. The result is empty if that
+// entry or a later one is missing or damaged.
+Result<std::vector<Member>> FindArchivedMembers(EntryFiles files, LogIndex end_index) {
+  std::vector<Member> members;
+  for (LogIndex index{}; index < end_index;) {
+    const Result<std::vector<LogEntry>> entries = files.ReadEntries(index + 1, kUnknownChecksum);
+    if (!entries.IsOk() || entries->empty()) {
+      members.clear();
+      const Result<LogIndex> next_index = files.FindNextIndex(index + 1);
+      if (!entries.IsOk() || !next_index.IsOk() || *next_index == LogIndex{}) break;
+      index = *next_index - 1;
+      continue;
+    }
+    for (const LogEntry& entry : *entries) {
+      index = entry.GetIndex();
+      if (index > end_index || entry.GetType() != EntryType::kMembership) continue;
+      ASSIGN_OR_RETURN(const Membership membership, DecodeMembership(entry.GetPayload()));
+      members = membership.members;
+    }
   }
-  // Voters of release 0.1.0 write no progress record, and do not identify their archive.
-  std::erase_if(newest.voter_ids, [&](NodeId id) {
-    return !backup.is_archive_path_known &&
-           std::ranges::count(newest.observed_archives, id, &ObservedArchive::node_id) == 0;
-  });
-  return newest.voter_ids;
+  return members;
+}
+
+// Checks the voters at the end of the replay, unless they are those that `description` lists.
+Status CheckVotersAfterBackup(const BackupDescription& description, const RestoreReport& report,
+                              const ArchiveSet& archives) {
+  std::vector<Member> members = report.replayed_members;
+  // FindNewestIndex checks the listed members.
+  if (members.empty() && !description.archives.members.empty()) return MakeOkStatus();
+  std::vector<NodeId> voter_ids = ListVoterIds(members);
+  if (members.empty()) {
+    // A backup of release 0.2.0 or earlier lists no members.
+    LogIndex newest_index = description.end_position.index;
+    for (const ArchiveProgress& record : archives.GetProgressRecords()) {
+      if (record.voter_ids.empty() || record.archived_index < newest_index) continue;
+      newest_index = record.archived_index;
+      voter_ids = record.voter_ids;
+    }
+  }
+  if (voter_ids.empty()) {
+    EntryFiles files = archives.GetFiles();
+    files.AddReadPath(report.backup.GetLogPath());
+    ASSIGN_OR_RETURN(members, FindArchivedMembers(files, description.end_position.index));
+    voter_ids = ListVoterIds(members);
+  }
+  if (voter_ids.empty()) {
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "backup {} is from release 0.2.0 or earlier, and neither it nor the archive "
+                     "lists the voters, whose own archives can have later commits",
+                     report.backup.path);
+  }
+  // Release 0.1.0 writes no progress record, but only one node can have written this archive.
+  if (members.size() == 1 && archives.GetProgressRecords().empty() &&
+      !description.is_archive_path_known)
+    return MakeOkStatus();
+  for (const NodeId voter_id : voter_ids) RETURN_IF_ERROR(archives.CheckVoterArchive(voter_id));
+  return MakeOkStatus();
 }
 
 Result<RestorePlan> PlanRestoreToIndex(const Repository& repository,
@@ -252,11 +293,8 @@ Result<RestoreReport> RestoreEngine(const Repository& repository, const RestoreO
   if (!HasTarget(options)) report.unread_archive_paths = plan.archives.GetUnreadPaths();
   RETURN_IF_ERROR(ReplayToIndex(*engine, sources, description, plan.end_index,
                                 options.report_progress, report));
-  for (const NodeId voter_id : FindVotersAfterBackup(description, report, plan.archives)) {
-    if (!RequiresVoterArchives(options)) break;
-    // Release 0.1.0 does not record which nodes use an archive.
-    if (plan.archives.GetProgressRecords().empty() && !description.is_archive_path_known) break;
-    if (Status status = plan.archives.CheckVoterArchive(voter_id); !status.IsOk())
+  if (RequiresVoterArchives(options)) {
+    if (Status status = CheckVotersAfterBackup(description, report, plan.archives); !status.IsOk())
       return AddIncompleteRestoreHint(std::move(status), plan.end_index);
   }
   RETURN_IF_ERROR(engine->Sync());

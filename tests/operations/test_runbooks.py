@@ -18,7 +18,8 @@ from support.benchmark_process import BenchmarkProcess, run_benchmark
 from support.commands import run_tallydb
 from support.paths import WORKLOAD_DIRECTORY
 from support.replica_group import HOST, query_value
-from support.repository import commit_event, list_events, restore_and_connect, wait_until_archived
+from support.repository import (commit_event, get_restore_error, list_events, restore_and_connect,
+                                wait_until_archived)
 from support.waiting import wait_until
 
 LOAD_OPTIONS = {"workload": "mix", "accounts": 2000, "connections": 8, "rate": 300}
@@ -163,7 +164,8 @@ def test_copy_in_another_region(group, work_directory, base_port):
     assert count_voters(group.nodes[0]) == 4
     group.kill()
 
-    with restore_and_connect(group, repository) as restored:
+    assert "--archive" in get_restore_error(group, repository)
+    with restore_and_connect(group, repository, "--archive", repository) as restored:
         assert list_events(restored) == [1]
     run_runbook(group, "Lost majority", directory)
     run_runbook(group, "Lost majority", directory, 1)

@@ -50,6 +50,6 @@ with open_group(4, [*PURGE_SETTINGS, "log_archive_interval_ms=100"]) as group:
     wait_until(lambda: get_archive_metrics(node)[0] == 0, 15)
     print("lag and gap:", get_archive_metrics(node), group.get_status_text(node), sep="\n")
     print(*[line for line in node.log_path.read_text().splitlines() if "AUDIT" not in line][-3:], sep="\n")
-    check_equal("payments after the new backup", query_restored_copy(group, repository, COUNT_QUERY),
-                [(100,)])
+    check_equal("payments after the new backup",
+                query_restored_copy(group, repository, COUNT_QUERY, "--archive", repository), [(100,)])
 exit_with_result()
