@@ -17,6 +17,9 @@ The text was truncated before its normalization, refusals returned before their 
 
 Long DDL is compacted first, by the lexer that allocates nothing for each token. Each of the other events has a record.
 
+A record of up to 4 KiB bypasses an empty queue if stderr accepts it under `RWF_NOWAIT`, as a pipe or socket with free space does. It then precedes the
+reply, so a crash of the process cannot lose it. A blocking write to a regular file was rejected, because a stalled disk would delay statements.
+
 Still open: while nothing reads stderr, records beyond 8 MB are dropped, and a crash loses the queue (`access/crash_loses_queued_audit_records`). No
 complete fix keeps the promise that the audit log never delays a statement. With a blocked reader, any finite queue must drop a record or stop its
 statement. A record that survives a power loss must be synced before the reply. A queue on disk would narrow both losses; it was not built.
@@ -27,8 +30,8 @@ None.
 
 ## Cost
 
-More records, and the new event `savepoint_rollback`. Speed was not measured.
+More records, and the new event `savepoint_rollback`. One system call for each record in the statement's thread. Speed was not measured.
 
 ## Tests
 
-The three reproductions.
+The three reproductions, and `audit_log_test.cc`.

@@ -1,8 +1,12 @@
 #include "base/audit_log.h"
 
 #include <absl/time/time.h>
+#include <sys/uio.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
+#include <climits>
 #include <cstdio>
 #include <nlohmann/json.hpp>
 
@@ -26,6 +30,16 @@ Executor& GetAuditExecutor() {
   return *executor;
 }
 
+// Returns the number of bytes that stderr has accepted without blocking. A pipe accepts at most
+// PIPE_BUF bytes atomically. Many file systems refuse RWF_NOWAIT.
+size_t TryWriteLine(std::string& line) {
+  if (line.size() > PIPE_BUF || ftrylockfile(stderr) != 0) return 0;
+  const iovec buffer{line.data(), line.size()};
+  const ssize_t written_bytes = pwritev2(STDERR_FILENO, &buffer, 1, /*offset=*/-1, RWF_NOWAIT);
+  funlockfile(stderr);
+  return std::max<ssize_t>(written_bytes, 0);
+}
+
 }  // namespace
 
 void SetAuditLevel(AuditLevel level) {
@@ -44,6 +58,9 @@ void WriteAuditRecord(AuditLevel level, std::string_view event, const AuditField
     record[std::string(name)] = value.substr(0, kMaximumAuditFieldSizeBytes);
   std::string line =
       "AUDIT: " + record.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + '\n';
+  // A crash cannot lose a record that bypasses the queue.
+  if (!HasQueuedAuditRecords()) line.erase(0, TryWriteLine(line));
+  if (line.empty()) return;
   // Anyone can cause records of logins, so they cannot fill the whole queue.
   if (queued_audit_bytes > kAuditQueueSizeBytes / (level == AuditLevel::kAll ? 2 : 1)) {
     ++dropped_audit_record_count;

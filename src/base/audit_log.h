@@ -19,7 +19,8 @@ using AuditFields = std::vector<std::pair<std::string_view, std::string>>;
 
 // The initial level is kOff.
 void SetAuditLevel(AuditLevel level);
-// Queues a record if `level` is enabled. Adds the time and a record number. Never blocks.
+// Writes a record if `level` is enabled, or queues it if stderr does not accept it at once. Adds
+// the time and a record number. Never blocks.
 void WriteAuditRecord(AuditLevel level, std::string_view event, const AuditFields& fields);
 
 bool HasQueuedAuditRecords();
