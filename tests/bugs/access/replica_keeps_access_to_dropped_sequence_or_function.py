@@ -8,11 +8,13 @@ from audit_support import check_equal, execute_sql, exit_with_result, open_group
 
 SETUP = """CREATE ROLE analyst; CREATE SCHEMA bank; GRANT USAGE ON SCHEMA bank TO analyst;
     CREATE SEQUENCE bank.numbers START 4111; GRANT SELECT ON bank.numbers TO PUBLIC;
-    CREATE FUNCTION bank.get_number() RETURNS int LANGUAGE sql AS 'SELECT 4111'"""
+    CREATE FUNCTION bank.get_number() RETURNS int LANGUAGE sql AS 'SELECT 4111';
+    CREATE PROCEDURE bank.read_number(OUT number int) LANGUAGE sql AS 'SELECT 4111'"""
 CHANGES_BY_QUERY = {
     query: f"REVOKE ALL ON {target} FROM PUBLIC;" + ("" if "--control" in sys.argv else f"DROP {target}")
     for query, target in [("SELECT last_value FROM bank.numbers", "SEQUENCE bank.numbers"),
-                          ("SELECT bank.get_number()", "FUNCTION bank.get_number")]}
+                          ("SELECT bank.get_number()", "FUNCTION bank.get_number"),
+                          ("CALL bank.read_number(NULL)", "PROCEDURE bank.read_number")]}
 
 with open_group(27700, 2) as group:
     replica_index = 1 - group.get_primary_index()
