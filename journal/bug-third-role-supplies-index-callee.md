@@ -27,7 +27,7 @@ The catalog cannot distinguish the two, because a body resolves its names when i
 ## Cost
 
 A write by a role without the owner's privileges fails with 42501 if an index function reaches a third role's object in another schema by an unqualified name.
-Speed was not measured.
+So does that role's replacement of the callee, which `schema/callee_of_other_owner_leaves_index_stale` now expects until the function has `SET search_path`. Speed was not measured.
 
 ## Tests
 
