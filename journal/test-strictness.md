@@ -27,5 +27,9 @@ In 4,000 schedules, no constraint, index or balance was wrong. Two differences w
 
 The audit reported 25P02 without an earlier error. Its client had dropped the error of a failed Parse message, and now records it.
 
+A long run of the audit reported 23503 for an `INSERT` that had waited for a transaction that deleted its parent and inserted it again. PostgreSQL 15 fails
+too (`waiting_foreign_key_check_ignores_a_reinserted_parent` in `schedules.txt`). The checker now accepts that error only at READ COMMITTED, and only if
+the model violates a foreign key directly after a removal by a concurrent commit.
+
 `change_stream/test_generated_changes.py` fails on release 0.2.0 for each of six seeds. On the current code it found that `regclass` and `regtype`
 columns print their number. A name would be wrong in the consumer's copy after a rename, so the manual now says so.

@@ -8,7 +8,8 @@ A *position* is a count of log records; the model's state at position n is the e
 3. Every other reply must equal the model's at some position between the last commit that was acknowledged
    before the statement and the last one that was requested before its reply. The results of successful
    writes in transactions that do not commit are exempt, because they are tentative. As in PostgreSQL, a
-   READ COMMITTED lock also finds no row if a commit in that interval removes it and reuses its key.
+   READ COMMITTED lock also finds no row if a commit in that interval removes it and reuses its key. So does
+   the lock of a foreign key check, which then fails.
 4. No result, error or notice of a function reveals a lost commit (see functions.py).
 """
 
@@ -102,6 +103,7 @@ def iterate_statements(transaction):
 class Model:
     def __init__(self):
         self._database = sqlite3.connect(":memory:", isolation_level=None, cached_statements=1000)
+        self._is_foreign_key_violation = False  # Of the last constraint violation.
         self.execute = self._database.execute
         self.execute("PRAGMA foreign_keys = ON")
         self.execute("CREATE TABLE pg_prepared_xacts (gid text PRIMARY KEY)")
@@ -113,7 +115,8 @@ class Model:
             template = statement.model_template or statement.template
             cursor = self.execute(template.format("?1", "?2"), statement.parameters)
             rows = [tuple(None if value is None else str(value) for value in row) for row in cursor]
-        except sqlite3.IntegrityError:
+        except sqlite3.IntegrityError as error:
+            self._is_foreign_key_violation = "FOREIGN KEY" in str(error)
             return CONSTRAINT_VIOLATION
         return rows if cursor.description else cursor.rowcount
 
@@ -129,9 +132,13 @@ class Model:
     def has_removed_row(self, observation):
         """Returns whether a READ COMMITTED lock has found no row, and finds none in the current state."""
         statement = observation.statement
-        if statement.kind == Kind.READ or get_reply(statement) or get_snapshot(observation.transaction):
+        if statement.kind == Kind.READ or get_snapshot(observation.transaction):
             return False
-        return not statement.template.startswith("INSERT") and not self.evaluate_observation(observation)
+        if statement.template.startswith("INSERT"):
+            return (statement.sqlstate == "23503"
+                    and self.evaluate_observation(observation) == CONSTRAINT_VIOLATION
+                    and self._is_foreign_key_violation)
+        return not get_reply(statement) and not self.evaluate_observation(observation)
 
 
 class HistoryChecker:
