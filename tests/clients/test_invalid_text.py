@@ -67,3 +67,30 @@ def test_invalid_text_of_release_0_2_0_can_be_repaired(start_group):
             ("caf?",), ("Buchf?hrung",), ("?x",), ("é\ufffd",)]
     group.stop()
     group.nodes[0].verify()
+
+
+@pytest.mark.long
+def test_invalid_text_with_equal_unique_keys_can_be_repaired(start_group):
+    create_index = "CREATE UNIQUE INDEX source_key ON payments (lower(source))"
+    group = start_group(node_count=1, executable=get_release_executable("0.2.0"))
+    with group.connect() as connection:
+        connection.execute(
+            "CREATE TABLE payments (id int, source text DEFAULT current_setting('application_name'))")
+        connection.execute(create_index)
+    for index, name in enumerate([b"caf\xe9ab", b"caf\xe8ab"]):
+        client = connect_with_bytes(group, b"application_name=" + name)
+        client.exec_(b"INSERT INTO payments VALUES (%d)" % index)
+    group.stop()
+    group.executable = TALLYDB_EXECUTABLE
+    group.start()
+    with group.connect() as connection:
+        with pytest.raises(psycopg.errors.UniqueViolation):
+            connection.execute("REINDEX TABLE payments")
+        connection.execute("DROP INDEX source_key")
+        connection.execute(r"UPDATE payments SET source = regexp_replace(source, U&'\FFFD', '?', 'g')")
+        connection.execute("UPDATE payments SET source = source || id WHERE id = 1")
+        connection.execute(create_index)
+        assert connection.execute("SELECT source FROM payments ORDER BY id").fetchall() == [
+            ("caf?ab",), ("caf?ab1",)]
+    group.stop()
+    group.nodes[0].verify()
