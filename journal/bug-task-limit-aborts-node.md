@@ -6,7 +6,8 @@ An independent model tester (disks and memory).
 
 ## Symptom
 
-With `pids.max` reached, the first large transaction aborted the nodes with `std::system_error`.
+With `pids.max` reached, the first large transaction aborted the nodes with `std::system_error`. So did a new connection, and a statement
+waited for the first thread of the blocking pool beyond its `statement_timeout`.
 
 ## Cause
 
@@ -15,10 +16,10 @@ An executor starts its thread at its first task, and nothing caught the failure.
 ## Fix
 
 The executors of the commit path start their threads when they are created. If any start fails, the task stays queued, the node logs a warning,
-and one thread retries every 100 ms.
+and one thread retries every 100 ms. A new connection uses an existing event loop if another cannot start, and a repository access fails with an
+error. Each blocking pool has one thread from the node's start, and its last thread never exits.
 
 **Not covered:** the engine's and the stage pool's threads, which start when the storage is opened again, after a disk error or a seed.
-A statement that needs the first thread of the blocking pool waits until the limit permits it, as before.
 
 ## Failed attempts
 

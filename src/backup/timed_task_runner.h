@@ -25,7 +25,13 @@ class TimedTaskRunner {
         return result;
       });
       std::future<Result<Value>> outcome = job.get_future();
-      std::thread(std::move(job)).detach();
+      try {
+        std::thread(std::move(job)).detach();
+      } catch (const std::system_error& error) {
+        *is_running_ = false;
+        return MakeError(StatusCode::kCannotConnectNow,
+                         "cannot start a thread to access the repository: {}", error.what());
+      }
       if (outcome.wait_for(timeout) == std::future_status::ready) return outcome.get();
     }
     return MakeError(StatusCode::kCannotConnectNow, "the repository does not respond");

@@ -28,6 +28,12 @@ class BlockingPool {
     maximum_thread_count_ = std::max<size_t>(thread_count, 1);
   }
 
+  // The last thread never exits, so every job runs even if the task limit refuses further threads.
+  void StartFirstThread() {
+    const std::lock_guard lock(mutex_);
+    if (thread_count_ == 0 && TryStartThread()) ++thread_count_;
+  }
+
   void RunAndWait(absl::FunctionRef<void()> function) {
     Job job{function};
     std::unique_lock lock(mutex_);
@@ -86,11 +92,14 @@ class BlockingPool {
   void RunJobs() {
     SetThreadName("blocking");
     std::unique_lock lock(mutex_);
+    ++started_thread_count_;
     while (true) {
       ++idle_thread_count_;
+      if (started_thread_count_ == 1) condition_.wait(lock, [this] { return !jobs_.empty(); });
       const bool has_job =
           condition_.wait_for(lock, kIdleThreadTimeout, [this] { return !jobs_.empty(); });
       --idle_thread_count_;
+      if (!has_job && started_thread_count_ == 1) continue;
       if (!has_job) break;
       std::function<void()> job = std::move(jobs_.front());
       jobs_.pop_front();
@@ -98,6 +107,7 @@ class BlockingPool {
       std::exchange(job, nullptr)();
       lock.lock();
     }
+    --started_thread_count_;
     --thread_count_;
   }
 
@@ -106,6 +116,7 @@ class BlockingPool {
   std::deque<std::function<void()>> jobs_;
   size_t maximum_thread_count_ = 64;
   size_t thread_count_ = 0;
+  size_t started_thread_count_ = 0;  // Unlike thread_count_, excludes pending starts.
   size_t idle_thread_count_ = 0;
 };
 
@@ -146,6 +157,8 @@ bool TryStartBlocking(std::function<void()> function) {
 
 void SetMaximumBlockingThreadCount(size_t thread_count) {
   GetBlockingPool().SetMaximumThreadCount(thread_count);
+  GetBlockingPool(BlockingWork::kStorage).StartFirstThread();
+  GetBlockingPool(BlockingWork::kComputation).StartFirstThread();
 }
 
 }  // namespace tallydb

@@ -77,10 +77,16 @@ EventLoop::EventLoop(std::string name, Duration busy_poll_duration,
   epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.ptr = nullptr}};
   CHECK(epoll_ctl(state_->epoll_descriptor, EPOLL_CTL_ADD, state_->wakeup_descriptor, &event) == 0,
         "cannot create event loop {}: errno={}", name, errno);
-  thread_ = std::thread([this, name = std::move(name)] {
-    SetThreadName(name);
-    Run();
-  });
+  try {
+    thread_ = std::thread([this, name = std::move(name)] {
+      SetThreadName(name);
+      Run();
+    });
+  } catch (const std::system_error&) {
+    close(state_->wakeup_descriptor);
+    close(state_->epoll_descriptor);
+    throw;
+  }
 }
 
 EventLoop::~EventLoop() {

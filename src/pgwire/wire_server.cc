@@ -71,6 +71,7 @@ WireServer::WireServer(UniqueDescriptor listener, WireOptions options, sql::Data
     : context_(std::make_unique<ServerContext>(std::move(options), database)),
       listener_(std::move(listener)),
       accept_loop_(std::make_unique<EventLoop>("sql-accept")) {
+  shards_.push_back(std::make_unique<Shard>(0, context_->options));
   if (context_->options.is_former_primary)
     context_->stale_routing_end = GetSystemMonotonicTime() + kStaleRoutingPeriod;
   accept_loop_->Post([this] {
@@ -284,11 +285,16 @@ WireServer::Shard& WireServer::SelectShard() {
   const auto least_loaded = std::ranges::min_element(shards_, {}, [](const auto& shard) {
     return std::pair(shard->is_blocked, shard->connection_count.load());
   });
-  if (least_loaded != shards_.end() && ((*least_loaded)->connection_count == 0 ||
-                                        shards_.size() >= context_->options.event_loop_count)) {
+  if ((*least_loaded)->connection_count == 0 ||
+      shards_.size() >= context_->options.event_loop_count) {
     return **least_loaded;
   }
-  return *shards_.emplace_back(std::make_unique<Shard>(shards_.size(), context_->options));
+  try {
+    return *shards_.emplace_back(std::make_unique<Shard>(shards_.size(), context_->options));
+  } catch (const std::system_error&) {
+    // The task limit has refused the thread. The next connection retries.
+    return **least_loaded;
+  }
 }
 
 }  // namespace tallydb::pgwire

@@ -1,14 +1,15 @@
-"""A node whose control group has reached its task limit aborts at its first large transaction.
+"""A node whose control group has reached its task limit aborts at a new connection or its first large transaction.
 
 Cause: ThreadExecutor::WakeThread (base/executor.cc) starts the thread of an executor such as "staging" on demand, and
 nothing catches std::system_error. Every replica starts that thread for the same entry. --control sets no limit.
+WireServer::SelectShard starts an event loop likewise, and a statement waits for the first thread of BlockingPool.
 Needs root and the pids controller.
 """
 import time
 import uuid
 from pathlib import Path
 
-from audit_support import check_equal, execute_sql, exit_with_result, open_group, try_sql
+from audit_support import check_equal, execute_sql, exit_with_result, open_connection, open_group, try_sql, wait_until
 from storage_support import IS_CONTROL, read_server_log
 
 
@@ -26,9 +27,14 @@ try:
         for index, path in enumerate(control_groups):
             path.mkdir()
             (path / "cgroup.procs").write_text(str(group.get_pid(index)))
-            # On the primary, the statement would first wait for a thread of the blocking pool.
-            if not IS_CONTROL and connection.info.port != group.base_port + index:
-                (path / "pids.max").write_text((path / "pids.current").read_text())
+            if not IS_CONTROL:
+                (path / "pids.max").write_text("1")  # An exiting thread does not permit a new one.
+        for index in range(4):
+            clients = [wait_until(lambda: open_connection([group.base_port + index], group.password), 5) for _ in range(3)]
+            check_equal(f"results of new connections to node index={index}",
+                        [client and try_sql(client, "SELECT 1") for client in clients], [[(1,)]] * 3)
+            if not all(clients):
+                exit_with_result()
         result = try_sql(connection, """SET statement_timeout = '10s';
             INSERT INTO events SELECT n, repeat(md5(n::text), 30) FROM generate_series(1, 20000) n""")
         time.sleep(2)
