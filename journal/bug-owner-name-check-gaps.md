@@ -18,8 +18,8 @@ a row type, and accepted every third role.
 
 `CheckObjectIsTrusted` refuses unless it has a reason to accept: the object's owner has the privileges of the current role or of the
 routine's owner, or the caller's path cannot have selected the object. That holds under a routine's `SET search_path`, and for a name that
-no built-in object and no other role's permanent object of any kind has. A name that nobody has defined needs
-[another rule](bug-third-role-supplies-index-callee.md). Printing a routine's name no longer assumes that its lookup succeeds.
+no built-in object and no other role's permanent object of any kind has. A name that the owner's code uses and that nobody has defined can
+still be defined by a third role (`access/third_role_supplies_index_callee`, open; PostgreSQL runs the index functions of an `INSERT` as its writer). Printing a routine's name no longer assumes that its lookup succeeds.
 Later fixes added [temporary objects](bug-shadowed-temporary-table.md) and [the kind of the lookup](bug-relation-named-as-function.md).
 
 ## Failed attempts

@@ -18,8 +18,10 @@ the invoker's privileges (`access/replica_keeps_access_after_definition_change`)
 
 A statement fails with 40001 if the access to an object that it uses differs between the two catalogs, and any table, view or routine differs too.
 Access is compared for the current role, the session's role, and the owners of the views and `SECURITY DEFINER` routines. The last grants of a
-dropped object are unknown, so it keeps those of the snapshot. `REVOKE` followed by a drop has
-[its own fix](bug-replica-keeps-access-to-dropped-object.md).
+dropped object are unknown, so it keeps those of the snapshot. `REVOKE` followed by a drop is not fixed
+(`access/replica_keeps_access_to_dropped_relation_or_column`, open).
+
+A dropped sequence or `SECURITY INVOKER` function keeps its old grants (`access/replica_keeps_access_to_dropped_sequence_or_function`, open).
 
 ## Failed attempts
 

@@ -2,32 +2,39 @@
 
 ## Found by
 
-An independent model tester (review of the replica access fixes).
+Two independent model testers (reviews of the replica access fixes).
 
 ## Symptom
 
-After `REVOKE` and a drop, an open transaction on a replica still used the table, view, column, sequence or function.
+After `REVOKE` and a drop, an open transaction on a replica still uses the table, view, column, sequence or function, with the data of its snapshot. The same
+holds for a change to `SECURITY INVOKER` before the drop.
 
 ## Cause
 
-The latest catalog had no trace of the `REVOKE`, so the object kept its grants of the snapshot.
+The latest catalog has no trace of the change, so the object keeps its grants of the snapshot.
 
 ## Fix
 
-A commit that removes a grant, or changes an owner or row security, increments `revocation_count` in the role of the object's owner. A dropped object gives 40001 if
-that count differs from the snapshot's, or the role is gone. The owner in the snapshot and superusers are exempt. A drop alone refuses nothing.
+None. A design that is left to try: the drop stores the object's last grants under the object's own key, which needs a rule for deleting such records.
 
 ## Failed attempts
 
-Refusing every dropped object [failed dumps and reports](bug-replica-read-fails-after-migration.md). One count for the database was considered and not built: a
-prepared `REVOKE` would block every other one.
+Refusing every dropped object [failed dumps and reports](bug-replica-read-fails-after-migration.md).
+
+A count of revocations in the role of the object's owner was built and undone, because an independent model tester (access fixes) found two worse bugs in it:
+
+- A prepared `REVOKE` kept the lock of that role's row. Every other change of access to the owner's tables waited for it at its commit, with the table's
+  exclusive lock, and so did all reads and writes of that table.
+- A revocation on any other object of the owner failed reads on a replica with 40001, even single READ COMMITTED statements.
 
 ## Cost
 
-A revocation on another object of the same owner also causes the 40001. A revoking commit writes the owner's catalog row, so it waits for a prepared transaction
-that has changed that role or revoked on its objects, and the reverse. The role has a new field, which earlier releases ignore; as primaries they count nothing. Speed was not measured.
+None.
 
 ## Tests
 
-`access/replica_keeps_access_to_dropped_relation_or_column`, `access/replica_keeps_access_to_dropped_sequence_or_function` and
-`access/replica_reads_dropped_object_after_separate_revoke`.
+Open: `access/replica_keeps_access_to_dropped_relation_or_column`, `access/replica_keeps_access_to_dropped_sequence_or_function`,
+`access/replica_reads_dropped_object_after_separate_revoke` and `access/replica_keeps_owner_privileges_of_dropped_object`.
+
+These fail with the undone count: `access/revoke_waits_for_unrelated_prepared_transaction`, `access/access_change_blocks_readers_behind_prepared_revoke` and
+`access/replica_read_fails_after_unrelated_revoke`.

@@ -27,8 +27,8 @@ None.
 
 ## Cost
 
-After `REVOKE` and a drop, an open transaction again had the access of its snapshot to that object,
-until [a later fix](bug-replica-keeps-access-to-dropped-object.md). Speed not measured.
+After `REVOKE` and a drop, an open transaction again has the access of its snapshot to that object
+(`access/replica_keeps_access_to_dropped_relation_or_column`, open). Speed not measured.
 
 ## Tests
 

@@ -6,29 +6,28 @@ An independent model tester (access).
 
 ## Symptom
 
-An index function called an undefined, unqualified name. A third role defined it in its own schema, and a writer with that schema in its path ran it as the
-table's owner (`access/third_role_supplies_index_callee`). An automatic rebuild by the third role did the same.
+An index function calls an undefined, unqualified name. A third role defines it, and a writer with that schema in its path runs it as the table's owner.
 
 ## Cause
 
-[`CheckObjectIsTrusted`](bug-owner-name-check-gaps.md) accepted a third role's object in any schema if its name was unambiguous.
+[`CheckObjectIsTrusted`](bug-owner-name-check-gaps.md) accepts a third role's object if its name is unambiguous. The catalog cannot distinguish it from an
+intended callee that another role maintains, because a body resolves its names when it runs.
 
 ## Fix
 
-In an index function without `SET search_path`, such an object must be in the schema of the table or of a running function. Triggers and `REFRESH` are unchanged.
-
-Still open: a third role with `CREATE` on one of those schemas (`access/third_role_supplies_callee_in_owner_schema`).
+None.
 
 ## Failed attempts
 
-Considered and not built: refusing every third role also refuses an intended callee that another role maintains, which `tallydb_index_search_path.sql` requires.
-The catalog cannot distinguish the two, because a body resolves its names when it runs.
+Accepting such an object only in the schema of the table or of a running function was built and undone. It left the hole open for a role with `CREATE` on
+those schemas. And an independent model tester (access fixes) found that every write of a non-owner failed with 42501 if the callee was in `public`, if a
+partition was in another schema, or after `SET SCHEMA`. An insertion into partitions in 20 schemas took 2.9 s, against 0.5 s on 0.2.0 (one run each).
 
 ## Cost
 
-A write by a role without the owner's privileges fails with 42501 if an index function reaches a third role's object in another schema by an unqualified name.
-So does that role's replacement of the callee, which `schema/callee_of_other_owner_leaves_index_stale` now expects until the function has `SET search_path`. Speed was not measured.
+None.
 
 ## Tests
 
-`tallydb_owner_privileges.sql`, and the two reproductions.
+Open: `access/third_role_supplies_index_callee` and `access/third_role_supplies_callee_in_owner_schema`.
+`access/index_callee_in_shared_schema_blocks_writes` fails with the undone rule.

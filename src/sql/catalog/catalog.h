@@ -69,9 +69,6 @@ struct NameTrust {
   bool is_path_fixed = false;  // A routine's SET clause has replaced the callers' path.
   // An automatic rebuild must call the replaced function, so its owner counts as a third role.
   bool is_index_rebuild = false;
-  // In an index function, the schemas of its table and of the running routines. The callers' path
-  // can select a third role's object only there. Otherwise empty.
-  std::vector<ObjectId> index_schema_ids;
 
   auto operator<=>(const NameTrust&) const = default;
 };

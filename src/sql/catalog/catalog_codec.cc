@@ -85,8 +85,7 @@ DEFINE_STORED_FIELDS(Sequence, id, name, type, counter_id, first_value, start_va
                      minimum_value, maximum_value, cache_size, is_cyclic, owner_table_id,
                      owner_column_index, access, comment, schema_id)
 DEFINE_STORED_FIELDS(Role, id, name, is_superuser, can_login, password_verifier, granted_role_ids,
-                     connection_limit, settings, has_password_expiry, password_expiry_timestamp,
-                     revocation_count)
+                     connection_limit, settings, has_password_expiry, password_expiry_timestamp)
 DEFINE_STORED_FIELDS(DatabaseDefinition, name, schema_access, schema_comment, has_public_schema,
                      comment, access, settings, has_version1_origin)
 DEFINE_STORED_FIELDS(Schema, id, name, access, comment)

@@ -116,96 +116,7 @@ Status CheckAccessIsUnchanged(const Catalog& snapshot, const Catalog& latest, Ob
                    old_object->name);
 }
 
-bool LacksGrant(const std::map<ObjectId, PrivilegeSet>& old_grants,
-                const std::map<ObjectId, PrivilegeSet>& new_grants) {
-  return std::ranges::any_of(old_grants, [&](const auto& old_grant) {
-    const auto new_grant = new_grants.find(old_grant.first);
-    return (old_grant.second & ~(new_grant != new_grants.end() ? new_grant->second : 0)) != 0;
-  });
-}
-
-bool ReducesAccess(const AccessControl& old_access, const AccessControl& new_access) {
-  return old_access.owner_id != new_access.owner_id ||
-         LacksGrant(old_access.grants, new_access.grants);
-}
-
-bool HasSameRowSecurity(const Table& old_table, const Table& new_table) {
-  const auto get_fields = [](const Policy& policy) {
-    return std::tie(policy.id, policy.role_ids, policy.using_condition.text);
-  };
-  return old_table.has_row_security == new_table.has_row_security &&
-         old_table.forces_row_security == new_table.forces_row_security &&
-         std::ranges::equal(old_table.policies, new_table.policies, {}, get_fields, get_fields);
-}
-
-// Returns whether `predicate` holds for a column of `old_table` and its version in `new_table`.
-template <typename Predicate>
-bool HasMatchingColumn(const Table& old_table, const Table& new_table, Predicate predicate) {
-  for (size_t index = 0; index < std::min(old_table.columns.size(), new_table.columns.size());
-       ++index) {
-    if (predicate(old_table.columns[index], new_table.columns[index])) return true;
-  }
-  return false;
-}
-
 }  // namespace
-
-std::optional<ObjectId> FindRevokingOwner(const CatalogObject& old_object,
-                                          const CatalogObject& new_object) {
-  if (old_object.index() != new_object.index()) return std::nullopt;
-  if (const auto* database = std::get_if<DatabaseDefinition>(&old_object)) {
-    if (!ReducesAccess(database->schema_access,
-                       std::get<DatabaseDefinition>(new_object).schema_access))
-      return std::nullopt;
-    return database->schema_access.owner_id;
-  }
-  const AccessControl* old_access = FindObjectAccess(old_object);
-  if (old_access == nullptr) return std::nullopt;
-  bool is_reduced = ReducesAccess(*old_access, *FindObjectAccess(new_object));
-  if (const Table* old_table = std::get_if<Table>(&old_object)) {
-    const auto& new_table = std::get<Table>(new_object);
-    is_reduced |= !HasSameRowSecurity(*old_table, new_table) ||
-                  HasMatchingColumn(
-                      *old_table, new_table, [](const Column& old_column, const Column& column) {
-                        return !column.is_dropped && LacksGrant(old_column.grants, column.grants);
-                      });
-  }
-  return is_reduced ? std::optional(old_access->owner_id) : std::nullopt;
-}
-
-Status CheckDroppedObjectAccess(const Catalog& snapshot, const Catalog& latest, ObjectId object_id,
-                                ObjectId role_id) {
-  const CatalogObject* object = snapshot.FindObject(object_id);
-  const AccessControl* access = object != nullptr ? FindObjectAccess(*object) : nullptr;
-  if (access == nullptr) return {};
-  if (latest.FindObject(object_id) != nullptr) {
-    const Table* old_table = snapshot.FindTable(object_id);
-    const Table* new_table = latest.FindTable(object_id);
-    const auto is_dropped_grant = [&](const Column& old_column, const Column& column) {
-      return column.is_dropped && !old_column.is_dropped &&
-             (latest.GetColumnPrivileges(role_id, old_column) & kPrivilegeSelect) != 0;
-    };
-    if (old_table == nullptr || new_table == nullptr ||
-        (latest.GetPrivileges(role_id, new_table->access) & kPrivilegeSelect) != 0 ||
-        !HasMatchingColumn(*old_table, *new_table, is_dropped_grant))
-      return {};
-  }
-  const auto can_have_revoked = [&](ObjectId owner_id) {
-    const Role* old_owner = snapshot.FindRole(owner_id);
-    const Role* new_owner = latest.FindRole(owner_id);
-    return old_owner != nullptr && !latest.HasPrivilegesOfRole(role_id, owner_id) &&
-           (new_owner == nullptr || new_owner->revocation_count != old_owner->revocation_count);
-  };
-  const Schema* schema = snapshot.FindSchema(GetObjectSchemaId(*object));
-  const bool is_schema_dropped = schema != nullptr && latest.FindSchema(schema->id) == nullptr;
-  if (!can_have_revoked(access->owner_id) &&
-      !(is_schema_dropped && can_have_revoked(schema->access.owner_id)))
-    return {};
-  return MakeError(StatusCode::kSerializationFailure,
-                   "could not serialize access due to a concurrent revocation of privileges and a "
-                   "drop of the object with OID {} or of its column",
-                   object_id);
-}
 
 Status CheckTableAccessIsUnchanged(const Catalog& snapshot, const Catalog& latest,
                                    ObjectId table_id, std::span<const ObjectId> role_ids) {
@@ -223,8 +134,7 @@ std::shared_ptr<const Catalog> ApplyLatestAccess(std::shared_ptr<const Catalog> 
   for (const auto& [id, role] : latest.GetRoles()) {
     const Role* old_role = snapshot->FindRole(id);
     if (old_role == nullptr || old_role->is_superuser != role->is_superuser ||
-        old_role->granted_role_ids != role->granted_role_ids ||
-        old_role->revocation_count != role->revocation_count)
+        old_role->granted_role_ids != role->granted_role_ids)
       replacements.emplace_back(*role);
   }
   for (const auto& [id, role] : snapshot->GetRoles()) {
@@ -252,7 +162,12 @@ std::shared_ptr<const Catalog> ApplyLatestAccess(std::shared_ptr<const Catalog> 
 Status CheckPoliciesAreUnchanged(const Table& table, ObjectId role_id, const Catalog& latest) {
   const Table* latest_table = latest.FindTable(table.id);
   if (latest_table == nullptr || !latest.AppliesPolicies(role_id, *latest_table)) return {};
-  if (table.has_row_security && HasSameRowSecurity(table, *latest_table)) return {};
+  const auto get_fields = [](const Policy& policy) {
+    return std::tie(policy.id, policy.role_ids, policy.using_condition.text);
+  };
+  if (table.has_row_security && table.forces_row_security == latest_table->forces_row_security &&
+      std::ranges::equal(table.policies, latest_table->policies, {}, get_fields, get_fields))
+    return {};
   return MakeError(StatusCode::kSerializationFailure,
                    "could not serialize access due to a concurrent change of the row security of "
                    "table \"{}\"",

@@ -4,7 +4,6 @@
 // latest catalog.
 
 #include <memory>
-#include <optional>
 #include <span>
 
 #include "sql/catalog/catalog.h"
@@ -27,15 +26,5 @@ Status CheckTableAccessIsUnchanged(const Catalog& snapshot, const Catalog& lates
                                    ObjectId table_id, std::span<const ObjectId> role_ids);
 Status CheckRoutineAccessIsUnchanged(const Catalog& snapshot, const Catalog& latest,
                                      ObjectId routine_id, std::span<const ObjectId> role_ids);
-
-// Returns the owner of `old_object` if `new_object` lacks one of its grants, or has another owner
-// or other row security.
-std::optional<ObjectId> FindRevokingOwner(const CatalogObject& old_object,
-                                          const CatalogObject& new_object);
-
-// `latest` has no grants of a dropped object or column. Fails with 40001 if `role_id` relies on
-// those of `snapshot`, and the owner's revocation_count shows that they can have been revoked.
-Status CheckDroppedObjectAccess(const Catalog& snapshot, const Catalog& latest, ObjectId object_id,
-                                ObjectId role_id);
 
 }  // namespace tallydb::sql

@@ -424,9 +424,6 @@ struct Role {
   std::map<std::string, std::string> settings;  // The defaults of its sessions.
   bool has_password_expiry = false;             // VALID UNTIL
   int64_t password_expiry_timestamp = 0;
-  // The number of transactions that have reduced the access to an object of this role. It outlasts
-  // the object; see CheckDroppedObjectAccess.
-  uint64_t revocation_count = 0;
 };
 
 struct Schema {

@@ -176,11 +176,6 @@ void TransactionCatalog::Remove(ObjectId id) { ChangeObject(id, nullptr); }
 
 void TransactionCatalog::ChangeObject(ObjectId id, std::shared_ptr<const CatalogObject> object) {
   ForgetSearchPaths();
-  if (const CatalogObject* committed_object = committed_.catalog->FindObject(id);
-      committed_object != nullptr && object) {
-    if (const auto owner_id = FindRevokingOwner(*committed_object, *object))
-      changes_.revoking_owner_ids.insert(*owner_id);
-  }
   const Relation old_relation = catalog_->FindRelation(id);
   // The catalog is modified in place unless it is committed or a plan refers to it.
   if (changes_.objects.empty() || catalog_.use_count() > 1) {
@@ -308,21 +303,10 @@ Status TransactionCatalog::WriteChanges(const StatementOptions& options) {
   StatementScope statement(connection_);
   RETURN_IF_ERROR(statement.Begin(options));
   std::string unused_value;
-  std::set<ObjectId> locked_ids = changes_.revoking_owner_ids;
-  for (const auto& [id, object] : changes_.objects) locked_ids.insert(id);
-  for (const ObjectId id : locked_ids)
+  for (const auto& [id, object] : changes_.objects)
     RETURN_IF_ERROR(LockSystemRow(statement, MakeCatalogKey(id), unused_value).GetStatus());
   // The previous holder of such a lock has kept it until its indexes were published.
   RETURN_IF_ERROR(RefreshCatalog());
-  // Only the row lock protects revocation_count, so a changed role can have an outdated one.
-  for (const ObjectId id : locked_ids) {
-    const Role* committed_role = committed_.catalog->FindRole(id);
-    if (committed_role == nullptr || catalog_->FindRole(id) == nullptr) continue;
-    Role role = *catalog_->FindRole(id);
-    role.revocation_count =
-        committed_role->revocation_count + changes_.revoking_owner_ids.count(id);
-    Put(std::move(role));
-  }
   for (const auto& [id, object] : changes_.objects) {
     // An object that the transaction has created and dropped must not invalidate any plan.
     if (!object && committed_.catalog->FindObject(id) == nullptr) continue;

@@ -25,7 +25,6 @@ class TransactionCatalog {
     std::map<ObjectId, std::set<ObjectId>> known_index_ids;
     std::vector<KeyspaceId> dropped_keyspaces;
     std::vector<ObjectId> dropped_counter_ids;
-    std::set<ObjectId> revoking_owner_ids;  // The commit increments their revocation_count.
 
     bool operator==(const Changes&) const = default;
   };

@@ -49,9 +49,6 @@ class RoutineCaller {
   // Runs `action` with `role_id`, the owner of a table, as the current role. Unlike with SECURITY
   // DEFINER, that role has not asked for it, so see NameTrust.
   virtual Status RunAsRole(ObjectId role_id, absl::FunctionRef<Status()> action) = 0;
-  // Like RunAsRole, for the expressions of an index whose table is in `schema_id`.
-  virtual Status RunIndexFunctions(ObjectId role_id, ObjectId schema_id,
-                                   absl::FunctionRef<Status()> action) = 0;
   // The number of running triggers.
   virtual int GetTriggerDepth() const = 0;
 

@@ -209,11 +209,11 @@ Result<bool> TableWriter::EvaluateIndex(const Index& index, RowView row) {
   if (!expressions.calls_routine) return EvaluateIndexExpressions(expressions, row);
   // An entry must not depend on the writer's role, whose privileges the function must not get.
   Result<bool> is_indexed = false;
-  RoutineCaller& caller = execution_.GetEvaluator().GetContext().session->GetRoutineCaller();
-  RETURN_IF_ERROR(caller.RunIndexFunctions(expressions.owner_id, table_.schema_id, [&] {
-    is_indexed = EvaluateIndexExpressions(expressions, row);
-    return is_indexed.GetStatus();
-  }));
+  RETURN_IF_ERROR(execution_.GetEvaluator().GetContext().session->GetRoutineCaller().RunAsRole(
+      expressions.owner_id, [&] {
+        is_indexed = EvaluateIndexExpressions(expressions, row);
+        return is_indexed.GetStatus();
+      }));
   return is_indexed;
 }
 

@@ -192,7 +192,6 @@ Result<std::span<const Value>> EvaluateCallArguments(RoutineHost& host,
                                                      const CompiledStatement& plan,
                                                      std::span<const Value> parameters,
                                                      Arena& arena) {
-  RETURN_IF_ERROR(host.CheckExecutePrivileges({&plan.procedure_call->routine, 1}));
   StatementExecution execution(plan, host.GetEnvironment(), parameters);
   RETURN_IF_ERROR(execution.FetchRow().GetStatus());
   return CopyRow(execution.GetRow(), arena);

@@ -74,7 +74,7 @@ class RoutineHost : public RoutineCaller {
                       Value& result) final;
   Result<std::unique_ptr<RowGenerator>> CallTableFunction(const RoutineCall& call,
                                                           Arguments arguments, CallSite site) final;
-  Status CheckExecutePrivileges(std::span<const Routine* const> routines) override;
+  Status CheckExecutePrivileges(std::span<const Routine* const> routines) final;
   Status CheckElementDomains(const Value& array, Oid type_oid) final;
   Result<Value> CallTrigger(const TriggerCall& call, Arena& arena) final;
   Status CallEventTrigger(const EventTrigger& trigger, std::string_view command_tag);

@@ -68,11 +68,9 @@ Status CheckSnapshotHasLatestAccess(SessionContext& context, std::span<const Tab
   for (const TableUse& use : tables) {
     RETURN_IF_ERROR(CheckPoliciesAreUnchanged(
         *use.table, reads_view ? kNoObjectId : context.GetRoleId(), *latest));
-    if (use.is_implicit) continue;
-    RETURN_IF_ERROR(
-        CheckTableAccessIsUnchanged(*catalog.GetCommitted(), *latest, use.table->id, role_ids));
-    RETURN_IF_ERROR(CheckDroppedObjectAccess(*catalog.GetCommitted(), *latest, use.table->id,
-                                             context.GetRoleId()));
+    if (!use.is_implicit)
+      RETURN_IF_ERROR(
+          CheckTableAccessIsUnchanged(*catalog.GetCommitted(), *latest, use.table->id, role_ids));
   }
   return {};
 }

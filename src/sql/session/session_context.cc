@@ -2,7 +2,6 @@
 
 #include <absl/strings/ascii.h>
 
-#include "sql/catalog/latest_access.h"
 #include "sql/system/object_names.h"
 #include "sql/types/time_zone.h"
 #include "transaction/primary_state.h"
@@ -280,9 +279,6 @@ Result<const Sequence*> SessionContext::OpenSequence(Oid sequence_id, PrivilegeS
                      "\"{}\" is not a sequence", FormatObjectName(TypeId::kRegclass, sequence_id));
   }
   const Sequence& sequence = *relation.sequence;
-  if (const Catalog* latest = catalog_.FindNewerCatalog())
-    RETURN_IF_ERROR(
-        CheckDroppedObjectAccess(*catalog_.GetCommitted(), *latest, sequence_id, GetRoleId()));
   if ((catalog.GetPrivileges(GetRoleId(), sequence.access) & privileges) != 0) return &sequence;
   if (privileges == 0) return &sequence;
   return MakeError(StatusCode::kInsufficientPrivilege, "permission denied for sequence {}",

@@ -257,23 +257,9 @@ Status SessionRoutineHost::RunWithRoutineSettings(const Routine& routine, Action
     if (!routine.is_security_definer) trust.trusted_role_ids.push_back(GetRoleId());
     trust.is_path_fixed |= std::ranges::any_of(
         routine.settings, [](const auto& setting) { return setting.first == "search_path"; });
-    std::vector<ObjectId>& schema_ids = trust.index_schema_ids;
-    if (!schema_ids.empty() && std::ranges::count(schema_ids, routine.schema_id) == 0)
-      schema_ids.push_back(routine.schema_id);
   }
   const ScopedValue scoped_trust(context_.GetNameTrust(), std::move(trust));
   return routine.is_security_definer ? RunAsDefiner(routine.access.owner_id, run) : run();
-}
-
-Status SessionRoutineHost::CheckExecutePrivileges(std::span<const Routine* const> routines) {
-  RETURN_IF_ERROR(RoutineHost::CheckExecutePrivileges(routines));
-  const TransactionCatalog& catalog = context_.GetTransactionCatalog();
-  const Catalog* latest = catalog.FindNewerCatalog();
-  if (latest == nullptr) return {};
-  for (const Routine* routine : routines)
-    RETURN_IF_ERROR(
-        CheckDroppedObjectAccess(*catalog.GetCommitted(), *latest, routine->id, GetRoleId()));
-  return {};
 }
 
 Status SessionRoutineHost::RunAsRole(ObjectId role_id, Action action) {
@@ -298,14 +284,6 @@ Status SessionRoutineHost::RunAsRole(ObjectId role_id, Action action) {
   const RestrictedOperation operation(context_, runner_.GetPortals());
   RETURN_IF_ERROR(RunAsDefiner(role_id, action));
   return operation.Finish();
-}
-
-Status SessionRoutineHost::RunIndexFunctions(ObjectId role_id, ObjectId schema_id, Action action) {
-  return RunAsRole(role_id, [&] {
-    // RunAsRole restores the previous NameTrust.
-    if (HasUntrustedRoles()) context_.GetNameTrust().index_schema_ids = {schema_id};
-    return action();
-  });
 }
 
 Status SessionRoutineHost::RunAsDefiner(ObjectId role_id, Action action) {

@@ -40,9 +40,7 @@ class SessionRoutineHost final : public RoutineHost {
   void ClearExpiredTimeout() override { context_.ClearExpiredTimeout(); }
   Status RestartTransaction(bool should_commit, bool is_chained) override;
   Status RunWithRoutineSettings(const Routine& routine, Action action) override;
-  Status CheckExecutePrivileges(std::span<const Routine* const> routines) override;
   Status RunAsRole(ObjectId role_id, Action action) override;
-  Status RunIndexFunctions(ObjectId role_id, ObjectId schema_id, Action action) override;
   Result<SetClause> EvaluateSetClause(const PgQuery__VariableSetStmt& node) override;
   bool IsSettingEnabled(std::string_view name, bool default_value) override;
   Status SendNotice(NoticeSeverity severity, const Status& notice) override;

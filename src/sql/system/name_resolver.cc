@@ -101,14 +101,9 @@ bool IsTrustedObject(const Catalog& catalog, std::string_view name, ObjectId obj
         return !is_caller_object && catalog.HasPrivilegesOfRole(owner_id, role_id);
       }))
     return true;
-  const ObjectId schema_id = GetObjectSchemaId(*catalog.FindObject(object_id));
   // The temporary schema is searched even if a SET clause omits it.
-  if (catalog.IsTemporarySchema(schema_id)) return false;
-  if (trust.is_path_fixed) return true;
-  // A name that the owner has left undefined is unambiguous, and any role can define it.
-  if (!trust.index_schema_ids.empty() && std::ranges::count(trust.index_schema_ids, schema_id) == 0)
-    return false;
-  return !IsNameAmbiguous(catalog, name, owner_id, kind);
+  return !catalog.IsTemporarySchema(GetObjectSchemaId(*catalog.FindObject(object_id))) &&
+         (trust.is_path_fixed || !IsNameAmbiguous(catalog, name, owner_id, kind));
 }
 
 constexpr std::string_view kUntrustedNameMessage =

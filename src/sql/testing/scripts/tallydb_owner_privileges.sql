@@ -96,37 +96,3 @@ DELETE FROM orders WHERE id = 4;
 @administrator
 SELECT count(*) FROM audit.deletions;
 > 2
--- An index function reaches a third role's object only in the schema of its table or of a running function.
-CREATE ROLE ledger; CREATE SCHEMA tenant AUTHORIZATION ledger; CREATE SCHEMA library AUTHORIZATION ledger;
-GRANT ALL ON SCHEMA tenant, library TO auditor; GRANT USAGE ON SCHEMA tenant, library, audit TO PUBLIC;
-SET ROLE ledger;
-CREATE FUNCTION library.make_key(code int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RETURN trim_code(code); EXCEPTION WHEN others THEN RETURN NULL; END $$;
-CREATE TABLE tenant.payments (code int); CREATE INDEX ON tenant.payments (library.make_key(code));
-GRANT INSERT ON tenant.payments TO teller;
-RESET ROLE;
-@auditor auditor
-CREATE FUNCTION audit.trim_code(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1';
-@teller teller
-SET search_path = audit, tenant, library;
-INSERT INTO payments VALUES (1);
-> ERROR 42501
-@auditor auditor
-ALTER FUNCTION audit.trim_code SET SCHEMA tenant;
-@teller teller
-INSERT INTO payments VALUES (1);
-@auditor auditor
-ALTER FUNCTION tenant.trim_code SET SCHEMA library;
-@teller teller
-INSERT INTO payments VALUES (2);
-@auditor auditor
-ALTER FUNCTION library.trim_code SET SCHEMA audit;
--- The same holds in an automatic rebuild.
-SET search_path = audit, tenant, library;
-CREATE OR REPLACE FUNCTION audit.trim_code(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 + 1';
-> ERROR 42501
-@administrator
-ALTER FUNCTION library.make_key SET search_path = audit;
-@auditor auditor
-CREATE OR REPLACE FUNCTION audit.trim_code(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 + 1';
-@teller teller
-INSERT INTO payments VALUES (3);
