@@ -25,6 +25,12 @@ In 4,000 schedules, no constraint, index or balance was wrong. Two differences w
 - A statement that passes waiting DDL can deadlock with a third transaction, and that one can be the victim.
 - A query that resumes because its lock's holder failed need not see a commit that is not acknowledged yet.
 
+The pattern for the first of those differences had `{{0,9}}` outside a format string, and never matched. Seed 440 of the long schedules showed that.
+
+Two planted bugs passed 20,000 seeds, because later fixes had added a second guard for each: a probe's response has the witness's last entry, and the
+membership records former voter sets. Each planted bug now removes both guards, and seeds 44 and 77 detect them. The simulator does not test either
+first guard alone.
+
 The audit reported 25P02 without an earlier error. Its client had dropped the error of a failed Parse message, and now records it.
 
 A long run of the audit reported 23503 for an `INSERT` that had waited for a transaction that deleted its parent and inserted it again. PostgreSQL 15 fails
