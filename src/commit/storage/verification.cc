@@ -18,7 +18,7 @@ namespace tallydb {
 namespace {
 
 // The memory of a LogModel; a log with more keys takes several passes.
-constexpr uint64_t kModelBytesPerPass = uint64_t{256} << 20;
+constexpr uint64_t kModelBytesPerPass = uint64_t{48} << 20;
 constexpr uint64_t kModelOverheadBytesPerKey = 96;
 
 // Each node deletes obsolete chunk rows at a time of its own.
