@@ -74,15 +74,36 @@ Status InitializeFleet(const FleetOptions& options) {
   return MakeOkStatus();
 }
 
+// Returns the status of each group. Stop signals are deferred, because a repetition of the command
+// cannot distinguish an incomplete node directory from a damaged one.
+std::vector<Status> FoundLocalGroups(const Topology& topology) {
+  sigset_t signals;
+  sigset_t original_signals;
+  sigemptyset(&signals);
+  for (const int signal_number : {SIGTERM, SIGINT, SIGHUP}) sigaddset(&signals, signal_number);
+  pthread_sigmask(SIG_BLOCK, &signals, &original_signals);
+  std::vector<Status> statuses(topology.groups.size());
+  std::ignore = RunForEachGroup(topology, [&](size_t index) {
+    const GroupSpec& group = topology.groups[index];
+    if (std::ranges::any_of(group.nodes, &NodeSpec::IsLocal))
+      statuses[index] = FoundLocalNodes(group, BootstrapMode::kHandshake);
+    return MakeOkStatus();
+  });
+  pthread_sigmask(SIG_SETMASK, &original_signals, nullptr);
+  return statuses;
+}
+
 Status StartFleet(const FleetOptions& options) {
   RaiseDescriptorLimit();
   ASSIGN_OR_RETURN(const Topology topology, LoadTopology(options));
+  std::vector<Status> founding_statuses;
+  if (options.creates_groups) founding_statuses = FoundLocalGroups(topology);
   std::atomic<size_t> started_count = 0;
   std::atomic<size_t> supervised_count = 0;
   Status status = RunForEachGroup(topology, [&](size_t index) -> Status {
     const GroupSpec& group = topology.groups[index];
     if (std::ranges::none_of(group.nodes, &NodeSpec::IsLocal)) return MakeOkStatus();
-    if (options.creates_groups) RETURN_IF_ERROR(FoundLocalNodes(group, BootstrapMode::kHandshake));
+    if (options.creates_groups) RETURN_IF_ERROR(std::move(founding_statuses[index]));
     ASSIGN_OR_RETURN(const std::vector<StartedNode> nodes,
                      StartLocalNodes(group, /*prefers_systemd=*/true));
     started_count += nodes.size();
