@@ -170,12 +170,12 @@ TEST_F(WireServerTest, SendsNoErrorForCommandBeforeUnknownCommit) {
     client.Send(parse + EncodeFrontendMessage('S'));
     EXPECT_EQ(client.ReadTranscript(), "1Z");
     client.Send(command + execution);
-    EXPECT_EQ(client.ReadTranscript(), "N$");
+    EXPECT_EQ(client.ReadTranscript(), "N(08007)$");
   }
 
   RawClient pipeline_client = LogIn();
   pipeline_client.Send(EncodeExtendedQuery("begin") + commit);
-  EXPECT_EQ(pipeline_client.ReadTranscript(), "N$");
+  EXPECT_EQ(pipeline_client.ReadTranscript(), "N(08007)$");
 }
 
 TEST_F(WireServerTest, DiscardsOnlyTheRepliesOfTheTransactionThatAStepDownAborts) {

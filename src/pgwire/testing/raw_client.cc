@@ -85,7 +85,7 @@ std::string RawClient::ReadTranscript(char last_type) {
     if (message.type == '\0') return transcript + "$";
     transcript.push_back(message.type);
     if (message.type == 'K') key_data_ = message.body;
-    if (message.type == 'E') {
+    if (message.type == 'E' || message.type == 'N') {
       transcript += fmt::format("({})", message.body.substr(message.body.find("\0C"s) + 2, 5));
     }
     if (message.type == last_type) return transcript;

@@ -32,8 +32,8 @@ class RawClient {
   void CloseOutput();
   bool HasInput() const;
   Message ReadMessage();
-  // Reads up to `last_type` and returns the type bytes. An error is "E(<SQLSTATE>)", and a closed
-  // connection ends the transcript with "$".
+  // Reads up to `last_type` and returns the type bytes. An error is "E(<SQLSTATE>)", a notice is
+  // "N(<SQLSTATE>)", and a closed connection ends the transcript with "$".
   std::string ReadTranscript(char last_type = 'Z');
   // Discards bytes until the server closes the connection.
   void WaitForClosure();
