@@ -30,7 +30,7 @@ None was built. A dump that fails would also have broken `\d`, which calls the s
 
 ## Cost
 
-A dump with these names restores only in a group of format version 3. There, `ON CONFLICT` must spell such a predicate as it is printed. Speed: not measured.
+A dump with these names restores only in a group of format version 3. The first version had [three regressions](bug-printed-version1-names.md). Speed: not measured.
 
 ## Tests
 

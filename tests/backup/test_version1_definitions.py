@@ -191,6 +191,23 @@ def test_statement_that_release_1_would_misread_needs_the_finalization(node, sta
         connection.execute(statement)
 
 
+def test_names_of_old_functions_need_format_3_in_every_definition(node):
+    statements = [
+        "CREATE VIEW matches AS SELECT 'a' ~# 'a'",
+        "CREATE VIEW any_matches AS SELECT 'a' ~# ANY (SELECT 'a')",
+        "CREATE MATERIALIZED VIEW hashes AS SELECT tallydb_version1_hashtext('a')",
+        "CREATE POLICY matching ON notes USING ((SELECT note ~# 'a'))",
+        """CREATE TRIGGER matching AFTER INSERT ON notes FOR EACH ROW WHEN (new.note ~# 'a')
+            EXECUTE FUNCTION skip_row()"""]
+    with start_stored_node(node, "0.2.0") as connection:
+        connection.execute("""CREATE TABLE notes (note text);
+            CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'""")
+        assert [get_sqlstate(connection, text) for text in statements] == ["55000"] * len(statements)
+        finalize_upgrade(node)
+        for statement in statements:
+            connection.execute(statement)
+
+
 def test_forced_group_keeps_its_format(node):
     start_stored_node(node).close()
     node.kill()
@@ -214,6 +231,11 @@ def test_restored_dump_keeps_patterns_and_hashes(node, start_group):
         assert target.execute("INSERT INTO expressions DEFAULT VALUES RETURNING *").fetchone() == expected_row
         assert get_sqlstate(target, "INSERT INTO payees VALUES (1, 'c-d')") == "23505"
         assert get_sqlstate(target, "INSERT INTO payees VALUES (1, 'ü')") is None
+        upsert = """INSERT INTO payees VALUES (1, 'c-d'), (1, 'ü')
+            ON CONFLICT (code) WHERE name {} DO NOTHING"""
+        for operator in ("~", "~#"):
+            assert target.execute(upsert.format(operator + r" '^[\w-.]+$'")).rowcount == 1
+        assert get_sqlstate(target, upsert.format("~ 'other'")) == "42P10"
 
 
 def test_only_changed_operations_are_printed_with_other_names(node):
@@ -223,6 +245,8 @@ def test_only_changed_operations_are_printed_with_other_names(node):
         "name ~* 's'": "(name ~*# 's'::text)",
         "~ code": "(~ code)",
         "substring(name FROM code)": "SUBSTRING(name FROM code)",
+        "substring(name::bytea FROM '2')": "SUBSTRING((name)::bytea FROM 2)",
+        "substring(name FROM '2')": "tallydb_version1_substring(name, '2'::text)",
         "substring(name FROM name)": "tallydb_version1_substring(name, name)"}
     with start_stored_node(node) as connection:
         assert expected_texts_by_expression == {

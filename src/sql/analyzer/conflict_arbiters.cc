@@ -6,6 +6,7 @@
 #include "sql/analyzer/expression_rewriter.h"
 #include "sql/analyzer/implication.h"
 #include "sql/analyzer/write_rules.h"
+#include "sql/functions/version1_functions.h"
 #include "sql/planner/constant_folding.h"
 
 namespace tallydb::sql {
@@ -98,18 +99,52 @@ Expression* ExpandBoundOperands(StatementBuilder& builder, Expression* condition
   });
 }
 
-// Returns the `candidates` that are complete or whose predicate follows from `condition`. If that
-// depends on parameters, the statement checks their values before it inserts a row.
-Result<std::vector<const Index*>> SelectImpliedIndexes(Scope& scope, const Source& target,
-                                                       std::span<const Index* const> candidates,
-                                                       Expression* condition) {
-  StatementBuilder& builder = scope.builder;
-  ASSIGN_OR_RETURN(condition, FoldConstants(builder, condition));
+// `condition` can be null.
+bool ImpliesIndexPredicate(StatementBuilder& builder, Expression* condition,
+                           Expression* predicate) {
   ExpressionList conjuncts;
   AppendConjuncts(condition, conjuncts);
-  ExpressionList expanded_conjuncts;
-  if (condition != nullptr)
-    AppendConjuncts(ExpandBoundOperands(builder, condition), expanded_conjuncts);
+  if (ImpliesPredicate(conjuncts, *predicate)) return true;
+  conjuncts.clear();
+  if (condition != nullptr) AppendConjuncts(ExpandBoundOperands(builder, condition), conjuncts);
+  return ImpliesPredicate(conjuncts, *ExpandBoundOperands(builder, predicate));
+}
+
+// Returns `expression` with each function replaced by its counterpart in release 0.1.0, if any.
+Expression* ConvertToVersion1Functions(StatementBuilder& builder, Expression* expression) {
+  return RewriteExpression(builder, expression, [&](Expression* node) -> Expression* {
+    const ScalarFunction function = FindVersion1Function(node->function);
+    if (function == nullptr) return nullptr;
+    ExpressionNode call = *node;
+    call.function = function;
+    call.name = builder.GetStatement().constants.CopyBytes(GetVersion1FunctionName(node->name));
+    for (Expression*& argument : call.arguments)
+      argument = ConvertToVersion1Functions(builder, argument);
+    return builder.Add(std::move(call));
+  });
+}
+
+// A restored dump has `~#` in a predicate that an application of release 0.1.0 names with `~`.
+// `condition` only selects the index, so the results of the two operators need not be equal.
+bool ImpliesVersion1Predicate(StatementBuilder& builder, Expression* condition,
+                              Expression* predicate) {
+  if (condition == nullptr) return false;
+  // Folding fails for a constant match whose pattern release 0.1.0 rejects.
+  const Result<Expression*> converted =
+      FoldConstants(builder, ConvertToVersion1Functions(builder, condition));
+  return converted.IsOk() &&
+         ImpliesIndexPredicate(builder, *converted, ConvertToVersion1Functions(builder, predicate));
+}
+
+// Returns the `candidates` that are complete or whose predicate follows from `written_condition`.
+// If that depends on parameters, the statement checks their values before it inserts a row.
+Result<std::vector<const Index*>> SelectImpliedIndexes(Scope& scope, const Source& target,
+                                                       std::span<const Index* const> candidates,
+                                                       Expression* written_condition) {
+  StatementBuilder& builder = scope.builder;
+  ASSIGN_OR_RETURN(Expression* const condition, FoldConstants(builder, written_condition));
+  ExpressionList conjuncts;
+  AppendConjuncts(condition, conjuncts);
   std::vector<const Index*> arbiters;
   std::vector<const Index*> conditional_arbiters;
   Expression* parameter_condition = nullptr;
@@ -119,8 +154,8 @@ Result<std::vector<const Index*>> SelectImpliedIndexes(Scope& scope, const Sourc
     Expression* predicate = expressions.predicate;
     builder.GetStatement().description.prefers_constants |=
         predicate != nullptr && condition != nullptr;
-    if (predicate == nullptr || ImpliesPredicate(conjuncts, *predicate) ||
-        ImpliesPredicate(expanded_conjuncts, *ExpandBoundOperands(builder, predicate))) {
+    if (predicate == nullptr || ImpliesIndexPredicate(builder, condition, predicate) ||
+        ImpliesVersion1Predicate(builder, written_condition, predicate)) {
       arbiters.push_back(index);
     } else if (Expression* derived = DeriveParameterCondition(builder, conjuncts, predicate)) {
       conditional_arbiters.push_back(index);

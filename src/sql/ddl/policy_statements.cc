@@ -4,7 +4,6 @@
 
 #include "sql/catalog/bound_text.h"
 #include "sql/ddl/object_lookup.h"
-#include "sql/ddl/stored_expression.h"
 #include "sql/ddl/view_statement.h"
 #include "sql/parser/column_selection.h"
 #include "sql/parser/tree_walker.h"
@@ -26,7 +25,7 @@ Status SetPolicyCondition(SchemaEditor& editor, const Table& table, const ParseN
   condition = {.has_subquery = properties.has_subquery, .sources = std::move(properties.sources)};
   for (ViewSource& source : condition.sources) source.column_names.clear();
   ASSIGN_OR_RETURN(condition.text, condition.has_subquery
-                                       ? StoredExpression(*node, properties.bindings).Format()
+                                       ? editor.FormatDefinition(*node, properties.bindings)
                                        : editor.FormatExpression(*node, properties.bindings));
   return {};
 }

@@ -291,12 +291,21 @@ const Table* SchemaEditor::FindOriginalTable(ObjectId id) const {
                                      : std::get_if<Table>(entry->second);
 }
 
+Status SchemaEditor::CheckFunctionNames(const ParseNode& definition) const {
+  if (GetGroupFormat() >= GroupFormat::kVersion3 || !CallsVersion1Function(definition)) return {};
+  return RequireGroupFormat(GetGroupFormat(), GroupFormat::kVersion3,
+                            "a stored definition that names a function of release 0.1.0");
+}
+
+Result<std::string> SchemaEditor::FormatDefinition(const ParseNode& definition,
+                                                   const NameBindings& bindings) const {
+  RETURN_IF_ERROR(CheckFunctionNames(definition));
+  return StoredExpression(definition, bindings).Format();
+}
+
 Result<std::string> SchemaEditor::FormatExpression(const ParseNode& expression,
                                                    const NameBindings& bindings) const {
-  if (GetGroupFormat() < GroupFormat::kVersion3 && CallsVersion1Function(expression)) {
-    return RequireGroupFormat(GetGroupFormat(), GroupFormat::kVersion3,
-                              "a stored expression that names a function of release 0.1.0");
-  }
+  RETURN_IF_ERROR(CheckFunctionNames(expression));
   if (GetGroupFormat() < GroupFormat::kVersion2) {
     std::string name = FindVersion2Name(expression);
     if (name.empty()) name = bindings.version2_feature;

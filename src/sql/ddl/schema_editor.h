@@ -110,6 +110,9 @@ class SchemaEditor {
   }
 
   SchemaContext GetSchemaContext() const { return {GetCatalog(), GetEvaluationContext()}; }
+  // Returns the catalog's text for a query, or for an expression that needs its qualifiers.
+  Result<std::string> FormatDefinition(const ParseNode& definition,
+                                       const NameBindings& bindings) const;
   // Returns the catalog's text for an expression on at most one table.
   Result<std::string> FormatExpression(const ParseNode& expression,
                                        const NameBindings& bindings) const;
@@ -162,6 +165,8 @@ class SchemaEditor {
                                         ObjectId owner_id = kNoObjectId);
 
  private:
+  // Fails with 55000 if `definition` names a function of release 0.1.0 before format version 3.
+  Status CheckFunctionNames(const ParseNode& definition) const;
   Status CheckPermission(const Relation& relation, const RelationRequest& request) const;
   Result<ObjectId> EnsureTemporarySchema();
   Status LockNewDependencies(const CatalogObject* old_object, const CatalogObject& object);

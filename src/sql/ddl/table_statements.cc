@@ -1,7 +1,6 @@
 #include "sql/ddl/table_statements.h"
 
 #include "sql/ddl/partition_statements.h"
-#include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/view_statement.h"
 
@@ -131,7 +130,7 @@ Status CreateTableForQuery(SchemaEditor& editor, const PgQuery__CreateTableAsStm
   if (!target.skip_data) editor.GetQueryTarget().table_id = table.id;
   if (!is_view) return {};
   table = table_editor.GetTable();
-  ASSIGN_OR_RETURN(table.view_query, StoredExpression(*statement.query, query.bindings).Format());
+  ASSIGN_OR_RETURN(table.view_query, editor.FormatDefinition(*statement.query, query.bindings));
   table.view_sources = std::move(query.sources);
   table.is_populated = !target.skip_data;
   editor.Put(std::move(table));

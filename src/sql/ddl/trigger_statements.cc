@@ -4,7 +4,6 @@
 #include <bit>
 
 #include "sql/analyzer/schema_expressions.h"
-#include "sql/ddl/stored_expression.h"
 #include "sql/system/routine_names.h"
 
 namespace tallydb::sql {
@@ -102,7 +101,7 @@ Result<Trigger> DescribeTrigger(SchemaEditor& editor, const PgQuery__CreateTrigS
         const SchemaExpressionProperties properties,
         AnalyzeTriggerCondition(*statement.when_clause, table, trigger, editor.GetSchemaContext()));
     ASSIGN_OR_RETURN(trigger.condition,
-                     StoredExpression(*statement.when_clause, properties.bindings).Format());
+                     editor.FormatDefinition(*statement.when_clause, properties.bindings));
   }
   ASSIGN_OR_RETURN(trigger.routine_id,
                    ResolveTriggerFunction(editor, PARSE_LIST(statement, funcname)));

@@ -6,7 +6,6 @@
 #include "sql/ddl/drop_statement.h"
 #include "sql/ddl/row_type_uses.h"
 #include "sql/ddl/storage_parameters.h"
-#include "sql/ddl/stored_expression.h"
 #include "sql/types/text_format.h"
 #include "sql/types/type_versions.h"
 
@@ -134,8 +133,7 @@ Status CreateView(SchemaEditor& editor, const PgQuery__ViewStmt& statement) {
     RETURN_IF_ERROR(editor.CheckTypeUsage(properties.columns[index].type));
   RETURN_IF_ERROR(ExtendViewColumns(editor.GetCatalog(), properties.columns, view));
   RETURN_IF_ERROR(RefreshEnumLiterals(editor, properties.bindings));
-  ASSIGN_OR_RETURN(view.view_query,
-                   StoredExpression(*statement.query, properties.bindings).Format());
+  ASSIGN_OR_RETURN(view.view_query, editor.FormatDefinition(*statement.query, properties.bindings));
   view.view_sources = std::move(properties.sources);
   editor.Put(std::move(view));
   return MakeOkStatus();

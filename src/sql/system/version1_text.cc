@@ -46,20 +46,20 @@ bool IsPortableMatch(const PgQuery__AExpr& operation, std::string_view name) {
 
 // The argument types distinguish a pattern from an offset.
 Result<bool> HasPatternArgument(const Catalog& catalog, const Table* table, const ParseNode& call) {
-  if (call.func_call->n_args != 2) return false;
-  ASSIGN_OR_RETURN(const std::string text, StoredExpression(*call.func_call->args[1]).Format());
+  ASSIGN_OR_RETURN(const std::string text, StoredExpression(call).Format());
   AnalyzedStatement statement;
   StatementBuilder builder(statement, &catalog, /*text=*/{});
   const SlotRange slots = table ? builder.AddTableSlots(table->name, *table) : SlotRange();
-  ASSIGN_OR_RETURN(const Expression* argument,
-                   AnalyzeStoredExpression(builder, text, table, slots));
-  return argument->type.id == TypeId::kUnknown || IsStringType(argument->type.id);
+  ASSIGN_OR_RETURN(const Expression* value, AnalyzeStoredExpression(builder, text, table, slots));
+  return FindVersion1Function(value->function) != nullptr;
 }
 
 // Returns the node of the unqualified name of a call or an operator, and otherwise null.
 ParseNode* FindOperationName(const ParseNode& node) {
   if (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL)
     return node.func_call->funcname[node.func_call->n_funcname - 1];
+  if (node.node_case == PG_QUERY__NODE__NODE_SUB_LINK && node.sub_link->n_oper_name > 0)
+    return node.sub_link->oper_name[node.sub_link->n_oper_name - 1];
   return node.node_case == PG_QUERY__NODE__NODE_A_EXPR ? node.a_expr->name[node.a_expr->n_name - 1]
                                                        : nullptr;
 }
