@@ -3,6 +3,7 @@
 #include <set>
 
 #include "sql/ddl/object_lookup.h"
+#include "sql/ddl/stale_indexes.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/executor/partition_predicates.h"
 #include "sql/executor/table_operations.h"
@@ -185,7 +186,13 @@ Status AttachTable(SchemaEditor& editor, const Table& parent, const Table& table
     ASSIGN_OR_RETURN(const bool has_short_row, HasShortRow(table, editor.GetEnvironment()));
     if (has_short_row) RETURN_IF_ERROR(partition.Rewrite(table));
   }
-  return AddPartition(editor, parent, partition.GetTable(), bound, /*is_new=*/false);
+  RETURN_IF_ERROR(AddPartition(editor, parent, partition.GetTable(), bound, /*is_new=*/false));
+  const Table attached = partition.GetTable();
+  for (const Index& index : attached.indexes) {
+    if (std::ranges::count(table.indexes, index.id, &Index::id) == 0)
+      RETURN_IF_ERROR(CheckPathReproducesSiblingEntries(editor, attached, index));
+  }
+  return {};
 }
 
 Status DetachTable(SchemaEditor& editor, const Table& parent, Table table) {

@@ -1,5 +1,6 @@
 #include "sql/ddl/stale_indexes.h"
 
+#include <absl/hash/hash.h>
 #include <re2/re2.h>
 
 #include "base/fiber.h"
@@ -7,6 +8,7 @@
 #include "sql/catalog/bound_text.h"
 #include "sql/ddl/index_statements.h"
 #include "sql/ddl/row_type_uses.h"
+#include "sql/executor/index_builder.h"
 #include "sql/plpgsql/token_stream.h"
 #include "sql/system/builtin_functions.h"
 #include "sql/types/strings.h"
@@ -78,6 +80,11 @@ bool HasUnqualifiedCall(const Routine& caller, const std::string& callee_name) {
   return has_dynamic_statement && has_call_in_literal;
 }
 
+bool HasPathSetting(const Routine& routine) {
+  return std::ranges::any_of(routine.settings,
+                             [](const auto& setting) { return setting.first == "search_path"; });
+}
+
 // Fails if the session's path omits the schema of `table`, and one of `callers` has an unqualified
 // call of a function in it. For the table's owner, only the name of an affected routine of another
 // schema counts.
@@ -89,10 +96,9 @@ Status CheckPathHasTableCallees(const SchemaEditor& editor, const Table& table, 
       catalog.IsTemporarySchema(table.schema_id))
     return {};
   const bool is_owner = catalog.HasPrivilegesOfRole(editor.GetRoleId(), table.access.owner_id);
-  const auto is_path_setting = [](const auto& setting) { return setting.first == "search_path"; };
   for (size_t i = 0; i < callers.size(); ++i) {
     const Routine& caller = *callers[i];
-    if (std::ranges::any_of(caller.settings, is_path_setting)) continue;
+    if (HasPathSetting(caller)) continue;
     std::set<std::string_view> external_names;
     for (const ObjectId id : affected_ids) {
       const Routine* callee = catalog.FindRoutine(id);
@@ -119,6 +125,61 @@ Status CheckPathHasTableCallees(const SchemaEditor& editor, const Table& table, 
     YieldIfTimeSliceExpired();
   }
   return {};
+}
+
+// True if a function of `index` has an unqualified call of a routine that is outside the search
+// path, or whose name is also built in or in another schema.
+bool HasPathDependentCall(const Catalog& catalog, const Index& index) {
+  std::vector<const Routine*> callers = ListIndexRoutines(catalog, index);
+  std::map<std::string_view, ObjectId> schema_ids_by_name;
+  for (size_t i = 0; i < callers.size(); ++i) {
+    const Routine& caller = *callers[i];
+    if (HasPathSetting(caller)) continue;
+    for (const auto& [id, callee] : catalog.GetRoutines()) {
+      if (!CanCallRoutine(catalog, caller, *callee)) continue;
+      if (std::ranges::count(callers, &*callee) == 0) callers.push_back(&*callee);
+      if (!HasUnqualifiedCall(caller, callee->name)) continue;
+      const ObjectId schema_id = callee->schema_id;
+      if (schema_ids_by_name.try_emplace(callee->name, schema_id).first->second != schema_id ||
+          std::ranges::count(catalog.GetSearchPath().schema_ids, schema_id) == 0 ||
+          !FindBuiltinFunctions(callee->name).empty())
+        return true;
+    }
+    YieldIfTimeSliceExpired();
+  }
+  return false;
+}
+
+Result<std::unique_ptr<RowCursor>> ScanKeyspace(SchemaEditor& editor, KeyspaceId keyspace,
+                                                const LatestState* state = nullptr) {
+  return editor.GetStatement().Scan(MakeKeyspaceRange(keyspace), ScanDirection::kForward,
+                                    ReadScope::kLatest, state);
+}
+
+Result<bool> HasRows(SchemaEditor& editor, const Table& table) {
+  ASSIGN_OR_RETURN(const auto rows, ScanKeyspace(editor, table.keyspace));
+  return rows->Advance();
+}
+
+// Compares the sums of the hashes of the stored and the computed keys of `index`.
+Result<bool> HasReproducibleKeys(SchemaEditor& editor, const Table& table, const Index& index) {
+  IndexBuilder builder(editor.GetCatalog(), table, index);
+  RETURN_IF_ERROR(builder.Start(editor.GetEnvironment()));
+  ASSIGN_OR_RETURN(const LatestState state, editor.GetStatement().PinLatestState());
+  size_t hash_sum = 0;
+  ASSIGN_OR_RETURN(const auto rows, ScanKeyspace(editor, table.keyspace, &state));
+  while (true) {
+    ASSIGN_OR_RETURN(const bool has_row, rows->Advance());
+    if (!has_row) break;
+    ASSIGN_OR_RETURN(const auto entries, builder.ListEntries(rows->GetKey(), rows->GetValue()));
+    for (const IndexEntry& entry : entries) hash_sum += absl::HashOf(std::string_view(entry.key));
+  }
+  ASSIGN_OR_RETURN(const auto entries, ScanKeyspace(editor, index.keyspace, &state));
+  while (true) {
+    ASSIGN_OR_RETURN(const bool has_entry, entries->Advance());
+    if (!has_entry) return hash_sum == 0;
+    hash_sum -= absl::HashOf(entries->GetKey());
+  }
 }
 
 // A statement locks a partition after planning. The lock on the parent makes it plan again.
@@ -154,14 +215,47 @@ Status RebuildStaleIndex(SchemaEditor& editor, const StaleIndex& index) {
   RETURN_IF_ERROR(LockTableAfterParent(editor, index.table_id));
   if (editor.GetCatalog().FindRelation(index.index_id).index == nullptr) return {};
   if (!index.path_status.IsOk()) {
-    const KeyRange range =
-        MakeKeyspaceRange(editor.GetCatalog().FindTable(index.table_id)->keyspace);
-    ASSIGN_OR_RETURN(const auto rows, editor.GetStatement().Scan(range, ScanDirection::kForward,
-                                                                 ReadScope::kLatest));
-    ASSIGN_OR_RETURN(const bool has_row, rows->Advance());
+    ASSIGN_OR_RETURN(const bool has_row,
+                     HasRows(editor, *editor.GetCatalog().FindTable(index.table_id)));
     if (has_row) return index.path_status;
   }
   return RebuildIndex(editor, index.table_id, index.index_id, /*is_concurrent=*/false);
+}
+
+Status CheckPathReproducesEntries(SchemaEditor& editor, const Table& table, const Index& index) {
+  if (!index.is_valid || table.IsPartitioned() || !HasPathDependentCall(editor.GetCatalog(), index))
+    return {};
+  ASSIGN_OR_RETURN(const bool is_reproducible, HasReproducibleKeys(editor, table, index));
+  if (is_reproducible) return {};
+  return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                   "index \"{}\" has other entries than its functions return with the search_path "
+                   "of this session",
+                   index.name)
+      .WithHint(
+          "Use the search_path of the table's writers. If the session has it, run REINDEX on the "
+          "index first.");
+}
+
+Status CheckPathReproducesSiblingEntries(SchemaEditor& editor, const Table& partition,
+                                         const Index& index) {
+  if (!HasPathDependentCall(editor.GetCatalog(), index)) return {};
+  ASSIGN_OR_RETURN(const bool has_own_row, HasRows(editor, partition));
+  if (!has_own_row) return {};
+  const ObjectId parent_index_id = index.inherited_id;
+  std::vector<ObjectId> sibling_ids;
+  for (const Table* table :
+       editor.GetCatalog().GetPartitions(partition.partition_bound.parent_id).ListAll()) {
+    if (table->id != partition.id) sibling_ids.push_back(table->id);
+  }
+  for (const ObjectId id : sibling_ids) {
+    RETURN_IF_ERROR(editor.LockObject(id, TableLockMode::kAccessShare));
+    const Table* sibling = editor.GetCatalog().FindTable(id);
+    const Index* sibling_index = sibling ? sibling->FindInheritedIndex(parent_index_id) : nullptr;
+    if (sibling_index == nullptr) continue;
+    ASSIGN_OR_RETURN(const bool has_row, HasRows(editor, *sibling));
+    if (has_row) return CheckPathReproducesEntries(editor, *sibling, *sibling_index);
+  }
+  return {};
 }
 
 }  // namespace tallydb::sql

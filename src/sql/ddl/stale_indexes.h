@@ -20,4 +20,12 @@ Result<std::vector<StaleIndex>> ListStaleIndexes(SchemaEditor& editor);
 // Uses the search path and the other settings of the session.
 Status RebuildStaleIndex(SchemaEditor& editor, const StaleIndex& index);
 
+// Fails with 55000 if the search path selects a callee of `index`, and the session computes other
+// entries than the stored ones. The caller holds a lock on `table`, which can have writers.
+Status CheckPathReproducesEntries(SchemaEditor& editor, const Table& table, const Index& index);
+
+// The same for a nonempty sibling of `partition`, whose inherited `index` the session has built.
+Status CheckPathReproducesSiblingEntries(SchemaEditor& editor, const Table& partition,
+                                         const Index& index);
+
 }  // namespace tallydb::sql

@@ -10,6 +10,7 @@
 #include "sql/ddl/index_methods.h"
 #include "sql/ddl/row_type_uses.h"
 #include "sql/ddl/sequence_statements.h"
+#include "sql/ddl/stale_indexes.h"
 #include "sql/ddl/table_columns.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/executor/deferrable_keys.h"
@@ -194,6 +195,15 @@ Status TableEditor::Rewrite(Table table, std::vector<std::string> expressions,
   if (editor_.GetStatement().GetIsolationLevel() != IsolationLevel::kReadCommitted &&
       original != nullptr && original->keyspace == table.keyspace) {
     RETURN_IF_ERROR(CheckSnapshotHasNewestRows(editor_.GetStatement(), table));
+  }
+  // After a rename of an enum label, the stored entries are those of another definition of the
+  // type.
+  const bool is_label_change = !expressions.empty() && !should_validate;
+  if (original != nullptr && original->keyspace == table.keyspace && !is_label_change) {
+    for (const Index& index : original->indexes) {
+      if (std::ranges::count(table.indexes, index.keyspace, &Index::keyspace) != 0)
+        RETURN_IF_ERROR(CheckPathReproducesEntries(editor_, *original, index));
+    }
   }
   RETURN_IF_ERROR(AssignNewKeyspaces(table));
   expressions.resize(table.columns.size());
