@@ -27,8 +27,10 @@ None.
 ## Cost
 
 Printing a view parses it more often; not measured. The subquery remains for an added column beside an ambiguous star, or beside an alias of a join and a name that can be a whole row.
-Such a view is never updatable, but it cannot be restored if it groups by the primary key (`schema/dump_loses_grouped_view_with_ambiguous_star`, open).
+Such a view is never updatable. A subquery has no primary key, so `AddDependentGroupKeys` prints the columns that depend on a grouped key in `GROUP BY`.
+The restore still fails if one of them has no equality, as `json`, or no unambiguous name (`schema/dump_loses_grouped_view_with_json_column`, open).
 
 ## Tests
 
-The reproduction, `schema/dump_loses_grouped_view_with_join_alias`, `schema/dump_loses_view_after_column_change` and `test_differential_migrations.py`.
+The reproduction, `schema/dump_loses_grouped_view_with_ambiguous_star`, `schema/dump_loses_grouped_view_with_column_named_as_join`,
+`schema/dump_loses_grouped_view_with_join_alias`, `schema/dump_loses_view_after_column_change` and `test_differential_migrations.py`.

@@ -16,20 +16,21 @@ converted type.
 
 ## Fix
 
-Stored text keeps the converted type. A query has PostgreSQL's, and so has a new view: it is stored with a cast to the type of the operand, which earlier
-releases read as the same type. The text of an old view is printed with its conversion, so a restored dump keeps its column types.
+A stored definition keeps the converted type, also when it is created. A query has PostgreSQL's.
 
 ## Failed attempts
 
-None was built. Refusing new definitions would refuse the dump of an old one. The cast is not stored in a table's expressions: it would truncate the values
-after `ALTER COLUMN TYPE`, which only a view prevents.
+A new view was stored with a cast to the type of the operand, and that cast selected PostgreSQL's type. It was undone after an independent model tester
+(review of the fixes) found two regressions (`upgrade/upgrade_breaks_view_with_cast_nullif`). A view of 0.2.0 can have the same cast, and its `NULLIF` then no longer
+matched its group key (42803). A node of 0.2.0 still converted the value, so a new view had other rows there.
+`view_nullif_types.sql` and the last check of `upgrade/dump_changes_type_of_stored_nullif` required that attempt, and are deleted with it.
+
+Refusing new definitions would refuse the dump of an old one.
 
 ## Cost
 
-In an index, default, constraint, policy or trigger condition, that date is still a timestamp: `upgrade/default_nullif_converts_date`, marked `open`.
-`CREATE OR REPLACE VIEW` of an old view with such a column needs the cast in its text, because it cannot change a column's type.
+In a view or other stored definition, that date still prints as a timestamp: `upgrade/stored_nullif_converts_date` and `upgrade/default_nullif_converts_date`, marked `open`.
 
 ## Tests
 
-The reproduction, `upgrade/stored_nullif_converts_date`, `upgrade/dump_changes_type_of_stored_nullif` and `view_nullif_types.sql`.
-`upgrade/stored_nullif_keeps_one_type` guards the agreement of new definitions with their data.
+The reproduction. `upgrade/stored_nullif_keeps_one_type` guards the agreement of new definitions with their data.

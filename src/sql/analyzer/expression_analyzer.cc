@@ -85,7 +85,6 @@ Result<Expression*> AnalyzeCast(Scope& scope, const PgQuery__TypeCast& node, Arr
       return value;
     if (array_use == ArrayUse::kElements) value = scope.builder.ConvertVectorToArray(value);
   } else {
-    const ScopedValue cast(scope.enclosing_cast, {node.arg, type.id});
     ASSIGN_OR_RETURN(value, AnalyzeExpression(scope, *node.arg));
   }
   // The grammar accepts `interval $1 day`, but Bind would read the value as a number of seconds.

@@ -7,7 +7,6 @@
 #include "sql/analyzer/query_analyzer.h"
 #include "sql/analyzer/record_comparison.h"
 #include "sql/analyzer/user_type_coercion.h"
-#include "sql/analyzer/view_access.h"
 #include "sql/catalog/trigram_operators.h"
 #include "sql/parser/offloading.h"
 #include "sql/parser/tree_walker.h"
@@ -313,37 +312,15 @@ Result<Expression*> AnalyzeDistinct(Scope& scope, const PgQuery__AExpr& node, bo
   return is_negated ? builder.MakeNot(test) : test;
 }
 
-// Returns true if the NULLIF `node` has the type of its first operand, as in PostgreSQL, and not
-// that of `conversion`. Stored text keeps the converted type, which index entries and view columns
-// of earlier releases have. A new view is therefore stored with a cast to the type of the operand.
-bool BindNullIfType(Scope& scope, const PgQuery__AExpr& node, const Expression& conversion) {
-  StatementBuilder& builder = scope.builder;
-  const Type& type = GetBaseType(conversion.arguments[0]->type);
-  const auto [cast_operand, cast_type] = scope.enclosing_cast;
-  const bool has_cast = cast_operand != nullptr && cast_type == type.id &&
-                        cast_operand->node_case == PG_QUERY__NODE__NODE_A_EXPR &&
-                        cast_operand->a_expr == &node;
-  if (std::map<int, Type>* types = builder.FindNullIfBindings()) {
-    if (!has_cast) (*types)[node.location] = type;
-    return true;
-  }
-  if (FindEnclosingView(builder) != nullptr) {
-    const auto& visit = builder.GetStoredDefinition()->GetVisitors().visit_converting_nullif;
-    if (!has_cast && visit) visit(node, conversion.type.id);
-    return has_cast;
-  }
-  return !builder.IsCheckingDefinition() && !builder.IsReadingStoredDefinition() &&
-         !scope.clause.is_conflict_target;
-}
-
-Result<Expression*> AnalyzeNullIf(Scope& scope, const PgQuery__AExpr& node,
-                                  const ExpressionList& operands) {
+Result<Expression*> AnalyzeNullIf(Scope& scope, const ExpressionList& operands) {
   StatementBuilder& builder = scope.builder;
   ASSIGN_OR_RETURN(Expression* const test, builder.MakeOperator("=", operands));
   // The result has the type that the comparison gave to the first operand. PostgreSQL compares
-  // dates and timestamps without a conversion.
+  // dates and timestamps without a conversion. A stored definition keeps the converted type, which
+  // index entries and view columns of earlier releases have.
   Expression* compared = test->arguments[0];
-  const bool keeps_type = compared->is_compared_datetime && BindNullIfType(scope, node, *compared);
+  const bool keeps_type = compared->is_compared_datetime && !builder.IsCheckingDefinition() &&
+                          !builder.IsReadingStoredDefinition() && !scope.clause.is_conflict_target;
   return BindOperand(
       builder, keeps_type ? compared->arguments[0] : compared,
       [&](Expression* value) -> Result<Expression*> {
@@ -568,7 +545,7 @@ Result<Expression*> AnalyzeOperatorAndOperands(Scope& scope, const PgQuery__AExp
       return MakeQuantifiedComparison(builder, ExpressionKind::kAllElements, name, operands[0],
                                       operands[1]);
     case PG_QUERY__A__EXPR__KIND__AEXPR_NULLIF:
-      return AnalyzeNullIf(scope, node, operands);
+      return AnalyzeNullIf(scope, operands);
     default:
       return builder.MakeOperator(name, std::move(operands));
   }

@@ -252,7 +252,6 @@ Result<ViewProperties> AnalyzeViewQuery(const ParseNode& query, const SchemaCont
   StatementBuilder builder(statement, &context.catalog, /*text=*/{});
   builder.SetLiteralContext(context.evaluation);
   builder.CollectBindings(view.bindings);
-  view.bindings.nullif_types.emplace();
   view.bindings.has_version1_origin = context.catalog.GetDatabase().has_version1_origin;
   RETURN_IF_ERROR(RunInlineIf(false, [&] { return AnalyzeStatement(builder, query); }));
   const StatementDescription& description = statement.description;

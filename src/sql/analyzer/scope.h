@@ -70,8 +70,6 @@ struct Scope {
   std::vector<std::vector<size_t>> grouping_sets;
   std::vector<std::pair<SlotIndex, ExpressionList>> grouping_calls;  // Results and arguments.
   Clause clause;
-  // The operand and the target type of the innermost cast that is being analyzed.
-  std::pair<const ParseNode*, TypeId> enclosing_cast;
   // If set, the subqueries of the select list and of the keys, by their serialized parse tree.
   std::optional<std::map<std::string, Expression*>> shared_subqueries;
   // Those of the enclosing routine. Stored expressions and views start a scope without them.

@@ -47,12 +47,6 @@ class StatementBuilder {
   bool& GetRowFieldFlag() { return is_row_field_; }
   void RecordBinding(int location, Oid oid);
   void RecordFunctionColumns(int location, std::span<const ResultColumn> columns);
-  // Returns null unless DDL is checking the written text of a view.
-  std::map<int, Type>* FindNullIfBindings() {
-    return bindings_ != nullptr && stored_definition_ == nullptr && bindings_->nullif_types
-               ? &*bindings_->nullif_types
-               : nullptr;
-  }
   // Call before converting the literal at `location` to the type that replaces its first one.
   void RemoveLiteralBinding(int location);
   void RecordSourceBinding(const Table& table, SlotRange column_slots);

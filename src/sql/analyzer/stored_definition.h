@@ -2,7 +2,6 @@
 
 #include <functional>
 #include <map>
-#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -26,8 +25,8 @@ struct ViewVisitors {
   StarVisitor visit_star;
   // Receives each FROM item after its inputs. The last relation of the scope has its columns.
   std::function<Status(const Scope&, const ParseNode& item)> visit_from_item;
-  // Receives each NULLIF whose result is its first operand converted to the date/time `type`.
-  std::function<void(const PgQuery__AExpr&, TypeId type)> visit_converting_nullif;
+  // Receives each SELECT after its group keys are complete.
+  std::function<void(const Scope&, const PgQuery__SelectStmt&)> visit_select;
 };
 
 // What analysis has resolved in an expression or query that DDL will store, by the location of the
@@ -43,8 +42,6 @@ struct NameBindings {
   // By each of its calls, the columns of a ROWS FROM that has several.
   std::map<int, std::vector<std::string>> function_column_names;
   std::map<int, Literal> literals;
-  // Only for a view: the type of each NULLIF whose stored text needs a cast. See AnalyzeNullIf.
-  std::optional<std::map<int, Type>> nullif_types;
   std::vector<std::pair<const Table*, SlotRange>> sources;  // The tables and views in FROM clauses.
 
   std::vector<SlotIndex> key_dependent_slots;  // Ungrouped, but determined by a grouped key.

@@ -74,8 +74,7 @@ class StoredExpression::Binder {
       case PG_QUERY__NODE__NODE_RANGE_VAR:
         return BindRelation(*node.range_var);
       case PG_QUERY__NODE__NODE_A_EXPR:
-        BindOperator(node.a_expr->location, node.a_expr->name, node.a_expr->n_name);
-        return BindNullIf(node);
+        return BindOperator(node.a_expr->location, node.a_expr->name, node.a_expr->n_name);
       case PG_QUERY__NODE__NODE_SUB_LINK:
         return BindOperator(node.sub_link->location, node.sub_link->oper_name,
                             node.sub_link->n_oper_name);
@@ -203,27 +202,7 @@ class StoredExpression::Binder {
       return;
     const auto& [text, type] = entry->second;
     node.a_const->sval->sval = CopyString(arena_, text);
-    if (!typed_nodes_.contains(&node) && type.id != TypeId::kUnknown) AddCast(node, type);
-  }
-
-  void BindNullIf(ParseNode& node) {
-    if (node.a_expr->kind != PG_QUERY__A__EXPR__KIND__AEXPR_NULLIF || !bindings_.nullif_types)
-      return;
-    const auto entry = bindings_.nullif_types->find(node.a_expr->location);
-    if (entry == bindings_.nullif_types->end()) return;
-    AddCast(node, entry->second);
-    if (entry->second.modifier == kNoTypeModifier) return;
-    ParseNode* precision = CopyToArena<ParseNode>(arena_, PG_QUERY__NODE__INIT);
-    precision->node_case = PG_QUERY__NODE__NODE_A_CONST;
-    precision->a_const = CopyToArena<PgQuery__AConst>(arena_, PG_QUERY__A__CONST__INIT);
-    precision->a_const->val_case = PG_QUERY__A__CONST__VAL_IVAL;
-    precision->a_const->ival = CopyToArena<PgQuery__Integer>(arena_, PG_QUERY__INTEGER__INIT);
-    precision->a_const->ival->ival = entry->second.modifier;
-    node.type_cast->type_name->typmods = CopyToArena(arena_, precision);
-    node.type_cast->type_name->n_typmods = 1;
-  }
-
-  void AddCast(ParseNode& node, const Type& type) {
+    if (typed_nodes_.contains(&node) || type.id == TypeId::kUnknown) return;
     auto& name = *CopyToArena<PgQuery__TypeName>(arena_, PG_QUERY__TYPE_NAME__INIT);
     name.typemod = kNoTypeModifier;
     if (type.descriptor && !IsUserDefinedType(type)) {

@@ -263,10 +263,10 @@ std::string FormatStoredText(const Catalog& catalog, std::string_view text) {
 
 std::string FormatViewQuery(const Catalog& catalog, const Table& view) {
   Table unambiguous_view = view;
-  const std::string query = unambiguous_view.view_query = CastNullIfOperands(catalog, view);
-  unambiguous_view.view_query = RenameDuplicateColumns(catalog, unambiguous_view);
+  unambiguous_view.view_query = RenameDuplicateColumns(catalog, view);
   const Result<std::string> expanded = ExpandStarsOfWidenedTables(catalog, unambiguous_view);
-  std::string text = ApplyViewColumnNames(catalog, view, expanded.IsOk() ? *expanded : query);
+  std::string text =
+      ApplyViewColumnNames(catalog, view, expanded.IsOk() ? *expanded : view.view_query);
   text = CastOverloadedArguments(catalog, std::move(text), /*is_query=*/true);
   text = RestoreSourceColumns(catalog, view, std::move(text), expanded.IsOk());
   return fmt::format(" {};", FormatStoredText(catalog, text));

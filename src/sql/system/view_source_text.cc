@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "sql/analyzer/record_comparison.h"
 #include "sql/analyzer/view_access.h"
 #include "sql/catalog/bound_text.h"
 #include "sql/ddl/stored_expression.h"
@@ -339,6 +340,51 @@ std::string FormatViewSource(const Table& table, const ViewSource& source) {
                      FormatBoundReference(table.id));
 }
 
+// Returns references to the columns that the query of `scope` reads through a grouped primary key.
+// Omits those that GROUP BY cannot name or compare.
+std::vector<std::string> ListKeyDependentColumns(const Scope& scope) {
+  std::vector<std::string> references;
+  for (const GroupKey& key : scope.query->group_keys) {
+    if (!key.is_dependent || !CheckKeysComparable({&key.value, 1}).IsOk()) continue;
+    for (const ScopeRelation& relation : scope.relations) {
+      const auto column = std::ranges::find(relation.columns, key.slot, &ScopeColumn::slot);
+      if (column == relation.columns.end() || column->is_dropped) continue;
+      if (std::string text = FormatStarColumn(scope, /*qualifier=*/"", *column); !text.empty()) {
+        references.push_back(std::move(text));
+        break;
+      }
+    }
+  }
+  return references;
+}
+
+// A subquery has no primary key, so GROUP BY must list the columns that depend on its table's key.
+Result<std::string> AddDependentGroupKeys(const Catalog& catalog, const Table& view,
+                                          const std::string& text) {
+  ASSIGN_OR_RETURN(const auto tree, ParseTree::Parse(text));
+  const StoredExpression query(tree->GetStatement(0));
+  std::map<const PgQuery__SelectStmt*, std::vector<std::string>> references_by_select;
+  const auto record_columns = [&](const Scope& scope, const PgQuery__SelectStmt& select) {
+    references_by_select[&select] = ListKeyDependentColumns(scope);
+  };
+  AnalyzedStatement statement;
+  RETURN_IF_ERROR(AnalyzeStoredView(catalog, view, query.GetNode(), statement,
+                                    {.visit_select = record_columns}));
+  std::deque<StoredExpression> nodes;
+  std::deque<NodeVector> lists;
+  for (auto* select : ListMessages<PgQuery__SelectStmt>(query, pg_query__select_stmt__descriptor)) {
+    NodeVector& keys =
+        lists.emplace_back(select->group_clause, select->group_clause + select->n_group_clause);
+    for (const std::string& reference : references_by_select[select]) {
+      ASSIGN_OR_RETURN(const auto key, ParseTree::ParseExpression(reference));
+      keys.push_back(const_cast<ParseNode*>(&nodes.emplace_back(key->GetExpression()).GetNode()));
+    }
+    select->group_clause = keys.data();
+    select->n_group_clause = keys.size();
+  }
+  return query.Format();
+}
+
 // A stored query gives every table an alias, which is needed only after a change of the table.
 void RemoveRedundantAlias(const Table& table, std::string& query) {
   const std::string reference = FormatBoundReference(table.id);
@@ -347,33 +393,7 @@ void RemoveRedundantAlias(const Table& table, std::string& query) {
   RE2::GlobalReplace(&query, pattern, reference + "\\1");
 }
 
-Result<std::string> RewriteNullIfOperands(const Catalog& catalog, const Table& view) {
-  ASSIGN_OR_RETURN(const auto tree, ParseTree::Parse(view.view_query));
-  const StoredExpression query(tree->GetStatement(0));
-  std::map<const PgQuery__AExpr*, TypeId> types;
-  AnalyzedStatement statement;
-  RETURN_IF_ERROR(
-      AnalyzeStoredView(catalog, view, query.GetNode(), statement,
-                        {.visit_converting_nullif = [&](const PgQuery__AExpr& node, TypeId type) {
-                          types[&node] = type;
-                        }}));
-  if (types.empty()) return view.view_query;
-  std::deque<StoredExpression> casts;
-  for (const auto& [node, type] : types) {
-    ASSIGN_OR_RETURN(const auto cast_tree, ParseTree::ParseExpression("NULL::" + FormatType(type)));
-    auto* cast = const_cast<ParseNode*>(&casts.emplace_back(cast_tree->GetExpression()).GetNode());
-    cast->type_cast->arg = std::exchange(const_cast<PgQuery__AExpr*>(node)->lexpr, cast);
-  }
-  return query.Format();
-}
-
 }  // namespace
-
-std::string CastNullIfOperands(const Catalog& catalog, const Table& view) {
-  if (view.view_query.find("NULLIF(") == std::string::npos) return view.view_query;
-  auto query = RunInlineIf(false, [&] { return RewriteNullIfOperands(catalog, view); });
-  return query.IsOk() ? *std::move(query) : view.view_query;
-}
 
 std::string RenameDuplicateColumns(const Catalog& catalog, const Table& view) {
   auto query = RunInlineIf(false, [&] {
@@ -405,6 +425,11 @@ std::string RestoreSourceColumns(const Catalog& catalog, const Table& view, std:
     subqueries[table.id] = FormatViewSource(table, source);
     if (!NeedsSubquery(table, source, query, are_stars_expanded))
       aliased_table_ids.insert(table.id);
+  }
+  if (aliased_table_ids.size() < subqueries.size()) {
+    auto grouped_query =
+        RunInlineIf(false, [&] { return AddDependentGroupKeys(catalog, view, query); });
+    if (grouped_query.IsOk()) query = *std::move(grouped_query);
   }
   if (!aliased_table_ids.empty()) {
     auto aliased_query = RunInlineIf(false, [&] {

@@ -23,8 +23,4 @@ Result<std::string> ExpandStarsOfWidenedTables(const Catalog& catalog, const Tab
 std::string RestoreSourceColumns(const Catalog& catalog, const Table& view, std::string query,
                                  bool are_stars_expanded);
 
-// Returns the query of `view` with the conversions written out that give a NULLIF of an earlier
-// release another type than that of its first operand.
-std::string CastNullIfOperands(const Catalog& catalog, const Table& view);
-
 }  // namespace tallydb::sql

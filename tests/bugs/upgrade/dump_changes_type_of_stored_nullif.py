@@ -1,7 +1,4 @@
-"""A view of 0.2.0 has NULLIF(date, timestamp) as a timestamp. Its printed text must create a view of that type again.
-
-A new view has the type date, so CastNullIfOperands (src/sql/system/view_source_text.cc) prints the conversion.
-"""
+"""A view of 0.2.0 has NULLIF(date, timestamp) as a timestamp. Its printed text must create a view of that type again."""
 import os
 
 from audit_support import check_equal, execute_sql, exit_with_result, try_sql
@@ -12,12 +9,7 @@ with open_release_group(os.environ["PREVIOUS_TALLYDB"], 23000) as group:
         CREATE VIEW deadlines AS SELECT nullif(due_date, timestamp '1970-01-01') AS deadline FROM invoices""")
     expected_rows = try_sql(group.connect(), "SELECT deadline::text FROM deadlines")
     restart_nodes(group, NEW_EXECUTABLE)
-    execute_sql(group.connect(), """DO $$ BEGIN EXECUTE 'CREATE VIEW restored AS ' || pg_get_viewdef('deadlines'); END $$;
-        CREATE VIEW new_deadlines AS SELECT nullif(due_date, timestamp '1970-01-01') AS deadline FROM invoices""")
+    execute_sql(group.connect(), "DO $$ BEGIN EXECUTE 'CREATE VIEW restored AS ' || pg_get_viewdef('deadlines'); END $$")
     for view in ["deadlines", "restored"]:
         check_equal(view, try_sql(group.connect(), f"SELECT deadline::text FROM {view}"), expected_rows)
-    # A new view keeps its type after a return to 0.2.0.
-    expected_rows = try_sql(group.connect(), "SELECT due_date::text FROM invoices")
-    restart_nodes(group, os.environ["PREVIOUS_TALLYDB"])
-    check_equal("new_deadlines", try_sql(group.connect(), "SELECT deadline::text FROM new_deadlines"), expected_rows)
 exit_with_result()
