@@ -77,6 +77,8 @@ Status CommandProcessor::ProcessMessage(const FrontendMessage& message) {
     if (sql::IsFatalError(status)) return status;
     // A shutdown cancels the statement; the client gets the reason of the shutdown instead.
     RETURN_IF_ERROR(stream_.GetInterruptReason());
+    // A disconnect cancels the statement too. Later transactions of the pipeline must not commit.
+    if (status.GetCode() == StatusCode::kQueryCanceled && stream_.HasPeerClosed()) return status;
     SendReport(BackendType::kErrorResponse, "ERROR", status.GetFields());
     is_skipping_to_sync_ = !ends_cycle;
     has_refused_write_ = status.GetCode() == StatusCode::kReadOnlySqlTransaction;

@@ -58,6 +58,7 @@ class MessageStream {
   ClientStream& GetClientStream() { return socket_; }
   bool IsChannel() const { return socket_.IsChannel(); }
   bool IsReadable() const { return is_readable_; }
+  bool HasPeerClosed() const { return has_peer_closed_; }
   bool IsEncrypted() const { return socket_.IsEncrypted(); }
   const Status& GetInterruptReason() const { return interrupt_reason_; }
   // A wait that passes `deadline` fails with kQueryCanceled.

@@ -94,7 +94,9 @@ Result<bool> CopyReader::ReadRow() {
   }
   ASSIGN_OR_RETURN(const bool has_line, ReadLine());
   if (!has_line) return false;
-  if (line_ == kEndOfDataMarker) {
+  const bool has_line_ending = line_.data() + line_.size() != buffer_.data() + line_offset_;
+  // In CSV, the marker's text without a line ending is a value.
+  if (line_ == kEndOfDataMarker && (has_line_ending || !format_.is_csv)) {
     // PostgreSQL discards what follows the marker. Rows there would be lost without a message.
     for (;;) {
       ASSIGN_OR_RETURN(const bool has_trailing_line, ReadLine());

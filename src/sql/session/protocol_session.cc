@@ -7,6 +7,8 @@
 
 #include "base/interrupt_scope.h"
 #include "engine/keyspace.h"
+#include "sql/analyzer/user_type_coercion.h"
+#include "sql/routines/value_converter.h"
 #include "sql/session/simple_query.h"
 #include "sql/session/statement_runner.h"
 #include "sql/session/temporary_objects.h"
@@ -30,6 +32,11 @@ Status CheckFormatCodes(std::span<const int16_t> formats) {
 size_t GetResultColumnCount(const PreparedStatement& statement) {
   const auto& plan = statement.GetPlan();
   return plan && plan->returns_rows ? plan->result_columns.size() : 0;
+}
+
+// Does not depend on the version of `type`: a composite type can gain a field of a domain.
+bool CanContainDomain(const Type& type) {
+  return IsUserDefinedType(type) && type.descriptor->kind != TypeKind::kEnum;
 }
 
 class ProtocolSession final : public Session, private InterruptSource {
@@ -301,15 +308,26 @@ class ProtocolSession final : public Session, private InterruptSource {
       return BindParameters(request, types, portal);
     }
     context_->ReportActive(statement.GetParsed());
-    const auto bind = [&]() -> Status {
+    if (!request.is_executed_next && !IsResumable(*statement.GetPlan())) {
+      RETURN_IF_ERROR(statement.Analyze(*context_));
+      return BindParameters(request, statement.GetParameterTypes(), portal);
+    }
+    const auto bind_parameters = [&]() -> Status {
       RETURN_IF_ERROR(statement.UpdatePlan(*context_));  // An enum can have gained a label.
-      RETURN_IF_ERROR(BindParameters(request, statement.GetParameterTypes(), portal));
+      return BindParameters(request, statement.GetParameterTypes(), portal);
+    };
+    // A domain check that reads a table must not take the query's snapshot before its locks.
+    const bool binds_before_query =
+        std::ranges::any_of(statement.GetParameterTypes(), CanContainDomain);
+    if (binds_before_query) {
+      RETURN_IF_ERROR(ScopedStatement(*context_).BeginAnalysis());
+      RETURN_IF_ERROR(bind_parameters());
+    }
+    const auto bind = [&]() -> Status {
+      if (!binds_before_query) RETURN_IF_ERROR(bind_parameters());
       return statement.LockAndAuthorize(*context_);
     };
-    if (request.is_executed_next) return portal.StartQuery(bind);
-    if (IsResumable(*statement.GetPlan())) return portal.StartCursor(bind);
-    RETURN_IF_ERROR(statement.Analyze(*context_));
-    return BindParameters(request, statement.GetParameterTypes(), portal);
+    return request.is_executed_next ? portal.StartQuery(bind) : portal.StartCursor(bind);
   }
 
   static Status CheckBindRequest(const BindRequest& request, const PreparedStatement& statement) {
@@ -355,6 +373,25 @@ class ProtocolSession final : public Session, private InterruptSource {
         RETURN_IF_ERROR(ParseText(evaluation, types[i], bytes, value));
       }
       portal.parameters[i] = value.CopyTo(portal.arena);
+    }
+    return std::ranges::any_of(types, CanContainDomain) ? CheckParameterDomains(portal)
+                                                        : MakeOkStatus();
+  }
+
+  // Covers NULL, and the parameters that the execution does not evaluate.
+  Status CheckParameterDomains(const Portal& portal) {
+    ScopedStatement statement(*context_);
+    RETURN_IF_ERROR(statement.Begin());
+    RoutineHost& host = context_->GetRoutineHost();
+    Arena arena;
+    ValueConverter converter(arena);
+    for (size_t i = 0; i < portal.bound_types.size(); ++i) {
+      const Type& type = portal.bound_types[i];
+      const Value& value = portal.parameters[i];
+      if (!HasDomainConstraints(context_->GetCatalog(), type)) continue;
+      if (!value.IsNull())
+        RETURN_IF_ERROR(converter.CheckNestedDomains(host, value, GetBaseType(type)));
+      RETURN_IF_ERROR(converter.CheckDomain(host, value, type));
     }
     return MakeOkStatus();
   }
