@@ -25,9 +25,8 @@ the same rows.
 
 An independent model tester (fleet fixes) broke the first fix twice. It took an absent row for proof that nothing was deleted, which is
 wrong for a repository of 0.2.0 (`payments/reconcile_misses_outcome_deleted_by_previous_release`). It chose the newest outcome by uptime, so
-a backward clock step lowered the bound (`payments/clock_step_lowers_outcome_expiry_bound`). The bound is now a maximum. Each time in it is
-limited to that of its deletion, so that a forward step does not stay in it; a clock that steps back by more than the retention before a
-deletion is not covered.
+a backward clock step lowered the bound (`payments/clock_step_lowers_outcome_expiry_bound`). The bound is now a maximum.
+[A later fix](bug-clock-step-hides-expired-commit.md) covers a step before the decision or its deletion.
 
 Another independent model tester (backup fixes) showed that 0.1.0 deletes outcomes without storing an uptime, by which the second fix
 recognized earlier deletions (`payments/reconcile_misses_outcome_deleted_by_first_release`). A prepare or a group of format version 1 now

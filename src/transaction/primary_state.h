@@ -30,6 +30,7 @@ struct PreparedTransaction {
   std::unique_ptr<LockOwner> owner;
   std::optional<uint64_t> assigned_id;  // By AssignTransactionId.
   bool is_restored = false;             // Its reserved rows can be absent from the row cache.
+  std::optional<MonotonicTime> monotonic_prepare_time;  // Unless it is restored.
 };
 
 // The open external transactions and their slots. Thread-safe.

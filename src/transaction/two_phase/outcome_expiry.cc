@@ -172,12 +172,14 @@ Status OutcomeExpiry::DeleteExpiredOutcomes(PrimaryState& primary) {
     if (row_count == kSweepBatchRowCount) {
       next_key_ = cursor->GetKey();
     } else if (sweep_uptime_ - outcome.uptime > retention_) {
+      if (keyspace == kOutcomeKeyspace) {
+        // The bound must cover every deleted decision, and a future bound would make every new
+        // prepare too old. So the outcome stays until the clock has reached its time.
+        if (outcome.decided_at > clock_.GetWallTime()) continue;
+        record.decision_time_bound =
+            std::max(record.decision_time_bound, AddClockMargin(outcome.decided_at));
+      }
       AppendMutation(deletions, {MutationType::kDelete, cursor->GetKey()});
-      if (keyspace != kOutcomeKeyspace) continue;
-      // A decision under a clock that was far ahead must not stay in the bound.
-      record.decision_time_bound =
-          std::max(record.decision_time_bound,
-                   AddClockMargin(std::min(outcome.decided_at, clock_.GetWallTime())));
     } else if (keyspace == kCommitOutcomeKeyspace) {
       break;  // Ids ascend with time, so the later rows can wait for another sweep.
     }
