@@ -23,7 +23,7 @@ None. Reading ahead to the commit would delay every large transaction, because a
 
 ## Cost
 
-The consumer must resume or, after such a rename, start from a copy. A stream that is resumed within the transaction also fails for a rename of another table.
+The consumer must resume or, after such a rename, start from a copy.
 
 ## Tests
 

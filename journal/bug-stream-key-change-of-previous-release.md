@@ -16,8 +16,7 @@ Releases 0.1.0 and 0.2.0 remove the scale or length of a primary key without the
 
 The command fails at a definition that removes the modifier within one keyspace.
 
-Open: those releases store no earlier definition at that change. A stream that starts after its commit, and after the table's previous definition in the
-log, has only the later one and cannot detect it.
+Those releases store no earlier definition at that change, so a resumed stream needs [a later fix](bug-resume-token-lacks-key-modifiers.md).
 
 ## Failed attempts
 
@@ -30,4 +29,4 @@ A consumer that matches keys by their text must start from a copy.
 
 ## Tests
 
-`restores/stream_key_changes_under_previous_release`. `restores/resumed_stream_misses_key_change_of_previous_release` is open.
+`restores/stream_key_changes_under_previous_release`.

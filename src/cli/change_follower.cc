@@ -1,5 +1,7 @@
 #include "cli/change_follower.h"
 
+#include <absl/strings/str_join.h>
+
 #include <algorithm>
 #include <set>
 
@@ -36,24 +38,41 @@ class ChangeFollower {
     RETURN_IF_ERROR(ResolveStartingPoint());
     const std::chrono::seconds timeout(options_.timeout_seconds);
     std::set<size_t> refusing_address_indexes;
+    Status refusal;  // The last error of those nodes.
+    bool is_refusal_reported = false;
     for (size_t address_index = 0, failure_count = 0;;) {
       const std::string& address = addresses_[address_index];
       Status status = next_index_ == LogIndex{} ? StartStream(address) : ReadBatch(address);
       if (status.IsOk()) {
         refusing_address_indexes.clear();
+        is_refusal_reported = false;
         failure_count = 0;
         continue;
       }
+      if (is_writing_) return AddNextIndex(std::move(status));
       const StatusCode code = status.GetCode();
-      if (code != StatusCode::kConnectionFailure && code != StatusCode::kCannotConnectNow)
+      if (code != StatusCode::kConnectionFailure && code != StatusCode::kCannotConnectNow) {
         refusing_address_indexes.insert(address_index);
+        refusal = status;
+      }
       // One node that does not answer can use up the timeout, so every node is asked.
       ++failure_count;
-      if (is_writing_ || refusing_address_indexes.size() >= addresses_.size() ||
-          (failure_count >= addresses_.size() &&
-           GetSystemMonotonicTime() >= progress_time_ + timeout)) {
-        if (next_index_ == LogIndex{}) return status;
-        return std::move(status).WithDetail(fmt::format("The next index is {}.", next_index_));
+      if (refusing_address_indexes.size() == addresses_.size())
+        return AddNextIndex(std::move(refusal));
+      if (failure_count >= addresses_.size()) {
+        if (GetSystemMonotonicTime() >= progress_time_ + timeout) {
+          if (refusing_address_indexes.empty()) return AddNextIndex(std::move(status));
+          return AddNextIndex(std::move(refusal))
+              .WithHint(fmt::format(
+                  "These nodes are unavailable, and may be able to continue the stream: {}.",
+                  FormatOtherAddresses(refusing_address_indexes)));
+        }
+        if (refusing_address_indexes.size() * 2 > addresses_.size() &&
+            !std::exchange(is_refusal_reported, true)) {
+          fmt::print(stderr, "tallydb: warning: {}; waiting for {} until --timeout {} expires\n",
+                     refusal.GetMessage(), FormatOtherAddresses(refusing_address_indexes),
+                     options_.timeout_seconds);
+        }
       }
       address_index = (address_index + 1) % addresses_.size();
       SleepFor(kPollInterval);
@@ -61,6 +80,19 @@ class ChangeFollower {
   }
 
  private:
+  Status AddNextIndex(Status status) const {
+    if (next_index_ == LogIndex{}) return status;
+    return std::move(status).WithDetail(fmt::format("The next index is {}.", next_index_));
+  }
+
+  std::string FormatOtherAddresses(const std::set<size_t>& excluded_indexes) const {
+    std::vector<std::string> addresses;
+    for (size_t index = 0; index < addresses_.size(); ++index) {
+      if (!excluded_indexes.contains(index)) addresses.push_back(addresses_[index]);
+    }
+    return absl::StrJoin(addresses, ", ");
+  }
+
   Status ResolveStartingPoint() {
     if (!options_.resume_token.empty()) {
       ASSIGN_OR_RETURN(token_, ParseResumeToken(options_.resume_token));
@@ -104,7 +136,13 @@ class ChangeFollower {
     formatter_.emplace(LogFormat::kJson, /*is_resumed=*/requested_index_.has_value());
     RETURN_IF_ERROR(formatter_->LoadCatalog(*state.snapshot, first_index));
     RETURN_IF_ERROR(formatter_->EnableChunkCheck(*state.snapshot, state.applied_index));
-    if (token_ && !formatter_->RestoreState(token_->formatter_state))
+    if (options_.first_index.value_or(1) > 1) formatter_->MarkKeysUnknown();
+    if (const Result<NodeReport> report = client_.GetReport(address);
+        report.IsOk() && GroupFormat{report->group_format} >= GroupFormat::kVersion3) {
+      RETURN_IF_ERROR(
+          formatter_->SetFinalizedIndex(*state.snapshot, LogIndex{report->last_log_index}));
+    }
+    if (token_ && !formatter_->RestoreState(token_->formatter_state, token_->definition_state))
       return MakeError(StatusCode::kInvalidParameterValue, "the resume token is malformed");
     if (!requested_index_ && first_index > LogIndex{1}) {
       const auto batch = backup::ReadRemoteEntries(client_.GetTransport(), address, first_index);
@@ -144,7 +182,8 @@ class ChangeFollower {
                                                  entry.GetChecksum(),
                                                  "the resume token and the group"));
       }
-      const ResumeToken token{next_index_, entry.GetChecksum(), formatter_->EncodeState()};
+      ResumeToken token{next_index_, entry.GetChecksum(), formatter_->EncodeState()};
+      const std::string chunk_state = formatter_->EncodeChunkState();
       ASSIGN_OR_RETURN(const bool is_complete, formatter_->AppendEntry(entry, lines));
       if (!is_complete) {
         return MakeError(StatusCode::kObjectNotInPrerequisiteState,
@@ -153,6 +192,8 @@ class ChangeFollower {
       }
       RETURN_IF_ERROR(formatter_->GetDefinitionStatus());
       if (!lines.empty()) {
+        // With this entry's key modifiers, a resumed stream prints the entry with the same keys.
+        token.definition_state = formatter_->EncodeDefinitionState(chunk_state);
         lines.insert(lines.find('\n') - 1,
                      fmt::format(R"(,"resume_token":"{}")", FormatResumeToken(token)));
       }

@@ -9,10 +9,6 @@
 namespace tallydb {
 namespace {
 
-// The flags of a large write in the result of EncodeState.
-constexpr uint64_t kHasFirstChunkFlag = 1;
-constexpr uint64_t kLacksDefinitionsFlag = 2;
-
 // True for the records with which a group maintains itself.
 bool IsInternalRecord(const GroupRecord& record) {
   if (record.type == GroupRecordType::kComparisonPoint) return true;
@@ -21,12 +17,17 @@ bool IsInternalRecord(const GroupRecord& record) {
   return mutation && reader.IsAtEnd() && GetKeyspace(mutation->key) == kGroupStateKeyspace;
 }
 
+bool HasCatalogMutation(std::string_view mutation_list) {
+  for (ByteReader reader(mutation_list); const auto mutation = ReadMutation(reader);) {
+    if (GetKeyspace(mutation->key) == kCatalogKeyspace) return true;
+  }
+  return false;
+}
+
 Result<bool> ChangesCatalog(const LogEntry& entry) {
   bool changes_catalog = false;
   RETURN_IF_ERROR(VisitRecords(entry, [&](const GroupRecord& record) {
-    ByteReader reader(record.mutation_list);
-    while (const std::optional<Mutation> mutation = ReadMutation(reader))
-      changes_catalog |= GetKeyspace(mutation->key) == kCatalogKeyspace;
+    changes_catalog |= HasCatalogMutation(record.mutation_list);
     return MakeOkStatus();
   }));
   return changes_catalog;
@@ -66,6 +67,18 @@ Status LogFormatter::EnableChunkCheck(const EngineSnapshot& snapshot, LogIndex a
   return MakeOkStatus();
 }
 
+Status LogFormatter::SetFinalizedIndex(const EngineSnapshot& snapshot, LogIndex index) {
+  bool has_prepared_ddl = false;
+  RETURN_IF_ERROR(VisitKeyspace(
+      snapshot, kPreparedKeyspace, [&](std::string_view, std::string_view value) -> Status {
+        ASSIGN_OR_RETURN(const PrepareRecord prepare, DecodePrepareRecord(value));
+        has_prepared_ddl |= HasCatalogMutation(prepare.mutation_list);
+        return MakeOkStatus();
+      }));
+  if (!has_prepared_ddl) finalized_index_ = index;
+  return MakeOkStatus();
+}
+
 std::string LogFormatter::EncodeState() const {
   std::string state;
   AppendVarint(state, is_resumed_ ? 1 : 0);
@@ -73,14 +86,56 @@ std::string LogFormatter::EncodeState() const {
     AppendVarint(state, ToInteger(id.epoch));
     AppendVarint(state, ToInteger(id.index));
     AppendVarint(state, write.chunk_count);
-    AppendVarint(state, (write.has_first_chunk ? kHasFirstChunkFlag : 0) |
-                            (write.lacks_definitions ? kLacksDefinitionsFlag : 0));
+    AppendVarint(state, write.has_first_chunk ? 1 : 0);
     AppendVarint(state, write.is_prepared ? 1 : 0);
   }
   return state;
 }
 
-bool LogFormatter::RestoreState(std::string_view state) {
+std::string LogFormatter::EncodeChunkState() const {
+  std::string state;
+  for (const auto& [id, write] : large_writes_) {
+    AppendVarint(state, write.has_unknown_rows ? 1 : 0);
+    AppendVarint(state, write.keyspaces.size());
+    for (const KeyspaceId keyspace : write.keyspaces) AppendVarint(state, ToInteger(keyspace));
+  }
+  return state;
+}
+
+std::string LogFormatter::EncodeDefinitionState(std::string_view chunk_state) const {
+  std::string state;
+  AppendVarint(state, has_unknown_keys_ ? 1 : 0);
+  AppendVarint(state, records_.GetKeyModifiers().size());
+  for (const auto& [column, modifier] : records_.GetKeyModifiers()) {
+    AppendVarint(state, ToInteger(column.first));
+    AppendVarint(state, column.second);
+    AppendVarint(state, static_cast<uint32_t>(modifier));
+  }
+  state += chunk_state;
+  if (state.find_first_not_of('\0') == std::string::npos) state.clear();  // Only default values.
+  return state;
+}
+
+bool LogFormatter::RestoreDefinitionState(std::string_view state) {
+  if (state.empty()) return true;
+  ByteReader reader(state);
+  has_unknown_keys_ = reader.ReadVarint() != 0;
+  sql::KeyModifiers modifiers;
+  for (uint64_t count = reader.ReadVarint(); count > 0 && !reader.HasFailed(); --count) {
+    const auto keyspace = static_cast<KeyspaceId>(reader.ReadVarint());
+    const auto column_index = static_cast<uint16_t>(reader.ReadVarint());
+    modifiers[{keyspace, column_index}] = static_cast<int32_t>(reader.ReadVarint());
+  }
+  records_.SetKeyModifiers(std::move(modifiers));
+  for (auto& [id, write] : large_writes_) {
+    write.has_unknown_rows = reader.ReadVarint() != 0;
+    for (uint64_t count = reader.ReadVarint(); count > 0 && !reader.HasFailed(); --count)
+      write.keyspaces.insert(static_cast<KeyspaceId>(reader.ReadVarint()));
+  }
+  return !reader.HasFailed() && reader.IsAtEnd();
+}
+
+bool LogFormatter::RestoreState(std::string_view state, std::string_view definition_state) {
   ByteReader reader(state);
   is_resumed_ = reader.ReadVarint() != 0;
   large_writes_.clear();
@@ -88,13 +143,10 @@ bool LogFormatter::RestoreState(std::string_view state) {
     const LargeWriteId id{Epoch{reader.ReadVarint()}, LogIndex{reader.ReadVarint()}};
     LargeWrite& write = large_writes_[id];
     write.chunk_count = static_cast<uint32_t>(reader.ReadVarint());
-    const uint64_t flags = reader.ReadVarint();
-    write.has_first_chunk = (flags & kHasFirstChunkFlag) != 0;
-    write.lacks_definitions = (flags & kLacksDefinitionsFlag) != 0;
-    if (write.lacks_definitions) write.keyspaces.reset();
+    write.has_first_chunk = reader.ReadVarint() != 0;
     write.is_prepared = reader.ReadVarint() != 0;
   }
-  return !reader.HasFailed();
+  return !reader.HasFailed() && RestoreDefinitionState(definition_state);
 }
 
 Status LogFormatter::WriteOpenTransactions(const EngineSnapshot& snapshot,
@@ -106,6 +158,7 @@ Status LogFormatter::WriteOpenTransactions(const EngineSnapshot& snapshot,
   const auto write_record = [&](const GroupRecord& record) {
     std::string line;
     RETURN_IF_ERROR(records.AppendRecord(record, line));
+    records_.SetKeyModifiers(records.GetKeyModifiers());
     return write_output(line);
   };
   std::map<LargeWriteId, std::string> prepared_mutations;
@@ -178,6 +231,8 @@ Result<bool> LogFormatter::AppendEntry(const LogEntry& entry, std::string& outpu
     if (definition_status_.IsOk()) definition_status_ = std::move(status);
     return MakeOkStatus();
   }));
+  // From here on the table history has every modifier, so the resume token stays short.
+  if (entry.GetIndex() > finalized_index_) records_.EraseRedundantKeyModifiers();
   return is_complete;
 }
 
@@ -199,10 +254,8 @@ Status LogFormatter::SkipEntry(const LogEntry& entry) {
 Status LogFormatter::CheckChunkDefinitions(LogIndex index, LargeWriteId id) {
   const RecordSummary& summary = records_.GetLastRecordSummary();
   LargeWrite& write = large_writes_[id];
-  write.lacks_definitions |= !summary.chunk_keyspaces.empty();
   write.has_unknown_rows |= summary.has_unknown_rows;
-  if (write.keyspaces)
-    write.keyspaces->insert(summary.chunk_keyspaces.begin(), summary.chunk_keyspaces.end());
+  write.keyspaces.insert(summary.chunk_keyspaces.begin(), summary.chunk_keyspaces.end());
   // A snapshot has the definitions of a transaction that it has committed, so this one was aborted.
   if (!summary.has_unknown_rows || !snapshot_index_ ||
       (index <= *snapshot_index_ && !open_snapshot_writes_.contains(id)))
@@ -218,16 +271,20 @@ Status LogFormatter::CheckCommittedDefinitions(LogIndex index,
                                                const std::optional<LargeWrite>& write) const {
   const sql::DefinitionChanges& changes = records_.GetLastRecordSummary().changes;
   constexpr const char* kCopyHint = "Start a consumer from a new copy, with --follow --from-now.";
-  if (!changes.table_with_changed_key.empty()) {
+  std::string_view table_name = changes.table_with_changed_printed_key;
+  // AppendEntry erases the printed modifiers after finalized_index_.
+  if (table_name.empty() && (has_unknown_keys_ || index > finalized_index_))
+    table_name = changes.table_with_changed_key;
+  if (!table_name.empty()) {
     return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                      "at index {}, an earlier release removed the scale or length of the primary "
                      "key of table {}, which changes the key text of its rows",
-                     index, changes.table_with_changed_key)
+                     index, table_name)
         .WithHint(kCopyHint);
   }
-  if (!write || !write->lacks_definitions) return MakeOkStatus();
+  if (!write) return MakeOkStatus();
   const auto has_chunk_rows = [&](KeyspaceId keyspace) {
-    return !write->keyspaces || write->keyspaces->contains(keyspace);
+    return write->keyspaces.contains(keyspace);
   };
   if (!write->has_unknown_rows && std::ranges::none_of(changes.renamed_keyspaces, has_chunk_rows))
     return MakeOkStatus();

@@ -42,8 +42,18 @@ class LogFormatter {
   void AddUnfinishedWrite(LargeWriteId id) { large_writes_.try_emplace(id); }
   // The state of the large writes of which the reader has lines.
   std::string EncodeState() const;
-  // Continues the stream that had this result of EncodeState. Returns false if it is malformed.
-  bool RestoreState(std::string_view state);
+  // What GetDefinitionStatus needs to know of the chunks of those writes.
+  std::string EncodeChunkState() const;
+  // Adds the key modifiers to a result of EncodeChunkState. The result can be empty.
+  std::string EncodeDefinitionState(std::string_view chunk_state) const;
+  // Continues the stream that had these results of EncodeState and EncodeDefinitionState. Returns
+  // false if one is malformed.
+  bool RestoreState(std::string_view state, std::string_view definition_state);
+  // For a reader that has lines of another stream, and so can have keys of any table.
+  void MarkKeysUnknown() { has_unknown_keys_ = true; }
+  // No release before 0.3.0 has written an entry after `index`. Has no effect if `snapshot` has
+  // prepared DDL, which can be from such a release and commit later.
+  Status SetFinalizedIndex(const EngineSnapshot& snapshot, LogIndex index);
   // Renders the selected prepares of `snapshot`, and the selected chunks of all its prepares.
   // AppendEntry does not repeat them.
   Status WriteOpenTransactions(const EngineSnapshot& snapshot, const OpenTransactionFilter& filter,
@@ -63,13 +73,13 @@ class LogFormatter {
     uint32_t chunk_count = 0;  // The number of the next chunk to render.
     bool has_first_chunk = false;
     bool is_prepared = false;
-    // A chunk had no schema_mutations: its transaction has no DDL, or release 0.1.0 logged it.
-    bool lacks_definitions = false;
+    // These two describe the chunks without schema_mutations: their transaction has no DDL, or
+    // release 0.1.0 logged them.
     bool has_unknown_rows = false;
-    // Those of such chunks; nullopt if an earlier command has rendered some.
-    std::optional<std::set<KeyspaceId>> keyspaces = std::set<KeyspaceId>();
+    std::set<KeyspaceId> keyspaces;
   };
 
+  bool RestoreDefinitionState(std::string_view state);
   // These two check the last rendered record.
   Status CheckChunkDefinitions(LogIndex index, LargeWriteId id);
   Status CheckCommittedDefinitions(LogIndex index, const std::optional<LargeWrite>& write) const;
@@ -82,6 +92,8 @@ class LogFormatter {
   std::set<std::string> rendered_gids_;              // By WriteOpenTransactions, and undecided.
   std::optional<LogIndex> snapshot_index_;           // These two are from EnableChunkCheck.
   std::set<LargeWriteId> open_snapshot_writes_;
+  bool has_unknown_keys_ = false;
+  LogIndex finalized_index_{UINT64_MAX};
   Status definition_status_;
 };
 

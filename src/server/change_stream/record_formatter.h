@@ -34,6 +34,9 @@ class RecordFormatter {
   // Call in log order.
   Status AppendRecord(const GroupRecord& record, std::string& output, bool is_incomplete = false);
   const RecordSummary& GetLastRecordSummary() const { return summary_; }
+  const sql::KeyModifiers& GetKeyModifiers() const { return rows_.GetKeyModifiers(); }
+  void SetKeyModifiers(sql::KeyModifiers modifiers) { rows_.SetKeyModifiers(std::move(modifiers)); }
+  void EraseRedundantKeyModifiers() { rows_.EraseRedundantKeyModifiers(); }
 
  private:
   Status AppendRows(const GroupRecord& record, std::string& output);

@@ -13,6 +13,9 @@ struct ResumeToken {
   LogIndex index{};
   uint64_t entry_checksum = 0;
   std::string formatter_state;  // LogFormatter::EncodeState before that entry.
+  // LogFormatter::EncodeDefinitionState for that entry. Release 0.2.0 accepts the token only if
+  // this is empty.
+  std::string definition_state;
 };
 
 // The result needs no quoting in JSON or in a shell.

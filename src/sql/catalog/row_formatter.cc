@@ -39,30 +39,71 @@ void AddRowColumns(const Table* table, std::string_view row, FormattedMutation& 
   }
 }
 
+// The key omits the padding and the scale.
+bool HasPaddingOrScale(TypeId type) { return type == TypeId::kBpchar || type == TypeId::kNumeric; }
+
+bool ModifiesKeyText(const Type& type) {
+  return type.modifier != kNoTypeModifier &&
+         (type.id == TypeId::kBpchar ||
+          (type.id == TypeId::kNumeric && GetModifierScale(type.modifier) > 0));
+}
+
+int32_t GetKeyModifier(const Table& table, int column_index, const KeyModifiers& modifiers) {
+  const int32_t modifier = table.columns[column_index].type.modifier;
+  const auto printed = modifiers.find({table.keyspace, column_index});
+  // Two modifiers of one keyspace differ at most in the precision.
+  const bool uses_printed_modifier =
+      printed != modifiers.end() &&
+      (modifier == kNoTypeModifier || printed->second == kNoTypeModifier);
+  return uses_printed_modifier ? printed->second : modifier;
+}
+
+void RecordKeyModifiers(const Table& table, const Index& index, const FormattedMutation& put,
+                        KeyModifiers& modifiers) {
+  for (const IndexColumn& column : index.columns) {
+    const Type& type = table.columns[column.column_index].type;
+    if (ModifiesKeyText(type) || (HasPaddingOrScale(type.id) && type.modifier == kNoTypeModifier &&
+                                  !put.key_columns.empty()))
+      modifiers.try_emplace({table.keyspace, column.column_index}, type.modifier);
+  }
+}
+
+// Applies the committed definition `table` to `modifiers`.
+void UpdateKeyModifiers(const Table& table, KeyModifiers& modifiers, DefinitionChanges& changes) {
+  for (int i = 0; i < std::ssize(table.columns); ++i) {
+    const auto printed = modifiers.find({table.keyspace, i});
+    if (printed == modifiers.end() || printed->second == kNoTypeModifier) continue;
+    printed->second = table.columns[i].type.modifier;
+    if (printed->second == kNoTypeModifier && !table.columns[i].is_dropped)
+      changes.table_with_changed_printed_key = table.FormatStreamName();
+  }
+}
+
 void AddKeyColumns(const Table& table, const Index& index, std::string_view key,
-                   FormattedMutation& output) {
+                   const KeyModifiers& modifiers, FormattedMutation& output) {
   key.remove_prefix(kKeyspacePrefixSizeBytes);
   Arena arena;
   for (const IndexColumn& column : index.columns) {
     Value value;
     const Type& type = table.columns[column.column_index].type;
     if (!DecodeKeyValue(key, type.id, arena, value).IsOk()) return;
-    // The key omits the padding and the scale.
-    if (type.id == TypeId::kBpchar || type.id == TypeId::kNumeric)
-      std::ignore = ApplyTypeModifier(type.modifier, /*is_explicit_cast=*/false, arena, value);
+    if (HasPaddingOrScale(type.id)) {
+      std::ignore = ApplyTypeModifier(GetKeyModifier(table, column.column_index, modifiers),
+                                      /*is_explicit_cast=*/false, arena, value);
+    }
     AddColumn(&table, column.column_index, value, output);
   }
 }
 
 // Equal keys can have different texts, as 1.5 and 1.50 do, and a delete has only the stored key.
 void AddKeyIfDifferent(const Table& table, const Index& index, std::string_view key,
-                       FormattedMutation& output) {
+                       const KeyModifiers& modifiers, FormattedMutation& output) {
   if (std::ranges::all_of(index.columns, [&](const IndexColumn& column) {
         return IsKeyEncodingLossless(table.columns[column.column_index].type.id);
       }))
     return;
   FormattedMutation deletion;
-  AddKeyColumns(table, index, key, deletion);
+  AddKeyColumns(table, index, key, modifiers, deletion);
   if (std::ranges::any_of(deletion.columns, [&](const FormattedColumn& column) {
         return std::ranges::count(output.columns, column) == 0;
       }))
@@ -130,11 +171,9 @@ void AddDefinitionChanges(const Table& old_table, const Table& table, Definition
 }  // namespace
 
 bool ChangesStreamKey(const Table& old_table, int column_index, const Type& new_type) {
-  const Type& old_type = old_table.columns[column_index].type;
   return old_table.primary_key && old_table.primary_key->HasColumn(column_index) &&
-         old_type.modifier != kNoTypeModifier && new_type.modifier == kNoTypeModifier &&
-         (old_type.id == TypeId::kBpchar ||
-          (old_type.id == TypeId::kNumeric && GetModifierScale(old_type.modifier) > 0));
+         ModifiesKeyText(old_table.columns[column_index].type) &&
+         new_type.modifier == kNoTypeModifier;
 }
 
 Status RowFormatter::LoadCatalog(const EngineSnapshot& snapshot, LogIndex first_index,
@@ -178,14 +217,30 @@ Result<DefinitionChanges> RowFormatter::ApplyDefinitions(std::string_view mutati
     if (is_committed) {
       if (const Table* old_table = FindTable(table.keyspace))
         AddDefinitionChanges(*old_table, table, changes);
+      UpdateKeyModifiers(table, key_modifiers_, changes);
       logged_keyspaces_.insert(table.keyspace);
     }
     RegisterTable(std::move(table), is_committed ? tables_ : uncommitted_tables_);
   }
+  if (!is_committed || key_modifiers_.empty()) return changes;
+  for (ByteReader reader(mutation_list); const auto mutation = ReadMutation(reader);) {
+    if (mutation->type != MutationType::kDropKeyspace) continue;
+    const KeyspaceId keyspace = GetKeyspace(mutation->key);
+    std::erase_if(key_modifiers_, [&](const auto& entry) { return entry.first.first == keyspace; });
+  }
   return changes;
 }
 
-FormattedMutation RowFormatter::Format(const Mutation& mutation) const {
+void RowFormatter::EraseRedundantKeyModifiers() {
+  std::erase_if(key_modifiers_, [&](const auto& entry) {
+    const auto [keyspace, column_index] = entry.first;
+    const auto table = tables_.find(keyspace);
+    return table == tables_.end() || column_index >= std::ssize(table->second->columns) ||
+           table->second->columns[column_index].type.modifier == entry.second;
+  });
+}
+
+FormattedMutation RowFormatter::Format(const Mutation& mutation) {
   using Target = FormattedMutation::Target;
   const KeyspaceId keyspace = GetKeyspace(mutation.key);
   if (keyspace == kCatalogKeyspace) return FormatDefinition(mutation);
@@ -204,9 +259,10 @@ FormattedMutation RowFormatter::Format(const Mutation& mutation) const {
     output.row_id =
         absl::BytesToHexString(std::string(mutation.key.substr(kKeyspacePrefixSizeBytes)));
   } else if (mutation.type == MutationType::kDelete) {
-    AddKeyColumns(*table, *table->primary_key, mutation.key, output);
+    AddKeyColumns(*table, *table->primary_key, mutation.key, key_modifiers_, output);
   } else {
-    AddKeyIfDifferent(*table, *table->primary_key, mutation.key, output);
+    AddKeyIfDifferent(*table, *table->primary_key, mutation.key, key_modifiers_, output);
+    RecordKeyModifiers(*table, *table->primary_key, output, key_modifiers_);
   }
   return output;
 }

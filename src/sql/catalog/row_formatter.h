@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -36,9 +37,15 @@ struct FormattedMutation {
 
 // What ApplyDefinitions has changed in tables that keep their keyspace.
 struct DefinitionChanges {
-  std::vector<KeyspaceId> renamed_keyspaces;  // The table or one of its columns has another name.
-  std::string table_with_changed_key;         // Empty unless ChangesStreamKey holds for a table.
+  std::vector<KeyspaceId> renamed_keyspaces;   // The table or one of its columns has another name.
+  std::string table_with_changed_key;          // Empty unless ChangesStreamKey holds for a table.
+  std::string table_with_changed_printed_key;  // Its key has lost a modifier of KeyModifiers.
 };
+
+// The type modifiers that have determined the key text of a put, by keyspace and column index.
+// Later keys use them too, because releases before 0.3.0 remove a modifier without storing the
+// earlier definition.
+using KeyModifiers = std::map<std::pair<KeyspaceId, int>, int32_t>;
 
 // The change stream takes the padding and the scale of a primary key from the column's modifier, so
 // its consumers need the rows again if that is removed.
@@ -58,7 +65,11 @@ class RowFormatter {
   // `is_committed`.
   Status BeginTransaction(std::string_view mutation_list);
   Result<DefinitionChanges> ApplyDefinitions(std::string_view mutation_list, bool is_committed);
-  FormattedMutation Format(const Mutation& mutation) const;
+  FormattedMutation Format(const Mutation& mutation);
+  const KeyModifiers& GetKeyModifiers() const { return key_modifiers_; }
+  void SetKeyModifiers(KeyModifiers modifiers) { key_modifiers_ = std::move(modifiers); }
+  // Erases those that equal the modifier in the table's definition.
+  void EraseRedundantKeyModifiers();
   // True if the catalog row `definition` is formatted with a previous_name.
   bool RenamesTable(const Mutation& definition) const;
 
@@ -75,6 +86,7 @@ class RowFormatter {
   // Those whose definition is from the log. One from the snapshot can have later columns, because
   // release 0.2.0 kept no earlier definition at ADD COLUMN.
   std::set<KeyspaceId> logged_keyspaces_;
+  KeyModifiers key_modifiers_;
   // Of the current transaction.
   TableMap uncommitted_tables_;
   absl::flat_hash_map<ObjectId, std::string> previous_names_;

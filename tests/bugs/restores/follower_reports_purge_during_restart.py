@@ -36,4 +36,6 @@ with open_group(17400, 3, ["memory_budget_mb=256", "log_segment_size_mb=1"]) as 
         group.start_node(index)
     wait_until(lambda: follower.poll() is not None or path.read_text())
     check_equal("exit code and error of the follower", (follower.poll(), path.with_suffix(".stderr").read_text()), (None, ""))
+    lines = wait_for_stream(group.connect(), path) or []
+    check_equal("first line of the resumed stream", [(first["index"], first["rows"]) for first in lines[:1]], [(line["index"], line["rows"])])
 exit_with_result()

@@ -2,7 +2,7 @@
 stream deletes the key 1.5 of a row that it has put as 1.50, and does not fail.
 
 Cause: 0.2.0 stores no earlier definition at that change, so the resumed command knows only the later one.
-A follower that fails passes. --control omits the ALTER TABLE.
+The follower must fail before the delete. --control omits the ALTER TABLE.
 """
 import json
 import os
@@ -37,6 +37,5 @@ with open_group(0) as group:
     group.commit_sql("DELETE FROM prices")
     require_result(wait_until(lambda: not replica.query_rows("TABLE prices")), "the replica lags")
     delete_key, _ = find_row("delete", "--resume", line["resume_token"])
-    if delete_key is not None:
-        check_equal("key of the delete", delete_key, put_key)
+    check_equal("key of the delete", delete_key, put_key if IS_CONTROL else None)
 exit_with_result()

@@ -3,7 +3,7 @@ an earlier put as 1.50, and that of the row's later delete or update as 1.5, so 
 
 Cause: AddKeyColumns (src/sql/catalog/row_formatter.cc) applies the column's current modifier, and only this release
 rewrites the table when that is removed.
-A command that fails and names the table passes. --control omits the ALTER TABLE.
+The command must fail and name the table. --control omits the ALTER TABLE.
 """
 import json
 import os
@@ -27,6 +27,8 @@ with open_group(0) as group:
     keys = set()
     for row in (row for line in lines for row in json.loads(line)["rows"] if row["table"] == "prices"):
         (keys.add if row["operation"] == "put" else keys.discard)(row.get("key", row["values"])["id"])
-    if result.returncode == 0 or "primary key of table prices" not in result.stderr:
+    if IS_CONTROL:
         check_equal("keys that the consumer retains", keys, set())
+    else:
+        check_equal("exit code, and the error names the table", (result.returncode, "primary key of table prices" in result.stderr), (1, True))
 exit_with_result()

@@ -4,7 +4,7 @@ name. The command continues, so the consumer lacks the rows.
 
 Cause: the chunks of 0.1.0 have no schema_mutations, on which RecordFormatter::AppendRows
 (src/server/change_stream/record_formatter.cc) relies.
-A follower that fails instead passes. --control commits the DDL before the rows.
+The follower must fail before the first such chunk. --control commits the DDL before the rows.
 """
 import json
 import subprocess
@@ -23,7 +23,7 @@ with open_group(0) as group:
     path = group.root / "stream"
     with open(path, "w") as output:
         follower = subprocess.Popen([EXECUTABLE, "log", "dump", "--follow", "--peer", replica.peer_address,
-                                     "--credentials", group.credentials_path], stdout=output)
+                                     "--credentials", group.credentials_path], stdout=output, stderr=subprocess.PIPE, text=True)
     try:
         require_result(wait_until(lambda: "staging" in path.read_text()), "the stream does not start")
         for table, definition in CASES.items():
@@ -32,12 +32,15 @@ with open_group(0) as group:
                 group.commit_sql(statement)
         group.commit_sql("CREATE TABLE end_marker (id int)")
         require_result(wait_until(lambda: "end_marker" in path.read_text() or follower.poll()), "the stream does not end")
-        has_failed = bool(follower.poll())
+        exit_code = follower.poll()
     finally:
         follower.kill()
-        follower.wait()
+        error_text = follower.communicate()[1]
     tables = [row["table"] for text in path.read_text().split("\n")[:-1] for row in json.loads(text)["rows"] if row["table"] != "pg_catalog"
               and row["operation"] == "put"]
-    if not has_failed:
+    if not IS_CONTROL:
+        check_equal("exit code, and the error names the cause", (exit_code, "rows without a table definition" in error_text), (1, True))
+        check_equal("tables of the printed rows", tables, [])
+    else:
         check_equal("row count by table", {table: tables.count(table) for table in sorted(set(tables))}, dict.fromkeys(sorted(CASES), ROW_COUNT))
 exit_with_result()

@@ -27,9 +27,9 @@ def read_lines(path):
 
 
 def start_follower(path, *arguments):
-    with open(path, "w") as output:
+    with open(path, "w") as output, open(path.with_suffix(".stderr"), "w") as error_output:
         return subprocess.Popen([EXECUTABLE, "log", "dump", "--follow", "--peer", replica.peer_address,
-                                 "--credentials", group.credentials_path, *arguments], stdout=output)
+                                 "--credentials", group.credentials_path, *arguments], stdout=output, stderr=error_output)
 
 
 def has_started(path):
@@ -42,7 +42,11 @@ def has_reached_marker(follower, path, marker):
     require_result(wait_until(lambda: marker in path.read_text() or follower.poll()), "the stream does not end")
     follower.kill()
     follower.wait()
-    return marker in path.read_text()
+    if marker in path.read_text():
+        return True
+    check_equal(f"{marker}: exit code, and the error names the release",
+                (follower.returncode, "release 0.1.0" in path.with_suffix(".stderr").read_text()), (1, True))
+    return False
 
 
 with open_group(0) as group:
@@ -66,8 +70,7 @@ with open_group(0) as group:
         require_result(wait_until(lambda: replica.query_rows(f"SELECT FROM pg_class WHERE relname = '{marker}'")), "the replica lags")
         is_complete = has_reached_marker(follower, path, marker)
         lines = read_lines(path)
-        if table == "plain":
-            check_equal("the first follower passes DDL on another table", is_complete, True)
+        check_equal(f"{table}: the first follower passes only DDL on another table", is_complete, table == "plain")
         if not is_complete:
             position = max(position for position, line in enumerate(lines) if "resume_token" in line)
             is_complete = has_reached_marker(start_follower(path, "--resume", lines[position]["resume_token"]), path, marker)
