@@ -1,0 +1,65 @@
+-- Source paths start at src/sql. A Parse message has the same effect as each PREPARE.
+
+-- case: domain_parameter_is_rounded_in_one_use_only
+-- analyzer/statement_builder.cc Coerce infers the base type, not the domain, so only the first use of $1 is rounded and checked.
+CREATE DOMAIN amount AS numeric(18, 2);
+CREATE TABLE accounts (id int PRIMARY KEY, balance amount);
+CREATE TABLE transfers (amount amount);
+INSERT INTO accounts VALUES (1, 100), (2, 100);
+PREPARE add_transfer AS WITH transfer AS (INSERT INTO transfers VALUES ($1)) UPDATE accounts SET balance = balance + CASE id WHEN 1 THEN -$1 ELSE $1 END;
+EXECUTE add_transfer(7.125);
+SELECT min(balance), max(balance), sum(balance) FROM accounts;
+-- expected: SELECT 1 [('92.87', '107.13', '200.00')]
+-- actual: SELECT 1 [('92.88', '107.13', '200.01')]
+
+-- case: untyped_operand_of_domain_array_ignores_domain
+-- analyzer/user_type_coercion.cc FindPolymorphicType replaces the element's domain by its base type if a call has two polymorphic
+-- arguments, and SelectCommonValueType keeps the array's descriptor without its modifier.
+CREATE DOMAIN amount AS numeric(18, 2);
+CREATE TABLE plans (id int PRIMARY KEY, fees amount[]);
+INSERT INTO plans VALUES (1, '{7.125}'), (2, NULL);
+SELECT fees = '{7.125}', fees @> '{7.125}', array_remove(fees, '7.125'), fees || '{7.125}' FROM plans WHERE id = 1;
+-- expected: SELECT 1 [('t', 't', '{}', '{7.13,7.13}')]
+-- actual: SELECT 1 [('f', 'f', '{7.13}', '{7.13,7.125}')]
+CREATE TABLE copied_plans AS SELECT id, coalesce(fees, '{1.234}') AS fees FROM plans;
+SELECT fees, pg_typeof(fees) FROM copied_plans WHERE id = 2;
+-- expected: SELECT 1 [('{1.23}', 'amount[]')]
+-- actual: SELECT 1 [('{1.234}', 'amount[]')]
+
+-- case: prepared_statement_infers_parameter_types_again
+-- session/prepared_statement.cc UpdatePlan first compiles without the fixed parameter types, and returns the error of that attempt.
+CREATE TABLE holds (amount int, remaining_amount int);
+PREPARE add_hold AS INSERT INTO holds VALUES ($1, $1);
+EXECUTE add_hold(5);
+/* session 2 */ ALTER TABLE holds ALTER amount TYPE bigint;
+EXECUTE add_hold(5);
+-- expected: INSERT 0 1
+-- actual: ERROR 42P08
+
+-- case: prepared_row_result_fails_after_column_change
+-- session/prepared_statement.cc CheckResultIsUnchanged also compares the fields of a composite result, which RowDescription omits.
+CREATE TABLE payments (id int PRIMARY KEY, reference varchar(5));
+INSERT INTO payments VALUES (1, 'a');
+PREPARE list_payments AS SELECT array_agg(ROW(id, reference)) FROM payments;
+PREPARE get_payment AS SELECT payments FROM payments;
+EXECUTE list_payments;
+EXECUTE get_payment;
+/* session 2 */ ALTER TABLE payments ALTER reference TYPE varchar(10), ADD note text;
+EXECUTE list_payments;
+-- expected: SELECT 1 [('{"(1,a)"}',)]
+-- actual: ERROR 0A000
+EXECUTE get_payment;
+-- expected: SELECT 1 [('(1,a,)',)]
+-- actual: ERROR 0A000
+
+-- case: row_field_parameter_is_described_as_text
+-- analyzer/user_type_coercion.cc CoerceRecord converts the value of a parameter that the row constructor has typed as text.
+-- A driver that encodes by the described type, such as asyncpg, refuses a number, and another use of the parameter is text.
+CREATE TYPE price AS (amount int, currency text);
+PREPARE check_price AS SELECT ROW($1, 'EUR')::price, $1 < '10';
+SELECT parameter_types FROM pg_prepared_statements;
+-- expected: SELECT 1 [('{integer}',)]
+-- actual: SELECT 1 [('{text}',)]
+EXECUTE check_price('9');
+-- expected: SELECT 1 [('(9,EUR)', 't')]
+-- actual: SELECT 1 [('(9,EUR)', 'f')]
