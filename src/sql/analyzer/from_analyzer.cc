@@ -145,7 +145,7 @@ class FromAnalyzer {
     Source* source = MakeLeaf(SourceKind::kVirtualTable, GetRelationAlias(node), columns);
     source->virtual_table = &table;
     RETURN_IF_ERROR(AddSource(source, columns, node.alias));
-    scope_.relations.back().schema_id = table.schema_oid;
+    if (node.alias == nullptr) scope_.relations.back().schema_id = table.schema_oid;
     return {};
   }
 

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <map>
 #include <numeric>
 
 #include "base/fiber.h"
@@ -64,15 +65,78 @@ Status CheckSlotIsGrouped(Scope& scope, SlotIndex slot, int location) {
       location);
 }
 
+// Returns the expression that computes `slot` if it is a USING column in `source`, or null.
+Expression* FindMergedColumnDefinition(const Source* source, SlotIndex slot) {
+  if (source == nullptr || !source->extent.Contains(slot)) return nullptr;
+  if (source->IsJoin()) {
+    Expression* definition = FindMergedColumnDefinition(source->left, slot);
+    return definition != nullptr ? definition : FindMergedColumnDefinition(source->right, slot);
+  }
+  return source->merged_slots.empty() ? nullptr : source->calls[0].arguments[0];
+}
+
+// Replaces each computed USING column of `expression` with its definition.
+Expression* ExpandMergedColumns(Scope& scope, Expression* expression) {
+  return RewriteExpression(scope.builder, expression, [&](Expression* node) -> Expression* {
+    if (node->kind != ExpressionKind::kSlot) return nullptr;
+    Expression* definition = FindMergedColumnDefinition(scope.query->from, node->index);
+    return definition != nullptr ? ExpandMergedColumns(scope, definition) : node;
+  });
+}
+
+// A grouping set makes a key NULL also where a USING column stands for it or is computed from it.
+void ExpandMergedColumnsOfGrouping(Scope& scope) {
+  ExpressionReferences references = ListUpperExpressions(*scope.query);
+  for (GroupKey& key : scope.query->group_keys) references.push_back(&key.value);
+  for (auto& [slot, arguments] : scope.grouping_calls) {
+    for (Expression*& argument : arguments) references.push_back(&argument);
+  }
+  std::map<Expression*, Expression*> expansions;  // A key and its output must remain one node.
+  for (Expression** reference : references) {
+    Expression*& expansion = expansions[*reference];
+    if (expansion == nullptr) expansion = ExpandMergedColumns(scope, *reference);
+    *reference = expansion;
+  }
+}
+
+bool HasEqualKey(const Query& query, const std::vector<size_t>& key_indexes,
+                 const Expression& value) {
+  return std::ranges::any_of(key_indexes, [&](size_t index) {
+    return AreGroupingExpressionsEqual(*query.group_keys[index].value, value);
+  });
+}
+
+// Returns true if `expression` contains a key that some grouping set makes NULL.
+bool ContainsNullableKey(const Scope& scope, const Expression& expression) {
+  const auto set_count = std::ranges::count_if(scope.grouping_sets, [&](const auto& set) {
+    return HasEqualKey(*scope.query, set, expression);
+  });
+  if (set_count > 0) return set_count < std::ssize(scope.grouping_sets);
+  return std::ranges::any_of(expression.arguments, [&](const Expression* argument) {
+    return ContainsNullableKey(scope, *argument);
+  });
+}
+
+// Returns true if the column `slot` is a key of a grouping set, or is computed from a nullable one.
+bool DependsOnSetKey(Scope& scope, SlotIndex slot) {
+  if (IsGrouped(*scope.query, slot)) return false;
+  const Expression* value = ExpandMergedColumns(scope, scope.builder.MakeSlot(slot));
+  return ContainsNullableKey(scope, *value) ||
+         std::ranges::any_of(scope.query->group_keys, [&](const GroupKey& key) {
+           return key.value->IsSlot(slot) || AreExpressionsEqual(*key.value, *value);
+         });
+}
+
 Status CheckNodeIsGrouped(Scope& scope, const Expression& node) {
   if (node.kind == ExpressionKind::kSlot)
     return CheckSlotIsGrouped(scope, node.index, node.location);
+  const bool has_sets = !scope.grouping_sets.empty();
+  if (has_sets && node.kind == ExpressionKind::kArray && node.is_synthesized &&
+      node.type.id == TypeId::kRecord && ContainsNullableKey(scope, node))
+    return MakeUnsupportedError("a whole-row reference with a column that a grouping set omits");
   if (node.subquery == nullptr) return {};
   for (const SlotIndex slot : node.subquery->outer_slots) {
-    if (!IsGrouped(*scope.query, slot) &&
-        std::ranges::any_of(scope.query->group_keys,
-                            [&](const GroupKey& key) { return key.value->IsSlot(slot); }) &&
-        !scope.grouping_sets.empty())
+    if (has_sets && DependsOnSetKey(scope, slot))
       return MakeUnsupportedError("a subquery that reads a column of a grouping set");
     RETURN_IF_ERROR(CheckSlotIsGrouped(scope, slot, node.location));
   }
@@ -85,19 +149,12 @@ bool HaveSameSyntax(const Expression* left, const Expression* right) {
          std::ranges::equal(left->arguments, right->arguments, HaveSameSyntax);
 }
 
-// Returns the COALESCE that `value` stands for if it is a USING column of a FULL JOIN in `source`,
-// and otherwise `value`.
+// Returns the COALESCE that the slot `value` stands for if it is a USING column of a FULL JOIN in
+// `source`, and otherwise `value`.
 const Expression* ExpandFullJoinColumn(const Source* source, const Expression* value) {
-  if (source == nullptr || value->kind != ExpressionKind::kSlot ||
-      !source->extent.Contains(value->index))
-    return value;
-  if (source->IsJoin()) {
-    const Expression* expansion = ExpandFullJoinColumn(source->left, value);
-    return expansion != value ? expansion : ExpandFullJoinColumn(source->right, value);
-  }
-  if (source->merged_slots.empty()) return value;
-  const Expression* definition = source->calls[0].arguments[0];
-  return definition->kind == ExpressionKind::kCoalesce ? definition : value;
+  const Expression* definition = FindMergedColumnDefinition(source, value->index);
+  return definition != nullptr && definition->kind == ExpressionKind::kCoalesce ? definition
+                                                                                : value;
 }
 
 // Returns true if one operand is a USING column of a FULL JOIN, and the other is its COALESCE.
@@ -131,13 +188,6 @@ Status ReplaceGroupKeys(Scope& scope, Expression*& expression) {
     return nullptr;
   });
   return status;
-}
-
-bool HasEqualKey(const Query& query, const std::vector<size_t>& key_indexes,
-                 const Expression& value) {
-  return std::ranges::any_of(key_indexes, [&](size_t index) {
-    return AreGroupingExpressionsEqual(*query.group_keys[index].value, value);
-  });
 }
 
 // Returns the result of GROUPING: one bit for each of `values` that the set `set_index` lacks.
@@ -244,6 +294,7 @@ Result<Expression*> AnalyzeGroupingCall(Scope& scope, const PgQuery__GroupingFun
 Status ApplyGrouping(Scope& scope) {
   Query& query = *scope.query;
   if (!query.is_grouped) return {};
+  if (!scope.grouping_sets.empty()) ExpandMergedColumnsOfGrouping(scope);
   const ExpressionList original_outputs = query.outputs;
   for (Expression** expression : ListUpperExpressions(query)) {
     RETURN_IF_ERROR(ReplaceGroupKeys(scope, *expression));

@@ -112,13 +112,17 @@ bool CanStoreForAllOuterRows(const AnalyzedStatement& statement, const Source& s
   const auto is_stable_call = [](const Expression& node) {
     return node.subquery == nullptr && node.volatility == Volatility::kStable;
   };
-  const auto has_subquery = [](const Expression* condition) {
-    return ContainsSubquery(*condition);
+  bool has_subquery = !source.subqueries.empty();
+  bool has_stable_call = false;
+  const auto inspect_expressions = [&](const ExpressionList& expressions) {
+    for (const Expression* expression : expressions) {
+      has_subquery |= ContainsSubquery(*expression);
+      has_stable_call |= is_stable_call(*expression);
+    }
   };
-  if (source.subqueries.empty() && std::ranges::none_of(conditions, has_subquery)) {
-    return std::ranges::none_of(
-        conditions, [&](const Expression* condition) { return is_stable_call(*condition); });
-  }
+  inspect_expressions(conditions);
+  std::ranges::for_each(source.rows, inspect_expressions);
+  if (!has_subquery) return !has_stable_call;
   // Any expression of the statement can belong to such a subquery.
   return std::ranges::none_of(statement.expressions, is_stable_call);
 }

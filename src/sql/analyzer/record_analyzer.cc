@@ -72,8 +72,10 @@ Result<Expression*> MakeWholeRow(StatementBuilder& builder, const ScopeRelation&
   } else if (FindFields(type)->size() != fields.size()) {
     return MakeUnsupportedError("a whole-row reference whose columns differ from its row type");
   }
-  return ApplyOuterJoin(builder, relation,
-                        builder.MakeExpression(ExpressionKind::kArray, type, std::move(values)));
+  ExpressionNode row = *builder.MakeExpression(ExpressionKind::kArray, type, std::move(values));
+  // PostgreSQL has the row of a table as one node, and expands that of a join.
+  row.is_synthesized = IsUserDefinedType(type);
+  return ApplyOuterJoin(builder, relation, builder.Add(std::move(row)));
 }
 
 // The arguments are the OID of a partitioned table and a value of its partition column.

@@ -30,6 +30,7 @@ Status SearchRelation(const ScopeRelation& relation, std::string_view name,
 }  // namespace
 
 Status Scope::AddRelation(ScopeRelation relation, const PgQuery__Alias* alias) {
+  if (alias != nullptr) relation.schema_id = kNoObjectId;  // Also if it equals the table's name.
   for (const ScopeRelation& other : relations) {
     if (!relation.name.empty() && other.name == relation.name) {
       if (relation.schema_id != other.schema_id &&

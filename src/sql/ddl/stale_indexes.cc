@@ -16,6 +16,13 @@
 namespace tallydb::sql {
 namespace {
 
+// In a literal, an escape sequence such as \n separates two names.
+std::string ReplaceWhitespaceEscapes(std::string text) {
+  static const RE2 kWhitespaceEscape(R"(\\[fnrt])");
+  RE2::GlobalReplace(&text, kWhitespaceEscape, "\n");
+  return text;
+}
+
 // A body resolves its calls when it runs, so any body that has the name can be a caller.
 bool CanCallRoutine(const Catalog& catalog, const Routine& caller, const Routine& callee) {
   const auto calls_in_default = [&](const RoutineParameter& parameter) {
@@ -26,7 +33,8 @@ bool CanCallRoutine(const Catalog& catalog, const Routine& caller, const Routine
   // Only a qualified name selects a temporary function.
   if (catalog.IsTemporarySchema(callee.schema_id) && body.find("pg_temp") == std::string::npos)
     return false;
-  return ContainsIdentifier(body, ConvertToLowercase(callee.name));
+  const std::string name = ConvertToLowercase(callee.name);
+  return ContainsIdentifier(body, name) || ContainsIdentifier(ReplaceWhitespaceEscapes(body), name);
 }
 
 // Returns the replaced routines and their immutable callers. Waits for the transactions that build
@@ -52,11 +60,13 @@ Result<std::vector<ObjectId>> LockAffectedRoutines(SchemaEditor& editor) {
   return routine_ids;
 }
 
-// `literal` has its quotes. It can be a dynamic statement, or the name that one receives.
+// `literal` has its quotes. It can be a dynamic statement, or a part of one: the arguments
+// can follow in another literal, or replace a specifier of format().
 bool CanLiteralCallFunction(std::string_view literal, const std::string& name) {
-  const RE2 call(fmt::format(R"((?is)[^\w."]"?{0}"?(\s|/\*.*?\*/|--[^\n]*)*\(|^'{0}'$)",
-                             RE2::QuoteMeta(name)));
-  return RE2::PartialMatch(literal, call);
+  const RE2 call(
+      fmt::format(R"((?is)[^\w."]"?{0}"?(\s|/\*.*?\*/|--[^\n]*)*[('$%\\])", RE2::QuoteMeta(name)));
+  return RE2::PartialMatch(literal, call) ||
+         RE2::PartialMatch(ReplaceWhitespaceEscapes(std::string(literal)), call);
 }
 
 bool HasUnqualifiedCall(const Routine& caller, const std::string& callee_name) {
@@ -66,12 +76,16 @@ bool HasUnqualifiedCall(const Routine& caller, const std::string& callee_name) {
   bool has_call_in_literal = false;
   for (size_t i = 0; tokens->GetToken(i).kind != plpgsql::TokenKind::kEnd; ++i) {
     const plpgsql::Token& token = tokens->GetToken(i);
-    if (token.text == callee_name && tokens->GetToken(i + 1).Is("(") &&
+    const plpgsql::Token& next_token = tokens->GetToken(i + 1);
+    // An identifier or literal with the prefix U& has no normalized text.
+    const bool has_unicode_prefix = token.kind == plpgsql::TokenKind::kOther;
+    if ((token.text == callee_name || has_unicode_prefix) &&
+        (next_token.Is("(") || next_token.Is("uescape")) &&
         (i == 0 || !tokens->GetToken(i - 1).Is(".")))
       return true;
     has_dynamic_statement |= token.Is("execute");
     has_call_in_literal |=
-        token.kind == plpgsql::TokenKind::kString &&
+        (token.kind == plpgsql::TokenKind::kString || has_unicode_prefix) &&
         CanLiteralCallFunction(
             std::string_view(caller.body)
                 .substr(token.begin_offset, token.end_offset - token.begin_offset),

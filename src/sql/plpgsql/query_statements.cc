@@ -81,7 +81,9 @@ Status Interpreter::VisitQueries(
   frame->BeginCall(host_, {.is_read_only = frame_.IsReadOnly()});
   for (VariableIndex index = 0; const TypedValue& parameter : parameters) {
     frame->SetView(index, parameter.value.CopyTo(frame->GetArena()));
-    frame->SetDynamicType(index++, *parameter.type);
+    // A parameter has no type modifier, except one that belongs to a domain.
+    const Type& type = *parameter.type;
+    frame->SetDynamicType(index++, type.descriptor ? type : Type{type.id});
   }
   Status status;
   for (const EmbeddedQuery& query : statements->queries) {
