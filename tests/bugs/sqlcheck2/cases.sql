@@ -90,3 +90,9 @@ SELECT make_uncast_pair(2, generate_series(1, 2));
 -- analyzer/properties.cc CanStoreForAllOuterRows ignores Source::rows.
 SELECT set_config('app.id', id::text, false), (SELECT setting FROM (VALUES (0, current_setting('app.id')), (1, current_setting('app.id'))) v (parity, setting) WHERE parity = id % 2) FROM generate_series(1, 4) id;
 -- expected: SELECT 4 [('1', '1'), ('2', '2'), ('3', '3'), ('4', '4')]
+
+-- case: repeated_subquery_matches_grouping_set_key
+-- analyzer/grouping.cc ReplaceGroupKeys replaces each equal subquery. PostgreSQL evaluates a repetition separately.
+SELECT (SELECT 1) + 1 GROUP BY ROLLUP ((SELECT 1));
+-- expected: SELECT 2 [('2',), ('2',)]
+-- actual: SELECT 2 [('2',), (None,)]
