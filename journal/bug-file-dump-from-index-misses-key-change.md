@@ -1,0 +1,29 @@
+# A file dump from `--from-index` passes an earlier release's change of a key
+
+## Found by
+
+An independent model tester (change stream fixes).
+
+## Symptom
+
+`log dump --data-dir --from-index` deletes `1.5` after the earlier range has put `1.50`, and exits with 0.
+
+## Cause
+
+Since [the check uses the printed keys](bug-resume-token-lacks-key-modifiers.md), it needs `MarkKeysUnknown`, which only the follower calls.
+
+## Fix
+
+Open.
+
+## Failed attempts
+
+None was made.
+
+## Cost
+
+None.
+
+## Tests
+
+`restores/file_dump_from_index_misses_key_change` is open.

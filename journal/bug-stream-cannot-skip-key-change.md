@@ -1,0 +1,29 @@
+# A stream cannot continue at a key change that also drops a column
+
+## Found by
+
+An independent model tester (change stream fixes).
+
+## Symptom
+
+The documented `--ignore-history`, with the reported index as `--from-index`, fails with the same error.
+
+## Cause
+
+The table history then has the earlier definition, and `CheckCommittedDefinitions` also checks the first entry.
+
+## Fix
+
+Open.
+
+## Failed attempts
+
+None was made.
+
+## Cost
+
+None.
+
+## Tests
+
+`restores/stream_cannot_skip_key_change` is open.
