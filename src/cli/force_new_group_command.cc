@@ -92,15 +92,15 @@ Status FoundForcedGroup(const ForceOptions& options, NodeId node_id) {
 }
 
 // Without the marker, a damaged last batch is indistinguishable from a torn write.
-void ReportLostEndMarker(const std::string& source_directory) {
+void ReportLostEndMarker(const std::string& data_directory) {
   FileSystem& file_system = GetPosixFileSystem();
-  const std::string log_path = DataDirectory(file_system, source_directory).GetLogPath();
+  const std::string log_path = DataDirectory(file_system, data_directory).GetLogPath();
   if (Log::ReadEndMarker(file_system, log_path)) return;
   const Status status = Log::VerifyEndMarker(file_system, log_path);
   fmt::print(
       "The log in {} has no usable end marker ({}), so it can have reached a later position. "
       "Acknowledged commits that no other survivor holds can be lost.\n",
-      source_directory,
+      data_directory,
       status.IsOk() ? std::string("releases before 0.3.0 write none")
                     : std::string(status.GetMessage()));
 }
@@ -122,6 +122,8 @@ Status InspectAndForce(const ForceOptions& options) {
     fmt::print(
         "It was damaged, and can have reached a later position. Acknowledged commits that no "
         "other survivor holds can be lost.\n");
+  } else {
+    ReportLostEndMarker(options.data_directory);
   }
   std::fflush(stdout);
   ASSIGN_OR_RETURN(const SurvivorState state, ReadSurvivorState(options.data_directory));
@@ -141,6 +143,8 @@ Status InspectAndForce(const ForceOptions& options) {
   RETURN_IF_ERROR(CheckMajorityIsLost(options.data_directory, state));
   if (!options.accepts_damaged_engine)
     RETURN_IF_ERROR(VerifySurvivorEngine(options.data_directory));
+  RETURN_IF_ERROR(
+      CheckLogHasEndMarker(options.data_directory, position, options.accepts_missing_end_marker));
   if (!options.log_source_directory.empty()) {
     RETURN_IF_ERROR(AppendSurvivorLog(options.data_directory, state, options.log_source_directory,
                                       options.accepts_missing_end_marker));
@@ -176,7 +180,7 @@ void RegisterForceNewGroupCommand(CLI::App& app) {
   command.add_flag("--accept-damaged-engine", options.accepts_damaged_engine,
                    "Do not verify the table files; damaged rows stay unreadable");
   command.add_flag("--accept-missing-end-marker", options.accepts_missing_end_marker,
-                   "Append a log that can have lost its last write");
+                   "Accept a log that can have lost its last write");
   command.add_flag("--confirm", options.is_confirmed,
                    "Make the change; without it, only print where the log ends");
 }

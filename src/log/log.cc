@@ -54,7 +54,8 @@ class Log::Implementation {
         !options_.accepts_lost_end_marker) {
       return MakeError(stored.GetStatus().GetCode(),
                        "{}, so the log can lack its last entries. If no other voter can repair the "
-                       "node, `tallydb force-new-group` accepts the log as it is",
+                       "node, `tallydb force-new-group --accept-missing-end-marker` accepts the "
+                       "log as it is",
                        stored.GetStatus().GetMessage());
     }
     if (const auto marker = stored.IsOk() ? *stored : std::nullopt;

@@ -105,18 +105,25 @@ Status CheckSourceLogIsComplete(const DataDirectory& source, const std::string& 
             "does. To continue without those commits, pass a copy of only `identity` and `log/`, "
             "and keep the original: its engine has their rows.");
   }
-  if (accepts_missing_end_marker || Log::ReadEndMarker(GetPosixFileSystem(), source.GetLogPath()))
+  return CheckLogHasEndMarker(source_directory, last_position, accepts_missing_end_marker);
+}
+
+}  // namespace
+
+Status CheckLogHasEndMarker(const std::string& data_directory, LogPosition last_position,
+                            bool accepts_missing_end_marker) {
+  const DataDirectory directory(GetPosixFileSystem(), data_directory);
+  if (accepts_missing_end_marker ||
+      Log::ReadEndMarker(GetPosixFileSystem(), directory.GetLogPath()))
     return MakeOkStatus();
   return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                    "the log in {} has no usable end marker, so a damaged last write with "
                    "acknowledged commits after index {} cannot be detected",
-                   source_directory, last_position.index)
+                   data_directory, last_position.index)
       .WithHint(
           "If no other survivor and no archive reaches a later index, pass "
           "--accept-missing-end-marker, and compare the last commits with the clients' records.");
 }
-
-}  // namespace
 
 Result<LogPosition> ReadLastLogPosition(const std::string& data_directory) {
   const DataDirectory directory(GetPosixFileSystem(), data_directory);

@@ -33,6 +33,11 @@ Result<SurvivorLoss> ReadSurvivorLoss(const std::string& data_directory, LogPosi
 // Fails if a replay of the log over the engine would not yield whole transactions.
 Result<SurvivorState> ReadSurvivorState(const std::string& data_directory);
 
+// Fails if the log can have lost a write after `last_position` that no end marker would reveal,
+// unless `accepts_missing_end_marker` is true.
+Status CheckLogHasEndMarker(const std::string& data_directory, LogPosition last_position,
+                            bool accepts_missing_end_marker);
+
 // Reads every table file of the engine, and fails if one is damaged.
 Status VerifySurvivorEngine(const std::string& data_directory);
 

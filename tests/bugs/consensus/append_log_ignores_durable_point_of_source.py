@@ -29,12 +29,11 @@ with open_group(0, ["engine_sync_interval_ms=100"]) as group:
         inspection = run_command("force-new-group", "--data-dir", source.directory, check=False)
         require_result("the engine needs entries" in inspection.stderr, "the durable point is not current")
 
-    arguments = ["force-new-group", "--data-dir", founder.directory, "--confirm",
-                 "--append-log", source.directory]
-    result = run_command(*arguments, check=False)
-    if result.returncode != 0:
-        result = run_command(*arguments, "--accept-missing-end-marker", check=False)
+    result = run_command("force-new-group", "--data-dir", founder.directory, "--confirm",
+                         "--append-log", source.directory, "--accept-missing-end-marker", check=False)
     print(result.stdout, result.stderr)
+    check_equal("exit code of force-new-group", result.returncode, 0 if IS_CONTROL else 1)
+    check_equal("the error names the durable point", "has committed epoch" in result.stderr, not IS_CONTROL)
     if result.returncode == 0:
         founder.executable = os.environ["TALLYDB"]
         founder.start_server()

@@ -14,6 +14,11 @@ with open_group(0) as group:
         node.executable = os.environ["PREVIOUS_TALLYDB"]
     group.found_group(nodes)
     create_payments_table(group)
+    # The founder writes an end marker, so only the source can cause a refusal.
+    founder.stop_server()
+    founder.executable = os.environ["TALLYDB"]
+    founder.start_server()
+    group.wait_for_nodes([founder])
     group.promote_node(source)
     founder.stop_server()
     connection = group.connect()
@@ -23,12 +28,18 @@ with open_group(0) as group:
         node.stop_server()
     if not IS_CONTROL:
         corrupt_log_entry(source, b"last payment")
+    for path in source.directory.glob("durable_point*"):
+        path.unlink()  # It can reveal the loss too.
 
-    result = run_command("force-new-group", "--data-dir", founder.directory, "--confirm",
-                         "--append-log", source.directory, check=False)
+    arguments = ["force-new-group", "--data-dir", founder.directory, "--confirm",
+                 "--append-log", source.directory]
+    result = run_command(*arguments, check=False)
     print(result.stdout, result.stderr)
-    if result.returncode == 0:
-        founder.executable = os.environ["TALLYDB"]
+    check_equal("exit code of force-new-group", result.returncode, 1)
+    check_equal("the error names the source's end marker",
+                f"{source.directory} has no usable end marker" in result.stderr, True)
+    if IS_CONTROL:
+        run_command(*arguments, "--accept-missing-end-marker")
         founder.start_server()
         check_equal("payments of the new group", read_payment_notes(founder),
                     ["first payment", "last payment"])
