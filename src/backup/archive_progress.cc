@@ -10,6 +10,8 @@ namespace {
 constexpr uint32_t kProgressFormatVersion = 1;
 constexpr std::string_view kProgressSuffix = ".progress";
 constexpr std::string_view kSuccessorSuffix = ".successor";
+// The file stores `own_archive` as an observation with this id, which no node has.
+constexpr NodeId kOwnArchiveNodeId{};
 
 std::string GetProgressPath(const Repository& repository, NodeId node_id) {
   return JoinPath(repository.GetArchivePath(), fmt::format("node-{}{}", node_id, kProgressSuffix));
@@ -36,11 +38,16 @@ Result<ArchiveProgress> ReadProgressFile(FileSystem& file_system, const std::str
     progress.voter_ids.push_back(voter_id);
   }
   while (!reader.IsAtEnd() && !reader.HasFailed()) {
-    ObservedArchive& observation = progress.observed_archives.emplace_back();
+    ObservedArchive observation;
     observation.node_id = NodeId{reader.ReadVarint()};
     observation.archive.path = reader.ReadLengthPrefixed();
     observation.archive.id = reader.ReadLengthPrefixed();
     observation.applied_index = LogIndex{reader.ReadVarint()};
+    if (observation.node_id == kOwnArchiveNodeId) {
+      progress.own_archive = std::move(observation.archive);
+    } else {
+      progress.observed_archives.push_back(std::move(observation));
+    }
   }
   return progress;
 }
@@ -59,7 +66,10 @@ Status WriteProgressFile(const Repository& repository, FileSystem& file_system,
   AppendVarint(payload, ToInteger(progress.change_index));
   for (const NodeId voter_id : progress.voter_ids) AppendVarint(payload, ToInteger(voter_id));
   AppendVarint(payload, 0);
-  for (const ObservedArchive& observation : progress.observed_archives) {
+  std::vector<ObservedArchive> observations = progress.observed_archives;
+  if (!progress.own_archive.path.empty())
+    observations.push_back({kOwnArchiveNodeId, progress.own_archive});
+  for (const ObservedArchive& observation : observations) {
     AppendVarint(payload, ToInteger(observation.node_id));
     AppendLengthPrefixed(payload, observation.archive.path);
     AppendLengthPrefixed(payload, observation.archive.id);

@@ -37,6 +37,7 @@ struct ArchiveProgress {
   NodeId node_id{};               // From the file's name; only ListArchiveProgress sets it.
   std::vector<NodeId> voter_ids;  // Of the node's membership; empty up to release 0.2.0.
   std::vector<ObservedArchive> observed_archives;
+  ArchiveReference own_archive;  // The node's path of this archive; empty up to release 0.2.0.
 };
 
 std::vector<NodeId> ListVoterIds(const std::vector<Member>& members);

@@ -135,6 +135,17 @@ void ArchiveSet::AddObservedArchives(const Repository& repository) {
   AddMemberArchives(repository, paths_and_ids);
 }
 
+void ArchiveSet::AddWrittenArchives(std::span<const ArchiveProgress> records) {
+  for (const ArchiveProgress& record : records) {
+    if (record.archived_index <= newest_backup_.end_position.index) continue;
+    for (const ArchiveProgress& other : records) {
+      // Release 0.2.0 stores no `own_archive`, so those of the archive's other writers apply.
+      if (&other == &record || record.own_archive.path.empty())
+        written_archives_.emplace_back(record.node_id, other.own_archive);
+    }
+  }
+}
+
 bool ArchiveSet::IsArchiveRecorded(NodeId node_id, const ArchiveReference& archive) const {
   const auto is_same = [&](const ArchiveReference& other) {
     return other.path == archive.path &&
@@ -144,9 +155,13 @@ bool ArchiveSet::IsArchiveRecorded(NodeId node_id, const ArchiveReference& archi
                              [&](const MemberArchive& member) {
                                return member.node_id == node_id && is_same(member.archive);
                              }) ||
-         std::ranges::any_of(records_, [&](const ArchiveProgress& record) {
-           return record.node_id == node_id && is_same(record.successor) &&
-                  record.change_index >= newest_backup_.end_position.index;
+         std::ranges::any_of(records_,
+                             [&](const ArchiveProgress& record) {
+                               return record.node_id == node_id && is_same(record.successor) &&
+                                      record.change_index >= newest_backup_.end_position.index;
+                             }) ||
+         std::ranges::any_of(written_archives_, [&](const auto& written) {
+           return written.first == node_id && is_same(written.second);
          });
 }
 
@@ -276,6 +291,7 @@ Status ArchiveSet::ReadRecords(size_t first_number, LogIndex first_index,
       }
     }
     const auto added_records = std::span(records_).subspan(first_record_index);
+    AddWrittenArchives(added_records);
     for (const ArchiveProgress& record : added_records) {
       if (record.end_reason != ArchiveEndReason::kSettingChanged) continue;
       if (record.change_index >= first_index) {
@@ -312,7 +328,10 @@ Status ArchiveSet::CheckVoterArchive(NodeId node_id) const {
     }
     if (change_index < newest_backup_.end_position.index) return CheckObservedArchive(node_id);
   }
-  if (FindArchivedIndex(records_, node_id) > change_index) return CheckObservedArchive(node_id);
+  // A voter that left the archive before the backup of an idle group has reached its end index too.
+  if (FindArchivedIndex(records_, node_id) >
+      std::max(change_index, newest_backup_.end_position.index))
+    return CheckObservedArchive(node_id);
   return MakeError(
       StatusCode::kUndefinedFile,
       "voter {} uses none of the available archives, and its own can have later commits", node_id);

@@ -54,7 +54,10 @@ class ArchiveSet {
                          const std::set<std::pair<std::string, std::string>>& paths_and_ids);
   // Adds the archives that members have got after the newest backup without a successor record.
   void AddObservedArchives(const Repository& repository);
-  // True if the newest backup or a later successor record names `archive` for `node_id`.
+  // Adds to `written_archives_`. `records` are those of one archive.
+  void AddWrittenArchives(std::span<const ArchiveProgress> records);
+  // True if the newest backup, or a later successor or progress record, names `archive` for
+  // `node_id`.
   bool IsArchiveRecorded(NodeId node_id, const ArchiveReference& archive) const;
   bool HasObservedArchive(const ObservedArchive& observation) const;
   // Fails if the set lacks the archive that `node_id` last reported after the newest backup.
@@ -77,6 +80,9 @@ class ArchiveSet {
   std::set<std::string> unread_paths_;
   // The recorded paths and ids of the opened archives, other than the backups' repository.
   std::set<std::pair<std::string, std::string>> opened_archives_;
+  // The paths and ids under which nodes have written to the set's archives after the newest backup.
+  // For a copy they name the original, which a restore must not read.
+  std::vector<std::pair<NodeId, ArchiveReference>> written_archives_;
   Status availability_;
   // The latest change of each node to an archive that the set lacks.
   std::map<NodeId, LogIndex> unread_change_indexes_;

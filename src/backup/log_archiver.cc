@@ -199,6 +199,7 @@ class LogArchiver::Worker {
     progress_.end_reason = is_removed ? ArchiveEndReason::kNodeRemoved : ArchiveEndReason::kNone;
     progress_.voter_ids = ListVoterIds(status.membership.members);
     progress_.observed_archives = observer_->ListObservations(status.membership.members);
+    progress_.own_archive = {options.repository_path, repository_id_};
     if (std::max(progress_.archived_index, progress_.diverged_index) != LogIndex{}) {
       RETURN_IF_ERROR(WriteArchiveProgress(repository, status.node_id, progress_));
     }

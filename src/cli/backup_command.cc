@@ -73,7 +73,6 @@ Status DescribeArchives(const backup::Repository& repository, const std::string&
   const bool is_unidentified = !node.archive_path.empty() && node.archive_id.empty();
   options.archives.minimum_end_index =
       LogIndex{std::max<uint64_t>(node.archived_index, is_unidentified ? 1 : 0)};
-  bool has_archive = false;
   for (const MemberRepositoryReport& member : members) {
     backup::MemberArchive record{member.node_id, member.is_voter};
     const auto report = member.is_backup_source ? node : member.report;
@@ -95,11 +94,8 @@ Status DescribeArchives(const backup::Repository& repository, const std::string&
         !record.archive.path.empty() &&
         (report && report->is_archive_available ? report->has_probe
                                                 : is_node_archive && matches_node);
-    has_archive |= !record.archive.path.empty();
     options.archives.members.push_back(std::move(record));
   }
-  // In a group without archives, a restore ends with the backup.
-  for (backup::MemberArchive& record : options.archives.members) record.is_known |= !has_archive;
   return MakeOkStatus();
 }
 

@@ -4,7 +4,8 @@ because the archive has the membership and a progress record of each voter.
 import os
 
 from recovery_support import check_equal, exit_with_result, open_group, query_restored_copy, run_command
-from restores_support import COUNT_QUERY, configure_archive, create_tables, insert_payments, wait_for_archives
+from restores_support import (COUNT_QUERY, configure_archive, create_tables, insert_payments,
+                              wait_for_archives, wait_for_progress_records)
 
 with open_group(0, ["log_archive_interval_ms=100"]) as group:
     repository = group.root / "repository"
@@ -18,6 +19,7 @@ with open_group(0, ["log_archive_interval_ms=100"]) as group:
     wait_for_archives(nodes)
     run_command("backup", "--data-dir", source.directory, "--repository", repository,
                 executable=source.executable)
+    wait_for_progress_records(nodes, repository)
     source.stop_server()
     insert_payments(group, 100, others)
     wait_for_archives(others)

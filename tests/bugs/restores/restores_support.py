@@ -48,6 +48,17 @@ def wait_for_archives(nodes):
                        f"node{node.index} does not archive its log")
 
 
+def wait_for_progress_records(nodes, repository):
+    """Waits until all nodes that share repository have stored their archived index, up to a second later."""
+    wait_for_archives(nodes)
+    start_time = time.time()
+
+    def count_current_records():
+        return sum(path.stat().st_mtime > start_time for path in repository.glob("archive/*.progress"))
+
+    require_result(wait_until(lambda: count_current_records() == len(nodes)), "a progress record is outdated")
+
+
 def take_backup(node, repository, *options):
     return json.loads(run_command("backup", "--data-dir", node.directory, "--repository", repository,
                                   "--json", *options).stdout)
