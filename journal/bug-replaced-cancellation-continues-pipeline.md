@@ -1,0 +1,30 @@
+# A pipeline continues after a routine has replaced the cancellation
+
+## Found by
+
+An independent model tester (protocol fixes).
+
+## Symptom
+
+A client disconnects during a routine that catches `query_canceled` and raises another error. Only the pipeline's next transaction commits.
+PostgreSQL 15 commits both.
+
+## Cause
+
+[The earlier fix](bug-disconnect-skips-pipelined-transaction.md) ends the connection only for 57014.
+
+## Fix
+
+Open.
+
+## Failed attempts
+
+None was made.
+
+## Cost
+
+None.
+
+## Tests
+
+`drivers/replaced_cancellation_continues_pipeline` is open.
