@@ -64,8 +64,11 @@ std::string_view GetServingRoleName(const NodeComponents& node) {
 }
 
 NodeReport CollectNodeReport(const NodeComponents& node) {
-  const std::string_view role_name = GetServingRoleName(node);
+  std::string_view role_name = GetServingRoleName(node);
   const CommitNodeStatus status = node.commit_node.GetStatus();
+  // The transaction manager learns of a step-down later, when `status.epoch` can be a successor's.
+  if (role_name == kPrimaryRoleName && status.role != NodeRole::kPrimary)
+    role_name = status.role == NodeRole::kReplica ? kReplicaRoleName : kUnavailableRoleName;
   NodeReport report{
       .version = TALLYDB_VERSION,
       .group_format = ToInteger(node.commit_node.GetGroupFormat()),

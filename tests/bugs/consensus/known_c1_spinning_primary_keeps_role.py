@@ -4,7 +4,6 @@ Cause: BlockedThreadDetector counts only a thread that uses no CPU time. No stat
 script uses ptrace to move each SQL thread of its own server to an x86-64 instruction that jumps to itself.
 With --control, the threads are stopped in the same way, but continue unchanged.
 """
-import ctypes
 import os
 import threading
 from pathlib import Path
@@ -12,14 +11,10 @@ from pathlib import Path
 import psycopg2
 
 from consensus_support import IS_CONTROL, check_equal, execute_sql, exit_with_result, open_group, require_result, wait_until
+from ptrace_support import call_ptrace, pause_threads
 
-PTRACE_POKEUSER, PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT, WAIT_ALL_THREADS = 6, 17, 0x4206, 0x4207, 0x40000000
+PTRACE_POKEUSER = 6
 SYSTEM_CALL_NUMBER_OFFSET, INSTRUCTION_POINTER_OFFSET, JUMP_TO_SELF = 15 * 8, 16 * 8, b"\xeb\xfe"
-
-
-def call_ptrace(*arguments):
-    result = ctypes.CDLL(None, use_errno=True).ptrace(*map(ctypes.c_long, arguments))
-    require_result(result == 0, f"ptrace{arguments} failed: errno={ctypes.get_errno()}")
 
 
 def find_jump_address(process_id):
@@ -36,16 +31,10 @@ with open_group(4) as group:
     group.commit_sql("CREATE TABLE events (id int)")
     connections = [group.connect() for _ in range(2)]
     jump_address = find_jump_address(primary.process.pid)
-    for path in Path(f"/proc/{primary.process.pid}/task").iterdir():
-        if (path / "comm").read_text().strip() in ("sql-0", "sql-1"):
-            thread_id = int(path.name)
-            call_ptrace(PTRACE_SEIZE, thread_id, 0, 0)
-            call_ptrace(PTRACE_INTERRUPT, thread_id, 0, 0)
-            os.waitpid(thread_id, WAIT_ALL_THREADS)
-            if not IS_CONTROL:
-                call_ptrace(PTRACE_POKEUSER, thread_id, SYSTEM_CALL_NUMBER_OFFSET, -1)
-                call_ptrace(PTRACE_POKEUSER, thread_id, INSTRUCTION_POINTER_OFFSET, jump_address)
-            call_ptrace(PTRACE_DETACH, thread_id, 0, 0)
+    with pause_threads(primary.process.pid, ["sql-0", "sql-1"]) as thread_ids:
+        for thread_id in [] if IS_CONTROL else thread_ids:
+            call_ptrace(PTRACE_POKEUSER, thread_id, SYSTEM_CALL_NUMBER_OFFSET, -1)
+            call_ptrace(PTRACE_POKEUSER, thread_id, INSTRUCTION_POINTER_OFFSET, jump_address)
     has_committed = threading.Event()
 
     def run_client():
