@@ -14,16 +14,16 @@ In the binary result of a function that returns `record`, an enum has the OID of
 
 ## Fix
 
-None; the bug is open.
+`CheckBinaryFieldTypes` fails with 0A000 for an enum, or an array of enums, in a field that the plan does not know. The bug is open for a composite value: its fields are right, but its OID is that of `record`. A fix needs the type in the value.
 
 ## Failed attempts
 
-None.
+The same refusal for nested records. A composite value and an anonymous row have the same bytes, so it also refused correct results, such as that of `ARRAY[ROW(1, ROW(2))]::record[]`, whose nested rows are anonymous.
 
 ## Cost
 
-None.
+One more pass over each record in a binary result. PostgreSQL returns the refused values.
 
 ## Tests
 
-`drivers/binary_record_names_pseudo_types`.
+`drivers/binary_record_names_anyenum`; `drivers/binary_record_names_pseudo_types` (open).

@@ -14,7 +14,7 @@ Its next transaction takes locks, keeps them during a lock wait, and commits aft
 
 ## Fix
 
-None; the bug is open.
+That of [the skipped transaction](bug-disconnect-skips-pipelined-transaction.md): the cancellation ends the connection. Input that arrives together with the disconnect, or [before Terminate](bug-terminate-cancels-sent-statements.md), still runs and can wait for a lock. PostgreSQL 15 also runs it.
 
 ## Failed attempts
 

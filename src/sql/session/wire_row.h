@@ -24,6 +24,7 @@ Status AppendWireRow(const EvaluationContext& context, std::span<const ResultCol
     if (row[i].IsNull()) continue;
     const size_t offset = output.size();
     RETURN_IF_ERROR(ChargeRowValue(offset, row[i], charge));
+    if (is_binary(i)) RETURN_IF_ERROR(CheckBinaryFieldTypes(columns[i].type, row[i]));
     if (!is_binary(i)) {
       RETURN_IF_ERROR(CheckTextSize(row[i]));
       AppendText(context, row[i], output);

@@ -266,6 +266,27 @@ Status ParseBinary(EvaluationContext& context, const Type& type, std::string_vie
   return ApplyTypeModifier(type.modifier, /*is_explicit_cast=*/false, *context.arena, result);
 }
 
+Status CheckBinaryFieldTypes(const Type& type, const Value& value) {
+  if (GetElementType(type.id) != TypeId::kRecord || value.IsNull()) return MakeOkStatus();
+  const std::vector<Field>* fields = FindFields(type);
+  ElementReader reader(value);
+  Value element;
+  for (size_t i = 0; reader.ReadNext(element); ++i) {
+    if (IsArrayType(type.id)) {
+      RETURN_IF_ERROR(CheckBinaryFieldTypes(GetElementType(type), element));
+    } else if (fields != nullptr && i < fields->size()) {
+      RETURN_IF_ERROR(CheckBinaryFieldTypes((*fields)[i].type, element));
+    } else if (GetElementType(element.GetType()) == TypeId::kEnum) {
+      return MakeError(StatusCode::kFeatureNotSupported,
+                       "binary output of a record is not supported if the enum type "
+                       "of its field {} is not declared",
+                       i + 1)
+          .WithHint("Declare OUT parameters, or request the text format.");
+    }
+  }
+  return MakeOkStatus();
+}
+
 void AppendBinary(const Type& type, const Value& value, std::string& output) {
   if (IsArrayType(type.id)) return AppendArray(type, value, output);
   switch (type.id) {

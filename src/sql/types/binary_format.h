@@ -15,6 +15,10 @@ namespace tallydb::sql {
 Status ParseBinary(EvaluationContext& context, const Type& type, std::string_view bytes,
                    Value& result);
 
+// Fails with 0A000 if the binary form of `value` needs the OID of an enum that `type` does not
+// describe. An enum value does not identify its type.
+Status CheckBinaryFieldTypes(const Type& type, const Value& value);
+
 // Appends the binary form of `value`, which must not be NULL, without a length prefix. `type` is
 // the type that the client was told.
 void AppendBinary(const Type& type, const Value& value, std::string& output);
