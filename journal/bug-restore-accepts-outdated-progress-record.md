@@ -15,17 +15,23 @@ Any progress record of a voter counted as proof that the restore reads its archi
 ## Fix
 
 The record must be after the backup's end index. Each backup registers itself with an entry, so a running voter passes that index in an idle group too.
+An earlier record counts only for a voter of the current release that did not answer during the backup, and that no node has observed with another archive.
+Such a voter writes a successor record after a change.
 
 ## Failed attempts
 
-None. A record at the end index is not sufficient: a voter that leaves the archive of an idle group has one.
+The first fix lacked that exception, and refused a shared archive while one voter was down:
+`tests/faults/test_bulk_loads.py::test_compressed_prepare_survives_a_seed_and_a_restore` failed.
+
+A record at the end index is not sufficient: a voter that leaves the archive of an idle group has one.
 
 ## Cost
 
-A restore needs `--archive` if a voter did not identify its archive during the backup and has stored no record since: it stayed down, or ran release 0.2.0
-and crashed within a second.
+A restore needs `--archive` if a voter of release 0.2.0 has stored no record since the backup: it stayed down, or crashed within a second.
+That applies to a voter of any release if release 0.2.0 took the backup.
 
 ## Tests
 
-`restores/restore_accepts_progress_record_before_backup` and `restores/restore_accepts_voter_that_had_left_archive`.
+`restores/restore_accepts_progress_record_before_backup`, `restores/restore_accepts_voter_that_had_left_archive` and
+`restores/restore_accepts_stopped_voter_with_moved_archive`.
 `restores/restore_reads_shared_archive_of_previous_release` could kill a node before its first progress record, and now waits for the records.

@@ -54,6 +54,29 @@ LogIndex FindArchivedIndex(std::span<const ArchiveProgress> records, NodeId node
   return index;
 }
 
+// Release 0.2.0 reports no id.
+bool IsSameArchive(const ArchiveReference& left, const ArchiveReference& right) {
+  return left.path == right.path && (left.id.empty() || right.id.empty() || left.id == right.id);
+}
+
+// True if nothing shows that `member` has changed its archive since its last progress record.
+// False for a record of release 0.2.0, which would write no successor record after a change.
+bool HasKeptArchive(std::span<const ArchiveProgress> records, const MemberArchive& member) {
+  const LogIndex index = FindArchivedIndex(records, member.node_id);
+  const auto last = std::ranges::find_if(records, [&](const ArchiveProgress& record) {
+    return record.node_id == member.node_id && record.archived_index == index;
+  });
+  if (last == records.end() || last->own_archive.path.empty()) return false;
+  for (const ArchiveProgress& record : records) {
+    for (const auto& [node_id, archive, applied_index] : record.observed_archives) {
+      if (node_id == member.node_id && applied_index >= index &&
+          !IsSameArchive(archive, last->own_archive))
+        return false;
+    }
+  }
+  return member.archive.path.empty() || IsSameArchive(member.archive, last->own_archive);
+}
+
 // A successor that began as a copy of `former` has the same id.
 Result<Repository> OpenSuccessor(const ArchiveReference& reference, const Repository& former,
                                  std::span<const Repository> candidates) {
@@ -147,10 +170,7 @@ void ArchiveSet::AddWrittenArchives(std::span<const ArchiveProgress> records) {
 }
 
 bool ArchiveSet::IsArchiveRecorded(NodeId node_id, const ArchiveReference& archive) const {
-  const auto is_same = [&](const ArchiveReference& other) {
-    return other.path == archive.path &&
-           (other.id.empty() || archive.id.empty() || other.id == archive.id);
-  };
+  const auto is_same = [&](const ArchiveReference& other) { return IsSameArchive(other, archive); };
   return std::ranges::any_of(newest_backup_.archives.members,
                              [&](const MemberArchive& member) {
                                return member.node_id == node_id && is_same(member.archive);
@@ -328,10 +348,13 @@ Status ArchiveSet::CheckVoterArchive(NodeId node_id) const {
     }
     if (change_index < newest_backup_.end_position.index) return CheckObservedArchive(node_id);
   }
+  const LogIndex archived_index = FindArchivedIndex(records_, node_id);
   // A voter that left the archive before the backup of an idle group has reached its end index too.
-  if (FindArchivedIndex(records_, node_id) >
-      std::max(change_index, newest_backup_.end_position.index))
-    return CheckObservedArchive(node_id);
+  // An earlier record counts only for a voter that did not answer during the backup.
+  const bool is_record_current =
+      archived_index > newest_backup_.end_position.index ||
+      (member != members.end() && !member->is_known && HasKeptArchive(records_, *member));
+  if (is_record_current && archived_index > change_index) return CheckObservedArchive(node_id);
   return MakeError(
       StatusCode::kUndefinedFile,
       "voter {} uses none of the available archives, and its own can have later commits", node_id);
