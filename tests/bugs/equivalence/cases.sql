@@ -1,0 +1,66 @@
+-- case: using_column_and_definition_share_grouping_key
+-- analyzer/grouping.cc ExpandMergedColumnsOfGrouping makes two distinct keys equal.
+CREATE TABLE payments AS SELECT 10 AS amount;
+CREATE TABLE refunds AS SELECT 10 AS amount;
+CREATE FUNCTION count_rows(query text) RETURNS int LANGUAGE plpgsql AS $$ DECLARE row_count int; BEGIN EXECUTE format('SELECT count(*) FROM (%s) q', query) INTO row_count; RETURN row_count; EXCEPTION WHEN feature_not_supported THEN RETURN NULL; END $$;
+-- 0A000 is accepted.
+SELECT coalesce(count_rows('SELECT 1 FROM payments p FULL JOIN refunds r USING (amount) GROUP BY GROUPING SETS (amount, coalesce(p.amount, r.amount)) HAVING grouping(amount) = 0'), 1);
+-- expected: SELECT 1 [('1',)]
+-- actual: SELECT 1 [('2',)]
+
+-- case: grouping_set_rejects_field_of_whole_row
+-- analyzer/grouping.cc CheckNodeIsGrouped rejects the row although the selected field is a key of every set.
+CREATE TABLE payments (id int PRIMARY KEY, amount int);
+INSERT INTO payments VALUES (1, 10);
+SELECT p.id, amount FROM payments p GROUP BY id, ROLLUP (amount);
+-- expected: SELECT 2 [('1', '10'), ('1', None)]
+SELECT (p).id, amount FROM payments p GROUP BY id, ROLLUP (amount);
+-- expected: SELECT 2 [('1', '10'), ('1', None)]
+-- actual: ERROR 0A000
+
+-- case: field_selection_ignores_modifier_and_collation
+-- planner/constant_folding.cc FindConstructorField selects a field whose argument has another type modifier or collation.
+CREATE TYPE installment AS (amount numeric, number int);
+CREATE TYPE entry AS (code text COLLATE "C", number int);
+CREATE TABLE payments AS SELECT 1.5::numeric(10, 2) AS amount, 1.5 AS fee;
+CREATE TABLE entries (number int);
+CREATE FUNCTION make_installment(amount numeric, number int) RETURNS installment LANGUAGE sql AS 'SELECT ROW(amount, number)::installment';
+CREATE FUNCTION make_entry(code text, number int) RETURNS entry LANGUAGE sql AS 'SELECT ROW(code, number)';
+CREATE FUNCTION insert_entry() RETURNS int LANGUAGE sql AS 'INSERT INTO entries VALUES (1) RETURNING number';
+SELECT (make_installment(fee, generate_series(1, 2))).amount FROM payments;
+-- expected: SELECT 1 [('1.5',)]
+SELECT (make_installment(amount, generate_series(1, 2))).amount FROM payments;
+-- expected: SELECT 2 [('1.50',), ('1.50',)]
+-- actual: SELECT 1 [('1.50',)]
+SELECT (make_entry('a', insert_entry())).code;
+SELECT count(*) FROM entries;
+-- expected: SELECT 1 [('1',)]
+-- actual: SELECT 1 [('0',)]
+
+-- case: joined_values_keep_earlier_setting
+-- The rows of VALUES are stored for all outer rows if they are an input of a join in a correlated subquery.
+CREATE TABLE accounts (id int PRIMARY KEY);
+INSERT INTO accounts VALUES (0), (1);
+SELECT set_config('app.id', n::text, false), (SELECT setting FROM accounts JOIN (VALUES (0, current_setting('app.id')), (1, current_setting('app.id'))) v (parity, setting) ON parity = id WHERE id = n % 2) FROM generate_series(1, 4) n;
+-- expected: SELECT 4 [('1', '1'), ('2', '2'), ('3', '3'), ('4', '4')]
+
+-- case: relabeled_using_column_shares_grouping_key
+-- A USING column that differs from its input only in the type modifier is the same grouping key as that input.
+CREATE TABLE payments AS SELECT 'USD'::varchar(3) AS currency;
+CREATE TABLE refunds AS SELECT 'USD'::varchar(5) AS currency;
+SELECT currency FROM payments p LEFT JOIN refunds USING (currency) GROUP BY ROLLUP (p.currency, currency);
+-- expected: SELECT 3 [('USD',), (None,), (None,)]
+-- actual: SELECT 3 [('USD',), ('USD',), (None,)]
+
+-- case: alias_in_dynamic_statement_blocks_replacement
+-- ddl/stale_indexes.cc CanLiteralCallFunction counts an alias at the end of a literal as an unqualified call.
+CREATE SCHEMA tenant1;
+CREATE SCHEMA tenant2;
+CREATE FUNCTION tenant1.add_fee(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1';
+CREATE FUNCTION tenant2.add_fee(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1';
+CREATE FUNCTION tenant1.make_code(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ DECLARE code int; BEGIN EXECUTE 'SELECT tenant1.add_fee($1) AS add_fee' INTO code USING $1; RETURN code; END $$;
+CREATE TABLE tenant1.accounts AS SELECT 1 AS id;
+CREATE UNIQUE INDEX ON tenant1.accounts (tenant1.make_code(id));
+CREATE OR REPLACE FUNCTION tenant2.add_fee(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 + 100';
+-- expected: CREATE FUNCTION
+-- actual: ERROR 55000
