@@ -18,7 +18,8 @@ None: the bug is open.
 
 ## Failed attempts
 
-None was built. Open scans and hash tables hold values of those caches, so clearing them is not enough.
+A build in which `CacheInvariants` caches only immutable expressions passed the SQL unit tests, but was not tested further or kept: every
+query would evaluate its stable expressions for each row. A separate plan for cursors has not been tried.
 
 ## Cost
 

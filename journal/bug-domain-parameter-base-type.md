@@ -14,7 +14,7 @@ One statement inserts `$1` into a column of a domain over `numeric(18, 2)`, and 
 
 ## Fix
 
-None; the bug is open.
+A parameter that has no type yet gets the domain, so its input rounds and checks it.
 
 ## Failed attempts
 
@@ -22,7 +22,8 @@ None.
 
 ## Cost
 
-None.
+As in PostgreSQL, Describe reports the domain, and `VALUES ($1, $1)` for a domain and then its base type fails with 42P08.
+A simple query that passes a string to a function for a domain with a modifier is planned for each text. Speed: not measured.
 
 ## Tests
 

@@ -14,11 +14,11 @@ The inferred type of the parameter is the domain's base type, so only its evalua
 
 ## Fix
 
-Open. Inferring the domain changes the types that Describe reports to every driver.
+[The domain is inferred](bug-domain-parameter-base-type.md).
 
 ## Failed attempts
 
-None was made.
+None.
 
 ## Cost
 
@@ -26,4 +26,4 @@ None.
 
 ## Tests
 
-`drivers/inferred_parameter_skips_domain_check` is open.
+`drivers/inferred_parameter_skips_domain_check`.

@@ -14,7 +14,7 @@ An independent model tester (clients).
 
 ## Fix
 
-None; the bug is open.
+If inference fails, the statement is compiled with its fixed types.
 
 ## Failed attempts
 

@@ -14,7 +14,7 @@ It fails with 0A000 although its RowDescription is unchanged. PostgreSQL runs it
 
 ## Fix
 
-None; the bug is open.
+Only the name, type OID and modifier of each column are compared.
 
 ## Failed attempts
 

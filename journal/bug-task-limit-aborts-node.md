@@ -31,4 +31,4 @@ A few idle threads per node. Background work that needs a refused thread waits u
 
 ## Tests
 
-`ThreadExecutorTest.RunsTaskOnceItsThreadCanStart`, `storage/task_limit_aborts_node`.
+`ThreadExecutorTest.RunsTaskOnceItsThreadCanStart`, `storage/task_limit_aborts_node`. `storage/task_limit_aborts_seed` is open.

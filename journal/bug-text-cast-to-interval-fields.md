@@ -14,16 +14,16 @@ An independent model tester (query results).
 
 ## Fix
 
-None: the bug is open.
+A query converts the text to `interval` first, and then applies the fields.
 
 ## Failed attempts
 
-None was built. The one-line change would silently turn 30 days into zero in stored defaults, checks and views of earlier releases, so it needs a version for that cast.
+None. The same change would silently turn 30 days into zero in stored defaults, checks and views of earlier releases, so it needs a version for that cast there.
 
 ## Cost
 
-None.
+A stored definition differs from the same text in a query.
 
 ## Tests
 
-`querycheck/text_cast_to_interval_uses_its_fields_for_input`, marked `open`.
+`querycheck/text_cast_to_interval_uses_its_fields_for_input`. `querycheck/stored_text_cast_to_interval_uses_its_fields` is open.

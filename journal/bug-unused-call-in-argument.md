@@ -22,13 +22,14 @@ their last reader. A field of a constructor with such a slot or a volatile field
 ## Failed attempts
 
 Removing every call whose reference constant folding removes also matched PostgreSQL for `NULL + generate_series(1, 3)`. But it lost the rows of
-`(NULL::jsonb)[generate_series(1, 3)]`, because a subscript is a strict call only here. The removal is limited to function arguments and row fields.
+`(NULL::jsonb)[generate_series(1, 3)]`, because a subscript is a strict call only here. The removal is limited to function arguments, row fields and
+operators (`querycheck/null_operand_keeps_set_returning_call`).
 
 ## Cost
 
 A simple query that passes both a literal and such a call to an inlinable function is planned for each literal. Speed: not measured.
-A volatile aggregate inside an unused window call is still evaluated. A NULL constant beside a set-returning call still keeps its rows:
-`querycheck/null_operand_keeps_set_returning_call` is open.
+A volatile aggregate inside an unused window call is still evaluated. A comparison or `->` with a NULL constant still keeps the rows of a set-returning call,
+because their removal also lost those of `IN` and of a subscript: `querycheck/null_comparison_keeps_set_returning_call` is open.
 
 ## Tests
 

@@ -529,12 +529,17 @@ Result<Expression*> StatementBuilder::Coerce(Expression* value, Type target,
   if (value->type == target) return value;
   if (IsDomainType(target)) {
     // The input of a parameter applies the modifier, and never truncates as a cast does.
-    if (value->kind == ExpressionKind::kParameter && value->type.id == TypeId::kUnknown &&
-        target.modifier != kNoTypeModifier &&
-        (cast_context == CastContext::kExplicit ||
-         GetElementType(target.id) == TypeId::kInterval)) {
-      statement_.description.distinguishes_literals = true;
-      return CoerceParameter(*value, target);
+    if (value->kind == ExpressionKind::kParameter && value->type.id == TypeId::kUnknown) {
+      const bool differs_from_literal =
+          target.modifier != kNoTypeModifier && (cast_context != CastContext::kAssignment ||
+                                                 GetElementType(target.id) == TypeId::kInterval);
+      statement_.description.distinguishes_literals |= differs_from_literal;
+      // Another reference to the parameter can have given it the base type in the meantime.
+      const Type& inferred_type = statement_.description.parameter_types[value->index];
+      if (differs_from_literal || inferred_type.id == TypeId::kUnknown || inferred_type == target) {
+        ASSIGN_OR_RETURN(Expression* const parameter, CoerceParameter(*value, target));
+        return ApplyCollation(parameter, value->collation);
+      }
     }
     ASSIGN_OR_RETURN(value, Coerce(value, target.descriptor->base_type, cast_context));
     return ConvertToDomain(*this, value, target);
@@ -577,6 +582,13 @@ Result<Expression*> StatementBuilder::CoerceRepresentation(Expression* value, co
   if (Status status = CheckLowerBoundIsKept(value->type.id, target.id);
       !status.IsOk() && !GetCatalog().GetSearchPath().accepts_object_ids) {
     return status;
+  }
+  // Only the input of a literal depends on the fields of an interval. A stored definition keeps
+  // the meaning that releases 0.1.0 and 0.2.0 gave it.
+  if (IsStringType(value->type.id) && target.id == TypeId::kInterval &&
+      target.modifier != kNoTypeModifier && !IsReadingStoredDefinition() &&
+      !IsCheckingDefinition()) {
+    value = MakeCast(value, {target.id}, cast_context);
   }
   return MakeCast(value, target, cast_context);
 }

@@ -170,6 +170,27 @@ Type FindPolymorphicType(const ResolvedFunction& function, const ExpressionList&
   return common;
 }
 
+// If the only polymorphic argument with a type is an array of a domain that has a modifier, the
+// input of the other arguments applies that domain.
+Status CoerceUnknownsToElementDomain(StatementBuilder& builder, const ResolvedFunction& function,
+                                     ExpressionList& arguments) {
+  Type array;
+  for (const size_t index : function.polymorphic_argument_indexes) {
+    if (arguments[index]->type.id == TypeId::kUnknown) continue;
+    if (array.id != TypeId::kUnknown) return {};
+    array = GetBaseType(arguments[index]->type);
+  }
+  const Type element = GetElementType(array);
+  if (!IsDomainType(element) || element.modifier == kNoTypeModifier) return {};
+  for (const size_t index : function.polymorphic_argument_indexes) {
+    if (arguments[index]->type.id != TypeId::kUnknown) continue;
+    const Type& type = IsArrayType(function.argument_types[index]) ? array : element;
+    ASSIGN_OR_RETURN(arguments[index],
+                     builder.Coerce(arguments[index], type, CastContext::kImplicit));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<const std::vector<Field>*> GetRecordFields(const Type& type) {
@@ -307,7 +328,9 @@ Result<Type> SelectCommonValueType(std::span<Expression* const> values,
   for (const Expression* value : values) {
     has_one_type &= value->type == values[0]->type;
     if (value->type.id == TypeId::kUnknown) continue;
-    const Type type{value->type.id, kNoTypeModifier, GetBaseType(value->type).descriptor};
+    const Type& base = GetBaseType(value->type);
+    const Type type{base.id, IsDomainType(GetElementType(base)) ? base.modifier : kNoTypeModifier,
+                    base.descriptor};
     if (!CanCoerce(type, common, CastContext::kImplicit)) {
       return MakeError(StatusCode::kCannotCoerce, "{} could not convert type {} to {}",
                        construct_name, FormatType(type), FormatType(common));
@@ -322,6 +345,9 @@ Result<Type> SelectCommonValueType(std::span<Expression* const> values,
 
 Status UnifyPolymorphicArguments(StatementBuilder& builder, const ResolvedFunction& function,
                                  ExpressionList& arguments) {
+  // A stored definition must keep the results that its index entries and rows have.
+  if (!builder.IsReadingStoredDefinition() && !builder.IsCheckingDefinition())
+    RETURN_IF_ERROR(CoerceUnknownsToElementDomain(builder, function, arguments));
   const Type element = FindPolymorphicType(function, arguments);
   if (!IsNamedType(element)) return {};
   for (const size_t index : function.polymorphic_argument_indexes) {

@@ -19,6 +19,12 @@ bool IsNullConstant(const Expression* expression) {
   return expression->IsConstant() && expression->constant.IsNull();
 }
 
+// Excludes `->` and comparisons, which can also stand for a subscript or IN. PostgreSQL does not
+// fold those.
+bool IsOperatorCall(const Expression& expression) {
+  return expression.name != "->" && expression.name.find_first_of("+-*/~@#%^&|?") == 0;
+}
+
 class ConstantFolder {
  public:
   ConstantFolder(StatementBuilder& builder, bool inlines_functions, const Query* query = nullptr)
@@ -141,7 +147,8 @@ class ConstantFolder {
                            expression->kind == ExpressionKind::kCompare ||
                            expression->kind == ExpressionKind::kCast;
     if (is_strict && std::ranges::any_of(expression->arguments, IsNullConstant)) {
-      if (expression->routine != nullptr) RecordCallSlots(*expression);
+      if (expression->routine != nullptr || IsOperatorCall(*expression))
+        RecordCallSlots(*expression);
       return MakeValueOf(expression, Value());
     }
     if (expression->routine != nullptr && inlines_functions_) return InlineCall(expression);

@@ -10,7 +10,9 @@ namespace {
 Status CheckResultIsUnchanged(const CompiledStatement& plan,
                               const CompiledStatement& previous_plan) {
   const auto is_same_column = [](const ResultColumn& left, const ResultColumn& right) {
-    return left.name == right.name && left.type == right.type;
+    // RowDescription does not include the fields of a record.
+    return left.name == right.name && GetTypeOid(left.type) == GetTypeOid(right.type) &&
+           left.type.modifier == right.type.modifier;
   };
   if (std::ranges::equal(plan.result_columns, previous_plan.result_columns, is_same_column))
     return MakeOkStatus();
@@ -137,14 +139,15 @@ Status PreparedStatement::UpdatePlan(SessionContext& context) {
   auto analyzed = parsed_->GetPlan(catalog, literal_context);
   if (analyzed.GetStatus().GetCode() == StatusCode::kInsufficientPrivilege)
     RETURN_IF_ERROR(CheckRefusalIsCurrent(context, *parsed_));
-  ASSIGN_OR_RETURN(auto plan, std::move(analyzed));
-  if (has_fixed_types_) {
-    if (plan->parameter_types != plan_->parameter_types) {
-      ASSIGN_OR_RETURN(plan, CompileStatement(parsed_->GetNode(), parsed_->GetTree(), catalog,
-                                              plan_->parameter_types, &literal_context));
-    }
-    RETURN_IF_ERROR(CheckResultIsUnchanged(*plan, *plan_));
+  // Inference can fail for a statement that is valid with the fixed types.
+  if (has_fixed_types_ &&
+      (!analyzed.IsOk() || (*analyzed)->parameter_types != plan_->parameter_types) &&
+      analyzed.GetStatus().GetCode() != StatusCode::kQueryCanceled) {
+    analyzed = CompileStatement(parsed_->GetNode(), parsed_->GetTree(), catalog,
+                                plan_->parameter_types, &literal_context);
   }
+  ASSIGN_OR_RETURN(auto plan, std::move(analyzed));
+  if (has_fixed_types_) RETURN_IF_ERROR(CheckResultIsUnchanged(*plan, *plan_));
   literal_context_ = plan->has_context_literals
                          ? std::make_shared<const EvaluationContext>(literal_context)
                          : nullptr;

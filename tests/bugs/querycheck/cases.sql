@@ -220,3 +220,22 @@ CREATE FUNCTION add_amount(state totals, amount int) RETURNS totals LANGUAGE sql
 CREATE AGGREGATE sum_amounts(int) (sfunc = add_amount, stype = totals, initcond = '(0,0)');
 SELECT sum_amounts(n) FROM generate_series(1, 3) n;
 -- expected: SELECT 1 [('(6,3)',)]
+
+-- case: null_comparison_keeps_set_returning_call
+-- planner/constant_folding.cc, IsOperatorCall: a comparison can also stand for IN, which PostgreSQL does not fold.
+SELECT NULL::int = generate_series(1, 3);
+-- expected: SELECT 1 [(None,)]
+
+-- case: stored_text_cast_to_interval_uses_its_fields
+-- analyzer/statement_builder.cc, CoerceRepresentation: a stored definition keeps the meaning that earlier releases gave it.
+CREATE VIEW periods AS SELECT ('{"days": "30"}'::jsonb ->> 'days')::interval day;
+TABLE periods;
+-- expected: SELECT 1 [('00:00:00',)]
+
+-- case: stored_operand_of_domain_array_ignores_domain
+-- analyzer/user_type_coercion.cc, UnifyPolymorphicArguments: a stored definition keeps the meaning that earlier releases gave it.
+CREATE DOMAIN amount AS numeric(18, 2);
+CREATE TABLE plans AS SELECT '{7.125}'::amount[] AS fees;
+CREATE VIEW matches AS SELECT fees = '{7.125}' AS is_equal FROM plans;
+TABLE matches;
+-- expected: SELECT 1 [('t',)]

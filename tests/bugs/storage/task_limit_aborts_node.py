@@ -10,13 +10,7 @@ import uuid
 from pathlib import Path
 
 from audit_support import check_equal, execute_sql, exit_with_result, open_connection, open_group, try_sql, wait_until
-from storage_support import IS_CONTROL, read_server_log
-
-
-def find_own_control_group():
-    paths = dict(line.split(":", 2)[1:] for line in Path("/proc/self/cgroup").read_text().splitlines())
-    return Path(f"/sys/fs/cgroup/pids{paths['pids']}" if "pids" in paths else f"/sys/fs/cgroup{paths['']}")
-
+from storage_support import IS_CONTROL, find_own_control_group, read_server_log
 
 control_groups = [find_own_control_group() / f"tallydb-test-{uuid.uuid4()}" for _ in range(4)]
 try:
