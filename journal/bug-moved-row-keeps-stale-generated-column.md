@@ -14,7 +14,7 @@ An `UPDATE` moves a row to another partition, where a `BEFORE INSERT` trigger se
 
 ## Fix
 
-None; the bug is open.
+An update that assigns the partition key computes every generated column if the table or a partition has a `BEFORE INSERT` row trigger.
 
 ## Failed attempts
 

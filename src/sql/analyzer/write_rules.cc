@@ -26,11 +26,21 @@ bool AssignsAny(const Modification& modification, std::span<const int> column_in
 // keys and triggers take part in it. They get their values after the BEFORE triggers.
 void AssignGeneratedColumns(StatementBuilder& builder, Modification& modification) {
   const WriteRules& rules = *modification.rules;
+  // A row that moves to another partition also passes the BEFORE INSERT triggers.
+  const bool can_move_row = rules.table->IsPartitioned() &&
+                            AssignsAny(modification, {&rules.table->partition_column_index, 1});
+  const auto has_before_trigger = [&](const Table* table) {
+    return std::ranges::any_of(table->triggers, [&](const Trigger& trigger) {
+      return trigger.is_before && trigger.is_row_level &&
+             (trigger.HasEvent(TriggerEvent::kUpdate) ||
+              (can_move_row && trigger.HasEvent(TriggerEvent::kInsert)));
+    });
+  };
   const bool can_trigger_change_row =
-      !modification.assignments.empty() &&
-      std::ranges::any_of(rules.table->triggers, [](const Trigger& trigger) {
-        return trigger.is_before && trigger.is_row_level && trigger.HasEvent(TriggerEvent::kUpdate);
-      });
+      !modification.assignments.empty() && !rules.generated_columns.empty() &&
+      (has_before_trigger(rules.table) ||
+       std::ranges::any_of(builder.GetCatalog().GetPartitions(rules.table->id).ListAll(),
+                           has_before_trigger));
   for (const Assignment& generated : rules.generated_columns) {
     std::vector<int> read_column_indexes;
     VisitSlots(*generated.value, [&](SlotIndex slot) {
