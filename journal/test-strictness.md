@@ -26,10 +26,11 @@ In 4,000 schedules, no constraint, index or balance was wrong. Two differences w
 - A query that resumes because its lock's holder failed need not see a commit that is not acknowledged yet.
 
 The pattern for the first of those differences had `{{0,9}}` outside a format string, and never matched. Seed 440 of the long schedules showed that.
+An independent model tester found the repaired pattern too wide; it now also requires that the passing transaction is still open.
 
 Two planted bugs passed 20,000 seeds, because later fixes had added a second guard for each: a probe's response has the witness's last entry, and the
 membership records former voter sets. Each planted bug now removes both guards, and seeds 44 and 77 detect them. The simulator does not test either
-first guard alone.
+first guard alone. `WitnessOfLaterEpochConfirmsNoRead` fails without that of the probe; no test fails without that of the membership.
 
 The audit reported 25P02 without an earlier error. Its client had dropped the error of a failed Parse message, and now records it.
 

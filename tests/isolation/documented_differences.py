@@ -36,6 +36,7 @@ CAUSES = [
           own_transaction="LATERAL .* UNION ALL.* -- waits"),
     Cause("statement passes a waiting request", "waits for a request", FINISHED),
     Cause("statement that has passed waiting DDL is in a deadlock", "", "40P01",
+          other_transactions="waits for a request",
           trace=r"(?m)^(.): .*waits for a request(?:\n(?!\1: .*  -- ).*)*(\n.*){0,9}\Z"),
     Cause("routines of resumed statements overlap", SUCCESS, SUCCESS,
           trace=r"(write_note|copy_total)(?s:.*)-- race\n.*(\n.*(UPDATE|INTO|DELETE FROM) accounts.*){2}|"

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/coding.h"
 #include "replication/testing/raft_test_group.h"
 
 namespace tallydb {
@@ -41,6 +42,17 @@ TEST_F(EpochProberTest, WitnessWithForgottenEntryConfirmsNoRead) {
   GetNode(0).AppendEntry("later");
   EXPECT_FALSE(IsConfirmation(response));
   EXPECT_TRUE(IsConfirmation(ProbeNode(2)));
+}
+
+TEST_F(EpochProberTest, WitnessOfLaterEpochConfirmsNoRead) {
+  StartGroup(4);
+  scheduler_.RunFor(std::chrono::seconds(1));
+  const std::string response = ProbeNode(1);
+  EXPECT_TRUE(IsConfirmation(response));
+  // The witness has voted in the next epoch, and has no entry of it yet.
+  std::string later_epoch;
+  AppendBigEndian(later_epoch, ToInteger(GetRaft(1).GetEpoch()) + 1);
+  EXPECT_FALSE(IsConfirmation(later_epoch + response.substr(later_epoch.size())));
 }
 
 TEST_F(EpochProberTest, LaggingWitnessConfirmsRead) {
