@@ -28,7 +28,7 @@ operators (`querycheck/null_operand_keeps_set_returning_call`).
 ## Cost
 
 A simple query that passes both a literal and such a call to an inlinable function is planned for each literal. Speed: not measured.
-A volatile aggregate inside an unused window call is still evaluated. A comparison or `->` with a NULL constant still keeps the rows of a set-returning call,
+A volatile aggregate inside an unused window call is still evaluated. A comparison or `#>` with a NULL constant still keeps the rows of a set-returning call,
 because their removal also lost those of `IN` and of a subscript: `querycheck/null_comparison_keeps_set_returning_call` is open.
 
 ## Tests

@@ -19,10 +19,10 @@ bool IsNullConstant(const Expression* expression) {
   return expression->IsConstant() && expression->constant.IsNull();
 }
 
-// Excludes `->` and comparisons, which can also stand for a subscript or IN. PostgreSQL does not
+// Excludes `#>` and comparisons, which can also stand for a subscript or IN. PostgreSQL does not
 // fold those.
 bool IsOperatorCall(const Expression& expression) {
-  return expression.name != "->" && expression.name.find_first_of("+-*/~@#%^&|?") == 0;
+  return expression.name != "#>" && expression.name.find_first_of("+-*/~@#%^&|?") == 0;
 }
 
 class ConstantFolder {
