@@ -15,7 +15,7 @@ PostgreSQL 15 commits both.
 
 ## Fix
 
-Open.
+After a disconnect has cancelled the session, any error ends the connection. A routine that catches the cancellation and returns still decides the outcome of its statement.
 
 ## Failed attempts
 
@@ -23,8 +23,8 @@ None was made.
 
 ## Cost
 
-None.
+An ordinary error also ends the pipeline of a client that has half-closed its socket during that pipeline, without Terminate.
 
 ## Tests
 
-`drivers/replaced_cancellation_continues_pipeline` is open.
+`drivers/replaced_cancellation_continues_pipeline`.

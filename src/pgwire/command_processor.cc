@@ -78,7 +78,7 @@ Status CommandProcessor::ProcessMessage(const FrontendMessage& message) {
     // A shutdown cancels the statement; the client gets the reason of the shutdown instead.
     RETURN_IF_ERROR(stream_.GetInterruptReason());
     // A disconnect cancels the statement too. Later transactions of the pipeline must not commit.
-    if (status.GetCode() == StatusCode::kQueryCanceled && stream_.HasPeerClosed()) return status;
+    if (is_canceled_by_disconnect_) return status;
     SendReport(BackendType::kErrorResponse, "ERROR", status.GetFields());
     is_skipping_to_sync_ = !ends_cycle;
     has_refused_write_ = status.GetCode() == StatusCode::kReadOnlySqlTransaction;

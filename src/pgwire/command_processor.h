@@ -35,6 +35,11 @@ class CommandProcessor final : public sql::ClientConnection {
   bool NeedsFlush() const { return needs_flush_; }
   // As of the last ReadyForQuery.
   bool IsInTransactionBlock() const { return is_in_transaction_block_; }
+  // The next error ends the connection, whatever its code: a routine can replace the cancellation.
+  void CancelForDisconnect() {
+    is_canceled_by_disconnect_ = true;
+    session_->Cancel();
+  }
   // Waits for the reply barrier, and writes all buffered replies.
   Status FlushOutput();
   // Writes what can be written at once. Can be called while the fiber is suspended.
@@ -104,6 +109,7 @@ class CommandProcessor final : public sql::ClientConnection {
   bool has_barrier_failed_ = false;
   bool needs_flush_ = false;
   bool is_in_transaction_block_ = false;
+  bool is_canceled_by_disconnect_ = false;
   bool is_skipping_to_sync_ = false;  // After an error in an extended query.
   bool has_refused_write_ = false;
   const std::atomic<MonotonicTime>* stale_routing_end_ = nullptr;

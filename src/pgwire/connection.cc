@@ -71,7 +71,7 @@ void Connection::HandleIoEvents(uint32_t epoll_events) {
   } else if ((epoll_events & (EPOLLRDHUP | EPOLLERR)) != 0 && is_logged_in_ &&
              !ShouldFinishInput()) {
     // The client is gone; its statement must not keep locks while it waits for another one.
-    processor_.GetSession()->Cancel();
+    processor_.CancelForDisconnect();
   }
 }
 

@@ -56,7 +56,7 @@ class MessageStream {
   // Makes the current and every later wait for the socket fail with `reason`.
   void Interrupt(Status reason);
 
-  // Requires HasPeerClosed. If the client's last message is Terminate, returns the size of the
+  // Requires a disconnect. If the client's last message is Terminate, returns the size of the
   // unprocessed input before it. Reads at most 64 KiB beyond the buffered input, and can be called
   // while the fiber is suspended.
   std::optional<size_t> FindTerminateOffset();
@@ -64,7 +64,6 @@ class MessageStream {
   ClientStream& GetClientStream() { return socket_; }
   bool IsChannel() const { return socket_.IsChannel(); }
   bool IsReadable() const { return is_readable_; }
-  bool HasPeerClosed() const { return has_peer_closed_; }
   bool IsEncrypted() const { return socket_.IsEncrypted(); }
   const Status& GetInterruptReason() const { return interrupt_reason_; }
   // A wait that passes `deadline` fails with kQueryCanceled.
