@@ -14,11 +14,12 @@ Its next transaction takes locks, keeps them during a lock wait, and commits aft
 
 ## Fix
 
-That of [the skipped transaction](bug-disconnect-skips-pipelined-transaction.md): the cancellation ends the connection. Input that arrives together with the disconnect, or [before Terminate](bug-terminate-cancels-sent-statements.md), still runs and can wait for a lock. PostgreSQL 15 also runs it.
+That of [the skipped transaction](bug-disconnect-skips-pipelined-transaction.md): the cancellation ends the connection. Input that arrives together with the disconnect still runs and can wait for a lock. PostgreSQL 15 also runs it.
 
 ## Failed attempts
 
-None.
+One change let the statements before Terminate finish, as PostgreSQL 15 does. It was undone with its test: a client that closed its connection during a
+lock wait then kept its locks, against the promised rollback, and two tests had to avoid Terminate. P2 permits the rollback of an unacknowledged statement.
 
 ## Cost
 

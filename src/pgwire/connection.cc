@@ -68,18 +68,10 @@ void Connection::HandleIoEvents(uint32_t epoll_events) {
   stream_.HandleIoEvents(epoll_events);
   if (state_ == State::kIdle) {
     if (stream_.IsReadable()) ScheduleActivation();
-  } else if ((epoll_events & (EPOLLRDHUP | EPOLLERR)) != 0 && is_logged_in_ &&
-             !ShouldFinishInput()) {
+  } else if ((epoll_events & (EPOLLRDHUP | EPOLLERR)) != 0 && is_logged_in_) {
     // The client is gone; its statement must not keep locks while it waits for another one.
     processor_.CancelForDisconnect();
   }
-}
-
-// As in PostgreSQL, the statements before Terminate run. A transaction block is abandoned if at
-// most a Sync lies between its running statement and Terminate.
-bool Connection::ShouldFinishInput() {
-  const std::optional<size_t> offset = stream_.FindTerminateOffset();
-  return offset && (*offset > kMessageHeaderSizeBytes || !processor_.IsInTransactionBlock());
 }
 
 void Connection::HandleNotifications() {

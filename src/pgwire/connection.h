@@ -59,7 +59,6 @@ class Connection final : public IoHandler {
  private:
   enum class State : uint8_t { kIdle, kQueued, kActive, kWaitingForBarrier, kClosed };
 
-  bool ShouldFinishInput();
   void HandleNotifications();
   void ScheduleActivation();
   void PrefetchState();

@@ -66,20 +66,6 @@ void MessageStream::Interrupt(Status reason) {
   if (is_waiting_) waiter_.Signal();
 }
 
-std::optional<size_t> MessageStream::FindTerminateOffset() {
-  constexpr std::string_view kTerminateMessage("X\0\0\0\4", kMessageHeaderSizeBytes);
-  while (read_ahead_status_.IsOk() && read_ahead_input_.size() < kMaximumPooledSizeBytes) {
-    char buffer[kInitialInputSizeBytes];
-    const Result<size_t> size_bytes = socket_.Read(buffer);
-    if (!size_bytes.IsOk()) read_ahead_status_ = size_bytes.GetStatus();
-    if (!size_bytes.IsOk() || *size_bytes == 0) break;
-    read_ahead_input_.append(buffer, *size_bytes);
-  }
-  const std::string input = std::string(buffers_ ? PeekInput() : "") + read_ahead_input_;
-  if (!input.ends_with(kTerminateMessage)) return std::nullopt;
-  return input.size() - kTerminateMessage.size();
-}
-
 void MessageStream::AcquireBuffers() {
   if (!buffers_) buffers_ = BufferPool::Take();
 }
@@ -270,23 +256,13 @@ Status MessageStream::ReadFromSocket() {
   }
   input_end_ -= std::exchange(input_begin_, 0);
   const std::span<char> free_space(input + input_end_, input + buffers_->input_capacity_bytes);
-  ASSIGN_OR_RETURN(const size_t size_bytes, ReadBytes(free_space));
+  ASSIGN_OR_RETURN(const size_t size_bytes, socket_.Read(free_space));
   input_end_ += size_bytes;
   is_readable_ = size_bytes == free_space.size() || (has_peer_closed_ && size_bytes > 0);
   if (discard_size_bytes_ > 0) [[unlikely]] {
     discard_size_bytes_ -= ConsumeInput(std::min(discard_size_bytes_, size_bytes)).size();
   }
   return MakeOkStatus();
-}
-
-Result<size_t> MessageStream::ReadBytes(std::span<char> buffer) {
-  if (read_ahead_input_.empty()) [[likely]] {
-    RETURN_IF_ERROR(read_ahead_status_);
-    return socket_.Read(buffer);
-  }
-  const size_t size_bytes = read_ahead_input_.copy(buffer.data(), buffer.size());
-  read_ahead_input_.erase(0, size_bytes);
-  return size_bytes;
 }
 
 Status MessageStream::WaitForEvent(MonotonicTime deadline) {

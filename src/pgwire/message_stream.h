@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <memory>
-#include <optional>
 #include <string>
 #include <string_view>
 
@@ -55,11 +54,6 @@ class MessageStream {
   void HandleIoEvents(uint32_t epoll_events);
   // Makes the current and every later wait for the socket fail with `reason`.
   void Interrupt(Status reason);
-
-  // Requires a disconnect. If the client's last message is Terminate, returns the size of the
-  // unprocessed input before it. Reads at most 64 KiB beyond the buffered input, and can be called
-  // while the fiber is suspended.
-  std::optional<size_t> FindTerminateOffset();
 
   ClientStream& GetClientStream() { return socket_; }
   bool IsChannel() const { return socket_.IsChannel(); }
@@ -126,7 +120,6 @@ class MessageStream {
   // Requires ReserveInput(size_bytes).
   Status WaitForInput(size_t size_bytes);
   Status ReadFromSocket();
-  Result<size_t> ReadBytes(std::span<char> buffer);
   Status RunTlsHandshake(const TlsContext& context);
   Status WaitForEvent(MonotonicTime deadline = kNoDeadline);
 
@@ -149,9 +142,6 @@ class MessageStream {
   Status interrupt_reason_;
   Waiter waiter_;
   MemoryBudget& input_budget_;
-  // The bytes that FindTerminateOffset has read, and the error that followed them.
-  std::string read_ahead_input_;
-  Status read_ahead_status_;
 };
 
 }  // namespace tallydb::pgwire

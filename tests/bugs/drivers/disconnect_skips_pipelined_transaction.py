@@ -6,7 +6,6 @@ Cause: Connection::HandleIoEvents cancels once, and the next command cycle clear
 """
 import contextlib
 import os
-import socket
 import sys
 import time
 
@@ -27,8 +26,6 @@ with contextlib.ExitStack() as stack:
     os.write(client.connection.socket,
              b"".join(encode_parse(text) + encode_bind() + encode_execute() + SYNC for text in STATEMENTS))
     time.sleep(3 if "--control" in sys.argv else 0.3)
-    with socket.socket(fileno=os.dup(client.connection.socket)) as client_socket:
-        client_socket.shutdown(socket.SHUT_RDWR)  # After Terminate, the node would not cancel.
     client.close()
     assert wait_until(lambda: observer.execute(activity_query).tag == "SELECT 0")
     numbers = [int(row[0]) for row in observer.execute("SELECT * FROM events ORDER BY 1").rows]

@@ -6,7 +6,6 @@ Cause: CommandProcessor::ProcessMessage ends the connection only for 57014.
 """
 import contextlib
 import os
-import socket
 import sys
 
 from audit_support import check_equal, exit_with_result, wait_until
@@ -32,8 +31,6 @@ with contextlib.ExitStack() as stack:
     if "--control" in sys.argv:
         observer.execute("SELECT pg_advisory_unlock_all()")
         assert wait_until(lambda: observer.execute("TABLE events").tag == "SELECT 2")
-    with socket.socket(fileno=os.dup(client.connection.socket)) as client_socket:
-        client_socket.shutdown(socket.SHUT_RDWR)  # After Terminate, the node would not cancel.
     client.close()
     # PostgreSQL does not notice the disconnect while the statement waits.
     wait_until(lambda: observer.execute(activity_query).tag == "SELECT 0", 1 if "--postgresql" in sys.argv else 30)
