@@ -14,7 +14,7 @@ After `ALTER TYPE ... RENAME VALUE` with another `search_path` than that of the 
 
 ## Fix
 
-None. The bug is open.
+`RenameLabel` checks the stored entries of each table with a column of the enum before it changes the type. A difference gives 55000.
 
 ## Failed attempts
 
@@ -22,8 +22,8 @@ None.
 
 ## Cost
 
-None.
+The scans of [the check](bug-index-built-with-shorter-path.md#cost). Speed was not measured.
 
 ## Tests
 
-`schema/renamed_label_with_other_path_corrupts_index` (open).
+`schema/renamed_label_with_other_path_corrupts_index`.

@@ -14,7 +14,7 @@ After a rewrite whose `search_path` selects another domain or table in the body 
 
 ## Fix
 
-None. The bug is open.
+The check also runs if a body has the unqualified name of a user-defined type, table or view that is outside the path or has a namesake in another schema.
 
 ## Failed attempts
 
@@ -22,8 +22,8 @@ None.
 
 ## Cost
 
-None.
+More indexes need the scans of [the check](bug-index-built-with-shorter-path.md#cost): a column or variable with such a name counts too. Speed was not measured.
 
 ## Tests
 
-`schema/rewrite_with_other_type_or_table_corrupts_index` (open).
+`schema/rewrite_with_other_type_or_table_corrupts_index`.

@@ -4,6 +4,7 @@
 
 #include "sql/catalog/bound_text.h"
 #include "sql/ddl/object_lookup.h"
+#include "sql/ddl/stale_indexes.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/types/strings.h"
 #include "sql/types/text_format.h"
@@ -67,8 +68,10 @@ Status RenameLabel(SchemaEditor& editor, UserType type, std::string_view old_nam
   ASSIGN_OR_RETURN(const size_t index, ResolveLabel(type, old_name));
   RETURN_IF_ERROR(CheckNewLabel(type, new_name));
   type.labels[index].name = new_name;
-  editor.Put(type);
-  if (type.labels[index].is_uncommitted) return MakeOkStatus();  // Nothing can contain it yet.
+  if (type.labels[index].is_uncommitted) {  // Nothing can contain it yet.
+    editor.Put(std::move(type));
+    return MakeOkStatus();
+  }
   std::set<ObjectId> table_ids;
   const Catalog& catalog = editor.GetCatalog();
   for (const Dependency& dependency : ListAllDependencies(catalog)) {
@@ -84,8 +87,17 @@ Status RenameLabel(SchemaEditor& editor, UserType type, std::string_view old_nam
     }
     table_ids.insert(dependency.dependent.id);
   }
+  // Only the old definition of the type reproduces the stored entries.
   for (const ObjectId id : table_ids) {
     RETURN_IF_ERROR(editor.LockObject(id, TableLockMode::kAccessExclusive));
+    const Table* table = editor.GetCatalog().FindTable(id);
+    if (table == nullptr || std::ranges::count(table->columns, type.type, &Column::type) == 0)
+      continue;
+    for (const Index& table_index : table->indexes)
+      RETURN_IF_ERROR(CheckPathReproducesEntries(editor, *table, table_index));
+  }
+  editor.Put(type);
+  for (const ObjectId id : table_ids) {
     if (const Table* table = editor.GetCatalog().FindTable(id))
       RETURN_IF_ERROR(RenameLabelInTable(editor, *table, type, old_name, new_name));
   }

@@ -141,21 +141,48 @@ Status CheckPathHasTableCallees(const SchemaEditor& editor, const Table& table, 
   return {};
 }
 
-// True if a function of `index` has an unqualified call of a routine that is outside the search
-// path, or whose name is also built in or in another schema.
+// Records `name` in `schema_ids_by_name`, which has the schemas of the names of earlier calls.
+bool IsAmbiguousOrOutsidePath(const Catalog& catalog, std::string_view name, ObjectId schema_id,
+                              std::map<std::string_view, ObjectId>& schema_ids_by_name) {
+  return schema_ids_by_name.try_emplace(name, schema_id).first->second != schema_id ||
+         std::ranges::count(catalog.GetSearchPath().schema_ids, schema_id) == 0;
+}
+
+// True if `routine` has the unqualified name of a type or relation that is outside the search path,
+// or whose name is also in another schema.
+bool HasPathDependentTypeOrRelation(const Catalog& catalog, const Routine& routine) {
+  std::string body = ' ' + ConvertToLowercase(routine.body) + ' ';
+  body += ReplaceWhitespaceEscapes(body);
+  std::map<std::string_view, ObjectId> schema_ids_by_name;
+  const auto depends_on_path = [&](const std::string& name, ObjectId schema_id) {
+    const std::string identifier = ConvertToLowercase(name);
+    if (!ContainsIdentifier(body, identifier)) return false;
+    const RE2 unqualified_name(fmt::format(R"([^\w."]"?{}\W)", RE2::QuoteMeta(identifier)));
+    return RE2::PartialMatch(body, unqualified_name) &&
+           IsAmbiguousOrOutsidePath(catalog, name, schema_id, schema_ids_by_name);
+  };
+  bool is_dependent = false;
+  for (const auto& [id, type] : catalog.GetUserTypes())
+    is_dependent = is_dependent || depends_on_path(type->name, type->schema_id);
+  for (const auto& [id, table] : catalog.GetTablesOfAllKinds())
+    is_dependent = is_dependent || depends_on_path(table->name, table->schema_id);
+  return is_dependent;
+}
+
+// The same for the functions of `index`. Also true for such a name of a callee, and for one that is
+// also built in.
 bool HasPathDependentCall(const Catalog& catalog, const Index& index) {
   std::vector<const Routine*> callers = ListIndexRoutines(catalog, index);
   std::map<std::string_view, ObjectId> schema_ids_by_name;
   for (size_t i = 0; i < callers.size(); ++i) {
     const Routine& caller = *callers[i];
     if (HasPathSetting(caller)) continue;
+    if (HasPathDependentTypeOrRelation(catalog, caller)) return true;
     for (const auto& [id, callee] : catalog.GetRoutines()) {
       if (!CanCallRoutine(catalog, caller, *callee)) continue;
       if (std::ranges::count(callers, &*callee) == 0) callers.push_back(&*callee);
       if (!HasUnqualifiedCall(caller, callee->name)) continue;
-      const ObjectId schema_id = callee->schema_id;
-      if (schema_ids_by_name.try_emplace(callee->name, schema_id).first->second != schema_id ||
-          std::ranges::count(catalog.GetSearchPath().schema_ids, schema_id) == 0 ||
+      if (IsAmbiguousOrOutsidePath(catalog, callee->name, callee->schema_id, schema_ids_by_name) ||
           !FindBuiltinFunctions(callee->name).empty())
         return true;
     }
@@ -261,13 +288,30 @@ Status CheckPathReproducesSiblingEntries(SchemaEditor& editor, const Table& part
        editor.GetCatalog().GetPartitions(partition.partition_bound.parent_id).ListAll()) {
     if (table->id != partition.id) sibling_ids.push_back(table->id);
   }
-  for (const ObjectId id : sibling_ids) {
-    RETURN_IF_ERROR(editor.LockObject(id, TableLockMode::kAccessShare));
+  // Returns false if the sibling has no rows to compare.
+  const auto check_sibling = [&](ObjectId id) -> Result<bool> {
     const Table* sibling = editor.GetCatalog().FindTable(id);
     const Index* sibling_index = sibling ? sibling->FindInheritedIndex(parent_index_id) : nullptr;
-    if (sibling_index == nullptr) continue;
+    if (sibling_index == nullptr) return false;
     ASSIGN_OR_RETURN(const bool has_row, HasRows(editor, *sibling));
-    if (has_row) return CheckPathReproducesEntries(editor, *sibling, *sibling_index);
+    if (has_row) RETURN_IF_ERROR(CheckPathReproducesEntries(editor, *sibling, *sibling_index));
+    return has_row;
+  };
+  for (const ObjectId id : sibling_ids) {
+    // A wait for the sibling can deadlock, so the committed rows of a locked one are read without
+    // a lock. A difference needs it: a REINDEX can have dropped the keyspace of the entries.
+    Status lock_status =
+        editor.LockObject(id, TableLockMode::kAccessShare, WaitPolicy::kSkipLocked);
+    if (!lock_status.IsOk() && lock_status.GetCode() != StatusCode::kLockNotAvailable)
+      return lock_status;
+    Result<bool> is_checked = check_sibling(id);
+    if (!lock_status.IsOk() && !is_checked.IsOk() &&
+        is_checked.GetStatus().GetCode() == StatusCode::kObjectNotInPrerequisiteState) {
+      RETURN_IF_ERROR(editor.LockObject(id, TableLockMode::kAccessShare));
+      is_checked = check_sibling(id);
+    }
+    if (!is_checked.IsOk()) return is_checked.GetStatus();
+    if (*is_checked) break;
   }
   return {};
 }

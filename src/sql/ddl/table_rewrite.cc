@@ -196,8 +196,7 @@ Status TableEditor::Rewrite(Table table, std::vector<std::string> expressions,
       original != nullptr && original->keyspace == table.keyspace) {
     RETURN_IF_ERROR(CheckSnapshotHasNewestRows(editor_.GetStatement(), table));
   }
-  // After a rename of an enum label, the stored entries are those of another definition of the
-  // type.
+  // RenameLabel checks the stored entries itself, before it changes the type.
   const bool is_label_change = !expressions.empty() && !should_validate;
   if (original != nullptr && original->keyspace == table.keyspace && !is_label_change) {
     for (const Index& index : original->indexes) {
