@@ -14,7 +14,7 @@ An independent model tester (write path).
 
 ## Fix
 
-None; the bug is open.
+If the row is still that of the statement's snapshot, `ResumeMatchedWrite` writes the row that was computed before the wait.
 
 ## Failed attempts
 

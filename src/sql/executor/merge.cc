@@ -33,7 +33,12 @@ class Merge final : public BasicOperator<ModifyPlan> {
         ASSIGN_OR_RETURN(Operator* const writer, execution_.OpenQuery(*write));
         ASSIGN_OR_RETURN(is_written, writer->Next());
         if (is_written || !NeedsKeyLock(*writer)) break;
-        ASSIGN_OR_RETURN(write, LockMatch(write, RowLockMode::kUpdate));
+        ASSIGN_OR_RETURN(const auto outcome, matches_->LockCandidate(RowLockMode::kUpdate));
+        if (IsRowUnchanged(outcome)) {
+          ASSIGN_OR_RETURN(is_written, ResumeMatchedWrite(*writer));
+          break;
+        }
+        ASSIGN_OR_RETURN(write, SelectWrite(/*is_matched=*/outcome == LockRows::Outcome::kChanged));
       }
     }
     return true;
@@ -47,6 +52,13 @@ class Merge final : public BasicOperator<ModifyPlan> {
         RETURN_IF_ERROR((execution_.GetUserTriggers().*run)(*action.write->modification));
     }
     return {};
+  }
+
+  // A direct lookup always reports kChanged, but above READ COMMITTED a change is an error.
+  bool IsRowUnchanged(LockRows::Outcome outcome) const {
+    return outcome == LockRows::Outcome::kUnchanged ||
+           (outcome == LockRows::Outcome::kChanged &&
+            execution_.GetStatement().GetIsolationLevel() != IsolationLevel::kReadCommitted);
   }
 
   Result<bool> ReadSourceRow() {

@@ -304,10 +304,11 @@ class WriteMatchedRow final : public Modify {
   bool NeedsKeyLock() const { return needs_key_lock_; }
 
   Result<bool> WriteNextRow() override {
-    arena_.Reset();
     needs_key_lock_ = false;
-    const uint64_t write_count = execution_.GetStatement().GetWriteCount();
     const std::string_view key = evaluator_.GetSlot(modification_.target->key_slot).GetBytes();
+    if (std::exchange(is_computed_, false)) return WriteTestedVersion(key, write_count_);
+    arena_.Reset();
+    write_count_ = execution_.GetStatement().GetWriteCount();
     const bool is_update = modification_.command == CommandKind::kUpdate;
     if (is_update) RETURN_IF_ERROR(ComputeNewRow());
     ASSIGN_OR_RETURN(WriteTarget* const target, router_.FindTarget(row_));
@@ -317,12 +318,23 @@ class WriteMatchedRow final : public Modify {
       ASSIGN_OR_RETURN(const bool is_upgraded,
                        execution_.GetStatement().UpgradeOrUndoLastRowLock(key));
       needs_key_lock_ = !is_upgraded;
-      if (needs_key_lock_) return false;
+      if (needs_key_lock_) {
+        // The next lock request can overwrite the buffer of the old row.
+        for (Value& value : new_row_) value = value.CopyTo(arena_);
+        return false;
+      }
     }
-    return WriteTestedVersion(key, write_count);
+    return WriteTestedVersion(key, write_count_);
+  }
+
+  Result<bool> ResumeWrite() {
+    is_computed_ = true;
+    return Next();
   }
 
  private:
+  bool is_computed_ = false;
+  uint64_t write_count_ = 0;
   bool needs_key_lock_ = false;
 };
 
@@ -431,6 +443,10 @@ class Insert final : public Modify {
 bool NeedsKeyLock(const Operator& writer) {
   const auto* const matched_writer = dynamic_cast<const WriteMatchedRow*>(&writer);
   return matched_writer != nullptr && matched_writer->NeedsKeyLock();
+}
+
+Result<bool> ResumeMatchedWrite(Operator& writer) {
+  return dynamic_cast<WriteMatchedRow&>(writer).ResumeWrite();
 }
 
 OperatorPointer CreateModify(const PlanNode& node, Execution& execution) {

@@ -66,6 +66,8 @@ OperatorPointer CreateLockRows(const PlanNode& node, Execution& execution);
 OperatorPointer CreateModify(const PlanNode& node, Execution& execution);
 // True if the last Next of the MERGE action `writer` has released its row because it needs kUpdate.
 bool NeedsKeyLock(const Operator& writer);
+// Writes the row that such a Next has computed. The old row must be locked again, and unchanged.
+Result<bool> ResumeMatchedWrite(Operator& writer);
 OperatorPointer CreateMerge(const PlanNode& node, Execution& execution);
 
 // profiler.cc. Returns an operator that records the runs of `measured` in execution.GetProfile().

@@ -36,3 +36,11 @@ MERGE INTO invoices USING (VALUES (2)) source (id) ON invoices.id = source.id WH
 SELECT id, number, last_number FROM invoices, counters;
 -- expected: SELECT 2 [('1', '1', '2'), ('2', '2', '2')]
 -- actual: SELECT 2 [('1', '1', '3'), ('2', '3', '3')]
+ALTER TABLE invoices ADD note text; UPDATE invoices SET note = repeat('x', 100);
+/* session 2 */ BEGIN; INSERT INTO lines VALUES (2);
+BEGIN ISOLATION LEVEL REPEATABLE READ;
+MERGE INTO invoices USING (VALUES (2)) source (id) ON invoices.id = source.id WHEN MATCHED THEN UPDATE SET number = allocate_number();
+/* session 2 */ COMMIT;
+COMMIT;
+SELECT number, last_number, note = repeat('x', 100) FROM invoices, counters WHERE id = 2;
+-- expected: SELECT 1 [('3', '3', 't')]
