@@ -14,7 +14,7 @@ An independent model tester (write path).
 
 ## Fix
 
-None; the bug is open.
+`DeferredEvents::RunEvents` selects among all queued events before it runs the first, and selects again for the events that those add.
 
 ## Failed attempts
 

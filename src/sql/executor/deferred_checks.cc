@@ -127,8 +127,9 @@ Status DeferredChecks::CompleteUncontendedKeyChecks(const ExecutionEnvironment& 
     if (handler.IsForeignKey() || relation.index == nullptr) continue;
     const DeferredEvents::Savepoint savepoint = events_.CreateSavepoint();
     bool has_passed = true;
-    const auto is_selected = [&](const Handler& other) { return has_passed && other == handler; };
+    const auto is_selected = [&](const Handler& other) { return other == handler; };
     const auto check_key = [&](const Handler&, std::string_view key) -> Status {
+      if (!has_passed) return {};
       ASSIGN_OR_RETURN(has_passed,
                        TryCheckDeferrableKey(*relation.table, *relation.index, key, statement));
       return {};

@@ -42,8 +42,18 @@ Status DeferredEvents::RunEvents(
   }
   RecordStore::GrowingReader records(events_, start.position);
   uint64_t discarded_end = 0;
+  uint64_t batch_end = start.number;
+  std::vector<Handler> skipped_handlers;  // Sorted.
   for (uint64_t number = start.number; number < event_count_ && HasPendingEvents(); ++number) {
     RETURN_IF_ERROR(statement.CheckInterrupts());
+    if (number == batch_end) {
+      // As in PostgreSQL, `run_event` cannot deselect an event that was queued before its batch.
+      batch_end = event_count_;
+      skipped_handlers.clear();
+      for (const auto& [handler, range] : pending_ranges_) {
+        if (!is_selected(handler)) skipped_handlers.push_back(handler);
+      }
+    }
     ASSIGN_OR_RETURN(const std::string_view record, records.ReadNextPayload());
     if (const auto range = discarded_ranges_.find(number); range != discarded_ranges_.end()) {
       discarded_end = std::max(discarded_end, range->second);
@@ -54,7 +64,8 @@ Status DeferredEvents::RunEvents(
                           static_cast<ObjectId>(reader.ReadVarint()),
                           static_cast<CommandKind>(reader.ReadVarint())};
     const auto entry = pending_ranges_.find(handler);
-    if (entry == pending_ranges_.end() || number < entry->second.begin || !is_selected(handler))
+    if (entry == pending_ranges_.end() || number < entry->second.begin ||
+        std::ranges::binary_search(skipped_handlers, handler))
       continue;
     entry->second.begin = number + 1;
     if (entry->second.begin == entry->second.end) pending_ranges_.erase(entry);
