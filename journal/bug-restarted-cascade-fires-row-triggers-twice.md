@@ -14,7 +14,7 @@ A cascade waits for a child row that another transaction deletes. The triggers o
 
 ## Fix
 
-None; the bug is open.
+The action records the key of each row that a trigger skips, or that it updates in a table with triggers. A repeated scan does not write those rows. They stay locked, so no other transaction can put a child under such a key. The recorded key is the old one, so it does not cover a row that still matches after a trigger has changed its primary key or partition.
 
 ## Failed attempts
 
@@ -22,8 +22,8 @@ None.
 
 ## Cost
 
-None.
+One stored key per such row until the action ends. The keys can spill to disk.
 
 ## Tests
 
-`triggers/restarted_cascade_fires_row_triggers_twice`.
+`triggers/restarted_cascade_fires_row_triggers_twice` and `triggers/restarted_cascade_writes_moved_and_processed_rows_once`.

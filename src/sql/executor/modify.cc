@@ -80,6 +80,12 @@ class Modify : public BasicOperator<ModifyPlan> {
     return ChangesPartition(old_target) || old_target.writer.ChangesKey(row_, new_row_);
   }
 
+  // Returns false, for the row `key` that a trigger has skipped.
+  Result<bool> SkipRow(std::string_view key) {
+    RETURN_IF_ERROR(execution_.GetTriggerQueue().AddProcessedRow(key));
+    return false;
+  }
+
   // Deletes the locked row `key`, which is in the target's slots, or replaces it by new_row_. It
   // was read when the transaction had `write_count` writes. Returns false, and writes nothing, if a
   // trigger skips the row, or if a condition or an assignment has since replaced that version.
@@ -88,16 +94,19 @@ class Modify : public BasicOperator<ModifyPlan> {
     const bool is_delete = modification_.command == CommandKind::kDelete;
     const std::span<Value> new_row = is_delete ? std::span<Value>() : new_row_;
     const TriggerGroup* group = modification_.change_triggers;
+    TriggerQueue& queue = execution_.GetTriggerQueue();
+    ASSIGN_OR_RETURN(const bool is_processed, queue.IsProcessedRow(key));
+    if (is_processed) return false;
     // A referential action reads the latest rows, which include the writes of its own triggers.
     if (has_before_triggers_ && modification_.target->reads_latest)
-      write_count = execution_.GetTriggerQueue().GetActionWriteCount();
+      write_count = queue.GetActionWriteCount();
     ASSIGN_OR_RETURN(bool is_replaced, statement.IsWrittenSince(key, write_count));
     ASSIGN_OR_RETURN(WriteTarget* const target, router_.FindTarget(row_));
     const Table& table = *target->rules.table;
     if (group != nullptr && !is_replaced) {
       ASSIGN_OR_RETURN(const bool is_accepted,
                        triggers_.FireBeforeRow(*group, table, row_, new_row, arena_));
-      if (!is_accepted) return false;
+      if (!is_accepted) return SkipRow(key);
       if (has_before_triggers_ && !is_delete) RETURN_IF_ERROR(CheckNewRow());
       ASSIGN_OR_RETURN(is_replaced, statement.IsWrittenSince(key, write_count));
     }
@@ -112,6 +121,7 @@ class Modify : public BasicOperator<ModifyPlan> {
           key, removes_key ? RowLockMode::kUpdate : RowLockMode::kNoKeyUpdate));
     }
     if (!is_delete && ChangesPartition(*target)) return MoveRow(key, write_count, *target);
+    if (!is_delete && group != nullptr) RETURN_IF_ERROR(queue.AddProcessedRow(key));
     RETURN_IF_ERROR(triggers_.WriteAndQueueEvents(group, table, row_, new_row, [&] {
       return is_delete ? target->writer.Delete(key, row_)
                        : target->writer.Update(key, row_, new_row_);
@@ -147,7 +157,7 @@ class Modify : public BasicOperator<ModifyPlan> {
     if (deletions != nullptr) {
       ASSIGN_OR_RETURN(const bool is_deleted,
                        triggers_.FireBeforeRow(*deletions, old_table, row_, {}, arena_));
-      if (!is_deleted) return false;
+      if (!is_deleted) return SkipRow(key);
     }
     StatementScope& statement = execution_.GetStatement();
     ASSIGN_OR_RETURN(const bool is_replaced, statement.IsWrittenSince(key, write_count));

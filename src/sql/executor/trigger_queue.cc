@@ -14,6 +14,7 @@
 #include "sql/executor/execution.h"
 #include "sql/executor/foreign_key_execution.h"
 #include "sql/executor/lock_rows.h"
+#include "sql/executor/record_index.h"
 #include "sql/types/comparison.h"
 #include "sql/types/row_codec.h"
 #include "sql/types/session_services.h"
@@ -28,6 +29,16 @@ bool HasNull(RowView row, std::span<const int> columns) {
 bool HaveEqualColumns(RowView left, RowView right, std::span<const int> columns) {
   return std::ranges::all_of(
       columns, [&](int index) { return CompareValues(left[index], right[index]) == 0; });
+}
+
+Status BuildKeyIndex(const RecordStore& keys, RecordIndex& index, StatementScope& statement) {
+  RecordStore::Reader reader(keys);
+  for (Record record;;) {
+    RETURN_IF_ERROR(statement.CheckInterrupts());
+    ASSIGN_OR_RETURN(const bool has_record, reader.ReadNext(record));
+    if (!has_record) return index.Finish();
+    RETURN_IF_ERROR(index.Add(record));
+  }
 }
 
 }  // namespace
@@ -212,11 +223,16 @@ Result<bool> TriggerQueue::HasRow(const Query& query) {
   }
 }
 
-// A repetition changes no row twice, because an action removes the old key from each row.
+// A repetition finds a processed row again if a trigger has skipped it, or if its new key equals
+// the old one; see IsProcessedRow.
 Status TriggerQueue::RunAction(const Query& query) {
   StatementScope& statement = execution_.GetStatement();
   const ScopedValue running(is_action_running_, true);
   const absl::Cleanup remove_limit = [&] { statement.SetLatestWriteLimit(UINT64_MAX); };
+  RecordStore processed_keys(execution_.GetEnvironment());
+  std::optional<RecordIndex> key_index;
+  const ScopedValue scoped_keys(processed_keys_, &processed_keys);
+  const ScopedValue<RecordIndex*> scoped_index(processed_key_index_, nullptr);
   while (true) {
     // The scan must reach a row that a trigger of the action removes; see CheckActionRow.
     action_write_count_ = statement.GetWriteCount();
@@ -225,8 +241,20 @@ Status TriggerQueue::RunAction(const Query& query) {
     ASSIGN_OR_RETURN(Operator* const rows, execution_.OpenQuery(query));
     RETURN_IF_ERROR(VisitRows(*rows, MakeOkStatus));
     if (!should_restart_query_) return {};
-    RETURN_IF_ERROR(execution_.GetStatement().CheckInterrupts());
+    processed_key_index_ = &key_index.emplace(execution_.GetEnvironment());
+    RETURN_IF_ERROR(BuildKeyIndex(processed_keys, *processed_key_index_, statement));
   }
+}
+
+Status TriggerQueue::AddProcessedRow(std::string_view row_key) {
+  return processed_keys_ != nullptr ? processed_keys_->Append({row_key, {}}) : MakeOkStatus();
+}
+
+Result<bool> TriggerQueue::IsProcessedRow(std::string_view row_key) {
+  if (processed_key_index_ == nullptr) return false;
+  processed_key_index_->Seek(row_key);
+  std::string_view payload;
+  return processed_key_index_->ReadNext(payload);
 }
 
 Status TriggerQueue::CheckActionRow(std::string_view row_key) {

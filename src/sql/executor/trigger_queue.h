@@ -13,6 +13,7 @@ namespace tallydb::sql {
 
 class Execution;
 class ForeignKeyExecution;
+class RecordIndex;
 
 // The foreign key checks and actions of one statement. They run after all its writes, so the rows
 // of one statement can refer to each other in any order.
@@ -50,6 +51,10 @@ class TriggerQueue {
   uint64_t GetActionWriteCount() const { return action_write_count_; }
   // Fails with 27000 if an action is running, and one of its triggers has written the row.
   Status CheckActionRow(std::string_view row_key);
+  // Records that the running action has fired the triggers of the locked row `row_key`.
+  Status AddProcessedRow(std::string_view row_key);
+  // True if an earlier scan of the running action has passed `row_key` to AddProcessedRow.
+  Result<bool> IsProcessedRow(std::string_view row_key);
   void Clear() {
     pending_events_.reset();
     if (!bindings_.empty()) ClearBindings();
@@ -95,6 +100,8 @@ class TriggerQueue {
   const LatestState* scan_state_ = nullptr;
   bool is_action_running_ = false;
   uint64_t action_write_count_ = 0;
+  RecordStore* processed_keys_ = nullptr;       // Null unless an action is running.
+  RecordIndex* processed_key_index_ = nullptr;  // Null unless that action has restarted.
   bool should_restart_query_ = false;
 };
 
