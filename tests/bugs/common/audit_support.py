@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import resource
+import select
 import shutil
 import signal
 import subprocess
@@ -113,13 +114,15 @@ class Group:
 
     def stop_node(self, index, signal_number=signal.SIGKILL):
         if pid := self.get_pid(index):
-            os.kill(pid, signal_number)
-
-            def has_exited():
-                for process in self.processes:
-                    process.poll()
-                return not os.path.exists(f"/proc/{pid}") or (len(os.listdir(f"/proc/{pid}/task")) == 1 and not os.path.exists(f"/proc/{pid}/exe"))
-            if not wait_until(has_exited, 60):
+            # The descriptor becomes readable only after the process has released its directory lock.
+            with open(os.pidfd_open(pid), "rb", buffering=0) as descriptor:
+                os.kill(pid, signal_number)
+                poller = select.poll()
+                poller.register(descriptor, select.POLLIN)
+                has_exited = poller.poll(60_000)
+            for process in self.processes:
+                process.poll()
+            if not has_exited:
                 raise RuntimeError(f"node{index} did not exit after signal_number={signal_number}")
 
     def connect(self, index=None, timeout_seconds=30):
