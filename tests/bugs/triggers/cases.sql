@@ -58,3 +58,36 @@ UPDATE accounts SET id = round(id, 2);
 SELECT account_id::text, update_count, count(*) FROM holds GROUP BY 1, 2;
 -- expected: SELECT 1 [('1.00', '1', '10')]
 -- actual: SELECT 2 [('1.00', '1', '1'), ('1.00', '2', '9')]
+
+-- case: restarted_cascade_omits_child_at_processed_key
+-- Another transaction changes the primary key of hold 5, so only the repeated scan reaches it. A trigger has by then moved it to the
+-- key of a processed row. TriggerQueue::IsProcessedRow (sql/executor/trigger_queue.cc) omits it, and it commits without a parent.
+CREATE TABLE accounts (id int PRIMARY KEY);
+CREATE TABLE holds (id int PRIMARY KEY, account_id int REFERENCES accounts ON UPDATE CASCADE);
+CREATE FUNCTION renumber_holds() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE holds SET id = 100 WHERE id = 1; UPDATE holds SET id = 1 WHERE id = 0; RETURN NEW; END $$;
+CREATE TRIGGER renumber_holds BEFORE UPDATE OF account_id ON holds FOR EACH ROW WHEN (OLD.id = 6) EXECUTE FUNCTION renumber_holds();
+INSERT INTO accounts VALUES (1);
+INSERT INTO holds VALUES (1, 1), (5, 1), (6, 1);
+/* session 2 */ BEGIN; UPDATE holds SET id = 0 WHERE id = 5;
+UPDATE accounts SET id = 2;
+/* session 2 */ COMMIT;
+SELECT id, account_id FROM holds;
+-- expected: SELECT 3 [('1', '2'), ('100', '2'), ('6', '2')]
+-- actual: SELECT 3 [('1', '1'), ('100', '2'), ('6', '2')]
+
+-- case: restarted_cascade_repeats_row_that_trigger_moves
+-- The action records the old key of a processed row. If a trigger changes its primary key, and the new parent key equals the old one,
+-- the repeated scan updates the row again.
+CREATE TABLE accounts (id numeric PRIMARY KEY);
+CREATE TABLE holds (id int PRIMARY KEY, account_id numeric REFERENCES accounts ON UPDATE CASCADE);
+CREATE FUNCTION change_id() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.id := OLD.id + 100; RETURN NEW; END $$;
+CREATE TRIGGER change_id BEFORE UPDATE ON holds FOR EACH ROW EXECUTE FUNCTION change_id();
+-- Account 2 is the control: no other transaction deletes one of its holds.
+INSERT INTO accounts VALUES (1), (2);
+INSERT INTO holds VALUES (1, 1), (2, 2), (10, 1);
+/* session 2 */ BEGIN; DELETE FROM holds WHERE id = 10;
+UPDATE accounts SET id = round(id, 2);
+/* session 2 */ COMMIT;
+SELECT id FROM holds;
+-- expected: SELECT 2 [('101',), ('102',)]
+-- actual: SELECT 2 [('102',), ('201',)]

@@ -1,0 +1,29 @@
+# A restarted cascade omits a child at a processed key
+
+## Found by
+
+An independent model tester (cascades).
+
+## Symptom
+
+A cascade waits for a child row whose primary key another transaction changes. The trigger of another child then moves that row to the key of a processed row, and it commits without a parent.
+
+## Cause
+
+A regression of [the fix for repeated triggers](bug-restarted-cascade-fires-row-triggers-twice.md). `TriggerQueue::IsProcessedRow` identifies a row by its old key, whose lock does not exclude the triggers of the action.
+
+## Fix
+
+None; the bug is open.
+
+## Failed attempts
+
+None.
+
+## Cost
+
+None.
+
+## Tests
+
+`triggers/restarted_cascade_omits_child_at_processed_key`. `triggers/restarted_cascade_repeats_row_that_trigger_moves` shows the converse, which is older: a processed row with a new key is updated again.
