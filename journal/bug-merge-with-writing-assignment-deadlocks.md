@@ -1,0 +1,29 @@
+# `MERGE` deadlocks with a holder of `KEY SHARE`
+
+## Found by
+
+An independent model tester (review of write path and index fixes).
+
+## Symptom
+
+`MERGE` assigns a unique column from a function that writes. A holder of `KEY SHARE` that then updates the row gets 40P01. PostgreSQL 15 commits both.
+
+## Cause
+
+`UpgradeOrUndoLastRowLock` cannot undo a lock that precedes the write of the function.
+
+## Fix
+
+None; the bug is open.
+
+## Failed attempts
+
+None.
+
+## Cost
+
+None.
+
+## Tests
+
+`generated/merge_with_writing_assignment_deadlocks` (open).
