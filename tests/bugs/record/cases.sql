@@ -51,3 +51,40 @@ BEGIN;
 SELECT pg_advisory_xact_lock(1);
 SELECT count(*) FROM pg_locks WHERE locktype = 'advisory';
 -- expected: SELECT 1 [('1',)]
+
+-- case: leading_prepare_transaction_prepares_nothing
+-- A query of several statements is a transaction block, even for its first statement.
+PREPARE TRANSACTION 'transfer'; SELECT 1;
+-- expected: PREPARE TRANSACTION SELECT 1 [('1',)]
+-- actual: ROLLBACK SELECT 1 [('1',)]
+SELECT gid FROM pg_prepared_xacts;
+-- expected: SELECT 1 [('transfer',)]
+-- actual: SELECT 0
+
+-- case: chain_of_failed_transaction_stays_read_only
+-- PostgreSQL resets the access mode at the error, before ROLLBACK AND CHAIN copies it.
+BEGIN READ ONLY;
+SELECT 1 / 0;
+-- expected: ERROR 22012
+ROLLBACK AND CHAIN;
+SHOW transaction_read_only;
+-- expected: SHOW [('off',)]
+-- actual: SHOW [('on',)]
+
+-- case: read_only_transaction_runs_deferred_foreign_key_check
+-- PostgreSQL's check uses FOR KEY SHARE, which a read-only transaction rejects.
+CREATE TABLE accounts (id int PRIMARY KEY);
+CREATE TABLE holds (account_id int REFERENCES accounts INITIALLY DEFERRED);
+INSERT INTO accounts VALUES (1);
+BEGIN; DELETE FROM accounts; SET TRANSACTION READ ONLY;
+COMMIT;
+-- expected: ERROR 25006
+-- actual: COMMIT
+
+-- case: read_only_default_rejects_concurrent_reindex
+-- PostgreSQL allows REINDEX in a read-only transaction.
+CREATE TABLE accounts (id int UNIQUE);
+SET default_transaction_read_only = on;
+REINDEX TABLE CONCURRENTLY accounts;
+-- expected: REINDEX
+-- actual: ERROR 25006
