@@ -14,7 +14,8 @@ PostgreSQL 15 passes the value. Before [the fix for moved rows](bug-moved-row-ke
 
 ## Fix
 
-None; the bug is open.
+A generated column that only the trigger can change keeps its old value until the trigger has run. It is still NULL there if the update assigns an input or has a
+`BEFORE UPDATE` trigger; PostgreSQL's manual does not permit reading it in a `BEFORE` trigger.
 
 ## Failed attempts
 
@@ -26,4 +27,4 @@ None.
 
 ## Tests
 
-`generated/moved_row_has_null_generated_column_in_trigger` (open).
+`generated/moved_row_has_null_generated_column_in_trigger`.

@@ -14,7 +14,7 @@ This needs a `BEFORE INSERT` row trigger on the table. It is a regression of [th
 
 ## Fix
 
-None; the bug is open.
+Such an assignment has `is_for_trigger`, and `UPDATE OF` ignores it.
 
 ## Failed attempts
 
@@ -26,4 +26,4 @@ None.
 
 ## Tests
 
-`generated/partition_key_update_fires_generated_column_trigger` (open).
+`generated/partition_key_update_fires_generated_column_trigger`.

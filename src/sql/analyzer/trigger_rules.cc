@@ -11,13 +11,19 @@ bool AssignsColumn(const Modification& modification, int column_index) {
   return std::ranges::count(modification.assignments, column_index, &Assignment::column_index) > 0;
 }
 
+bool IsUpdatedColumn(const Modification& modification, int column_index) {
+  return std::ranges::any_of(modification.assignments, [&](const Assignment& assignment) {
+    return assignment.column_index == column_index && !assignment.is_for_trigger;
+  });
+}
+
 bool IsFiredBy(const Trigger& trigger, TriggerEvent event, const Modification& modification,
                std::span<const int> merge_column_indexes) {
   const std::vector<int>& columns = trigger.updated_column_indexes;
   return trigger.IsEnabled() && trigger.HasEvent(event) &&
          (event != TriggerEvent::kUpdate || columns.empty() ||
           std::ranges::any_of(columns, [&](int index) {
-            return AssignsColumn(modification, index) ||
+            return IsUpdatedColumn(modification, index) ||
                    std::ranges::count(merge_column_indexes, index) > 0;
           }));
 }

@@ -26,31 +26,37 @@ bool AssignsAny(const Modification& modification, std::span<const int> column_in
 // keys and triggers take part in it. They get their values after the BEFORE triggers.
 void AssignGeneratedColumns(StatementBuilder& builder, Modification& modification) {
   const WriteRules& rules = *modification.rules;
-  // A row that moves to another partition also passes the BEFORE INSERT triggers.
-  const bool can_move_row = rules.table->IsPartitioned() &&
-                            AssignsAny(modification, {&rules.table->partition_column_index, 1});
-  const auto has_before_trigger = [&](const Table* table) {
-    return std::ranges::any_of(table->triggers, [&](const Trigger& trigger) {
-      return trigger.is_before && trigger.is_row_level &&
-             (trigger.HasEvent(TriggerEvent::kUpdate) ||
-              (can_move_row && trigger.HasEvent(TriggerEvent::kInsert)));
+  if (modification.assignments.empty() || rules.generated_columns.empty()) return;
+  std::vector<const Table*> tables = builder.GetCatalog().GetPartitions(rules.table->id).ListAll();
+  tables.push_back(rules.table);
+  const auto has_before_trigger = [&](TriggerEvent event) {
+    return std::ranges::any_of(tables, [&](const Table* table) {
+      return std::ranges::any_of(table->triggers, [&](const Trigger& trigger) {
+        return trigger.is_before && trigger.is_row_level && trigger.HasEvent(event);
+      });
     });
   };
-  const bool can_trigger_change_row =
-      !modification.assignments.empty() && !rules.generated_columns.empty() &&
-      (has_before_trigger(rules.table) ||
-       std::ranges::any_of(builder.GetCatalog().GetPartitions(rules.table->id).ListAll(),
-                           has_before_trigger));
+  const bool can_trigger_change_row = has_before_trigger(TriggerEvent::kUpdate);
+  // A row that moves to another partition also passes the BEFORE INSERT triggers.
+  const bool can_trigger_change_moved_row =
+      rules.table->IsPartitioned() &&
+      AssignsAny(modification, {&rules.table->partition_column_index, 1}) &&
+      has_before_trigger(TriggerEvent::kInsert);
   for (const Assignment& generated : rules.generated_columns) {
     std::vector<int> read_column_indexes;
     VisitSlots(*generated.value, [&](SlotIndex slot) {
       read_column_indexes.push_back(slot - rules.row_slots.begin);
     });
-    if ((!can_trigger_change_row && !AssignsAny(modification, read_column_indexes)) ||
-        AssignsAny(modification, {&generated.column_index, 1}))
-      continue;
-    modification.assignments.push_back(
-        {generated.column_index, builder.MakeConstant(Value(), generated.value->type)});
+    const int index = generated.column_index;
+    if (AssignsAny(modification, {&index, 1})) continue;
+    if (can_trigger_change_row || AssignsAny(modification, read_column_indexes)) {
+      modification.assignments.push_back(
+          {index, builder.MakeConstant(Value(), generated.value->type)});
+    } else if (can_trigger_change_moved_row) {
+      modification.assignments.push_back(
+          {index, builder.MakeSlot(modification.target->columns.begin + index),
+           /*is_for_trigger=*/true});
+    }
   }
 }
 
@@ -384,8 +390,9 @@ Result<std::vector<int>> ListUpdatedColumns(StatementBuilder& builder,
     Modification modification = *action.write->modification;
     ASSIGN_OR_RETURN(modification.rules, GetWriteRules(builder, *modification.target->table));
     AssignGeneratedColumns(builder, modification);
-    for (const Assignment& assignment : modification.assignments)
-      column_indexes.push_back(assignment.column_index);
+    for (const Assignment& assignment : modification.assignments) {
+      if (!assignment.is_for_trigger) column_indexes.push_back(assignment.column_index);
+    }
   }
   return column_indexes;
 }
