@@ -14,7 +14,7 @@ If the callee of an index function has a namesake in another schema, `ATTACH PAR
 
 ## Fix
 
-The check locks the sibling only if that needs no wait, and otherwise reads its committed rows and entries without a lock. It waits only to confirm a difference.
+The check locks the sibling only if that needs no wait, and otherwise reads its committed rows and entries without a lock. It waits only to confirm a difference, or [if every sibling appears empty](bug-attach-skips-locked-sibling.md).
 
 ## Failed attempts
 
@@ -22,7 +22,7 @@ None.
 
 ## Cost
 
-If a rewrite of the locked sibling commits during the statement, the sibling can appear empty and is then not checked. A statement that finds a difference can still get 40P01 instead of 55000.
+A statement that finds a difference can still get 40P01 instead of 55000.
 
 ## Tests
 

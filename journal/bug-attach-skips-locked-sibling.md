@@ -14,7 +14,7 @@ With another `search_path`, beside a transaction that truncates and loads the si
 
 ## Fix
 
-None; the bug is open.
+If no sibling has rows to compare, the statement waits for each one that it has read without a lock, and checks it again.
 
 ## Failed attempts
 
@@ -22,8 +22,8 @@ None.
 
 ## Cost
 
-None.
+That wait can end with 40P01.
 
 ## Tests
 
-`schema/attach_skips_check_of_locked_sibling` (open).
+`schema/attach_skips_check_of_locked_sibling`.

@@ -297,6 +297,7 @@ Status CheckPathReproducesSiblingEntries(SchemaEditor& editor, const Table& part
     if (has_row) RETURN_IF_ERROR(CheckPathReproducesEntries(editor, *sibling, *sibling_index));
     return has_row;
   };
+  std::vector<ObjectId> unchecked_ids;
   for (const ObjectId id : sibling_ids) {
     // A wait for the sibling can deadlock, so the committed rows of a locked one are read without
     // a lock. A difference needs it: a REINDEX can have dropped the keyspace of the entries.
@@ -311,7 +312,14 @@ Status CheckPathReproducesSiblingEntries(SchemaEditor& editor, const Table& part
       is_checked = check_sibling(id);
     }
     if (!is_checked.IsOk()) return is_checked.GetStatus();
-    if (*is_checked) break;
+    if (*is_checked) return {};
+    if (!lock_status.IsOk()) unchecked_ids.push_back(id);
+  }
+  // Without its lock, a sibling appears empty if a TRUNCATE or rewrite has replaced its keyspace.
+  for (const ObjectId id : unchecked_ids) {
+    RETURN_IF_ERROR(editor.LockObject(id, TableLockMode::kAccessShare));
+    ASSIGN_OR_RETURN(const bool is_checked, check_sibling(id));
+    if (is_checked) break;
   }
   return {};
 }
