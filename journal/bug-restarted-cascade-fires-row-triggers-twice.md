@@ -14,7 +14,7 @@ A cascade waits for a child row that another transaction deletes. The triggers o
 
 ## Fix
 
-The action records the key of each row that a trigger skips, or that it updates in a table with triggers. A repeated scan does not write those rows. They stay locked, so no other transaction can put a child under such a key. The recorded key is the old one, so it does not cover a row that still matches after a trigger has changed its primary key or partition.
+The action records the key of each row that a trigger skips, or that it updates to an equal foreign key in a table with triggers. A repeated scan does not write those rows. They stay locked, so no other transaction can put a child under such a key. The recorded key is the old one, so it does not cover a row that still matches after a trigger has changed its primary key or partition.
 
 ## Failed attempts
 

@@ -81,8 +81,8 @@ class Modify : public BasicOperator<ModifyPlan> {
   }
 
   // Returns false, for the row `key` that a trigger has skipped.
-  Result<bool> SkipRow(std::string_view key) {
-    RETURN_IF_ERROR(execution_.GetTriggerQueue().AddProcessedRow(key));
+  Result<bool> SkipRow(std::string_view key, uint64_t write_count) {
+    RETURN_IF_ERROR(execution_.GetTriggerQueue().AddProcessedRow(key, write_count));
     return false;
   }
 
@@ -106,7 +106,7 @@ class Modify : public BasicOperator<ModifyPlan> {
     if (group != nullptr && !is_replaced) {
       ASSIGN_OR_RETURN(const bool is_accepted,
                        triggers_.FireBeforeRow(*group, table, row_, new_row, arena_));
-      if (!is_accepted) return SkipRow(key);
+      if (!is_accepted) return SkipRow(key, write_count);
       if (has_before_triggers_ && !is_delete) RETURN_IF_ERROR(CheckNewRow());
       ASSIGN_OR_RETURN(is_replaced, statement.IsWrittenSince(key, write_count));
     }
@@ -121,10 +121,11 @@ class Modify : public BasicOperator<ModifyPlan> {
           key, removes_key ? RowLockMode::kUpdate : RowLockMode::kNoKeyUpdate));
     }
     if (!is_delete && ChangesPartition(*target)) return MoveRow(key, write_count, *target);
-    if (!is_delete && group != nullptr) RETURN_IF_ERROR(queue.AddProcessedRow(key));
-    RETURN_IF_ERROR(triggers_.WriteAndQueueEvents(group, table, row_, new_row, [&] {
-      return is_delete ? target->writer.Delete(key, row_)
-                       : target->writer.Update(key, row_, new_row_);
+    RETURN_IF_ERROR(triggers_.WriteAndQueueEvents(group, table, row_, new_row, [&]() -> Status {
+      if (is_delete) return target->writer.Delete(key, row_);
+      RETURN_IF_ERROR(target->writer.Update(key, row_, new_row_));
+      if (group == nullptr || !queue.KeepsActionKey(row_, new_row_)) return {};
+      return queue.AddProcessedRow(key, statement.GetWriteCount());
     }));
     std::ranges::copy(new_row, row_.begin());
     return true;
@@ -157,7 +158,7 @@ class Modify : public BasicOperator<ModifyPlan> {
     if (deletions != nullptr) {
       ASSIGN_OR_RETURN(const bool is_deleted,
                        triggers_.FireBeforeRow(*deletions, old_table, row_, {}, arena_));
-      if (!is_deleted) return SkipRow(key);
+      if (!is_deleted) return SkipRow(key, write_count);
     }
     StatementScope& statement = execution_.GetStatement();
     ASSIGN_OR_RETURN(const bool is_replaced, statement.IsWrittenSince(key, write_count));

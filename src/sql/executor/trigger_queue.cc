@@ -3,6 +3,9 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <array>
+#include <bit>
+#include <cstring>
 
 #include "base/coding.h"
 #include "sql/analyzer/scope.h"
@@ -225,9 +228,9 @@ Result<bool> TriggerQueue::HasRow(const Query& query) {
 
 // A repetition finds a processed row again if a trigger has skipped it, or if its new key equals
 // the old one; see IsProcessedRow.
-Status TriggerQueue::RunAction(const Query& query) {
+Status TriggerQueue::RunAction(const ReferentialTrigger& trigger) {
   StatementScope& statement = execution_.GetStatement();
-  const ScopedValue running(is_action_running_, true);
+  const ScopedValue running(action_key_, trigger.foreign_key);
   const absl::Cleanup remove_limit = [&] { statement.SetLatestWriteLimit(UINT64_MAX); };
   RecordStore processed_keys(execution_.GetEnvironment());
   std::optional<RecordIndex> key_index;
@@ -238,7 +241,7 @@ Status TriggerQueue::RunAction(const Query& query) {
     action_write_count_ = statement.GetWriteCount();
     statement.SetLatestWriteLimit(action_write_count_);
     should_restart_query_ = false;
-    ASSIGN_OR_RETURN(Operator* const rows, execution_.OpenQuery(query));
+    ASSIGN_OR_RETURN(Operator* const rows, execution_.OpenQuery(*trigger.action));
     RETURN_IF_ERROR(VisitRows(*rows, MakeOkStatus));
     if (!should_restart_query_) return {};
     processed_key_index_ = &key_index.emplace(execution_.GetEnvironment());
@@ -246,19 +249,35 @@ Status TriggerQueue::RunAction(const Query& query) {
   }
 }
 
-Status TriggerQueue::AddProcessedRow(std::string_view row_key) {
-  return processed_keys_ != nullptr ? processed_keys_->Append({row_key, {}}) : MakeOkStatus();
+bool TriggerQueue::KeepsActionKey(RowView old_row, RowView new_row) const {
+  return action_key_ != nullptr && HaveEqualColumns(old_row, new_row, action_key_->column_indexes);
+}
+
+Status TriggerQueue::AddProcessedRow(std::string_view row_key, uint64_t write_count) {
+  if (processed_keys_ == nullptr) return {};
+  const auto payload = std::bit_cast<std::array<char, sizeof(write_count)>>(write_count);
+  return processed_keys_->Append({row_key, {payload.data(), payload.size()}});
 }
 
 Result<bool> TriggerQueue::IsProcessedRow(std::string_view row_key) {
   if (processed_key_index_ == nullptr) return false;
   processed_key_index_->Seek(row_key);
   std::string_view payload;
-  return processed_key_index_->ReadNext(payload);
+  ASSIGN_OR_RETURN(const bool has_key, processed_key_index_->ReadNext(payload));
+  if (!has_key) return false;
+  uint64_t write_count = 0;
+  std::memcpy(&write_count, payload.data(), sizeof(write_count));
+  ASSIGN_OR_RETURN(const bool is_written,
+                   execution_.GetStatement().IsWrittenSince(row_key, write_count));
+  if (!is_written) return true;
+  return MakeError(StatusCode::kTriggeredDataChangeViolation,
+                   "action of foreign key constraint \"{}\" cannot repeat its scan after a "
+                   "concurrent update, because a trigger has modified a processed row",
+                   action_key_->name);
 }
 
 Status TriggerQueue::CheckActionRow(std::string_view row_key) {
-  if (!is_action_running_) return {};
+  if (action_key_ == nullptr) return {};
   StatementScope& statement = execution_.GetStatement();
   ASSIGN_OR_RETURN(const bool is_written, statement.IsWrittenSince(row_key, action_write_count_));
   return is_written ? CheckRepeatedWrite(statement, row_key) : MakeOkStatus();
@@ -310,7 +329,7 @@ Status TriggerQueue::HandleRemovedKey(const ReferentialTrigger& trigger) {
   if (trigger.action != nullptr) {
     // The child's defaults, checks and BEFORE triggers must not get the privileges of the parent's
     // writer.
-    const auto run_action = [&] { return RunAction(*trigger.action); };
+    const auto run_action = [&] { return RunAction(trigger); };
     SessionServices* session = execution_.GetEvaluator().GetContext().session;
     RETURN_IF_ERROR(session != nullptr ? session->GetRoutineCaller().RunReferentialAction(
                                              trigger.child_table->access.owner_id, run_action)

@@ -51,9 +51,13 @@ class TriggerQueue {
   uint64_t GetActionWriteCount() const { return action_write_count_; }
   // Fails with 27000 if an action is running, and one of its triggers has written the row.
   Status CheckActionRow(std::string_view row_key);
-  // Records that the running action has fired the triggers of the locked row `row_key`.
-  Status AddProcessedRow(std::string_view row_key);
+  // True if an action is running, and the two child rows have equal values of its foreign key.
+  bool KeepsActionKey(RowView old_row, RowView new_row) const;
+  // Records that the running action has fired the triggers of the locked row that had `row_key`
+  // when the transaction had `write_count` writes.
+  Status AddProcessedRow(std::string_view row_key, uint64_t write_count);
   // True if an earlier scan of the running action has passed `row_key` to AddProcessedRow.
+  // Fails with 27000 if that key has a later write, because it can then belong to another row.
   Result<bool> IsProcessedRow(std::string_view row_key);
   void Clear() {
     pending_events_.reset();
@@ -86,7 +90,7 @@ class TriggerQueue {
   bool IsDeferred(const ReferentialTrigger& trigger) const;
   Result<bool> IsStillReferencing(const ReferentialTrigger& trigger, std::string_view row_key);
   Result<bool> HasRow(const Query& query);
-  Status RunAction(const Query& query);
+  Status RunAction(const ReferentialTrigger& trigger);
 
   Execution& execution_;
   // The key of an event is that of its row. The payload is the trigger's index and its key slots.
@@ -98,7 +102,7 @@ class TriggerQueue {
   std::string child_bytes_;
   std::vector<Value> child_row_;
   const LatestState* scan_state_ = nullptr;
-  bool is_action_running_ = false;
+  const ForeignKey* action_key_ = nullptr;  // Null unless an action is running.
   uint64_t action_write_count_ = 0;
   RecordStore* processed_keys_ = nullptr;       // Null unless an action is running.
   RecordIndex* processed_key_index_ = nullptr;  // Null unless that action has restarted.
