@@ -63,3 +63,71 @@ SELECT parameter_types FROM pg_prepared_statements;
 EXECUTE check_price('9');
 -- expected: SELECT 1 [('(9,EUR)', 't')]
 -- actual: SELECT 1 [('(9,EUR)', 'f')]
+
+-- case: conflict_target_misses_index_on_domain_array
+-- analyzer/user_type_coercion.cc UnifyPolymorphicArguments applies the domain to the statement's literal, but not to that of the index.
+CREATE DOMAIN currency AS varchar(3);
+CREATE TABLE wallets (id int, currencies currency[]);
+CREATE UNIQUE INDEX ON wallets (id) WHERE currencies @> '{EUR}';
+INSERT INTO wallets VALUES (1, '{EUR}'), (1, '{EUR}') ON CONFLICT (id) WHERE currencies @> '{EUR}' DO NOTHING;
+-- expected: INSERT 0 1
+-- actual: ERROR 42P10
+CREATE UNIQUE INDEX ON wallets (array_remove(currencies, 'USD'));
+INSERT INTO wallets VALUES (2, '{GBP}'), (3, '{GBP,USD}') ON CONFLICT (array_remove(currencies, 'USD')) DO NOTHING;
+-- expected: INSERT 0 1
+-- actual: ERROR 42P10
+
+-- case: added_interval_default_differs_between_rows
+-- analyzer/statement_builder.cc CoerceRepresentation treats the default as a query for existing rows, and as a stored definition for new ones.
+CREATE TABLE holds AS SELECT 1 AS id;
+ALTER TABLE holds ADD duration interval DEFAULT '30'::text::interval day;
+INSERT INTO holds VALUES (2);
+SELECT count(DISTINCT duration) FROM holds;
+-- expected: SELECT 1 [('1',)]
+-- actual: SELECT 1 [('2',)]
+
+-- case: returned_parameter_is_rounded_by_assignment
+-- analyzer/modification_analyzer.cc AnalyzeUpdate analyzes SET before RETURNING. PostgreSQL uses the opposite order.
+CREATE DOMAIN amount AS numeric(18, 2);
+CREATE TABLE accounts AS SELECT 1::amount AS balance;
+PREPARE set_balance AS UPDATE accounts SET balance = $1 RETURNING $1 - balance;
+EXECUTE set_balance(7.125);
+-- expected: UPDATE 1 [('-0.005',)]
+-- actual: UPDATE 1 [('0.00',)]
+
+-- case: returning_does_not_determine_parameter_type
+-- The cause is that of returned_parameter_is_rounded_by_assignment.
+CREATE DOMAIN amount AS numeric(18, 2);
+CREATE TABLE accounts (balance amount);
+PREPARE set_balance AS UPDATE accounts SET balance = $1 RETURNING $1 + 0;
+SELECT parameter_types FROM pg_prepared_statements;
+-- expected: SELECT 1 [('{integer}',)]
+-- actual: SELECT 1 [('{amount}',)]
+
+-- case: coalesce_of_domain_array_does_not_round
+-- The common type of the two arrays is numeric[]. PostgreSQL selects the first one, amount[].
+CREATE DOMAIN amount AS numeric(18, 2);
+CREATE TABLE plans AS SELECT NULL::amount[] AS fees, '{1.234}'::numeric[] AS default_fees;
+SELECT coalesce(fees, default_fees) FROM plans;
+-- expected: SELECT 1 [('{1.23}',)]
+-- actual: SELECT 1 [('{1.234}',)]
+
+-- case: array_function_result_loses_element_domain
+-- The result of the inner call has the type numeric[], so the outer call does not apply the domain.
+CREATE DOMAIN amount AS numeric(18, 2);
+CREATE TABLE plans AS SELECT '{}'::amount[] AS fees;
+SELECT array_append(array_append(fees, '1.11'), '2.222') FROM plans;
+-- expected: SELECT 1 [('{1.11,2.22}',)]
+-- actual: SELECT 1 [('{1.11,2.222}',)]
+
+-- case: unevaluated_literal_skips_nested_domain_check
+-- The domain of an element or field is checked during evaluation. PostgreSQL checks it during the input of the literal.
+CREATE DOMAIN quantity AS int CHECK (VALUE > 0);
+CREATE TYPE item AS (id int, quantity quantity);
+CREATE TABLE orders (quantities quantity[], item item);
+UPDATE orders SET quantities = '{0}';
+-- expected: ERROR 23514
+-- actual: UPDATE 0
+UPDATE orders SET item = '(1,0)';
+-- expected: ERROR 23514
+-- actual: UPDATE 0

@@ -1,0 +1,29 @@
+# A statement does not match an index on an array of a domain
+
+## Found by
+
+An independent model tester (types).
+
+## Symptom
+
+Since d3d939be, `ON CONFLICT (id) WHERE currencies @> '{EUR}'` fails with 42P10, and a query does not use the index with that predicate.
+
+## Cause
+
+`UnifyPolymorphicArguments` applies the domain to the statement's literal, but not to that of the stored index definition.
+
+## Fix
+
+None: the bug is open.
+
+## Failed attempts
+
+None was made.
+
+## Cost
+
+None.
+
+## Tests
+
+`drivers/conflict_target_misses_index_on_domain_array`, marked `open`.
