@@ -15,7 +15,7 @@ A restored prepare has no monotonic time, so the decision gets its `prepared_at`
 
 ## Fix
 
-Open.
+[The comparison by uptime](bug-clock-step-between-prepares-hides-commit.md).
 
 ## Failed attempts
 
@@ -23,8 +23,8 @@ None was made.
 
 ## Cost
 
-None.
+See that fix.
 
 ## Tests
 
-`payments/clock_step_after_restart_hides_commit` is open.
+`payments/clock_step_after_restart_hides_commit`.

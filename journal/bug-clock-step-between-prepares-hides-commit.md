@@ -15,16 +15,19 @@ The clock steps back once, and the branch that is prepared after the step commit
 
 ## Fix
 
-Open.
+`fleet reconcile` also compares ages by group uptime, which uses no wall clock. Each group stores the uptime of its open prepares and of its newest
+deleted outcome. A prepare that is older than any group's newest deleted outcome, less the margin, is only reported.
+[A step together with a long outage](bug-clock-step-and-outage-hide-commit.md) remains open.
 
 ## Failed attempts
 
-None was made.
+None was built. Refusing a prepare from the future helps only until the clock reaches its time. Deriving the decision's time from the deletion's time
+makes every prepare of an old restore point too old.
 
 ## Cost
 
-None.
+One row and one field in keyspace 8. A group that has a prepare, or has ever deleted a gid outcome, logs its uptime once a minute, and reads its prepares then.
 
 ## Tests
 
-`payments/clock_step_between_prepares_hides_commit` is open.
+`payments/clock_step_between_prepares_hides_commit`.

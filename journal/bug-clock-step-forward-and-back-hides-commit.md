@@ -15,7 +15,7 @@ The second branch's `prepared_at` exceeds the bound of the deleted outcomes.
 
 ## Fix
 
-Open.
+[The comparison by uptime](bug-clock-step-between-prepares-hides-commit.md).
 
 ## Failed attempts
 
@@ -23,8 +23,8 @@ None was made.
 
 ## Cost
 
-None.
+See that fix.
 
 ## Tests
 
-`payments/clock_step_forward_and_back_hides_commit` is open.
+`payments/clock_step_forward_and_back_hides_commit`.

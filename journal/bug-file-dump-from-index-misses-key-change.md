@@ -14,7 +14,7 @@ Since [the check uses the printed keys](bug-resume-token-lacks-key-modifiers.md)
 
 ## Fix
 
-Open.
+A dump of a data directory or a repository calls `MarkKeysUnknown` if it starts after index 1.
 
 ## Failed attempts
 
@@ -22,8 +22,8 @@ None was made.
 
 ## Cost
 
-None.
+Such a dump also fails at the change of an empty table.
 
 ## Tests
 
-`restores/file_dump_from_index_misses_key_change` is open.
+`restores/file_dump_from_index_misses_key_change`.

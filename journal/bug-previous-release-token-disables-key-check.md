@@ -14,7 +14,7 @@ Since [the check uses the printed keys](bug-resume-token-lacks-key-modifiers.md)
 
 ## Fix
 
-Open.
+A token without a second part means that the consumer can have keys of every table.
 
 ## Failed attempts
 
@@ -22,8 +22,8 @@ None was made.
 
 ## Cost
 
-None.
+A stream that has resumed from such a token also fails at the change of an empty table.
 
 ## Tests
 
-`restores/previous_release_token_disables_key_check` is open.
+`restores/previous_release_token_disables_key_check`.

@@ -14,7 +14,7 @@ The table history then has the earlier definition, and `CheckCommittedDefinition
 
 ## Fix
 
-Open.
+The follower accepts a key change in the entry at `--from-index`, also when it resumes from that entry's token.
 
 ## Failed attempts
 
@@ -22,8 +22,8 @@ None was made.
 
 ## Cost
 
-None.
+A consumer that names that index for another reason gets no error.
 
 ## Tests
 
-`restores/stream_cannot_skip_key_change` is open.
+`restores/stream_cannot_skip_key_change`.

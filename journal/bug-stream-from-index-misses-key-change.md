@@ -14,7 +14,8 @@ The follower has only the snapshot's definition, and does not read the earlier o
 
 ## Fix
 
-Open.
+At the first definition of a `numeric` or `bpchar` key without a modifier, a follower with unknown keys takes the earlier definitions from the retained log.
+If the node has purged the earlier definition, it has no record of the modifier, and the change still passes.
 
 ## Failed attempts
 
@@ -22,8 +23,8 @@ None was made.
 
 ## Cost
 
-None.
+At most one read of the retained log for each start of the follower.
 
 ## Tests
 
-`restores/stream_from_index_misses_key_change` is open.
+`restores/stream_from_index_misses_key_change`.

@@ -111,6 +111,7 @@ Status DumpArchive(const ArchiveDumpOptions& options, const AdminTarget* target,
     return MakeError(StatusCode::kUndefinedFile, "\"{}\" holds no archived entry",
                      archive.GetRepositories().front().GetPath());
   LogFormatter formatter(format, /*is_resumed=*/false);
+  if (range.first_index > LogIndex{1}) formatter.MarkKeysUnknown();
   ASSIGN_OR_RETURN(const LogIndex catalog_index,
                    target != nullptr
                        ? LoadGroupCatalog(*target, range.first_index, formatter)

@@ -137,6 +137,9 @@ class ChangeFollower {
     RETURN_IF_ERROR(formatter_->LoadCatalog(*state.snapshot, first_index));
     RETURN_IF_ERROR(formatter_->EnableChunkCheck(*state.snapshot, state.applied_index));
     if (options_.first_index.value_or(1) > 1) formatter_->MarkKeysUnknown();
+    // A token with a definition_state is from a stream that has passed the check of its entry.
+    if (options_.first_index || (token_ && !token_->definition_state.empty()))
+      formatter_->AcceptKeyChange(first_index);
     if (const Result<NodeReport> report = client_.GetReport(address);
         report.IsOk() && GroupFormat{report->group_format} >= GroupFormat::kVersion3) {
       RETURN_IF_ERROR(
@@ -173,6 +176,8 @@ class ChangeFollower {
     if (has_unknown_writes_ &&
         std::ranges::count(batch.entries, EntryType::kNoOp, &LogEntry::GetType) > 0)
       return FindUnfinishedWrites(address);
+    if (formatter_->HasUnknownKeys())
+      RETURN_IF_ERROR(FindEarlierKeyModifiers(address, batch.entries));
     is_writing_ = true;
     std::string lines;
     for (const LogEntry& entry : batch.entries) {
@@ -238,6 +243,42 @@ class ChangeFollower {
     return MakeOkStatus();
   }
 
+  // Releases before 0.3.0 remove a key's modifier without storing the earlier definition. Takes it
+  // from the retained log, which is read once, if `entries` define a key without a modifier.
+  Status FindEarlierKeyModifiers(const std::string& address, const std::vector<LogEntry>& entries) {
+    const auto collect_modifiers = [](const GroupRecord& record, sql::KeyModifiers& modifiers) {
+      if (record.type == GroupRecordType::kLargeWriteChunk) return MakeOkStatus();
+      return sql::CollectKeyModifiers(record.mutation_list, modifiers);
+    };
+    sql::KeyModifiers new_modifiers;
+    for (const LogEntry& entry : entries) {
+      RETURN_IF_ERROR(VisitRecords(entry, [&](const GroupRecord& record) {
+        return collect_modifiers(record, new_modifiers);
+      }));
+    }
+    std::erase_if(new_modifiers,
+                  [](const auto& entry) { return entry.second != sql::kNoTypeModifier; });
+    if (new_modifiers.empty()) return MakeOkStatus();
+    if (!earlier_key_modifiers_) {
+      sql::KeyModifiers modifiers;
+      Status status;
+      const LogIndex first_index = requested_index_.value_or(next_index_);
+      RETURN_IF_ERROR(VisitRetainedRecords(address, first_index - 1,
+                                           [&](LogIndex index, const GroupRecord& record) {
+                                             if (index < first_index && status.IsOk())
+                                               status = collect_modifiers(record, modifiers);
+                                           }));
+      RETURN_IF_ERROR(status);
+      earlier_key_modifiers_ = std::move(modifiers);
+    }
+    for (const auto& [column, modifier] : new_modifiers) {
+      const auto earlier = earlier_key_modifiers_->extract(column);
+      if (earlier && earlier.mapped() != modifier)
+        formatter_->AddKeyModifiers({{column, earlier.mapped()}});
+    }
+    return MakeOkStatus();
+  }
+
   // Visits the node's log from its start to the end of the batch that has `last_index`.
   Status VisitRetainedRecords(const std::string& address, LogIndex last_index,
                               absl::FunctionRef<void(LogIndex, const GroupRecord&)> visit) {
@@ -299,6 +340,7 @@ class ChangeFollower {
   std::optional<ResumeToken> token_;
   std::optional<LogIndex> requested_index_;
   bool has_unknown_writes_ = options_.first_index.has_value();
+  std::optional<sql::KeyModifiers> earlier_key_modifiers_;  // As of requested_index_.
   std::optional<LogFormatter> formatter_;
   LogIndex next_index_{};  // Zero until the stream has started.
   backup::EntryChecksum last_checksum_ = backup::kUnknownChecksum;

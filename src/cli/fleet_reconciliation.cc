@@ -106,12 +106,13 @@ bool HasRepeatedAndDistinctGids(const std::vector<PaymentBranch>& branches) {
   return has_repeated_gid && gids.size() > 1;
 }
 
-// An outcome of a payment with a prepare before `expiry_bound` can have expired.
-PaymentState ClassifyPayment(const std::vector<PaymentBranch>& branches, WallTime expiry_bound,
+// An outcome of a payment with a prepare that `is_too_old` can have expired.
+PaymentState ClassifyPayment(const std::vector<PaymentBranch>& branches,
+                             absl::FunctionRef<bool(const PaymentBranch&)> is_too_old,
                              const ReconciliationOptions& options) {
   if (HasOppositeDecisions(branches)) return PaymentState::kOppositeDecisions;
   for (const PaymentBranch& branch : branches) {
-    if (!branch.decision && branch.time < expiry_bound) return PaymentState::kTooOld;
+    if (!branch.decision && is_too_old(branch)) return PaymentState::kTooOld;
   }
   if (HasDecision(branches, Decision::kRollback)) return PaymentState::kPartlyRolledBack;
   if (!HasDecision(branches, Decision::kCommit)) return PaymentState::kUndecided;
@@ -279,6 +280,8 @@ Result<std::vector<PaymentReport>> ReconcileFleet(const Topology& topology,
   WallTime record_start_time;
   WallTime expiry_bound = GetSystemWallTime() - std::chrono::floor<WallTime::duration>(
                                                     options.maximum_age.value_or(retention));
+  std::vector<UptimeAges> uptime_ages(snapshots.size());
+  GroupUptime expiry_age = GroupUptime::max();
   for (size_t index = 0; index < snapshots.size(); ++index) {
     ASSIGN_OR_RETURN(OutcomeExpiryRecord record, ReadOutcomeExpiryRecord(*snapshots[index]));
     // Release 0.1.0 deleted outcomes without storing anything. A later deletion covers those.
@@ -291,7 +294,15 @@ Result<std::vector<PaymentReport>> ReconcileFleet(const Topology& topology,
     }
     expiry_bound = std::max(expiry_bound, record.decision_time_bound);
     record_start_time = std::max(record_start_time, record.start_time);
+    ASSIGN_OR_RETURN(uptime_ages[index], ReadUptimeAges(*snapshots[index]));
+    expiry_age = std::min(expiry_age, uptime_ages[index].minimum_deleted_outcome_age);
   }
+  // A clock step invalidates the first comparison, and an outage of the branch's group the second.
+  const auto is_too_old = [&](const PaymentBranch& branch) {
+    const auto& ages = uptime_ages[branch.group_index].prepare_ages;
+    const auto age = ages.find(branch.time);
+    return branch.time < expiry_bound || (age != ages.end() && age->second > expiry_age);
+  };
   const auto precedes_expiry_records = [&](const PaymentBranch& branch) {
     return branch.is_version1_prepare || branch.time < record_start_time;
   };
@@ -299,7 +310,7 @@ Result<std::vector<PaymentReport>> ReconcileFleet(const Topology& topology,
   for (auto& [id, branches] : payments) {
     EraseForeignOutcomes(branches, options);
     if (!HasDecision(branches, std::nullopt) && !HasOppositeDecisions(branches)) continue;
-    PaymentState state = ClassifyPayment(branches, expiry_bound, options);
+    PaymentState state = ClassifyPayment(branches, is_too_old, options);
     if (state == PaymentState::kUndecided && !options.maximum_age &&
         std::ranges::any_of(branches, precedes_expiry_records)) {
       state = PaymentState::kTooOld;

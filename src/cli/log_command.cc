@@ -108,6 +108,7 @@ Status DumpFiles(const DumpOptions& options) {
     return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                      "log index {} was purged: the log starts at {}", first_index, retained_index);
   }
+  if (first_index > LogIndex{1}) formatter.MarkKeysUnknown();
   const LogIndex replay_index =
       point.IsOk() ? std::max(point->position.index + 1, retained_index) : retained_index;
   const LogIndex catalog_index = std::min(replay_index, first_index);

@@ -67,6 +67,11 @@ Status LogFormatter::EnableChunkCheck(const EngineSnapshot& snapshot, LogIndex a
   return MakeOkStatus();
 }
 
+void LogFormatter::AddKeyModifiers(sql::KeyModifiers modifiers) {
+  modifiers.insert(records_.GetKeyModifiers().begin(), records_.GetKeyModifiers().end());
+  records_.SetKeyModifiers(std::move(modifiers));
+}
+
 Status LogFormatter::SetFinalizedIndex(const EngineSnapshot& snapshot, LogIndex index) {
   bool has_prepared_ddl = false;
   RETURN_IF_ERROR(VisitKeyspace(
@@ -112,12 +117,19 @@ std::string LogFormatter::EncodeDefinitionState(std::string_view chunk_state) co
     AppendVarint(state, static_cast<uint32_t>(modifier));
   }
   state += chunk_state;
-  if (state.find_first_not_of('\0') == std::string::npos) state.clear();  // Only default values.
+  // Omits default values. A stream from a token that release 0.2.0 accepts keeps printing such
+  // tokens, because an empty state also restores has_unknown_keys_.
+  if (state.find_first_not_of('\0', has_restored_empty_state_ ? 1 : 0) == std::string::npos)
+    state.clear();
   return state;
 }
 
 bool LogFormatter::RestoreDefinitionState(std::string_view state) {
-  if (state.empty()) return true;
+  if (state.empty()) {
+    // Release 0.2.0 does not record which keys it has printed.
+    has_unknown_keys_ = has_restored_empty_state_ = true;
+    return true;
+  }
   ByteReader reader(state);
   has_unknown_keys_ = reader.ReadVarint() != 0;
   sql::KeyModifiers modifiers;
@@ -275,7 +287,7 @@ Status LogFormatter::CheckCommittedDefinitions(LogIndex index,
   // AppendEntry erases the printed modifiers after finalized_index_.
   if (table_name.empty() && (has_unknown_keys_ || index > finalized_index_))
     table_name = changes.table_with_changed_key;
-  if (!table_name.empty()) {
+  if (!table_name.empty() && index != accepted_key_change_index_) {
     return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                      "at index {}, an earlier release removed the scale or length of the primary "
                      "key of table {}, which changes the key text of its rows",

@@ -51,6 +51,11 @@ class LogFormatter {
   bool RestoreState(std::string_view state, std::string_view definition_state);
   // For a reader that has lines of another stream, and so can have keys of any table.
   void MarkKeysUnknown() { has_unknown_keys_ = true; }
+  bool HasUnknownKeys() const { return has_unknown_keys_; }
+  // Adds the modifiers with which that other stream has printed keys.
+  void AddKeyModifiers(sql::KeyModifiers modifiers);
+  // GetDefinitionStatus ignores a change of the key text in the entry at `index`.
+  void AcceptKeyChange(LogIndex index) { accepted_key_change_index_ = index; }
   // No release before 0.3.0 has written an entry after `index`. Has no effect if `snapshot` has
   // prepared DDL, which can be from such a release and commit later.
   Status SetFinalizedIndex(const EngineSnapshot& snapshot, LogIndex index);
@@ -93,6 +98,8 @@ class LogFormatter {
   std::optional<LogIndex> snapshot_index_;           // These two are from EnableChunkCheck.
   std::set<LargeWriteId> open_snapshot_writes_;
   bool has_unknown_keys_ = false;
+  bool has_restored_empty_state_ = false;
+  LogIndex accepted_key_change_index_{};
   LogIndex finalized_index_{UINT64_MAX};
   Status definition_status_;
 };

@@ -170,6 +170,20 @@ void AddDefinitionChanges(const Table& old_table, const Table& table, Definition
 
 }  // namespace
 
+Status CollectKeyModifiers(std::string_view mutation_list, KeyModifiers& modifiers) {
+  ASSIGN_OR_RETURN(const std::vector<Table> tables,
+                   ListWrittenTables(mutation_list, kCatalogKeyspace));
+  for (const Table& table : tables) {
+    if (!table.primary_key || table.IsTemporary()) continue;
+    for (const IndexColumn& column : table.primary_key->columns) {
+      const Type& type = table.columns[column.column_index].type;
+      if (ModifiesKeyText(type) || (HasPaddingOrScale(type.id) && type.modifier == kNoTypeModifier))
+        modifiers[{table.keyspace, column.column_index}] = type.modifier;
+    }
+  }
+  return MakeOkStatus();
+}
+
 bool ChangesStreamKey(const Table& old_table, int column_index, const Type& new_type) {
   return old_table.primary_key && old_table.primary_key->HasColumn(column_index) &&
          ModifiesKeyText(old_table.columns[column_index].type) &&

@@ -47,6 +47,9 @@ struct DefinitionChanges {
 // earlier definition.
 using KeyModifiers = std::map<std::pair<KeyspaceId, int>, int32_t>;
 
+// Stores the modifiers that determine the key text of the tables that `mutation_list` defines.
+Status CollectKeyModifiers(std::string_view mutation_list, KeyModifiers& modifiers);
+
 // The change stream takes the padding and the scale of a primary key from the column's modifier, so
 // its consumers need the rows again if that is removed.
 bool ChangesStreamKey(const Table& old_table, int column_index, const Type& new_type);

@@ -8,12 +8,14 @@
 #include "base/format_version.h"
 #include "transaction/engine_reads.h"
 #include "transaction/primary_state.h"
+#include "transaction/two_phase/two_phase_rows.h"
 
 namespace tallydb {
 namespace {
 
 constexpr uint8_t kUptimeFormatVersion = 1;
 constexpr uint8_t kExpiryRecordFormatVersion = 1;
+constexpr uint8_t kPrepareUptimesFormatVersion = 1;
 // 40,000 outcomes a second: seven days of 2,000 decisions a second take nine hours to sweep.
 constexpr size_t kSweepBatchRowCount = 2000;
 constexpr Duration kSweepBatchInterval = std::chrono::milliseconds(50);
@@ -26,14 +28,73 @@ constexpr Duration kMaximumClockMargin = std::chrono::hours(1);
 constexpr std::array kExpiringKeyspaces = {kTransactionRangeKeyspace, kCommitOutcomeKeyspace,
                                            kOutcomeKeyspace};
 
+GroupUptime ComputeClockMargin(Duration retention) {
+  return std::chrono::ceil<GroupUptime>(std::min(retention / 2, kMaximumClockMargin));
+}
+
 std::string MakeUptimeKey() { return MakeKey(kGroupStateKeyspace, "uptime"); }
 
 std::string MakeExpiryRecordKey() { return MakeKey(kGroupStateKeyspace, "outcome_expiry"); }
+
+std::string MakePrepareUptimesKey() { return MakeKey(kGroupStateKeyspace, "prepare_uptimes"); }
+
+Result<GroupUptime> ReadStoredUptime(const EngineSnapshot& snapshot) {
+  std::string value;
+  ASSIGN_OR_RETURN(const bool is_stored, ReadEngineRow(snapshot, MakeUptimeKey(), value));
+  if (!is_stored) return GroupUptime();
+  ByteReader reader(value);
+  RETURN_IF_ERROR(
+      CheckFormatVersion("group uptime", reader.ReadBigEndian<uint8_t>(), kUptimeFormatVersion));
+  return GroupUptime(reader.ReadVarint());
+}
+
+// The first uptime that was stored while each open prepare existed, by its prepared_at.
+using PrepareUptimes = std::map<WallTime, GroupUptime>;
+
+Result<PrepareUptimes> ReadPrepareUptimes(const EngineSnapshot& snapshot) {
+  std::string value;
+  PrepareUptimes uptimes;
+  ASSIGN_OR_RETURN(const bool is_stored, ReadEngineRow(snapshot, MakePrepareUptimesKey(), value));
+  if (!is_stored) return uptimes;
+  ByteReader reader(value);
+  RETURN_IF_ERROR(CheckFormatVersion("prepare uptimes", reader.ReadBigEndian<uint8_t>(),
+                                     kPrepareUptimesFormatVersion));
+  while (!reader.IsAtEnd() && !reader.HasFailed()) {
+    const WallTime prepared_at{WallTime::duration(reader.ReadBigEndian<int64_t>())};
+    uptimes[prepared_at] = GroupUptime(reader.ReadVarint());
+  }
+  if (!reader.HasFailed()) return uptimes;
+  return MakeError(StatusCode::kDataCorrupted, "the prepare uptimes are truncated at {} bytes",
+                   value.size());
+}
+
+Status StorePrepareUptimes(PrimaryState& primary, const EngineSnapshot& snapshot,
+                           GroupUptime uptime) {
+  ASSIGN_OR_RETURN(const PrepareUptimes stored_uptimes, ReadPrepareUptimes(snapshot));
+  PrepareUptimes uptimes;
+  RETURN_IF_ERROR(VisitKeyspace(
+      snapshot, kPreparedKeyspace, [&](std::string_view, std::string_view row) -> Status {
+        ASSIGN_OR_RETURN(const PrepareRecord record, DecodePrepareRecord(row));
+        const auto stored = stored_uptimes.find(record.info.prepared_at);
+        uptimes[record.info.prepared_at] = stored == stored_uptimes.end() ? uptime : stored->second;
+        return MakeOkStatus();
+      }));
+  if (uptimes == stored_uptimes) return {};
+  std::string value = {kPrepareUptimesFormatVersion};
+  for (const auto& [prepared_at, first_uptime] : uptimes) {
+    AppendBigEndian<int64_t>(value, prepared_at.time_since_epoch().count());
+    AppendVarint(value, first_uptime.count());
+  }
+  std::string mutation_list;
+  AppendMutation(mutation_list, {MutationType::kPut, MakePrepareUptimesKey(), value});
+  return primary.Sequence({.mutation_list = mutation_list}).GetStatus();
+}
 
 void AppendExpiryRecord(std::string& mutation_list, const OutcomeExpiryRecord& record) {
   std::string value = {kExpiryRecordFormatVersion};
   for (const WallTime time : {record.start_time, record.decision_time_bound})
     AppendBigEndian<int64_t>(value, time.time_since_epoch().count());
+  AppendVarint(value, record.decision_uptime_bound.count());
   AppendMutation(mutation_list, {MutationType::kPut, MakeExpiryRecordKey(), value});
 }
 
@@ -51,7 +112,7 @@ Status StartExpiryRecord(PrimaryState& primary, const EngineSnapshot& snapshot, 
   return primary.WaitForPublication(index);
 }
 
-// A group without outcomes logs nothing.
+// A group logs nothing unless it has an outcome, a prepare or a deleted gid outcome.
 Status StoreUptime(PrimaryState& primary, GroupUptime uptime, WallTime record_start_time) {
   ASSIGN_OR_RETURN(const auto view, primary.GetReadView());
   bool has_outcome = false;
@@ -60,13 +121,22 @@ Status StoreUptime(PrimaryState& primary, GroupUptime uptime, WallTime record_st
                                       MakeKeyspaceRange(keyspace), ScanDirection::kForward)));
     if (has_outcome) break;
   }
-  if (!has_outcome) return {};
+  const bool tracks_prepares = primary.commit_service.GetGroupFormat() >= GroupFormat::kVersion3;
+  if (!has_outcome) {
+    ASSIGN_OR_RETURN(const bool has_prepare,
+                     AdvanceEngineCursor(*view->snapshot->OpenCursor(
+                         MakeKeyspaceRange(kPreparedKeyspace), ScanDirection::kForward)));
+    ASSIGN_OR_RETURN(const OutcomeExpiryRecord record, ReadOutcomeExpiryRecord(*view->snapshot));
+    const bool has_deleted_outcome = record.decision_uptime_bound != GroupUptime();
+    if (!tracks_prepares || (!has_prepare && !has_deleted_outcome)) return {};
+  }
   RETURN_IF_ERROR(StartExpiryRecord(primary, *view->snapshot, record_start_time));
   std::string value = {kUptimeFormatVersion};
   AppendVarint(value, uptime.count());
   std::string mutation_list;
   AppendMutation(mutation_list, {MutationType::kPut, MakeUptimeKey(), value});
-  return primary.Sequence({.mutation_list = mutation_list}).GetStatus();
+  RETURN_IF_ERROR(primary.Sequence({.mutation_list = mutation_list}).GetStatus());
+  return tracks_prepares ? StorePrepareUptimes(primary, *view->snapshot, uptime) : Status();
 }
 
 }  // namespace
@@ -86,20 +156,27 @@ Result<OutcomeExpiryRecord> ReadOutcomeExpiryRecord(const EngineSnapshot& snapsh
                                      kExpiryRecordFormatVersion));
   for (WallTime* time : {&record.start_time, &record.decision_time_bound})
     *time = WallTime(WallTime::duration(reader.ReadBigEndian<int64_t>()));
+  if (!reader.IsAtEnd()) record.decision_uptime_bound = GroupUptime(reader.ReadVarint());
   if (!reader.HasFailed()) return record;
   return MakeError(StatusCode::kDataCorrupted, "the outcome expiry record has only {} bytes",
                    value.size());
 }
 
+Result<UptimeAges> ReadUptimeAges(const EngineSnapshot& snapshot) {
+  ASSIGN_OR_RETURN(const GroupUptime uptime, ReadStoredUptime(snapshot));
+  ASSIGN_OR_RETURN(const OutcomeExpiryRecord record, ReadOutcomeExpiryRecord(snapshot));
+  ASSIGN_OR_RETURN(const PrepareUptimes prepare_uptimes, ReadPrepareUptimes(snapshot));
+  UptimeAges ages;
+  if (record.decision_uptime_bound != GroupUptime())
+    ages.minimum_deleted_outcome_age = uptime - record.decision_uptime_bound;
+  for (const auto& [prepared_at, first_uptime] : prepare_uptimes)
+    ages.prepare_ages[prepared_at] = uptime - first_uptime;
+  return ages;
+}
+
 Status GroupUptimeClock::Load(const ReadView& view, const Clock& clock) {
   clock_ = &clock;
-  std::string value;
-  ASSIGN_OR_RETURN(const bool is_stored, ReadEngineRow(*view.snapshot, MakeUptimeKey(), value));
-  if (!is_stored) return {};
-  ByteReader reader(value);
-  RETURN_IF_ERROR(
-      CheckFormatVersion("group uptime", reader.ReadBigEndian<uint8_t>(), kUptimeFormatVersion));
-  stored_uptime_ = GroupUptime(reader.ReadVarint());
+  ASSIGN_OR_RETURN(stored_uptime_, ReadStoredUptime(*view.snapshot));
   return {};
 }
 
@@ -124,8 +201,7 @@ Duration OutcomeExpiry::GetStoreInterval() const {
 }
 
 WallTime OutcomeExpiry::AddClockMargin(WallTime time) const {
-  return time +
-         std::chrono::ceil<WallTime::duration>(std::min(retention_ / 2, kMaximumClockMargin));
+  return time + ComputeClockMargin(retention_);
 }
 
 Duration OutcomeExpiry::RunStep(PrimaryState* primary) {
@@ -178,6 +254,8 @@ Status OutcomeExpiry::DeleteExpiredOutcomes(PrimaryState& primary) {
         if (outcome.decided_at > clock_.GetWallTime()) continue;
         record.decision_time_bound =
             std::max(record.decision_time_bound, AddClockMargin(outcome.decided_at));
+        record.decision_uptime_bound =
+            std::max(record.decision_uptime_bound, outcome.uptime + ComputeClockMargin(retention_));
       }
       AppendMutation(deletions, {MutationType::kDelete, cursor->GetKey()});
     } else if (keyspace == kCommitOutcomeKeyspace) {

@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <chrono>
+#include <map>
 #include <optional>
 #include <string>
 
@@ -32,16 +33,25 @@ class GroupUptimeClock {
   std::atomic<MonotonicTime> start_time_ = kNoDeadline;
 };
 
-// What a group has stored about its deletions of gid outcomes. Both times include a margin for the
+// What a group has stored about its deletions of gid outcomes. All times include a margin for the
 // clocks of other groups.
 struct OutcomeExpiryRecord {
   // Deletions before this time are unknown, because they precede format version 3.
   WallTime start_time;
   // No later deletion has removed the outcome of a decision after this time.
   WallTime decision_time_bound;
+  GroupUptime decision_uptime_bound{};  // The same bound as an uptime. Zero before any deletion.
 };
 
 Result<OutcomeExpiryRecord> ReadOutcomeExpiryRecord(const EngineSnapshot& snapshot);
+
+// Ages that depend on no wall clock. They omit the time for which the group had no primary.
+struct UptimeAges {
+  GroupUptime minimum_deleted_outcome_age = GroupUptime::max();  // Less the margin.
+  std::map<WallTime, GroupUptime> prepare_ages;  // By prepared_at. Lacks the newest prepares.
+};
+
+Result<UptimeAges> ReadUptimeAges(const EngineSnapshot& snapshot);
 
 // Stores the uptime and deletes expired outcomes, in small steps. Not thread-safe.
 class OutcomeExpiry {

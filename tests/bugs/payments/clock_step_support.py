@@ -13,7 +13,7 @@ LIBRARY_PATH = Path(EXECUTABLE).resolve().with_name("libclock_offset.so").resolv
 AMOUNTS = {"wallets": -100, "merchants": 100}
 
 
-def check_reconciliation(prepare_offsets_seconds, commit_offset_seconds, restarts_before_commit=False):
+def check_reconciliation(prepare_offsets_seconds, commit_offset_seconds, restarts_before_commit=False, stops_merchants=False):
     """Prepares each group of prepare_offsets_seconds in order, at its clock offset, and commits only in wallets.
 
     `fleet reconcile --after-restore` runs after the retention, and must not roll back the branch of merchants.
@@ -38,13 +38,18 @@ def check_reconciliation(prepare_offsets_seconds, commit_offset_seconds, restart
             with mock.patch.dict(os.environ, clock_environment):
                 fleet.start_machines()
         set_clock_offset(commit_offset_seconds)
-        wallets, merchants = map(fleet.connect, fleet.GROUPS)
+        if stops_merchants:
+            fleet.signal_node("merchants", "db1", signal.SIGKILL)
+        wallets = fleet.connect("wallets")
         execute_sql(wallets, "COMMIT PREPARED 'payment'")
         execute_sql(wallets, "ROLLBACK PREPARED 'marker'")
         if not wait_until(lambda: not execute_sql(wallets, "SELECT gid FROM tallydb_gid_outcomes WHERE gid = 'marker'")):
             raise TimeoutError("gid=marker did not expire")
         set_clock_offset(prepare_offsets_seconds["wallets"])  # Replaces a wait until the clock has reached the decision's time.
         wait_until(lambda: not execute_sql(wallets, "SELECT gid FROM tallydb_gid_outcomes"))
+        if stops_merchants:
+            fleet.start_machines()
+        merchants = fleet.connect("merchants")
         fleet.reconcile_payments("--match", "gid", "--after-restore", "--maximum-age-seconds", 10**6)
         print("COMMIT PREPARED:", try_sql(merchants, "COMMIT PREPARED 'payment'"))
         check_equal("balances", fleet.get_balances(), [900, 1100])

@@ -12,12 +12,18 @@ from recovery_support import EXECUTABLE, IS_CONTROL, check_equal, exit_with_resu
 
 
 def find_row(operation, *arguments):
-    """Returns the key text of the first such row of prices and its line, or None twice if the follower fails."""
+    """Returns the key text of the first such row of prices and its line, or None twice if the follower reports the key change."""
     with subprocess.Popen([EXECUTABLE, "log", "dump", "--follow", "--peer", replica.peer_address, "--credentials", group.credentials_path,
-                           *arguments], stdout=subprocess.PIPE, text=True) as follower:
+                           *arguments], stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as follower:
         try:
-            return next(((row.get("key", row["values"])["id"], line) for line in map(json.loads, follower.stdout) for row in line["rows"]
-                         if (row["table"], row["operation"]) == ("prices", operation)), (None, None))
+            for line in map(json.loads, follower.stdout):
+                for row in line["rows"]:
+                    if (row["table"], row["operation"]) == ("prices", operation):
+                        return row.get("key", row["values"])["id"], line
+            error_text = follower.stderr.read()
+            check_equal(f"exit code, and {error_text=} reports the key change",
+                        (follower.wait(), "removed the scale or length of the primary key of table prices" in error_text), (1, True))
+            return None, None
         finally:
             follower.kill()
 
