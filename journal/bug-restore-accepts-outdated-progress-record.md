@@ -29,9 +29,11 @@ A record at the end index is not sufficient: a voter that leaves the archive of 
 
 A restore needs `--archive` if a voter of release 0.2.0 has stored no record since the backup: it stayed down, or crashed within a second.
 That applies to a voter of any release if release 0.2.0 took the backup.
+Such a shared repository can have every commit, and `restore` accepted it before the fix if the voter had any progress record.
 
 ## Tests
 
 `restores/restore_accepts_progress_record_before_backup`, `restores/restore_accepts_voter_that_had_left_archive` and
 `restores/restore_accepts_stopped_voter_with_moved_archive`.
-`restores/restore_reads_shared_archive_of_previous_release` could kill a node before its first progress record, and now waits for the records.
+`restores/restore_reads_shared_archive_of_previous_release` now waits for the progress records before it kills a node, because `restore` otherwise refuses.
+`restores/restore_handles_previous_release_crash_after_backup` omits that wait, and requires every commit, with `--archive` after a refusal.

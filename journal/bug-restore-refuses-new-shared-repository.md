@@ -18,7 +18,10 @@ The bug is open.
 
 ## Failed attempts
 
-None.
+Two changes were rejected without an implementation, because each can omit commits:
+
+- Ignore the id if the path is equal. One path can name a different repository on each machine.
+- Ignore an observation whose index is below that of the voter's own progress record. The index is the observer's, which can lag, so the observation can be the newer one.
 
 ## Cost
 

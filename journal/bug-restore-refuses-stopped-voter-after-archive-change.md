@@ -14,16 +14,17 @@ A voter changes to the shared repository between two backups, and is down during
 
 ## Fix
 
-The bug is open.
+The comparison is omitted if the restore has opened the archive with the copied path and id. It then reads both archives, so their order does not matter.
+The bug is open if the former archive is not available.
 
 ## Failed attempts
 
-None.
+None was implemented for the open case. A backup does not record when the voter reported the copied path, so the absent archive can be the newer one.
 
 ## Cost
 
-None.
+None. Without the former archive, the restore still needs `--archive`.
 
 ## Tests
 
-`restores/restore_refuses_stopped_voter_after_archive_change`.
+`restores/restore_refuses_stopped_voter_after_archive_change`, and `restores/restore_requires_former_archive_of_stopped_voter` for the open case.
