@@ -215,8 +215,13 @@ Status CheckVotersAfterBackup(const BackupDescription& description, const Restor
                      "lists the voters, whose own archives can have later commits",
                      report.backup.path);
   }
+  // A single node that has returned to release 0.1.0 leaves the record of the later release.
+  const auto is_own_record = [&](const ArchiveProgress& record) {
+    return report.replayed_members.empty() && record.node_id == voter_ids.front() &&
+           record.end_reason == ArchiveEndReason::kNone;
+  };
   // Release 0.1.0 writes no progress record, but only one node can have written this archive.
-  if (members.size() == 1 && archives.GetProgressRecords().empty() &&
+  if (members.size() == 1 && std::ranges::all_of(archives.GetProgressRecords(), is_own_record) &&
       !description.is_archive_path_known)
     return MakeOkStatus();
   for (const NodeId voter_id : voter_ids) RETURN_IF_ERROR(archives.CheckVoterArchive(voter_id));
