@@ -14,7 +14,7 @@ The cast has the meaning of a query for existing rows, and that of a stored defi
 
 ## Fix
 
-None: the bug is open.
+Existing rows get the conversions of a stored definition too. That these differ from PostgreSQL is [another bug](bug-text-cast-to-interval-fields.md).
 
 ## Failed attempts
 
@@ -26,4 +26,4 @@ None.
 
 ## Tests
 
-`drivers/added_interval_default_differs_between_rows`, marked `open`.
+`drivers/added_interval_default_differs_between_rows`.

@@ -14,7 +14,7 @@ asyncpg sends the OID of the base type, and `ReadArray` accepts only that of the
 
 ## Fix
 
-None: the bug is open.
+`ReadArray` also accepts the OID of the base type.
 
 ## Failed attempts
 
@@ -26,4 +26,4 @@ None.
 
 ## Tests
 
-`drivers/binary_domain_array_refuses_base_type`, marked `open`.
+`drivers/binary_domain_array_refuses_base_type`.

@@ -14,7 +14,7 @@ Since d3d939be, `ON CONFLICT (id) WHERE currencies @> '{EUR}'` fails with 42P10,
 
 ## Fix
 
-None: the bug is open.
+`UsesDefinitionConversions` is the one condition for the conversions that stored definitions keep, and it includes conflict targets.
 
 ## Failed attempts
 
@@ -22,8 +22,8 @@ None was made.
 
 ## Cost
 
-None.
+A query still does not use an index with such a predicate.
 
 ## Tests
 
-`drivers/conflict_target_misses_index_on_domain_array`, marked `open`.
+`drivers/conflict_target_misses_index_on_domain_array`.

@@ -35,10 +35,9 @@ Result<ConflictTarget> AnalyzeConflictTarget(Scope& scope, const Source& source,
       target.column_indexes.insert(index);
       continue;
     }
-    ASSIGN_OR_RETURN(Expression * value, AnalyzeExpression(scope, *element.expr,
-                                                           {.name = "index expression",
-                                                            .allows_subqueries = false,
-                                                            .is_conflict_target = true}));
+    ASSIGN_OR_RETURN(Expression * value,
+                     AnalyzeExpression(scope, *element.expr,
+                                       {.name = "index expression", .allows_subqueries = false}));
     ASSIGN_OR_RETURN(value, FoldConstants(scope.builder, value));
     if (value->kind == ExpressionKind::kSlot) {
       target.column_indexes.insert(value->index - source.columns.begin);
@@ -197,12 +196,12 @@ Result<std::vector<const Index*>> InferArbiters(Scope& scope, const Source& targ
                      "unique constraint \"{}\" for table \"{}\" does not exist", node->conname,
                      table.name);
   }
+  const ScopedValue matches_definition(scope.builder.GetDefinitionMatchFlag(), true);
   ASSIGN_OR_RETURN(const ConflictTarget keys,
                    AnalyzeConflictTarget(scope, target, PARSE_LIST(*node, index_elems)));
-  ASSIGN_OR_RETURN(Expression* const condition, AnalyzeCondition(scope, node->where_clause,
-                                                                 {.name = "index predicate",
-                                                                  .allows_subqueries = false,
-                                                                  .is_conflict_target = true}));
+  ASSIGN_OR_RETURN(Expression* const condition,
+                   AnalyzeCondition(scope, node->where_clause,
+                                    {.name = "index predicate", .allows_subqueries = false}));
   std::vector<const Index*> matches;
   for (const Index* index : candidates) {
     ASSIGN_OR_RETURN(const bool is_match, MatchesTarget(scope.builder, target, *index, keys));

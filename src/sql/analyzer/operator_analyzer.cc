@@ -319,8 +319,7 @@ Result<Expression*> AnalyzeNullIf(Scope& scope, const ExpressionList& operands) 
   // dates and timestamps without a conversion. A stored definition keeps the converted type, which
   // index entries and view columns of earlier releases have.
   Expression* compared = test->arguments[0];
-  const bool keeps_type = compared->is_compared_datetime && !builder.IsCheckingDefinition() &&
-                          !builder.IsReadingStoredDefinition() && !scope.clause.is_conflict_target;
+  const bool keeps_type = compared->is_compared_datetime && !builder.UsesDefinitionConversions();
   return BindOperand(
       builder, keeps_type ? compared->arguments[0] : compared,
       [&](Expression* value) -> Result<Expression*> {

@@ -42,7 +42,6 @@ struct Clause {
   bool allows_set_functions = false;
   bool allows_windows = false;
   bool allows_subqueries = true;
-  bool is_conflict_target = false;  // It must match the stored definition of an index.
 };
 
 // The constructs in which a recursive WITH query cannot read its working table.

@@ -586,8 +586,7 @@ Result<Expression*> StatementBuilder::CoerceRepresentation(Expression* value, co
   // Only the input of a literal depends on the fields of an interval. A stored definition keeps
   // the meaning that releases 0.1.0 and 0.2.0 gave it.
   if (IsStringType(value->type.id) && target.id == TypeId::kInterval &&
-      target.modifier != kNoTypeModifier && !IsReadingStoredDefinition() &&
-      !IsCheckingDefinition()) {
+      target.modifier != kNoTypeModifier && !UsesDefinitionConversions()) {
     value = MakeCast(value, {target.id}, cast_context);
   }
   return MakeCast(value, target, cast_context);

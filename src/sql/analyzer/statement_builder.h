@@ -43,6 +43,12 @@ class StatementBuilder {
   bool IsReadingStoredDefinition() const {
     return catalog_ != nullptr && GetCatalog().GetSearchPath().accepts_object_ids;
   }
+  // Set for an expression that must agree with a stored definition, such as a conflict target.
+  bool& GetDefinitionMatchFlag() { return matches_definition_; }
+  // True if expressions keep the type conversions that earlier releases gave a stored definition.
+  bool UsesDefinitionConversions() const {
+    return matches_definition_ || IsCheckingDefinition() || IsReadingStoredDefinition();
+  }
   // Set during the conversion of a literal to the type of a field of a composite type.
   bool& GetRowFieldFlag() { return is_row_field_; }
   void RecordBinding(int location, Oid oid);
@@ -191,6 +197,7 @@ class StatementBuilder {
   Collation default_collation_ = GetDatabaseCollation();
   NameBindings* bindings_ = nullptr;
   bool is_row_field_ = false;
+  bool matches_definition_ = false;
   const StoredDefinitionScope* stored_definition_ = nullptr;
 };
 

@@ -346,7 +346,7 @@ Result<Type> SelectCommonValueType(std::span<Expression* const> values,
 Status UnifyPolymorphicArguments(StatementBuilder& builder, const ResolvedFunction& function,
                                  ExpressionList& arguments) {
   // A stored definition must keep the results that its index entries and rows have.
-  if (!builder.IsReadingStoredDefinition() && !builder.IsCheckingDefinition())
+  if (!builder.UsesDefinitionConversions())
     RETURN_IF_ERROR(CoerceUnknownsToElementDomain(builder, function, arguments));
   const Type element = FindPolymorphicType(function, arguments);
   if (!IsNamedType(element)) return {};

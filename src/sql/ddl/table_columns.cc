@@ -202,8 +202,10 @@ Status TableEditor::AddColumn(const PgQuery__ColumnDef& definition) {
     Arena arena;
     EvaluationContext evaluation = *editor_.GetEnvironment().evaluation;
     evaluation.arena = &arena;
-    ASSIGN_OR_RETURN(const Value value, EvaluateStandaloneExpression(*properties.default_expression,
-                                                                     column.type, evaluation));
+    ASSIGN_OR_RETURN(const Value value,
+                     EvaluateStandaloneExpression(
+                         *properties.default_expression, column.type, evaluation, /*parameters=*/{},
+                         /*statement_scope=*/nullptr, /*matches_definition=*/true));
     if (!value.IsNull()) AppendRowValue(column.missing_value_row, value);
   }
   if (has_rows && column.is_not_null && column.missing_value_row.empty()) {

@@ -268,11 +268,13 @@ Status RewriteTable(const Catalog& catalog, const Table& old_table, const Table&
 Result<Value> EvaluateStandaloneExpression(const ParseNode& expression, Type type,
                                            EvaluationContext& context,
                                            std::span<const Value> parameters,
-                                           StatementScope* statement_scope) {
+                                           StatementScope* statement_scope,
+                                           bool matches_definition) {
   AnalyzedStatement statement;
   std::vector<Type>& parameter_types = statement.description.parameter_types;
   for (const Value& parameter : parameters) parameter_types.push_back({parameter.GetType()});
   StatementBuilder builder(statement, &context.session->GetCatalog(), /*text=*/{});
+  builder.GetDefinitionMatchFlag() = matches_definition;
   Scope scope{builder};
   ASSIGN_OR_RETURN(Expression * value,
                    AnalyzeExpression(scope, expression,

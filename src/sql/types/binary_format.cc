@@ -119,7 +119,9 @@ Status ReadArray(EvaluationContext& context, const Type& type, ByteReader& reade
   const Oid element_oid = reader.ReadBigEndian<uint32_t>();
   if (reader.HasFailed()) return MakeOkStatus();
   if (dimension_count < 0) return MakeBinaryError(type.id, "invalid number of dimensions");
-  if (element_oid != GetTypeOid(element_type)) {
+  // asyncpg sends the base type for the elements of an array of a domain.
+  if (element_oid != GetTypeOid(element_type) &&
+      element_oid != GetTypeOid(GetBaseType(element_type))) {
     return MakeError(StatusCode::kDatatypeMismatch,
                      "binary data has array element type {} instead of expected {} ({})",
                      element_oid, GetTypeOid(element_type), FormatType(element_type));
