@@ -1,0 +1,29 @@
+# `restore` of a copied repository omits the original that a voter still uses
+
+## Found by
+
+An independent model tester (restores).
+
+## Symptom
+
+Two voters change to a copy of the shared repository and take a backup while the third is down. That voter restarts with the original while the copy is unmounted. `restore` exits with 0 without the later commits. `--archive` restores them.
+
+## Cause
+
+`HasKeptArchive` accepts the copied progress record, and does not require that the restore reads the archive that the record names.
+
+## Fix
+
+The bug is open.
+
+## Failed attempts
+
+None.
+
+## Cost
+
+None.
+
+## Tests
+
+`restores/restore_omits_original_archive_of_stopped_voter`.
