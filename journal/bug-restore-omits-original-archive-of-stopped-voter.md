@@ -26,4 +26,4 @@ None.
 
 ## Tests
 
-`restores/restore_omits_original_archive_of_stopped_voter`.
+`restores/restore_omits_original_archive_of_stopped_voter`, and `restores/restore_omits_original_archive_of_stopped_majority`, which needs no unmounted volume.
