@@ -1,0 +1,29 @@
+# `ATTACH PARTITION` deadlocks with the user of an empty partition
+
+## Found by
+
+An independent model tester (review of cascade, partition and coercion fixes).
+
+## Symptom
+
+If the callee of an index function has a namesake, a transaction that truncates an empty sibling and then writes the default partition gets 40P01.
+
+## Cause
+
+`CheckPathReproducesSiblingEntries` waits for that sibling, to [prevent a corrupt index](bug-attach-skips-locked-sibling.md).
+
+## Fix
+
+None; the bug is open.
+
+## Failed attempts
+
+None.
+
+## Cost
+
+None.
+
+## Tests
+
+`regressions/attach_deadlocks_with_empty_sibling` (open).

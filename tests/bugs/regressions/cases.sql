@@ -1,0 +1,40 @@
+-- case: attach_deadlocks_with_empty_sibling
+-- ddl/stale_indexes.cc CheckPathReproducesSiblingEntries waits for an empty sibling while it has the lock of the default partition.
+CREATE SCHEMA library;
+CREATE FUNCTION library.add_offset(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1; END';
+CREATE FUNCTION add_offset(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1; END';
+CREATE FUNCTION make_code(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN add_offset($1); END';
+CREATE TABLE accounts (id int) PARTITION BY RANGE (id);
+CREATE INDEX ON accounts (make_code(id));
+CREATE TABLE active PARTITION OF accounts FOR VALUES FROM (0) TO (10);
+CREATE TABLE unassigned PARTITION OF accounts DEFAULT;
+CREATE TABLE imported AS SELECT 10 AS id;
+/* session 2 */ BEGIN; TRUNCATE active;
+ALTER TABLE accounts ATTACH PARTITION imported FOR VALUES FROM (10) TO (20);
+/* session 2 */ INSERT INTO accounts VALUES (99);
+-- expected: INSERT 0 1
+-- actual: ERROR 40P01
+/* session 2 */ COMMIT;
+
+-- case: restarted_cascade_refuses_soft_deletion
+-- executor/trigger_queue.cc IsProcessedRow cannot distinguish an update of a skipped row from another row with its key.
+CREATE TABLE accounts (id int PRIMARY KEY);
+CREATE TABLE holds (id int PRIMARY KEY, account_id int REFERENCES accounts ON DELETE CASCADE, is_deleted boolean);
+CREATE FUNCTION mark_hold_deleted() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE holds SET is_deleted = true WHERE id = OLD.id; RETURN NULL; END $$;
+CREATE TRIGGER mark_hold_deleted BEFORE DELETE ON holds FOR EACH ROW WHEN (OLD.id = 1) EXECUTE FUNCTION mark_hold_deleted();
+INSERT INTO accounts VALUES (1);
+INSERT INTO holds VALUES (1, 1), (2, 1);
+/* session 2 */ BEGIN; DELETE FROM holds WHERE id = 2;
+DELETE FROM accounts;
+-- expected: DELETE 1
+-- actual: ERROR 27000
+/* session 2 */ COMMIT;
+
+-- case: stored_definition_skips_element_domain
+-- analyzer/user_type_coercion.cc UnifyPolymorphicArguments does not apply the domain to a literal of a stored definition.
+CREATE DOMAIN amount AS numeric(18, 2);
+CREATE TABLE plans AS SELECT 1 AS id;
+ALTER TABLE plans ADD fees numeric[] DEFAULT '{1}'::amount[] || '{2.222}';
+SELECT fees FROM plans;
+-- expected: SELECT 1 [('{1.00,2.22}',)]
+-- actual: SELECT 1 [('{1.00,2.222}',)]
