@@ -14,7 +14,8 @@ Two voters change to a copy of the shared repository and take a backup while the
 
 ## Fix
 
-The bug is open.
+The restore fails if the archive that the record names is available and is not among those that it reads. An original that is not available
+looks like a moved repository, and is not detected.
 
 ## Failed attempts
 
@@ -22,7 +23,7 @@ None.
 
 ## Cost
 
-None.
+A copy beside its original needs `--archive` if a voter has been down since before the newest backup.
 
 ## Tests
 

@@ -14,17 +14,16 @@ A voter changes to the shared repository between two backups, and is down during
 
 ## Fix
 
-The comparison is omitted if the restore has opened the archive with the copied path and id. It then reads both archives, so their order does not matter.
-The bug is open if the former archive is not available.
+The bug is open. `--archive` restores all commits.
 
 ## Failed attempts
 
-None was implemented for the open case. A backup does not record when the voter reported the copied path, so the absent archive can be the newer one.
+Omitting the comparison when the restore reads both archives was undone: an independent model tester showed that it could omit a third archive silently. A backup does not record when the voter reported the copied path, so the absent archive can be the newer one.
 
 ## Cost
 
-None. Without the former archive, the restore still needs `--archive`.
+None.
 
 ## Tests
 
-`restores/restore_refuses_stopped_voter_after_archive_change`, and `restores/restore_requires_former_archive_of_stopped_voter` for the open case.
+`restores/restore_refuses_stopped_voter_after_archive_change`, and `restores/restore_requires_former_archive_of_stopped_voter` without the former archive.

@@ -61,14 +61,20 @@ bool IsSameArchive(const ArchiveReference& left, const ArchiveReference& right) 
 
 // True if nothing shows that `member` has changed its archive since its last progress record.
 // False for a record of release 0.2.0, which would write no successor record after a change.
-// `member.archive` can be older than the record, and is ignored if the restore reads it too.
+// Also false if `repositories` have only a copy of the record, and its original is available.
 bool HasKeptArchive(std::span<const ArchiveProgress> records, const MemberArchive& member,
-                    bool is_member_archive_open) {
+                    std::span<const Repository> repositories) {
   const LogIndex index = FindArchivedIndex(records, member.node_id);
   const auto last = std::ranges::find_if(records, [&](const ArchiveProgress& record) {
     return record.node_id == member.node_id && record.archived_index == index;
   });
   if (last == records.end() || last->own_archive.path.empty()) return false;
+  const Result<Repository> original =
+      OpenReferencedArchive(last->own_archive, repositories.front());
+  const auto is_original = [&](const Repository& other) {
+    return other.IsSameDirectory(*original);
+  };
+  if (original.IsOk() && std::ranges::none_of(repositories, is_original)) return false;
   for (const ArchiveProgress& record : records) {
     for (const auto& [node_id, archive, applied_index] : record.observed_archives) {
       if (node_id == member.node_id && applied_index >= index &&
@@ -76,8 +82,7 @@ bool HasKeptArchive(std::span<const ArchiveProgress> records, const MemberArchiv
         return false;
     }
   }
-  return member.archive.path.empty() || is_member_archive_open ||
-         IsSameArchive(member.archive, last->own_archive);
+  return member.archive.path.empty() || IsSameArchive(member.archive, last->own_archive);
 }
 
 // A successor that began as a copy of `former` has the same id.
@@ -352,15 +357,11 @@ Status ArchiveSet::CheckVoterArchive(NodeId node_id) const {
     if (change_index < newest_backup_.end_position.index) return CheckObservedArchive(node_id);
   }
   const LogIndex archived_index = FindArchivedIndex(records_, node_id);
-  // Without an id, the path can name another directory on this machine.
-  const bool is_member_archive_open =
-      member != members.end() && !member->archive.id.empty() &&
-      opened_archives_.contains({member->archive.path, member->archive.id});
   // A voter that left the archive before the backup of an idle group has reached its end index too.
   // An earlier record counts only for a voter that did not answer during the backup.
   const bool is_record_current = archived_index > newest_backup_.end_position.index ||
                                  (member != members.end() && !member->is_known &&
-                                  HasKeptArchive(records_, *member, is_member_archive_open));
+                                  HasKeptArchive(records_, *member, repositories_));
   if (is_record_current && archived_index > change_index) return CheckObservedArchive(node_id);
   return MakeError(
       StatusCode::kUndefinedFile,
