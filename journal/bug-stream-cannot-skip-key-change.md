@@ -14,15 +14,15 @@ The table history then has the earlier definition, and `CheckCommittedDefinition
 
 ## Fix
 
-The follower accepts a key change in the entry at `--from-index`, also when it resumes from that entry's token.
+The bug is open. The workaround was never released, and the manual now names only a start from a copy.
 
 ## Failed attempts
 
-None was made.
+Accepting a key change in the entry at `--from-index` was undone: a consumer that named that index for another reason [got wrong keys](bug-stream-from-next-index-accepts-key-change.md).
 
 ## Cost
 
-A consumer that names that index for another reason gets no error.
+None.
 
 ## Tests
 

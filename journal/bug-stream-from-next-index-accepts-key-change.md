@@ -14,7 +14,7 @@ Since [an earlier fix](bug-stream-cannot-skip-key-change.md), `StartStream` acce
 
 ## Fix
 
-Open.
+The follower accepts a key change only in the entry of a resume token, which has passed the check.
 
 ## Failed attempts
 
@@ -22,8 +22,8 @@ None was made.
 
 ## Cost
 
-None.
+[No option](bug-stream-cannot-skip-key-change.md) passes that entry.
 
 ## Tests
 
-`restores/stream_from_next_index_accepts_key_change` is open.
+`restores/stream_from_next_index_accepts_key_change`.

@@ -138,8 +138,7 @@ class ChangeFollower {
     RETURN_IF_ERROR(formatter_->EnableChunkCheck(*state.snapshot, state.applied_index));
     if (options_.first_index.value_or(1) > 1) formatter_->MarkKeysUnknown();
     // A token with a definition_state is from a stream that has passed the check of its entry.
-    if (options_.first_index || (token_ && !token_->definition_state.empty()))
-      formatter_->AcceptKeyChange(first_index);
+    if (token_ && !token_->definition_state.empty()) formatter_->AcceptKeyChange(first_index);
     if (const Result<NodeReport> report = client_.GetReport(address);
         report.IsOk() && GroupFormat{report->group_format} >= GroupFormat::kVersion3) {
       RETURN_IF_ERROR(

@@ -4,7 +4,6 @@ import contextlib
 import json
 import os
 import resource
-import select
 import shutil
 import signal
 import subprocess
@@ -16,6 +15,8 @@ import urllib.request
 from pathlib import Path
 
 import psycopg2
+
+from process_support import terminate_process
 
 EXECUTABLE = os.environ.get("TALLYDB", "build/tallydb")
 PARENT_DIRECTORY = os.environ.get("AUDIT_DIRECTORY")
@@ -114,16 +115,9 @@ class Group:
 
     def stop_node(self, index, signal_number=signal.SIGKILL):
         if pid := self.get_pid(index):
-            # The descriptor becomes readable only after the process has released its directory lock.
-            with open(os.pidfd_open(pid), "rb", buffering=0) as descriptor:
-                os.kill(pid, signal_number)
-                poller = select.poll()
-                poller.register(descriptor, select.POLLIN)
-                has_exited = poller.poll(60_000)
+            terminate_process(pid, signal_number)
             for process in self.processes:
                 process.poll()
-            if not has_exited:
-                raise RuntimeError(f"node{index} did not exit after signal_number={signal_number}")
 
     def connect(self, index=None, timeout_seconds=30):
         indexes = range(self.node_count) if index is None else [index]

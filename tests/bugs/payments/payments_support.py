@@ -14,6 +14,7 @@ from pathlib import Path
 import psycopg2
 
 from audit_support import EXECUTABLE, PARENT_DIRECTORY, execute_sql, read_json_lines, run_command, wait_until
+from process_support import terminate_process
 
 IS_CONTROL = "--control" in sys.argv
 ORCHESTRATOR_SCHEMA = """CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint NOT NULL CHECK (balance >= 0));
@@ -139,9 +140,8 @@ class Fleet:
         with contextlib.suppress(OSError, IndexError, ValueError):
             pid = int((directory / "tallydb.pid").read_text().split()[0])
             if str(directory).encode() in Path(f"/proc/{pid}/cmdline").read_bytes():
-                os.kill(pid, signal_number)
-                if signal_number == signal.SIGKILL:
-                    wait_until(lambda: not os.path.exists(f"/proc/{pid}") or (len(os.listdir(f"/proc/{pid}/task")) == 1 and not os.path.exists(f"/proc/{pid}/exe")))
+                send_signal = terminate_process if signal_number == signal.SIGKILL else os.kill
+                send_signal(pid, signal_number)
 
     def list_points(self, group):
         output = run_command("repository", "list", "--repository", self.get_repository(group), "--json").stdout
