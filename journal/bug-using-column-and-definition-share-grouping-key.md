@@ -14,7 +14,7 @@ An independent model tester (SQL fixes).
 
 ## Fix
 
-None. The bug is open.
+An expansion that makes two keys equal fails with 0A000.
 
 ## Failed attempts
 
@@ -22,8 +22,8 @@ None.
 
 ## Cost
 
-None.
+Such a query fails, also in an existing view.
 
 ## Tests
 
-`equivalence/using_column_and_definition_share_grouping_key` (open).
+`equivalence/using_column_and_definition_share_grouping_key`.

@@ -84,8 +84,19 @@ Expression* ExpandMergedColumns(Scope& scope, Expression* expression) {
   });
 }
 
+size_t CountEqualKeyPairs(const Query& query) {
+  size_t pair_count = 0;
+  for (const GroupKey& left : query.group_keys) {
+    for (const GroupKey& right : query.group_keys) {
+      if (AreGroupingExpressionsEqual(*left.value, *right.value)) ++pair_count;
+    }
+  }
+  return pair_count;
+}
+
 // A grouping set makes a key NULL also where a USING column stands for it or is computed from it.
-void ExpandMergedColumnsOfGrouping(Scope& scope) {
+Status ExpandMergedColumnsOfGrouping(Scope& scope) {
+  const size_t equal_pair_count = CountEqualKeyPairs(*scope.query);
   ExpressionReferences references = ListUpperExpressions(*scope.query);
   for (GroupKey& key : scope.query->group_keys) references.push_back(&key.value);
   for (auto& [slot, arguments] : scope.grouping_calls) {
@@ -97,6 +108,9 @@ void ExpandMergedColumnsOfGrouping(Scope& scope) {
     if (expansion == nullptr) expansion = ExpandMergedColumns(scope, *reference);
     *reference = expansion;
   }
+  if (CountEqualKeyPairs(*scope.query) != equal_pair_count)
+    return MakeUnsupportedError("grouping sets of both a USING column and its definition");
+  return {};
 }
 
 bool HasEqualKey(const Query& query, const std::vector<size_t>& key_indexes,
@@ -294,7 +308,7 @@ Result<Expression*> AnalyzeGroupingCall(Scope& scope, const PgQuery__GroupingFun
 Status ApplyGrouping(Scope& scope) {
   Query& query = *scope.query;
   if (!query.is_grouped) return {};
-  if (!scope.grouping_sets.empty()) ExpandMergedColumnsOfGrouping(scope);
+  if (!scope.grouping_sets.empty()) RETURN_IF_ERROR(ExpandMergedColumnsOfGrouping(scope));
   const ExpressionList original_outputs = query.outputs;
   for (Expression** expression : ListUpperExpressions(query)) {
     RETURN_IF_ERROR(ReplaceGroupKeys(scope, *expression));
