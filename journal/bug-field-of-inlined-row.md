@@ -14,11 +14,11 @@ The call was inlined only if its body omitted the set, and never if the body was
 
 ## Fix
 
-A call that reads a set or a volatile aggregate is also inlined if its body is a row constructor, which is converted to the result type.
+None. The bug is open.
 
 ## Failed attempts
 
-None.
+Inlining every such call whose body is a row constructor was undone, because it [omitted rows and writes](bug-field-selection-ignores-modifier-and-collation.md) that PostgreSQL has.
 
 ## Cost
 

@@ -6,7 +6,7 @@ An independent model tester (SQL fixes).
 
 ## Symptom
 
-`(f(a, g())).a` omits the rows or writes of `g` if the field and `a` differ in type modifier or collation. Partly a regression of aa11db0f.
+`(f(a, g())).a` omits the rows or writes of `g` if the field and `a` differ in type modifier or collation. The part that aa11db0f had caused is undone.
 
 ## Cause
 

@@ -174,7 +174,8 @@ class ConstantFolder {
   // if `selection` reads another record or the difference is not observable.
   Expression* FindConstructorField(const Expression& selection) {
     const Expression* record = StripInlinedCalls(selection.arguments[0]);
-    if (!IsRowConstructor(*record) || (RecordCallSlots(*record).empty() && CanRepeat(record)))
+    if (record->kind != ExpressionKind::kArray ||
+        (RecordCallSlots(*record).empty() && CanRepeat(record)))
       return nullptr;
     Expression* field = record->arguments.at(selection.arguments[1]->constant.GetInteger() - 1);
     return field->type == selection.type && field->collation == selection.collation ? field
@@ -182,7 +183,7 @@ class ConstantFolder {
   }
 
   // A call whose inlining is not observable by itself is replaced only if that removes a reference
-  // to an observable call of the query, or lets the selection of a field remove it.
+  // to an observable call of the query.
   Result<Expression*> InlineCall(Expression* call) {
     const std::set<SlotIndex> slots = RecordCallSlots(*call);
     if (CanObserveInlining(*call->routine, call->arguments)) return ReplaceCallWithBody(call);
@@ -190,8 +191,7 @@ class ConstantFolder {
     std::vector<const RoutineCall*>& inlined_calls = builder_.GetStatement().inlined_calls;
     const size_t inlined_call_count = inlined_calls.size();
     Result<Expression*> replacement = ReplaceCallWithBody(call);
-    if (replacement.IsOk() && (IsRowConstructor(*StripInlinedCalls(*replacement)) ||
-                               ListObservableCallSlots(*query_, **replacement) != slots))
+    if (replacement.IsOk() && ListObservableCallSlots(*query_, **replacement) != slots)
       return replacement;
     inlined_calls.resize(inlined_call_count);
     return call;

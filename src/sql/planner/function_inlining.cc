@@ -74,9 +74,7 @@ Expression* AnalyzeInlinedBody(StatementBuilder& builder, const RoutineCall& cal
   if (body.IsOk()) body = builder.ResolveUnknown(*body);
   if (!body.IsOk()) return nullptr;
   const TypeId result_type = GetElementType(call.result_type.id);
-  const bool is_converted_row = IsRowConstructor(**body) && !IsUserDefinedType((*body)->type) &&
-                                IsUserDefinedType(call.result_type);
-  if (result_type == TypeId::kVoid || (result_type == TypeId::kRecord && !is_converted_row))
+  if (result_type == TypeId::kVoid || result_type == TypeId::kRecord)
     return (*body)->type == call.result_type ? *body : nullptr;
   body = builder.Coerce(*body, call.result_type, CastContext::kAssignment);
   return body.IsOk() ? *body : nullptr;
@@ -200,10 +198,6 @@ std::set<SlotIndex> ListObservableCallSlots(const Query& query, const Expression
       slots.insert(slot);
   });
   return slots;
-}
-
-bool IsRowConstructor(const Expression& expression) {
-  return expression.kind == ExpressionKind::kArray && expression.type.id == TypeId::kRecord;
 }
 
 Expression* StripInlinedCalls(Expression* expression) {
