@@ -28,3 +28,4 @@ A copy beside its original needs `--archive` if a voter has been down since befo
 ## Tests
 
 `restores/restore_omits_original_archive_of_stopped_voter`, and `restores/restore_omits_original_archive_of_stopped_majority`, which needs no unmounted volume.
+`restores/restore_omits_unavailable_original_archive` is open.
