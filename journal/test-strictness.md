@@ -30,7 +30,8 @@ An independent model tester found the repaired pattern too wide; it now also req
 
 Two planted bugs passed 20,000 seeds, because later fixes had added a second guard for each: a probe's response has the witness's last entry, and the
 membership records former voter sets. Each planted bug now removes both guards, and seeds 44 and 77 detect them. The simulator does not test either
-first guard alone. `WitnessOfLaterEpochConfirmsNoRead` fails without that of the probe; no test fails without that of the membership.
+first guard alone. `WitnessOfLaterEpochConfirmsNoRead` fails without that of the probe, and
+`ToleratesNoOldDiskWhileRespondingVoterLacksTheMembership` without that of the membership.
 
 The audit reported 25P02 without an earlier error. Its client had dropped the error of a failed Parse message, and now records it.
 

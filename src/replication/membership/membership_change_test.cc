@@ -169,6 +169,20 @@ TEST_F(MembershipChangeTest, ToleratesOldDiskOnceEveryVoterHoldsTheRemovalOfTheF
   EXPECT_TRUE(WaitForOldDiskTolerance());
 }
 
+TEST_F(MembershipChangeTest, ToleratesNoOldDiskWhileRespondingVoterLacksTheMembership) {
+  StartGroup(4);
+  StartEmptyNode(4, MemberRole::kNonVoter);
+  ASSERT_TRUE(WaitUntilConverged());
+  ASSERT_TRUE(WaitForOldDiskTolerance());
+  GetNode(3).GetProcess().StallExecutor(RaftTestNode::kLogExecutorName, 2s);
+  RequestRemoval(4);
+  scheduler_.RunFor(200ms);
+  ASSERT_EQ(GetRaft(0).GetCommittedMembership().members.size(), 4);
+  EXPECT_EQ(GetRaft(0).CheckOldDiskTolerance().GetCode(),
+            StatusCode::kObjectNotInPrerequisiteState);
+  EXPECT_TRUE(WaitForOldDiskTolerance());
+}
+
 TEST_F(MembershipChangeTest, ToleratesSecondOldDiskOnceOtherVotersHaveConfirmedTheEpoch) {
   StartGroup(4);
   ASSERT_TRUE(WaitForOldDiskTolerance());
