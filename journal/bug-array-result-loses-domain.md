@@ -14,16 +14,17 @@ The result is an array of the base type. In PostgreSQL it is an array of the dom
 
 ## Fix
 
-None: the bug is open.
+If the domain has a modifier, `SelectDomainArrayType` makes the first array the common type, and `MakeCall` keeps the domain that all
+polymorphic arguments share. [Stored definitions](bug-stored-definition-skips-element-domain.md) keep their types.
 
 ## Failed attempts
 
-None was made.
+None.
 
 ## Cost
 
-None.
+Such a result column has the OID of the array of the domain, as in PostgreSQL.
 
 ## Tests
 
-`drivers/coalesce_of_domain_array_does_not_round` and `drivers/array_function_result_loses_element_domain`, marked `open`.
+`drivers/coalesce_of_domain_array_does_not_round`, `drivers/array_function_result_loses_element_domain`.

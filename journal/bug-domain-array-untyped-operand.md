@@ -14,8 +14,8 @@ A comparison with the inserted literal is false if the domain has rounded it. `C
 
 ## Fix
 
-The common type keeps the modifier. An untyped argument gets the domain if that has a modifier, except in a stored definition,
-whose index entries and rows hold the earlier results.
+The common type keeps the modifier. An untyped argument gets the domain if that has a modifier, and a
+[new definition](bug-stored-definition-skips-element-domain.md) stores the rounded literal.
 
 ## Failed attempts
 
@@ -27,4 +27,4 @@ None.
 
 ## Tests
 
-`drivers/untyped_operand_of_domain_array_ignores_domain`. `querycheck/stored_operand_of_domain_array_ignores_domain` is open.
+`drivers/untyped_operand_of_domain_array_ignores_domain`, `querycheck/stored_operand_of_domain_array_ignores_domain`.

@@ -14,16 +14,16 @@ An independent model tester (types).
 
 ## Fix
 
-None: the bug is open.
+`RETURNING` is analyzed first.
 
 ## Failed attempts
 
-None was made.
+None.
 
 ## Cost
 
-None.
+As in PostgreSQL, `SET amount = $1 RETURNING $1` makes an untyped parameter text, and fails with 42804.
 
 ## Tests
 
-`drivers/returned_parameter_is_rounded_by_assignment` and `drivers/returning_does_not_determine_parameter_type`, marked `open`.
+`drivers/returned_parameter_is_rounded_by_assignment`, `drivers/returning_does_not_determine_parameter_type`.

@@ -14,7 +14,7 @@ The row constructor fixes the type before `CoerceRecord` knows the field.
 
 ## Fix
 
-None; the bug is open.
+In a cast, an assignment or an argument of a routine, `InferFieldParameters` replaces that type if the field is the only reference so far.
 
 ## Failed attempts
 
@@ -26,4 +26,4 @@ None.
 
 ## Tests
 
-`drivers/row_field_parameter_is_described_as_text`.
+`drivers/row_field_parameter_is_described_as_text`, `drivers/assigned_row_field_parameter_is_described_as_text`.

@@ -25,7 +25,8 @@ A new view was stored with a cast to the type of the operand, and that cast sele
 matched its group key (42803). A node of 0.2.0 still converted the value, so a new view had other rows there.
 `view_nullif_types.sql` and the last check of `upgrade/dump_changes_type_of_stored_nullif` required that attempt, and are deleted with it.
 
-Refusing new definitions would refuse the dump of an old one.
+Release 0.2.0 dumps a view, default or check as `NULLIF(due_date, sent_at)`, without a cast. That is also the text of a new definition, so no rule can
+give the new one PostgreSQL's type and keep the type of the restored one. Refusing new definitions would refuse that dump.
 
 ## Cost
 

@@ -18,7 +18,8 @@ A query converts the text to `interval` first, and then applies the fields.
 
 ## Failed attempts
 
-None. The same change would silently turn 30 days into zero in stored defaults, checks and views of earlier releases, so it needs a version for that cast there.
+None. The same change would silently turn 30 days into zero in stored defaults, checks and views of earlier releases.
+A version in the catalog does not suffice: release 0.2.0 dumps the cast as `days::interval day`, the text of a new definition, so a restore would make the same change.
 
 ## Cost
 

@@ -177,6 +177,23 @@ Result<std::vector<const Index*>> SelectImpliedIndexes(Scope& scope, const Sourc
   return conditional_arbiters;
 }
 
+Result<std::vector<const Index*>> SelectMatchingIndexes(Scope& scope, const Source& target,
+                                                        std::span<const Index* const> candidates,
+                                                        const PgQuery__InferClause& node) {
+  const ScopedValue matches_definition(scope.builder.GetDefinitionMatchFlag(), true);
+  ASSIGN_OR_RETURN(const ConflictTarget keys,
+                   AnalyzeConflictTarget(scope, target, PARSE_LIST(node, index_elems)));
+  ASSIGN_OR_RETURN(Expression* const condition,
+                   AnalyzeCondition(scope, node.where_clause,
+                                    {.name = "index predicate", .allows_subqueries = false}));
+  std::vector<const Index*> matches;
+  for (const Index* index : candidates) {
+    ASSIGN_OR_RETURN(const bool is_match, MatchesTarget(scope.builder, target, *index, keys));
+    if (is_match) matches.push_back(index);
+  }
+  return SelectImpliedIndexes(scope, target, matches, condition);
+}
+
 }  // namespace
 
 Result<std::vector<const Index*>> InferArbiters(Scope& scope, const Source& target,
@@ -196,18 +213,11 @@ Result<std::vector<const Index*>> InferArbiters(Scope& scope, const Source& targ
                      "unique constraint \"{}\" for table \"{}\" does not exist", node->conname,
                      table.name);
   }
-  const ScopedValue matches_definition(scope.builder.GetDefinitionMatchFlag(), true);
-  ASSIGN_OR_RETURN(const ConflictTarget keys,
-                   AnalyzeConflictTarget(scope, target, PARSE_LIST(*node, index_elems)));
-  ASSIGN_OR_RETURN(Expression* const condition,
-                   AnalyzeCondition(scope, node->where_clause,
-                                    {.name = "index predicate", .allows_subqueries = false}));
-  std::vector<const Index*> matches;
-  for (const Index* index : candidates) {
-    ASSIGN_OR_RETURN(const bool is_match, MatchesTarget(scope.builder, target, *index, keys));
-    if (is_match) matches.push_back(index);
-  }
-  return SelectImpliedIndexes(scope, target, matches, condition);
+  auto arbiters = SelectMatchingIndexes(scope, target, candidates, *node);
+  if (arbiters.IsOk() || arbiters.GetStatus().GetCode() != MakeNoArbiterError().GetCode())
+    return arbiters;
+  const ScopedValue keeps_unrounded_literals(scope.builder.GetUnroundedLiteralFlag(), true);
+  return SelectMatchingIndexes(scope, target, candidates, *node);
 }
 
 }  // namespace tallydb::sql

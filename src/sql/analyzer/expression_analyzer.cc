@@ -46,7 +46,14 @@ Result<Expression*> AnalyzeConstant(StatementBuilder& builder, const PgQuery__AC
 // `element_type` is set if the constructor is the operand of a cast.
 Result<Expression*> AnalyzeArray(Scope& scope, const PgQuery__AArrayExpr& node,
                                  std::optional<Type> element_type) {
-  ASSIGN_OR_RETURN(ExpressionList elements, AnalyzeExpressions(scope, PARSE_LIST(node, elements)));
+  ExpressionList elements;
+  for (const ParseNode* item : PARSE_LIST(node, elements)) {
+    ASSIGN_OR_RETURN(Expression* const element, AnalyzeExpression(scope, *item));
+    // The next element can have the same parameter.
+    ASSIGN_OR_RETURN(elements.emplace_back(),
+                     scope.builder.InferFieldParameters(element, element_type.value_or(Type()),
+                                                        CastContext::kExplicit));
+  }
   for (Expression*& element : elements) {
     if (IsArrayType(element->type.id)) return MakeUnsupportedError("a multidimensional array");
     if (!element_type) continue;
@@ -94,7 +101,7 @@ Result<Expression*> AnalyzeCast(Scope& scope, const PgQuery__TypeCast& node, Arr
     return Status(StatusCode::kSyntaxError, "an interval literal with fields cannot be a parameter")
         .WithHint("Multiply instead, as in $1 * interval '1 day'.");
   }
-  return scope.builder.Coerce(value, type, CastContext::kExplicit);
+  return scope.builder.CoerceUnshared(value, type, CastContext::kExplicit);
 }
 
 Result<Expression*> AnalyzeBoolean(Scope& scope, const ParseNode& node,
@@ -503,7 +510,7 @@ Result<Expression*> MakeRecord(StatementBuilder& builder, ExpressionList fields)
   for (Expression*& field : fields) {
     const int location = field->location;
     const bool is_literal = field->IsConstant() && field->type.id == TypeId::kUnknown;
-    ASSIGN_OR_RETURN(field, builder.ResolveUnknown(field));
+    ASSIGN_OR_RETURN(field, builder.ResolveUnknownField(field));
     if (field->IsConstant() && builder.IsCheckingDefinition()) {
       ExpressionNode literal = *field;
       // A cast of the record binds a literal with the type of its field.

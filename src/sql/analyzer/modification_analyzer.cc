@@ -68,7 +68,8 @@ class ModificationAnalyzer {
       RETURN_IF_ERROR(AnalyzeOnConflict(*node.on_conflict_clause));
     }
     scope_.is_insert_result = true;
-    return Finish(PARSE_LIST(node, returning_list));
+    RETURN_IF_ERROR(AnalyzeReturning(PARSE_LIST(node, returning_list)));
+    return Finish();
   }
 
   Status AnalyzeUpdate(const PgQuery__UpdateStmt& node) {
@@ -76,8 +77,10 @@ class ModificationAnalyzer {
     RETURN_IF_ERROR(
         ResolveTarget(*node.relation, CommandKind::kUpdate, kPrivilegeUpdate, "UPDATE"));
     RETURN_IF_ERROR(AnalyzeTargetRows(PARSE_LIST(node, from_clause), node.where_clause));
+    // As in PostgreSQL, RETURNING precedes SET in the inference of parameter types.
+    RETURN_IF_ERROR(AnalyzeReturning(PARSE_LIST(node, returning_list)));
     RETURN_IF_ERROR(AnalyzeAssignments(PARSE_LIST(node, target_list)));
-    return Finish(PARSE_LIST(node, returning_list));
+    return Finish();
   }
 
   Status AnalyzeDelete(const PgQuery__DeleteStmt& node) {
@@ -85,7 +88,8 @@ class ModificationAnalyzer {
     RETURN_IF_ERROR(
         ResolveTarget(*node.relation, CommandKind::kDelete, kPrivilegeDelete, "DELETE"));
     RETURN_IF_ERROR(AnalyzeTargetRows(PARSE_LIST(node, using_clause), node.where_clause));
-    return Finish(PARSE_LIST(node, returning_list));
+    RETURN_IF_ERROR(AnalyzeReturning(PARSE_LIST(node, returning_list)));
+    return Finish();
   }
 
   Status AnalyzeMerge(const PgQuery__MergeStmt& node) {
@@ -458,9 +462,12 @@ class ModificationAnalyzer {
     return {};
   }
 
-  Status Finish(ParseNodeList returning_list) {
+  Status AnalyzeReturning(ParseNodeList returning_list) {
     RETURN_IF_ERROR(AnalyzeTargetList(scope_, returning_list, {"RETURNING"}));
-    RETURN_IF_ERROR(FinishOutputs(scope_, /*resolves_unknowns=*/true));
+    return FinishOutputs(scope_, /*resolves_unknowns=*/true);
+  }
+
+  Status Finish() {
     RETURN_IF_ERROR(ApplyAccessRules());
     return AttachWriteRules(builder_, query_);
   }

@@ -100,8 +100,9 @@ Result<RoutineCall*> BindArguments(StatementBuilder& builder, const RoutineCandi
     const bool is_collected =
         candidate.collects_variadic_arguments && parameter.mode == ParameterMode::kVariadic;
     for (Expression*& value : values[index]) {
-      ASSIGN_OR_RETURN(value, builder.Coerce(value, is_collected ? GetElementType(type) : type,
-                                             CastContext::kImplicit));
+      ASSIGN_OR_RETURN(value,
+                       builder.CoerceUnshared(value, is_collected ? GetElementType(type) : type,
+                                              CastContext::kImplicit));
     }
     Expression* argument = is_collected
                                ? builder.MakeExpression(ExpressionKind::kArray, type, values[index])

@@ -353,6 +353,7 @@ Result<Expression*> StatementBuilder::MakeParameter(int number) {
   }
   std::vector<Type>& types = statement_.description.parameter_types;
   if (types.size() < static_cast<size_t>(number)) types.resize(number);
+  field_parameter_indexes_.erase(number - 1);
   const Type type = types[number - 1];
   return CheckContainedDomains(
       *this, Add({.kind = ExpressionKind::kParameter, .type = type, .index = number - 1}), type);
@@ -415,14 +416,41 @@ Result<Expression*> StatementBuilder::MakeCall(std::string_view name,
     volatility = Volatility::kImmutable;
   }
 
-  const Type type = GetCallResultType(function, arguments);
-  return Add({.kind = ExpressionKind::kCall,
-              .is_strict = function.is_strict,
-              .volatility = volatility,
-              .type = type,
-              .function = function.scalar,
-              .arguments = std::move(arguments),
-              .name = CopyText(name)});
+  Type type = GetCallResultType(function, arguments);
+  const Type domain = FindCommonElementDomain(*this, function, arguments);
+  const bool has_domain = domain.id != TypeId::kUnknown && type.id == MakeArrayType(domain.id);
+  if (has_domain && !UsesDefinitionConversions()) type = MakeArrayType(domain);
+  Expression* call = Add({.kind = ExpressionKind::kCall,
+                          .is_strict = function.is_strict,
+                          .volatility = volatility,
+                          .type = type,
+                          .function = function.scalar,
+                          .arguments = std::move(arguments),
+                          .name = CopyText(name)});
+  if (has_domain && UsesDefinitionConversions()) RecordOmittedDomain(*call, domain);
+  return call;
+}
+
+Type StatementBuilder::FindOmittedDomain(const Expression& value) const {
+  const auto entry = omitted_domains_.find(&value);
+  return entry == omitted_domains_.end() ? Type() : entry->second;
+}
+
+Result<Expression*> StatementBuilder::RoundDefinitionLiteral(Expression* literal,
+                                                             const Type& type) {
+  if (literal->constant.IsNull() || keeps_unrounded_literals_)
+    return Coerce(literal, {type.id}, CastContext::kImplicit);
+  if (!literal_context_ &&
+      GetLiteralVolatility(literal->constant.GetBytes(), type) != Volatility::kImmutable)
+    return MakeCast(literal, {type.id, type.modifier}, CastContext::kImplicit);
+  EvaluationContext context = literal_context_.value_or(EvaluationContext());
+  context.arena = &statement_.constants;
+  Value value;
+  RETURN_IF_ERROR(CastValue(context, literal->constant, type, CastContext::kImplicit, value));
+  context.styles = {};
+  ExpressionNode rounded = *literal;
+  rounded.constant = Value::MakeBytes(TypeId::kUnknown, CopyText(FormatValue(value, context)));
+  return Coerce(Add(std::move(rounded)), {type.id}, CastContext::kImplicit);
 }
 
 Status StatementBuilder::CoerceArguments(const ResolvedFunction& function,
@@ -481,16 +509,22 @@ Result<Expression*> StatementBuilder::CoerceParameter(const Expression& paramete
 Result<Expression*> StatementBuilder::CoerceLiteral(Expression* literal, const Type& target,
                                                     CastContext cast_context) {
   if (literal->constant.IsNull()) return MakeConstant(Value(), target);
-  const auto bind_literal = [&](std::string_view text) {
-    if (bindings_ == nullptr || stored_definition_ != nullptr || literal->location < 0) return;
+  const auto bind_literal = [&](std::string_view text) -> Status {
+    if (bindings_ == nullptr || stored_definition_ != nullptr || literal->location < 0) return {};
     const auto entry = bindings_->literals.insert({literal->location, {std::string(text), target}});
-    if (entry.first->second.type != target) entry.first->second.type = {};
+    NameBindings::Literal& binding = entry.first->second;
+    if (binding.type != target) binding.type = {};
+    if (binding.type == target && binding.text != text && IsArrayType(target.id) &&
+        !target.descriptor)
+      return MakeUnsupportedError("storing a literal that only some of its comparisons round");
+    return {};
   };
   const std::string_view text = literal->constant.GetBytes();
   if (IsOidAliasType(target.id)) {
     const Result<Oid> oid = ResolveObjectName(GetCatalog(), target.id, text);
     RETURN_IF_ERROR(AttachLocation(oid.GetStatus(), literal->location));
-    bind_literal(*oid >= ToInteger(kFirstUserKeyspace) ? FormatBoundReference(*oid) : text);
+    RETURN_IF_ERROR(
+        bind_literal(*oid >= ToInteger(kFirstUserKeyspace) ? FormatBoundReference(*oid) : text));
     return MakeConstant(Value::MakeInteger(target.id, *oid));
   }
   Expression* cast = MakeCast(literal, target, cast_context);
@@ -518,7 +552,7 @@ Result<Expression*> StatementBuilder::CoerceLiteral(Expression* literal, const T
                                 stored_definition_ == nullptr && literal->location < 0;
   if (!is_constant && (!literal_context_ || is_unbound_field)) return cast;
   has_resolved_literals_ |= !is_constant;
-  bind_literal(is_immutable ? text : FormatValue(value, context));
+  RETURN_IF_ERROR(bind_literal(is_immutable ? text : FormatValue(value, context)));
   return MakeConstant(value, target);
 }
 
@@ -612,7 +646,7 @@ Result<Expression*> StatementBuilder::CoerceToColumn(Expression* value, const Co
             .WithHint("Add an explicit cast."),
         value->location);
   }
-  return Coerce(value, column.type, CastContext::kAssignment);
+  return CoerceUnshared(value, column.type, CastContext::kAssignment);
 }
 
 Result<Expression*> StatementBuilder::ResolveUnknown(Expression* value) {
@@ -620,9 +654,57 @@ Result<Expression*> StatementBuilder::ResolveUnknown(Expression* value) {
   return Coerce(value, {TypeId::kText}, CastContext::kImplicit);
 }
 
+Result<Expression*> StatementBuilder::ResolveUnknownField(Expression* field) {
+  const std::vector<Type>& types = statement_.description.parameter_types;
+  const bool infers_type = field->kind == ExpressionKind::kParameter &&
+                           field->type.id == TypeId::kUnknown &&
+                           types[field->index].id == TypeId::kUnknown;
+  ASSIGN_OR_RETURN(Expression* const result, ResolveUnknown(field));
+  if (infers_type) field_parameter_indexes_.insert(field->index);
+  return result;
+}
+
+Result<Expression*> StatementBuilder::InferFieldParameters(Expression* value, const Type& target,
+                                                           CastContext cast_context) {
+  if (field_parameter_indexes_.empty() || value->kind != ExpressionKind::kArray ||
+      value->type.id != TypeId::kRecord || IsUserDefinedType(value->type))
+    return value;
+  const std::vector<Field>* source_fields = FindFields(value->type);
+  const std::vector<Field>* target_fields = FindFields(target);
+  if (source_fields == nullptr || target_fields == nullptr ||
+      source_fields->size() != target_fields->size())
+    return value;
+  ExpressionNode row = *value;
+  std::vector<Field> fields = *source_fields;
+  for (size_t index = 0; index < fields.size(); ++index) {
+    Expression*& field = row.arguments[index];
+    const Type& type = (*target_fields)[index].type;
+    if (field->kind == ExpressionKind::kParameter &&
+        field_parameter_indexes_.contains(field->index)) {
+      ExpressionNode parameter = *field;
+      parameter.type = statement_.description.parameter_types[field->index] = {};
+      statement_.description.distinguishes_literals |= type.modifier != kNoTypeModifier;
+      ASSIGN_OR_RETURN(field, Coerce(Add(std::move(parameter)), type, cast_context));
+    } else {
+      ASSIGN_OR_RETURN(field, InferFieldParameters(field, type, cast_context));
+    }
+    fields[index].type = field->type;
+  }
+  row.type = MakeRecordType(std::move(fields));
+  return Add(std::move(row));
+}
+
+Result<Expression*> StatementBuilder::CoerceUnshared(Expression* value, const Type& target,
+                                                     CastContext cast_context) {
+  omitted_domains_.erase(value);  // A cast to the base type returns the same node.
+  ASSIGN_OR_RETURN(value, InferFieldParameters(value, target, cast_context));
+  return Coerce(value, target, cast_context);
+}
+
 Result<Type> StatementBuilder::CoerceToCommonType(std::span<Expression*> values,
                                                   std::string_view construct_name) {
   ASSIGN_OR_RETURN(Type type, SelectCommonValueType(values, construct_name));
+  type = SelectDomainArrayType(*this, values, type);
   for (Expression*& value : values) {
     ASSIGN_OR_RETURN(value, Coerce(value, type, CastContext::kImplicit));
   }

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -49,6 +50,17 @@ class StatementBuilder {
   bool UsesDefinitionConversions() const {
     return matches_definition_ || IsCheckingDefinition() || IsReadingStoredDefinition();
   }
+  // In a definition, a literal or a call has the base type where a query has a domain or an array
+  // of it. FindOmittedDomain returns kUnknown for any other `value`.
+  void RecordOmittedDomain(const Expression& value, const Type& domain) {
+    omitted_domains_[&value] = domain;
+  }
+  Type FindOmittedDomain(const Expression& value) const;
+  // Reads `literal` with the modifier of `type`, and binds the result as a literal of the base
+  // type, which has the same meaning in every release.
+  Result<Expression*> RoundDefinitionLiteral(Expression* literal, const Type& type);
+  // Makes RoundDefinitionLiteral ignore the modifier, as release 0.2.0 did.
+  bool& GetUnroundedLiteralFlag() { return keeps_unrounded_literals_; }
   // Set during the conversion of a literal to the type of a field of a composite type.
   bool& GetRowFieldFlag() { return is_row_field_; }
   void RecordBinding(int location, Oid oid);
@@ -155,9 +167,18 @@ class StatementBuilder {
   // The same for an argument of `construct_name`, such as "WHERE". Fails with 42804.
   Result<Expression*> CoerceArgument(Expression* value, TypeId target,
                                      std::string_view construct_name);
+  // If `value` is a row constructor, gives its untyped parameters the types of the fields of
+  // `target`. Requires that `value` has no other use.
+  Result<Expression*> InferFieldParameters(Expression* value, const Type& target,
+                                           CastContext cast_context);
+  // InferFieldParameters, then Coerce.
+  Result<Expression*> CoerceUnshared(Expression* value, const Type& target,
+                                     CastContext cast_context);
   Result<Expression*> CoerceToColumn(Expression* value, const Column& column);
   // Converts a value of unknown type to text, and returns any other unchanged.
   Result<Expression*> ResolveUnknown(Expression* value);
+  // The same for a field of a row constructor. InferFieldParameters can replace the type.
+  Result<Expression*> ResolveUnknownField(Expression* field);
   // Converts an int2vector or oidvector to an array with lower bound 1, where PostgreSQL keeps 0.
   // Returns any other `value` unchanged.
   Expression* ConvertVectorToArray(Expression* value);
@@ -198,6 +219,11 @@ class StatementBuilder {
   NameBindings* bindings_ = nullptr;
   bool is_row_field_ = false;
   bool matches_definition_ = false;
+  bool keeps_unrounded_literals_ = false;
+  std::map<Expression*, Type> omitted_domains_;
+  // The indexes of the parameters whose only reference is a field that ResolveUnknownField made
+  // text.
+  std::set<int> field_parameter_indexes_;
   const StoredDefinitionScope* stored_definition_ = nullptr;
 };
 

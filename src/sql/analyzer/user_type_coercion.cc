@@ -154,6 +154,14 @@ bool HasUnknownFields(const Type& type) {
 
 bool IsNamedType(const Type& type) { return type.descriptor && type.descriptor->oid != 0; }
 
+// Returns the domain of `value` or of its elements if that has a modifier, else kUnknown.
+Type FindModifiedDomain(const StatementBuilder& builder, const Expression& value) {
+  const Type element = GetElementType(value.type);
+  return IsDomainType(element) && element.modifier != kNoTypeModifier
+             ? element
+             : builder.FindOmittedDomain(value);
+}
+
 // Returns the element type of the polymorphic arguments, preferring a named one.
 Type FindPolymorphicType(const ResolvedFunction& function, const ExpressionList& arguments) {
   Type common;
@@ -170,23 +178,21 @@ Type FindPolymorphicType(const ResolvedFunction& function, const ExpressionList&
   return common;
 }
 
-// If the only polymorphic argument with a type is an array of a domain that has a modifier, the
-// input of the other arguments applies that domain.
+// The input of the polymorphic arguments without a type applies the domain of the others.
 Status CoerceUnknownsToElementDomain(StatementBuilder& builder, const ResolvedFunction& function,
                                      ExpressionList& arguments) {
-  Type array;
+  const Type domain = FindCommonElementDomain(builder, function, arguments);
+  if (domain.id == TypeId::kUnknown) return {};
   for (const size_t index : function.polymorphic_argument_indexes) {
-    if (arguments[index]->type.id == TypeId::kUnknown) continue;
-    if (array.id != TypeId::kUnknown) return {};
-    array = GetBaseType(arguments[index]->type);
-  }
-  const Type element = GetElementType(array);
-  if (!IsDomainType(element) || element.modifier == kNoTypeModifier) return {};
-  for (const size_t index : function.polymorphic_argument_indexes) {
-    if (arguments[index]->type.id != TypeId::kUnknown) continue;
-    const Type& type = IsArrayType(function.argument_types[index]) ? array : element;
-    ASSIGN_OR_RETURN(arguments[index],
-                     builder.Coerce(arguments[index], type, CastContext::kImplicit));
+    Expression*& argument = arguments[index];
+    if (argument->type.id != TypeId::kUnknown) continue;
+    const Type type = IsArrayType(function.argument_types[index]) ? MakeArrayType(domain) : domain;
+    if (!builder.UsesDefinitionConversions()) {
+      ASSIGN_OR_RETURN(argument, builder.Coerce(argument, type, CastContext::kImplicit));
+    } else if (argument->IsConstant() && !builder.IsReadingStoredDefinition()) {
+      ASSIGN_OR_RETURN(argument, builder.RoundDefinitionLiteral(argument, type));
+      builder.RecordOmittedDomain(*argument, domain);
+    }
   }
   return {};
 }
@@ -343,11 +349,37 @@ Result<Type> SelectCommonValueType(std::span<Expression* const> values,
   return has_one_descriptor || is_composite ? common : Type{common.id};
 }
 
+Type SelectDomainArrayType(const StatementBuilder& builder, std::span<Expression* const> values,
+                           const Type& common_type) {
+  if (!IsArrayType(common_type.id) || builder.UsesDefinitionConversions() ||
+      IsDomainType(common_type))
+    return common_type;
+  for (const Expression* value : values) {
+    if (value->type.id != common_type.id) continue;
+    const Type domain = FindModifiedDomain(builder, *value);
+    return domain.id == TypeId::kUnknown ? common_type : MakeArrayType(domain);
+  }
+  return common_type;
+}
+
+Type FindCommonElementDomain(const StatementBuilder& builder, const ResolvedFunction& function,
+                             const ExpressionList& arguments) {
+  Type common;
+  bool has_array = false;
+  for (const size_t index : function.polymorphic_argument_indexes) {
+    has_array |= IsArrayType(function.argument_types[index]);
+    if (arguments[index]->type.id == TypeId::kUnknown) continue;
+    const Type domain = FindModifiedDomain(builder, *arguments[index]);
+    if (domain.id == TypeId::kUnknown || (common.id != TypeId::kUnknown && common != domain))
+      return {};
+    common = domain;
+  }
+  return has_array ? common : Type();
+}
+
 Status UnifyPolymorphicArguments(StatementBuilder& builder, const ResolvedFunction& function,
                                  ExpressionList& arguments) {
-  // A stored definition must keep the results that its index entries and rows have.
-  if (!builder.UsesDefinitionConversions())
-    RETURN_IF_ERROR(CoerceUnknownsToElementDomain(builder, function, arguments));
+  RETURN_IF_ERROR(CoerceUnknownsToElementDomain(builder, function, arguments));
   const Type element = FindPolymorphicType(function, arguments);
   if (!IsNamedType(element)) return {};
   for (const size_t index : function.polymorphic_argument_indexes) {

@@ -37,7 +37,15 @@ std::string_view FindDomainDefault(const Catalog& catalog, const Type& type);
 // SelectCommonType for values of any types. The result has no modifier, unless it is a domain.
 Result<Type> SelectCommonValueType(std::span<Expression* const> values,
                                    std::string_view construct_name);
+// Returns the type of the first of `values` that has the TypeId of `common_type`, if it is an array
+// of a domain with a modifier. Returns `common_type` otherwise, and in a definition.
+Type SelectDomainArrayType(const StatementBuilder& builder, std::span<Expression* const> values,
+                           const Type& common_type);
 
+// Returns kUnknown unless `function` takes a polymorphic array, and the polymorphic arguments that
+// have a type, or their elements, have one domain with a modifier.
+Type FindCommonElementDomain(const StatementBuilder& builder, const ResolvedFunction& function,
+                             const ExpressionList& arguments);
 // Converts the polymorphic arguments to the enum or composite type that one of them has.
 Status UnifyPolymorphicArguments(StatementBuilder& builder, const ResolvedFunction& function,
                                  ExpressionList& arguments);

@@ -131,3 +131,35 @@ UPDATE orders SET quantities = '{0}';
 UPDATE orders SET item = '(1,0)';
 -- expected: ERROR 23514
 -- actual: UPDATE 0
+
+-- case: nested_stored_call_loses_element_domain
+CREATE DOMAIN amount AS numeric(18, 2) CHECK (VALUE > 0);
+CREATE TABLE plans (fees amount[], all_fees numeric[] GENERATED ALWAYS AS ((fees || '{1.111}' || '{2.222}')::numeric[] || '{3.333}') STORED);
+INSERT INTO plans VALUES ('{}') RETURNING all_fees;
+-- expected: INSERT 0 1 [('{1.11,2.22,3.333}',)]
+
+-- case: assigned_row_field_parameter_is_described_as_text
+CREATE TYPE price AS (amount int, currency text);
+CREATE TYPE offer AS (price price, due_date date);
+CREATE TABLE orders (offer offer, prices price[]);
+PREPARE add_order AS INSERT INTO orders VALUES (ROW(ROW($1, $2), $3), ARRAY[ROW($4, 'EUR'), ROW($4, 'USD')]::price[]);
+SELECT parameter_types FROM pg_prepared_statements;
+-- expected: SELECT 1 [('{integer,text,date,integer}',)]
+
+-- case: rare_date_input_is_refused
+-- types/datetime_input.cc accepts one separator between two fields, and allballs only as a whole time.
+SELECT '2024--03--01'::date;
+-- expected: SELECT 1 [('2024-03-01',)]
+-- actual: ERROR 22007
+SELECT '2024-03-01 allballs'::date;
+-- expected: SELECT 1 [('2024-03-01',)]
+-- actual: ERROR 22007
+
+-- case: rare_network_input_is_refused
+-- types/network_address.cc reads only decimal octets, and inet_pton requires four of them in an IPv6 address.
+SELECT '0x0a'::cidr;
+-- expected: SELECT 1 [('10.0.0.0/8',)]
+-- actual: ERROR 22P02
+SELECT '::ffff:1.2.3'::inet;
+-- expected: SELECT 1 [('::ffff:1.2.3.0',)]
+-- actual: ERROR 22P02

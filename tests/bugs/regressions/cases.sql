@@ -31,6 +31,15 @@ DELETE FROM accounts;
 /* session 2 */ COMMIT;
 
 -- case: stored_definition_skips_element_domain
+-- analyzer/user_type_coercion.cc SelectDomainArrayType keeps the common type of release 0.2.0 in a stored definition.
+CREATE DOMAIN amount AS numeric(18, 2);
+CREATE TABLE plans AS SELECT NULL::amount[] AS fees, '{1.234}'::numeric[] AS default_fees;
+CREATE VIEW effective_fees AS SELECT coalesce(fees, default_fees) FROM plans;
+TABLE effective_fees;
+-- expected: SELECT 1 [('{1.23}',)]
+-- actual: SELECT 1 [('{1.234}',)]
+
+-- case: stored_literal_skips_element_domain
 -- analyzer/user_type_coercion.cc UnifyPolymorphicArguments does not apply the domain to a literal of a stored definition.
 CREATE DOMAIN amount AS numeric(18, 2);
 CREATE TABLE plans AS SELECT 1 AS id;

@@ -1,0 +1,30 @@
+# Rare input formats of dates and network addresses are refused
+
+## Found by
+
+An independent model tester (types), and a comparison of 122 inputs with PostgreSQL 15.
+
+## Symptom
+
+`2024--03--01` and `2024-03-01 allballs` fail with 22007. The `cidr` `0x0a` and the `inet` `::ffff:1.2.3` fail with 22P02. PostgreSQL accepts them.
+No accepted input had another value than in PostgreSQL.
+
+## Cause
+
+The parsers lack these formats.
+
+## Fix
+
+None: the bug is open.
+
+## Failed attempts
+
+None was made.
+
+## Cost
+
+None.
+
+## Tests
+
+`drivers/rare_date_input_is_refused` and `drivers/rare_network_input_is_refused`, marked `open`.
