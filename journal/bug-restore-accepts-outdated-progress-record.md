@@ -15,21 +15,17 @@ Any progress record of a voter counted as proof that the restore reads its archi
 ## Fix
 
 The record must be after the backup's end index. Each backup registers itself with an entry, so a running voter passes that index in an idle group too.
-An earlier record counts only for a voter of the current release that did not answer during the backup, and that no node has observed with another archive.
-Such a voter writes a successor record after a change.
 
 ## Failed attempts
 
-The first fix lacked that exception, and refused a shared archive while one voter was down:
-`tests/faults/test_bulk_loads.py::test_compressed_prepare_survives_a_seed_and_a_restore` failed.
+An exception for a voter that was down during the backup [omitted commits](bug-restore-omits-unobserved-archive-of-restarted-voter.md).
 
 A record at the end index is not sufficient: a voter that leaves the archive of an idle group has one.
 
 ## Cost
 
-A restore needs `--archive` if a voter of release 0.2.0 has stored no record since the backup: it stayed down, or crashed within a second.
-That applies to a voter of any release if release 0.2.0 took the backup.
-Such a shared repository can have every commit, and `restore` accepted it before the fix if the voter had any progress record.
+A restore needs `--archive` if a voter did not identify its archive during the backup and has stored no record since: it stayed down, or ran release 0.2.0
+and crashed within a second.
 
 ## Tests
 

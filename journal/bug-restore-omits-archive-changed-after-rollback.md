@@ -14,7 +14,8 @@ Release 0.1.0 writes no successor record, and `CheckVotersAfterBackup` accepts t
 
 ## Fix
 
-The bug is open.
+As for every other voter, the archive must have an entry after the backup. A change of the archive after such an entry
+[remains undetected](bug-restore-omits-unrecorded-archive-change.md).
 
 ## Failed attempts
 
@@ -22,7 +23,7 @@ Requiring a progress record after the backup also [refused complete archives](bu
 
 ## Cost
 
-None.
+A backup of release 0.1.0 without a later archived entry needs `--archive` or `--to-index`.
 
 ## Tests
 

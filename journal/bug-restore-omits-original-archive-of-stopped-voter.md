@@ -14,18 +14,17 @@ Two voters change to a copy of the shared repository and take a backup while the
 
 ## Fix
 
-The restore fails if the archive that the record names is available and is not among those that it reads. An original that is not available
-looks like a moved repository, and is not detected.
+[No progress record from before the backup counts](bug-restore-omits-unobserved-archive-of-restarted-voter.md).
 
 ## Failed attempts
 
-None.
+Refusing only if the original is available missed an unmounted one, which looks like a moved repository.
 
 ## Cost
 
-A copy beside its original needs `--archive` if a voter has been down since before the newest backup.
+That of the linked fix.
 
 ## Tests
 
-`restores/restore_omits_original_archive_of_stopped_voter`, and `restores/restore_omits_original_archive_of_stopped_majority`, which needs no unmounted volume.
-`restores/restore_omits_unavailable_original_archive` is open.
+`restores/restore_omits_original_archive_of_stopped_voter`, `restores/restore_omits_original_archive_of_stopped_majority` and
+`restores/restore_omits_unavailable_original_archive`.

@@ -14,15 +14,16 @@ A voter is down during the backup, and restarts with a new archive while no runn
 
 ## Fix
 
-The bug is open.
+A voter that missed the backup needs a progress record after it. `HasKeptArchive` is deleted.
 
 ## Failed attempts
 
-Requiring a progress record after the backup also refused a complete repository whose voter had stayed down.
+Each narrower exception omitted commits: the repository is the same whether the voter has stayed down or archives elsewhere.
 
 ## Cost
 
-None.
+If a voter has been down since before the newest backup, a restore without a target needs `--archive`, as its hint says.
+`test_compressed_prepare_survives_a_seed_and_a_restore` passes that option.
 
 ## Tests
 

@@ -10,7 +10,7 @@ A voter changes to the shared repository between two backups, and is down during
 
 ## Cause
 
-`HasKeptArchive` compares the last progress record of the voter with the older path that `backup` has copied from the first backup.
+The repository [cannot show that the voter has stayed down](bug-restore-omits-unobserved-archive-of-restarted-voter.md).
 
 ## Fix
 
@@ -18,7 +18,7 @@ The bug is open. `--archive` restores all commits.
 
 ## Failed attempts
 
-Omitting the comparison when the restore reads both archives was undone: an independent model tester showed that it could omit a third archive silently. A backup does not record when the voter reported the copied path, so the absent archive can be the newer one.
+Accepting the voter when the restore reads both archives was undone: an independent model tester showed that it could omit a third archive silently. A backup does not record when the voter reported the copied path, so the absent archive can be the newer one.
 
 ## Cost
 

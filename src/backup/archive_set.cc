@@ -59,32 +59,6 @@ bool IsSameArchive(const ArchiveReference& left, const ArchiveReference& right) 
   return left.path == right.path && (left.id.empty() || right.id.empty() || left.id == right.id);
 }
 
-// True if nothing shows that `member` has changed its archive since its last progress record.
-// False for a record of release 0.2.0, which would write no successor record after a change.
-// Also false if `repositories` have only a copy of the record, and its original is available.
-bool HasKeptArchive(std::span<const ArchiveProgress> records, const MemberArchive& member,
-                    std::span<const Repository> repositories) {
-  const LogIndex index = FindArchivedIndex(records, member.node_id);
-  const auto last = std::ranges::find_if(records, [&](const ArchiveProgress& record) {
-    return record.node_id == member.node_id && record.archived_index == index;
-  });
-  if (last == records.end() || last->own_archive.path.empty()) return false;
-  const Result<Repository> original =
-      OpenReferencedArchive(last->own_archive, repositories.front());
-  const auto is_original = [&](const Repository& other) {
-    return other.IsSameDirectory(*original);
-  };
-  if (original.IsOk() && std::ranges::none_of(repositories, is_original)) return false;
-  for (const ArchiveProgress& record : records) {
-    for (const auto& [node_id, archive, applied_index] : record.observed_archives) {
-      if (node_id == member.node_id && applied_index >= index &&
-          !IsSameArchive(archive, last->own_archive))
-        return false;
-    }
-  }
-  return member.archive.path.empty() || IsSameArchive(member.archive, last->own_archive);
-}
-
 // A successor that began as a copy of `former` has the same id.
 Result<Repository> OpenSuccessor(const ArchiveReference& reference, const Repository& former,
                                  std::span<const Repository> candidates) {
@@ -358,11 +332,9 @@ Status ArchiveSet::CheckVoterArchive(NodeId node_id) const {
   }
   const LogIndex archived_index = FindArchivedIndex(records_, node_id);
   // A voter that left the archive before the backup of an idle group has reached its end index too.
-  // An earlier record counts only for a voter that did not answer during the backup.
-  const bool is_record_current = archived_index > newest_backup_.end_position.index ||
-                                 (member != members.end() && !member->is_known &&
-                                  HasKeptArchive(records_, *member, repositories_));
-  if (is_record_current && archived_index > change_index) return CheckObservedArchive(node_id);
+  // One that was down during the backup can have restarted with any archive.
+  if (archived_index > std::max(change_index, newest_backup_.end_position.index))
+    return CheckObservedArchive(node_id);
   return MakeError(
       StatusCode::kUndefinedFile,
       "voter {} uses none of the available archives, and its own can have later commits", node_id);

@@ -135,8 +135,8 @@ bool RequiresVoterArchives(const RestoreOptions& options) {
 
 Status AddIncompleteRestoreHint(Status error, LogIndex end_index) {
   return std::move(error).WithHint(
-      fmt::format("Name the current archives with --archive, or restore without their commits with "
-                  "--to-index {}.",
+      fmt::format("Name the current archives with --archive, also the repository if it is one, or "
+                  "restore without their commits with --to-index {}.",
                   end_index));
 }
 
@@ -220,9 +220,10 @@ Status CheckVotersAfterBackup(const BackupDescription& description, const Restor
     return report.replayed_members.empty() && record.node_id == voter_ids.front() &&
            record.end_reason == ArchiveEndReason::kNone;
   };
-  // Release 0.1.0 writes no progress record, but only one node can have written this archive.
+  // Release 0.1.0 writes no progress record, but only one node can have written this archive. An
+  // entry after the backup shows that the node still used it.
   if (members.size() == 1 && std::ranges::all_of(archives.GetProgressRecords(), is_own_record) &&
-      !description.is_archive_path_known)
+      !description.is_archive_path_known && report.position.index > description.end_position.index)
     return MakeOkStatus();
   for (const NodeId voter_id : voter_ids) RETURN_IF_ERROR(archives.CheckVoterArchive(voter_id));
   return MakeOkStatus();

@@ -124,7 +124,8 @@ def test_compressed_prepare_survives_a_seed_and_a_restore(start_archiving_group,
     for node in set(group.nodes) - {replica}:
         purge_log_beyond(group, prepare_index, node)
     create_backup(primary, repository)
-    with restore_and_connect(group, repository) as connection:
+    # The stopped voter missed the backup, so `restore` cannot identify its archive.
+    with restore_and_connect(group, repository, "--archive", repository) as connection:
         connection.execute("COMMIT PREPARED 'load'")
         assert_rows_are_indexed(connection)
     group.stop()

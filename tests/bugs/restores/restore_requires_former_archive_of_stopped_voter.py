@@ -1,8 +1,8 @@
 """A voter changes from its own archive to the shared repository between two backups, and is lost with that
 archive before the second one. `restore` refuses the repository, although it has every commit.
 
-Cause: HasKeptArchive (src/backup/archive_set.cc) cannot order the voter's last progress record and the path
-that `backup` has copied from the first backup. --control omits the first backup.
+Cause: ArchiveSet::CheckVoterArchive (src/backup/archive_set.cc) cannot show that the voter has stayed down.
+--control passes --archive.
 """
 from recovery_support import IS_CONTROL, check_equal, exit_with_result, open_group, query_restored_copy
 from restores_support import (COUNT_QUERY, configure_archive, create_tables, insert_payments, take_backup,
@@ -15,8 +15,7 @@ with open_group(3, ["log_archive_interval_ms=100"]) as group:
     for node in nodes:
         configure_archive(group, node, group.root / "former_archive" if node is moved_node else repository)
     wait_for_archives(nodes)
-    if not IS_CONTROL:
-        take_backup(source, repository)
+    take_backup(source, repository)
     configure_archive(group, moved_node, repository)
     insert_payments(group, 50)
     for _ in range(2):  # The second records include the observation of the change.
@@ -27,5 +26,6 @@ with open_group(3, ["log_archive_interval_ms=100"]) as group:
     take_backup(source, repository)
     insert_payments(group, 25)
     wait_for_progress_records([source, other_node], repository)
-    check_equal("restored payments", query_restored_copy(group, repository, COUNT_QUERY), [(100,)])
+    options = ["--archive", repository] if IS_CONTROL else []
+    check_equal("restored payments", query_restored_copy(group, repository, COUNT_QUERY, *options), [(100,)])
 exit_with_result()
