@@ -15,17 +15,23 @@ The prepare is newer than the deleted outcome both by the wall clock and by the 
 
 ## Fix
 
-Open.
+An undecided payment is too old in two more cases:
+
+- A group can have deleted an outcome, and the prepare's time plus its age by uptime is in the future by more than the margin. Its clock was then ahead.
+- The time of its own group's newest deleted outcome, plus the uptime from there to the prepare, precedes a deleted outcome. No later step or outage changes that sum.
+
+One case stays open: the outage is about as long as the step or longer, and the group has deleted no outcome, or last one whose clock was also ahead.
 
 ## Failed attempts
 
-None was built, because no comparison of times can succeed. In a second history the deleted outcome has another gid, and the branch is prepared later, with a correct
-clock and no outage. The groups store the same rows, and the manual promises a rollback. A fix must keep every committed gid, or exchange a logical time between the groups.
+None was built for that case, because no comparison of times can succeed. In a second history the deleted outcome has another gid, and the branch is prepared later, with a correct
+clock. The groups store the same rows, and the manual promises a rollback. A fix must keep every committed gid, or exchange a logical time between the groups.
 
 ## Cost
 
-None.
+An undecided payment is only reported if its group was without a primary for about the retention between its newest deleted outcome and the prepare.
 
 ## Tests
 
-`payments/clock_step_and_outage_hide_commit` is open.
+`payments/clock_step_and_outage_hide_commit`, `payments/clock_step_and_longer_outage_hide_commit` and `payments/reconcile_rolls_back_after_outcomes_expire`.
+`payments/clock_step_before_first_expiry_hides_commit` is open.

@@ -14,16 +14,16 @@ A group prepares while its clock is ahead, and is finalized after the commit in 
 
 ## Fix
 
-Open.
+An undecided payment with a prepare of an earlier format is too old if any group has recorded the deletion of an outcome.
 
 ## Failed attempts
 
-None was made.
+None.
 
 ## Cost
 
-None.
+The operator must decide such a payment, also with `--maximum-age-seconds`.
 
 ## Tests
 
-`payments/clock_step_before_finalization_hides_commit` is open.
+`payments/clock_step_before_finalization_hides_commit`.

@@ -17,7 +17,7 @@ The clock steps back once, and the branch that is prepared after the step commit
 
 `fleet reconcile` also compares ages by group uptime, which uses no wall clock. Each group stores the uptime of its open prepares and of its newest
 deleted outcome. A prepare that is older than any group's newest deleted outcome, less the margin, is only reported.
-[A step together with a long outage](bug-clock-step-and-outage-hide-commit.md) remains open.
+[A step together with a long outage](bug-clock-step-and-outage-hide-commit.md) needs further checks.
 
 ## Failed attempts
 

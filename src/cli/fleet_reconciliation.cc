@@ -201,7 +201,7 @@ Result<Payments> FindUnsettledPayments(const Snapshots& snapshots,
           ASSIGN_OR_RETURN(const PrepareRecord record, DecodePrepareRecord(value));
           payments[GetPaymentId(record.info.gid, options)].push_back(
               {index, record.info.gid, std::nullopt, record.info.prepared_at, record.info.owner,
-               /*is_role_rollback=*/false, record.format == GroupFormat::kVersion1});
+               /*is_role_rollback=*/false, record.format});
           return MakeOkStatus();
         }));
   }
@@ -282,6 +282,10 @@ Result<std::vector<PaymentReport>> ReconcileFleet(const Topology& topology,
                                                     options.maximum_age.value_or(retention));
   std::vector<UptimeAges> uptime_ages(snapshots.size());
   GroupUptime expiry_age = GroupUptime::max();
+  WallTime deletion_bound;
+  // The time of each group's newest deleted outcome plus its age, which no later clock step
+  // affects.
+  std::vector<std::optional<WallTime>> minimum_snapshot_times(snapshots.size());
   for (size_t index = 0; index < snapshots.size(); ++index) {
     ASSIGN_OR_RETURN(OutcomeExpiryRecord record, ReadOutcomeExpiryRecord(*snapshots[index]));
     // Release 0.1.0 deleted outcomes without storing anything. A later deletion covers those.
@@ -292,27 +296,47 @@ Result<std::vector<PaymentReport>> ReconcileFleet(const Topology& topology,
                        sql::ReadSnapshotCatalog(*snapshots[index], format));
       if (catalog.GetDatabase().has_version1_origin) record.start_time = WallTime::max();
     }
-    expiry_bound = std::max(expiry_bound, record.decision_time_bound);
+    deletion_bound = std::max(deletion_bound, record.decision_time_bound);
     record_start_time = std::max(record_start_time, record.start_time);
     ASSIGN_OR_RETURN(uptime_ages[index], ReadUptimeAges(*snapshots[index]));
-    expiry_age = std::min(expiry_age, uptime_ages[index].minimum_deleted_outcome_age);
+    const GroupUptime deleted_age = uptime_ages[index].minimum_deleted_outcome_age;
+    expiry_age = std::min(expiry_age, deleted_age);
+    if (deleted_age != GroupUptime::max())
+      minimum_snapshot_times[index] = record.decision_time_bound + deleted_age;
   }
-  // A clock step invalidates the first comparison, and an outage of the branch's group the second.
-  const auto is_too_old = [&](const PaymentBranch& branch) {
+  expiry_bound = std::max(expiry_bound, deletion_bound);
+  const auto get_prepare_age = [&](const PaymentBranch& branch) {
     const auto& ages = uptime_ages[branch.group_index].prepare_ages;
     const auto age = ages.find(branch.time);
-    return branch.time < expiry_bound || (age != ages.end() && age->second > expiry_age);
+    return age == ages.end() ? std::nullopt : std::optional(age->second);
+  };
+  // A clock step invalidates the first comparison, and an outage of the branch's group the second.
+  const auto is_too_old = [&](const PaymentBranch& branch) {
+    return branch.time < expiry_bound || get_prepare_age(branch) > expiry_age;
   };
   const auto precedes_expiry_records = [&](const PaymentBranch& branch) {
-    return branch.is_version1_prepare || branch.time < record_start_time;
+    return branch.prepare_format == GroupFormat::kVersion1 || branch.time < record_start_time;
+  };
+  // Covers a prepare whose clock was ahead, and whose age by uptime is too low.
+  const WallTime maximum_time = GetSystemWallTime() + ComputeClockMargin(retention);
+  const auto can_precede_deleted_outcome = [&](const PaymentBranch& branch) {
+    const bool has_recorded_deletion = deletion_bound != WallTime();
+    if (!has_recorded_deletion && record_start_time == WallTime()) return false;
+    // The age of such a prepare counts only from the finalization.
+    if (has_recorded_deletion && branch.prepare_format < GroupFormat::kVersion3) return true;
+    const GroupUptime age = get_prepare_age(branch).value_or(GroupUptime());
+    if (branch.time + age > maximum_time) return true;
+    const std::optional<WallTime>& minimum_time = minimum_snapshot_times[branch.group_index];
+    return minimum_time && *minimum_time - age < deletion_bound;
   };
   std::vector<PaymentReport> reports;
   for (auto& [id, branches] : payments) {
     EraseForeignOutcomes(branches, options);
     if (!HasDecision(branches, std::nullopt) && !HasOppositeDecisions(branches)) continue;
     PaymentState state = ClassifyPayment(branches, is_too_old, options);
-    if (state == PaymentState::kUndecided && !options.maximum_age &&
-        std::ranges::any_of(branches, precedes_expiry_records)) {
+    if (state == PaymentState::kUndecided &&
+        (std::ranges::any_of(branches, can_precede_deleted_outcome) ||
+         (!options.maximum_age && std::ranges::any_of(branches, precedes_expiry_records)))) {
       state = PaymentState::kTooOld;
     }
     const bool has_xa_ids = !options.has_only_plain_gids && IsXaId(id);

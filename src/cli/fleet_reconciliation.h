@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/group_format.h"
 #include "cli/topology.h"
 #include "transaction/types.h"
 
@@ -32,7 +33,7 @@ struct PaymentBranch {
   WallTime time;                     // Of the decision, or else of the prepare.
   std::string owner;                 // Empty if the outcome belongs to every role.
   bool is_role_rollback = false;     // Of an unknown gid; it binds only the role that sent it.
-  bool is_version1_prepare = false;
+  GroupFormat prepare_format = kLatestGroupFormat;
 };
 
 enum class PaymentState : uint8_t {

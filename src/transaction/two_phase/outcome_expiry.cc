@@ -28,10 +28,6 @@ constexpr Duration kMaximumClockMargin = std::chrono::hours(1);
 constexpr std::array kExpiringKeyspaces = {kTransactionRangeKeyspace, kCommitOutcomeKeyspace,
                                            kOutcomeKeyspace};
 
-GroupUptime ComputeClockMargin(Duration retention) {
-  return std::chrono::ceil<GroupUptime>(std::min(retention / 2, kMaximumClockMargin));
-}
-
 std::string MakeUptimeKey() { return MakeKey(kGroupStateKeyspace, "uptime"); }
 
 std::string MakeExpiryRecordKey() { return MakeKey(kGroupStateKeyspace, "outcome_expiry"); }
@@ -140,6 +136,10 @@ Status StoreUptime(PrimaryState& primary, GroupUptime uptime, WallTime record_st
 }
 
 }  // namespace
+
+GroupUptime ComputeClockMargin(Duration retention) {
+  return std::chrono::ceil<GroupUptime>(std::min(retention / 2, kMaximumClockMargin));
+}
 
 Result<OutcomeExpiryRecord> ReadOutcomeExpiryRecord(const EngineSnapshot& snapshot) {
   std::string value;

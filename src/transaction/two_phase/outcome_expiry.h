@@ -33,6 +33,9 @@ class GroupUptimeClock {
   std::atomic<MonotonicTime> start_time_ = kNoDeadline;
 };
 
+// Returns the tolerated difference between the wall clocks of two groups.
+GroupUptime ComputeClockMargin(Duration retention);
+
 // What a group has stored about its deletions of gid outcomes. All times include a margin for the
 // clocks of other groups.
 struct OutcomeExpiryRecord {

@@ -13,7 +13,8 @@ LIBRARY_PATH = Path(EXECUTABLE).resolve().with_name("libclock_offset.so").resolv
 AMOUNTS = {"wallets": -100, "merchants": 100}
 
 
-def check_reconciliation(prepare_offsets_seconds, commit_offset_seconds, restarts_before_commit=False, stops_merchants=False):
+def check_reconciliation(prepare_offsets_seconds, commit_offset_seconds, restarts_before_commit=False, stops_merchants=False,
+                         outage_seconds=0, expires_merchants_outcome=False):
     """Prepares each group of prepare_offsets_seconds in order, at its clock offset, and commits only in wallets.
 
     `fleet reconcile --after-restore` runs after the retention, and must not roll back the branch of merchants.
@@ -29,6 +30,11 @@ def check_reconciliation(prepare_offsets_seconds, commit_offset_seconds, restart
         clock_environment = {"LD_PRELOAD": str(LIBRARY_PATH), "CLOCK_OFFSET_PATH": str(offset_path)}
         with mock.patch.dict(os.environ, clock_environment):
             fleet.create_groups()
+        if expires_merchants_outcome:
+            merchants = fleet.connect("merchants")
+            execute_sql(merchants, "ROLLBACK PREPARED 'earlier'")
+            if not wait_until(lambda: not execute_sql(merchants, "SELECT gid FROM tallydb_gid_outcomes")):
+                raise TimeoutError("gid=earlier did not expire")
         for group, offset_seconds in prepare_offsets_seconds.items():
             time.sleep(1)  # Longer than the margin of the bound, which is half of the retention.
             set_clock_offset(offset_seconds)
@@ -48,6 +54,7 @@ def check_reconciliation(prepare_offsets_seconds, commit_offset_seconds, restart
         set_clock_offset(prepare_offsets_seconds["wallets"])  # Replaces a wait until the clock has reached the decision's time.
         wait_until(lambda: not execute_sql(wallets, "SELECT gid FROM tallydb_gid_outcomes"))
         if stops_merchants:
+            time.sleep(outage_seconds)
             fleet.start_machines()
         merchants = fleet.connect("merchants")
         fleet.reconcile_payments("--match", "gid", "--after-restore", "--maximum-age-seconds", 10**6)
