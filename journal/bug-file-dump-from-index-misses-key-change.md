@@ -26,4 +26,4 @@ Such a dump also fails at the change of an empty table.
 
 ## Tests
 
-`restores/file_dump_from_index_misses_key_change`.
+`restores/file_dump_from_index_misses_key_change` and `restores/archive_dump_from_index_misses_key_change`.

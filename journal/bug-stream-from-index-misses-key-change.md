@@ -19,7 +19,7 @@ If the node has purged the earlier definition, it has no record of the modifier,
 
 ## Failed attempts
 
-None was made.
+None was built for a purged definition. The entry equals that of any other change of a table whose key never had a modifier, so a refusal would stop those streams too.
 
 ## Cost
 
@@ -27,4 +27,4 @@ At most one read of the retained log for each start of the follower.
 
 ## Tests
 
-`restores/stream_from_index_misses_key_change`.
+`restores/stream_from_index_misses_key_change`. `restores/stream_misses_key_change_of_purged_definition` is open.

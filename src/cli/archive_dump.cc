@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cli/earlier_key_modifiers.h"
 #include "server/change_stream/snapshot_service.h"
 
 namespace tallydb::cli {
@@ -62,6 +63,22 @@ Result<IndexRange> ResolveDumpRange(const ArchiveDumpOptions& options,
   return range;
 }
 
+// Visits the archived records before `end_index`, and skips missing entries.
+Status VisitEarlierRecords(backup::EntryFiles files, LogIndex end_index,
+                           EarlierKeyModifiers::RecordVisitor visit) {
+  ASSIGN_OR_RETURN(LogIndex index, files.FindNextIndex(LogIndex{}));
+  while (index != LogIndex{} && index < end_index) {
+    ASSIGN_OR_RETURN(const auto entries, files.ReadEntries(index, backup::kUnknownChecksum));
+    if (entries.empty()) {
+      ASSIGN_OR_RETURN(index, files.FindNextIndex(index));
+    }
+    for (auto entry = entries.begin(); entry != entries.end() && index < end_index;
+         ++entry, ++index)
+      RETURN_IF_ERROR(VisitRecords(*entry, visit));
+  }
+  return MakeOkStatus();
+}
+
 // These two return the index up to which `formatter` knows the schema changes.
 
 Result<LogIndex> LoadGroupCatalog(const AdminTarget& target, LogIndex first_index,
@@ -116,6 +133,11 @@ Status DumpArchive(const ArchiveDumpOptions& options, const AdminTarget* target,
                    target != nullptr
                        ? LoadGroupCatalog(*target, range.first_index, formatter)
                        : LoadBackupCatalog(repository, range.first_index, formatter, files));
+  const auto visit_earlier_records = [&](EarlierKeyModifiers::RecordVisitor visit) {
+    return VisitEarlierRecords(files, range.first_index, visit);
+  };
+  EarlierKeyModifiers key_modifiers;
+  Status history_status;  // Damage before the range fails the command only after its output.
   backup::EntryChecksum checksum = backup::kUnknownChecksum;
   for (LogIndex index = std::min(range.first_index, catalog_index + 1);
        index <= range.last_index;) {
@@ -124,10 +146,14 @@ Status DumpArchive(const ArchiveDumpOptions& options, const AdminTarget* target,
     for (auto entry = entries.begin(); entry != entries.end() && index <= range.last_index;
          ++entry, ++index) {
       checksum = entry->GetChecksum();
+      if (index >= range.first_index && history_status.IsOk())
+        history_status =
+            key_modifiers.UpdateFormatter({entry, 1}, visit_earlier_records, formatter);
       RETURN_IF_ERROR(index < range.first_index ? formatter.SkipEntry(*entry)
                                                 : formatter.WriteEntry(*entry, write_output));
     }
   }
+  RETURN_IF_ERROR(history_status);
   return formatter.GetDefinitionStatus();
 }
 

@@ -7,6 +7,7 @@
 
 #include "backup/log_service.h"
 #include "base/fiber.h"
+#include "cli/earlier_key_modifiers.h"
 #include "commit/large_write/large_write_rows.h"
 #include "server/change_stream/resume_token.h"
 #include "server/change_stream/snapshot_service.h"
@@ -242,40 +243,18 @@ class ChangeFollower {
     return MakeOkStatus();
   }
 
-  // Releases before 0.3.0 remove a key's modifier without storing the earlier definition. Takes it
-  // from the retained log, which is read once, if `entries` define a key without a modifier.
   Status FindEarlierKeyModifiers(const std::string& address, const std::vector<LogEntry>& entries) {
-    const auto collect_modifiers = [](const GroupRecord& record, sql::KeyModifiers& modifiers) {
-      if (record.type == GroupRecordType::kLargeWriteChunk) return MakeOkStatus();
-      return sql::CollectKeyModifiers(record.mutation_list, modifiers);
-    };
-    sql::KeyModifiers new_modifiers;
-    for (const LogEntry& entry : entries) {
-      RETURN_IF_ERROR(VisitRecords(entry, [&](const GroupRecord& record) {
-        return collect_modifiers(record, new_modifiers);
-      }));
-    }
-    std::erase_if(new_modifiers,
-                  [](const auto& entry) { return entry.second != sql::kNoTypeModifier; });
-    if (new_modifiers.empty()) return MakeOkStatus();
-    if (!earlier_key_modifiers_) {
-      sql::KeyModifiers modifiers;
+    const auto visit_earlier_records = [&](EarlierKeyModifiers::RecordVisitor visit) {
       Status status;
       const LogIndex first_index = requested_index_.value_or(next_index_);
       RETURN_IF_ERROR(VisitRetainedRecords(address, first_index - 1,
                                            [&](LogIndex index, const GroupRecord& record) {
                                              if (index < first_index && status.IsOk())
-                                               status = collect_modifiers(record, modifiers);
+                                               status = visit(record);
                                            }));
-      RETURN_IF_ERROR(status);
-      earlier_key_modifiers_ = std::move(modifiers);
-    }
-    for (const auto& [column, modifier] : new_modifiers) {
-      const auto earlier = earlier_key_modifiers_->extract(column);
-      if (earlier && earlier.mapped() != modifier)
-        formatter_->AddKeyModifiers({{column, earlier.mapped()}});
-    }
-    return MakeOkStatus();
+      return status;
+    };
+    return earlier_key_modifiers_.UpdateFormatter(entries, visit_earlier_records, *formatter_);
   }
 
   // Visits the node's log from its start to the end of the batch that has `last_index`.
@@ -339,7 +318,7 @@ class ChangeFollower {
   std::optional<ResumeToken> token_;
   std::optional<LogIndex> requested_index_;
   bool has_unknown_writes_ = options_.first_index.has_value();
-  std::optional<sql::KeyModifiers> earlier_key_modifiers_;  // As of requested_index_.
+  EarlierKeyModifiers earlier_key_modifiers_;  // As of requested_index_.
   std::optional<LogFormatter> formatter_;
   LogIndex next_index_{};  // Zero until the stream has started.
   backup::EntryChecksum last_checksum_ = backup::kUnknownChecksum;

@@ -4,6 +4,7 @@
 #include "cli/archive_dump.h"
 #include "cli/change_follower.h"
 #include "cli/command.h"
+#include "cli/earlier_key_modifiers.h"
 #include "commit/storage/data_directory.h"
 #include "commit/storage/offline_log.h"
 #include "engine/rocksdb_engine.h"
@@ -124,10 +125,18 @@ Status DumpFiles(const DumpOptions& options) {
       RETURN_IF_ERROR(WritePurgedPrepares(*snapshot, *log, formatter));
     }
   }
+  const auto visit_earlier_records = [&](EarlierKeyModifiers::RecordVisitor visit) {
+    return VisitEntries(*log, retained_index, first_index - 1,
+                        [&](const LogEntry& entry) { return VisitRecords(entry, visit); });
+  };
+  EarlierKeyModifiers key_modifiers;
   RETURN_IF_ERROR(
       VisitEntries(*log, catalog_index, log->GetLastPosition().index, [&](const LogEntry& entry) {
-        return entry.GetIndex() < first_index ? formatter.SkipEntry(entry)
-                                              : formatter.WriteEntry(entry, WriteOutput);
+        if (entry.GetIndex() < first_index) return formatter.SkipEntry(entry);
+        if (history_status.IsOk())
+          history_status =
+              key_modifiers.UpdateFormatter({&entry, 1}, visit_earlier_records, formatter);
+        return formatter.WriteEntry(entry, WriteOutput);
       }));
   RETURN_IF_ERROR(engine.GetStatus());
   RETURN_IF_ERROR(history_status);

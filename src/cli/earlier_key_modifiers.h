@@ -1,0 +1,26 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "server/change_stream/log_formatter.h"
+
+namespace tallydb::cli {
+
+// Releases before 0.3.0 remove a key's modifier without storing the earlier definition. This class
+// finds it in the records before a stream's first entry.
+class EarlierKeyModifiers {
+ public:
+  using RecordVisitor = absl::FunctionRef<Status(const GroupRecord&)>;
+
+  // Call before `formatter` renders `entries`. Calls `visit_earlier_records` only if they define a
+  // key without a modifier, and not again after it has succeeded.
+  Status UpdateFormatter(std::span<const LogEntry> entries,
+                         absl::FunctionRef<Status(RecordVisitor)> visit_earlier_records,
+                         LogFormatter& formatter);
+
+ private:
+  std::optional<sql::KeyModifiers> modifiers_;
+};
+
+}  // namespace tallydb::cli
