@@ -1,0 +1,23 @@
+-- case: subtotal_replaces_constant_expression
+-- analyzer/grouping.cc ReplaceGroupKeys matches a key that reads no column inside another output. Release 0.2.0 passes.
+CREATE TABLE payments AS SELECT 5 AS amount;
+SELECT upper('usd') AS currency, 'total in ' || upper('usd'), sum(amount) FROM payments GROUP BY currency;
+-- expected: SELECT 1 [('USD', 'total in USD', '5')]
+SELECT upper('usd') AS currency, 'total in ' || upper('usd'), sum(amount) FROM payments GROUP BY ROLLUP (currency);
+-- expected: SELECT 2 [('USD', 'total in USD', '5'), (None, 'total in USD', '5')]
+-- actual: SELECT 2 [('USD', 'total in USD', '5'), (None, None, '5')]
+
+-- case: call_deadlocks_with_enum_replacement
+-- session/prepared_statement.cc LockPlanTables waits for the lock of a parameter's type, also for a rename. Release 0.2.0 passes.
+CREATE TYPE payment_state AS ENUM ('open', 'paid', 'unused');
+CREATE TABLE accounts (id int PRIMARY KEY, balance int);
+INSERT INTO accounts VALUES (1, 10);
+CREATE FUNCTION is_final(state payment_state) RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN RETURN state = 'paid'; END $$;
+BEGIN; UPDATE accounts SET balance = balance - 1;
+/* session 2 */ BEGIN; ALTER TYPE payment_state RENAME TO old_payment_state; CREATE TYPE payment_state AS ENUM ('open', 'paid');
+/* session 2 */ ALTER TABLE accounts ADD last_state payment_state;
+SELECT is_final('paid');
+-- expected: SELECT 1 [('t',)]
+-- actual: ERROR 40P01
+COMMIT;
+/* session 2 */ COMMIT;
