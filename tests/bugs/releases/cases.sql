@@ -16,8 +16,9 @@ CREATE FUNCTION is_final(state payment_state) RETURNS boolean LANGUAGE plpgsql A
 BEGIN; UPDATE accounts SET balance = balance - 1;
 /* session 2 */ BEGIN; ALTER TYPE payment_state RENAME TO old_payment_state; CREATE TYPE payment_state AS ENUM ('open', 'paid');
 /* session 2 */ ALTER TABLE accounts ADD last_state payment_state;
+-- expected: ALTER TABLE
+-- actual: ERROR 40P01
 SELECT is_final('paid');
 -- expected: SELECT 1 [('t',)]
--- actual: ERROR 40P01
 COMMIT;
 /* session 2 */ COMMIT;
