@@ -14,16 +14,16 @@ The domain is checked during evaluation, not during the input of the literal.
 
 ## Fix
 
-None: the bug is open.
+Analysis runs the constraints if they are immutable and call no routine. The bug is open for the others, and in a stored definition. Evaluation still checks all.
 
 ## Failed attempts
 
-None was made.
+None was made for the others, which need a session.
 
 ## Cost
 
-None.
+A simple query with such a literal does not share its plan with other values.
 
 ## Tests
 
-`drivers/unevaluated_literal_skips_nested_domain_check`, marked `open`.
+`drivers/unevaluated_literal_skips_nested_domain_check`; `drivers/unevaluated_literal_skips_routine_domain_check` (open).

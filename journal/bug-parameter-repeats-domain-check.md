@@ -14,16 +14,17 @@ A reference to the parameter still checks the constraints after [the check at Bi
 
 ## Fix
 
-Open.
+A reference repeats only immutable constraints that call no routine. `Portal::CheckChangedDomains` checks a parameter again if DDL has changed its
+domains before the statement got its locks.
 
 ## Failed attempts
 
-None was made.
+None.
 
 ## Cost
 
-None.
+A simple query with a quoted literal of such a domain does not share its plan with other values.
 
 ## Tests
 
-`drivers/parameter_repeats_domain_check` is open.
+`drivers/parameter_repeats_domain_check`. `drivers/waiting_parameter_skips_added_domain_check` guards the second check.

@@ -10,6 +10,7 @@
 #include "sql/analyzer/user_type_coercion.h"
 #include "sql/catalog/bound_text.h"
 #include "sql/catalog/trigram_operators.h"
+#include "sql/evaluator/evaluator.h"
 #include "sql/parser/parser.h"
 #include "sql/system/object_names.h"
 #include "sql/types/array.h"
@@ -48,6 +49,15 @@ Status CheckHasTrigramExtension(const Catalog& catalog, std::string_view operato
                      operator_name);
   return MakeError(StatusCode::kUndefinedFunction,
                    "operator text {} text needs the extension pg_trgm", operator_name);
+}
+
+// As in PostgreSQL, the input of an array or row checks the domains of its parts.
+Status EvaluateLiteralCheck(const Expression& check) {
+  Arena arena;
+  Evaluator evaluator;
+  evaluator.Begin({.arena = &arena}, /*parameters=*/{});
+  Value result;
+  return evaluator.Evaluate(check, result);
 }
 
 Collation GetResultCollation(const Expression& value) {
@@ -355,8 +365,15 @@ Result<Expression*> StatementBuilder::MakeParameter(int number) {
   if (types.size() < static_cast<size_t>(number)) types.resize(number);
   field_parameter_indexes_.erase(number - 1);
   const Type type = types[number - 1];
-  return CheckContainedDomains(
-      *this, Add({.kind = ExpressionKind::kParameter, .type = type, .index = number - 1}), type);
+  Expression* parameter =
+      Add({.kind = ExpressionKind::kParameter, .type = type, .index = number - 1});
+  ASSIGN_OR_RETURN(Expression* const check, CheckContainedDomains(*this, parameter, type));
+  if (check == parameter || !has_checked_parameters_) return check;
+  const bool is_pure = IsPureDomainCheck(check);
+  // No Bind checks a literal, and analysis checks its elements and fields.
+  statement_.description.distinguishes_literals |=
+      !is_pure || HasDomainConstraints(GetCatalog(), GetBaseType(type));
+  return is_pure ? check : parameter;
 }
 
 Result<ResolvedFunction> StatementBuilder::ResolveBuiltin(decltype(&ResolveFunction) resolve,
@@ -581,8 +598,15 @@ Result<Expression*> StatementBuilder::Coerce(Expression* value, Type target,
   if (NeedsElementCoercion(*value, target) && CanCoerce(value->type, target, cast_context)) {
     return CoerceElements(*this, value, target, cast_context);
   }
+  const bool is_unknown = value->type.id == TypeId::kUnknown;
+  if (is_unknown && value->kind == ExpressionKind::kParameter)
+    return CoerceRepresentation(value, target, cast_context);  // MakeParameter adds the checks.
   ASSIGN_OR_RETURN(value, CoerceRepresentation(value, target, cast_context));
-  return CheckContainedDomains(*this, value, target);
+  ASSIGN_OR_RETURN(Expression* const check, CheckContainedDomains(*this, value, target));
+  if (is_unknown && value->IsConstant() && check != value && !UsesDefinitionConversions() &&
+      IsPureDomainCheck(check))
+    RETURN_IF_ERROR(EvaluateLiteralCheck(*check));
+  return check;
 }
 
 Result<Expression*> StatementBuilder::CoerceRepresentation(Expression* value, const Type& target,

@@ -37,6 +37,8 @@ class StatementBuilder {
   // Makes literals such as 'today' constants, read in `context`.
   void SetLiteralContext(const EvaluationContext& context) { literal_context_ = context; }
   bool HasResolvedLiterals() const { return has_resolved_literals_; }
+  // Call if Bind or EXECUTE checks the domains of the parameters.
+  void AssumeCheckedParameters() { has_checked_parameters_ = true; }
   // Collects in `bindings` what is resolved from now on, outside stored definitions.
   void CollectBindings(NameBindings& bindings) { bindings_ = &bindings; }
   // True while DDL checks a definition, which is not executed.
@@ -217,6 +219,7 @@ class StatementBuilder {
   bool has_resolved_literals_ = false;
   Collation default_collation_ = GetDatabaseCollation();
   NameBindings* bindings_ = nullptr;
+  bool has_checked_parameters_ = false;
   bool is_row_field_ = false;
   bool matches_definition_ = false;
   bool keeps_unrounded_literals_ = false;

@@ -4,6 +4,7 @@
 
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/analyzer/expression_rewriter.h"
+#include "sql/analyzer/properties.h"
 #include "sql/analyzer/scope.h"
 #include "sql/analyzer/write_rules.h"
 #include "sql/evaluator/routine_caller.h"
@@ -434,6 +435,29 @@ bool HasDomainConstraints(const Catalog& catalog, const Type& type) {
          std::ranges::any_of(type.descriptor->fields, [&](const Field& field) {
            return HasDomainConstraints(catalog, field.type);
          });
+}
+
+bool HaveSameDomainConstraints(const Catalog& left, const Catalog& right, const Type& type) {
+  if (!type.descriptor) return true;
+  const UserType* first = left.FindUserType(type.descriptor->oid);
+  const UserType* second = right.FindUserType(type.descriptor->oid);
+  const bool is_same =
+      first == second ||
+      (first != nullptr && second != nullptr && first->is_not_null == second->is_not_null &&
+       std::ranges::equal(first->checks, second->checks, {}, &CheckConstraint::expression,
+                          &CheckConstraint::expression));
+  return is_same && HaveSameDomainConstraints(left, right, type.descriptor->base_type) &&
+         std::ranges::all_of(type.descriptor->fields, [&](const Field& field) {
+           return HaveSameDomainConstraints(left, right, field.type);
+         });
+}
+
+bool IsPureDomainCheck(const Expression* check) {
+  using enum ExpressionKind;
+  const bool is_pure_node = IsImmutable(check) || check->function == EnforceDomain ||
+                            check->kind == kLet || check->kind == kCase || check->kind == kArray;
+  return is_pure_node && check->routine == nullptr &&
+         std::ranges::all_of(check->arguments, IsPureDomainCheck);
 }
 
 }  // namespace tallydb::sql

@@ -31,6 +31,11 @@ Result<Expression*> ConvertToDomain(StatementBuilder& builder, Expression* value
 Result<Expression*> CheckContainedDomains(StatementBuilder& builder, Expression* value,
                                           const Type& type);
 bool HasDomainConstraints(const Catalog& catalog, const Type& type);
+// Compares the constraints of every domain in `type`.
+bool HaveSameDomainConstraints(const Catalog& left, const Catalog& right, const Type& type);
+// `check` is a result of CheckContainedDomains. Returns true if its constraints are immutable and
+// call no routine, so that it needs no session and a repetition has no effect.
+bool IsPureDomainCheck(const Expression* check);
 // Returns an empty view unless `type` is a domain with a default.
 std::string_view FindDomainDefault(const Catalog& catalog, const Type& type);
 

@@ -98,6 +98,7 @@ Result<std::shared_ptr<StatementPlan>> BuildPlan(const StatementSource& source,
   }
   const std::string& text = source.tree->GetText();
   StatementBuilder builder(plan->statement, source.catalog.get(), text);
+  if (!source.variables) builder.AssumeCheckedParameters();
   if (std::optional<EvaluationContext> context = source.literal_context) {
     if (inputs != nullptr) context->session = inputs->context.session;
     builder.SetLiteralContext(*context);

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/fiber.h"
+#include "sql/analyzer/user_type_coercion.h"
+#include "sql/routines/value_converter.h"
 #include "sql/types/type_versions.h"
 
 namespace tallydb::sql {
@@ -40,6 +42,7 @@ void Portal::Stop(State new_state) {
   plan.reset();
   parameters.clear();
   bound_types.clear();
+  bound_catalog_.reset();
   arena.Reset();
   if (new_state != State::kClosed) return;
   statement.reset();
@@ -48,7 +51,27 @@ void Portal::Stop(State new_state) {
 
 void Portal::RecordBoundTypes(const std::vector<Type>& types) {
   bound_types.clear();
-  if (std::ranges::any_of(types, IsUserDefinedType)) bound_types = types;
+  bound_catalog_.reset();
+  if (std::ranges::none_of(types, IsUserDefinedType)) return;
+  bound_types = types;
+  bound_catalog_ = context_.GetTransactionCatalog().Get();
+}
+
+Status Portal::CheckChangedDomains() {
+  if (!bound_catalog_ || bound_catalog_ == plan->catalog) return MakeOkStatus();
+  ValueConverter converter(arena);
+  const size_t count = std::min(bound_types.size(), plan->parameter_types.size());
+  for (size_t index = 0; index < count; ++index) {
+    const Type& type = plan->parameter_types[index];
+    if (type == bound_types[index] &&
+        HaveSameDomainConstraints(*bound_catalog_, *plan->catalog, type))
+      continue;
+    RoutineHost& host = context_.GetRoutineHost();
+    if (!parameters[index].IsNull())
+      RETURN_IF_ERROR(converter.CheckNestedDomains(host, parameters[index], GetBaseType(type)));
+    RETURN_IF_ERROR(converter.CheckDomain(host, parameters[index], type));
+  }
+  return MakeOkStatus();
 }
 
 Status Portal::StartQuery(absl::FunctionRef<Status()> bind) {
@@ -57,6 +80,7 @@ Status Portal::StartQuery(absl::FunctionRef<Status()> bind) {
   RETURN_IF_ERROR(bind());
   plan = statement->GetPlan();
   RETURN_IF_ERROR(ConvertToVersions(parameters, bound_types, plan->parameter_types, arena));
+  RETURN_IF_ERROR(CheckChangedDomains());
   state = State::kStarted;
   if (plan->command == CommandKind::kCall)
     return MakeOkStatus();  // StatementRunner::Start runs it.

@@ -23,7 +23,7 @@ struct Portal {
   enum class State : uint8_t { kClosed, kReady, kStarted, kFinished, kFailed };
   using RowVisitor = absl::FunctionRef<Status(std::span<const Value>)>;
 
-  explicit Portal(SessionContext& context) : query(context) {}
+  explicit Portal(SessionContext& context) : query(context), context_(context) {}
 
   // Calls `step`, which uses the portal. After an error the portal cannot run again.
   Status Run(absl::FunctionRef<Status()> step);
@@ -81,6 +81,13 @@ struct Portal {
   // The source of the rows is at most one of these.
   ActiveStatement query;
   std::unique_ptr<RowQueue> queue;
+
+ private:
+  // Repeats the check of each parameter whose domains DDL has changed since RecordBoundTypes.
+  Status CheckChangedDomains();
+
+  SessionContext& context_;
+  std::shared_ptr<const Catalog> bound_catalog_;  // Null if `bound_types` is empty.
 };
 
 // The portals of one session. Each has its own snapshot, and computes a row when it is fetched.

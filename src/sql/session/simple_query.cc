@@ -176,7 +176,9 @@ Status SimpleQueryRunner::BindQuery(Item& item, Portal& portal) {
     return MakeError(StatusCode::kUndefinedParameter, "there is no parameter ${}", types.size());
   }
   RETURN_IF_ERROR(BindLiterals(item, types, portal));
-  if (types.empty() || CanFoldParameters(*statement_->GetPlan(), portal.parameters))
+  const CompiledStatement& plan =
+      *statement_->GetPlan();  // DDL can have changed it during the wait.
+  if (types.empty() || (!plan.distinguishes_literals && CanFoldParameters(plan, portal.parameters)))
     return MakeOkStatus();
   // Only the constant folding of the real text can decide whether the error is reachable.
   RETURN_IF_ERROR(RestoreLiterals(item, nullptr));
