@@ -14,17 +14,17 @@ A stable expression without columns is computed once for each execution.
 
 ## Fix
 
-None: the bug is open.
+A fetch disables the caches of stable expressions if a setting has changed since the cursor was opened.
 
 ## Failed attempts
 
 A build in which `CacheInvariants` caches only immutable expressions passed the SQL unit tests, but was not tested further or kept: every
-query would evaluate its stable expressions for each row. A separate plan for cursors has not been tried.
+query would evaluate its stable expressions for each row.
 
 ## Cost
 
-None.
+Such a cursor evaluates its stable expressions for each row, as PostgreSQL does. A call of a function with a `SET` clause counts as a change.
 
 ## Tests
 
-`querycheck/cursor_keeps_setting_of_first_fetch`, marked `open`.
+`querycheck/cursor_keeps_setting_of_first_fetch`.

@@ -14,7 +14,7 @@ The nested `DeferredEvents::RunEvents` does not exclude the events that the oute
 
 ## Fix
 
-None; the bug is open.
+`RunEvents` moves its selected events to a batch, which a nested call does not select. DDL still counts them as pending. `SET CONSTRAINTS ... DEFERRED` runs no event.
 
 ## Failed attempts
 

@@ -6,7 +6,7 @@ An independent model tester (client record).
 
 ## Symptom
 
-Ten requests get another reply than in PostgreSQL 15: two with `PREPARE TRANSACTION` without `BEGIN`, three with a read-only transaction, and five with portals. The tag of `PREPARE TRANSACTION` matches the outcome in TallyDB; PostgreSQL commits a pipeline and reports `ROLLBACK`.
+Six requests get another reply than in PostgreSQL 15: two with a read-only transaction, and four with portals.
 
 ## Cause
 
@@ -14,11 +14,11 @@ Not investigated. Most follow from when PostgreSQL ends a portal or an implicit 
 
 ## Fix
 
-None; the bug is open.
+None; the bug is open. A match would make `ROLLBACK AND CHAIN` lose `READ ONLY` after an error, and would refuse four requests that succeed.
 
 ## Failed attempts
 
-None.
+A build returned 25P02 for every failed portal in a failed block. `test_random_message_sequences` then found a sequence for which PostgreSQL returns 55000.
 
 ## Cost
 
@@ -26,4 +26,4 @@ None.
 
 ## Tests
 
-The `record/` entries of `tests/bugs/groups/portals_and_transaction_modes.txt`.
+The `open` entries of `tests/bugs/groups/portals_and_transaction_modes.txt`.

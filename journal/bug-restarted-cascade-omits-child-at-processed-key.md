@@ -14,7 +14,7 @@ A regression of [the fix for repeated triggers](bug-restarted-cascade-fires-row-
 
 ## Fix
 
-The action records an updated row only if its foreign key still equals the old one, and stores the transaction's write count with each key. A repeated scan omits a row only if its key has no later write, and otherwise fails with 27000.
+The action records an updated row only if its foreign key still equals the old one, and stores the transaction's write count with each key. A repeated scan omits a row only if its key has no [later deletion](bug-restarted-cascade-refuses-soft-deletion.md), and otherwise fails with 27000.
 
 ## Failed attempts
 
@@ -22,8 +22,8 @@ None.
 
 ## Cost
 
-Eight more bytes per recorded key. A repeated scan also fails with 27000 if a trigger has only updated a processed row that still has the old parent key.
+Eight more bytes per recorded key.
 
 ## Tests
 
-`triggers/restarted_cascade_omits_child_at_processed_key` and `writes/restarted_cascade_omits_child_at_skipped_key`. `triggers/restarted_cascade_repeats_row_that_trigger_moves` shows the converse, which is older: a processed row with a new key is updated again.
+`triggers/restarted_cascade_omits_child_at_processed_key` and `writes/restarted_cascade_omits_child_at_skipped_key`.

@@ -14,7 +14,7 @@ A trigger updates a child and skips its deletion. If the cascade waits for the d
 
 ## Fix
 
-None; the bug is open.
+Only a deletion can give a key to another row, so `IsProcessedRow` searches the later writes of the key for one (`IsDeletedSince`).
 
 ## Failed attempts
 
@@ -22,8 +22,8 @@ None.
 
 ## Cost
 
-None.
+A restart searches the write set for each processed key; not measured.
 
 ## Tests
 
-`regressions/restarted_cascade_refuses_soft_deletion` (open).
+`regressions/restarted_cascade_refuses_soft_deletion`.

@@ -306,6 +306,8 @@ class StatementScope {
   uint64_t GetVisibleWriteCount() const { return progress_.visible_write_count; }
   // True if the transaction has written `key` since GetWriteCount returned `write_count`.
   Result<bool> IsWrittenSince(std::string_view key, uint64_t write_count);
+  // The same for a deletion, even if an insertion of `key` has followed it.
+  Result<bool> IsDeletedSince(std::string_view key, uint64_t write_count);
   // After kWrittenByStatement or kDeletedByStatement: true if the newest write of `key` is that of
   // a nested or later statement.
   Result<bool> IsWrittenByLaterStatement(std::string_view key);

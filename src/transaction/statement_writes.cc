@@ -390,6 +390,18 @@ Result<bool> StatementScope::IsWrittenSince(std::string_view key, uint64_t write
   return write && write->number >= write_count;
 }
 
+Result<bool> StatementScope::IsDeletedSince(std::string_view key, uint64_t write_count) {
+  WriteSet& writes = connection_.GetTransaction().GetWriteSet();
+  for (uint64_t write_limit = writes.GetWriteCount(); write_limit > write_count;) {
+    RETURN_IF_ERROR(CheckInterrupts());
+    ASSIGN_OR_RETURN(const auto write, writes.FindWrite(key, write_limit));
+    if (!write || write->number < write_count) break;
+    if (write->mutation.type == MutationType::kDelete) return true;
+    write_limit = write->number;
+  }
+  return false;
+}
+
 Result<bool> StatementScope::IsWrittenByLaterStatement(std::string_view key) {
   ASSIGN_OR_RETURN(const Transaction* transaction, EnterTransaction());
   ASSIGN_OR_RETURN(const auto write,

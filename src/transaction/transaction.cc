@@ -82,7 +82,7 @@ void Transaction::RollbackToSavepoint(const Savepoint& savepoint) {
   connection_.GetPrimary().rows.UndoCompactLocks(owner, savepoint.row_lock_count);
   owner.transitions.EndRelease();
   owner.removals.Truncate(savepoint.removal_count);
-  connection_.GetPrimary().tables.ReleaseLocks(owner, savepoint.table_lock_count);
+  connection_.GetPrimary().tables.RollbackToSavepoint(owner, savepoint.table_lock_count);
 }
 
 Status Transaction::AddWrite(const Mutation& mutation, bool is_limited) {

@@ -20,10 +20,17 @@ bool IsUpdatedColumn(const Modification& modification, int column_index) {
 bool IsFiredBy(const Trigger& trigger, TriggerEvent event, const Modification& modification,
                std::span<const int> merge_column_indexes) {
   const std::vector<int>& columns = trigger.updated_column_indexes;
+  const Table& table = *modification.target->table;
+  // In PostgreSQL 15, ON CONFLICT and MERGE update every generated column. MERGE does so only in
+  // the partitions of a partitioned table, which fire no statement trigger.
+  const bool updates_generated_columns =
+      modification.on_conflict ||
+      (!merge_column_indexes.empty() && (trigger.is_row_level || !table.IsPartitioned()));
   return trigger.IsEnabled() && trigger.HasEvent(event) &&
          (event != TriggerEvent::kUpdate || columns.empty() ||
           std::ranges::any_of(columns, [&](int index) {
             return IsUpdatedColumn(modification, index) ||
+                   (updates_generated_columns && table.columns[index].is_generated) ||
                    std::ranges::count(merge_column_indexes, index) > 0;
           }));
 }

@@ -127,21 +127,20 @@ Status DeferredChecks::CompleteUncontendedKeyChecks(const ExecutionEnvironment& 
     if (handler.IsForeignKey() || relation.index == nullptr) continue;
     const DeferredEvents::Savepoint savepoint = events_.CreateSavepoint();
     bool has_passed = true;
-    const auto is_selected = [&](const Handler& other) { return other == handler; };
     const auto check_key = [&](const Handler&, std::string_view key) -> Status {
       if (!has_passed) return {};
       ASSIGN_OR_RETURN(has_passed,
                        TryCheckDeferrableKey(*relation.table, *relation.index, key, statement));
       return {};
     };
-    RETURN_IF_ERROR(events_.RunEvents(statement, is_selected, check_key));
+    RETURN_IF_ERROR(events_.RunHandlerEvents(statement, handler, check_key));
     if (!has_passed) events_.RollbackToSavepoint(savepoint);
   }
   return {};
 }
 
 void DeferredChecks::RollbackToSavepoint(const Savepoint& savepoint) {
-  modes_ = savepoint.modes;
+  RestoreModes(savepoint);
   events_.RollbackToSavepoint(savepoint.events);
 }
 

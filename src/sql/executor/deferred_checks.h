@@ -22,7 +22,7 @@ class DeferredChecks {
     std::map<ObjectId, bool> is_deferred_by_id;
   };
   struct Savepoint {
-    Modes modes;
+    std::optional<Modes> modes;  // The caller sets it if a rollback must restore the modes.
     DeferredEvents::Savepoint events;
   };
 
@@ -58,7 +58,10 @@ class DeferredChecks {
   // TryCheckDeferrableKey. PostgreSQL queues no event for such keys, so they must not prevent DDL.
   Status CompleteUncontendedKeyChecks(const ExecutionEnvironment& environment);
 
-  Savepoint CreateSavepoint() { return {modes_, events_.CreateSavepoint()}; }
+  Savepoint CreateSavepoint() { return {std::nullopt, events_.CreateSavepoint()}; }
+  void RestoreModes(const Savepoint& savepoint) {
+    if (savepoint.modes) modes_ = *savepoint.modes;
+  }
   // Discards later events. Checks that have run since are pending again, as their locks are gone.
   void RollbackToSavepoint(const Savepoint& savepoint);
   void Clear();

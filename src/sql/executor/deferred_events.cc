@@ -1,9 +1,10 @@
 #include "sql/executor/deferred_events.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "base/coding.h"
-#include "sql/analyzer/scope.h"
 #include "transaction/statement_scope.h"
 
 namespace tallydb::sql {
@@ -23,37 +24,59 @@ Status DeferredEvents::AddEvent(const Handler& handler, std::string_view payload
   return {};
 }
 
+bool DeferredEvents::HasPendingEvents() const {
+  return !pending_ranges_.empty() || !std::ranges::all_of(batches_, std::ranges::empty);
+}
+
 std::vector<DeferredEvents::Handler> DeferredEvents::ListPendingHandlers() const {
+  PendingRanges ranges = pending_ranges_;
+  for (const PendingRanges& batch : batches_) ranges.insert(batch.begin(), batch.end());
   std::vector<Handler> handlers;
-  handlers.reserve(pending_ranges_.size());
-  for (const auto& [handler, range] : pending_ranges_) handlers.push_back(handler);
+  handlers.reserve(ranges.size());
+  for (const auto& [handler, range] : ranges) handlers.push_back(handler);
   return handlers;
 }
 
-Status DeferredEvents::RunEvents(
-    StatementScope& statement, absl::FunctionRef<bool(const Handler&)> is_selected,
-    absl::FunctionRef<Status(const Handler&, std::string_view payload)> run_event) {
-  const bool was_running = is_running_;
-  const ScopedValue running(is_running_, true);
+Status DeferredEvents::RunEvents(StatementScope& statement,
+                                 absl::FunctionRef<bool(const Handler&)> is_selected,
+                                 EventRunner run_event) {
+  while (true) {
+    PendingRanges batch;
+    for (auto entry = pending_ranges_.begin(); entry != pending_ranges_.end();) {
+      const auto current = entry++;
+      if (is_selected(current->first)) batch.insert(pending_ranges_.extract(current));
+    }
+    if (batch.empty()) break;
+    RETURN_IF_ERROR(RunBatch(statement, std::move(batch), run_event));
+  }
+  if (pending_ranges_.empty() && batches_.empty() && !has_savepoint_) Clear();
+  return {};
+}
+
+Status DeferredEvents::RunHandlerEvents(StatementScope& statement, const Handler& handler,
+                                        EventRunner run_event) {
+  for (size_t index = 0; index <= batches_.size(); ++index) {
+    PendingRanges batch;
+    batch.insert((index < batches_.size() ? batches_[index] : pending_ranges_).extract(handler));
+    RETURN_IF_ERROR(RunBatch(statement, std::move(batch), run_event));
+  }
+  return {};
+}
+
+Status DeferredEvents::RunBatch(StatementScope& statement, PendingRanges batch,
+                                EventRunner run_event) {
   // No discarded range contains the first event of a pending range.
   EventLocation start{event_count_, events_.GetEndPosition()};
-  for (const auto& [handler, range] : pending_ranges_) {
-    if (range.first_event.number < start.number && is_selected(handler)) start = range.first_event;
+  for (const auto& [handler, range] : batch) {
+    if (range.first_event.number < start.number) start = range.first_event;
   }
+  batches_.push_back(std::move(batch));
+  const absl::Cleanup remove_batch = [&] { batches_.pop_back(); };
   RecordStore::GrowingReader records(events_, start.position);
   uint64_t discarded_end = 0;
-  uint64_t batch_end = start.number;
-  std::vector<Handler> skipped_handlers;  // Sorted.
-  for (uint64_t number = start.number; number < event_count_ && HasPendingEvents(); ++number) {
+  for (uint64_t number = start.number; number < event_count_ && !batches_.back().empty();
+       ++number) {
     RETURN_IF_ERROR(statement.CheckInterrupts());
-    if (number == batch_end) {
-      // As in PostgreSQL, `run_event` cannot deselect an event that was queued before its batch.
-      batch_end = event_count_;
-      skipped_handlers.clear();
-      for (const auto& [handler, range] : pending_ranges_) {
-        if (!is_selected(handler)) skipped_handlers.push_back(handler);
-      }
-    }
     ASSIGN_OR_RETURN(const std::string_view record, records.ReadNextPayload());
     if (const auto range = discarded_ranges_.find(number); range != discarded_ranges_.end()) {
       discarded_end = std::max(discarded_end, range->second);
@@ -63,25 +86,27 @@ Status DeferredEvents::RunEvents(
     const Handler handler{static_cast<ObjectId>(reader.ReadVarint()),
                           static_cast<ObjectId>(reader.ReadVarint()),
                           static_cast<CommandKind>(reader.ReadVarint())};
-    const auto entry = pending_ranges_.find(handler);
-    if (entry == pending_ranges_.end() || number < entry->second.begin ||
-        std::ranges::binary_search(skipped_handlers, handler))
-      continue;
+    PendingRanges& ranges = batches_.back();
+    const auto entry = ranges.find(handler);
+    if (entry == ranges.end() || number < entry->second.begin) continue;
     entry->second.begin = number + 1;
-    if (entry->second.begin == entry->second.end) pending_ranges_.erase(entry);
+    if (entry->second.begin == entry->second.end) ranges.erase(entry);
     RETURN_IF_ERROR(run_event(handler, reader.GetRemaining()));
   }
-  if (!HasPendingEvents() && !has_savepoint_ && !was_running) Clear();
   return {};
 }
 
 DeferredEvents::Savepoint DeferredEvents::CreateSavepoint() {
   has_savepoint_ = true;
-  return {event_count_, pending_ranges_};
+  return {event_count_, pending_ranges_, batches_};
 }
 
 void DeferredEvents::RollbackToSavepoint(const Savepoint& savepoint) {
+  CHECK(batches_.size() == savepoint.batches.size(),
+        "savepoint belongs to another event: batch_count={}, savepoint_batch_count={}",
+        batches_.size(), savepoint.batches.size());
   pending_ranges_ = savepoint.pending_ranges;
+  batches_ = savepoint.batches;
   if (savepoint.event_count < event_count_) discarded_ranges_[savepoint.event_count] = event_count_;
 }
 

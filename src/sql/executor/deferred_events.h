@@ -34,22 +34,29 @@ class DeferredEvents {
     uint64_t end = 0;
     EventLocation first_event;  // Of the initial `begin`.
   };
+  using PendingRanges = std::map<Handler, PendingRange>;  // No range is empty.
   struct Savepoint {
     uint64_t event_count = 0;
-    std::map<Handler, PendingRange> pending_ranges;
+    PendingRanges pending_ranges;
+    std::vector<PendingRanges> batches;
   };
+  using EventRunner = absl::FunctionRef<Status(const Handler&, std::string_view payload)>;
 
   // `environment` must outlive the object.
   explicit DeferredEvents(const ExecutionEnvironment& environment) : events_(environment) {}
 
   Status AddEvent(const Handler& handler, std::string_view payload);
   uint64_t GetEventCount() const { return event_count_; }
-  bool HasPendingEvents() const { return !pending_ranges_.empty(); }
+  // These two include the events that a running RunEvents has selected but not started.
+  bool HasPendingEvents() const;
   std::vector<Handler> ListPendingHandlers() const;
   // Runs the events of the selected handlers, and those that they add. `run_event` can call this
-  // again.
+  // again; as in PostgreSQL, that call omits the events that an outer call has selected.
   Status RunEvents(StatementScope& statement, absl::FunctionRef<bool(const Handler&)> is_selected,
-                   absl::FunctionRef<Status(const Handler&, std::string_view payload)> run_event);
+                   EventRunner run_event);
+  // Runs the events of `handler`, even those that RunEvents has selected. `run_event` must not use
+  // this object.
+  Status RunHandlerEvents(StatementScope& statement, const Handler& handler, EventRunner run_event);
 
   Savepoint CreateSavepoint();
   // Events that have run since the savepoint are pending again.
@@ -57,12 +64,14 @@ class DeferredEvents {
   void Clear();
 
  private:
+  Status RunBatch(StatementScope& statement, PendingRanges batch, EventRunner run_event);
+
   RecordStore events_;
   uint64_t event_count_ = 0;
-  std::map<Handler, PendingRange> pending_ranges_;  // None is empty.
-  std::map<uint64_t, uint64_t> discarded_ranges_;   // From begin to end.
+  PendingRanges pending_ranges_;                   // The events that belong to no batch.
+  std::vector<PendingRanges> batches_;             // The remaining events of each running RunBatch.
+  std::map<uint64_t, uint64_t> discarded_ranges_;  // From begin to end.
   bool has_savepoint_ = false;
-  bool is_running_ = false;
   std::string record_;
 };
 

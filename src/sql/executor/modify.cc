@@ -125,7 +125,7 @@ class Modify : public BasicOperator<ModifyPlan> {
       if (is_delete) return target->writer.Delete(key, row_);
       RETURN_IF_ERROR(target->writer.Update(key, row_, new_row_));
       if (group == nullptr || !queue.KeepsActionKey(row_, new_row_)) return {};
-      return queue.AddProcessedRow(key, statement.GetWriteCount());
+      return queue.AddProcessedRow(target->writer.GetUpdatedKey(key), statement.GetWriteCount());
     }));
     std::ranges::copy(new_row, row_.begin());
     return true;
@@ -193,6 +193,9 @@ class Modify : public BasicOperator<ModifyPlan> {
     RETURN_IF_ERROR(triggers_.WriteAndQueueEvents(insertions, *new_target_->rules.table, {},
                                                   new_row_, MakeOkStatus));
     RETURN_IF_ERROR(new_target_->writer.InsertMovedRow(row_, new_row_));
+    if (TriggerQueue& queue = execution_.GetTriggerQueue(); queue.KeepsActionKey(row_, new_row_))
+      RETURN_IF_ERROR(
+          queue.AddProcessedRow(new_target_->writer.GetMovedKey(), statement.GetWriteCount()));
     std::ranges::copy(new_row_, row_.begin());
     return true;
   }

@@ -33,11 +33,17 @@ class TableWriter {
   // These require the lock of the row `key`: kUpdate, or kNoKeyUpdate unless ChangesKey holds.
   Status Update(std::string_view key, RowView old_row, RowView new_row);
   Status Delete(std::string_view key, RowView row);
+  // Returns the new key of the row `old_key`. Call directly after its Update.
+  std::string_view GetUpdatedKey(std::string_view old_key) const {
+    return assigns_primary_key_ ? std::string_view(key_) : old_key;
+  }
 
   // The two steps of an update that moves a row to the partition `destination`, whose writer takes
   // the second. Only that step queues the events of foreign keys.
   Status DeleteMovedRow(std::string_view key, RowView row, const Table& destination);
   Status InsertMovedRow(RowView old_row, RowView new_row);
+  // Returns the new key of that row. Call directly after InsertMovedRow.
+  std::string_view GetMovedKey() const { return key_; }
 
   // Returns the primary key of `row`, or a new generated key. Valid until the next write.
   Result<std::string_view> ComputeRowKey(RowView row);

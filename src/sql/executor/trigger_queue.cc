@@ -34,14 +34,26 @@ bool HaveEqualColumns(RowView left, RowView right, std::span<const int> columns)
       columns, [&](int index) { return CompareValues(left[index], right[index]) == 0; });
 }
 
-Status BuildKeyIndex(const RecordStore& keys, RecordIndex& index, StatementScope& statement) {
+Result<bool> IsProcessedKeyDeleted(Record processed_key, StatementScope& statement) {
+  uint64_t write_count = 0;
+  std::memcpy(&write_count, processed_key.payload.data(), sizeof(write_count));
+  return statement.IsDeletedSince(processed_key.key, write_count);
+}
+
+// Returns true if IsProcessedKeyDeleted holds for one of `keys`.
+Result<bool> BuildKeyIndex(const RecordStore& keys, RecordIndex& index, StatementScope& statement) {
   RecordStore::Reader reader(keys);
+  bool has_deleted_key = false;
   for (Record record;;) {
     RETURN_IF_ERROR(statement.CheckInterrupts());
     ASSIGN_OR_RETURN(const bool has_record, reader.ReadNext(record));
-    if (!has_record) return index.Finish();
+    if (!has_record) break;
     RETURN_IF_ERROR(index.Add(record));
+    if (has_deleted_key) continue;
+    ASSIGN_OR_RETURN(has_deleted_key, IsProcessedKeyDeleted(record, statement));
   }
+  RETURN_IF_ERROR(index.Finish());
+  return has_deleted_key;
 }
 
 }  // namespace
@@ -236,6 +248,7 @@ Status TriggerQueue::RunAction(const ReferentialTrigger& trigger) {
   std::optional<RecordIndex> key_index;
   const ScopedValue scoped_keys(processed_keys_, &processed_keys);
   const ScopedValue<RecordIndex*> scoped_index(processed_key_index_, nullptr);
+  first_scan_write_count_ = statement.GetWriteCount();
   while (true) {
     // The scan must reach a row that a trigger of the action removes; see CheckActionRow.
     action_write_count_ = statement.GetWriteCount();
@@ -245,7 +258,8 @@ Status TriggerQueue::RunAction(const ReferentialTrigger& trigger) {
     RETURN_IF_ERROR(VisitRows(*rows, MakeOkStatus));
     if (!should_restart_query_) return {};
     processed_key_index_ = &key_index.emplace(execution_.GetEnvironment());
-    RETURN_IF_ERROR(BuildKeyIndex(processed_keys, *processed_key_index_, statement));
+    ASSIGN_OR_RETURN(has_deleted_processed_key_,
+                     BuildKeyIndex(processed_keys, *processed_key_index_, statement));
   }
 }
 
@@ -264,15 +278,15 @@ Result<bool> TriggerQueue::IsProcessedRow(std::string_view row_key) {
   processed_key_index_->Seek(row_key);
   std::string_view payload;
   ASSIGN_OR_RETURN(const bool has_key, processed_key_index_->ReadNext(payload));
-  if (!has_key) return false;
-  uint64_t write_count = 0;
-  std::memcpy(&write_count, payload.data(), sizeof(write_count));
-  ASSIGN_OR_RETURN(const bool is_written,
-                   execution_.GetStatement().IsWrittenSince(row_key, write_count));
-  if (!is_written) return true;
+  if (!has_deleted_processed_key_) return has_key;
+  StatementScope& statement = execution_.GetStatement();
+  ASSIGN_OR_RETURN(const bool is_ambiguous,
+                   has_key ? IsProcessedKeyDeleted({row_key, payload}, statement)
+                           : statement.IsWrittenSince(row_key, first_scan_write_count_));
+  if (!is_ambiguous) return has_key;
   return MakeError(StatusCode::kTriggeredDataChangeViolation,
                    "action of foreign key constraint \"{}\" cannot repeat its scan after a "
-                   "concurrent update, because a trigger has modified a processed row",
+                   "concurrent update, because a trigger has moved or replaced a processed row",
                    action_key_->name);
 }
 

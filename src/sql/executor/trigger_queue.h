@@ -57,7 +57,8 @@ class TriggerQueue {
   // when the transaction had `write_count` writes.
   Status AddProcessedRow(std::string_view row_key, uint64_t write_count);
   // True if an earlier scan of the running action has passed `row_key` to AddProcessedRow.
-  // Fails with 27000 if that key has a later write, because it can then belong to another row.
+  // Fails with 27000 if a trigger can have given that key to another row, or `row_key` to a
+  // processed row.
   Result<bool> IsProcessedRow(std::string_view row_key);
   void Clear() {
     pending_events_.reset();
@@ -106,6 +107,8 @@ class TriggerQueue {
   uint64_t action_write_count_ = 0;
   RecordStore* processed_keys_ = nullptr;       // Null unless an action is running.
   RecordIndex* processed_key_index_ = nullptr;  // Null unless that action has restarted.
+  uint64_t first_scan_write_count_ = 0;
+  bool has_deleted_processed_key_ = false;  // At the last restart.
   bool should_restart_query_ = false;
 };
 

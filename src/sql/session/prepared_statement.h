@@ -25,6 +25,9 @@ class PreparedStatement {
   void Reset(ParsedStatementPointer parsed);
 
   const ParsedStatementPointer& GetParsed() const { return parsed_; }  // Null if it is empty.
+  bool IsShow() const {
+    return parsed_ && parsed_->GetNode().node_case == PG_QUERY__NODE__NODE_VARIABLE_SHOW_STMT;
+  }
   const std::vector<Type>& GetParameterTypes() const {
     return plan_ ? plan_->parameter_types : declared_types_;
   }

@@ -209,7 +209,11 @@ Result<std::string> RunSchemaCommand(SessionContext& context, PortalTable& porta
     if (command.is_nontransactional) {
       RETURN_IF_ERROR(block.SetIsolationLevel(IsolationLevel::kReadCommitted));
     }
-    if (command.is_write) RETURN_IF_ERROR(block.CheckWritable(command.tag));
+    // As in PostgreSQL, a read-only transaction can rebuild an index.
+    const bool is_reindex_on_primary = node.node_case == PG_QUERY__NODE__NODE_REINDEX_STMT &&
+                                       context.GetTransactionConnection().IsOnPrimary();
+    if (command.is_write && !is_reindex_on_primary)
+      RETURN_IF_ERROR(block.CheckWritable(command.tag));
     if (CallsOnlyIndexFunctions(node)) index_build.emplace(context, portals);
     // LOCK TABLE takes no snapshot, so that the first query sees what the lock waited for.
     return is_lock_table ? context.GetTransactionCatalog().RefreshCatalog() : statement.Begin();

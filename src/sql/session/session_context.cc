@@ -4,6 +4,8 @@
 
 #include "sql/system/object_names.h"
 #include "sql/types/time_zone.h"
+#include "transaction/locks/connection_locks.h"
+#include "transaction/locks/table_locks.h"
 #include "transaction/primary_state.h"
 #include "transaction/two_phase/version1_locks.h"
 
@@ -98,6 +100,7 @@ void SessionContext::ClearExpiredTimeout() {
 }
 
 void SessionContext::ApplyChangedSettings() {
+  ++settings_change_count_;
   const SettingValues& settings = *settings_.Get();
   evaluation_.time_zone = settings.time_zone;
   evaluation_.styles = settings.styles;
@@ -270,6 +273,10 @@ Result<const Sequence*> SessionContext::OpenSequence(Oid sequence_id, PrivilegeS
                                                      TableLockMode mode) {
   if (transactions_.IsOnPrimary()) {
     RETURN_IF_ERROR(GetStatement().LockTable(sequence_id, mode));
+    // As in PostgreSQL, the lock of a sequence function belongs to the top-level transaction.
+    if (mode == TableLockMode::kRowExclusive)
+      TableLocks::RetainUntilTransactionEnd(transactions_.GetLocks().GetOwner(),
+                                            {sequence_id, mode});
     RETURN_IF_ERROR(catalog_.RefreshCatalog());
   }
   const Catalog& catalog = GetCatalog();
@@ -321,8 +328,11 @@ Result<int64_t> SessionContext::DrawSequenceValue(Oid sequence_id, PrivilegeSet 
 }
 
 Result<int64_t> SessionContext::GetCurrentSequenceValue(std::optional<Oid> sequence_id) {
-  if (!sequence_id) sequence_id = last_sequence_id_;
   if (!sequence_id) {
+    if (last_sequence_id_) {
+      Result<int64_t> value = GetCurrentSequenceValue(last_sequence_id_);
+      if (value.IsOk() || value.GetStatus().GetCode() != StatusCode::kUndefinedTable) return value;
+    }
     return Status(StatusCode::kObjectNotInPrerequisiteState,
                   "lastval is not yet defined in this session");
   }

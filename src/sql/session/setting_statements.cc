@@ -136,6 +136,7 @@ Status SetConstraintModes(SessionContext& context, const PgQuery__ConstraintsSet
   if (!block.CanHaveSeveralStatements()) WarnAboutSetOutsideBlock(context, "CONSTRAINTS");
   RETURN_IF_ERROR(block.EnsureStarted());
   RETURN_IF_ERROR(context.GetTransactionCatalog().RefreshCatalog());
+  block.SaveConstraintModes();
   DeferredChecks::Modes& modes = block.GetDeferredChecks().GetModes();
   if (statement.n_constraints == 0) modes = {.are_all_deferred = statement.deferred != 0};
   for (const ParseNode* node : PARSE_LIST(statement, constraints)) {
@@ -159,7 +160,7 @@ Status SetConstraintModes(SessionContext& context, const PgQuery__ConstraintsSet
       }
     }
   }
-  return block.RunDeferredChecks(/*is_commit=*/false);
+  return statement.deferred ? MakeOkStatus() : block.RunDeferredChecks(/*is_commit=*/false);
 }
 
 std::vector<ResultColumn> DescribeShow(const PgQuery__VariableShowStmt& statement) {

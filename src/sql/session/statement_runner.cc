@@ -107,6 +107,8 @@ Result<const StatementRunner::ColumnList*> StatementRunner::DescribeResult(
   }
   if (node.node_case == PG_QUERY__NODE__NODE_FETCH_STMT && !node.fetch_stmt->ismove) {
     const auto cursor = portals_.Find(node.fetch_stmt->portalname);
+    if (cursor.IsOk() && (*cursor)->statement->IsShow())
+      return DescribeResult(*(*cursor)->statement, storage);
     if (cursor.IsOk()) return GetPlanColumns((*cursor)->statement->GetPlan().get());
   }
   return nullptr;

@@ -111,6 +111,11 @@ Status TransactionBlock::FinishWrites(bool is_prepare) {
   return catalog_.WriteChanges(context_.MakeStatementOptions());
 }
 
+void TransactionBlock::SaveConstraintModes() {
+  if (!savepoints_.empty() && !savepoints_.back().deferred_checks.modes)
+    savepoints_.back().deferred_checks.modes = deferred_checks_.GetModes();
+}
+
 Status TransactionBlock::RunDeferredChecks(bool is_commit) {
   if (!deferred_checks_.GetEvents().HasPendingEvents()) return MakeOkStatus();
   ScopedStatement statement(context_);
@@ -169,7 +174,8 @@ Status TransactionBlock::ReleaseSavepoint(std::string_view name) {
 
 Status TransactionBlock::RollbackToSavepoint(std::string_view name) {
   ASSIGN_OR_RETURN(const size_t index, FindSavepoint(name));
-  savepoints_.resize(index + 1);
+  for (; savepoints_.size() > index + 1; savepoints_.pop_back())
+    deferred_checks_.RestoreModes(savepoints_.back().deferred_checks);
   RestoreLastSavepoint();
   if (state_ == BlockState::kFailed) state_ = BlockState::kExplicit;
   return MakeOkStatus();
@@ -196,7 +202,7 @@ bool TransactionBlock::IsKeyspaceOlderThanSavepoint(const Table& table) const {
 }
 
 void TransactionBlock::RestoreLastSavepoint() {
-  const NamedSavepoint& savepoint = savepoints_.back();
+  NamedSavepoint& savepoint = savepoints_.back();
   transactions_.GetTransaction().RollbackToSavepoint(savepoint.position);
   catalog_.RestoreChanges(savepoint.catalog_changes);
   settings_.RestoreState(savepoint.settings);
@@ -204,6 +210,7 @@ void TransactionBlock::RestoreLastSavepoint() {
   has_failed_call_ = savepoint.has_failed_call;
   context_.AuditSavepointRollback(savepoint.audited_statement_count);
   deferred_checks_.RollbackToSavepoint(savepoint.deferred_checks);
+  savepoint.deferred_checks.modes.reset();
   if (notifications_) notifications_->RollbackToSavepoint(savepoint.notifications);
 }
 

@@ -40,6 +40,7 @@ class TransactionBlock {
   // Call when a portal has started. An implicit transaction that only Parse, Bind and Describe have
   // used does not count for CheckOutsideTransaction.
   void RecordExecution() { has_executed_ = state_ != BlockState::kIdle; }
+  bool HasExecuted() const { return has_executed_; }
 
   // Starts an implicit transaction in kIdle. Fails in kFailed.
   Status EnsureStarted();
@@ -106,6 +107,9 @@ class TransactionBlock {
   }
 
   DeferredChecks& GetDeferredChecks() { return deferred_checks_; }
+  // Call before SET CONSTRAINTS. As in PostgreSQL, only the last savepoint saves the modes, and its
+  // release discards them.
+  void SaveConstraintModes();
   // Runs the foreign key checks and triggers that are no longer deferred or, if `is_commit`, all.
   Status RunDeferredChecks(bool is_commit);
 

@@ -131,10 +131,15 @@ class TransactionStatement {
 
   // Without a transaction or in a failed block, PostgreSQL answers ROLLBACK instead of an error.
   Result<std::string_view> Prepare() {
-    const BlockState state = block_.GetState();
-    if (state == BlockState::kIdle || state == BlockState::kFailed)
+    if (block_.IsSingleStatementTransaction() && block_.HasExecuted()) {
+      // PostgreSQL commits the earlier statements of the pipeline, but answers ROLLBACK.
+      return MakeUnsupportedError("PREPARE TRANSACTION in a pipeline without BEGIN")
+          .WithHint("Start the transaction with BEGIN.");
+    }
+    if (block_.IsSingleStatementTransaction() || block_.GetState() == BlockState::kFailed)
       return End(/*should_commit=*/false);
-    if (state == BlockState::kImplicit) WarnAboutMissingBlock();
+    RETURN_IF_ERROR(block_.EnsureStarted());
+    if (!block_.IsInBlock()) WarnAboutMissingBlock();
     context_.StopTimeoutOutsideStatement();
     Status status = FirePendingTriggers(block_);
     if (status.IsOk()) status = CheckRoleExists();

@@ -245,9 +245,10 @@ Result<std::string> StatementRunner::FetchFromCursor(Portal& portal,
   RETURN_IF_ERROR(context_.GetBlock().EnsureStarted());
   auto rows = std::make_unique<RowQueue>(context_.GetEnvironment().spill_directory);
   uint64_t row_count = 0;
+  const bool is_show = cursor->statement->IsShow();
   RETURN_IF_ERROR(cursor->Run([&]() -> Status {
     const auto& plan = cursor->statement->GetPlan();
-    if (!plan || !plan->returns_rows)
+    if (!is_show && (!plan || !plan->returns_rows))
       return MakeUnsupportedError("FETCH from a portal that is not a query with a result");
     RETURN_IF_ERROR(Start(*cursor));
     ASSIGN_OR_RETURN(row_count,
@@ -257,7 +258,7 @@ Result<std::string> StatementRunner::FetchFromCursor(Portal& portal,
     return MakeOkStatus();
   }));
   if (statement.ismove) return fmt::format("MOVE {}", row_count);
-  portal.utility_columns = cursor->plan->result_columns;
+  portal.utility_columns = is_show ? cursor->utility_columns : cursor->plan->result_columns;
   portal.queue = std::move(rows);
   return "FETCH";
 }

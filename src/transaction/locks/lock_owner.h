@@ -60,6 +60,7 @@ struct HeldReservation {
 struct HeldTableLock {
   uint32_t table_id = 0;
   TableLockMode mode = TableLockMode::kAccessShare;
+  bool survives_savepoint_rollback = false;
 };
 
 // Holds locks for a transaction or a session. Owners of one connection never conflict. A prepare

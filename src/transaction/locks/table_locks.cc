@@ -166,6 +166,25 @@ void TableLocks::ReleaseLocks(LockOwner& owner, size_t retained_count) {
   TruncateLocks(owner, retained_count);
 }
 
+void TableLocks::RollbackToSavepoint(LockOwner& owner, size_t retained_count) {
+  for (size_t index = retained_count; index < owner.table_locks.size(); ++index) {
+    if (!owner.table_locks[index].survives_savepoint_rollback) continue;
+    const MutexLock guard(owner.table_lock_mutex);
+    std::swap(owner.table_locks[retained_count++], owner.table_locks[index]);
+  }
+  ReleaseLocks(owner, retained_count);
+}
+
+void TableLocks::RetainUntilTransactionEnd(LockOwner& owner, HeldTableLock lock) {
+  for (HeldTableLock& held : owner.table_locks) {
+    if (held.table_id != lock.table_id || held.mode != lock.mode ||
+        held.survives_savepoint_rollback)
+      continue;
+    const MutexLock guard(owner.table_lock_mutex);
+    held.survives_savepoint_rollback = true;
+  }
+}
+
 std::vector<LockHolderInfo> TableLocks::ListEarlierBlockers(ConnectionId connection_id,
                                                             HeldTableLock lock,
                                                             MonotonicTime time) const {

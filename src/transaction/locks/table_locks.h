@@ -51,6 +51,9 @@ class TableLocks {
   void RestoreLock(LockOwner& owner, HeldTableLock lock);
   // Releases all but the first `retained_count` locks of `owner`.
   void ReleaseLocks(LockOwner& owner, size_t retained_count);
+  // As ReleaseLocks, but also keeps the locks of RetainUntilTransactionEnd.
+  void RollbackToSavepoint(LockOwner& owner, size_t retained_count);
+  static void RetainUntilTransactionEnd(LockOwner& owner, HeldTableLock lock);
 
   // Returns the transactions of other connections that began by `time` and conflict with `lock`.
   std::vector<LockHolderInfo> ListEarlierBlockers(ConnectionId connection_id, HeldTableLock lock,

@@ -88,3 +88,23 @@ SET default_transaction_read_only = on;
 REINDEX TABLE CONCURRENTLY accounts;
 -- expected: REINDEX
 -- actual: ERROR 25006
+
+-- case: savepoint_rollback_releases_sequence_lock
+-- In PostgreSQL the lock of nextval lasts until the transaction ends, unlike that of a table.
+CREATE SEQUENCE ids; CREATE TABLE accounts (id int);
+BEGIN; SAVEPOINT first_savepoint; INSERT INTO accounts VALUES (nextval('ids')); ROLLBACK TO first_savepoint; ROLLBACK TO first_savepoint;
+/* session 2 */ BEGIN; LOCK accounts NOWAIT; COMMIT;
+/* session 2 */ ALTER SEQUENCE ids RESTART 100;
+SELECT nextval('ids');
+-- expected: SELECT 1 [('2',)]
+-- actual: SELECT 1 [('100',)]
+COMMIT;
+
+-- case: lastval_of_dropped_sequence_has_other_sqlstate
+CREATE SEQUENCE ids; SELECT nextval('ids'); DROP SEQUENCE ids;
+SELECT lastval();
+-- expected: ERROR 55000
+-- actual: ERROR 42P01
+BEGIN; CREATE SEQUENCE ids; SELECT nextval('ids'); ROLLBACK;
+SELECT lastval();
+-- expected: ERROR 55000

@@ -108,3 +108,71 @@ COMMIT;
 SELECT balance FROM accounts;
 -- expected: SELECT 0
 -- actual: SELECT 1 [('-1',)]
+
+-- case: restarted_cascade_repeats_row_in_other_partition
+-- As restarted_cascade_repeats_row_that_trigger_moves, for a row that changes its partition.
+CREATE TABLE accounts (id numeric PRIMARY KEY);
+CREATE TABLE holds (id int PRIMARY KEY, account_id numeric REFERENCES accounts ON UPDATE CASCADE) PARTITION BY RANGE (id);
+CREATE TABLE low_holds PARTITION OF holds FOR VALUES FROM (0) TO (100);
+CREATE TABLE other_holds PARTITION OF holds DEFAULT;
+CREATE FUNCTION change_id() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.id := OLD.id + 100; RETURN NEW; END $$;
+CREATE TRIGGER change_id BEFORE UPDATE ON holds FOR EACH ROW EXECUTE FUNCTION change_id();
+INSERT INTO accounts VALUES (1);
+INSERT INTO holds VALUES (1, 1), (10, 1);
+/* session 2 */ BEGIN; DELETE FROM holds WHERE id = 10;
+UPDATE accounts SET id = round(id, 2);
+/* session 2 */ COMMIT;
+SELECT id FROM holds;
+-- expected: SELECT 1 [('101',)]
+
+-- case: savepoint_rollback_restores_released_constraint_mode
+-- In PostgreSQL only the innermost savepoint saves the modes, and its release discards them.
+CREATE TABLE accounts (id int UNIQUE DEFERRABLE);
+BEGIN; SAVEPOINT outer_savepoint; SAVEPOINT inner_savepoint; SET CONSTRAINTS ALL DEFERRED; ROLLBACK TO outer_savepoint;
+INSERT INTO accounts VALUES (1), (1);
+-- expected: ERROR 23505
+ROLLBACK TO outer_savepoint;
+SAVEPOINT inner_savepoint; SET CONSTRAINTS ALL DEFERRED; RELEASE inner_savepoint; ROLLBACK TO outer_savepoint;
+INSERT INTO accounts VALUES (1), (1);
+-- expected: INSERT 0 2
+-- actual: ERROR 23505
+COMMIT;
+-- expected: ERROR 23505
+
+-- case: upsert_omits_trigger_of_generated_column
+-- In PostgreSQL 15, ON CONFLICT and MERGE update every generated column, even if they assign none of its inputs.
+CREATE TABLE payments (id int PRIMARY KEY, amount int, net int GENERATED ALWAYS AS (amount - 1) STORED) PARTITION BY LIST (id);
+CREATE TABLE all_payments PARTITION OF payments DEFAULT;
+CREATE TABLE refunds (LIKE payments INCLUDING ALL);
+CREATE TABLE calls (level text);
+CREATE FUNCTION record_call() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO calls VALUES (TG_LEVEL); RETURN NULL; END $$;
+CREATE TRIGGER record_row AFTER UPDATE OF net ON payments FOR EACH ROW EXECUTE FUNCTION record_call();
+CREATE TRIGGER record_statement AFTER UPDATE OF net ON payments EXECUTE FUNCTION record_call();
+CREATE TRIGGER record_statement AFTER UPDATE OF net ON refunds EXECUTE FUNCTION record_call();
+INSERT INTO payments VALUES (1, 100); INSERT INTO refunds VALUES (1, 100);
+INSERT INTO payments VALUES (1, 100) ON CONFLICT (id) DO UPDATE SET id = 2;
+DELETE FROM calls RETURNING level;
+-- expected: DELETE 2 [('ROW',), ('STATEMENT',)]
+MERGE INTO payments USING (SELECT) source ON true WHEN MATCHED THEN UPDATE SET id = 3;
+DELETE FROM calls RETURNING level;
+-- expected: DELETE 1 [('ROW',)]
+MERGE INTO refunds USING (SELECT) source ON true WHEN MATCHED THEN UPDATE SET id = 3;
+UPDATE payments SET id = 4; UPDATE refunds SET id = 4;
+DELETE FROM calls RETURNING level;
+-- expected: DELETE 1 [('STATEMENT',)]
+
+-- case: restarted_cascade_repeats_soft_deletion_with_new_key
+-- The trigger's own UPDATE gives a skipped row a new primary key. The deletion may fail, but must not fire the trigger twice.
+CREATE TABLE accounts (id int PRIMARY KEY);
+CREATE TABLE holds (id int PRIMARY KEY, account_id int REFERENCES accounts ON DELETE CASCADE);
+CREATE FUNCTION archive_hold() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE holds SET id = id + 100 WHERE id = OLD.id; RETURN NULL; END $$;
+CREATE TRIGGER archive_hold BEFORE DELETE ON holds FOR EACH ROW EXECUTE FUNCTION archive_hold();
+INSERT INTO accounts VALUES (1);
+INSERT INTO holds VALUES (1, 1), (2, 1);
+/* session 2 */ BEGIN; UPDATE holds SET account_id = NULL WHERE id = 2;
+DO $$ BEGIN DELETE FROM accounts; EXCEPTION WHEN SQLSTATE '27000' THEN NULL; END $$;
+-- expected: DO
+-- actual: ERROR 23503
+/* session 2 */ COMMIT;
+SELECT id FROM holds WHERE id > 200;
+-- expected: SELECT 0
