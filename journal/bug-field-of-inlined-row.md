@@ -14,11 +14,11 @@ The call was inlined only if its body omitted the set, and never if the body was
 
 ## Fix
 
-None. The bug is open.
+Such a call is inlined if its body is a row constructor.
 
 ## Failed attempts
 
-Inlining every such call whose body is a row constructor was undone, because it [omitted rows and writes](bug-field-selection-ignores-modifier-and-collation.md) that PostgreSQL has.
+The same inlining without the comparison of type modifiers and collations [omitted rows and writes](bug-field-selection-ignores-modifier-and-collation.md) that PostgreSQL has.
 
 ## Cost
 

@@ -10,11 +10,11 @@ An independent model tester (SQL fixes).
 
 ## Cause
 
-`FindConstructorField` compares the field after its conversion, and does not distinguish `"C"` from the default collation.
+`FindConstructorField` compared the field after its conversion, and did not read the declared collation of the field.
 
 ## Fix
 
-None. The bug is open.
+An argument keeps its type modifier in an inlined row, the catalog supplies the collation of the field, and a folded constant keeps its collation.
 
 ## Failed attempts
 
@@ -26,4 +26,4 @@ None.
 
 ## Tests
 
-`equivalence/field_selection_ignores_modifier_and_collation` (open).
+`equivalence/field_selection_ignores_modifier_and_collation` and `unused_call_arguments.sql`.

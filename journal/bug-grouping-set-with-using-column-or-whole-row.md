@@ -15,16 +15,16 @@ A computed `USING` column was compared with the keys as a slot, and a whole row 
 
 ## Fix
 
-With grouping sets, each computed `USING` column is replaced by its definition first. A whole row or a subquery that depends on a nullable
-key fails with 0A000.
+With grouping sets, each computed `USING` column is replaced by its definition first. A whole row [keeps its values](bug-grouping-set-rejects-field-of-whole-row.md).
+A subquery that depends on a nullable key fails with 0A000.
 
 ## Failed attempts
 
-None.
+Refusing the whole row made views of 0.2.0 unreadable.
 
 ## Cost
 
-Those two forms fail, also in an existing view. So can grouping sets that have both a `USING` column and its definition.
+Such a subquery also fails in an existing view.
 
 ## Tests
 

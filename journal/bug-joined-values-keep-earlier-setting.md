@@ -10,11 +10,11 @@ Beside `set_config`, `current_setting` in such a list returns its first value fo
 
 ## Cause
 
-Not confirmed. The join appears to reuse its stored input for all outer rows.
+The hash table of the join read no outer slot, so it was built once.
 
 ## Fix
 
-None. The bug is open.
+`RefreshStoredValues` makes a hash table of `VALUES` with a stable call depend on the invocation of its correlated query.
 
 ## Failed attempts
 
@@ -22,8 +22,8 @@ None.
 
 ## Cost
 
-None.
+If the statement calls a volatile function, such a list is hashed for each outer row. Not measured.
 
 ## Tests
 
-`equivalence/joined_values_keep_earlier_setting` (open).
+`equivalence/joined_values_keep_earlier_setting`.

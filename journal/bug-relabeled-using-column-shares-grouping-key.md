@@ -10,11 +10,11 @@ Over `varchar(3)` and `varchar(5)`, `ROLLUP (p.currency, currency)` keeps `curre
 
 ## Cause
 
-Not confirmed. The `USING` column appears to share the slot of its input, where PostgreSQL has a separate expression.
+The `USING` column shares the slot of its input, where PostgreSQL has a separate expression.
 
 ## Fix
 
-None. The bug is open.
+A reference to such a column is marked, and grouping sets compare the mark. It keeps the slot, so indexes still apply.
 
 ## Failed attempts
 
@@ -22,8 +22,8 @@ None.
 
 ## Cost
 
-None.
+If only the `USING` column is grouped, an expression that PostgreSQL reduces to its input is NULL in subtotals. PostgreSQL reads an arbitrary input row.
 
 ## Tests
 
-`equivalence/relabeled_using_column_shares_grouping_key` (open).
+`equivalence/relabeled_using_column_shares_grouping_key` and `grouping_keys.sql`.

@@ -10,11 +10,11 @@ A model's comparison of generated grouping queries with PostgreSQL.
 
 ## Cause
 
-`ReplaceGroupKeys` replaces each expression that equals a key. PostgreSQL evaluates a repeated subquery separately.
+`ReplaceGroupKeys` replaced each expression that equals a key. PostgreSQL evaluates a repeated subquery separately.
 
 ## Fix
 
-None. The bug is open.
+A repetition is evaluated separately. If it reads an ungrouped column, for which PostgreSQL uses an arbitrary input row, it still reads the key.
 
 ## Failed attempts
 
@@ -22,8 +22,8 @@ None.
 
 ## Cost
 
-None.
+A repetition that reads another key of a set fails with 0A000, as other such subqueries do. In a stored view it still reads its key.
 
 ## Tests
 
-`sqlcheck2/repeated_subquery_matches_grouping_set_key` (open).
+`sqlcheck2/repeated_subquery_matches_grouping_set_key` and `grouping_keys.sql`.

@@ -28,9 +28,10 @@ None.
 
 Printing a view parses it more often; not measured. The subquery remains for an added column beside an ambiguous star, or beside an alias of a join and a name that can be a whole row.
 Such a view is never updatable. A subquery has no primary key, so `AddDependentGroupKeys` prints the columns that depend on a grouped key in `GROUP BY`.
-The restore still fails if one of them has no equality, as `json`, or no unambiguous name (`schema/dump_loses_grouped_view_with_json_column`, open).
+A `json` column has no equality, so it is grouped by its text and converted back.
+The restore still fails for a domain or composite type with `json`, and for a column without an unambiguous name (`schema/dump_loses_grouped_view_with_ambiguous_column`, open).
 
 ## Tests
 
 The reproduction, `schema/dump_loses_grouped_view_with_ambiguous_star`, `schema/dump_loses_grouped_view_with_column_named_as_join`,
-`schema/dump_loses_grouped_view_with_join_alias`, `schema/dump_loses_view_after_column_change` and `test_differential_migrations.py`.
+`schema/dump_loses_grouped_view_with_join_alias`, `schema/dump_loses_grouped_view_with_json_column`, `schema/dump_loses_view_after_column_change` and `test_differential_migrations.py`.

@@ -22,15 +22,15 @@ their last reader. A field of a constructor with such a slot or a volatile field
 ## Failed attempts
 
 Removing every call whose reference constant folding removes also matched PostgreSQL for `NULL + generate_series(1, 3)`. But it lost the rows of
-`(NULL::jsonb)[generate_series(1, 3)]`, because a subscript is a strict call only here. The removal is limited to function arguments, row fields and
-operators (`querycheck/null_operand_keeps_set_returning_call`).
+`(NULL::jsonb)[generate_series(1, 3)]`, because a subscript is a strict call only here. The removal therefore excludes subscripts and
+the comparisons that stand for an array of `IN`.
 
 ## Cost
 
 A simple query that passes both a literal and such a call to an inlinable function is planned for each literal. Speed: not measured.
-A volatile aggregate inside an unused window call is still evaluated. A comparison or `#>` with a NULL constant still keeps the rows of a set-returning call,
-because their removal also lost those of `IN` and of a subscript: `querycheck/null_comparison_keeps_set_returning_call` is open.
+A volatile aggregate inside an unused window call is still evaluated.
 
 ## Tests
 
-`querycheck/unused_aggregate_or_set_argument_is_evaluated`, `querycheck/unused_field_of_argument_is_evaluated` and `unused_call_arguments.sql`.
+`querycheck/unused_aggregate_or_set_argument_is_evaluated`, `querycheck/unused_field_of_argument_is_evaluated`,
+`querycheck/null_operand_keeps_set_returning_call`, `querycheck/null_comparison_keeps_set_returning_call` and `unused_call_arguments.sql`.

@@ -14,15 +14,15 @@ An independent model tester (SQL fixes).
 
 ## Fix
 
-An expansion that makes two keys equal fails with 0A000.
+Sets [identify their keys by slot](bug-grouping-sets-refuse-using-column-and-definition.md).
 
 ## Failed attempts
 
-None.
+A refusal with 0A000 made views of 0.2.0 unreadable.
 
 ## Cost
 
-Such a query fails, also in an existing view.
+None.
 
 ## Tests
 

@@ -412,18 +412,32 @@ class FromAnalyzer {
     Expression* const values[] = {builder_.MakeSlot(column.slot), builder_.MakeSlot(other.slot)};
     if (values[0]->type == values[1]->type) return column;
     ASSIGN_OR_RETURN(const Type type, SelectCommonValueType(values, "JOIN/USING"));
-    if (type == values[0]->type) return column;
+    if (type == values[0]->type) {
+      // Of two string types, PostgreSQL selects that of the left input.
+      if (join_type == PG_QUERY__JOIN_TYPE__JOIN_RIGHT && type.id != values[1]->type.id &&
+          IsRelabeling(type.id, values[1]->type.id))
+        column.relabeled_type = values[1]->type.id;
+      return column;
+    }
     if (type == values[1]->type && join_type == PG_QUERY__JOIN_TYPE__JOIN_INNER) return other;
     ASSIGN_OR_RETURN(Expression* const value,
                      builder_.Coerce(values[0], type, CastContext::kImplicit));
     // A conversion that only drops the type modifier would hide the column from its indexes.
-    if (value == values[0]) return ScopeColumn{{column.description.name, type}, column.slot};
+    if (value == values[0])
+      return ScopeColumn{.description = {column.description.name, type},
+                         .slot = column.slot,
+                         .relabeled_type = type.id};
     return AddComputedColumn(column.description.name, value);
   }
 
   Result<ScopeColumn> CoalesceUsingColumns(const ScopeColumn& left, const ScopeColumn& right) {
     ExpressionList values = {builder_.MakeSlot(left.slot), builder_.MakeSlot(right.slot)};
     ASSIGN_OR_RETURN(const Type type, builder_.CoerceToCommonType(values, "JOIN/USING"));
+    // Unlike a written COALESCE, PostgreSQL relabels an input that loses its type modifier.
+    for (Expression*& value : values) {
+      if (value->kind == ExpressionKind::kSlot && value->type != type)
+        value = builder_.MarkSynthesized(value);
+    }
     return AddComputedColumn(
         left.description.name,
         builder_.MakeExpression(ExpressionKind::kCoalesce, type, std::move(values)));

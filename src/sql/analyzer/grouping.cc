@@ -7,6 +7,7 @@
 #include "sql/analyzer/expression_rewriter.h"
 #include "sql/analyzer/properties.h"
 #include "sql/analyzer/query_analyzer.h"
+#include "sql/analyzer/user_type_coercion.h"
 #include "sql/types/array.h"
 
 namespace tallydb::sql {
@@ -75,42 +76,152 @@ Expression* FindMergedColumnDefinition(const Source* source, SlotIndex slot) {
   return source->merged_slots.empty() ? nullptr : source->calls[0].arguments[0];
 }
 
-// Replaces each computed USING column of `expression` with its definition.
+// Returns nothing unless `value` is a relabeled USING column or its input.
+std::optional<TypeId> FindRelabeledType(const Scope& scope, const Expression* value) {
+  if (value->kind != ExpressionKind::kSlot) return std::nullopt;
+  for (const ScopeRelation& relation : scope.relations) {
+    for (const ScopeColumn& column : relation.columns) {
+      if (column.relabeled_type && column.slot == value->index) return column.relabeled_type;
+    }
+  }
+  return std::nullopt;
+}
+
+// PostgreSQL merges consecutive relabelings, so the type to which `node` converts an operand
+// decides whether that is a USING column or its input. A SubtreeReplacer.
+Expression* MergeRelabelings(Scope& scope, Expression* node) {
+  constexpr int kMaximumDepth = 64;  // Its stack frames are larger than CheckTreeDepth assumes.
+  if (node->depth > kMaximumDepth) return nullptr;
+  const auto is_relabeled = [&](Expression* operand) {
+    return FindRelabeledType(scope, operand) && IsRelabeling(operand->type.id, node->type.id);
+  };
+  if ((node->kind != ExpressionKind::kCast && !node->IsBuiltinCall("||")) ||
+      node->type != Type{node->type.id} || std::ranges::none_of(node->arguments, is_relabeled))
+    return nullptr;
+  ExpressionList operands = node->arguments;
+  for (Expression*& operand : operands) {
+    if (is_relabeled(operand)) {
+      ExpressionNode column = *operand;
+      column.is_synthesized = FindRelabeledType(scope, operand) == node->type.id;
+      operand = scope.builder.Add(std::move(column));
+    } else {
+      operand = RewriteExpression(scope.builder, operand,
+                                  [&](Expression* part) { return MergeRelabelings(scope, part); });
+    }
+  }
+  return scope.builder.ReplaceArguments(node, std::move(operands));
+}
+
+Expression* ExpandMergedColumns(Scope& scope, Expression* expression);
+
+// Returns the definition of `node` if it is a computed USING column. A SubtreeReplacer.
+Expression* ExpandMergedColumn(Scope& scope, Expression* node) {
+  if (node->kind != ExpressionKind::kSlot) return nullptr;
+  Expression* definition = FindMergedColumnDefinition(scope.query->from, node->index);
+  return definition != nullptr ? ExpandMergedColumns(scope, definition) : node;
+}
+
 Expression* ExpandMergedColumns(Scope& scope, Expression* expression) {
-  return RewriteExpression(scope.builder, expression, [&](Expression* node) -> Expression* {
-    if (node->kind != ExpressionKind::kSlot) return nullptr;
-    Expression* definition = FindMergedColumnDefinition(scope.query->from, node->index);
-    return definition != nullptr ? ExpandMergedColumns(scope, definition) : node;
+  return RewriteExpression(scope.builder, expression,
+                           [&](Expression* node) { return ExpandMergedColumn(scope, node); });
+}
+
+// Returns the row constructor that `value` is, apart from the NULL of an outer join, or null.
+Expression* FindRowConstructor(Expression* value) {
+  if (value->type.id != TypeId::kRecord) return nullptr;
+  if (value->kind == ExpressionKind::kCase && value->is_synthesized)
+    value = value->arguments.back();
+  return value->kind == ExpressionKind::kArray ? value : nullptr;
+}
+
+bool IsEqualToKey(const Query& query, const Expression& value) {
+  return std::ranges::any_of(query.group_keys, [&](const GroupKey& key) {
+    return !key.is_dependent && AreExpressionsEqual(*key.value, value);
   });
 }
 
-size_t CountEqualKeyPairs(const Query& query) {
-  size_t pair_count = 0;
-  for (const GroupKey& left : query.group_keys) {
-    for (const GroupKey& right : query.group_keys) {
-      if (AreGroupingExpressionsEqual(*left.value, *right.value)) ++pair_count;
-    }
-  }
-  return pair_count;
+// Returns the column if `node` is `(row).column`, unless only the row is grouped, and else null.
+Expression* FindSelectedColumn(Scope& scope, Expression* node) {
+  const Query& query = *scope.query;
+  if (query.from == nullptr || FindSelectedField(*node) == nullptr) return nullptr;
+  Expression* row = FindRowConstructor(node->arguments[0]);
+  if (row == nullptr) return nullptr;
+  Expression* column = row->arguments.at(node->arguments[1]->constant.GetInteger() - 1);
+  const auto is_slot = [](Expression* field) { return field->kind == ExpressionKind::kSlot; };
+  if (!std::ranges::all_of(row->arguments, is_slot) ||
+      (IsEqualToKey(query, *node->arguments[0]) && !IsEqualToKey(query, *column) &&
+       !IsEqualToKey(query, *node) && !DependsOnGroupedKey(scope, *query.from, column->index)))
+    return nullptr;
+  return column;
 }
 
-// A grouping set makes a key NULL also where a USING column stands for it or is computed from it.
-Status ExpandMergedColumnsOfGrouping(Scope& scope) {
-  const size_t equal_pair_count = CountEqualKeyPairs(*scope.query);
+// Applies the SubtreeReplacer `replace` to the keys and to the expressions above the grouping.
+void RewriteGroupingExpressions(Scope& scope, Expression* (*replace)(Scope&, Expression*)) {
+  std::map<Expression*, Expression*> key_values;  // A key shares its node only with its own uses.
+  const auto rewrite = [&](Expression* expression) {
+    return RewriteExpression(scope.builder, expression, [&](Expression* node) {
+      const auto key = key_values.find(node);
+      return key != key_values.end() ? key->second : replace(scope, node);
+    });
+  };
+  std::vector<GroupKey> keys = scope.query->group_keys;
+  for (GroupKey& key : keys) {
+    Expression* copy = &scope.builder.GetStatement().expressions.emplace_back(*rewrite(key.value));
+    key.value = key_values.emplace(key.value, copy).first->second;
+  }
   ExpressionReferences references = ListUpperExpressions(*scope.query);
-  for (GroupKey& key : scope.query->group_keys) references.push_back(&key.value);
-  for (auto& [slot, arguments] : scope.grouping_calls) {
-    for (Expression*& argument : arguments) references.push_back(&argument);
+  for (auto& [slot, arguments] : scope.grouping_calls) AppendReferences(arguments, references);
+  for (Expression** reference : references) *reference = rewrite(*reference);
+  scope.query->group_keys = std::move(keys);
+}
+
+bool IsOutput(const Query& query, Expression* value) {
+  return std::ranges::count(query.outputs, value) > 0;
+}
+
+// Leaves one key for each expression that GROUP BY repeats.
+void MergeRepeatedKeys(Scope& scope) {
+  Query& query = *scope.query;
+  std::vector<GroupKey> keys;
+  std::vector<size_t> new_indexes;
+  for (const GroupKey& key : query.group_keys) {
+    auto first = std::ranges::find_if(keys, [&](const GroupKey& other) {
+      return other.value == key.value ||
+             (AreGroupingExpressionsEqual(*other.value, *key.value) &&
+              !(ContainsSubquery(*key.value) && IsOutput(query, key.value)));
+    });
+    if (first == keys.end()) first = keys.insert(first, key);
+    first->item_index = std::min(first->item_index, key.item_index);
+    new_indexes.push_back(first - keys.begin());
   }
-  std::map<Expression*, Expression*> expansions;  // A key and its output must remain one node.
-  for (Expression** reference : references) {
-    Expression*& expansion = expansions[*reference];
-    if (expansion == nullptr) expansion = ExpandMergedColumns(scope, *reference);
-    *reference = expansion;
+  for (std::vector<size_t>& set : scope.grouping_sets) {
+    for (size_t& index : set) index = new_indexes[index];
   }
-  if (CountEqualKeyPairs(*scope.query) != equal_pair_count)
-    return MakeUnsupportedError("grouping sets of both a USING column and its definition");
-  return {};
+  query.group_keys = std::move(keys);
+}
+
+// Gives each sort or partition key that repeats a group key the node of that key.
+void ShareKeysWithOrderings(Scope& scope) {
+  Query& query = *scope.query;
+  const auto share_key = [&](Expression*& value) {
+    const auto key = std::ranges::find_if(query.group_keys, [&](const GroupKey& candidate) {
+      return AreGroupingExpressionsEqual(*candidate.value, *value);
+    });
+    if (key != query.group_keys.end() && !IsOutput(query, value)) value = key->value;
+  };
+  for (SortKey& key : query.sort_keys) share_key(key.value);
+  for (WindowCall& call : query.window_calls) {
+    for (SortKey& key : call.partition_keys) share_key(key.value);
+    for (SortKey& key : call.order_keys) share_key(key.value);
+    for (Expression** bound : {&call.frame_start.key, &call.frame_start.shifted_key,
+                               &call.frame_end.key, &call.frame_end.shifted_key}) {
+      if (*bound == nullptr) continue;
+      Expression* order_key = call.order_keys.at(0).value;
+      *bound = RewriteExpression(scope.builder, *bound, [&](Expression* node) {
+        return AreGroupingExpressionsEqual(*order_key, *node) ? order_key : nullptr;
+      });
+    }
+  }
 }
 
 bool HasEqualKey(const Query& query, const std::vector<size_t>& key_indexes,
@@ -133,20 +244,25 @@ bool ContainsNullableKey(const Scope& scope, const Expression& expression) {
 
 // Returns true if the column `slot` is a key of a grouping set, or is computed from a nullable one.
 bool DependsOnSetKey(Scope& scope, SlotIndex slot) {
-  if (IsGrouped(*scope.query, slot)) return false;
+  const Query& query = *scope.query;
+  const auto key = std::ranges::find(query.group_keys, slot, &GroupKey::slot);
+  if (key != query.group_keys.end() && !key->is_dependent) return false;
   const Expression* value = ExpandMergedColumns(scope, scope.builder.MakeSlot(slot));
-  return ContainsNullableKey(scope, *value) ||
-         std::ranges::any_of(scope.query->group_keys, [&](const GroupKey& key) {
-           return key.value->IsSlot(slot) || AreExpressionsEqual(*key.value, *value);
-         });
+  return ContainsNullableKey(scope, *value) || IsEqualToKey(query, *value);
+}
+
+// Returns true if `value` is the whole row of a table, and a grouping set omits one of its columns.
+bool IsWholeRowWithNullableKey(const Scope& scope, Expression* value) {
+  Expression* row = scope.grouping_sets.empty() ? nullptr : FindRowConstructor(value);
+  return row != nullptr && row->is_synthesized && ContainsNullableKey(scope, *row);
 }
 
 Status CheckNodeIsGrouped(Scope& scope, const Expression& node) {
   if (node.kind == ExpressionKind::kSlot)
     return CheckSlotIsGrouped(scope, node.index, node.location);
   const bool has_sets = !scope.grouping_sets.empty();
-  if (has_sets && node.kind == ExpressionKind::kArray && node.is_synthesized &&
-      node.type.id == TypeId::kRecord && ContainsNullableKey(scope, node))
+  // PostgreSQL rejects this row. In a view of release 0.2.0, its omitted columns are NULL.
+  if (IsWholeRowWithNullableKey(scope, &node) && !scope.builder.IsReadingStoredDefinition())
     return MakeUnsupportedError("a whole-row reference with a column that a grouping set omits");
   if (node.subquery == nullptr) return {};
   for (const SlotIndex slot : node.subquery->outer_slots) {
@@ -158,9 +274,59 @@ Status CheckNodeIsGrouped(Scope& scope, const Expression& node) {
 }
 
 // Of two equal expressions, returns false if only one is an expansion, as NULLIF is of a CASE.
+template <bool kIgnoresRelabeling = false>
 bool HaveSameSyntax(const Expression* left, const Expression* right) {
-  return left->is_synthesized == right->is_synthesized &&
-         std::ranges::equal(left->arguments, right->arguments, HaveSameSyntax);
+  return (left->is_synthesized == right->is_synthesized ||
+          (kIgnoresRelabeling && left->kind == ExpressionKind::kSlot)) &&
+         std::ranges::equal(left->arguments, right->arguments, HaveSameSyntax<kIgnoresRelabeling>);
+}
+
+// Returns the first of `keys` that has the syntax of `value`, else the first that differs only in
+// relabeled USING columns, else null.
+const GroupKey* FindSetKey(const std::vector<GroupKey>& keys, Expression* value) {
+  const GroupKey* relabeled_key = nullptr;
+  for (const GroupKey& key : keys) {
+    if (!AreExpressionsEqual(*key.value, *value)) continue;
+    if (HaveSameSyntax(key.value, value)) return &key;
+    if (relabeled_key == nullptr && HaveSameSyntax<true>(key.value, value)) relabeled_key = &key;
+  }
+  return relabeled_key;
+}
+
+// Gives each argument of GROUPING the node of the first key of GROUP BY that it matches.
+Status ShareKeysWithGroupingCalls(Scope& scope) {
+  std::vector<GroupKey> keys = scope.query->group_keys;
+  std::ranges::stable_sort(keys, {}, &GroupKey::item_index);
+  for (auto& [slot, arguments] : scope.grouping_calls) {
+    for (Expression*& argument : arguments) {
+      const GroupKey* key = FindSetKey(keys, argument);
+      if (key == nullptr)
+        return {StatusCode::kGroupingError, "arguments to GROUPING must be grouping expressions"};
+      argument = key->value;
+    }
+  }
+  return {};
+}
+
+// As in PostgreSQL, the keys are distinguished before the expansion of USING columns, and other
+// expressions are matched with them after it. So two keys can be equal.
+Status PrepareGroupingSets(Scope& scope) {
+  Query& query = *scope.query;
+  for (const GroupKey& key : query.group_keys) {
+    const auto is_equal_output = [&](const GroupKey& other) {
+      return other.value != key.value && AreGroupingExpressionsEqual(*other.value, *key.value) &&
+             IsOutput(query, key.value) && !ContainsSubquery(*key.value);
+    };
+    if (std::ranges::any_of(query.group_keys, is_equal_output))
+      return MakeUnsupportedError("grouping sets of two equal result columns");
+  }
+  RewriteGroupingExpressions(scope, FindSelectedColumn);
+  MergeRepeatedKeys(scope);
+  ShareKeysWithOrderings(scope);
+  RewriteGroupingExpressions(scope, ExpandMergedColumn);
+  RETURN_IF_ERROR(ShareKeysWithGroupingCalls(scope));
+  RewriteGroupingExpressions(scope, MergeRelabelings);
+  return {};
 }
 
 // Returns the COALESCE that the slot `value` stands for if it is a USING column of a FULL JOIN in
@@ -179,38 +345,100 @@ bool AreSameFullJoinColumn(const Query& query, const Expression* left, const Exp
          AreExpressionsEqual(*ExpandFullJoinColumn(query.from, left), *right);
 }
 
-Status ReplaceGroupKeys(Scope& scope, Expression*& expression) {
+// Returns the keys in the order of PostgreSQL's target list: outputs, sort keys, and the others.
+std::vector<GroupKey> ListKeysInTargetOrder(const Query& query) {
+  std::map<Expression*, size_t> target_indexes;
+  for (Expression* output : query.outputs) target_indexes.emplace(output, target_indexes.size());
+  for (const SortKey& key : query.sort_keys)
+    target_indexes.emplace(key.value, target_indexes.size());
+  std::vector<GroupKey> keys = query.group_keys;
+  for (const GroupKey& key : keys) target_indexes.emplace(key.value, target_indexes.size());
+  std::ranges::sort(keys, {}, [&](const GroupKey& key) { return target_indexes.at(key.value); });
+  return keys;
+}
+
+Result<Expression*> ReplaceGroupKeys(Scope& scope, const std::vector<GroupKey>& keys,
+                                     Expression* expression, bool matches_root = true);
+
+// Returns the replacement of `node` in a query with grouping sets, or null if it matches no key.
+Result<Expression*> MatchSetKey(Scope& scope, const std::vector<GroupKey>& keys, Expression* node) {
+  // A key is NULL in the sets that lack it, so it must not replace a mere equivalent.
+  if (const GroupKey* key = FindSetKey(keys, node)) {
+    // PostgreSQL evaluates these separately. With an ungrouped column, only the key has a value.
+    const bool is_relabeled_column = node->kind == ExpressionKind::kSlot && node->is_synthesized;
+    if (ContainsSubquery(*node) || !(is_relabeled_column || HaveSameSyntax(key->value, node))) {
+      RETURN_IF_ERROR(scope.builder.CheckTreeDepth());
+      Result<Expression*> value = ReplaceGroupKeys(scope, keys, node, /*matches_root=*/false);
+      const StatusCode code = value.GetStatus().GetCode();
+      if (code != StatusCode::kGroupingError &&
+          (code != StatusCode::kFeatureNotSupported || !scope.builder.IsReadingStoredDefinition()))
+        return value;
+    }
+    return scope.builder.MakeSlot(key->slot);
+  }
+  if (scope.query->from == nullptr || !IsWholeRowWithNullableKey(scope, node) ||
+      !DependsOnGroupedKey(scope, *scope.query->from,
+                           FindRowConstructor(node)->arguments[0]->index))
+    return nullptr;
+  // The row of a grouped primary key has all its values in every set.
   Status status;
-  expression = RewriteExpression(scope.builder, expression, [&](Expression* node) -> Expression* {
-    if ((node->IsConstant() && scope.grouping_sets.empty()) || !status.IsOk()) return node;
-    // Equal volatile keys have different values, so an output that is a key reads its own.
-    const std::vector<GroupKey>& keys = scope.query->group_keys;
+  VisitSlots(*node, [&](SlotIndex slot) {
+    if (status.IsOk()) status = CheckSlotIsGrouped(scope, slot, node->location);
+  });
+  RETURN_IF_ERROR(std::move(status));
+  return node;
+}
+
+// The same without grouping sets.
+Expression* MatchPlainKey(Scope& scope, Expression* node) {
+  const std::vector<GroupKey>& keys = scope.query->group_keys;
+  for (const GroupKey& key : keys) {
+    if (AreExpressionsEqual(*key.value, *node)) return scope.builder.MakeSlot(key.slot);
+  }
+  for (const GroupKey& key : keys) {
+    if (AreSameFullJoinColumn(*scope.query, key.value, node))
+      return scope.builder.MakeSlot(key.slot);
+  }
+  return nullptr;
+}
+
+Result<Expression*> ReplaceGroupKeys(Scope& scope, const std::vector<GroupKey>& keys,
+                                     Expression* expression, bool matches_root) {
+  const auto replace_node = [&](Expression* node) -> Result<Expression*> {
+    if (node->IsConstant() && scope.grouping_sets.empty()) return node;
+    // Equal keys can have different values, so an output that is a key reads its own.
     const auto own_key = std::ranges::find(keys, node, &GroupKey::value);
     if (own_key != keys.end()) return scope.builder.MakeSlot(own_key->slot);
     if (node->IsConstant()) return node;
-    for (const GroupKey& key : keys) {
-      // A key is NULL in the sets that lack it, so it must not replace a mere equivalent.
-      if (AreExpressionsEqual(*key.value, *node) &&
-          (scope.grouping_sets.empty() || HaveSameSyntax(key.value, node)))
-        return scope.builder.MakeSlot(key.slot);
+    Expression* replacement = nullptr;
+    if (scope.grouping_sets.empty()) {
+      replacement = MatchPlainKey(scope, node);
+    } else if (matches_root || node != expression) {
+      ASSIGN_OR_RETURN(replacement, MatchSetKey(scope, keys, node));
     }
-    for (const GroupKey& key : keys) {
-      if (scope.grouping_sets.empty() && AreSameFullJoinColumn(*scope.query, key.value, node))
-        return scope.builder.MakeSlot(key.slot);
-    }
-    status = CheckNodeIsGrouped(scope, *node);
-    return nullptr;
+    if (replacement == nullptr) RETURN_IF_ERROR(CheckNodeIsGrouped(scope, *node));
+    return replacement;
+  };
+  Status status;
+  Expression* result = RewriteExpression(scope.builder, expression, [&](Expression* node) {
+    if (!status.IsOk()) return node;
+    const Result<Expression*> replacement = replace_node(node);
+    status = replacement.GetStatus();
+    return status.IsOk() ? *replacement : node;
   });
-  return status;
+  RETURN_IF_ERROR(std::move(status));
+  return result;
 }
 
-// Returns the result of GROUPING: one bit for each of `values` that the set `set_index` lacks.
-Expression* MakeGroupingMask(Scope& scope, const ExpressionList& values, Expression* set_index) {
+// Returns the result of GROUPING: one bit for each of `key_slots` that the set `set_index` lacks.
+Expression* MakeGroupingMask(Scope& scope, const std::vector<SlotIndex>& key_slots,
+                             Expression* set_index) {
+  const auto get_key_slot = [&](size_t index) { return scope.query->group_keys[index].slot; };
   std::vector<Value> masks;
   for (const std::vector<size_t>& set : scope.grouping_sets) {
     int32_t mask = 0;
-    for (const Expression* value : values)
-      mask = mask * 2 + (HasEqualKey(*scope.query, set, *value) ? 0 : 1);
+    for (const SlotIndex slot : key_slots)
+      mask = mask * 2 + (std::ranges::find(set, slot, get_key_slot) != set.end() ? 0 : 1);
     masks.push_back(Value::MakeInt4(mask));
   }
   YieldIfTimeSliceExpired();
@@ -222,11 +450,12 @@ Expression* MakeGroupingMask(Scope& scope, const ExpressionList& values, Express
 }
 
 // Joins each input row with the index, from 1, of each set, and makes the keys outside it NULL.
-Status ExpandGroupingSets(Scope& scope, const ExpressionList& original_outputs) {
+Status ExpandGroupingSets(Scope& scope) {
   Query& query = *scope.query;
   StatementBuilder& builder = scope.builder;
   if (!CanInline(query)) return MakeUnsupportedError("grouping sets with a volatile function");
   if (scope.grouping_sets.empty()) {
+    RETURN_IF_ERROR(ShareKeysWithGroupingCalls(scope));
     std::vector<size_t>& all_keys = scope.grouping_sets.emplace_back(query.group_keys.size());
     std::iota(all_keys.begin(), all_keys.end(), 0);
   }
@@ -240,31 +469,22 @@ Status ExpandGroupingSets(Scope& scope, const ExpressionList& original_outputs) 
                                builder.GetSlotCount());
   query.from = builder.MakeJoin(SourceKind::kInnerJoin, query.from, sets, nullptr);
   Expression* set_index = builder.MakeSlot(sets->columns.begin);
-  for (const GroupKey& key : query.group_keys) {
-    const auto is_equal_output = [&](const GroupKey& other) {
-      return other.value != key.value && AreGroupingExpressionsEqual(*other.value, *key.value) &&
-             std::ranges::count(original_outputs, key.value) > 0;
-    };
-    if (std::ranges::any_of(query.group_keys, is_equal_output))
-      return MakeUnsupportedError("grouping sets of two equal result columns");
-  }
   std::vector<GroupKey> keys = query.group_keys;
   for (GroupKey& key : keys) {
     if (key.value->IsSlot(key.slot)) continue;  // Every set has it.
     ASSIGN_OR_RETURN(Expression* const is_in_set,
-                     builder.MakeOperator("=", {MakeGroupingMask(scope, {key.value}, set_index),
+                     builder.MakeOperator("=", {MakeGroupingMask(scope, {key.slot}, set_index),
                                                 builder.MakeConstant(Value::MakeInt4(0))}));
     const Type& type = key.value->type;
     key.value = builder.MakeExpression(ExpressionKind::kCase, type,
                                        {is_in_set, key.value, builder.MakeConstant(Value(), type)});
   }
   for (const auto& [slot, arguments] : scope.grouping_calls) {
-    for (const Expression* argument : arguments) {
-      if (std::ranges::none_of(scope.grouping_sets,
-                               [&](const auto& set) { return HasEqualKey(query, set, *argument); }))
-        return {StatusCode::kGroupingError, "arguments to GROUPING must be grouping expressions"};
-    }
-    keys.push_back({MakeGroupingMask(scope, arguments, set_index), slot, /*is_dependent=*/true});
+    std::vector<SlotIndex> key_slots;
+    key_slots.reserve(arguments.size());
+    for (Expression* argument : arguments)
+      key_slots.push_back(std::ranges::find(query.group_keys, argument, &GroupKey::value)->slot);
+    keys.push_back({MakeGroupingMask(scope, key_slots, set_index), slot, /*is_dependent=*/true});
   }
   keys.push_back({set_index, set_index->index});
   query.group_keys = std::move(keys);
@@ -308,14 +528,14 @@ Result<Expression*> AnalyzeGroupingCall(Scope& scope, const PgQuery__GroupingFun
 Status ApplyGrouping(Scope& scope) {
   Query& query = *scope.query;
   if (!query.is_grouped) return {};
-  if (!scope.grouping_sets.empty()) RETURN_IF_ERROR(ExpandMergedColumnsOfGrouping(scope));
-  const ExpressionList original_outputs = query.outputs;
+  if (!scope.grouping_sets.empty()) RETURN_IF_ERROR(PrepareGroupingSets(scope));
+  const std::vector<GroupKey> keys =
+      scope.grouping_sets.empty() ? query.group_keys : ListKeysInTargetOrder(query);
   for (Expression** expression : ListUpperExpressions(query)) {
-    RETURN_IF_ERROR(ReplaceGroupKeys(scope, *expression));
+    ASSIGN_OR_RETURN(*expression, ReplaceGroupKeys(scope, keys, *expression));
   }
-  return scope.grouping_sets.empty() && scope.grouping_calls.empty()
-             ? Status()
-             : ExpandGroupingSets(scope, original_outputs);
+  return scope.grouping_sets.empty() && scope.grouping_calls.empty() ? Status()
+                                                                     : ExpandGroupingSets(scope);
 }
 
 }  // namespace tallydb::sql

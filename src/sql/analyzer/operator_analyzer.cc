@@ -221,9 +221,18 @@ Result<Expression*> CompareWithList(Scope& scope, std::string_view name, const P
   } else {
     others = items;
   }
+  // PostgreSQL's array also has the results of aggregate and set-returning calls.
+  const auto is_array_item = [&](const Expression* item) {
+    return scope.query != nullptr && scope.clause.allows_aggregates &&
+           (scope.query->from == nullptr || !ReadsSlotIn(*item, scope.query->from->extent));
+  };
+  const bool forms_array =
+      !IsArrayType(left->type.id) && std::ranges::count_if(items, is_array_item) > 1;
   for (Expression* item : others) {
     ASSIGN_OR_RETURN(const ComparisonOperand operand, RepeatOperand(scope, left_node, {{left}}));
     ASSIGN_OR_RETURN(tests.emplace_back(), MakePredicate(builder, name, operand.fields[0], item));
+    if (forms_array && is_array_item(item) && ReadsLocalSlot(scope, item))
+      tests.back() = builder.MarkSynthesized(tests.back());
   }
   return builder.CombineConditions(is_in ? ExpressionKind::kOr : ExpressionKind::kAnd,
                                    std::move(tests));
@@ -576,7 +585,8 @@ Result<Expression*> AnalyzeSubLink(Scope& scope, const PgQuery__SubLink& node) {
     // A stored definition needs the bindings of every occurrence.
     if (scope.builder.IsCheckingDefinition())
       RETURN_IF_ERROR(AnalyzeNewSubLink(scope, node).GetStatus());
-    return shared->second;
+    // Grouping sets distinguish the occurrences by their nodes.
+    return &scope.builder.GetStatement().expressions.emplace_back(*shared->second);
   }
   ASSIGN_OR_RETURN(Expression* const subquery, AnalyzeNewSubLink(scope, node));
   if (CanRepeat(subquery)) scope.shared_subqueries->emplace(key, subquery);

@@ -72,10 +72,11 @@ Result<Expression*> MakeWholeRow(StatementBuilder& builder, const ScopeRelation&
   } else if (FindFields(type)->size() != fields.size()) {
     return MakeUnsupportedError("a whole-row reference whose columns differ from its row type");
   }
-  ExpressionNode row = *builder.MakeExpression(ExpressionKind::kArray, type, std::move(values));
+  Expression* row = builder.MakeExpression(ExpressionKind::kArray, type, std::move(values));
   // PostgreSQL has the row of a table as one node, and expands that of a join.
-  row.is_synthesized = IsUserDefinedType(type);
-  return ApplyOuterJoin(builder, relation, builder.Add(std::move(row)));
+  if (IsUserDefinedType(type)) row = builder.MarkSynthesized(row);
+  ASSIGN_OR_RETURN(Expression* const nullable_row, ApplyOuterJoin(builder, relation, row));
+  return nullable_row == row ? row : builder.MarkSynthesized(nullable_row);
 }
 
 // The arguments are the OID of a partitioned table and a value of its partition column.
@@ -181,7 +182,7 @@ Result<std::vector<ExpandedField>> ExpandColumns(Scope& scope, const ParseNode& 
   std::vector<ExpandedField> expanded;
   expanded.reserve(columns.size());
   for (ScopeColumn& column : columns)
-    expanded.push_back({scope.builder.MakeSlot(column.slot), std::move(column.description)});
+    expanded.push_back({MakeColumnReference(scope.builder, column), std::move(column.description)});
   return expanded;
 }
 
@@ -245,7 +246,7 @@ Result<Expression*> AnalyzeColumnOrRow(Scope& scope, const ParseNode& node) {
     return MakeWholeRow(scope.builder, *relation);
   }
   const Result<const ScopeColumn*> column = scope.ResolveColumn(fields);
-  if (column.IsOk()) return scope.builder.MakeSlot((*column)->slot);
+  if (column.IsOk()) return MakeColumnReference(scope.builder, **column);
   if (GetStringValue(*fields.back()) == "tableoid") {
     ASSIGN_OR_RETURN(Expression* const oid, MakeTableOid(scope, fields));
     if (oid != nullptr) return oid;

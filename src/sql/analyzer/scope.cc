@@ -170,6 +170,17 @@ ScopeRelation MakeTableRelation(std::string_view name, const Table& table, SlotR
   return relation;
 }
 
+bool IsRelabeling(TypeId source, TypeId target) {
+  const auto is_text = [](TypeId id) { return id == TypeId::kText || id == TypeId::kVarchar; };
+  return source == target || (is_text(source) && is_text(target));
+}
+
+Expression* MakeColumnReference(StatementBuilder& builder, const ScopeColumn& column) {
+  Expression* reference = builder.MakeSlot(column.slot);
+  if (!column.relabeled_type || reference->kind != ExpressionKind::kSlot) return reference;
+  return builder.MarkSynthesized(reference);
+}
+
 bool IsStarReference(const ParseNode& node) {
   return node.node_case == PG_QUERY__NODE__NODE_COLUMN_REF &&
          PARSE_LIST(*node.column_ref, fields).back()->node_case == PG_QUERY__NODE__NODE_A_STAR;

@@ -15,6 +15,9 @@ struct ScopeColumn {
   ResultColumn description;
   SlotIndex slot = 0;
   bool is_dropped = false;  // See RestoreViewColumnNames.
+  // Set for a USING column that shares the slot of its input, which PostgreSQL converts to this
+  // type.
+  std::optional<TypeId> relabeled_type;
 };
 
 // A FROM item as its query can name it.
@@ -110,6 +113,11 @@ class ScopedValue {
 ScopeRelation MakeRelation(std::string_view name, std::span<const ResultColumn> columns,
                            SlotRange slots);
 ScopeRelation MakeTableRelation(std::string_view name, const Table& table, SlotRange slots);
+
+// Returns true if the conversion from `source` to `target` changes only the name of the type.
+bool IsRelabeling(TypeId source, TypeId target);
+// The reference to a relabeled column is_synthesized, which distinguishes it in grouping sets.
+Expression* MakeColumnReference(StatementBuilder& builder, const ScopeColumn& column);
 
 // Returns true if `node` is `*` or `relation.*`.
 bool IsStarReference(const ParseNode& node);

@@ -154,12 +154,20 @@ Result<GroupingSets> AnalyzeGroupingItem(Scope& scope, const ParseNode& node) {
 
 Status AnalyzeGroupBy(Scope& scope, const PgQuery__SelectStmt& node) {
   const ParseNodeList items = PARSE_LIST(node, group_clause);
+  size_t key_count = 0;
+  const auto set_item_index = [&](size_t item_index) {
+    for (std::vector<GroupKey>& keys = scope.query->group_keys; key_count < keys.size();
+         ++key_count)
+      keys[key_count].item_index = item_index;
+  };
   // The other items are in every set.
-  for (const ParseNode* item : items) {
-    if (item->node_case != PG_QUERY__NODE__NODE_GROUPING_SET)
-      RETURN_IF_ERROR(AnalyzeGroupKey(scope, *item));
+  for (size_t index = 0; index < items.size(); ++index) {
+    if (items[index]->node_case != PG_QUERY__NODE__NODE_GROUPING_SET)
+      RETURN_IF_ERROR(AnalyzeGroupKey(scope, *items[index]));
+    set_item_index(index);
   }
-  for (const ParseNode* item : items) {
+  for (size_t index = 0; index < items.size(); ++index) {
+    const ParseNode* item = items[index];
     if (item->node_case != PG_QUERY__NODE__NODE_GROUPING_SET) continue;
     if (node.group_distinct) return MakeUnsupportedError("GROUP BY DISTINCT with grouping sets");
     if (scope.grouping_sets.empty()) {
@@ -169,6 +177,7 @@ Status AnalyzeGroupBy(Scope& scope, const PgQuery__SelectStmt& node) {
     }
     ASSIGN_OR_RETURN(const GroupingSets sets, AnalyzeGroupingItem(scope, *item));
     ASSIGN_OR_RETURN(scope.grouping_sets, MultiplyGroupingSets(scope.grouping_sets, sets));
+    set_item_index(index);
   }
   return {};
 }

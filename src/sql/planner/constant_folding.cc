@@ -19,10 +19,30 @@ bool IsNullConstant(const Expression* expression) {
   return expression->IsConstant() && expression->constant.IsNull();
 }
 
-// Excludes `#>` and comparisons, which can also stand for a subscript or IN. PostgreSQL does not
-// fold those.
-bool IsOperatorCall(const Expression& expression) {
-  return expression.name != "#>" && expression.name.find_first_of("+-*/~@#%^&|?") == 0;
+// Excludes the expansions of a subscript, IN and a row comparison, which PostgreSQL does not fold.
+bool IsOperatorOrFunctionCall(const Expression& expression) {
+  if (expression.kind == ExpressionKind::kCompare) return !expression.is_synthesized;
+  if (expression.name == "#>") {
+    const Expression& path = *expression.arguments[1];
+    return path.kind != ExpressionKind::kArray ||
+           path.location >= 0;  // The statement has the array.
+  }
+  return expression.name != "slice_array" && expression.name != "select_byte";
+}
+
+// Returns true if `value` has the collation that is declared for the field of `selection`.
+bool HasFieldCollation(const Catalog& catalog, const Expression& selection,
+                       const Expression& value) {
+  if (!IsStringType(GetElementType(selection.type.id))) return true;
+  const Table* table = catalog.FindTable(GetTypeObjectId(GetTypeOid(selection.arguments[0]->type)));
+  if (table == nullptr || GetElementType(selection.type.id) == TypeId::kName)
+    return value.collation == selection.collation;
+  const bool declares_c = std::ranges::any_of(table->columns, [&](const Column& column) {
+    return !column.is_dropped && column.has_c_collation &&
+           column.name == FindSelectedField(selection)->name;
+  });
+  return declares_c ==
+         (value.collation == Collation::kImplicitC || value.collation == Collation::kExplicitC);
 }
 
 class ConstantFolder {
@@ -67,7 +87,8 @@ class ConstantFolder {
 
   // The data of `value` must already belong to the statement.
   Expression* MakeValueOf(Expression* expression, const Value& value) {
-    return builder_.Add({.type = expression->type, .constant = value});
+    return builder_.Add(
+        {.collation = expression->collation, .type = expression->type, .constant = value});
   }
 
   Result<Expression*> FoldConnective(Expression* expression) {
@@ -96,6 +117,8 @@ class ConstantFolder {
       if (!condition->IsConstant()) {
         remaining.push_back(condition);
         ASSIGN_OR_RETURN(remaining.emplace_back(), Fold(arguments[index + 1]));
+      } else if (condition->constant.IsNull() && arguments[index]->is_synthesized) {
+        RecordCallSlots(*arguments[index]);  // The operands of NULLIF.
       } else if (condition->constant.GetBool()) {
         last_result = arguments[index + 1];
         break;
@@ -133,6 +156,8 @@ class ConstantFolder {
     ASSIGN_OR_RETURN(Expression* const operand, Fold(expression->arguments[0]));
     if (operand->IsConstant()) return Fold(SubstituteOperand(expression->arguments[1], operand));
     ASSIGN_OR_RETURN(Expression* const body, Fold(expression->arguments[1]));
+    if (IsNullConstant(body) && CanRepeat(operand) && !RecordCallSlots(*operand).empty())
+      return body;
     return builder_.ReplaceArguments(expression, {operand, body});
   }
 
@@ -147,7 +172,7 @@ class ConstantFolder {
                            expression->kind == ExpressionKind::kCompare ||
                            expression->kind == ExpressionKind::kCast;
     if (is_strict && std::ranges::any_of(expression->arguments, IsNullConstant)) {
-      if (expression->routine != nullptr || IsOperatorCall(*expression))
+      if (expression->routine != nullptr || IsOperatorOrFunctionCall(*expression))
         RecordCallSlots(*expression);
       return MakeValueOf(expression, Value());
     }
@@ -174,16 +199,15 @@ class ConstantFolder {
   // if `selection` reads another record or the difference is not observable.
   Expression* FindConstructorField(const Expression& selection) {
     const Expression* record = StripInlinedCalls(selection.arguments[0]);
-    if (record->kind != ExpressionKind::kArray ||
-        (RecordCallSlots(*record).empty() && CanRepeat(record)))
+    if (!IsRowConstructor(*record) || (RecordCallSlots(*record).empty() && CanRepeat(record)))
       return nullptr;
     Expression* field = record->arguments.at(selection.arguments[1]->constant.GetInteger() - 1);
-    return field->type == selection.type && field->collation == selection.collation ? field
-                                                                                    : nullptr;
+    if (field->type != selection.type) return nullptr;
+    return HasFieldCollation(builder_.GetCatalog(), selection, *field) ? field : nullptr;
   }
 
   // A call whose inlining is not observable by itself is replaced only if that removes a reference
-  // to an observable call of the query.
+  // to an observable call of the query, or lets the selection of a field remove it.
   Result<Expression*> InlineCall(Expression* call) {
     const std::set<SlotIndex> slots = RecordCallSlots(*call);
     if (CanObserveInlining(*call->routine, call->arguments)) return ReplaceCallWithBody(call);
@@ -191,7 +215,8 @@ class ConstantFolder {
     std::vector<const RoutineCall*>& inlined_calls = builder_.GetStatement().inlined_calls;
     const size_t inlined_call_count = inlined_calls.size();
     Result<Expression*> replacement = ReplaceCallWithBody(call);
-    if (replacement.IsOk() && ListObservableCallSlots(*query_, **replacement) != slots)
+    if (replacement.IsOk() && (IsRowConstructor(*StripInlinedCalls(*replacement)) ||
+                               ListObservableCallSlots(*query_, **replacement) != slots))
       return replacement;
     inlined_calls.resize(inlined_call_count);
     return call;

@@ -74,7 +74,9 @@ Expression* AnalyzeInlinedBody(StatementBuilder& builder, const RoutineCall& cal
   if (body.IsOk()) body = builder.ResolveUnknown(*body);
   if (!body.IsOk()) return nullptr;
   const TypeId result_type = GetElementType(call.result_type.id);
-  if (result_type == TypeId::kVoid || result_type == TypeId::kRecord)
+  const bool is_converted_row = IsRowConstructor(**body) && !IsUserDefinedType((*body)->type) &&
+                                IsUserDefinedType(call.result_type);
+  if (result_type == TypeId::kVoid || (result_type == TypeId::kRecord && !is_converted_row))
     return (*body)->type == call.result_type ? *body : nullptr;
   body = builder.Coerce(*body, call.result_type, CastContext::kAssignment);
   return body.IsOk() ? *body : nullptr;
@@ -176,6 +178,29 @@ bool CanInlineBody(const Expression& call, const ParseNode& output, const Query*
   return true;
 }
 
+// PostgreSQL converts the fields of `row` before it inserts `arguments`, which therefore keep their
+// type modifiers.
+Expression* KeepArgumentModifiers(StatementBuilder& builder, Expression* row,
+                                  const ExpressionList& arguments) {
+  ExpressionList fields = row->arguments;
+  for (size_t index = 0; index < fields.size(); ++index) {
+    const Type& type = (*FindFields(row->type))[index].type;
+    const auto is_cast_of_body = [&](Expression* value) {
+      return value->kind == ExpressionKind::kCast && std::ranges::count(arguments, value) == 0;
+    };
+    Expression* input =
+        is_cast_of_body(fields[index]) ? fields[index]->arguments[0] : fields[index];
+    if (type != Type{fields[index]->type.id}) continue;
+    if (fields[index]->type == type) {
+      if (input->type.id == type.id && !input->type.descriptor && !is_cast_of_body(input))
+        fields[index] = input;
+    } else if (input != fields[index] || input->type.descriptor) {
+      fields[index] = builder.MakeExpression(ExpressionKind::kCast, type, {fields[index]});
+    }
+  }
+  return builder.ReplaceArguments(row, std::move(fields));
+}
+
 Status ReturnInlinedResult(EvaluationContext& /*context*/, Arguments arguments, Value& result) {
   result = arguments[0];
   return {};
@@ -200,6 +225,10 @@ std::set<SlotIndex> ListObservableCallSlots(const Query& query, const Expression
   return slots;
 }
 
+bool IsRowConstructor(const Expression& expression) {
+  return expression.kind == ExpressionKind::kArray && expression.type.id == TypeId::kRecord;
+}
+
 Expression* StripInlinedCalls(Expression* expression) {
   while (expression->function == ReturnInlinedResult) expression = expression->arguments[0];
   return expression;
@@ -222,7 +251,8 @@ Expression* ExpandFunctionBody(StatementBuilder& builder, const Expression& call
   Expression* body = AnalyzeInlinedBody(builder, *call.routine, *output, resolver);
   for (size_t index = earlier_call_count; index < calls.size(); ++index)
     calls[index].catalog = call.routine->catalog;
-  return body;
+  if (body == nullptr || !IsRowConstructor(*body)) return body;
+  return KeepArgumentModifiers(builder, body, call.arguments);
 }
 
 bool IsInliningCandidate(const RoutineCall& call) {

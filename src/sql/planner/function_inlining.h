@@ -26,6 +26,8 @@ bool CanObserveInlining(const RoutineCall& call, const ExpressionList& arguments
 // set-returning calls, and aggregate and window calls with a volatile input.
 std::set<SlotIndex> ListObservableCallSlots(const Query& query, const Expression& expression);
 
+bool IsRowConstructor(const Expression& expression);
+
 // Returns the body that `expression` evaluates if it is a result of MakeInlinedCall, else
 // `expression`.
 Expression* StripInlinedCalls(Expression* expression);

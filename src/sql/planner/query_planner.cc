@@ -62,12 +62,33 @@ class QueryPlanner {
       AddLimit();
     }
     AddOutputs([](size_t) { return true; });
+    if (builder_.GetStatement().calls_volatile_function && !query_.outer_slots.empty() &&
+        query_.invocation_slot >= 0)
+      RefreshStoredValues(*node_);
     if (query_.counts_invocations) AddNode(InvocationPlan{&query_});
     return node_;
   }
 
  private:
   void AddNode(PlanPayload payload) { node_ = planner_.MakeNode(std::move(payload), {node_}); }
+
+  // A volatile function can change a setting between two runs of the query, so each run rebuilds
+  // the hash tables of VALUES with a stable call. Returns the volatility of the rows of `node`, or
+  // kVolatile if they have another source.
+  Volatility RefreshStoredValues(PlanNode& node) {
+    Volatility volatility = node.inputs.empty() && !node.Is<ValuesPlan>() ? Volatility::kVolatile
+                                                                          : Volatility::kImmutable;
+    for (PlanNode* input : node.inputs)
+      volatility = std::max(volatility, RefreshStoredValues(*input));
+    if (node.Is<HashLookupPlan>() && volatility == Volatility::kStable) {
+      query_.counts_invocations = true;
+      node.As<HashLookupPlan>().outer_slots.push_back(query_.invocation_slot);
+    }
+    VisitNodeExpressions(node, [&](Expression& expression) {
+      volatility = std::max(volatility, expression.volatility);
+    });
+    return volatility;
+  }
 
   // Replaces `condition` by a join with the distinct rows of its subquery, so that those rows can
   // drive index lookups.

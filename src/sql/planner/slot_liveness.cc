@@ -129,6 +129,7 @@ void AddRecheckedInnerSlots(const PlanNode& node, SlotSet& slots) {
 
 std::vector<SlotIndex> ListLookupOuterSlots(const PlanNode& node, size_t slot_count) {
   SlotSet read = CollectSlots(*node.inputs[0], slot_count, AddReadSlots);
+  AddList(read, node.As<HashLookupPlan>().outer_slots);
   for (const Expression* condition : node.As<HashLookupPlan>().conditions) {
     VisitSlots(*condition, [&](SlotIndex slot) { read.set(slot); });
   }

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "sql/analyzer/query_analyzer.h"
 #include "sql/analyzer/record_comparison.h"
 #include "sql/analyzer/view_access.h"
 #include "sql/catalog/bound_text.h"
@@ -41,7 +42,8 @@ std::string FormatStarColumn(const Scope& scope, std::string_view qualifier,
   for (const ScopeRelation* relation : relations) {
     if (relation->name.empty() || std::ranges::count_if(relation->columns, has_name) != 1) continue;
     const ScopeColumn& match = *std::ranges::find_if(relation->columns, has_name);
-    if (match.slot == column.slot && match.description.type == column.description.type)
+    if (match.slot == column.slot && match.description.type == column.description.type &&
+        match.relabeled_type == column.relabeled_type)
       return fmt::format("{}.{}", QuoteIdentifier(relation->name), QuoteIdentifier(name));
   }
   return qualifier.empty() && scope.FindLocalColumn(name).IsOk() ? QuoteIdentifier(name) : "";
@@ -340,22 +342,61 @@ std::string FormatViewSource(const Table& table, const ViewSource& source) {
                      FormatBoundReference(table.id));
 }
 
+// Such a value has no equality, but is grouped by its text, which converts back without a change.
+bool IsGroupedAsText(const GroupKey& key) {
+  const Type& type = key.value->type;
+  return key.is_dependent && GetElementType(type.id) == TypeId::kJson && !type.descriptor;
+}
+
 // Returns references to the columns that the query of `scope` reads through a grouped primary key.
 // Omits those that GROUP BY cannot name or compare.
 std::vector<std::string> ListKeyDependentColumns(const Scope& scope) {
   std::vector<std::string> references;
   for (const GroupKey& key : scope.query->group_keys) {
-    if (!key.is_dependent || !CheckKeysComparable({&key.value, 1}).IsOk()) continue;
+    if (!key.is_dependent || !(IsGroupedAsText(key) || CheckKeysComparable({&key.value, 1}).IsOk()))
+      continue;
     for (const ScopeRelation& relation : scope.relations) {
       const auto column = std::ranges::find(relation.columns, key.slot, &ScopeColumn::slot);
       if (column == relation.columns.end() || column->is_dropped) continue;
+      // Only the whole row reads a key of a grouping set through the primary key.
+      const auto is_set_key = [&](const GroupKey& other) {
+        return scope.query->has_grouping_sets && other.value->kind == ExpressionKind::kCase &&
+               AreGroupingExpressionsEqual(*other.value->arguments[1], *key.value);
+      };
+      if (std::ranges::any_of(scope.query->group_keys, is_set_key)) {
+        references.push_back(QuoteIdentifier(relation.name) + ".*");
+        break;
+      }
       if (std::string text = FormatStarColumn(scope, /*qualifier=*/"", *column); !text.empty()) {
-        references.push_back(std::move(text));
+        references.push_back(IsGroupedAsText(key) ? text + "::pg_catalog.text" : text);
         break;
       }
     }
   }
   return references;
+}
+
+// Casts each reference of `query` to one of `slots` to text and back. `statement` is the analysis
+// of `query`, and `nodes` receives the casts.
+Status ConvertColumnsThroughText(const AnalyzedStatement& statement,
+                                 const std::set<SlotIndex>& slots, const StoredExpression& query,
+                                 std::deque<StoredExpression>& nodes) {
+  std::map<int, TypeId> types_by_location;
+  for (const Expression& value : statement.expressions) {
+    if (value.kind == ExpressionKind::kSlot && value.location >= 0 && slots.contains(value.index))
+      types_by_location[value.location] = value.type.id;
+  }
+  for (ParseNode* node : ListMessages<ParseNode>(query, pg_query__node__descriptor)) {
+    if (node->node_case != PG_QUERY__NODE__NODE_COLUMN_REF) continue;
+    const auto type = types_by_location.find(node->column_ref->location);
+    if (type == types_by_location.end()) continue;
+    ASSIGN_OR_RETURN(const std::string column, DeparseExpression(*node));
+    ASSIGN_OR_RETURN(const auto cast, ParseTree::ParseExpression(fmt::format(
+                                          "{}::pg_catalog.text::pg_catalog.json{}", column,
+                                          IsArrayType(type->second) ? "[]" : "")));
+    *node = nodes.emplace_back(cast->GetExpression()).GetNode();
+  }
+  return {};
 }
 
 // A subquery has no primary key, so GROUP BY must list the columns that depend on its table's key.
@@ -364,13 +405,22 @@ Result<std::string> AddDependentGroupKeys(const Catalog& catalog, const Table& v
   ASSIGN_OR_RETURN(const auto tree, ParseTree::Parse(text));
   const StoredExpression query(tree->GetStatement(0));
   std::map<const PgQuery__SelectStmt*, std::vector<std::string>> references_by_select;
+  // ConvertColumnsThroughText identifies a reference by a unique location.
+  for (int location = 0;
+       auto* column : ListMessages<PgQuery__ColumnRef>(query, pg_query__column_ref__descriptor))
+    column->location = ++location;
+  std::set<SlotIndex> text_key_slots;
   const auto record_columns = [&](const Scope& scope, const PgQuery__SelectStmt& select) {
     references_by_select[&select] = ListKeyDependentColumns(scope);
+    for (const GroupKey& key : scope.query->group_keys) {
+      if (IsGroupedAsText(key)) text_key_slots.insert(key.slot);
+    }
   };
   AnalyzedStatement statement;
   RETURN_IF_ERROR(AnalyzeStoredView(catalog, view, query.GetNode(), statement,
                                     {.visit_select = record_columns}));
   std::deque<StoredExpression> nodes;
+  RETURN_IF_ERROR(ConvertColumnsThroughText(statement, text_key_slots, query, nodes));
   std::deque<NodeVector> lists;
   for (auto* select : ListMessages<PgQuery__SelectStmt>(query, pg_query__select_stmt__descriptor)) {
     NodeVector& keys =

@@ -19,3 +19,22 @@ SELECT (SELECT sum(x) / cardinality(array_agg(p.amount)) FROM unnest(array_agg(p
 SELECT nullif(k, 2), CASE WHEN k = 2 THEN NULL ELSE k END FROM (VALUES (1)) keys (k) GROUP BY GROUPING SETS (nullif(k, 2), CASE WHEN k = 2 THEN NULL ELSE k END) ORDER BY 1;
 > 1|NULL
 > NULL|1
+-- Two keys that are equal after the expansion of a USING column remain distinct.
+CREATE TABLE debits AS SELECT 1 AS id, 'USD'::varchar(3) AS currency;
+CREATE TABLE credits AS SELECT 1 AS id, 'USD'::varchar(5) AS currency;
+SELECT coalesce(d.id, c.id), id, id + 1, grouping(coalesce(d.id, c.id)) FROM debits d FULL JOIN credits c USING (id) GROUP BY GROUPING SETS (id, coalesce(d.id, c.id)) ORDER BY 4;
+> NULL|1|NULL|0
+> 1|NULL|2|1
+SELECT currency, d.currency, lower(currency), grouping(currency) FROM debits d JOIN credits USING (currency) GROUP BY GROUPING SETS (currency, d.currency) ORDER BY 4;
+> USD|NULL|NULL|0
+> NULL|USD|usd|1
+-- The row of a grouped primary key keeps its values, and its field is the column.
+SELECT p, (p).amount FROM postings p WHERE id = 3 GROUP BY id, ROLLUP (amount) ORDER BY grouping(amount);
+> (3,2001,5,t)|5
+> (3,2001,5,t)|NULL
+SELECT (SELECT 1), (SELECT 1) GROUP BY ROLLUP (2) ORDER BY 2;
+> 1|1
+> 1|NULL
+SELECT count(*) OVER (ORDER BY (SELECT id) RANGE 1 PRECEDING) FROM postings WHERE id = 3 GROUP BY id, ROLLUP ((SELECT id));
+> 1
+> 1

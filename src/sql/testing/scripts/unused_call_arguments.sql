@@ -18,3 +18,19 @@ SELECT double_first(max(nextval('tickets')), generate_series(1, 2));
 CREATE TYPE ticket_pair AS (first bigint, second bigint);
 SELECT (ROW(nextval('tickets'), nextval('tickets'))::ticket_pair).*;
 > 2|3
+-- A NULL argument removes the set of a strict operator or function, but not that of IN or a subscript.
+SELECT nullif(NULL::int, generate_series(1, 2)), NULL::jsonb #> ARRAY[generate_series(1, 3)::text], power(NULL, generate_series(1, 4));
+> NULL|NULL|NULL
+SELECT NULL::int IN (generate_series(1, 2), 3);
+> NULL
+> NULL
+SELECT (NULL::int[])[1:generate_series(1, 2)];
+> NULL
+> NULL
+CREATE TYPE coded_entry AS (code text, number int);
+CREATE FUNCTION make_coded_entry(code varchar, number int) RETURNS coded_entry LANGUAGE sql AS 'SELECT ROW(code, number)';
+SELECT (make_coded_entry('a', generate_series(1, 2))).code;
+> a
+SELECT (make_coded_entry('a' COLLATE "C", generate_series(1, 2))).code;
+> a
+> a
