@@ -46,4 +46,22 @@ inline HangDetector& GetTableReadHangDetector() {
   return detector;
 }
 
+// Covers each single write or sync of a storage engine file in this process.
+inline HangDetector& GetEngineWriteHangDetector() {
+  static HangDetector detector;
+  return detector;
+}
+
+// Covers each step that builds the files of large writes. A step can be long on a healthy disk.
+inline HangDetector& GetStagingStepHangDetector() {
+  static HangDetector detector;
+  return detector;
+}
+
+// Returns the result of `function`, which runs as one operation of `detector`.
+auto RunWithHangDetector(HangDetector& detector, auto&& function) {
+  const HangDetector::OperationScope operation(detector);
+  return function();
+}
+
 }  // namespace tallydb

@@ -8,11 +8,19 @@
 namespace tallydb {
 
 void ServiceMonitor::UpdateHealth(bool has_blocked_loop) {
-  const Duration read_duration =
-      GetTableReadHangDetector().CountHungPolls() * pgwire::kBlockedLoopPollInterval;
+  const auto has_timed_out = [this](HangDetector& detector) {
+    return detector.CountHungPolls() * pgwire::kBlockedLoopPollInterval >= disk_timeout_;
+  };
+  const bool is_read_hung = has_timed_out(GetTableReadHangDetector());
+  const bool is_write_hung = has_timed_out(GetEngineWriteHangDetector());
+  const bool is_staging_delayed = has_timed_out(GetStagingStepHangDetector());
   std::string_view reason;
   if (has_blocked_loop) reason = "an SQL thread does not respond";
-  if (read_duration >= disk_timeout_) reason = "a read of a table file exceeds disk_timeout_ms";
+  // Without a large write, a slow flush or compaction delays nothing until the engine is
+  // overloaded.
+  if (is_write_hung && is_staging_delayed)
+    reason = "a write of an engine file exceeds disk_timeout_ms during a large transaction";
+  if (is_read_hung) reason = "a read of a table file exceeds disk_timeout_ms";
   if (std::exchange(failure_reason_, reason) == reason) return;
   if (reason.empty()) {
     spdlog::info("the node can serve statements again");

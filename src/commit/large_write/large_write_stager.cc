@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "base/hang_detector.h"
 #include "engine/engine_common.h"
 
 namespace tallydb {
@@ -13,6 +14,7 @@ constexpr Duration kMaximumBuildPause = std::chrono::milliseconds(20);
 constexpr size_t kMaximumEarlyBuildCount = 4;
 // A commit deletes the chunk rows, after which damaged files cannot be built again.
 constexpr Duration kMaximumVerificationAge = std::chrono::seconds(10);
+constexpr size_t kVerificationReadSizeBytes = 16 * FileVerifier::kBlockSizeBytes;
 constexpr std::string_view kStagingRemedy = "the files of a large transaction are built again";
 
 }  // namespace
@@ -151,7 +153,7 @@ bool LargeWriteStager::IsBatch(LargeWriteId id) const {
 void LargeWriteStager::PostStep(absl::AnyInvocable<Status()> step) {
   executor_.Post([this, step = std::move(step)]() mutable {
     if (is_stopping_) return;
-    Status status = step();
+    Status status = RunWithHangDetector(GetStagingStepHangDetector(), step);
     // The chunk rows are the only source of the files.
     if (status.GetCode() == StatusCode::kDataCorrupted)
       damage_.ReportEngineDamage(status.GetMessage());
@@ -221,10 +223,16 @@ Status LargeWriteStager::VerifyFiles(LargeWriteId id) {
     const std::lock_guard lock(mutex_);
     verification_times_.erase(id);
   }
-  ASSIGN_OR_RETURN(const std::vector<FileSetMember> files, engine_.ListStagedFiles(id));
+  HangDetector& detector = GetTableReadHangDetector();
+  ASSIGN_OR_RETURN(const std::vector<FileSetMember> files,
+                   RunWithHangDetector(detector, [&] { return engine_.ListStagedFiles(id); }));
   for (const FileSetMember& file : files) {
     if (is_stopping_) return MakeError(StatusCode::kQueryCanceled, "verification was cancelled");
-    RETURN_IF_ERROR(FileVerifier(file_system_, engine_path_, file).VerifyRemainingBlocks());
+    FileVerifier verifier(file_system_, engine_path_, file);
+    for (bool is_complete = false; !is_complete;) {
+      const HangDetector::OperationScope operation(detector);
+      ASSIGN_OR_RETURN(is_complete, verifier.VerifyNextBlock(kVerificationReadSizeBytes));
+    }
   }
   const std::lock_guard lock(mutex_);
   if (staged_ids_.contains(id)) verification_times_[id] = clock_.GetMonotonicTime();

@@ -45,6 +45,7 @@ std::atomic<bool> is_page_cache_inaccessible = false;
 
 // Runs `change` unless the latch is set, and reports success in any case.
 IOStatus RunMasked(ErrorLatch& latch, absl::FunctionRef<IOStatus()> change) {
+  const HangDetector::OperationScope operation(GetEngineWriteHangDetector());
   if (!latch.HasError()) std::ignore = latch.Update(ConvertStatus(change()));
   return IOStatus::OK();
 }
@@ -280,6 +281,7 @@ class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
   IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
                            std::unique_ptr<rocksdb::FSWritableFile>* file,
                            IODebugContext* debug) override {
+    const HangDetector::OperationScope operation(GetEngineWriteHangDetector());
     IOStatus status =
         RunUnlessLatched([&] { return target()->NewWritableFile(path, options, file, debug); });
     if (status.ok()) *file = std::make_unique<GuardedWritableFile>(std::move(*file), path, latch_);

@@ -8,6 +8,7 @@
 #include <map>
 
 #include "base/file_system.h"
+#include "base/hang_detector.h"
 #include "engine/engine_common.h"
 #include "engine/rocks/conversions.h"
 #include "engine/rocks/file_checksums.h"
@@ -124,8 +125,12 @@ class RocksStagingWriter final : public StagingWriter {
   Status Finish() override {
     RETURN_IF_ERROR(latch_.Update(tables_.Finish()));
     FileSystem& file_system = GetPosixFileSystem();
-    RETURN_IF_ERROR(file_system.SyncDirectory(temporary_path_));
-    RETURN_IF_ERROR(file_system.Rename(temporary_path_, path_));
+    HangDetector& detector = GetEngineWriteHangDetector();
+    RETURN_IF_ERROR(
+        RunWithHangDetector(detector, [&] { return file_system.SyncDirectory(temporary_path_); }));
+    RETURN_IF_ERROR(
+        RunWithHangDetector(detector, [&] { return file_system.Rename(temporary_path_, path_); }));
+    const HangDetector::OperationScope operation(detector);  // Two syncs, like a log write.
     return WriteFileSet(file_system, path_ + std::string(kRecordSuffix),
                         {id_, tables_.GetFinishedFiles()});
   }
@@ -190,6 +195,7 @@ Result<std::unique_ptr<StagingWriter>> StagingArea::CreateWriter(StagingId id) {
   RETURN_IF_ERROR(GetPosixFileSystem().CreateDirectory(directory_));
   RETURN_IF_ERROR(Discard(id));
   const std::string temporary_path = GetPath(id).append(kTemporarySuffix);
+  const HangDetector::OperationScope operation(GetEngineWriteHangDetector());
   RETURN_IF_ERROR(GetPosixFileSystem().CreateDirectory(temporary_path));
   return std::make_unique<RocksStagingWriter>(id, temporary_path, GetPath(id), options_, latch_);
 }
@@ -231,8 +237,11 @@ Status StagingArea::Discard(StagingId id) {
   ASSIGN_OR_RETURN(const bool exists, file_system.HasPath(GetPath(id)));
   if (!exists) return MakeOkStatus();
   const std::string temporary_path = GetPath(id).append(".discard").append(kTemporarySuffix);
-  RETURN_IF_ERROR(file_system.Rename(GetPath(id), temporary_path));
-  RETURN_IF_ERROR(file_system.SyncDirectory(directory_));
+  {
+    const HangDetector::OperationScope operation(GetEngineWriteHangDetector());
+    RETURN_IF_ERROR(file_system.Rename(GetPath(id), temporary_path));
+    RETURN_IF_ERROR(file_system.SyncDirectory(directory_));
+  }
   return file_system.Remove(temporary_path);
 }
 
