@@ -16,8 +16,21 @@ bound of key writes for every keyspace of its shard. The check therefore cannot 
 
 ## Fix
 
-None: the bug is open.
+A set of compact locks records the keyspaces in which it can have changed the key of an existing row, and its release raises only their bounds. An
+insertion at a key that is known to be absent raises none, as in a small commit.
+
+One form is open. A compact lock does not distinguish a deletion from a key update, and keyspaces share seven bounds, so a large write that deletes rows or
+changes keys can still fail the check of another row. So can a large prepared transaction after a failover, because its restored locks have no keys.
+A retry succeeds.
+
+## Failed attempts
+
+None.
+
+## Cost
+
+One more hash lookup for each compacted lock.
 
 ## Tests
 
-`record/large_write_fails_foreign_key_check`.
+`record/large_write_fails_foreign_key_check` and `record/large_write_key_changes`. `record/large_deletion_fails_foreign_key_check` shows the open form.

@@ -99,9 +99,6 @@ void RowCache::RetireEntry(RowEntry& entry, LogIndex published_index, size_t cap
 void RowCache::InvalidateEntries(uint64_t compact_lock, LogIndex index) {
   const bool is_key_write =
       (compact_lock & kCompactModeMask) == kCompactModeMask;  // A write under kUpdate.
-  if (is_key_write) {
-    for (LogIndex& bound : key_write_bounds_) bound = std::max(bound, index);
-  }
   // Another key with this hash has no later version, because the compact lock covers it too,
   // unless it was reserved before.
   const auto invalidate_entry = [&](RowEntry& entry) {
@@ -124,6 +121,13 @@ void RowCache::RaiseWriteBounds(LogIndex index) {
   for (LogIndex& bound : write_bounds_) bound = std::max(bound, index);
 }
 
+void RowCache::RaiseKeyWriteBounds(KeyspaceFilter keyspaces, LogIndex index) {
+  for (size_t bound_index = 0; bound_index < kBoundCount; ++bound_index) {
+    LogIndex& bound = key_write_bounds_[bound_index];
+    if (keyspaces[bound_index]) bound = std::max(bound, index);
+  }
+}
+
 void RowCache::EraseUnlockedEntries() {
   for (size_t index = 0; index < table_.GetSlotCount(); ++index) {
     while (table_.GetEntry(index) && !table_.GetEntry(index)->lock) EraseEntry(index);
@@ -143,8 +147,8 @@ size_t RowCache::FindSlot(const RowEntry& entry) const {
                          [&](const RowEntry& other) { return &other == &entry; });
 }
 
-size_t RowCache::GetBoundIndex(std::string_view key) const {
-  return ToInteger(GetKeyspace(key)) % write_bounds_.size();
+size_t RowCache::GetBoundIndex(std::string_view key) {
+  return ToInteger(GetKeyspace(key)) % kBoundCount;
 }
 
 LogIndex& RowCache::GetWriteBound(std::string_view key) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bitset>
 #include <cstdint>
 #include <deque>
 #include <string_view>
@@ -60,6 +61,11 @@ struct RowEntry {
 class RowCache {
  public:
   static constexpr int kEvictionSlotCount = 64;
+  static constexpr size_t kBoundCount = 7;
+  // A superset of some keyspaces, indexed by GetBoundIndex.
+  using KeyspaceFilter = std::bitset<kBoundCount>;
+
+  static size_t GetBoundIndex(std::string_view key);
 
   RowCache() = default;
   RowCache(const RowCache&) = delete;
@@ -80,6 +86,8 @@ class RowCache {
   void InvalidateEntries(uint64_t compact_lock, LogIndex index);
   // Records that keys without an entry can have been written as late as `index`.
   void RaiseWriteBounds(LogIndex index);
+  // The same for RowVersion::key_write_index, in `keyspaces` only.
+  void RaiseKeyWriteBounds(KeyspaceFilter keyspaces, LogIndex index);
   // If `key` has no entry, it was not written after this index.
   LogIndex& GetWriteBound(std::string_view key);
   void EraseUnlockedEntries();
@@ -89,7 +97,6 @@ class RowCache {
   size_t GetSizeBytes() const { return size_bytes_ + table_.GetSizeBytes(); }
 
  private:
-  size_t GetBoundIndex(std::string_view key) const;
   size_t FindSlot(const RowEntry& entry) const;
   void VisitEntries(const auto& visit) const;
   void EraseEntry(size_t slot_index);
@@ -105,7 +112,7 @@ class RowCache {
   size_t clock_slot_index_ = 0;
   std::deque<TransientEntry> transient_entries_;
   // By keyspace: no key without an entry was written after this index.
-  std::array<LogIndex, 7> write_bounds_{};
+  std::array<LogIndex, kBoundCount> write_bounds_{};
   decltype(write_bounds_) key_write_bounds_{};  // The same for RowVersion::key_write_index.
 };
 

@@ -100,6 +100,8 @@ struct CompactLockSet {
   absl::flat_hash_set<uint64_t, Hash, Equal> locks;
   // The keys of the advisory locks that are or were in `locks`.
   absl::flat_hash_set<std::string> advisory_keys;
+  // The keyspaces in which `locks` can cover a write of an existing row under kUpdate.
+  RowCache::KeyspaceFilter key_write_keyspaces;
 };
 
 class alignas(64) RowShard {

@@ -29,17 +29,28 @@ bool HasWriteMode(uint64_t compact_lock) {
   return (1U << (compact_lock & CompactLockSet::kStrengthMask) & kWriteModes) != 0;
 }
 
-void InsertCompactLock(std::vector<CompactLockSet>& sets, const LockOwner& owner,
-                       uint64_t compact_lock) {
-  auto set = FindCompactSet(sets, owner);
-  if (set == sets.end()) set = sets.insert(set, {.owner = &owner});
-  const auto [existing, is_new] = set->locks.insert(compact_lock);
+void MergeCompactLock(CompactLockSet& set, uint64_t compact_lock) {
+  const auto [existing, is_new] = set.locks.insert(compact_lock);
   if (is_new) return;
   const uint64_t strength = std::max(*existing & CompactLockSet::kStrengthMask,
                                      compact_lock & CompactLockSet::kStrengthMask);
   compact_lock = ((compact_lock | *existing) & ~CompactLockSet::kStrengthMask) | strength;
-  set->locks.erase(existing);
-  set->locks.insert(compact_lock);
+  set.locks.erase(existing);
+  set.locks.insert(compact_lock);
+}
+
+// `entry` is that of the locked key, or nullptr if only the hash is known.
+void InsertCompactLock(std::vector<CompactLockSet>& sets, const LockOwner& owner,
+                       uint64_t compact_lock, const RowEntry* entry = nullptr) {
+  auto set = FindCompactSet(sets, owner);
+  if (set == sets.end()) set = sets.insert(set, {.owner = &owner});
+  MergeCompactLock(*set, compact_lock);
+  if (set->GetModes(compact_lock) != (ToModeSet(RowLockMode::kUpdate) | kWriterFlag)) return;
+  if (entry == nullptr) {
+    set->key_write_keyspaces.set();
+  } else if (entry->version.presence != RowPresence::kAbsent) {
+    set->key_write_keyspaces.set(RowCache::GetBoundIndex(entry->GetKey()));
+  }
 }
 
 }  // namespace
@@ -59,7 +70,7 @@ void RowTable::CompactLocks(LockOwner& owner) {
       RowShard& shard = GetShard(lock->hash);
       const ShardGuard guard(shard);
       InsertCompactLock(shard.compact_sets, owner,
-                        MakeCompactLock(lock->hash, lock->holders.GetModes(owner)));
+                        MakeCompactLock(lock->hash, lock->holders.GetModes(owner)), lock->entry);
       if (const std::string_view key = lock->entry->GetKey(); IsAdvisoryKey(key))
         FindCompactSet(shard.compact_sets, owner)->advisory_keys.emplace(key);
       // A bulk operation must not displace the rows that other transactions use.
@@ -128,6 +139,7 @@ void RowTable::ReleaseCompactLocks(LockOwner& owner, std::optional<LogIndex> wri
       CHECK(*written_index <= shard.publications->GetPublishedIndex(),
             "compact locks end before entry {} is published", *written_index);
       shard.cache.RaiseWriteBounds(*written_index);
+      shard.cache.RaiseKeyWriteBounds(set->key_write_keyspaces, *written_index);
       for (const uint64_t compact_lock : set->locks) {
         if (!HasWriteMode(compact_lock)) continue;
         shard.cache.InvalidateEntries(compact_lock, *written_index);
