@@ -14,7 +14,7 @@ With `EXECUTE 'SELECT a.f($1) AS f'` in an index's function, replacing `b.f` fai
 
 ## Fix
 
-None. The bug is open.
+A final name that follows `AS` is not a call.
 
 ## Failed attempts
 
@@ -26,4 +26,4 @@ None.
 
 ## Tests
 
-`equivalence/alias_in_dynamic_statement_blocks_replacement` (open).
+`equivalence/alias_in_dynamic_statement_blocks_replacement`.

@@ -14,7 +14,7 @@ If the callee of an index function has a namesake, a transaction that truncates 
 
 ## Fix
 
-None; the bug is open.
+If all partitions are empty, `WaitForEmptyPartitions` waits for them before the statement locks the default partition. It keeps no lock.
 
 ## Failed attempts
 
@@ -22,8 +22,8 @@ None.
 
 ## Cost
 
-None.
+A transaction that locks a sibling after that wait can still get 40P01.
 
 ## Tests
 
-`regressions/attach_deadlocks_with_empty_sibling` (open).
+`regressions/attach_deadlocks_with_empty_sibling`.

@@ -27,8 +27,8 @@ new overloads, renamed schemas and replaced views, as an independent model teste
 
 ## Cost
 
-That 40001 can occur at READ COMMITTED, also after a `REINDEX` beside the change of an unrelated function, view, type or schema:
-`schema/partition_read_fails_after_unrelated_replacement`, marked `open`.
+That 40001 can occur at READ COMMITTED, also after a `REINDEX` beside the change of an unrelated view, type or schema. A function that the bodies do not name
+no longer counts (`schema/partition_read_fails_after_unrelated_replacement`), unless they have dynamic SQL, a default, a quoted name, a handler, a relation or a user-defined type.
 
 ## Tests
 

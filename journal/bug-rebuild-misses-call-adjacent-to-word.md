@@ -14,7 +14,8 @@ A unique index admits a duplicate if its function executes `%sadd_fee($1)`, `\x2
 
 ## Fix
 
-None. The bug is open.
+Both also search the text with numeric escapes decoded and `format` specifiers replaced by a separator. An opening quote is a separator too.
+A substring match was rejected without being built: it would rebuild unrelated indexes with the path of the session.
 
 ## Failed attempts
 
@@ -26,4 +27,4 @@ None.
 
 ## Tests
 
-`schema/rebuild_misses_call_adjacent_to_word` (open).
+`schema/rebuild_misses_call_adjacent_to_word`.

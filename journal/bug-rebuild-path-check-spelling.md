@@ -26,8 +26,9 @@ a call with a comment before its arguments, and the regular expressions misread 
 
 ## Cost
 
-Tenants with equal unqualified helpers still get 55000, which 0.2.0 did not give:
-`schema/tenant_migration_is_refused`, marked `open`. The refusal stays, because the rebuild can corrupt the other tenant's index.
+Tenants with equal unqualified helpers got 55000, which 0.2.0 did not give (`schema/tenant_migration_is_refused`). `IsRoutineOfOtherTenant` now leaves the other tenant's index
+unchanged, as PostgreSQL does, if both schemas have the table, the index's functions and the replaced function, and no callee leads to the replaced one's schema
+(`schema/tenant_replacement_skips_only_unrelated_index`). This assumes that a tenant's writers do not search another tenant's schema first. A replacement in `public` is still refused.
 
 ## Tests
 

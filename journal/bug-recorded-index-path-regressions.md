@@ -33,8 +33,8 @@ Each caused regressions from release 0.2.0, which the next one tried to repair:
 
 ## Cost
 
-Three bugs of release 0.2.0 are open again: `schema/replaced_function_corrupts_index_of_other_schema`, whose first two cases are now refused,
-`schema/rewrite_with_shorter_path_corrupts_index`, and `schema/concurrent_replacements_leave_index_stale`, because a build no longer locks indirect callees. Speed was not measured.
+Two bugs of release 0.2.0 are open again: `schema/replaced_function_corrupts_index_of_other_schema`, whose first two cases are now refused,
+and `schema/rewrite_with_shorter_path_corrupts_index`. A third has [another fix](bug-concurrent-replacements-leave-index-stale.md). Speed was not measured.
 
 ## Tests
 

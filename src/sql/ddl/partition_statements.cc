@@ -186,6 +186,7 @@ Status AttachTable(SchemaEditor& editor, const Table& parent, const Table& table
     ASSIGN_OR_RETURN(const bool has_short_row, HasShortRow(table, editor.GetEnvironment()));
     if (has_short_row) RETURN_IF_ERROR(partition.Rewrite(table));
   }
+  RETURN_IF_ERROR(WaitForEmptyPartitions(editor, parent, partition.GetTable()));
   RETURN_IF_ERROR(AddPartition(editor, parent, partition.GetTable(), bound, /*is_new=*/false));
   const Table attached = partition.GetTable();
   for (const Index& index : attached.indexes) {

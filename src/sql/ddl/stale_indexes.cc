@@ -1,7 +1,10 @@
 #include "sql/ddl/stale_indexes.h"
 
 #include <absl/hash/hash.h>
+#include <absl/strings/ascii.h>
 #include <re2/re2.h>
+
+#include <ranges>
 
 #include "base/fiber.h"
 #include "sql/analyzer/write_rules.h"
@@ -16,25 +19,76 @@
 namespace tallydb::sql {
 namespace {
 
-// In a literal, an escape sequence such as \n separates two names.
-std::string ReplaceWhitespaceEscapes(std::string text) {
-  static const RE2 kWhitespaceEscape(R"(\\[fnrt])");
-  RE2::GlobalReplace(&text, kWhitespaceEscape, "\n");
-  return text;
+// Returns `text` as dynamic SQL can see it. A whitespace escape such as \n, or a specifier of
+// format(), separates two names. A numeric escape of an ASCII character becomes that character.
+std::string DecodeEscapes(std::string text) {
+  static const RE2 kSeparator(R"(\\[fnrt]|(?i)%[-*$\d]*[sil])");
+  static const RE2 kNumericEscape(
+      R"((?is)(.*?)\\(?:(?:x|u000000|u00|\+0000|00)([0-7][0-9a-f])|x([9acd])|([0-7]{1,3})))");
+  RE2::GlobalReplace(&text, kSeparator, "\n");
+  std::string decoded;
+  re2::StringPiece suffix(text);
+  for (std::string prefix, hex_digits, hex_digit, octal_digits;
+       RE2::Consume(&suffix, kNumericEscape, &prefix, &hex_digits, &hex_digit, &octal_digits);) {
+    const int code = std::stoi(hex_digits.append(hex_digit).append(octal_digits), nullptr,
+                               octal_digits.empty() ? 16 : 8);
+    decoded.append(prefix).push_back(absl::ascii_tolower(code));
+  }
+  return decoded.append(suffix.data(), suffix.size());
+}
+
+// Returns the lowercase body, as written and decoded, for ContainsIdentifier.
+std::string NormalizeBody(const Routine& routine) {
+  const std::string body = ' ' + ConvertToLowercase(routine.body) + ' ';
+  return body.find_first_of("\\%") == std::string::npos ? body : body + DecodeEscapes(body);
+}
+
+bool HasCallInDefault(const Routine& caller, const Routine& callee) {
+  return std::ranges::any_of(caller.parameters, [&](const RoutineParameter& parameter) {
+    return std::ranges::count(ListBoundReferences(parameter.default_expression), callee.id) != 0;
+  });
 }
 
 // A body resolves its calls when it runs, so any body that has the name can be a caller.
-bool CanCallRoutine(const Catalog& catalog, const Routine& caller, const Routine& callee) {
-  const auto calls_in_default = [&](const RoutineParameter& parameter) {
-    return std::ranges::count(ListBoundReferences(parameter.default_expression), callee.id) != 0;
-  };
-  if (std::ranges::any_of(caller.parameters, calls_in_default)) return true;
-  const std::string body = ' ' + ConvertToLowercase(caller.body) + ' ';
+// `body` is NormalizeBody(caller).
+bool CanCallRoutine(const Catalog& catalog, const Routine& caller, std::string_view body,
+                    const Routine& callee) {
   // Only a qualified name selects a temporary function.
-  if (catalog.IsTemporarySchema(callee.schema_id) && body.find("pg_temp") == std::string::npos)
-    return false;
-  const std::string name = ConvertToLowercase(callee.name);
-  return ContainsIdentifier(body, name) || ContainsIdentifier(ReplaceWhitespaceEscapes(body), name);
+  return HasCallInDefault(caller, callee) ||
+         (ContainsIdentifier(body, ConvertToLowercase(callee.name)) &&
+          (!catalog.IsTemporarySchema(callee.schema_id) ||
+           body.find("pg_temp") != std::string::npos));
+}
+
+bool ContainsSchemaName(const Catalog& catalog, std::string_view body, ObjectId schema_id) {
+  const Schema* schema = catalog.FindSchema(schema_id);
+  return schema != nullptr && ContainsIdentifier(body, ConvertToLowercase(schema->name));
+}
+
+// Appends to `routines` what the immutable ones can call, directly or not, in the schemas that
+// `path` or one of them names. Omits the schemas that the role of `path` cannot use.
+std::vector<const Routine*> ListReachableRoutines(const Catalog& catalog, const SearchPath& path,
+                                                  std::vector<const Routine*> routines) {
+  std::string definitions;
+  for (size_t i = 0; i < routines.size(); ++i) {
+    const Routine& caller = *routines[i];
+    if (caller.volatility != Volatility::kImmutable) continue;
+    const std::string body = NormalizeBody(caller);
+    definitions += body;
+    for (const auto& [name, value] : caller.settings)
+      definitions += ConvertToLowercase(value) + ' ';
+    for (const auto& [id, callee] : catalog.GetRoutines()) {
+      if (CanCallRoutine(catalog, caller, body, *callee) &&
+          std::ranges::count(routines, &*callee) == 0 &&
+          !std::ranges::binary_search(path.denied_schema_ids, callee->schema_id) &&
+          (std::ranges::count(path.schema_ids, callee->schema_id) != 0 ||
+           HasCallInDefault(caller, *callee) ||
+           ContainsSchemaName(catalog, definitions, callee->schema_id)))
+        routines.push_back(&*callee);
+    }
+    YieldIfTimeSliceExpired();
+  }
+  return routines;
 }
 
 // Returns the replaced routines and their immutable callers. Waits for the transactions that build
@@ -53,7 +107,8 @@ Result<std::vector<ObjectId>> LockAffectedRoutines(SchemaEditor& editor) {
     const Routine* callee = catalog.FindRoutine(routine_ids[i]);
     for (const auto& [id, caller] : catalog.GetRoutines()) {
       if (callee != nullptr && caller->volatility == Volatility::kImmutable &&
-          std::ranges::count(routine_ids, id) == 0 && CanCallRoutine(catalog, *caller, *callee))
+          std::ranges::count(routine_ids, id) == 0 &&
+          CanCallRoutine(catalog, *caller, NormalizeBody(*caller), *callee))
         routine_ids.push_back(id);
     }
   }
@@ -62,11 +117,12 @@ Result<std::vector<ObjectId>> LockAffectedRoutines(SchemaEditor& editor) {
 
 // `literal` has its quotes. It can be a dynamic statement, or a part of one: the arguments
 // can follow in another literal, or replace a specifier of format().
-bool CanLiteralCallFunction(std::string_view literal, const std::string& name) {
-  const RE2 call(
-      fmt::format(R"((?is)[^\w."]"?{0}"?(\s|/\*.*?\*/|--[^\n]*)*[('$%\\])", RE2::QuoteMeta(name)));
-  return RE2::PartialMatch(literal, call) ||
-         RE2::PartialMatch(ReplaceWhitespaceEscapes(std::string(literal)), call);
+bool CanLiteralCallFunction(std::string literal, const std::string& name) {
+  static const RE2 kFinalAlias(R"((?i)\bas +"?\w+"?\s*('|\$\w*\$)$)");
+  RE2::Replace(&literal, kFinalAlias, "");
+  const RE2 call(fmt::format(R"((?is)([^\w."]|[^."]"){0}"?(\s|/\*.*?\*/|--[^\n]*)*[('$%\\])",
+                             RE2::QuoteMeta(name)));
+  return RE2::PartialMatch(literal, call) || RE2::PartialMatch(DecodeEscapes(literal), call);
 }
 
 bool HasUnqualifiedCall(const Routine& caller, const std::string& callee_name) {
@@ -87,8 +143,7 @@ bool HasUnqualifiedCall(const Routine& caller, const std::string& callee_name) {
     has_call_in_literal |=
         (token.kind == plpgsql::TokenKind::kString || has_unicode_prefix) &&
         CanLiteralCallFunction(
-            std::string_view(caller.body)
-                .substr(token.begin_offset, token.end_offset - token.begin_offset),
+            caller.body.substr(token.begin_offset, token.end_offset - token.begin_offset),
             callee_name);
   }
   return has_dynamic_statement && has_call_in_literal;
@@ -113,10 +168,11 @@ Status CheckPathHasTableCallees(const SchemaEditor& editor, const Table& table, 
   for (size_t i = 0; i < callers.size(); ++i) {
     const Routine& caller = *callers[i];
     if (HasPathSetting(caller)) continue;
+    const std::string body = NormalizeBody(caller);
     std::set<std::string_view> external_names;
     for (const ObjectId id : affected_ids) {
       const Routine* callee = catalog.FindRoutine(id);
-      if (callee == nullptr || !CanCallRoutine(catalog, caller, *callee)) continue;
+      if (callee == nullptr || !CanCallRoutine(catalog, caller, body, *callee)) continue;
       if (callee->schema_id != table.schema_id) external_names.insert(callee->name);
       if ((callee->schema_id == table.schema_id || callee->schema_id == caller.schema_id) &&
           std::ranges::count(callers, callee) == 0)
@@ -126,7 +182,8 @@ Status CheckPathHasTableCallees(const SchemaEditor& editor, const Table& table, 
       if (callee->schema_id != table.schema_id || id == caller.id ||
           (is_owner && !external_names.contains(callee->name)) ||
           !FindBuiltinFunctions(callee->name).empty() ||
-          !CanCallRoutine(catalog, caller, *callee) || !HasUnqualifiedCall(caller, callee->name))
+          !CanCallRoutine(catalog, caller, body, *callee) ||
+          !HasUnqualifiedCall(caller, callee->name))
         continue;
       return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                        "cannot rebuild index \"{}\": function \"{}\" can call \"{}\" of schema "
@@ -141,6 +198,45 @@ Status CheckPathHasTableCallees(const SchemaEditor& editor, const Table& table, 
   return {};
 }
 
+// True if `routine` is another tenant's copy of a callee of `index`: its schema and that of `table`
+// both have the routine, the table and the index's functions, and nothing that the index can call
+// leads to its schema. The default path has public, so that schema is not a tenant's.
+bool IsRoutineOfOtherTenant(const Catalog& catalog, const Routine& routine, const Table& table,
+                            const Index& index) {
+  const auto has_copy = [&](const Routine& original, ObjectId schema_id) {
+    return original.schema_id != schema_id &&
+           std::ranges::count(catalog.FindRoutines(schema_id, original.name),
+                              original.ListInputTypeOids(), &Routine::ListInputTypeOids) != 0;
+  };
+  const Table& root =
+      table.IsPartition() ? *catalog.FindTable(table.partition_bound.parent_id) : table;
+  const auto has_table = [&](ObjectId schema_id) {
+    const Relation relation = catalog.FindRelation(schema_id, root.name);
+    return relation.IsTable() && relation.table->kind == root.kind;
+  };
+  if (routine.schema_id == kPublicSchemaOid || !has_copy(routine, table.schema_id) ||
+      !has_table(routine.schema_id))
+    return false;
+  const auto is_tenant_function = [&](const Routine* caller) {
+    return caller->schema_id == table.schema_id && has_copy(*caller, routine.schema_id);
+  };
+  const auto can_reach_schema = [&](const Routine* caller) {
+    const std::string body = NormalizeBody(*caller);
+    return caller->schema_id == routine.schema_id || HasPathSetting(*caller) ||
+           caller->volatility != Volatility::kImmutable || caller->IsAggregate() ||
+           ContainsSchemaName(catalog, body, routine.schema_id) ||
+           ContainsIdentifier(body, "execute") || ContainsIdentifier(body, "set_config");
+  };
+  const std::vector<const Routine*> callers = ListIndexRoutines(catalog, index);
+  SearchPath tenant_path{.schema_ids = {table.schema_id, kPublicSchemaOid}};
+  for (const auto& [id, schema] : catalog.GetSchemas()) {
+    if (!has_table(id)) tenant_path.schema_ids.push_back(id);
+  }
+  return std::ranges::all_of(callers, is_tenant_function) &&
+         std::ranges::none_of(ListReachableRoutines(catalog, tenant_path, callers),
+                              can_reach_schema);
+}
+
 // Records `name` in `schema_ids_by_name`, which has the schemas of the names of earlier calls.
 bool IsAmbiguousOrOutsidePath(const Catalog& catalog, std::string_view name, ObjectId schema_id,
                               std::map<std::string_view, ObjectId>& schema_ids_by_name) {
@@ -151,8 +247,7 @@ bool IsAmbiguousOrOutsidePath(const Catalog& catalog, std::string_view name, Obj
 // True if `routine` has the unqualified name of a type or relation that is outside the search path,
 // or whose name is also in another schema.
 bool HasPathDependentTypeOrRelation(const Catalog& catalog, const Routine& routine) {
-  std::string body = ' ' + ConvertToLowercase(routine.body) + ' ';
-  body += ReplaceWhitespaceEscapes(body);
+  const std::string body = NormalizeBody(routine);
   std::map<std::string_view, ObjectId> schema_ids_by_name;
   const auto depends_on_path = [&](const std::string& name, ObjectId schema_id) {
     const std::string identifier = ConvertToLowercase(name);
@@ -177,9 +272,10 @@ bool HasPathDependentCall(const Catalog& catalog, const Index& index) {
   for (size_t i = 0; i < callers.size(); ++i) {
     const Routine& caller = *callers[i];
     if (HasPathSetting(caller)) continue;
+    const std::string body = NormalizeBody(caller);
     if (HasPathDependentTypeOrRelation(catalog, caller)) return true;
     for (const auto& [id, callee] : catalog.GetRoutines()) {
-      if (!CanCallRoutine(catalog, caller, *callee)) continue;
+      if (!CanCallRoutine(catalog, caller, body, *callee)) continue;
       if (std::ranges::count(callers, &*callee) == 0) callers.push_back(&*callee);
       if (!HasUnqualifiedCall(caller, callee->name)) continue;
       if (IsAmbiguousOrOutsidePath(catalog, callee->name, callee->schema_id, schema_ids_by_name) ||
@@ -245,11 +341,46 @@ Result<std::vector<StaleIndex>> ListStaleIndexes(SchemaEditor& editor) {
     for (const Index& index : table->indexes) {
       const std::vector<const Routine*> routines = ListIndexRoutines(editor.GetCatalog(), index);
       if (std::ranges::none_of(routines, is_affected)) continue;
-      indexes.push_back(
-          {id, index.id, CheckPathHasTableCallees(editor, *table, index, routines, routine_ids)});
+      Status path_status = CheckPathHasTableCallees(editor, *table, index, routines, routine_ids);
+      const auto is_of_other_tenant = [&](const auto& entry) {
+        return IsRoutineOfOtherTenant(editor.GetCatalog(), *entry.second, *table, index);
+      };
+      if (path_status.IsOk() ||
+          !std::ranges::all_of(editor.GetOriginalRoutines(), is_of_other_tenant))
+        indexes.push_back({id, index.id, std::move(path_status)});
     }
   }
   return indexes;
+}
+
+Status LockIndirectCallees(SchemaEditor& editor, const Table& table, const Index& index) {
+  const Catalog& catalog = editor.GetCatalog();
+  const std::vector<const Routine*> index_routines = ListIndexRoutines(catalog, index);
+  if (index_routines.empty()) return {};
+  // A replacement finds the function of a committed index through its committed calls, and locks
+  // it. A lock on those callees would only add a deadlock.
+  const std::shared_ptr<const Catalog> committed = editor.GetEnvironment().catalog->GetCommitted();
+  std::vector<const Routine*> known_routines;
+  for (const ObjectId table_id : {table.id, table.partition_bound.parent_id}) {
+    const Table* committed_table = committed->FindTable(table_id);
+    if (committed_table == nullptr) continue;
+    for (const Index& committed_index : committed_table->indexes) {
+      for (const Routine* routine : ListIndexRoutines(*committed, committed_index)) {
+        if (std::ranges::count(index_routines, routine->id, &Routine::id) != 0)
+          known_routines.push_back(routine);
+      }
+    }
+  }
+  const SearchPath& path = catalog.GetSearchPath();
+  known_routines = ListReachableRoutines(*committed, path, std::move(known_routines));
+  const std::vector<const Routine*> routines = ListReachableRoutines(catalog, path, index_routines);
+  // A replacement also locks a callee before its callers.
+  for (const Routine* routine :
+       routines | std::views::drop(index_routines.size()) | std::views::reverse) {
+    if (std::ranges::count(known_routines, routine->id, &Routine::id) == 0)
+      RETURN_IF_ERROR(editor.LockObject(routine->id, TableLockMode::kAccessShare));
+  }
+  return {};
 }
 
 Status RebuildStaleIndex(SchemaEditor& editor, const StaleIndex& index) {
@@ -275,6 +406,31 @@ Status CheckPathReproducesEntries(SchemaEditor& editor, const Table& table, cons
       .WithHint(
           "Use the search_path of the table's writers. If the session has it, run REINDEX on the "
           "index first.");
+}
+
+Status WaitForEmptyPartitions(SchemaEditor& editor, const Table& parent, const Table& table) {
+  const Catalog& catalog = editor.GetCatalog();
+  const auto needs_check = [&](const Index& index) {
+    return HasPathDependentCall(catalog, index) &&
+           std::ranges::none_of(table.indexes, [&](const Index& own_index) {
+             return ListIndexRoutines(catalog, own_index) == ListIndexRoutines(catalog, index);
+           });
+  };
+  if (std::ranges::none_of(parent.indexes, needs_check)) return {};
+  ASSIGN_OR_RETURN(const bool has_own_row, HasRows(editor, table));
+  if (!has_own_row) return {};
+  std::vector<ObjectId> partition_ids;
+  for (const Table* partition : catalog.GetPartitions(parent.id).ListAll()) {
+    ASSIGN_OR_RETURN(const bool has_row, HasRows(editor, *partition));
+    if (has_row) return {};
+    partition_ids.push_back(partition->id);
+  }
+  const size_t retained_count = editor.GetStatement().GetTableLockCount();
+  for (const ObjectId id : partition_ids) {
+    RETURN_IF_ERROR(editor.LockObject(id, TableLockMode::kAccessShare));
+    editor.GetStatement().ReleaseUnusedTableLocks(retained_count);
+  }
+  return {};
 }
 
 Status CheckPathReproducesSiblingEntries(SchemaEditor& editor, const Table& partition,

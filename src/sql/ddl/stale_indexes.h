@@ -17,6 +17,10 @@ struct StaleIndex {
 // Call after the last change of a statement.
 Result<std::vector<StaleIndex>> ListStaleIndexes(SchemaEditor& editor);
 
+// Call before building `index`. A concurrent replacement cannot find a new index or a new call, so
+// this locks the routines that the functions of `index` can call.
+Status LockIndirectCallees(SchemaEditor& editor, const Table& table, const Index& index);
+
 // Uses the search path and the other settings of the session.
 Status RebuildStaleIndex(SchemaEditor& editor, const StaleIndex& index);
 
@@ -27,5 +31,9 @@ Status CheckPathReproducesEntries(SchemaEditor& editor, const Table& table, cons
 // The same for a nonempty sibling of `partition`, whose inherited `index` the session has built.
 Status CheckPathReproducesSiblingEntries(SchemaEditor& editor, const Table& partition,
                                          const Index& index);
+
+// That check waits for the partitions of `parent` if all are empty. Call this before the attachment
+// of `table` locks the default partition, so that the wait blocks no writer. It keeps no lock.
+Status WaitForEmptyPartitions(SchemaEditor& editor, const Table& parent, const Table& table);
 
 }  // namespace tallydb::sql

@@ -11,6 +11,7 @@
 #include "sql/ddl/object_lookup.h"
 #include "sql/ddl/partition_statements.h"
 #include "sql/ddl/policy_statements.h"
+#include "sql/ddl/stale_indexes.h"
 #include "sql/ddl/storage_parameters.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/executor/deferrable_keys.h"
@@ -514,6 +515,7 @@ Status TableEditor::CompleteIndex(Index& index, std::string_view column_names,
   }
   RETURN_IF_ERROR(ResolveOperatorClasses(editor_.GetCatalog(), GetTable(), index));
   // No function may be replaced between the first entry and the commit.
+  RETURN_IF_ERROR(LockIndirectCallees(editor_, GetTable(), index));
   for (const Routine* routine : ListIndexRoutines(editor_.GetCatalog(), index))
     RETURN_IF_ERROR(editor_.LockObject(routine->id, TableLockMode::kAccessShare));
   if (index.name.empty()) {
