@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/format_version.h"
+#include "transaction/node_context.h"
 #include "transaction/transaction_manager.h"
 
 namespace tallydb::sql {
@@ -19,6 +20,7 @@ constexpr uint64_t kMaximumRangeSize = 1 << 16;
 constexpr Duration kRangeGrowthInterval = std::chrono::seconds(1);
 // A range has at most this fraction of the remaining values.
 constexpr uint64_t kRemainingValueDivisor = 256;
+constexpr Duration kInterruptPollInterval = std::chrono::milliseconds(250);
 
 // Returns `value + step_count * increment`, whose terms can overflow although the sum does not.
 int64_t AddSteps(int64_t value, uint64_t step_count, int64_t increment) {
@@ -40,12 +42,34 @@ Result<Position> DecodePosition(const Sequence& sequence, bool has_row, std::str
   return Position{last_value, is_called};
 }
 
-Status CommitPosition(StatementScope& statement, const Sequence& sequence, Position position) {
+// `waiter` belongs to another connection than `statement`, so its interrupts are polled.
+Status AcquireCounterLock(StatementScope& statement, std::string_view key,
+                          StatementWaiter* waiter) {
+  const Clock& clock = statement.GetConnection().GetNode().clock;
+  while (true) {
+    if (waiter != nullptr) {
+      statement.SetOptions(
+          {.deadline = std::min(waiter->GetOptions().deadline,
+                                clock.GetMonotonicTime() + kInterruptPollInterval)});
+    }
+    const Result<bool> is_granted = statement.AcquireAdvisoryLock(
+        key, /*is_shared=*/false, /*is_session_level=*/true, WaitPolicy::kWait);
+    statement.SetOptions({});
+    if (waiter == nullptr || is_granted.GetStatus().GetCode() != StatusCode::kQueryCanceled)
+      return is_granted.GetStatus();
+    RETURN_IF_ERROR(waiter->CheckInterruptsNow());
+  }
+}
+
+Status CommitPosition(StatementScope& statement, const Sequence& sequence, Position position,
+                      StatementWaiter* waiter = nullptr) {
   std::string value = {kCounterFormatVersion, position.is_called};
   AppendBigEndian(value, position.last_value);
   RETURN_IF_ERROR(statement.Put(MakeCounterKey(sequence.counter_id), value));
   RETURN_IF_ERROR(statement.GetConnection().Commit());
-  return statement.GetConnection().GetReplyBarrier().Wait();
+  ReplyBarrier& barrier = statement.GetConnection().GetReplyBarrier();
+  if (waiter != nullptr) RETURN_IF_ERROR(waiter->WaitForIndex(barrier.GetDependencyIndex()));
+  return barrier.Wait();  // Fails if a later epoch has published that index.
 }
 
 }  // namespace
@@ -64,7 +88,8 @@ Result<bool> LockSystemRow(StatementScope& statement, std::string_view key, std:
 }
 
 Result<int64_t> SequenceAllocator::AllocateValue(TransactionConnection& caller,
-                                                 const Sequence& sequence) {
+                                                 const Sequence& sequence,
+                                                 StatementWaiter* waiter) {
   const Epoch epoch = caller.GetEpoch();
   std::optional<int64_t> value = TakeValue(sequence, epoch);
   if (value) return *value;
@@ -74,13 +99,14 @@ Result<int64_t> SequenceAllocator::AllocateValue(TransactionConnection& caller,
     ASSIGN_OR_RETURN(Range range, PlanRange(sequence, stored_position, epoch));
     value = range.next_value;
     const int64_t last_value = AddSteps(*value, range.remaining_count, sequence.increment);
-    RETURN_IF_ERROR(CommitPosition(statement, sequence, {last_value, true}));
+    RETURN_IF_ERROR(CommitPosition(statement, sequence, {last_value, true}, waiter));
     range.next_value = AddSteps(*value, 1, sequence.increment);
     const std::lock_guard lock(mutex_);
     ranges_[sequence.counter_id] = range;
     return MakeOkStatus();
   };
-  RETURN_IF_ERROR(RunCounterTransaction(caller, sequence, /*is_write=*/true, reserve_range));
+  RETURN_IF_ERROR(
+      RunCounterTransaction(caller, sequence, /*is_write=*/true, reserve_range, waiter));
   return *value;
 }
 
@@ -128,7 +154,7 @@ std::optional<int64_t> SequenceAllocator::TakeValue(const Sequence& sequence, Ep
 
 Status SequenceAllocator::RunCounterTransaction(
     TransactionConnection& caller, const Sequence& sequence, bool is_write,
-    absl::FunctionRef<Status(StatementScope&, Position)> function) {
+    absl::FunctionRef<Status(StatementScope&, Position)> function, StatementWaiter* waiter) {
   TransactionConnection connection(caller.GetManager(), caller.GetManager().AllocateConnectionId());
   if (!connection.BeginTransaction(IsolationLevel::kReadCommitted).IsOk() ||
       !connection.IsOnPrimary() || connection.GetEpoch() != caller.GetEpoch()) {
@@ -138,10 +164,7 @@ Status SequenceAllocator::RunCounterTransaction(
   RETURN_IF_ERROR(statement.Begin({}));
   // The row lock ends when the commit is sequenced; this lock lasts until the range is installed.
   const std::string key = MakeCounterKey(sequence.counter_id);
-  RETURN_IF_ERROR(statement
-                      .AcquireAdvisoryLock(key, /*is_shared=*/false, /*is_session_level=*/true,
-                                           WaitPolicy::kWait)
-                      .GetStatus());
+  RETURN_IF_ERROR(AcquireCounterLock(statement, key, waiter));
   std::string value;
   ASSIGN_OR_RETURN(const bool has_row, is_write ? LockSystemRow(statement, key, value)
                                                 : statement.Get(key, value, ReadScope::kLatest));

@@ -31,7 +31,9 @@ class SequenceAllocator {
     bool is_called = false;
   };
 
-  Result<int64_t> AllocateValue(TransactionConnection& caller, const Sequence& sequence);
+  // A timeout or cancellation of `waiter` ends the wait for a range, which can leave a gap.
+  Result<int64_t> AllocateValue(TransactionConnection& caller, const Sequence& sequence,
+                                StatementWaiter* waiter = nullptr);
   Result<Position> GetPosition(TransactionConnection& caller, const Sequence& sequence);
   Status SetPosition(TransactionConnection& caller, const Sequence& sequence, Position position);
 
@@ -52,7 +54,8 @@ class SequenceAllocator {
   // SEQUENCE can hold.
   Status RunCounterTransaction(
       TransactionConnection& caller, const Sequence& sequence, bool is_write,
-      absl::FunctionRef<Status(StatementScope& statement, Position stored_position)> function);
+      absl::FunctionRef<Status(StatementScope& statement, Position stored_position)> function,
+      StatementWaiter* waiter = nullptr);
   Result<Range> PlanRange(const Sequence& sequence, Position stored_position, Epoch epoch);
 
   std::mutex mutex_;

@@ -321,8 +321,8 @@ Result<int64_t> SessionContext::AdvanceIdentitySequence(Oid sequence_id) {
 Result<int64_t> SessionContext::DrawSequenceValue(Oid sequence_id, PrivilegeSet privileges) {
   RETURN_IF_ERROR(block_.CheckWritable("nextval()"));
   ASSIGN_OR_RETURN(const Sequence* sequence, OpenSequence(sequence_id, privileges));
-  ASSIGN_OR_RETURN(const int64_t value,
-                   node_.sequence_allocator.AllocateValue(transactions_, *sequence));
+  ASSIGN_OR_RETURN(const int64_t value, node_.sequence_allocator.AllocateValue(
+                                            transactions_, *sequence, &GetStatement().GetWaiter()));
   last_sequence_id_ = sequence_id;
   return current_sequence_values_[sequence_id] = value;
 }
