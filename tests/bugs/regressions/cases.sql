@@ -55,3 +55,37 @@ CREATE TABLE refunds AS SELECT 10 AS amount;
 SELECT count(*) FROM payments p FULL JOIN refunds r USING (amount) GROUP BY GROUPING SETS (amount, coalesce(p.amount, r.amount));
 -- expected: SELECT 2 [('1',), ('1',)]
 -- actual: ERROR 0A000
+
+-- case: cursor_repeats_one_time_filter_after_set
+-- evaluator/evaluator.h, UsesCache: after SET, a cursor evaluates a condition without columns for each row. PostgreSQL evaluates it once.
+CREATE TABLE invoices AS SELECT n AS id, 0 AS payment_count FROM generate_series(1, 200) n;
+CREATE PROCEDURE pay_invoices(new_mode text) LANGUAGE plpgsql AS $$ DECLARE due_invoices CURSOR FOR SELECT id FROM invoices WHERE current_setting('app.mode') = 'billing'; BEGIN FOR invoice IN due_invoices LOOP PERFORM set_config('app.mode', new_mode, true); UPDATE invoices SET payment_count = payment_count + 1 WHERE id = invoice.id; END LOOP; END $$;
+SET app.mode = 'billing';
+-- The control: the setting keeps its value.
+CALL pay_invoices('billing');
+UPDATE invoices SET payment_count = 0 WHERE payment_count = 1;
+-- expected: UPDATE 200
+CALL pay_invoices('customer');
+SELECT sum(payment_count) FROM invoices;
+-- expected: SELECT 1 [('200',)]
+-- actual: SELECT 1 [('1',)]
+
+-- case: sorted_cursor_mixes_values_of_setting
+-- evaluator/evaluator.h, UsesCache: after SET, the projection above a sort uses the new value. PostgreSQL computes it before the sort.
+CREATE TABLE payments AS SELECT n AS id, 100 AS amount FROM generate_series(1, 2) n;
+SET app.rate = 1;
+BEGIN;
+DECLARE amounts CURSOR FOR SELECT amount * current_setting('app.rate')::int FROM payments ORDER BY id;
+FETCH 1 FROM amounts;
+SET app.rate = 2;
+FETCH 1 FROM amounts;
+-- expected: FETCH 1 [('100',)]
+-- actual: FETCH 1 [('200',)]
+
+-- case: query_loop_keeps_setting_of_first_row
+-- session/active_statement.cc, Resume: only a portal disables the caches of stable expressions, and the query of a FOR loop has none.
+CREATE TABLE invoices AS SELECT n AS id, 1 AS tenant_id FROM generate_series(1, 200) n;
+SET app.tenant_id = 1;
+DO $$ DECLARE last_product int; BEGIN FOR last_product IN SELECT id * current_setting('app.tenant_id')::int FROM invoices LOOP SET LOCAL app.tenant_id = 2; END LOOP; ASSERT last_product = 400; END $$;
+-- expected: DO
+-- actual: ERROR P0004

@@ -1,0 +1,29 @@
+# A cursor repeats a one-time filter after `SET`
+
+## Found by
+
+An independent model tester (cursors and triggers).
+
+## Symptom
+
+A cursor has a condition on `current_setting` without columns, and its loop changes that setting. The loop updates 1 of 200 rows, without an error. PostgreSQL updates all.
+
+## Cause
+
+`DisableStableCaches` also applies to a condition without columns, which PostgreSQL evaluates once, unless it belongs to a policy.
+
+## Fix
+
+None: the bug is open.
+
+## Failed attempts
+
+None.
+
+## Cost
+
+None.
+
+## Tests
+
+`regressions/cursor_repeats_one_time_filter_after_set`, marked `open`.

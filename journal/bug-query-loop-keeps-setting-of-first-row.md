@@ -1,0 +1,29 @@
+# A `FOR` loop over a query keeps a setting of its first row
+
+## Found by
+
+An independent model tester (cursors and triggers).
+
+## Symptom
+
+After `SET` in the body of the loop, `current_setting` in an expression of the select list returns the earlier value. PostgreSQL returns the new one after the prefetched rows.
+
+## Cause
+
+Only the fetch of a portal calls `ActiveStatement::Resume`, which disables the caches of stable expressions.
+
+## Fix
+
+None: the bug is open.
+
+## Failed attempts
+
+None.
+
+## Cost
+
+None.
+
+## Tests
+
+`regressions/query_loop_keeps_setting_of_first_row`, marked `open`.
