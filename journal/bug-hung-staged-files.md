@@ -19,7 +19,7 @@ and neither `Pipeline::WaitForStaging` nor `LargeCommitQueue::VerifyStagedFiles`
 
 Each read of a verification counts as a read of a table file. Each write or sync of an engine file has a hang detector too, which causes a handover if one
 call exceeds `disk_timeout_ms` while a staging step has lasted as long. That covers the flush that a build waits for. A table file is synced every
-256 KiB, so the duration of one call does not grow with the transaction.
+256 KiB, so the duration of one call does not grow with the transaction. Each rename and removal of a staged file counts as a write.
 
 ## Failed attempts
 
@@ -27,8 +27,8 @@ None.
 
 ## Cost
 
-Two atomic additions for each file operation. The removal of staged files has no detector, because its duration grows with their size.
+Two atomic additions for each file operation.
 
 ## Tests
 
-`record/hung_staged_read_keeps_primary_role` and `record/hung_staged_write_keeps_primary_role`. `record/slow_staging_causes_no_handover` is the opposite case.
+`record/hung_staged_read_keeps_primary_role`, `record/hung_staged_removal_keeps_primary_role` and `record/hung_staged_write_keeps_primary_role`. `record/slow_staging_causes_no_handover` is the opposite case.

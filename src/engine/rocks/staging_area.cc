@@ -104,6 +104,19 @@ class TableSequenceWriter {
   std::vector<FileSetMember> files_;
 };
 
+// Removes `directory` if it exists. Each file is one operation of the hang detector.
+Status RemoveStagedDirectory(const std::string& directory) {
+  FileSystem& file_system = GetPosixFileSystem();
+  const auto remove_path = [&](const std::string& path) {
+    const HangDetector::OperationScope operation(GetEngineWriteHangDetector());
+    return file_system.Remove(path);
+  };
+  if (const auto names = file_system.ListDirectory(directory); names.IsOk()) {
+    for (const std::string& name : *names) RETURN_IF_ERROR(remove_path(JoinPath(directory, name)));
+  }
+  return remove_path(directory);
+}
+
 class RocksStagingWriter final : public StagingWriter {
  public:
   RocksStagingWriter(StagingId id, std::string temporary_path, std::string path,
@@ -114,7 +127,7 @@ class RocksStagingWriter final : public StagingWriter {
         tables_(JoinPath(temporary_path_, "rows-"), options),
         latch_(latch) {}
   // StagingArea::Recover repeats a removal that fails.
-  ~RocksStagingWriter() override { std::ignore = GetPosixFileSystem().Remove(temporary_path_); }
+  ~RocksStagingWriter() override { std::ignore = RemoveStagedDirectory(temporary_path_); }
 
   Status AppendMutations(std::string_view mutation_list) override {
     RETURN_IF_ERROR(validator_.ForEachMutation(
@@ -192,7 +205,9 @@ Status StagingArea::Recover() {
 }
 
 Result<std::unique_ptr<StagingWriter>> StagingArea::CreateWriter(StagingId id) {
-  RETURN_IF_ERROR(GetPosixFileSystem().CreateDirectory(directory_));
+  RETURN_IF_ERROR(RunWithHangDetector(GetEngineWriteHangDetector(), [&] {
+    return GetPosixFileSystem().CreateDirectory(directory_);
+  }));
   RETURN_IF_ERROR(Discard(id));
   const std::string temporary_path = GetPath(id).append(kTemporarySuffix);
   const HangDetector::OperationScope operation(GetEngineWriteHangDetector());
@@ -233,7 +248,9 @@ Result<std::vector<FileSetMember>> StagingArea::ListVerifiedFiles(StagingId id) 
 // The rename comes first, so that a crash cannot leave a part of the files under the final name.
 Status StagingArea::Discard(StagingId id) {
   FileSystem& file_system = GetPosixFileSystem();
-  RETURN_IF_ERROR(file_system.Remove(GetPath(id).append(kRecordSuffix)));
+  RETURN_IF_ERROR(RunWithHangDetector(GetEngineWriteHangDetector(), [&] {
+    return file_system.Remove(GetPath(id).append(kRecordSuffix));
+  }));
   ASSIGN_OR_RETURN(const bool exists, file_system.HasPath(GetPath(id)));
   if (!exists) return MakeOkStatus();
   const std::string temporary_path = GetPath(id).append(".discard").append(kTemporarySuffix);
@@ -242,7 +259,7 @@ Status StagingArea::Discard(StagingId id) {
     RETURN_IF_ERROR(file_system.Rename(GetPath(id), temporary_path));
     RETURN_IF_ERROR(file_system.SyncDirectory(directory_));
   }
-  return file_system.Remove(temporary_path);
+  return RemoveStagedDirectory(temporary_path);
 }
 
 Status StagingArea::Ingest(rocksdb::DB& database, LogIndex index, StagingId id,
