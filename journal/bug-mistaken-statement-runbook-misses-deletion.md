@@ -14,7 +14,7 @@ The pattern contains `TABLE` unchanged. `log dump` prints the name of the partit
 
 ## Fix
 
-The bug is open.
+The runbook also searches for the partitions that `pg_inherits` lists, and escapes the names.
 
 ## Failed attempts
 
