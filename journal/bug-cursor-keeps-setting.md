@@ -14,17 +14,21 @@ A stable expression without columns is computed once for each execution.
 
 ## Fix
 
-A fetch disables the caches of stable expressions if a setting has changed since the cursor was opened.
+None: the bug is open.
 
 ## Failed attempts
 
 A build in which `CacheInvariants` caches only immutable expressions passed the SQL unit tests, but was not tested further or kept: every
 query would evaluate its stable expressions for each row.
 
+A fetch that disabled those caches after a changed setting passed the reproduction. It also [repeated conditions](bug-cursor-repeats-one-time-filter-after-set.md)
+that PostgreSQL evaluates once, so that a loop silently skipped rows, and [changed sorted cursors](bug-sorted-cursor-mixes-values-of-setting.md). It was undone.
+A fix has to evaluate each expression where PostgreSQL's plan does.
+
 ## Cost
 
-Such a cursor evaluates its stable expressions for each row, as PostgreSQL does. A call of a function with a `SET` clause counts as a change.
+None.
 
 ## Tests
 
-`querycheck/cursor_keeps_setting_of_first_fetch`.
+`querycheck/cursor_keeps_setting_of_first_fetch`, marked `open`.

@@ -14,7 +14,7 @@ A cursor has a condition on `current_setting` without columns, and its loop chan
 
 ## Fix
 
-None: the bug is open.
+The change that caused it was undone before any release.
 
 ## Failed attempts
 
@@ -22,8 +22,8 @@ None.
 
 ## Cost
 
-None.
+[A cursor keeps a setting](bug-cursor-keeps-setting.md) again, as in 0.2.0.
 
 ## Tests
 
-`regressions/cursor_repeats_one_time_filter_after_set`, marked `open`.
+`regressions/cursor_repeats_one_time_filter_after_set`.

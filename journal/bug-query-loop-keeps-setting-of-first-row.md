@@ -10,7 +10,7 @@ After `SET` in the body of the loop, `current_setting` in an expression of the s
 
 ## Cause
 
-Only the fetch of a portal calls `ActiveStatement::Resume`, which disables the caches of stable expressions.
+A stable expression without columns is computed once for each execution.
 
 ## Fix
 
@@ -18,7 +18,7 @@ None: the bug is open.
 
 ## Failed attempts
 
-None.
+Those for [cursors](bug-cursor-keeps-setting.md), which have the same cause.
 
 ## Cost
 

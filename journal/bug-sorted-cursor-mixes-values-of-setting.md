@@ -14,7 +14,7 @@ After `SET` between two fetches, the select list of a sorted cursor uses the new
 
 ## Fix
 
-None: the bug is open.
+The change that caused it was undone before any release.
 
 ## Failed attempts
 
@@ -22,8 +22,8 @@ None.
 
 ## Cost
 
-None.
+[A cursor keeps a setting](bug-cursor-keeps-setting.md) again, as in 0.2.0.
 
 ## Tests
 
-`regressions/sorted_cursor_mixes_values_of_setting`, marked `open`.
+`regressions/sorted_cursor_mixes_values_of_setting`.

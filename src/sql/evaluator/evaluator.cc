@@ -79,7 +79,6 @@ Status Evaluator::RunRoutineCall(absl::FunctionRef<Status(RoutineCaller&)> call)
 
 void Evaluator::End() {
   for (Cache& cache : caches_) cache = {};
-  caches_stable_values_ = true;
   execution_arena_.Reset();
 }
 
@@ -244,7 +243,7 @@ Status Evaluator::CompareWithElements(const Expression& expression, const Value&
   result = {};
   if (array.IsNull()) return {};
   const Expression& array_expression = *expression.arguments[1];
-  if (UsesCache(array_expression) && !left.IsNull() && !ContainsRecord(left) &&
+  if (array_expression.kind == ExpressionKind::kCached && !left.IsNull() && !ContainsRecord(left) &&
       expression.comparison == (is_any ? Comparison::kEqual : Comparison::kNotEqual) &&
       array.GetBytes().size() >= kMinimumSearchedSizeBytes) {
     result = SearchCachedArray(caches_[array_expression.index], left, is_any);
@@ -340,7 +339,6 @@ Status Evaluator::EvaluateLet(const Expression& expression, Value& result) {
 }
 
 Status Evaluator::EvaluateCached(const Expression& expression, Value& result) {
-  if (!UsesCache(expression)) return Evaluate(*expression.arguments[0], result);
   std::optional<Value>& cached = caches_[expression.index].value;
   if (!cached) {
     RETURN_IF_ERROR(Evaluate(*expression.arguments[0], result));

@@ -29,8 +29,6 @@ class Evaluator {
   // Starts an execution. Results go to context.arena until SetArena is called.
   void Begin(const EvaluationContext& context, std::span<const Value> parameters);
   void End();
-  // Until End, a kCached expression that is not immutable is computed at each evaluation.
-  void DisableStableCaches() { caches_stable_values_ = false; }
 
   EvaluationContext& GetContext() { return context_; }
   // A literal that analysis has not converted is read with the settings of Begin, however late it
@@ -103,10 +101,6 @@ class Evaluator {
   Status EvaluateChoice(const Expression& expression, Value& result);
   Status EvaluateArray(const Expression& expression, Value& result);
   Status EvaluateLet(const Expression& expression, Value& result);
-  bool UsesCache(const Expression& expression) const {
-    return expression.kind == ExpressionKind::kCached &&
-           (caches_stable_values_ || expression.arguments[0]->volatility == Volatility::kImmutable);
-  }
   Status EvaluateCached(const Expression& expression, Value& result);
   Status CompareWithElements(const Expression& expression, const Value& left, const Value& array,
                              Value& result);
@@ -121,7 +115,6 @@ class Evaluator {
   bool has_side_effects_ = false;
   uint32_t evaluated_node_count_ = 0;
   std::vector<Cache> caches_;
-  bool caches_stable_values_ = true;
   Arena execution_arena_;
   SubqueryRunner* const subquery_runner_;
 };

@@ -72,8 +72,6 @@ class StatementExecution {
   uint64_t GetRowCount() const;
   // Reads the settings and timestamps of the environment's evaluation context again.
   void RefreshSettings();
-  // Stops caching the values of stable expressions, which can depend on a changed setting.
-  void DisableStableCaches();
 
  private:
   class State;

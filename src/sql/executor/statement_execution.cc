@@ -91,7 +91,6 @@ class StatementExecution::State {
     context.styles = source.styles;
     context.statement_timestamp = source.statement_timestamp;
   }
-  void DisableStableCaches() { execution_.GetEvaluator().DisableStableCaches(); }
 
  private:
   enum class Phase : uint8_t {
@@ -271,8 +270,6 @@ Result<bool> StatementExecution::FetchRow() {
 std::span<const Value> StatementExecution::GetRow() const { return state_->GetRow(); }
 
 void StatementExecution::RefreshSettings() { state_->RefreshSettings(); }
-
-void StatementExecution::DisableStableCaches() { state_->DisableStableCaches(); }
 
 uint64_t StatementExecution::GetRowCount() const { return state_->GetRowCount(); }
 

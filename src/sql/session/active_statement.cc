@@ -39,7 +39,6 @@ Status ActiveStatement::Begin(NestedSnapshot snapshot) {
 }
 
 Status ActiveStatement::BeginDetached() {
-  settings_change_count_ = context_.GetSettingsChangeCount();
   // The outer statement must not see a later state than this one.
   if (ActiveStatement* parent = FindParentStatement();
       parent != nullptr && !parent->is_scope_ended_)
@@ -73,8 +72,6 @@ Status ActiveStatement::BeginScope(StatementScope* parent, NestedSnapshot snapsh
 
 Status ActiveStatement::Resume() {
   RefreshSettings();
-  if (execution_ && settings_change_count_ != context_.GetSettingsChangeCount())
-    execution_->DisableStableCaches();
   return context_.GetTransactionCatalog().RefreshForStatement(scope_);
 }
 

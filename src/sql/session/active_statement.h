@@ -96,7 +96,6 @@ class ActiveStatement {
   const CompiledStatement* plan_ = nullptr;
   std::optional<StatementExecution> execution_;
   uint64_t row_count_ = 0;
-  uint64_t settings_change_count_ = 0;  // Of the session, at BeginDetached.
 };
 
 // A statement that is the current one for the lifetime of a local variable.

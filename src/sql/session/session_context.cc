@@ -100,7 +100,6 @@ void SessionContext::ClearExpiredTimeout() {
 }
 
 void SessionContext::ApplyChangedSettings() {
-  ++settings_change_count_;
   const SettingValues& settings = *settings_.Get();
   evaluation_.time_zone = settings.time_zone;
   evaluation_.styles = settings.styles;

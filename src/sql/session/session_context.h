@@ -40,7 +40,6 @@ class SessionContext final : public SessionServices, private SystemState {
   std::span<ActiveStatement* const> GetOpenStatements() const { return open_statements_; }
   TransactionCatalog& GetTransactionCatalog() { return catalog_; }
   SessionSettings& GetSettings() { return settings_; }
-  uint64_t GetSettingsChangeCount() const { return settings_change_count_; }
   TransactionBlock& GetBlock() { return block_; }
   EvaluationContext& GetEvaluationContext() { return evaluation_; }
   const ExecutionEnvironment& GetEnvironment() const {
@@ -240,7 +239,6 @@ class SessionContext final : public SessionServices, private SystemState {
   ObjectId definer_role_id_ = kNoObjectId;
   NameTrust name_trust_;
   TransactionCatalog catalog_;
-  uint64_t settings_change_count_ = 0;
   SessionSettings settings_;
   EvaluationContext evaluation_;
   ExecutionEnvironment environment_;
