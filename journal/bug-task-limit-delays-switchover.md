@@ -6,15 +6,15 @@ An independent model tester.
 
 ## Symptom
 
-With the primary's `pids.max` reached, `promote` timed out after 13 s. The switchover happened when the limit was raised.
+With the primary's `pids.max` reached, `promote` timed out after 13 s. The switchover happened when the limit was raised. `reload` also timed out.
 
 ## Cause
 
-The executor of membership requests started its thread at the first request, which stayed queued until that succeeded.
+The executors of membership and reload requests started their threads at the first request, which stayed queued until that succeeded.
 
 ## Fix
 
-The executors of status and membership requests start their threads with the node. Requests for backups, restore points and scans still wait for a
+The executors of status, membership and backup requests, which include `reload`, start their threads with the node. Requests for restore points and scans still wait for a
 thread. As with any timeout, a request to a paused primary can still take effect later.
 
 ## Failed attempts
@@ -23,7 +23,7 @@ None.
 
 ## Cost
 
-Up to two more idle threads per node.
+Up to three more idle threads per node.
 
 ## Tests
 

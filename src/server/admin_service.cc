@@ -107,6 +107,7 @@ AdminService::AdminService(Transport& transport, const NodeComponents& node,
   // Starts the threads. At a task limit, a request would otherwise stay queued beyond its timeout.
   status_executor_->Post([] {});
   membership_executor_->Post([] {});
+  backup_executor_->Post([] {});
   CommitNode& commit_node = node.commit_node;
   // A joining node takes a peer with a status but without this method for one of release 0.1.0.
   Register(kGetGroupSettingsMethod, *backup_executor_, [this](const HostMessage& request) {

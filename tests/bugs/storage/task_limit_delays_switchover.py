@@ -1,4 +1,4 @@
-"""`promote` times out if the primary's control group has reached its task limit, and takes effect when the limit ends.
+"""`reload` and `promote` time out if the primary's control group has reached its task limit, and take effect when the limit ends.
 
 Cause: the executors of AdminService start their thread at the first request, which stays queued until that succeeds.
 --control sets no limit. Needs root and the pids controller.
@@ -18,6 +18,8 @@ try:
         (control_group / "cgroup.procs").write_text(str(group.get_pid(primary_index)))
         if not IS_CONTROL:
             (control_group / "pids.max").write_text("1")
+        result = run_command("reload", "--data-dir", group.get_node_directory(primary_index), check=False)
+        check_equal(f"exit code of reload, stderr={result.stderr!r}", result.returncode, 0)
         result = run_command("promote", "--data-dir", group.get_node_directory(successor_index), check=False)
         (control_group / "pids.max").write_text("max")
         time.sleep(2)
