@@ -27,3 +27,4 @@ None.
 ## Tests
 
 `restores/restore_refuses_stopped_voter_after_archive_change`, and `restores/restore_requires_former_archive_of_stopped_voter` without the former archive.
+`restores/restore_with_archive_option_accepts_stopped_voter` checks the refusal and the recovery with `--archive`.

@@ -2,7 +2,7 @@
 archive before the second one. `restore` refuses the repository, although it has every commit.
 
 Cause: ArchiveSet::CheckVoterArchive (src/backup/archive_set.cc) cannot show that the voter has stayed down.
---control passes --archive.
+--control keeps the voter running.
 """
 from recovery_support import IS_CONTROL, check_equal, exit_with_result, open_group, query_restored_copy
 from restores_support import (COUNT_QUERY, configure_archive, create_tables, insert_payments, take_backup,
@@ -20,12 +20,12 @@ with open_group(3, ["log_archive_interval_ms=100"]) as group:
     insert_payments(group, 50)
     for _ in range(2):  # The second records include the observation of the change.
         wait_for_progress_records(nodes, repository)
-    moved_node.stop_server()
+    if not IS_CONTROL:
+        moved_node.stop_server()
     (group.root / "former_archive").rename(group.root / "unmounted")
     insert_payments(group, 25)
     take_backup(source, repository)
     insert_payments(group, 25)
-    wait_for_progress_records([source, other_node], repository)
-    options = ["--archive", repository] if IS_CONTROL else []
-    check_equal("restored payments", query_restored_copy(group, repository, COUNT_QUERY, *options), [(100,)])
+    wait_for_progress_records(nodes if IS_CONTROL else [source, other_node], repository)
+    check_equal("restored payments", query_restored_copy(group, repository, COUNT_QUERY), [(100,)])
 exit_with_result()
