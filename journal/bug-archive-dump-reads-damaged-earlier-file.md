@@ -15,7 +15,7 @@ with a `numeric` key, and exits with 1. The group has never run an earlier relea
 
 ## Fix
 
-The bug is open.
+The catalog row of a table has the field `preserves_key_text`, which earlier releases ignore and do not store. `EarlierKeyModifiers` reads the earlier log only for a row without it.
 
 ## Failed attempts
 
@@ -23,8 +23,8 @@ None.
 
 ## Cost
 
-None.
+20 bytes per table definition.
 
 ## Tests
 
-`restores/archive_dump_reads_damaged_earlier_file` is open.
+`restores/archive_dump_reads_damaged_earlier_file`.

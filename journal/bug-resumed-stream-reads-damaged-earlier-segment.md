@@ -14,7 +14,7 @@ Since [an earlier fix](bug-stream-from-index-misses-key-change.md), `FindEarlier
 
 ## Fix
 
-Open.
+The stream reads the earlier log [only for a definition of an earlier release](bug-archive-dump-reads-damaged-earlier-file.md).
 
 ## Failed attempts
 
@@ -22,8 +22,8 @@ None was made.
 
 ## Cost
 
-None.
+See that fix.
 
 ## Tests
 
-`restores/resumed_stream_reads_damaged_earlier_segment` is open.
+`restores/resumed_stream_reads_damaged_earlier_segment`.

@@ -1,11 +1,26 @@
 #include "cli/earlier_key_modifiers.h"
 
+#include "sql/catalog/catalog_codec.h"
+
 namespace tallydb::cli {
 namespace {
 
 Status CollectModifiers(const GroupRecord& record, sql::KeyModifiers& modifiers) {
   if (record.type == GroupRecordType::kLargeWriteChunk) return MakeOkStatus();
   return sql::CollectKeyModifiers(record.mutation_list, modifiers);
+}
+
+// Omits the tables for which sql::PreservesKeyText holds.
+Status CollectEarlierReleaseModifiers(const GroupRecord& record, sql::KeyModifiers& modifiers) {
+  if (record.type == GroupRecordType::kLargeWriteChunk) return MakeOkStatus();
+  std::string definitions;
+  for (ByteReader reader(record.mutation_list); const auto mutation = ReadMutation(reader);) {
+    if (mutation->type != MutationType::kPut || GetKeyspace(mutation->key) != kCatalogKeyspace)
+      continue;
+    ASSIGN_OR_RETURN(const bool preserves_key_text, sql::PreservesKeyText(mutation->value));
+    if (!preserves_key_text) AppendMutation(definitions, *mutation);
+  }
+  return sql::CollectKeyModifiers(definitions, modifiers);
 }
 
 }  // namespace
@@ -15,8 +30,9 @@ Status EarlierKeyModifiers::UpdateFormatter(
     absl::FunctionRef<Status(RecordVisitor)> visit_earlier_records, LogFormatter& formatter) {
   sql::KeyModifiers new_modifiers;
   for (const LogEntry& entry : entries) {
-    RETURN_IF_ERROR(VisitRecords(
-        entry, [&](const GroupRecord& record) { return CollectModifiers(record, new_modifiers); }));
+    RETURN_IF_ERROR(VisitRecords(entry, [&](const GroupRecord& record) {
+      return CollectEarlierReleaseModifiers(record, new_modifiers);
+    }));
   }
   std::erase_if(new_modifiers,
                 [](const auto& entry) { return entry.second != sql::kNoTypeModifier; });

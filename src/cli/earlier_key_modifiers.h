@@ -13,8 +13,8 @@ class EarlierKeyModifiers {
  public:
   using RecordVisitor = absl::FunctionRef<Status(const GroupRecord&)>;
 
-  // Call before `formatter` renders `entries`. Calls `visit_earlier_records` only if they define a
-  // key without a modifier, and not again after it has succeeded.
+  // Call before `formatter` renders `entries`. Calls `visit_earlier_records` only if such a release
+  // has defined a key without a modifier in them, and not again after it has succeeded.
   Status UpdateFormatter(std::span<const LogEntry> entries,
                          absl::FunctionRef<Status(RecordVisitor)> visit_earlier_records,
                          LogFormatter& formatter);

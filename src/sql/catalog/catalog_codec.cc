@@ -97,6 +97,9 @@ namespace {
 
 // A row has version 2 only if it has a feature of that version, so that release 0.1.0 refuses it.
 constexpr uint8_t kLatestCatalogFormatVersion = 2;
+constexpr size_t kHeaderSizeBytes = 2;
+// Releases before 0.3.0 ignore this field of a table, and omit it when they store the table.
+constexpr char kPreservesKeyTextField[] = "preserves_key_text";
 
 constexpr char kTemporaryFeature[] = "a temporary object";
 constexpr char kSchemaFeature[] = "a schema other than \"public\"";
@@ -204,15 +207,21 @@ Result<ObjectId> DecodeCatalogKey(std::string_view key) {
 std::string EncodeCatalogObject(const CatalogObject& object) {
   const char version = FindVersion2Feature(object).empty() ? 1 : kLatestCatalogFormatVersion;
   std::string bytes = {version, static_cast<char>(object.index())};
-  std::visit([&](const auto& fields) { nlohmann::json::to_cbor(fields, bytes); }, object);
+  auto fields = std::visit([](const auto& value) -> nlohmann::json { return value; }, object);
+  if (std::holds_alternative<Table>(object)) fields[kPreservesKeyTextField] = true;
+  nlohmann::json::to_cbor(fields, bytes);
   return bytes;
+}
+
+Result<bool> PreservesKeyText(std::string_view bytes) {
+  RETURN_IF_ERROR(DecodeCatalogObject(bytes).GetStatus());
+  return nlohmann::json::from_cbor(bytes.substr(kHeaderSizeBytes)).contains(kPreservesKeyTextField);
 }
 
 Result<bool> HasVersion1Origin(std::string_view database_bytes, GroupFormat format) {
   // Before version 3, the stored field can stem from an abandoned upgrade.
   if (format < GroupFormat::kVersion3) return format == GroupFormat::kVersion1;
   RETURN_IF_ERROR(DecodeCatalogObject(database_bytes).GetStatus());
-  constexpr size_t kHeaderSizeBytes = 2;
   return nlohmann::json::from_cbor(database_bytes.substr(kHeaderSizeBytes))
       .value("has_version1_origin", false);
 }

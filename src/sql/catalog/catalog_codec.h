@@ -27,5 +27,8 @@ std::string EncodeCatalogObject(const CatalogObject& object);
 Result<CatalogObject> DecodeCatalogObject(std::string_view bytes, bool has_version1_origin = false);
 // Returns that argument for a group of `format` whose DatabaseDefinition is `database_bytes`.
 Result<bool> HasVersion1Origin(std::string_view database_bytes, GroupFormat format);
+// Returns whether `bytes` is a table that release 0.3.0 or later has stored. These releases replace
+// the table's keyspace if ChangesStreamKey holds.
+Result<bool> PreservesKeyText(std::string_view bytes);
 
 }  // namespace tallydb::sql
