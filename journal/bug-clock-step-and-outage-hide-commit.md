@@ -20,7 +20,8 @@ An undecided payment is too old in two more cases:
 - A group can have deleted an outcome, and the prepare's time plus its age by uptime is in the future by more than the margin. Its clock was then ahead.
 - The time of its own group's newest deleted outcome, plus the uptime from there to the prepare, precedes a deleted outcome. No later step or outage changes that sum.
 
-One case stays open: the outage is about as long as the step or longer, and the group has deleted no outcome, or last one whose clock was also ahead.
+[A limit on the age of the prepare](bug-slow-clock-and-outage-hide-commit.md) covers every outage below half of the retention. One case stays open: the outage is longer,
+and a clock error equals it to within half of the retention.
 
 ## Failed attempts
 
@@ -34,4 +35,4 @@ An undecided payment is only reported if its group was without a primary for abo
 ## Tests
 
 `payments/clock_step_and_outage_hide_commit`, `payments/clock_step_and_longer_outage_hide_commit` and `payments/reconcile_rolls_back_after_outcomes_expire`.
-`payments/clock_step_before_first_expiry_hides_commit` is open.
+`payments/clock_step_equal_to_outage_hides_commit` is open.

@@ -15,7 +15,7 @@ The newest deleted outcome of a group is from release 0.1.0, and precedes `upgra
 
 ## Fix
 
-The bug is open.
+`minimum_snapshot_times` omits a deleted outcome whose uptime is 0. [The limit on the age of a prepare](bug-slow-clock-and-outage-hide-commit.md) still applies.
 
 ## Failed attempts
 
@@ -23,8 +23,8 @@ None.
 
 ## Cost
 
-None.
+If that outcome is the newest deleted one of its group, [a clock step that equals an outage](bug-clock-step-and-outage-hide-commit.md) of the group is not detected.
 
 ## Tests
 
-`payments/version1_outcome_blocks_reconciliation` is open.
+`payments/version1_outcome_blocks_reconciliation`.

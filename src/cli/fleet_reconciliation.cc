@@ -233,6 +233,15 @@ std::optional<Decision> ChooseDecision(PaymentState state, const ReconciliationO
                                                        : std::nullopt;
 }
 
+// Estimates for how long a prepare's group has had no primary. Each snapshot time is a stored time
+// plus the uptime since then, and lags behind `now` by its group's downtime and clock error. A lag
+// that both have is the interval that a restore has skipped, in which no outcome ages.
+WallTime::duration EstimateDowntime(WallTime prepare_snapshot_time, WallTime deletion_snapshot_time,
+                                    WallTime now) {
+  return std::min(std::chrono::abs(now - prepare_snapshot_time),
+                  std::chrono::abs(deletion_snapshot_time - prepare_snapshot_time));
+}
+
 Status ApplyDecisions(const GroupSpec& group, size_t group_index, const std::string& sql_address,
                       const std::vector<PaymentReport>& payments) {
   std::vector<std::string> statements;
@@ -285,6 +294,8 @@ Result<std::vector<PaymentReport>> ReconcileFleet(const Topology& topology,
   WallTime deletion_bound;
   // The time of each group's newest deleted outcome plus its age, which no later clock step
   // affects.
+  std::vector<WallTime> deletion_snapshot_times;
+  // The same by group index. Omits an outcome of release 0.1.0, which precedes the uptime's start.
   std::vector<std::optional<WallTime>> minimum_snapshot_times(snapshots.size());
   for (size_t index = 0; index < snapshots.size(); ++index) {
     ASSIGN_OR_RETURN(OutcomeExpiryRecord record, ReadOutcomeExpiryRecord(*snapshots[index]));
@@ -301,8 +312,11 @@ Result<std::vector<PaymentReport>> ReconcileFleet(const Topology& topology,
     ASSIGN_OR_RETURN(uptime_ages[index], ReadUptimeAges(*snapshots[index]));
     const GroupUptime deleted_age = uptime_ages[index].minimum_deleted_outcome_age;
     expiry_age = std::min(expiry_age, deleted_age);
-    if (deleted_age != GroupUptime::max())
-      minimum_snapshot_times[index] = record.decision_time_bound + deleted_age;
+    if (deleted_age == GroupUptime::max()) continue;
+    deletion_snapshot_times.push_back(record.decision_time_bound + deleted_age);
+    const std::chrono::seconds group_retention(primaries[index]->report.outcome_retention_seconds);
+    if (record.decision_uptime_bound > ComputeClockMargin(group_retention))
+      minimum_snapshot_times[index] = deletion_snapshot_times.back();
   }
   expiry_bound = std::max(expiry_bound, deletion_bound);
   const auto get_prepare_age = [&](const PaymentBranch& branch) {
@@ -317,15 +331,23 @@ Result<std::vector<PaymentReport>> ReconcileFleet(const Topology& topology,
   const auto precedes_expiry_records = [&](const PaymentBranch& branch) {
     return branch.prepare_format == GroupFormat::kVersion1 || branch.time < record_start_time;
   };
-  // Covers a prepare whose clock was ahead, and whose age by uptime is too low.
-  const WallTime maximum_time = GetSystemWallTime() + ComputeClockMargin(retention);
+  // Invariant: an undecided payment is rolled back only if no deleted outcome can be newer than its
+  // prepares. A deleted outcome is older than `retention` under any clock, so a prepare must be
+  // younger than half of that. The other half is the tolerance for an underestimated downtime.
+  const GroupUptime maximum_undecided_age =  // expiry_age is less after an increase of `retention`.
+      std::min(std::chrono::floor<GroupUptime>(retention / 2), expiry_age);
+  const WallTime now = GetSystemWallTime();
   const auto can_precede_deleted_outcome = [&](const PaymentBranch& branch) {
     const bool has_recorded_deletion = deletion_bound != WallTime();
     if (!has_recorded_deletion && record_start_time == WallTime()) return false;
     // The age of such a prepare counts only from the finalization.
     if (has_recorded_deletion && branch.prepare_format < GroupFormat::kVersion3) return true;
     const GroupUptime age = get_prepare_age(branch).value_or(GroupUptime());
-    if (branch.time + age > maximum_time) return true;
+    if (branch.time + age > now + ComputeClockMargin(retention)) return true;
+    for (const WallTime snapshot_time : deletion_snapshot_times) {
+      const auto downtime = EstimateDowntime(branch.time + age, snapshot_time, now);
+      if (age + downtime > maximum_undecided_age) return true;
+    }
     const std::optional<WallTime>& minimum_time = minimum_snapshot_times[branch.group_index];
     return minimum_time && *minimum_time - age < deletion_bound;
   };

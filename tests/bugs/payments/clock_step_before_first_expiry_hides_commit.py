@@ -1,7 +1,7 @@
 """A group that has never deleted an outcome prepares while its clock is ahead, and is down until the clock has passed
 the prepare's time. `--after-restore` rolls back its branch of an expired commit.
 
-Cause: the groups have the same rows as after a later prepare with a correct clock. --control leaves the clock unchanged.
+Cause: ReconcileFleet does not add the outage to the prepare's age by uptime. --control leaves the clock unchanged.
 """
 from audit_support import exit_with_result
 from clock_step_support import check_reconciliation
