@@ -29,3 +29,4 @@ One more row for each range.
 
 `test_id_rounded_to_a_double_has_no_status`. The reproduction expected `aborted` for the rounded number, which would be wrong for a committed
 payment. It now requires NULL for a changed number, and `aborted` for an unchanged one.
+An independent model tester found that replacement as strict as the original.

@@ -31,3 +31,4 @@ One more history row for each `ADD COLUMN`. Speed: not measured.
 ## Tests
 
 The reproductions, and `tests/change_stream/test_stream_content.py`.
+An independent model tester found the replacement of `backup/stream_delete_key_differs_from_put` acceptable, but narrower than the original: a consumer must read `key`.

@@ -33,3 +33,4 @@ the tolerance. One optional membership field. Speed: not measured.
 ## Tests
 
 The reproductions, `MembershipChangeTest.DroppedVoterRecordsPreventOldDiskTolerance` and `FoundingMembershipNeedsNoVoterRecords`.
+`consensus/finalized_group_loses_old_disk_tolerance`, marked `open`, shows the cost after a finalization.

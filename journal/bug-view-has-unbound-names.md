@@ -27,3 +27,4 @@ A view of release 0.2.0 must be created again.
 ## Tests
 
 The reproduction, `whole_row_definitions.sql` and `test_differential_migrations.py`.
+`upgrade/views_of_previous_release_keep_unbound_names`, marked `open`, shows the views of 0.2.0.

@@ -12,6 +12,7 @@ A seed is the first that detected the planted bug at the time of this review.
 |---|---|---|
 | `seed_replaces_stored_log`, deleted in 4d280a1 | A gap: no check read the log after a seed, and the primary refills it. The product was right | After each recovery, the log must hold every commit that its node has acknowledged. Seed 6 |
 | `seed_keeps_old_durable_point`, deleted in 4d280a1 | A gap: it needs a checkpoint older than the damaged engine, and a second seed then hides it. The product was right | Each opened engine must reach the durable point. That check alone missed it in 1,500 seeds, so a scenario stalls the donors. Seed 208 |
+| No generator combined damage with an old disk | It hid [a bug](bug-log-discard-beside-old-disk.md) | `InjectDamageBesideOldDisk` and two planted bugs. The random schedule still loses one disk at a time, and corrupts logs only with an even number of voters |
 | 414c314 delayed a second erasure | It hid [a bug](bug-status-shows-uncommitted-replacement.md) | Reverted. A scenario cuts the power and erases a second disk at the earliest moment. `status_shows_uncommitted_final_membership`: seed 0 |
 | 286e44f required progress only after a joint change | A gap. The product was right | Convergence still requires the end of the change. A scenario also injects a lasting fault between its entries, with the usual limit of eight election timeouts: 82 times in 500 seeds |
 | A repeated vote that ignores the boot nonce, dropped as masked | Not masked: a duplicate resignation starts a campaign without a pre-vote. The product was right | `RepeatCampaignOnOldDisk`, and `repeated_vote_ignores_boot_nonce`. Seed 98 |

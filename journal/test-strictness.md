@@ -7,6 +7,7 @@ A model reader of the history listed the checks below as too permissive. The sim
 | After two statements resumed together, a schedule accepted any difference | Replaced. PostgreSQL must give all of TallyDB's results in some order of the racing sessions, which the runner forces by pausing a backend or exchanging two waits. Later differences are still accepted if the racing statements call routines that take a new snapshot |
 | A schedule ended at its first accepted difference or deadlock, and none used escrow | Fixed. TallyDB runs the remaining steps alone, and `schedule_invariants.py` checks every constraint, every index and a conserved balance. Each batch also runs under escrow, where an increment beside another one on the same table ends the comparison |
 | The accepted differences were wider than the manual | Narrowed. A statement may pass only where PostgreSQL's `pg_locks` shows a wait for a request, a deadlock needs a recent wait of that kind, and 40001 at `COMMIT` needs a write and another commit or prepare. A dependency failure of PostgreSQL still ends the comparison, because its check has false positives; `test_anomalies.py` and the audit's serial replay cover write skew |
+| The generator of schema changes dropped a whole-row view on both servers after `DROP COLUMN ... CASCADE` | It hid [a bug](bug-whole-row-definitions.md), which is fixed |
 | The audit accepted connection, resource, shutdown and I/O errors at any time | Fixed. They need a fault in progress, 25P02 and 3B001 need an earlier error, no lock may remain at the end, and a backup may fail only after the first file damage of a run. The short history of `test_checker.py` still accepts them, because a saturated test machine is a fault. So do `--peer` and `faults/client_thread.py`, whose callers inject the faults |
 | The audit accepted any state error of a partition change | Fixed. The model must have that state during the statement |
 | XX001 was accepted before the damage | Fixed. It is accepted for the whole fault round, because the node finds damage only when it reads |

@@ -70,3 +70,10 @@ UPDATE accounts SET id = -id;
 /* session 2 */ UPDATE accounts SET balance = 1 WHERE number = 15000;
 -- expected: UPDATE 1
 COMMIT;
+
+-- case: read_only_transaction_refuses_temporary_sequence
+CREATE TEMPORARY SEQUENCE numbers;
+BEGIN READ ONLY;
+SELECT nextval('numbers');
+-- expected: SELECT 1 [('1',)]
+-- actual: ERROR 25006

@@ -1,0 +1,29 @@
+# A deferred trigger precedes a deferred foreign key
+
+## Found by
+
+An independent model tester (routines).
+
+## Symptom
+
+The client gets the trigger's error where PostgreSQL reports the foreign key's.
+
+## Cause
+
+`TriggerQueue::RunPendingEvents` defers the user triggers of a statement in its first pass, and foreign keys in the second. PostgreSQL orders both by row and name.
+
+## Fix
+
+None; the bug is open.
+
+## Failed attempts
+
+None is recorded.
+
+## Cost
+
+None.
+
+## Tests
+
+`routines/deferred_trigger_precedes_deferred_foreign_key`, marked `open`.
