@@ -8,6 +8,7 @@
 #include "sql/analyzer/properties.h"
 #include "sql/analyzer/query_analyzer.h"
 #include "sql/analyzer/user_type_coercion.h"
+#include "sql/planner/constant_folding.h"
 #include "sql/types/array.h"
 
 namespace tallydb::sql {
@@ -200,6 +201,36 @@ void MergeRepeatedKeys(Scope& scope) {
   query.group_keys = std::move(keys);
 }
 
+// Returns true if PostgreSQL evaluates the operation of `node` while planning, given constant
+// arguments. Unlike IsImmutable, that includes IMMUTABLE routines and `text || integer`.
+bool IsFoldableOperation(Expression* node) {
+  if (IsImmutable(node)) return true;
+  if (node->routine != nullptr) return node->routine->routine->volatility == Volatility::kImmutable;
+  std::vector<TypeId> types;
+  types.reserve(node->arguments.size());
+  for (Expression* argument : node->arguments) types.push_back(argument->type.id);
+  if (node->kind == ExpressionKind::kCast || node->IsBuiltinCall("||")) {
+    return std::ranges::all_of(types, [&](TypeId type) {
+      return GetCastVolatility(type, node->type.id) == Volatility::kImmutable;
+    });
+  }
+  if (std::ranges::all_of(node->arguments, IsImmutable)) return false;
+  if (node->kind != ExpressionKind::kCall) return true;
+  Result<ResolvedFunction> function = ResolveFunction(node->name, types);
+  if (!function.IsOk() && types.size() <= 2) function = ResolveOperator(node->name, types);
+  return function.IsOk() && function->volatility == Volatility::kImmutable;
+}
+
+// A parameter counts as a constant, as in a custom plan. A variable of a routine does not.
+bool IsConstantExpression(const Scope& scope, Expression* value) {
+  if (value->kind == ExpressionKind::kParameter) return scope.variables == nullptr;
+  const auto is_constant = [&](Expression* operand) {
+    return IsConstantExpression(scope, operand);
+  };
+  return value->kind != ExpressionKind::kSlot && value->subquery == nullptr &&
+         std::ranges::all_of(value->arguments, is_constant) && IsFoldableOperation(value);
+}
+
 // Gives each sort or partition key that repeats a group key the node of that key.
 void ShareKeysWithOrderings(Scope& scope) {
   Query& query = *scope.query;
@@ -209,7 +240,9 @@ void ShareKeysWithOrderings(Scope& scope) {
     });
     if (key != query.group_keys.end() && !IsOutput(query, value)) value = key->value;
   };
-  for (SortKey& key : query.sort_keys) share_key(key.value);
+  for (SortKey& key : query.sort_keys) {
+    if (!IsConstantExpression(scope, key.value)) share_key(key.value);
+  }
   for (WindowCall& call : query.window_calls) {
     for (SortKey& key : call.partition_keys) share_key(key.value);
     for (SortKey& key : call.order_keys) share_key(key.value);
@@ -357,6 +390,18 @@ std::vector<GroupKey> ListKeysInTargetOrder(const Query& query) {
   return keys;
 }
 
+// Returns an equivalent of `node` that reads no column if PostgreSQL folds it to a constant, and
+// otherwise null. The planner reports an error of the folding if the statement needs the value.
+Expression* FindConstantEquivalent(Scope& scope, Expression* node) {
+  if (IsConstantExpression(scope, node)) return node;
+  const Result<Expression*> folded = FoldConstants(scope.builder, node);
+  if (!folded.IsOk() || !IsConstantExpression(scope, *folded)) return nullptr;
+  ExpressionNode equivalent = **folded;
+  equivalent.type = node->type;
+  equivalent.collation = node->collation;
+  return scope.builder.Add(std::move(equivalent));
+}
+
 Result<Expression*> ReplaceGroupKeys(Scope& scope, const std::vector<GroupKey>& keys,
                                      Expression* expression, bool matches_root = true);
 
@@ -364,6 +409,7 @@ Result<Expression*> ReplaceGroupKeys(Scope& scope, const std::vector<GroupKey>& 
 Result<Expression*> MatchSetKey(Scope& scope, const std::vector<GroupKey>& keys, Expression* node) {
   // A key is NULL in the sets that lack it, so it must not replace a mere equivalent.
   if (const GroupKey* key = FindSetKey(keys, node)) {
+    if (Expression* constant = FindConstantEquivalent(scope, node)) return constant;
     // PostgreSQL evaluates these separately. With an ungrouped column, only the key has a value.
     const bool is_relabeled_column = node->kind == ExpressionKind::kSlot && node->is_synthesized;
     if (ContainsSubquery(*node) || !(is_relabeled_column || HaveSameSyntax(key->value, node))) {

@@ -38,3 +38,23 @@ SELECT (SELECT 1), (SELECT 1) GROUP BY ROLLUP (2) ORDER BY 2;
 SELECT count(*) OVER (ORDER BY (SELECT id) RANGE 1 PRECEDING) FROM postings WHERE id = 3 GROUP BY id, ROLLUP ((SELECT id));
 > 1
 > 1
+-- A repetition of a key that folds to a constant keeps its value in a subtotal.
+SELECT 1 + 1, 1 + 1, grouping(1 + 1) GROUP BY ROLLUP (1 + 1) HAVING 1 + 1 = 2 ORDER BY 3 DESC;
+> NULL|2|1
+> 2|2|0
+SELECT coalesce(7, id), coalesce(7, id) + 1 FROM debits GROUP BY ROLLUP (1) ORDER BY 1;
+> 7|8
+> NULL|8
+SELECT concat('a', 'b'), upper(concat('a', 'b')) GROUP BY ROLLUP (1) ORDER BY 1;
+> ab|AB
+> NULL|NULL
+PREPARE constant_key(text) AS SELECT upper($1), 'in ' || upper($1) GROUP BY ROLLUP (1) ORDER BY 1;
+EXECUTE constant_key('usd');
+> USD|in USD
+> NULL|in USD
+CREATE FUNCTION get_currency(int) RETURNS text IMMUTABLE LANGUAGE sql AS $$ SELECT 'usd' $$;
+SELECT upper(get_currency(1)) || 2, lower(upper(get_currency(1)) || 2) GROUP BY ROLLUP (1) ORDER BY 1;
+> USD2|usd2
+> NULL|usd2
+SELECT DISTINCT ON (date '2020-01-01') count(*) FROM debits GROUP BY ROLLUP (date '2020-01-01');
+> 1
