@@ -110,6 +110,18 @@ CASES = {
     "enum_result": (
         define_function("f() RETURNS side", f"{WAIT} RETURN enum_first(NULL::side);"),
         SWAP_LABELS, "SELECT (f() = enum_first(NULL::side))::text", ["true"]),
+    "call_after_label_rename": (
+        define_function("f(s side) RETURNS text", "RETURN s = enum_first(s);"),
+        SWAP_LABELS, "SELECT f('debit')", ["false"]),
+    "call_after_dropped_attribute": (
+        define_function("f(INOUT p pair)", "p.amount := 1;"),
+        "ALTER TYPE pair DROP ATTRIBUTE note", "SELECT f(NULL)::text", ["(1)"]),
+    "call_after_added_attribute": (
+        define_function("f(INOUT p pair)", "p.amount := 1;"),
+        "ALTER TYPE pair ADD ATTRIBUTE fee int", "SELECT f(NULL)::text", ["(,1,)"]),
+    "call_after_renamed_attribute": (
+        define_function("f(INOUT p pair)", "p.total := 1;"),
+        "ALTER TYPE pair RENAME ATTRIBUTE amount TO total", "SELECT f(NULL)::text", ["(,1)"]),
     "enum_array_parameter": (
         "PREPARE s(side[]) AS INSERT INTO results VALUES ($1) RETURNING result",
         f"LOCK results; {SWAP_LABELS}", "EXECUTE s('{debit}')", ["{credit}"]),
@@ -153,6 +165,22 @@ def test_statement_beside_type_change(single_node_group, name):
             migration.execute(change)
         migration.execute("COMMIT")
         assert outcome.result() == expected
+
+
+@pytest.mark.parametrize("type_name, literal", [("side", "debit"), ("pair", "(x,1)")])
+def test_call_does_not_wait_for_type_replacement(single_node_group, type_name, literal):
+    schema = f"replaced_{type_name}"
+    with single_node_group.connect() as caller, single_node_group.connect() as migration:
+        caller.execute(f"CREATE SCHEMA {schema}; CREATE SCHEMA old_{schema}; SET search_path = {schema};"
+                       + SCHEMA + define_function(f"f({type_name}) RETURNS text", "RETURN $1;"))
+        caller.execute("SET lock_timeout = '5s'")
+        migration.execute(f"SET search_path = {schema}, old_{schema}; BEGIN")
+        for change in (f"ALTER TYPE {type_name} RENAME TO old_type",
+                       f"ALTER TYPE old_type SET SCHEMA old_{schema}", "DROP TYPE old_type CASCADE"):
+            migration.execute(change)
+            assert fetch_outcome(caller, f"SELECT f('{literal}')") == [literal], change
+        migration.execute("COMMIT")
+        assert fetch_outcome(caller, f"SELECT f('{literal}')") == "42883"
 
 
 def test_replica_refuses_result_of_changed_type(start_group):

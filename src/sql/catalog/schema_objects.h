@@ -45,6 +45,11 @@ inline constexpr uint32_t kNameLockFlag = 1U << 31;
 
 // Returns the object that defines the type with `type_oid`.
 constexpr ObjectId GetTypeObjectId(Oid type_oid) { return type_oid & kMaximumObjectId; }
+// Returns the lock that DDL holds exclusively if it renames a label of the enum `type_id`, or
+// changes the fields of that stand-alone composite type.
+constexpr uint32_t GetTypeMembersLockId(ObjectId type_id) {
+  return kNameLockFlag | kRowTypeOidFlag | type_id;
+}
 
 // The temporary objects of a session are in a schema that is named by this prefix and its
 // identifier.

@@ -67,6 +67,8 @@ Status RenameLabel(SchemaEditor& editor, UserType type, std::string_view old_nam
                    std::string_view new_name) {
   ASSIGN_OR_RETURN(const size_t index, ResolveLabel(type, old_name));
   RETURN_IF_ERROR(CheckNewLabel(type, new_name));
+  RETURN_IF_ERROR(
+      editor.LockObject(GetTypeMembersLockId(type.id), TableLockMode::kAccessExclusive));
   type.labels[index].name = new_name;
   if (type.labels[index].is_uncommitted) {  // Nothing can contain it yet.
     editor.Put(std::move(type));

@@ -16,6 +16,7 @@
 #include "sql/system/version1_text.h"
 #include "sql/types/session_services.h"
 #include "sql/types/strings.h"
+#include "sql/types/type_versions.h"
 #include "transaction/primary_state.h"
 #include "transaction/transaction_manager.h"
 #include "transaction/two_phase/version1_locks.h"
@@ -166,9 +167,14 @@ Status SchemaEditor::FinishStatement() {
     if (const Table* view = std::get_if<Table>(object);
         view != nullptr && HasCheckOption(*view) && !IsUpdatableView(GetCatalog(), *view))
       return MakeUnsupportedError("WITH CHECK OPTION on a view that is not updatable");
-    if (const Table* old_table = std::get_if<Table>(old_object))
-      RETURN_IF_ERROR(
-          CheckPolicyNamesAreUnchanged(GetCatalog(), *old_table, std::get<Table>(*object)));
+    if (const Table* old_table = std::get_if<Table>(old_object)) {
+      const auto& table = std::get<Table>(*object);
+      RETURN_IF_ERROR(CheckPolicyNamesAreUnchanged(GetCatalog(), *old_table, table));
+      if (table.kind == TableKind::kCompositeType &&
+          (!IsCompatibleVersion(old_table->row_type, table.row_type) ||
+           !IsCompatibleVersion(table.row_type, old_table->row_type)))
+        RETURN_IF_ERROR(LockObject(GetTypeMembersLockId(id), TableLockMode::kAccessExclusive));
+    }
     RETURN_IF_ERROR(LockNewDependencies(old_object, *object));
   }
   return MakeOkStatus();

@@ -250,7 +250,11 @@ Result<bool> LockPlanTables(SessionContext& context, const CompiledStatement& pl
   if (!plan.routine_type_ids.empty() && statement.GetConnection().IsOnPrimary()) {
     const size_t lock_count = statement.GetTableLockCount();
     for (const ObjectId id : plan.routine_type_ids) {
-      RETURN_IF_ERROR(statement.LockTable(id, TableLockMode::kAccessShare));
+      // The routine can itself wait for a relation, whose holder can then change its columns.
+      const Table* table = plan.catalog->FindTable(id);
+      const bool is_relation = table != nullptr && table->kind != TableKind::kCompositeType;
+      RETURN_IF_ERROR(statement.LockTable(is_relation ? id : GetTypeMembersLockId(id),
+                                          TableLockMode::kAccessShare));
       // Otherwise two calls of a routine that locks the table exclusively would deadlock.
       statement.ReleaseUnusedTableLocks(lock_count);
     }
