@@ -22,3 +22,24 @@ SELECT is_final('paid');
 -- expected: SELECT 1 [('t',)]
 COMMIT;
 /* session 2 */ COMMIT;
+
+-- case: alter_table_accepts_pending_unique_check
+CREATE TABLE positions (id int PRIMARY KEY, rank int UNIQUE DEFERRABLE INITIALLY DEFERRED);
+INSERT INTO positions VALUES (1, 1), (2, 2);
+BEGIN; UPDATE positions SET rank = 2 WHERE id = 1; UPDATE positions SET rank = 1 WHERE id = 2;
+ALTER TABLE positions ADD note text;
+-- expected: ERROR 55006
+-- actual: ALTER TABLE
+ROLLBACK;
+
+-- case: type_rename_waits_for_new_default
+CREATE TYPE payment_state AS ENUM ('open', 'paid');
+CREATE FUNCTION get_fee(state payment_state) RETURNS int LANGUAGE sql AS 'SELECT 1';
+BEGIN; CREATE OR REPLACE FUNCTION get_fee(state payment_state DEFAULT 'open') RETURNS int LANGUAGE sql AS 'SELECT 1';
+/* session 2 */ BEGIN; SELECT pg_advisory_xact_lock(1);
+/* session 2 */ ALTER TYPE payment_state RENAME TO old_payment_state;
+-- expected: ALTER TYPE
+-- actual: ERROR 40P01
+SELECT pg_advisory_xact_lock(1);
+COMMIT;
+/* session 2 */ COMMIT;
