@@ -64,3 +64,42 @@ CREATE UNIQUE INDEX ON tenant1.accounts (tenant1.make_code(id));
 CREATE OR REPLACE FUNCTION tenant2.add_fee(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 + 100';
 -- expected: CREATE FUNCTION
 -- actual: ERROR 55000
+
+-- case: omitted_right_join_key_keeps_value
+-- analyzer/grouping.cc MergeRelabelings ignores a comparison, so MatchSetKey reads the input through the grouped primary key.
+CREATE TABLE payments AS SELECT 'USD'::text AS currency;
+CREATE TABLE refunds (id int PRIMARY KEY, currency varchar(3));
+INSERT INTO refunds VALUES (1, 'USD');
+SELECT id FROM payments RIGHT JOIN refunds r USING (currency) GROUP BY id, ROLLUP (r.currency) HAVING r.currency = 'USD';
+-- expected: SELECT 1 [('1',)]
+SELECT id FROM payments RIGHT JOIN refunds USING (currency) GROUP BY id, ROLLUP (currency) HAVING currency = 'USD';
+-- expected: SELECT 1 [('1',)]
+-- actual: SELECT 2 [('1',), ('1',)]
+
+-- case: field_and_column_share_grouping_key
+-- analyzer/grouping.cc FindSelectedColumn replaces the field of a row constructor with its column before equal keys are merged.
+CREATE TABLE payments AS SELECT 1 AS id, 10 AS amount;
+SELECT (ROW(amount, 1)).f1, amount FROM payments GROUP BY GROUPING SETS ((ROW(amount, 1)).f1, amount);
+-- expected: SELECT 2 [('10', None), (None, '10')]
+SELECT (ROW(amount, id)).f1, amount FROM payments GROUP BY GROUPING SETS ((ROW(amount, id)).f1, amount);
+-- expected: SELECT 2 [('10', None), (None, '10')]
+-- actual: SELECT 2 [('10', '10'), ('10', '10')]
+
+-- case: null_variadic_argument_removes_call
+-- planner/constant_folding.cc IsOperatorOrFunctionCall treats a NULL element of a variadic array as a NULL argument.
+SELECT jsonb_extract_path_text(jsonb_array_elements('[1, 2]'), 'fee');
+-- expected: SELECT 2 [(None,), (None,)]
+SELECT jsonb_extract_path_text(jsonb_array_elements('[1, 2]'), NULL);
+-- expected: SELECT 2 [(None,), (None,)]
+-- actual: SELECT 1 [(None,)]
+
+-- case: name_field_of_inlined_row_removes_call
+-- planner/constant_folding.cc HasFieldCollation accepts a name that is converted from text, which has the default collation in PostgreSQL.
+CREATE TYPE entry AS (code name, number int);
+CREATE TABLE codes AS SELECT 'a'::text AS code;
+CREATE FUNCTION make_entry(code text, number int) RETURNS entry LANGUAGE sql AS 'SELECT ROW(code, number)';
+SELECT (make_entry(code, generate_series(1, 2))).number FROM codes;
+-- expected: SELECT 2 [('1',), ('2',)]
+SELECT (make_entry(code, generate_series(1, 2))).code FROM codes;
+-- expected: SELECT 2 [('a',), ('a',)]
+-- actual: SELECT 1 [('a',)]

@@ -1,0 +1,29 @@
+# The name field of an inlined row removes the calls of other fields
+
+## Found by
+
+An independent model tester (grouping sets and function indexes).
+
+## Symptom
+
+If an SQL function returns `ROW(code, number)` and converts `code` from `text` to `name`, the selection of that field skips a set-returning or volatile `number`. PostgreSQL and release 0.2.0 evaluate it.
+
+## Cause
+
+`HasFieldCollation` (src/sql/planner/constant_folding.cc) accepts the converted value, whose collation differs from that of the field in PostgreSQL.
+
+## Fix
+
+None. The bug is open.
+
+## Failed attempts
+
+None.
+
+## Cost
+
+None.
+
+## Tests
+
+`equivalence/name_field_of_inlined_row_removes_call` (open).
