@@ -1,0 +1,22 @@
+# A large commit hides a key update that it reverts
+
+## Found by
+
+An independent model tester (core).
+
+## Symptom
+
+A transaction of over 2 MB changes a row's unique key and restores every value. A foreign key check at REPEATABLE READ with an older snapshot then
+succeeds. It fails with 40001 in PostgreSQL, and after a small transaction. No orphan results.
+
+## Cause
+
+After a large commit the row's write index is not exact, so `FOR KEY SHARE` treats a row with equal values as unchanged.
+
+## Fix
+
+None: the bug is open.
+
+## Tests
+
+`record/large_write_hides_reverted_key_update`.
