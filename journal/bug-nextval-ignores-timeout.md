@@ -16,7 +16,7 @@ A range is committed on an internal connection, which has neither the deadline n
 ## Fix
 
 The statement's own waiter waits for the commit. The wait for another call's reservation has the statement's deadline, and tests for a cancel request
-every 250 ms.
+after 250 ms, and then at [doubling intervals](bug-nextval-starves-in-lock-queue.md).
 
 ## Failed attempts
 

@@ -15,7 +15,15 @@ The fix in `bug-nextval-ignores-timeout.md`: to test for a cancel request, `Acqu
 
 ## Fix
 
-None: the bug is open.
+The interval doubles after each poll, so it eventually exceeds the wait of the queue.
+
+## Failed attempts
+
+None.
+
+## Cost
+
+A call behind a queue of over 250 ms can wait about three times as long as that queue needs. It notices a cancel request within about the time that it has already waited.
 
 ## Tests
 

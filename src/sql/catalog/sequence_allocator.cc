@@ -42,15 +42,15 @@ Result<Position> DecodePosition(const Sequence& sequence, bool has_row, std::str
   return Position{last_value, is_called};
 }
 
-// `waiter` belongs to another connection than `statement`, so its interrupts are polled.
+// `waiter` belongs to another connection than `statement`, so its interrupts are polled. Each
+// poll loses the position in the lock's queue, so the interval doubles until it exceeds the wait.
 Status AcquireCounterLock(StatementScope& statement, std::string_view key,
                           StatementWaiter* waiter) {
   const Clock& clock = statement.GetConnection().GetNode().clock;
-  while (true) {
+  for (Duration interval = kInterruptPollInterval;; interval *= 2) {
     if (waiter != nullptr) {
-      statement.SetOptions(
-          {.deadline = std::min(waiter->GetOptions().deadline,
-                                clock.GetMonotonicTime() + kInterruptPollInterval)});
+      statement.SetOptions({.deadline = std::min(waiter->GetOptions().deadline,
+                                                 clock.GetMonotonicTime() + interval)});
     }
     const Result<bool> is_granted = statement.AcquireAdvisoryLock(
         key, /*is_shared=*/false, /*is_session_level=*/true, WaitPolicy::kWait);
