@@ -10,21 +10,22 @@ The restore of a generated column or partial index fails with 42P17 if it reads 
 
 ## Cause
 
-The dump casts the operand to its base type. That cast checks the elements again, and the check is not immutable.
-Without a constraint, an index still refuses the cast to a domain.
+The dump printed each implicit conversion as a cast. That to the base type checks the elements again, and the check is not immutable.
+An index refuses every cast to a domain, so one that passes an integer to a function of a domain was lost too.
 
 ## Fix
 
-None: the bug is open.
+`ConvertOperand` omits these casts. An argument of an overloaded function keeps its cast, which selects the function, so that case is open.
 
 ## Failed attempts
 
-None was made.
+None.
 
 ## Cost
 
-None.
+The text of such an expression lacks a cast that PostgreSQL prints.
 
 ## Tests
 
-`schema/dump_loses_expression_on_domain_over_domain_array`, marked `open`.
+`schema/dump_loses_expression_on_domain_over_domain_array`, `backup/dump_loses_index_with_domain_argument`;
+`backup/dump_loses_index_with_overloaded_domain_argument`, marked `open`.

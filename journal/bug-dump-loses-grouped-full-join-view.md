@@ -10,11 +10,12 @@ The view reads a `USING` column and groups by both primary keys. Its restore fai
 
 ## Cause
 
-Not determined.
+The view had no dependency on the keys that determine the inputs of a computed `USING` column, so `pg_dump` ordered it before them.
 
 ## Fix
 
-The bug is open.
+`RecordKeyDependence` also records the ungrouped inputs. The dependency is stored, so the bug is open for a view of 0.2.0 until
+`CREATE OR REPLACE VIEW` repeats its definition.
 
 ## Failed attempts
 
@@ -22,8 +23,8 @@ None.
 
 ## Cost
 
-None.
+As in PostgreSQL, dropping such a key needs `CASCADE`.
 
 ## Tests
 
-`backup/dump_loses_grouped_full_join_view`.
+`backup/dump_loses_grouped_full_join_view`; `upgrade/upgraded_view_lacks_key_dependency`, marked `open`.

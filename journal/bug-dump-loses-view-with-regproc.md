@@ -10,11 +10,11 @@ The restore reports that the function does not exist. PostgreSQL restores its ow
 
 ## Cause
 
-The constant is printed with argument types, which only `regprocedure` accepts.
+The constant was printed with argument types, which only `regprocedure` accepts.
 
 ## Fix
 
-The bug is open.
+The cast that follows the stored constant selects its format.
 
 ## Failed attempts
 

@@ -131,12 +131,6 @@ void CollectViewSources(const AnalyzedStatement& statement, ViewProperties& view
   }
 }
 
-bool ContainsDomain(const Type& type) {
-  return type.descriptor &&
-         (type.descriptor->kind == TypeKind::kDomain ||
-          std::ranges::any_of(type.descriptor->fields, ContainsDomain, &Field::type));
-}
-
 // `column` is null for a predicate.
 Result<SchemaExpressionProperties> AnalyzeIndexPart(const ParseNode& expression,
                                                     std::string_view clause_name,
@@ -161,6 +155,12 @@ Result<SchemaExpressionProperties> AnalyzeIndexPart(const ParseNode& expression,
 }
 
 }  // namespace
+
+bool ContainsDomain(const Type& type) {
+  return type.descriptor &&
+         (type.descriptor->kind == TypeKind::kDomain ||
+          std::ranges::any_of(type.descriptor->fields, ContainsDomain, &Field::type));
+}
 
 Result<SchemaExpressionProperties> AnalyzeColumnDefault(const ParseNode& expression,
                                                         const Column& column,

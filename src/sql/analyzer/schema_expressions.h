@@ -64,4 +64,7 @@ Result<SchemaExpressionProperties> AnalyzeTriggerCondition(const ParseNode& expr
                                                            const Trigger& trigger,
                                                            const SchemaContext& context);
 
+// True if `type`, its element or a field is a domain. An index refuses a cast to such a type.
+bool ContainsDomain(const Type& type);
+
 }  // namespace tallydb::sql

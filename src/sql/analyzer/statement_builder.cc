@@ -299,8 +299,16 @@ Expression* StatementBuilder::MarkSynthesized(Expression* value) {
 }
 
 void StatementBuilder::RecordKeyDependence(SlotIndex slot) {
-  if (bindings_ != nullptr && stored_definition_ == nullptr)
-    bindings_->key_dependent_slots.push_back(slot);
+  if (bindings_ == nullptr || stored_definition_ != nullptr) return;
+  bindings_->key_dependent_slots.push_back(slot);
+  // A computed USING column depends on the keys that determine its ungrouped inputs.
+  const std::vector<GroupKey>& keys = open_queries_.back().query->group_keys;
+  for (const Source& source : statement_.sources) {
+    if (!source.columns.Contains(slot)) continue;
+    for (const SlotIndex input : source.merged_slots) {
+      if (std::ranges::count(keys, input, &GroupKey::slot) == 0) RecordKeyDependence(input);
+    }
+  }
 }
 
 void StatementBuilder::RecordSourceBinding(const Table& table, SlotRange column_slots) {

@@ -24,6 +24,7 @@ std::optional<BoundReference> ConsumeBoundReference(std::string_view& text) {
   if (reference.is_literal && !text.substr(expected.size()).starts_with("::reg"))
     return std::nullopt;
   text.remove_prefix(expected.size());
+  reference.is_regproc = text.starts_with("::regproc") && !text.starts_with("::regprocedure");
   return reference;
 }
 

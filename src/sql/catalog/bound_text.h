@@ -19,6 +19,7 @@ inline constexpr std::string_view kObjectIdSchemaName = "pg_oid";
 struct BoundReference {
   Oid oid = 0;
   bool is_literal = false;  // It is the content of a string constant, such as a regclass.
+  bool is_regproc = false;  // The type of that constant, whose input has no argument types.
 };
 
 // Returns pg_oid."<oid>".

@@ -28,9 +28,13 @@ constexpr size_t kMaximumCopiedOperandBytes = 4 << 20;
 // Walks the parse tree, because analysis has expanded BETWEEN, IN and NULLIF.
 class ExpressionPrinter {
  public:
-  ExpressionPrinter(const SchemaContext& context, Scope& scope, ExpressionOwner owner,
+  ExpressionPrinter(const SchemaContext& context, Scope& scope, const ExpressionSource& source,
                     bool is_pretty)
-      : context_(context), scope_(scope), owner_(owner), syntax_(context, is_pretty) {}
+      : context_(context),
+        scope_(scope),
+        owner_(source.owner),
+        is_index_part_(source.is_index_part),
+        syntax_(context, is_pretty) {}
 
   Result<PrintedExpression> PrintNode(const ParseNode& node) {
     if (scope_.builder.GetStatement().expressions.size() > kMaximumAnalyzedNodeCount)
@@ -122,7 +126,7 @@ class ExpressionPrinter {
   }
 
   // Returns `operand` with the visible cast, if any, that gives it the type `target`.
-  Result<Printed> ConvertOperand(Printed operand, const Type& target) {
+  Result<Printed> CastOperand(Printed operand, const Type& target) {
     StatementBuilder& builder = scope_.builder;
     if (operand.value->type.id == TypeId::kUnknown) {
       const Type& base = GetBaseType(target);
@@ -142,6 +146,16 @@ class ExpressionPrinter {
     return cast;
   }
 
+  // As CastOperand, for an implicit conversion. If `target` contains a domain, omits a cast that a
+  // restore would refuse: any in an index, and that from a domain over `target`, whose repeated
+  // check is not immutable.
+  Result<Printed> ConvertOperand(Printed operand, const Type& target) {
+    if (ContainsDomain(target) &&
+        (is_index_part_ || GetTypeOid(GetBaseType(operand.value->type)) == GetTypeOid(target)))
+      return operand;
+    return CastOperand(std::move(operand), target);
+  }
+
   Result<Printed> PrintConverted(const ParseNode& node, const Type& target) {
     ASSIGN_OR_RETURN(Printed operand, PrintNode(node));
     return ConvertOperand(std::move(operand), target);
@@ -153,18 +167,21 @@ class ExpressionPrinter {
       if (node.a_array_expr->n_elements == 0)
         return Printed{"ARRAY[]::" + FormatTypeReference(context_.catalog, target)};
       return PrintUniformList("ARRAY[{}]", PARSE_LIST(*node.a_array_expr, elements),
-                              GetElementType(target));
+                              GetElementType(target), /*is_explicit=*/true);
     }
     ASSIGN_OR_RETURN(Printed operand, PrintNode(node));
     if (operand.value->type.id == target.id && operand.value->type != target)
       return syntax_.PrintCast(operand, target);
-    return ConvertOperand(std::move(operand), target);
+    return CastOperand(std::move(operand), target);
   }
 
-  Result<Printed> PrintUniformList(std::string_view format, ParseNodeList nodes, const Type& type) {
+  Result<Printed> PrintUniformList(std::string_view format, ParseNodeList nodes, const Type& type,
+                                   bool is_explicit = false) {
     PrintedList items;
     for (const ParseNode* node : nodes) {
-      ASSIGN_OR_RETURN(items.emplace_back(), PrintConverted(*node, type));
+      ASSIGN_OR_RETURN(const Printed item, PrintNode(*node));
+      ASSIGN_OR_RETURN(items.emplace_back(),
+                       is_explicit ? CastOperand(item, type) : ConvertOperand(item, type));
     }
     return Printed{fmt::format(fmt::runtime(format), JoinPrintedExpressions(items))};
   }
@@ -354,9 +371,12 @@ class ExpressionPrinter {
     if (std::ranges::count(routine.parameters, ParameterMode::kVariadic, &RoutineParameter::mode) >
         0)
       return MakeUnsupportedError("printing a variadic call");
+    const bool is_overloaded =
+        context_.catalog.FindRoutines(routine.schema_id, routine.name).size() > 1;
     for (size_t i = 0; i < arguments.size(); ++i) {
-      ASSIGN_OR_RETURN(arguments[i],
-                       ConvertOperand(arguments[i], RemoveModifier(call.arguments[i]->type)));
+      const Type type = RemoveModifier(call.arguments[i]->type);
+      ASSIGN_OR_RETURN(arguments[i], is_overloaded ? CastOperand(arguments[i], type)
+                                                   : ConvertOperand(arguments[i], type));
     }
     return Printed{fmt::format("{}({})", FormatRoutineName(context_.catalog, routine),
                                JoinPrintedExpressions(arguments))};
@@ -430,9 +450,10 @@ class ExpressionPrinter {
     if (node.defresult != nullptr) {
       ASSIGN_OR_RETURN(otherwise, PrintConverted(*node.defresult, type));
     }
-    return Printed{
-        fmt::format("\nCASE{}\nEND", IndentSqlLines((operand.empty() ? "" : " " + operand[0].text) +
-                                                    text + "\nELSE " + otherwise.text))};
+    if (node.defresult != nullptr || !is_index_part_ || !ContainsDomain(type))
+      text += "\nELSE " + otherwise.text;
+    return Printed{fmt::format(
+        "\nCASE{}\nEND", IndentSqlLines((operand.empty() ? "" : " " + operand[0].text) + text))};
   }
 
   Result<Printed> PrintIndirection(const PgQuery__AIndirection& node) {
@@ -457,6 +478,7 @@ class ExpressionPrinter {
   const SchemaContext& context_;
   Scope& scope_;
   const ExpressionOwner owner_;
+  const bool is_index_part_;
   const ExpressionSyntax syntax_;
   size_t copied_size_bytes_ = 0;
 };
@@ -478,7 +500,7 @@ Result<std::string> PrintExpressionList(const SchemaContext& context,
     scope.relations = {
         MakeTableRelation(table->name, *table, builder.AddTableSlots(table->name, *table))};
   scope.clause = {.name = "a stored expression", .allows_subqueries = false};
-  ExpressionPrinter printer(context, scope, source.owner, is_pretty);
+  ExpressionPrinter printer(context, scope, source, is_pretty);
   std::vector<PrintedExpression> items;
   for (const ParseNode* node : PARSE_LIST(*tree->GetExpression().row_expr, args)) {
     ASSIGN_OR_RETURN(items.emplace_back(), printer.PrintNode(*node));

@@ -171,7 +171,7 @@ std::string FormatReferencedName(const Catalog& catalog, const BoundReference& r
   if (catalog.FindRole(oid) != nullptr) alias_type = TypeId::kRegrole;
   if (const Routine* routine = catalog.FindRoutine(oid)) {
     if (!reference.is_literal) return FormatRoutineName(catalog, *routine);
-    alias_type = TypeId::kRegprocedure;
+    alias_type = reference.is_regproc ? TypeId::kRegproc : TypeId::kRegprocedure;
   }
   const std::string name = FormatObjectName(catalog, alias_type, oid);
   return reference.is_literal ? QuoteLiteral(name) : name;
