@@ -31,6 +31,7 @@ bool DeferredEvents::HasPendingEvents() const {
 std::vector<DeferredEvents::Handler> DeferredEvents::ListPendingHandlers() const {
   PendingRanges ranges = pending_ranges_;
   for (const PendingRanges& batch : batches_) ranges.insert(batch.begin(), batch.end());
+  for (const Handler& handler : running_handlers_) ranges.try_emplace(handler);
   std::vector<Handler> handlers;
   handlers.reserve(ranges.size());
   for (const auto& [handler, range] : ranges) handlers.push_back(handler);
@@ -91,6 +92,8 @@ Status DeferredEvents::RunBatch(StatementScope& statement, PendingRanges batch,
     if (entry == ranges.end() || number < entry->second.begin) continue;
     entry->second.begin = number + 1;
     if (entry->second.begin == entry->second.end) ranges.erase(entry);
+    running_handlers_.push_back(handler);
+    const absl::Cleanup remove_handler = [&] { running_handlers_.pop_back(); };
     RETURN_IF_ERROR(run_event(handler, reader.GetRemaining()));
   }
   return {};

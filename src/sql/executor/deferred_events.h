@@ -49,6 +49,7 @@ class DeferredEvents {
   uint64_t GetEventCount() const { return event_count_; }
   // These two include the events that a running RunEvents has selected but not started.
   bool HasPendingEvents() const;
+  // Also includes the handlers of the running events.
   std::vector<Handler> ListPendingHandlers() const;
   // Runs the events of the selected handlers, and those that they add. `run_event` can call this
   // again; as in PostgreSQL, that call omits the events that an outer call has selected.
@@ -71,6 +72,7 @@ class DeferredEvents {
   PendingRanges pending_ranges_;                   // The events that belong to no batch.
   std::vector<PendingRanges> batches_;             // The remaining events of each running RunBatch.
   std::map<uint64_t, uint64_t> discarded_ranges_;  // From begin to end.
+  std::vector<Handler> running_handlers_;          // The innermost is last.
   bool has_savepoint_ = false;
   std::string record_;
 };

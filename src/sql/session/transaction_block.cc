@@ -97,6 +97,7 @@ Status TransactionBlock::Prepare(std::string_view gid, std::string_view owner,
 
 Status TransactionBlock::FinishWrites(bool is_prepare) {
   RETURN_IF_ERROR(RunDeferredChecks(/*is_commit=*/true));
+  if (is_prepare) RETURN_IF_ERROR(temporary_object_status_);
   if (catalog_.GetTemporarySchema().id != kNoObjectId) [[unlikely]]
     RETURN_IF_ERROR(is_prepare ? CheckNoTemporaryObjectIsUsed(context_)
                                : FinishTemporaryObjects(context_));
@@ -138,6 +139,7 @@ void TransactionBlock::Finish(bool is_committed) {
   if (notifications_) notifications_->RollbackToSavepoint({});
   state_ = BlockState::kIdle;
   has_statement_ = has_executed_ = has_failed_call_ = false;
+  temporary_object_status_ = {};
 }
 
 void TransactionBlock::Abort() {
@@ -202,6 +204,8 @@ bool TransactionBlock::IsKeyspaceOlderThanSavepoint(const Table& table) const {
 }
 
 void TransactionBlock::RestoreLastSavepoint() {
+  if (temporary_object_status_.IsOk())
+    temporary_object_status_ = CheckNoTemporaryObjectIsUsed(context_);
   NamedSavepoint& savepoint = savepoints_.back();
   transactions_.GetTransaction().RollbackToSavepoint(savepoint.position);
   catalog_.RestoreChanges(savepoint.catalog_changes);

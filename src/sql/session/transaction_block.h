@@ -148,6 +148,7 @@ class TransactionBlock {
   bool has_statement_ = false;
   bool has_executed_ = false;
   bool has_failed_call_ = false;
+  Status temporary_object_status_;  // The error of Prepare for work that was rolled back.
   bool is_in_multi_statement_query_ = false;
   uint64_t savepoint_number_ = 1;
   std::vector<NamedSavepoint> savepoints_;

@@ -176,3 +176,54 @@ DO $$ BEGIN DELETE FROM accounts; EXCEPTION WHEN SQLSTATE '27000' THEN NULL; END
 /* session 2 */ COMMIT;
 SELECT id FROM holds WHERE id > 200;
 -- expected: SELECT 0
+
+-- case: deferred_trigger_truncates_own_table
+-- A running event counts as pending, even if it is the last one of its table.
+CREATE TABLE commands (statement text);
+CREATE TABLE drafts (id int);
+CREATE FUNCTION run_command() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN EXECUTE NEW.statement; RETURN NULL; END $$;
+CREATE CONSTRAINT TRIGGER run_command AFTER INSERT ON commands INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION run_command();
+BEGIN; INSERT INTO commands VALUES ('TRUNCATE commands');
+COMMIT;
+-- expected: ERROR 55006
+-- actual: COMMIT
+BEGIN; INSERT INTO commands VALUES ('ALTER TABLE commands ADD note text');
+SET CONSTRAINTS ALL IMMEDIATE;
+-- expected: ERROR 55006
+-- actual: SET CONSTRAINTS
+ROLLBACK;
+BEGIN; INSERT INTO commands VALUES ('TRUNCATE drafts'); SET CONSTRAINTS ALL IMMEDIATE; TRUNCATE commands;
+COMMIT;
+-- expected: COMMIT
+BEGIN; INSERT INTO commands VALUES ('DROP TRIGGER run_command ON commands');
+COMMIT;
+-- expected: COMMIT
+
+-- case: deferred_unique_check_precedes_earlier_trigger
+-- PostgreSQL queues a check only for the second row of a key, so the trigger removes the duplicate before it.
+CREATE TABLE payments (id int, reference int UNIQUE INITIALLY DEFERRED);
+CREATE TABLE cancellations (payment_id int);
+CREATE FUNCTION delete_payment() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN DELETE FROM payments WHERE id = NEW.payment_id; RETURN NULL; END $$;
+CREATE CONSTRAINT TRIGGER delete_payment AFTER INSERT ON cancellations INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION delete_payment();
+BEGIN; INSERT INTO payments VALUES (1, 7); INSERT INTO cancellations VALUES (1); INSERT INTO payments VALUES (2, 7);
+COMMIT;
+-- expected: COMMIT
+-- actual: ERROR 23505
+
+-- case: prepare_accepts_rolled_back_temporary_table
+BEGIN; SAVEPOINT before_use; CREATE TEMPORARY TABLE drafts (id int); ROLLBACK TO before_use;
+PREPARE TRANSACTION 'created';
+-- expected: ERROR 0A000
+-- actual: PREPARE TRANSACTION
+CREATE TEMPORARY TABLE drafts (id int);
+BEGIN; DO $$ BEGIN INSERT INTO drafts VALUES (1); RAISE 'rollback'; EXCEPTION WHEN raise_exception THEN NULL; END $$;
+PREPARE TRANSACTION 'written';
+-- expected: ERROR 0A000
+-- actual: PREPARE TRANSACTION
+BEGIN; SAVEPOINT before_use; TABLE drafts; ROLLBACK TO before_use;
+COMMIT;
+-- expected: COMMIT
+BEGIN; SAVEPOINT before_use; ROLLBACK TO before_use;
+PREPARE TRANSACTION 'unused';
+-- expected: PREPARE TRANSACTION
+ROLLBACK PREPARED 'unused';
