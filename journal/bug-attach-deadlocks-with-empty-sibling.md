@@ -27,3 +27,4 @@ A transaction that locks a sibling after that wait can still get 40P01.
 ## Tests
 
 `regressions/attach_deadlocks_with_empty_sibling`.
+`schema/attach_deadlocks_with_later_sibling_lock` is open.

@@ -27,3 +27,4 @@ A simple query with such a literal does not share its plan with other values.
 ## Tests
 
 `drivers/unevaluated_literal_skips_nested_domain_check`; `drivers/unevaluated_literal_skips_routine_domain_check` (open).
+`recorded/stored_literal_skips_nested_domain_check` is open.

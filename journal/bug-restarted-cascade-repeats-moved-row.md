@@ -27,3 +27,4 @@ PostgreSQL completes the cascade that fails with 27000.
 ## Tests
 
 `triggers/restarted_cascade_repeats_row_that_trigger_moves`, `triggers/restarted_cascade_repeats_row_in_other_partition` and `triggers/restarted_cascade_repeats_soft_deletion_with_new_key`.
+`recorded/restarted_cascade_refuses_child_with_new_key` is open.

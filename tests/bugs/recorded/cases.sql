@@ -77,3 +77,35 @@ BEGIN READ ONLY;
 SELECT nextval('numbers');
 -- expected: SELECT 1 [('1',)]
 -- actual: ERROR 25006
+
+-- case: restarted_cascade_refuses_child_with_new_key
+-- executor/trigger_queue.cc IsProcessedRow cannot identify a processed row after a trigger's statement has changed its primary key.
+CREATE TABLE accounts (id int PRIMARY KEY);
+CREATE TABLE holds (id int PRIMARY KEY, account_id int REFERENCES accounts ON DELETE CASCADE);
+CREATE FUNCTION archive_hold() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE holds SET id = id + 100 WHERE id = OLD.id; RETURN NULL; END $$;
+CREATE TRIGGER archive_hold BEFORE DELETE ON holds FOR EACH ROW EXECUTE FUNCTION archive_hold();
+INSERT INTO accounts VALUES (1);
+INSERT INTO holds VALUES (1, 1), (2, 1);
+/* session 2 */ BEGIN; UPDATE holds SET account_id = NULL WHERE id = 2;
+DELETE FROM accounts;
+-- expected: DELETE 1
+-- actual: ERROR 27000
+/* session 2 */ COMMIT;
+SELECT id FROM holds;
+-- expected: SELECT 2 [('101',), ('2',)]
+-- actual: SELECT 2 [('1',), ('2',)]
+
+-- case: stored_literal_skips_nested_domain_check
+-- analyzer/statement_builder.cc omits EvaluateLiteralCheck if UsesDefinitionConversions is true.
+CREATE DOMAIN quantity AS int CHECK (VALUE > 0);
+CREATE TYPE item AS (id int, quantity quantity);
+CREATE TABLE orders (quantities quantity[], item item);
+ALTER TABLE orders ALTER quantities SET DEFAULT '{0}';
+-- expected: ERROR 23514
+-- actual: ALTER TABLE
+ALTER TABLE orders ALTER item SET DEFAULT '(1,0)';
+-- expected: ERROR 23514
+-- actual: ALTER TABLE
+CREATE VIEW empty_orders AS SELECT '{0}'::quantity[] AS quantities;
+-- expected: ERROR 23514
+-- actual: CREATE VIEW
