@@ -236,6 +236,7 @@ bool PortalTable::HasUncommittedHoldablePortal() const {
 }
 
 Status PortalTable::CloseBeforeCommit() {
+  follows_maintenance_command_ = false;
   // The query of one cursor can open and close others.
   for (bool has_queued_rows = !named_portals_.empty(); has_queued_rows;) {
     std::vector<std::shared_ptr<Portal>> cursors;
@@ -260,7 +261,10 @@ void PortalTable::HoldRemainingPortals() {
   }
 }
 
-void PortalTable::CloseBeforeRollback() { CloseAfterSavepoint(kHeldSavepointNumber); }
+void PortalTable::CloseBeforeRollback() {
+  follows_maintenance_command_ = false;
+  CloseAfterSavepoint(kHeldSavepointNumber);
+}
 
 void PortalTable::CloseAfterSavepoint(uint64_t savepoint_number) {
   CloseIf([&](const Portal& portal) { return portal.savepoint_number > savepoint_number; });

@@ -112,6 +112,11 @@ class PortalTable {
   // True if the open transaction has declared a cursor WITH HOLD.
   bool HasUncommittedHoldablePortal() const;
 
+  // PostgreSQL continues a pipeline in the last transaction of VACUUM or of a CONCURRENTLY command.
+  // Call after the last commit of such a command. The next commit or rollback resets the state.
+  void RecordMaintenanceCommand() { follows_maintenance_command_ = true; }
+  bool FollowsMaintenanceCommand() const { return follows_maintenance_command_; }
+
   // Call these before the transaction commits, or rolls back in whole or in part. A running portal
   // becomes orphaned instead of closed.
   Status CloseBeforeCommit();
@@ -130,6 +135,7 @@ class PortalTable {
   SessionContext& context_;
   const std::shared_ptr<Portal> unnamed_portal_ = std::make_shared<Portal>(context_);
   absl::flat_hash_map<std::string, std::shared_ptr<Portal>> named_portals_;
+  bool follows_maintenance_command_ = false;
 };
 
 }  // namespace tallydb::sql

@@ -218,7 +218,9 @@ Result<std::string> RunSchemaCommand(SessionContext& context, PortalTable& porta
     // LOCK TABLE takes no snapshot, so that the first query sees what the lock waited for.
     return is_lock_table ? context.GetTransactionCatalog().RefreshCatalog() : statement.Begin();
   };
+  bool has_restarted_transaction = false;
   const auto restart_transaction = [&](bool should_commit) -> Status {
+    has_restarted_transaction = true;
     statement.End();
     if (should_commit && index_build) RETURN_IF_ERROR(index_build->Finish());
     if (should_commit) RETURN_IF_ERROR(CommitTransaction(context, portals));
@@ -270,7 +272,11 @@ Result<std::string> RunSchemaCommand(SessionContext& context, PortalTable& porta
   RETURN_IF_ERROR(RebuildStaleIndexes(context, portals, editor));
   context.GetTransactionCatalog().SetSchemaWriteCount(statement.GetScope().GetWriteCount());
   statement.End();
-  if (command.is_nontransactional) RETURN_IF_ERROR(CommitTransaction(context, portals));
+  if (command.is_nontransactional) {
+    RETURN_IF_ERROR(CommitTransaction(context, portals));
+    if (has_restarted_transaction || node.node_case == PG_QUERY__NODE__NODE_VACUUM_STMT)
+      portals.RecordMaintenanceCommand();
+  }
   return std::string(command.tag);
 }
 

@@ -213,6 +213,10 @@ void RollbackTransaction(SessionContext& context, PortalTable& portals) {
 Status RequireNoTransaction(SessionContext& context, PortalTable& portals,
                             std::string_view command_name) {
   RETURN_IF_ERROR(context.GetBlock().CheckOutsideTransaction(command_name));
+  if (portals.FollowsMaintenanceCommand()) {
+    return MakeError(StatusCode::kActiveSqlTransaction, "{} cannot be executed within a pipeline",
+                     command_name);
+  }
   if (context.GetBlock().GetState() != BlockState::kIdle) RollbackTransaction(context, portals);
   return MakeOkStatus();
 }
