@@ -125,8 +125,7 @@ class ProtocolSession final : public Session, private InterruptSource {
       ASSIGN_OR_RETURN(const auto portal, runner_.GetPortals().Find(portal_name));
       Status status =
           ExecutePortal(*portal, maximum_row_count == 0 ? UINT64_MAX : maximum_row_count);
-      // A suspended portal has stored its rows, and is closed with the current transaction.
-      if (portal->is_orphaned && portal->state != Portal::State::kStarted)
+      if (portal->is_orphaned && !ShouldKeepOrphanedPortal(*portal))
         runner_.GetPortals().Close(portal_name);
       return status;
     });
@@ -394,6 +393,15 @@ class ProtocolSession final : public Session, private InterruptSource {
       RETURN_IF_ERROR(converter.CheckDomain(host, value, type));
     }
     return MakeOkStatus();
+  }
+
+  // A suspended portal has stored its rows, and a command that commits internally ends in a new
+  // transaction. Such a portal is closed at the next commit or rollback.
+  bool ShouldKeepOrphanedPortal(const Portal& portal) {
+    if (portal.state != Portal::State::kFinished) return portal.state == Portal::State::kStarted;
+    const ParsedStatementPointer& parsed = portal.statement->GetParsed();
+    return parsed && parsed->GetNode().node_case != PG_QUERY__NODE__NODE_TRANSACTION_STMT &&
+           (context_->GetBlock().HasExecuted() || runner_.GetPortals().FollowsMaintenanceCommand());
   }
 
   Status ExecutePortal(Portal& portal, uint64_t maximum_row_count) {
