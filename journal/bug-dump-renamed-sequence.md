@@ -15,16 +15,17 @@ Release 0.1.0 tracked only the argument of `nextval`, so the default keeps the f
 
 ## Fix
 
-None; the bug is open. Set or drop the default before the dump.
+In a database that 0.1.0 created, a name without a sequence is printed as `('name'::text)::regclass`, which is resolved at each evaluation.
+The table and its rows restore, and the default fails with 42P01, as in the source.
 
 ## Failed attempts
 
-None is recorded.
+None.
 
 ## Cost
 
-None.
+The restored default resolves the name with the writer's `search_path`.
 
 ## Tests
 
-`upgrade/dump_loses_table_with_renamed_sequence`, marked `open`.
+`upgrade/dump_loses_table_with_renamed_sequence`.
