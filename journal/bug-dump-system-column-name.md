@@ -14,16 +14,16 @@ Release 0.1.0 accepted those names. Later releases refuse them in `CREATE TABLE`
 
 ## Fix
 
-None; the bug is open. Rename the column before the dump.
+A column definition accepts those names while `check_function_bodies` is off, which every script of `pg_dump` sets.
 
 ## Failed attempts
 
-None is recorded.
+None.
 
 ## Cost
 
-None.
+Any session with that setting can create such a column, where PostgreSQL gives 42701.
 
 ## Tests
 
-`upgrade/dump_loses_table_with_system_column_name`, marked `open`.
+`upgrade/dump_loses_table_with_system_column_name`.

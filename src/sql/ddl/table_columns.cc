@@ -15,6 +15,7 @@
 #include "sql/ddl/table_editor.h"
 #include "sql/executor/table_operations.h"
 #include "sql/parser/option_list.h"
+#include "sql/routines/routine_host.h"
 #include "sql/system/object_names.h"
 #include "sql/types/row_codec.h"
 #include "sql/types/text_format.h"
@@ -105,6 +106,14 @@ Status CheckColumnNameIsUnused(const Table& table, std::string_view name) {
                    name, table.name);
 }
 
+// Release 0.1.0 accepted the names of system columns, so a dump can have them. Every script of
+// pg_dump disables check_function_bodies.
+bool IsRestoredSystemColumnName(SchemaEditor& editor, const Table& table, std::string_view name) {
+  return IsSystemColumnName(name) && !table.FindColumn(name) &&
+         table.columns.size() < kMaximumColumnCount &&
+         !editor.GetRoutineHost().IsSettingEnabled("check_function_bodies", /*default_value=*/true);
+}
+
 Status MakeNotIdentityError(const Table& table, int column_index) {
   return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                    "column \"{}\" of relation \"{}\" is not an identity column",
@@ -158,7 +167,8 @@ Status CheckNewColumnType(const Catalog& catalog, const Table& table, const Type
 Status TableEditor::AddColumn(const PgQuery__ColumnDef& definition) {
   RETURN_IF_ERROR(BeginElement());
   Table table = GetTable();
-  RETURN_IF_ERROR(CheckCanAddColumn(table, definition.colname));
+  if (!IsRestoredSystemColumnName(editor_, table, definition.colname))
+    RETURN_IF_ERROR(CheckCanAddColumn(table, definition.colname));
   const int column_index = table.columns.size();
   Column& column = table.columns.emplace_back(Column{.name = definition.colname});
   const std::optional<TypeId> serial_type =
