@@ -18,8 +18,8 @@ Only a cast to `regtype[]`, which pgcli sends, is accepted. The others fail with
 
 ## Failed attempts
 
-None. That cast still differs: `recorded/coalesced_argument_types_have_lower_bound_one` is open. A refusal would break pgcli, and a match needs bounds
-in array values.
+A build also refused that cast. pgcli's query of functions then failed with 0A000 in `test_framework_sessions.py`. A match needs bounds in array values,
+which was not tried. `recorded/coalesced_argument_types_have_lower_bound_one` is open.
 
 ## Cost
 

@@ -19,7 +19,8 @@ None; the bug is open. Run `ALTER COLUMN ... TYPE bpchar[]` before the dump.
 
 ## Failed attempts
 
-None is recorded.
+A build reported every `character(1)[]` column of a database that 0.1.0 created as `bpchar[]`. The rows restored, but a column that was declared
+`char(1)[]` lost its limit and accepted `{EUR}` after the restore. Both columns have the same type and modifier, so only their rows distinguish them.
 
 ## Cost
 

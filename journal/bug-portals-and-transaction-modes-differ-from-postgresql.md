@@ -6,19 +6,22 @@ An independent model tester (client record).
 
 ## Symptom
 
-Six requests get another reply than in PostgreSQL 15: two with a read-only transaction, and four with portals.
+Two requests get another reply than in PostgreSQL 15. `ROLLBACK AND CHAIN` keeps `READ ONLY` after an error, and a failed portal of `ROLLBACK` has another SQLSTATE.
 
 ## Cause
 
-Not investigated. Most follow from when PostgreSQL ends a portal or an implicit transaction block.
+PostgreSQL resets the access mode at the error, before the chain copies it. The portal's SQLSTATE was not investigated.
 
 ## Fix
 
-None; the bug is open. A match would make `ROLLBACK AND CHAIN` lose `READ ONLY` after an error, and would refuse four requests that succeed.
+None; the bug is open. A match would make `ROLLBACK AND CHAIN` lose `READ ONLY` after an error.
 
 ## Failed attempts
 
 A build returned 25P02 for every failed portal in a failed block. `test_random_message_sequences` then found a sequence for which PostgreSQL returns 55000.
+
+Another build gave the chain of a failed transaction the default access mode. It then accepted an `INSERT` that PostgreSQL refuses with 25006:
+a transaction that got `READ ONLY` from a chain keeps it after an error. Recording the origin of the mode was not tried.
 
 ## Cost
 
