@@ -16,7 +16,7 @@ at the first reading of the uptime, and for an early one after an increase of th
 
 ## Fix
 
-The bug is open.
+Only a group that release 0.1.0 has founded is omitted. For such a group, the [general limit](bug-clock-step-and-outage-hide-commit.md) remains.
 
 ## Failed attempts
 
@@ -24,8 +24,8 @@ None.
 
 ## Cost
 
-None.
+The command reads the catalog of each group.
 
 ## Tests
 
-`payments/outcome_at_zero_uptime_hides_commit` and `payments/retention_increase_hides_commit` are open.
+`payments/outcome_at_zero_uptime_hides_commit` and `payments/retention_increase_hides_commit`.

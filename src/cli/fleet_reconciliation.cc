@@ -299,14 +299,15 @@ Result<std::vector<PaymentReport>> ReconcileFleet(const Topology& topology,
   std::vector<std::optional<WallTime>> minimum_snapshot_times(snapshots.size());
   for (size_t index = 0; index < snapshots.size(); ++index) {
     ASSIGN_OR_RETURN(OutcomeExpiryRecord record, ReadOutcomeExpiryRecord(*snapshots[index]));
+    const auto format = std::max(static_cast<GroupFormat>(primaries[index]->report.group_format),
+                                 GroupFormat::kVersion1);
+    ASSIGN_OR_RETURN(const sql::Catalog catalog,
+                     sql::ReadSnapshotCatalog(*snapshots[index], format));
+    const bool has_version1_origin = catalog.GetDatabase().has_version1_origin;
     // Release 0.1.0 deleted outcomes without storing anything. A later deletion covers those.
-    if (std::max(record.start_time, record.decision_time_bound) == WallTime()) {
-      const auto format = std::max(static_cast<GroupFormat>(primaries[index]->report.group_format),
-                                   GroupFormat::kVersion1);
-      ASSIGN_OR_RETURN(const sql::Catalog catalog,
-                       sql::ReadSnapshotCatalog(*snapshots[index], format));
-      if (catalog.GetDatabase().has_version1_origin) record.start_time = WallTime::max();
-    }
+    if (has_version1_origin &&
+        std::max(record.start_time, record.decision_time_bound) == WallTime())
+      record.start_time = WallTime::max();
     deletion_bound = std::max(deletion_bound, record.decision_time_bound);
     record_start_time = std::max(record_start_time, record.start_time);
     ASSIGN_OR_RETURN(uptime_ages[index], ReadUptimeAges(*snapshots[index]));
@@ -315,7 +316,7 @@ Result<std::vector<PaymentReport>> ReconcileFleet(const Topology& topology,
     if (deleted_age == GroupUptime::max()) continue;
     deletion_snapshot_times.push_back(record.decision_time_bound + deleted_age);
     const std::chrono::seconds group_retention(primaries[index]->report.outcome_retention_seconds);
-    if (record.decision_uptime_bound > ComputeClockMargin(group_retention))
+    if (!has_version1_origin || record.decision_uptime_bound > ComputeClockMargin(group_retention))
       minimum_snapshot_times[index] = deletion_snapshot_times.back();
   }
   expiry_bound = std::max(expiry_bound, deletion_bound);
