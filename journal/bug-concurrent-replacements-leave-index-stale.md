@@ -14,7 +14,7 @@ A build locked only the functions that its index names, and a replacement sees o
 
 ## Fix
 
-`LockIndirectCallees` takes `ACCESS SHARE` on the functions that a build can call, except those that a committed index of the table already reaches through the same function.
+`LockIndexRoutines` takes `ACCESS SHARE` on the functions that a build can call, except those that a committed index of the table already reaches through the same function.
 It searches only the schemas that the role can use and that the path or a caller names, so other tenants' namesakes are not locked.
 
 ## Failed attempts

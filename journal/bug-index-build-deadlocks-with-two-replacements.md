@@ -14,7 +14,7 @@ A transaction replaces a function and then its callee. If `CREATE INDEX` on that
 
 ## Fix
 
-None. The bug is open.
+`LockIndexRoutines` replaces it. It releases the locks that it took before it waits for a function, and then lists the callees again.
 
 ## Failed attempts
 
@@ -22,8 +22,8 @@ None.
 
 ## Cost
 
-None.
+A build lists the callees at least twice. Speed was not measured.
 
 ## Tests
 
-`schema/index_build_deadlocks_with_two_replacements` (open).
+`schema/index_build_deadlocks_with_two_replacements`.

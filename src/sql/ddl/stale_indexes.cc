@@ -327,6 +327,37 @@ Status LockTableAfterParent(SchemaEditor& editor, ObjectId table_id) {
   return editor.LockObject(table_id, TableLockMode::kAccessExclusive);
 }
 
+std::vector<ObjectId> ListRoutinesToLock(SchemaEditor& editor, const Table& table,
+                                         const Index& index) {
+  const Catalog& catalog = editor.GetCatalog();
+  const std::vector<const Routine*> index_routines = ListIndexRoutines(catalog, index);
+  if (index_routines.empty()) return {};
+  // A replacement finds the function of a committed index through its committed calls, and locks
+  // it. A lock on those callees would only add a deadlock.
+  const std::shared_ptr<const Catalog> committed = editor.GetEnvironment().catalog->GetCommitted();
+  std::vector<const Routine*> known_routines;
+  for (const ObjectId table_id : {table.id, table.partition_bound.parent_id}) {
+    const Table* committed_table = committed->FindTable(table_id);
+    if (committed_table == nullptr) continue;
+    for (const Index& committed_index : committed_table->indexes) {
+      for (const Routine* routine : ListIndexRoutines(*committed, committed_index)) {
+        if (std::ranges::count(index_routines, routine->id, &Routine::id) != 0)
+          known_routines.push_back(routine);
+      }
+    }
+  }
+  const SearchPath& path = catalog.GetSearchPath();
+  known_routines = ListReachableRoutines(*committed, path, std::move(known_routines));
+  const std::vector<const Routine*> routines = ListReachableRoutines(catalog, path, index_routines);
+  std::vector<ObjectId> routine_ids;
+  for (const Routine* routine : routines) {
+    if (std::ranges::count(index_routines, routine) != 0 ||
+        std::ranges::count(known_routines, routine->id, &Routine::id) == 0)
+      routine_ids.push_back(routine->id);
+  }
+  return routine_ids;
+}
+
 }  // namespace
 
 Result<std::vector<StaleIndex>> ListStaleIndexes(SchemaEditor& editor) {
@@ -353,34 +384,25 @@ Result<std::vector<StaleIndex>> ListStaleIndexes(SchemaEditor& editor) {
   return indexes;
 }
 
-Status LockIndirectCallees(SchemaEditor& editor, const Table& table, const Index& index) {
-  const Catalog& catalog = editor.GetCatalog();
-  const std::vector<const Routine*> index_routines = ListIndexRoutines(catalog, index);
-  if (index_routines.empty()) return {};
-  // A replacement finds the function of a committed index through its committed calls, and locks
-  // it. A lock on those callees would only add a deadlock.
-  const std::shared_ptr<const Catalog> committed = editor.GetEnvironment().catalog->GetCommitted();
-  std::vector<const Routine*> known_routines;
-  for (const ObjectId table_id : {table.id, table.partition_bound.parent_id}) {
-    const Table* committed_table = committed->FindTable(table_id);
-    if (committed_table == nullptr) continue;
-    for (const Index& committed_index : committed_table->indexes) {
-      for (const Routine* routine : ListIndexRoutines(*committed, committed_index)) {
-        if (std::ranges::count(index_routines, routine->id, &Routine::id) != 0)
-          known_routines.push_back(routine);
-      }
+Status LockIndexRoutines(SchemaEditor& editor, const Table& table, const Index& index) {
+  if (ListIndexRoutines(editor.GetCatalog(), index).empty()) return {};
+  const size_t retained_count = editor.GetStatement().GetTableLockCount();
+  // Each lock refreshes the catalog, which can then have other calls.
+  for (std::vector<ObjectId> locked_ids;;) {
+    const std::vector<ObjectId> routine_ids = ListRoutinesToLock(editor, table, index);
+    if (routine_ids == locked_ids) return {};
+    locked_ids = routine_ids;
+    for (const ObjectId id : routine_ids) {
+      Status status = editor.LockObject(id, TableLockMode::kAccessShare, WaitPolicy::kSkipLocked);
+      if (status.IsOk()) continue;
+      if (status.GetCode() != StatusCode::kLockNotAvailable) return status;
+      editor.GetStatement().ReleaseUnusedTableLocks(retained_count);
+      locked_ids.clear();
+      RETURN_IF_ERROR(editor.GetStatement().CheckInterrupts());
+      RETURN_IF_ERROR(editor.LockObject(id, TableLockMode::kAccessShare));
+      break;
     }
   }
-  const SearchPath& path = catalog.GetSearchPath();
-  known_routines = ListReachableRoutines(*committed, path, std::move(known_routines));
-  const std::vector<const Routine*> routines = ListReachableRoutines(catalog, path, index_routines);
-  // A replacement also locks a callee before its callers.
-  for (const Routine* routine :
-       routines | std::views::drop(index_routines.size()) | std::views::reverse) {
-    if (std::ranges::count(known_routines, routine->id, &Routine::id) == 0)
-      RETURN_IF_ERROR(editor.LockObject(routine->id, TableLockMode::kAccessShare));
-  }
-  return {};
 }
 
 Status RebuildStaleIndex(SchemaEditor& editor, const StaleIndex& index) {

@@ -18,8 +18,9 @@ struct StaleIndex {
 Result<std::vector<StaleIndex>> ListStaleIndexes(SchemaEditor& editor);
 
 // Call before building `index`. A concurrent replacement cannot find a new index or a new call, so
-// this locks the routines that the functions of `index` can call.
-Status LockIndirectCallees(SchemaEditor& editor, const Table& table, const Index& index);
+// this locks the functions of `index` and their callees. It holds none of these locks in a wait,
+// because a transaction can replace them in any order.
+Status LockIndexRoutines(SchemaEditor& editor, const Table& table, const Index& index);
 
 // Uses the search path and the other settings of the session.
 Status RebuildStaleIndex(SchemaEditor& editor, const StaleIndex& index);

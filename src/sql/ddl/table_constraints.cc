@@ -515,9 +515,7 @@ Status TableEditor::CompleteIndex(Index& index, std::string_view column_names,
   }
   RETURN_IF_ERROR(ResolveOperatorClasses(editor_.GetCatalog(), GetTable(), index));
   // No function may be replaced between the first entry and the commit.
-  RETURN_IF_ERROR(LockIndirectCallees(editor_, GetTable(), index));
-  for (const Routine* routine : ListIndexRoutines(editor_.GetCatalog(), index))
-    RETURN_IF_ERROR(editor_.LockObject(routine->id, TableLockMode::kAccessShare));
+  RETURN_IF_ERROR(LockIndexRoutines(editor_, GetTable(), index));
   if (index.name.empty()) {
     ASSIGN_OR_RETURN(index.name,
                      editor_.ReserveGeneratedName(GetTable(), column_names, name_label));
