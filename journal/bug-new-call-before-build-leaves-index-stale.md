@@ -14,7 +14,7 @@ One transaction replaces a function, a second adds a call of it, and a third bui
 
 ## Fix
 
-None. The bug is open.
+`LockIndexRoutines` lists the callees again after a wait, and locks all of them for the first partition.
 
 ## Failed attempts
 
@@ -26,4 +26,4 @@ None.
 
 ## Tests
 
-`schema/new_call_before_build_leaves_index_stale` (open).
+`schema/new_call_before_build_leaves_index_stale`.

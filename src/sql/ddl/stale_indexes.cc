@@ -339,6 +339,10 @@ std::vector<ObjectId> ListRoutinesToLock(SchemaEditor& editor, const Table& tabl
   for (const ObjectId table_id : {table.id, table.partition_bound.parent_id}) {
     const Table* committed_table = committed->FindTable(table_id);
     if (committed_table == nullptr) continue;
+    // Without a partition, no build has locked the callees that a replacement added.
+    if (committed_table->IsPartitioned() &&
+        std::ranges::all_of(committed->GetPartitions(table_id).ListAll(), &Table::IsPartitioned))
+      continue;
     for (const Index& committed_index : committed_table->indexes) {
       for (const Routine* routine : ListIndexRoutines(*committed, committed_index)) {
         if (std::ranges::count(index_routines, routine->id, &Routine::id) != 0)
