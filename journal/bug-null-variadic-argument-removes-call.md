@@ -14,7 +14,7 @@ An independent model tester (grouping sets and function indexes).
 
 ## Fix
 
-None. The bug is open.
+`json_extract_path` and its variants, the only strict variadic built-in functions, remove a call only if the document is NULL.
 
 ## Failed attempts
 
@@ -26,4 +26,4 @@ None.
 
 ## Tests
 
-`equivalence/null_variadic_argument_removes_call` (open).
+`equivalence/null_variadic_argument_removes_call`.

@@ -27,6 +27,9 @@ bool IsOperatorOrFunctionCall(const Expression& expression) {
     return path.kind != ExpressionKind::kArray ||
            path.location >= 0;  // The statement has the array.
   }
+  // PostgreSQL passes the variadic path as an array, which is not NULL.
+  if (expression.name.find("_extract_path") != std::string_view::npos)
+    return IsNullConstant(expression.arguments[0]);
   return expression.name != "slice_array" && expression.name != "select_byte";
 }
 
