@@ -14,16 +14,16 @@ If an SQL function returns `ROW(code, number)` and converts `code` from `text` t
 
 ## Fix
 
-None. The bug is open.
+`FindConstructorField` selects a `name` field only if it is a literal or a parameter.
 
 ## Failed attempts
 
-None.
+Excluding every `name` field gave extra rows for a literal.
 
 ## Cost
 
-None.
+If the value is a column with the collation `"C"`, the other fields are still evaluated, unlike in PostgreSQL.
 
 ## Tests
 
-`equivalence/name_field_of_inlined_row_removes_call` (open).
+`equivalence/name_field_of_inlined_row_removes_call`, and `equivalence/name_column_of_row_keeps_call` (open).

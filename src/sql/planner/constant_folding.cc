@@ -38,8 +38,7 @@ bool HasFieldCollation(const Catalog& catalog, const Expression& selection,
                        const Expression& value) {
   if (!IsStringType(GetElementType(selection.type.id))) return true;
   const Table* table = catalog.FindTable(GetTypeObjectId(GetTypeOid(selection.arguments[0]->type)));
-  if (table == nullptr || GetElementType(selection.type.id) == TypeId::kName)
-    return value.collation == selection.collation;
+  if (table == nullptr) return value.collation == selection.collation;
   const bool declares_c = std::ranges::any_of(table->columns, [&](const Column& column) {
     return !column.is_dropped && column.has_c_collation &&
            column.name == FindSelectedField(selection)->name;
@@ -169,6 +168,7 @@ class ConstantFolder {
     for (Expression*& argument : arguments) {
       ASSIGN_OR_RETURN(argument, Fold(argument));
     }
+    Expression* const original = expression;
     expression = builder_.ReplaceArguments(expression, std::move(arguments));
     if (expression->subquery != nullptr) return expression;
     const bool is_strict = (expression->kind == ExpressionKind::kCall && expression->is_strict) ||
@@ -181,7 +181,8 @@ class ConstantFolder {
     }
     if (expression->routine != nullptr && inlines_functions_) return InlineCall(expression);
     if (inlines_functions_ && FindSelectedField(*expression) != nullptr) {
-      if (Expression* field = FindConstructorField(*expression)) return field;
+      if (Expression* field = FindConstructorField(*expression, *original->arguments[0]))
+        return field;
     }
     if (!IsImmutable(expression) ||
         !std::ranges::all_of(expression->arguments, &Expression::IsConstant)) {
@@ -200,12 +201,19 @@ class ConstantFolder {
 
   // PostgreSQL evaluates only the selected field of a row constructor. Returns that field, or null
   // if `selection` reads another record or the difference is not observable.
-  Expression* FindConstructorField(const Expression& selection) {
+  Expression* FindConstructorField(const Expression& selection, const Expression& unfolded_record) {
     const Expression* record = StripInlinedCalls(selection.arguments[0]);
     if (!IsRowConstructor(*record) || (RecordCallSlots(*record).empty() && CanRepeat(record)))
       return nullptr;
-    Expression* field = record->arguments.at(selection.arguments[1]->constant.GetInteger() - 1);
+    const size_t field_index = selection.arguments[1]->constant.GetInteger() - 1;
+    Expression* field = record->arguments.at(field_index);
     if (field->type != selection.type) return nullptr;
+    // A name field or literal has the collation "C". A cast to name keeps that of its input.
+    if (GetElementType(selection.type.id) == TypeId::kName) {
+      const bool is_literal = IsRowConstructor(unfolded_record) &&
+                              unfolded_record.arguments.at(field_index)->IsConstant();
+      return is_literal || field->kind == ExpressionKind::kParameter ? field : nullptr;
+    }
     return HasFieldCollation(builder_.GetCatalog(), selection, *field) ? field : nullptr;
   }
 
