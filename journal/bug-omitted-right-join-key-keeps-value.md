@@ -10,11 +10,12 @@ After a `RIGHT JOIN` of `text` and `varchar` with `USING (currency)`, `GROUP BY 
 
 ## Cause
 
-`MergeRelabelings` (src/sql/analyzer/grouping.cc) ignores a comparison. `MatchSetKey` then distinguishes its operand from the key, and reads the input through the grouped primary key.
+`MergeUsingColumns` (src/sql/analyzer/from_analyzer.cc) records the type of the right input. `MatchSetKey` then distinguishes the compared operand from the key, and reads the input through the grouped primary key.
 
 ## Fix
 
-None. The bug is open.
+`MergeUsingColumns` records the type of the left input, as PostgreSQL selects it. It marks no domain, no conversion between `char` and another type,
+and no input that keeps its type. `MergeRelabelings` skips the operand of `CASE`.
 
 ## Failed attempts
 
@@ -22,8 +23,8 @@ None.
 
 ## Cost
 
-None.
+An unmarked column is again [one key with its input](bug-converted-using-column-in-grouping-sets.md), as in release 0.2.0.
 
 ## Tests
 
-`equivalence/omitted_right_join_key_keeps_value` (open).
+`equivalence/omitted_right_join_key_keeps_value`, `equivalence/omitted_domain_key_keeps_value`.

@@ -412,22 +412,21 @@ class FromAnalyzer {
     Expression* const values[] = {builder_.MakeSlot(column.slot), builder_.MakeSlot(other.slot)};
     if (values[0]->type == values[1]->type) return column;
     ASSIGN_OR_RETURN(const Type type, SelectCommonValueType(values, "JOIN/USING"));
-    if (type == values[0]->type) {
-      // Of two string types, PostgreSQL selects that of the left input.
-      if (join_type == PG_QUERY__JOIN_TYPE__JOIN_RIGHT && type.id != values[1]->type.id &&
-          IsRelabeling(type.id, values[1]->type.id))
-        column.relabeled_type = values[1]->type.id;
-      return column;
-    }
+    if (type == values[0]->type) return column;
     if (type == values[1]->type && join_type == PG_QUERY__JOIN_TYPE__JOIN_INNER) return other;
     ASSIGN_OR_RETURN(Expression* const value,
                      builder_.Coerce(values[0], type, CastContext::kImplicit));
     // A conversion that only drops the type modifier would hide the column from its indexes.
-    if (value == values[0])
-      return ScopeColumn{.description = {column.description.name, type},
-                         .slot = column.slot,
-                         .relabeled_type = type.id};
-    return AddComputedColumn(column.description.name, value);
+    if (value != values[0]) return AddComputedColumn(column.description.name, value);
+    ScopeColumn merged{{column.description.name, type}, column.slot};
+    // Of two string types, PostgreSQL selects that of the left input.
+    const bool has_swapped_type =
+        join_type == PG_QUERY__JOIN_TYPE__JOIN_RIGHT && IsStringType(type.id);
+    const TypeId merged_type = has_swapped_type ? values[1]->type.id : type.id;
+    // The conversion of a domain to its base type has no node that MergeRelabelings could match.
+    if (IsRelabeling(type.id, merged_type) && !IsUserDefinedType(values[0]->type))
+      merged.relabeled_type = merged_type;
+    return merged;
   }
 
   Result<ScopeColumn> CoalesceUsingColumns(const ScopeColumn& left, const ScopeColumn& right) {

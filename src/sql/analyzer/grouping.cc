@@ -93,11 +93,19 @@ std::optional<TypeId> FindRelabeledType(const Scope& scope, const Expression* va
 Expression* MergeRelabelings(Scope& scope, Expression* node) {
   constexpr int kMaximumDepth = 64;  // Its stack frames are larger than CheckTreeDepth assumes.
   if (node->depth > kMaximumDepth) return nullptr;
+  // Unlike NULLIF, `CASE operand WHEN` converts the value of its operand, not the expression.
+  if (node->kind == ExpressionKind::kCase) {
+    Expression* test = node->arguments[0];
+    if (test->kind == ExpressionKind::kCompare && test->is_synthesized &&
+        !AreExpressionsEqual(*test->arguments[0], *node->arguments.back()))
+      return node;
+  }
   const auto is_relabeled = [&](Expression* operand) {
-    return FindRelabeledType(scope, operand) && IsRelabeling(operand->type.id, node->type.id);
+    return FindRelabeledType(scope, operand) && IsRelabeling(operand->type.id, node->type.id) &&
+           (node->type == Type{node->type.id} || operand->type.id != node->type.id);
   };
   if ((node->kind != ExpressionKind::kCast && !node->IsBuiltinCall("||")) ||
-      node->type != Type{node->type.id} || std::ranges::none_of(node->arguments, is_relabeled))
+      std::ranges::none_of(node->arguments, is_relabeled))
     return nullptr;
   ExpressionList operands = node->arguments;
   for (Expression*& operand : operands) {

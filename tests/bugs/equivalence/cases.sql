@@ -66,7 +66,7 @@ CREATE OR REPLACE FUNCTION tenant2.add_fee(int) RETURNS int IMMUTABLE LANGUAGE s
 -- actual: ERROR 55000
 
 -- case: omitted_right_join_key_keeps_value
--- analyzer/grouping.cc MergeRelabelings ignores a comparison, so MatchSetKey reads the input through the grouped primary key.
+-- analyzer/from_analyzer.cc MergeUsingColumns records the type of the right input, so MatchSetKey reads the input through the grouped primary key.
 CREATE TABLE payments AS SELECT 'USD'::text AS currency;
 CREATE TABLE refunds (id int PRIMARY KEY, currency varchar(3));
 INSERT INTO refunds VALUES (1, 'USD');
@@ -111,3 +111,38 @@ CREATE TABLE codes AS SELECT 'a'::name AS code;
 SELECT (ROW(code, generate_series(1, 2))::entry).code FROM codes;
 -- expected: SELECT 1 [('a',)]
 -- actual: SELECT 2 [('a',), ('a',)]
+
+-- case: omitted_domain_key_keeps_value
+-- analyzer/grouping.cc MergeRelabelings finds no cast from a domain to its base type.
+CREATE DOMAIN currency_code AS text;
+CREATE TABLE payments (id int PRIMARY KEY, currency currency_code);
+INSERT INTO payments VALUES (1, 'USD');
+CREATE TABLE refunds AS SELECT 'USD'::text AS currency;
+SELECT p.currency BETWEEN 'A' AND 'Z' FROM payments p LEFT JOIN refunds USING (currency) GROUP BY id, ROLLUP (currency);
+-- expected: SELECT 2 [('t',), (None,)]
+-- actual: SELECT 2 [('t',), ('t',)]
+
+-- case: cast_of_using_column_reads_other_key
+-- A cast of a USING column to the type of its input has no node, so it reads the key of the USING column.
+CREATE TABLE payments AS SELECT 'USD'::text AS currency;
+CREATE TABLE refunds AS SELECT 'USD'::varchar(3) AS currency;
+SELECT currency::varchar(3) FROM payments RIGHT JOIN refunds r USING (currency) GROUP BY ROLLUP (r.currency, currency);
+-- expected: SELECT 3 [('USD',), ('USD',), (None,)]
+-- actual: SELECT 3 [('USD',), (None,), (None,)]
+
+-- case: domain_using_column_shares_grouping_key
+-- analyzer/from_analyzer.cc MergeUsingColumns does not distinguish a USING column from its input of a domain type.
+CREATE DOMAIN currency_code AS text;
+CREATE TABLE payments AS SELECT 'USD'::currency_code AS currency;
+CREATE TABLE refunds AS SELECT 'USD'::text AS currency;
+SELECT currency FROM payments p LEFT JOIN refunds USING (currency) GROUP BY ROLLUP (p.currency, currency);
+-- expected: SELECT 3 [('USD',), (None,), (None,)]
+-- actual: SELECT 3 [('USD',), ('USD',), (None,)]
+
+-- case: right_join_using_column_keeps_padding
+-- analyzer/from_analyzer.cc MergeUsingColumns prefers the type of the right input of a RIGHT JOIN. PostgreSQL prefers the left.
+CREATE TABLE payments AS SELECT 'USD'::text AS currency;
+CREATE TABLE refunds AS SELECT 'USD'::char(5) AS currency;
+SELECT currency FROM payments RIGHT JOIN refunds USING (currency);
+-- expected: SELECT 1 [('USD',)]
+-- actual: SELECT 1 [('USD  ',)]
