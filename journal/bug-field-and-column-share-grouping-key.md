@@ -14,11 +14,11 @@ With `GROUPING SETS ((ROW(amount, id)).f1, amount)`, neither key is ever NULL. R
 
 ## Fix
 
-None. The bug is open.
+The field of a written `ROW` becomes its column after equal keys are merged. Outputs that `GROUP BY` selects by position or name remain separate keys, such as `(p).amount` and `amount`.
 
 ## Failed attempts
 
-None.
+Never replacing the field of a written `ROW` kept its column in subtotals, where PostgreSQL gives NULL.
 
 ## Cost
 
@@ -26,4 +26,4 @@ None.
 
 ## Tests
 
-`equivalence/field_and_column_share_grouping_key` (open).
+`equivalence/field_and_column_share_grouping_key`, `equivalence/positions_of_field_and_column_share_key`.

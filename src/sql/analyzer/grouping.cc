@@ -164,6 +164,15 @@ Expression* FindSelectedColumn(Scope& scope, Expression* node) {
   return column;
 }
 
+// The same, but null for a written ROW. The whole row of a subquery has the names of its columns.
+Expression* FindWholeRowColumn(Scope& scope, Expression* node) {
+  Expression* column = FindSelectedColumn(scope, node);
+  if (column == nullptr || FindRowConstructor(node->arguments[0])->is_synthesized) return column;
+  const bool has_column_name =
+      FindSelectedField(*node)->name == scope.builder.GetStatement().slots[column->index].name;
+  return has_column_name && !IsUserDefinedType(node->arguments[0]->type) ? column : nullptr;
+}
+
 // Applies the SubtreeReplacer `replace` to the keys and to the expressions above the grouping.
 void RewriteGroupingExpressions(Scope& scope, Expression* (*replace)(Scope&, Expression*)) {
   std::map<Expression*, Expression*> key_values;  // A key shares its node only with its own uses.
@@ -193,11 +202,15 @@ void MergeRepeatedKeys(Scope& scope) {
   Query& query = *scope.query;
   std::vector<GroupKey> keys;
   std::vector<size_t> new_indexes;
-  for (const GroupKey& key : query.group_keys) {
+  for (GroupKey& key : query.group_keys) {
+    // FindWholeRowColumn can make outputs equal. Only a position or name selects a later one.
+    const auto output = std::ranges::find_if(query.outputs, [&](Expression* value) {
+      return AreGroupingExpressionsEqual(*value, *key.value);
+    });
+    if (!key.names_output && output != query.outputs.end()) key.value = *output;
     auto first = std::ranges::find_if(keys, [&](const GroupKey& other) {
       return other.value == key.value ||
-             (AreGroupingExpressionsEqual(*other.value, *key.value) &&
-              !(ContainsSubquery(*key.value) && IsOutput(query, key.value)));
+             (AreGroupingExpressionsEqual(*other.value, *key.value) && !IsOutput(query, key.value));
     });
     if (first == keys.end()) first = keys.insert(first, key);
     first->item_index = std::min(first->item_index, key.item_index);
@@ -265,19 +278,18 @@ void ShareKeysWithOrderings(Scope& scope) {
   }
 }
 
-bool HasEqualKey(const Query& query, const std::vector<size_t>& key_indexes,
-                 const Expression& value) {
-  return std::ranges::any_of(key_indexes, [&](size_t index) {
-    return AreGroupingExpressionsEqual(*query.group_keys[index].value, value);
-  });
-}
-
 // Returns true if `expression` contains a key that some grouping set makes NULL.
 bool ContainsNullableKey(const Scope& scope, const Expression& expression) {
-  const auto set_count = std::ranges::count_if(scope.grouping_sets, [&](const auto& set) {
-    return HasEqualKey(*scope.query, set, expression);
-  });
-  if (set_count > 0) return set_count < std::ssize(scope.grouping_sets);
+  bool is_key = false;
+  for (size_t index = 0; index < scope.query->group_keys.size(); ++index) {
+    if (!AreGroupingExpressionsEqual(*scope.query->group_keys[index].value, expression)) continue;
+    const auto set_count = std::ranges::count_if(
+        scope.grouping_sets, [&](const auto& set) { return std::ranges::count(set, index) > 0; });
+    if (set_count == 0) continue;
+    if (set_count < std::ssize(scope.grouping_sets)) return true;
+    is_key = true;
+  }
+  if (is_key) return false;
   return std::ranges::any_of(expression.arguments, [&](const Expression* argument) {
     return ContainsNullableKey(scope, *argument);
   });
@@ -349,8 +361,8 @@ Status ShareKeysWithGroupingCalls(Scope& scope) {
   return {};
 }
 
-// As in PostgreSQL, the keys are distinguished before the expansion of USING columns, and other
-// expressions are matched with them after it. So two keys can be equal.
+// As in PostgreSQL, the keys are distinguished before the expansion of USING columns and of ROW
+// fields, and other expressions are matched with them after it. So two keys can be equal.
 Status PrepareGroupingSets(Scope& scope) {
   Query& query = *scope.query;
   for (const GroupKey& key : query.group_keys) {
@@ -361,11 +373,12 @@ Status PrepareGroupingSets(Scope& scope) {
     if (std::ranges::any_of(query.group_keys, is_equal_output))
       return MakeUnsupportedError("grouping sets of two equal result columns");
   }
-  RewriteGroupingExpressions(scope, FindSelectedColumn);
+  RewriteGroupingExpressions(scope, FindWholeRowColumn);
   MergeRepeatedKeys(scope);
   ShareKeysWithOrderings(scope);
   RewriteGroupingExpressions(scope, ExpandMergedColumn);
   RETURN_IF_ERROR(ShareKeysWithGroupingCalls(scope));
+  RewriteGroupingExpressions(scope, FindSelectedColumn);
   RewriteGroupingExpressions(scope, MergeRelabelings);
   return {};
 }

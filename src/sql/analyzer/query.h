@@ -95,6 +95,7 @@ struct GroupKey {
   SlotIndex slot = 0;         // Receives the value. A column of the FROM clause keeps its own slot.
   bool is_dependent = false;  // Determined by a grouped primary key, so it is not compared.
   size_t item_index = 0;      // Of the item of GROUP BY that contains the key.
+  bool names_output = false;  // GROUP BY has the position or name of an output.
 };
 
 // A call of a function or procedure of the catalog, with its polymorphic types resolved.

@@ -103,6 +103,8 @@ Status AnalyzeGroupKey(Scope& scope, const ParseNode& node) {
   query.group_keys.push_back(
       {value, is_column ? value->index : scope.builder.AddSlot("", "group key", value->type)});
   if (!is_column) scope.builder.InheritCollation(query.group_keys.back().slot, *value);
+  ASSIGN_OR_RETURN(Expression * * const output, FindOutput(scope, node, "GROUP BY"));
+  query.group_keys.back().names_output = output != nullptr;
   return {};
 }
 

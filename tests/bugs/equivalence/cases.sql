@@ -146,3 +146,10 @@ CREATE TABLE refunds AS SELECT 'USD'::char(5) AS currency;
 SELECT currency FROM payments RIGHT JOIN refunds USING (currency);
 -- expected: SELECT 1 [('USD',)]
 -- actual: SELECT 1 [('USD  ',)]
+
+-- case: positions_of_field_and_column_share_key
+-- analyzer/grouping.cc MergeRepeatedKeys merges two outputs that GROUP BY selects by position.
+CREATE TABLE payments AS SELECT 10 AS amount;
+SELECT (p).amount, amount FROM payments p GROUP BY GROUPING SETS (1, 2);
+-- expected: SELECT 2 [('10', None), (None, '10')]
+-- actual: SELECT 2 [('10', '10'), ('10', '10')]
