@@ -47,6 +47,14 @@ Result<const PgQuery__WindowDef*> ResolveWindow(const Scope& scope, std::string_
 
 Status AnalyzeWindowDefinition(Scope& scope, const PgQuery__WindowDef& node, WindowCall& window);
 
+// In PostgreSQL, a literal without a type equals no group key, because that already has a type.
+Result<Expression*> AnalyzeWindowKey(Scope& scope, const ParseNode& node) {
+  ASSIGN_OR_RETURN(Expression * value, AnalyzeExpression(scope, node));
+  if (value->type.id != TypeId::kUnknown) return value;
+  ASSIGN_OR_RETURN(value, scope.builder.ResolveUnknown(value));
+  return scope.builder.MarkSynthesized(value);
+}
+
 Status AnalyzeExtendedWindow(Scope& scope, const PgQuery__WindowDef& node, WindowCall& window) {
   RETURN_IF_ERROR(CheckStackAndInterrupts());
   ASSIGN_OR_RETURN(const PgQuery__WindowDef* base, ResolveWindow(scope, node.refname, node));
@@ -63,13 +71,12 @@ Status AnalyzeExtendedWindow(Scope& scope, const PgQuery__WindowDef& node, Windo
 Status AnalyzeWindowDefinition(Scope& scope, const PgQuery__WindowDef& node, WindowCall& window) {
   if (*node.refname != '\0') RETURN_IF_ERROR(AnalyzeExtendedWindow(scope, node, window));
   for (const ParseNode* item : PARSE_LIST(node, partition_clause)) {
-    ASSIGN_OR_RETURN(Expression * value, AnalyzeExpression(scope, *item));
-    ASSIGN_OR_RETURN(value, scope.builder.ResolveUnknown(value));
+    ASSIGN_OR_RETURN(Expression* const value, AnalyzeWindowKey(scope, *item));
     RETURN_IF_ERROR(CheckComparable(*value));
     window.partition_keys.push_back({value});
   }
   for (const ParseNode* item : PARSE_LIST(node, order_clause)) {
-    ASSIGN_OR_RETURN(Expression* const value, AnalyzeExpression(scope, *item->sort_by->node));
+    ASSIGN_OR_RETURN(Expression* const value, AnalyzeWindowKey(scope, *item->sort_by->node));
     ASSIGN_OR_RETURN(window.order_keys.emplace_back(),
                      MakeSortKey(scope.builder, value, *item->sort_by));
   }

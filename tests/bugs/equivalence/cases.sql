@@ -153,3 +153,11 @@ CREATE TABLE payments AS SELECT 10 AS amount;
 SELECT (p).amount, amount FROM payments p GROUP BY GROUPING SETS (1, 2);
 -- expected: SELECT 2 [('10', None), (None, '10')]
 -- actual: SELECT 2 [('10', '10'), ('10', '10')]
+
+-- case: window_literal_reads_grouping_key
+-- analyzer/grouping.cc ShareKeysWithOrderings matches a literal without a type with a group key.
+SELECT count(*) OVER (PARTITION BY 'a' COLLATE "C") GROUP BY ROLLUP ('a' COLLATE "C");
+-- expected: SELECT 2 [('2',), ('2',)]
+-- actual: SELECT 2 [('1',), ('1',)]
+SELECT 'total', count(*) OVER (ORDER BY 'total') GROUP BY ROLLUP (1);
+-- expected: SELECT 2 [('total', '2'), (None, '2')]
