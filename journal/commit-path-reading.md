@@ -41,7 +41,7 @@ Its checker had only been tested with falsified histories. These are audits of 5
 |---|---|
 | `promotion_omits_row_locks` (`exclusive`) | 1,249 violations |
 | `holder_bounds_ignore_new_delta` (`escrow`) | None, because busy balances were rarely near a bound. With the new `payer` clients, 102 |
-| `promotion_omits_deltas` (`escrow`) | None; not repeated with those clients. `test_prepared_reservations.py` missed it too, and now detects it |
+| `promotion_omits_deltas` (`escrow`) | None, [also with those clients](test-strictness.md#planted-bugs-that-were-missed-or-barely-detected). `test_prepared_reservations.py` missed it too, and now detects it |
 
 ## Preconditions that hold
 

@@ -42,3 +42,18 @@ the model violates a foreign key directly after a removal by a concurrent commit
 
 `change_stream/test_generated_changes.py` fails on release 0.2.0 for each of six seeds. On the current code it found that `regclass` and `regtype`
 columns print their number. A name would be wrong in the consumer's copy after a rename, so the manual now says so.
+
+## Planted bugs that were missed or barely detected
+
+Each ran again on 77d6825e, with audits of 90 s. The three from [the first audit](promise-audit.md) were planted again from their descriptions.
+Without a planted bug, two audits, `transaction_test` and 20,000 seeds of the transaction simulator passed.
+
+| Planted bug | Violations in the audit | First failing seed | Other failing tests | Verdict |
+|---|---|--:|---|---|
+| `promotion_omits_deltas` | None with seeds 1 and 3, also with two more `payer` clients whose prepares last 4 s on average | 101 | `test_prepared_reservations.py` | The audit still misses it, and so is no evidence for restored deltas |
+| Promotion restores no `FOR SHARE` or `FOR KEY SHARE` lock | 1 | 88 | `PromotionRestoresEveryKindOfLock` | The audit barely detects it. The unit test covers `FOR SHARE`; `FOR KEY SHARE` was not planted alone |
+| Promotion restores no table lock | 2 | 15 | The same | The audit barely detects it. The unit test covers it |
+| Replies do not wait for pending versions, as `lock_has_no_dependency` | 11,996, of which 17 are wrong replies and the others unexpected errors | 0 | Eight of `transaction_test` | Detected by each |
+| `earlier_entry_confirms_read` | Not run | 90 | None of `transaction_test` | Still rare: 17 of 20,000 seeds fail, and none from 579 to 8,050. `run_planted_bugs.py` tries 20,000 |
+
+The two planted bugs that were dropped as masked have [their own verdicts](simulator-coverage-review.md).
