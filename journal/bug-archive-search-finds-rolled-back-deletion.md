@@ -15,7 +15,7 @@ Its `grep -m 1` in `docs/runbooks.md` accepts a `prepare` or `chunk` line, whate
 
 ## Fix
 
-None: the bug is open.
+The search omits `prepare` lines. Only `chunk` lines have the rows of a large transaction, so the runbook has a step that finds their commit; no test follows that step.
 
 ## Failed attempts
 
@@ -27,4 +27,4 @@ None.
 
 ## Tests
 
-`backup/archive_search_finds_rolled_back_deletion`, marked `open`.
+`backup/archive_search_finds_rolled_back_deletion`.

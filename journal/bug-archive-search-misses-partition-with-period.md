@@ -14,7 +14,7 @@ Its query in `docs/runbooks.md` returns `relname`, but `log dump` quotes such a 
 
 ## Fix
 
-None: the bug is open.
+The query quotes such a name.
 
 ## Failed attempts
 
@@ -26,4 +26,4 @@ None.
 
 ## Tests
 
-`backup/archive_search_misses_partition_with_period`, marked `open`.
+`backup/archive_search_misses_partition_with_period`.
