@@ -45,7 +45,7 @@ columns print their number. A name would be wrong in the consumer's copy after a
 
 ## Planted bugs that were missed or barely detected
 
-Each ran again on 77d6825e, with audits of 90 s. The three from [the first audit](promise-audit.md) were planted again from their descriptions.
+Each ran again on b54a68c0, with audits of 90 s. The three from [the first audit](promise-audit.md) were planted again from their descriptions.
 Without a planted bug, two audits, `transaction_test` and 20,000 seeds of the transaction simulator passed.
 
 | Planted bug | Violations in the audit | First failing seed | Other failing tests | Verdict |
