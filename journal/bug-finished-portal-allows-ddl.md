@@ -14,15 +14,15 @@ An independent model tester (client record).
 
 ## Fix
 
-It also lists the unnamed portal, unless that is running.
+None; the bug is open.
 
 ## Failed attempts
 
-None.
+Listing the unnamed portal too [refused DDL that PostgreSQL accepts](bug-unnamed-portal-blocks-unrelated-ddl.md), also through JDBC. That was worse, so it was undone.
 
 ## Cost
 
-The DDL fails until the portal is closed or replaced.
+None.
 
 ## Tests
 

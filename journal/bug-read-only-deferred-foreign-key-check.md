@@ -14,15 +14,15 @@ Only statements tested the access mode.
 
 ## Fix
 
-`CheckCanLockRows` tests it before the check of a deferrable key. Temporary tables, NULL keys and rows that were since deleted are exempt, as in PostgreSQL.
+None; the bug is open.
 
 ## Failed attempts
 
-None.
+A test of the access mode before each deferred check also [failed commits under a read-only savepoint](bug-read-only-savepoint-fails-commit.md). That was worse, so it was undone.
 
 ## Cost
 
-One lookup of a setting for each such check; not measured.
+None.
 
 ## Tests
 

@@ -14,7 +14,7 @@ With a pending foreign key check and an unreleased read-only savepoint, `COMMIT`
 
 ## Fix
 
-None; the bug is open.
+The change that caused it was undone before any release.
 
 ## Failed attempts
 
@@ -22,7 +22,7 @@ None.
 
 ## Cost
 
-None.
+[The earlier bug](bug-read-only-deferred-foreign-key-check.md) is open again.
 
 ## Tests
 

@@ -15,7 +15,7 @@ pruned partition after a query. PostgreSQL accepts them.
 
 ## Fix
 
-None; the bug is open.
+The change that caused it was undone before any release.
 
 ## Failed attempts
 
@@ -23,7 +23,7 @@ None.
 
 ## Cost
 
-None.
+[The earlier bug](bug-finished-portal-allows-ddl.md) is open again.
 
 ## Tests
 

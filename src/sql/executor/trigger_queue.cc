@@ -56,17 +56,6 @@ Result<bool> BuildKeyIndex(const RecordStore& keys, RecordIndex& index, Statemen
   return has_deleted_key;
 }
 
-// The transaction can have become read-only since the write that queued the check of `trigger`.
-Status CheckCanLockRows(const ExecutionEnvironment& environment,
-                        const ReferentialTrigger& trigger) {
-  SessionServices* const session = environment.evaluation->session;
-  if (session == nullptr || trigger.parent_table->IsTemporary()) return {};
-  ASSIGN_OR_RETURN(const std::string read_only, session->GetSetting("transaction_read_only"));
-  if (read_only != "on" || session->IsInRecovery()) return {};
-  return {StatusCode::kReadOnlySqlTransaction,
-          "cannot execute SELECT FOR KEY SHARE in a read-only transaction"};
-}
-
 }  // namespace
 
 TriggerQueue::TriggerQueue(Execution& execution) : execution_(execution) {}
@@ -215,14 +204,13 @@ Status TriggerQueue::RunTrigger(const ReferentialTrigger& trigger, Record event,
   const SlotRange slots{trigger.key_slots.begin,
                         std::max(trigger.key_slots.end, trigger.new_key_slots.end)};
   RETURN_IF_ERROR(DecodeRow(event.payload, execution_.GetEvaluator().GetSlots(slots)).GetStatus());
-  if (can_be_outdated && trigger.IsOnChild()) {
+  if (!trigger.IsOnChild()) return HandleRemovedKey(trigger);
+  if (can_be_outdated) {
     // A key that the transaction has since abandoned must not lock its parent.
     ASSIGN_OR_RETURN(const bool is_referencing, IsStillReferencing(trigger, event.key));
     if (!is_referencing) return {};
   }
-  if (can_be_outdated && trigger.foreign_key->is_deferrable)
-    RETURN_IF_ERROR(CheckCanLockRows(execution_.GetEnvironment(), trigger));
-  return trigger.IsOnChild() ? CheckChildRow(trigger, event.key) : HandleRemovedKey(trigger);
+  return CheckChildRow(trigger, event.key);
 }
 
 // Of the referential actions, only NO ACTION can be deferred.

@@ -217,15 +217,11 @@ bool PortalTable::UsesStatement(const PreparedStatement& statement) const {
 
 std::vector<const CompiledStatement*> PortalTable::ListUncommittedCursorPlans() const {
   std::vector<const CompiledStatement*> plans;
-  const auto add_plan = [&](const Portal& portal) {
-    if (portal.plan && IsResumable(*portal.plan) && portal.savepoint_number != kHeldSavepointNumber)
-      plans.push_back(portal.plan.get());
-  };
-  if (!unnamed_portal_->is_running && unnamed_portal_->plan) {
-    const ParsedStatementPointer& parsed = unnamed_portal_->statement->GetParsed();
-    if (parsed && parsed->IsQuery()) add_plan(*unnamed_portal_);
+  for (const auto& [name, portal] : named_portals_) {
+    if (portal->plan && IsResumable(*portal->plan) &&
+        portal->savepoint_number != kHeldSavepointNumber)
+      plans.push_back(portal->plan.get());
   }
-  for (const auto& [name, portal] : named_portals_) add_plan(*portal);
   return plans;
 }
 
