@@ -17,7 +17,7 @@ A model reader of the history listed the checks below as too permissive. The sim
 | `compare_if_accepted` passed every error, and partition statements any violation | Narrowed to class 22 and 0A000, and to statements other than `INSERT`. Generated conditions still cannot fail, because PostgreSQL does not specify their order |
 | The log comparison omits `is_incomplete` and `resume_token` | Kept. The first depends on each node's purge point. `test_change_stream.py` resumes from tokens |
 | Two tests were rewritten to avoid a case | Kept. The deferred check still follows a rewrite, and the other change avoids an error of the reference server |
-| `test_invariants_under_load.py` required 120 commits of 960 attempts | Replaced at SERIALIZABLE, where it tested timing: two cases had 100 to 128 commits on a busy machine, one of them also on 0.2.0. Allowing five times as many attempts was weaker, as two second readers said. The second one wrote the replacement: the limits are the original ones, and a client's consecutive aborts during one undecided prepare count as one attempt. That still depended on the disk: with 8 ms added to each sync, two cases had 90 to 106 commits, and 113 to 125 on 0.2.0. The rule now covers every commit, but only a successful one; the lowest count with that delay is 141 |
+| `test_invariants_under_load.py` required 120 commits of 960 attempts | Replaced at SERIALIZABLE, where it tested timing: two cases had 100 to 128 commits on a busy machine, one of them also on 0.2.0. Allowing five times as many attempts was weaker, as two second readers said. The second one wrote the replacement: the limits are the original ones, and a client's consecutive aborts during one undecided prepare count as one attempt. That still depends on the disk: with 8 ms added to each sync, two cases had 90 to 106 commits, and 113 to 125 on 0.2.0. Extending the rule to every successful commit passed with that delay, but an independent model tester found it weaker, because one case made 2,008 attempts. Rounds that start at a barrier had 119 commits once. Neither was kept, so the test can fail on a disk with slow syncs |
 
 ## What the stricter checks found
 

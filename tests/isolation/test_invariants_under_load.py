@@ -21,36 +21,35 @@ def module_group(start_module_group):
 
 def run_clients(group, level, run_transaction, expected_errors=()):
     """Commits one transaction in four in two phases. Returns the results of the committed transactions."""
-    results, undecided_gids, committed_gids = [], set(), set()
+    results, undecided_gids = [], set()
 
     def run_client(seed):
         generator, attempt_count, previous_gids = random.Random(seed), 0, set()
-        overlaps = []  # At SERIALIZABLE, consecutive aborts during one successful commit are one attempt.
         with group.connect() as connection:
-            while attempt_count - sum(bool(gids & committed_gids) for gids in overlaps) < TRANSACTION_COUNT:
+            while attempt_count < TRANSACTION_COUNT:
                 attempt_count += 1
-                initial_gids = undecided_gids.copy()
                 try:
                     connection.execute(f"BEGIN ISOLATION LEVEL {level}")
                     result = run_transaction(connection, generator)
-                    gid = uuid.uuid4()
-                    undecided_gids.add(gid)
-                    try:
-                        if generator.random() < 0.25:
+                    if generator.random() < 0.25:
+                        gid = uuid.uuid4()
+                        undecided_gids.add(gid)
+                        try:
                             connection.execute(f"PREPARE TRANSACTION '{gid}'")
                             connection.execute(f"COMMIT PREPARED '{gid}'")
-                        else:
-                            connection.execute("COMMIT")
-                        committed_gids.add(gid)
-                    finally:
-                        undecided_gids.remove(gid)
+                        finally:
+                            undecided_gids.remove(gid)
+                    else:
+                        connection.execute("COMMIT")
                     results.append(result)
                     previous_gids = set()
                 except RETRYABLE_ERRORS + expected_errors:
                     connection.rollback()
-                    if level == "SERIALIZABLE":
-                        overlaps.append(initial_gids & previous_gids)
-                    previous_gids = undecided_gids.copy()
+                    # At SERIALIZABLE, consecutive aborts during one undecided prepare count as one attempt.
+                    current_gids = undecided_gids.copy()
+                    if level == "SERIALIZABLE" and current_gids & previous_gids:
+                        attempt_count -= 1
+                    previous_gids = current_gids
 
     with concurrent.futures.ThreadPoolExecutor(CLIENT_COUNT) as executor:
         list(executor.map(run_client, range(CLIENT_COUNT)))
