@@ -57,3 +57,12 @@ Without a planted bug, two audits, `transaction_test` and 20,000 seeds of the tr
 | `earlier_entry_confirms_read` | Not run | 90 | None of `transaction_test` | Still rare: 17 of 20,000 seeds fail, and none from 579 to 8,050. `run_planted_bugs.py` tries 20,000 |
 
 The two planted bugs that were dropped as masked have [their own verdicts](simulator-coverage-review.md).
+
+## Sanitizers
+
+An independent model tester ran 77d6825e under AddressSanitizer (682 reproductions, the short differential tests and 150 s of load with faults) and ThreadSanitizer
+(232 reproductions, 227 other tests and 440 s of load with faults). Later commits, the unit tests and leak detection were not run.
+
+- `RegexCompiler::CompileNode` overflowed the stack at the end of a deep recursion. Its frame has 4,296 bytes with AddressSanitizer, and 200 in the release build, which passes.
+- Every reported race crosses the uninstrumented RocksDB library. The tester judged them false positives from their stacks.
+- One connection got an error in answer to its `SSLRequest` during an election, after which libpq tries no other host. That was not reproduced.
