@@ -43,3 +43,16 @@ BEGIN; CREATE OR REPLACE FUNCTION get_fee(state payment_state DEFAULT 'open') RE
 SELECT pg_advisory_xact_lock(1);
 COMMIT;
 /* session 2 */ COMMIT;
+
+-- case: cast_of_regproc_to_regprocedure_fails
+CREATE FUNCTION get_fee(amount int) RETURNS int LANGUAGE sql AS 'SELECT 1';
+DO $$ BEGIN PERFORM 'get_fee'::regproc::regprocedure; END $$;
+-- expected: DO
+-- actual: ERROR 42846
+
+-- case: prepare_accepts_skipped_temporary_table
+CREATE TEMPORARY TABLE drafts (id int);
+BEGIN; SAVEPOINT before_use; CREATE TEMPORARY TABLE IF NOT EXISTS drafts (id int); ROLLBACK TO before_use;
+PREPARE TRANSACTION 'skipped';
+-- expected: ERROR 0A000
+-- actual: PREPARE TRANSACTION
