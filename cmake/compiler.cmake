@@ -4,7 +4,7 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
 # Most of the compile time of a file goes to its headers, so files are compiled in batches. Names in
-# anonymous namespaces must therefore be unique within a component. See journal/build-time.md.
+# anonymous namespaces must therefore be unique within a component. See journal/decisions/build-time.md.
 option(CMAKE_UNITY_BUILD "Compile several source files as one unit" ON)
 set(CMAKE_UNITY_BUILD_BATCH_SIZE 12 CACHE STRING "Source files per unit")
 

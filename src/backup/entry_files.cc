@@ -35,7 +35,7 @@ std::string MakeFileName(std::span<const LogEntry> entries, EntryChecksum previo
                      EncodeTime(latest->GetTime()), kFileSuffix);
 }
 
-constexpr int kCompressionLevel = 3;  // See journal/backup.md.
+constexpr int kCompressionLevel = 3;  // See journal/decisions/backup.md.
 
 Result<std::string> CompressEntries(std::string_view entries) {
   std::string frame(ZSTD_compressBound(entries.size()), '\0');

@@ -7,7 +7,7 @@ namespace tallydb {
 
 // A mutex that spins before it sleeps. For short critical sections that every event loop enters.
 // glibc's adaptive mutex spins for less time than a wakeup takes. A holder of two mutexes that
-// wakes one thread then makes others sleep (journal/row-table-memory.md).
+// wakes one thread then makes others sleep (journal/decisions/row-table-memory.md).
 class AdaptiveMutex {
  public:
   AdaptiveMutex() = default;

@@ -37,7 +37,7 @@ class IoHandler {
 class EventLoop final : public FiberScheduler {
  public:
   // Starts the thread. Under load, the loop polls for `busy_poll_duration` before it sleeps,
-  // because a wakeup costs more than a statement (journal/event-loop-polling.md).
+  // because a wakeup costs more than a statement (journal/decisions/event-loop-polling.md).
   explicit EventLoop(std::string name, Duration busy_poll_duration = {},
                      SerialPollingOptions serial_polling = {});
   // Runs the tasks already posted, then stops the thread. Every fiber must have returned.

@@ -14,9 +14,10 @@ namespace tallydb {
 // Returns the resident anonymous memory of this process.
 int64_t MeasurePrivateMemoryBytes();
 
-// Keeps the measured memory of the process near a budget; see journal/resource-limits.md. Above a
-// target it shrinks the caches. Above a limit, MemoryAccount makes growing clients wait for that,
-// and refuses them if it is not enough. The log and the engine are never refused. Thread-safe.
+// Keeps the measured memory of the process near a budget; see journal/decisions/resource-limits.md.
+// Above a target it shrinks the caches. Above a limit, MemoryAccount makes growing clients wait for
+// that, and refuses them if it is not enough. The log and the engine are never refused.
+// Thread-safe.
 class MemoryGovernor {
  public:
   // Evicts entries until the cache has at most `fraction` of its configured size.

@@ -19,7 +19,7 @@ inline void PrefetchLines(const void* address, size_t line_count) {
 
 // The scattered memory of one connection. With thousands of connections it has left the CPU caches
 // before each transaction, and the misses overlap only if all addresses are known in advance. See
-// journal/cache-misses.md. The list is only a hint: its memory can have been freed.
+// journal/decisions/cache-misses.md. The list is only a hint: its memory can have been freed.
 class PrefetchList {
  public:
   // Does nothing if the list is full.

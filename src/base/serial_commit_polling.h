@@ -2,7 +2,8 @@
 
 // A client that sends one request after another waits for a wakeup of each thread on their path.
 // While a node serves such clients, a few of its threads poll instead of sleeping. Higher
-// concurrency turns this off, because it amortizes the wakeups. See journal/commit-latency.md.
+// concurrency turns this off, because it amortizes the wakeups. See
+// journal/decisions/commit-latency.md.
 
 #include <absl/functional/function_ref.h>
 

@@ -14,7 +14,7 @@ namespace tallydb {
 
 // The threads that run the stages of a pipeline. The first idle stage to which a task posts runs
 // next on the same thread, so a lone item passes all stages with one wakeup. Stages that have work
-// at the same time run in parallel. See journal/commit-latency.md. Thread-safe.
+// at the same time run in parallel. See journal/decisions/commit-latency.md. Thread-safe.
 class StagePool {
  public:
   // `serial_polling` can be null, and must outlive the pool.

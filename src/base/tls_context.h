@@ -14,7 +14,7 @@ namespace tallydb {
 
 enum class TlsRole : uint8_t { kClient, kServer };
 
-// In the order of their cost for each login; see journal/socket-io.md.
+// In the order of their cost for each login; see journal/decisions/socket-io.md.
 inline constexpr std::string_view kDefaultTlsGroups = "X25519:prime256v1:secp384r1:secp521r1";
 
 // The certificates and algorithms that TLS sessions share. Thread-safe. A creation fails with

@@ -52,7 +52,8 @@ class Worker {
   std::mutex statistics_mutex_;
   Statistics statistics_;
 
-  // On loopback, the server would pay for each wakeup of this thread (journal/cache-misses.md).
+  // On loopback, the server would pay for each wakeup of this thread
+  // (journal/decisions/cache-misses.md).
   static constexpr Duration kBusyPollDuration = std::chrono::microseconds(100);
   EventLoop loop_{"bench-worker", kBusyPollDuration};
 };

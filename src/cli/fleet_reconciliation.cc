@@ -14,7 +14,7 @@
 #include "client/connection.h"
 #include "server/change_stream/snapshot_service.h"
 #include "server/node_directory.h"
-#include "sql/executor/table_verification.h"
+#include "sql/executor/index_builds/table_verification.h"
 #include "transaction/engine_reads.h"
 #include "transaction/two_phase/outcome_expiry.h"
 #include "transaction/two_phase/two_phase_rows.h"

@@ -9,7 +9,7 @@
 #include "commit/storage/data_directory.h"
 #include "server/admin_protocol.h"
 #include "server/node_directory.h"
-#include "sql/executor/table_verification.h"
+#include "sql/executor/index_builds/table_verification.h"
 
 namespace tallydb::cli {
 namespace {

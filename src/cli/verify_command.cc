@@ -6,7 +6,7 @@
 #include "server/admin_protocol.h"
 #include "server/node_directory.h"
 #include "server/pid_file.h"
-#include "sql/executor/table_verification.h"
+#include "sql/executor/index_builds/table_verification.h"
 
 namespace tallydb::cli {
 namespace {

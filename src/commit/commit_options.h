@@ -52,7 +52,7 @@ struct CommitOptions {
 
   // Syncs each engine prepare before its log entry is written. Recovery replays the log over the
   // engine in either case, so this adds a second sync to each commit group and no durability; turn
-  // it on only to compare with two-sync designs. See journal/commit-pipeline.md.
+  // it on only to compare with two-sync designs. See journal/decisions/commit-pipeline.md.
   bool sync_engine_prepare = false;
 
   // The engine is synced if engine_durable_index has not advanced by itself for this much time or
@@ -65,7 +65,7 @@ struct CommitOptions {
   Duration election_timeout = std::chrono::milliseconds(1000);
   // The primary answers reads under a clock lease instead of after a round trip to a majority. That
   // saves the round trip, but a machine whose clock stops while it is paused can then answer from
-  // an older state. Turn it on where no clock stops. See journal/read-confirmation.md.
+  // an older state. Turn it on where no clock stops. See journal/decisions/read-confirmation.md.
   bool read_lease = false;
   Duration maximum_primary_delay = std::chrono::milliseconds(50);  // As in RaftOptions.
   // A primary steps down if one commit group, or one disk operation of its path, takes longer.

@@ -33,7 +33,7 @@ struct ReadView {
 // Identifies the staged write set of a large transaction. Never reused in a replica group.
 using LargeWriteId = LogPosition;
 
-// A small commit waits behind one chunk in each stage; see journal/large-transactions.md.
+// A small commit waits behind one chunk in each stage; see journal/decisions/large-transactions.md.
 inline constexpr size_t kChunkSizeBytes = 256 << 10;
 
 enum class RecordType : uint8_t {

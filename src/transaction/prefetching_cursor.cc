@@ -1,6 +1,6 @@
 // One thread reads rows from the engine more slowly than a statement consumes them, so a forward
 // scan reads several segments at once. Their bounds are extrapolated from the preceding keys. A
-// wrong guess costs only time. See journal/report-execution.md.
+// wrong guess costs only time. See journal/decisions/report-execution.md.
 
 #include "transaction/prefetching_cursor.h"
 

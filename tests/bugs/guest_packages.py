@@ -1,4 +1,4 @@
-"""Provides the kernel and the shell of the virtual machine in recovery/virtual_machine_support.py."""
+"""Provides the kernel and the shell of the virtual machine in replication/virtual_machine_support.py."""
 
 import fcntl
 import re

@@ -9,20 +9,20 @@ pytestmark = pytest.mark.long
 
 @pytest.mark.parametrize("isolation", ["read-committed", "mixed"])
 def test_constraints_hold_under_concurrent_writers(isolation):
-    run_script([BUG_DIRECTORY / "constraints/check_constraints.py", "--isolation", isolation],
+    run_script([BUG_DIRECTORY / "checkers/check_constraints.py", "--isolation", isolation],
                timeout_seconds=1800)
 
 
 @pytest.mark.parametrize(
     "variants", ["", "unique_id,partitioned", "escrow,deferrable", "unique_id,escrow,deferrable"])
 def test_client_record_with_cascading_keys_matches_the_model(variants):
-    run_script([BUG_DIRECTORY / "history/check_history.py", "--variants", variants])
+    run_script([BUG_DIRECTORY / "checkers/check_history.py", "--variants", variants])
 
 
 @pytest.mark.parametrize("mode", ["mixed", "seed"])
 def test_power_cuts_in_upgrades_and_seeds_lose_nothing(mode):
-    run_script([BUG_DIRECTORY / "recovery/check_recovery.py", mode, 1, 90], releases=["0.1.0"])
+    run_script([BUG_DIRECTORY / "checkers/check_recovery.py", mode, 1, 90], releases=["0.1.0"])
 
 
 def test_restores_beside_faults_match_the_client_record():
-    run_script([BUG_DIRECTORY / "restores/check_restores.py", 1, 150])
+    run_script([BUG_DIRECTORY / "checkers/check_restores.py", 1, 150])

@@ -182,7 +182,7 @@ Status LargeWriteStager::ReconcileFiles(const ReadView& view,
 }
 
 // While small commits are applied, a build runs half of the time; see
-// journal/large-transactions.md.
+// journal/decisions/large-transactions.md.
 Status LargeWriteStager::PaceBuild(MonotonicTime& resume_time) {
   if (is_stopping_) return MakeError(StatusCode::kQueryCanceled, "staging was cancelled");
   const MonotonicTime now = clock_.GetMonotonicTime();

@@ -10,7 +10,7 @@ uint64_t ComputeCompactionRate(uint64_t pending_bytes, int64_t excess_level0_fil
 
 // By default RocksDB alternates between one compaction and, once that has fallen behind, as many
 // as it has threads, which saturate the disk and delay the log. This limits their total
-// rate; see journal/large-data.md. Flushes are not paced.
+// rate; see journal/decisions/large-data.md. Flushes are not paced.
 void EnableCompactionPacing(rocksdb::Options& options);
 
 }  // namespace tallydb::rocks

@@ -540,7 +540,8 @@ Result<std::unique_ptr<Engine>> OpenEngine(
 
 #ifdef __SANITIZE_THREAD__
 // RocksDB is not instrumented, so its atomics are invisible. These functions initialize, free or
-// copy memory that one thread hands over to another through one. See journal/long-tests.md.
+// copy memory that one thread hands over to another through one. See
+// journal/decisions/long-tests.md.
 extern "C" const char* __tsan_default_suppressions() {
   return "race:rocksdb::WriteBatchInternal::Append\n"
          "race:rocksdb::WriteThread::SetState\n"

@@ -79,7 +79,7 @@ rocksdb::Options MakeOptions(const RocksDbOptions& settings) {
   options.max_open_files = -1;
   options.skip_stats_update_on_db_open = true;
   // Waiting for each step keeps the disk queue short. With steps of 1 MiB, log syncs beside a
-  // compaction take long enough to queue up commits; see journal/large-transactions.md.
+  // compaction take long enough to queue up commits; see journal/decisions/large-transactions.md.
   options.bytes_per_sync = kMebibyte / 4;
   options.writable_file_max_buffer_size = options.bytes_per_sync;
   options.strict_bytes_per_sync = true;

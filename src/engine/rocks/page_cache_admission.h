@@ -9,7 +9,7 @@ namespace tallydb::rocks {
 // Decides which missed point reads go through the page cache. If the table files far exceed the
 // memory, most blocks are evicted before their next use. Caching them costs a page allocation, a
 // copy and a reclaim, and displaces filters. So a block is then admitted only at its second miss
-// within a short time; see journal/large-data.md. Thread-safe.
+// within a short time; see journal/decisions/large-data.md. Thread-safe.
 class PageCacheAdmission {
  public:
   // `memory_size_bytes` is that of the machine. With 0, every read is admitted.

@@ -428,7 +428,7 @@ class Snapshot final : public EngineSnapshot, private Reader {
   }
 
   // The fiber cannot be suspended inside RocksDB, which has thread-local state, so the lookup is
-  // repeated after each disk read. See journal/large-data.md.
+  // repeated after each disk read. See journal/decisions/large-data.md.
   Result<ReadOutcome> Get(std::string_view key, ReadTier tier, std::string& value) const override {
     const bool can_suspend = tier == ReadTier::kAllowSuspension;
     MissedRead miss;

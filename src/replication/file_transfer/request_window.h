@@ -8,7 +8,7 @@
 namespace tallydb {
 
 // Chooses the number of concurrent requests that fills a path and keeps its queues short, by
-// comparing recent round trips with the shortest one. See journal/seeding.md.
+// comparing recent round trips with the shortest one. See journal/decisions/seeding.md.
 class RequestWindow {
  public:
   size_t GetRequestCount() const { return request_count_; }

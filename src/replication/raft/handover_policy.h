@@ -9,7 +9,7 @@
 namespace tallydb {
 
 // Decides when a primary that is alive gives its role to a healthier replica. The reasons for its
-// constants are in journal/degraded-primary.md.
+// constants are in journal/decisions/degraded-primary.md.
 class HandoverPolicy {
  public:
   explicit HandoverPolicy(RaftContext& context);

@@ -16,7 +16,7 @@ enum class RoundKind : uint8_t {
 };
 
 // Decides when the primary starts a round of requests that the replicas answer at once. See
-// journal/read-confirmation.md.
+// journal/decisions/read-confirmation.md.
 class RoundScheduler {
  public:
   // A read waits for `round` or a later one.

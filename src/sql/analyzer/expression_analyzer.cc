@@ -7,8 +7,8 @@
 #include "sql/analyzer/record_analyzer.h"
 #include "sql/analyzer/schema_expressions.h"
 #include "sql/analyzer/variable_references.h"
-#include "sql/system/name_resolver.h"
-#include "sql/system/unsupported_columns.h"
+#include "sql/names/name_resolver.h"
+#include "sql/names/unsupported_columns.h"
 #include "sql/types/array.h"
 #include "sql/types/bit_string.h"
 

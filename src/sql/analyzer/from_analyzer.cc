@@ -7,12 +7,12 @@
 #include "sql/analyzer/variable_references.h"
 #include "sql/analyzer/view_access.h"
 #include "sql/evaluator/routine_caller.h"
-#include "sql/executor/transition_tables.h"
+#include "sql/executor/writes/transition_tables.h"
 #include "sql/functions/row_list.h"
+#include "sql/names/name_resolver.h"
+#include "sql/names/virtual_table.h"
 #include "sql/parser/offloading.h"
-#include "sql/system/name_resolver.h"
 #include "sql/system/system_tables.h"
-#include "sql/system/virtual_table.h"
 #include "sql/types/session_services.h"
 
 namespace tallydb::sql {

@@ -12,7 +12,7 @@
 #include "sql/analyzer/user_type_coercion.h"
 #include "sql/functions/registry.h"
 #include "sql/functions/unsupported_builtins.h"
-#include "sql/system/name_resolver.h"
+#include "sql/names/name_resolver.h"
 
 namespace tallydb::sql {
 namespace {

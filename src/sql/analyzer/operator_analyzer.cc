@@ -8,9 +8,9 @@
 #include "sql/analyzer/record_comparison.h"
 #include "sql/analyzer/user_type_coercion.h"
 #include "sql/catalog/trigram_operators.h"
+#include "sql/names/name_resolver.h"
 #include "sql/parser/offloading.h"
 #include "sql/parser/tree_walker.h"
-#include "sql/system/name_resolver.h"
 
 namespace tallydb::sql {
 namespace {

@@ -4,7 +4,7 @@
 // time, on other rows, or more or less often than the statement specifies must ask here, and must
 // not interpret Expression::volatility or Query::has_side_effects itself.
 
-#include "sql/analyzer/query.h"
+#include "sql/tree/query.h"
 
 namespace tallydb::sql {
 

@@ -5,7 +5,7 @@
 
 #include <span>
 
-#include "sql/analyzer/expression.h"
+#include "sql/tree/expression.h"
 
 namespace tallydb::sql {
 

@@ -7,8 +7,8 @@
 #include <string_view>
 #include <vector>
 
-#include "sql/analyzer/query.h"
-#include "sql/system/routine_names.h"
+#include "sql/names/routine_names.h"
+#include "sql/tree/query.h"
 
 namespace tallydb::sql {
 

@@ -7,8 +7,8 @@
 
 #include "sql/analyzer/stored_definition.h"
 #include "sql/catalog/schema_objects.h"
+#include "sql/names/name_resolver.h"
 #include "sql/parser/parser.h"
-#include "sql/system/name_resolver.h"
 #include "sql/types/cast.h"
 
 namespace tallydb::sql {

@@ -1,6 +1,6 @@
 #include "sql/analyzer/scope.h"
 
-#include "sql/system/name_resolver.h"
+#include "sql/names/name_resolver.h"
 
 namespace tallydb::sql {
 namespace {

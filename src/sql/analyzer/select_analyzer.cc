@@ -9,9 +9,9 @@
 #include "sql/analyzer/record_analyzer.h"
 #include "sql/analyzer/routine_calls.h"
 #include "sql/analyzer/row_security.h"
+#include "sql/names/name_resolver.h"
 #include "sql/parser/offloading.h"
 #include "sql/parser/tree_walker.h"
-#include "sql/system/name_resolver.h"
 
 namespace tallydb::sql {
 namespace {

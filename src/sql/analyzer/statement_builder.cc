@@ -10,9 +10,9 @@
 #include "sql/analyzer/user_type_coercion.h"
 #include "sql/catalog/bound_text.h"
 #include "sql/catalog/trigram_operators.h"
+#include "sql/deparser/object_names.h"
 #include "sql/evaluator/evaluator.h"
 #include "sql/parser/parser.h"
-#include "sql/system/object_names.h"
 #include "sql/types/array.h"
 #include "sql/types/text_format.h"
 

@@ -8,9 +8,9 @@
 #include <string_view>
 #include <vector>
 
-#include "sql/analyzer/query.h"
 #include "sql/analyzer/stored_definition.h"
 #include "sql/catalog/catalog.h"
+#include "sql/tree/query.h"
 
 namespace tallydb::sql {
 

@@ -6,9 +6,9 @@
 #include <string_view>
 #include <vector>
 
-#include "sql/analyzer/expression.h"
 #include "sql/catalog/catalog.h"
 #include "sql/parser/parser.h"
+#include "sql/tree/expression.h"
 
 namespace tallydb::sql {
 

@@ -3,7 +3,7 @@
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/analyzer/routine_resolution.h"
 #include "sql/catalog/bound_text.h"
-#include "sql/system/routine_names.h"
+#include "sql/names/routine_names.h"
 
 namespace tallydb::sql {
 

@@ -6,7 +6,7 @@
 #include "sql/analyzer/query_analyzer.h"
 #include "sql/analyzer/row_security.h"
 #include "sql/catalog/bound_text.h"
-#include "sql/system/name_resolver.h"
+#include "sql/names/name_resolver.h"
 
 namespace tallydb::sql {
 

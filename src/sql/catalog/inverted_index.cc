@@ -6,10 +6,10 @@
 
 #include "base/format_version.h"
 #include "engine/keyspace.h"
-#include "sql/functions/unicode.h"
 #include "sql/types/array.h"
 #include "sql/types/json.h"
 #include "sql/types/key_codec.h"
+#include "sql/types/unicode.h"
 
 namespace tallydb::sql {
 

@@ -2,8 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "sql/functions/text_hash.h"
 #include "sql/types/key_codec.h"
+#include "sql/types/text_hash.h"
 
 namespace tallydb::sql {
 

@@ -4,7 +4,7 @@
 
 #include "sql/ddl/drop_statement.h"
 #include "sql/ddl/table_editor.h"
-#include "sql/executor/index_catch_up.h"
+#include "sql/executor/index_builds/index_catch_up.h"
 
 namespace tallydb::sql {
 namespace {

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "sql/ddl/object_lookup.h"
-#include "sql/system/routine_names.h"
+#include "sql/names/routine_names.h"
 
 namespace tallydb::sql {
 

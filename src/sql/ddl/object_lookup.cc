@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "sql/system/routine_names.h"
+#include "sql/names/routine_names.h"
 
 namespace tallydb::sql {
 namespace {

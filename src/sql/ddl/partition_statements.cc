@@ -5,10 +5,10 @@
 #include "sql/ddl/object_lookup.h"
 #include "sql/ddl/stale_indexes.h"
 #include "sql/ddl/table_editor.h"
+#include "sql/deparser/definitions.h"
+#include "sql/deparser/version1_text.h"
+#include "sql/executor/index_builds/table_operations.h"
 #include "sql/executor/partition_predicates.h"
-#include "sql/executor/table_operations.h"
-#include "sql/system/definitions.h"
-#include "sql/system/version1_text.h"
 #include "sql/types/key_codec.h"
 #include "sql/types/strings.h"
 

@@ -5,9 +5,9 @@
 #include "sql/catalog/bound_text.h"
 #include "sql/ddl/object_lookup.h"
 #include "sql/ddl/view_statement.h"
+#include "sql/deparser/definitions.h"
 #include "sql/parser/column_selection.h"
 #include "sql/parser/tree_walker.h"
-#include "sql/system/definitions.h"
 #include "sql/types/strings.h"
 #include "sql/types/text_format.h"
 

@@ -12,10 +12,10 @@
 #include "sql/catalog/privilege_classes.h"
 #include "sql/catalog/sequence_allocator.h"
 #include "sql/catalog/transaction_catalog.h"
+#include "sql/deparser/dependencies.h"
 #include "sql/executor/execution_environment.h"
+#include "sql/names/name_resolver.h"
 #include "sql/parser/parser.h"
-#include "sql/system/dependencies.h"
-#include "sql/system/name_resolver.h"
 
 namespace tallydb::sql {
 

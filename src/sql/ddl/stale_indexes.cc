@@ -11,7 +11,7 @@
 #include "sql/catalog/bound_text.h"
 #include "sql/ddl/index_statements.h"
 #include "sql/ddl/row_type_uses.h"
-#include "sql/executor/index_builder.h"
+#include "sql/executor/index_builds/index_builder.h"
 #include "sql/plpgsql/token_stream.h"
 #include "sql/system/builtin_functions.h"
 #include "sql/types/strings.h"

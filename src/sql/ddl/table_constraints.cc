@@ -14,11 +14,11 @@
 #include "sql/ddl/stale_indexes.h"
 #include "sql/ddl/storage_parameters.h"
 #include "sql/ddl/table_editor.h"
-#include "sql/executor/deferrable_keys.h"
-#include "sql/executor/index_builder.h"
-#include "sql/executor/table_operations.h"
-#include "sql/executor/table_verification.h"
-#include "sql/system/definitions.h"
+#include "sql/deparser/definitions.h"
+#include "sql/executor/index_builds/index_builder.h"
+#include "sql/executor/index_builds/table_operations.h"
+#include "sql/executor/index_builds/table_verification.h"
+#include "sql/executor/writes/deferrable_keys.h"
 
 namespace tallydb::sql {
 namespace {

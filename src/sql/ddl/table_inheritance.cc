@@ -9,8 +9,8 @@
 #include "sql/ddl/object_lookup.h"
 #include "sql/ddl/partition_statements.h"
 #include "sql/ddl/table_editor.h"
-#include "sql/executor/table_operations.h"
-#include "sql/system/version1_text.h"
+#include "sql/deparser/version1_text.h"
+#include "sql/executor/index_builds/table_operations.h"
 
 namespace tallydb::sql {
 namespace {

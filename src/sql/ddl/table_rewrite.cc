@@ -13,10 +13,10 @@
 #include "sql/ddl/stale_indexes.h"
 #include "sql/ddl/table_columns.h"
 #include "sql/ddl/table_editor.h"
-#include "sql/executor/deferrable_keys.h"
-#include "sql/executor/table_operations.h"
-#include "sql/executor/table_verification.h"
-#include "sql/system/dependencies.h"
+#include "sql/deparser/dependencies.h"
+#include "sql/executor/index_builds/table_operations.h"
+#include "sql/executor/index_builds/table_verification.h"
+#include "sql/executor/writes/deferrable_keys.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {

@@ -4,7 +4,7 @@
 #include <bit>
 
 #include "sql/analyzer/schema_expressions.h"
-#include "sql/system/routine_names.h"
+#include "sql/names/routine_names.h"
 
 namespace tallydb::sql {
 namespace {

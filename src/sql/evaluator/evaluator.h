@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "sql/analyzer/expression.h"
+#include "sql/tree/expression.h"
 
 namespace tallydb::sql {
 

@@ -4,12 +4,12 @@
 
 #include <memory>
 
-#include "sql/analyzer/query.h"
+#include "sql/tree/query.h"
 
 namespace tallydb::sql {
 
 // One firing of a trigger.
-struct TransitionTables;  // sql/executor/transition_tables.h
+struct TransitionTables;  // sql/executor/writes/transition_tables.h
 
 struct TriggerCall {
   const Table* table = nullptr;

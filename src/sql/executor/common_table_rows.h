@@ -4,8 +4,8 @@
 #include <optional>
 #include <string>
 
-#include "sql/analyzer/query.h"
-#include "sql/executor/record_store.h"
+#include "sql/executor/records/record_store.h"
+#include "sql/tree/query.h"
 
 namespace tallydb::sql {
 

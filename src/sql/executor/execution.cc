@@ -3,7 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/fixed_array.h>
 
-#include "sql/executor/operators.h"
+#include "sql/executor/operators/operators.h"
 #include "sql/types/array.h"
 #include "sql/types/row_codec.h"
 

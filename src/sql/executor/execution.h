@@ -8,9 +8,9 @@
 
 #include "sql/evaluator/evaluator.h"
 #include "sql/executor/common_table_rows.h"
-#include "sql/executor/record_store.h"
-#include "sql/executor/trigger_queue.h"
-#include "sql/executor/user_triggers.h"
+#include "sql/executor/records/record_store.h"
+#include "sql/executor/writes/trigger_queue.h"
+#include "sql/executor/writes/user_triggers.h"
 #include "sql/planner/explain.h"
 #include "transaction/statement_scope.h"
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "sql/executor/memory_reservation.h"
+#include "sql/executor/records/memory_reservation.h"
 #include "sql/executor/table_layout.h"
 #include "sql/types/array.h"
 #include "sql/types/datetime.h"

@@ -7,10 +7,10 @@
 #include <string>
 #include <vector>
 
-#include "sql/analyzer/statement_description.h"
 #include "sql/catalog/catalog.h"
 #include "sql/executor/execution_environment.h"
 #include "sql/parser/parser.h"
+#include "sql/tree/statement_description.h"
 #include "sql/types/value.h"
 
 namespace tallydb::sql {

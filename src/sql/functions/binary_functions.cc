@@ -9,12 +9,12 @@
 #include "base/coding.h"
 #include "base/scram.h"
 #include "sql/functions/registry.h"
-#include "sql/functions/text_hash.h"
 #include "sql/types/binary_format.h"
 #include "sql/types/bytea.h"
 #include "sql/types/character_encoding.h"
 #include "sql/types/strings.h"
 #include "sql/types/text_format.h"
+#include "sql/types/text_hash.h"
 
 namespace tallydb::sql {
 namespace {

@@ -4,10 +4,10 @@
 #include "sql/functions/json_builder.h"
 #include "sql/functions/registry.h"
 #include "sql/functions/row_list.h"
-#include "sql/functions/work_meter.h"
 #include "sql/types/array.h"
 #include "sql/types/json.h"
 #include "sql/types/strings.h"
+#include "sql/types/work_meter.h"
 
 namespace tallydb::sql {
 namespace {

@@ -9,9 +9,9 @@
 #include "base/coding.h"
 #include "base/scram.h"
 #include "sql/functions/registry.h"
-#include "sql/functions/work_meter.h"
 #include "sql/types/strings.h"
 #include "sql/types/text_format.h"
+#include "sql/types/work_meter.h"
 
 namespace tallydb::sql {
 namespace {

@@ -4,13 +4,13 @@
 
 #include "sql/functions/registry.h"
 #include "sql/functions/row_list.h"
-#include "sql/functions/unicode.h"
 #include "sql/functions/version1_functions.h"
 #include "sql/regex/regex_matcher.h"
 #include "sql/regex/similar_pattern.h"
 #include "sql/regex/version1_regex.h"
 #include "sql/types/array.h"
 #include "sql/types/strings.h"
+#include "sql/types/unicode.h"
 
 namespace tallydb::sql {
 namespace {

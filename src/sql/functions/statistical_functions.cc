@@ -3,11 +3,11 @@
 #include <cmath>
 
 #include "sql/functions/registry.h"
-#include "sql/functions/work_meter.h"
 #include "sql/types/array.h"
 #include "sql/types/comparison.h"
 #include "sql/types/numeric.h"
 #include "sql/types/numeric_math.h"
+#include "sql/types/work_meter.h"
 
 namespace tallydb::sql {
 namespace {

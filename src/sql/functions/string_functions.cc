@@ -7,12 +7,12 @@
 
 #include "sql/functions/registry.h"
 #include "sql/functions/row_list.h"
-#include "sql/functions/unicode.h"
-#include "sql/functions/work_meter.h"
 #include "sql/types/array.h"
 #include "sql/types/ordering.h"
 #include "sql/types/strings.h"
 #include "sql/types/text_format.h"
+#include "sql/types/unicode.h"
+#include "sql/types/work_meter.h"
 
 namespace tallydb::sql {
 namespace {

@@ -7,10 +7,10 @@
 #include <map>
 
 #include "sql/functions/registry.h"
-#include "sql/functions/unicode.h"
 #include "sql/types/session_services.h"
 #include "sql/types/strings.h"
 #include "sql/types/text_format.h"
+#include "sql/types/unicode.h"
 
 namespace tallydb::sql {
 namespace {

@@ -6,7 +6,7 @@
 #include <algorithm>
 
 #include "base/fiber.h"
-#include "sql/system/virtual_table.h"
+#include "sql/names/virtual_table.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {

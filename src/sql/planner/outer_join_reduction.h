@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sql/analyzer/query.h"
+#include "sql/tree/query.h"
 
 namespace tallydb::sql {
 

@@ -11,9 +11,9 @@
 #include <variant>
 #include <vector>
 
-#include "sql/analyzer/query.h"
 #include "sql/catalog/inverted_index.h"
 #include "sql/planner/commuting_update.h"
+#include "sql/tree/query.h"
 
 namespace tallydb::sql {
 

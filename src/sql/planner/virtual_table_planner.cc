@@ -1,7 +1,7 @@
 #include "sql/planner/virtual_table_planner.h"
 
 #include "sql/analyzer/properties.h"
-#include "sql/system/virtual_table.h"
+#include "sql/names/virtual_table.h"
 
 namespace tallydb::sql {
 namespace {

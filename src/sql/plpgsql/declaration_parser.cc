@@ -2,8 +2,8 @@
 
 #include "base/fiber.h"
 #include "sql/analyzer/routine_resolution.h"
+#include "sql/names/name_resolver.h"
 #include "sql/plpgsql/body_parser.h"
-#include "sql/system/name_resolver.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql::plpgsql {

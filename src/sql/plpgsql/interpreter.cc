@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "sql/analyzer/scope.h"
+#include "sql/names/name_resolver.h"
 #include "sql/plpgsql/assignment.h"
 #include "sql/plpgsql/conditions.h"
-#include "sql/system/name_resolver.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql::plpgsql {

@@ -1,9 +1,9 @@
 #include "sql/plpgsql/plpgsql_routine.h"
 
 #include "sql/analyzer/routine_resolution.h"
+#include "sql/names/name_resolver.h"
 #include "sql/plpgsql/body_parser.h"
 #include "sql/plpgsql/interpreter.h"
-#include "sql/system/name_resolver.h"
 #include "sql/types/array.h"
 
 namespace tallydb::sql::plpgsql {

@@ -5,7 +5,7 @@
 #include <utility>
 #include <vector>
 
-#include "sql/functions/unicode.h"
+#include "sql/types/unicode.h"
 
 namespace tallydb::sql {
 

@@ -7,8 +7,8 @@
 #include <string_view>
 #include <vector>
 
-#include "sql/functions/work_meter.h"
 #include "sql/regex/regex_program.h"
+#include "sql/types/work_meter.h"
 
 namespace tallydb::sql {
 

@@ -5,8 +5,8 @@
 #include <memory>
 #include <span>
 
-#include "sql/analyzer/query.h"
 #include "sql/routines/routine_host.h"
+#include "sql/tree/query.h"
 
 namespace tallydb::sql {
 

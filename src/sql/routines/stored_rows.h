@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "sql/executor/record_store.h"
+#include "sql/executor/records/record_store.h"
 #include "sql/functions/function.h"
 #include "sql/routines/routine_host.h"
 

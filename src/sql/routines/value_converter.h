@@ -6,8 +6,8 @@
 #include <span>
 #include <vector>
 
-#include "sql/analyzer/query.h"
 #include "sql/routines/routine_host.h"
+#include "sql/tree/query.h"
 #include "sql/types/type_versions.h"
 
 namespace tallydb::sql {

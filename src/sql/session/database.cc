@@ -6,7 +6,7 @@
 #include <algorithm>
 
 #include "sql/catalog/transaction_catalog.h"
-#include "sql/executor/amounts.h"
+#include "sql/executor/writes/amounts.h"
 #include "sql/session/node_state.h"
 #include "sql/session/protocol_session.h"
 #include "sql/types/time_zone.h"

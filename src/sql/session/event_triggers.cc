@@ -7,8 +7,8 @@
 #include "sql/analyzer/scope.h"
 #include "sql/ddl/event_trigger_statements.h"
 #include "sql/ddl/schema_statements.h"
+#include "sql/deparser/definitions.h"
 #include "sql/session/transaction_statements.h"
-#include "sql/system/definitions.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {

@@ -2,8 +2,8 @@
 
 #include <absl/strings/str_join.h>
 
+#include "sql/names/name_resolver.h"
 #include "sql/parser/option_list.h"
-#include "sql/system/name_resolver.h"
 #include "sql/types/interval.h"
 #include "sql/types/text_format.h"
 

@@ -6,7 +6,7 @@
 
 #include "sql/analyzer/scope.h"
 #include "sql/catalog/bound_text.h"
-#include "sql/executor/table_operations.h"
+#include "sql/executor/index_builds/table_operations.h"
 #include "sql/planner/plan.h"
 #include "sql/session/restricted_operation.h"
 #include "sql/session/schema_command.h"

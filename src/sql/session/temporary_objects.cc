@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "sql/ddl/drop_statement.h"
-#include "sql/executor/table_operations.h"
+#include "sql/executor/index_builds/table_operations.h"
 #include "transaction/locks/connection_locks.h"
 
 namespace tallydb::sql {

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "sql/executor/table_operations.h"
-#include "sql/functions/text_hash.h"
+#include "sql/executor/index_builds/table_operations.h"
 #include "sql/session/session_context.h"
 #include "sql/session/temporary_objects.h"
+#include "sql/types/text_hash.h"
 #include "sql/types/time_zone.h"
 #include "transaction/locks/connection_locks.h"
 #include "transaction/two_phase/two_phase.h"

@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "sql/catalog/transaction_catalog.h"
-#include "sql/executor/deferred_checks.h"
 #include "sql/executor/statement.h"
+#include "sql/executor/writes/deferred_checks.h"
 #include "sql/session/session_notifications.h"
 #include "sql/session/settings.h"
 #include "transaction/statement_scope.h"

@@ -3,7 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "sql/analyzer/schema_expressions.h"
-#include "sql/executor/table_operations.h"
+#include "sql/executor/index_builds/table_operations.h"
 #include "sql/session/copy_statement.h"
 #include "sql/session/event_triggers.h"
 #include "sql/session/schema_command.h"

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "base/coding.h"
-#include "sql/analyzer/statement_description.h"
+#include "sql/tree/statement_description.h"
 #include "sql/types/binary_format.h"
 #include "sql/types/character_encoding.h"
 #include "sql/types/errors.h"

@@ -1,6 +1,6 @@
 #include "sql/ddl/extension_statements.h"
-#include "sql/system/definitions.h"
-#include "sql/system/name_resolver.h"
+#include "sql/deparser/definitions.h"
+#include "sql/names/name_resolver.h"
 #include "sql/system/table_builder.h"
 
 namespace tallydb::sql {

@@ -1,7 +1,7 @@
 // The tables of pg_catalog that refer to objects of every kind.
 
-#include "sql/system/definitions.h"
-#include "sql/system/dependencies.h"
+#include "sql/deparser/definitions.h"
+#include "sql/deparser/dependencies.h"
 #include "sql/system/table_builder.h"
 
 namespace tallydb::sql {

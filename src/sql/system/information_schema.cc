@@ -1,10 +1,10 @@
 #include <absl/strings/ascii.h>
 
 #include "sql/analyzer/view_access.h"
-#include "sql/system/definitions.h"
-#include "sql/system/dependencies.h"
-#include "sql/system/name_resolver.h"
-#include "sql/system/object_names.h"
+#include "sql/deparser/definitions.h"
+#include "sql/deparser/dependencies.h"
+#include "sql/deparser/object_names.h"
+#include "sql/names/name_resolver.h"
 #include "sql/system/table_builder.h"
 #include "sql/types/interval.h"
 

@@ -5,10 +5,10 @@
 #include <set>
 
 #include "sql/catalog/version1_expressions.h"
-#include "sql/system/definitions.h"
-#include "sql/system/dependencies.h"
-#include "sql/system/name_resolver.h"
-#include "sql/system/object_names.h"
+#include "sql/deparser/definitions.h"
+#include "sql/deparser/dependencies.h"
+#include "sql/deparser/object_names.h"
+#include "sql/names/name_resolver.h"
 #include "sql/system/table_builder.h"
 #include "sql/system/type_representations.h"
 #include "sql/types/array.h"

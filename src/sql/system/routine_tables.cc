@@ -4,11 +4,11 @@
 #include <map>
 #include <tuple>
 
+#include "sql/deparser/definitions.h"
+#include "sql/deparser/object_names.h"
+#include "sql/deparser/routine_definitions.h"
+#include "sql/names/name_resolver.h"
 #include "sql/system/builtin_functions.h"
-#include "sql/system/definitions.h"
-#include "sql/system/name_resolver.h"
-#include "sql/system/object_names.h"
-#include "sql/system/routine_definitions.h"
 #include "sql/system/table_builder.h"
 
 namespace tallydb::sql {

@@ -6,7 +6,7 @@
 #include <string_view>
 
 #include "sql/catalog/schema_objects.h"
-#include "sql/system/virtual_table.h"
+#include "sql/names/virtual_table.h"
 
 namespace tallydb::sql {
 

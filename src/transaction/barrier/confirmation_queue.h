@@ -14,7 +14,7 @@ namespace tallydb {
 
 // The confirmations of the epoch that the replies of one event loop wait for. The replies of one
 // poll share a probe, which the loop sends and receives itself. A Raft round replaces a probe that
-// is unavailable, fails or is late. See journal/read-confirmation.md. Not thread-safe.
+// is unavailable, fails or is late. See journal/decisions/read-confirmation.md. Not thread-safe.
 class ConfirmationQueue : public std::enable_shared_from_this<ConfirmationQueue> {
  public:
   // Belongs to the calling event loop. Without one, each request is a round.

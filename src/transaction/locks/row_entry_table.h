@@ -9,8 +9,9 @@ namespace tallydb {
 struct RowEntry;
 
 // A hash table of pointers, with linear probing. Each slot also holds bits 3 to 22 of the hash, so
-// a lookup of an absent key, a removal and a resize read no entry (journal/row-table-memory.md). It
-// does not own the entries. Insert and Erase can move other entries to different slots.
+// a lookup of an absent key, a removal and a resize read no entry
+// (journal/decisions/row-table-memory.md). It does not own the entries. Insert and Erase can move
+// other entries to different slots.
 class RowEntryTable {
  public:
   static constexpr size_t kNoSlot = SIZE_MAX;

@@ -49,8 +49,9 @@ RowLock::LoopQueue& GetCurrentLoopQueue(RowLock& lock) {
   return lock.loop_queues.emplace_back(RowLock::LoopQueue{scheduler});
 }
 
-// A handoff within one event loop needs no wakeup (journal/transaction-scheduling.md). Moves the
-// first waiter of the calling loop to the front of a long queue, within limits that keep it fair.
+// A handoff within one event loop needs no wakeup (journal/decisions/transaction-scheduling.md).
+// Moves the first waiter of the calling loop to the front of a long queue, within limits that keep
+// it fair.
 void PreferLocalWaiter(RowLock& lock) {
   constexpr int kMinimumWaiterCount = 32;
   constexpr int kWaiterCountPerBypass = 8;

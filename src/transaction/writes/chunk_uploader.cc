@@ -43,7 +43,7 @@ Status ChunkUploader::WaitForChunks(size_t maximum_in_flight_count) {
 }
 
 // A chunk takes the same path as a small commit, so a latency above twice the minimum shows that
-// those are queueing; see journal/large-transactions.md.
+// those are queueing; see journal/decisions/large-transactions.md.
 void ChunkUploader::YieldToOtherCommits() {
   MutexLock lock(window_->mutex);
   const Duration queueing_delay = window_->last_latency - 2 * window_->minimum_latency;

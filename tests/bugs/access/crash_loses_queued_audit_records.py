@@ -1,3 +1,4 @@
+# flags: open
 """A committed CREATE ROLE has no audit record if the node crashes while nothing reads its stderr.
 
 Cause: the queue of src/base/audit_log.cc is in memory, and no statement waits for it.

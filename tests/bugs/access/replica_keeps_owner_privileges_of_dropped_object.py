@@ -1,3 +1,4 @@
+# flags: open
 """A drop restores the access that a change to the invoker's privileges had removed from a replica's open transaction.
 
 Cause: FindRevokingOwner ignores security_invoker and SECURITY INVOKER. --control omits the drop.

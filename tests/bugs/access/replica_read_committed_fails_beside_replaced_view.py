@@ -1,3 +1,4 @@
+# flags: long
 """An autocommit READ COMMITTED query on a replica gets 40001 when a migration drops and recreates an object.
 
 RefreshForStatement compares the statement's snapshot with the latest catalog, also for the queries of a

@@ -1,3 +1,4 @@
+# flags: open
 """An open transaction on a replica uses a dropped object only if its owner has revoked nothing since the snapshot.
 
 Each change is a list of transactions. Cause: the latest catalog had no trace of a dropped object's last grants.

@@ -1,3 +1,4 @@
+# flags: open
 """Statements fail with 42501 although the role has every privilege that PostgreSQL requires.
 
 --control runs the same statements on PostgreSQL.

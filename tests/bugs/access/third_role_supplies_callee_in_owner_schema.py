@@ -1,3 +1,4 @@
+# flags: open
 """An INSERT runs a third role's function as the table's owner, if that role can create it in the table's schema.
 
 As third_role_supplies_index_callee.py. Cause: CheckObjectIsTrusted cannot distinguish this function from a callee

@@ -1,3 +1,4 @@
+# flags: long 0.1.0
 """After its upgrade, a node of release 0.1.0 whose name resolves to 127.0.1.1 listens on every interface.
 
 Cause: ResolveListenAddress (src/base/socket.cc) replaces that address for old and new nodes alike.

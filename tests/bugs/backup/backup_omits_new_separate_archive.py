@@ -1,3 +1,4 @@
+# flags: long
 """After log_archive_directory has moved out of the repository, the next backup does not record the new archive, and
 `restore` exits with 0 without any commit that followed the backup.
 

@@ -1,6 +1,6 @@
-"""Runs one case of a cases.sql file on TallyDB, and checks its expected values against PostgreSQL.
+"""Runs one SQL file on TallyDB, and checks its expected values against PostgreSQL.
 
-Usage: run_case.py FILE NAME
+Usage: run_case.py FILE
 """
 import re
 import sys
@@ -73,15 +73,14 @@ def find_mismatches(dsn, case_text):
             yield f"  {step['statement']}\n    expected: {expected or 'no error'}\n    actual:   {actual}"
 
 
-def main(path, name):
-    parts = re.split(r"(?m)^-- case: (\w+)$", Path(path).read_text())
-    case_text = dict(zip(parts[1::2], parts[2::2]))[name]
+def main(path):
+    case_text = Path(path).read_text()
     with PostgresServer(BASE_PORT) as oracle:
         if mismatches := list(find_mismatches(oracle.create_database("tallydb"), case_text)):
             sys.exit("\n".join(["PostgreSQL does not give the expected values:", *mismatches]))
     with TallyServer(BASE_PORT + 1) as server:
         if mismatches := list(find_mismatches(server.dsn, case_text)):
-            sys.exit("\n".join([f"FAIL {name}", *mismatches]))
+            sys.exit("\n".join([f"FAIL {Path(path).stem}", *mismatches]))
 
 
 if __name__ == "__main__":

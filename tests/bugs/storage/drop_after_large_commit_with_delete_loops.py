@@ -1,3 +1,4 @@
+# flags: long
 """After DROP TABLE, the node rewrites one table file in an endless loop, and no large drop frees space (O53).
 
 Trigger: a large commit deletes one row of a table and writes no other row of it; the table is dropped later.

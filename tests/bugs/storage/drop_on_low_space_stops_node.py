@@ -1,3 +1,4 @@
+# flags: long
 """On a node that is low on space, DROP TABLE, the runbook's remedy, stops the node (O53).
 
 Trigger: a large commit has deleted one row of the table, and a compaction does not fit the free space.

@@ -1,3 +1,4 @@
+# flags: long
 """On a node that is low on space, DROP TABLE of half of the partitions frees nothing (O53).
 
 Trigger: one large INSERT has filled 60 partitions with 5 MB each, a newer table has a row, and 150 MiB

@@ -1,3 +1,4 @@
+# flags: long
 """Two replicas with less free space than the primary fill their volumes, and the group stops (O53, C5).
 
 Trigger: small commits in a group whose volumes differ in free space by more than minimum_free_space_mb.

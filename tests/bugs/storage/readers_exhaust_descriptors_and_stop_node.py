@@ -1,3 +1,4 @@
+# flags: long
 """Reads can open table files up to the open file limit, and the next commit that needs a file stops the node.
 
 Trigger: more table files than descriptors, and one session with a cursor on each of many tables.

@@ -1,3 +1,4 @@
+# flags: long
 """One reading session makes the node refuse every new connection, a superuser's too.
 
 Trigger: more table files than descriptors, and one session with a cursor on each of many tables.

@@ -1,3 +1,4 @@
+# flags: long
 """A node whose control group has reached its task limit aborts at a new connection or its first large transaction.
 
 Cause: ThreadExecutor::WakeThread (base/executor.cc) starts the thread of an executor such as "staging" on demand, and

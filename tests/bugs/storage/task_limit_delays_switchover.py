@@ -1,3 +1,4 @@
+# flags: long
 """`reload` and `promote` time out if the primary's control group has reached its task limit, and take effect when the limit ends.
 
 Cause: the executors of AdminService start their thread at the first request, which stays queued until that succeeds.

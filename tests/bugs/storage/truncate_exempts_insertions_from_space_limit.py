@@ -1,3 +1,4 @@
+# flags: long
 """A transaction that also truncates or drops a table inserts rows below minimum_free_space_mb, until the node stops (O53, C5).
 
 Trigger: each transaction inserts rows and has a temporary table with ON COMMIT DROP, or, with --truncate, empties a staging table.

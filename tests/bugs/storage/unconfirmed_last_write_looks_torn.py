@@ -1,6 +1,6 @@
 """A single node loses its last commit if it loses power at once and that write is damaged before the next start.
 
-Without log/end_marker, the disk equals one on which the power loss tore the write, before any acknowledgement (journal/bug-damaged-log-tail.md).
+Without log/end_marker, the disk equals one on which the power loss tore the write, before any acknowledgement (journal/bugs/bug-damaged-log-tail.md).
 --control waits for Log::ConfirmTail before the power loss; the node then refuses to start.
 """
 import os

@@ -1,3 +1,4 @@
+# flags: long
 """With one of three voters down, one bad sector in the primary's open segment stops the group (C18, C32).
 
 Trigger: the sector holds an old entry, which the engine has synced, and the other voter requests that entry.

@@ -1,3 +1,4 @@
+# flags: long 0.1.0 0.2.0
 """A group that 0.2.0 has finalized returns to the rules of 0.1.0, if the new release once ran it at format 1.
 
 Trigger: 0.1.0, the new release with one GRANT on the schema public, a return, and then an upgrade through

@@ -1,3 +1,4 @@
+# flags: long 0.1.0
 """After a direct upgrade from 0.1.0, `name ~* 'éva'` misses the row 'Éva', which 0.1.0 and 0.2.0 find.
 
 Trigger: a statement with `~*`, `!~*` or the flag `i`, and a non-ASCII letter of the other case.

@@ -1,3 +1,4 @@
+# flags: long 0.1.0
 """A prepare of 0.1.0 under pg_advisory_xact_lock(hashtext('wallet-1')) does not exclude a client that sends the new release's hash as
 a number to a primary that has never evaluated hashtext.
 

@@ -1,3 +1,4 @@
+# flags: long 0.1.0
 r"""After an upgrade from 0.1.0, a restored pg_dump evaluates a default of that release with the current hashtext and patterns.
 
 Cause: the rules of 0.1.0 have no SQL syntax, so pg_get_expr prints only the text. --control creates the table with the new release.

@@ -1,3 +1,4 @@
+# flags: long 0.1.0
 """After an upgrade from 0.1.0, `lower(name) = lower($1)` misses a row whose name equals $1 byte for byte.
 
 Trigger: a text column of 0.1.0 without COLLATE, and a value with a non-ASCII letter of the other case.

@@ -1,3 +1,4 @@
+# flags: open long 0.2.0
 """At format version 2, the current release stores definitions that release 0.2.0 cannot execute.
 
 Trigger: before `upgrade finalize`, a default with a cast to an array of a domain, or a view with

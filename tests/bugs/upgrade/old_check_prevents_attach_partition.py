@@ -1,3 +1,4 @@
+# flags: long 0.1.0 0.2.0
 """After a direct upgrade, ATTACH PARTITION refuses a table of 0.1.0 whose CHECK has the text of the parent's.
 
 Trigger: the CHECK has `upper` of anything but a column, whose rules are the same in both tables.

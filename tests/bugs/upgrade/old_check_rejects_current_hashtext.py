@@ -1,3 +1,4 @@
+# flags: open long 0.1.0
 """After an upgrade from 0.1.0, a CHECK of that release rejects the hashtext that a statement computes.
 
 Cause: the CHECK keeps the hash function of 0.1.0, which a statement can call only as tallydb_version1_hashtext.

@@ -1,3 +1,4 @@
+# flags: long 0.1.0
 """A backup that the new release takes before `upgrade finalize` is restored without the rules of 0.1.0.
 
 The restored group has the latest format and no has_version1_origin, so RE2 patterns stop writes, and defaults

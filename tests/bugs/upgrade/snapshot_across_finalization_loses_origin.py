@@ -1,3 +1,4 @@
+# flags: long 0.1.0
 """A REPEATABLE READ transaction on the primary reads other system table rows after `upgrade finalize`.
 
 Trigger: a direct upgrade from 0.1.0, and a snapshot from before the finalization, as that of a running

@@ -1,3 +1,4 @@
+# flags: long 0.2.0
 """The upgrade from 0.2.0 corrupts an index and a materialized view on NULLIF(date, timestamp).
 
 The index misses its rows and admits a duplicate key. After REFRESH, the view holds dates in a timestamp

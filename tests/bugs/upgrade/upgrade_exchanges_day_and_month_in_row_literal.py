@@ -1,3 +1,4 @@
+# flags: long 0.2.0
 """The upgrade from 0.2.0 exchanges the day and the month of a date literal in a stored ROW constructor.
 
 Trigger: the database has DateStyle DMY, so every session of 0.2.0 reads the definitions as they were meant.

@@ -7,8 +7,8 @@
 
 #include "base/checksum.h"
 #include "engine/rocksdb_engine.h"
+#include "sql/executor/index_builds/table_verification.h"
 #include "sql/executor/table_layout.h"
-#include "sql/executor/table_verification.h"
 #include "sql/types/row_codec.h"
 #include "transaction/two_phase/two_phase_rows.h"
 

@@ -1,4 +1,4 @@
-// Measures round trips without any SQL. journal/socket-io.md has the results.
+// Measures round trips without any SQL. journal/decisions/socket-io.md has the results.
 //
 // The server's CPU time per round trip on loopback:
 //   socket_io_benchmark epoll|io_uring CONNECTION_COUNT SERVER_THREAD_COUNT CLIENT_THREAD_COUNT

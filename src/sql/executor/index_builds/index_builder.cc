@@ -1,0 +1,114 @@
+#include "sql/executor/index_builds/index_builder.h"
+
+#include <algorithm>
+
+#include "sql/analyzer/write_rules.h"
+#include "sql/executor/writes/constraint_checks.h"
+#include "transaction/engine_reads.h"
+
+namespace tallydb::sql {
+namespace {
+
+Status MakeDuplicatedKeyError(const Table& table, const Index& index, const TableWriter& writer,
+                              RowView row) {
+  return NameConstraint(MakeError(StatusCode::kUniqueViolation,
+                                  "could not create unique index \"{}\"", index.name),
+                        table, index.name)
+      .WithDetail(writer.DescribeKey(index, row, "is duplicated"));
+}
+
+}  // namespace
+
+IndexBuilder::IndexBuilder(const Catalog& catalog, const Table& table, const Index& index)
+    : statement_(catalog),
+      table_{.name = table.name,
+             .keyspace = table.keyspace,
+             .columns = table.columns,
+             .indexes = {index},
+             .access = table.access,
+             .schema_name = table.schema_name},
+      row_(table.columns.size()) {
+  table_.indexes[0].is_unmaintained = false;
+}
+
+Status IndexBuilder::Start(const ExecutionEnvironment& environment) {
+  ASSIGN_OR_RETURN(rules_, GetWriteRules(statement_.GetBuilder(), table_));
+  RETURN_IF_ERROR(statement_.Start(environment));
+  writer_.emplace(statement_.GetExecution(), *rules_);
+  return {};
+}
+
+bool IndexBuilder::ReadsColumn(int column_index) const {
+  const SlotIndex slot = rules_->row_slots.begin + column_index;
+  const auto reads_slot = [&](const Expression* value) {
+    return value != nullptr && ReadsSlotIn(*value, {slot, slot + 1});
+  };
+  return GetIndex().HasColumn(column_index) || reads_slot(rules_->indexes[0].predicate) ||
+         std::ranges::any_of(rules_->indexes[0].keys, reads_slot);
+}
+
+Status IndexBuilder::VisitEntries(std::string_view row_key, std::string_view stored_row,
+                                  absl::FunctionRef<Status(const IndexEntry&)> visit) {
+  statement_.BeginRow();
+  RETURN_IF_ERROR(DecodeTableRow(table_, stored_row, row_));
+  return writer_->VisitEntries(GetIndex(), row_, row_key, visit);
+}
+
+Status IndexBuilder::LoadEntries(ReadScope scope) {
+  StatementScope& statement = GetStatement();
+  SortedLoad load(statement, GetIndex().keyspace, GetIndex().is_unique,
+                  *statement_.GetExecution().GetEnvironment().memory_budget);
+  const auto add_entry = [&](const IndexEntry& entry) {
+    return load.AddRow(entry.key, entry.value);
+  };
+  ASSIGN_OR_RETURN(const auto cursor, statement.Scan(MakeKeyspaceRange(table_.keyspace),
+                                                     ScanDirection::kForward, scope));
+  while (true) {
+    ASSIGN_OR_RETURN(const bool has_row, cursor->Advance());
+    if (!has_row) return FinishSortedLoad(load, table_, *writer_, statement, scope);
+    RETURN_IF_ERROR(VisitEntries(cursor->GetKey(), cursor->GetValue(), add_entry));
+  }
+}
+
+Result<std::vector<IndexEntry>> IndexBuilder::ListEntries(std::string_view row_key,
+                                                          std::string_view stored_row) {
+  std::vector<IndexEntry> entries;
+  RETURN_IF_ERROR(VisitEntries(row_key, stored_row, [&](const IndexEntry& entry) {
+    entries.push_back(entry);
+    return MakeOkStatus();
+  }));
+  return entries;
+}
+
+Result<std::vector<IndexEntry>> IndexBuilder::ReadEntries(const EngineSnapshot& snapshot,
+                                                          std::string_view row_key) {
+  ASSIGN_OR_RETURN(const bool has_row, ReadEngineRow(snapshot, row_key, stored_row_));
+  if (!has_row) return std::vector<IndexEntry>();
+  return ListEntries(row_key, stored_row_);
+}
+
+Status IndexBuilder::MakeDuplicateError() const {
+  return MakeDuplicatedKeyError(table_, GetIndex(), *writer_, row_);
+}
+
+Status FinishSortedLoad(SortedLoad& load, const Table& table, TableWriter& writer,
+                        StatementScope& statement, ReadScope scope) {
+  ASSIGN_OR_RETURN(const std::optional<SortedLoad::Row> duplicate, load.Finish());
+  if (!duplicate) return {};
+  const std::vector<const Index*> indexes = table.ListIndexes();
+  const auto index = std::ranges::find(indexes, GetKeyspace(duplicate->key), &Index::keyspace);
+  CHECK(index != indexes.end(), "table \"{}\" has a generated key twice", table.name);
+  const bool is_secondary = (*index)->keyspace != table.keyspace;
+  auto [row_key, stored_row] = *duplicate;
+  if (is_secondary) {
+    RETURN_IF_ERROR(DecodeRowKey(table, **index, duplicate->key, duplicate->value, row_key));
+    RETURN_IF_ERROR(statement.Get(row_key, stored_row, scope).GetStatus());
+  }
+  std::vector<Value> row(table.columns.size());
+  RETURN_IF_ERROR(DecodeTableRow(table, stored_row, row));
+  IndexEntry entry;
+  if (is_secondary) RETURN_IF_ERROR(writer.ComputeEntry(**index, row, row_key, entry));
+  return MakeDuplicatedKeyError(table, **index, writer, row);
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,202 @@
+#include <algorithm>
+
+#include "sql/executor/operators/operators.h"
+#include "sql/executor/records/record_index.h"
+
+namespace tallydb::sql {
+namespace {
+
+class HashLookup final : public BasicOperator<HashLookupPlan> {
+ public:
+  HashLookup(const PlanNode& node, Execution& execution) : BasicOperator(node, execution) {
+    for (Expression* value : node_.values) probe_keys_.push_back({value});
+    if (node.inputs.size() > 1) index_scan_ = &execution.CreateOperator(*node.inputs[1]);
+  }
+
+  Status Open() override {
+    if (execution_.RefreshSlotValues(node_.outer_slots, outer_values_)) {
+      build_state_ = BuildState::kNotStarted;
+      index_cost_ = 0;
+      build_cost_ = kFreeIndexCost;
+      lookup_count_ = 0;
+      counted_row_count_ = 0;
+      driving_cursor_.reset();
+      is_count_complete_ = node_.driving_table == nullptr;
+      if (node_.is_lazy) return PassThrough(*input_);
+    }
+    if (build_state_ != BuildState::kComplete) {
+      RETURN_IF_ERROR(ContinueBuild());
+      ++lookup_count_;
+      if (build_state_ != BuildState::kComplete) return PassThrough(*index_scan_);
+    }
+    evaluator_.ResetArena(arena_);
+    ASSIGN_OR_RETURN(const bool is_complete, execution_.EncodeKey(probe_keys_, key_));
+    if (is_complete) {
+      rows_.Seek(key_);
+      phase_ = node_.matches_nulls && has_null_key_ ? Phase::kBeforeNullKeys : Phase::kLast;
+    } else {
+      rows_.Seek(std::nullopt);
+      phase_ = node_.matches_nulls ? Phase::kLast : Phase::kEmpty;
+    }
+    return {};
+  }
+
+  Result<bool> Next() override {
+    if (phase_ == Phase::kPassThrough) {
+      const uint64_t initial_cost = execution_.GetLookupCost();
+      Result<bool> has_row = passed_input_->Next();
+      index_cost_ += execution_.GetLookupCost() - initial_cost;
+      return has_row;
+    }
+    if (phase_ == Phase::kEmpty) return false;
+    RETURN_IF_ERROR(CheckInterrupts());
+    std::string_view payload;
+    ASSIGN_OR_RETURN(const bool has_row, rows_.ReadNext(payload));
+    if (has_row) {
+      execution_.DecodeSlots(node_.stored_slots, payload);
+      return true;
+    }
+    if (phase_ == Phase::kLast) return false;
+    phase_ = Phase::kLast;
+    rows_.Seek(kNullKey);
+    return Next();
+  }
+
+  void Close() override {
+    if (!outer_values_) return;
+    rows_.Clear();
+    driving_cursor_.reset();
+    outer_values_.reset();
+    TrimBuffer(key_);
+    TrimBuffer(payload_);
+    BasicOperator::Close();
+  }
+
+  bool HasSpilledLookup() const override { return rows_.IsSpilled(); }
+
+ private:
+  enum class BuildState : uint8_t { kNotStarted, kRunning, kComplete, kAbandoned };
+  enum class Phase : uint8_t { kPassThrough, kEmpty, kBeforeNullKeys, kLast };
+
+  // Shared by the rows that have a NULL in any key column.
+  static constexpr std::string_view kNullKey{&kNullsLastKeyByte, 1};
+  // Index lookups up to this cost never start a build.
+  static constexpr uint64_t kFreeIndexCost = 4096;
+  // Bounds the wasted build if the first lookups cost more than the later ones.
+  static constexpr uint64_t kMaximumProjectionFactor = 8;
+
+  Status PassThrough(Operator& input) {
+    phase_ = Phase::kPassThrough;
+    passed_input_ = &input;
+    return input.Open();
+  }
+
+  // Returns whether node_.driving_table has at least `row_count` rows, and reads no more than that.
+  Result<bool> HasDrivingRows(uint64_t row_count) {
+    while (counted_row_count_ < row_count && !is_count_complete_) {
+      if (driving_cursor_ == nullptr) {
+        ASSIGN_OR_RETURN(driving_cursor_, execution_.GetStatement().Scan(
+                                              MakeKeyspaceRange(node_.driving_table->keyspace),
+                                              ScanDirection::kForward, ReadScope::kStatement));
+      }
+      ASSIGN_OR_RETURN(const bool has_row, driving_cursor_->Advance());
+      counted_row_count_ += has_row ? 1 : 0;
+      is_count_complete_ = !has_row;
+    }
+    return counted_row_count_ >= row_count;
+  }
+
+  bool IsBuildCheaper(LookupEstimate estimate) const {
+    // Bounds the wasted build if the estimate of the lookups is too high.
+    constexpr double kMaximumEstimateFactor = 64;
+    const double factor = std::clamp(estimate.lookup_count / static_cast<double>(lookup_count_ + 1),
+                                     1.0, kMaximumEstimateFactor);
+    return static_cast<double>(index_cost_) * factor >
+           std::max(estimate.build_cost, static_cast<double>(build_cost_));
+  }
+
+  // With an index, the build may cost as much as the lookups have, or are expected to for the rows
+  // of the driving table, so the total is at most about twice that of the better method.
+  Result<bool> MayContinueBuild() {
+    if (index_scan_ == nullptr) return true;
+    // A scan would make a serializable transaction conflict with every write to the table.
+    if (index_cost_ <= kFreeIndexCost || build_state_ == BuildState::kAbandoned ||
+        execution_.GetStatement().GetIsolationLevel() == IsolationLevel::kSerializable) {
+      return false;
+    }
+    const LookupEstimate estimate = execution_.GetLookupEstimate(node_);
+    if (estimate.build_cost > 0) return IsBuildCheaper(estimate);
+    if (build_cost_ < index_cost_) return true;
+    if (build_cost_ >= index_cost_ * kMaximumProjectionFactor) return false;
+    const uint64_t mean_lookup_cost = index_cost_ / std::max<uint64_t>(lookup_count_, 1) + 1;
+    return HasDrivingRows(build_cost_ / mean_lookup_cost + 1);
+  }
+
+  Status ContinueBuild() {
+    while (true) {
+      ASSIGN_OR_RETURN(const bool may_continue, MayContinueBuild());
+      if (!may_continue) return {};
+      if (build_state_ == BuildState::kNotStarted) {
+        rows_.Clear();
+        has_null_key_ = false;
+        build_state_ = BuildState::kRunning;
+        RETURN_IF_ERROR(input_->Open());
+      }
+      const uint64_t initial_cost = execution_.GetReadCost();
+      ASSIGN_OR_RETURN(const bool has_row, input_->Next());
+      build_cost_ += execution_.GetReadCost() - initial_cost;
+      if (!has_row) {
+        build_state_ = BuildState::kComplete;
+        return rows_.Finish();
+      }
+      if (index_scan_ == nullptr) {
+        RETURN_IF_ERROR(StoreRow());
+        continue;
+      }
+      // The build evaluates conditions on rows that the lookups may never read.
+      ASSIGN_OR_RETURN(const bool is_stored,
+                       evaluator_.RunSpeculatively([&] { return StoreRow(); }));
+      if (!is_stored || rows_.IsFull()) {
+        build_state_ = BuildState::kAbandoned;
+        rows_.Clear();
+      }
+    }
+  }
+
+  Status StoreRow() {
+    evaluator_.ResetArena(arena_);
+    ASSIGN_OR_RETURN(const bool is_match, evaluator_.TestConditions(node_.conditions));
+    if (!is_match) return {};
+    ASSIGN_OR_RETURN(const bool is_complete, execution_.EncodeKey(node_.keys, key_));
+    if (!is_complete && !node_.matches_nulls) return {};
+    has_null_key_ |= !is_complete;
+    if (node_.needs_one_row_per_key && rows_.HasKey(key_)) return {};
+    RETURN_IF_ERROR(execution_.EncodeSlots(node_.stored_slots, payload_));
+    return rows_.Add({is_complete ? key_ : kNullKey, payload_});
+  }
+
+  std::vector<SortKey> probe_keys_;
+  Operator* index_scan_ = nullptr;
+  Operator* passed_input_ = nullptr;
+  RecordIndex rows_{execution_.GetEnvironment()};
+  std::optional<std::string> outer_values_;
+  BuildState build_state_ = BuildState::kNotStarted;
+  uint64_t index_cost_ = 0;  // See Execution::GetReadCost.
+  uint64_t build_cost_ = 0;
+  uint64_t lookup_count_ = 0;
+  std::unique_ptr<RowCursor> driving_cursor_;  // Counts the rows of node_.driving_table.
+  uint64_t counted_row_count_ = 0;
+  bool is_count_complete_ = true;
+  bool has_null_key_ = false;
+  Phase phase_ = Phase::kEmpty;
+  std::string key_;
+  std::string payload_;
+};
+
+}  // namespace
+
+OperatorPointer CreateHashLookup(const PlanNode& node, Execution& execution) {
+  return std::make_unique<HashLookup>(node, execution);
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,37 @@
+# flags: long 0.2.0
+"""Three voters share one repository, and two of them run release 0.2.0. `restore` refuses that repository
+under another path, although it has the current progress record of every voter.
+
+Cause: that release reports no repository id, so ArchiveSet::HasObservedArchive (src/backup/archive_set.cc)
+requires the observed path. --control keeps the path.
+"""
+import os
+import signal
+
+from recovery_support import (EXECUTABLE, IS_CONTROL, check_equal, exit_with_result, open_group,
+                              query_restored_copy, restart_with_executable, run_command)
+from restores_support import COUNT_QUERY, configure_archive, create_tables, insert_payments, wait_for_archives
+
+for backup_executable in (os.environ["PREVIOUS_TALLYDB"], EXECUTABLE):
+    with open_group(0, ["log_archive_interval_ms=100"]) as group:
+        repository = group.root / "repository"
+        source, *_ = nodes = [group.create_node() for _ in range(3)]
+        for node in nodes:
+            node.executable = os.environ["PREVIOUS_TALLYDB"]
+        group.found_group(nodes)
+        create_tables(group)
+        for node in nodes:
+            configure_archive(group, node, repository)
+        restart_with_executable(group, source, backup_executable)
+        wait_for_archives(nodes)
+        run_command("backup", "--data-dir", source.directory, "--repository", repository,
+                    executable=backup_executable)
+        restart_with_executable(group, source, EXECUTABLE)
+        insert_payments(group, 100)
+        wait_for_archives(nodes)
+        for node in nodes:
+            node.stop_server(signal.SIGTERM)
+        if not IS_CONTROL:
+            repository = repository.rename(group.root / "other_mount_point")
+        check_equal("restored payments", query_restored_copy(group, repository, COUNT_QUERY), [(100,)])
+exit_with_result()

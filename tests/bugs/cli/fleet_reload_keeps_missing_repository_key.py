@@ -1,0 +1,56 @@
+# flags: long
+"""`fleet reload` keeps a repository_key_file that does not exist, so the node's next start fails.
+
+Cause: neither ValidateConfigOffline nor ApplyReloadedConfig loads the key, but OpenCommitNode requires it.
+With --running, the node runs during the reload. --control omits repository_key_file.
+"""
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+from audit_support import (EXECUTABLE, PARENT_DIRECTORY, check_equal, execute_sql, exit_with_result,
+                           open_connection, run_command, wait_until)
+
+IS_CONTROL = "--control" in sys.argv
+PORT = 23160
+directory = Path(tempfile.mkdtemp(prefix="data-", dir=PARENT_DIRECTORY))
+topology_path = directory / "topology.toml"
+
+
+def write_topology(settings):
+    topology_path.write_text('data_directory = "nodes"\nsecrets_directory = "secrets"\n[settings]\n'
+                             f'memory_budget_mb = 128\n{settings}\n[machines]\ndb1 = "127.0.0.1"\n'
+                             f'[groups]\nwallets = {{ port = {PORT}, machines = ["db1"] }}\n')
+
+
+def run_fleet(*arguments, executable=EXECUTABLE):
+    command = [executable, "fleet", *arguments, "--topology", topology_path, "--machine", "db1"]
+    return subprocess.run(command, timeout=60).returncode
+
+
+def start_server():
+    """Starts the node as its systemd unit does."""
+    return subprocess.Popen([EXECUTABLE, "server", "--data-dir", directory / "nodes/wallets@db1"])
+
+
+def get_lock_timeout():
+    password = (directory / "secrets/wallets.password").read_text().strip()
+    return wait_until(lambda: execute_sql(open_connection([PORT], password), "SHOW lock_timeout")[0][0], 10)
+
+
+try:
+    write_topology("")
+    run_command("fleet", "init", "--topology", topology_path)
+    assert run_fleet("start", "--create") == 0
+    key_setting = "" if IS_CONTROL else 'repository_key_file = "missing.key"'
+    write_topology(f'log_archive_directory = "archive"\n{key_setting}')
+    for command in ("reload", "stop") if "--running" in sys.argv else ("stop", "reload"):
+        run_fleet(command)
+    start_server()
+    check_equal("lock_timeout of the restarted node", get_lock_timeout(), "30s")
+finally:
+    run_fleet("stop")
+    shutil.rmtree(directory)
+exit_with_result()

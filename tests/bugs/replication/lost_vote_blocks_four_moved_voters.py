@@ -1,0 +1,7 @@
+# flags: long
+"""Four voters that have all changed address elect no primary if one has lost its vote."""
+import runpy
+import sys
+
+sys.argv += ["--vote"]
+runpy.run_module("damaged_voter_blocks_moved_group")
