@@ -13,9 +13,10 @@ enum class GroupFormat : uint32_t {
   kVersion1 = 1,  // Every node can still return to release 0.1.0.
   kVersion2 = 2,  // Every node can still return to release 0.2.0.
   kVersion3 = 3,
+  kVersion4 = 4,
 };
 
-inline constexpr GroupFormat kLatestGroupFormat = GroupFormat::kVersion3;
+inline constexpr GroupFormat kLatestGroupFormat = GroupFormat::kVersion4;
 
 // Call before storing or sending anything that a release older than `required_format` would refuse
 // or misread. `feature` names it in the error.

@@ -27,7 +27,7 @@ def list_listen_hosts(executable, data_directory):
             server.terminate()
 
 
-failures, old_executable = [], os.environ["OLD_TALLYDB"]
+failures, old_executable = [], os.environ["TALLYDB_0_1_0"]
 with tempfile.TemporaryDirectory(dir=WORK_DIRECTORY) as directory:
     hosts_path, node_directory = pathlib.Path(directory) / "hosts", pathlib.Path(directory) / "node"
     hosts_path.write_text("127.0.1.1 wallets\n")

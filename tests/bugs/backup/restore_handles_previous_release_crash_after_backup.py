@@ -11,7 +11,7 @@ with open_group(0, ["log_archive_interval_ms=100"]) as group:
     repository = group.root / "repository"
     source, *others = nodes = [group.create_node() for _ in range(3)]
     for node in nodes:
-        node.executable = os.environ["PREVIOUS_TALLYDB"]
+        node.executable = os.environ["TALLYDB_0_2_0"]
     group.found_group(nodes)
     create_tables(group)
     for node in nodes:

@@ -21,7 +21,7 @@ with open_group(0, ["log_archive_directory=archive", "log_archive_interval_ms=10
     repository = group.root / "repository"
     source, *others = nodes = [group.create_node() for _ in range(3)]
     for node in nodes:
-        node.executable = os.environ["PREVIOUS_TALLYDB"]
+        node.executable = os.environ["TALLYDB_0_2_0"]
     group.found_group(nodes)
     create_tables(group)
     run_command("backup", "--data-dir", source.directory, "--repository", repository,

@@ -13,7 +13,7 @@ from restores_support import (COUNT_QUERY, configure_archive, create_tables, ins
 with open_group(0, ["log_archive_interval_ms=100"]) as group:
     repository, new_archive = group.root / "repository", group.root / "new_archive"
     node = group.create_node()
-    node.executable = EXECUTABLE if IS_CONTROL else os.environ["PREVIOUS_TALLYDB"]
+    node.executable = EXECUTABLE if IS_CONTROL else os.environ["TALLYDB_0_2_0"]
     group.found_group([node])
     create_tables(group)
     configure_archive(group, node, repository)

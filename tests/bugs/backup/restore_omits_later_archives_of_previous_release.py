@@ -13,7 +13,7 @@ from recovery_support import (EXECUTABLE, IS_CONTROL, check_equal, exit_with_res
 from restores_support import (COUNT_QUERY, configure_archive, create_tables, insert_payments, take_backup,
                               wait_for_archives)
 
-PREVIOUS_EXECUTABLE = os.environ["PREVIOUS_TALLYDB"]
+PREVIOUS_EXECUTABLE = os.environ["TALLYDB_0_2_0"]
 
 with open_group(0, ["log_archive_interval_ms=100"]) as group:
     repository = group.root / "repository"

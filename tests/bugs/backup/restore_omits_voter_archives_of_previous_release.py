@@ -11,7 +11,7 @@ from recovery_support import (EXECUTABLE, IS_CONTROL, check_equal, exit_with_res
                               query_restored_copy, run_command)
 from restores_support import COUNT_QUERY, configure_archive, create_tables, insert_payments, wait_for_archives
 
-PREVIOUS_EXECUTABLE = os.environ["PREVIOUS_TALLYDB"]
+PREVIOUS_EXECUTABLE = os.environ["TALLYDB_0_2_0"]
 
 with open_group(0, ["log_archive_interval_ms=100"]) as group:
     repository = group.root / "repository"

@@ -11,7 +11,7 @@ from recovery_support import (EXECUTABLE, IS_CONTROL, check_equal, exit_with_res
                               query_restored_copy, run_command)
 from restores_support import COUNT_QUERY, create_tables, insert_payments
 
-for variable_name in ("OLD_TALLYDB", "PREVIOUS_TALLYDB"):
+for variable_name in ("TALLYDB_0_1_0", "TALLYDB_0_2_0"):
     with open_group(0, ["log_archive_directory=archive", "log_archive_interval_ms=100"]) as group:
         group.settings.remove("busy_poll_us=0")
         node = group.create_node()

@@ -12,12 +12,12 @@ from recovery_support import (EXECUTABLE, IS_CONTROL, check_equal, exit_with_res
                               query_restored_copy, restart_with_executable, run_command)
 from restores_support import COUNT_QUERY, configure_archive, create_tables, insert_payments, wait_for_archives
 
-for backup_executable in (os.environ["PREVIOUS_TALLYDB"], EXECUTABLE):
+for backup_executable in (os.environ["TALLYDB_0_2_0"], EXECUTABLE):
     with open_group(0, ["log_archive_interval_ms=100"]) as group:
         repository = group.root / "repository"
         source, *_ = nodes = [group.create_node() for _ in range(3)]
         for node in nodes:
-            node.executable = os.environ["PREVIOUS_TALLYDB"]
+            node.executable = os.environ["TALLYDB_0_2_0"]
         group.found_group(nodes)
         create_tables(group)
         for node in nodes:

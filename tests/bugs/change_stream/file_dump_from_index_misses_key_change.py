@@ -15,7 +15,7 @@ from recovery_support import check_equal, exit_with_result, open_group
 is_control = "--control" in sys.argv
 with open_group(0) as group:
     node = group.create_node()
-    node.executable = os.environ["PREVIOUS_TALLYDB"]
+    node.executable = os.environ["TALLYDB_0_2_0"]
     group.found_group([node])
     group.commit_sql("CREATE TABLE prices (id numeric(10,2) PRIMARY KEY)")
     group.commit_sql("INSERT INTO prices VALUES (1.5)")

@@ -7,7 +7,7 @@ from recovery_support import IS_CONTROL, check_equal, execute_sql, run_command
 def create_prices(group):
     """Returns a new node of release 0.2.0, and the index at which it has put the key 1.50."""
     node = group.create_node()
-    node.executable = os.environ["PREVIOUS_TALLYDB"]
+    node.executable = os.environ["TALLYDB_0_2_0"]
     group.found_group([node])
     group.commit_sql("CREATE TABLE prices (id numeric(10,2) PRIMARY KEY)")
     connection = group.connect()

@@ -14,7 +14,7 @@ from recovery_support import EXECUTABLE, check_equal, exit_with_result, open_gro
 
 with open_group(0) as group:
     node = group.create_node()
-    node.executable = os.environ["PREVIOUS_TALLYDB"]
+    node.executable = os.environ["TALLYDB_0_2_0"]
     group.found_group([node])
     for statement in ["CREATE TABLE prices (id numeric(10,2) PRIMARY KEY)", "INSERT INTO prices VALUES (1.5)", "CREATE TABLE token_marker (id int)"]:
         group.commit_sql(statement)

@@ -17,14 +17,14 @@ def list_keys(lines):
 for old_type, new_type in [("numeric(10,2)", "numeric"), ("char(5)", "bpchar")]:
     with open_group(0) as group:
         node = group.create_node()
-        node.executable = os.environ["PREVIOUS_TALLYDB"]
+        node.executable = os.environ["TALLYDB_0_2_0"]
         group.found_group([node])
         group.commit_sql(f"CREATE TABLE empty (id {old_type} PRIMARY KEY)")
         group.commit_sql(f"ALTER TABLE empty ALTER id TYPE {new_type}")
         check_equal(f"{old_type}: error at the change of an empty table", read_stream(group)[1], "")
     with open_group(0) as group:
         node = group.create_node()
-        node.executable = os.environ["PREVIOUS_TALLYDB"]
+        node.executable = os.environ["TALLYDB_0_2_0"]
         group.found_group([node])
         for statement in [f"CREATE TABLE prices (id {old_type} PRIMARY KEY, amount int)", "INSERT INTO prices VALUES ('1.5', 1)",
                           "UPDATE prices SET amount = 2", "ALTER TABLE prices ALTER amount SET DEFAULT 0", "UPDATE prices SET amount = 3",

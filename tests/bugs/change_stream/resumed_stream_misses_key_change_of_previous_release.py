@@ -32,7 +32,7 @@ def find_row(operation, *arguments):
 with open_group(0) as group:
     nodes = [group.create_node() for _ in range(3)]
     for node in nodes:
-        node.executable = os.environ["PREVIOUS_TALLYDB"]
+        node.executable = os.environ["TALLYDB_0_2_0"]
     group.found_group(nodes)
     replica = next(node for node in nodes if node is not group.find_primary())
     restart_with_executable(group, replica, EXECUTABLE)

@@ -13,7 +13,7 @@ from recovery_support import check_equal, exit_with_result, open_group
 
 with open_group(0) as group:
     node = group.create_node()
-    node.executable = os.environ["PREVIOUS_TALLYDB"]
+    node.executable = os.environ["TALLYDB_0_2_0"]
     group.found_group([node])
     group.commit_sql("CREATE TABLE prices (id numeric(10,2) PRIMARY KEY, note text)")
     group.commit_sql("ALTER TABLE prices DROP COLUMN note" + ("" if "--control" in sys.argv else ", ALTER id TYPE numeric"))

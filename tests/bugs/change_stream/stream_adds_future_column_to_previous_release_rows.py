@@ -22,7 +22,7 @@ def find_first_payment(lines):
 
 with open_group(0) as group:
     node = group.create_node()
-    node.executable = os.environ["PREVIOUS_TALLYDB"]
+    node.executable = os.environ["TALLYDB_0_2_0"]
     group.found_group([node])
     if IS_CONTROL:
         restart_with_executable(group, node, EXECUTABLE)

@@ -14,7 +14,7 @@ from recovery_support import check_equal, exit_with_result, open_group
 
 with open_group(0) as group:
     node = group.create_node()
-    node.executable = os.environ["PREVIOUS_TALLYDB"]
+    node.executable = os.environ["TALLYDB_0_2_0"]
     group.found_group([node])
     for statement in ["CREATE TABLE prices (id numeric(10,2) PRIMARY KEY, note text)", "INSERT INTO prices VALUES (1.5)",
                       "ALTER TABLE prices ALTER id TYPE numeric" + ("" if "--control" in sys.argv else ", DROP COLUMN note"),

@@ -19,7 +19,7 @@ def list_keys(lines):
 
 with open_group(0) as group:
     node = group.create_node()
-    node.executable = os.environ["PREVIOUS_TALLYDB"]
+    node.executable = os.environ["TALLYDB_0_2_0"]
     group.found_group([node])
     group.commit_sql("CREATE TABLE prices (id numeric(10,2) PRIMARY KEY, note text)")
     group.commit_sql("INSERT INTO prices VALUES (1.5)")

@@ -17,7 +17,7 @@ def make_insertion(first_id):
 
 with open_group(0) as group:
     node = group.create_node()
-    node.executable = os.environ["PREVIOUS_TALLYDB"]
+    node.executable = os.environ["TALLYDB_0_2_0"]
     group.found_group([node])
     for statement in ["CREATE TABLE postings (id int PRIMARY KEY, content text)", make_insertion(100),
                       "BEGIN; INSERT INTO postings VALUES (1); PREPARE TRANSACTION 'small'",

@@ -19,7 +19,7 @@ def get_serving_column():
     return run_command("fleet", "status", "--topology", topology_path, check=False).stdout.split("\n")[1].split()[2]
 
 
-executable = os.environ["PREVIOUS_TALLYDB"] if "--previous" in sys.argv else OLD_EXECUTABLE
+executable = os.environ["TALLYDB_0_2_0"] if "--previous" in sys.argv else OLD_EXECUTABLE
 with open_release_group(executable, 23480, node_count=4) as group:
     # The command finds the other members through the one that the topology lists.
     topology_path = group.root / "topology.toml"

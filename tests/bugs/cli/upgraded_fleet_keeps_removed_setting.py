@@ -46,7 +46,7 @@ def get_lock_timeout():
 try:
     write_topology('lock_timeout = "0"')
     run_command("fleet", "init", "--topology", topology_path)
-    initial_executable = EXECUTABLE if IS_CONTROL else os.environ["PREVIOUS_TALLYDB"]
+    initial_executable = EXECUTABLE if IS_CONTROL else os.environ["TALLYDB_0_2_0"]
     assert run_fleet("start", "--create", executable=initial_executable) == 0
     assert get_lock_timeout() == "0"
     run_fleet("stop")

@@ -15,7 +15,7 @@ from upgrade_support import IS_CONTROL, NEW_EXECUTABLE, open_release_group, rest
 DEFINITION = """CREATE OR REPLACE FUNCTION {}(int) RETURNS int IMMUTABLE LANGUAGE plpgsql
     AS 'DECLARE code accounts.id%TYPE := $1; BEGIN RETURN {}; END';"""
 
-with open_release_group(os.environ["PREVIOUS_TALLYDB"], 25000) as group:
+with open_release_group(os.environ["TALLYDB_0_2_0"], 25000) as group:
     execute_sql(group.connect(), f"""
         CREATE TABLE accounts AS SELECT generate_series(1, 500) AS id; CREATE TABLE entries AS TABLE accounts;
         CREATE SCHEMA audit; CREATE TABLE audit.{"history" if IS_CONTROL else "accounts"} (id int);

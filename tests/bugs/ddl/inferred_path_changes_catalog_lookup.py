@@ -16,7 +16,7 @@ EXPRESSIONS_BY_TABLE = {
     "entries": "hashtext(current_schema() || $1)",
 }
 
-with open_release_group(os.environ["PREVIOUS_TALLYDB"], 25000) as group:
+with open_release_group(os.environ["TALLYDB_0_2_0"], 25000) as group:
     connection = group.connect()
     execute_sql(connection, """CREATE TYPE currency AS ENUM ('EUR');
         CREATE SCHEMA audit; CREATE TABLE audit.currency (id int)""")

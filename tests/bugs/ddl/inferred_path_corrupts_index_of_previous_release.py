@@ -29,7 +29,7 @@ CASES = {
                        format_function("public.abs(date)", "0")),
     "unsearched_schema": ("", "ceil($1)::int", format_function("unsearched_schema.ceil(int)", "$1 + 100")),
 }
-with open_release_group(NEW_EXECUTABLE if IS_CONTROL else os.environ["PREVIOUS_TALLYDB"], 25000) as group:
+with open_release_group(NEW_EXECUTABLE if IS_CONTROL else os.environ["TALLYDB_0_2_0"], 25000) as group:
     connection = group.connect()
     execute_sql(connection, "CREATE ROLE maintainer; CREATE SCHEMA library; SET search_path = library")
     for schema, (setup, expression, _) in CASES.items():

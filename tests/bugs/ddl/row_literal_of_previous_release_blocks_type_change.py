@@ -9,7 +9,7 @@ import os
 from audit_support import check_equal, execute_sql, exit_with_result, try_sql
 from upgrade_support import IS_CONTROL, NEW_EXECUTABLE, open_release_group, restart_nodes
 
-with open_release_group(os.environ["PREVIOUS_TALLYDB"], 25000) as group:
+with open_release_group(os.environ["TALLYDB_0_2_0"], 25000) as group:
     execute_sql(group.connect(), """
         CREATE TYPE terms AS (start_date date, day_count int); CREATE TABLE loans (id int, terms terms);
         CREATE INDEX ON loans (id) WHERE terms = ROW('01/02/2020', 30)::terms""")

@@ -10,7 +10,7 @@ from audit_support import check_equal, execute_sql, exit_with_result, try_sql
 from upgrade_support import IS_CONTROL, NEW_EXECUTABLE, open_release_group, restart_nodes
 
 COLUMNS = "(id int, payee text CONSTRAINT is_allowed CHECK (NOT payee % 'blocked'))"
-with open_release_group(NEW_EXECUTABLE if IS_CONTROL else os.environ["PREVIOUS_TALLYDB"], 25000) as group:
+with open_release_group(NEW_EXECUTABLE if IS_CONTROL else os.environ["TALLYDB_0_2_0"], 25000) as group:
     execute_sql(group.connect(),
                 f"CREATE EXTENSION pg_trgm; CREATE TABLE payments {COLUMNS} PARTITION BY LIST (id)")
     restart_nodes(group, NEW_EXECUTABLE)

@@ -9,7 +9,7 @@ import os
 from audit_support import check_equal, execute_sql, exit_with_result, try_sql
 from upgrade_support import IS_CONTROL, NEW_EXECUTABLE, open_release_group, restart_nodes
 
-with open_release_group(NEW_EXECUTABLE if IS_CONTROL else os.environ["PREVIOUS_TALLYDB"], 25000) as group:
+with open_release_group(NEW_EXECUTABLE if IS_CONTROL else os.environ["TALLYDB_0_2_0"], 25000) as group:
     execute_sql(group.connect(), """
         CREATE EXTENSION pg_trgm; CREATE TABLE accounts AS SELECT 1 AS id, 'ann'::text AS name;
         CREATE FUNCTION get_rate() RETURNS int LANGUAGE sql AS 'SELECT 1';

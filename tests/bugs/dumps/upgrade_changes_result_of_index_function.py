@@ -11,7 +11,7 @@ from upgrade_support import IS_CONTROL, NEW_EXECUTABLE, finalize_upgrade, open_r
 
 ARGUMENTS = "(NULL, '{1.23}')" if IS_CONTROL else "(NULL, '{1.234}')"
 
-with open_release_group(os.environ["PREVIOUS_TALLYDB"], 23000) as group:
+with open_release_group(os.environ["TALLYDB_0_2_0"], 23000) as group:
     execute_sql(group.connect(), """CREATE DOMAIN amount AS numeric(18, 2);
         CREATE FUNCTION get_first_fee(amount[], numeric[]) RETURNS numeric IMMUTABLE LANGUAGE sql AS 'SELECT (coalesce($1, $2))[1]';
         CREATE TABLE plans (fees amount[], default_fees numeric[]);

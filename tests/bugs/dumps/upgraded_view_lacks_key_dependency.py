@@ -10,7 +10,7 @@ from upgrade_support import IS_CONTROL, NEW_EXECUTABLE, finalize_upgrade, open_r
 
 DEFINITION = "CREATE OR REPLACE VIEW report AS SELECT amount FROM payments p FULL JOIN payments r USING (amount) GROUP BY p.id, r.id"
 
-with open_release_group(os.environ["PREVIOUS_TALLYDB"], 23000) as group:
+with open_release_group(os.environ["TALLYDB_0_2_0"], 23000) as group:
     execute_sql(group.connect(), f"CREATE TABLE payments (id int PRIMARY KEY, amount int); {DEFINITION}")
     restart_nodes(group, NEW_EXECUTABLE)
     finalize_upgrade(group)

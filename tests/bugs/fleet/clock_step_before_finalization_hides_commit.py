@@ -24,7 +24,7 @@ def set_clock_offset(offset_seconds):
 with open_fleet(17200, outcome_retention_seconds=4) as fleet:
     offset_path = fleet.root / "offset"
     offset_path.write_bytes(bytes(8))
-    with mock.patch.object(audit_support, "EXECUTABLE", os.environ["PREVIOUS_TALLYDB"]):
+    with mock.patch.object(audit_support, "EXECUTABLE", os.environ["TALLYDB_0_2_0"]):
         fleet.create_groups()
     with mock.patch.dict(os.environ, LD_PRELOAD=str(LIBRARY_PATH), CLOCK_OFFSET_PATH=str(offset_path)):
         for group in fleet.GROUPS:

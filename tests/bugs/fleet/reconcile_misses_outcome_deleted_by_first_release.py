@@ -14,7 +14,7 @@ from payments_support import IS_CONTROL, open_fleet
 
 current_executable = audit_support.EXECUTABLE
 with open_fleet(17200, outcome_retention_seconds=1) as fleet:
-    audit_support.EXECUTABLE = os.environ["PREVIOUS_TALLYDB" if IS_CONTROL else "OLD_TALLYDB"]
+    audit_support.EXECUTABLE = os.environ["TALLYDB_0_2_0" if IS_CONTROL else "TALLYDB_0_1_0"]
     fleet.run_fleet_command("init")
     fleet.start_machines("--create")
     wallets, merchants = map(fleet.connect, fleet.GROUPS)

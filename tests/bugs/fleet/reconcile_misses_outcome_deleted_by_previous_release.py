@@ -14,7 +14,7 @@ from payments_support import IS_CONTROL, open_fleet, prepare_branch
 current_executable = audit_support.EXECUTABLE
 with open_fleet(17200, outcome_retention_seconds=1) as fleet, open_fleet(17300) as copy:
     if not IS_CONTROL:
-        audit_support.EXECUTABLE = os.environ["PREVIOUS_TALLYDB"]
+        audit_support.EXECUTABLE = os.environ["TALLYDB_0_2_0"]
     fleet.create_groups()
     fleet.take_backups()
     wallets, merchants = map(fleet.connect, fleet.GROUPS)

@@ -24,7 +24,7 @@ def upgrade_group(name):
 
 current_executable = audit_support.EXECUTABLE
 with open_fleet(17200, outcome_retention_seconds=1) as fleet, open_fleet(17300) as copy:
-    audit_support.EXECUTABLE = os.environ["PREVIOUS_TALLYDB" if IS_CONTROL else "OLD_TALLYDB"]
+    audit_support.EXECUTABLE = os.environ["TALLYDB_0_2_0" if IS_CONTROL else "TALLYDB_0_1_0"]
     fleet.run_fleet_command("init")
     fleet.start_machines("--create")
     for group in fleet.GROUPS:

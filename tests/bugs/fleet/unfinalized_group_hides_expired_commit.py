@@ -28,7 +28,7 @@ def set_clock_offset(offset_seconds):
 with open_fleet(17200, outcome_retention_seconds=RETENTION_SECONDS) as fleet:
     offset_path = fleet.root / "offset"
     offset_path.write_bytes(bytes(8))
-    with mock.patch.object(audit_support, "EXECUTABLE", os.environ["PREVIOUS_TALLYDB"]):
+    with mock.patch.object(audit_support, "EXECUTABLE", os.environ["TALLYDB_0_2_0"]):
         fleet.create_groups()
     for group in fleet.GROUPS:
         fleet.signal_node(group, "db1", signal.SIGKILL)

@@ -17,7 +17,7 @@ from payments_support import IS_CONTROL, open_fleet, prepare_branch
 RETENTION_SECONDS = 6
 
 with open_fleet(17200, outcome_retention_seconds=3600) as fleet:
-    with mock.patch.object(audit_support, "EXECUTABLE", os.environ["OLD_TALLYDB"]):
+    with mock.patch.object(audit_support, "EXECUTABLE", os.environ["TALLYDB_0_1_0"]):
         fleet.create_groups()
     if not IS_CONTROL:
         execute_sql(fleet.connect("merchants"), "ROLLBACK PREPARED 'earlier'")

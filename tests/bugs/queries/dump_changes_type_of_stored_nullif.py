@@ -5,7 +5,7 @@ import os
 from audit_support import check_equal, execute_sql, exit_with_result, try_sql
 from upgrade_support import NEW_EXECUTABLE, open_release_group, restart_nodes
 
-with open_release_group(os.environ["PREVIOUS_TALLYDB"], 23000) as group:
+with open_release_group(os.environ["TALLYDB_0_2_0"], 23000) as group:
     execute_sql(group.connect(), """CREATE TABLE invoices (due_date date); INSERT INTO invoices VALUES ('2020-02-01');
         CREATE VIEW deadlines AS SELECT nullif(due_date, timestamp '1970-01-01') AS deadline FROM invoices""")
     expected_rows = try_sql(group.connect(), "SELECT deadline::text FROM deadlines")

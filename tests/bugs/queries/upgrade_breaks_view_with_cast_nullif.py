@@ -8,7 +8,7 @@ import os
 from audit_support import check_equal, execute_sql, exit_with_result, try_sql
 from upgrade_support import NEW_EXECUTABLE, open_release_group, restart_nodes
 
-PREVIOUS_EXECUTABLE = os.environ["PREVIOUS_TALLYDB"]
+PREVIOUS_EXECUTABLE = os.environ["TALLYDB_0_2_0"]
 # The value of sent_at does not exist in this time zone.
 NEW_VIEW_QUERY = "SET TimeZone = 'America/New_York'; SELECT sent_at::text FROM unpaid"
 

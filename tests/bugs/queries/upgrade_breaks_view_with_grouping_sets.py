@@ -24,7 +24,7 @@ def format_view_query(index):
     return f"SELECT v::text FROM report_{index} v ORDER BY 1"
 
 
-with open_release_group(os.environ["PREVIOUS_TALLYDB"], 23000) as group:
+with open_release_group(os.environ["TALLYDB_0_2_0"], 23000) as group:
     connection = group.connect()
     execute_sql(connection, """CREATE TABLE payments (id int PRIMARY KEY, amount int, currency varchar(3));
         CREATE TABLE refunds (amount int, currency varchar(5));

@@ -12,7 +12,7 @@ from consensus_support import (IS_CONTROL, check_equal, corrupt_log_entry, creat
 with open_group(0) as group:
     source, founder, _ = nodes = [group.create_node() for _ in range(3)]
     for node in nodes:
-        node.executable = os.environ["PREVIOUS_TALLYDB"]
+        node.executable = os.environ["TALLYDB_0_2_0"]
     group.found_group(nodes)
     create_payments_table(group)
     # The founder writes an end marker, so only the source can cause a refusal.

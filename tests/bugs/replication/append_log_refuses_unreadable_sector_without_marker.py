@@ -15,7 +15,7 @@ from consensus_support import (IS_CONTROL, check_equal, commit_payment, create_p
 with open_group(0) as group:
     source, founder, _ = nodes = [group.create_node() for _ in range(3)]
     for node in nodes:
-        node.executable = os.environ["PREVIOUS_TALLYDB"]
+        node.executable = os.environ["TALLYDB_0_2_0"]
     source.mount_faulty_disk()
     group.found_group(nodes)
     create_payments_table(group)

@@ -16,7 +16,7 @@ from consensus_support import (IS_CONTROL, check_equal, corrupt_log_entry, creat
 with open_group(0, ["election_timeout_ms=2000"]) as group:
     primary, survivor, lagging_node, paused_node = nodes = [group.create_node() for _ in range(4)]
     for node in nodes:
-        node.executable = os.environ["PREVIOUS_TALLYDB"]
+        node.executable = os.environ["TALLYDB_0_2_0"]
     group.found_group(nodes)
     create_payments_table(group)
     group.promote_node(primary)

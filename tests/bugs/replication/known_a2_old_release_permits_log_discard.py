@@ -17,7 +17,7 @@ from consensus_support import (EXECUTABLE, IS_CONTROL, check_equal, commit_payme
 with open_group(0) as group:
     nodes = first, second, erased_node, lagging_node = [group.create_node() for _ in range(4)]
     for node in nodes:
-        node.executable = os.environ["OLD_TALLYDB"]
+        node.executable = os.environ["TALLYDB_0_1_0"]
     group.found_group([first])
     for node in nodes[1:]:
         node.initialize_joining_node([first])

@@ -48,7 +48,7 @@ with open_group(0, SETTINGS) as group:
     for node in group.nodes:
         node.host = GUEST_ADDRESS if node is guest_node else HOST_ADDRESS
         if not IS_CONTROL:
-            node.executable = os.environ["PREVIOUS_TALLYDB"]  # The guest's server always runs the current release.
+            node.executable = os.environ["TALLYDB_0_2_0"]  # The guest's server always runs the current release.
     monitors = []
     guest_node.start_server = lambda: monitors.append(start_virtual_machine(guest_node))
     group.found_group(group.nodes)

@@ -10,7 +10,7 @@ from consensus_support import (EXECUTABLE, IS_CONTROL, check_equal, commit_payme
                                corrupt_log_entry, create_payments_table, exit_with_result, open_group,
                                read_payment_notes)
 
-PREVIOUS_EXECUTABLE = os.environ["PREVIOUS_TALLYDB"]
+PREVIOUS_EXECUTABLE = os.environ["TALLYDB_0_2_0"]
 for is_damaged_node_upgraded in (True, False):
     with open_group(0) as group:
         nodes = primary, damaged_node, old_node, lagging_node = [group.create_node() for _ in range(4)]

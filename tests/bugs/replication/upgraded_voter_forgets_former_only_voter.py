@@ -13,13 +13,13 @@ from consensus_support import (EXECUTABLE, IS_CONTROL, check_equal, exit_with_re
 
 with open_group(0) as group:
     founder, voter = group.create_node(), group.create_node()
-    founder.executable = os.environ["PREVIOUS_TALLYDB"]
+    founder.executable = os.environ["TALLYDB_0_2_0"]
     group.found_group([founder])
     founder.stop_server(signal.SIGTERM)
     founder.executable = EXECUTABLE
     founder.start_server()
     group.wait_for_nodes([founder])
-    voter.executable = EXECUTABLE if IS_CONTROL else os.environ["PREVIOUS_TALLYDB"]
+    voter.executable = EXECUTABLE if IS_CONTROL else os.environ["TALLYDB_0_2_0"]
     voter.initialize_joining_node([founder])
     voter.start_server()
     run_command("member", "add", "--data-dir", voter.directory, "--timeout", "15")

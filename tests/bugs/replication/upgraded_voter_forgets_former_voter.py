@@ -25,7 +25,7 @@ def upgrade_node(node):
 with open_group(0) as group:
     restored_voter, upgraded_voter, removed_voter = [group.create_node() for _ in range(3)]
     for node in group.nodes:
-        node.executable = os.environ["PREVIOUS_TALLYDB"]
+        node.executable = os.environ["TALLYDB_0_2_0"]
     group.found_group(group.nodes)
     for node in group.nodes if IS_CONTROL else [restored_voter, removed_voter]:
         upgrade_node(node)

@@ -14,7 +14,7 @@ from audit_support import check_equal, execute_sql, exit_with_result, open_group
 
 EXPRESSION = "(local_time AT TIME ZONE 'EST5EDT,0/0,J365/25')"
 LOCAL_TIME = "2024-02-01 00:30" if "--control" in sys.argv else "2024-01-01 00:30"
-current_executable, audit_support.EXECUTABLE = audit_support.EXECUTABLE, os.environ["PREVIOUS_TALLYDB"]
+current_executable, audit_support.EXECUTABLE = audit_support.EXECUTABLE, os.environ["TALLYDB_0_2_0"]
 with open_group(15600, 1) as group:
     execute_sql(group.connect(), f"""
         CREATE TABLE events (id int PRIMARY KEY, local_time timestamp);

@@ -8,7 +8,7 @@ import os
 from audit_support import check_equal, execute_sql, exit_with_result, try_sql
 from upgrade_support import NEW_EXECUTABLE, open_release_group, restart_nodes
 
-PREVIOUS_EXECUTABLE = os.environ["PREVIOUS_TALLYDB"]
+PREVIOUS_EXECUTABLE = os.environ["TALLYDB_0_2_0"]
 QUERY = "SELECT (fees || '{1.111}' || '{2.222}')::text AS all_fees, coalesce(NULL::amount[], ARRAY[1.234])::text FROM plans"
 INSERT = "INSERT INTO plans VALUES ('{7.13}') ON CONFLICT ((fees || '{1.111}')) DO NOTHING RETURNING 1"
 

@@ -12,7 +12,7 @@ from audit_support import check_equal, execute_sql, exit_with_result, try_sql
 from upgrade_support import (IS_CONTROL, NEW_EXECUTABLE, OLD_EXECUTABLE, open_release_group, restart_nodes,
                              run_executable)
 
-PREVIOUS_EXECUTABLE = os.environ["PREVIOUS_TALLYDB"]
+PREVIOUS_EXECUTABLE = os.environ["TALLYDB_0_2_0"]
 STATEMENTS = ["SELECT count(*) FROM customers WHERE lower(name) = 'éva'", "UPDATE customers SET name = name"]
 
 with open_release_group(OLD_EXECUTABLE, 23000) as group:

@@ -23,9 +23,9 @@ def upgrade_group(executable):
 
 with open_group(0) as group:
     for _ in range(4):
-        group.create_node().executable = os.environ["PREVIOUS_TALLYDB" if IS_CONTROL else "OLD_TALLYDB"]
+        group.create_node().executable = os.environ["TALLYDB_0_2_0" if IS_CONTROL else "TALLYDB_0_1_0"]
     group.found_group(group.nodes)
-    upgrade_group(os.environ["PREVIOUS_TALLYDB"])
+    upgrade_group(os.environ["TALLYDB_0_2_0"])
     upgrade_group(EXECUTABLE)
     primary = group.find_primary()
     check_equal("tolerates_old_disk", group.wait_for_old_disk_tolerance(primary, 3), True)

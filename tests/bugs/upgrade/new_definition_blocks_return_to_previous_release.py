@@ -11,7 +11,7 @@ import os
 from audit_support import check_equal, execute_sql, exit_with_result, try_sql
 from upgrade_support import IS_CONTROL, NEW_EXECUTABLE, open_release_group, restart_nodes
 
-PREVIOUS_EXECUTABLE = os.environ["PREVIOUS_TALLYDB"]
+PREVIOUS_EXECUTABLE = os.environ["TALLYDB_0_2_0"]
 STATEMENTS_BY_DEFINITION = {
     "ALTER TABLE wallets ALTER currencies SET DEFAULT string_to_array('EUR,USD', ',')::currency[]":
         "INSERT INTO wallets DEFAULT VALUES",

@@ -12,7 +12,7 @@ from upgrade_support import (IS_CONTROL, NEW_EXECUTABLE, OLD_EXECUTABLE, open_re
                              run_executable)
 
 COLUMNS = "(day date, currency text CONSTRAINT is_uppercase CHECK (currency = upper(btrim(currency))))"
-executable = os.environ["PREVIOUS_TALLYDB"] if IS_CONTROL else NEW_EXECUTABLE
+executable = os.environ["TALLYDB_0_2_0"] if IS_CONTROL else NEW_EXECUTABLE
 
 with open_release_group(OLD_EXECUTABLE, 23000) as group:
     execute_sql(group.connect(), f"CREATE TABLE old_postings {COLUMNS}")

@@ -16,7 +16,7 @@ STATEMENTS = [
     "REFRESH MATERIALIZED VIEW deadlines; SELECT id FROM deadlines WHERE deadline > '2019-01-01'",
     "INSERT INTO invoices VALUES (2, '2020-02-01')"]
 
-with open_release_group(os.environ["PREVIOUS_TALLYDB"], 23000) as group:
+with open_release_group(os.environ["TALLYDB_0_2_0"], 23000) as group:
     execute_sql(group.connect(), f"""CREATE TABLE invoices (id int PRIMARY KEY, due_date date);
         CREATE UNIQUE INDEX ON invoices ({DUE_DATE}); INSERT INTO invoices VALUES (1, '2020-02-01');
         CREATE MATERIALIZED VIEW deadlines AS SELECT id, {DUE_DATE} AS deadline FROM invoices""")

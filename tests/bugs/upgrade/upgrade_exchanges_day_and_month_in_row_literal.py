@@ -16,7 +16,7 @@ STATEMENTS = ["INSERT INTO invoices DEFAULT VALUES RETURNING (terms).start_date:
               "SELECT (terms).start_date::text FROM standard_terms",
               "UPDATE contracts SET terms = terms"]
 
-with open_release_group(os.environ["PREVIOUS_TALLYDB"], 23000) as group:
+with open_release_group(os.environ["TALLYDB_0_2_0"], 23000) as group:
     execute_sql(group.connect(), "ALTER DATABASE tallydb SET DateStyle = 'ISO, DMY'")
     execute_sql(group.connect(), f"""CREATE TYPE terms AS (start_date date, day_count int);
         CREATE TABLE invoices (terms terms DEFAULT {TERMS});
