@@ -1,0 +1,102 @@
+# Journal
+
+| Directory | One file for each |
+|---|---|
+| [decisions/](decisions) | Design decision: the problem, every option with its figures, what failed and the wrong guesses |
+| [bugs/](bugs) | Bug (`bug-*.md`) or search for bugs: how it was found, its cause and its fix |
+| [measurements/](measurements) | Series of measurements, with every run |
+
+An entry describes the source as it was then, so its file names can be outdated. The [manual](../README.md#manual) describes the current product.
+
+## Decisions
+
+### Commit and log
+
+- [The commit pipeline](decisions/commit-pipeline.md)
+- [Commits of a few connections](decisions/commit-latency.md)
+- [How the log writes and recovers](decisions/log-writes.md)
+- [Large transactions in the commit pipeline](decisions/large-transactions.md)
+- [The reply barrier and the lifetimes of a transaction](decisions/reply-barrier.md)
+- [The outcome of a commit whose reply was lost](decisions/transaction-ids.md)
+
+### Replication
+
+- [Elections and the lease](decisions/raft-elections.md)
+- [Fast failover](decisions/fast-failover.md)
+- [Reads on the primary: lease or confirmation](decisions/read-confirmation.md)
+- [Membership changes and old disks](decisions/membership-changes.md)
+- [Old, empty and damaged disks](decisions/old-disks.md)
+- [A primary that is alive but useless](decisions/degraded-primary.md)
+- [Replica lag](decisions/replica-lag.md)
+- [Rebuilding a large node](decisions/seeding.md)
+- [Peer transport](decisions/peer-transport.md)
+- [A primary whose network limits packets](decisions/network-packets.md)
+
+### Storage
+
+- [What the engine trusts after a crash](decisions/engine-recovery.md)
+- [Engine CPU per transfer](decisions/engine-cpu.md)
+- [Restart, memory and disk reads with large data](decisions/large-data.md)
+- [Damaged files](decisions/damaged-files.md)
+
+### Transactions and locks
+
+- [Where transaction state lives](decisions/transaction-state.md)
+- [The order in which transactions run](decisions/transaction-scheduling.md)
+- [Row locks that behave as PostgreSQL's](decisions/row-locking.md)
+- [A waiter against a stream of compatible requests](decisions/lock-fairness.md)
+- [From one holder of a busy row to the next](decisions/lock-handoff.md)
+- [Contended rows](decisions/contended-rows.md)
+- [Escrow locking](decisions/escrow.md)
+- [Waiting for memory and for mutexes](decisions/row-table-memory.md)
+- [Ledger transactions other than the benchmark's](decisions/ledger-patterns.md)
+
+### Queries
+
+- [One path for a statement](decisions/statement-path.md)
+- [Statements without the parser](decisions/statement-cache.md)
+- [Query planning and execution](decisions/query-execution.md)
+- [Plans by cost, without stored statistics](decisions/cost-based-plans.md)
+- [Reports as fast as PostgreSQL's](decisions/report-execution.md)
+- [SQL values and numeric arithmetic](decisions/sql-values.md)
+- [Regular expressions and letter case](decisions/regular-expressions.md)
+- [Functions, procedures and triggers](decisions/routines.md)
+- [LISTEN and NOTIFY](decisions/notifications.md)
+
+### Schemas
+
+- [Catalog and DDL](decisions/catalog.md)
+- [Schemas, user-defined types and dependencies](decisions/names-and-types.md)
+- [The text of stored expressions, and other catalog differences](decisions/expression-text.md)
+- [Schema features that public projects need](decisions/schema-features.md)
+- [Range partitioning and online index builds](decisions/partitioning.md)
+- [Index builds and bulk loads](decisions/index-builds.md)
+
+### Runtime
+
+- [Fibers, polling and priority on the event loops](decisions/event-loop-polling.md)
+- [Socket I/O: epoll or io_uring](decisions/socket-io.md)
+- [Cache misses and wakeups with 3,000 connections](decisions/cache-misses.md)
+- [Bounding memory, temporary files and descriptors](decisions/resource-limits.md)
+- [Ages without a wall clock](decisions/clock-steps.md)
+
+### Operation
+
+- [Backup design](decisions/backup.md)
+- [The change stream](decisions/change-stream.md)
+- [Running a fleet](decisions/fleet.md)
+- [Restoring several groups together](decisions/fleet-restore.md)
+- [Changes without a restart](decisions/reconfiguration.md)
+- [Finalizing an upgrade](decisions/upgrade-finalization.md)
+- [Statistics within 2% of the main job](decisions/diagnosis.md)
+
+### Build and tests
+
+- [Build time](decisions/build-time.md)
+- [Deterministic simulator](decisions/simulator.md)
+- [Simulating the transaction layer](decisions/transaction-simulator.md)
+- [Black-box fault testing](decisions/fault-testing.md)
+- [Differential testing against PostgreSQL](decisions/differential-testing.md)
+- [Testing frameworks](decisions/client-sessions.md)
+- [Running the long tests as a whole](decisions/long-tests.md)
+- [The benchmark's client](decisions/benchmark-client.md)
