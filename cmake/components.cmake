@@ -1,11 +1,13 @@
-# tallydb_add_component(NAME [DEPENDS library...] [TEST_DEPENDS library...] [SOURCES file...])
+# tallydb_add_component(NAME [DEPENDS library...] [TEST_DEPENDS library...] [SOURCES file...]
+#                       [LAYERS directory...])
 #
 # Defines, from the files below the current directory:
 #   tallydb_NAME          every .cc file except main.cc and the files below
+#   tallydb_NAME_LAYER    with LAYERS, the part of tallydb_NAME in each directory, from the lowest up
 #   tallydb_NAME_testing  testing/*.cc: test doubles that other components can link
 #   NAME_test             every *_test.cc file, as one GoogleTest executable
 function(tallydb_add_component name)
-  cmake_parse_arguments(ARGUMENT "" "" "DEPENDS;TEST_DEPENDS;SOURCES" ${ARGN})
+  cmake_parse_arguments(ARGUMENT "" "" "DEPENDS;TEST_DEPENDS;SOURCES;LAYERS" ${ARGN})
   file(GLOB_RECURSE all_sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cc)
   set(library_sources ${ARGUMENT_SOURCES})
   foreach(source ${all_sources})
@@ -18,7 +20,18 @@ function(tallydb_add_component name)
     endif()
   endforeach()
 
-  tallydb_add_library(tallydb_${name} "${library_sources}" "${ARGUMENT_DEPENDS}")
+  set(dependencies ${ARGUMENT_DEPENDS})
+  foreach(layer ${ARGUMENT_LAYERS})
+    set(layer_sources ${library_sources})
+    list(FILTER layer_sources INCLUDE REGEX "^${layer}/")
+    list(FILTER library_sources EXCLUDE REGEX "^${layer}/")
+    tallydb_add_layer(${name}/${layer} "${layer_sources}" "${dependencies}")
+    set(dependencies tallydb_${name}_${layer})
+  endforeach()
+  if(ARGUMENT_LAYERS AND library_sources)
+    message(FATAL_ERROR "The LAYERS of src/${name} do not contain ${library_sources}")
+  endif()
+  tallydb_add_layer(${name} "${library_sources}" "${dependencies}")
   if(NOT TALLYDB_BUILD_TESTS)
     return()
   endif()
@@ -30,6 +43,24 @@ function(tallydb_add_component name)
     target_link_libraries(${name}_test PRIVATE tallydb_${name}_testing GTest::gmock_main)
     add_test(NAME ${name}_test COMMAND ${name}_test WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
   endif()
+endfunction()
+
+# Defines the library of src/`directory`, as the layer above all that have been defined so far.
+function(tallydb_add_layer directory sources dependencies)
+  string(MAKE_C_IDENTIFIER tallydb_${directory} target)
+  tallydb_add_library(${target} "${sources}" "${dependencies}")
+  set(archive "")
+  if(sources)
+    set(archive $<TARGET_FILE:${target}>)
+  endif()
+  set_property(GLOBAL APPEND PROPERTY TALLYDB_LAYERS ${directory}=${archive})
+endfunction()
+
+# Makes the build of `executable`, which links every layer, fail if one of them uses a higher one.
+function(tallydb_check_layers executable)
+  get_property(layers GLOBAL PROPERTY TALLYDB_LAYERS)
+  add_custom_command(TARGET ${executable} PRE_LINK VERBATIM
+                     COMMAND ${PROJECT_SOURCE_DIR}/scripts/check_layers.sh ${PROJECT_SOURCE_DIR}/src ${layers})
 endfunction()
 
 # Defines a static library, or an interface library if `sources` is empty.

@@ -3,6 +3,7 @@ tallydb_add_component(cli DEPENDS tallydb_server tallydb_bench tallydb_proxy CLI
 
 add_executable(tallydb main.cc)
 target_link_libraries(tallydb PRIVATE tallydb_cli)
+tallydb_check_layers(tallydb)
 # A sanitizer brings its own allocator.
 if(NOT TALLYDB_SANITIZER)
   pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)

@@ -2,12 +2,12 @@
 
 #include <set>
 
+#include "sql/analyzer/constant_folding.h"
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/analyzer/expression_rewriter.h"
 #include "sql/analyzer/implication.h"
 #include "sql/analyzer/write_rules.h"
 #include "sql/functions/version1_functions.h"
-#include "sql/planner/constant_folding.h"
 
 namespace tallydb::sql {
 namespace {

@@ -7,16 +7,23 @@
 #include "sql/analyzer/variable_references.h"
 #include "sql/analyzer/view_access.h"
 #include "sql/evaluator/routine_caller.h"
-#include "sql/executor/writes/transition_tables.h"
 #include "sql/functions/row_list.h"
 #include "sql/names/name_resolver.h"
+#include "sql/names/system_tables.h"
 #include "sql/names/virtual_table.h"
 #include "sql/parser/offloading.h"
-#include "sql/system/system_tables.h"
 #include "sql/types/session_services.h"
 
 namespace tallydb::sql {
 namespace {
+
+// A SetFunction. Its arguments are the OID of the running trigger, and whether to read the new
+// rows.
+Result<std::unique_ptr<RowGenerator>> OpenTransitionTable(EvaluationContext& context,
+                                                          Arguments arguments) {
+  return context.session->GetRoutineCaller().OpenTransitionTable(
+      static_cast<ObjectId>(arguments[0].GetInteger()), arguments[1].GetBool());
+}
 
 // Join ordering takes time cubic in this number.
 constexpr size_t kMaximumRelationCount = 128;

@@ -3,12 +3,12 @@
 #include <numeric>
 
 #include "base/fiber.h"
+#include "sql/analyzer/constant_folding.h"
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/analyzer/expression_rewriter.h"
 #include "sql/analyzer/properties.h"
 #include "sql/analyzer/query_analyzer.h"
 #include "sql/analyzer/user_type_coercion.h"
-#include "sql/planner/constant_folding.h"
 #include "sql/types/array.h"
 
 namespace tallydb::sql {

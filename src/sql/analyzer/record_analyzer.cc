@@ -8,8 +8,8 @@
 #include "sql/analyzer/user_type_coercion.h"
 #include "sql/analyzer/variable_references.h"
 #include "sql/analyzer/view_access.h"
+#include "sql/names/system_tables.h"
 #include "sql/parser/column_selection.h"
-#include "sql/system/system_tables.h"
 #include "sql/types/session_services.h"
 
 namespace tallydb::sql {

@@ -7,7 +7,7 @@
 #include "sql/analyzer/routine_calls.h"
 #include "sql/analyzer/user_type_coercion.h"
 #include "sql/functions/json_records.h"
-#include "sql/system/builtin_functions.h"
+#include "sql/names/builtin_functions.h"
 #include "sql/types/array.h"
 #include "sql/types/strings.h"
 

@@ -4,13 +4,13 @@
 
 #include <algorithm>
 
+#include "sql/analyzer/constant_folding.h"
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/analyzer/trigger_rules.h"
 #include "sql/analyzer/user_type_coercion.h"
 #include "sql/catalog/bound_text.h"
 #include "sql/catalog/version1_expressions.h"
 #include "sql/functions/version1_functions.h"
-#include "sql/planner/constant_folding.h"
 #include "sql/types/session_services.h"
 
 namespace tallydb::sql {

@@ -39,7 +39,7 @@ const AccessControl* FindObjectAccess(const CatalogObject& object);
 // Returns, for example, "view".
 std::string_view GetObjectKindName(const CatalogObject& object);
 
-struct SystemTable;  // sql/system/system_tables.h
+struct SystemTable;  // sql/names/system_tables.h
 
 // Tables, indexes and sequences share the names of their schema. An index sets `table` and `index`.
 struct Relation {

@@ -4,8 +4,8 @@
 
 #include "sql/catalog/bound_text.h"
 #include "sql/ddl/object_lookup.h"
-#include "sql/deparser/object_names.h"
 #include "sql/executor/index_builds/table_operations.h"
+#include "sql/names/object_names.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {

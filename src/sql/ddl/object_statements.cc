@@ -3,7 +3,7 @@
 #include "sql/ddl/object_lookup.h"
 #include "sql/ddl/sequence_statements.h"
 #include "sql/ddl/table_editor.h"
-#include "sql/deparser/object_names.h"
+#include "sql/names/object_names.h"
 
 namespace tallydb::sql {
 namespace {

@@ -397,8 +397,7 @@ Status CreateRoutine(SchemaEditor& editor, const PgQuery__CreateFunctionStmt& st
   RoutineHost& host = editor.GetRoutineHost();
   if (!host.IsSettingEnabled("check_function_bodies", /*default_value=*/true)) return {};
   routine.is_security_definer = false;
-  return host.RunWithRoutineSettings(routine,
-                                     [&] { return ValidateRoutine(routine, host.GetCatalog()); });
+  return host.RunWithRoutineSettings(routine, [&] { return ValidateRoutine(host, routine); });
 }
 
 Status CreateUserAggregate(SchemaEditor& editor, const PgQuery__DefineStmt& statement) {

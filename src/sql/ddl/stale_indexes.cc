@@ -12,8 +12,8 @@
 #include "sql/ddl/index_statements.h"
 #include "sql/ddl/row_type_uses.h"
 #include "sql/executor/index_builds/index_builder.h"
+#include "sql/names/builtin_functions.h"
 #include "sql/plpgsql/token_stream.h"
-#include "sql/system/builtin_functions.h"
 #include "sql/types/strings.h"
 
 namespace tallydb::sql {

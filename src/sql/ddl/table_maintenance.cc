@@ -9,10 +9,10 @@
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/table_statements.h"
 #include "sql/executor/index_builds/table_operations.h"
+#include "sql/executor/snapshot_catalog.h"
 #include "sql/executor/table_layout.h"
 #include "sql/executor/writes/user_triggers.h"
 #include "sql/parser/option_list.h"
-#include "sql/system/snapshot_description.h"
 #include "sql/types/session_services.h"
 #include "transaction/transaction.h"
 

@@ -4,7 +4,7 @@
 
 #include "sql/catalog/bound_text.h"
 #include "sql/catalog/trigram_operators.h"
-#include "sql/deparser/object_names.h"
+#include "sql/names/object_names.h"
 #include "sql/parser/tree_walker.h"
 
 namespace tallydb::sql {

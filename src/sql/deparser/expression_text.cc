@@ -9,11 +9,11 @@
 #include "sql/analyzer/trigger_rules.h"
 #include "sql/analyzer/user_type_coercion.h"
 #include "sql/catalog/trigram_operators.h"
-#include "sql/deparser/object_names.h"
 #include "sql/deparser/printed_expression.h"
 #include "sql/deparser/restorable_text.h"
 #include "sql/deparser/version1_text.h"
 #include "sql/functions/registry.h"
+#include "sql/names/object_names.h"
 #include "sql/parser/offloading.h"
 #include "sql/types/text_format.h"
 

@@ -4,7 +4,7 @@
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 
-#include "sql/deparser/object_names.h"
+#include "sql/names/object_names.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {

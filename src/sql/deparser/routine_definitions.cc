@@ -1,8 +1,8 @@
 #include "sql/deparser/routine_definitions.h"
 
 #include "sql/catalog/search_path.h"
-#include "sql/deparser/object_names.h"
 #include "sql/names/name_resolver.h"
+#include "sql/names/object_names.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {

@@ -6,9 +6,9 @@
 #include "engine/keyspace.h"
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/catalog/bound_text.h"
+#include "sql/names/system_tables.h"
 #include "sql/parser/offloading.h"
 #include "sql/parser/tree_walker.h"
-#include "sql/system/system_tables.h"
 
 namespace tallydb::sql {
 namespace {

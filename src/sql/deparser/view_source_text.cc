@@ -8,7 +8,9 @@
 #include "sql/analyzer/record_comparison.h"
 #include "sql/analyzer/view_access.h"
 #include "sql/catalog/bound_text.h"
+#include "sql/deparser/restorable_text.h"
 #include "sql/deparser/stored_expression.h"
+#include "sql/names/object_names.h"
 #include "sql/parser/column_selection.h"
 #include "sql/parser/offloading.h"
 #include "sql/parser/tree_walker.h"
@@ -498,6 +500,17 @@ std::string RestoreSourceColumns(const Catalog& catalog, const Table& view, std:
   for (const ViewSource& source : view.view_sources)
     RemoveRedundantAlias(*catalog.FindTable(source.table_id), query);
   return query;
+}
+
+std::string FormatViewQuery(const Catalog& catalog, const Table& view) {
+  Table unambiguous_view = view;
+  unambiguous_view.view_query = RenameDuplicateColumns(catalog, view);
+  const Result<std::string> expanded = ExpandStarsOfWidenedTables(catalog, unambiguous_view);
+  std::string text =
+      ApplyViewColumnNames(catalog, view, expanded.IsOk() ? *expanded : view.view_query);
+  text = CastOverloadedArguments(catalog, std::move(text), /*is_query=*/true);
+  text = RestoreSourceColumns(catalog, view, std::move(text), expanded.IsOk());
+  return fmt::format(" {};", FormatStoredText(catalog, text));
 }
 
 }  // namespace tallydb::sql

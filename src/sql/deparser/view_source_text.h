@@ -23,4 +23,7 @@ Result<std::string> ExpandStarsOfWidenedTables(const Catalog& catalog, const Tab
 std::string RestoreSourceColumns(const Catalog& catalog, const Table& view, std::string query,
                                  bool are_stars_expanded);
 
+// Returns the result of pg_get_viewdef, which has all of these rewrites.
+std::string FormatViewQuery(const Catalog& catalog, const Table& view);
+
 }  // namespace tallydb::sql

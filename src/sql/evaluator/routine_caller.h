@@ -42,8 +42,9 @@ class RoutineCaller {
   virtual Status CheckElementDomains(const Value& array, Oid type_oid) = 0;
   // Returns the row that the trigger function returns, in `arena`, or NULL.
   virtual Result<Value> CallTrigger(const TriggerCall& call, Arena& arena) = 0;
-  // Returns the call of the innermost running trigger, or null.
-  virtual const TriggerCall* FindTriggerCall() const = 0;
+  // Fails unless `trigger_id` is the innermost running trigger.
+  virtual Result<std::unique_ptr<RowGenerator>> OpenTransitionTable(ObjectId trigger_id,
+                                                                    bool reads_new_rows) = 0;
   // Runs `action` with `role_id` as the current role. It counts as a running trigger.
   virtual Status RunReferentialAction(ObjectId role_id, absl::FunctionRef<Status()> action) = 0;
   // Runs `action` with `role_id`, the owner of a table, as the current role. Unlike with SECURITY

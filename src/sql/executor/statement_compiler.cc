@@ -1,13 +1,13 @@
 #include <algorithm>
 
 #include "base/interrupt_scope.h"
+#include "sql/analyzer/constant_folding.h"
 #include "sql/analyzer/query_analyzer.h"
 #include "sql/analyzer/recorded_variables.h"
 #include "sql/analyzer/write_rules.h"
 #include "sql/executor/statement.h"
 #include "sql/parser/offloading.h"
 #include "sql/parser/option_list.h"
-#include "sql/planner/constant_folding.h"
 #include "sql/planner/estimator.h"
 #include "sql/planner/planner.h"
 

@@ -1,9 +1,7 @@
 // The operators and functions of inet and cidr.
 
 #include "sql/functions/registry.h"
-#include "sql/system/system_state.h"
 #include "sql/types/network_address.h"
-#include "sql/types/session_services.h"
 
 namespace tallydb::sql {
 namespace {
@@ -125,19 +123,6 @@ void RegisterNetworkFunctions(FunctionRegistry& registry) {
   registry.Add<kCidr>("network", {kInet}, [](EvaluationContext& context, Operand value) {
     return MakeNetworkValue(kCidr, GetNetworkAddress(value).GetNetwork(), *context.arena);
   });
-  registry
-      .Add<kInet>("inet_client_addr", {},
-                  [](EvaluationContext& context) {
-                    // A connection over a Unix socket has no address.
-                    Value address;
-                    return ParseNetworkText(kInet,
-                                            context.session->GetSystemState().GetClientHost(),
-                                            *context.arena, address)
-                                   .IsOk()
-                               ? address
-                               : Value();
-                  })
-      .MarkStable();
 }
 
 }  // namespace tallydb::sql

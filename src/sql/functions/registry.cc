@@ -3,6 +3,11 @@
 #include "sql/functions/version1_functions.h"
 
 namespace tallydb::sql {
+namespace {
+
+constinit FunctionRegistrar register_system_functions = [](FunctionRegistry& /*registry*/) {};
+
+}  // namespace
 
 FunctionDefinition& FunctionRegistry::AddDefinition(std::string_view name,
                                                     ResolvedFunction function) {
@@ -49,6 +54,10 @@ std::span<const FunctionDefinition> FunctionRegistry::FindOverloads(std::string_
   return entry->second;
 }
 
+void SetSystemFunctionRegistrar(FunctionRegistrar registrar) {
+  register_system_functions = registrar;
+}
+
 const FunctionRegistry& GetFunctionRegistry() {
   static const FunctionRegistry kRegistry = [] {
     FunctionRegistry registry;
@@ -57,8 +66,7 @@ const FunctionRegistry& GetFunctionRegistry() {
     RegisterBinaryFunctions(registry);
 
     RegisterNetworkFunctions(registry);
-    RegisterSizeFunctions(registry);
-    RegisterCatalogFunctions(registry);
+    register_system_functions(registry);
     RegisterComparisonFunctions(registry);
     RegisterDateTimeFunctions(registry);
     RegisterDateTimeFieldFunctions(registry);
@@ -66,10 +74,7 @@ const FunctionRegistry& GetFunctionRegistry() {
     RegisterJsonFunctions(registry);
     RegisterMathFunctions(registry);
     RegisterPatternFunctions(registry);
-    RegisterPrivilegeFunctions(registry);
-    RegisterRoutineFunctions(registry);
     RegisterSeriesFunctions(registry);
-    RegisterSessionFunctions(registry);
     RegisterStringFunctions(registry);
     RegisterUserTypeFunctions(registry);
     RegisterBitFunctions(registry);
@@ -77,7 +82,6 @@ const FunctionRegistry& GetFunctionRegistry() {
     RegisterJsonRecordFunctions(registry);
     RegisterPgcryptoFunctions(registry);
     RegisterStatisticalFunctions(registry);
-    RegisterObjectIdentityFunctions(registry);
     RegisterOpenPgpFunctions(registry);
     RegisterTextSearchFunctions(registry);
     RegisterVersion1Functions(registry);

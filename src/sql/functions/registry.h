@@ -174,6 +174,11 @@ class FunctionRegistry {
   absl::flat_hash_map<std::string, std::vector<FunctionDefinition>> overloads_;
 };
 
+// `registrar` adds the functions of system/, which need the layers between. Call before
+// GetFunctionRegistry.
+using FunctionRegistrar = void (*)(FunctionRegistry& registry);
+void SetSystemFunctionRegistrar(FunctionRegistrar registrar);
+
 // Built on first use.
 const FunctionRegistry& GetFunctionRegistry();
 
@@ -187,12 +192,9 @@ void RegisterDateTimeParsingFunctions(FunctionRegistry& registry);
 void RegisterJsonRecordFunctions(FunctionRegistry& registry);
 void RegisterPgcryptoFunctions(FunctionRegistry& registry);
 void RegisterStatisticalFunctions(FunctionRegistry& registry);
-void RegisterObjectIdentityFunctions(FunctionRegistry& registry);
 void RegisterOpenPgpFunctions(FunctionRegistry& registry);
 void RegisterTextSearchFunctions(FunctionRegistry& registry);
 void RegisterNetworkFunctions(FunctionRegistry& registry);
-void RegisterSizeFunctions(FunctionRegistry& registry);
-void RegisterCatalogFunctions(FunctionRegistry& registry);
 void RegisterComparisonFunctions(FunctionRegistry& registry);
 void RegisterDateTimeFunctions(FunctionRegistry& registry);
 void RegisterDateTimeFieldFunctions(FunctionRegistry& registry);
@@ -200,10 +202,7 @@ void RegisterFormattingFunctions(FunctionRegistry& registry);
 void RegisterJsonFunctions(FunctionRegistry& registry);
 void RegisterMathFunctions(FunctionRegistry& registry);
 void RegisterPatternFunctions(FunctionRegistry& registry);
-void RegisterPrivilegeFunctions(FunctionRegistry& registry);
-void RegisterRoutineFunctions(FunctionRegistry& registry);
 void RegisterSeriesFunctions(FunctionRegistry& registry);
-void RegisterSessionFunctions(FunctionRegistry& registry);
 void RegisterStringFunctions(FunctionRegistry& registry);
 void RegisterUserTypeFunctions(FunctionRegistry& registry);
 

@@ -4,8 +4,8 @@
 #include <charconv>
 
 #include "sql/catalog/bound_text.h"
-#include "sql/system/builtin_functions.h"
-#include "sql/system/system_tables.h"
+#include "sql/names/builtin_functions.h"
+#include "sql/names/system_tables.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {

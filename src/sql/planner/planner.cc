@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <atomic>
 
+#include "sql/analyzer/constant_folding.h"
 #include "sql/analyzer/expression_rewriter.h"
 #include "sql/analyzer/properties.h"
-#include "sql/planner/constant_folding.h"
 #include "sql/planner/lookup_drivers.h"
 #include "sql/planner/plan_builder.h"
 #include "sql/planner/slot_liveness.h"

@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "base/fiber.h"
+#include "sql/analyzer/constant_folding.h"
 #include "sql/analyzer/properties.h"
 #include "sql/analyzer/scope.h"
-#include "sql/planner/constant_folding.h"
 #include "sql/planner/existence_rewrite.h"
 #include "sql/planner/lateral_order.h"
 #include "sql/planner/outer_join_reduction.h"

@@ -3,11 +3,11 @@
 #include <algorithm>
 
 #include "base/fiber.h"
+#include "sql/analyzer/constant_folding.h"
 #include "sql/analyzer/expression_rewriter.h"
 #include "sql/analyzer/properties.h"
 #include "sql/analyzer/write_rules.h"
 #include "sql/names/virtual_table.h"
-#include "sql/planner/constant_folding.h"
 #include "sql/planner/plan_builder.h"
 #include "sql/planner/row_lock_planner.h"
 #include "sql/planner/virtual_table_planner.h"

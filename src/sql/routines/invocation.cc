@@ -2,8 +2,8 @@
 
 #include "sql/analyzer/routine_resolution.h"
 #include "sql/catalog/transaction_catalog.h"
+#include "sql/executor/writes/transition_tables.h"
 #include "sql/parser/option_list.h"
-#include "sql/plpgsql/plpgsql_routine.h"
 #include "sql/routines/routine_cache.h"
 #include "sql/routines/sql_routine.h"
 
@@ -82,7 +82,7 @@ Status Invoke(RoutineHost& host, ObjectId routine_id, const RoutineCall* planned
   const auto call = [&]() -> Status {
     ASSIGN_OR_RETURN(const auto compiled,
                      GetCompiledRoutine(host.GetCatalog(), {*routine, parameter_types, owner_id},
-                                        caller_role_id));
+                                        caller_role_id, host.GetPlpgsqlCompiler()));
     return CallCompiledRoutine(host, *routine, *compiled, invocation);
   };
   if (!routine->is_security_definer && routine->settings.empty() && !host.HasUntrustedRoles())
@@ -175,6 +175,11 @@ Result<Value> RoutineHost::CallTrigger(const TriggerCall& call, Arena& arena) {
   return result.GetValue();
 }
 
+Result<std::unique_ptr<RowGenerator>> RoutineHost::OpenTransitionTable(ObjectId trigger_id,
+                                                                       bool reads_new_rows) {
+  return ReadTransitionTable(trigger_call_, trigger_id, reads_new_rows);
+}
+
 Status RoutineHost::CallEventTrigger(const EventTrigger& trigger, std::string_view command_tag) {
   Arena arena;
   RoutineResult result(GetPlainType(TypeId::kVoid), arena);
@@ -212,16 +217,17 @@ Status RunInlineBlock(RoutineHost& host, const PgQuery__DoStmt& statement,
   if (routine.language != RoutineLanguage::kPlpgsql)
     return MakeUnsupportedError("DO in language sql");
   const std::shared_ptr<const Catalog> catalog = host.GetCatalog();
-  ASSIGN_OR_RETURN(const auto compiled, plpgsql::CompileRoutine(*catalog, routine, {}));
+  ASSIGN_OR_RETURN(const auto compiled, host.GetPlpgsqlCompiler()(*catalog, routine, {}));
   Arena arena;
   RoutineResult result(routine.result_type.type, arena);
   return compiled->Call(host, {{}, result, nullptr, can_end_transaction});
 }
 
-Status ValidateRoutine(const Routine& routine, const std::shared_ptr<const Catalog>& catalog) {
+Status ValidateRoutine(RoutineHost& host, const Routine& routine) {
+  const std::shared_ptr<const Catalog>& catalog = host.GetCatalog();
   const RoutineCall call = MakeExampleCall(routine);
   if (routine.language == RoutineLanguage::kSql) return ValidateSqlRoutine(call, catalog);
-  return plpgsql::CompileRoutine(*catalog, routine, call.parameter_types).GetStatus();
+  return host.GetPlpgsqlCompiler()(*catalog, routine, call.parameter_types).GetStatus();
 }
 
 Result<RoutineLanguage> ResolveLanguage(std::string_view name) {

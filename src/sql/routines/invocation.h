@@ -23,8 +23,8 @@ Result<std::span<const Value>> EvaluateCallArguments(RoutineHost& host,
 Status RunInlineBlock(RoutineHost& host, const PgQuery__DoStmt& statement,
                       bool can_end_transaction);
 
-// Checks the body of `routine`, which is in `catalog`, without running it.
-Status ValidateRoutine(const Routine& routine, const std::shared_ptr<const Catalog>& catalog);
+// Checks the body of `routine`, which is in the catalog of `host`, without running it.
+Status ValidateRoutine(RoutineHost& host, const Routine& routine);
 
 // Fails with 0A000 for a language of PostgreSQL that is not supported, and otherwise with 42704.
 Result<RoutineLanguage> ResolveLanguage(std::string_view name);

@@ -6,7 +6,6 @@
 
 #include "base/memory_governor.h"
 #include "sql/analyzer/routine_resolution.h"
-#include "sql/plpgsql/plpgsql_routine.h"
 #include "sql/routines/sql_routine.h"
 
 namespace tallydb::sql {
@@ -84,13 +83,13 @@ RoutineCache& GetRoutineCache() {
 // `catalog` is a copy, because the session's pointer can change while the parser suspends.
 Result<std::shared_ptr<CompiledRoutine>> CompileVariant(
     std::shared_ptr<const Catalog> catalog,  // NOLINT(performance-*)
-    const RoutineVariant& variant) {
+    const RoutineVariant& variant, PlpgsqlCompiler compile_plpgsql) {
   std::vector<Type> types(variant.parameter_types.begin(), variant.parameter_types.end());
   RoutineCache::Entry entry{types};
   if (types.empty()) types = MakeExampleCall(variant.routine).parameter_types;
   ASSIGN_OR_RETURN(entry.compiled, variant.routine.language == RoutineLanguage::kSql
                                        ? CompileSqlRoutine(variant.routine, types)
-                                       : plpgsql::CompileRoutine(*catalog, variant.routine, types));
+                                       : compile_plpgsql(*catalog, variant.routine, types));
   GetRoutineCache().Add(catalog, variant, entry);
   return entry.compiled;
 }
@@ -99,14 +98,14 @@ Result<std::shared_ptr<CompiledRoutine>> CompileVariant(
 
 Result<std::shared_ptr<CompiledRoutine>> GetCompiledRoutine(
     const std::shared_ptr<const Catalog>& catalog, const RoutineVariant& variant,
-    ObjectId caller_role_id) {
+    ObjectId caller_role_id, PlpgsqlCompiler compile_plpgsql) {
   RoutineCache::Entry* entry = GetRoutineCache().Find(*catalog, variant);
   if (caller_role_id != kNoObjectId &&
       (entry == nullptr || entry->authorized_role_id != caller_role_id)) {
     RETURN_IF_ERROR(CheckExecutePrivilege(*catalog, caller_role_id, variant.routine));
     if (entry != nullptr) entry->authorized_role_id = caller_role_id;
   }
-  return entry != nullptr ? entry->compiled : CompileVariant(catalog, variant);
+  return entry != nullptr ? entry->compiled : CompileVariant(catalog, variant, compile_plpgsql);
 }
 
 }  // namespace tallydb::sql

@@ -17,9 +17,10 @@ struct RoutineVariant {
 };
 
 // Returns the body of `variant`, whose routine is in `catalog`, from a cache of the calling thread.
-// Fails with 42501 unless `caller_role_id` has EXECUTE or is kNoObjectId.
+// Fails with 42501 unless `caller_role_id` has EXECUTE or is kNoObjectId. `compile_plpgsql` can be
+// null for a SQL routine.
 Result<std::shared_ptr<CompiledRoutine>> GetCompiledRoutine(
     const std::shared_ptr<const Catalog>& catalog, const RoutineVariant& variant,
-    ObjectId caller_role_id);
+    ObjectId caller_role_id, PlpgsqlCompiler compile_plpgsql);
 
 }  // namespace tallydb::sql

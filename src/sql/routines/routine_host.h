@@ -13,7 +13,12 @@
 
 namespace tallydb::sql {
 
+class CompiledRoutine;
 class Frame;
+
+// The type of plpgsql::CompileRoutine, whose layer is above this one.
+using PlpgsqlCompiler = Result<std::shared_ptr<CompiledRoutine>> (*)(
+    const Catalog& catalog, const Routine& routine, std::span<const Type> parameter_types);
 
 // The result of one statement, or the remaining rows of a cursor.
 class RowSource {
@@ -79,7 +84,8 @@ class RoutineHost : public RoutineCaller {
   Result<Value> CallTrigger(const TriggerCall& call, Arena& arena) final;
   Status CallEventTrigger(const EventTrigger& trigger, std::string_view command_tag);
   Status RunReferentialAction(ObjectId role_id, Action action) final;
-  const TriggerCall* FindTriggerCall() const final { return trigger_call_; }
+  Result<std::unique_ptr<RowGenerator>> OpenTransitionTable(ObjectId trigger_id,
+                                                            bool reads_new_rows) final;
   int GetTriggerDepth() const final { return trigger_depth_; }
 
   // Returns the previous one, or null.
@@ -87,6 +93,7 @@ class RoutineHost : public RoutineCaller {
     return std::exchange(innermost_frame_, frame);
   }
 
+  PlpgsqlCompiler GetPlpgsqlCompiler() const { return plpgsql_compiler_; }
   bool IsInRoutine() const { return innermost_frame_ != nullptr; }
   // The actual type of the last result of a function that is declared to return `record`.
   Type& GetLastRecordType() { return last_record_type_; }
@@ -141,9 +148,11 @@ class RoutineHost : public RoutineCaller {
   virtual Status RunCursorLoop(std::string_view name, Action action) = 0;
 
  protected:
+  explicit RoutineHost(PlpgsqlCompiler plpgsql_compiler) : plpgsql_compiler_(plpgsql_compiler) {}
   ~RoutineHost() = default;
 
  private:
+  const PlpgsqlCompiler plpgsql_compiler_;
   const Frame* innermost_frame_ = nullptr;
   int trigger_depth_ = 0;
   const TriggerCall* trigger_call_ = nullptr;

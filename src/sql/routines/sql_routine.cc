@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/interrupt_scope.h"
+#include "sql/analyzer/function_inlining.h"
 #include "sql/analyzer/routine_resolution.h"
-#include "sql/planner/function_inlining.h"
 #include "sql/planner/plan.h"
 #include "sql/routines/routine_cache.h"
 
@@ -102,7 +102,8 @@ class SqlRoutine final : public CompiledRoutine {
       return nullptr;
     RoutineVariant variant{routine};
     if (call.has_specific_types) variant.parameter_types = call.parameter_types;
-    const auto compiled = GetCompiledRoutine(call.catalog, variant, kNoObjectId);
+    const auto compiled =
+        GetCompiledRoutine(call.catalog, variant, kNoObjectId, /*compile_plpgsql=*/nullptr);
     if (!compiled.IsOk()) return nullptr;
     auto& body = static_cast<SqlRoutine&>(**compiled);
     if (!body.is_inlinable_) {

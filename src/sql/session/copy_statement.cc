@@ -7,9 +7,9 @@
 
 #include "sql/copy/binary_copy_reader.h"
 #include "sql/copy/copy_options.h"
-#include "sql/deparser/object_names.h"
 #include "sql/executor/index_builds/table_operations.h"
 #include "sql/names/name_resolver.h"
+#include "sql/names/object_names.h"
 #include "sql/session/prepared_statement.h"
 #include "sql/session/wire_row.h"
 #include "sql/types/errors.h"

@@ -9,10 +9,14 @@
 #include "sql/executor/writes/amounts.h"
 #include "sql/session/node_state.h"
 #include "sql/session/protocol_session.h"
+#include "sql/system/system_objects.h"
 #include "sql/types/time_zone.h"
 
 namespace tallydb::sql {
 namespace {
+
+// Runs before main, because tools and tests resolve names without creating a Database.
+[[maybe_unused]] const bool kAreSystemObjectsInstalled = (InstallSystemObjects(), true);
 
 bool HasExpiredPassword(const Role& role) {
   return role.has_password_expiry &&

@@ -2,7 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
-#include "sql/deparser/object_names.h"
+#include "sql/names/object_names.h"
 #include "sql/types/time_zone.h"
 #include "transaction/locks/connection_locks.h"
 #include "transaction/locks/table_locks.h"

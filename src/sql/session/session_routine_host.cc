@@ -7,6 +7,7 @@
 #include "base/interrupt_scope.h"
 #include "sql/analyzer/scope.h"
 #include "sql/catalog/latest_access.h"
+#include "sql/plpgsql/plpgsql_routine.h"
 #include "sql/routines/embedded_query.h"
 #include "sql/routines/frame.h"
 #include "sql/routines/invocation.h"
@@ -84,7 +85,7 @@ void ReleaseObjectsBetweenStatements(SessionContext& context,
 }  // namespace
 
 SessionRoutineHost::SessionRoutineHost(SessionContext& context, StatementRunner& runner)
-    : context_(context), runner_(runner) {
+    : RoutineHost(plpgsql::CompileRoutine), context_(context), runner_(runner) {
   context.SetRoutineHost(*this);
 }
 

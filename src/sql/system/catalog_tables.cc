@@ -1,4 +1,4 @@
-#include "sql/ddl/extension_statements.h"
+#include "sql/catalog/available_extensions.h"
 #include "sql/deparser/definitions.h"
 #include "sql/names/name_resolver.h"
 #include "sql/system/table_builder.h"

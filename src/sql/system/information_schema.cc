@@ -3,8 +3,9 @@
 #include "sql/analyzer/view_access.h"
 #include "sql/deparser/definitions.h"
 #include "sql/deparser/dependencies.h"
-#include "sql/deparser/object_names.h"
+#include "sql/deparser/view_source_text.h"
 #include "sql/names/name_resolver.h"
+#include "sql/names/object_names.h"
 #include "sql/system/table_builder.h"
 #include "sql/types/interval.h"
 

@@ -2,9 +2,10 @@
 // pg_describe_object.
 
 #include "sql/deparser/definitions.h"
-#include "sql/deparser/object_names.h"
 #include "sql/functions/registry.h"
 #include "sql/names/name_resolver.h"
+#include "sql/names/object_names.h"
+#include "sql/system/system_objects.h"
 #include "sql/types/array.h"
 #include "sql/types/session_services.h"
 #include "sql/types/text_format.h"

@@ -2,10 +2,11 @@
 
 #include "sql/catalog/privilege_classes.h"
 #include "sql/deparser/definitions.h"
-#include "sql/deparser/object_names.h"
 #include "sql/functions/registry.h"
 #include "sql/names/name_resolver.h"
-#include "sql/system/system_tables.h"
+#include "sql/names/object_names.h"
+#include "sql/names/system_tables.h"
+#include "sql/system/system_objects.h"
 #include "sql/types/session_services.h"
 #include "sql/types/strings.h"
 

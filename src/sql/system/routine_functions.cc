@@ -1,10 +1,11 @@
 // Functions that describe routines and triggers.
 
-#include "sql/deparser/object_names.h"
 #include "sql/deparser/routine_definitions.h"
 #include "sql/functions/registry.h"
-#include "sql/system/builtin_functions.h"
+#include "sql/names/builtin_functions.h"
+#include "sql/names/object_names.h"
 #include "sql/system/snapshot_description.h"
+#include "sql/system/system_objects.h"
 #include "sql/types/session_services.h"
 
 namespace tallydb::sql {

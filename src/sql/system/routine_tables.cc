@@ -5,10 +5,10 @@
 #include <tuple>
 
 #include "sql/deparser/definitions.h"
-#include "sql/deparser/object_names.h"
 #include "sql/deparser/routine_definitions.h"
+#include "sql/names/builtin_functions.h"
 #include "sql/names/name_resolver.h"
-#include "sql/system/builtin_functions.h"
+#include "sql/names/object_names.h"
 #include "sql/system/table_builder.h"
 
 namespace tallydb::sql {

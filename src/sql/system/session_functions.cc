@@ -7,7 +7,9 @@
 #include "sql/evaluator/routine_caller.h"
 #include "sql/functions/registry.h"
 #include "sql/functions/row_list.h"
+#include "sql/system/system_objects.h"
 #include "sql/system/system_state.h"
+#include "sql/types/network_address.h"
 #include "sql/types/session_services.h"
 #include "sql/types/time_zone.h"
 
@@ -265,6 +267,19 @@ void RegisterSessionFunctions(FunctionRegistry& registry) {
     RETURN_IF_ERROR(context.session->GetSystemState().RunNodeCommand(kReloadConfiguration));
     return true;
   });
+  registry
+      .Add<kInet>("inet_client_addr", {},
+                  [](EvaluationContext& context) {
+                    // A connection over a Unix socket has no address.
+                    Value address;
+                    return ParseNetworkText(kInet,
+                                            context.session->GetSystemState().GetClientHost(),
+                                            *context.arena, address)
+                                   .IsOk()
+                               ? address
+                               : Value();
+                  })
+      .MarkStable();
   registry.Add<kRegtype>("pg_typeof", {kAny}, [](const Value& /*value*/, Oid oid) { return oid; })
       .AcceptNulls()
       .function.takes_type_oid = true;

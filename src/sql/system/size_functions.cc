@@ -2,6 +2,7 @@
 
 #include "sql/catalog/catalog.h"
 #include "sql/functions/registry.h"
+#include "sql/system/system_objects.h"
 #include "sql/system/system_state.h"
 #include "sql/types/session_services.h"
 

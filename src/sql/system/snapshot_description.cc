@@ -1,19 +1,9 @@
 #include "sql/system/snapshot_description.h"
 
-#include "sql/catalog/transaction_catalog.h"
+#include "sql/executor/snapshot_catalog.h"
 #include "sql/routines/routine_host.h"
 
 namespace tallydb::sql {
-
-Result<std::shared_ptr<const Catalog>> FindSnapshotCatalog(
-    const ExecutionEnvironment& environment) {
-  TransactionCatalog* catalog = environment.catalog;
-  if (catalog == nullptr || !catalog->GetChanges().objects.empty() ||
-      environment.statement->GetIsolationLevel() == IsolationLevel::kReadCommitted)
-    return nullptr;
-  ASSIGN_OR_RETURN(const Catalog* older, catalog->FindOlderCatalog(*environment.statement));
-  return older != nullptr ? older->ShareWithSearchPath(catalog->Get()->GetSearchPath()) : nullptr;
-}
 
 Result<std::optional<std::string>> DescribeInSnapshot(
     const EvaluationContext& context,

@@ -12,7 +12,7 @@
 #include "base/ids.h"
 #include "sql/analyzer/schema_expressions.h"
 #include "sql/catalog/catalog.h"
-#include "sql/system/system_tables.h"
+#include "sql/names/system_tables.h"
 #include "sql/types/session_services.h"
 #include "sql/types/time_zone.h"
 

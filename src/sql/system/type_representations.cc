@@ -1,7 +1,6 @@
 #include "sql/system/type_representations.h"
 
 #include "sql/system/table_builder.h"
-#include "sql/types/strings.h"
 
 namespace tallydb::sql {
 namespace {
@@ -53,20 +52,6 @@ void ProduceOperatorClasses(RowWriter& writer) {
 }
 
 }  // namespace
-
-std::vector<std::string> ListTypeFunctionNames(const Type& type) {
-  std::string prefix(type.id == MakeArrayType(type.id) ? "array"
-                     : type.id == TypeId::kEnum        ? "enum"
-                     : type == GetXid8Type()           ? "xid8"
-                                                       : GetTypeProperties(type.id).catalog_name);
-  if (ContainsWord(" array enum numeric uuid date time timestamp timestamptz interval json jsonb "
-                   "void record inet cidr bit varbit ",
-                   prefix))
-    prefix += '_';
-  const std::string input_prefix =
-      IsDomainType(type) && IsUserDefinedType(type) ? "domain_" : prefix;
-  return {input_prefix + "in", prefix + "out", input_prefix + "recv", prefix + "send"};
-}
 
 char GetTypeAlignment(TypeId type) {
   const TypeId element = GetElementType(type);

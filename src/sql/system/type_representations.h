@@ -1,7 +1,7 @@
 #pragma once
 
-// What PostgreSQL's catalog says about the implementation of a type. Drivers select their codecs by
-// the names of its functions, and migration tools join indexes with its operator class.
+// What PostgreSQL's catalog says about the implementation of a type. Migration tools join indexes
+// with its operator class.
 
 #include <string>
 #include <string_view>
@@ -11,8 +11,6 @@
 
 namespace tallydb::sql {
 
-// Returns the names of the input, output, receive and send functions.
-std::vector<std::string> ListTypeFunctionNames(const Type& type);
 // pg_type.typalign and pg_type.typstorage.
 char GetTypeAlignment(TypeId type);
 char GetTypeStorage(TypeId type);

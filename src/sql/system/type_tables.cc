@@ -1,5 +1,5 @@
 #include "sql/deparser/definitions.h"
-#include "sql/system/builtin_functions.h"
+#include "sql/names/builtin_functions.h"
 #include "sql/system/table_builder.h"
 #include "sql/system/type_representations.h"
 

@@ -43,7 +43,7 @@ class SessionServices {
   virtual SystemState& GetSystemState() = 0;
   virtual RoutineCaller& GetRoutineCaller() = 0;
 
-  // Text input and output of regclass and the other oid aliases. sql/deparser/object_names.h has
+  // Text input and output of regclass and the other oid aliases. sql/names/object_names.h has
   // the implementations, which need only the catalog.
   virtual Result<Oid> ResolveObjectName(TypeId alias_type, std::string_view name) = 0;
   virtual std::string FormatObjectName(TypeId alias_type, Oid oid) = 0;

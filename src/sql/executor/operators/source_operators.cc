@@ -4,8 +4,8 @@
 
 #include "sql/evaluator/routine_caller.h"
 #include "sql/executor/operators/operators.h"
+#include "sql/executor/snapshot_catalog.h"
 #include "sql/names/virtual_table.h"
-#include "sql/system/snapshot_description.h"
 #include "sql/types/array.h"
 #include "sql/types/row_codec.h"
 #include "sql/types/session_services.h"

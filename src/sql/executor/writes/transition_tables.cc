@@ -1,10 +1,8 @@
 #include "sql/executor/writes/transition_tables.h"
 
-#include "sql/evaluator/routine_caller.h"
 #include "sql/executor/execution.h"
 #include "sql/parser/parser.h"
 #include "sql/types/row_codec.h"
-#include "sql/types/session_services.h"
 
 namespace tallydb::sql {
 
@@ -34,12 +32,12 @@ class TransitionTableReader final : public RowGenerator {
 
 }  // namespace
 
-Result<std::unique_ptr<RowGenerator>> OpenTransitionTable(EvaluationContext& context,
-                                                          Arguments arguments) {
-  const TriggerCall* call = context.session->GetRoutineCaller().FindTriggerCall();
-  if (call == nullptr || call->trigger->id != arguments[0].GetInteger() || !call->transition_tables)
+Result<std::unique_ptr<RowGenerator>> ReadTransitionTable(const TriggerCall* call,
+                                                          ObjectId trigger_id,
+                                                          bool reads_new_rows) {
+  if (call == nullptr || call->trigger->id != trigger_id || !call->transition_tables)
     return MakeFinishedTriggerError();
-  return std::make_unique<TransitionTableReader>(call->transition_tables, arguments[1].GetBool());
+  return std::make_unique<TransitionTableReader>(call->transition_tables, reads_new_rows);
 }
 
 }  // namespace tallydb::sql

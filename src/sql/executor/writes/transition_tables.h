@@ -1,7 +1,7 @@
 #pragma once
 
+#include "sql/evaluator/routine_caller.h"
 #include "sql/executor/records/record_store.h"
-#include "sql/functions/function.h"
 
 namespace tallydb::sql {
 
@@ -15,9 +15,8 @@ struct TransitionTables {
   bool has_fired = false;  // A later referential action starts new tables.
 };
 
-// A SetFunction. Its arguments are the OID of the running trigger, and whether to read the new
-// rows.
-Result<std::unique_ptr<RowGenerator>> OpenTransitionTable(EvaluationContext& context,
-                                                          Arguments arguments);
+// Fails unless `call`, which can be null, is a call of the trigger `trigger_id`.
+Result<std::unique_ptr<RowGenerator>> ReadTransitionTable(const TriggerCall* call,
+                                                          ObjectId trigger_id, bool reads_new_rows);
 
 }  // namespace tallydb::sql

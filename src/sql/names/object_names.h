@@ -28,6 +28,5 @@ std::string FormatRoutineName(const Catalog& catalog, const Routine& routine);
 std::string BindStoredText(const Catalog& catalog, std::string_view text);
 // Returns a stored expression with names that resolve in the search path of `catalog`.
 std::string FormatStoredText(const Catalog& catalog, std::string_view text);
-std::string FormatViewQuery(const Catalog& catalog, const Table& view);
 
 }  // namespace tallydb::sql

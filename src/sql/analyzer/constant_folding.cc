@@ -1,4 +1,4 @@
-#include "sql/planner/constant_folding.h"
+#include "sql/analyzer/constant_folding.h"
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
@@ -7,10 +7,10 @@
 
 #include "base/interrupt_scope.h"
 #include "sql/analyzer/expression_rewriter.h"
+#include "sql/analyzer/function_inlining.h"
 #include "sql/analyzer/properties.h"
 #include "sql/analyzer/user_type_coercion.h"
 #include "sql/evaluator/evaluator.h"
-#include "sql/planner/function_inlining.h"
 
 namespace tallydb::sql {
 namespace {

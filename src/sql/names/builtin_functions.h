@@ -27,4 +27,8 @@ std::span<const BuiltinFunction> FindBuiltinFunctions(std::string_view name);
 // Returns nullptr if no built-in function has `oid`.
 const BuiltinFunction* FindBuiltinFunction(Oid oid);
 
+// Returns the names of the input, output, receive and send functions of `type`. Drivers select
+// their codecs by them.
+std::vector<std::string> ListTypeFunctionNames(const Type& type);
+
 }  // namespace tallydb::sql

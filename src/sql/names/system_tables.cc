@@ -1,12 +1,14 @@
-#include "sql/system/system_tables.h"
+#include "sql/names/system_tables.h"
 
 #include <algorithm>
 #include <map>
 
-#include "sql/system/table_builder.h"
+#include "sql/catalog/catalog.h"
 
 namespace tallydb::sql {
 namespace {
+
+constinit SystemTableFactory create_system_tables = [] { return std::vector<SystemTable>(); };
 
 std::vector<SystemTable> AssignVersion1Oids(std::vector<SystemTable> tables) {
   constexpr Oid kFirstAssignedOid = 12000;
@@ -46,24 +48,10 @@ std::vector<SystemTable> AssignVersion1Oids(std::vector<SystemTable> tables) {
 
 }  // namespace
 
+void SetSystemTableFactory(SystemTableFactory factory) { create_system_tables = factory; }
+
 std::span<const SystemTable> GetSystemTables(const DatabaseDefinition& database) {
-  static const std::vector<SystemTable> kTables = [] {
-    std::vector<SystemTable> tables;
-    TableBuilder catalog_builder(kCatalogSchemaOid, tables);
-    AddBuiltinObjectTables(catalog_builder);
-    AddCatalogTables(catalog_builder);
-    AddDependencyTables(catalog_builder);
-    AddEmptyTables(catalog_builder);
-    AddOperatorClassTable(catalog_builder);
-    AddTypeTables(catalog_builder);
-    AddRelationTables(catalog_builder);
-    AddMonitoringViews(catalog_builder);
-    TableBuilder information_schema_builder(kInformationSchemaOid, tables);
-    AddInformationSchemaViews(information_schema_builder);
-    AddRoutineTables(catalog_builder, information_schema_builder);
-    AddStatisticsViews(catalog_builder);
-    return tables;
-  }();
+  static const std::vector<SystemTable> kTables = create_system_tables();
   if (!database.has_version1_origin) return kTables;
   static const std::vector<SystemTable> kVersion1Tables = AssignVersion1Oids(kTables);
   return kVersion1Tables;

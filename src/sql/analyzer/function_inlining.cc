@@ -1,4 +1,4 @@
-#include "sql/planner/function_inlining.h"
+#include "sql/analyzer/function_inlining.h"
 
 #include <absl/cleanup/cleanup.h>
 

@@ -1,4 +1,4 @@
-#include "sql/deparser/object_names.h"
+#include "sql/names/object_names.h"
 
 #include <algorithm>
 #include <charconv>
@@ -6,13 +6,11 @@
 #include "sql/catalog/bound_text.h"
 #include "sql/catalog/search_path.h"
 #include "sql/catalog/trigram_operators.h"
-#include "sql/deparser/restorable_text.h"
-#include "sql/deparser/view_source_text.h"
 #include "sql/functions/unsupported_builtins.h"
+#include "sql/names/builtin_functions.h"
 #include "sql/names/name_resolver.h"
 #include "sql/names/routine_names.h"
-#include "sql/system/builtin_functions.h"
-#include "sql/system/system_tables.h"
+#include "sql/names/system_tables.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {
@@ -259,17 +257,6 @@ std::string FormatStoredText(const Catalog& catalog, std::string_view text) {
   return ReplaceBoundReferences(
       QualifyTrigramOperators(catalog, BindStoredText(catalog, text)),
       [&](const BoundReference& reference) { return FormatReferencedName(catalog, reference); });
-}
-
-std::string FormatViewQuery(const Catalog& catalog, const Table& view) {
-  Table unambiguous_view = view;
-  unambiguous_view.view_query = RenameDuplicateColumns(catalog, view);
-  const Result<std::string> expanded = ExpandStarsOfWidenedTables(catalog, unambiguous_view);
-  std::string text =
-      ApplyViewColumnNames(catalog, view, expanded.IsOk() ? *expanded : view.view_query);
-  text = CastOverloadedArguments(catalog, std::move(text), /*is_query=*/true);
-  text = RestoreSourceColumns(catalog, view, std::move(text), expanded.IsOk());
-  return fmt::format(" {};", FormatStoredText(catalog, text));
 }
 
 }  // namespace tallydb::sql

@@ -1,71 +1,13 @@
-#include "sql/system/builtin_functions.h"
-
-#include <algorithm>
+// pg_aggregate, pg_cast and pg_operator.
 
 #include "sql/catalog/bound_text.h"
-#include "sql/functions/version1_functions.h"
+#include "sql/names/builtin_functions.h"
 #include "sql/system/table_builder.h"
-#include "sql/system/type_representations.h"
 
 namespace tallydb::sql {
 namespace {
 
-constexpr Oid kFirstBuiltinFunctionOid = 6500;
 constexpr Oid kFirstCastOid = 10000;
-
-Oid GetSignatureTypeOid(TypeId type) {
-  if (type == kAny) return kAnyTypeOid;
-  if (type == kAnyNonArray) return static_cast<Oid>(PseudoType::kAnyNonArray);
-  if (type == kAnyElement) return static_cast<Oid>(PseudoType::kAnyElement);
-  return type == kAnyArray ? static_cast<Oid>(PseudoType::kAnyArray) : GetTypeOid(type);
-}
-
-// Adds the functions that pg_type names and that SQL cannot call.
-void AddTypeFunctions(std::vector<BuiltinFunction>& functions) {
-  static const FunctionDefinition kDefinition;
-  std::vector<Type> types = {
-      {MakeArrayType(TypeId::kText)},
-      GetXid8Type(),
-      MakeDescribedType(
-          {.kind = TypeKind::kDomain, .oid = kMaximumObjectId, .base_type = {TypeId::kText}})};
-  for (uint8_t id = 0; id < kScalarTypeCount; ++id) types.push_back({TypeId{id}});
-  for (const Type& type : types) {
-    const Oid oid = GetSignatureTypeOid(type.id == MakeArrayType(type.id) ? kAnyArray : type.id);
-    const std::pair<Oid, Oid> signatures[] = {{kCstringTypeOid, oid},
-                                              {oid, kCstringTypeOid},
-                                              {kInternalTypeOid, oid},
-                                              {oid, GetTypeOid(TypeId::kBytea)}};
-    for (const auto* signature = signatures;
-         const std::string& name : ListTypeFunctionNames(type)) {
-      if (std::ranges::count(functions, name, &BuiltinFunction::name) == 0)
-        functions.push_back({0, name, &kDefinition, {signature->first}, signature->second});
-      ++signature;
-    }
-  }
-  // ActiveRecord names this one by its signature.
-  std::ranges::find(functions, "array_in", &BuiltinFunction::name)->parameter_type_oids = {
-      kCstringTypeOid, GetTypeOid(TypeId::kOid), GetTypeOid(TypeId::kInt4)};
-}
-
-std::vector<BuiltinFunction> ListBuiltinFunctions() {
-  std::vector<BuiltinFunction> functions;
-  for (const auto& [name, overloads] : GetFunctionRegistry().GetOverloadsByName()) {
-    // They would shift the OIDs of the others, which release 0.2.0 can have stored.
-    if (IsVersion1FunctionName(name)) continue;
-    for (const FunctionDefinition& definition : overloads) {
-      std::vector<Oid> oids;
-      std::ranges::transform(definition.function.argument_types, std::back_inserter(oids),
-                             GetSignatureTypeOid);
-      functions.push_back(
-          {0, name, &definition, oids, GetSignatureTypeOid(definition.function.result_type)});
-    }
-  }
-  AddTypeFunctions(functions);
-  std::ranges::stable_sort(functions, {}, &BuiltinFunction::name);
-  for (Oid oid = kFirstBuiltinFunctionOid; BuiltinFunction & function : functions)
-    function.oid = oid++;
-  return functions;
-}
 
 void ProduceOperators(RowWriter& writer) {
   for (const BuiltinFunction& function : GetBuiltinFunctions()) {
@@ -113,22 +55,6 @@ void ProduceCasts(RowWriter& writer) {
 }
 
 }  // namespace
-
-std::span<const BuiltinFunction> GetBuiltinFunctions() {
-  static const std::vector<BuiltinFunction> kFunctions = ListBuiltinFunctions();
-  return kFunctions;
-}
-
-std::span<const BuiltinFunction> FindBuiltinFunctions(std::string_view name) {
-  return std::ranges::equal_range(
-      GetBuiltinFunctions(), name, {},
-      [](const BuiltinFunction& function) { return std::string_view(function.name); });
-}
-
-const BuiltinFunction* FindBuiltinFunction(Oid oid) {
-  const Oid index = oid - kFirstBuiltinFunctionOid;
-  return index < GetBuiltinFunctions().size() ? &GetBuiltinFunctions()[index] : nullptr;
-}
 
 void AddBuiltinObjectTables(TableBuilder& builder) {
   builder.AddTable("pg_aggregate", 2600,

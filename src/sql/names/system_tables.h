@@ -1,6 +1,6 @@
 #pragma once
 
-// The virtual tables of pg_catalog and information_schema.
+// The lookup of the virtual tables of pg_catalog and information_schema.
 
 #include <span>
 #include <string_view>
@@ -27,6 +27,11 @@ struct SystemTable : VirtualTable {
   Oid oid = 0;
   Oid schema_oid = 0;
 };
+
+// The tables are defined in system/, because their rows need the layers between. Call before any
+// lookup; the first lookup calls `factory`.
+using SystemTableFactory = std::vector<SystemTable> (*)();
+void SetSystemTableFactory(SystemTableFactory factory);
 
 // Users store OIDs as regclass values, so a table keeps its OID in every later release. Those of
 // the views differ between releases 0.1.0 and 0.2.0, and follow database.has_version1_origin.

@@ -1,0 +1,102 @@
+#include "sql/names/builtin_functions.h"
+
+#include <algorithm>
+
+#include "sql/catalog/routine.h"
+#include "sql/catalog/schema_objects.h"
+#include "sql/functions/version1_functions.h"
+#include "sql/types/strings.h"
+#include "sql/types/user_type.h"
+
+namespace tallydb::sql {
+namespace {
+
+constexpr Oid kFirstBuiltinFunctionOid = 6500;
+
+Oid GetSignatureTypeOid(TypeId type) {
+  if (type == kAny) return kAnyTypeOid;
+  if (type == kAnyNonArray) return static_cast<Oid>(PseudoType::kAnyNonArray);
+  if (type == kAnyElement) return static_cast<Oid>(PseudoType::kAnyElement);
+  return type == kAnyArray ? static_cast<Oid>(PseudoType::kAnyArray) : GetTypeOid(type);
+}
+
+// Adds the functions that pg_type names and that SQL cannot call.
+void AddTypeFunctions(std::vector<BuiltinFunction>& functions) {
+  static const FunctionDefinition kDefinition;
+  std::vector<Type> types = {
+      {MakeArrayType(TypeId::kText)},
+      GetXid8Type(),
+      MakeDescribedType(
+          {.kind = TypeKind::kDomain, .oid = kMaximumObjectId, .base_type = {TypeId::kText}})};
+  for (uint8_t id = 0; id < kScalarTypeCount; ++id) types.push_back({TypeId{id}});
+  for (const Type& type : types) {
+    const Oid oid = GetSignatureTypeOid(type.id == MakeArrayType(type.id) ? kAnyArray : type.id);
+    const std::pair<Oid, Oid> signatures[] = {{kCstringTypeOid, oid},
+                                              {oid, kCstringTypeOid},
+                                              {kInternalTypeOid, oid},
+                                              {oid, GetTypeOid(TypeId::kBytea)}};
+    for (const auto* signature = signatures;
+         const std::string& name : ListTypeFunctionNames(type)) {
+      if (std::ranges::count(functions, name, &BuiltinFunction::name) == 0)
+        functions.push_back({0, name, &kDefinition, {signature->first}, signature->second});
+      ++signature;
+    }
+  }
+  // ActiveRecord names this one by its signature.
+  std::ranges::find(functions, "array_in", &BuiltinFunction::name)->parameter_type_oids = {
+      kCstringTypeOid, GetTypeOid(TypeId::kOid), GetTypeOid(TypeId::kInt4)};
+}
+
+std::vector<BuiltinFunction> ListBuiltinFunctions() {
+  std::vector<BuiltinFunction> functions;
+  for (const auto& [name, overloads] : GetFunctionRegistry().GetOverloadsByName()) {
+    // They would shift the OIDs of the others, which release 0.2.0 can have stored.
+    if (IsVersion1FunctionName(name)) continue;
+    for (const FunctionDefinition& definition : overloads) {
+      std::vector<Oid> oids;
+      std::ranges::transform(definition.function.argument_types, std::back_inserter(oids),
+                             GetSignatureTypeOid);
+      functions.push_back(
+          {0, name, &definition, oids, GetSignatureTypeOid(definition.function.result_type)});
+    }
+  }
+  AddTypeFunctions(functions);
+  std::ranges::stable_sort(functions, {}, &BuiltinFunction::name);
+  for (Oid oid = kFirstBuiltinFunctionOid; BuiltinFunction & function : functions)
+    function.oid = oid++;
+  return functions;
+}
+
+}  // namespace
+
+std::vector<std::string> ListTypeFunctionNames(const Type& type) {
+  std::string prefix(type.id == MakeArrayType(type.id) ? "array"
+                     : type.id == TypeId::kEnum        ? "enum"
+                     : type == GetXid8Type()           ? "xid8"
+                                                       : GetTypeProperties(type.id).catalog_name);
+  if (ContainsWord(" array enum numeric uuid date time timestamp timestamptz interval json jsonb "
+                   "void record inet cidr bit varbit ",
+                   prefix))
+    prefix += '_';
+  const std::string input_prefix =
+      IsDomainType(type) && IsUserDefinedType(type) ? "domain_" : prefix;
+  return {input_prefix + "in", prefix + "out", input_prefix + "recv", prefix + "send"};
+}
+
+std::span<const BuiltinFunction> GetBuiltinFunctions() {
+  static const std::vector<BuiltinFunction> kFunctions = ListBuiltinFunctions();
+  return kFunctions;
+}
+
+std::span<const BuiltinFunction> FindBuiltinFunctions(std::string_view name) {
+  return std::ranges::equal_range(
+      GetBuiltinFunctions(), name, {},
+      [](const BuiltinFunction& function) { return std::string_view(function.name); });
+}
+
+const BuiltinFunction* FindBuiltinFunction(Oid oid) {
+  const Oid index = oid - kFirstBuiltinFunctionOid;
+  return index < GetBuiltinFunctions().size() ? &GetBuiltinFunctions()[index] : nullptr;
+}
+
+}  // namespace tallydb::sql

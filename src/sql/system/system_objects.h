@@ -1,0 +1,19 @@
+#pragma once
+
+namespace tallydb::sql {
+
+class FunctionRegistry;
+
+// Adds the tables and functions of this directory to those that the lower layers look up by name.
+// Call once, before any such lookup.
+void InstallSystemObjects();
+
+// One for each *_functions.cc file.
+void RegisterCatalogFunctions(FunctionRegistry& registry);
+void RegisterObjectIdentityFunctions(FunctionRegistry& registry);
+void RegisterPrivilegeFunctions(FunctionRegistry& registry);
+void RegisterRoutineFunctions(FunctionRegistry& registry);
+void RegisterSessionFunctions(FunctionRegistry& registry);
+void RegisterSizeFunctions(FunctionRegistry& registry);
+
+}  // namespace tallydb::sql
