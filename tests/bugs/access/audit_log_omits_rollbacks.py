@@ -5,7 +5,7 @@ It also has no end for the transaction of a client that disconnects, and a long 
 import json
 import time
 
-from access_support import Node, execute_checked, exit_with_failures
+from access_support import MonitoredServer, execute_checked, exit_with_failures
 
 PADDING = "x" * 17000
 TEXTS_BY_STATEMENT = {
@@ -15,7 +15,7 @@ TEXTS_BY_STATEMENT = {
     f"ALTER{'/* /**/ */' * 2000}ROLE{' ' * 17000}teller LOGIN": "ALTER ROLE teller LOGIN",
     f'CREATE ROLE "{PADDING}" SUPERUSER': f'CREATE ROLE "{PADDING[:127]}" SUPERUSER'}
 
-with Node() as node:
+with MonitoredServer() as node:
     session = node.connect()
     execute_checked(session, "BEGIN; CREATE ROLE teller; SAVEPOINT changes")
     for statement in TEXTS_BY_STATEMENT:

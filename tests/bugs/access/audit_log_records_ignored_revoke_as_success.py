@@ -10,7 +10,7 @@ client, so SessionContext::AuditDefinition records sqlstate 00000.
 import json
 import time
 
-from access_support import IS_CONTROL, Node, execute_checked, exit_with_failures
+from access_support import IS_CONTROL, MonitoredServer, execute_checked, exit_with_failures
 
 EFFECTS_BY_STATEMENT = {
     "REVOKE SELECT ON cards FROM analyst": "NOT has_table_privilege('analyst', 'cards', 'SELECT')",
@@ -28,7 +28,7 @@ def wait_for_record(node, statement):
 
 
 failures = []
-with Node() as server:
+with MonitoredServer() as server:
     teller, administrator = server.connect_as_new_role("teller"), server.connect()
     execute_checked(administrator, """CREATE ROLE analyst; CREATE TABLE cards (number text);
         GRANT SELECT ON cards TO teller, analyst""")

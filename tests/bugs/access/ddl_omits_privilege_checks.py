@@ -7,7 +7,7 @@
 4. Views and routines need no USAGE on their types.
 --control runs the same statements on PostgreSQL.
 """
-from access_support import IS_CONTROL, Node, PostgresNode, execute_checked, exit_with_failures
+from access_support import IS_CONTROL, MonitoredServer, PostgresNode, execute_checked, exit_with_failures
 
 STATEMENTS = ["ALTER FUNCTION format_name RENAME TO lower",
               "CREATE INDEX ON notes (id)",
@@ -19,7 +19,7 @@ STATEMENTS = ["ALTER FUNCTION format_name RENAME TO lower",
               "CREATE FUNCTION pg_temp.get_code(status) RETURNS int LANGUAGE sql AS 'SELECT 1'"]
 
 failures = []
-with PostgresNode() if IS_CONTROL else Node() as node:
+with PostgresNode() if IS_CONTROL else MonitoredServer() as node:
     teller, administrator = node.connect_as_new_role("teller"), node.connect()
     execute_checked(administrator, """
         CREATE TABLE notes (id int); ALTER TABLE notes OWNER TO teller;

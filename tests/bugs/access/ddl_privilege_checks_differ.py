@@ -8,7 +8,7 @@
 
 --control runs the same statements on PostgreSQL.
 """
-from access_support import IS_CONTROL, Node, PostgresNode, execute_checked, exit_with_failures
+from access_support import IS_CONTROL, MonitoredServer, PostgresNode, execute_checked, exit_with_failures
 
 SQLSTATES_BY_STATEMENT = {
     "CREATE INDEX ON events (id)": "42501",
@@ -23,7 +23,7 @@ SQLSTATES_BY_STATEMENT = {
     "GRANT SELECT ON cards TO teller": "42501"}
 
 failures = []
-with PostgresNode() if IS_CONTROL else Node() as node:
+with PostgresNode() if IS_CONTROL else MonitoredServer() as node:
     teller = node.connect_as_new_role("teller")
     execute_checked(node.connect(), """CREATE SCHEMA teller AUTHORIZATION teller;
         CREATE TABLE teller.events (id int NOT NULL CONSTRAINT positive_id CHECK (id > 0), amount int)

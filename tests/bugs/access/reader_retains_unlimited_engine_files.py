@@ -11,7 +11,7 @@ import tempfile
 import time
 
 import access_support
-from access_support import Node, exit_with_failures
+from access_support import MonitoredServer, exit_with_failures
 
 OPEN_SNAPSHOT_REQUEST = b"\1\1" + bytes(8)
 
@@ -81,7 +81,7 @@ with tempfile.TemporaryDirectory(dir=access_support.WORK_DIRECTORY) as mount_dir
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=2g", "tmpfs", mount_directory], check=True)
     access_support.WORK_DIRECTORY = mount_directory
     try:
-        with Node(log_segment_size_mb=4) as server:
+        with MonitoredServer(log_segment_size_mb=4) as server:
             failures = list(find_failures(server))
     finally:
         subprocess.run(["umount", "--lazy", mount_directory], check=True)

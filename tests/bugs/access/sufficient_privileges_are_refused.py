@@ -3,7 +3,7 @@
 
 --control runs the same statements on PostgreSQL.
 """
-from access_support import IS_CONTROL, Node, PostgresNode, execute_checked, exit_with_failures
+from access_support import IS_CONTROL, MonitoredServer, PostgresNode, execute_checked, exit_with_failures
 
 STATEMENTS = ["WITH unused AS (SELECT number FROM cards) SELECT id FROM cards",
               "CREATE VIEW card_ids AS SELECT id FROM cards; TABLE card_ids",
@@ -11,7 +11,7 @@ STATEMENTS = ["WITH unused AS (SELECT number FROM cards) SELECT id FROM cards",
               "SELECT add_all(1)",
               "TABLE verifiers"]
 
-with PostgresNode() if IS_CONTROL else Node() as node:
+with PostgresNode() if IS_CONTROL else MonitoredServer() as node:
     teller = node.connect_as_new_role("teller")
     execute_checked(node.connect(), """CREATE SCHEMA teller AUTHORIZATION teller;
         CREATE TABLE cards (id int PRIMARY KEY, number text); GRANT SELECT (id) ON cards TO teller;

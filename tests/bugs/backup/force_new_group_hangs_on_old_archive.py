@@ -7,11 +7,12 @@ Cause: RecordForcedGroup (src/cli/repository_creation.cc) opens the old archive 
 import signal
 import subprocess
 
-from recovery_support import EXECUTABLE, IS_CONTROL, FaultyDisk, check_equal, exit_with_result, open_group
+from recovery_support import EXECUTABLE, IS_CONTROL, check_equal, exit_with_result, open_group
+from support.power_loss_disk import PowerLossDisk
 from restores_support import configure_archive, create_tables, wait_for_archives
 
 with open_group(3, ["log_archive_interval_ms=100"]) as group:
-    survivor, disk = group.nodes[0], FaultyDisk(group.root / "volume")
+    survivor, disk = group.nodes[0], PowerLossDisk(group.root / "volume")
     try:
         configure_archive(group, survivor, group.root / "volume" / "archive")
         create_tables(group)

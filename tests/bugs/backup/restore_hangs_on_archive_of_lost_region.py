@@ -8,7 +8,8 @@ the repository reaches the target.
 import signal
 import subprocess
 
-from recovery_support import EXECUTABLE, IS_CONTROL, FaultyDisk, check_equal, exit_with_result, open_group
+from recovery_support import EXECUTABLE, IS_CONTROL, check_equal, exit_with_result, open_group
+from support.power_loss_disk import PowerLossDisk
 from restores_support import configure_archive, create_tables, take_backup, wait_for_archives
 
 with open_group(1, ["log_archive_interval_ms=100"]) as group:
@@ -16,7 +17,7 @@ with open_group(1, ["log_archive_interval_ms=100"]) as group:
     copy.initialize_joining_node([primary], "--non-voter")
     copy.start_server()
     group.wait_for_nodes([copy])
-    disk = FaultyDisk(group.root / "volume")
+    disk = PowerLossDisk(group.root / "volume")
     try:
         configure_archive(group, primary, group.root / "volume" / "archive")
         configure_archive(group, copy, repository)

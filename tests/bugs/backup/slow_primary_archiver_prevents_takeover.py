@@ -9,8 +9,9 @@ is adopted, however old the missing entries are. TallyDbArchiveStalled also need
 import json
 import time
 
-from recovery_support import (IS_CONTROL, FaultyDisk, check_equal, exit_with_result, open_group,
+from recovery_support import (IS_CONTROL, check_equal, exit_with_result, open_group,
                               query_restored_copy, require_result)
+from support.power_loss_disk import PowerLossDisk
 from restores_support import (COUNT_QUERY, configure_archive, create_tables, insert_padding, insert_payments,
                               take_backup, wait_for_archives)
 
@@ -19,7 +20,7 @@ MAXIMUM_AGE_SECONDS = 10  # Twice the five intervals of backup.md.
 
 with open_group(3) as group:
     nodes = list(group.nodes)
-    disk = FaultyDisk(group.root / "volume")
+    disk = PowerLossDisk(group.root / "volume")
     try:
         repository = group.root / "volume/repository"
         for node in nodes:

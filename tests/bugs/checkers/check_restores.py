@@ -17,8 +17,9 @@ import time
 from collections import Counter
 
 import psycopg2
-from recovery_support import (Node, check_equal, execute_sql, exit_with_result, open_connection, open_group,
+from recovery_support import (check_equal, execute_sql, exit_with_result, open_connection, open_group,
                               run_command, try_sql)
+from support.server_node import ServerNode
 
 counts, records, transfer_ids, stop_event = Counter(), [], itertools.count(1), threading.Event()
 LARGE_ROW_COUNT = 6000
@@ -81,7 +82,7 @@ def run_tool(name, *arguments):
 
 
 def check_restore(kind):
-    node = Node(group, 99)
+    node = ServerNode(group, 99)
     _, _, target_index, _, target_time = random.choice(records[-3000:])
     time_text = datetime.datetime.fromtimestamp(target_time, datetime.timezone.utc).isoformat()
     options = {"index": ["--to-index", target_index], "time": ["--to-time", time_text]}.get(kind, [])
@@ -195,7 +196,7 @@ def inject_fault():
     time.sleep(1)
 
 
-Node.start_server = start_server
+ServerNode.start_server = start_server
 random.seed(int(sys.argv[1]))
 with open_group(4, ["log_segment_size_mb=1", "log_retention_seconds=1", "log_retention_size_mb=2",
                     "log_archive_interval_ms=100"]) as group:

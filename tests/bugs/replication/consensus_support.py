@@ -15,9 +15,10 @@ from pathlib import Path
 
 import psycopg2
 
+from support.server_node import PASSWORD, ServerNode, execute_sql, open_connection
+
 EXECUTABLE = os.path.abspath(os.environ.get("TALLYDB", "build/tallydb"))
 IS_CONTROL = "--control" in sys.argv
-PASSWORD = "generated-" + "0" * 32
 BASE_GROUP_ID = 61000
 failures = []
 
@@ -39,11 +40,11 @@ def exit_with_result():
     sys.exit(1 if failures else 0)
 
 
-def wait_until(predicate, timeout_seconds=30):
+def wait_until(predicate, timeout_seconds=30, ignored_errors=(psycopg2.Error,)):
     """Returns the first true result of predicate, or None after timeout_seconds."""
     deadline = time.monotonic() + timeout_seconds
     while time.monotonic() < deadline:
-        with contextlib.suppress(psycopg2.Error):
+        with contextlib.suppress(*ignored_errors):
             if result := predicate():
                 return result
         time.sleep(0.05)
@@ -65,113 +66,18 @@ def run_command(*arguments, check=True, timeout_seconds=120, executable=EXECUTAB
     return result
 
 
-def execute_sql(connection, statement, parameters=None):
-    """Returns the rows, or the row count of a statement without a result."""
-    with connection.cursor() as cursor:
-        cursor.execute(statement, parameters)
-        return cursor.fetchall() if cursor.description else cursor.rowcount
-
-
-def open_connection(nodes, session_attributes="any", user="tallydb", password=PASSWORD):
-    connection = psycopg2.connect(
-        host=",".join(node.host for node in nodes), port=",".join(str(node.sql_port) for node in nodes), user=user,
-        password=password, dbname="tallydb", connect_timeout=2, target_session_attrs=session_attributes,
-        sslmode="disable", gssencmode="disable")
-    connection.autocommit = True
-    return connection
-
-
-class FaultyDisk:
-    """A mount of power_loss_file_system (tests/power_loss/README.md)."""
-
-    ALL_OPERATIONS = ["read", "write", "allocate", "sync", "create", "rename", "remove", "sync_directory"]
-
-    def __init__(self, mount_point):
-        mount_point.mkdir()
-        self.process = subprocess.Popen([Path(EXECUTABLE).parent / "power_loss_file_system", mount_point],
-                                        stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
-        self.send_command("get_statistics")
-
-    def send_command(self, command, **fields):
-        print(json.dumps({"command": command, **fields}), file=self.process.stdin, flush=True)
-        return json.loads(self.process.stdout.readline())
-
-
-class Node:
-    def __init__(self, group, index):
-        self.group, self.index, self.process, self.executable, self.disk = group, index, None, EXECUTABLE, None
-        self.directory, self.log_path = group.root / f"node{index}", group.root / f"node{index}.log"
-        self.host, self.sql_port = "127.0.0.1", 20000 + 100 * index
-
-    @property
-    def peer_address(self):
-        return f"{self.host}:{self.sql_port + 10}"
-
-    def mount_faulty_disk(self):
-        """Call before the initialization. FUSE admits only the mounting group id, so drop_messages cannot match this sender."""
-        self.disk = FaultyDisk(self.directory)
-        self.directory /= "node"
-
-    def initialize_directory(self, *options):
-        settings = [word for setting in self.group.settings for word in ("--set", setting)]
-        run_command("init", "--data-dir", self.directory, "--host", self.host, "--port", self.sql_port, *options, *settings,
-                    executable=self.executable)
-
-    def initialize_joining_node(self, peers, *options):
-        self.initialize_directory("--join", ",".join(peer.peer_address for peer in peers),
-                                  "--credentials", self.group.credentials_path, *options)
-
-    def start_server(self):
-        with open(self.log_path, "ab") as output:
-            self.process = subprocess.Popen([self.executable, "server", "--data-dir", self.directory], stdout=output,
-                                            stderr=output, group=None if self.disk else BASE_GROUP_ID + self.index)
-
-    def is_running(self):
-        return self.process is not None and self.process.poll() is None
-
-    def stop_server(self, signal_number=signal.SIGKILL):
-        """Returns the exit code, or None if the server was not started."""
-        process, self.process = self.process, None
-        if process is None:
-            return None
-        process.send_signal(signal_number)
-        if self.disk:
-            self.disk.send_command("clear_rules", fails_held_requests=True)
-        return process.wait(30)
-
-    def update_settings(self, **settings):
-        path = self.directory / "tallydb.toml"
-        lines = [line for line in path.read_text().splitlines() if line.split("=")[0].strip() not in settings]
-        path.write_text("\n".join(lines + [f"{key} = {json.dumps(value)}" for key, value in settings.items()]) + "\n")
-
-    def change_port(self, sql_port):
-        self.sql_port = sql_port
-        self.update_settings(sql_address=f"{self.host}:{sql_port}", peer_address=self.peer_address,
-                             http_address=f"{self.host}:{sql_port + 20}")
-
-    def copy_directory(self):
-        """Returns the path of a copy. The server must be stopped or paused."""
-        path = Path(tempfile.mkdtemp(prefix=f"copy{self.index}-", dir=self.group.root)) / "node"
-        shutil.copytree(self.directory, path)
-        return path
-
-    def restore_directory(self, path):
-        shutil.rmtree(self.directory, ignore_errors=True)
-        shutil.copytree(path, self.directory)
-
-    def query_rows(self, statement):
-        with contextlib.closing(open_connection([self])) as connection:
-            return execute_sql(connection, statement)
-
-
 class Group:
-    def __init__(self, root, settings):
+    def __init__(self, root, settings, assigns_group_ids):
+        self.assigns_group_ids = assigns_group_ids
         self.root, self.nodes, self.credentials_path = root, [], root / "group.pem"
         self.settings = ["memory_budget_mb=256", "sql_thread_count=2", "busy_poll_us=0", *settings]
 
     def create_node(self):
-        self.nodes.append(Node(self, len(self.nodes)))
-        return self.nodes[-1]
+        node = ServerNode(self, len(self.nodes))
+        if self.assigns_group_ids:
+            node.group_id = BASE_GROUP_ID + node.index
+        self.nodes.append(node)
+        return node
 
     def found_group(self, nodes):
         """Follows "Create a group" of deployment.md."""
@@ -251,7 +157,7 @@ class Group:
                        input=script + "".join(f"add rule ip faults output {rule}\n" for rule in rules))
 
     def drop_messages(self, pairs, replaces_rules=False):
-        """Drops the peer messages of each (sender, recipient)."""
+        """Drops the peer messages of each (sender, recipient). The sender needs a group_id."""
         rules = [f"meta skgid {BASE_GROUP_ID + sender.index} tcp dport {recipient.sql_port + 10} drop" for sender, recipient in pairs]
         self.add_packet_rules(rules + [f"tcp dport {recipient.sql_port + 10} jump orphans" for _, recipient in pairs], replaces_rules)
 
@@ -278,8 +184,8 @@ def corrupt_log_entry(node, marker):
 
 
 @contextlib.contextmanager
-def open_group(node_count, settings=()):
-    group = Group(Path(tempfile.mkdtemp(prefix="data-", dir=os.environ.get("AUDIT_DIRECTORY"))), settings)
+def open_group(node_count, settings=(), assigns_group_ids=True):
+    group = Group(Path(tempfile.mkdtemp(prefix="data-", dir=os.environ.get("AUDIT_DIRECTORY"))), settings, assigns_group_ids)
     try:
         if node_count:
             group.found_group([group.create_node() for _ in range(node_count)])
@@ -335,7 +241,7 @@ def copy_stopped_node(group, node):
 
 
 def start_primary_with_cold_rows(group, row_count, connection_count):
-    """Returns a primary on a FaultyDisk, and connections to it. Empty caches stand in for data that exceeds the memory."""
+    """Returns a primary on a PowerLossDisk, and connections to it. Empty caches stand in for data that exceeds the memory."""
     nodes = [group.create_node() for _ in range(4)]
     primary = nodes[0]
     primary.mount_faulty_disk()

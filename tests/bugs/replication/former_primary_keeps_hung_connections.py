@@ -12,8 +12,9 @@ import threading
 
 import psycopg2
 
-from consensus_support import (FaultyDisk, IS_CONTROL, check_equal, execute_sql, exit_with_result, open_group,
+from consensus_support import (IS_CONTROL, check_equal, execute_sql, exit_with_result, open_group,
                                start_primary_with_cold_rows, wait_until)
+from support.power_loss_disk import PowerLossDisk
 
 ROW_COUNT, CLIENT_COUNT, OBSERVATION_SECONDS = 300_000, 16, int(os.environ.get("OBSERVATION_SECONDS", 40))
 
@@ -21,7 +22,7 @@ with open_group(0) as group:
     primary, connections = start_primary_with_cold_rows(group, ROW_COUNT, CLIENT_COUNT)
     for connection in connections:
         execute_sql(connection, "SET statement_timeout = '10s'")
-    operations = [name for name in FaultyDisk.ALL_OPERATIONS if name != "read" or not IS_CONTROL]
+    operations = [name for name in PowerLossDisk.ALL_OPERATIONS if name != "read" or not IS_CONTROL]
     primary.disk.send_command("add_rule", action="hang", operations=operations, pattern="*")
     sqlstates = []
 

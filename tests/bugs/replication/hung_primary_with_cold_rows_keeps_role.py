@@ -15,14 +15,15 @@ import urllib.request
 
 import psycopg2
 
-from consensus_support import (FaultyDisk, IS_CONTROL, check_equal, execute_sql, exit_with_result, open_group,
+from consensus_support import (IS_CONTROL, check_equal, execute_sql, exit_with_result, open_group,
                                start_primary_with_cold_rows, wait_until)
+from support.power_loss_disk import PowerLossDisk
 
 ROW_COUNT, CLIENT_COUNT, OBSERVATION_SECONDS = 300_000, 16, int(os.environ.get("OBSERVATION_SECONDS", 45))
 
 with open_group(0) as group:
     primary, connections = start_primary_with_cold_rows(group, ROW_COUNT, CLIENT_COUNT)
-    primary.disk.send_command("add_rule", action="hang", operations=FaultyDisk.ALL_OPERATIONS, pattern="*")
+    primary.disk.send_command("add_rule", action="hang", operations=PowerLossDisk.ALL_OPERATIONS, pattern="*")
     start_time, commit_seconds = time.monotonic(), []
 
     def run_client(connection, statement):

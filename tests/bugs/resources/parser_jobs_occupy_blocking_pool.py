@@ -8,11 +8,11 @@ long statements. The script restricts the node to two cores. --control sends pla
 import os
 import time
 
-from access_support import IS_CONTROL, Node, execute_checked, exit_with_failures
+from access_support import IS_CONTROL, MonitoredServer, execute_checked, exit_with_failures
 
 os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-2:])
 COMMENT = "/*" + "xxxx" * 200000 + "*/" if IS_CONTROL else "/*" * 200000 + "*/" * 200000
-with Node(memory_budget_mb=1000, sql_thread_count=2) as node:
+with MonitoredServer(memory_budget_mb=1000, sql_thread_count=2) as node:
     execute_checked(node.connect(), """
         CREATE TABLE postings (id int PRIMARY KEY, memo text);
         INSERT INTO postings SELECT i, md5(i::text) FROM generate_series(1, 200000) i""")
