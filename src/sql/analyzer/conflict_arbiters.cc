@@ -1,5 +1,7 @@
 #include "sql/analyzer/conflict_arbiters.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <set>
 
 #include "sql/analyzer/constant_folding.h"
@@ -180,7 +182,6 @@ Result<std::vector<const Index*>> SelectImpliedIndexes(Scope& scope, const Sourc
 Result<std::vector<const Index*>> SelectMatchingIndexes(Scope& scope, const Source& target,
                                                         std::span<const Index* const> candidates,
                                                         const PgQuery__InferClause& node) {
-  const ScopedValue matches_definition(scope.builder.GetDefinitionMatchFlag(), true);
   ASSIGN_OR_RETURN(const ConflictTarget keys,
                    AnalyzeConflictTarget(scope, target, PARSE_LIST(node, index_elems)));
   ASSIGN_OR_RETURN(Expression* const condition,
@@ -216,7 +217,9 @@ Result<std::vector<const Index*>> InferArbiters(Scope& scope, const Source& targ
   auto arbiters = SelectMatchingIndexes(scope, target, candidates, *node);
   if (arbiters.IsOk() || arbiters.GetStatus().GetCode() != MakeNoArbiterError().GetCode())
     return arbiters;
-  const ScopedValue keeps_unrounded_literals(scope.builder.GetUnroundedLiteralFlag(), true);
+  // The index can have the rules of an earlier release.
+  const ConversionRules rules = scope.builder.ExchangeConversionRules(ConversionRules::kVersion2);
+  const absl::Cleanup restore_rules = [&] { scope.builder.ExchangeConversionRules(rules); };
   return SelectMatchingIndexes(scope, target, candidates, *node);
 }
 

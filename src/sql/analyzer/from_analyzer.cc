@@ -250,7 +250,7 @@ class FromAnalyzer {
                        kMaximumExpandedQueryCount);
     }
     ASSIGN_OR_RETURN(const auto tree, ParseTree::Parse(view.view_query));
-    const StoredDefinitionScope definition(builder_, &view);
+    const StoredDefinitionScope definition(builder_, view.conversion_rules, &view);
     Scope view_scope{builder_};
     return RunInlineIf(view.view_query.size() <= kMaximumInlineSizeBytes, [&] {
       return AnalyzeQuerySource(view_scope, tree->GetStatement(0), alias);

@@ -325,10 +325,9 @@ Result<Expression*> AnalyzeNullIf(Scope& scope, const ExpressionList& operands) 
   StatementBuilder& builder = scope.builder;
   ASSIGN_OR_RETURN(Expression* const test, builder.MakeOperator("=", operands));
   // The result has the type that the comparison gave to the first operand. PostgreSQL compares
-  // dates and timestamps without a conversion. A stored definition keeps the converted type, which
-  // index entries and view columns of earlier releases have.
+  // dates and timestamps without a conversion.
   Expression* compared = test->arguments[0];
-  const bool keeps_type = compared->is_compared_datetime && !builder.UsesDefinitionConversions();
+  const bool keeps_type = compared->is_compared_datetime && !builder.UsesVersion2Conversions();
   return BindOperand(
       builder, keeps_type ? compared->arguments[0] : compared,
       [&](Expression* value) -> Result<Expression*> {

@@ -71,8 +71,9 @@ Result<std::vector<ExpressionList>> AssignArguments(StatementBuilder& builder,
   for (size_t index = 0; index < parameters.size(); ++index) {
     const RoutineParameter& parameter = parameters[index];
     if (!values[index].empty() || !parameter.IsInput()) continue;
-    ASSIGN_OR_RETURN(Expression* const value,
-                     AnalyzeStoredExpression(builder, parameter.default_expression));
+    ASSIGN_OR_RETURN(
+        Expression* const value,
+        AnalyzeStoredExpression(builder, parameter.default_expression, parameter.conversion_rules));
     if (!types.AddArgument(parameter.type, value->type)) {
       return MakeError(StatusCode::kDatatypeMismatch, "arguments declared \"{}\" are not all alike",
                        parameter.type.Format());

@@ -79,7 +79,8 @@ class TablePolicies {
     const ScopedValue exempt_slots(builder_.GetPrivilegeExemptSlots(), row);
     // A subquery reads with the privileges of the same role.
     const Table owner_view{.access = {role_id_}};
-    const StoredDefinitionScope definition(builder_, is_view_owner_ ? &owner_view : nullptr);
+    const StoredDefinitionScope definition(builder_, condition.conversion_rules,
+                                           is_view_owner_ ? &owner_view : nullptr);
     ASSIGN_OR_RETURN(const auto tree, ParseTree::ParseExpression(condition.text));
     Scope scope{.builder = builder_, .relations = {MakeTableRelation(table_.name, table_, row)}};
     ASSIGN_OR_RETURN(Expression* const value,

@@ -5,6 +5,7 @@
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/analyzer/query_analyzer.h"
 #include "sql/analyzer/trigger_rules.h"
+#include "sql/analyzer/user_type_coercion.h"
 #include "sql/functions/version1_functions.h"
 #include "sql/parser/offloading.h"
 #include "sql/types/time_zone.h"
@@ -66,6 +67,23 @@ std::string FindVersion2TypeOrOverload(const AnalyzedStatement& statement) {
   return "";
 }
 
+// Converts the result to the type of `column` unless that is kUnknown, or without one to boolean.
+Result<Expression*> AnalyzeAndConvert(Scope& scope, const ParseNode& node,
+                                      std::string_view clause_name, const Column* column) {
+  Result<Expression*> value =
+      AnalyzeExpression(scope, node, {.name = clause_name, .allows_subqueries = false});
+  if (scope.relations.empty() && value.GetStatus().GetCode() == StatusCode::kUndefinedColumn) {
+    return MakeError(StatusCode::kFeatureNotSupported, "cannot use column reference in {}",
+                     clause_name);
+  }
+  RETURN_IF_ERROR(value.GetStatus());
+  if (const size_t count = scope.builder.GetStatement().description.parameter_types.size())
+    return MakeError(StatusCode::kUndefinedParameter, "there is no parameter ${}", count);
+  if (column == nullptr) return scope.builder.CoerceArgument(*value, TypeId::kBool, clause_name);
+  return column->type.id == TypeId::kUnknown ? value
+                                             : scope.builder.CoerceToColumn(*value, *column);
+}
+
 // `table` is null for the default of `column`, and `column` is null for a condition on `table`.
 Result<SchemaExpressionProperties> AnalyzeSchemaExpression(const ParseNode& node,
                                                            std::string_view clause_name,
@@ -75,6 +93,7 @@ Result<SchemaExpressionProperties> AnalyzeSchemaExpression(const ParseNode& node
   AnalyzedStatement statement;
   StatementBuilder builder(statement, &context.catalog, /*text=*/{});
   builder.SetLiteralContext(context.evaluation);
+  builder.ExchangeConversionRules(context.conversion_rules);
   NameBindings bindings;
   builder.CollectBindings(bindings);
   Scope scope = triggers != nullptr ? MakeTriggerScope(builder, *triggers) : Scope{builder};
@@ -83,29 +102,23 @@ Result<SchemaExpressionProperties> AnalyzeSchemaExpression(const ParseNode& node
         MakeTableRelation(table->name, *table, builder.AddTableSlots(table->name, *table))};
     scope.relations[0].allows_whole_row = false;
   }
-  Result<Expression*> value =
-      AnalyzeExpression(scope, node, {.name = clause_name, .allows_subqueries = false});
-  if (table == nullptr && column != nullptr &&
-      value.GetStatus().GetCode() == StatusCode::kUndefinedColumn) {
-    return MakeError(StatusCode::kFeatureNotSupported, "cannot use column reference in {}",
-                     clause_name);
-  }
-  RETURN_IF_ERROR(value.GetStatus());
-  if (!statement.description.parameter_types.empty()) {
-    return MakeError(StatusCode::kUndefinedParameter, "there is no parameter ${}",
-                     statement.description.parameter_types.size());
-  }
-  const bool accepts_any_type = column != nullptr && column->type.id == TypeId::kUnknown;
   ASSIGN_OR_RETURN(const Expression* converted,
-                   accepts_any_type ? value
-                   : column != nullptr
-                       ? builder.CoerceToColumn(*value, *column)
-                       : builder.CoerceArgument(*value, TypeId::kBool, clause_name));
+                   AnalyzeAndConvert(scope, node, clause_name, column));
   if (context.catalog.GetDatabase().has_version1_origin)
     bindings.version2_feature = FindVersion2TypeOrOverload(statement);
+  Volatility volatility = converted->volatility;
+  // As in PostgreSQL, the constraints of a domain do not count. Only the first analysis can check
+  // literals against them.
+  if (volatility != Volatility::kImmutable &&
+      std::ranges::any_of(statement.expressions, IsDomainCheck)) {
+    builder.ExchangeOmitsDomainChecks(true);
+    ASSIGN_OR_RETURN(const Expression* unchecked,
+                     AnalyzeAndConvert(scope, node, clause_name, column));
+    volatility = unchecked->volatility;
+  }
   std::set<int> column_indexes;
   VisitSlots(*converted, [&](SlotIndex slot) { column_indexes.insert(slot); });
-  return SchemaExpressionProperties{converted->volatility,
+  return SchemaExpressionProperties{volatility,
                                     {column_indexes.begin(), column_indexes.end()},
                                     std::move(bindings),
                                     converted->type};
@@ -142,25 +155,10 @@ Result<SchemaExpressionProperties> AnalyzeIndexPart(const ParseNode& expression,
     return MakeError(StatusCode::kInvalidObjectDefinition,
                      "functions in {} must be marked IMMUTABLE", clause_name);
   }
-  for (const auto& [location, oid] : properties.bindings.objects) {
-    // The constraints of a domain can change.
-    if (ContainsDomain(context.catalog.FindType(oid).value_or(Type())))
-      return MakeUnsupportedError("a cast to a domain in an index");
-  }
-  for (const auto& [location, literal] : properties.bindings.literals) {
-    if (ContainsDomain(literal.type))
-      return MakeUnsupportedError("a constant of a domain in an index");
-  }
   return properties;
 }
 
 }  // namespace
-
-bool ContainsDomain(const Type& type) {
-  return type.descriptor &&
-         (type.descriptor->kind == TypeKind::kDomain ||
-          std::ranges::any_of(type.descriptor->fields, ContainsDomain, &Field::type));
-}
 
 Result<SchemaExpressionProperties> AnalyzeColumnDefault(const ParseNode& expression,
                                                         const Column& column,
@@ -187,6 +185,9 @@ Result<SchemaExpressionProperties> AnalyzeIndexKey(const ParseNode& expression, 
       SchemaExpressionProperties properties,
       AnalyzeIndexPart(expression, "index expression", table, &untyped_column, context));
   properties.type = Type(GetBaseType(properties.type));
+  if (const Type element = GetElementType(properties.type);
+      IsArrayType(properties.type.id) && IsDomainType(element))
+    properties.type = MakeArrayType(GetBaseType(element));
   if (!IsStorableType(properties.type)) {
     return MakeError(StatusCode::kInvalidTableDefinition, "index expression has pseudo-type {}",
                      FormatType(properties.type));

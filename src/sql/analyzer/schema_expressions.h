@@ -24,6 +24,7 @@ struct SchemaExpressionProperties {
 struct SchemaContext {
   const Catalog& catalog;
   const EvaluationContext& evaluation;
+  ConversionRules conversion_rules = ConversionRules::kVersion4;
 };
 
 // Each checks that `expression` is valid for its purpose, with PostgreSQL's errors.
@@ -63,8 +64,5 @@ Result<SchemaExpressionProperties> AnalyzeTriggerCondition(const ParseNode& expr
                                                            const Table& table,
                                                            const Trigger& trigger,
                                                            const SchemaContext& context);
-
-// True if `type`, its element or a field is a domain. An index refuses a cast to such a type.
-bool ContainsDomain(const Type& type);
 
 }  // namespace tallydb::sql

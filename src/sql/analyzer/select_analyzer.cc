@@ -304,7 +304,7 @@ Result<Query*> AnalyzeMaterializedQuery(Scope& root, const PgQuery__RangeVar& na
                    ResolveTable(root.builder.GetCatalog().CopyForStoredDefinitions(),
                                 QualifiedName::FromRangeVariable(name)));
   ASSIGN_OR_RETURN(const auto tree, ParseTree::Parse(view->view_query));
-  const StoredDefinitionScope definition(root.builder, view);
+  const StoredDefinitionScope definition(root.builder, view->conversion_rules, view);
   return RunInlineIf(false, [&] { return AnalyzeSubquery(root, tree->GetStatement(0)); });
 }
 

@@ -442,40 +442,23 @@ Result<Expression*> StatementBuilder::MakeCall(std::string_view name,
   }
 
   Type type = GetCallResultType(function, arguments);
-  const Type domain = FindCommonElementDomain(*this, function, arguments);
+  const Type domain = FindCommonElementDomain(function, arguments);
   const bool has_domain = domain.id != TypeId::kUnknown && type.id == MakeArrayType(domain.id);
-  if (has_domain && !UsesDefinitionConversions()) type = MakeArrayType(domain);
-  Expression* call = Add({.kind = ExpressionKind::kCall,
-                          .is_strict = function.is_strict,
-                          .volatility = volatility,
-                          .type = type,
-                          .function = function.scalar,
-                          .arguments = std::move(arguments),
-                          .name = CopyText(name)});
-  if (has_domain && UsesDefinitionConversions()) RecordOmittedDomain(*call, domain);
-  return call;
+  if (has_domain && !UsesVersion2Conversions()) type = MakeArrayType(domain);
+  return Add({.kind = ExpressionKind::kCall,
+              .is_strict = function.is_strict,
+              .volatility = volatility,
+              .type = type,
+              .function = function.scalar,
+              .arguments = std::move(arguments),
+              .name = CopyText(name)});
 }
 
-Type StatementBuilder::FindOmittedDomain(const Expression& value) const {
-  const auto entry = omitted_domains_.find(&value);
-  return entry == omitted_domains_.end() ? Type() : entry->second;
-}
-
-Result<Expression*> StatementBuilder::RoundDefinitionLiteral(Expression* literal,
-                                                             const Type& type) {
-  if (literal->constant.IsNull() || keeps_unrounded_literals_)
-    return Coerce(literal, {type.id}, CastContext::kImplicit);
-  if (!literal_context_ &&
-      GetLiteralVolatility(literal->constant.GetBytes(), type) != Volatility::kImmutable)
-    return MakeCast(literal, {type.id, type.modifier}, CastContext::kImplicit);
-  EvaluationContext context = literal_context_.value_or(EvaluationContext());
-  context.arena = &statement_.constants;
-  Value value;
-  RETURN_IF_ERROR(CastValue(context, literal->constant, type, CastContext::kImplicit, value));
-  context.styles = {};
-  ExpressionNode rounded = *literal;
-  rounded.constant = Value::MakeBytes(TypeId::kUnknown, CopyText(FormatValue(value, context)));
-  return Coerce(Add(std::move(rounded)), {type.id}, CastContext::kImplicit);
+bool StatementBuilder::UsesVersion2Conversions() const {
+  if (stored_definition_ != nullptr)
+    return stored_definition_->GetConversionRules() == ConversionRules::kVersion2;
+  if (bindings_ != nullptr) bindings_->conversion_rules = conversion_rules_;
+  return conversion_rules_ == ConversionRules::kVersion2;
 }
 
 Status StatementBuilder::CoerceArguments(const ResolvedFunction& function,
@@ -611,7 +594,8 @@ Result<Expression*> StatementBuilder::Coerce(Expression* value, Type target,
     return CoerceRepresentation(value, target, cast_context);  // MakeParameter adds the checks.
   ASSIGN_OR_RETURN(value, CoerceRepresentation(value, target, cast_context));
   ASSIGN_OR_RETURN(Expression* const check, CheckContainedDomains(*this, value, target));
-  if (is_unknown && value->IsConstant() && check != value && !UsesDefinitionConversions() &&
+  // A stored literal can be older than the constraint that it violates.
+  if (is_unknown && value->IsConstant() && check != value && !IsReadingStoredDefinition() &&
       IsPureDomainCheck(check))
     RETURN_IF_ERROR(EvaluateLiteralCheck(*check));
   return check;
@@ -649,10 +633,9 @@ Result<Expression*> StatementBuilder::CoerceRepresentation(Expression* value, co
       !status.IsOk() && !GetCatalog().GetSearchPath().accepts_object_ids) {
     return status;
   }
-  // Only the input of a literal depends on the fields of an interval. A stored definition keeps
-  // the meaning that releases 0.1.0 and 0.2.0 gave it.
+  // Only the input of a literal depends on the fields of an interval.
   if (IsStringType(value->type.id) && target.id == TypeId::kInterval &&
-      target.modifier != kNoTypeModifier && !UsesDefinitionConversions()) {
+      target.modifier != kNoTypeModifier && !UsesVersion2Conversions()) {
     value = MakeCast(value, {target.id}, cast_context);
   }
   return MakeCast(value, target, cast_context);
@@ -728,7 +711,6 @@ Result<Expression*> StatementBuilder::InferFieldParameters(Expression* value, co
 
 Result<Expression*> StatementBuilder::CoerceUnshared(Expression* value, const Type& target,
                                                      CastContext cast_context) {
-  omitted_domains_.erase(value);  // A cast to the base type returns the same node.
   ASSIGN_OR_RETURN(value, InferFieldParameters(value, target, cast_context));
   return Coerce(value, target, cast_context);
 }

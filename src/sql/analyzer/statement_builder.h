@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <optional>
 #include <set>
 #include <span>
@@ -46,23 +45,18 @@ class StatementBuilder {
   bool IsReadingStoredDefinition() const {
     return catalog_ != nullptr && GetCatalog().GetSearchPath().accepts_object_ids;
   }
-  // Set for an expression that must agree with a stored definition, such as a conflict target.
-  bool& GetDefinitionMatchFlag() { return matches_definition_; }
-  // True if expressions keep the type conversions that earlier releases gave a stored definition.
-  bool UsesDefinitionConversions() const {
-    return matches_definition_ || IsCheckingDefinition() || IsReadingStoredDefinition();
+  // Sets the rules of the text outside stored definitions, and returns the previous ones.
+  ConversionRules ExchangeConversionRules(ConversionRules rules) {
+    return std::exchange(conversion_rules_, rules);
   }
-  // In a definition, a literal or a call has the base type where a query has a domain or an array
-  // of it. FindOmittedDomain returns kUnknown for any other `value`.
-  void RecordOmittedDomain(const Expression& value, const Type& domain) {
-    omitted_domains_[&value] = domain;
+  // Call only where the ConversionRules give different results, because the call sets
+  // NameBindings::conversion_rules.
+  bool UsesVersion2Conversions() const;
+  // While this is set, a conversion to a domain omits its constraints. Returns the previous value.
+  bool ExchangeOmitsDomainChecks(bool omits_domain_checks) {
+    return std::exchange(omits_domain_checks_, omits_domain_checks);
   }
-  Type FindOmittedDomain(const Expression& value) const;
-  // Reads `literal` with the modifier of `type`, and binds the result as a literal of the base
-  // type, which has the same meaning in every release.
-  Result<Expression*> RoundDefinitionLiteral(Expression* literal, const Type& type);
-  // Makes RoundDefinitionLiteral ignore the modifier, as release 0.2.0 did.
-  bool& GetUnroundedLiteralFlag() { return keeps_unrounded_literals_; }
+  bool OmitsDomainChecks() const { return omits_domain_checks_; }
   // Set during the conversion of a literal to the type of a field of a composite type.
   bool& GetRowFieldFlag() { return is_row_field_; }
   void RecordBinding(int location, Oid oid);
@@ -221,9 +215,8 @@ class StatementBuilder {
   NameBindings* bindings_ = nullptr;
   bool has_checked_parameters_ = false;
   bool is_row_field_ = false;
-  bool matches_definition_ = false;
-  bool keeps_unrounded_literals_ = false;
-  std::map<Expression*, Type> omitted_domains_;
+  bool omits_domain_checks_ = false;
+  ConversionRules conversion_rules_ = ConversionRules::kVersion4;
   // The indexes of the parameters whose only reference is a field that ResolveUnknownField made
   // text.
   std::set<int> field_parameter_indexes_;

@@ -5,10 +5,12 @@
 
 namespace tallydb::sql {
 
-StoredDefinitionScope::StoredDefinitionScope(StatementBuilder& builder, const Table* view,
+StoredDefinitionScope::StoredDefinitionScope(StatementBuilder& builder,
+                                             ConversionRules conversion_rules, const Table* view,
                                              ViewVisitors visitors)
     : builder_(builder),
       catalog_(builder.GetCatalog().CopyForStoredDefinitions()),
+      conversion_rules_(conversion_rules),
       view_(view),
       visitors_(std::move(visitors)),
       outer_text_(builder.ExchangeText({})),
@@ -25,7 +27,8 @@ Status AnalyzeStoredView(const Catalog& catalog, Table view, const ParseNode& qu
   NameBindings unused_bindings;
   builder.CollectBindings(unused_bindings);
   view.storage_parameters = {"security_invoker=true"};
-  const StoredDefinitionScope definition(builder, &view, std::move(visitors));
+  const StoredDefinitionScope definition(builder, view.conversion_rules, &view,
+                                         std::move(visitors));
   return AnalyzeStatement(builder, query);
 }
 

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -43,6 +44,8 @@ struct NameBindings {
   std::map<int, std::vector<std::string>> function_column_names;
   std::map<int, Literal> literals;
   std::vector<std::pair<const Table*, SlotRange>> sources;  // The tables and views in FROM clauses.
+  // The rules that analysis has applied. Missing if all rules give the same result.
+  std::optional<ConversionRules> conversion_rules;
 
   std::vector<SlotIndex> key_dependent_slots;  // Ungrouped, but determined by a grouped key.
   std::string version2_feature;      // A type or overload in use that release 0.1.0 lacks, if any.
@@ -54,12 +57,13 @@ struct NameBindings {
 class StoredDefinitionScope {
  public:
   // `view` is set if the text is its query.
-  explicit StoredDefinitionScope(StatementBuilder& builder, const Table* view = nullptr,
-                                 ViewVisitors visitors = {});
+  StoredDefinitionScope(StatementBuilder& builder, ConversionRules conversion_rules,
+                        const Table* view = nullptr, ViewVisitors visitors = {});
   StoredDefinitionScope(const StoredDefinitionScope&) = delete;
   ~StoredDefinitionScope();
 
   const Catalog& GetCatalog() const { return catalog_; }
+  ConversionRules GetConversionRules() const { return conversion_rules_; }
   const Table* GetView() const { return view_; }
   const StarVisitor& GetStarVisitor() const { return visitors_.visit_star; }
   const ViewVisitors& GetVisitors() const { return visitors_; }
@@ -70,6 +74,7 @@ class StoredDefinitionScope {
  private:
   StatementBuilder& builder_;
   const Catalog catalog_;
+  const ConversionRules conversion_rules_;
   const Table* const view_;
   const ViewVisitors visitors_;
   const std::string_view outer_text_;

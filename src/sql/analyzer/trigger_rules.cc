@@ -53,7 +53,8 @@ Result<const TriggerGroup*> MakeTriggerGroup(StatementBuilder& builder,
     if (!is_fired(trigger)) continue;
     Expression* condition = nullptr;
     if (!trigger.condition.empty()) {
-      ASSIGN_OR_RETURN(condition, AnalyzeStoredExpression(scope, trigger.condition));
+      ASSIGN_OR_RETURN(condition,
+                       AnalyzeStoredExpression(scope, trigger.condition, trigger.conversion_rules));
       ASSIGN_OR_RETURN(condition, builder.CoerceArgument(condition, TypeId::kBool, "WHEN"));
     }
     // A function that is not volatile reads the snapshot of the statement, and so must the search

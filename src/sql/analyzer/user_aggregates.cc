@@ -116,7 +116,7 @@ Status BindAggregateFunctions(const SchemaContext& context, ObjectId role_id, Ro
 }
 
 Result<AggregateSteps> AnalyzeAggregateSteps(StatementBuilder& builder, const RoutineCall& call) {
-  const StoredDefinitionScope definition(builder);
+  const StoredDefinitionScope definition(builder, ConversionRules::kVersion2);
   return AnalyzeAggregateDefinition(builder, call);
 }
 

@@ -156,11 +156,9 @@ bool HasUnknownFields(const Type& type) {
 bool IsNamedType(const Type& type) { return type.descriptor && type.descriptor->oid != 0; }
 
 // Returns the domain of `value` or of its elements if that has a modifier, else kUnknown.
-Type FindModifiedDomain(const StatementBuilder& builder, const Expression& value) {
+Type FindModifiedDomain(const Expression& value) {
   const Type element = GetElementType(value.type);
-  return IsDomainType(element) && element.modifier != kNoTypeModifier
-             ? element
-             : builder.FindOmittedDomain(value);
+  return IsDomainType(element) && element.modifier != kNoTypeModifier ? element : Type();
 }
 
 // Returns the element type of the polymorphic arguments, preferring a named one.
@@ -182,18 +180,13 @@ Type FindPolymorphicType(const ResolvedFunction& function, const ExpressionList&
 // The input of the polymorphic arguments without a type applies the domain of the others.
 Status CoerceUnknownsToElementDomain(StatementBuilder& builder, const ResolvedFunction& function,
                                      ExpressionList& arguments) {
-  const Type domain = FindCommonElementDomain(builder, function, arguments);
+  const Type domain = FindCommonElementDomain(function, arguments);
   if (domain.id == TypeId::kUnknown) return {};
   for (const size_t index : function.polymorphic_argument_indexes) {
     Expression*& argument = arguments[index];
-    if (argument->type.id != TypeId::kUnknown) continue;
+    if (argument->type.id != TypeId::kUnknown || builder.UsesVersion2Conversions()) continue;
     const Type type = IsArrayType(function.argument_types[index]) ? MakeArrayType(domain) : domain;
-    if (!builder.UsesDefinitionConversions()) {
-      ASSIGN_OR_RETURN(argument, builder.Coerce(argument, type, CastContext::kImplicit));
-    } else if (argument->IsConstant() && !builder.IsReadingStoredDefinition()) {
-      ASSIGN_OR_RETURN(argument, builder.RoundDefinitionLiteral(argument, type));
-      builder.RecordOmittedDomain(*argument, domain);
-    }
+    ASSIGN_OR_RETURN(argument, builder.Coerce(argument, type, CastContext::kImplicit));
   }
   return {};
 }
@@ -256,7 +249,8 @@ Result<Expression*> CoerceElements(StatementBuilder& builder, Expression* value,
 Result<Expression*> ConvertToDomain(StatementBuilder& builder, Expression* value,
                                     const Type& domain) {
   const UserType* definition = builder.GetCatalog().FindUserType(domain.descriptor->oid);
-  if (definition == nullptr || (!definition->is_not_null && definition->checks.empty())) {
+  if (definition == nullptr || builder.OmitsDomainChecks() ||
+      (!definition->is_not_null && definition->checks.empty())) {
     return Relabel(builder, value, domain);
   }
   const Table table{.columns = {{"value", definition->base_type}}};
@@ -265,8 +259,9 @@ Result<Expression*> ConvertToDomain(StatementBuilder& builder, Expression* value
     ExpressionList arguments = {operand, builder.MakeConstant(Value::MakeText(FormatType(domain))),
                                 builder.MakeConstant(Value::MakeBool(definition->is_not_null))};
     for (const CheckConstraint& check : definition->checks) {
-      ASSIGN_OR_RETURN(Expression* const condition,
-                       AnalyzeStoredCondition(builder, check.expression, table, slots));
+      ASSIGN_OR_RETURN(
+          Expression* const condition,
+          AnalyzeStoredCondition(builder, check.expression, check.conversion_rules, table, slots));
       if (ReadsSlotInLetBody(*condition, slots)) {
         return MakeUnsupportedError(
             "VALUE in the bounds of BETWEEN, an IN list or a simple CASE of a domain constraint");
@@ -289,7 +284,8 @@ Result<Expression*> ConvertToDomain(StatementBuilder& builder, Expression* value
 
 Result<Expression*> CheckContainedDomains(StatementBuilder& builder, Expression* value,
                                           const Type& type) {
-  if (!HasDomainConstraints(builder.GetCatalog(), type)) return value;
+  if (builder.OmitsDomainChecks() || !HasDomainConstraints(builder.GetCatalog(), type))
+    return value;
   if (IsDomainType(type)) {
     ASSIGN_OR_RETURN(value, CheckContainedDomains(builder, value, type.descriptor->base_type));
     return ConvertToDomain(builder, value, type);
@@ -319,10 +315,10 @@ Result<Expression*> CheckContainedDomains(StatementBuilder& builder, Expression*
   return builder.MakeExpression(ExpressionKind::kArray, type, std::move(elements));
 }
 
-std::string_view FindDomainDefault(const Catalog& catalog, const Type& type) {
+const UserType* FindDomainWithDefault(const Catalog& catalog, const Type& type) {
   const UserType* domain =
       IsDomainType(type) ? catalog.FindUserType(type.descriptor->oid) : nullptr;
-  return domain != nullptr ? domain->default_expression : std::string_view();
+  return domain != nullptr && !domain->default_expression.empty() ? domain : nullptr;
 }
 
 Result<Type> SelectCommonValueType(std::span<Expression* const> values,
@@ -352,25 +348,25 @@ Result<Type> SelectCommonValueType(std::span<Expression* const> values,
 
 Type SelectDomainArrayType(const StatementBuilder& builder, std::span<Expression* const> values,
                            const Type& common_type) {
-  if (!IsArrayType(common_type.id) || builder.UsesDefinitionConversions() ||
-      IsDomainType(common_type))
-    return common_type;
+  if (!IsArrayType(common_type.id) || IsDomainType(common_type)) return common_type;
   for (const Expression* value : values) {
     if (value->type.id != common_type.id) continue;
-    const Type domain = FindModifiedDomain(builder, *value);
-    return domain.id == TypeId::kUnknown ? common_type : MakeArrayType(domain);
+    const Type domain = FindModifiedDomain(*value);
+    if (domain.id == TypeId::kUnknown) return common_type;
+    const Type array_type = MakeArrayType(domain);
+    return array_type == common_type || builder.UsesVersion2Conversions() ? common_type
+                                                                          : array_type;
   }
   return common_type;
 }
 
-Type FindCommonElementDomain(const StatementBuilder& builder, const ResolvedFunction& function,
-                             const ExpressionList& arguments) {
+Type FindCommonElementDomain(const ResolvedFunction& function, const ExpressionList& arguments) {
   Type common;
   bool has_array = false;
   for (const size_t index : function.polymorphic_argument_indexes) {
     has_array |= IsArrayType(function.argument_types[index]);
     if (arguments[index]->type.id == TypeId::kUnknown) continue;
-    const Type domain = FindModifiedDomain(builder, *arguments[index]);
+    const Type domain = FindModifiedDomain(*arguments[index]);
     if (domain.id == TypeId::kUnknown || (common.id != TypeId::kUnknown && common != domain))
       return {};
     common = domain;
@@ -450,6 +446,10 @@ bool HaveSameDomainConstraints(const Catalog& left, const Catalog& right, const 
          std::ranges::all_of(type.descriptor->fields, [&](const Field& field) {
            return HaveSameDomainConstraints(left, right, field.type);
          });
+}
+
+bool IsDomainCheck(const Expression& node) {
+  return node.function == EnforceDomain || node.function == EnforceElementDomains;
 }
 
 bool IsPureDomainCheck(const Expression* check) {

@@ -36,8 +36,10 @@ bool HaveSameDomainConstraints(const Catalog& left, const Catalog& right, const 
 // `check` is a result of CheckContainedDomains. Returns true if its constraints are immutable and
 // call no routine, so that it needs no session and a repetition has no effect.
 bool IsPureDomainCheck(const Expression* check);
-// Returns an empty view unless `type` is a domain with a default.
-std::string_view FindDomainDefault(const Catalog& catalog, const Type& type);
+// True if `node` itself enforces the constraints of a domain.
+bool IsDomainCheck(const Expression& node);
+// Returns null unless `type` is a domain with a default.
+const UserType* FindDomainWithDefault(const Catalog& catalog, const Type& type);
 
 // SelectCommonType for values of any types. The result has no modifier, unless it is a domain.
 Result<Type> SelectCommonValueType(std::span<Expression* const> values,
@@ -49,8 +51,7 @@ Type SelectDomainArrayType(const StatementBuilder& builder, std::span<Expression
 
 // Returns kUnknown unless `function` takes a polymorphic array, and the polymorphic arguments that
 // have a type, or their elements, have one domain with a modifier.
-Type FindCommonElementDomain(const StatementBuilder& builder, const ResolvedFunction& function,
-                             const ExpressionList& arguments);
+Type FindCommonElementDomain(const ResolvedFunction& function, const ExpressionList& arguments);
 // Converts the polymorphic arguments to the enum or composite type that one of them has.
 Status UnifyPolymorphicArguments(StatementBuilder& builder, const ResolvedFunction& function,
                                  ExpressionList& arguments);

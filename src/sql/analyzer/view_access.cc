@@ -31,7 +31,7 @@ bool HasUpdatableClauses(const PgQuery__SelectStmt& query) {
 // Replaces `row`, which is that of `source`, with that of `view`.
 Status MapRowToView(StatementBuilder& builder, const Table& view, const PgQuery__SelectStmt& node,
                     const Table& source, WrittenRelation::Row& row) {
-  const StoredDefinitionScope definition(builder, &view);
+  const StoredDefinitionScope definition(builder, view.conversion_rules, &view);
   Query query;
   Scope root{builder};
   Scope scope = root.MakeChild(&query);

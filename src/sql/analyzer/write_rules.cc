@@ -177,6 +177,23 @@ bool DependsOnTextStyles(const Expression& node) {
          });
 }
 
+// AnalyzeIndexExpressions, which also sets IndexExpressions::old_row_expressions.
+Result<IndexExpressions> AnalyzeWrittenIndex(StatementBuilder& builder, const Table& table,
+                                             const Index& index, SlotRange row_slots) {
+  const auto& nodes = builder.GetStatement().expressions;
+  const auto earlier_node_count = std::ssize(nodes);
+  ASSIGN_OR_RETURN(IndexExpressions expressions,
+                   AnalyzeIndexExpressions(builder, table, index, row_slots));
+  if (std::none_of(nodes.begin() + earlier_node_count, nodes.end(), IsDomainCheck))
+    return expressions;
+  const bool omitted_checks = builder.ExchangeOmitsDomainChecks(true);
+  const absl::Cleanup restore_checks = [&] { builder.ExchangeOmitsDomainChecks(omitted_checks); };
+  ASSIGN_OR_RETURN(IndexExpressions unchecked,
+                   AnalyzeIndexExpressions(builder, table, index, row_slots));
+  expressions.old_row_expressions = std::make_shared<IndexExpressions>(std::move(unchecked));
+  return expressions;
+}
+
 }  // namespace
 
 // A trigger is registered before its queries are built, which ends cycles of cascading actions.
@@ -209,15 +226,17 @@ Result<const ReferentialTrigger*> GetReferentialTrigger(StatementBuilder& builde
 }
 
 Result<Expression*> AnalyzeStoredExpression(StatementBuilder& builder, std::string_view text,
-                                            const Table* table, SlotRange row_slots) {
+                                            ConversionRules rules, const Table* table,
+                                            SlotRange row_slots) {
   Scope scope{builder};
   if (table != nullptr) scope.relations = {MakeTableRelation(table->name, *table, row_slots)};
-  return AnalyzeStoredExpression(scope, text);
+  return AnalyzeStoredExpression(scope, text, rules);
 }
 
-Result<Expression*> AnalyzeStoredExpression(Scope& scope, std::string_view text) {
+Result<Expression*> AnalyzeStoredExpression(Scope& scope, std::string_view text,
+                                            ConversionRules rules) {
   ASSIGN_OR_RETURN(const auto tree, ParseTree::ParseExpression(text));
-  const StoredDefinitionScope definition(scope.builder);
+  const StoredDefinitionScope definition(scope.builder, rules);
   // An abandoned upgrade can have left the prefix in a group that release 0.2.0 has finalized.
   const bool has_version1_rules = text.starts_with(kVersion1Prefix) &&
                                   scope.builder.GetCatalog().GetDatabase().has_version1_origin;
@@ -237,9 +256,10 @@ Result<Expression*> AnalyzeStoredExpression(Scope& scope, std::string_view text)
 }
 
 Result<Expression*> AnalyzeStoredCondition(StatementBuilder& builder, std::string_view text,
-                                           const Table& table, SlotRange row_slots) {
+                                           ConversionRules rules, const Table& table,
+                                           SlotRange row_slots) {
   ASSIGN_OR_RETURN(Expression* const value,
-                   AnalyzeStoredExpression(builder, text, &table, row_slots));
+                   AnalyzeStoredExpression(builder, text, rules, &table, row_slots));
   return builder.CoerceArgument(value, TypeId::kBool, "CHECK");
 }
 
@@ -271,8 +291,9 @@ Result<IndexExpressions> AnalyzeIndexExpressions(StatementBuilder& builder, cons
   if (!index.predicate.empty()) {
     const auto& nodes = builder.GetStatement().expressions;
     const auto earlier_node_count = std::ssize(nodes);
-    ASSIGN_OR_RETURN(expressions.predicate,
-                     AnalyzeStoredCondition(builder, index.predicate, table, row_slots));
+    ASSIGN_OR_RETURN(
+        expressions.predicate,
+        AnalyzeStoredCondition(builder, index.predicate, index.conversion_rules, table, row_slots));
     expressions.depends_on_text_styles =
         std::any_of(nodes.begin() + earlier_node_count, nodes.end(), DependsOnTextStyles);
   }
@@ -280,7 +301,8 @@ Result<IndexExpressions> AnalyzeIndexExpressions(StatementBuilder& builder, cons
   for (const IndexColumn& column : index.columns) {
     Expression*& key = expressions.keys.emplace_back();
     if (column.IsExpression()) {
-      ASSIGN_OR_RETURN(key, AnalyzeStoredExpression(builder, column.expression, &table, row_slots));
+      ASSIGN_OR_RETURN(key, AnalyzeStoredExpression(builder, column.expression,
+                                                    column.conversion_rules, &table, row_slots));
     } else {
       key = builder.MakeSlot(row_slots.begin + column.column_index);
     }
@@ -308,12 +330,16 @@ Result<IndexExpressions> AnalyzeAndFoldIndexExpressions(StatementBuilder& builde
 
 Result<Expression*> MakeDefaultValue(StatementBuilder& builder, const Column& column) {
   if (column.is_dropped || column.is_generated) return builder.MakeConstant(Value(), column.type);
-  const std::string_view text = column.default_expression.empty()
-                                    ? FindDomainDefault(builder.GetCatalog(), column.type)
-                                    : column.default_expression;
-  ASSIGN_OR_RETURN(Expression* const value, text.empty() ? builder.MakeConstant(Value())
-                                                         : AnalyzeStoredExpression(builder, text));
-  const StoredDefinitionScope definition(builder);  // A literal can still lack its type.
+  const UserType* domain = column.default_expression.empty()
+                               ? FindDomainWithDefault(builder.GetCatalog(), column.type)
+                               : nullptr;
+  const auto [text, rules] = domain != nullptr
+                                 ? std::tie(domain->default_expression, domain->conversion_rules)
+                                 : std::tie(column.default_expression, column.conversion_rules);
+  ASSIGN_OR_RETURN(Expression* const value, text.empty()
+                                                ? builder.MakeConstant(Value())
+                                                : AnalyzeStoredExpression(builder, text, rules));
+  const StoredDefinitionScope definition(builder, rules);  // A literal can still lack its type.
   if (column.identity == IdentityKind::kNone) return builder.CoerceToColumn(value, column);
   ExpressionNode call = *value;
   call.function = [](EvaluationContext& context, Arguments arguments, Value& result) -> Status {
@@ -333,7 +359,8 @@ Result<const WriteRules*> GetWriteRules(StatementBuilder& builder, const Table& 
       all_rules.emplace_back(WriteRules{&table, builder.AddTableSlots(table.name, table)});
   for (const CheckConstraint& check : table.checks) {
     ASSIGN_OR_RETURN(rules.checks.emplace_back(),
-                     AnalyzeStoredCondition(builder, check.expression, table, rules.row_slots));
+                     AnalyzeStoredCondition(builder, check.expression, check.conversion_rules,
+                                            table, rules.row_slots));
   }
   for (const Index& index : table.indexes) {
     const ScopedValue collation(
@@ -342,7 +369,7 @@ Result<const WriteRules*> GetWriteRules(StatementBuilder& builder, const Table& 
             ? builder.GetDatabaseCollation()
             : std::max(builder.GetDatabaseCollation(), Collation::kImplicitC));
     ASSIGN_OR_RETURN(rules.indexes.emplace_back(),
-                     AnalyzeIndexExpressions(builder, table, index, rules.row_slots));
+                     AnalyzeWrittenIndex(builder, table, index, rules.row_slots));
     rules.indexes.back().needs_verification =
         index.is_unique &&
         (HasOutdatedEntries(index) ||
@@ -351,8 +378,9 @@ Result<const WriteRules*> GetWriteRules(StatementBuilder& builder, const Table& 
   for (int index = 0; index < std::ssize(table.columns); ++index) {
     const Column& column = table.columns[index];
     if (!column.is_generated) continue;
-    ASSIGN_OR_RETURN(Expression * value, AnalyzeStoredExpression(builder, column.default_expression,
-                                                                 &table, rules.row_slots));
+    ASSIGN_OR_RETURN(Expression * value,
+                     AnalyzeStoredExpression(builder, column.default_expression,
+                                             column.conversion_rules, &table, rules.row_slots));
     ASSIGN_OR_RETURN(value, builder.CoerceToColumn(value, column));
     rules.generated_columns.push_back({index, value});
   }

@@ -9,12 +9,15 @@ namespace tallydb::sql {
 // Analyzes expression text from the catalog. Its column references read `row_slots`, which hold a
 // row of `table`; `table` is null if there can be none.
 Result<Expression*> AnalyzeStoredExpression(StatementBuilder& builder, std::string_view text,
-                                            const Table* table = nullptr, SlotRange row_slots = {});
+                                            ConversionRules rules, const Table* table = nullptr,
+                                            SlotRange row_slots = {});
 // The same for text that reads the relations of `scope`.
-Result<Expression*> AnalyzeStoredExpression(Scope& scope, std::string_view text);
+Result<Expression*> AnalyzeStoredExpression(Scope& scope, std::string_view text,
+                                            ConversionRules rules);
 // The same for a CHECK constraint or an index predicate.
 Result<Expression*> AnalyzeStoredCondition(StatementBuilder& builder, std::string_view text,
-                                           const Table& table, SlotRange row_slots);
+                                           ConversionRules rules, const Table& table,
+                                           SlotRange row_slots);
 // Returns the functions that the expressions and the predicate of `index` name.
 std::vector<const Routine*> ListIndexRoutines(const Catalog& catalog, const Index& index);
 // Compares the properties of two versions of a routine that determine its results.

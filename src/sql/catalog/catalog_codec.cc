@@ -41,24 +41,25 @@ void from_json(const nlohmann::json& input, Type& type) {
 DEFINE_STORED_FIELDS(AccessControl, owner_id, grants)
 DEFINE_STORED_FIELDS(Column, name, type, is_not_null, is_dropped, default_expression, identity,
                      missing_value_row, comment, has_c_collation, is_generated, statistics_target,
-                     grants)
+                     grants, conversion_rules)
 DEFINE_STORED_FIELDS(IndexColumn, column_index, is_descending, is_nulls_first, expression,
-                     expression_type, operator_class, extension_id)
+                     expression_type, operator_class, extension_id, conversion_rules)
 DEFINE_STORED_FIELDS(Index, id, is_deferrable, is_initially_deferred, method, is_replica_identity,
                      name, keyspace, columns, is_unique, constraint_id, predicate, is_valid,
                      included_column_indexes, comment, storage_parameters, constraint_comment,
-                     has_equal_nulls, inherited_id, is_unmaintained, has_version2_entries)
+                     has_equal_nulls, inherited_id, is_unmaintained, has_version2_entries,
+                     conversion_rules)
 DEFINE_STORED_FIELDS(CheckConstraint, id, name, expression, is_validated, comment, inherited_id,
-                     is_inheritable)
+                     is_inheritable, conversion_rules)
 DEFINE_STORED_FIELDS(ForeignKey, id, name, column_indexes, parent_column_indexes, parent_table_id,
                      parent_index_id, inherited_id, on_update, on_delete, comment, is_validated,
                      is_deferrable, is_initially_deferred)
 DEFINE_STORED_FIELDS(Trigger, id, name, old_table_name, new_table_name, routine_id, arguments,
                      is_before, is_row_level, events, updated_column_indexes, condition,
                      constraint_id, is_deferrable, is_initially_deferred, firing_mode, inherited_id,
-                     comment)
+                     comment, conversion_rules)
 DEFINE_STORED_FIELDS(SignatureType, type, pseudo_type)
-DEFINE_STORED_FIELDS(RoutineParameter, name, mode, type, default_expression)
+DEFINE_STORED_FIELDS(RoutineParameter, name, mode, type, default_expression, conversion_rules)
 DEFINE_STORED_FIELDS(Extension, id, name, version, schema_id, access, comment)
 DEFINE_STORED_FIELDS(DefaultPrivileges, id, name, schema_id, access)
 DEFINE_STORED_FIELDS(EventTrigger, id, name, event, routine_id, command_tags, firing_mode, access,
@@ -72,7 +73,7 @@ DEFINE_STORED_FIELDS(Routine, id, aggregate, extension_id, name, schema_id, kind
 DEFINE_STORED_FIELDS(ViewSource, table_id, column_names, used_column_indexes, grouped_key_id)
 DEFINE_STORED_FIELDS(PartitionBound, parent_id, lower_key, upper_key, listed_keys, modulus,
                      remainder)
-DEFINE_STORED_FIELDS(PolicyCondition, text, has_subquery, sources)
+DEFINE_STORED_FIELDS(PolicyCondition, text, has_subquery, sources, conversion_rules)
 DEFINE_STORED_FIELDS(Policy, id, name, command, is_permissive, role_ids, using_condition,
                      check_condition, comment)
 DEFINE_STORED_FIELDS(Table, commit_action, is_populated, has_row_security, forces_row_security,
@@ -80,7 +81,7 @@ DEFINE_STORED_FIELDS(Table, commit_action, is_populated, has_row_security, force
                      partition_bound, id, name, keyspace, columns, primary_key, indexes, checks,
                      foreign_keys, access, comment, schema_id, kind, row_locking,
                      storage_parameters, view_query, view_sources, schema_name, is_unlogged,
-                     triggers)
+                     triggers, conversion_rules)
 DEFINE_STORED_FIELDS(Sequence, id, name, type, counter_id, first_value, start_value, increment,
                      minimum_value, maximum_value, cache_size, is_cyclic, owner_table_id,
                      owner_column_index, access, comment, schema_id)
@@ -91,7 +92,7 @@ DEFINE_STORED_FIELDS(DatabaseDefinition, name, schema_access, schema_comment, ha
 DEFINE_STORED_FIELDS(Schema, id, name, access, comment)
 DEFINE_STORED_FIELDS(EnumLabel, id, name, sort_key)
 DEFINE_STORED_FIELDS(UserType, id, name, schema_id, kind, labels, base_type, is_not_null,
-                     default_expression, checks, access, comment)
+                     default_expression, checks, access, comment, conversion_rules)
 
 namespace {
 

@@ -69,7 +69,8 @@ struct RoutineParameter {
   std::string name;  // Can be empty.
   ParameterMode mode = ParameterMode::kIn;
   SignatureType type;
-  std::string default_expression;  // Empty if there is none.
+  std::string default_expression;                                 // Empty if there is none.
+  ConversionRules conversion_rules = ConversionRules::kVersion2;  // Of `default_expression`.
 
   bool IsInput() const { return mode != ParameterMode::kOut && mode != ParameterMode::kTable; }
   bool IsOutput() const { return mode != ParameterMode::kIn && mode != ParameterMode::kVariadic; }

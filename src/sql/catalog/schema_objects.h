@@ -81,6 +81,13 @@ struct AccessControl {
   bool operator==(const AccessControl&) const = default;
 };
 
+// The implicit type conversions with which a stored expression or query is analyzed. DDL stores
+// kVersion4 only if the two give different results, so texts with equal meaning have equal rules.
+enum class ConversionRules : uint8_t {
+  kVersion2 = 2,  // Those that releases before 0.4.0 applied to every stored definition.
+  kVersion4 = 4,  // Those of a statement.
+};
+
 enum class IdentityKind : uint8_t { kNone, kByDefault, kAlways };
 
 struct Column {
@@ -100,6 +107,7 @@ struct Column {
   bool is_generated = false;     // A write of an input column computes `default_expression`.
   int statistics_target = -1;    // Only reported.
   std::map<ObjectId, PrivilegeSet> grants;  // By grantee, in addition to those of the table.
+  ConversionRules conversion_rules = ConversionRules::kVersion2;  // Of `default_expression`.
 };
 
 // The names that PostgreSQL reserves for the system columns of every table.
@@ -116,6 +124,7 @@ struct IndexColumn {
   Type expression_type;                 // Has no descriptor.
   std::string operator_class;           // Empty for the default one.
   ObjectId extension_id = kNoObjectId;  // Set if an extension provides the operator class.
+  ConversionRules conversion_rules = ConversionRules::kVersion2;  // Of `expression`.
 
   bool IsExpression() const { return column_index < 0; }
 };
@@ -176,6 +185,8 @@ struct Index {
   bool is_deferrable = false;
   bool is_initially_deferred = false;
 
+  ConversionRules conversion_rules = ConversionRules::kVersion2;  // Of `predicate`.
+
   bool IsDeclaredUnique() const { return is_unique || is_deferrable; }
   bool IsInverted() const { return method == IndexMethod::kGin; }
   bool HasExpression() const;
@@ -191,6 +202,7 @@ struct CheckConstraint {
   std::string comment;
   ObjectId inherited_id = kNoObjectId;  // In a partition: the constraint of the partitioned table.
   bool is_inheritable = true;           // False after NO INHERIT.
+  ConversionRules conversion_rules = ConversionRules::kVersion2;  // Of `expression`.
 };
 
 // The values are those of pg_constraint.confdeltype.
@@ -250,6 +262,8 @@ struct Trigger {
   std::string old_table_name;
   std::string new_table_name;
 
+  ConversionRules conversion_rules = ConversionRules::kVersion2;  // Of `condition`.
+
   bool HasTransitionTable() const { return !old_table_name.empty() || !new_table_name.empty(); }
   bool HasEvent(TriggerEvent event) const { return (events & static_cast<uint8_t>(event)) != 0; }
   bool IsEnabled() const { return firing_mode == 'O' || firing_mode == 'A'; }
@@ -276,6 +290,7 @@ struct PolicyCondition {
   std::string text;  // Empty if the policy has no such condition.
   bool has_subquery = false;
   std::vector<ViewSource> sources;  // Only the used columns, including those of the policy's table.
+  ConversionRules conversion_rules = ConversionRules::kVersion2;  // Of `text`.
 };
 
 // The values are those of pg_policy.polcmd.
@@ -362,6 +377,7 @@ struct Table {
   bool forces_row_security = false;  // The policies also apply to the owner.
   std::vector<Policy> policies;
   bool has_column_grants = false;  // Not stored: Catalog::Put derives it.
+  ConversionRules conversion_rules = ConversionRules::kVersion2;  // Of `view_query`.
 
   bool IsStored() const { return kind == TableKind::kTable; }
   bool IsMaterializedView() const { return IsStored() && !view_query.empty(); }
@@ -469,6 +485,7 @@ struct UserType {
   AccessControl access;
   std::string comment;
   Type type;  // Not stored: Catalog::Put derives it.
+  ConversionRules conversion_rules = ConversionRules::kVersion2;  // Of `default_expression`.
 };
 
 // Its functions are routines with Routine::extension_id.

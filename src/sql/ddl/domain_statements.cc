@@ -17,8 +17,9 @@ Status SetDomainDefault(SchemaEditor& editor, UserType& domain, const ParseNode*
   ASSIGN_OR_RETURN(const auto properties,
                    AnalyzeColumnDefault(*expression, {domain.name, domain.base_type},
                                         editor.GetSchemaContext()));
-  ASSIGN_OR_RETURN(domain.default_expression,
-                   editor.FormatExpression(*expression, properties.bindings));
+  ASSIGN_OR_RETURN(
+      domain.default_expression,
+      editor.FormatExpression(*expression, properties.bindings, domain.conversion_rules));
   return MakeOkStatus();
 }
 
@@ -45,8 +46,9 @@ Status AddDomainCheck(SchemaEditor& editor, UserType& domain,
     if (type && ContainsType(*type, domain.id))
       return MakeUnsupportedError("a constraint that uses its own domain");
   }
-  ASSIGN_OR_RETURN(check.expression,
-                   editor.FormatExpression(*constraint.raw_expr, properties.bindings));
+  ASSIGN_OR_RETURN(
+      check.expression,
+      editor.FormatExpression(*constraint.raw_expr, properties.bindings, check.conversion_rules));
   ASSIGN_OR_RETURN(check.id, editor.AllocateId());
   domain.checks.push_back(std::move(check));
   std::ranges::sort(domain.checks, {}, &CheckConstraint::name);
@@ -118,8 +120,10 @@ Status CreateDomain(SchemaEditor& editor, const PgQuery__CreateDomainStmt& state
                      FormatType(domain.base_type));
   }
   RETURN_IF_ERROR(editor.CheckTypeUsage(domain.base_type));
-  if (const UserType* base = editor.GetCatalog().FindUserType(GetTypeOid(domain.base_type)))
+  if (const UserType* base = editor.GetCatalog().FindUserType(GetTypeOid(domain.base_type))) {
     domain.default_expression = base->default_expression;
+    domain.conversion_rules = base->conversion_rules;
+  }
   std::multiset<PgQuery__ConstrType> types;
   for (const ParseNode* node : PARSE_LIST(statement, constraints)) {
     const PgQuery__Constraint& constraint = *node->constraint;

@@ -27,7 +27,8 @@ Result<IndexColumn> MakeIndexColumn(const Table& table, const PgQuery__IndexElem
   if (element.expr->node_case == PG_QUERY__NODE__NODE_COLUMN_REF &&
       properties.column_indexes.size() == 1)
     return IndexColumn{properties.column_indexes[0]};
-  ASSIGN_OR_RETURN(column.expression, editor.FormatExpression(*element.expr, properties.bindings));
+  ASSIGN_OR_RETURN(column.expression, editor.FormatExpression(*element.expr, properties.bindings,
+                                                              column.conversion_rules));
   column.expression_type = properties.type;
   return column;
 }
@@ -69,7 +70,8 @@ Result<Index> MakeIndex(const Table& table, const PgQuery__IndexStmt& statement,
     ASSIGN_OR_RETURN(const auto properties, AnalyzeIndexPredicate(*statement.where_clause, table,
                                                                   editor.GetSchemaContext()));
     ASSIGN_OR_RETURN(index.predicate,
-                     editor.FormatExpression(*statement.where_clause, properties.bindings));
+                     editor.FormatExpression(*statement.where_clause, properties.bindings,
+                                             index.conversion_rules));
   }
   return index;
 }

@@ -24,9 +24,11 @@ Status SetPolicyCondition(SchemaEditor& editor, const Table& table, const ParseN
                    }));
   condition = {.has_subquery = properties.has_subquery, .sources = std::move(properties.sources)};
   for (ViewSource& source : condition.sources) source.column_names.clear();
-  ASSIGN_OR_RETURN(condition.text, condition.has_subquery
-                                       ? editor.FormatDefinition(*node, properties.bindings)
-                                       : editor.FormatExpression(*node, properties.bindings));
+  ASSIGN_OR_RETURN(
+      condition.text,
+      condition.has_subquery
+          ? editor.FormatDefinition(*node, properties.bindings, condition.conversion_rules)
+          : editor.FormatExpression(*node, properties.bindings, condition.conversion_rules));
   return {};
 }
 

@@ -20,12 +20,14 @@ Status MakeDefinitionError(std::string message) {
   return {StatusCode::kInvalidFunctionDefinition, std::move(message)};
 }
 
-Result<std::string> FormatParameterDefault(SchemaEditor& editor, const ParseNode& node,
-                                           const RoutineParameter& parameter) {
+Status SetParameterDefault(SchemaEditor& editor, const ParseNode& node,
+                           RoutineParameter& parameter) {
   ASSIGN_OR_RETURN(
       const auto properties,
       AnalyzeColumnDefault(node, {parameter.name, parameter.type.type}, editor.GetSchemaContext()));
-  return editor.FormatExpression(node, properties.bindings);
+  ASSIGN_OR_RETURN(parameter.default_expression,
+                   editor.FormatExpression(node, properties.bindings, parameter.conversion_rules));
+  return {};
 }
 
 ParameterMode ConvertParameterMode(PgQuery__FunctionParameterMode mode) {
@@ -97,10 +99,8 @@ Status AddParameter(SchemaEditor& editor, const PgQuery__FunctionParameter& node
   RoutineParameter parameter{node.name, ConvertParameterMode(node.mode)};
   ASSIGN_OR_RETURN(parameter.type, ResolveDeclaredType(editor.GetCatalog(), *node.arg_type));
   RETURN_IF_ERROR(CheckNextParameter(routine, parameter, node.defexpr != nullptr));
-  if (node.defexpr != nullptr) {
-    ASSIGN_OR_RETURN(parameter.default_expression,
-                     FormatParameterDefault(editor, *node.defexpr, parameter));
-  }
+  if (node.defexpr != nullptr)
+    RETURN_IF_ERROR(SetParameterDefault(editor, *node.defexpr, parameter));
   routine.parameters.push_back(std::move(parameter));
   if (routine.ListInputTypeOids().size() > kMaximumRoutineParameterCount) {
     return MakeError(StatusCode::kTooManyArguments, "functions cannot have more than {} arguments",

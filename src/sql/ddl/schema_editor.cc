@@ -303,14 +303,25 @@ Status SchemaEditor::CheckFunctionNames(const ParseNode& definition) const {
                             "a stored definition that names a function of release 0.1.0");
 }
 
+Result<ConversionRules> SchemaEditor::SelectConversionRules(const NameBindings& bindings) const {
+  if (bindings.conversion_rules != ConversionRules::kVersion4) return ConversionRules::kVersion2;
+  RETURN_IF_ERROR(RequireGroupFormat(GetGroupFormat(), GroupFormat::kVersion4,
+                                     "a definition whose implicit casts differ in release 0.3.0"));
+  return ConversionRules::kVersion4;
+}
+
 Result<std::string> SchemaEditor::FormatDefinition(const ParseNode& definition,
-                                                   const NameBindings& bindings) const {
+                                                   const NameBindings& bindings,
+                                                   ConversionRules& rules) const {
+  ASSIGN_OR_RETURN(rules, SelectConversionRules(bindings));
   RETURN_IF_ERROR(CheckFunctionNames(definition));
   return StoredExpression(definition, bindings).Format();
 }
 
 Result<std::string> SchemaEditor::FormatExpression(const ParseNode& expression,
-                                                   const NameBindings& bindings) const {
+                                                   const NameBindings& bindings,
+                                                   ConversionRules& rules) const {
+  ASSIGN_OR_RETURN(rules, SelectConversionRules(bindings));
   RETURN_IF_ERROR(CheckFunctionNames(expression));
   if (GetGroupFormat() < GroupFormat::kVersion2) {
     std::string name = FindVersion2Name(expression);

@@ -111,11 +111,12 @@ class SchemaEditor {
 
   SchemaContext GetSchemaContext() const { return {GetCatalog(), GetEvaluationContext()}; }
   // Returns the catalog's text for a query, or for an expression that needs its qualifiers.
-  Result<std::string> FormatDefinition(const ParseNode& definition,
-                                       const NameBindings& bindings) const;
-  // Returns the catalog's text for an expression on at most one table.
-  Result<std::string> FormatExpression(const ParseNode& expression,
-                                       const NameBindings& bindings) const;
+  // `rules` receives the value to store with it.
+  Result<std::string> FormatDefinition(const ParseNode& definition, const NameBindings& bindings,
+                                       ConversionRules& rules) const;
+  // The same for an expression on at most one table.
+  Result<std::string> FormatExpression(const ParseNode& expression, const NameBindings& bindings,
+                                       ConversionRules& rules) const;
   // Returns bound `text` in a form that the group's format can store, if there is one.
   std::string ConvertToGroupFormat(std::string text) const;
 
@@ -167,6 +168,7 @@ class SchemaEditor {
  private:
   // Fails with 55000 if `definition` names a function of release 0.1.0 before format version 3.
   Status CheckFunctionNames(const ParseNode& definition) const;
+  Result<ConversionRules> SelectConversionRules(const NameBindings& bindings) const;
   Status CheckPermission(const Relation& relation, const RelationRequest& request) const;
   Result<ObjectId> EnsureTemporarySchema();
   Status LockNewDependencies(const CatalogObject* old_object, const CatalogObject& object);

@@ -92,7 +92,8 @@ Result<Volatility> StoreDefault(const ParseNode& expression, Column& column,
                        expression.a_const->isnull && !IsDomainType(column.type);
   ASSIGN_OR_RETURN(
       column.default_expression,
-      is_null ? std::string() : editor.FormatExpression(expression, properties.bindings));
+      is_null ? std::string()
+              : editor.FormatExpression(expression, properties.bindings, column.conversion_rules));
   return properties.volatility;
 }
 
@@ -205,17 +206,15 @@ Status TableEditor::AddColumn(const PgQuery__ColumnDef& definition) {
   if (has_rows && (default_volatility == Volatility::kVolatile ||
                    (IsDomainType(column.type) && properties.default_expression == nullptr &&
                     (HasDomainConstraints(editor_.GetCatalog(), column.type) ||
-                     !FindDomainDefault(editor_.GetCatalog(), column.type).empty())))) {
+                     FindDomainWithDefault(editor_.GetCatalog(), column.type) != nullptr)))) {
     return Rewrite(std::move(table));
   }
   if (has_rows && properties.default_expression != nullptr) {
     Arena arena;
     EvaluationContext evaluation = *editor_.GetEnvironment().evaluation;
     evaluation.arena = &arena;
-    ASSIGN_OR_RETURN(const Value value,
-                     EvaluateStandaloneExpression(
-                         *properties.default_expression, column.type, evaluation, /*parameters=*/{},
-                         /*statement_scope=*/nullptr, /*matches_definition=*/true));
+    ASSIGN_OR_RETURN(const Value value, EvaluateStandaloneExpression(*properties.default_expression,
+                                                                     column.type, evaluation));
     if (!value.IsNull()) AppendRowValue(column.missing_value_row, value);
   }
   if (has_rows && column.is_not_null && column.missing_value_row.empty()) {
@@ -383,8 +382,9 @@ Status TableEditor::SetGeneration(std::string_view column_name, const ParseNode&
   Column& column = table.columns[column_index];
   ASSIGN_OR_RETURN(const auto properties,
                    AnalyzeGeneratedColumn(expression, table, column, editor_.GetSchemaContext()));
-  ASSIGN_OR_RETURN(column.default_expression,
-                   editor_.FormatExpression(expression, properties.bindings));
+  ASSIGN_OR_RETURN(
+      column.default_expression,
+      editor_.FormatExpression(expression, properties.bindings, column.conversion_rules));
   if (!is_new_) return Rewrite(std::move(table));
   editor_.Put(std::move(table));
   return MakeOkStatus();

@@ -246,8 +246,9 @@ Status TableEditor::AddCheck(const PgQuery__Constraint& constraint) {
                         .is_inheritable = !constraint.is_no_inherit};
   ASSIGN_OR_RETURN(check.name,
                    ChooseConstraintName(constraint.conname, properties.column_indexes, "check"));
-  ASSIGN_OR_RETURN(check.expression,
-                   editor_.FormatExpression(*constraint.raw_expr, properties.bindings));
+  ASSIGN_OR_RETURN(
+      check.expression,
+      editor_.FormatExpression(*constraint.raw_expr, properties.bindings, check.conversion_rules));
   return StoreCheck(std::move(check));
 }
 

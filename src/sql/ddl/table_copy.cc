@@ -76,6 +76,7 @@ Status TableEditor::CopyColumn(const Table& source, int column_index, uint32_t o
   Column& column =
       table.columns.emplace_back(Column{original.name, original.type, original.is_not_null});
   column.has_c_collation = original.has_c_collation;
+  column.conversion_rules = original.conversion_rules;
   if ((options & kLikeComments) != 0) column.comment = original.comment;
   if (original.is_generated) {
     column.is_generated = (options & kLikeGenerated) != 0;

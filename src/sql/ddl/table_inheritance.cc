@@ -18,7 +18,7 @@ namespace {
 auto GetInheritedTriggerFields(const Trigger& trigger) {
   return std::tie(trigger.name, trigger.routine_id, trigger.arguments, trigger.is_before,
                   trigger.events, trigger.updated_column_indexes, trigger.condition,
-                  trigger.firing_mode);
+                  trigger.conversion_rules, trigger.firing_mode);
 }
 
 // A write through the partitioned table fires the row triggers of its plan in every partition.
@@ -43,7 +43,8 @@ std::optional<TableLockMode> GetInheritanceLockMode(const Table& old_parent, con
   if (has_changed(&Table::columns,
                   [](const Column& column) {
                     return std::tie(column.name, column.type, column.is_not_null,
-                                    column.default_expression, column.has_c_collation);
+                                    column.default_expression, column.conversion_rules,
+                                    column.has_c_collation);
                   }) ||
       has_changed(&Table::checks,
                   [](const CheckConstraint& check) { return std::tie(check.id, check.name); }) ||
@@ -156,19 +157,20 @@ bool CanInheritColumn(const Column& parent_column, const Column& column) {
          parent_column.has_c_collation == column.has_c_collation &&
          (column.is_not_null || !parent_column.is_not_null) &&
          parent_column.is_generated == column.is_generated &&
-         (!column.is_generated || parent_column.default_expression == column.default_expression);
+         (!column.is_generated || (parent_column.default_expression == column.default_expression &&
+                                   parent_column.conversion_rules == column.conversion_rules));
 }
 
 bool CanInheritIndex(const Relation& parent, const Relation& child) {
   const auto get_fields = [](const Relation& relation) {
     const Index& index = *relation.index;
     return std::tuple(index.keyspace == relation.table->keyspace, index.is_unique,
-                      index.has_equal_nulls, index.predicate, index.included_column_indexes,
-                      index.inherited_id, index.method);
+                      index.has_equal_nulls, index.predicate, index.conversion_rules,
+                      index.included_column_indexes, index.inherited_id, index.method);
   };
   const auto get_column_fields = [](const IndexColumn& column) {
-    return std::tie(column.column_index, column.expression, column.is_descending,
-                    column.is_nulls_first, column.operator_class);
+    return std::tie(column.column_index, column.expression, column.conversion_rules,
+                    column.is_descending, column.is_nulls_first, column.operator_class);
   };
   return child.index->is_valid && !HasOutdatedEntries(*child.index) &&
          get_fields(parent) == get_fields(child) &&
@@ -292,9 +294,12 @@ Status TableEditor::InheritColumns(const Table& old_parent, const Table& parent)
       return MakeUnsupportedError("a type change that rewrites partitions");
     column.type = inherited.type;
     column.is_generated = inherited.is_generated;
-    if (inherited.default_expression !=
-        MakeInheritedColumn(old_parent.columns[i]).default_expression)
+    const Column old_inherited = MakeInheritedColumn(old_parent.columns[i]);
+    if (inherited.default_expression != old_inherited.default_expression ||
+        inherited.conversion_rules != old_inherited.conversion_rules) {
       column.default_expression = inherited.default_expression;
+      column.conversion_rules = inherited.conversion_rules;
+    }
   }
   for (const Column& column : std::span(parent.columns).subspan(old_count)) {
     if (column.identity != IdentityKind::kNone)

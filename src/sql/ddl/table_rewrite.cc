@@ -14,6 +14,7 @@
 #include "sql/ddl/table_columns.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/deparser/dependencies.h"
+#include "sql/deparser/stored_expression.h"
 #include "sql/executor/index_builds/table_operations.h"
 #include "sql/executor/index_builds/table_verification.h"
 #include "sql/executor/writes/deferrable_keys.h"
@@ -49,7 +50,9 @@ Result<std::string> ChangeColumnType(const SchemaEditor& editor, const Table& ol
     ASSIGN_OR_RETURN(const auto properties,
                      AnalyzeColumnConversion(*definition.raw_default, old_table, column,
                                              editor.GetSchemaContext()));
-    return editor.FormatExpression(*definition.raw_default, properties.bindings);
+    return StoredExpression(*definition.raw_default, properties.bindings,
+                            StoredExpression::Qualifiers::kRemove)
+        .Format();
   }
   if (!CanCoerce(old_type, column.type, CastContext::kAssignment)) {
     return MakeError(StatusCode::kDatatypeMismatch,
@@ -64,35 +67,43 @@ Result<std::string> ChangeColumnType(const SchemaEditor& editor, const Table& ol
 }
 
 // Analyzes the expressions of `table` again. Release 0.1.0 stored literals without their types,
-// which they get here.
-Status RebindExpressions(const SchemaEditor& editor, Table& table) {
+// which they get here. `independent_texts` collects those on which the ConversionRules have no
+// effect. A later call, after a change of types, gives them the rules of a new definition.
+Status RebindExpressions(const SchemaEditor& editor, Table& table,
+                         std::set<const std::string*>& independent_texts) {
   const Catalog catalog = editor.GetCatalog().CopyForStoredDefinitions();
-  const SchemaContext context{catalog, editor.GetEvaluationContext()};
-  const auto rebind = [&](std::string& text, const auto& analyze, const auto& owner,
-                          Type* type = nullptr) -> Status {
+  const auto rebind = [&](std::string& text, ConversionRules& rules, const auto& analyze,
+                          const auto& owner, Type* type = nullptr) -> Status {
     if (text.empty()) return MakeOkStatus();
+    const SchemaContext context{
+        catalog, editor.GetEvaluationContext(),
+        independent_texts.contains(&text) ? ConversionRules::kVersion4 : rules};
     ASSIGN_OR_RETURN(const auto tree, ParseTree::ParseExpression(text));
     ASSIGN_OR_RETURN(const auto properties, analyze(tree->GetExpression(), owner, context));
     if (type != nullptr) *type = properties.type;
+    if (!properties.bindings.conversion_rules) independent_texts.insert(&text);
 
     ASSIGN_OR_RETURN(const std::string new_text,
-                     editor.FormatExpression(tree->GetExpression(), properties.bindings));
+                     editor.FormatExpression(tree->GetExpression(), properties.bindings, rules));
     text = GetVersion1Prefix(text) + new_text;
     return MakeOkStatus();
   };
   const auto analyze_default = [&](const ParseNode& node, const Column& column,
-                                   const SchemaContext&) {
+                                   const SchemaContext& context) {
     return column.is_generated ? AnalyzeGeneratedColumn(node, table, column, context)
                                : AnalyzeColumnDefault(node, column, context);
   };
   for (Column& column : table.columns)
-    RETURN_IF_ERROR(rebind(column.default_expression, analyze_default, column));
+    RETURN_IF_ERROR(
+        rebind(column.default_expression, column.conversion_rules, analyze_default, column));
   for (CheckConstraint& check : table.checks)
-    RETURN_IF_ERROR(rebind(check.expression, AnalyzeCheckConstraint, table));
+    RETURN_IF_ERROR(
+        rebind(check.expression, check.conversion_rules, AnalyzeCheckConstraint, table));
   for (Index& index : table.indexes) {
-    RETURN_IF_ERROR(rebind(index.predicate, AnalyzeIndexPredicate, table));
+    RETURN_IF_ERROR(rebind(index.predicate, index.conversion_rules, AnalyzeIndexPredicate, table));
     for (IndexColumn& column : index.columns) {
-      RETURN_IF_ERROR(rebind(column.expression, AnalyzeIndexKey, table, &column.expression_type));
+      RETURN_IF_ERROR(rebind(column.expression, column.conversion_rules, AnalyzeIndexKey, table,
+                             &column.expression_type));
     }
     RETURN_IF_ERROR(ResolveOperatorClasses(catalog, table, index));
   }
@@ -144,7 +155,8 @@ Status TableEditor::SetTypes(
   Table table = GetTable();
   std::vector<std::string> expressions(table.columns.size());
   const Table old_table = GetTableWithDroppedColumns();
-  RETURN_IF_ERROR(RebindExpressions(editor_, table));
+  std::set<const std::string*> independent_texts;
+  RETURN_IF_ERROR(RebindExpressions(editor_, table, independent_texts));
   std::vector<int> converted_column_indexes;
   for (const auto& [column_index, definition] : definitions_by_column) {
     ASSIGN_OR_RETURN(
@@ -165,7 +177,7 @@ Status TableEditor::SetTypes(
     return MakeUnsupportedError("a type change that rewrites partitions");
   if (table.IsPartition())
     return {StatusCode::kInvalidTableDefinition, "cannot alter an inherited column"};
-  RETURN_IF_ERROR(RebindExpressions(editor_, table));
+  RETURN_IF_ERROR(RebindExpressions(editor_, table, independent_texts));
   for (const int column_index : converted_column_indexes) {
     if (table.columns[column_index].identity == IdentityKind::kNone) continue;
     ASSIGN_OR_RETURN(const Sequence sequence,

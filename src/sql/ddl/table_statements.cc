@@ -130,7 +130,8 @@ Status CreateTableForQuery(SchemaEditor& editor, const PgQuery__CreateTableAsStm
   if (!target.skip_data) editor.GetQueryTarget().table_id = table.id;
   if (!is_view) return {};
   table = table_editor.GetTable();
-  ASSIGN_OR_RETURN(table.view_query, editor.FormatDefinition(*statement.query, query.bindings));
+  ASSIGN_OR_RETURN(table.view_query, editor.FormatDefinition(*statement.query, query.bindings,
+                                                             table.conversion_rules));
   table.view_sources = std::move(query.sources);
   table.is_populated = !target.skip_data;
   editor.Put(std::move(table));

@@ -101,7 +101,8 @@ Result<Trigger> DescribeTrigger(SchemaEditor& editor, const PgQuery__CreateTrigS
         const SchemaExpressionProperties properties,
         AnalyzeTriggerCondition(*statement.when_clause, table, trigger, editor.GetSchemaContext()));
     ASSIGN_OR_RETURN(trigger.condition,
-                     editor.FormatDefinition(*statement.when_clause, properties.bindings));
+                     editor.FormatDefinition(*statement.when_clause, properties.bindings,
+                                             trigger.conversion_rules));
   }
   ASSIGN_OR_RETURN(trigger.routine_id,
                    ResolveTriggerFunction(editor, PARSE_LIST(statement, funcname)));

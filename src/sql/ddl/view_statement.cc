@@ -133,7 +133,8 @@ Status CreateView(SchemaEditor& editor, const PgQuery__ViewStmt& statement) {
     RETURN_IF_ERROR(editor.CheckTypeUsage(properties.columns[index].type));
   RETURN_IF_ERROR(ExtendViewColumns(editor.GetCatalog(), properties.columns, view));
   RETURN_IF_ERROR(RefreshEnumLiterals(editor, properties.bindings));
-  ASSIGN_OR_RETURN(view.view_query, editor.FormatDefinition(*statement.query, properties.bindings));
+  ASSIGN_OR_RETURN(view.view_query, editor.FormatDefinition(*statement.query, properties.bindings,
+                                                            view.conversion_rules));
   view.view_sources = std::move(properties.sources);
   editor.Put(std::move(view));
   return MakeOkStatus();

@@ -252,8 +252,7 @@ std::vector<std::string> ListIndexColumnNames(const Catalog& catalog, const Tabl
 std::string FormatIndexColumn(const SchemaContext& context, const Table& table,
                               const IndexColumn& column, bool is_pretty) {
   if (!column.IsExpression()) return QuoteIdentifier(table.columns[column.column_index].name);
-  const std::string text = FormatExpressionText(context, {.table = &table, .is_index_part = true},
-                                                column.expression, is_pretty);
+  const std::string text = FormatExpressionText(context, {&table}, column.expression, is_pretty);
   // A stored call such as int8(number) is printed as a cast.
   const auto tree = ParseTree::ParseExpression(text);
   constexpr PgQuery__Node__NodeCase kCallKinds[] = {PG_QUERY__NODE__NODE_FUNC_CALL,
@@ -286,8 +285,7 @@ std::string FormatIndexDefinition(const SchemaContext& context, const Table& tab
       FormatStorageParameters(index.storage_parameters),
       index.predicate.empty()
           ? ""
-          : " WHERE " + FormatExpressionText(context, {.table = &table, .is_index_part = true},
-                                             index.predicate, is_pretty));
+          : " WHERE " + FormatExpressionText(context, {&table}, index.predicate, is_pretty));
 }
 
 Value MakeAccessList(const Catalog& catalog, const AccessControl& access, Arena& arena) {

@@ -33,7 +33,7 @@ class ExpressionPrinter {
       : context_(context),
         scope_(scope),
         owner_(source.owner),
-        is_index_part_(source.is_index_part),
+
         syntax_(context, is_pretty) {}
 
   Result<PrintedExpression> PrintNode(const ParseNode& node) {
@@ -146,19 +146,9 @@ class ExpressionPrinter {
     return cast;
   }
 
-  // As CastOperand, for an implicit conversion. If `target` contains a domain, omits a cast that a
-  // restore would refuse: any in an index, and that from a domain over `target`, whose repeated
-  // check is not immutable.
-  Result<Printed> ConvertOperand(Printed operand, const Type& target) {
-    if (ContainsDomain(target) &&
-        (is_index_part_ || GetTypeOid(GetBaseType(operand.value->type)) == GetTypeOid(target)))
-      return operand;
-    return CastOperand(std::move(operand), target);
-  }
-
   Result<Printed> PrintConverted(const ParseNode& node, const Type& target) {
     ASSIGN_OR_RETURN(Printed operand, PrintNode(node));
-    return ConvertOperand(std::move(operand), target);
+    return CastOperand(std::move(operand), target);
   }
 
   Result<Printed> PrintCast(const ParseNode& node, const Type& target) {
@@ -181,7 +171,7 @@ class ExpressionPrinter {
     for (const ParseNode* node : nodes) {
       ASSIGN_OR_RETURN(const Printed item, PrintNode(*node));
       ASSIGN_OR_RETURN(items.emplace_back(),
-                       is_explicit ? CastOperand(item, type) : ConvertOperand(item, type));
+                       is_explicit ? CastOperand(item, type) : CastOperand(item, type));
     }
     return Printed{fmt::format(fmt::runtime(format), JoinPrintedExpressions(items))};
   }
@@ -199,7 +189,7 @@ class ExpressionPrinter {
       if (function.takes_type_oid || GetElementType(values[i]->type.id) == TypeId::kRecord)
         continue;
       ASSIGN_OR_RETURN(arguments[i],
-                       ConvertOperand(arguments[i], RemoveModifier(GetBaseType(values[i]->type))));
+                       CastOperand(arguments[i], RemoveModifier(GetBaseType(values[i]->type))));
     }
     return {};
   }
@@ -230,7 +220,7 @@ class ExpressionPrinter {
     PrintedList operands = {left, syntax_.PrintConstant(*scope_.builder.MakeConstant(
                                       Value(), GetElementType(array.value->type)))};
     RETURN_IF_ERROR(ConvertOperands(name, operands));
-    ASSIGN_OR_RETURN(array, ConvertOperand(array, MakeArrayType(operands[1].value->type)));
+    ASSIGN_OR_RETURN(array, CastOperand(array, MakeArrayType(operands[1].value->type)));
     return syntax_.PrintPostfix(
         operands[0], PrintedKind::kOther,
         fmt::format("{} {} ({})", printed_name, is_any ? "ANY" : "ALL", array.text));
@@ -246,7 +236,7 @@ class ExpressionPrinter {
     if (constants.size() > 1 && type.IsOk() && !IsArrayType(type->id) &&
         type->id != TypeId::kRecord) {
       for (Printed& item : constants) {
-        ASSIGN_OR_RETURN(item, ConvertOperand(item, *type));
+        ASSIGN_OR_RETURN(item, CastOperand(item, *type));
       }
       const Printed array{
           .text = fmt::format("ARRAY[{}]", JoinPrintedExpressions(constants)),
@@ -376,7 +366,7 @@ class ExpressionPrinter {
     for (size_t i = 0; i < arguments.size(); ++i) {
       const Type type = RemoveModifier(call.arguments[i]->type);
       ASSIGN_OR_RETURN(arguments[i], is_overloaded ? CastOperand(arguments[i], type)
-                                                   : ConvertOperand(arguments[i], type));
+                                                   : CastOperand(arguments[i], type));
     }
     return Printed{fmt::format("{}({})", FormatRoutineName(context_.catalog, routine),
                                JoinPrintedExpressions(arguments))};
@@ -450,8 +440,7 @@ class ExpressionPrinter {
     if (node.defresult != nullptr) {
       ASSIGN_OR_RETURN(otherwise, PrintConverted(*node.defresult, type));
     }
-    if (node.defresult != nullptr || !is_index_part_ || !ContainsDomain(type))
-      text += "\nELSE " + otherwise.text;
+    text += "\nELSE " + otherwise.text;
     return Printed{fmt::format(
         "\nCASE{}\nEND", IndentSqlLines((operand.empty() ? "" : " " + operand[0].text) + text))};
   }
@@ -478,7 +467,6 @@ class ExpressionPrinter {
   const SchemaContext& context_;
   Scope& scope_;
   const ExpressionOwner owner_;
-  const bool is_index_part_;
   const ExpressionSyntax syntax_;
   size_t copied_size_bytes_ = 0;
 };
@@ -492,7 +480,7 @@ Result<std::string> PrintExpressionList(const SchemaContext& context,
     return Status(StatusCode::kSyntaxError, "expected a list of expressions");
   AnalyzedStatement statement;
   StatementBuilder builder(statement, &context.catalog, /*text=*/{});
-  const StoredDefinitionScope definition(builder);
+  const StoredDefinitionScope definition(builder, ConversionRules::kVersion4);  // As in a restore.
   TriggerGroup group{.table = source.table};
   const bool is_trigger = source.owner == ExpressionOwner::kTrigger;
   Scope scope = is_trigger ? MakeTriggerScope(builder, group) : Scope{builder};

@@ -16,7 +16,6 @@ enum class ExpressionOwner : uint8_t { kTable, kTrigger, kDomain };
 struct ExpressionSource {
   const Table* table = nullptr;  // For a domain, see MakeDomainValueTable.
   ExpressionOwner owner = ExpressionOwner::kTable;
-  bool is_index_part = false;  // A key or the predicate of an index.
 };
 
 inline Table MakeDomainValueTable(const UserType& domain) {

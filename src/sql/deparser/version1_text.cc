@@ -52,7 +52,9 @@ Result<bool> HasPatternArgument(const Catalog& catalog, const Table* table, cons
   AnalyzedStatement statement;
   StatementBuilder builder(statement, &catalog, /*text=*/{});
   const SlotRange slots = table ? builder.AddTableSlots(table->name, *table) : SlotRange();
-  ASSIGN_OR_RETURN(const Expression* value, AnalyzeStoredExpression(builder, text, table, slots));
+  ASSIGN_OR_RETURN(
+      const Expression* value,
+      AnalyzeStoredExpression(builder, text, ConversionRules::kVersion2, table, slots));
   return FindVersion1Function(value->function) != nullptr;
 }
 
@@ -134,7 +136,8 @@ std::string ExpandVersion1Prefix(const Catalog& catalog, const Table* table,
 
 bool AreChecksEqual(const Catalog& catalog, const Table& table, const CheckConstraint& left,
                     const CheckConstraint& right) {
-  return AreStoredExpressionsEqual(ExpandVersion1Prefix(catalog, &table, left.expression),
+  return left.conversion_rules == right.conversion_rules &&
+         AreStoredExpressionsEqual(ExpandVersion1Prefix(catalog, &table, left.expression),
                                    ExpandVersion1Prefix(catalog, &table, right.expression));
 }
 

@@ -271,6 +271,9 @@ struct IndexExpressions {
   // the default IntervalStyle and extra_float_digits, and no plan reads the index.
   bool depends_on_text_styles = false;
   bool needs_verification = false;  // A unique index whose entries can differ from this release's.
+  // The same without their checks of domains, or null if they have none. A row must stay deletable
+  // after a domain has gained a constraint that the row's key or predicate violates.
+  std::shared_ptr<const IndexExpressions> old_row_expressions;
 };
 
 // The compiled constraints of a table that a statement writes.

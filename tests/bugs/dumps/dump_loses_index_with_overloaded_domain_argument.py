@@ -1,4 +1,3 @@
-# flags: open
 """A dump does not restore an index that implicitly converts an argument of an overloaded function to a domain."""
 from backup_support import IS_CONTROL
 from view_dump_support import check_restored_view

@@ -1,14 +1,15 @@
 # flags: long 0.2.0
-"""A view of 0.2.0 that casts a grouped NULLIF(date, timestamp) fails with 42803, and a new view has other rows in 0.2.0.
+"""A view of 0.2.0 that casts a grouped NULLIF(date, timestamp) fails with 42803.
 
-Cause: an enclosing cast selected the type of a stored NULLIF.
+Cause: an enclosing cast selected the type of a stored NULLIF. A new view that an earlier release would misread needs finalization.
 """
 import os
 
 from audit_support import check_equal, execute_sql, exit_with_result, try_sql
-from upgrade_support import NEW_EXECUTABLE, open_release_group, restart_nodes
+from upgrade_support import NEW_EXECUTABLE, finalize_upgrade, open_release_group, restart_nodes
 
 PREVIOUS_EXECUTABLE = os.environ["TALLYDB_0_2_0"]
+NEW_VIEW = "CREATE VIEW unpaid AS SELECT nullif(sent_at, paid_at) AS sent_at FROM invoices"
 # The value of sent_at does not exist in this time zone.
 NEW_VIEW_QUERY = "SET TimeZone = 'America/New_York'; SELECT sent_at::text FROM unpaid"
 
@@ -19,8 +20,9 @@ with open_release_group(PREVIOUS_EXECUTABLE, 23000) as group:
     expected_rows = execute_sql(group.connect(), "TABLE deadlines")
     restart_nodes(group, NEW_EXECUTABLE)
     check_equal("old view", try_sql(group.connect(), "TABLE deadlines"), expected_rows)
-    execute_sql(group.connect(), "CREATE VIEW unpaid AS SELECT nullif(sent_at, paid_at) AS sent_at FROM invoices")
-    expected_rows = execute_sql(group.connect(), NEW_VIEW_QUERY)
-    restart_nodes(group, PREVIOUS_EXECUTABLE)
-    check_equal("new view", try_sql(group.connect(), NEW_VIEW_QUERY), expected_rows)
+    check_equal("new view before finalization", try_sql(group.connect(), NEW_VIEW), "55000")
+    finalize_upgrade(group)
+    check_equal("old view after finalization", try_sql(group.connect(), "TABLE deadlines"), expected_rows)
+    execute_sql(group.connect(), NEW_VIEW)
+    check_equal("new view", try_sql(group.connect(), NEW_VIEW_QUERY), [("2020-03-08 02:30:00",)])
 exit_with_result()

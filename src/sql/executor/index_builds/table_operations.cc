@@ -147,8 +147,9 @@ Status ValidateCheck(const Catalog& catalog, const Table& table, const CheckCons
   InternalStatement statement(catalog);
   StatementBuilder& builder = statement.GetBuilder();
   const SlotRange slots = builder.AddTableSlots(table.name, table);
-  ASSIGN_OR_RETURN(const Expression* condition,
-                   AnalyzeStoredCondition(builder, check.expression, table, slots));
+  ASSIGN_OR_RETURN(
+      const Expression* condition,
+      AnalyzeStoredCondition(builder, check.expression, check.conversion_rules, table, slots));
   RETURN_IF_ERROR(statement.Start(environment));
   return VisitTableRows(table, environment, [&](RowView row) -> Status {
     Evaluator& evaluator = statement.BeginRow();
@@ -222,8 +223,9 @@ Status RewriteTable(const Catalog& catalog, const Table& old_table, const Table&
     const size_t index = values.size();
     Expression* value = nullptr;
     if (index < expressions.size() && !expressions[index].empty()) {
-      ASSIGN_OR_RETURN(value,
-                       AnalyzeStoredExpression(builder, expressions[index], &old_table, old_slots));
+      ASSIGN_OR_RETURN(
+          value, AnalyzeStoredExpression(builder, expressions[index], ConversionRules::kVersion4,
+                                         &old_table, old_slots));
     } else if (index < old_table.columns.size() && !column.is_dropped) {
       value = builder.MakeSlot(old_slots.begin + static_cast<int>(index));
     }
@@ -268,13 +270,11 @@ Status RewriteTable(const Catalog& catalog, const Table& old_table, const Table&
 Result<Value> EvaluateStandaloneExpression(const ParseNode& expression, Type type,
                                            EvaluationContext& context,
                                            std::span<const Value> parameters,
-                                           StatementScope* statement_scope,
-                                           bool matches_definition) {
+                                           StatementScope* statement_scope) {
   AnalyzedStatement statement;
   std::vector<Type>& parameter_types = statement.description.parameter_types;
   for (const Value& parameter : parameters) parameter_types.push_back({parameter.GetType()});
   StatementBuilder builder(statement, &context.session->GetCatalog(), /*text=*/{});
-  builder.GetDefinitionMatchFlag() = matches_definition;
   Scope scope{builder};
   ASSIGN_OR_RETURN(Expression * value,
                    AnalyzeExpression(scope, expression,

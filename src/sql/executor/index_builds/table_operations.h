@@ -55,13 +55,11 @@ Status RewriteTable(const Catalog& catalog, const Table& old_table, const Table&
 // Evaluates an expression without column references or subqueries, such as a DEFAULT or an argument
 // of EXECUTE, and converts it to `type` as an assignment does. The result's data is in
 // context.arena. `parameters` are the values of $1, $2 and so on. A STABLE function makes
-// `statement_scope`, unless it is null, take its snapshot first. `matches_definition` selects the
-// type conversions of a stored definition.
+// `statement_scope`, unless it is null, take its snapshot first.
 Result<Value> EvaluateStandaloneExpression(const ParseNode& expression, Type type,
                                            EvaluationContext& context,
                                            std::span<const Value> parameters = {},
-                                           StatementScope* statement_scope = nullptr,
-                                           bool matches_definition = false);
+                                           StatementScope* statement_scope = nullptr);
 
 // Returns whether a stored row of `table` ends before its last column.
 Result<bool> HasShortRow(const Table& table, const ExecutionEnvironment& environment);

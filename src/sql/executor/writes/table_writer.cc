@@ -202,10 +202,12 @@ Status TableWriter::DeleteRowAndEntries(std::string_view key, RowView row) {
   return execution_.GetStatement().Delete(key);
 }
 
-Result<bool> TableWriter::EvaluateIndex(const Index& index, RowView row) {
+Result<bool> TableWriter::EvaluateIndex(const Index& index, RowView row, bool is_old_row) {
   if (index.is_unmaintained) return false;
-  const IndexExpressions& expressions = rules_.indexes[&index - table_.indexes.data()];
-  if (expressions.predicate == nullptr && expressions.keys.empty()) return true;
+  const IndexExpressions& checked = rules_.indexes[&index - table_.indexes.data()];
+  if (checked.predicate == nullptr && checked.keys.empty()) return true;
+  const IndexExpressions& expressions =
+      is_old_row && checked.old_row_expressions ? *checked.old_row_expressions : checked;
   if (!expressions.calls_routine) return EvaluateIndexExpressions(expressions, row);
   // An entry must not depend on the writer's role, whose privileges the function must not get.
   Result<bool> is_indexed = false;
@@ -253,7 +255,8 @@ Status TableWriter::ReplaceTokenEntries(const Index& index, std::string_view row
   std::vector<IndexToken> new_tokens;
   for (const auto& [row, tokens] : {std::pair(old_row, &old_tokens), {new_row, &new_tokens}}) {
     if (row.empty()) continue;
-    ASSIGN_OR_RETURN(const bool is_indexed, EvaluateIndex(index, row));
+    ASSIGN_OR_RETURN(const bool is_indexed,
+                     EvaluateIndex(index, row, /*is_old_row=*/tokens == &old_tokens));
     if (is_indexed) RETURN_IF_ERROR(ListRowTokens(table_, index, row, key_values_, *tokens));
   }
   for (const IndexToken token : old_tokens) {
@@ -273,7 +276,8 @@ Status TableWriter::ReplaceTokenEntries(const Index& index, std::string_view row
 
 Status TableWriter::ComputeEntry(const Index& index, RowView row, std::string_view row_key,
                                  IndexEntry& entry) {
-  ASSIGN_OR_RETURN(const bool is_indexed, EvaluateIndex(index, row));
+  ASSIGN_OR_RETURN(const bool is_indexed,
+                   EvaluateIndex(index, row, /*is_old_row=*/&entry == &old_entry_));
   entry.key.clear();
   if (is_indexed) EncodeIndexEntry(index, row, row_key, entry, key_values_);
   return {};

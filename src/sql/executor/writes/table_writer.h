@@ -65,7 +65,7 @@ class TableWriter {
 
  private:
   // Sets key_values_. Returns false if the partial `index` has no entry for `row`.
-  Result<bool> EvaluateIndex(const Index& index, RowView row);
+  Result<bool> EvaluateIndex(const Index& index, RowView row, bool is_old_row = false);
   Result<bool> EvaluateIndexExpressions(const IndexExpressions& expressions, RowView row);
   // Writes only the entries that differ. Either row can be empty.
   Status ReplaceTokenEntries(const Index& index, std::string_view row_key, RowView old_row,
