@@ -28,8 +28,19 @@ Status FinalizeUpgrade(const FinalizeOptions& options) {
   RETURN_IF_ERROR(
       target.client.Call(primary.peer_address, kFinalizeUpgradeMethod, request, 2 * timeout)
           .GetStatus());
-  // The entry is committed, so each primary applies it before or soon after it serves clients.
-  while (GroupFormat{primary.group_format} < kLatestGroupFormat) {
+  // A migration that scans large tables can take hours, so only its errors time out.
+  MonotonicTime error_deadline = GetSystemMonotonicTime() + timeout;
+  while (GroupFormat{primary.catalog_format} < kLatestGroupFormat) {
+    if (primary.upgrade_error.empty()) error_deadline = GetSystemMonotonicTime() + timeout;
+    if (GetSystemMonotonicTime() > error_deadline) {
+      return MakeError(StatusCode::kObjectInUse,
+                       "the replica group has format version {}, but the migration of its catalog "
+                       "is incomplete: {}",
+                       primary.group_format, primary.upgrade_error)
+          .WithHint(
+              "The primary keeps retrying. If an open or prepared transaction locks the object, "
+              "end it. Repeat this command to wait for the migration.");
+    }
     SleepFor(kPollInterval);
     ASSIGN_OR_RETURN(primary, target.client.WaitForPrimary(target.group_addresses, timeout));
   }

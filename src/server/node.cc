@@ -145,10 +145,11 @@ class ServerNode final : public Node {
       wire_server_->HandleRoleChange(transaction_manager_->GetRole() == NodeRole::kPrimary);
     }
 
+    upgrade_service_.emplace(*commit_node_, *transaction_manager_, *database_);
     const NodeComponents components{
-        config_,           *commit_node_,   *transaction_manager_, *database_,
-        *wire_server_,     log_archiver_,   *read_index_service_,  group_id_,
-        *memory_governor_, config_reloader_};
+        config_,           *commit_node_,    *transaction_manager_, *database_,
+        *wire_server_,     log_archiver_,    *read_index_service_,  group_id_,
+        *memory_governor_, config_reloader_, *upgrade_service_};
     address_prefetcher_.emplace(*commit_node_, *transport_);
     preferred_primary_monitor_.emplace(*commit_node_, *transport_, config_reloader_);
     if (!config_.http_address.empty()) {
@@ -331,6 +332,7 @@ class ServerNode final : public Node {
     lock.unlock();
     wire_server.reset();
     bootstrap_thread_ = {};
+    upgrade_service_.reset();
     database_.reset();
     transaction_manager_.reset();
     log_archiver_.reset();
@@ -363,6 +365,7 @@ class ServerNode final : public Node {
   std::unique_ptr<sql::Database> database_;
   MonotonicTime bootstrap_request_time_ = GetSystemMonotonicTime() + kSwitchoverTimeout;
   std::jthread bootstrap_thread_;
+  std::optional<UpgradeService> upgrade_service_;
   std::mutex wire_server_mutex_;  // Guards the pointer for the transaction manager's thread.
   std::unique_ptr<pgwire::WireServer> wire_server_;
   std::unique_ptr<HttpServer> http_server_;

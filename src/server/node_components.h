@@ -7,6 +7,7 @@
 #include "server/config_reloader.h"
 #include "server/node_config.h"
 #include "server/read_index.h"
+#include "server/upgrade_service.h"
 #include "sql/session/database.h"
 #include "transaction/transaction_manager.h"
 
@@ -24,6 +25,7 @@ struct NodeComponents {
   const std::string& group_id;
   const MemoryGovernor& memory_governor;
   ConfigReloader& config_reloader;
+  const UpgradeService& upgrade_service;
 };
 
 }  // namespace tallydb

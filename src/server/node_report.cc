@@ -96,6 +96,9 @@ NodeReport CollectNodeReport(const NodeComponents& node) {
       .recovery_in_doubt_count = status.recovery.in_doubt_count,
       .error = status.last_error,
       .log_loss = status.log_loss};
+  if (const auto format = node.database.GetCatalogFormat(); format.IsOk())
+    report.catalog_format = ToInteger(*format);
+  report.upgrade_error = node.upgrade_service.GetLastError();
   for (const Member& member : status.membership.members) {
     report.members.push_back(MakeMemberReport(member, status));
   }

@@ -37,6 +37,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberReport, node_id, peer_addr
 struct NodeReport {
   std::string version;
   uint32_t group_format = 1;
+  uint32_t catalog_format = 0;  // Below group_format during a migration. Zero if unknown.
+  std::string upgrade_error;    // On the primary: why the migration is incomplete, or empty.
   int64_t outcome_retention_seconds = 0;
   int pid = 0;
   uint64_t node_id = 0;
@@ -91,7 +93,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     open_prepare_count, oldest_prepare_gid, oldest_prepare_age_seconds, session_count,
     is_disk_space_low, seed_received_bytes, seed_total_bytes, seed_remaining_seconds, seed_donor,
     is_rebuilding, damage, recovery_committed_count, recovery_rolled_back_count,
-    recovery_in_doubt_count, error, log_loss)
+    recovery_in_doubt_count, error, log_loss, catalog_format, upgrade_error)
 
 MemberReport MakeMemberReport(const Member& member, const CommitNodeStatus& status);
 

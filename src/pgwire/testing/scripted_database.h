@@ -27,6 +27,8 @@ class ScriptedDatabase final : public sql::Database {
   Status Bootstrap(std::string_view, std::string_view, std::string_view) override { return {}; }
   Status ResetPassword(std::string_view, std::string_view) override { return MakeOkStatus(); }
   Status PrepareFinalization() override { return MakeOkStatus(); }
+  Status MigrateCatalog(const std::stop_token&) override { return MakeOkStatus(); }
+  Result<GroupFormat> GetCatalogFormat() override { return kLatestGroupFormat; }
   Status ReplaceSettings(const sql::DatabaseOptions&) override { return MakeOkStatus(); }
   Result<std::string> FindPasswordVerifier(std::string_view user_name) override;
   Result<std::unique_ptr<sql::Session>> OpenSession(const sql::SessionOptions& options,

@@ -88,7 +88,7 @@ DEFINE_STORED_FIELDS(Sequence, id, name, type, counter_id, first_value, start_va
 DEFINE_STORED_FIELDS(Role, id, name, is_superuser, can_login, password_verifier, granted_role_ids,
                      connection_limit, settings, has_password_expiry, password_expiry_timestamp)
 DEFINE_STORED_FIELDS(DatabaseDefinition, name, schema_access, schema_comment, has_public_schema,
-                     comment, access, settings, has_version1_origin)
+                     comment, access, settings, has_version1_origin, catalog_format)
 DEFINE_STORED_FIELDS(Schema, id, name, access, comment)
 DEFINE_STORED_FIELDS(EnumLabel, id, name, sort_key)
 DEFINE_STORED_FIELDS(UserType, id, name, schema_id, kind, labels, base_type, is_not_null,

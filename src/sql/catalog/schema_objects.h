@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/group_format.h"
 #include "base/ids.h"
 #include "sql/types/user_type.h"
 
@@ -523,6 +524,8 @@ struct DatabaseDefinition {
   // it. What release 0.1.0 stored then has the meaning of that release, and otherwise that of
   // 0.2.0.
   bool has_version1_origin = false;
+  // Every step of sql/migration up to this group format has completed.
+  GroupFormat catalog_format = GroupFormat::kVersion3;
 };
 
 }  // namespace tallydb::sql

@@ -7,6 +7,7 @@
 
 #include "sql/catalog/transaction_catalog.h"
 #include "sql/executor/writes/amounts.h"
+#include "sql/session/catalog_migration.h"
 #include "sql/session/node_state.h"
 #include "sql/session/protocol_session.h"
 #include "sql/system/system_objects.h"
@@ -111,7 +112,9 @@ class NodeDatabase final : public Database {
                                           {kBootstrapRoleId, kPrivilegeUsage | kPrivilegeCreate},
                                           {kPublicRoleId, kPrivilegeUsage},
                                       }};
-    catalog.Put(DatabaseDefinition{std::string(database_name), schema_access});
+    catalog.Put(DatabaseDefinition{.name = std::string(database_name),
+                                   .schema_access = schema_access,
+                                   .catalog_format = connection.GetGroupFormat()});
     catalog.Put(Role{.id = kBootstrapRoleId,
                      .name = std::string(user_name),
                      .is_superuser = true,
@@ -171,6 +174,18 @@ class NodeDatabase final : public Database {
     return connection.GetReplyBarrier().Wait();
   }
 
+  Status MigrateCatalog(const std::stop_token& stop_token) override {
+    ASSIGN_OR_RETURN(const auto catalog, node_.ReadLatestCatalog());
+    SettingValues settings = *node_.default_settings.load();
+    RETURN_IF_ERROR(ApplyInitialSettings(catalog->GetDatabase(), Role(), {}, settings));
+    return sql::MigrateCatalog(node_, settings, stop_token);
+  }
+
+  Result<GroupFormat> GetCatalogFormat() override {
+    ASSIGN_OR_RETURN(const auto catalog, node_.ReadLatestCatalog());
+    return catalog->GetDatabase().catalog_format;
+  }
+
   Status ReplaceSettings(const DatabaseOptions& options) override {
     ASSIGN_OR_RETURN(node_.default_settings, MakeDefaultSettings(options.default_settings));
     node_.maximum_session_count = options.maximum_session_count;
@@ -179,7 +194,7 @@ class NodeDatabase final : public Database {
   }
 
   Result<std::string> FindPasswordVerifier(std::string_view user_name) override {
-    ASSIGN_OR_RETURN(const auto catalog, GetLatestCatalog());
+    ASSIGN_OR_RETURN(const auto catalog, node_.ReadLatestCatalog());
     const Role* role = catalog->FindRole(user_name);
     if (role == nullptr || !role->can_login) return "";
     return HasExpiredPassword(*role) ? "" : role->password_verifier;
@@ -200,7 +215,7 @@ class NodeDatabase final : public Database {
         if (is_replication) return MakeUnsupportedError("PostgreSQL's replication protocol");
       }
     }
-    ASSIGN_OR_RETURN(const auto catalog, GetLatestCatalog());
+    ASSIGN_OR_RETURN(const auto catalog, node_.ReadLatestCatalog());
     const Role* role = catalog->FindRole(user_name);
     if (role == nullptr || !role->can_login) {
       return MakeError(StatusCode::kInvalidAuthorizationSpecification,
@@ -232,19 +247,6 @@ class NodeDatabase final : public Database {
 
  private:
   static bool IsBootstrapped(const Catalog& catalog) { return !catalog.GetDatabase().name.empty(); }
-
-  Result<std::shared_ptr<const Catalog>> GetLatestCatalog() {
-    if (node_.transaction_manager.GetRole() == NodeRole::kUnavailable) {
-      return Status(StatusCode::kCannotConnectNow, "the node is recovering or catching up");
-    }
-    TransactionConnection connection(node_.transaction_manager,
-                                     node_.transaction_manager.AllocateConnectionId());
-    StatementScope statement(connection);
-    ASSIGN_OR_RETURN(CatalogVersion latest,
-                     node_.catalog_cache.GetCatalog(statement, ReadScope::kLatest));
-    if (IsBootstrapped(*latest.catalog)) return std::move(latest.catalog);
-    return Status(StatusCode::kCannotConnectNow, "the replica group is being initialized");
-  }
 
   NodeState node_;
 };

@@ -2,11 +2,13 @@
 
 #include <functional>
 #include <memory>
+#include <stop_token>
 #include <string>
 #include <string_view>
 #include <utility>
 #include <vector>
 
+#include "base/group_format.h"
 #include "base/status.h"
 #include "sql/session/client_connection.h"
 #include "sql/session/session.h"
@@ -64,6 +66,11 @@ class Database {
   virtual Status ResetPassword(std::string_view user_name, std::string_view password_verifier) = 0;
   // On the primary: commits what the catalog must record before the group format is raised.
   virtual Status PrepareFinalization() = 0;
+  // On the primary, outside a fiber: runs the steps of sql/migration between GetCatalogFormat and
+  // the group's format, and then raises the former. A call after an error resumes the work.
+  virtual Status MigrateCatalog(const std::stop_token& stop_token) = 0;
+  // Returns the replicated DatabaseDefinition::catalog_format. Fails as FindPasswordVerifier does.
+  virtual Result<GroupFormat> GetCatalogFormat() = 0;
   // Takes the session limit and the default settings of `options`. Open sessions get them before
   // their next transaction.
   virtual Status ReplaceSettings(const DatabaseOptions& options) = 0;

@@ -21,6 +21,9 @@ class SessionContext;
 
 // What the sessions of one node share. Thread-safe.
 struct NodeState {
+  // Fails with kCannotConnectNow before Database::Bootstrap, and while the node recovers.
+  Result<std::shared_ptr<const Catalog>> ReadLatestCatalog();
+
   TransactionManager& transaction_manager;
   const DatabaseOptions options;
   std::atomic<std::shared_ptr<const SettingValues>> default_settings;
