@@ -69,6 +69,9 @@ struct NameTrust {
   bool is_path_fixed = false;  // A routine's SET clause has replaced the callers' path.
   // An automatic rebuild must call the replaced function, so its owner counts as a third role.
   bool is_index_rebuild = false;
+  // Set in the functions of a bound index. Names then select only the objects whose owner has the
+  // privileges of one of these roles, and a temporary object only if they are qualified.
+  std::vector<ObjectId> visible_owner_ids;
 
   auto operator<=>(const NameTrust&) const = default;
 };

@@ -44,11 +44,15 @@ DEFINE_STORED_FIELDS(Column, name, type, is_not_null, is_dropped, default_expres
                      grants, conversion_rules)
 DEFINE_STORED_FIELDS(IndexColumn, column_index, is_descending, is_nulls_first, expression,
                      expression_type, operator_class, extension_id, conversion_rules)
+DEFINE_STORED_FIELDS(NameReference, kind, schema_name, name, column_name, argument_count, object_id,
+                     search_path, definer_id)
+DEFINE_STORED_FIELDS(BoundName, reference, object_ids, digest, member_count)
+DEFINE_STORED_FIELDS(IndexBinding, search_path, owner_ids, names, catches_errors, has_stale_entries)
 DEFINE_STORED_FIELDS(Index, id, is_deferrable, is_initially_deferred, method, is_replica_identity,
                      name, keyspace, columns, is_unique, constraint_id, predicate, is_valid,
                      included_column_indexes, comment, storage_parameters, constraint_comment,
                      has_equal_nulls, inherited_id, is_unmaintained, has_version2_entries,
-                     conversion_rules)
+                     conversion_rules, binding)
 DEFINE_STORED_FIELDS(CheckConstraint, id, name, expression, is_validated, comment, inherited_id,
                      is_inheritable, conversion_rules)
 DEFINE_STORED_FIELDS(ForeignKey, id, name, column_indexes, parent_column_indexes, parent_table_id,

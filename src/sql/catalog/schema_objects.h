@@ -147,6 +147,52 @@ inline constexpr IndexMethod kIndexMethods[] = {IndexMethod::kBtree, IndexMethod
 // Returns, for example, "btree".
 std::string_view GetIndexMethodName(IndexMethod method);
 
+// The values are stored.
+enum class ReferenceKind : uint8_t {
+  kObject = 0,  // By OID, as in a stored expression.
+  kCall = 1,
+  kType = 2,
+  kRelation = 3,
+  kDynamicSql = 4,  // It can select any function, view or type.
+};
+
+// A name that the functions of an index resolve when they run.
+struct NameReference {
+  ReferenceKind kind = ReferenceKind::kObject;
+  std::string schema_name;  // Empty if the name is unqualified.
+  std::string name;
+  std::string column_name;           // Set for relation.column%TYPE.
+  int argument_count = 0;            // Of a kCall.
+  ObjectId object_id = kNoObjectId;  // Of a kObject.
+  // The SET clause and the SECURITY DEFINER role that are in effect for the name, if any.
+  std::optional<std::string> search_path;
+  ObjectId definer_id = kNoObjectId;
+
+  auto operator<=>(const NameReference&) const = default;
+};
+
+// What `reference` selected when the entries of an index were computed.
+struct BoundName {
+  NameReference reference;
+  std::vector<ObjectId> object_ids;  // Empty for a built-in or undefined name.
+  uint64_t digest = 0;               // Of their definitions; see DefinitionDigest.
+  int member_count = -1;  // `digest` covers this many labels or table columns; -1 for all.
+
+  bool operator==(const BoundName&) const = default;
+};
+
+// The meaning of an index that calls user-defined functions; see names/index_binding.h.
+struct IndexBinding {
+  std::string search_path;          // The value of the setting in its functions.
+  std::vector<ObjectId> owner_ids;  // Their NameTrust::visible_owner_ids.
+  std::vector<BoundName> names;     // Includes those of indirect callees.
+  bool catches_errors = false;      // One of the functions has an EXCEPTION clause.
+  // The entries are those of an earlier release, and differ from the results of the functions.
+  bool has_stale_entries = false;
+
+  bool operator==(const IndexBinding&) const = default;
+};
+
 struct Index {
   ObjectId id = kNoObjectId;
   std::string name;
@@ -187,6 +233,9 @@ struct Index {
   bool is_initially_deferred = false;
 
   ConversionRules conversion_rules = ConversionRules::kVersion2;  // Of `predicate`.
+
+  // Set from GroupFormat::kVersion4 if the index calls a user-defined function.
+  std::optional<IndexBinding> binding;
 
   bool IsDeclaredUnique() const { return is_unique || is_deferrable; }
   bool IsInverted() const { return method == IndexMethod::kGin; }
