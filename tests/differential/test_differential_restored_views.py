@@ -76,12 +76,7 @@ def run_script(server, script):
                        input=script, env=server.get_environment()).stdout
 
 
-@pytest.mark.parametrize("target_name", ["tallydb", "postgresql"])
-def test_restored_definitions_give_the_results_of_postgresql(start_group, target_name):
-    definitions = "".join(f"CREATE VIEW view_{index} {text};\n" for index, text in enumerate(VIEWS))
-    schema = SETUP + definitions + OTHER_OBJECTS + LATER_OVERLOADS
-    queries = "".join(f"SELECT * FROM view_{index} v ORDER BY v;\n" for index in range(len(VIEWS)))
-    queries += OTHER_QUERIES
+def check_restored_results(start_group, target_name, schema, queries):
     source = start_group(node_count=1)
     run_script(source, schema)
     dump = run_command(POSTGRESQL_BIN_DIRECTORY / "pg_dump", "--no-owner",
@@ -97,3 +92,63 @@ def test_restored_definitions_give_the_results_of_postgresql(start_group, target
         run_script(target, dump)
         assert run_script(source, queries) == expected
         assert run_script(target, queries) == expected
+
+
+@pytest.mark.parametrize("target_name", ["tallydb", "postgresql"])
+def test_restored_definitions_give_the_results_of_postgresql(start_group, target_name):
+    definitions = "".join(f"CREATE VIEW view_{index} {text};\n" for index, text in enumerate(VIEWS))
+    schema = SETUP + definitions + OTHER_OBJECTS + LATER_OVERLOADS
+    queries = "".join(f"SELECT * FROM view_{index} v ORDER BY v;\n" for index in range(len(VIEWS)))
+    queries += OTHER_QUERIES
+    check_restored_results(start_group, target_name, schema, queries)
+
+
+WIDENED_SETUP = """
+CREATE TABLE accounts (id int PRIMARY KEY, name varchar(9), details json);
+CREATE TABLE owners (id bigint PRIMARY KEY, name varchar(5));
+CREATE TABLE markers ();
+INSERT INTO accounts VALUES (1, 'ann', '[1]'), (2, 'bob', '[2]');
+INSERT INTO owners VALUES (2, 'ann'), (3, 'eve');
+INSERT INTO markers DEFAULT VALUES;
+"""
+WIDENING = """
+ALTER TABLE accounts ADD a int DEFAULT 7, ADD x int DEFAULT 8;
+ALTER TABLE owners ADD details int DEFAULT 9;
+ALTER TABLE markers ADD id int;
+"""
+FROM_CLAUSES = [
+    "(accounts CROSS JOIN owners) j",
+    "(accounts CROSS JOIN owners) j (a, a)",
+    "(accounts FULL JOIN owners USING (id)) j",
+    "(accounts NATURAL LEFT JOIN owners) j",
+    "((accounts JOIN owners USING (name)) i CROSS JOIN markers CROSS JOIN owners) j",
+    "accounts, (SELECT 1 AS x, 2 AS x) j",
+    "accounts LEFT JOIN (SELECT 1 AS id, 2 AS x, 3 AS x) j USING (id)",
+    "accounts, j",
+    "accounts, unnest('{1}'::int[], '{2}'::int[]) j",
+    "accounts FULL JOIN owners USING (id) FULL JOIN owners o USING (id), (SELECT 5 AS id) j",
+    "accounts LEFT JOIN owners USING (id, name), (SELECT 5 AS id, 6 AS name) j",
+    "accounts a (x, x), (SELECT * FROM owners, owners o) j",
+    "markers, (SELECT * FROM markers) m, (SELECT 1) j",
+]
+TARGET_LISTS = ["*", "j.*, *", "to_json(j)", "*, to_json(j.*), j", "(j).*", "*, ROW(j.*)::text",
+                "*, (SELECT j::text)", "count(j), max(j::text)"]
+WIDENED_QUERIES = [f"SELECT {targets} FROM {items}" for items in FROM_CLAUSES for targets in TARGET_LISTS] + [
+    "SELECT * FROM (accounts CROSS JOIN owners) j GROUP BY 1, 4",
+    "SELECT to_json(j), (j).details FROM (accounts CROSS JOIN owners o (owner_id)) j GROUP BY id, owner_id",
+    "SELECT j::text, count(*) FROM (owners CROSS JOIN owners o) j GROUP BY j",
+    "SELECT DISTINCT j FROM (owners CROSS JOIN owners o) j ORDER BY j LIMIT 2",
+    "SELECT * FROM owners FULL JOIN owners o USING (id), (SELECT 5 AS id) j GROUP BY 1, 2, ROLLUP (3, 4)",
+    "SELECT EXISTS (SELECT * FROM (owners CROSS JOIN owners o) j WHERE a.id > 1) FROM accounts a"
+    " GROUP BY EXISTS (SELECT * FROM (owners CROSS JOIN owners o) j WHERE a.id > 1)",
+]
+
+
+@pytest.mark.parametrize("target_name", ["tallydb", "postgresql"])
+def test_restored_views_select_no_added_column(start_group, target_name):
+    definitions = "".join(
+        f"CREATE VIEW view_{index} AS WITH j AS (SELECT 1 AS x, 2 AS x)"
+        f" SELECT {index} AS number, to_json(result)::text FROM ({query}) result;\n"
+        for index, query in enumerate(WIDENED_QUERIES))
+    queries = "".join(f"TABLE view_{index} ORDER BY 2;\n" for index in range(len(WIDENED_QUERIES)))
+    check_restored_results(start_group, target_name, WIDENED_SETUP + definitions + WIDENING, queries)

@@ -48,7 +48,12 @@ Result<Expression*> ApplyOuterJoin(StatementBuilder& builder, const ScopeRelatio
        builder.MakeConstant(Value(), value->type), value});
 }
 
-Result<Expression*> MakeWholeRow(StatementBuilder& builder, const ScopeRelation& relation) {
+Result<Expression*> MakeWholeRow(Scope& scope, const ParseNode& reference,
+                                 const ScopeRelation& relation) {
+  StatementBuilder& builder = scope.builder;
+  if (const auto* definition = builder.GetStoredDefinition();
+      definition != nullptr && definition->GetVisitors().visit_whole_row)
+    RETURN_IF_ERROR(definition->GetVisitors().visit_whole_row(scope, reference, relation));
   if (!relation.allows_whole_row)
     return MakeUnsupportedError("a whole-row reference in a stored expression");
   if (relation.current_columns
@@ -243,7 +248,7 @@ Result<Expression*> AnalyzeColumnOrRow(Scope& scope, const ParseNode& node) {
       return Status(StatusCode::kSyntaxError, "* is not allowed in this context");
     ASSIGN_OR_RETURN(const ScopeRelation* relation,
                      scope.ResolveQualifier(fields.first(fields.size() - 1)));
-    return MakeWholeRow(scope.builder, *relation);
+    return MakeWholeRow(scope, node, *relation);
   }
   const Result<const ScopeColumn*> column = scope.ResolveColumn(fields);
   if (column.IsOk()) return MakeColumnReference(scope.builder, **column);
@@ -262,7 +267,7 @@ Result<Expression*> AnalyzeColumnOrRow(Scope& scope, const ParseNode& node) {
       !relation.IsOk()) {
     return column.GetStatus();
   }
-  return MakeWholeRow(scope.builder, **relation);
+  return MakeWholeRow(scope, node, **relation);
 }
 
 }  // namespace tallydb::sql

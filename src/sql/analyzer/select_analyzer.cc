@@ -228,9 +228,6 @@ Result<Query*> AnalyzeSelect(Scope& parent, const PgQuery__SelectStmt& node,
                      "aggregate functions are not allowed in a recursive query's recursive term");
   }
   RETURN_IF_ERROR(ApplyGrouping(scope));
-  if (const StoredDefinitionScope* definition = scope.builder.GetStoredDefinition();
-      definition != nullptr && definition->GetVisitors().visit_select)
-    definition->GetVisitors().visit_select(scope, node);
   RETURN_IF_ERROR(ApplyReadPolicies(scope.builder, *scope.query));
   RETURN_IF_ERROR(FinishOutputs(scope, resolves_unknowns));
   return scope.query;

@@ -16,6 +16,7 @@ namespace tallydb::sql {
 class StatementBuilder;
 struct AnalyzedStatement;
 struct Scope;
+struct ScopeRelation;
 
 // Receives each * or relation.* that expands to columns.
 using StarVisitor =
@@ -26,8 +27,8 @@ struct ViewVisitors {
   StarVisitor visit_star;
   // Receives each FROM item after its inputs. The last relation of the scope has its columns.
   std::function<Status(const Scope&, const ParseNode& item)> visit_from_item;
-  // Receives each SELECT after its group keys are complete.
-  std::function<void(const Scope&, const PgQuery__SelectStmt&)> visit_select;
+  std::function<Status(const Scope&, const ParseNode& reference, const ScopeRelation&)>
+      visit_whole_row;
 };
 
 // What analysis has resolved in an expression or query that DDL will store, by the location of the

@@ -4,6 +4,8 @@
 
 #include <charconv>
 
+#include "sql/types/text_format.h"
+
 namespace tallydb::sql {
 namespace {
 
@@ -45,6 +47,36 @@ size_t GetRegclassCastSize(std::string_view text) {
     if (text.starts_with(cast) && !text.substr(cast.size()).starts_with('[')) return cast.size();
   }
   return 0;
+}
+
+// Replaces each constant of type regclass with replace(name) and a cast, unless that is empty.
+std::string ReplaceRelationNames(std::string_view text,
+                                 absl::FunctionRef<std::string(std::string_view)> replace) {
+  std::string output;
+  while (!text.empty()) {
+    std::string token(text.substr(0, GetQuotedSize(text)));
+    text.remove_prefix(token.size());
+    const bool has_escapes = output.ends_with('E');
+    const std::string_view preceding_text(output.data(), output.size() - has_escapes);
+    const bool is_argument =
+        !text.starts_with("::") &&
+        (preceding_text.ends_with("nextval(") || preceding_text.ends_with("currval(") ||
+         preceding_text.ends_with("setval(") ||
+         (preceding_text.ends_with("regclass(") && !preceding_text.ends_with("_regclass(")));
+    const size_t cast_size = GetRegclassCastSize(text);
+    const bool ends_argument = text.starts_with(')') || text.starts_with(',');
+    if (token.starts_with('\'') && (cast_size > 0 || (is_argument && ends_argument))) {
+      const std::string replacement = replace(
+          absl::StrReplaceAll(token.substr(1, token.size() - 2), {{"''", "'"}, {"\\\\", "\\"}}));
+      if (!replacement.empty()) {
+        if (has_escapes) output.pop_back();
+        text.remove_prefix(cast_size);
+        token = replacement + "::regclass";
+      }
+    }
+    output += token;
+  }
+  return output;
 }
 
 }  // namespace
@@ -92,31 +124,17 @@ std::string ReplaceConstant(std::string_view text, std::string_view old_constant
 
 std::string BindSequenceNames(std::string_view text,
                               absl::FunctionRef<Oid(std::string_view)> resolve) {
-  std::string output;
-  while (!text.empty()) {
-    std::string token(text.substr(0, GetQuotedSize(text)));
-    text.remove_prefix(token.size());
-    const bool has_escapes = output.ends_with('E');
-    const std::string_view preceding_text(output.data(), output.size() - has_escapes);
-    const bool is_argument =
-        !text.starts_with("::") &&
-        (preceding_text.ends_with("nextval(") || preceding_text.ends_with("currval(") ||
-         preceding_text.ends_with("setval(") ||
-         (preceding_text.ends_with("regclass(") && !preceding_text.ends_with("_regclass(")));
-    const size_t cast_size = GetRegclassCastSize(text);
-    const bool ends_argument = text.starts_with(')') || text.starts_with(',');
-    if (token.starts_with('\'') && (cast_size > 0 || (is_argument && ends_argument))) {
-      const Oid oid = resolve(
-          absl::StrReplaceAll(token.substr(1, token.size() - 2), {{"''", "'"}, {"\\\\", "\\"}}));
-      if (oid != 0) {
-        if (has_escapes) output.pop_back();
-        text.remove_prefix(cast_size);
-        token = fmt::format("'{}'::regclass", FormatBoundReference(oid));
-      }
-    }
-    output += token;
-  }
-  return output;
+  return ReplaceRelationNames(text, [&](std::string_view name) {
+    const Oid oid = resolve(name);
+    return oid != 0 ? QuoteLiteral(FormatBoundReference(oid)) : "";
+  });
+}
+
+std::string DeferMissingNames(std::string_view text,
+                              absl::FunctionRef<bool(std::string_view)> is_missing) {
+  return ReplaceRelationNames(text, [&](std::string_view name) {
+    return is_missing(name) ? QuoteLiteral(name) + "::text" : "";
+  });
 }
 
 }  // namespace tallydb::sql

@@ -40,4 +40,9 @@ std::string ReplaceConstant(std::string_view text, std::string_view old_constant
 std::string BindSequenceNames(std::string_view text,
                               absl::FunctionRef<Oid(std::string_view)> resolve);
 
+// Returns `text` with a cast through text on each such name for which `is_missing` is true, so that
+// a restore does not resolve it. Release 0.1.0 kept the name of a renamed or dropped sequence.
+std::string DeferMissingNames(std::string_view text,
+                              absl::FunctionRef<bool(std::string_view)> is_missing);
+
 }  // namespace tallydb::sql

@@ -8,6 +8,7 @@
 #include "sql/analyzer/routine_calls.h"
 #include "sql/analyzer/trigger_rules.h"
 #include "sql/analyzer/user_type_coercion.h"
+#include "sql/catalog/bound_text.h"
 #include "sql/catalog/trigram_operators.h"
 #include "sql/deparser/printed_expression.h"
 #include "sql/deparser/restorable_text.h"
@@ -501,7 +502,12 @@ Result<std::string> PrintExpressionList(const SchemaContext& context,
 std::string FormatExpressionText(const SchemaContext& context, const ExpressionSource& source,
                                  std::string_view text, bool is_pretty) {
   if (text.empty()) return "";
-  const std::string expanded_text = ExpandVersion1Prefix(context.catalog, source.table, text);
+  const auto is_missing = [&](std::string_view name) {
+    return !ResolveObjectName(context.catalog.CopyForStoredDefinitions(), TypeId::kRegclass, name)
+                .IsOk();
+  };
+  const std::string expanded_text =
+      DeferMissingNames(ExpandVersion1Prefix(context.catalog, source.table, text), is_missing);
   text = expanded_text;
   constexpr size_t kMaximumShallowTextSizeBytes = 200;
   Result<std::string> printed = RunInlineIf(text.size() <= kMaximumShallowTextSizeBytes, [&] {

@@ -184,8 +184,16 @@ class StoredExpression::Binder {
     }
   }
 
+  bool IsObjectNameLiteral(const ParseNode& node) const {
+    if (node.node_case != PG_QUERY__NODE__NODE_A_CONST) return false;
+    const auto entry = bindings_.literals.find(node.a_const->location);
+    return entry != bindings_.literals.end() && IsOidAliasType(entry->second.type.id);
+  }
+
   void BindCast(PgQuery__TypeCast& cast) {
-    typed_nodes_.insert(cast.arg);
+    // A literal of a domain over regclass needs a cast to that type too; see ConsumeBoundReference.
+    if (FindUserObject(cast.type_name->location) == 0 || !IsObjectNameLiteral(*cast.arg))
+      typed_nodes_.insert(cast.arg);
     PgQuery__TypeName& type = *cast.type_name;
     if (const Oid oid = FindUserObject(type.location)) {
       SetNames(type.names, type.n_names, {kObjectIdSchemaName, std::to_string(oid)});

@@ -6,6 +6,7 @@
 
 #include "sql/analyzer/stored_definition.h"
 #include "sql/parser/parser.h"
+#include "sql/parser/tree_walker.h"
 
 namespace tallydb::sql {
 
@@ -22,6 +23,16 @@ class StoredExpression {
   static Result<StoredExpression> Parse(std::string_view text);
 
   const ParseNode& GetNode() const { return *root_; }
+  // Returns the messages of one type, each before those below it.
+  template <typename Message>
+  std::vector<Message*> ListMessages(const ProtobufCMessageDescriptor& descriptor) const {
+    std::vector<Message*> messages;
+    VisitParseMessages(root_->base, [&](const ProtobufCMessage& message) {
+      if (message.descriptor == &descriptor)
+        messages.push_back(reinterpret_cast<Message*>(const_cast<ProtobufCMessage*>(&message)));
+    });
+    return messages;
+  }
   // Returns the text for the catalog, after checking that it parses back to the same tree.
   Result<std::string> Format() const;
 

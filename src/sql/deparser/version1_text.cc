@@ -101,30 +101,10 @@ Result<std::string> RenameVersion1Operations(const Catalog& catalog, const Table
   return new_names.empty() ? std::string(text) : copy.Format();
 }
 
-// In currval and setval, release 0.1.0 kept the name of a renamed or dropped sequence. Returns
-// `text` with each such name cast from text, so that a restore does not resolve it.
-std::string DeferMissingSequenceLookups(const Catalog& catalog, std::string_view text) {
-  std::string output(text);
-  if (!catalog.GetDatabase().has_version1_origin) return output;
-  BindSequenceNames(BindStoredText(catalog, text), [&](std::string_view missing_name) -> Oid {
-    for (const std::string_view function_name : {"currval", "setval"}) {
-      const std::string call_prefix = fmt::format(
-          "{}('{}'", function_name, absl::StrReplaceAll(std::string(missing_name), {{"'", "''"}}));
-      const char delimiter = function_name == "currval" ? ')' : ',';
-      output = ReplaceConstant(output, fmt::format("{}{}", call_prefix, delimiter),
-                               fmt::format("{}::text::regclass{}", call_prefix, delimiter));
-    }
-    return 0;
-  });
-  return output;
-}
-
 }  // namespace
 
 std::string ExpandVersion1Prefix(const Catalog& catalog, const Table* table,
                                  std::string_view text) {
-  const std::string restorable_text = DeferMissingSequenceLookups(catalog, text);
-  text = restorable_text;
   if (!text.starts_with(kVersion1Prefix)) return std::string(text);
   text.remove_prefix(kVersion1Prefix.size());
   if (!catalog.GetDatabase().has_version1_origin) return std::string(text);

@@ -5,132 +5,19 @@
 #include <deque>
 
 #include "sql/analyzer/query_analyzer.h"
-#include "sql/analyzer/record_comparison.h"
-#include "sql/analyzer/view_access.h"
 #include "sql/catalog/bound_text.h"
 #include "sql/deparser/restorable_text.h"
+#include "sql/deparser/star_expansion.h"
 #include "sql/deparser/stored_expression.h"
 #include "sql/names/object_names.h"
 #include "sql/parser/column_selection.h"
 #include "sql/parser/offloading.h"
-#include "sql/parser/tree_walker.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {
 namespace {
 
 using NodeVector = std::vector<ParseNode*>;
-
-template <typename Message>
-std::vector<Message*> ListMessages(const StoredExpression& tree,
-                                   const ProtobufCMessageDescriptor& descriptor) {
-  std::vector<Message*> messages;
-  VisitParseMessages(tree.GetNode().base, [&](const ProtobufCMessage& message) {
-    if (message.descriptor == &descriptor)
-      messages.push_back(reinterpret_cast<Message*>(const_cast<ProtobufCMessage*>(&message)));
-  });
-  return messages;
-}
-
-// Returns a reference to `column` of a star with `qualifier`, or "" if every name is ambiguous.
-std::string FormatStarColumn(const Scope& scope, std::string_view qualifier,
-                             const ScopeColumn& column) {
-  const std::string& name = column.description.name;
-  const auto has_name = [&](const ScopeColumn& other) { return other.description.name == name; };
-  std::vector<const ScopeRelation*> relations;
-  relations.reserve(scope.relations.size());
-  for (const ScopeRelation& relation : scope.relations) relations.push_back(&relation);
-  if (!qualifier.empty()) relations = {*scope.ResolveRelation(qualifier)};
-  for (const ScopeRelation* relation : relations) {
-    if (relation->name.empty() || std::ranges::count_if(relation->columns, has_name) != 1) continue;
-    const ScopeColumn& match = *std::ranges::find_if(relation->columns, has_name);
-    if (match.slot == column.slot && match.description.type == column.description.type &&
-        match.relabeled_type == column.relabeled_type)
-      return fmt::format("{}.{}", QuoteIdentifier(relation->name), QuoteIdentifier(name));
-  }
-  return qualifier.empty() && scope.FindLocalColumn(name).IsOk() ? QuoteIdentifier(name) : "";
-}
-
-class StarExpander {
- public:
-  explicit StarExpander(std::set<ObjectId> widened_table_ids)
-      : widened_table_ids_(std::move(widened_table_ids)) {}
-
-  Result<std::string> ExpandStars(const Catalog& catalog, const Table& view) {
-    ASSIGN_OR_RETURN(const auto tree, ParseTree::Parse(view.view_query));
-    const StoredExpression query(tree->GetStatement(0));
-    AnalyzedStatement statement;
-    RETURN_IF_ERROR(
-        AnalyzeStoredView(catalog, view, query.GetNode(), statement,
-                          {.visit_star = std::bind_front(&StarExpander::RecordStar, this)}));
-    for (auto* row : ListMessages<PgQuery__RowExpr>(query, pg_query__row_expr__descriptor))
-      ReplaceStars(row->args, row->n_args);
-    for (auto* list : ListMessages<PgQuery__List>(query, pg_query__list__descriptor))
-      ReplaceStars(list->items, list->n_items);
-    for (auto* select : ListMessages<PgQuery__SelectStmt>(query, pg_query__select_stmt__descriptor))
-      ReplaceStars(select->target_list, select->n_target_list);
-    if (!columns_by_star_.empty()) return MakeUnsupportedError("expanding a star outside a list");
-    return query.Format();
-  }
-
- private:
-  Status RecordStar(const Scope& scope, const ParseNode& star, std::string_view qualifier) {
-    ASSIGN_OR_RETURN(
-        const std::vector<ScopeColumn> columns,
-        qualifier.empty() ? scope.ExpandStar({}) : (*scope.ResolveRelation(qualifier))->columns);
-    const auto can_be_widened = [&](const ScopeRelation& relation) {
-      // The alias of a join hides its inputs.
-      if (!relation.name.empty() && relation.source != nullptr && relation.source->IsJoin())
-        return true;
-      return std::ranges::any_of(relation.columns, [&](const ScopeColumn& column) {
-        return widened_table_ids_.contains(column.description.table_id);
-      });
-    };
-    if (qualifier.empty() ? std::ranges::none_of(scope.relations, can_be_widened)
-                          : !can_be_widened(**scope.ResolveRelation(qualifier)))
-      return {};
-    NodeVector nodes;
-    for (const ScopeColumn& column : columns) {
-      const std::string text = FormatStarColumn(scope, qualifier, column);
-      if (text.empty()) return MakeUnsupportedError("expanding a star with ambiguous column names");
-      ASSIGN_OR_RETURN(const auto tree, ParseTree::ParseExpression(text));
-      nodes.push_back(CopyNode(tree->GetExpression()));
-    }
-    columns_by_star_[&star] = std::move(nodes);
-    return {};
-  }
-
-  // `items` are expressions or the targets of a select list.
-  void ReplaceStars(ParseNode**& items, size_t& item_count) {
-    NodeVector& list = lists_.emplace_back();
-    for (ParseNode* item : std::span(items, item_count)) {
-      const bool is_target = item->node_case == PG_QUERY__NODE__NODE_RES_TARGET;
-      const auto star = columns_by_star_.extract(is_target ? item->res_target->val : item);
-      if (star.empty()) {
-        list.push_back(item);
-        continue;
-      }
-      for (ParseNode* column : star.mapped()) {
-        list.push_back(is_target ? CopyNode(*item) : column);
-        if (!is_target) continue;
-        list.back()->res_target->val = column;
-        // A star ignores AS.
-        list.back()->res_target->name = const_cast<char*>(protobuf_c_empty_string);
-      }
-    }
-    items = list.data();
-    item_count = list.size();
-  }
-
-  ParseNode* CopyNode(const ParseNode& node) {
-    return const_cast<ParseNode*>(&nodes_.emplace_back(node).GetNode());
-  }
-
-  const std::set<ObjectId> widened_table_ids_;
-  std::map<const ParseNode*, NodeVector> columns_by_star_;
-  std::deque<StoredExpression> nodes_;
-  std::deque<NodeVector> lists_;
-};
 
 class ColumnAliasWriter {
  public:
@@ -146,7 +33,7 @@ class ColumnAliasWriter {
           catalog_, view_, query.GetNode(), statement,
           {.visit_from_item = std::bind_front(&ColumnAliasWriter::RecordFromItem, this)}));
     }
-    for (auto* relation : ListMessages<PgQuery__RangeVar>(query, pg_query__range_var__descriptor)) {
+    for (auto* relation : query.ListMessages<PgQuery__RangeVar>(pg_query__range_var__descriptor)) {
       if (const ViewSource* source = FindSource(*relation);
           source && table_ids.contains(source->table_id))
         SetColumnAliases(*source, *relation);
@@ -170,7 +57,8 @@ class ColumnAliasWriter {
     for (std::string name : source->column_names) {
       if (name.empty()) continue;
       if (list.size() < alias.n_colnames) name = GetStringValue(*alias.colnames[list.size()]);
-      list.push_back(MakeAliasNode(names.insert(name).second ? name : GenerateUnusedName()));
+      list.push_back(
+          MakeAliasNode(names.insert(name).second ? name : name_generator_.GenerateName()));
     }
     if (names.size() == list.size()) return query_;
     alias.colnames = list.data();
@@ -275,9 +163,10 @@ class ColumnAliasWriter {
         if (!name.empty() && alias_index < alias.n_colnames)
           name = GetStringValue(*alias.colnames[alias_index++]);
       } else if (selection_.has_natural_join || selection_.names.contains(name) ||
+                 selection_.field_names.contains(name) ||
                  std::ranges::count(list, name, [](auto* node) { return GetStringValue(*node); }) >
                      0) {
-        name = GenerateUnusedName();
+        name = name_generator_.GenerateName();
       }
       const bool is_added = index >= source.column_names.size();
       if (!column.is_dropped || (!is_added && !source.column_names[index].empty()))
@@ -288,18 +177,6 @@ class ColumnAliasWriter {
     }
     alias.colnames = list.data();
     alias.n_colnames = required_count;
-  }
-
-  std::string GenerateUnusedName() {
-    while (true) {
-      std::string name = fmt::format("unused_column_{}", ++generated_name_count_);
-      const auto has_name = [&](const ViewSource& source) {
-        return std::ranges::count(source.column_names, name) > 0;
-      };
-      if (query_.find(name) == std::string::npos &&
-          std::ranges::none_of(view_.view_sources, has_name))
-        return name;
-    }
   }
 
   ParseNode* MakeAliasNode(const std::string& name) {
@@ -314,21 +191,12 @@ class ColumnAliasWriter {
   const Table& view_;
   const std::string& query_;
   const ColumnSelection selection_;
-  size_t generated_name_count_ = 0;
+  UnusedNameGenerator name_generator_{catalog_, view_, query_};
   std::map<const void*, std::vector<ItemColumn>> columns_by_item_;  // By GetItemKey.
   std::vector<const PgQuery__JoinExpr*> joins_;
   std::deque<AliasNode> nodes_;
   std::deque<NodeVector> lists_;
 };
-
-// True if column aliases cannot hide the added or dropped columns of `table` from `query`.
-bool NeedsSubquery(const Table& table, const ViewSource& source, const std::string& query,
-                   bool are_stars_expanded) {
-  if (!HasAddedOrDroppedColumns(table, source)) return false;
-  const ColumnSelection selection = InspectColumnSelection(query);
-  return table.columns.size() > source.column_names.size() &&
-         (!are_stars_expanded || (selection.has_join_alias && selection.can_read_whole_row));
-}
 
 // Returns a subquery that has the columns that `source` had when its view was created.
 std::string FormatViewSource(const Table& table, const ViewSource& source) {
@@ -344,99 +212,6 @@ std::string FormatViewSource(const Table& table, const ViewSource& source) {
                      FormatBoundReference(table.id));
 }
 
-// Such a value has no equality, but is grouped by its text, which converts back without a change.
-bool IsGroupedAsText(const GroupKey& key) {
-  const Type& type = key.value->type;
-  return key.is_dependent && GetElementType(type.id) == TypeId::kJson && !type.descriptor;
-}
-
-// Returns references to the columns that the query of `scope` reads through a grouped primary key.
-// Omits those that GROUP BY cannot name or compare.
-std::vector<std::string> ListKeyDependentColumns(const Scope& scope) {
-  std::vector<std::string> references;
-  for (const GroupKey& key : scope.query->group_keys) {
-    if (!key.is_dependent || !(IsGroupedAsText(key) || CheckKeysComparable({&key.value, 1}).IsOk()))
-      continue;
-    for (const ScopeRelation& relation : scope.relations) {
-      const auto column = std::ranges::find(relation.columns, key.slot, &ScopeColumn::slot);
-      if (column == relation.columns.end() || column->is_dropped) continue;
-      // Only the whole row reads a key of a grouping set through the primary key.
-      const auto is_set_key = [&](const GroupKey& other) {
-        return scope.query->has_grouping_sets && other.value->kind == ExpressionKind::kCase &&
-               AreGroupingExpressionsEqual(*other.value->arguments[1], *key.value);
-      };
-      if (std::ranges::any_of(scope.query->group_keys, is_set_key)) {
-        references.push_back(QuoteIdentifier(relation.name) + ".*");
-        break;
-      }
-      if (std::string text = FormatStarColumn(scope, /*qualifier=*/"", *column); !text.empty()) {
-        references.push_back(IsGroupedAsText(key) ? text + "::pg_catalog.text" : text);
-        break;
-      }
-    }
-  }
-  return references;
-}
-
-// Casts each reference of `query` to one of `slots` to text and back. `statement` is the analysis
-// of `query`, and `nodes` receives the casts.
-Status ConvertColumnsThroughText(const AnalyzedStatement& statement,
-                                 const std::set<SlotIndex>& slots, const StoredExpression& query,
-                                 std::deque<StoredExpression>& nodes) {
-  std::map<int, TypeId> types_by_location;
-  for (const Expression& value : statement.expressions) {
-    if (value.kind == ExpressionKind::kSlot && value.location >= 0 && slots.contains(value.index))
-      types_by_location[value.location] = value.type.id;
-  }
-  for (ParseNode* node : ListMessages<ParseNode>(query, pg_query__node__descriptor)) {
-    if (node->node_case != PG_QUERY__NODE__NODE_COLUMN_REF) continue;
-    const auto type = types_by_location.find(node->column_ref->location);
-    if (type == types_by_location.end()) continue;
-    ASSIGN_OR_RETURN(const std::string column, DeparseExpression(*node));
-    ASSIGN_OR_RETURN(const auto cast, ParseTree::ParseExpression(fmt::format(
-                                          "{}::pg_catalog.text::pg_catalog.json{}", column,
-                                          IsArrayType(type->second) ? "[]" : "")));
-    *node = nodes.emplace_back(cast->GetExpression()).GetNode();
-  }
-  return {};
-}
-
-// A subquery has no primary key, so GROUP BY must list the columns that depend on its table's key.
-Result<std::string> AddDependentGroupKeys(const Catalog& catalog, const Table& view,
-                                          const std::string& text) {
-  ASSIGN_OR_RETURN(const auto tree, ParseTree::Parse(text));
-  const StoredExpression query(tree->GetStatement(0));
-  std::map<const PgQuery__SelectStmt*, std::vector<std::string>> references_by_select;
-  // ConvertColumnsThroughText identifies a reference by a unique location.
-  for (int location = 0;
-       auto* column : ListMessages<PgQuery__ColumnRef>(query, pg_query__column_ref__descriptor))
-    column->location = ++location;
-  std::set<SlotIndex> text_key_slots;
-  const auto record_columns = [&](const Scope& scope, const PgQuery__SelectStmt& select) {
-    references_by_select[&select] = ListKeyDependentColumns(scope);
-    for (const GroupKey& key : scope.query->group_keys) {
-      if (IsGroupedAsText(key)) text_key_slots.insert(key.slot);
-    }
-  };
-  AnalyzedStatement statement;
-  RETURN_IF_ERROR(AnalyzeStoredView(catalog, view, query.GetNode(), statement,
-                                    {.visit_select = record_columns}));
-  std::deque<StoredExpression> nodes;
-  RETURN_IF_ERROR(ConvertColumnsThroughText(statement, text_key_slots, query, nodes));
-  std::deque<NodeVector> lists;
-  for (auto* select : ListMessages<PgQuery__SelectStmt>(query, pg_query__select_stmt__descriptor)) {
-    NodeVector& keys =
-        lists.emplace_back(select->group_clause, select->group_clause + select->n_group_clause);
-    for (const std::string& reference : references_by_select[select]) {
-      ASSIGN_OR_RETURN(const auto key, ParseTree::ParseExpression(reference));
-      keys.push_back(const_cast<ParseNode*>(&nodes.emplace_back(key->GetExpression()).GetNode()));
-    }
-    select->group_clause = keys.data();
-    select->n_group_clause = keys.size();
-  }
-  return query.Format();
-}
-
 // A stored query gives every table an alias, which is needed only after a change of the table.
 void RemoveRedundantAlias(const Table& table, std::string& query) {
   const std::string reference = FormatBoundReference(table.id);
@@ -445,8 +220,8 @@ void RemoveRedundantAlias(const Table& table, std::string& query) {
   RE2::GlobalReplace(&query, pattern, reference + "\\1");
 }
 
-}  // namespace
-
+// Returns the query of `view`, with distinct names for the columns of its only table if column
+// aliases have made two equal.
 std::string RenameDuplicateColumns(const Catalog& catalog, const Table& view) {
   auto query = RunInlineIf(false, [&] {
     return ColumnAliasWriter(catalog, view, view.view_query).RenameDuplicateColumns();
@@ -454,18 +229,9 @@ std::string RenameDuplicateColumns(const Catalog& catalog, const Table& view) {
   return query.IsOk() ? *std::move(query) : view.view_query;
 }
 
-Result<std::string> ExpandStarsOfWidenedTables(const Catalog& catalog, const Table& view) {
-  std::set<ObjectId> table_ids;
-  for (const ViewSource& source : view.view_sources) {
-    if (catalog.FindTable(source.table_id)->columns.size() == source.column_names.size()) continue;
-    if (std::ranges::all_of(source.column_names, &std::string::empty))
-      return MakeUnsupportedError("expanding a star without columns");
-    table_ids.insert(source.table_id);
-  }
-  if (table_ids.empty() || view.view_query.find('*') == std::string::npos) return view.view_query;
-  return RunInlineIf(false, [&] { return StarExpander(table_ids).ExpandStars(catalog, view); });
-}
-
+// Gives each changed table in `query` column aliases, which restore the old names and keep the
+// added columns from being selected by name. Unless `are_stars_expanded`, as in a view that
+// analysis refuses since the change, replaces a table that has gained columns with a subquery.
 std::string RestoreSourceColumns(const Catalog& catalog, const Table& view, std::string query,
                                  bool are_stars_expanded) {
   std::set<ObjectId> aliased_table_ids;
@@ -475,13 +241,8 @@ std::string RestoreSourceColumns(const Catalog& catalog, const Table& view, std:
     const auto get_name = [](const Column& column) { return column.is_dropped ? "" : column.name; };
     if (std::ranges::equal(table.columns, source.column_names, {}, get_name)) continue;
     subqueries[table.id] = FormatViewSource(table, source);
-    if (!NeedsSubquery(table, source, query, are_stars_expanded))
+    if (are_stars_expanded || table.columns.size() == source.column_names.size())
       aliased_table_ids.insert(table.id);
-  }
-  if (aliased_table_ids.size() < subqueries.size()) {
-    auto grouped_query =
-        RunInlineIf(false, [&] { return AddDependentGroupKeys(catalog, view, query); });
-    if (grouped_query.IsOk()) query = *std::move(grouped_query);
   }
   if (!aliased_table_ids.empty()) {
     auto aliased_query = RunInlineIf(false, [&] {
@@ -501,6 +262,8 @@ std::string RestoreSourceColumns(const Catalog& catalog, const Table& view, std:
     RemoveRedundantAlias(*catalog.FindTable(source.table_id), query);
   return query;
 }
+
+}  // namespace
 
 std::string FormatViewQuery(const Catalog& catalog, const Table& view) {
   Table unambiguous_view = view;

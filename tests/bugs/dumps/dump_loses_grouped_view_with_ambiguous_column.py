@@ -1,4 +1,3 @@
-# flags: open
 """After ADD COLUMN, the restore of a view fails with 42803 if it reads an ambiguously named column through a grouped key.
 
 Cause: RestoreSourceColumns (src/sql/deparser/view_source_text.cc) prints the table as a subquery, and GROUP BY cannot name

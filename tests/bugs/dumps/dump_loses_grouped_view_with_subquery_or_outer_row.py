@@ -1,4 +1,3 @@
-# flags: open
 """After ADD COLUMN, the restore of a view with an ambiguous star fails with 42803 if it reads one of these through a grouped key:
 a json column in a subquery, or the whole row of the nullable input of an outer join.
 

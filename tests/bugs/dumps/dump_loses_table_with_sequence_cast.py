@@ -1,4 +1,4 @@
-# flags: open long 0.1.0
+# flags: long 0.1.0
 """A dump does not restore a table whose default casts the former name of a sequence of release 0.1.0 to regclass (42P01).
 
 Cause: DeferMissingSequenceLookups (src/sql/deparser/version1_text.cc) rewrites only an argument without a cast. --control omits the rename.

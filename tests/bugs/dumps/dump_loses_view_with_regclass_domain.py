@@ -1,4 +1,3 @@
-# flags: open
 """A dump does not restore a view with a literal of a domain over regclass or regproc.
 
 Cause: ConsumeBoundReference (src/sql/catalog/bound_text.cc) requires "::reg" after a literal, so the dump has pg_oid."<oid>".
