@@ -86,6 +86,7 @@ An entry describes the source as it was then, so its file names can be outdated.
 - [The change stream](decisions/change-stream.md)
 - [Running a fleet](decisions/fleet.md)
 - [Restoring several groups together](decisions/fleet-restore.md)
+- [Sync points instead of clocks in `fleet reconcile`](decisions/fleet-sync-points.md)
 - [Changes without a restart](decisions/reconfiguration.md)
 - [Finalizing an upgrade](decisions/upgrade-finalization.md)
 - [Statistics within 2% of the main job](decisions/diagnosis.md)

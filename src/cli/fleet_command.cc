@@ -293,9 +293,7 @@ Status ReconcilePayments(const FleetOptions& options) {
   if (open_count == 0) return MakeOkStatus();
   return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                    "{} payments stay prepared, so a total over the groups can be wrong", open_count)
-      .WithHint(
-          "fleet.md says for each state whether --match, --coordinator-role or "
-          "--maximum-age-seconds can decide it.");
+      .WithHint("fleet.md says for each state how to decide such a payment.");
 }
 
 FleetOptions& BindFleetCommand(CLI::App& command, Status (*run)(const FleetOptions&)) {
@@ -368,8 +366,7 @@ void RegisterFleetCommand(CLI::App& app) {
                      "As --commit, and roll back all others. No coordinator may be connected");
   reconcile
       .add_option("--maximum-age-seconds", options.maximum_age_seconds,
-                  "A payment with an older prepare is only reported; default: the shortest outcome "
-                  "retention")
+                  "Only report a payment with an older prepare; default: no limit")
       ->check(CLI::Range(0, 1'000'000'000));
   reconcile.add_option("--coordinator-role", options.reconciliation.coordinator_roles,
                        "Every role that coordinators use, in any group");

@@ -10,13 +10,12 @@
 
 #include "cli/client_environment.h"
 #include "cli/fleet_groups.h"
+#include "cli/fleet_sync_point.h"
 #include "cli/snapshot_keepalive.h"
 #include "client/connection.h"
 #include "server/change_stream/snapshot_service.h"
 #include "server/node_directory.h"
-#include "sql/executor/index_builds/table_verification.h"
 #include "transaction/engine_reads.h"
-#include "transaction/two_phase/outcome_expiry.h"
 #include "transaction/two_phase/two_phase_rows.h"
 
 namespace tallydb::cli {
@@ -106,23 +105,28 @@ bool HasRepeatedAndDistinctGids(const std::vector<PaymentBranch>& branches) {
   return has_repeated_gid && gids.size() > 1;
 }
 
-// An outcome of a payment with a prepare that `is_too_old` can have expired.
+// True if each prepared branch has a decided one whose owner is its own, or is trusted.
+bool IsDecidedByCoordinator(const std::vector<PaymentBranch>& branches,
+                            const ReconciliationOptions& options) {
+  return std::ranges::all_of(branches, [&](const PaymentBranch& branch) {
+    return branch.decision || std::ranges::any_of(branches, [&](const PaymentBranch& other) {
+             return other.decision &&
+                    (other.owner == branch.owner || HasTrustedOwner(other, options));
+           });
+  });
+}
+
 PaymentState ClassifyPayment(const std::vector<PaymentBranch>& branches,
-                             absl::FunctionRef<bool(const PaymentBranch&)> is_too_old,
                              const ReconciliationOptions& options) {
   if (HasOppositeDecisions(branches)) return PaymentState::kOppositeDecisions;
   for (const PaymentBranch& branch : branches) {
-    if (!branch.decision && is_too_old(branch)) return PaymentState::kTooOld;
+    if (!branch.decision && options.maximum_age &&
+        GetSystemWallTime() - branch.time > *options.maximum_age)
+      return PaymentState::kTooOld;
   }
   if (HasDecision(branches, Decision::kRollback)) return PaymentState::kPartlyRolledBack;
   if (!HasDecision(branches, Decision::kCommit)) return PaymentState::kUndecided;
-  for (const PaymentBranch& branch : branches) {
-    const auto proves_commit = [&](const PaymentBranch& other) {
-      return other.decision && (other.owner == branch.owner || HasTrustedOwner(other, options));
-    };
-    if (!branch.decision && std::ranges::none_of(branches, proves_commit))
-      return PaymentState::kCommittedByOtherRole;
-  }
+  if (!IsDecidedByCoordinator(branches, options)) return PaymentState::kCommittedByOtherRole;
   return HasRepeatedAndDistinctGids(branches) ? PaymentState::kCommittedWithOtherGid
                                               : PaymentState::kPartlyCommitted;
 }
@@ -201,7 +205,7 @@ Result<Payments> FindUnsettledPayments(const Snapshots& snapshots,
           ASSIGN_OR_RETURN(const PrepareRecord record, DecodePrepareRecord(value));
           payments[GetPaymentId(record.info.gid, options)].push_back(
               {index, record.info.gid, std::nullopt, record.info.prepared_at, record.info.owner,
-               /*is_role_rollback=*/false, record.format});
+               /*is_role_rollback=*/false, record.info.transaction_id});
           return MakeOkStatus();
         }));
   }
@@ -233,13 +237,19 @@ std::optional<Decision> ChooseDecision(PaymentState state, const ReconciliationO
                                                        : std::nullopt;
 }
 
-// Estimates for how long a prepare's group has had no primary. Each snapshot time is a stored time
-// plus the uptime since then, and lags behind `now` by its group's downtime and clock error. A lag
-// that both have is the interval that a restore has skipped, in which no outcome ages.
-WallTime::duration EstimateDowntime(WallTime prepare_snapshot_time, WallTime deletion_snapshot_time,
-                                    WallTime now) {
-  return std::min(std::chrono::abs(now - prepare_snapshot_time),
-                  std::chrono::abs(deletion_snapshot_time - prepare_snapshot_time));
+// `branches` have no commit. With `has_one_gid`, no group can have two branches of the payment.
+bool CanHaveExpiredCommit(const std::vector<PaymentBranch>& branches, bool has_one_gid,
+                          const std::vector<GroupSyncPoints>& sync_points) {
+  for (size_t index = 0; index < sync_points.size(); ++index) {
+    const auto excludes_commit = [&](const PaymentBranch& branch) {
+      if (branch.decision) return false;
+      return (has_one_gid && branch.group_index == index) ||
+             sync_points[index].HasCommitsSincePrepare(sync_points[branch.group_index],
+                                                       branch.transaction_id);
+    };
+    if (std::ranges::none_of(branches, excludes_commit)) return true;
+  }
+  return false;
 }
 
 Status ApplyDecisions(const GroupSpec& group, size_t group_index, const std::string& sql_address,
@@ -270,9 +280,13 @@ Status ApplyDecisions(const GroupSpec& group, size_t group_index, const std::str
 Result<std::vector<PaymentReport>> ReconcileFleet(const Topology& topology,
                                                   const ReconciliationOptions& options) {
   ASSIGN_OR_RETURN(const auto primaries, ConnectToPrimaries(topology, options.timeout));
+  CreateFleetSyncPoint(topology, primaries, options.timeout);
   Snapshots snapshots(primaries.size());
+  std::vector<GroupSyncPoints> sync_points(primaries.size());
   RETURN_IF_ERROR(RunForEachGroup(topology, [&](size_t index) -> Status {
     ASSIGN_OR_RETURN(snapshots[index], OpenCurrentSnapshot(*primaries[index], options.timeout));
+    const GroupFormat format{primaries[index]->report.group_format};
+    ASSIGN_OR_RETURN(sync_points[index], GroupSyncPoints::Read(*snapshots[index], format));
     return MakeOkStatus();
   }));
   // The merge can take hours, during which it reads no page of a group with few outcomes.
@@ -280,89 +294,17 @@ Result<std::vector<PaymentReport>> ReconcileFleet(const Topology& topology,
   for (const auto& snapshot : snapshots)
     keepalive_threads.push_back(StartSnapshotKeepalive(snapshot, std::chrono::minutes(1)));
   ASSIGN_OR_RETURN(Payments payments, FindUnsettledPayments(snapshots, options));
-  Duration retention = Duration::max();
-  for (const auto& primary : primaries) {
-    retention = std::min<Duration>(retention,
-                                   std::chrono::seconds(primary->report.outcome_retention_seconds));
-  }
-  // Before this time, only options.maximum_age can show that no commit has expired.
-  WallTime record_start_time;
-  WallTime expiry_bound = GetSystemWallTime() - std::chrono::floor<WallTime::duration>(
-                                                    options.maximum_age.value_or(retention));
-  std::vector<UptimeAges> uptime_ages(snapshots.size());
-  GroupUptime expiry_age = GroupUptime::max();
-  WallTime deletion_bound;
-  // The time of each group's newest deleted outcome plus its age, which no later clock step
-  // affects.
-  std::vector<WallTime> deletion_snapshot_times;
-  // The same by group index. Omits an outcome of release 0.1.0, which precedes the uptime's start.
-  std::vector<std::optional<WallTime>> minimum_snapshot_times(snapshots.size());
-  for (size_t index = 0; index < snapshots.size(); ++index) {
-    ASSIGN_OR_RETURN(OutcomeExpiryRecord record, ReadOutcomeExpiryRecord(*snapshots[index]));
-    const auto format = std::max(static_cast<GroupFormat>(primaries[index]->report.group_format),
-                                 GroupFormat::kVersion1);
-    ASSIGN_OR_RETURN(const sql::Catalog catalog,
-                     sql::ReadSnapshotCatalog(*snapshots[index], format));
-    const bool has_version1_origin = catalog.GetDatabase().has_version1_origin;
-    // Release 0.1.0 deleted outcomes without storing anything. A later deletion covers those.
-    if (has_version1_origin &&
-        std::max(record.start_time, record.decision_time_bound) == WallTime())
-      record.start_time = WallTime::max();
-    deletion_bound = std::max(deletion_bound, record.decision_time_bound);
-    record_start_time = std::max(record_start_time, record.start_time);
-    ASSIGN_OR_RETURN(uptime_ages[index], ReadUptimeAges(*snapshots[index]));
-    const GroupUptime deleted_age = uptime_ages[index].minimum_deleted_outcome_age;
-    expiry_age = std::min(expiry_age, deleted_age);
-    if (deleted_age == GroupUptime::max()) continue;
-    deletion_snapshot_times.push_back(record.decision_time_bound + deleted_age);
-    const std::chrono::seconds group_retention(primaries[index]->report.outcome_retention_seconds);
-    if (!has_version1_origin || record.decision_uptime_bound > ComputeClockMargin(group_retention))
-      minimum_snapshot_times[index] = deletion_snapshot_times.back();
-  }
-  expiry_bound = std::max(expiry_bound, deletion_bound);
-  const auto get_prepare_age = [&](const PaymentBranch& branch) {
-    const auto& ages = uptime_ages[branch.group_index].prepare_ages;
-    const auto age = ages.find(branch.time);
-    return age == ages.end() ? std::nullopt : std::optional(age->second);
-  };
-  // A clock step invalidates the first comparison, and an outage of the branch's group the second.
-  const auto is_too_old = [&](const PaymentBranch& branch) {
-    return branch.time < expiry_bound || get_prepare_age(branch) > expiry_age;
-  };
-  const auto precedes_expiry_records = [&](const PaymentBranch& branch) {
-    return branch.prepare_format == GroupFormat::kVersion1 || branch.time < record_start_time;
-  };
-  // Invariant: an undecided payment is rolled back only if no deleted outcome can be newer than its
-  // prepares. A deleted outcome is older than `retention` under any clock, so a prepare must be
-  // younger than half of that. The other half is the tolerance for an underestimated downtime.
-  const GroupUptime maximum_undecided_age =  // expiry_age is less after an increase of `retention`.
-      std::min(std::chrono::floor<GroupUptime>(retention / 2), expiry_age);
-  const WallTime now = GetSystemWallTime();
-  const auto can_precede_deleted_outcome = [&](const PaymentBranch& branch) {
-    const bool has_recorded_deletion = deletion_bound != WallTime();
-    if (!has_recorded_deletion && record_start_time == WallTime()) return false;
-    // The age of such a prepare counts only from the finalization.
-    if (has_recorded_deletion && branch.prepare_format < GroupFormat::kVersion3) return true;
-    const GroupUptime age = get_prepare_age(branch).value_or(GroupUptime());
-    if (branch.time + age > now + ComputeClockMargin(retention)) return true;
-    for (const WallTime snapshot_time : deletion_snapshot_times) {
-      const auto downtime = EstimateDowntime(branch.time + age, snapshot_time, now);
-      if (age + downtime > maximum_undecided_age) return true;
-    }
-    const std::optional<WallTime>& minimum_time = minimum_snapshot_times[branch.group_index];
-    return minimum_time && *minimum_time - age < deletion_bound;
-  };
   std::vector<PaymentReport> reports;
   for (auto& [id, branches] : payments) {
     EraseForeignOutcomes(branches, options);
     if (!HasDecision(branches, std::nullopt) && !HasOppositeDecisions(branches)) continue;
-    PaymentState state = ClassifyPayment(branches, is_too_old, options);
-    if (state == PaymentState::kUndecided &&
-        (std::ranges::any_of(branches, can_precede_deleted_outcome) ||
-         (!options.maximum_age && std::ranges::any_of(branches, precedes_expiry_records)))) {
-      state = PaymentState::kTooOld;
-    }
+    PaymentState state = ClassifyPayment(branches, options);
     const bool has_xa_ids = !options.has_only_plain_gids && IsXaId(id);
+    const bool lacks_decision =
+        state == PaymentState::kUndecided ||
+        (state == PaymentState::kPartlyRolledBack && !IsDecidedByCoordinator(branches, options));
+    if (lacks_decision && CanHaveExpiredCommit(branches, /*has_one_gid=*/!has_xa_ids, sync_points))
+      state = PaymentState::kTooOld;
     if (!options.matches_xa_ids && has_xa_ids && !HasDecision(branches, Decision::kCommit)) {
       ASSIGN_OR_RETURN(const bool has_commit, HasCommittedXaBranch(snapshots, id));
       if (has_commit) state = PaymentState::kCommittedWithOtherGid;

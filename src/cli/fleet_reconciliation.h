@@ -4,7 +4,6 @@
 #include <string>
 #include <vector>
 
-#include "base/group_format.h"
 #include "cli/topology.h"
 #include "transaction/types.h"
 
@@ -18,8 +17,8 @@ struct ReconciliationOptions {
   bool checks_only_open_payments = false;
   bool commits_branches = false;
   bool rolls_back_branches = false;
-  // An outcome of a payment with an older prepare can have expired, so it is only reported. The
-  // default is the shortest outcome retention.
+  // The operator's filter: a payment with an older prepare is only reported. No decision depends
+  // on it for its safety.
   std::optional<Duration> maximum_age;
   // If not empty, every role with which a coordinator prepares a branch.
   std::vector<std::string> coordinator_roles;
@@ -33,7 +32,7 @@ struct PaymentBranch {
   WallTime time;                     // Of the decision, or else of the prepare.
   std::string owner;                 // Empty if the outcome belongs to every role.
   bool is_role_rollback = false;     // Of an unknown gid; it binds only the role that sent it.
-  GroupFormat prepare_format = kLatestGroupFormat;
+  uint64_t transaction_id = 0;       // Of the prepare. Zero after the decision.
 };
 
 enum class PaymentState : uint8_t {

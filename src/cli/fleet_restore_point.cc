@@ -1,6 +1,7 @@
 #include "cli/fleet_restore_point.h"
 
 #include "cli/fleet_groups.h"
+#include "cli/fleet_sync_point.h"
 #include "server/node_directory.h"
 
 namespace tallydb::cli {
@@ -31,6 +32,7 @@ Result<std::vector<uint64_t>> CreateFleetRestorePoint(const Topology& topology,
   Status status = run_step(RestorePointStep::kMark);
   if (status.IsOk()) status = run_step(RestorePointStep::kValidate);
   if (!status.IsOk()) return std::move(status).WithHint("Repeat the command with another name.");
+  CreateFleetSyncPoint(topology, primaries, timeout);
   return point_indexes;
 }
 

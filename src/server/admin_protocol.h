@@ -13,6 +13,7 @@
 #include "base/coding.h"
 #include "base/status.h"
 #include "server/node_report.h"
+#include "transaction/two_phase/sync_points.h"
 
 namespace tallydb {
 
@@ -99,6 +100,12 @@ struct RestorePointRequest {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RestorePointRequest, step, name, attempt_id,
                                                 hold_ms, point_index)
 
+struct SyncPointRequest {
+  SyncPointStep step = SyncPointStep::kStart;
+  uint64_t point_id = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SyncPointRequest, step, point_id)
+
 struct PasswordRequest {
   std::string role;
   std::string password_verifier;
@@ -131,6 +138,7 @@ inline constexpr AdminMethod<MemberRequest, EmptyMessage> kFinalizeUpgradeMethod
 inline constexpr AdminMethod<BackupRequest, EmptyMessage> kRegisterBackupMethod{"register_backup"};
 inline constexpr AdminMethod<RestorePointRequest, IndexMessage> kRestorePointMethod{
     "restore_point"};
+inline constexpr AdminMethod<SyncPointRequest, EmptyMessage> kSyncPointMethod{"sync_point"};
 inline constexpr AdminMethod<EmptyMessage, IndexMessage> kLogComparisonPointMethod{
     "log_comparison_point"};
 // kObjectNotInPrerequisiteState until the node has applied the comparison point.

@@ -164,6 +164,14 @@ AdminService::AdminService(Transport& transport, const NodeComponents& node,
                               RunRestorePointStep(node_.transaction_manager, request));
              return IndexMessage{ToInteger(index)};
            });
+  Register(kSyncPointMethod, *restore_point_executor_,
+           [this](const SyncPointRequest& request) -> Result<EmptyMessage> {
+             const auto primary = node_.transaction_manager.GetPrimaryState();
+             if (!primary)
+               return MakeError(StatusCode::kConnectionFailure, "this node is not the primary");
+             RETURN_IF_ERROR(LogSyncPointStep(*primary, request.point_id, request.step));
+             return EmptyMessage{};
+           });
   Register(kDescribeRepositoryMethod, *backup_executor_,
            [this](const BackupRequest& request) { return DescribeRepository(node_, request); });
   Register(kRegisterBackupMethod, *backup_executor_,

@@ -21,17 +21,11 @@ constexpr std::string_view kReaderMethods[] = {
     kExportCheckpointMethod,        kReadFileMethod,
     backup::kReadEntriesMethod,     kSnapshotMethod};
 
-constexpr std::string_view kAuditedMethods[] = {kPromoteMethod.name,
-                                                kSetMemberMethod.name,
-                                                kRemoveMemberMethod.name,
-                                                kFinalizeUpgradeMethod.name,
-                                                kRegisterBackupMethod.name,
-                                                kRestorePointMethod.name,
-                                                kLogComparisonPointMethod.name,
-                                                kReloadMethod.name,
-                                                kResetPasswordMethod.name,
-                                                kGetGroupSettingsMethod.name,
-                                                kExportCheckpointMethod};
+constexpr std::string_view kAuditedMethods[] = {
+    kPromoteMethod.name,         kSetMemberMethod.name,          kRemoveMemberMethod.name,
+    kFinalizeUpgradeMethod.name, kRegisterBackupMethod.name,     kRestorePointMethod.name,
+    kSyncPointMethod.name,       kLogComparisonPointMethod.name, kReloadMethod.name,
+    kResetPasswordMethod.name,   kGetGroupSettingsMethod.name,   kExportCheckpointMethod};
 
 // A stream polls the log, so its reads have one record per interval.
 bool IsLogReadRecordDue(const std::string& reader_name) {

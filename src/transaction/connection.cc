@@ -156,17 +156,10 @@ void TransactionConnection::ReleaseSessionAdvisoryLocks() {
 }
 
 Result<uint64_t> TransactionConnection::GenerateUniqueId() {
-  constexpr int kCounterBitCount = 42;
   constexpr uint64_t kBlockSize = 16;
   RETURN_IF_ERROR(CheckWritable());
   if (next_unique_id_ == unique_id_end_) {
-    const uint64_t count = primary_->unique_id_count.fetch_add(kBlockSize);
-    const uint64_t epoch = ToInteger(primary_->epoch);
-    if (count >> kCounterBitCount != 0 || epoch >> (63 - kCounterBitCount) != 0) {
-      return MakeError(StatusCode::kProgramLimitExceeded,
-                       "row identifiers are exhausted: epoch={}, count={}", epoch, count);
-    }
-    next_unique_id_ = epoch << kCounterBitCount | count;
+    ASSIGN_OR_RETURN(next_unique_id_, primary_->AllocateUniqueIds(kBlockSize));
     unique_id_end_ = next_unique_id_ + kBlockSize;
   }
   return next_unique_id_++;

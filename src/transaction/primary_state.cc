@@ -181,6 +181,17 @@ Status PrimaryState::WaitForPublication(LogIndex index) {
   });
 }
 
+Result<uint64_t> PrimaryState::AllocateUniqueIds(uint64_t count) {
+  constexpr int kCounterBitCount = 42;
+  const uint64_t counter = unique_id_count.fetch_add(count);
+  if ((counter + count) >> kCounterBitCount != 0 ||
+      ToInteger(epoch) >> (63 - kCounterBitCount) != 0) {
+    return MakeError(StatusCode::kProgramLimitExceeded,
+                     "row identifiers are exhausted: epoch={}, count={}", epoch, counter);
+  }
+  return ToInteger(epoch) << kCounterBitCount | counter;
+}
+
 Status PrimaryState::ConfirmEpoch() {
   return AwaitCallback(
       [&](StatusCallback callback) { commit_service.ConfirmEpoch(epoch, std::move(callback)); });

@@ -30,7 +30,6 @@ struct PreparedTransaction {
   std::unique_ptr<LockOwner> owner;
   std::optional<uint64_t> assigned_id;  // By AssignTransactionId.
   bool is_restored = false;             // Its reserved rows can be absent from the row cache.
-  std::optional<MonotonicTime> monotonic_prepare_time;  // Unless it is restored.
 };
 
 // The open external transactions and their slots. Thread-safe.
@@ -75,6 +74,9 @@ struct PrimaryState {
   Status ConfirmEpoch();
   // Returns the newest published state, or an error after the step-down.
   Result<std::shared_ptr<const ReadView>> GetReadView() const;
+
+  // Returns the first of `count` positive 63-bit ids that exceed all earlier ones of this group.
+  Result<uint64_t> AllocateUniqueIds(uint64_t count);
 
   // Returns the last entry that any view can include. A view precedes the report to `publications`.
   LogIndex GetVisibleIndex() const {

@@ -347,18 +347,70 @@ def test_each_rule_leaves_the_payments_of_the_other_rule_prepared(tmp_path):
         assert fleet.reconcile("--match", "gid", "--after-restore") == (1, {gids["merchants"]: refusal})
 
 
-def test_maximum_age_does_not_override_a_deleted_outcome(tmp_path):
+def wait_for_outcome_expiry(fleet, name):
+    with fleet.connect(name) as connection:
+        wait_until(lambda: query_value(connection, "SELECT count(*) FROM tallydb_gid_outcomes") == 0,
+                   "the outcomes expire")
+
+
+@pytest.mark.parametrize("matching_rule, command", [
+    ("gid", ["reconcile", "--match", "gid"]), ("xa", ["restore-point", "--name", "a", "--hold-ms", 5000])])
+def test_sync_point_permits_only_the_rollback_of_later_prepares(tmp_path, matching_rule, command):
+    def make_gid(payment, name="merchants"):
+        return make_xa_gid(payment, name) if matching_rule == "xa" else payment
+
     with Fleet(tmp_path / "live", ["a"], outcome_retention_seconds=1) as fleet:
         fleet.create()
+        # This point precedes the commit, so it must expire before it.
+        assert fleet.reconcile("--match", "gid") == (0, {})
+        for name in GROUP_NAMES:
+            fleet.execute(name, make_prepare(make_gid("expired", name)))
+        fleet.execute("wallets", f"COMMIT PREPARED '{make_gid('expired', 'wallets')}'")
+        wait_for_outcome_expiry(fleet, "wallets")
+        fleet.stop()
+        fleet.topology_path.write_text(fleet.topology_path.read_text().replace(
+            "outcome_retention_seconds = 1", "outcome_retention_seconds = 3600"))
+        fleet.start("a")
+        fleet.execute("merchants", "CREATE TABLE events (id int)")
+        with fleet.connect("merchants") as coordinator:
+            coordinator.execute("INSERT INTO events VALUES (1)")  # Reserves ids before the point.
+            fleet.run(*command)
+            coordinator.execute(make_prepare(make_gid("later")))
+        for name in GROUP_NAMES:
+            fleet.crash_primary(name)
+        arguments = ["--match", matching_rule, "--after-restore", "--maximum-age-seconds", 10**6]
+        assert fleet.reconcile(*arguments) == (
+            1, {make_gid("expired"): ("too old", "none"), make_gid("later"): ("undecided", "rolled back")})
+
+
+def test_expired_start_of_a_sync_point_permits_no_rollback(tmp_path):
+    with Fleet(tmp_path / "live", ["a"]) as fleet:
+        fleet.topology_path.write_text(fleet.topology_path.read_text().replace(
+            "settings = {", "settings = { outcome_retention_seconds = 1,", 1))
+        fleet.create()
+        assert fleet.reconcile("--match", "gid") == (0, {})
         for name in GROUP_NAMES:
             fleet.execute(name, make_prepare("p"))
         fleet.execute("wallets", "COMMIT PREPARED 'p'")
-        with fleet.connect("wallets") as connection:
-            wait_until(lambda: query_value(connection, "SELECT count(*) FROM tallydb_gid_outcomes") == 0,
-                       "the outcome expires")
-        fleet.execute("merchants", make_prepare("q"))
-        assert fleet.reconcile("--match", "gid", "--after-restore", "--maximum-age-seconds", 10**6) == (
-            1, {"p": ("too old", "none"), "q": ("undecided", "rolled back")})
+        wait_for_outcome_expiry(fleet, "wallets")
+        assert fleet.reconcile("--match", "gid", "--after-restore") == (1, {"p": ("too old", "none")})
+
+
+def test_branches_that_exclude_an_expired_commit_need_no_sync_point(tmp_path):
+    with Fleet(tmp_path / "live", ["a"]) as fleet:
+        fleet.topology_path.write_text(fleet.topology_path.read_text().replace(
+            "settings = {", "settings = { outcome_retention_seconds = 1,", 1))
+        fleet.create()
+        for name, gid in itertools.product(GROUP_NAMES, ["earlier", "open", "committed", "aborted"]):
+            fleet.execute(name, make_prepare(gid))
+        for name in GROUP_NAMES:
+            fleet.execute(name, "COMMIT PREPARED 'earlier'")
+        fleet.execute("merchants", "COMMIT PREPARED 'committed'")
+        fleet.execute("merchants", "ROLLBACK PREPARED 'aborted'")
+        wait_for_outcome_expiry(fleet, "wallets")
+        assert fleet.reconcile("--match", "gid", "--after-restore") == (0, {
+            "open": ("undecided", "rolled back"), "committed": ("partly committed", "committed"),
+            "aborted": ("partly rolled back", "rolled back")})
 
 
 def test_fleet_commands_refuse_a_node_of_another_group(tmp_path):

@@ -5,7 +5,6 @@
 
 #include <atomic>
 #include <chrono>
-#include <map>
 #include <optional>
 #include <string>
 
@@ -33,28 +32,9 @@ class GroupUptimeClock {
   std::atomic<MonotonicTime> start_time_ = kNoDeadline;
 };
 
-// Returns the tolerated difference between the wall clocks of two groups.
-GroupUptime ComputeClockMargin(Duration retention);
-
-// What a group has stored about its deletions of gid outcomes. All times include a margin for the
-// clocks of other groups.
-struct OutcomeExpiryRecord {
-  // Deletions before this time are unknown, because they precede format version 3.
-  WallTime start_time;
-  // No later deletion has removed the outcome of a decision after this time.
-  WallTime decision_time_bound;
-  GroupUptime decision_uptime_bound{};  // The same bound as an uptime. Zero before any deletion.
-};
-
-Result<OutcomeExpiryRecord> ReadOutcomeExpiryRecord(const EngineSnapshot& snapshot);
-
-// Ages that depend on no wall clock. They omit the time for which the group had no primary.
-struct UptimeAges {
-  GroupUptime minimum_deleted_outcome_age = GroupUptime::max();  // Less the margin.
-  std::map<WallTime, GroupUptime> prepare_ages;  // By prepared_at. Lacks the newest prepares.
-};
-
-Result<UptimeAges> ReadUptimeAges(const EngineSnapshot& snapshot);
+// True if the group has never deleted the outcome of a COMMIT PREPARED. The result ignores the
+// deletions of release 0.1.0, which left no trace.
+Result<bool> HasEveryCommitOutcome(const EngineSnapshot& snapshot);
 
 // Stores the uptime and deletes expired outcomes, in small steps. Not thread-safe.
 class OutcomeExpiry {
@@ -67,7 +47,6 @@ class OutcomeExpiry {
  private:
   Duration GetSweepInterval() const;
   Duration GetStoreInterval() const;
-  WallTime AddClockMargin(WallTime time) const;
   Status RunPrimaryStep(PrimaryState& primary);
   Status DeleteExpiredOutcomes(PrimaryState& primary);
 
@@ -75,7 +54,8 @@ class OutcomeExpiry {
   const Duration retention_;
   MonotonicTime store_time_ = clock_.GetMonotonicTime() + GetStoreInterval();
   MonotonicTime sweep_time_ = clock_.GetMonotonicTime() + GetSweepInterval();
-  // A sweep applies one uptime in one epoch, so that a range expires before the outcomes in it.
+  // A sweep applies one uptime in one epoch, so that a sync point expires before the later
+  // outcomes, and a range of transaction ids before the outcomes in it.
   GroupUptime sweep_uptime_{};
   Epoch sweep_epoch_{};
   std::string next_key_;  // Empty between sweeps.

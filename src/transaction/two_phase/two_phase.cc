@@ -116,21 +116,11 @@ Result<LogIndex> SequencePrepare(TransactionConnection& connection, StatementWai
 }
 
 void AppendOutcome(const TransactionConnection& connection, std::string_view key, Decision decision,
-                   WallTime decided_at, std::string_view owner, std::string& mutation_list) {
-  AppendMutation(mutation_list, {MutationType::kPut, key,
-                                 EncodeOutcomeValue(decision, decided_at,
-                                                    connection.GetPrimary().ReadUptime(), owner)});
-}
-
-// `fleet reconcile` requires that a commit is not older than the prepare of any of its branches, so
-// the result ignores a backward step of `clock` since the prepare.
-WallTime ComputeDecisionTime(const PreparedTransaction& transaction, const Clock& clock) {
-  WallTime minimum_time = transaction.record.info.prepared_at;
-  if (transaction.monotonic_prepare_time) {
-    minimum_time += std::chrono::floor<WallTime::duration>(clock.GetMonotonicTime() -
-                                                           *transaction.monotonic_prepare_time);
-  }
-  return std::max(minimum_time, clock.GetWallTime());
+                   std::string_view owner, std::string& mutation_list) {
+  AppendMutation(mutation_list,
+                 {MutationType::kPut, key,
+                  EncodeOutcomeValue(decision, connection.GetNode().clock.GetWallTime(),
+                                     connection.GetPrimary().ReadUptime(), owner)});
 }
 
 Result<LogIndex> SequenceDecision(TransactionConnection& connection,
@@ -148,8 +138,7 @@ Result<LogIndex> SequenceDecision(TransactionConnection& connection,
                    {MutationType::kDelete, MakeLockRowKey(transaction.slot, row_index)});
   }
   AppendOutcome(connection, MakeKey(kOutcomeKeyspace, request.gid), request.decision,
-                ComputeDecisionTime(transaction, connection.GetNode().clock), record.info.owner,
-                mutation_list);
+                record.info.owner, mutation_list);
   const auto sequence = [&] {
     return primary.Sequence(
         {is_commit ? RecordType::kCommitPrepared : RecordType::kRollbackPrepared, request.gid,
@@ -253,8 +242,8 @@ Result<Result<DecisionResult>> TryDecide(TransactionConnection& connection, Stat
         request.is_administrator || connection.GetGroupFormat() < GroupFormat::kVersion2;
     const std::string key = is_for_every_role ? MakeKey(kOutcomeKeyspace, request.gid)
                                               : MakeRoleOutcomeKey(request.gid, request.user);
-    AppendOutcome(connection, key, request.decision, connection.GetNode().clock.GetWallTime(),
-                  is_for_every_role ? "" : request.user, mutation_list);
+    AppendOutcome(connection, key, request.decision, is_for_every_role ? "" : request.user,
+                  mutation_list);
     ASSIGN_OR_RETURN(const LogIndex index,
                      primary.Sequence({RecordType::kRollbackPrepared, request.gid, mutation_list}));
     connection.RecordOwnEntry(index);
@@ -313,11 +302,11 @@ Status PrepareTransaction(TransactionConnection& connection, const PrepareReques
   }
 
   auto transaction = std::make_unique<PreparedTransaction>();
-  ASSIGN_OR_RETURN(const uint64_t transaction_id, connection.GenerateUniqueId());
+  // Not from the connection's block of ids, which can precede a sync point.
+  ASSIGN_OR_RETURN(const uint64_t transaction_id, primary.AllocateUniqueIds(1));
   transaction->record.info = {std::string(gid), std::string(request.owner),
                               std::string(request.database),
                               connection.GetNode().clock.GetWallTime(), transaction_id};
-  transaction->monotonic_prepare_time = connection.GetNode().clock.GetMonotonicTime();
   ASSIGN_OR_RETURN(transaction->slot,
                    primary.prepared.AllocateSlot(
                        connection.GetNode().options.maximum_prepared_transaction_count));

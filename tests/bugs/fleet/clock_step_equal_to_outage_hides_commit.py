@@ -1,4 +1,4 @@
-# flags: open race long
+# flags: long
 """A group that has never deleted an outcome prepares while its clock is ahead by more than the retention, and is then
 down for the same duration. `--after-restore` rolls back its branch of an expired commit.
 

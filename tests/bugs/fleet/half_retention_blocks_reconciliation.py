@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """An undecided payment is older than half of the outcome retention, but younger than the retention and than every deleted
 outcome. `--after-restore` reports it as too old, without any outage or clock error. Release 0.2.0 rolls it back.
 

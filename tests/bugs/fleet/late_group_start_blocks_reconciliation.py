@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """The groups of a restored fleet start at different times. `fleet reconcile --after-restore --maximum-age-seconds` reports a
 payment as too old and leaves its branch prepared, although wallets has its commit and has deleted only an older outcome.
 

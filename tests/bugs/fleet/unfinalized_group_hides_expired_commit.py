@@ -1,4 +1,4 @@
-# flags: open race long 0.2.0
+# flags: long 0.2.0
 """No group is finalized, and merchants prepares while the clock is ahead. wallets commits with a correct clock, and
 deletes the outcome. `--after-restore` rolls back the branch of merchants, without any outage.
 
