@@ -2,31 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
-
 #include "base/audit_log.h"
 #include "server/node_directory.h"
 
 namespace tallydb {
-namespace {
-
-constexpr std::string_view kReloadableSettingNames[] = {"tls_mode",
-                                                        "tls_certificate_file",
-                                                        "tls_key_file",
-                                                        "tls_groups",
-                                                        "authentication_timeout_seconds",
-                                                        "max_connections",
-                                                        "lock_timeout",
-                                                        "statement_timeout",
-                                                        "idle_in_transaction_session_timeout",
-                                                        "idle_session_timeout",
-                                                        "log_min_duration_statement",
-                                                        "log_level",
-                                                        "audit_log",
-                                                        "preferred_primaries",
-                                                        "revoked_readers"};
-
-}  // namespace
 
 ConfigReloader::ConfigReloader(std::string data_directory, const NodeConfig& initial_config,
                                ApplyFunction apply)
@@ -59,9 +38,7 @@ Result<std::vector<std::string>> ConfigReloader::Reload() {
 
 std::vector<std::string> ConfigReloader::ListPendingSettings() const {
   std::vector<std::string> names = ListChangedSettings(initial_config_, *GetConfig());
-  std::erase_if(names, [](const std::string& name) {
-    return std::ranges::count(kReloadableSettingNames, name) > 0;
-  });
+  std::erase_if(names, IsReloadableSetting);
   return names;
 }
 

@@ -15,96 +15,27 @@
 namespace tallydb {
 namespace {
 
-constexpr int64_t kLargeLimit = 1'000'000'000;
-
-struct IntegerField {
-  int64_t NodeConfig::*member;
-  int64_t minimum;
-  int64_t maximum = kLargeLimit;
-  bool allows_zero = false;
-};
-struct BooleanField {
-  bool NodeConfig::*member;
-};
-struct TextField {
-  std::string NodeConfig::*member;
-  std::vector<std::string> choices;  // Empty allows any text.
-};
-struct AddressField {
-  std::string NodeConfig::*member;
-  bool allows_empty = false;
-};
-struct AddressListField {
-  std::vector<std::string> NodeConfig::*member;
-};
-
-struct Setting {
-  std::string_view name;
-  std::variant<IntegerField, BooleanField, TextField, AddressField, AddressListField> field;
-};
-
-const std::vector<Setting>& GetSettings() {
-// NOLINTNEXTLINE(bugprone-macro-parentheses)
-#define SETTING(name, Field, ...)                   \
-  Setting {                                         \
-    #name, Field { &NodeConfig::name, __VA_ARGS__ } \
-  }
-  static const std::vector<Setting> settings = {
-      SETTING(sql_address, AddressField),
-      SETTING(peer_address, AddressField),
+// The fields of the result point into `settings`.
+SettingDeclarations DeclareNodeSettings(NodeConfig& settings) {
+  SettingDeclarations declarations = {
       SETTING(http_address, AddressField, /*allows_empty=*/true),
       SETTING(sql_listen_address, AddressField, /*allows_empty=*/true),
       SETTING(peer_listen_address, AddressField, /*allows_empty=*/true),
-      SETTING(join_addresses, AddressListField),
-      SETTING(is_voter, BooleanField),
-      SETTING(preferred_primaries, AddressListField),
-      SETTING(revoked_readers, TextField),
-      SETTING(tls_mode, TextField, {"auto", "required", "optional", "off"}),
-      SETTING(tls_certificate_file, TextField),
-      SETTING(tls_key_file, TextField),
-      SETTING(tls_groups, TextField),
-      SETTING(authentication_timeout_seconds, IntegerField, 1, 600),
-      SETTING(client_timeout_seconds, IntegerField, 1, 86'400),
-      SETTING(max_connections, IntegerField, 1, 1'000'000),
-      SETTING(max_pending_logins, IntegerField, 1, 1'000'000),
-      SETTING(max_message_size_mb, IntegerField, 1, 1024),
-      SETTING(memory_budget_mb, IntegerField, 32, kLargeLimit, /*allows_zero=*/true),
-      SETTING(sql_thread_count, IntegerField, 0, 1024),
-      SETTING(busy_poll_us, IntegerField, 0, 10'000),
-      SETTING(lock_holder_priority_us, IntegerField, 0, 100'000),
-      SETTING(early_lock_release, BooleanField),
+      RELOADABLE_SETTING(preferred_primaries, AddressListField),
+      RELOADABLE_SETTING(revoked_readers, TextField),
+      SETTING(memory_budget_mb, IntegerField, 32, kLargestSettingValue, /*allows_zero=*/true),
       SETTING(disk_read_thread_count, IntegerField, 1, 4096),
-      SETTING(apply_worker_count, IntegerField, 1, 256),
-      SETTING(log_segment_size_mb, IntegerField, 1, 4096),
-      SETTING(log_retention_seconds, IntegerField, 0),
-      SETTING(log_archive_directory, TextField),
-      SETTING(repository_key_file, TextField),
-      SETTING(log_archive_interval_ms, IntegerField, 10),
-      SETTING(log_retention_size_mb, IntegerField, 0),
-      SETTING(minimum_free_space_mb, IntegerField, 0),
-      SETTING(engine_sync_interval_ms, IntegerField, 1),
-      SETTING(sync_engine_prepare, BooleanField),
-      SETTING(election_timeout_ms, IntegerField, 50, 600'000),
-      SETTING(read_lease, BooleanField),
-      SETTING(disk_timeout_ms, IntegerField, 100),
-      SETTING(max_primary_delay_ms, IntegerField, 1, 600'000),
-      SETTING(max_apply_lag_ms, IntegerField, 10),
-      SETTING(seed_rate_mb_per_second, IntegerField, 1),
-      SETTING(scrub_rate_mb_per_second, IntegerField, 1),
-      SETTING(scrub_interval_seconds, IntegerField, 1),
-      SETTING(max_transaction_size_mb, IntegerField, 1, 65536),
-      SETTING(max_prepared_transactions, IntegerField, 0),
-      SETTING(outcome_retention_seconds, IntegerField, 1),
-      SETTING(lock_timeout, TextField),
-      SETTING(statement_timeout, TextField),
-      SETTING(idle_in_transaction_session_timeout, TextField),
-      SETTING(idle_session_timeout, TextField),
-      SETTING(log_min_duration_statement, TextField),
-      SETTING(audit_log, TextField, {"all", "changes", "off"}),
-      SETTING(log_level, TextField, {"debug", "info", "warning", "error"}),
+      RELOADABLE_SETTING(audit_log, TextField, {"all", "changes", "off"}),
+      RELOADABLE_SETTING(log_level, TextField, {"debug", "info", "warning", "error"}),
   };
-#undef SETTING
-  return settings;
+  for (const SettingDeclarations& part :
+       {DeclareSettings(static_cast<CommitSettings&>(settings)),
+        DeclareSettings(static_cast<TransactionSettings&>(settings)),
+        backup::DeclareSettings(settings), sql::DeclareSettings(settings),
+        pgwire::DeclareSettings(settings)}) {
+    declarations.insert(declarations.end(), part.begin(), part.end());
+  }
+  return declarations;
 }
 
 template <typename... Arguments>
@@ -119,11 +50,10 @@ std::string FormatToml(const Node& node) {
   return output.str();
 }
 
-// Each AssignField stores `text` in `config`, and returns the value as TOML.
+// Each AssignField stores `text` in `field.value`, and returns the value as TOML.
 
-Result<std::string> AssignField(const IntegerField& field, const std::string& text,
-                                NodeConfig& config) {
-  int64_t& value = config.*field.member;
+Result<std::string> AssignField(const IntegerField& field, const std::string& text) {
+  int64_t& value = *field.value;
   if (!absl::SimpleAtoi(text, &value) ||
       ((value < field.minimum || value > field.maximum) && !(value == 0 && field.allows_zero))) {
     return MakeConfigError("expected an integer from {} to {}", field.minimum, field.maximum);
@@ -131,17 +61,15 @@ Result<std::string> AssignField(const IntegerField& field, const std::string& te
   return std::to_string(value);
 }
 
-Result<std::string> AssignField(const BooleanField& field, const std::string& text,
-                                NodeConfig& config) {
-  if (!absl::SimpleAtob(text, &(config.*field.member))) {
+Result<std::string> AssignField(const BooleanField& field, const std::string& text) {
+  if (!absl::SimpleAtob(text, field.value)) {
     return MakeConfigError("expected true or false");
   }
-  return fmt::to_string(config.*field.member);
+  return fmt::to_string(*field.value);
 }
 
-Result<std::string> AssignField(const TextField& field, const std::string& text,
-                                NodeConfig& config) {
-  std::string& value = config.*field.member;
+Result<std::string> AssignField(const TextField& field, const std::string& text) {
+  std::string& value = *field.value;
   value = field.choices.empty() ? text : absl::AsciiStrToLower(text);
   if (!field.choices.empty() && std::ranges::count(field.choices, value) == 0) {
     return MakeConfigError("expected one of: {}", absl::StrJoin(field.choices, ", "));
@@ -149,23 +77,20 @@ Result<std::string> AssignField(const TextField& field, const std::string& text,
   return FormatToml(toml::value(value));
 }
 
-Result<std::string> AssignField(const AddressField& field, const std::string& text,
-                                NodeConfig& config) {
+Result<std::string> AssignField(const AddressField& field, const std::string& text) {
   if (!(text.empty() && field.allows_empty) && !HostAndPort::Parse(text).IsOk()) {
     return MakeConfigError("expected HOST:PORT");
   }
-  if (field.member == &NodeConfig::peer_address &&
+  if (!field.wildcard_error.empty() &&
       (text.starts_with("0.0.0.0:") || text.starts_with("[::]:"))) {
-    return MakeConfigError(
-        "other nodes cannot reach a wildcard; set peer_listen_address to it instead");
+    return MakeConfigError("{}", field.wildcard_error);
   }
-  config.*field.member = text;
+  *field.value = text;
   return FormatToml(toml::value(text));
 }
 
-Result<std::string> AssignField(const AddressListField& field, const std::string& text,
-                                NodeConfig& config) {
-  std::vector<std::string>& addresses = config.*field.member;
+Result<std::string> AssignField(const AddressListField& field, const std::string& text) {
+  std::vector<std::string>& addresses = *field.value;
   addresses = absl::StrSplit(text, absl::ByAnyChar(", "), absl::SkipEmpty());
   std::vector<std::string> elements;
   for (const std::string& address : addresses) {
@@ -183,10 +108,11 @@ Result<std::string> AssignSetting(std::string_view name, const std::string& text
         "increments may share a lock",
         name);
   }
-  const auto setting = std::ranges::find(GetSettings(), name, &Setting::name);
-  if (setting == GetSettings().end()) return MakeConfigError("unknown setting \"{}\"", name);
-  Result<std::string> toml_text = std::visit(
-      [&](const auto& field) { return AssignField(field, text, config); }, setting->field);
+  const SettingDeclarations declarations = DeclareNodeSettings(config);
+  const auto setting = std::ranges::find(declarations, name, &SettingDeclaration::name);
+  if (setting == declarations.end()) return MakeConfigError("unknown setting \"{}\"", name);
+  Result<std::string> toml_text =
+      std::visit([&](const auto& field) { return AssignField(field, text); }, setting->field);
   if (toml_text.IsOk()) return toml_text;
   return MakeConfigError("invalid value \"{}\" for {}: {}", text, name,
                          toml_text.GetStatus().GetMessage());
@@ -262,21 +188,32 @@ Result<std::string> UpdateConfigText(std::string_view text, const std::string& p
   return result;
 }
 
-std::vector<std::string> ListChangedSettings(const NodeConfig& left, const NodeConfig& right) {
+std::vector<std::string> ListChangedSettings(NodeConfig left, NodeConfig right) {
   std::vector<std::string> names;
-  for (const Setting& setting : GetSettings()) {
-    const auto differs = [&](const auto& field) {
-      return left.*field.member != right.*field.member;
+  const SettingDeclarations right_settings = DeclareNodeSettings(right);
+  auto right_setting = right_settings.begin();
+  for (const SettingDeclaration& setting : DeclareNodeSettings(left)) {
+    const auto differs = [&]<typename Field>(const Field& field) {
+      return *field.value != *std::get<Field>(right_setting->field).value;
     };
     if (std::visit(differs, setting.field)) names.emplace_back(setting.name);
+    ++right_setting;
   }
   return names;
 }
 
 std::vector<std::string_view> ListSettingNames() {
   std::vector<std::string_view> names;
-  for (const Setting& setting : GetSettings()) names.push_back(setting.name);
+  for (NodeConfig config; const SettingDeclaration& setting : DeclareNodeSettings(config))
+    names.push_back(setting.name);
   return names;
+}
+
+bool IsReloadableSetting(std::string_view name) {
+  NodeConfig config;
+  return std::ranges::any_of(DeclareNodeSettings(config), [&](const SettingDeclaration& setting) {
+    return setting.name == name && setting.is_reloadable;
+  });
 }
 
 }  // namespace tallydb
