@@ -275,6 +275,18 @@ Result<ViewProperties> AnalyzeViewQuery(const ParseNode& query, const SchemaCont
   return view;
 }
 
+Result<ViewProperties> AnalyzeStoredViewBindings(const Catalog& catalog, const Table& view,
+                                                 const ParseNode& query) {
+  ViewProperties properties;
+  AnalyzedStatement statement;
+  properties.bindings.has_version1_origin = catalog.GetDatabase().has_version1_origin;
+  RETURN_IF_ERROR(RunInlineIf(false, [&] {
+    return AnalyzeStoredView(catalog, view, query, statement, {}, &properties.bindings);
+  }));
+  CollectViewSources(statement, properties);
+  return properties;
+}
+
 Result<ViewProperties> AnalyzePolicyCondition(const ParseNode& expression, const Table& table,
                                               const SchemaContext& context) {
   ViewProperties properties;

@@ -59,6 +59,9 @@ Result<SchemaExpressionProperties> AnalyzeColumnConversion(const ParseNode& expr
 Result<ViewProperties> AnalyzePolicyCondition(const ParseNode& expression, const Table& table,
                                               const SchemaContext& context);
 Result<ViewProperties> AnalyzeViewQuery(const ParseNode& query, const SchemaContext& context);
+// `query` is the stored one of `view`. The result has no columns.
+Result<ViewProperties> AnalyzeStoredViewBindings(const Catalog& catalog, const Table& view,
+                                                 const ParseNode& query);
 
 Result<SchemaExpressionProperties> AnalyzeTriggerCondition(const ParseNode& expression,
                                                            const Table& table,

@@ -299,7 +299,7 @@ Expression* StatementBuilder::MarkSynthesized(Expression* value) {
 }
 
 void StatementBuilder::RecordKeyDependence(SlotIndex slot) {
-  if (bindings_ == nullptr || stored_definition_ != nullptr) return;
+  if (FindBindings() == nullptr) return;
   bindings_->key_dependent_slots.push_back(slot);
   // A computed USING column depends on the keys that determine its ungrouped inputs.
   const std::vector<GroupKey>& keys = open_queries_.back().query->group_keys;
@@ -312,23 +312,22 @@ void StatementBuilder::RecordKeyDependence(SlotIndex slot) {
 }
 
 void StatementBuilder::RecordSourceBinding(const Table& table, SlotRange column_slots) {
-  if (bindings_ != nullptr && stored_definition_ == nullptr)
-    bindings_->sources.emplace_back(&table, column_slots);
+  if (FindBindings() != nullptr) bindings_->sources.emplace_back(&table, column_slots);
 }
 
 void StatementBuilder::RecordBinding(int location, Oid oid) {
-  if (bindings_ != nullptr && stored_definition_ == nullptr) bindings_->objects[location] = oid;
+  if (FindBindings() != nullptr) bindings_->objects[location] = oid;
 }
 
 void StatementBuilder::RecordFunctionColumns(int location, std::span<const ResultColumn> columns) {
-  if (bindings_ == nullptr || stored_definition_ != nullptr) return;
+  if (FindBindings() == nullptr) return;
   std::vector<std::string>& names = bindings_->function_column_names[location];
   names.resize(columns.size());
   std::ranges::transform(columns, names.begin(), &ResultColumn::name);
 }
 
 void StatementBuilder::RemoveLiteralBinding(int location) {
-  if (bindings_ != nullptr && stored_definition_ == nullptr) bindings_->literals.erase(location);
+  if (FindBindings() != nullptr) bindings_->literals.erase(location);
 }
 
 Result<Expression*> StatementBuilder::MakeFieldSelection(Expression* record,
@@ -518,13 +517,10 @@ Result<Expression*> StatementBuilder::CoerceLiteral(Expression* literal, const T
                                                     CastContext cast_context) {
   if (literal->constant.IsNull()) return MakeConstant(Value(), target);
   const auto bind_literal = [&](std::string_view text) -> Status {
-    if (bindings_ == nullptr || stored_definition_ != nullptr || literal->location < 0) return {};
+    if (FindBindings() == nullptr || literal->location < 0) return {};
     const auto entry = bindings_->literals.insert({literal->location, {std::string(text), target}});
     NameBindings::Literal& binding = entry.first->second;
     if (binding.type != target) binding.type = {};
-    if (binding.type == target && binding.text != text && IsArrayType(target.id) &&
-        !target.descriptor)
-      return MakeUnsupportedError("storing a literal that only some of its comparisons round");
     return {};
   };
   const std::string_view text = literal->constant.GetBytes();

@@ -38,8 +38,15 @@ class StatementBuilder {
   bool HasResolvedLiterals() const { return has_resolved_literals_; }
   // Call if Bind or EXECUTE checks the domains of the parameters.
   void AssumeCheckedParameters() { has_checked_parameters_ = true; }
-  // Collects in `bindings` what is resolved from now on, outside stored definitions.
-  void CollectBindings(NameBindings& bindings) { bindings_ = &bindings; }
+  // Collects in `bindings` what is resolved from now on, in the current text.
+  void CollectBindings(NameBindings& bindings) {
+    bindings_ = &bindings;
+    bound_definition_ = stored_definition_;
+  }
+  // Returns null without CollectBindings, and inside a stored definition that the text refers to.
+  NameBindings* FindBindings() const {
+    return stored_definition_ == bound_definition_ ? bindings_ : nullptr;
+  }
   // True while DDL checks a definition, which is not executed.
   bool IsCheckingDefinition() const { return bindings_ != nullptr; }
   bool IsReadingStoredDefinition() const {
@@ -213,6 +220,7 @@ class StatementBuilder {
   bool has_resolved_literals_ = false;
   Collation default_collation_ = GetDatabaseCollation();
   NameBindings* bindings_ = nullptr;
+  const StoredDefinitionScope* bound_definition_ = nullptr;
   bool has_checked_parameters_ = false;
   bool is_row_field_ = false;
   bool omits_domain_checks_ = false;

@@ -22,13 +22,14 @@ StoredDefinitionScope::~StoredDefinitionScope() {
 }
 
 Status AnalyzeStoredView(const Catalog& catalog, Table view, const ParseNode& query,
-                         AnalyzedStatement& statement, ViewVisitors visitors) {
+                         AnalyzedStatement& statement, ViewVisitors visitors,
+                         NameBindings* bindings) {
   StatementBuilder builder(statement, &catalog, /*text=*/{});
-  NameBindings unused_bindings;
-  builder.CollectBindings(unused_bindings);
   view.storage_parameters = {"security_invoker=true"};
   const StoredDefinitionScope definition(builder, view.conversion_rules, &view,
                                          std::move(visitors));
+  NameBindings unused_bindings;
+  builder.CollectBindings(bindings != nullptr ? *bindings : unused_bindings);
   return AnalyzeStatement(builder, query);
 }
 

@@ -83,8 +83,9 @@ class StoredDefinitionScope {
 };
 
 // Analyzes `query`, which is that of `view` or a rewrite of it, for inspection. Applies no policy,
-// and does not check the privileges of the owner of `view`.
+// and does not check the privileges of the owner of `view`. Fills `bindings` unless it is null.
 Status AnalyzeStoredView(const Catalog& catalog, Table view, const ParseNode& query,
-                         AnalyzedStatement& statement, ViewVisitors visitors = {});
+                         AnalyzedStatement& statement, ViewVisitors visitors = {},
+                         NameBindings* bindings = nullptr);
 
 }  // namespace tallydb::sql

@@ -2,11 +2,18 @@
 
 #include <vector>
 
+#include "sql/migration/character_arrays.h"
+#include "sql/migration/definition_bindings.h"
+
 namespace tallydb::sql {
 
 std::span<const MigrationStep> ListMigrationSteps() {
   static const std::vector<MigrationStep> kSteps = {
       // Steps that change definitions.
+      {"bind the names in the definitions", GroupFormat::kVersion4, LacksBindings,
+       AddMissingBindings},
+      {"widen the character arrays", GroupFormat::kVersion4, HasSingleCharacterArray,
+       WidenCharacterArrays},
 
       // Steps that evaluate definitions.
 

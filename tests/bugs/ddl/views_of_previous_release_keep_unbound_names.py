@@ -1,4 +1,4 @@
-# flags: open long 0.2.0
+# flags: long 0.2.0
 """Views that release 0.2.0 stored keep the unbound names that the current release binds at CREATE VIEW.
 
 Cause: src/sql/deparser/stored_expression.cc binds a repeated subquery, the columns of ROWS FROM and the trigram
@@ -7,7 +7,7 @@ operators only in new definitions. --control creates the views with the current 
 import os
 
 from audit_support import check_equal, execute_sql, exit_with_result, try_sql
-from upgrade_support import IS_CONTROL, NEW_EXECUTABLE, open_release_group, restart_nodes
+from upgrade_support import IS_CONTROL, NEW_EXECUTABLE, finalize_upgrade, open_release_group, restart_nodes
 
 with open_release_group(NEW_EXECUTABLE if IS_CONTROL else os.environ["TALLYDB_0_2_0"], 25000) as group:
     execute_sql(group.connect(), """
@@ -18,6 +18,7 @@ with open_release_group(NEW_EXECUTABLE if IS_CONTROL else os.environ["TALLYDB_0_
         CREATE VIEW totals AS SELECT (SELECT max(id) FROM accounts) FROM accounts account
             GROUP BY (SELECT max(id) FROM accounts)""")
     restart_nodes(group, NEW_EXECUTABLE)
+    finalize_upgrade(group)
     connection = group.connect()
     definition = execute_sql(connection, "SET LOCAL search_path = ''; SELECT pg_get_viewdef('public.totals')")
     check_equal("qualified names in the dumped view", definition[0][0].count("public.accounts"), 3)

@@ -1,4 +1,4 @@
-# flags: open long 0.1.0
+# flags: long 0.1.0
 """After an upgrade from 0.1.0, a dump does not restore the rows of a CREATE TABLE AS with a bpchar[] column (22001).
 
 Cause: 0.1.0 declared that column as character(1)[], and stored longer elements in it. --control casts the array to char(3)[].

@@ -1,4 +1,4 @@
-# flags: open long 0.2.0
+# flags: long 0.2.0
 """A view of 0.2.0 that reads a computed USING column through primary keys has no dependency on them.
 
 So pg_dump orders it before the keys, and its restore fails. --control replaces the view after the upgrade.
