@@ -19,6 +19,26 @@ struct ConflictTarget {
   ExpressionList expressions;
 };
 
+// Gives the base type to each constant and call of a domain with a modifier, or of an array of one.
+Expression* RemoveDomains(StatementBuilder& builder, Expression* expression) {
+  return RewriteExpression(builder, expression, [&](Expression* node) -> Expression* {
+    if ((node->kind != ExpressionKind::kCall && !node->IsConstant()) ||
+        node->type.modifier == kNoTypeModifier || !IsDomainType(GetElementType(node->type)))
+      return nullptr;
+    ExpressionNode copy = *node;
+    copy.type = {node->type.id};
+    for (Expression*& argument : copy.arguments) argument = RemoveDomains(builder, argument);
+    return builder.Add(std::move(copy));
+  });
+}
+
+// Returns the form in which a conflict target and an index are compared. Release 0.3.0 stored a
+// literal with the rounding of its domain, but with the base type. `expression` can be null.
+Result<Expression*> NormalizeForMatching(StatementBuilder& builder, Expression* expression) {
+  ASSIGN_OR_RETURN(expression, FoldConstants(builder, expression));
+  return expression != nullptr ? RemoveDomains(builder, expression) : nullptr;
+}
+
 Result<ConflictTarget> AnalyzeConflictTarget(Scope& scope, const Source& source,
                                              ParseNodeList elements) {
   ConflictTarget target;
@@ -40,7 +60,7 @@ Result<ConflictTarget> AnalyzeConflictTarget(Scope& scope, const Source& source,
     ASSIGN_OR_RETURN(Expression * value,
                      AnalyzeExpression(scope, *element.expr,
                                        {.name = "index expression", .allows_subqueries = false}));
-    ASSIGN_OR_RETURN(value, FoldConstants(scope.builder, value));
+    ASSIGN_OR_RETURN(value, NormalizeForMatching(scope.builder, value));
     if (value->kind == ExpressionKind::kSlot) {
       target.column_indexes.insert(value->index - source.columns.begin);
     } else {
@@ -64,7 +84,8 @@ Result<bool> MatchesTarget(StatementBuilder& builder, const Source& source, cons
   ConflictTarget keys;
   for (size_t i = 0; i < index.columns.size(); ++i) {
     if (index.columns[i].IsExpression()) {
-      keys.expressions.push_back(expressions.keys[i]);
+      ASSIGN_OR_RETURN(keys.expressions.emplace_back(),
+                       NormalizeForMatching(builder, expressions.keys[i]));
     } else {
       keys.column_indexes.insert(index.columns[i].column_index);
     }
@@ -143,7 +164,7 @@ Result<std::vector<const Index*>> SelectImpliedIndexes(Scope& scope, const Sourc
                                                        std::span<const Index* const> candidates,
                                                        Expression* written_condition) {
   StatementBuilder& builder = scope.builder;
-  ASSIGN_OR_RETURN(Expression* const condition, FoldConstants(builder, written_condition));
+  ASSIGN_OR_RETURN(Expression* const condition, NormalizeForMatching(builder, written_condition));
   ExpressionList conjuncts;
   AppendConjuncts(condition, conjuncts);
   std::vector<const Index*> arbiters;
@@ -152,7 +173,8 @@ Result<std::vector<const Index*>> SelectImpliedIndexes(Scope& scope, const Sourc
   for (const Index* index : candidates) {
     ASSIGN_OR_RETURN(const IndexExpressions expressions,
                      AnalyzeAndFoldIndexExpressions(builder, target, *index));
-    Expression* predicate = expressions.predicate;
+    ASSIGN_OR_RETURN(Expression* const predicate,
+                     NormalizeForMatching(builder, expressions.predicate));
     builder.GetStatement().description.prefers_constants |=
         predicate != nullptr && condition != nullptr;
     if (predicate == nullptr || ImpliesIndexPredicate(builder, condition, predicate) ||
@@ -214,6 +236,11 @@ Result<std::vector<const Index*>> InferArbiters(Scope& scope, const Source& targ
                      "unique constraint \"{}\" for table \"{}\" does not exist", node->conname,
                      table.name);
   }
+  // The target only selects the index, and is not evaluated.
+  const bool omitted_checks = scope.builder.ExchangeOmitsDomainChecks(true);
+  const absl::Cleanup restore_checks = [&] {
+    scope.builder.ExchangeOmitsDomainChecks(omitted_checks);
+  };
   auto arbiters = SelectMatchingIndexes(scope, target, candidates, *node);
   if (arbiters.IsOk() || arbiters.GetStatus().GetCode() != MakeNoArbiterError().GetCode())
     return arbiters;

@@ -431,6 +431,10 @@ Result<SetCall> AnalyzeTableFunction(Scope& scope, const ParseNode& node,
     if (call.routine != nullptr) {
       RETURN_IF_ERROR(
           ApplyColumnDefinitions(scope.builder.GetCatalog(), column_definitions, *call.routine));
+      // In a stored ROWS FROM without column aliases, the call has only the routine's OID.
+      if (const Routine& routine = *call.routine->routine;
+          scope.builder.IsReadingStoredDefinition() && default_name == std::to_string(routine.id))
+        default_name = routine.name;
     }
     if (call.routine != nullptr || call.function.kind == FunctionKind::kSetReturning) {
       return MakeSetCall(scope.builder, std::move(call), default_name, columns);
