@@ -178,7 +178,7 @@ Result<std::string> RunWithEventTriggers(SessionContext& context, PortalTable& p
   ASSIGN_OR_RETURN(std::string tag, run_command());
   const auto commands =
       CommandDescriber(*old_catalog, old_changes, catalog).Describe(node, command.tag);
-  const ScopedValue visible_commands(context.GetFinishedCommands(), &commands);
+  const ScopedValue visible_commands(context.GetSystemState().GetFinishedCommands(), &commands);
   RETURN_IF_ERROR(FireEventTriggers(context, EventTrigger::kEndEvent, command.tag));
   return tag;
 }

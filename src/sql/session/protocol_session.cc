@@ -76,7 +76,7 @@ class ProtocolSession final : public Session, private InterruptSource {
       ASSIGN_OR_RETURN(auto parsed, ParseStatement(text, {types.data(), types.size()}));
       if (parsed) {
         RETURN_IF_ERROR(runner_.CheckStatementIsAllowed(parsed.get()));
-        context_->ReportActive(parsed);
+        context_->GetActivity().ReportActive(parsed);
       }
       return runner_.AddStatement(statement_name, std::move(parsed));
     });
@@ -156,7 +156,8 @@ class ProtocolSession final : public Session, private InterruptSource {
     is_in_command_cycle_ = false;
     confirmed_commit_index_ = context_->GetTransactionConnection().GetOwnCommitIndex();
     CompleteCommand();
-    context_->ReportIdle();
+    context_->GetActivity().ReportIdle();
+    context_->ReportChangedParameters();
     context_->GetBlock().SendReceivedNotifications();
     runner_.UnloadLargeStatements();
     const BlockState state = context_->GetBlock().GetState();
@@ -168,10 +169,10 @@ class ProtocolSession final : public Session, private InterruptSource {
   Status WaitForReplyBarrier() override {
     Status status;
     if (!GetReplyBarrier().IsPassed()) {
-      context_->BeginReplicationWait();
+      context_->GetActivity().BeginReplicationWait();
       status = GetReplyBarrier().Wait();
     }
-    context_->EndReplicationWait();
+    context_->GetActivity().EndReplicationWait();
     return status;
   }
   void SendNotifications() override {
@@ -200,7 +201,7 @@ class ProtocolSession final : public Session, private InterruptSource {
   }
   bool IsReplyBarrierPassed() override { return GetReplyBarrier().IsPassed(); }
   void NotifyAtReplyBarrier(StatusCallback callback) override {
-    context_->BeginReplicationWait();
+    context_->GetActivity().BeginReplicationWait();
     GetReplyBarrier().Notify(std::move(callback));
   }
 
@@ -239,12 +240,12 @@ class ProtocolSession final : public Session, private InterruptSource {
       context_->GetTransactionConnection().ClearInterrupt();
     context_->BeginMessage();
     GetMemoryAccount().StartMeasuring();
-    current_wait_event = &context_->GetWaitEvent();
+    current_wait_event = &context_->GetActivity().GetWaitEvent();
     fiber_interrupt_state.source = this;
     Status status = handle();
     fiber_interrupt_state.source = nullptr;
     if (!status.IsOk()) [[unlikely]] {
-      context_->ReportFailure(status);
+      context_->GetActivity().ReportFailure(status);
       runner_.AbortTransaction();
     }
     current_wait_event = nullptr;
@@ -288,7 +289,7 @@ class ProtocolSession final : public Session, private InterruptSource {
     if (statement.GetPlan()->catalog == catalog.Get() &&
         context_->GetTransactionConnection().IsOnPrimary())
       return MakeOkStatus();
-    context_->ReportActive(statement.GetParsed());
+    context_->GetActivity().ReportActive(statement.GetParsed());
     return statement.Analyze(*context_);
   }
 
@@ -306,7 +307,7 @@ class ProtocolSession final : public Session, private InterruptSource {
       }
       return BindParameters(request, types, portal);
     }
-    context_->ReportActive(statement.GetParsed());
+    context_->GetActivity().ReportActive(statement.GetParsed());
     if (!request.is_executed_next && !IsResumable(*statement.GetPlan())) {
       RETURN_IF_ERROR(statement.Analyze(*context_));
       return BindParameters(request, statement.GetParameterTypes(), portal);
@@ -413,12 +414,13 @@ class ProtocolSession final : public Session, private InterruptSource {
     RETURN_IF_ERROR(runner_.CheckStatementIsAllowed(parsed.get()));
     if (portal.is_holdable) RETURN_IF_ERROR(context_->GetBlock().EnsureStarted());
     // Only a portal that the preceding Bind has started is executing without being a cursor.
-    if (parsed && (portal.is_cursor || !portal.query.IsExecuting())) context_->ReportActive(parsed);
+    if (parsed && (portal.is_cursor || !portal.query.IsExecuting()))
+      context_->GetActivity().ReportActive(parsed);
     return portal.Run([&]() -> Status {
       const bool is_first_execution = portal.state == Portal::State::kReady;
       RETURN_IF_ERROR(runner_.Start(portal));
       ASSIGN_OR_RETURN(const uint64_t row_count, runner_.SendRows(portal, maximum_row_count));
-      context_->ReportCompletion(portal.GetAffectedRowCount(row_count));
+      context_->GetActivity().ReportCompletion(portal.GetAffectedRowCount(row_count));
       if (row_count == maximum_row_count) {
         if (is_first_execution && portal.plan)
           context_->GetBlock().RecordSuspendedWrites(portal.plan->tables);

@@ -1,12 +1,9 @@
 #include "sql/session/session_context.h"
 
-#include <absl/strings/ascii.h>
-
 #include "sql/names/object_names.h"
 #include "sql/types/time_zone.h"
-#include "transaction/locks/connection_locks.h"
-#include "transaction/locks/table_locks.h"
 #include "transaction/primary_state.h"
+#include "transaction/two_phase/transaction_ids.h"
 #include "transaction/two_phase/version1_locks.h"
 
 namespace tallydb::sql {
@@ -58,7 +55,7 @@ SessionContext::SessionContext(NodeState& node, ClientConnection& connection,
 }
 
 SessionContext::~SessionContext() {
-  AuditTransactionEnd("rollback");
+  audit_.RecordTransactionEnd("rollback");
   const std::lock_guard lock(node_.sessions_mutex);
   node_.sessions.erase(process_id_);
   node_.temporary_schema_ids.erase(catalog_.GetTemporarySchema().id);
@@ -164,10 +161,49 @@ std::string SessionContext::FormatObjectName(TypeId alias_type, Oid oid) {
   return sql::FormatObjectName(GetCatalog(), alias_type, oid);
 }
 
-Result<std::vector<SystemState::DefinitionCommand>> SessionContext::ListDefinitionCommands() {
-  if (finished_commands_ != nullptr) return *finished_commands_;
-  return MakeUnsupportedError(
-      "pg_event_trigger_ddl_commands() outside an event trigger on ddl_command_end");
+Result<bool> SessionContext::SignalConnection(int32_t process_id, bool should_terminate) {
+  const std::lock_guard lock(node_.sessions_mutex);
+  const auto entry = node_.sessions.find(process_id);
+  if (entry == node_.sessions.end()) return false;
+  SessionContext& target = *entry->second;
+  const Catalog& catalog = GetCatalog();
+  const bool is_refused =
+      (!catalog.HasPrivilegesOfRole(GetRoleId(), target.role_id_) &&
+       !catalog.HasPrivilegesOfRole(GetRoleId(), kSignalBackendRoleId)) ||
+      (catalog.IsSuperuser(target.role_id_) && !catalog.IsSuperuser(GetRoleId()));
+  audit_.WriteRecord(is_refused ? "refused_administration" : "administration",
+                     {{"command", should_terminate ? "pg_terminate_backend" : "pg_cancel_backend"},
+                      {"arguments", std::to_string(process_id)}});
+  if (is_refused) {
+    return MakeError(StatusCode::kInsufficientPrivilege,
+                     "permission denied to signal process {} of role \"{}\"", process_id,
+                     target.user_name_);
+  }
+  if (!should_terminate) {
+    target.Cancel();
+    return true;
+  }
+  target.transactions_.Interrupt(
+      {StatusCode::kAdminShutdown, "terminating connection due to administrator command"});
+  target.TerminateConnection("terminating connection due to administrator command");
+  return true;
+}
+
+Result<std::optional<uint64_t>> SessionContext::GetTransactionId(bool should_assign) {
+  if (!should_assign && !transactions_.GetTransaction().GetId()) return std::optional<uint64_t>();
+  ASSIGN_OR_RETURN(const uint64_t transaction_id, AssignTransactionId(GetStatement()));
+  return std::optional(transaction_id);
+}
+
+Result<std::optional<std::string_view>> SessionContext::GetTransactionStatus(
+    uint64_t transaction_id) {
+  static constexpr std::optional<std::string_view> kNames[] = {"in progress", "committed",
+                                                               "aborted", std::nullopt};
+  // PostgreSQL reserves these two for its bootstrap and for frozen rows. No transaction has them.
+  if (transaction_id == 1 || transaction_id == 2) return kNames[1];
+  ASSIGN_OR_RETURN(const TransactionOutcome outcome,
+                   FindTransactionOutcome(GetStatement(), transaction_id));
+  return kNames[ToInteger(outcome)];
 }
 
 // ---- Settings ----
@@ -191,19 +227,9 @@ std::vector<SystemState::Setting> SessionContext::ListComputedSettings() {
   };
 }
 
-std::vector<SystemState::Setting> SessionContext::ListSettings() {
-  std::vector<Setting> settings = ListComputedSettings();
-  settings_.Get()->VisitSettings([&](std::string_view name, std::string_view text, bool) {
-    settings.push_back({std::string(name), std::string(text), *SettingValues().Get(name)});
-  });
-  std::ranges::sort(settings, {},
-                    [](const Setting& setting) { return absl::AsciiStrToLower(setting.name); });
-  return settings;
-}
-
 Result<std::string> SessionContext::GetSetting(std::string_view name) {
   const std::string canonical_name = GetCanonicalSettingName(name);
-  for (Setting& setting : ListComputedSettings()) {
+  for (SystemState::Setting& setting : ListComputedSettings()) {
     if (setting.name == canonical_name) return std::move(setting.value);
   }
   return settings_.GetText(name);
@@ -231,7 +257,7 @@ Status SessionContext::SetSetting(std::string_view name, std::optional<std::stri
   if (canonical_name == "session_replication_role" && !GetCatalog().IsSuperuser(GetRoleId()))
     return MakeError(StatusCode::kInsufficientPrivilege,
                      "permission denied to set parameter \"{}\"", name);
-  for (const Setting& setting : ListComputedSettings()) {
+  for (const SystemState::Setting& setting : ListComputedSettings()) {
     if (setting.name != canonical_name) continue;
     return MakeError(StatusCode::kCantChangeRuntimeParameter, "parameter \"{}\" cannot be changed",
                      name);
@@ -262,104 +288,7 @@ void SessionContext::ReportChangedParameters() {
         }
       });
   reported_settings_ = settings_.Get();
-  const std::lock_guard lock(activity_.mutex);
-  activity_.application_name = *reported_settings_->Get("application_name");
-}
-
-// ---- Sequences ----
-
-Result<const Sequence*> SessionContext::OpenSequence(Oid sequence_id, PrivilegeSet privileges,
-                                                     TableLockMode mode) {
-  if (transactions_.IsOnPrimary()) {
-    RETURN_IF_ERROR(GetStatement().LockTable(sequence_id, mode));
-    // As in PostgreSQL, the lock of a sequence function belongs to the top-level transaction.
-    if (mode == TableLockMode::kRowExclusive)
-      TableLocks::RetainUntilTransactionEnd(transactions_.GetLocks().GetOwner(),
-                                            {sequence_id, mode});
-    RETURN_IF_ERROR(catalog_.RefreshCatalog());
-  }
-  const Catalog& catalog = GetCatalog();
-  const Relation relation = catalog.FindRelation(sequence_id);
-  if (relation.sequence == nullptr) {
-    return MakeError(relation.Exists() ? StatusCode::kWrongObjectType : StatusCode::kUndefinedTable,
-                     "\"{}\" is not a sequence", FormatObjectName(TypeId::kRegclass, sequence_id));
-  }
-  const Sequence& sequence = *relation.sequence;
-  if ((catalog.GetPrivileges(GetRoleId(), sequence.access) & privileges) != 0) return &sequence;
-  if (privileges == 0) return &sequence;
-  return MakeError(StatusCode::kInsufficientPrivilege, "permission denied for sequence {}",
-                   sequence.name);
-}
-
-Result<SessionServices::SequenceState> SessionContext::ReadSequence(Oid sequence_id,
-                                                                    bool accepts_usage) {
-  const PrivilegeSet privileges = kPrivilegeSelect | (accepts_usage ? kPrivilegeUsage : 0);
-  // As in PostgreSQL, pg_sequence_last_value() waits for ALTER SEQUENCE, and a SELECT does not.
-  const TableLockMode mode =
-      accepts_usage ? TableLockMode::kRowExclusive : TableLockMode::kAccessShare;
-  SequenceAllocator::Position position;
-  // A concurrent ALTER SEQUENCE can replace the counter, and delete its row during the read.
-  for (ObjectId counter_id = kNoObjectId;;) {
-    ASSIGN_OR_RETURN(const Sequence* sequence, OpenSequence(sequence_id, privileges, mode));
-    if (std::exchange(counter_id, sequence->counter_id) == sequence->counter_id)
-      return SequenceState{position.last_value, position.is_called};
-    ASSIGN_OR_RETURN(position, transactions_.IsOnPrimary()
-                                   ? node_.sequence_allocator.GetPosition(transactions_, *sequence)
-                                   : ReadReservedPosition(GetStatement(), *sequence));
-  }
-}
-
-Result<int64_t> SessionContext::AdvanceSequence(Oid sequence_id) {
-  return DrawSequenceValue(sequence_id, kPrivilegeUsage | kPrivilegeUpdate);
-}
-
-Result<int64_t> SessionContext::AdvanceIdentitySequence(Oid sequence_id) {
-  return DrawSequenceValue(sequence_id, 0);
-}
-
-Result<int64_t> SessionContext::DrawSequenceValue(Oid sequence_id, PrivilegeSet privileges) {
-  RETURN_IF_ERROR(block_.CheckWritable("nextval()"));
-  ASSIGN_OR_RETURN(const Sequence* sequence, OpenSequence(sequence_id, privileges));
-  ASSIGN_OR_RETURN(const int64_t value, node_.sequence_allocator.AllocateValue(
-                                            transactions_, *sequence, &GetStatement().GetWaiter()));
-  last_sequence_id_ = sequence_id;
-  return current_sequence_values_[sequence_id] = value;
-}
-
-Result<int64_t> SessionContext::GetCurrentSequenceValue(std::optional<Oid> sequence_id) {
-  if (!sequence_id) {
-    if (last_sequence_id_) {
-      Result<int64_t> value = GetCurrentSequenceValue(last_sequence_id_);
-      if (value.IsOk() || value.GetStatus().GetCode() != StatusCode::kUndefinedTable) return value;
-    }
-    return Status(StatusCode::kObjectNotInPrerequisiteState,
-                  "lastval is not yet defined in this session");
-  }
-  ASSIGN_OR_RETURN(const Sequence* sequence,
-                   OpenSequence(*sequence_id, kPrivilegeUsage | kPrivilegeSelect));
-  const auto entry = current_sequence_values_.find(*sequence_id);
-  if (entry != current_sequence_values_.end()) return entry->second;
-  return MakeError(StatusCode::kObjectNotInPrerequisiteState,
-                   "currval of sequence \"{}\" is not yet defined in this session", sequence->name);
-}
-
-Status SessionContext::SetSequenceValue(Oid sequence_id, int64_t value, bool is_called) {
-  RETURN_IF_ERROR(block_.CheckWritable("setval()"));
-  ASSIGN_OR_RETURN(const Sequence* sequence, OpenSequence(sequence_id, kPrivilegeUpdate));
-  if (value < sequence->minimum_value || value > sequence->maximum_value) {
-    return MakeError(StatusCode::kNumericValueOutOfRange,
-                     "setval: value {} is out of bounds for sequence \"{}\" ({}..{})", value,
-                     sequence->name, sequence->minimum_value, sequence->maximum_value);
-  }
-  RETURN_IF_ERROR(
-      node_.sequence_allocator.SetPosition(transactions_, *sequence, {value, is_called}));
-  if (is_called) current_sequence_values_[sequence_id] = value;
-  return MakeOkStatus();
-}
-
-void SessionContext::DiscardSequenceValues() {
-  current_sequence_values_.clear();
-  last_sequence_id_.reset();
+  activity_.SetApplicationName(std::string(*reported_settings_->Get("application_name")));
 }
 
 // ---- Advisory locks ----

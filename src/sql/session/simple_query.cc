@@ -129,7 +129,7 @@ Status SimpleQueryRunner::RestoreLiterals(Item& item,
 
 Status SimpleQueryRunner::RunItem(Item& item, bool is_last) {
   RETURN_IF_ERROR(runner_.CheckStatementIsAllowed(item.parsed.get()));
-  context_.ReportActive(item.parsed);
+  context_.GetActivity().ReportActive(item.parsed);
   ASSIGN_OR_RETURN(const auto portal, runner_.GetPortals().Open("", statement_));
   statement_->Reset(item.parsed);
   uint64_t row_count = 0;
@@ -145,7 +145,7 @@ Status SimpleQueryRunner::RunItem(Item& item, bool is_last) {
     return MakeOkStatus();
   }));
   const auto tag = StatementRunner::MakeCommandTag(*portal, row_count);
-  context_.ReportCompletion(portal->GetAffectedRowCount(row_count));
+  context_.GetActivity().ReportCompletion(portal->GetAffectedRowCount(row_count));
   runner_.GetPortals().Close("");  // Its parameters are views into the message.
   context_.StopTimeoutOutsideStatement();
   context_.GetBlock().ClearSuspendedWrites();

@@ -23,7 +23,7 @@ class StatementRunner {
  public:
   explicit StatementRunner(SessionContext& context)
       : context_(context), portals_(context), routine_host_(context, *this) {
-    context.SetStatementRunner(*this);
+    context.GetSystemState().SetStatementRunner(*this);
   }
 
   PortalTable& GetPortals() { return portals_; }

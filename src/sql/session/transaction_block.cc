@@ -90,7 +90,7 @@ Status TransactionBlock::Prepare(std::string_view gid, std::string_view owner,
   if (status.IsOk())
     status =
         PrepareTransaction(transactions_, {gid, owner, database}, context_.MakeStatementOptions());
-  if (status.IsOk()) context_.AuditTransactionEnd("prepare", gid);
+  if (status.IsOk()) context_.GetAudit().RecordTransactionEnd("prepare", gid);
   Finish(status.IsOk());
   return status;
 }
@@ -127,7 +127,7 @@ Status TransactionBlock::RunDeferredChecks(bool is_commit) {
 void TransactionBlock::Rollback() { Finish(/*is_committed=*/false); }
 
 void TransactionBlock::Finish(bool is_committed) {
-  context_.AuditTransactionEnd(is_committed ? "commit" : "rollback");
+  context_.GetAudit().RecordTransactionEnd(is_committed ? "commit" : "rollback");
   if (!is_committed) transactions_.Rollback();
   if (const ObjectId id = catalog_.GetTemporarySchema().id;
       id != kNoObjectId && is_committed && catalog_.GetChanges().objects.contains(id)) [[unlikely]]
@@ -163,7 +163,7 @@ Status TransactionBlock::CreateSavepoint(std::string_view name) {
                          settings_.GetState(), is_read_only_, deferred_checks_.CreateSavepoint()});
   if (notifications_) savepoints_.back().notifications = notifications_->CreateSavepoint();
   savepoints_.back().has_failed_call = has_failed_call_;
-  savepoints_.back().audited_statement_count = context_.GetAuditedStatementCount();
+  savepoints_.back().audited_statement_count = context_.GetAudit().GetStatementCount();
   return MakeOkStatus();
 }
 
@@ -212,7 +212,7 @@ void TransactionBlock::RestoreLastSavepoint() {
   settings_.RestoreState(savepoint.settings);
   is_read_only_ = savepoint.is_read_only;
   has_failed_call_ = savepoint.has_failed_call;
-  context_.AuditSavepointRollback(savepoint.audited_statement_count);
+  context_.GetAudit().RecordSavepointRollback(savepoint.audited_statement_count);
   deferred_checks_.RollbackToSavepoint(savepoint.deferred_checks);
   savepoint.deferred_checks.modes.reset();
   if (notifications_) notifications_->RollbackToSavepoint(savepoint.notifications);

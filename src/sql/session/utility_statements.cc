@@ -53,7 +53,7 @@ Result<std::string> StatementRunner::ExecuteUtility(Portal& portal) {
   }
   const auto run_definition = [&](absl::FunctionRef<Result<std::string>()> run_command) {
     Result<std::string> result = RunWithEventTriggers(context_, portals_, node, run_command);
-    context_.AuditDefinition(*parsed, result.GetStatus());
+    context_.GetAudit().RecordDefinition(*parsed, result.GetStatus());
     return result;
   };
   switch (node.node_case) {
@@ -175,14 +175,14 @@ Result<std::string> StatementRunner::RunDiscard(const PgQuery__DiscardStmt& stat
     return "DISCARD TEMP";
   }
   if (statement.target == PG_QUERY__DISCARD_MODE__DISCARD_SEQUENCES) {
-    context_.DiscardSequenceValues();
+    context_.GetSequences().DiscardValues();
     return "DISCARD SEQUENCES";
   }
   RETURN_IF_ERROR(RequireNoTransaction(context_, portals_, "DISCARD ALL"));
   portals_.CloseAll();
   named_statements_.clear();
   RETURN_IF_ERROR(DiscardTemporaryObjects(context_, portals_));
-  context_.DiscardSequenceValues();
+  context_.GetSequences().DiscardValues();
   context_.ReleaseAllAdvisoryLocks();
   context_.GetBlock().GetNotifications().DiscardChannels();
   context_.GetSettings().DiscardAll();

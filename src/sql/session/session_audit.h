@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+#include <utility>
+
+#include "base/audit_log.h"
+#include "sql/session/statement_cache.h"
+
+namespace tallydb::sql {
+
+class SessionContext;
+
+// Writes the audit records of one session.
+class SessionAudit {
+ public:
+  explicit SessionAudit(SessionContext& context) : context_(context) {}
+
+  // Audits a statement that defines objects, roles or privileges, and later its transaction's end.
+  void RecordDefinition(const ParsedStatement& statement, const Status& outcome);
+  // Counts the session's successful audited statements that no rollback to a savepoint has undone.
+  uint64_t GetStatementCount() const { return audited_statement_count_; }
+  void RecordSavepointRollback(uint64_t savepoint_statement_count);
+  void RecordTransactionEnd(std::string_view outcome, std::string_view gid = {}) {
+    if (std::exchange(has_audited_statement_, false)) [[unlikely]]
+      WriteRecord("transaction_end",
+                  {{"outcome", std::string(outcome)}, {"gid", std::string(gid)}});
+  }
+  // Adds the identity of the session to `fields`.
+  void WriteRecord(std::string_view event, AuditFields fields);
+
+ private:
+  SessionContext& context_;
+  bool has_audited_statement_ = false;
+  uint64_t audited_statement_count_ = 0;
+};
+
+}  // namespace tallydb::sql
