@@ -1,6 +1,7 @@
 #include <random>
 #include <thread>
 
+#include "transaction/escrow/statement_reservations.h"
 #include "transaction/testing/text_column_codec.h"
 #include "transaction/testing/transaction_fixture.h"
 
@@ -73,12 +74,13 @@ Status AddToBalance(TestConnection& transaction, const std::string& key, int amo
   if (can_reserve) {
     ReservationRequest request;
     AddIncrement(request, /*column_index=*/0, amount);
-    ASSIGN_OR_RETURN(const ReserveOutcome outcome,
-                     transaction.ReserveRow({key, transaction.GetNewestKnownPosition(), &request},
-                                            value, [] { return true; }));
+    ASSIGN_OR_RETURN(
+        const ReserveOutcome outcome,
+        ReserveRow(transaction, {key, transaction.GetReader().GetNewestKnownPosition(), &request},
+                   value, [] { return true; }));
     if (outcome == ReserveOutcome::kReserved) return {};
   }
-  RETURN_IF_ERROR(transaction.LockRow(key, {}, value).GetStatus());
+  RETURN_IF_ERROR(transaction.GetRowLocker().LockRow(key, {}, value).GetStatus());
   return transaction.Put(key, std::to_string(std::stoi(value) + amount));
 }
 
@@ -103,9 +105,9 @@ TEST_P(RandomizedTest, ConcurrentTransfersConserveEveryBalance) {
         RETURN_IF_ERROR(transaction->BeginTransaction(level));
         if (std::string value; random() % 3 == 0) {
           RETURN_IF_ERROR(transaction->Begin({}));
-          RETURN_IF_ERROR(transaction
-                              ->LockRow(MakeRowKey(std::to_string(accounts[1])),
-                                        {.mode = RowLockMode::kKeyShare}, value)
+          RETURN_IF_ERROR(transaction->GetRowLocker()
+                              .LockRow(MakeRowKey(std::to_string(accounts[1])),
+                                       {.mode = RowLockMode::kKeyShare}, value)
                               .GetStatus());
         }
         for (const int amount : {-1, 1}) {

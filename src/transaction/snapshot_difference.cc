@@ -15,8 +15,8 @@ Status SnapshotDifference::TakeOldSnapshot(StatementScope& statement) {
   // The watch lacks the commits that were sequenced before it.
   RETURN_IF_ERROR(primary_.WaitForPublication(primary_.last_sequenced_index.load()));
   RETURN_IF_ERROR(statement.Begin(StatementOptions(statement.GetOptions())));
-  RETURN_IF_ERROR(statement.TakeSnapshot());
-  old_side_.snapshot = statement.FindSnapshot()->snapshot;
+  RETURN_IF_ERROR(statement.GetReader().TakeSnapshot());
+  old_side_.snapshot = statement.GetReader().FindSnapshot()->snapshot;
   return {};
 }
 

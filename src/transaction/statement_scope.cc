@@ -1,5 +1,3 @@
-// Life cycle, waits, table locks and advisory locks of StatementScope.
-
 #include "transaction/statement_scope.h"
 
 #include "transaction/locks/connection_locks.h"
@@ -43,7 +41,8 @@ Status StatementScope::Begin(const StatementOptions& options) {
   RETURN_IF_ERROR(connection_.GetShared()->TakeInterrupt());
   RegisterWithReplyBarrier();
   Transaction& transaction = connection_.GetTransaction();
-  ASSIGN_OR_RETURN(progress_.snapshot, transaction.BeginStatement());
+  ASSIGN_OR_RETURN(auto snapshot, transaction.BeginStatement());
+  reader_.SetSnapshot(std::move(snapshot));
   progress_.transaction_number = connection_.GetTransactionNumber();
   progress_.visible_write_count = transaction.GetWriteSet().GetWriteCount();
   return {};
@@ -72,6 +71,17 @@ void StatementScope::RecordRevealedRead() {
   progress_.has_revealed_read = true;
 }
 
+void StatementScope::RecordLockedKey(std::string_view key) {
+  if (progress_.has_revealed_read) return;
+  auto& key_hashes = progress_.unwritten_key_hashes;
+  const uint64_t key_hash = HashRowKey(key);
+  if (key_hashes.size() == key_hashes.capacity()) {
+    progress_.has_revealed_read = true;
+  } else if (std::ranges::count(key_hashes, key_hash) == 0) {
+    key_hashes.push_back(key_hash);
+  }
+}
+
 void StatementScope::Close(bool is_exempt) {
   if (is_exempt) {
     connection_.GetReplyBarrier().ExemptStatement(barrier_ticket_);
@@ -80,6 +90,8 @@ void StatementScope::Close(bool is_exempt) {
   }
   is_open_ = false;
   waiter_.SetOptions({});
+  reader_.Reset();
+  row_locker_.Reset();
   // Cheaper than the assignment of a temporary.
   std::destroy_at(&progress_);
   new (&progress_) Progress;
@@ -140,6 +152,107 @@ Result<bool> StatementScope::AcquireAdvisoryLock(std::string_view name, bool is_
       waiter_, name, is_shared, is_session_level, wait_policy);
   RegisterWithReplyBarrier();  // Earlier replies can have passed the barrier during the wait.
   return is_granted;
+}
+
+uint64_t StatementScope::GetWriteCount() const {
+  return connection_.GetTransaction().GetWriteSet().GetWriteCount();
+}
+
+Result<bool> StatementScope::IsWrittenSince(std::string_view key, uint64_t write_count) {
+  WriteSet& writes = connection_.GetTransaction().GetWriteSet();
+  if (writes.GetWriteCount() == write_count) return false;
+  ASSIGN_OR_RETURN(const auto write, writes.FindWrite(key, WriteSet::kAllWrites));
+  return write && write->number >= write_count;
+}
+
+Result<bool> StatementScope::IsDeletedSince(std::string_view key, uint64_t write_count) {
+  WriteSet& writes = connection_.GetTransaction().GetWriteSet();
+  for (uint64_t write_limit = writes.GetWriteCount(); write_limit > write_count;) {
+    RETURN_IF_ERROR(CheckInterrupts());
+    ASSIGN_OR_RETURN(const auto write, writes.FindWrite(key, write_limit));
+    if (!write || write->number < write_count) break;
+    if (write->mutation.type == MutationType::kDelete) return true;
+    write_limit = write->number;
+  }
+  return false;
+}
+
+Result<bool> StatementScope::IsWrittenByLaterStatement(std::string_view key) {
+  ASSIGN_OR_RETURN(const Transaction* transaction, EnterTransaction());
+  ASSIGN_OR_RETURN(const auto write,
+                   transaction->GetWriteSet().FindWrite(key, WriteSet::kAllWrites));
+  if (!write || write->number < progress_.visible_write_count) return false;
+  const auto* const range =
+      std::ranges::upper_bound(progress_.own_writes, write->number, {}, &WriteRange::end);
+  return range == progress_.own_writes.end() || range->begin > write->number;
+}
+
+void StatementScope::RecordRowRemoval(std::string_view key, std::string_view new_key) {
+  connection_.GetLocks().GetOwner().removals.Add(
+      new_key.empty() ? RowRemoval::Kind::kDeleted : RowRemoval::Kind::kMoved, key, new_key);
+}
+
+Status StatementScope::MarkKeyAsReused(std::string_view key) {
+  return connection_.GetTransaction().MarkKeyAsReused(key);
+}
+
+Result<bool> StatementScope::Insert(std::string_view key, std::string_view value,
+                                    bool is_primary_key) {
+  ASSIGN_OR_RETURN(const Transaction* transaction, EnterTransaction());
+  if (transaction->IsKeyPrivate(key)) {
+    ASSIGN_OR_RETURN(const auto write,
+                     transaction->GetWriteSet().FindWrite(key, WriteSet::kAllWrites));
+    if (write && write->mutation.type != MutationType::kDelete) return false;
+    RETURN_IF_ERROR(Put(key, value));
+    return true;
+  }
+  ASSIGN_OR_RETURN(const bool is_absent,
+                   row_locker_.LockKeyForInsertion(*transaction, key, is_primary_key));
+  if (is_absent) RETURN_IF_ERROR(Put(key, value));
+  return is_absent;
+}
+
+Status StatementScope::AddWrite(const Mutation& mutation, bool is_limited) {
+  ASSIGN_OR_RETURN(Transaction * transaction, EnterTransaction());
+  const uint64_t number = transaction->GetWriteSet().GetWriteCount();
+  RETURN_IF_ERROR(transaction->AddWrite(mutation, is_limited));
+  auto& own_writes = progress_.own_writes;
+  if (own_writes.empty() || own_writes.back().end != number) own_writes.push_back({number, number});
+  ++own_writes.back().end;
+  if (auto& key_hashes = progress_.unwritten_key_hashes; !key_hashes.empty()) {
+    key_hashes.erase(std::remove(key_hashes.begin(), key_hashes.end(), HashRowKey(mutation.key)),
+                     key_hashes.end());
+  }
+  return {};
+}
+
+Status StatementScope::Put(std::string_view key, std::string_view value) {
+  return AddWrite({MutationType::kPut, key, value});
+}
+
+Status StatementScope::Delete(std::string_view key) {
+  return AddWrite({MutationType::kDelete, key});
+}
+
+Status StatementScope::DeclarePrivateKeyspace(KeyspaceId keyspace) {
+  ASSIGN_OR_RETURN(Transaction * transaction, EnterTransaction());
+  RETURN_IF_ERROR(connection_.CheckWritable());
+  connection_.GetLocks().GetOwner().has_unlocked_writes = true;
+  transaction->AddPrivateKeyspace(keyspace);
+  return {};
+}
+
+Status StatementScope::PutUnreachableRow(std::string_view key, std::string_view value) {
+  RETURN_IF_ERROR(connection_.CheckWritable());
+  connection_.GetLocks().GetOwner().has_unlocked_writes = true;
+  return AddWrite({MutationType::kPut, key, value}, /*is_limited=*/false);
+}
+
+Status StatementScope::DropKeyspace(KeyspaceId keyspace) {
+  ASSIGN_OR_RETURN(Transaction * transaction, EnterTransaction());
+  RETURN_IF_ERROR(connection_.CheckWritable());
+  transaction->DropKeyspace(keyspace);
+  return {};
 }
 
 }  // namespace tallydb

@@ -28,7 +28,7 @@ TEST_F(StatementScopeTest, InterleavedStatementsKeepTheirSnapshotsAndWriteVisibi
   const auto connection = Begin();
   StatementScope portal(connection->GetConnection());
   ASSERT_OK(portal.Begin({}));
-  ASSERT_OK(portal.TakeSnapshot());
+  ASSERT_OK(portal.GetReader().TakeSnapshot());
   CommitRows({{"b", "20"}});
   const Savepoint savepoint = GetValueOrAbort(connection->GetTransaction().CreateSavepoint());
   ASSERT_OK(WriteRow(*connection, "a", "10"));
@@ -132,7 +132,7 @@ TEST_F(StatementScopeTest, StatementThatReadsNoRowStillConfirmsTheEpoch) {
 
 TEST_F(StatementScopeTest, WaitForIndexFailsIfTheTransactionSnapshotLacksIt) {
   const auto reader = Begin(IsolationLevel::kRepeatableRead);
-  const LogIndex snapshot_index = GetValueOrAbort(reader->GetSnapshotIndex());
+  const LogIndex snapshot_index = GetValueOrAbort(reader->GetReader().GetSnapshotIndex());
   auto status = RunAsync([&] { return Begin()->WaitForIndex(snapshot_index + 1); });
   CommitRows({{"a", "10"}});
   EXPECT_OK(status.get());

@@ -215,7 +215,7 @@ Status Client::RunRowStatement(StatementScope& statement) {
   if (lock_mode) model_.AddLock(*transaction_, {operation.row_index, *lock_mode});
   operation.is_valid_until_commit = lock_mode.has_value();
   IndexRange read_range;
-  if (operation.kind == Operation::Kind::kRead && statement.FindSnapshot())
+  if (operation.kind == Operation::Kind::kRead && statement.GetReader().FindSnapshot())
     read_range = GetSnapshotRange(statement, is_nested);
 
   // The scope itself must deny the exemption to a write that has changed nothing.
@@ -228,7 +228,7 @@ Status Client::RunRowStatement(StatementScope& statement) {
 }
 
 Client::IndexRange Client::GetSnapshotRange(const StatementScope& statement, bool is_nested) const {
-  const LogIndex view_index = statement.FindSnapshot()->applied_index;
+  const LogIndex view_index = statement.GetReader().FindSnapshot()->applied_index;
   // A nested statement can read a sequenced prefix, which ends within its last entry.
   const LogIndex prefix_index = connection_->GetLastPrefixIndex();
   if (is_nested && transaction_->isolation_level == IsolationLevel::kReadCommitted &&

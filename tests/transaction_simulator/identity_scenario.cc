@@ -13,7 +13,7 @@ Status ReplaceAccount(ScenarioSession& session) {
   int account_number = 0;
   RETURN_IF_ERROR(session
                       .ReserveRow("account", kDebitDelta,
-                                  session.statement.GetNewestKnownPosition(),
+                                  session.statement.GetReader().GetNewestKnownPosition(),
                                   [&](Row row) { account_number = row.flag; })
                       .GetStatus());
   session.Pause();
@@ -31,7 +31,7 @@ Status DebitAccount(ScenarioSession& session) {
   RETURN_IF_ERROR(session.LockRow("counter", {RowLockMode::kShare}, counter).GetStatus());
   std::string value;
   RETURN_IF_ERROR(statement.Get(ScenarioSession::MakeNamedKey("account"), value).GetStatus());
-  ASSIGN_OR_RETURN(const RemovalPosition position, statement.GetSnapshotPosition());
+  ASSIGN_OR_RETURN(const RemovalPosition position, statement.GetReader().GetSnapshotPosition());
   session.Pause();
   const auto test_row = [&](Row row) {
     CHECK(row.flag == DecodeRow(value).flag, "the debit of account {} reaches account {}",
@@ -41,8 +41,9 @@ Status DebitAccount(ScenarioSession& session) {
     transaction.RollbackToSavepoint(*transaction.CreateSavepoint());
   };
   RETURN_IF_ERROR(session.ReserveRow("account", kDebitDelta, position, test_row).GetStatus());
-  CHECK(statement.GetRowLockCount() == 1, "a debit leaves {} row locks instead of the counter's",
-        statement.GetRowLockCount());
+  CHECK(statement.GetRowLocker().GetRowLockCount() == 1,
+        "a debit leaves {} row locks instead of the counter's",
+        statement.GetRowLocker().GetRowLockCount());
   return {};
 }
 

@@ -24,7 +24,7 @@ Result<LockedRowState> ScenarioSession::LockRow(std::string_view name,
   RETURN_IF_ERROR(statement.Begin({}));
   std::string value;
   ASSIGN_OR_RETURN(const LockedRowState state,
-                   statement.LockRow(MakeNamedKey(name), request, value));
+                   statement.GetRowLocker().LockRow(MakeNamedKey(name), request, value));
   if (HasValue(state)) row = DecodeRow(value);
   return state;
 }
@@ -56,11 +56,11 @@ Result<ReserveOutcome> ScenarioSession::ReserveRow(std::string_view name, int de
   ReservationRequest request;
   AddIncrement(request, /*column_index=*/0, delta, {.minimum = 0});
   std::string value;
-  return statement.ReserveRow({MakeNamedKey(name), position, &request, /*expects_row=*/true}, value,
-                              [&] {
-                                test_row(DecodeRow(value));
-                                return true;
-                              });
+  return tallydb::ReserveRow(
+      statement, {MakeNamedKey(name), position, &request, /*expects_row=*/true}, value, [&] {
+        test_row(DecodeRow(value));
+        return true;
+      });
 }
 
 void RunScenario(SimulationContext& context, Managers& managers, std::deque<SimulatedLoop>& loops,

@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "client.h"
+#include "transaction/escrow/statement_reservations.h"
 
 namespace tallydb::transaction_simulator {
 

@@ -1,6 +1,7 @@
 #include "statement_runner.h"
 
 #include "base/fiber.h"
+#include "transaction/escrow/statement_reservations.h"
 #include "transaction/testing/text_column_codec.h"
 
 namespace tallydb::transaction_simulator {
@@ -29,8 +30,10 @@ Result<ReserveOutcome> ReserveIncrement(StatementScope& statement, Operation& op
   request.matching_values.resize(columns.size());
   SetReply(operation, std::nullopt);
   std::string value;
-  return statement.ReserveRow(
-      {MakeRowKey(operation.row_index), statement.GetNewestKnownPosition(), &request}, value, [&] {
+  return ReserveRow(
+      statement,
+      {MakeRowKey(operation.row_index), statement.GetReader().GetNewestKnownPosition(), &request},
+      value, [&] {
         SetReply(operation, DecodeRow(value));
         return operation.effect == Effect::kWritten;
       });
@@ -59,15 +62,15 @@ Result<KeptLock> RunOperation(StatementScope& statement, Operation& operation, b
     if (outcome != ReserveOutcome::kNeedsExclusiveLock) return KeptLock();
   }
   const bool is_lock_only = operation.kind == Operation::Kind::kLockedRead;
-  ASSIGN_OR_RETURN(
-      const LockedRowState state,
-      statement.LockRow(key, {.mode = operation.lock_mode, .is_lock_only = is_lock_only}, value));
+  ASSIGN_OR_RETURN(const LockedRowState state,
+                   statement.GetRowLocker().LockRow(
+                       key, {.mode = operation.lock_mode, .is_lock_only = is_lock_only}, value));
   const OptionalRow new_row =
       SetReply(operation, HasValue(state) ? OptionalRow(DecodeRow(value)) : std::nullopt);
   if (operation.effect == Effect::kWritten) {
     RETURN_IF_ERROR(new_row ? statement.Put(key, EncodeRow(new_row)) : statement.Delete(key));
   } else if (!is_lock_only || !HasValue(state)) {
-    statement.UndoLastRowLock(key);
+    statement.GetRowLocker().UndoLastRowLock(key);
     return KeptLock();
   }
   return KeptLock(static_cast<ModelLock::Mode>(operation.lock_mode));
@@ -76,7 +79,7 @@ Result<KeptLock> RunOperation(StatementScope& statement, Operation& operation, b
 Result<std::vector<Operation>> ScanRows(StatementScope& statement, ScanDirection direction) {
   std::vector<Operation> reads(kMaximumRowCount);
   for (size_t index = 0; index < reads.size(); ++index) reads[index].row_index = index;
-  RETURN_IF_ERROR(statement.TakeSnapshot());
+  RETURN_IF_ERROR(statement.GetReader().TakeSnapshot());
   SleepFor(std::chrono::microseconds(200));  // The scan must not see the commits of this time.
   ASSIGN_OR_RETURN(const auto cursor, statement.Scan(MakeKeyspaceRange(kRowKeyspace), direction));
   while (true) {

@@ -19,7 +19,8 @@ Status WriteHeader(ScenarioSession& session, int generation) {
   if (session.random.DrawPercent(50)) return session.UpdateRow("header", {generation});
   ASSIGN_OR_RETURN(
       const ReserveOutcome outcome,
-      session.ReserveRow("header", 1, session.statement.GetNewestKnownPosition(), [](Row) {}));
+      session.ReserveRow("header", 1, session.statement.GetReader().GetNewestKnownPosition(),
+                         [](Row) {}));
   CHECK(outcome == ReserveOutcome::kReserved, "the header has outcome {}", ToInteger(outcome));
   return {};
 }
@@ -114,11 +115,11 @@ Status CheckReplacedOrder(ScenarioSession& session, int generation) {
   RETURN_IF_ERROR(statement.Begin({}));
   std::string value;
   std::string moved_key;
-  ASSIGN_OR_RETURN(
-      const LockedRowState state,
-      statement.LockAndFollowRow(ScenarioSession::MakeNamedKey(MakeOrderName(generation)),
-                                 statement.GetNewestKnownPosition(),
-                                 {RowLockMode::kShare, WaitPolicy::kSkipLocked}, value, moved_key));
+  ASSIGN_OR_RETURN(const LockedRowState state,
+                   statement.GetRowLocker().LockAndFollowRow(
+                       ScenarioSession::MakeNamedKey(MakeOrderName(generation)),
+                       statement.GetReader().GetNewestKnownPosition(),
+                       {RowLockMode::kShare, WaitPolicy::kSkipLocked}, value, moved_key));
   CHECK(state == LockedRowState::kPresent && DecodeRow(value).balance == generation,
         "the replacement of generation {} has state {}", generation, ToInteger(state));
   return {};

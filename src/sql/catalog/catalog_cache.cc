@@ -28,8 +28,8 @@ Result<CatalogVersion> CatalogCache::GetCatalog(StatementScope& statement, ReadS
   LogIndex version = statement.GetConnection().GetLatestCatalogVersion();
   GroupFormat format = statement.GetConnection().GetGroupFormat();
   if (scope == ReadScope::kStatement) {
-    ASSIGN_OR_RETURN(version, statement.GetCatalogVersion());
-    const auto* snapshot = statement.FindSnapshot();
+    ASSIGN_OR_RETURN(version, statement.GetReader().GetCatalogVersion());
+    const auto* snapshot = statement.GetReader().FindSnapshot();
     if (snapshot != nullptr &&
         (!statement.GetConnection().IsOnPrimary() || snapshot->catalog_index == version))
       format = snapshot->group_format;
@@ -42,7 +42,7 @@ Result<CatalogVersion> CatalogCache::GetCatalog(StatementScope& statement, ReadS
     if (const auto entry = entries_.find({version, format}); entry != entries_.end())
       return make_result(entry->second);
   }
-  ASSIGN_OR_RETURN(const auto cursor, statement.ScanCatalog(scope, version));
+  ASSIGN_OR_RETURN(const auto cursor, statement.GetReader().ScanCatalog(scope, version));
   const Key key{version, format};
   // A wait outside a fiber could block the event loop of the session that loads the entry.
   ASSIGN_OR_RETURN(const auto entry, IsInFiber() ? LoadEntryOnce(statement, key, *cursor)

@@ -83,7 +83,8 @@ std::string MakeCounterKey(ObjectId counter_id) {
 Result<bool> LockSystemRow(StatementScope& statement, std::string_view key, std::string& value) {
   const RowLockRequest request{
       .mode = RowLockMode::kUpdate, .lock_absent_key = true, .check_snapshot = false};
-  ASSIGN_OR_RETURN(const LockedRowState state, statement.LockRow(key, request, value));
+  ASSIGN_OR_RETURN(const LockedRowState state,
+                   statement.GetRowLocker().LockRow(key, request, value));
   return state == LockedRowState::kPresent;
 }
 

@@ -32,7 +32,7 @@ bool DescribesOldRows(const Table& old_table, const Table* new_table) {
 
 Status TransactionCatalog::RefreshForStatement(StatementScope& statement) {
   if (connection_.IsOnPrimary()) return RefreshCatalog();
-  ASSIGN_OR_RETURN(const LogIndex version, statement.GetCatalogVersion());
+  ASSIGN_OR_RETURN(const LogIndex version, statement.GetReader().GetCatalogVersion());
   const bool has_version = catalog_ && version == committed_.version;
   if (connection_.GetLatestCatalogVersion() == version)
     return has_version ? MakeOkStatus() : Load(statement, ReadScope::kStatement);
@@ -114,7 +114,7 @@ Status TransactionCatalog::Load(StatementScope& statement, ReadScope scope) {
 }
 
 Result<const Catalog*> TransactionCatalog::FindOlderCatalog(StatementScope& statement) {
-  ASSIGN_OR_RETURN(const LogIndex version, statement.GetCatalogVersion());
+  ASSIGN_OR_RETURN(const LogIndex version, statement.GetReader().GetCatalogVersion());
   if (version == committed_.version) {
     const bool has_newer_access =
         FindNewerCatalog() != nullptr && outdated_.merged != committed_.catalog;

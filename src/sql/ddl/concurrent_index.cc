@@ -79,7 +79,9 @@ class ConcurrentBuild {
     StatementScope& statement = editor_.GetStatement();
     RETURN_IF_ERROR(statement.WaitForEarlierHolders(
         table_id_, TableLockMode::kShare, [&](std::string_view gid) {
-          const absl::Cleanup release_keys = [&] { statement.ReleaseUnwrittenRowLocks(0); };
+          const absl::Cleanup release_keys = [&] {
+            statement.GetRowLocker().ReleaseUnwrittenRowLocks(0);
+          };
           return AmendPreparedTransaction(
               statement, gid, [&](const PrepareRecord& record, const EngineSnapshot& snapshot) {
                 return ComputeIndexAmendment(builder, record, snapshot);

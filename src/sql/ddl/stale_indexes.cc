@@ -302,7 +302,7 @@ Result<bool> HasRows(SchemaEditor& editor, const Table& table) {
 Result<bool> HasReproducibleKeys(SchemaEditor& editor, const Table& table, const Index& index) {
   IndexBuilder builder(editor.GetCatalog(), table, index);
   RETURN_IF_ERROR(builder.Start(editor.GetEnvironment()));
-  ASSIGN_OR_RETURN(const LatestState state, editor.GetStatement().PinLatestState());
+  ASSIGN_OR_RETURN(const LatestState state, editor.GetStatement().GetReader().PinLatestState());
   size_t hash_sum = 0;
   ASSIGN_OR_RETURN(const auto rows, ScanKeyspace(editor, table.keyspace, &state));
   while (true) {

@@ -66,9 +66,9 @@ ProbedStatistics::Probe ProbedStatistics::ReadEntries(const KeyRange& range,
 
 double ProbedStatistics::EstimateEntryCount(const KeyRange& range, double entry_size_bytes) {
   double entry_count = 0;
-  if (status_.IsOk()) status_ = statement_.TakeSnapshot();
+  if (status_.IsOk()) status_ = statement_.GetReader().TakeSnapshot();
   if (!status_.IsOk()) return entry_count;
-  const EngineSnapshot& snapshot = *statement_.FindSnapshot()->snapshot;
+  const EngineSnapshot& snapshot = *statement_.GetReader().FindSnapshot()->snapshot;
   status_ = ReadWithoutBlocking([&](ReadTier tier) {
               return snapshot.EstimateRowCount(range, entry_size_bytes, tier, entry_count);
             }).GetStatus();

@@ -137,7 +137,8 @@ class StatementExecution::State {
       RoutineCaller& caller = execution_.GetEvaluator().GetContext().session->GetRoutineCaller();
       RETURN_IF_ERROR(caller.CheckExecutePrivileges(plan_.called_routines));
     }
-    if (plan_.statement.needs_snapshot) RETURN_IF_ERROR(execution_.GetStatement().TakeSnapshot());
+    if (plan_.statement.needs_snapshot)
+      RETURN_IF_ERROR(execution_.GetStatement().GetReader().TakeSnapshot());
     if (may_replan_) RETURN_IF_ERROR(replanner_.Start(execution_.IsReadToEnd()));
     if (cached_plan_ != nullptr) replanner_.StartReplacement(*cached_plan_);
     if (plan_.is_explain) return Explain();

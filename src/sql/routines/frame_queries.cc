@@ -163,7 +163,7 @@ Status Frame::EvaluateSimpleExpression(const EmbeddedPlan& plan, const Expressio
                                        Value& result) {
   const auto evaluate = [&]() -> Status {
     if (plan.statement->plan->statement.needs_snapshot)
-      RETURN_IF_ERROR(host_->GetEnvironment().statement->TakeSnapshot());
+      RETURN_IF_ERROR(host_->GetEnvironment().statement->GetReader().TakeSnapshot());
     evaluator_.Begin(*host_->GetEnvironment().evaluation, values_);
     evaluator_.SetArena(arena_);
     return evaluator_.Evaluate(expression, result);

@@ -96,7 +96,7 @@ Status Invoke(RoutineHost& host, ObjectId routine_id, const RoutineCall* planned
 Status RestoreSnapshotCatalog(const ExecutionEnvironment& environment) {
   StatementScope* const statement = environment.statement;
   if (statement == nullptr || statement->GetConnection().IsOnPrimary() ||
-      statement->FindSnapshot() == nullptr)
+      statement->GetReader().FindSnapshot() == nullptr)
     return {};
   return environment.catalog->RefreshForStatement(*statement);
 }

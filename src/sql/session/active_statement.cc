@@ -42,7 +42,7 @@ Status ActiveStatement::BeginDetached() {
   // The outer statement must not see a later state than this one.
   if (ActiveStatement* parent = FindParentStatement();
       parent != nullptr && !parent->is_scope_ended_)
-    RETURN_IF_ERROR(parent->scope_.TakeSnapshot());
+    RETURN_IF_ERROR(parent->scope_.GetReader().TakeSnapshot());
   return BeginScope(nullptr, NestedSnapshot::kNewSnapshot);
 }
 

@@ -61,7 +61,7 @@ class ActiveStatement {
   // For a cursor, after StartExecution.
   Status LockPartitionsAndTakeSnapshot() {
     RETURN_IF_ERROR(execution_->LockPartitions());
-    return scope_.TakeSnapshot();
+    return scope_.GetReader().TakeSnapshot();
   }
   void SetReadToEnd() { execution_->SetReadToEnd(); }
   bool IsExecuting() const { return execution_.has_value(); }

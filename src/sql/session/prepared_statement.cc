@@ -233,7 +233,7 @@ Result<bool> LockTables(SessionContext& context, const Catalog& catalog,
   RETURN_IF_ERROR(transaction_catalog.RefreshCatalog());
   if (transaction_catalog.Get().get() != &catalog) return false;
   // The snapshot is that of the transaction, or that of the caller of a stable function.
-  if (statement.FindSnapshot() != nullptr) {
+  if (statement.GetReader().FindSnapshot() != nullptr) {
     for (const TableUse& use : tables) {
       if (use.is_implicit) continue;
       RETURN_IF_ERROR(transaction_catalog.CheckSnapshotCoversTable(statement, use.table->id));

@@ -283,7 +283,7 @@ class ProtocolSession final : public Session, private InterruptSource {
   Status ValidateDescription(PreparedStatement& statement) {
     RETURN_IF_ERROR(context_->GetBlock().CheckNotFailed());
     // The reply reveals the catalog, and so waits for the reply barrier.
-    RETURN_IF_ERROR(ScopedStatement(*context_).GetScope().ReadLatestView().GetStatus());
+    RETURN_IF_ERROR(ScopedStatement(*context_).GetScope().GetReader().ReadLatestView().GetStatus());
     TransactionCatalog& catalog = context_->GetTransactionCatalog();
     RETURN_IF_ERROR(catalog.RefreshCatalog());
     if (statement.GetPlan()->catalog == catalog.Get() &&

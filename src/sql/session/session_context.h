@@ -148,7 +148,9 @@ class SessionContext final : public SessionServices {
   Result<std::optional<uint64_t>> GetTransactionId(bool should_assign) override;
   Result<std::optional<std::string_view>> GetTransactionStatus(uint64_t transaction_id) override;
   LogIndex GetLastCommitIndex() override { return transactions_.GetLastCommitIndex(); }
-  Result<LogIndex> GetAppliedIndex() override { return GetStatement().GetSnapshotIndex(); }
+  Result<LogIndex> GetAppliedIndex() override {
+    return GetStatement().GetReader().GetSnapshotIndex();
+  }
   Status WaitForIndex(LogIndex index) override { return GetStatement().WaitForIndex(index); }
 
  private:

@@ -80,7 +80,7 @@ Result<std::string> StoreViewResult(SessionContext& context, PortalTable& portal
   ScopedStatement statement(context);
   RETURN_IF_ERROR(statement.Begin());
   if (node.node_case == PG_QUERY__NODE__NODE_REFRESH_MAT_VIEW_STMT)
-    RETURN_IF_ERROR(statement.GetScope().TakeSnapshot());
+    RETURN_IF_ERROR(statement.GetScope().GetReader().TakeSnapshot());
   QueryTarget target;
   ASSIGN_OR_RETURN(std::string tag, RunSchemaCommand(context, portals, node, &target));
   if (target.table_id == kNoObjectId) return tag;

@@ -1,32 +1,33 @@
-// The commutative writes of StatementScope.
+#include "transaction/escrow/statement_reservations.h"
 
 #include <absl/cleanup/cleanup.h>
 
 #include "transaction/locks/connection_locks.h"
 #include "transaction/node_context.h"
-#include "transaction/statement_scope.h"
 #include "transaction/writes/transaction_buffers.h"
 
 namespace tallydb {
 
-Result<ReserveOutcome> StatementScope::ReserveRow(const RowReservationRequest& request,
-                                                  std::string& value,
-                                                  absl::FunctionRef<Result<bool>()> run_statement) {
-  ASSIGN_OR_RETURN(Transaction * transaction, EnterTransaction());
-  RETURN_IF_ERROR(connection_.CheckWritable());
-  TransactionNodeContext& node = connection_.GetNode();
-  ConnectionLocks& locks = connection_.GetLocks();
+Result<ReserveOutcome> ReserveRow(StatementScope& statement, const RowReservationRequest& request,
+                                  std::string& value,
+                                  absl::FunctionRef<Result<bool>()> run_statement) {
+  TransactionConnection& connection = statement.GetConnection();
+  StatementRowLocker& row_locker = statement.GetRowLocker();
+  ASSIGN_OR_RETURN(Transaction * transaction, statement.EnterTransaction());
+  RETURN_IF_ERROR(connection.CheckWritable());
+  TransactionNodeContext& node = connection.GetNode();
+  ConnectionLocks& locks = connection.GetLocks();
   LockOwner& owner = locks.GetOwner();
   WriteSet& write_set = transaction->GetWriteSet();
   ASSIGN_OR_RETURN(const auto write, write_set.FindWrite(request.key, WriteSet::kAllWrites));
   // Any transaction can be prepared, and a prepare record of version 1 holds no reservation.
-  if (connection_.GetGroupFormat() < GroupFormat::kVersion2 ||
+  if (connection.GetGroupFormat() < GroupFormat::kVersion2 ||
       transaction->GetIsolationLevel() != IsolationLevel::kReadCommitted ||
       owner.reservations.size() >= node.options.maximum_reservation_count ||
       owner.has_unwritten_reservation || (write && write->mutation.type != kReservationWrite)) {
     return ReserveOutcome::kNeedsExclusiveLock;
   }
-  if (write && write->number >= progress_.visible_write_count)
+  if (write && write->number >= statement.GetVisibleWriteCount())
     return ReserveOutcome::kWrittenByStatement;
   std::optional<size_t> previous_position;
   if (write) {
@@ -40,7 +41,7 @@ Result<ReserveOutcome> StatementScope::ReserveRow(const RowReservationRequest& r
   owner.has_unwritten_reservation = true;
   const absl::Cleanup end_request = [&] {
     owner.has_unwritten_reservation = false;
-    EndTentativeLock();
+    row_locker.EndTentativeLock();
   };
   size_t reserved_size_bytes = 0;
   ReservationDecision decision = ReservationDecision::kRowChanged;
@@ -51,21 +52,21 @@ Result<ReserveOutcome> StatementScope::ReserveRow(const RowReservationRequest& r
         .is_tentative = true,
         .is_increment = true};
     std::string moved_key;
-    ASSIGN_OR_RETURN(
-        const LockedRowState state,
-        LockAndFollowRow(request.key, request.read_position, lock_request, value, moved_key));
+    ASSIGN_OR_RETURN(const LockedRowState state,
+                     row_locker.LockAndFollowRow(request.key, request.read_position, lock_request,
+                                                 value, moved_key));
     if (state == LockedRowState::kSkipped && moved_key.empty()) return ReserveOutcome::kMustWait;
     reserved_size_bytes =
         (owner.reservations.empty() ? 0 : owner.reservations.back().total_size_bytes) +
         request.reservation->reservation.default_row.size() + (write ? 0 : value.size());
     if (!moved_key.empty() || reserved_size_bytes > node.options.maximum_reserved_size_bytes) {
-      UndoLastRowLock(moved_key.empty() ? request.key : moved_key);
+      row_locker.UndoLastRowLock(moved_key.empty() ? request.key : moved_key);
       return ReserveOutcome::kNeedsExclusiveLock;
     }
     if (state != LockedRowState::kPresent) return ReserveOutcome::kAbsent;
     transaction->BeginOperation();
-    ASSIGN_OR_RETURN(
-        decision, locks.ReserveLockedRow(waiter_, request, write_number, previous_position, value));
+    ASSIGN_OR_RETURN(decision, locks.ReserveLockedRow(statement.GetWaiter(), request, write_number,
+                                                      previous_position, value));
   }
   if (decision == ReservationDecision::kUndecided) return ReserveOutcome::kMustWait;
   if (decision == ReservationDecision::kNeedsExclusiveLock)
@@ -93,14 +94,14 @@ Result<ReserveOutcome> StatementScope::ReserveRow(const RowReservationRequest& r
     owner.reservations.back().total_size_bytes = reserved_size_bytes;
     buffer.clear();
     AppendReservation(buffer, owner.reservations.back().reservation);
-    RETURN_IF_ERROR(AddWrite({kReservationWrite, request.key, buffer}));
+    RETURN_IF_ERROR(statement.AddWrite({kReservationWrite, request.key, buffer}));
     ++node.GetCounters().reservation_count;
     return ReserveOutcome::kReserved;
   };
   Result<ReserveOutcome> outcome = write_reservation();
   if (!outcome.IsOk() || *outcome != ReserveOutcome::kReserved) {
     write_set.DiscardWrites(write_number);
-    connection_.GetPrimary().rows.ReleaseReservations(owner, retained_count);
+    connection.GetPrimary().rows.ReleaseReservations(owner, retained_count);
   }
   return outcome;
 }

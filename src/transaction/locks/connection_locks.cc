@@ -7,6 +7,7 @@
 
 #include "base/memory_governor.h"
 #include "base/wait_event.h"
+#include "transaction/escrow/statement_reservations.h"
 #include "transaction/locks/deadlock_detector.h"
 #include "transaction/node_context.h"
 #include "transaction/statement_scope.h"

@@ -22,9 +22,9 @@ class RowIdentityTest : public TransactionFixture {
   static std::string FollowRow(TestConnection& reader, std::string_view name) {
     std::string value;
     std::string key;
-    const auto state =
-        reader.LockAndFollowRow(MakeRowKey(name), GetValueOrAbort(reader.GetSnapshotPosition()),
-                                {.expects_row = true}, value, key);
+    const auto state = reader.GetRowLocker().LockAndFollowRow(
+        MakeRowKey(name), GetValueOrAbort(reader.GetReader().GetSnapshotPosition()),
+        {.expects_row = true}, value, key);
     if (!state.IsOk()) return FormatSqlState(state.GetStatus().GetCode());
     if (!HasValue(*state)) return "absent";
     return (key.empty() ? std::string(name) : key.substr(kKeyspacePrefixSizeBytes)) + "=" + value;
@@ -39,7 +39,7 @@ TEST_F(RowIdentityTest, FollowsKeysThatARestoredPrepareExchanges) {
   ASSERT_OK(mover->Prepare("exchange"));
   database_.ChangeRole(NodeRole::kPrimary);
   const auto reader = Begin();
-  ASSERT_OK(reader->TakeSnapshot());
+  ASSERT_OK(reader->GetReader().TakeSnapshot());
   ASSERT_OK(Connect()->DecidePrepared({.gid = "exchange", .is_administrator = true}).GetStatus());
 
   EXPECT_EQ(FollowRow(*reader, "a"), "b=1");
@@ -48,7 +48,7 @@ TEST_F(RowIdentityTest, FollowsKeysThatARestoredPrepareExchanges) {
 
 TEST_F(RowIdentityTest, FailsInsteadOfSkippingAMoveBeyondTheListLimit) {
   const auto reader = Begin();
-  ASSERT_OK(reader->TakeSnapshot());
+  ASSERT_OK(reader->GetReader().TakeSnapshot());
   const auto mover = Begin();
   for (int index = 0; index < 10'000; ++index) {
     mover->RecordRowRemoval(MakeRowKey(std::to_string(index)), {});
@@ -62,7 +62,7 @@ TEST_F(RowIdentityTest, FailsInsteadOfSkippingAMoveBeyondTheListLimit) {
 
 TEST_F(RowIdentityTest, FailsInsteadOfUpdatingTheSuccessorOfAnOmittedDeletion) {
   const auto reader = Begin();
-  ASSERT_OK(reader->TakeSnapshot());
+  ASSERT_OK(reader->GetReader().TakeSnapshot());
   const auto deleter = Begin();
   for (int index = 0; index < 10'000; ++index) {
     deleter->RecordRowRemoval(MakeRowKey(std::to_string(index)), {});
@@ -84,7 +84,7 @@ TEST_F(RowIdentityTest, PositionWithoutSnapshotPrecedesLaterRemovalsOfItsLogEntr
   const auto reader = Begin();
   ASSERT_EQ(LockRow(*reader, "b"), "3");
 
-  EXPECT_LT(reader->GetNewestKnownPosition(),
+  EXPECT_LT(reader->GetReader().GetNewestKnownPosition(),
             (RemovalPosition{reader->GetReplyBarrier().GetDependencyIndex(), 1}));
 }
 
@@ -98,9 +98,9 @@ TEST_F(RowIdentityTest, ProbeWaitsOnlyForRowsThatARestoredPrepareWrites) {
   const auto prober = Begin();
   const RowLockRequest request{.wait_policy = WaitPolicy::kSkipLocked};
   std::string value;
-  EXPECT_EQ(GetValueOrAbort(prober->ProbeRow(MakeRowKey("a"), request, value)),
+  EXPECT_EQ(GetValueOrAbort(prober->GetRowLocker().ProbeRow(MakeRowKey("a"), request, value)),
             LockedRowState::kPresent);
-  EXPECT_EQ(GetValueOrAbort(prober->ProbeRow(MakeRowKey("b"), request, value)),
+  EXPECT_EQ(GetValueOrAbort(prober->GetRowLocker().ProbeRow(MakeRowKey("b"), request, value)),
             LockedRowState::kSkipped);
 }
 

@@ -57,7 +57,8 @@ class TransactionFixture : public ::testing::Test {
     RETURN_IF_ERROR(transaction.Begin({}));
     std::string old_value;
     const std::string key = MakeRowKey(name);
-    RETURN_IF_ERROR(transaction.LockRow(key, {.lock_absent_key = true}, old_value).GetStatus());
+    RETURN_IF_ERROR(
+        transaction.GetRowLocker().LockRow(key, {.lock_absent_key = true}, old_value).GetStatus());
     return value == "absent" ? transaction.Delete(key) : transaction.Put(key, value);
   }
 
@@ -77,7 +78,7 @@ class TransactionFixture : public ::testing::Test {
   static std::string LockRow(TestConnection& transaction, std::string_view name,
                              const RowLockRequest& request = {}) {
     std::string value;
-    const auto state = transaction.LockRow(MakeRowKey(name), request, value);
+    const auto state = transaction.GetRowLocker().LockRow(MakeRowKey(name), request, value);
     if (!state.IsOk()) return FormatSqlState(state.GetStatus().GetCode());
     return *state == LockedRowState::kAbsent ? "absent" : value;
   }

@@ -193,7 +193,7 @@ Result<TransactionOutcome> FindTransactionOutcome(StatementScope& statement,
     connection.GetReplyBarrier().AddDependency(primary.last_sequenced_index.load());
     RETURN_IF_ERROR(primary.ConfirmEpoch());
   }
-  ASSIGN_OR_RETURN(const auto view, statement.ReadLatestView());
+  ASSIGN_OR_RETURN(const auto view, statement.GetReader().ReadLatestView());
   std::string value;
   ASSIGN_OR_RETURN(const bool is_committed,
                    ReadEngineRow(*view->snapshot, MakeCommitOutcomeKey(transaction_id), value));

@@ -342,14 +342,14 @@ Result<DecisionResult> DecidePreparedTransaction(TransactionConnection& connecti
 
 Result<std::vector<PreparedTransactionInfo>> ScanPreparedTransactions(StatementScope& statement) {
   RETURN_IF_ERROR(ConfirmEpochForCoordinator(statement));
-  RETURN_IF_ERROR(statement.ReadLatestView().GetStatus());
+  RETURN_IF_ERROR(statement.GetReader().ReadLatestView().GetStatus());
   return statement.GetConnection().GetManager().ListLocalPreparedTransactions();
 }
 
 Status VisitOutcomePage(StatementScope& statement, KeyRange& remaining_gids,
                         absl::FunctionRef<Status(OutcomeInfo)> visit) {
   constexpr size_t kPageRowCount = 512;
-  RETURN_IF_ERROR(statement.ConfirmEpochOnce());  // See ConfirmEpochForCoordinator.
+  RETURN_IF_ERROR(statement.GetReader().ConfirmEpochOnce());  // See ConfirmEpochForCoordinator.
   ASSIGN_OR_RETURN(const auto cursor,
                    statement.Scan({MakeKey(kOutcomeKeyspace, remaining_gids.begin),
                                    MakeKey(kOutcomeKeyspace, remaining_gids.end)},

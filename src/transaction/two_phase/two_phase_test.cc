@@ -169,14 +169,14 @@ TEST_F(TwoPhaseTest, RestoredUpdateIsAKeyWriteOnlyIfItFollowedTheUpdateLock) {
   database_.ChangeRole(NodeRole::kPrimary);
 
   const auto reader = Begin();
-  const RemovalPosition position = GetValueOrAbort(reader->GetSnapshotPosition());
+  const RemovalPosition position = GetValueOrAbort(reader->GetReader().GetSnapshotPosition());
   ASSERT_EQ(DecidePrepared("gid", Decision::kCommit), "0");
   for (const std::string_view name : {"a", "b"}) {
     std::string value;
     std::string moved_key;
     RowChanges changes;
-    ASSERT_OK(reader->LockAndFollowRow(MakeRowKey(name), position, {RowLockMode::kKeyShare}, value,
-                                       moved_key, &changes));
+    ASSERT_OK(reader->GetRowLocker().LockAndFollowRow(
+        MakeRowKey(name), position, {RowLockMode::kKeyShare}, value, moved_key, &changes));
     EXPECT_EQ(changes.can_have_key_write, name == "b") << name;
   }
 }
@@ -194,8 +194,8 @@ TEST_F(TwoPhaseTest, RestoredCompactLockDelaysAProbeOnlyIfItsRowIsWritten) {
   database_.ChangeRole(NodeRole::kPrimary);
   const auto probe_row = [&](std::string_view name) {
     std::string value;
-    return GetValueOrAbort(
-        Begin()->ProbeRow(MakeRowKey(name), {.wait_policy = WaitPolicy::kSkipLocked}, value));
+    return GetValueOrAbort(Begin()->GetRowLocker().ProbeRow(
+        MakeRowKey(name), {.wait_policy = WaitPolicy::kSkipLocked}, value));
   };
   EXPECT_EQ(probe_row("a"), LockedRowState::kSkipped);
   EXPECT_EQ(probe_row("b"), LockedRowState::kPresent);

@@ -113,12 +113,13 @@ TEST_F(SequencedPrefixTest, LockFollowsOnlyTheMovesAfterThePrefix) {
   EXPECT_EQ(LockRow(*parent, "a"), "10");
   StatementScope nested(parent->GetConnection());
   ASSERT_OK(nested.BeginNested(*parent, NestedSnapshot::kNewSnapshot));
-  ASSERT_OK(nested.TakeSnapshot());
+  ASSERT_OK(nested.GetReader().TakeSnapshot());
   CommitMove("b", "d", "new");
   std::string value;
   std::string moved_key;
-  ASSERT_OK(nested.LockAndFollowRow(MakeRowKey("b"), GetValueOrAbort(nested.GetSnapshotPosition()),
-                                    {}, value, moved_key));
+  ASSERT_OK(nested.GetRowLocker().LockAndFollowRow(
+      MakeRowKey("b"), GetValueOrAbort(nested.GetReader().GetSnapshotPosition()), {}, value,
+      moved_key));
   EXPECT_EQ(moved_key, MakeRowKey("d"));
 }
 

@@ -16,12 +16,13 @@ constexpr size_t kUninterruptedComparisonCount = 512;
 
 Result<LockedRowState> LockUniqueKey(StatementScope& statement, std::string_view key, bool can_wait,
                                      std::string& value) {
-  return statement.LockRow(key,
-                           {.mode = RowLockMode::kUpdate,
-                            .wait_policy = can_wait ? WaitPolicy::kWait : WaitPolicy::kSkipLocked,
-                            .lock_absent_key = true,
-                            .check_snapshot = false},
-                           value);
+  return statement.GetRowLocker().LockRow(
+      key,
+      {.mode = RowLockMode::kUpdate,
+       .wait_policy = can_wait ? WaitPolicy::kWait : WaitPolicy::kSkipLocked,
+       .lock_absent_key = true,
+       .check_snapshot = false},
+      value);
 }
 
 bool ReservesIndexedColumn(const IndexBuilder& builder, const PrepareRecord& record) {
@@ -81,7 +82,7 @@ Result<bool> IndexCatchUp::RunStep(IndexBuilder& builder) {
   }
   std::ranges::sort(entries);
   entries.erase(std::ranges::unique(entries).begin(), entries.end());
-  ASSIGN_OR_RETURN(const auto view, statement.ReadLatestView());
+  ASSIGN_OR_RETURN(const auto view, statement.GetReader().ReadLatestView());
   for (IndexEntry& entry : entries) {
     RETURN_IF_ERROR(statement.CheckInterrupts());
     ASSIGN_OR_RETURN(const bool was_wrong, CorrectEntry(builder, *view->snapshot, entry));
@@ -112,9 +113,9 @@ Result<bool> IndexCatchUp::CorrectEntry(IndexBuilder& builder, const EngineSnaps
     if (is_duplicate) return builder.MakeDuplicateError();
     // Only the first lock is awaited: a step that holds none cannot deadlock with a writer.
     std::string newest_value;
-    ASSIGN_OR_RETURN(
-        const LockedRowState state,
-        LockUniqueKey(statement, entry.key, statement.GetRowLockCount() == 0, newest_value));
+    ASSIGN_OR_RETURN(const LockedRowState state,
+                     LockUniqueKey(statement, entry.key,
+                                   statement.GetRowLocker().GetRowLockCount() == 0, newest_value));
     if (state != (has_key ? LockedRowState::kPresent : LockedRowState::kAbsent) ||
         (has_key && newest_value != stored_value))
       return true;

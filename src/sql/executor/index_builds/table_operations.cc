@@ -49,7 +49,7 @@ class PlannedBulkInserter final : public BulkInserter {
       RoutineCaller& caller = environment.evaluation->session->GetRoutineCaller();
       RETURN_IF_ERROR(caller.CheckExecutePrivileges({&call->routine, 1}));
     }
-    return analyzed_.needs_snapshot ? statement.TakeSnapshot() : MakeOkStatus();
+    return analyzed_.needs_snapshot ? statement.GetReader().TakeSnapshot() : MakeOkStatus();
   }
 
   std::span<const TableUse> GetTables() const override { return analyzed_.description.tables; }
@@ -184,7 +184,7 @@ Status ValidateForeignKey(const Catalog& catalog, const Table& table, const Fore
   std::string parent_key;
   // Children and parents are read from one state: a writer that keeps the foreign key of an orphan
   // does not check it, so a later version of that row proves nothing.
-  ASSIGN_OR_RETURN(const LatestState state, environment.statement->PinLatestState());
+  ASSIGN_OR_RETURN(const LatestState state, environment.statement->GetReader().PinLatestState());
   const auto check_row = [&](std::string_view /*key*/, RowView row) -> Status {
     parent_key.clear();
     for (const int index : foreign_key.column_indexes) {
@@ -298,7 +298,7 @@ Result<Value> EvaluateStandaloneExpression(const ParseNode& expression, Type typ
                               CastContext::kImplicit, typed_parameters[index]));
   }
   if (statement.needs_snapshot && statement_scope != nullptr)
-    RETURN_IF_ERROR(statement_scope->TakeSnapshot());
+    RETURN_IF_ERROR(statement_scope->GetReader().TakeSnapshot());
   Evaluator evaluator;
   evaluator.Begin(context, typed_parameters);
   Value result;
@@ -317,7 +317,7 @@ Status DeleteAllRows(const Table& table, StatementScope& statement) {
       const std::string key(cursor->GetKey());
       if (needs_lock)
         RETURN_IF_ERROR(
-            statement
+            statement.GetRowLocker()
                 .LockRow(key, {.mode = RowLockMode::kUpdate, .rejects_new_row = true}, unused_value)
                 .GetStatus());
       RETURN_IF_ERROR(statement.Delete(key));

@@ -89,7 +89,7 @@ class PartitionScan final : public BasicOperator<TableScanPlan> {
     StatementScope& statement = execution_.GetStatement();
     reads_snapshot_ = GetReadScope(source_, statement) != ReadScope::kLatest;
     // A list of partitions that is older than the snapshot could omit rows of that snapshot.
-    if (reads_snapshot_) RETURN_IF_ERROR(statement.TakeSnapshot());
+    if (reads_snapshot_) RETURN_IF_ERROR(statement.GetReader().TakeSnapshot());
     RETURN_IF_ERROR(source_.reads_latest ? SelectAndLockPartitions() : SelectPartitionIds());
     while (is_merged_ && !remaining_ids_.empty()) {
       RETURN_IF_ERROR(OpenNextInput());

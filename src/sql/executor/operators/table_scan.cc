@@ -148,7 +148,7 @@ class TableScan final : public BasicOperator<TableScanPlan> {
     }
     batched_lookup_count_ = row_lookup_count_ += batch_size_;
     row_reader_.SkipLookups(static_cast<int>(batch_size_));
-    return execution_.GetStatement().PrefetchRows(std::span(batch_).first(batch_size_));
+    return execution_.GetStatement().GetReader().PrefetchRows(std::span(batch_).first(batch_size_));
   }
 
   Result<bool> ProduceBatchRow() {

@@ -10,13 +10,13 @@ Status MakeRepeatedUpsertError() {
 Result<bool> ConflictFinder::FindConflict(RowView inserted_row, std::span<Value> conflicting_row) {
   StatementScope& statement = execution_.GetStatement();
   const std::vector<const Index*>& arbiters = clause_.arbiters;
-  const size_t initial_lock_count = statement.GetRowLockCount();
+  const size_t initial_lock_count = statement.GetRowLocker().GetRowLockCount();
   const uint64_t initial_write_count = statement.GetWriteCount();
   const auto release_locks = [&]() -> Status {
     if (statement.GetWriteCount() != initial_write_count)
       return {StatusCode::kFeatureNotSupported,
               "a function in an arbiter index of ON CONFLICT has written a row"};
-    statement.ReleaseUnwrittenRowLocks(initial_lock_count);
+    statement.GetRowLocker().ReleaseUnwrittenRowLocks(initial_lock_count);
     return {};
   };
   WaitPolicy wait_policy = WaitPolicy::kWait;
@@ -57,7 +57,7 @@ Result<ConflictFinder::Finding> ConflictFinder::SearchArbiter(const Index& index
   if (!can_conflict) return Finding::kNoEntry;
   ASSIGN_OR_RETURN(
       const LockedRowState state,
-      execution_.GetStatement().LockKeyIfAbsent(
+      execution_.GetStatement().GetRowLocker().LockKeyIfAbsent(
           inserted_entry_.key,
           {.wait_policy = wait_policy, .check_snapshot = false, .is_precondition = true}, value_));
   if (state == LockedRowState::kSkipped) return Finding::kRetry;
@@ -84,12 +84,12 @@ Result<ConflictFinder::Finding> ConflictFinder::LockStaleEntry(const Index& inde
   const RowLockRequest request{
       .mode = RowLockMode::kUpdate, .wait_policy = wait_policy, .check_snapshot = false};
   ASSIGN_OR_RETURN(const LockedRowState state,
-                   statement.LockRow(inserted_entry_.key, request, value_));
+                   statement.GetRowLocker().LockRow(inserted_entry_.key, request, value_));
   if (!HasValue(state) || value_ != GetRowLocator(row_key_)) return Finding::kRetry;
   // The row can have got the key again before this lock.
   RemovalPosition unused_position;
   ASSIGN_OR_RETURN(const bool has_row,
-                   statement.ReadNewestVersion(row_key_, value_, unused_position));
+                   statement.GetRowLocker().ReadNewestVersion(row_key_, value_, unused_position));
   if (!has_row) return Finding::kAbsentKeyLocked;
   RETURN_IF_ERROR(DecodeTableRow(table_, value_, row));
   RETURN_IF_ERROR(writer_.ComputeEntry(index, row, row_key_, conflicting_entry_));
@@ -109,11 +109,12 @@ Result<ConflictFinder::Finding> ConflictFinder::ReadRow(bool locks_absent_key,
       .expects_row = true,
       .is_lock_only = is_lock_only_};
   if (clause_.is_update) {
-    ASSIGN_OR_RETURN(row_state_, statement.LockRow(row_key_, request, value_));
+    ASSIGN_OR_RETURN(row_state_, statement.GetRowLocker().LockRow(row_key_, request, value_));
   } else if (locks_absent_key) {
-    ASSIGN_OR_RETURN(row_state_, statement.LockKeyIfAbsent(row_key_, request, value_));
+    ASSIGN_OR_RETURN(row_state_,
+                     statement.GetRowLocker().LockKeyIfAbsent(row_key_, request, value_));
   } else {
-    ASSIGN_OR_RETURN(row_state_, statement.ProbeRow(row_key_, request, value_));
+    ASSIGN_OR_RETURN(row_state_, statement.GetRowLocker().ProbeRow(row_key_, request, value_));
   }
   if (row_state_ == LockedRowState::kSkipped) return Finding::kRetry;
   if (!HasValue(row_state_)) return Finding::kAbsentKeyLocked;

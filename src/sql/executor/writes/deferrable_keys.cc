@@ -88,7 +88,8 @@ Result<bool> LockDeferrableKey(const Index& index, std::string_view key, WaitPol
   std::string unused_value;
   // The lock has the id of the index, because REINDEX replaces the keyspace beside open writers.
   const std::string lock_key = MakeKey(KeyspaceId{index.id}, key.substr(kKeyspacePrefixSizeBytes));
-  ASSIGN_OR_RETURN(const LockedRowState state, statement.LockRow(lock_key, request, unused_value));
+  ASSIGN_OR_RETURN(const LockedRowState state,
+                   statement.GetRowLocker().LockRow(lock_key, request, unused_value));
   return state != LockedRowState::kSkipped;
 }
 
@@ -114,7 +115,8 @@ Status CheckDeferrableKey(const Table& table, const Index& index, std::string_vi
     // An open transaction can have deleted one of the rows, or changed its key.
     const RowLockRequest request{.check_snapshot = false, .expects_row = true};
     for (const std::string& row_key : duplicate->row_keys)
-      RETURN_IF_ERROR(statement.ProbeRow(row_key, request, unused_value).GetStatus());
+      RETURN_IF_ERROR(
+          statement.GetRowLocker().ProbeRow(row_key, request, unused_value).GetStatus());
     awaited_duplicate = *std::move(duplicate);
   }
 }

@@ -164,10 +164,10 @@ Result<ReserveOutcome> EscrowWriter::UpdateRow(std::string_view key, RemovalPosi
     ASSIGN_OR_RETURN(is_own_row, execution_.GetStatement().IsWrittenSince(key, 0));
   }
   const auto reserve_row = [&](bool can_wait) -> Result<ReserveOutcome> {
-    ASSIGN_OR_RETURN(
-        const ReserveOutcome outcome,
-        execution_.GetStatement().ReserveRow({key, read_position, &request_, expects_row, can_wait},
-                                             row_bytes_, [&] { return RunStatement(); }));
+    ASSIGN_OR_RETURN(const ReserveOutcome outcome,
+                     ReserveRow(execution_.GetStatement(),
+                                {key, read_position, &request_, expects_row, can_wait}, row_bytes_,
+                                [&] { return RunStatement(); }));
     if (outcome != ReserveOutcome::kReserved) return outcome;
     usage_->Add(UsageCounter::kUpdatedRows);
     // As in PostgreSQL, a new version of an own row is checked although its key is unchanged.

@@ -3,6 +3,7 @@
 #include "sql/catalog/relation_usage.h"
 #include "sql/executor/execution.h"
 #include "transaction/escrow/reservation.h"
+#include "transaction/escrow/statement_reservations.h"
 
 namespace tallydb::sql {
 

@@ -43,7 +43,7 @@ void LockRows::RestoreInputSlots() {
 bool LockRows::CanLockDirectly() const {
   if (direct_access_ == nullptr) return false;
   const StatementScope& statement = execution_.GetStatement();
-  if (statement.FindSnapshot() == nullptr ||
+  if (statement.GetReader().FindSnapshot() == nullptr ||
       GetReadScope(*sources_[0], statement) == ReadScope::kLatest) {
     return true;
   }
@@ -94,7 +94,7 @@ Result<bool> LockRows::FindCandidate() {
     RETURN_IF_ERROR(
         DecodeTableRow(*target.table, row.GetBytes(), evaluator_.GetSlots(target.columns)));
   } else if (!evaluator_.GetSlot(target.key_slot).IsNull()) {  // The deleted row of a reused key.
-    return execution_.GetStatement().ReportConcurrentWrite(/*is_present=*/false);
+    return execution_.GetStatement().GetRowLocker().ReportConcurrentWrite(/*is_present=*/false);
   }
   return true;
 }
@@ -140,7 +140,7 @@ Result<bool> LockRows::RunRecheck(const Recheck& recheck) {
     if (number.IsNull()) return false;
     if (number.GetInteger() != recheck.branch_number) {
       if (!recheck.is_ambiguous) return false;
-      return execution_.GetStatement().ReportConcurrentWrite(/*is_present=*/true);
+      return execution_.GetStatement().GetRowLocker().ReportConcurrentWrite(/*is_present=*/true);
     }
   }
   bool is_match = true;
@@ -190,7 +190,7 @@ Result<bool> LockRows::RecheckChangedRows(std::string_view original_key) {
   std::string new_arguments;
   RETURN_IF_ERROR(execution_.EncodeSlots(node_.function_argument_slots, new_arguments));
   if (new_arguments != old_arguments)
-    return execution_.GetStatement().ReportConcurrentWrite(/*is_present=*/true);
+    return execution_.GetStatement().GetRowLocker().ReportConcurrentWrite(/*is_present=*/true);
   const ProjectPlan& outputs = node_.outputs;
   for (size_t index = 0; is_match && index < outputs.values.size(); ++index) {
     RETURN_IF_ERROR(
@@ -218,10 +218,10 @@ Result<LockRows::Outcome> LockRows::LockDirectly(RowLockMode minimum_mode) {
   LockedRow& row = rows_[0];
   RowLockRequest request = MakeRequest(source, minimum_mode);
   std::string_view key = direct_keys_->GetPrefix();
-  RemovalPosition read_position = statement.GetNewestKnownPosition();
+  RemovalPosition read_position = statement.GetReader().GetNewestKnownPosition();
   if (const Index* index = direct_access_->index) {
     ASSIGN_OR_RETURN(const bool is_found,
-                     statement.ReadNewestVersion(key, row.value, read_position));
+                     statement.GetRowLocker().ReadNewestVersion(key, row.value, read_position));
     if (!is_found) return Outcome::kSkipped;
     RETURN_IF_ERROR(DecodeRowKey(*source.table, *index, key, row.value, direct_row_key_));
     key = direct_row_key_;
@@ -242,21 +242,21 @@ Result<LockRows::Outcome> LockRows::LockDirectly(RowLockMode minimum_mode) {
   RowLockRequest first_request = request;
   if (defers_wait) first_request.wait_policy = WaitPolicy::kSkipLocked;
   first_request.is_tentative |= node_.has_filter;
-  const absl::Cleanup end_tentative_lock = [&] { statement.EndTentativeLock(); };
+  const absl::Cleanup end_tentative_lock = [&] { statement.GetRowLocker().EndTentativeLock(); };
   row.value.clear();
-  ASSIGN_OR_RETURN(
-      LockedRowState state,
-      statement.LockAndFollowRow(key, read_position, first_request, row.value, row.moved_key));
+  ASSIGN_OR_RETURN(LockedRowState state,
+                   statement.GetRowLocker().LockAndFollowRow(key, read_position, first_request,
+                                                             row.value, row.moved_key));
   if (state == LockedRowState::kSkipped && defers_wait) {
     ASSIGN_OR_RETURN(const bool must_read, MustReadBeforeWait(row.value));
     if (must_read) return FallBackToScan();
-    ASSIGN_OR_RETURN(
-        state, statement.LockAndFollowRow(key, read_position, request, row.value, row.moved_key));
+    ASSIGN_OR_RETURN(state, statement.GetRowLocker().LockAndFollowRow(key, read_position, request,
+                                                                      row.value, row.moved_key));
   }
   // Only READ COMMITTED follows a moved row, so elsewhere its absence from this key proves nothing.
   if (state == LockedRowState::kAbsent && request.expects_row &&
       statement.GetIsolationLevel() != IsolationLevel::kReadCommitted) {
-    return statement.ReportConcurrentWrite(/*is_present=*/false);
+    return statement.GetRowLocker().ReportConcurrentWrite(/*is_present=*/false);
   }
   ASSIGN_OR_RETURN(const bool is_usable, IsUsable(source, state, row));
   if (!is_usable) return Outcome::kSkipped;
@@ -264,9 +264,9 @@ Result<LockRows::Outcome> LockRows::LockDirectly(RowLockMode minimum_mode) {
   ASSIGN_OR_RETURN(const bool is_match, TestLockedVersions(key));
   if (is_match) return Outcome::kChanged;
   if (node_.has_filter) {
-    statement.UndoLastRowLock(row.GetKey(key));
+    statement.GetRowLocker().UndoLastRowLock(row.GetKey(key));
   } else {
-    statement.KeepLastRowLockWithoutWrite(row.GetKey(key));
+    statement.GetRowLocker().KeepLastRowLockWithoutWrite(row.GetKey(key));
   }
   return Outcome::kSkipped;
 }
@@ -297,7 +297,8 @@ Result<LockRows::Outcome> LockRows::LockScannedRows(RowLockMode minimum_mode) {
   const std::string_view first_key = evaluator_.GetSlot(sources_[0]->key_slot).GetBytes();
   if (escrow_writer_) {
     statement.RecordRevealedRead();
-    ASSIGN_OR_RETURN(const RemovalPosition read_position, statement.GetSnapshotPosition());
+    ASSIGN_OR_RETURN(const RemovalPosition read_position,
+                     statement.GetReader().GetSnapshotPosition());
     ASSIGN_OR_RETURN(const auto outcome,
                      TryReserve(first_key, read_position, /*expects_row=*/true));
     if (outcome) return *outcome;
@@ -319,7 +320,7 @@ Result<LockRows::Outcome> LockRows::LockScannedRows(RowLockMode minimum_mode) {
   if (!has_changed) return Outcome::kUnchanged;
   ASSIGN_OR_RETURN(const bool is_match, RecheckChangedRows(first_key));
   if (is_match) return Outcome::kChanged;
-  statement.KeepLastRowLockWithoutWrite(rows_[0].GetKey(first_key));
+  statement.GetRowLocker().KeepLastRowLockWithoutWrite(rows_[0].GetKey(first_key));
   if (reads_latest) execution_.GetTriggerQueue().RequestQueryRestart();
   return Outcome::kSkipped;
 }
@@ -348,34 +349,37 @@ Result<LockRows::Outcome> LockRows::LockSnapshotRow(const Source& source, RowLoc
   StatementScope& statement = execution_.GetStatement();
   const std::string_view key = evaluator_.GetSlot(source.key_slot).GetBytes();
   const Value& snapshot_row = evaluator_.GetSlot(source.row_slot);
-  if (snapshot_row.IsNull()) return statement.ReportConcurrentWrite(/*is_present=*/false);
+  if (snapshot_row.IsNull())
+    return statement.GetRowLocker().ReportConcurrentWrite(/*is_present=*/false);
   request.snapshot_value = snapshot_row.GetBytes();
   request.expects_row = true;
   const bool is_read_committed = statement.GetIsolationLevel() == IsolationLevel::kReadCommitted;
   // FOR KEY SHARE ignores an update with which it does not conflict.
   const bool is_key_share = request.mode == RowLockMode::kKeyShare;
   request.check_snapshot &= !is_key_share;
-  ASSIGN_OR_RETURN(const RemovalPosition read_position, statement.GetSnapshotPosition());
+  ASSIGN_OR_RETURN(const RemovalPosition read_position,
+                   statement.GetReader().GetSnapshotPosition());
   LockedRowState state = LockedRowState::kSkipped;
   RowChanges changes;
   if (is_key_share) {
     RowLockRequest attempt = request;
     attempt.wait_policy = WaitPolicy::kSkipLocked;
-    ASSIGN_OR_RETURN(state, statement.LockAndFollowRow(key, read_position, attempt, row.value,
-                                                       row.moved_key, &changes));
+    ASSIGN_OR_RETURN(state, statement.GetRowLocker().LockAndFollowRow(
+                                key, read_position, attempt, row.value, row.moved_key, &changes));
   }
   if (state == LockedRowState::kSkipped) {
     if (changes.is_rewritten && changes.can_have_key_write) {
-      if (!is_read_committed) return statement.ReportConcurrentWrite(/*is_present=*/true);
+      if (!is_read_committed)
+        return statement.GetRowLocker().ReportConcurrentWrite(/*is_present=*/true);
     } else if (changes.is_rewritten || changes.has_uncommitted_non_key_write) {
       // PostgreSQL applies NOWAIT and SKIP LOCKED only to the version that it returns.
       request.wait_policy = WaitPolicy::kWait;
     }
-    ASSIGN_OR_RETURN(state, statement.LockAndFollowRow(key, read_position, request, row.value,
-                                                       row.moved_key, &changes));
+    ASSIGN_OR_RETURN(state, statement.GetRowLocker().LockAndFollowRow(
+                                key, read_position, request, row.value, row.moved_key, &changes));
   }
   if (state == LockedRowState::kAbsent && !is_read_committed) {
-    return statement.ReportConcurrentWrite(/*is_present=*/false);
+    return statement.GetRowLocker().ReportConcurrentWrite(/*is_present=*/false);
   }
   ASSIGN_OR_RETURN(const bool is_usable, IsUsable(source, state, row));
   if (!is_usable) return Outcome::kSkipped;
@@ -386,7 +390,8 @@ Result<LockRows::Outcome> LockRows::LockSnapshotRow(const Source& source, RowLoc
     ASSIGN_OR_RETURN(const bool has_changed_key, HasChangedKey(source, row));
     if (!has_changed_key) return Outcome::kUnchanged;
   }
-  if (!is_read_committed) return statement.ReportConcurrentWrite(/*is_present=*/true);
+  if (!is_read_committed)
+    return statement.GetRowLocker().ReportConcurrentWrite(/*is_present=*/true);
   return Outcome::kChanged;
 }
 
@@ -397,10 +402,11 @@ Result<LockRows::Outcome> LockRows::LockLatestRow(const Source& source,
   row.moved_key.clear();
   const std::string_view key = evaluator_.GetSlot(source.key_slot).GetBytes();
   RETURN_IF_ERROR(execution_.GetTriggerQueue().CheckActionRow(key));
-  ASSIGN_OR_RETURN(const LockedRowState state, statement.LockRow(key, request, row.value));
+  ASSIGN_OR_RETURN(const LockedRowState state,
+                   statement.GetRowLocker().LockRow(key, request, row.value));
   if (state == LockedRowState::kAbsent) {
     if (statement.GetIsolationLevel() != IsolationLevel::kReadCommitted) {
-      return statement.ReportConcurrentWrite(/*is_present=*/false);
+      return statement.GetRowLocker().ReportConcurrentWrite(/*is_present=*/false);
     }
     execution_.GetTriggerQueue().RequestQueryRestart();
   }

@@ -300,7 +300,8 @@ class UpdateOrDelete final : public Modify {
       if (is_update && mode != RowLockMode::kUpdate && !has_before_triggers_ &&
           ChangesKey(*target)) {
         // A wait with the weaker lock would deadlock with a holder of KEY SHARE that then updates.
-        ASSIGN_OR_RETURN(const bool is_upgraded, statement.UpgradeOrUndoLastRowLock(key));
+        ASSIGN_OR_RETURN(const bool is_upgraded,
+                         statement.GetRowLocker().UpgradeOrUndoLastRowLock(key));
         if (!is_upgraded) continue;
       }
       return WriteTestedVersion(key, write_count);
@@ -330,7 +331,7 @@ class WriteMatchedRow final : public Modify {
       RETURN_IF_ERROR(target->writer.LockForWrite(key, RowLockMode::kUpdate));
     } else if (!has_before_triggers_ && ChangesKey(*target)) {
       ASSIGN_OR_RETURN(const bool is_upgraded,
-                       execution_.GetStatement().UpgradeOrUndoLastRowLock(key));
+                       execution_.GetStatement().GetRowLocker().UpgradeOrUndoLastRowLock(key));
       needs_key_lock_ = !is_upgraded;
       if (needs_key_lock_) {
         // The next lock request can overwrite the buffer of the old row.
@@ -418,13 +419,14 @@ class Insert final : public Modify {
       return false;
     EncodeIndexColumns(*primary_key, inserted_row_, reserved_key_);
     for (std::string unused_value;;) {
-      ASSIGN_OR_RETURN(const ReserveOutcome outcome,
-                       escrow_writer->UpdateRow(reserved_key_, statement.GetNewestKnownPosition(),
-                                                /*expects_row=*/false));
+      ASSIGN_OR_RETURN(
+          const ReserveOutcome outcome,
+          escrow_writer->UpdateRow(reserved_key_, statement.GetReader().GetNewestKnownPosition(),
+                                   /*expects_row=*/false));
       if (outcome == ReserveOutcome::kWrittenByStatement) return MakeRepeatedUpsertError();
       if (outcome != ReserveOutcome::kAbsent) return outcome == ReserveOutcome::kReserved;
       ASSIGN_OR_RETURN(const LockedRowState state,
-                       statement.LockKeyIfAbsent(reserved_key_, {}, unused_value));
+                       statement.GetRowLocker().LockKeyIfAbsent(reserved_key_, {}, unused_value));
       if (!HasValue(state)) return false;
     }
   }
@@ -438,7 +440,7 @@ class Insert final : public Modify {
     if (clause.condition != nullptr) {
       ASSIGN_OR_RETURN(const bool is_match, evaluator_.TestConditions({&clause.condition, 1}));
       if (!is_match) {
-        statement.KeepLastRowLockWithoutWrite(key);
+        statement.GetRowLocker().KeepLastRowLockWithoutWrite(key);
         return false;
       }
     }

@@ -122,7 +122,7 @@ Status TableWriter::InsertRowAndEntries(RowView row) {
 
 Status TableWriter::LockForWrite(std::string_view key, RowLockMode mode) {
   const RowLockRequest request{.mode = mode, .check_snapshot = false};
-  return execution_.GetStatement().LockRow(key, request, locked_value_).GetStatus();
+  return execution_.GetStatement().GetRowLocker().LockRow(key, request, locked_value_).GetStatus();
 }
 
 Status TableWriter::Update(std::string_view key, RowView old_row, RowView new_row) {
@@ -334,12 +334,12 @@ Result<bool> TableWriter::IsDuplicateFinal(const Index& index) {
   StatementScope& statement = execution_.GetStatement();
   const RowLockRequest request{.check_snapshot = false, .expects_row = true};
   ASSIGN_OR_RETURN(LockedRowState state,
-                   statement.ProbeRow(new_entry_.key, request, locked_value_));
+                   statement.GetRowLocker().ProbeRow(new_entry_.key, request, locked_value_));
   if (!HasValue(state)) return false;
   std::string row_key;
   RETURN_IF_ERROR(DecodeRowKey(table_, index, new_entry_.key, locked_value_, row_key));
   const std::string stored_value = locked_value_;
-  ASSIGN_OR_RETURN(state, statement.ProbeRow(row_key, request, locked_value_));
+  ASSIGN_OR_RETURN(state, statement.GetRowLocker().ProbeRow(row_key, request, locked_value_));
   if (!index.is_valid) {
     ASSIGN_OR_RETURN(const bool is_stale,
                      HasValue(state) ? IsEntryStale(index, stored_value, row_key) : true);
@@ -348,7 +348,8 @@ Result<bool> TableWriter::IsDuplicateFinal(const Index& index) {
       return false;
     }
   }
-  ASSIGN_OR_RETURN(state, statement.ProbeRow(new_entry_.key, request, locked_value_));
+  ASSIGN_OR_RETURN(state,
+                   statement.GetRowLocker().ProbeRow(new_entry_.key, request, locked_value_));
   return HasValue(state) && (index.is_valid || locked_value_ == stored_value);
 }
 
@@ -368,13 +369,13 @@ Status TableWriter::DeleteEntryIfStale(const Index& index, std::string_view stor
   StatementScope& statement = execution_.GetStatement();
   ASSIGN_OR_RETURN(
       const LockedRowState state,
-      statement.LockRow(new_entry_.key, {.mode = RowLockMode::kUpdate, .check_snapshot = false},
-                        locked_value_));
+      statement.GetRowLocker().LockRow(
+          new_entry_.key, {.mode = RowLockMode::kUpdate, .check_snapshot = false}, locked_value_));
   if (!HasValue(state) || locked_value_ != stored_value) return {};
   // The row can have got the key again before this lock.
   RemovalPosition unused_position;
-  ASSIGN_OR_RETURN(const bool has_row,
-                   statement.ReadNewestVersion(row_key, locked_value_, unused_position));
+  ASSIGN_OR_RETURN(const bool has_row, statement.GetRowLocker().ReadNewestVersion(
+                                           row_key, locked_value_, unused_position));
   ASSIGN_OR_RETURN(const bool is_stale,
                    has_row ? IsEntryStale(index, stored_value, row_key) : true);
   return is_stale ? statement.Delete(new_entry_.key) : Status();
@@ -389,8 +390,8 @@ Status TableWriter::DeleteEntry(const Index& index, const IndexEntry& entry) {
                                  .lock_absent_key = !index.is_valid,
                                  .check_snapshot = false,
                                  .expects_row = true};
-    ASSIGN_OR_RETURN(const LockedRowState state,
-                     execution_.GetStatement().LockRow(entry.key, request, locked_value_));
+    ASSIGN_OR_RETURN(const LockedRowState state, execution_.GetStatement().GetRowLocker().LockRow(
+                                                     entry.key, request, locked_value_));
     if (HasValue(state) ? locked_value_ != entry.value : index.is_valid) {
       // CheckIndexIsTrusted keeps an index with outdated keys from being used.
       if (!index.is_valid || rules_.indexes[&index - table_.indexes.data()].needs_verification)

@@ -225,7 +225,7 @@ bool TriggerQueue::IsDeferred(const ReferentialTrigger& trigger) const {
 
 Result<LatestState> TriggerQueue::PinScanState() {
   if (scan_state_ != nullptr) return *scan_state_;
-  return execution_.GetStatement().PinLatestState();
+  return execution_.GetStatement().GetReader().PinLatestState();
 }
 
 Result<bool> TriggerQueue::HasRow(const Query& query) {
@@ -243,7 +243,7 @@ Result<bool> TriggerQueue::HasRow(const Query& query) {
 Status TriggerQueue::RunAction(const ReferentialTrigger& trigger) {
   StatementScope& statement = execution_.GetStatement();
   const ScopedValue running(action_key_, trigger.foreign_key);
-  const absl::Cleanup remove_limit = [&] { statement.SetLatestWriteLimit(UINT64_MAX); };
+  const absl::Cleanup remove_limit = [&] { statement.GetReader().SetLatestWriteLimit(UINT64_MAX); };
   RecordStore processed_keys(execution_.GetEnvironment());
   std::optional<RecordIndex> key_index;
   const ScopedValue scoped_keys(processed_keys_, &processed_keys);
@@ -252,7 +252,7 @@ Status TriggerQueue::RunAction(const ReferentialTrigger& trigger) {
   while (true) {
     // The scan must reach a row that a trigger of the action removes; see CheckActionRow.
     action_write_count_ = statement.GetWriteCount();
-    statement.SetLatestWriteLimit(action_write_count_);
+    statement.GetReader().SetLatestWriteLimit(action_write_count_);
     should_restart_query_ = false;
     ASSIGN_OR_RETURN(Operator* const rows, execution_.OpenQuery(*trigger.action));
     RETURN_IF_ERROR(VisitRows(*rows, MakeOkStatus));

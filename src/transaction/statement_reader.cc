@@ -1,4 +1,4 @@
-// Snapshot reads of StatementScope.
+#include "transaction/statement_reader.h"
 
 #include <absl/cleanup/cleanup.h>
 
@@ -150,47 +150,46 @@ bool UsesLatestCatalog(const StatementScope& statement) {
   return !connection.IsInTransaction() ||
          (connection.IsOnPrimary() &&
           statement.GetIsolationLevel() == IsolationLevel::kReadCommitted &&
-          statement.FindSnapshot() == nullptr);
+          statement.GetReader().FindSnapshot() == nullptr);
 }
 
 }  // namespace
 
-Status StatementScope::TakeSnapshot() {
+Status StatementReader::TakeSnapshot() {
   if (progress_.snapshot) return {};
-  RETURN_IF_ERROR(EnterTransaction().GetStatus());
-  if (progress_.parent) progress_.prefix = connection_.TryTakePrefix();
+  RETURN_IF_ERROR(statement_.EnterTransaction().GetStatus());
+  if (statement_.progress_.parent) progress_.prefix = connection_.TryTakePrefix();
   ASSIGN_OR_RETURN(progress_.snapshot, progress_.prefix ? progress_.prefix->GetView()
                                                         : connection_.WaitForDependencies());
   // An enclosing statement must not see a later state than a nested one has seen.
-  for (StatementScope* ancestor = progress_.parent; ancestor && !ancestor->progress_.snapshot;
-       ancestor = ancestor->progress_.parent) {
-    if (ancestor->progress_.transaction_number != progress_.transaction_number) continue;
-    ancestor->progress_.snapshot = progress_.snapshot;
-    ancestor->progress_.prefix = progress_.prefix;
+  for (StatementScope* ancestor = statement_.progress_.parent;
+       ancestor && !ancestor->GetReader().FindSnapshot(); ancestor = ancestor->progress_.parent) {
+    if (ancestor->progress_.transaction_number != statement_.progress_.transaction_number) continue;
+    ancestor->GetReader().CopySnapshot(*this);
   }
   return {};
 }
 
-Result<LogIndex> StatementScope::GetSnapshotIndex() {
+Result<LogIndex> StatementReader::GetSnapshotIndex() {
   RETURN_IF_ERROR(TakeSnapshot());
-  progress_.has_revealed_read = true;
+  statement_.progress_.has_revealed_read = true;
   return progress_.prefix ? progress_.prefix->GetLastIndex() : progress_.snapshot->applied_index;
 }
 
-Result<std::shared_ptr<const ReadView>> StatementScope::ReadLatestView() {
-  RecordRevealedRead();
+Result<std::shared_ptr<const ReadView>> StatementReader::ReadLatestView() {
+  statement_.RecordRevealedRead();
   return connection_.WaitForDependencies();
 }
 
-Status StatementScope::ConfirmEpochOnce() {
+Status StatementReader::ConfirmEpochOnce() {
   if (!connection_.IsOnPrimary() || progress_.is_epoch_confirmed) return {};
   RETURN_IF_ERROR(connection_.GetPrimary().ConfirmEpoch());
   progress_.is_epoch_confirmed = true;
   return {};
 }
 
-Result<bool> StatementScope::ReadCommittedRow(const ReadView& view, std::string_view key,
-                                              std::string& value) {
+Result<bool> StatementReader::ReadCommittedRow(const ReadView& view, std::string_view key,
+                                               std::string& value) {
   // Some system rows are written without a row lock, so the cache does not cover them.
   if (!connection_.IsOnPrimary() || GetKeyspace(key) < kFirstUserKeyspace) {
     return ReadEngineRow(*view.snapshot, key, value);
@@ -203,15 +202,15 @@ Result<bool> StatementScope::ReadCommittedRow(const ReadView& view, std::string_
   return is_present;
 }
 
-void StatementScope::CacheCommittedRow(const ReadView& view, std::string_view key,
-                                       std::string_view value) {
+void StatementReader::CacheCommittedRow(const ReadView& view, std::string_view key,
+                                        std::string_view value) {
   if (key.size() + value.size() <= RowTable::kMaximumCachedRowSizeBytes &&
       ++progress_.engine_read_count <= kMaximumCachedRowsPerStatement) {
     connection_.GetPrimary().rows.CacheRow(key, view.applied_index, value);
   }
 }
 
-Result<bool> StatementScope::ReadSnapshotRow(std::string_view key, std::string& value) {
+Result<bool> StatementReader::ReadSnapshotRow(std::string_view key, std::string& value) {
   RETURN_IF_ERROR(TakeSnapshot());
   const auto write = progress_.prefix ? progress_.prefix->FindWrite(key) : std::nullopt;
   if (!write) return ReadCommittedRow(*progress_.snapshot, key, value);
@@ -219,14 +218,14 @@ Result<bool> StatementScope::ReadSnapshotRow(std::string_view key, std::string& 
   return write->type == MutationType::kPut;
 }
 
-Result<LatestState> StatementScope::PinLatestState() {
-  RETURN_IF_ERROR(EnterTransaction().GetStatus());
+Result<LatestState> StatementReader::PinLatestState() {
+  RETURN_IF_ERROR(statement_.EnterTransaction().GetStatus());
   ASSIGN_OR_RETURN(auto view, connection_.WaitForDependencies());
   return LatestState{std::move(view), GetWriteLimit(ReadScope::kLatest)};
 }
 
-Result<bool> StatementScope::ReadLatestRow(std::string_view key, std::string& value,
-                                           const LatestState* pinned_state) {
+Result<bool> StatementReader::ReadLatestRow(std::string_view key, std::string& value,
+                                            const LatestState* pinned_state) {
   if (LockedReads* locked_reads = connection_.GetTransaction().GetLockedReads())
     locked_reads->AddKey(key);
   if (pinned_state) return ReadCommittedRow(*pinned_state->view, key, value);
@@ -234,20 +233,21 @@ Result<bool> StatementScope::ReadLatestRow(std::string_view key, std::string& va
   return ReadCommittedRow(*view, key, value);
 }
 
-uint64_t StatementScope::GetWriteLimit(ReadScope scope) const {
-  if (scope == ReadScope::kStatement) return progress_.visible_write_count;
-  if (scope == ReadScope::kLatest) return std::min(GetWriteCount(), progress_.latest_write_limit);
-  return scope == ReadScope::kSnapshotOnly ? 0 : GetWriteCount();
+uint64_t StatementReader::GetWriteLimit(ReadScope scope) const {
+  if (scope == ReadScope::kStatement) return statement_.GetVisibleWriteCount();
+  if (scope == ReadScope::kLatest)
+    return std::min(statement_.GetWriteCount(), progress_.latest_write_limit);
+  return scope == ReadScope::kSnapshotOnly ? 0 : statement_.GetWriteCount();
 }
 
-Result<bool> StatementScope::Get(std::string_view key, std::string& value, ReadScope scope,
-                                 const LatestState* pinned_state) {
-  ASSIGN_OR_RETURN(const Transaction* transaction, EnterTransaction());
-  RETURN_IF_ERROR(CheckInterrupts());
+Result<bool> StatementReader::Get(std::string_view key, std::string& value, ReadScope scope,
+                                  const LatestState* pinned_state) {
+  ASSIGN_OR_RETURN(const Transaction* transaction, statement_.EnterTransaction());
+  RETURN_IF_ERROR(waiter_.CheckInterrupts());
   const absl::Cleanup record_size = [&] { waiter_.RecordRowSize(value.size()); };
   const bool is_latest = scope == ReadScope::kLatest;
   const bool is_parent_lookup = scope == ReadScope::kSnapshotAndAllWrites;
-  progress_.has_revealed_read |= !is_latest && !is_parent_lookup;
+  statement_.progress_.has_revealed_read |= !is_latest && !is_parent_lookup;
   const uint64_t write_limit = pinned_state ? pinned_state->write_limit : GetWriteLimit(scope);
   ASSIGN_OR_RETURN(const auto write, transaction->GetWriteSet().FindWrite(key, write_limit));
   if (write && write->mutation.type == kReservationWrite) {
@@ -266,23 +266,23 @@ Result<bool> StatementScope::Get(std::string_view key, std::string& value, ReadS
   if (is_latest) return ReadLatestRow(key, value, pinned_state);
   ASSIGN_OR_RETURN(const bool is_present, ReadSnapshotRow(key, value));
   if (is_present && is_parent_lookup) return true;  // The lock request records the read.
-  progress_.has_revealed_read = true;
+  statement_.progress_.has_revealed_read = true;
   if (ReadWriteSet* read_write_set = transaction->GetReadWriteSet())
     read_write_set->reads.AddKey(key);
   return is_present;
 }
 
-Status StatementScope::PrefetchRows(std::span<PrefetchedRow> rows) {
-  ASSIGN_OR_RETURN(const Transaction* transaction, EnterTransaction());
+Status StatementReader::PrefetchRows(std::span<PrefetchedRow> rows) {
+  ASSIGN_OR_RETURN(const Transaction* transaction, statement_.EnterTransaction());
   RETURN_IF_ERROR(TakeSnapshot());
-  if (progress_.visible_write_count > 0 || progress_.prefix || transaction->GetReadWriteSet())
+  if (statement_.GetVisibleWriteCount() > 0 || progress_.prefix || transaction->GetReadWriteSet())
     return {};
-  progress_.has_revealed_read = true;
+  statement_.progress_.has_revealed_read = true;
   const ReadView& view = *progress_.snapshot;
   RowTable* const cache = connection_.IsOnPrimary() ? &connection_.GetPrimary().rows : nullptr;
   std::vector<PrefetchedRow*> uncached_rows;
   for (PrefetchedRow& row : rows) {
-    RETURN_IF_ERROR(CheckInterrupts());
+    RETURN_IF_ERROR(waiter_.CheckInterrupts());
     row.is_found = cache != nullptr && cache->ReadAtIndex(row.key, view.applied_index, row.value) ==
                                            RowPresence::kPresent;
     if (!row.is_found) uncached_rows.push_back(&row);
@@ -294,10 +294,10 @@ Status StatementScope::PrefetchRows(std::span<PrefetchedRow> rows) {
   return {};
 }
 
-Result<std::unique_ptr<RowCursor>> StatementScope::Scan(KeyRange range, ScanDirection direction,
-                                                        ReadScope scope,
-                                                        const LatestState* pinned_state) {
-  ASSIGN_OR_RETURN(const Transaction* transaction, EnterTransaction());
+Result<std::unique_ptr<RowCursor>> StatementReader::Scan(KeyRange range, ScanDirection direction,
+                                                         ReadScope scope,
+                                                         const LatestState* pinned_state) {
+  ASSIGN_OR_RETURN(const Transaction* transaction, statement_.EnterTransaction());
   std::shared_ptr<const ReadView> view;
   std::shared_ptr<const SequencedPrefix> prefix;
   const uint64_t write_limit = pinned_state ? pinned_state->write_limit : GetWriteLimit(scope);
@@ -310,7 +310,7 @@ Result<std::unique_ptr<RowCursor>> StatementScope::Scan(KeyRange range, ScanDire
     RETURN_IF_ERROR(TakeSnapshot());
     prefix = progress_.prefix;
     view = progress_.snapshot;
-    progress_.has_revealed_read = true;
+    statement_.progress_.has_revealed_read = true;
     if (transaction->GetReadWriteSet() && scope != ReadScope::kEstimate)
       recorded_reads = &transaction->GetReadWriteSet()->reads;
   }
@@ -323,15 +323,16 @@ Result<std::unique_ptr<RowCursor>> StatementScope::Scan(KeyRange range, ScanDire
                                         connection_.GetNode().column_codec.load());
 }
 
-Result<LogIndex> StatementScope::GetCatalogVersion() {
-  if (UsesLatestCatalog(*this)) return connection_.GetLatestCatalogVersion();
+Result<LogIndex> StatementReader::GetCatalogVersion() {
+  if (UsesLatestCatalog(statement_)) return connection_.GetLatestCatalogVersion();
   RETURN_IF_ERROR(TakeSnapshot());
   return progress_.snapshot->catalog_index;
 }
 
-Result<std::unique_ptr<RowCursor>> StatementScope::ScanCatalog(ReadScope scope, LogIndex& version) {
+Result<std::unique_ptr<RowCursor>> StatementReader::ScanCatalog(ReadScope scope,
+                                                                LogIndex& version) {
   std::shared_ptr<const ReadView> view;
-  if (scope == ReadScope::kLatest || UsesLatestCatalog(*this)) {
+  if (scope == ReadScope::kLatest || UsesLatestCatalog(statement_)) {
     ASSIGN_OR_RETURN(view, connection_.GetPublishedView());
   } else {
     RETURN_IF_ERROR(TakeSnapshot());
@@ -341,6 +342,22 @@ Result<std::unique_ptr<RowCursor>> StatementScope::ScanCatalog(ReadScope scope, 
   return std::make_unique<MergedCursor>(waiter_, std::move(view), nullptr,
                                         MakeKeyspaceRange(kCatalogKeyspace),
                                         ScanDirection::kForward, nullptr, nullptr);
+}
+
+Result<RemovalPosition> StatementReader::GetSnapshotPosition() {
+  RETURN_IF_ERROR(TakeSnapshot());
+  if (progress_.prefix) return progress_.prefix->GetRemovalPosition();
+  return RemovalPosition{progress_.snapshot->applied_index};
+}
+
+RemovalPosition StatementReader::GetNewestKnownPosition() const {
+  if (!connection_.IsOnPrimary()) return {};
+  const PrimaryState& primary = connection_.GetPrimary();
+  const LogIndex visible_index = primary.GetVisibleIndex();
+  const LogIndex dependency_index = connection_.GetReplyBarrier().GetDependencyIndex();
+  if (dependency_index <= visible_index) return {visible_index};
+  // Further commits can still join that log entry.
+  return {dependency_index, primary.pending_records.GetRemovalCount()};
 }
 
 }  // namespace tallydb

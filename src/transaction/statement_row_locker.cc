@@ -1,4 +1,4 @@
-// Locking reads and writes of StatementScope.
+#include "transaction/statement_row_locker.h"
 
 #include <absl/cleanup/cleanup.h>
 
@@ -70,7 +70,7 @@ Status MakeUnknownRowError() {
 
 }  // namespace
 
-struct StatementScope::RowRead {
+struct StatementRowLocker::RowRead {
   bool is_probe = false;     // An input: kProbeMode replaces the mode of the request.
   bool follows_row = false;  // An input; see RowLockAttempt.
   bool is_own_write = false;
@@ -78,10 +78,10 @@ struct StatementScope::RowRead {
   RowVersion version;
 };
 
-Result<LockedRowState> StatementScope::AcquireAndReadRow(Transaction& transaction,
-                                                         std::string_view key,
-                                                         const RowLockRequest& request,
-                                                         std::string& value, RowRead& read) {
+Result<LockedRowState> StatementRowLocker::AcquireAndReadRow(Transaction& transaction,
+                                                             std::string_view key,
+                                                             const RowLockRequest& request,
+                                                             std::string& value, RowRead& read) {
   RETURN_IF_ERROR(connection_.CheckWritable());
   const uint64_t operation_number = transaction.BeginOperation();
   ConnectionLocks& locks = connection_.GetLocks();
@@ -157,8 +157,8 @@ Result<LockedRowState> StatementScope::AcquireAndReadRow(Transaction& transactio
     return MakeError(StatusCode::kLockNotAvailable, "could not obtain lock on row");
   }
   if (owner.row_locks.size() > lock_count) {
-    progress_.undoable_operation_number = operation_number;
-    progress_.undoable_key_hash = HashRowKey(key);
+    undoable_operation_number_ = operation_number;
+    undoable_key_hash_ = HashRowKey(key);
   }
 
   if (attempt->was_held || owner.has_unlocked_writes) {
@@ -173,7 +173,7 @@ Result<LockedRowState> StatementScope::AcquireAndReadRow(Transaction& transactio
         value.assign(write->mutation.value);
       }
       const bool is_put = write->mutation.type != MutationType::kDelete;
-      if (write->number >= progress_.visible_write_count) {
+      if (write->number >= statement_.GetVisibleWriteCount()) {
         return is_put ? LockedRowState::kWrittenByStatement : LockedRowState::kDeletedByStatement;
       }
       return is_put ? LockedRowState::kPresent : LockedRowState::kAbsent;
@@ -182,8 +182,8 @@ Result<LockedRowState> StatementScope::AcquireAndReadRow(Transaction& transactio
 
   bool is_present = outcome == Outcome::kGranted && version.presence == RowPresence::kPresent;
   if (outcome == Outcome::kGranted && version.presence == RowPresence::kUnknown) {
-    if (request.snapshot_value && progress_.snapshot &&
-        version.write_index <= progress_.snapshot->applied_index) {
+    const ReadView* snapshot = statement_.GetReader().FindSnapshot();
+    if (request.snapshot_value && snapshot && version.write_index <= snapshot->applied_index) {
       value.assign(*request.snapshot_value);
       is_present = true;
     } else {
@@ -210,47 +210,39 @@ Result<LockedRowState> StatementScope::AcquireAndReadRow(Transaction& transactio
   return LockedRowState::kAbsent;
 }
 
-Result<LockedRowState> StatementScope::LockRowVersion(std::string_view key,
-                                                      const RowLockRequest& request,
-                                                      std::string& value, RowRead& read) {
-  ASSIGN_OR_RETURN(Transaction * transaction, EnterTransaction());
+Result<LockedRowState> StatementRowLocker::LockRowVersion(std::string_view key,
+                                                          const RowLockRequest& request,
+                                                          std::string& value, RowRead& read) {
+  ASSIGN_OR_RETURN(Transaction * transaction, statement_.EnterTransaction());
   ASSIGN_OR_RETURN(const LockedRowState state,
                    AcquireAndReadRow(*transaction, key, request, value, read));
   waiter_.RecordRowSize(value.size());
-  RegisterWithReplyBarrier();  // Earlier replies can have passed the barrier during the wait.
+  statement_
+      .RegisterWithReplyBarrier();  // Earlier replies can have passed the barrier during the wait.
   const bool is_precondition = request.is_precondition && state == LockedRowState::kPresent;
-  if (is_precondition || state >= LockedRowState::kWrittenByStatement ||
-      progress_.has_revealed_read)
-    return state;
-  auto& key_hashes = progress_.unwritten_key_hashes;
-  const uint64_t key_hash = HashRowKey(key);
-  if (key_hashes.size() == key_hashes.capacity()) {
-    progress_.has_revealed_read = true;
-  } else if (std::ranges::count(key_hashes, key_hash) == 0) {
-    key_hashes.push_back(key_hash);
-  }
+  if (is_precondition || state >= LockedRowState::kWrittenByStatement) return state;
+  statement_.RecordLockedKey(key);
   return state;
 }
 
-Result<LockedRowState> StatementScope::LockRow(std::string_view key, const RowLockRequest& request,
-                                               std::string& value) {
+Result<LockedRowState> StatementRowLocker::LockRow(std::string_view key,
+                                                   const RowLockRequest& request,
+                                                   std::string& value) {
   RowRead read;
   return LockRowVersion(key, request, value, read);
 }
 
-Result<LockedRowState> StatementScope::LockAndFollowRow(std::string_view key,
-                                                        RemovalPosition position,
-                                                        RowLockRequest request, std::string& value,
-                                                        std::string& moved_key,
-                                                        RowChanges* changes) {
+Result<LockedRowState> StatementRowLocker::LockAndFollowRow(
+    std::string_view key, RemovalPosition position, RowLockRequest request, std::string& value,
+    std::string& moved_key, RowChanges* changes) {
   moved_key.clear();
-  ASSIGN_OR_RETURN(Transaction* const transaction, EnterTransaction());
+  ASSIGN_OR_RETURN(Transaction* const transaction, statement_.EnterTransaction());
   transaction->BeginOperation();  // Even if the row is gone, no earlier lock can be undone.
   const bool is_read_committed = transaction->GetIsolationLevel() == IsolationLevel::kReadCommitted;
   if (!is_read_committed) {
     if (request.check_snapshot) return LockRow(key, request, value);
     // The snapshot can precede a removal that has made way for an own row.
-    ASSIGN_OR_RETURN(const bool is_own_row, IsWrittenSince(key, 0));
+    ASSIGN_OR_RETURN(const bool is_own_row, statement_.IsWrittenSince(key, 0));
     if (is_own_row) return LockRow(key, request, value);
   }
   RETURN_IF_ERROR(connection_.CheckWritable());
@@ -290,7 +282,7 @@ Result<LockedRowState> StatementScope::LockAndFollowRow(std::string_view key,
       state = LockedRowState::kAbsent;
     }
     connection_.GetReplyBarrier().AddDependency(position.index);
-    progress_.has_revealed_read = true;
+    statement_.progress_.has_revealed_read = true;
     if (removal->kind == RowRemoval::Kind::kUnknown) return MakeUnknownRowError();
     if (removal->kind != RowRemoval::Kind::kMoved || !is_read_committed) break;
     if (GetKeyspace(removal->new_key) != GetKeyspace(key)) {
@@ -308,47 +300,33 @@ Result<LockedRowState> StatementScope::LockAndFollowRow(std::string_view key,
   return state;
 }
 
-Result<RemovalPosition> StatementScope::GetSnapshotPosition() {
-  RETURN_IF_ERROR(TakeSnapshot());
-  if (progress_.prefix) return progress_.prefix->GetRemovalPosition();
-  return RemovalPosition{progress_.snapshot->applied_index};
-}
-
-RemovalPosition StatementScope::GetNewestKnownPosition() const {
-  if (!connection_.IsOnPrimary()) return {};
-  const PrimaryState& primary = connection_.GetPrimary();
-  const LogIndex visible_index = primary.GetVisibleIndex();
-  const LogIndex dependency_index = connection_.GetReplyBarrier().GetDependencyIndex();
-  if (dependency_index <= visible_index) return {visible_index};
-  // Further commits can still join that log entry.
-  return {dependency_index, primary.pending_records.GetRemovalCount()};
-}
-
-Result<bool> StatementScope::ReadNewestVersion(std::string_view key, std::string& value,
-                                               RemovalPosition& read_position) {
+Result<bool> StatementRowLocker::ReadNewestVersion(std::string_view key, std::string& value,
+                                                   RemovalPosition& read_position) {
   const RowLockRequest request{.mode = RowLockMode::kKeyShare,
                                .wait_policy = WaitPolicy::kSkipLocked,
                                .check_snapshot = false,
                                .is_precondition = true};
   ASSIGN_OR_RETURN(const LockedRowState state, LockRow(key, request, value));
-  read_position = GetNewestKnownPosition();
+  read_position = statement_.GetReader().GetNewestKnownPosition();
   UndoLastRowLock(key);  // Writers lock a row before its index entries.
   if (state != LockedRowState::kSkipped) return HasValue(state);
-  ASSIGN_OR_RETURN(const auto view, ReadLatestView());
+  ASSIGN_OR_RETURN(const auto view, statement_.GetReader().ReadLatestView());
   read_position = {view->applied_index};
-  return ReadCommittedRow(*view, key, value);
+  return statement_.GetReader().ReadCommittedRow(*view, key, value);
 }
 
-Result<LockedRowState> StatementScope::ProbeRow(std::string_view key, const RowLockRequest& request,
-                                                std::string& value) {
+Result<LockedRowState> StatementRowLocker::ProbeRow(std::string_view key,
+                                                    const RowLockRequest& request,
+                                                    std::string& value) {
   RowRead read{.is_probe = true};
   Result<LockedRowState> state = LockRowVersion(key, request, value, read);
   UndoLastRowLock(key);
   return state;
 }
 
-Result<LockedRowState> StatementScope::LockKeyIfAbsent(std::string_view key, RowLockRequest request,
-                                                       std::string& value, RowRead& read) {
+Result<LockedRowState> StatementRowLocker::LockKeyIfAbsent(std::string_view key,
+                                                           RowLockRequest request,
+                                                           std::string& value, RowRead& read) {
   request.mode = RowLockMode::kUpdate;
   request.lock_absent_key = true;
   request.is_tentative = true;
@@ -368,70 +346,38 @@ Result<LockedRowState> StatementScope::LockKeyIfAbsent(std::string_view key, Row
   return state;
 }
 
-Result<LockedRowState> StatementScope::LockKeyIfAbsent(std::string_view key,
-                                                       const RowLockRequest& request,
-                                                       std::string& value) {
+Result<LockedRowState> StatementRowLocker::LockKeyIfAbsent(std::string_view key,
+                                                           const RowLockRequest& request,
+                                                           std::string& value) {
   RowRead read;
   return LockKeyIfAbsent(key, request, value, read);
 }
 
-Status StatementScope::ReportConcurrentWrite(bool is_present) {
+Status StatementRowLocker::ReportConcurrentWrite(bool is_present) {
   return MakeConcurrentUpdateError(connection_.GetTransaction(), is_present);
 }
 
-uint64_t StatementScope::GetWriteCount() const {
-  return connection_.GetTransaction().GetWriteSet().GetWriteCount();
+bool StatementRowLocker::CanUndoLastRowLock(std::string_view key) const {
+  const Transaction* transaction =
+      connection_.FindTransaction(statement_.progress_.transaction_number);
+  return transaction && transaction->GetOperationNumber() == undoable_operation_number_ &&
+         HashRowKey(key) == undoable_key_hash_;
 }
 
-Result<bool> StatementScope::IsWrittenSince(std::string_view key, uint64_t write_count) {
-  WriteSet& writes = connection_.GetTransaction().GetWriteSet();
-  if (writes.GetWriteCount() == write_count) return false;
-  ASSIGN_OR_RETURN(const auto write, writes.FindWrite(key, WriteSet::kAllWrites));
-  return write && write->number >= write_count;
-}
-
-Result<bool> StatementScope::IsDeletedSince(std::string_view key, uint64_t write_count) {
-  WriteSet& writes = connection_.GetTransaction().GetWriteSet();
-  for (uint64_t write_limit = writes.GetWriteCount(); write_limit > write_count;) {
-    RETURN_IF_ERROR(CheckInterrupts());
-    ASSIGN_OR_RETURN(const auto write, writes.FindWrite(key, write_limit));
-    if (!write || write->number < write_count) break;
-    if (write->mutation.type == MutationType::kDelete) return true;
-    write_limit = write->number;
-  }
-  return false;
-}
-
-Result<bool> StatementScope::IsWrittenByLaterStatement(std::string_view key) {
-  ASSIGN_OR_RETURN(const Transaction* transaction, EnterTransaction());
-  ASSIGN_OR_RETURN(const auto write,
-                   transaction->GetWriteSet().FindWrite(key, WriteSet::kAllWrites));
-  if (!write || write->number < progress_.visible_write_count) return false;
-  const auto* const range =
-      std::ranges::upper_bound(progress_.own_writes, write->number, {}, &WriteRange::end);
-  return range == progress_.own_writes.end() || range->begin > write->number;
-}
-
-bool StatementScope::CanUndoLastRowLock(std::string_view key) const {
-  const Transaction* transaction = connection_.FindTransaction(progress_.transaction_number);
-  return transaction && transaction->GetOperationNumber() == progress_.undoable_operation_number &&
-         HashRowKey(key) == progress_.undoable_key_hash;
-}
-
-void StatementScope::EndTentativeLock() {
+void StatementRowLocker::EndTentativeLock() {
   if (connection_.IsOnPrimary()) connection_.GetLocks().GetOwner().transitions.EndTentativeLock();
 }
 
-void StatementScope::UndoLastRowLock(std::string_view key) {
+void StatementRowLocker::UndoLastRowLock(std::string_view key) {
   if (CanUndoLastRowLock(key)) ReleaseUnwrittenRowLocks(GetRowLockCount() - 1);
 }
 
-void StatementScope::KeepLastRowLockWithoutWrite(std::string_view key) {
+void StatementRowLocker::KeepLastRowLockWithoutWrite(std::string_view key) {
   if (!CanUndoLastRowLock(key)) return;
   connection_.GetPrimary().rows.UndoLastWriterFlag(connection_.GetLocks().GetOwner());
 }
 
-Result<bool> StatementScope::UpgradeOrUndoLastRowLock(std::string_view key) {
+Result<bool> StatementRowLocker::UpgradeOrUndoLastRowLock(std::string_view key) {
   const size_t retained_count = GetRowLockCount() - (CanUndoLastRowLock(key) ? 1 : 0);
   KeepLastRowLockWithoutWrite(key);  // The write belongs to the stronger lock.
   const RowLockRequest request{.mode = RowLockMode::kUpdate,
@@ -443,35 +389,18 @@ Result<bool> StatementScope::UpgradeOrUndoLastRowLock(std::string_view key) {
   return state != LockedRowState::kSkipped;
 }
 
-size_t StatementScope::GetRowLockCount() const {
+size_t StatementRowLocker::GetRowLockCount() const {
   return connection_.IsOnPrimary() ? connection_.GetLocks().GetOwner().GetRowLockCount() : 0;
 }
 
-void StatementScope::ReleaseUnwrittenRowLocks(size_t retained_count) {
+void StatementRowLocker::ReleaseUnwrittenRowLocks(size_t retained_count) {
   connection_.GetTransaction().BeginOperation();
   connection_.GetPrimary().rows.ReleaseLocks(connection_.GetLocks().GetOwner(), retained_count);
 }
 
-void StatementScope::RecordRowRemoval(std::string_view key, std::string_view new_key) {
-  connection_.GetLocks().GetOwner().removals.Add(
-      new_key.empty() ? RowRemoval::Kind::kDeleted : RowRemoval::Kind::kMoved, key, new_key);
-}
-
-Status StatementScope::MarkKeyAsReused(std::string_view key) {
-  return connection_.GetTransaction().MarkKeyAsReused(key);
-}
-
-Result<bool> StatementScope::Insert(std::string_view key, std::string_view value,
-                                    bool is_primary_key) {
-  ASSIGN_OR_RETURN(const Transaction* transaction, EnterTransaction());
-  if (transaction->IsKeyPrivate(key)) {
-    ASSIGN_OR_RETURN(const auto write,
-                     transaction->GetWriteSet().FindWrite(key, WriteSet::kAllWrites));
-    if (write && write->mutation.type != MutationType::kDelete) return false;
-    RETURN_IF_ERROR(Put(key, value));
-    return true;
-  }
-  std::string& old_value = transaction->GetBuffers().row_value;
+Result<bool> StatementRowLocker::LockKeyForInsertion(const Transaction& transaction,
+                                                     std::string_view key, bool is_primary_key) {
+  std::string& old_value = transaction.GetBuffers().row_value;
   RowRead read;
   ASSIGN_OR_RETURN(const LockedRowState row_state,
                    LockKeyIfAbsent(key, {.check_snapshot = false}, old_value, read));
@@ -480,68 +409,24 @@ Result<bool> StatementScope::Insert(std::string_view key, std::string_view value
     if (read.is_own_write && is_primary_key) {
       connection_.GetLocks().GetOwner().removals.Add(RowRemoval::Kind::kReplaced, key);
     }
-    if (!read.is_own_write && transaction->GetIsolationLevel() != IsolationLevel::kReadCommitted &&
-        version.write_index > transaction->GetSnapshot().applied_index) {
+    if (!read.is_own_write && transaction.GetIsolationLevel() != IsolationLevel::kReadCommitted &&
+        version.write_index > transaction.GetSnapshot().applied_index) {
       ASSIGN_OR_RETURN(const bool is_in_snapshot,
-                       ReadEngineRow(*transaction->GetSnapshot().snapshot, key, old_value));
-      if (is_in_snapshot) RETURN_IF_ERROR(MarkKeyAsReused(key));
+                       ReadEngineRow(*transaction.GetSnapshot().snapshot, key, old_value));
+      if (is_in_snapshot) RETURN_IF_ERROR(statement_.MarkKeyAsReused(key));
     }
-    RETURN_IF_ERROR(Put(key, value));
     return true;
   }
-  if (ReadWriteSet* read_write_set = transaction->GetReadWriteSet()) {
+  if (ReadWriteSet* read_write_set = transaction.GetReadWriteSet()) {
     // A transaction that has seen the key absent must not also see it present.
     ASSIGN_OR_RETURN(const bool has_changed,
-                     HasChangedSinceSnapshot(transaction->GetSnapshot(), key, version));
+                     HasChangedSinceSnapshot(transaction.GetSnapshot(), key, version));
     if (has_changed && read_write_set->reads.ContainsKey(key)) {
-      return MakeConcurrentUpdateError(*transaction, true);
+      return MakeConcurrentUpdateError(transaction, true);
     }
     read_write_set->reads.AddKey(key);
   }
   return false;
-}
-
-Status StatementScope::AddWrite(const Mutation& mutation, bool is_limited) {
-  ASSIGN_OR_RETURN(Transaction * transaction, EnterTransaction());
-  const uint64_t number = transaction->GetWriteSet().GetWriteCount();
-  RETURN_IF_ERROR(transaction->AddWrite(mutation, is_limited));
-  auto& own_writes = progress_.own_writes;
-  if (own_writes.empty() || own_writes.back().end != number) own_writes.push_back({number, number});
-  ++own_writes.back().end;
-  if (auto& key_hashes = progress_.unwritten_key_hashes; !key_hashes.empty()) {
-    key_hashes.erase(std::remove(key_hashes.begin(), key_hashes.end(), HashRowKey(mutation.key)),
-                     key_hashes.end());
-  }
-  return {};
-}
-
-Status StatementScope::Put(std::string_view key, std::string_view value) {
-  return AddWrite({MutationType::kPut, key, value});
-}
-
-Status StatementScope::Delete(std::string_view key) {
-  return AddWrite({MutationType::kDelete, key});
-}
-
-Status StatementScope::DeclarePrivateKeyspace(KeyspaceId keyspace) {
-  ASSIGN_OR_RETURN(Transaction * transaction, EnterTransaction());
-  RETURN_IF_ERROR(connection_.CheckWritable());
-  connection_.GetLocks().GetOwner().has_unlocked_writes = true;
-  transaction->AddPrivateKeyspace(keyspace);
-  return {};
-}
-
-Status StatementScope::PutUnreachableRow(std::string_view key, std::string_view value) {
-  RETURN_IF_ERROR(connection_.CheckWritable());
-  connection_.GetLocks().GetOwner().has_unlocked_writes = true;
-  return AddWrite({MutationType::kPut, key, value}, /*is_limited=*/false);
-}
-
-Status StatementScope::DropKeyspace(KeyspaceId keyspace) {
-  ASSIGN_OR_RETURN(Transaction * transaction, EnterTransaction());
-  RETURN_IF_ERROR(connection_.CheckWritable());
-  transaction->DropKeyspace(keyspace);
-  return {};
 }
 
 }  // namespace tallydb
