@@ -237,16 +237,19 @@ Result<std::vector<const Index*>> InferArbiters(Scope& scope, const Source& targ
                      table.name);
   }
   // The target only selects the index, and is not evaluated.
-  const bool omitted_checks = scope.builder.ExchangeOmitsDomainChecks(true);
+  const bool omitted_checks = scope.builder.GetCoercer().ExchangeOmitsDomainChecks(true);
   const absl::Cleanup restore_checks = [&] {
-    scope.builder.ExchangeOmitsDomainChecks(omitted_checks);
+    scope.builder.GetCoercer().ExchangeOmitsDomainChecks(omitted_checks);
   };
   auto arbiters = SelectMatchingIndexes(scope, target, candidates, *node);
   if (arbiters.IsOk() || arbiters.GetStatus().GetCode() != MakeNoArbiterError().GetCode())
     return arbiters;
   // The index can have the rules of an earlier release.
-  const ConversionRules rules = scope.builder.ExchangeConversionRules(ConversionRules::kVersion2);
-  const absl::Cleanup restore_rules = [&] { scope.builder.ExchangeConversionRules(rules); };
+  const ConversionRules rules =
+      scope.builder.GetCoercer().ExchangeConversionRules(ConversionRules::kVersion2);
+  const absl::Cleanup restore_rules = [&] {
+    scope.builder.GetCoercer().ExchangeConversionRules(rules);
+  };
   return SelectMatchingIndexes(scope, target, candidates, *node);
 }
 

@@ -51,19 +51,21 @@ Result<Expression*> AnalyzeArray(Scope& scope, const PgQuery__AArrayExpr& node,
     ASSIGN_OR_RETURN(Expression* const element, AnalyzeExpression(scope, *item));
     // The next element can have the same parameter.
     ASSIGN_OR_RETURN(elements.emplace_back(),
-                     scope.builder.InferFieldParameters(element, element_type.value_or(Type()),
-                                                        CastContext::kExplicit));
+                     scope.builder.GetCoercer().InferFieldParameters(
+                         element, element_type.value_or(Type()), CastContext::kExplicit));
   }
   for (Expression*& element : elements) {
     if (IsArrayType(element->type.id)) return MakeUnsupportedError("a multidimensional array");
     if (!element_type) continue;
-    ASSIGN_OR_RETURN(element, scope.builder.Coerce(element, *element_type, CastContext::kExplicit));
+    ASSIGN_OR_RETURN(
+        element, scope.builder.GetCoercer().Coerce(element, *element_type, CastContext::kExplicit));
   }
   if (!element_type) {
     if (elements.empty()) {
       return MakeError(StatusCode::kIndeterminateDatatype, "cannot determine type of empty array");
     }
-    ASSIGN_OR_RETURN(element_type, scope.builder.CoerceToCommonType(elements, "ARRAY"));
+    ASSIGN_OR_RETURN(element_type,
+                     scope.builder.GetCoercer().CoerceToCommonType(elements, "ARRAY"));
   }
   return scope.builder.MakeExpression(ExpressionKind::kArray, MakeArrayType(*element_type),
                                       std::move(elements));
@@ -72,9 +74,9 @@ Result<Expression*> AnalyzeArray(Scope& scope, const PgQuery__AArrayExpr& node,
 Result<Expression*> AnalyzeCast(Scope& scope, const PgQuery__TypeCast& node, ArrayUse array_use) {
   ASSIGN_OR_RETURN(const Type type, ResolveTypeNode(scope.builder.GetCatalog(), *node.type_name));
   if (type.descriptor) {
-    scope.builder.RecordBinding(node.type_name->location, node.type_name->n_array_bounds > 0
-                                                              ? type.descriptor->oid
-                                                              : GetTypeOid(type));
+    scope.builder.GetBindings().RecordBinding(
+        node.type_name->location,
+        node.type_name->n_array_bounds > 0 ? type.descriptor->oid : GetTypeOid(type));
   }
   Expression* value = nullptr;
   if (node.arg->node_case == PG_QUERY__NODE__NODE_A_ARRAY_EXPR && IsArrayType(type.id)) {
@@ -85,12 +87,13 @@ Result<Expression*> AnalyzeCast(Scope& scope, const PgQuery__TypeCast& node, Arr
     if (array_use == ArrayUse::kCoalescedClientResult) {
       if (GetElementType(type.id) != TypeId::kRegtype)
         RETURN_IF_ERROR(CheckLowerBoundIsKept(value->type.id, type.id));
-      value = scope.builder.ConvertVectorToArray(value);
+      value = scope.builder.GetCoercer().ConvertVectorToArray(value);
     }
     if (array_use != ArrayUse::kClientResult && GetLowerBound(value->type.id) == 0 &&
         GetElementType(value->type.id) == GetElementType(type.id))
       return value;
-    if (array_use == ArrayUse::kElements) value = scope.builder.ConvertVectorToArray(value);
+    if (array_use == ArrayUse::kElements)
+      value = scope.builder.GetCoercer().ConvertVectorToArray(value);
   } else {
     ASSIGN_OR_RETURN(value, AnalyzeExpression(scope, *node.arg));
   }
@@ -101,13 +104,13 @@ Result<Expression*> AnalyzeCast(Scope& scope, const PgQuery__TypeCast& node, Arr
     return Status(StatusCode::kSyntaxError, "an interval literal with fields cannot be a parameter")
         .WithHint("Multiply instead, as in $1 * interval '1 day'.");
   }
-  return scope.builder.CoerceUnshared(value, type, CastContext::kExplicit);
+  return scope.builder.GetCoercer().CoerceUnshared(value, type, CastContext::kExplicit);
 }
 
 Result<Expression*> AnalyzeBoolean(Scope& scope, const ParseNode& node,
                                    std::string_view construct_name) {
   ASSIGN_OR_RETURN(Expression* const value, AnalyzeExpression(scope, node));
-  return scope.builder.CoerceArgument(value, TypeId::kBool, construct_name);
+  return scope.builder.GetCoercer().CoerceArgument(value, TypeId::kBool, construct_name);
 }
 
 Result<Expression*> AnalyzeConnective(Scope& scope, const PgQuery__BoolExpr& node) {
@@ -194,7 +197,7 @@ Result<Expression*> AnalyzeCaseBranches(Scope& scope, const PgQuery__CaseExpr& n
       condition = builder.MarkSynthesized(condition);
     }
     ASSIGN_OR_RETURN(conditions.emplace_back(),
-                     builder.CoerceArgument(condition, TypeId::kBool, "CASE/WHEN"));
+                     builder.GetCoercer().CoerceArgument(condition, TypeId::kBool, "CASE/WHEN"));
     ASSIGN_OR_RETURN(results.emplace_back(), AnalyzeExpression(scope, *branch->case_when->result));
   }
   if (node.defresult == nullptr) {
@@ -202,7 +205,7 @@ Result<Expression*> AnalyzeCaseBranches(Scope& scope, const PgQuery__CaseExpr& n
   } else {
     ASSIGN_OR_RETURN(results[0], AnalyzeExpression(scope, *node.defresult));
   }
-  ASSIGN_OR_RETURN(const Type type, builder.CoerceToCommonType(results, "CASE"));
+  ASSIGN_OR_RETURN(const Type type, builder.GetCoercer().CoerceToCommonType(results, "CASE"));
   ExpressionList arguments;
   for (size_t index = 0; index < conditions.size(); ++index) {
     arguments.insert(arguments.end(), {conditions[index], results[index + 1]});
@@ -221,7 +224,7 @@ Result<Expression*> AnalyzeCase(Scope& scope, const PgQuery__CaseExpr& node) {
   const ScopedValue clause(scope.clause, ForbidSetFunctions(scope.clause, "CASE"));
   if (node.arg == nullptr) return AnalyzeCaseBranches(scope, node, nullptr);
   ASSIGN_OR_RETURN(Expression * operand, AnalyzeExpression(scope, *node.arg));
-  ASSIGN_OR_RETURN(operand, scope.builder.ResolveUnknown(operand));
+  ASSIGN_OR_RETURN(operand, scope.builder.GetCoercer().ResolveUnknown(operand));
   return BindOperand(scope.builder, operand,
                      [&](Expression* bound) { return AnalyzeCaseBranches(scope, node, bound); });
 }
@@ -234,15 +237,16 @@ Result<Expression*> AnalyzeCoalesce(Scope& scope, const PgQuery__CoalesceExpr& n
                                    : ArrayUse::kWholeValue;
   ASSIGN_OR_RETURN(ExpressionList values,
                    AnalyzeExpressions(scope, PARSE_LIST(node, args), operand_use));
-  ASSIGN_OR_RETURN(const Type type, scope.builder.CoerceToCommonType(values, "COALESCE"));
+  ASSIGN_OR_RETURN(const Type type,
+                   scope.builder.GetCoercer().CoerceToCommonType(values, "COALESCE"));
   return scope.builder.MakeExpression(ExpressionKind::kCoalesce, type, std::move(values));
 }
 
 Result<Expression*> AnalyzeExtremum(Scope& scope, const PgQuery__MinMaxExpr& node) {
   const bool is_greatest = node.op == PG_QUERY__MIN_MAX_OP__IS_GREATEST;
   ASSIGN_OR_RETURN(ExpressionList values, AnalyzeExpressions(scope, PARSE_LIST(node, args)));
-  ASSIGN_OR_RETURN(const Type type,
-                   scope.builder.CoerceToCommonType(values, is_greatest ? "GREATEST" : "LEAST"));
+  ASSIGN_OR_RETURN(const Type type, scope.builder.GetCoercer().CoerceToCommonType(
+                                        values, is_greatest ? "GREATEST" : "LEAST"));
   Expression* result =
       scope.builder.Add({.kind = ExpressionKind::kExtremum,
                          .comparison = is_greatest ? Comparison::kGreater : Comparison::kLess,
@@ -266,7 +270,8 @@ Result<Expression*> ApplyJsonSubscript(StatementBuilder& builder, Expression* va
                      "jsonb subscript must be type integer or text, not type {}",
                      FormatType(subscript->type.id));
   }
-  ASSIGN_OR_RETURN(subscript, builder.Coerce(subscript, {TypeId::kText}, CastContext::kExplicit));
+  ASSIGN_OR_RETURN(subscript,
+                   builder.GetCoercer().Coerce(subscript, {TypeId::kText}, CastContext::kExplicit));
   return builder.MakeOperator(
       "#>", {value, builder.MakeExpression(ExpressionKind::kArray, {MakeArrayType(TypeId::kText)},
                                            {subscript})});
@@ -298,8 +303,8 @@ Result<Expression*> ApplySlice(Scope& scope, Expression* array, const PgQuery__A
                      bound_node != nullptr
                          ? AnalyzeExpression(scope, *bound_node)
                          : scope.builder.MakeConstant(Value::MakeInt4(default_bound)));
-    ASSIGN_OR_RETURN(arguments.emplace_back(),
-                     scope.builder.CoerceArgument(bound, TypeId::kInt4, "a subscript"));
+    ASSIGN_OR_RETURN(arguments.emplace_back(), scope.builder.GetCoercer().CoerceArgument(
+                                                   bound, TypeId::kInt4, "a subscript"));
   }
   return scope.builder.Add({.kind = ExpressionKind::kCall,
                             .type = MakeArrayType(GetElementType(array->type)),
@@ -314,7 +319,8 @@ Result<Expression*> ApplySubscript(Scope& scope, Expression* value, const PgQuer
   ASSIGN_OR_RETURN(Expression * subscript, AnalyzeExpression(scope, *node.uidx));
   if (value->type.id == TypeId::kJsonb) return ApplyJsonSubscript(builder, value, subscript);
   if (value->type.id == TypeId::kName) {
-    ASSIGN_OR_RETURN(subscript, builder.CoerceArgument(subscript, TypeId::kInt4, "a subscript"));
+    ASSIGN_OR_RETURN(subscript,
+                     builder.GetCoercer().CoerceArgument(subscript, TypeId::kInt4, "a subscript"));
     return builder.Add({.kind = ExpressionKind::kCall,
                         .type = {TypeId::kInternalChar},
                         .function = SelectNameByte,
@@ -326,7 +332,8 @@ Result<Expression*> ApplySubscript(Scope& scope, Expression* value, const PgQuer
                      "cannot subscript type {} because it does not support subscripting",
                      FormatType(value->type.id));
   }
-  ASSIGN_OR_RETURN(subscript, builder.CoerceArgument(subscript, TypeId::kInt4, "a subscript"));
+  ASSIGN_OR_RETURN(subscript,
+                   builder.GetCoercer().CoerceArgument(subscript, TypeId::kInt4, "a subscript"));
   return builder.MakeExpression(ExpressionKind::kSubscript, GetElementType(value->type),
                                 {value, subscript});
 }
@@ -510,7 +517,7 @@ Result<Expression*> MakeRecord(StatementBuilder& builder, ExpressionList fields)
   for (Expression*& field : fields) {
     const int location = field->location;
     const bool is_literal = field->IsConstant() && field->type.id == TypeId::kUnknown;
-    ASSIGN_OR_RETURN(field, builder.ResolveUnknownField(field));
+    ASSIGN_OR_RETURN(field, builder.GetCoercer().ResolveUnknownField(field));
     if (field->IsConstant() && builder.IsCheckingDefinition()) {
       ExpressionNode literal = *field;
       // A cast of the record binds a literal with the type of its field.

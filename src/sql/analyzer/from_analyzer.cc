@@ -199,7 +199,7 @@ class FromAnalyzer {
     }
     ASSIGN_OR_RETURN(const Relation named, ResolveRelation(builder_.GetCatalog(),
                                                            QualifiedName::FromRangeVariable(node)));
-    builder_.RecordBinding(node.location, GetRelationOid(named));
+    builder_.GetBindings().RecordBinding(node.location, GetRelationOid(named));
     if (named.system_table != nullptr) return AddVirtualTable(*named.system_table, node);
     if (named.sequence != nullptr) return AddSequence(*named.sequence, node);
     if (!named.IsTable() || named.table->kind == TableKind::kCompositeType) {
@@ -233,9 +233,9 @@ class FromAnalyzer {
     named_relation.source = relation.source;
     named_relation.presence_slot = relation.presence_slot;
     RestoreViewColumnNames(builder_, FindEnclosingView(builder_), table, named_relation);
-    builder_.RecordSourceBinding(table, relation.source->columns);
+    builder_.GetBindings().RecordSourceBinding(table, relation.source->columns);
     if (table.has_column_grants && !UsesOwnerPrivileges(FindEnclosingView(builder_)))
-      builder_.RecordReadableRow(table, relation.source->columns);
+      builder_.GetTableUses().RecordReadableRow(table, relation.source->columns);
     return scope_.AddRelation(std::move(named_relation), node.alias);
   }
 
@@ -357,7 +357,7 @@ class FromAnalyzer {
     for (const ParseNode* item : PARSE_LIST(node, functions)) {
       if (const ParseNode& call = *item->list->items[0];
           node.n_functions > 1 && call.node_case == PG_QUERY__NODE__NODE_FUNC_CALL)
-        builder_.RecordFunctionColumns(call.func_call->location, columns);
+        builder_.GetBindings().RecordFunctionColumns(call.func_call->location, columns);
     }
     if (node.ordinality) columns.push_back({"ordinality", {TypeId::kInt8}});
     source->columns = builder_.AddColumnSlots(alias, columns);
@@ -422,7 +422,7 @@ class FromAnalyzer {
     if (type == values[0]->type) return column;
     if (type == values[1]->type && join_type == PG_QUERY__JOIN_TYPE__JOIN_INNER) return other;
     ASSIGN_OR_RETURN(Expression* const value,
-                     builder_.Coerce(values[0], type, CastContext::kImplicit));
+                     builder_.GetCoercer().Coerce(values[0], type, CastContext::kImplicit));
     // A conversion that only drops the type modifier would hide the column from its indexes.
     if (value != values[0]) return AddComputedColumn(column.description.name, value);
     ScopeColumn merged{{column.description.name, type}, column.slot};
@@ -438,7 +438,8 @@ class FromAnalyzer {
 
   Result<ScopeColumn> CoalesceUsingColumns(const ScopeColumn& left, const ScopeColumn& right) {
     ExpressionList values = {builder_.MakeSlot(left.slot), builder_.MakeSlot(right.slot)};
-    ASSIGN_OR_RETURN(const Type type, builder_.CoerceToCommonType(values, "JOIN/USING"));
+    ASSIGN_OR_RETURN(const Type type,
+                     builder_.GetCoercer().CoerceToCommonType(values, "JOIN/USING"));
     // Unlike a written COALESCE, PostgreSQL relabels an input that loses its type modifier.
     for (Expression*& value : values) {
       if (value->kind == ExpressionKind::kSlot && value->type != type)

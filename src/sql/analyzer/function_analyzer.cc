@@ -123,7 +123,7 @@ Result<AnalyzedCall> ResolveCall(Scope& scope, const PgQuery__FuncCall& node,
                    scope.builder.ResolveBuiltin(is_stored ? ResolveStoredFunction : ResolveFunction,
                                                 call.name, call.arguments));
   if (call.function.kind != FunctionKind::kAggregate) RETURN_IF_ERROR(RefuseAggregateClauses(node));
-  RETURN_IF_ERROR(scope.builder.CoerceArguments(call.function, call.arguments));
+  RETURN_IF_ERROR(scope.builder.GetCoercer().CoerceArguments(call.function, call.arguments));
   return call;
 }
 
@@ -317,9 +317,9 @@ Result<Expression*> AnalyzeUserTypeCall(Scope& scope, const PgQuery__FuncCall& n
   const Result<Type> type = ResolveType(catalog, name);
   if (!type.IsOk() || catalog.FindUserType(GetTypeOid(*type)) == nullptr) return nullptr;
   RETURN_IF_ERROR(RefuseAggregateClauses(node));
-  scope.builder.RecordBinding(node.location, GetTypeOid(*type));
+  scope.builder.GetBindings().RecordBinding(node.location, GetTypeOid(*type));
   ASSIGN_OR_RETURN(Expression* const value, AnalyzeExpression(scope, *node.args[0]));
-  return scope.builder.Coerce(value, *type, CastContext::kExplicit);
+  return scope.builder.GetCoercer().Coerce(value, *type, CastContext::kExplicit);
 }
 
 // PostgreSQL accepts the name of a type as a function, as in date(created_at).
@@ -338,7 +338,7 @@ Result<Expression*> AnalyzeFunctionStyleCast(Scope& scope, const PgQuery__FuncCa
     if (!IsUnsupportedBuiltin(FormatType(type->id), {{value->type.id}})) return lookup_error;
     return MakeUnsupportedError(fmt::format("this conversion to {}", FormatType(type->id)));
   }
-  return scope.builder.Coerce(value, *type, CastContext::kExplicit);
+  return scope.builder.GetCoercer().Coerce(value, *type, CastContext::kExplicit);
 }
 
 }  // namespace
@@ -414,9 +414,9 @@ Result<Expression*> AnalyzeValueFunction(Scope& scope, const PgQuery__SQLValueFu
   ASSIGN_OR_RETURN(Expression* const call, scope.builder.MakeCall(name, function, {}));
   constexpr int32_t kMaximumTimestampPrecision = 6;
   if (node.typmod < 0) return call;
-  return scope.builder.Coerce(call,
-                              {call->type.id, std::min(node.typmod, kMaximumTimestampPrecision)},
-                              CastContext::kExplicit);
+  return scope.builder.GetCoercer().Coerce(
+      call, {call->type.id, std::min(node.typmod, kMaximumTimestampPrecision)},
+      CastContext::kExplicit);
 }
 
 Result<SetCall> AnalyzeTableFunction(Scope& scope, const ParseNode& node,
@@ -468,7 +468,7 @@ Result<SortKey> MakeSortKey(StatementBuilder& builder, Expression* value,
   if (node.sortby_dir == PG_QUERY__SORT_BY_DIR__SORTBY_USING) {
     return MakeUnsupportedError("ORDER BY ... USING");
   }
-  ASSIGN_OR_RETURN(value, builder.ResolveUnknown(value));
+  ASSIGN_OR_RETURN(value, builder.GetCoercer().ResolveUnknown(value));
   RETURN_IF_ERROR(CheckComparable(*value));
   // Equal literals make the key one evaluation with an output or argument, but parameters do not.
   builder.GetStatement().description.distinguishes_literals |= !CanRepeat(value);

@@ -71,14 +71,14 @@ Expression* AnalyzeInlinedBody(StatementBuilder& builder, const RoutineCall& cal
   Scope scope{.builder = builder, .variables = &resolver};
   Result<Expression*> body =
       AnalyzeExpression(scope, output, {.name = "an inlined function", .allows_subqueries = false});
-  if (body.IsOk()) body = builder.ResolveUnknown(*body);
+  if (body.IsOk()) body = builder.GetCoercer().ResolveUnknown(*body);
   if (!body.IsOk()) return nullptr;
   const TypeId result_type = GetElementType(call.result_type.id);
   const bool is_converted_row = IsRowConstructor(**body) && !IsUserDefinedType((*body)->type) &&
                                 IsUserDefinedType(call.result_type);
   if (result_type == TypeId::kVoid || (result_type == TypeId::kRecord && !is_converted_row))
     return (*body)->type == call.result_type ? *body : nullptr;
-  body = builder.Coerce(*body, call.result_type, CastContext::kAssignment);
+  body = builder.GetCoercer().Coerce(*body, call.result_type, CastContext::kAssignment);
   return body.IsOk() ? *body : nullptr;
 }
 

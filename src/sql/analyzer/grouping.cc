@@ -55,7 +55,7 @@ Status CheckSlotIsGrouped(Scope& scope, SlotIndex slot, int location) {
   if (DependsOnGroupedKey(scope, *query.from, slot)) {
     query.group_keys.push_back({scope.builder.MakeSlot(slot), slot, /*is_dependent=*/true});
 
-    scope.builder.RecordKeyDependence(slot);
+    scope.builder.GetBindings().RecordKeyDependence(query, slot);
     return {};
   }
   const SlotDescription& column = scope.builder.GetStatement().slots[slot];

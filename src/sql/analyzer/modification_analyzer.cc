@@ -180,7 +180,7 @@ class ModificationAnalyzer {
       RETURN_IF_ERROR(AnalyzeInsertValues({PARSE_LIST(node, values)}));
       RETURN_IF_ERROR(CompleteInsertedRow(builder_, modification_));
     }
-    builder_.RecordTableUse(*table_, privilege, /*is_written=*/true);
+    builder_.GetTableUses().RecordTableUse(*table_, privilege, /*is_written=*/true);
     RecordColumnUses();
     return {};
   }
@@ -291,7 +291,7 @@ class ModificationAnalyzer {
 
   Result<Expression*> ConvertInsertedValue(Expression* value, int column_index) {
     const Column& column = table_->columns[column_index];
-    ASSIGN_OR_RETURN(value, builder_.CoerceToColumn(value, column));
+    ASSIGN_OR_RETURN(value, builder_.GetCoercer().CoerceToColumn(value, column));
     if (column.is_generated) {
       return MakeError(StatusCode::kGeneratedAlways,
                        "cannot insert a non-DEFAULT value into generated column \"{}\"",
@@ -443,7 +443,7 @@ class ModificationAnalyzer {
       return MakeError(StatusCode::kGeneratedAlways, "column \"{}\" can only be updated to DEFAULT",
                        column.name);
     }
-    return builder_.CoerceToColumn(value, column);
+    return builder_.GetCoercer().CoerceToColumn(value, column);
   }
 
   Status AnalyzeAssignments(ParseNodeList targets) {
@@ -474,17 +474,17 @@ class ModificationAnalyzer {
 
   void RecordColumnUses() {
     if (!table_->has_column_grants || relation_.FindInnermostView() != nullptr) return;
-    builder_.RecordUsedColumns(*table_, modification_.target->columns);
-    builder_.RecordUsedColumns(*table_, modification_.inserted_slots);
+    builder_.GetTableUses().RecordUsedColumns(*table_, modification_.target->columns);
+    builder_.GetTableUses().RecordUsedColumns(*table_, modification_.inserted_slots);
     for (const int index : insert_columns_)
-      builder_.RecordColumnUse(*table_, index, kPrivilegeInsert);
+      builder_.GetTableUses().RecordColumnUse(*table_, index, kPrivilegeInsert);
     for (const Assignment& assignment : modification_.assignments)
-      builder_.RecordColumnUse(*table_, assignment.column_index, kPrivilegeUpdate);
+      builder_.GetTableUses().RecordColumnUse(*table_, assignment.column_index, kPrivilegeUpdate);
     if (!modification_.on_conflict || !modification_.on_conflict->has_target) return;
     for (const Index* arbiter : modification_.on_conflict->arbiters) {
       for (const IndexColumn& column : arbiter->columns) {
         if (!column.IsExpression())
-          builder_.RecordColumnUse(*table_, column.column_index, kPrivilegeSelect);
+          builder_.GetTableUses().RecordColumnUse(*table_, column.column_index, kPrivilegeSelect);
       }
     }
   }
@@ -557,13 +557,13 @@ Result<Query*> AnalyzeBulkInsert(StatementBuilder& builder, const Table& table,
                                  std::span<const int> column_indexes) {
   Query* query = builder.BeginQuery();
   const absl::Cleanup end_query = [&] { builder.EndQuery(); };
-  builder.RecordTableUse(table, kPrivilegeInsert, /*is_written=*/true);
+  builder.GetTableUses().RecordTableUse(table, kPrivilegeInsert, /*is_written=*/true);
   Modification& modification = query->modification.emplace();
   modification.target = builder.MakeTableSource(table, table.name);
   modification.inserted_values.resize(table.columns.size());
   int parameter_index = 0;
   for (const int index : column_indexes) {
-    builder.RecordColumnUse(table, index, kPrivilegeInsert);
+    builder.GetTableUses().RecordColumnUse(table, index, kPrivilegeInsert);
     const Type& type = table.columns[index].type;
     Expression* value =
         builder.Add({.kind = ExpressionKind::kParameter, .type = type, .index = parameter_index++});

@@ -130,7 +130,7 @@ Result<Expression*> MakeQuantifiedComparison(StatementBuilder& builder, Expressi
   // A constant stands for the elements, which can have the enum of the other operand or give it
   // theirs.
   ExpressionList operands = {left, builder.MakeConstant(Value(), GetElementType(array->type))};
-  RETURN_IF_ERROR(builder.CoerceArguments(function, operands));
+  RETURN_IF_ERROR(builder.GetCoercer().CoerceArguments(function, operands));
   if (builder.GetStoredDefinition() == nullptr)
     RETURN_IF_ERROR(CheckSameFieldTypes(operands[0]->type, operands[1]->type));
   // As in a single comparison, a value beyond the range of the other type is not an error.
@@ -147,9 +147,9 @@ Result<Expression*> MakeQuantifiedComparison(StatementBuilder& builder, Expressi
     return MakeUnsupportedError("a multidimensional array");
   }
   if (operand_types[1] != function.argument_types[1]) {
-    ASSIGN_OR_RETURN(
-        array, builder.Coerce(builder.ConvertVectorToArray(array), MakeArrayType(operands[1]->type),
-                              CastContext::kImplicit));
+    ASSIGN_OR_RETURN(array, builder.GetCoercer().Coerce(
+                                builder.GetCoercer().ConvertVectorToArray(array),
+                                MakeArrayType(operands[1]->type), CastContext::kImplicit));
   }
   return builder.Add({.kind = kind,
                       .comparison = FindComparison(name),
@@ -187,7 +187,8 @@ Status UpdateParameterTypes(Scope& scope, std::span<Expression*> fields) {
   if (scope.variables != nullptr) return {};
   for (Expression*& field : fields) {
     if (field->kind != ExpressionKind::kParameter || field->type.id != TypeId::kUnknown) continue;
-    ASSIGN_OR_RETURN(Expression* const parameter, scope.builder.MakeParameter(field->index + 1));
+    ASSIGN_OR_RETURN(Expression* const parameter,
+                     scope.builder.GetCoercer().MakeParameter(field->index + 1));
     if (parameter->type.id != TypeId::kUnknown)
       field = scope.builder.ApplyCollation(parameter, field->collation);
   }
@@ -208,7 +209,7 @@ Result<Expression*> CompareWithList(Scope& scope, std::string_view name, const P
       type->id != TypeId::kRecord) {
     constants.erase(constants.begin());
     for (Expression*& item : constants) {
-      ASSIGN_OR_RETURN(item, builder.Coerce(item, *type, CastContext::kImplicit));
+      ASSIGN_OR_RETURN(item, builder.GetCoercer().Coerce(item, *type, CastContext::kImplicit));
     }
     Expression* array =
         builder.MakeExpression(ExpressionKind::kArray, MakeArrayType(*type), std::move(constants));
@@ -327,7 +328,8 @@ Result<Expression*> AnalyzeNullIf(Scope& scope, const ExpressionList& operands) 
   // The result has the type that the comparison gave to the first operand. PostgreSQL compares
   // dates and timestamps without a conversion.
   Expression* compared = test->arguments[0];
-  const bool keeps_type = compared->is_compared_datetime && !builder.UsesVersion2Conversions();
+  const bool keeps_type =
+      compared->is_compared_datetime && !builder.GetCoercer().UsesVersion2Conversions();
   return BindOperand(
       builder, keeps_type ? compared->arguments[0] : compared,
       [&](Expression* value) -> Result<Expression*> {
@@ -416,7 +418,7 @@ Status BindTrigramOperator(StatementBuilder& builder, ParseNodeList names, int l
   const QualifiedName name = QualifiedName::FromParts(names);
   if (IsTrigramOperation(name.name, result_type)) {
     if (const Extension* extension = FindTrigramExtension(builder.GetCatalog()))
-      builder.RecordBinding(location, extension->id);
+      builder.GetBindings().RecordBinding(location, extension->id);
   } else if (names.size() > 1 && !builder.GetCatalog().GetSearchPath().accepts_object_ids &&
              HasTrigramQualifier(builder.GetCatalog(), name)) {
     return MakeError(StatusCode::kUndefinedFunction,

@@ -80,8 +80,8 @@ Result<std::vector<ExpressionList>> AssignArguments(StatementBuilder& builder,
     }
     values[index] = {value};
     if (parameter.type.IsPolymorphic()) continue;
-    ASSIGN_OR_RETURN(values[index][0],
-                     builder.Coerce(value, parameter.type.type, CastContext::kAssignment));
+    ASSIGN_OR_RETURN(values[index][0], builder.GetCoercer().Coerce(value, parameter.type.type,
+                                                                   CastContext::kAssignment));
   }
   return values;
 }
@@ -101,9 +101,9 @@ Result<RoutineCall*> BindArguments(StatementBuilder& builder, const RoutineCandi
     const bool is_collected =
         candidate.collects_variadic_arguments && parameter.mode == ParameterMode::kVariadic;
     for (Expression*& value : values[index]) {
-      ASSIGN_OR_RETURN(value,
-                       builder.CoerceUnshared(value, is_collected ? GetElementType(type) : type,
-                                              CastContext::kImplicit));
+      ASSIGN_OR_RETURN(
+          value, builder.GetCoercer().CoerceUnshared(
+                     value, is_collected ? GetElementType(type) : type, CastContext::kImplicit));
     }
     Expression* argument = is_collected
                                ? builder.MakeExpression(ExpressionKind::kArray, type, values[index])
@@ -158,7 +158,7 @@ Result<RoutineCall*> ResolveRoutineCall(Scope& scope, const PgQuery__FuncCall& n
     return Status(StatusCode::kFeatureNotSupported,
                   "trigger functions can only be called as triggers");
   }
-  scope.builder.RecordBinding(node.location, candidate->routine->id);
+  scope.builder.GetBindings().RecordBinding(node.location, candidate->routine->id);
   return BindArguments(scope.builder, *candidate, arguments);
 }
 

@@ -79,9 +79,11 @@ Result<Expression*> AnalyzeAndConvert(Scope& scope, const ParseNode& node,
   RETURN_IF_ERROR(value.GetStatus());
   if (const size_t count = scope.builder.GetStatement().description.parameter_types.size())
     return MakeError(StatusCode::kUndefinedParameter, "there is no parameter ${}", count);
-  if (column == nullptr) return scope.builder.CoerceArgument(*value, TypeId::kBool, clause_name);
-  return column->type.id == TypeId::kUnknown ? value
-                                             : scope.builder.CoerceToColumn(*value, *column);
+  if (column == nullptr)
+    return scope.builder.GetCoercer().CoerceArgument(*value, TypeId::kBool, clause_name);
+  return column->type.id == TypeId::kUnknown
+             ? value
+             : scope.builder.GetCoercer().CoerceToColumn(*value, *column);
 }
 
 // `table` is null for the default of `column`, and `column` is null for a condition on `table`.
@@ -92,10 +94,10 @@ Result<SchemaExpressionProperties> AnalyzeSchemaExpression(const ParseNode& node
                                                            TriggerGroup* triggers = nullptr) {
   AnalyzedStatement statement;
   StatementBuilder builder(statement, &context.catalog, /*text=*/{});
-  builder.SetLiteralContext(context.evaluation);
-  builder.ExchangeConversionRules(context.conversion_rules);
+  builder.GetCoercer().SetLiteralContext(context.evaluation);
+  builder.GetCoercer().ExchangeConversionRules(context.conversion_rules);
   NameBindings bindings;
-  builder.CollectBindings(bindings);
+  builder.GetBindings().CollectBindings(bindings);
   Scope scope = triggers != nullptr ? MakeTriggerScope(builder, *triggers) : Scope{builder};
   if (table != nullptr) {
     scope.relations = {
@@ -111,7 +113,7 @@ Result<SchemaExpressionProperties> AnalyzeSchemaExpression(const ParseNode& node
   // literals against them.
   if (volatility != Volatility::kImmutable &&
       std::ranges::any_of(statement.expressions, IsDomainCheck)) {
-    builder.ExchangeOmitsDomainChecks(true);
+    builder.GetCoercer().ExchangeOmitsDomainChecks(true);
     ASSIGN_OR_RETURN(const Expression* unchecked,
                      AnalyzeAndConvert(scope, node, clause_name, column));
     volatility = unchecked->volatility;
@@ -251,8 +253,8 @@ Result<ViewProperties> AnalyzeViewQuery(const ParseNode& query, const SchemaCont
   ViewProperties view;
   AnalyzedStatement statement;
   StatementBuilder builder(statement, &context.catalog, /*text=*/{});
-  builder.SetLiteralContext(context.evaluation);
-  builder.CollectBindings(view.bindings);
+  builder.GetCoercer().SetLiteralContext(context.evaluation);
+  builder.GetBindings().CollectBindings(view.bindings);
   view.bindings.has_version1_origin = context.catalog.GetDatabase().has_version1_origin;
   RETURN_IF_ERROR(RunInlineIf(false, [&] { return AnalyzeStatement(builder, query); }));
   const StatementDescription& description = statement.description;
@@ -292,13 +294,13 @@ Result<ViewProperties> AnalyzePolicyCondition(const ParseNode& expression, const
   ViewProperties properties;
   AnalyzedStatement statement;
   StatementBuilder builder(statement, &context.catalog, /*text=*/{});
-  builder.SetLiteralContext(context.evaluation);
-  builder.CollectBindings(properties.bindings);
+  builder.GetCoercer().SetLiteralContext(context.evaluation);
+  builder.GetBindings().CollectBindings(properties.bindings);
   properties.bindings.has_version1_origin = context.catalog.GetDatabase().has_version1_origin;
   Scope root{builder};
   Scope scope = root.MakeChild(builder.BeginQuery());
   const SlotRange slots = builder.AddTableSlots(table.name, table);
-  builder.RecordSourceBinding(table, slots);
+  builder.GetBindings().RecordSourceBinding(table, slots);
   scope.relations = {MakeTableRelation(table.name, table, slots)};
   scope.relations[0].allows_whole_row = false;
   RETURN_IF_ERROR(RunInlineIf(

@@ -38,7 +38,8 @@ Status UnifyColumns(StatementBuilder& builder, std::vector<ExpressionList>& rows
   ExpressionList values(rows.size());
   for (size_t column = 0; column < columns.size(); ++column) {
     for (size_t row = 0; row < rows.size(); ++row) values[row] = rows[row][column];
-    ASSIGN_OR_RETURN(columns[column].type, builder.CoerceToCommonType(values, construct_name));
+    ASSIGN_OR_RETURN(columns[column].type,
+                     builder.GetCoercer().CoerceToCommonType(values, construct_name));
     for (size_t row = 0; row < rows.size(); ++row) rows[row][column] = values[row];
   }
   return {};
@@ -343,7 +344,7 @@ Status AnalyzeStatement(StatementBuilder& builder, const ParseNode& node,
   for (ResultColumn& column : description.result_columns) {  // Hides kMixedRecordModifier.
     if (GetElementType(column.type.id) == TypeId::kRecord) column.type.modifier = kNoTypeModifier;
   }
-  builder.FinishColumnUses();
+  builder.GetTableUses().FinishColumnUses();
   const auto unknown = std::ranges::find(description.parameter_types, TypeId::kUnknown, &Type::id);
   if (unknown != description.parameter_types.end()) {
     return MakeError(StatusCode::kIndeterminateDatatype,
@@ -422,7 +423,7 @@ Status FinishOutputs(Scope& scope, bool resolves_unknowns) {
   for (size_t index = 0; index < query.outputs.size(); ++index) {
     Expression*& output = query.outputs[index];
     if (resolves_unknowns) {
-      ASSIGN_OR_RETURN(output, scope.builder.ResolveUnknown(output));
+      ASSIGN_OR_RETURN(output, scope.builder.GetCoercer().ResolveUnknown(output));
     }
     // A USING column is described without the modifier of its slot if its other input has another.
     Type& type = query.output_columns[index].type;

@@ -49,11 +49,11 @@ Result<Expression**> FindOutput(Scope& scope, const ParseNode& node, std::string
 Result<Expression*> AnalyzeKey(Scope& scope, const ParseNode& node, Clause clause) {
   ASSIGN_OR_RETURN(Expression * * const output, FindOutput(scope, node, clause.name));
   if (output != nullptr) {
-    ASSIGN_OR_RETURN(*output, scope.builder.ResolveUnknown(*output));
+    ASSIGN_OR_RETURN(*output, scope.builder.GetCoercer().ResolveUnknown(*output));
     return *output;
   }
   ASSIGN_OR_RETURN(Expression * value, AnalyzeExpression(scope, node, clause));
-  ASSIGN_OR_RETURN(value, scope.builder.ResolveUnknown(value));
+  ASSIGN_OR_RETURN(value, scope.builder.GetCoercer().ResolveUnknown(value));
   for (Expression* other : scope.query->outputs) {
     if (AreGroupingExpressionsEqual(*other, *value)) return other;
   }
@@ -241,7 +241,7 @@ Status AnalyzeDistinct(Scope& scope, ParseNodeList items) {
   query.is_distinct = true;
   if (items[0]->node_case != PG_QUERY__NODE__NODE__NOT_SET) return AnalyzeDistinctOn(scope, items);
   for (Expression*& output : query.outputs) {
-    ASSIGN_OR_RETURN(output, scope.builder.ResolveUnknown(output));
+    ASSIGN_OR_RETURN(output, scope.builder.GetCoercer().ResolveUnknown(output));
     RETURN_IF_ERROR(CheckComparable(*output));
   }
   for (const SortKey& key : query.sort_keys) {
@@ -259,7 +259,7 @@ Result<Expression*> AnalyzeRowCount(Scope& scope, const ParseNode* node, std::st
     return MakeError(StatusCode::kInvalidColumnReference,
                      "argument of {} must not contain variables", name);
   }
-  return scope.builder.CoerceArgument(value, TypeId::kInt8, name);
+  return scope.builder.GetCoercer().CoerceArgument(value, TypeId::kInt8, name);
 }
 
 RowLock ConvertLockingClause(const PgQuery__LockingClause& node) {
@@ -316,7 +316,8 @@ Status LockSource(Scope& scope, Source& source, RowLock lock) {
     query.locked_sources.push_back(&source);
   }
   source.lock = lock;
-  scope.builder.RecordTableUse(*source.table, kPrivilegeUpdate, /*is_written=*/false)
+  scope.builder.GetTableUses()
+      .RecordTableUse(*source.table, kPrivilegeUpdate, /*is_written=*/false)
       .has_row_locks = true;
   scope.builder.RecordSideEffect();
   std::string& command_name = scope.builder.GetStatement().description.write_command_name;

@@ -45,7 +45,7 @@ Result<ResolvedFunction> ResolveVariadicCall(StatementBuilder& builder, std::str
   ASSIGN_OR_RETURN(ResolvedFunction function, ResolveFunction(name, types));
   function.argument_types.back() = MakeArrayType(function.argument_types.back());
   function.scalar = CallWithArrayElements;
-  RETURN_IF_ERROR(builder.CoerceArguments(function, arguments));
+  RETURN_IF_ERROR(builder.GetCoercer().CoerceArguments(function, arguments));
   arguments.push_back(builder.MakeConstant(Value::MakeInt8(builtin->oid)));
   return function;
 }
@@ -118,7 +118,7 @@ Result<ResolvedFunction> ResolveJsonRecordCall(StatementBuilder& builder, std::s
       HasDomainConstraints(builder.GetCatalog(), base->type))
     return MakeUnsupportedError(fmt::format("{} with a domain that has constraints", name));
   const Value layout = MakeRecordLayout(*fields, builder.GetStatement().constants);
-  RETURN_IF_ERROR(builder.CoerceArguments(function, arguments));
+  RETURN_IF_ERROR(builder.GetCoercer().CoerceArguments(function, arguments));
   arguments.push_back(builder.MakeConstant(layout));
   return function;
 }

@@ -1,13 +1,14 @@
 #pragma once
 
-#include <optional>
-#include <set>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "sql/analyzer/binding_recorder.h"
 #include "sql/analyzer/stored_definition.h"
+#include "sql/analyzer/table_use_recorder.h"
+#include "sql/analyzer/type_coercer.h"
 #include "sql/catalog/catalog.h"
 #include "sql/tree/query.h"
 
@@ -15,7 +16,7 @@ namespace tallydb::sql {
 
 inline const Type kBoolType{TypeId::kBool};
 
-// Creates the nodes of an AnalyzedStatement, and applies PostgreSQL's type conversion rules.
+// Creates the nodes of an AnalyzedStatement, and owns the other state of its analysis.
 class StatementBuilder {
  public:
   // All arguments outlive the builder.
@@ -23,6 +24,9 @@ class StatementBuilder {
       : statement_(statement), catalog_(catalog), text_(text) {}
 
   AnalyzedStatement& GetStatement() { return statement_; }
+  TypeCoercer& GetCoercer() { return coercer_; }
+  TableUseRecorder& GetTableUses() { return table_uses_; }
+  BindingRecorder& GetBindings() { return bindings_; }
   const Catalog& GetCatalog() const {
     return stored_definition_ != nullptr ? stored_definition_->GetCatalog() : *catalog_;
   }
@@ -33,46 +37,11 @@ class StatementBuilder {
   // Replaces the text that locations refer to, and returns the previous one.
   std::string_view ExchangeText(std::string_view text) { return std::exchange(text_, text); }
 
-  // Makes literals such as 'today' constants, read in `context`.
-  void SetLiteralContext(const EvaluationContext& context) { literal_context_ = context; }
-  bool HasResolvedLiterals() const { return has_resolved_literals_; }
-  // Call if Bind or EXECUTE checks the domains of the parameters.
-  void AssumeCheckedParameters() { has_checked_parameters_ = true; }
-  // Collects in `bindings` what is resolved from now on, in the current text.
-  void CollectBindings(NameBindings& bindings) {
-    bindings_ = &bindings;
-    bound_definition_ = stored_definition_;
-  }
-  // Returns null without CollectBindings, and inside a stored definition that the text refers to.
-  NameBindings* FindBindings() const {
-    return stored_definition_ == bound_definition_ ? bindings_ : nullptr;
-  }
   // True while DDL checks a definition, which is not executed.
-  bool IsCheckingDefinition() const { return bindings_ != nullptr; }
+  bool IsCheckingDefinition() const { return bindings_.IsCollecting(); }
   bool IsReadingStoredDefinition() const {
     return catalog_ != nullptr && GetCatalog().GetSearchPath().accepts_object_ids;
   }
-  // Sets the rules of the text outside stored definitions, and returns the previous ones.
-  ConversionRules ExchangeConversionRules(ConversionRules rules) {
-    return std::exchange(conversion_rules_, rules);
-  }
-  // Call only where the ConversionRules give different results, because the call sets
-  // NameBindings::conversion_rules.
-  bool UsesVersion2Conversions() const;
-  // While this is set, a conversion to a domain omits its constraints. Returns the previous value.
-  bool ExchangeOmitsDomainChecks(bool omits_domain_checks) {
-    return std::exchange(omits_domain_checks_, omits_domain_checks);
-  }
-  bool OmitsDomainChecks() const { return omits_domain_checks_; }
-  // Set during the conversion of a literal to the type of a field of a composite type.
-  bool& GetRowFieldFlag() { return is_row_field_; }
-  void RecordBinding(int location, Oid oid);
-  void RecordFunctionColumns(int location, std::span<const ResultColumn> columns);
-  // Call before converting the literal at `location` to the type that replaces its first one.
-  void RemoveLiteralBinding(int location);
-  void RecordSourceBinding(const Table& table, SlotRange column_slots);
-
-  void RecordKeyDependence(SlotIndex slot);
   // Returns the innermost one, or null.
   const StoredDefinitionScope* GetStoredDefinition() const { return stored_definition_; }
   const StoredDefinitionScope* ExchangeStoredDefinition(const StoredDefinitionScope* definition) {
@@ -87,17 +56,6 @@ class StatementBuilder {
   void RepeatCallsForEachOuterRow(Source& source);
   // Marks every open query.
   void RecordSideEffect();
-  // The result is valid until the next call.
-  TableUse& RecordTableUse(const Table& table, PrivilegeSet privileges, bool is_written);
-  void RecordImplicitTableUse(const Table& table);
-  // These fill TableUse::column_privileges. `slots` hold a row of `table`.
-  void RecordColumnUse(const Table& table, int column_index, PrivilegeSet privileges);
-  void RecordUsedColumns(const Table& table, SlotRange slots);
-  // Delays RecordUsedColumns until FinishColumnUses, which follows the analysis.
-  void RecordReadableRow(const Table& table, SlotRange slots) {
-    readable_rows_.emplace_back(&table, slots);
-  }
-  void FinishColumnUses();
   // The tables whose policies are being analyzed.
   std::vector<ObjectId>& GetPolicyTableIds() { return policy_table_ids_; }
   // The row of the policy or index that is being analyzed, which reads it without privileges.
@@ -144,6 +102,8 @@ class StatementBuilder {
   Result<Expression*> MakeFieldSelection(Expression* record, std::string_view field_name);
   Expression* MakeConstant(const Value& value, Type type);
   Expression* MakeConstant(const Value& value) { return MakeConstant(value, {value.GetType()}); }
+  // Does not check that the cast exists; see TypeCoercer::Coerce.
+  Expression* MakeCast(Expression* value, Type target, CastContext cast_context);
   Expression* MakeSlot(SlotIndex slot);  // Records the use.
   Expression* MakeNot(Expression* value) {
     return MakeExpression(ExpressionKind::kNot, kBoolType, {value});
@@ -152,7 +112,6 @@ class StatementBuilder {
   Expression* MarkSynthesized(Expression* value);
   // `kind` is kAnd or kOr. Returns a single operand itself, and null if there is none.
   Expression* CombineConditions(ExpressionKind kind, ExpressionList operands);
-  Result<Expression*> MakeParameter(int number);
 
   // Resolves and applies a prefix or infix operator.
   Result<Expression*> MakeOperator(std::string_view name, ExpressionList operands);
@@ -162,31 +121,6 @@ class StatementBuilder {
   // the `arguments` that only release 0.1.0 accepted without a cast.
   Result<ResolvedFunction> ResolveBuiltin(decltype(&ResolveFunction) resolve, std::string_view name,
                                           ExpressionList& arguments);
-  // Can also wrap and append arguments; see ResolvedFunction.
-  Status CoerceArguments(const ResolvedFunction& function, ExpressionList& arguments);
-
-  // Converts `value`; a literal or parameter of unknown type takes the type. Fails with 42846.
-  Result<Expression*> Coerce(Expression* value, Type target, CastContext cast_context);
-  // The same for an argument of `construct_name`, such as "WHERE". Fails with 42804.
-  Result<Expression*> CoerceArgument(Expression* value, TypeId target,
-                                     std::string_view construct_name);
-  // If `value` is a row constructor, gives its untyped parameters the types of the fields of
-  // `target`. Requires that `value` has no other use.
-  Result<Expression*> InferFieldParameters(Expression* value, const Type& target,
-                                           CastContext cast_context);
-  // InferFieldParameters, then Coerce.
-  Result<Expression*> CoerceUnshared(Expression* value, const Type& target,
-                                     CastContext cast_context);
-  Result<Expression*> CoerceToColumn(Expression* value, const Column& column);
-  // Converts a value of unknown type to text, and returns any other unchanged.
-  Result<Expression*> ResolveUnknown(Expression* value);
-  // The same for a field of a row constructor. InferFieldParameters can replace the type.
-  Result<Expression*> ResolveUnknownField(Expression* field);
-  // Converts an int2vector or oidvector to an array with lower bound 1, where PostgreSQL keeps 0.
-  // Returns any other `value` unchanged.
-  Expression* ConvertVectorToArray(Expression* value);
-  // Converts each of `values` to their common type, which it returns.
-  Result<Type> CoerceToCommonType(std::span<Expression*> values, std::string_view construct_name);
 
  private:
   // Returns the outermost open query to which `slot` is external, or null. It is opened once for
@@ -198,14 +132,6 @@ class StatementBuilder {
     SlotIndex first_slot;
   };
 
-  Result<Expression*> CoerceParameter(const Expression& parameter, const Type& target);
-  // Neither converts the fields of a record nor checks the constraints of a domain.
-  Result<Expression*> CoerceRepresentation(Expression* value, const Type& target,
-                                           CastContext cast_context);
-  Result<Expression*> CoerceLiteral(Expression* literal, const Type& target,
-                                    CastContext cast_context);
-  Expression* MakeCast(Expression* value, Type target, CastContext cast_context);
-
   AnalyzedStatement& statement_;
   const Catalog* const catalog_;
   std::string_view text_;
@@ -214,21 +140,13 @@ class StatementBuilder {
   SlotRange privilege_exempt_slots_;
   int security_level_ = 0;
   size_t walk_stack_size_bytes_ = 0;
-  std::vector<std::pair<const Table*, SlotRange>> readable_rows_;
 
-  std::optional<EvaluationContext> literal_context_;
-  bool has_resolved_literals_ = false;
   Collation default_collation_ = GetDatabaseCollation();
-  NameBindings* bindings_ = nullptr;
-  const StoredDefinitionScope* bound_definition_ = nullptr;
-  bool has_checked_parameters_ = false;
-  bool is_row_field_ = false;
-  bool omits_domain_checks_ = false;
-  ConversionRules conversion_rules_ = ConversionRules::kVersion4;
-  // The indexes of the parameters whose only reference is a field that ResolveUnknownField made
-  // text.
-  std::set<int> field_parameter_indexes_;
   const StoredDefinitionScope* stored_definition_ = nullptr;
+
+  TypeCoercer coercer_{*this, statement_};
+  TableUseRecorder table_uses_{statement_};
+  BindingRecorder bindings_{*this};
 };
 
 // For analysis and planning. Can suspend the fiber; see CheckScopedInterrupts.

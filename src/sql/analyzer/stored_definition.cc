@@ -29,7 +29,7 @@ Status AnalyzeStoredView(const Catalog& catalog, Table view, const ParseNode& qu
   const StoredDefinitionScope definition(builder, view.conversion_rules, &view,
                                          std::move(visitors));
   NameBindings unused_bindings;
-  builder.CollectBindings(bindings != nullptr ? *bindings : unused_bindings);
+  builder.GetBindings().CollectBindings(bindings != nullptr ? *bindings : unused_bindings);
   return AnalyzeStatement(builder, query);
 }
 

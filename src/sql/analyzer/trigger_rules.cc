@@ -55,7 +55,8 @@ Result<const TriggerGroup*> MakeTriggerGroup(StatementBuilder& builder,
     if (!trigger.condition.empty()) {
       ASSIGN_OR_RETURN(condition,
                        AnalyzeStoredExpression(scope, trigger.condition, trigger.conversion_rules));
-      ASSIGN_OR_RETURN(condition, builder.CoerceArgument(condition, TypeId::kBool, "WHEN"));
+      ASSIGN_OR_RETURN(condition,
+                       builder.GetCoercer().CoerceArgument(condition, TypeId::kBool, "WHEN"));
     }
     // A function that is not volatile reads the snapshot of the statement, and so must the search
     // for rows that follows a statement trigger.

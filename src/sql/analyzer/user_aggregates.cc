@@ -50,7 +50,7 @@ Result<AggregateSteps> AnalyzeAggregateDefinition(StatementBuilder& builder,
   if (definition.initial_value) {
     ASSIGN_OR_RETURN(
         steps.initial_state,
-        builder.Coerce(
+        builder.GetCoercer().Coerce(
             builder.MakeConstant(Value::MakeText(builder.CopyText(*definition.initial_value))),
             state_type, CastContext::kExplicit));
   } else if (steps.next_state->is_strict &&
@@ -67,7 +67,7 @@ Result<AggregateSteps> AnalyzeAggregateDefinition(StatementBuilder& builder,
 Status BindAggregateFunctions(const SchemaContext& context, ObjectId role_id, Routine& routine) {
   AnalyzedStatement statement;
   StatementBuilder builder(statement, &context.catalog, /*text=*/{});
-  builder.SetLiteralContext(context.evaluation);
+  builder.GetCoercer().SetLiteralContext(context.evaluation);
   const RoutineCall example_call = MakeExampleCall(routine);
   ASSIGN_OR_RETURN(const AggregateSteps steps, AnalyzeAggregateDefinition(builder, example_call));
   const auto bind_function = [&](const Expression& call, std::string& name) -> Status {
@@ -101,8 +101,9 @@ Status BindAggregateFunctions(const SchemaContext& context, ObjectId role_id, Ro
   if (definition.initial_value && !definition.state_type.IsPolymorphic()) {
     Expression* literal =
         builder.MakeConstant(Value::MakeBytes(TypeId::kUnknown, *definition.initial_value));
-    RETURN_IF_ERROR(
-        builder.Coerce(literal, definition.state_type.type, CastContext::kExplicit).GetStatus());
+    RETURN_IF_ERROR(builder.GetCoercer()
+                        .Coerce(literal, definition.state_type.type, CastContext::kExplicit)
+                        .GetStatus());
   }
   routine.result_type = definition.state_type;
   if (definition.final_function.empty()) return {};

@@ -126,18 +126,14 @@ Result<Expression*> CoerceRecord(StatementBuilder& builder, Expression* record, 
         const Type& type = fields[index].type;
         // The row constructor has made text of each literal and parameter without a type.
         if (field->type == Type{TypeId::kText} && field->IsConstant()) {
-          ExpressionNode literal = *field;
-          literal.type = {};
-          builder.RemoveLiteralBinding(literal.location);
-          const ScopedValue is_row_field(builder.GetRowFieldFlag(), true);
-          return builder.Coerce(builder.Add(std::move(literal)), type, cast_context);
+          return builder.GetCoercer().CoerceFieldLiteral(*field, type, cast_context);
         }
         if (field->type == Type{TypeId::kText} && field->kind == ExpressionKind::kParameter &&
             !IsStringType(type.id)) {
           ASSIGN_OR_RETURN(field, ConvertFieldParameter(builder, *field, GetBaseType(type)));
         }
         if (CanCoerce(field->type, type, cast_context))
-          return builder.Coerce(field, type, cast_context);
+          return builder.GetCoercer().Coerce(field, type, cast_context);
         return make_error(fmt::format("Cannot cast type {} to {} in column {}.",
                                       FormatTypeName(field->type), FormatTypeName(type),
                                       index + 1));
@@ -184,9 +180,10 @@ Status CoerceUnknownsToElementDomain(StatementBuilder& builder, const ResolvedFu
   if (domain.id == TypeId::kUnknown) return {};
   for (const size_t index : function.polymorphic_argument_indexes) {
     Expression*& argument = arguments[index];
-    if (argument->type.id != TypeId::kUnknown || builder.UsesVersion2Conversions()) continue;
+    if (argument->type.id != TypeId::kUnknown || builder.GetCoercer().UsesVersion2Conversions())
+      continue;
     const Type type = IsArrayType(function.argument_types[index]) ? MakeArrayType(domain) : domain;
-    ASSIGN_OR_RETURN(argument, builder.Coerce(argument, type, CastContext::kImplicit));
+    ASSIGN_OR_RETURN(argument, builder.GetCoercer().Coerce(argument, type, CastContext::kImplicit));
   }
   return {};
 }
@@ -233,7 +230,7 @@ Result<Expression*> CoerceElements(StatementBuilder& builder, Expression* value,
   if (value->kind == ExpressionKind::kArray) {
     ExpressionList elements = value->arguments;
     for (Expression*& element : elements) {
-      ASSIGN_OR_RETURN(element, builder.Coerce(element, element_type, cast_context));
+      ASSIGN_OR_RETURN(element, builder.GetCoercer().Coerce(element, element_type, cast_context));
     }
     return builder.MakeExpression(ExpressionKind::kArray, target, std::move(elements));
   }
@@ -249,7 +246,7 @@ Result<Expression*> CoerceElements(StatementBuilder& builder, Expression* value,
 Result<Expression*> ConvertToDomain(StatementBuilder& builder, Expression* value,
                                     const Type& domain) {
   const UserType* definition = builder.GetCatalog().FindUserType(domain.descriptor->oid);
-  if (definition == nullptr || builder.OmitsDomainChecks() ||
+  if (definition == nullptr || builder.GetCoercer().OmitsDomainChecks() ||
       (!definition->is_not_null && definition->checks.empty())) {
     return Relabel(builder, value, domain);
   }
@@ -284,7 +281,7 @@ Result<Expression*> ConvertToDomain(StatementBuilder& builder, Expression* value
 
 Result<Expression*> CheckContainedDomains(StatementBuilder& builder, Expression* value,
                                           const Type& type) {
-  if (builder.OmitsDomainChecks() || !HasDomainConstraints(builder.GetCatalog(), type))
+  if (builder.GetCoercer().OmitsDomainChecks() || !HasDomainConstraints(builder.GetCatalog(), type))
     return value;
   if (IsDomainType(type)) {
     ASSIGN_OR_RETURN(value, CheckContainedDomains(builder, value, type.descriptor->base_type));
@@ -346,7 +343,7 @@ Result<Type> SelectCommonValueType(std::span<Expression* const> values,
   return has_one_descriptor || is_composite ? common : Type{common.id};
 }
 
-Type SelectDomainArrayType(const StatementBuilder& builder, std::span<Expression* const> values,
+Type SelectDomainArrayType(StatementBuilder& builder, std::span<Expression* const> values,
                            const Type& common_type) {
   if (!IsArrayType(common_type.id) || IsDomainType(common_type)) return common_type;
   for (const Expression* value : values) {
@@ -354,8 +351,8 @@ Type SelectDomainArrayType(const StatementBuilder& builder, std::span<Expression
     const Type domain = FindModifiedDomain(*value);
     if (domain.id == TypeId::kUnknown) return common_type;
     const Type array_type = MakeArrayType(domain);
-    return array_type == common_type || builder.UsesVersion2Conversions() ? common_type
-                                                                          : array_type;
+    return array_type == common_type || builder.GetCoercer().UsesVersion2Conversions() ? common_type
+                                                                                       : array_type;
   }
   return common_type;
 }
@@ -390,7 +387,7 @@ Status UnifyPolymorphicArguments(StatementBuilder& builder, const ResolvedFuncti
     }
     if (GetBaseType(arguments[index]->type) == type) continue;
     ASSIGN_OR_RETURN(arguments[index],
-                     builder.Coerce(arguments[index], type, CastContext::kImplicit));
+                     builder.GetCoercer().Coerce(arguments[index], type, CastContext::kImplicit));
   }
   return {};
 }

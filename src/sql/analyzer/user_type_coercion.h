@@ -46,7 +46,7 @@ Result<Type> SelectCommonValueType(std::span<Expression* const> values,
                                    std::string_view construct_name);
 // Returns the type of the first of `values` that has the TypeId of `common_type`, if it is an array
 // of a domain with a modifier. Returns `common_type` otherwise, and in a definition.
-Type SelectDomainArrayType(const StatementBuilder& builder, std::span<Expression* const> values,
+Type SelectDomainArrayType(StatementBuilder& builder, std::span<Expression* const> values,
                            const Type& common_type);
 
 // Returns kUnknown unless `function` takes a polymorphic array, and the polymorphic arguments that

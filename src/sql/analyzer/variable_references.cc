@@ -32,7 +32,7 @@ Result<Expression*> FindVariableReference(Scope& scope, ParseNodeList fields) {
 }
 
 Result<Expression*> AnalyzeParameterReference(Scope& scope, int number) {
-  if (scope.variables == nullptr) return scope.builder.MakeParameter(number);
+  if (scope.variables == nullptr) return scope.builder.GetCoercer().MakeParameter(number);
   const std::string name = fmt::format("${}", number);
   const std::string_view names[] = {name};
   ASSIGN_OR_RETURN(Expression* const variable, scope.variables->ResolveName(scope.builder, names));

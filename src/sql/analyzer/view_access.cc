@@ -50,7 +50,7 @@ Status MapRowToView(StatementBuilder& builder, const Table& view, const PgQuery_
   row.conditions.emplace_back(&view, condition);
   row.relation = MakeTableRelation(view.name, view, builder.AddTableSlots(view.name, view));
   for (auto output = query.outputs.begin(); ScopeColumn & column : row.relation.columns) {
-    ASSIGN_OR_RETURN(Expression* const value, builder.ResolveUnknown(*output++));
+    ASSIGN_OR_RETURN(Expression* const value, builder.GetCoercer().ResolveUnknown(*output++));
     builder.GetStatement().slots[column.slot].definition = value;
     if (value->kind == ExpressionKind::kSlot) column.slot = value->index;
   }
@@ -83,7 +83,7 @@ bool UsesOwnerPrivileges(const Table* view) {
 Status RecordAccess(StatementBuilder& builder, const Table* view, const Table& table,
                     PrivilegeSet privileges, bool is_written) {
   const bool uses_owner = UsesOwnerPrivileges(view);
-  builder.RecordTableUse(table, uses_owner ? 0 : privileges, is_written);
+  builder.GetTableUses().RecordTableUse(table, uses_owner ? 0 : privileges, is_written);
   if (!uses_owner ||
       (privileges & ~builder.GetCatalog().GetPrivileges(view->access.owner_id, table.access)) == 0)
     return {};
@@ -167,7 +167,7 @@ Status WrittenRelation::RequirePrivileges(StatementBuilder& builder,
     // The columns are not traced through views, so each of them needs the privileges.
     for (int index = 0; !UsesOwnerPrivileges(outer_view) && index < std::ssize(relation.columns);
          ++index)
-      builder.RecordColumnUse(relation, index, privileges);
+      builder.GetTableUses().RecordColumnUse(relation, index, privileges);
   }
   return {};
 }

@@ -51,7 +51,7 @@ Status AnalyzeWindowDefinition(Scope& scope, const PgQuery__WindowDef& node, Win
 Result<Expression*> AnalyzeWindowKey(Scope& scope, const ParseNode& node) {
   ASSIGN_OR_RETURN(Expression * value, AnalyzeExpression(scope, node));
   if (value->type.id != TypeId::kUnknown) return value;
-  ASSIGN_OR_RETURN(value, scope.builder.ResolveUnknown(value));
+  ASSIGN_OR_RETURN(value, scope.builder.GetCoercer().ResolveUnknown(value));
   return scope.builder.MarkSynthesized(value);
 }
 
@@ -95,13 +95,14 @@ Result<bool> CoerceWindowArguments(StatementBuilder& builder, const WindowSignat
   if (const size_t count_index = returns_argument ? 1 : 0; count_index < arguments.size()) {
     Expression*& count = arguments[count_index];
     if (!CanCast(count->type.id, TypeId::kInt4, CastContext::kImplicit)) return false;
-    ASSIGN_OR_RETURN(count, builder.Coerce(count, {TypeId::kInt4}, CastContext::kImplicit));
+    ASSIGN_OR_RETURN(count,
+                     builder.GetCoercer().Coerce(count, {TypeId::kInt4}, CastContext::kImplicit));
   }
   call.result_type = returns_argument ? arguments[0]->type : Type{signature.result_type};
   if (arguments.size() == 3) {
     ExpressionList values = {arguments[0], arguments[2]};
     if (!SelectCommonValueType(values, call.name).IsOk()) return false;
-    ASSIGN_OR_RETURN(call.result_type, builder.CoerceToCommonType(values, call.name));
+    ASSIGN_OR_RETURN(call.result_type, builder.GetCoercer().CoerceToCommonType(values, call.name));
     arguments = {values[0], arguments[1], values[1]};
   }
   if (call.result_type.id == TypeId::kUnknown) {

@@ -51,12 +51,12 @@ Status AnalyzeRangeOffset(StatementBuilder& builder, const WindowCall& window, F
                                             FormatType(key.value->type),
                                             FormatType(bound.offset->type)));
   }
-  ASSIGN_OR_RETURN(bound.offset,
-                   builder.Coerce(bound.offset, {offset_type}, CastContext::kImplicit));
+  ASSIGN_OR_RETURN(bound.offset, builder.GetCoercer().Coerce(bound.offset, {offset_type},
+                                                             CastContext::kImplicit));
   // The sum of two integers must not overflow.
   const Type operand_type{offset_type == TypeId::kInt8 ? TypeId::kNumeric : offset_type};
   ASSIGN_OR_RETURN(Expression* const operand,
-                   builder.Coerce(bound.offset, operand_type, CastContext::kImplicit));
+                   builder.GetCoercer().Coerce(bound.offset, operand_type, CastContext::kImplicit));
   const bool is_subtracted =
       (bound.kind == FrameBound::Kind::kPreceding) != key.order.is_descending;
   ASSIGN_OR_RETURN(Expression* const shifted_key,
@@ -84,8 +84,8 @@ Result<FrameBound> AnalyzeFrameBound(Scope& scope, const WindowCall& window, int
   if (window.frame_unit == FrameUnit::kRange) {
     RETURN_IF_ERROR(AnalyzeRangeOffset(scope.builder, window, bound));
   } else {
-    ASSIGN_OR_RETURN(bound.offset,
-                     scope.builder.CoerceArgument(bound.offset, TypeId::kInt8, "a window frame"));
+    ASSIGN_OR_RETURN(bound.offset, scope.builder.GetCoercer().CoerceArgument(
+                                       bound.offset, TypeId::kInt8, "a window frame"));
   }
   return bound;
 }

@@ -97,7 +97,7 @@ Result<Query*> MakeKeyLookup(StatementBuilder& builder, const Table& table,
                              std::span<const int> column_indexes, SlotRange key_slots) {
   Query* query = builder.BeginQuery();
   const absl::Cleanup end_query = [&] { builder.EndQuery(); };
-  builder.RecordImplicitTableUse(table);
+  builder.GetTableUses().RecordImplicitTableUse(table);
   Source* source = builder.MakeTableSource(table, table.name);
   source->reads_latest = true;
   source->lock = RowLock{RowLockMode::kKeyShare};
@@ -138,7 +138,8 @@ Result<Query*> MakeAction(StatementBuilder& builder, const ReferentialTrigger& t
       const Column& column = trigger.child_table->columns[index];
       Expression* value = builder.MakeConstant(Value(), column.type);
       if (action == ReferentialAction::kCascade) {
-        ASSIGN_OR_RETURN(value, builder.CoerceToColumn(builder.MakeSlot(new_key_slot++), column));
+        ASSIGN_OR_RETURN(
+            value, builder.GetCoercer().CoerceToColumn(builder.MakeSlot(new_key_slot++), column));
       } else if (action == ReferentialAction::kSetDefault) {
         ASSIGN_OR_RETURN(value, MakeDefaultValue(builder, column));
       }
@@ -186,8 +187,10 @@ Result<IndexExpressions> AnalyzeWrittenIndex(StatementBuilder& builder, const Ta
                    AnalyzeIndexExpressions(builder, table, index, row_slots));
   if (std::none_of(nodes.begin() + earlier_node_count, nodes.end(), IsDomainCheck))
     return expressions;
-  const bool omitted_checks = builder.ExchangeOmitsDomainChecks(true);
-  const absl::Cleanup restore_checks = [&] { builder.ExchangeOmitsDomainChecks(omitted_checks); };
+  const bool omitted_checks = builder.GetCoercer().ExchangeOmitsDomainChecks(true);
+  const absl::Cleanup restore_checks = [&] {
+    builder.GetCoercer().ExchangeOmitsDomainChecks(omitted_checks);
+  };
   ASSIGN_OR_RETURN(IndexExpressions unchecked,
                    AnalyzeIndexExpressions(builder, table, index, row_slots));
   expressions.old_row_expressions = std::make_shared<IndexExpressions>(std::move(unchecked));
@@ -260,7 +263,7 @@ Result<Expression*> AnalyzeStoredCondition(StatementBuilder& builder, std::strin
                                            SlotRange row_slots) {
   ASSIGN_OR_RETURN(Expression* const value,
                    AnalyzeStoredExpression(builder, text, rules, &table, row_slots));
-  return builder.CoerceArgument(value, TypeId::kBool, "CHECK");
+  return builder.GetCoercer().CoerceArgument(value, TypeId::kBool, "CHECK");
 }
 
 bool HaveEqualBehavior(const Routine& left, const Routine& right) {
@@ -340,7 +343,8 @@ Result<Expression*> MakeDefaultValue(StatementBuilder& builder, const Column& co
                                                 ? builder.MakeConstant(Value())
                                                 : AnalyzeStoredExpression(builder, text, rules));
   const StoredDefinitionScope definition(builder, rules);  // A literal can still lack its type.
-  if (column.identity == IdentityKind::kNone) return builder.CoerceToColumn(value, column);
+  if (column.identity == IdentityKind::kNone)
+    return builder.GetCoercer().CoerceToColumn(value, column);
   ExpressionNode call = *value;
   call.function = [](EvaluationContext& context, Arguments arguments, Value& result) -> Status {
     ASSIGN_OR_RETURN(const int64_t number,
@@ -348,7 +352,7 @@ Result<Expression*> MakeDefaultValue(StatementBuilder& builder, const Column& co
     result = Value::MakeInt8(number);
     return {};
   };
-  return builder.CoerceToColumn(builder.Add(std::move(call)), column);
+  return builder.GetCoercer().CoerceToColumn(builder.Add(std::move(call)), column);
 }
 
 Result<const WriteRules*> GetWriteRules(StatementBuilder& builder, const Table& table) {
@@ -381,7 +385,7 @@ Result<const WriteRules*> GetWriteRules(StatementBuilder& builder, const Table& 
     ASSIGN_OR_RETURN(Expression * value,
                      AnalyzeStoredExpression(builder, column.default_expression,
                                              column.conversion_rules, &table, rules.row_slots));
-    ASSIGN_OR_RETURN(value, builder.CoerceToColumn(value, column));
+    ASSIGN_OR_RETURN(value, builder.GetCoercer().CoerceToColumn(value, column));
     rules.generated_columns.push_back({index, value});
   }
   return &rules;

@@ -133,8 +133,9 @@ class ExpressionPrinter {
       const Type& base = GetBaseType(target);
       if (base.id == TypeId::kInterval && base.modifier != kNoTypeModifier)
         return MakeUnsupportedError("printing an interval literal with fields");
-      ASSIGN_OR_RETURN(Expression* const constant,
-                       builder.Coerce(operand.value, RemoveModifier(base), CastContext::kExplicit));
+      ASSIGN_OR_RETURN(
+          Expression* const constant,
+          builder.GetCoercer().Coerce(operand.value, RemoveModifier(base), CastContext::kExplicit));
       if (!constant->IsConstant() || operand.kind != PrintedKind::kConstant)
         return MakeUnsupportedError("printing a literal that is not constant");
       operand = syntax_.PrintConstant(*constant);
@@ -185,7 +186,7 @@ class ExpressionPrinter {
 
   Status ConvertArguments(const ResolvedFunction& function, PrintedList& arguments) {
     ExpressionList values = ListValues(arguments);
-    RETURN_IF_ERROR(scope_.builder.CoerceArguments(function, values));
+    RETURN_IF_ERROR(scope_.builder.GetCoercer().CoerceArguments(function, values));
     for (size_t i = 0; i < arguments.size(); ++i) {
       if (function.takes_type_oid || GetElementType(values[i]->type.id) == TypeId::kRecord)
         continue;

@@ -98,10 +98,10 @@ Result<std::shared_ptr<StatementPlan>> BuildPlan(const StatementSource& source,
   }
   const std::string& text = source.tree->GetText();
   StatementBuilder builder(plan->statement, source.catalog.get(), text);
-  if (!source.variables) builder.AssumeCheckedParameters();
+  if (!source.variables) builder.GetCoercer().AssumeCheckedParameters();
   if (std::optional<EvaluationContext> context = source.literal_context) {
     if (inputs != nullptr) context->session = inputs->context.session;
-    builder.SetLiteralContext(*context);
+    builder.GetCoercer().SetLiteralContext(*context);
   }
   const InterruptScope interrupt_scope;
   Status status = RunInlineIf(text.size() <= kMaximumInlineSizeBytes, [&]() -> Status {
@@ -127,7 +127,7 @@ Result<std::shared_ptr<StatementPlan>> BuildPlan(const StatementSource& source,
   if (status.IsOk() && inputs != nullptr) status = PlanStatement(builder, *plan, inputs);
   RETURN_IF_ERROR(interrupt_scope.GetError());
   RETURN_IF_ERROR(std::move(status));
-  description.has_context_literals = builder.HasResolvedLiterals();
+  description.has_context_literals = builder.GetCoercer().HasResolvedLiterals();
   if (plan->is_explain) {
     description.command = CommandKind::kExplain;
     description.returns_rows = true;

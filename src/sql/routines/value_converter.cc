@@ -154,7 +154,8 @@ Status ValueConverter::CheckDomain(RoutineHost& host, const Value& value, const 
     StatementBuilder builder(added->statement, catalog.get(), /*text=*/{});
     Expression* input =
         builder.Add({.kind = ExpressionKind::kParameter, .type = GetBaseType(type)});
-    ASSIGN_OR_RETURN(added->expression, builder.Coerce(input, type, CastContext::kAssignment));
+    ASSIGN_OR_RETURN(added->expression,
+                     builder.GetCoercer().Coerce(input, type, CastContext::kAssignment));
     check = domain_checks_.insert(check, std::move(added));
   }
   Evaluator evaluator;

@@ -229,8 +229,9 @@ Status RewriteTable(const Catalog& catalog, const Table& old_table, const Table&
     } else if (index < old_table.columns.size() && !column.is_dropped) {
       value = builder.MakeSlot(old_slots.begin + static_cast<int>(index));
     }
-    ASSIGN_OR_RETURN(values.emplace_back(), value != nullptr ? builder.CoerceToColumn(value, column)
-                                                             : MakeDefaultValue(builder, column));
+    ASSIGN_OR_RETURN(values.emplace_back(), value != nullptr
+                                                ? builder.GetCoercer().CoerceToColumn(value, column)
+                                                : MakeDefaultValue(builder, column));
   }
   Table validated_table = new_table;  // Existing rows need not satisfy a NOT VALID constraint.
   std::erase_if(validated_table.checks,
@@ -281,10 +282,11 @@ Result<Value> EvaluateStandaloneExpression(const ParseNode& expression, Type typ
                                      {.name = "this expression", .allows_subqueries = false}));
   if (value->type.id != TypeId::kUnknown) {  // A literal is read with the modifier of `type`.
     if (!type.descriptor) {
-      ASSIGN_OR_RETURN(value, builder.CoerceArgument(value, type.id, "this statement"));
+      ASSIGN_OR_RETURN(value,
+                       builder.GetCoercer().CoerceArgument(value, type.id, "this statement"));
     }
   }
-  ASSIGN_OR_RETURN(value, builder.Coerce(value, type, CastContext::kAssignment));
+  ASSIGN_OR_RETURN(value, builder.GetCoercer().Coerce(value, type, CastContext::kAssignment));
   if (parameter_types.size() > parameters.size()) {
     return MakeError(StatusCode::kUndefinedParameter, "there is no parameter ${}",
                      parameter_types.size());

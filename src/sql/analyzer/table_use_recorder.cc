@@ -1,0 +1,44 @@
+#include "sql/analyzer/table_use_recorder.h"
+
+#include <algorithm>
+
+namespace tallydb::sql {
+
+TableUse& TableUseRecorder::RecordTableUse(const Table& table, PrivilegeSet privileges,
+                                           bool is_written) {
+  std::vector<TableUse>& uses = statement_.description.tables;
+  auto use =
+      std::ranges::find(uses, table.id, [](const TableUse& other) { return other.table->id; });
+  if (use == uses.end()) use = uses.insert(use, {&table});
+  use->required_privileges |= privileges;
+  use->is_written |= is_written;
+  use->is_implicit = false;
+  return *use;
+}
+
+void TableUseRecorder::RecordImplicitTableUse(const Table& table) {
+  std::vector<TableUse>& uses = statement_.description.tables;
+  if (std::ranges::none_of(uses, [&](const TableUse& use) { return use.table->id == table.id; }))
+    uses.push_back({.table = &table, .is_implicit = true});
+}
+
+void TableUseRecorder::RecordColumnUse(const Table& table, int column_index,
+                                       PrivilegeSet privileges) {
+  if (!table.has_column_grants) return;
+  std::vector<PrivilegeSet>& columns =
+      RecordTableUse(table, 0, /*is_written=*/false).column_privileges;
+  columns.resize(table.columns.size());
+  columns[column_index] |= privileges;
+}
+
+void TableUseRecorder::RecordUsedColumns(const Table& table, SlotRange slots) {
+  for (int index = 0; table.has_column_grants && index < slots.GetSize(); ++index)
+    RecordColumnUse(table, index,
+                    statement_.slots[slots.begin + index].needs_privilege ? kPrivilegeSelect : 0);
+}
+
+void TableUseRecorder::FinishColumnUses() {
+  for (const auto& [table, slots] : readable_rows_) RecordUsedColumns(*table, slots);
+}
+
+}  // namespace tallydb::sql
