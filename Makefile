@@ -5,8 +5,10 @@ JOB_COUNT ?= $(shell nproc)
 CONFIGURE = cmake -S . -B $(BUILD_DIRECTORY) -G Ninja --log-level=WARNING -DTALLYDB_SANITIZER=$(SANITIZER)
 BUILD = cmake --build $(BUILD_DIRECTORY) -j $(JOB_COUNT)
 PYTHON = TALLYDB_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) /usr/bin/python3
+# `--dist loadgroup` assigns one test at a time, so that one worker does not get all slow tests.
+PYTEST = $(PYTHON) -m pytest -n $$(( ($(JOB_COUNT) + 3) / 4 )) --dist loadgroup
 
-.PHONY: all demo package build-tests test test-long lint format clean
+.PHONY: all demo package build-tests test test-full test-long lint format clean
 
 all:
 	scripts/install_packages.sh build
@@ -26,10 +28,12 @@ build-tests:
 	$(CONFIGURE) -DTALLYDB_BUILD_TESTS=ON
 	$(BUILD)
 
-# `--dist loadgroup` assigns one test at a time, so that one worker does not get all slow tests.
 test: build-tests
 	ctest --test-dir $(BUILD_DIRECTORY) -j $(JOB_COUNT) --output-on-failure --label-exclude long
-	$(PYTHON) -m pytest -n $$(( ($(JOB_COUNT) + 3) / 4 )) --dist loadgroup -m "not long"
+	$(PYTEST) -m quick
+
+test-full: build-tests
+	$(PYTEST) -m "not quick and not long"
 
 test-long: build-tests
 	$(PYTHON) tests/run_long_tests.py --core-count $(JOB_COUNT)

@@ -1,12 +1,27 @@
-"""Fixtures for tests that use real server processes."""
+"""The selection of `make test`, and fixtures for tests that use real server processes."""
 
 import contextlib
 import shutil
+from pathlib import Path
 
 import pytest
 
 from support.postgresql_server import PostgresqlServer
 from support.replica_group import ReplicaGroup
+
+QUICK_TESTS_PATH = Path(__file__).with_name("quick_tests.txt")
+
+
+@pytest.hookimpl(tryfirst=True)  # Before `-m` deselects tests.
+def pytest_collection_modifyitems(config, items):
+    lines = QUICK_TESTS_PATH.read_text().splitlines()
+    for prefix in [f"tests/{line}" for line in lines if line and not line.startswith("#")]:
+        selected_items = [item for item in items
+                          if item.nodeid.startswith(prefix) and not item.get_closest_marker("long")]
+        if not selected_items and config.args == config.getini("testpaths"):
+            raise pytest.UsageError(f"{QUICK_TESTS_PATH}: no test starts with prefix={prefix!r}")
+        for item in selected_items:
+            item.add_marker("quick")
 
 
 @contextlib.contextmanager
