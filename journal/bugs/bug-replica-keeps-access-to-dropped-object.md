@@ -15,7 +15,7 @@ The latest catalog has no trace of the change, so the object keeps its grants of
 
 ## Fix
 
-None. A design that is left to try: the drop stores the object's last grants under the object's own key, which needs a rule for deleting such records.
+The drop [stores the last definition](../decisions/dropped-object-access.md), and the replica applies its access.
 
 ## Failed attempts
 
@@ -29,11 +29,11 @@ A count of revocations in the role of the object's owner was built and undone, b
 
 ## Cost
 
-None.
+One row for each dropped object or column, for seven days.
 
 ## Tests
 
-Open: `access/replica_keeps_access_to_dropped_relation_or_column`, `access/replica_keeps_access_to_dropped_sequence_or_function`,
+`access/replica_keeps_access_to_dropped_relation_or_column`, `access/replica_keeps_access_to_dropped_sequence_or_function`,
 `access/replica_reads_dropped_object_after_separate_revoke` and `access/replica_keeps_owner_privileges_of_dropped_object`.
 
 These fail with the undone count: `access/revoke_waits_for_unrelated_prepared_transaction`, `access/access_change_blocks_readers_behind_prepared_revoke` and

@@ -9,26 +9,43 @@
 namespace tallydb::sql {
 namespace {
 
-// Returns nullopt if `original` already has the owner and grants of `latest`.
+std::map<ObjectId, PrivilegeSet> GetLastColumnGrants(const Table& last_table, size_t column_index,
+                                                     const DroppedObjects& dropped_objects) {
+  if (column_index >= last_table.columns.size()) return {};
+  if (const Column& column = last_table.columns[column_index]; !column.is_dropped)
+    return column.grants;
+  const auto record =
+      dropped_objects.find({last_table.id, static_cast<uint16_t>(column_index + 1)});
+  if (record == dropped_objects.end()) return {};
+  return std::get<Table>(*record->second).columns.front().grants;
+}
+
+// Returns nullopt if `original` already has its owner and grants of `latest`.
 template <typename Object>
-std::optional<Object> CopyWithLatestGrants(const Object& original, const Object& latest) {
+std::optional<Object> CopyWithLatestGrants(const Object& original, const LatestAccess& latest) {
+  [[maybe_unused]] const Object* last = std::get_if<Object>(latest.FindLastDefinition(original.id));
   std::optional<Object> copy;
   [[maybe_unused]] const auto get_copy = [&]() -> Object& {
     return copy ? *copy : copy.emplace(original);
   };
   if constexpr (requires { original.access; }) {
-    if (original.access != latest.access) get_copy().access = latest.access;
+    if (last == nullptr) {
+      // CheckTableAccessIsUnchanged refuses such a table, with an error that clients retry.
+      if (std::is_same_v<Object, Table>) return copy;
+      get_copy().access.grants.clear();
+    } else if (original.access != last->access) {
+      get_copy().access = last->access;
+    }
   }
   if constexpr (std::is_same_v<Object, DatabaseDefinition>) {
-    if (original.schema_access != latest.schema_access)
-      get_copy().schema_access = latest.schema_access;
+    if (last != nullptr && original.schema_access != last->schema_access)
+      get_copy().schema_access = last->schema_access;
   }
   if constexpr (std::is_same_v<Object, Table>) {
-    for (size_t index = 0; index < std::min(original.columns.size(), latest.columns.size());
-         ++index) {
-      const Column& column = latest.columns[index];
-      if (!column.is_dropped && column.grants != original.columns[index].grants)
-        get_copy().columns[index].grants = column.grants;
+    for (size_t index = 0; index < original.columns.size(); ++index) {
+      auto grants = GetLastColumnGrants(*last, index, latest.dropped_objects);
+      if (grants != original.columns[index].grants)
+        get_copy().columns[index].grants = std::move(grants);
     }
   }
   return copy;
@@ -56,21 +73,18 @@ bool HasChangedDefinition(const Catalog& snapshot, const Catalog& latest) {
 }
 
 // Returns the values that decide what `role_id` can read through `old_object`, an object of
-// `snapshot`, with the roles and grants of `catalog`. As in ApplyLatestAccess, a dropped object,
-// column or schema has its grants of `snapshot`.
+// a snapshot, with the roles and grants of `access`, which must have its last definition.
 template <typename Object>
-std::vector<uint32_t> ListAccessInputs(const Catalog& catalog, const Catalog& snapshot,
-                                       const Object& old_object, ObjectId role_id) {
-  const Object* new_object = std::get_if<Object>(catalog.FindObject(old_object.id));
-  if (new_object == nullptr) new_object = &old_object;
-  const std::optional<Object> copy = CopyWithLatestGrants(old_object, *new_object);
+std::vector<uint32_t> ListAccessInputs(const LatestAccess& access, const Object& old_object,
+                                       ObjectId role_id) {
+  const Catalog& catalog = *access.catalog;
+  const Object* new_object = &std::get<Object>(*access.FindLastDefinition(old_object.id));
+  const std::optional<Object> copy = CopyWithLatestGrants(old_object, access);
   const Object& object = copy ? *copy : old_object;
   const PrivilegeSet privileges =
       catalog.GetPrivileges(role_id, object.access) & (kPrivilegeSelect | kPrivilegeExecute);
   std::vector<uint32_t> inputs = {privileges, catalog.IsSuperuser(role_id)};
-  const Schema* schema = catalog.FindSchema(object.schema_id);
-  if (schema == nullptr) schema = snapshot.FindSchema(object.schema_id);
-  if (schema != nullptr)
+  if (const Schema* schema = std::get_if<Schema>(access.FindLastDefinition(object.schema_id)))
     inputs.push_back(catalog.GetPrivileges(role_id, schema->access) & kPrivilegeUsage);
   if constexpr (std::is_same_v<Object, Routine>) {
     inputs.push_back(object.access.owner_id);
@@ -97,18 +111,24 @@ std::vector<uint32_t> ListAccessInputs(const Catalog& catalog, const Catalog& sn
 }
 
 template <typename Object>
-Status CheckAccessIsUnchanged(const Catalog& snapshot, const Catalog& latest, ObjectId object_id,
-                              std::span<const ObjectId> role_ids) {
+Status CheckAccessIsUnchanged(const Catalog& snapshot, const LatestAccess& latest,
+                              ObjectId object_id, std::span<const ObjectId> role_ids) {
   const Object* old_object = std::get_if<Object>(snapshot.FindObject(object_id));
   if (old_object == nullptr) return {};
+  if (std::get_if<Object>(latest.FindLastDefinition(object_id)) == nullptr) {
+    if (latest.catalog->IsSuperuser(role_ids.front())) return {};
+    return MakeError(StatusCode::kSerializationFailure,
+                     "could not serialize access due to a concurrent drop of \"{}\"",
+                     old_object->name);
+  }
   const auto has_changed_access = [&](ObjectId role_id) {
-    return ListAccessInputs(snapshot, snapshot, *old_object, role_id) !=
-           ListAccessInputs(latest, snapshot, *old_object, role_id);
+    return ListAccessInputs({&snapshot}, *old_object, role_id) !=
+           ListAccessInputs(latest, *old_object, role_id);
   };
   // A function can reach any object, so every definition counts.
   if (std::ranges::none_of(role_ids, has_changed_access) ||
-      !(HasChangedDefinition<Table>(snapshot, latest) ||
-        HasChangedDefinition<Routine>(snapshot, latest)))
+      !(HasChangedDefinition<Table>(snapshot, *latest.catalog) ||
+        HasChangedDefinition<Routine>(snapshot, *latest.catalog)))
     return {};
   return MakeError(StatusCode::kSerializationFailure,
                    "could not serialize access due to a concurrent change of definitions and of "
@@ -118,36 +138,60 @@ Status CheckAccessIsUnchanged(const Catalog& snapshot, const Catalog& latest, Ob
 
 }  // namespace
 
-Status CheckTableAccessIsUnchanged(const Catalog& snapshot, const Catalog& latest,
+const CatalogObject* LatestAccess::FindLastDefinition(ObjectId id) const {
+  const auto record = dropped_objects.find({id});
+  return record != dropped_objects.end() ? record->second.get() : catalog->FindObject(id);
+}
+
+Result<LatestAccess> LoadLatestAccess(const Catalog& snapshot, const Catalog& latest,
+                                      const EngineSnapshot& engine_snapshot) {
+  LatestAccess access{&latest};
+  // The second pass finds the columns that were dropped before their tables.
+  for (int pass = 0; pass < 2; ++pass) {
+    DroppedObjects old_definitions;
+    for (const auto& [id, object] : snapshot.GetObjects()) {
+      const CatalogObject* last_definition = access.FindLastDefinition(id);
+      if (last_definition != object.get() && !IsTemporaryObject(snapshot, *object))
+        CollectDroppedObjects(object, last_definition, old_definitions);
+    }
+    std::set<DroppedObjectId> ids;
+    for (const auto& [id, object] : old_definitions) {
+      if (!access.dropped_objects.contains(id)) ids.insert(id);
+    }
+    if (ids.empty()) break;
+    ASSIGN_OR_RETURN(DroppedObjects objects, ReadDroppedObjects(engine_snapshot, std::move(ids)));
+    access.dropped_objects.merge(objects);
+  }
+  return access;
+}
+
+Status CheckTableAccessIsUnchanged(const Catalog& snapshot, const LatestAccess& latest,
                                    ObjectId table_id, std::span<const ObjectId> role_ids) {
   return CheckAccessIsUnchanged<Table>(snapshot, latest, table_id, role_ids);
 }
 
-Status CheckRoutineAccessIsUnchanged(const Catalog& snapshot, const Catalog& latest,
+Status CheckRoutineAccessIsUnchanged(const Catalog& snapshot, const LatestAccess& latest,
                                      ObjectId routine_id, std::span<const ObjectId> role_ids) {
   return CheckAccessIsUnchanged<Routine>(snapshot, latest, routine_id, role_ids);
 }
 
 std::shared_ptr<const Catalog> ApplyLatestAccess(std::shared_ptr<const Catalog> snapshot,
-                                                 const Catalog& latest) {
+                                                 const LatestAccess& latest) {
   std::vector<CatalogObject> replacements;
-  for (const auto& [id, role] : latest.GetRoles()) {
+  for (const auto& [id, role] : latest.catalog->GetRoles()) {
     const Role* old_role = snapshot->FindRole(id);
     if (old_role == nullptr || old_role->is_superuser != role->is_superuser ||
         old_role->granted_role_ids != role->granted_role_ids)
       replacements.emplace_back(*role);
   }
   for (const auto& [id, role] : snapshot->GetRoles()) {
-    if (latest.FindRole(id) == nullptr)
+    if (latest.catalog->FindRole(id) == nullptr)
       replacements.emplace_back(Role{.id = id, .name = role->name});
   }
   for (const auto& [id, object] : snapshot->GetObjects()) {
-    const CatalogObject* latest_object = latest.FindObject(id);
     std::visit(
-        [&]<typename Object>(const Object& fields) {
-          const Object* latest_fields = std::get_if<Object>(latest_object);
-          if (latest_fields == nullptr) return;
-          if (auto copy = CopyWithLatestGrants(fields, *latest_fields))
+        [&](const auto& fields) {
+          if (auto copy = CopyWithLatestGrants(fields, latest))
             replacements.emplace_back(*std::move(copy));
         },
         *object);
@@ -159,9 +203,10 @@ std::shared_ptr<const Catalog> ApplyLatestAccess(std::shared_ptr<const Catalog> 
   return merged;
 }
 
-Status CheckPoliciesAreUnchanged(const Table& table, ObjectId role_id, const Catalog& latest) {
-  const Table* latest_table = latest.FindTable(table.id);
-  if (latest_table == nullptr || !latest.AppliesPolicies(role_id, *latest_table)) return {};
+Status CheckPoliciesAreUnchanged(const Table& table, ObjectId role_id, const LatestAccess& latest) {
+  const Table* latest_table = std::get_if<Table>(latest.FindLastDefinition(table.id));
+  if (latest_table == nullptr || !latest.catalog->AppliesPolicies(role_id, *latest_table))
+    return {};
   const auto get_fields = [](const Policy& policy) {
     return std::tie(policy.id, policy.role_ids, policy.using_condition.text);
   };

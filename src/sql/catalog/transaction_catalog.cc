@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <set>
 
-#include "sql/catalog/latest_access.h"
 #include "sql/catalog/search_path.h"
 #include "sql/catalog/sequence_allocator.h"
 
@@ -43,7 +42,11 @@ Status TransactionCatalog::RefreshForStatement(StatementScope& statement) {
       ASSIGN_OR_RETURN(snapshot, cache_.GetCatalog(statement, ReadScope::kStatement));
     }
     ASSIGN_OR_RETURN(const CatalogVersion latest, ReadLatestVersion());
-    outdated_ = {snapshot, latest, ApplyLatestAccess(snapshot.catalog, *latest.catalog)};
+    ASSIGN_OR_RETURN(const auto view, connection_.GetPublishedView());
+    ASSIGN_OR_RETURN(LatestAccess access,
+                     LoadLatestAccess(*snapshot.catalog, *latest.catalog, *view->snapshot));
+    auto merged = ApplyLatestAccess(snapshot.catalog, access);
+    outdated_ = {snapshot, latest, std::move(access), std::move(merged)};
   } else if (has_version) {
     return {};
   }
@@ -117,7 +120,7 @@ Result<const Catalog*> TransactionCatalog::FindOlderCatalog(StatementScope& stat
   ASSIGN_OR_RETURN(const LogIndex version, statement.GetReader().GetCatalogVersion());
   if (version == committed_.version) {
     const bool has_newer_access =
-        FindNewerCatalog() != nullptr && outdated_.merged != committed_.catalog;
+        FindLatestAccess() != nullptr && outdated_.merged != committed_.catalog;
     return has_newer_access ? committed_.catalog.get() : nullptr;
   }
   if (!snapshot_.catalog || snapshot_.version != version) {
@@ -174,8 +177,20 @@ void TransactionCatalog::Put(CatalogObject object) {
 
 void TransactionCatalog::Remove(ObjectId id) { ChangeObject(id, nullptr); }
 
+void TransactionCatalog::RecordDroppedObjects(ObjectId id, const CatalogObject* new_object) {
+  const CatalogObject* committed_object = committed_.catalog->FindObject(id);
+  if (committed_object != nullptr && catalog_->FindObject(id) != nullptr &&
+      !IsTemporaryObject(*committed_.catalog, *committed_object))
+    CollectDroppedObjects(catalog_->GetObjects().at(id), new_object, changes_.dropped_objects);
+}
+
 void TransactionCatalog::ChangeObject(ObjectId id, std::shared_ptr<const CatalogObject> object) {
   ForgetSearchPaths();
+  RecordDroppedObjects(id, object.get());
+  // The database's definition stores the schema "public".
+  const auto* database = std::get_if<DatabaseDefinition>(object.get());
+  if (database != nullptr && !database->has_public_schema)
+    RecordDroppedObjects(kPublicSchemaOid, nullptr);
   const Relation old_relation = catalog_->FindRelation(id);
   // The catalog is modified in place unless it is committed or a plan refers to it.
   if (changes_.objects.empty() || catalog_.use_count() > 1) {
@@ -227,7 +242,7 @@ void TransactionCatalog::MergeChanges() {
   AdoptCommittedIndexes();
   ForgetSearchPaths();
   if (catalog_) AddStaleCatalog(std::move(catalog_));
-  catalog_ = FindNewerCatalog() != nullptr ? outdated_.merged : committed_.catalog;
+  catalog_ = FindLatestAccess() != nullptr ? outdated_.merged : committed_.catalog;
   if (changes_.objects.empty() && hidden_index_ids_.empty()) return;
   auto merged = std::make_shared<Catalog>(*catalog_);
   // Removing first keeps the name index right when objects have exchanged names.
@@ -256,10 +271,6 @@ Status TransactionCatalog::CheckStoredSize(size_t limit_bytes, bool is_superuser
   // A full catalog must not prevent changes such as a new password, role or index.
   constexpr int64_t kExemptGrowthBytes = 4 << 10;
   struct StoredSize {
-    static bool IsTemporaryObject(const Catalog& catalog, const CatalogObject& object) {
-      return catalog.IsTemporarySchema(GetObjectSchemaId(object)) ||
-             catalog.IsTemporarySchema(GetObjectId(object));
-    }
     void AddObject(const Catalog& catalog, const CatalogObject* object) {
       if (object == nullptr) return;
       (IsTemporaryObject(catalog, *object) ? temporary_bytes : permanent_bytes) +=
@@ -288,7 +299,7 @@ Status TransactionCatalog::CheckStoredSize(size_t limit_bytes, bool is_superuser
   size_bytes -= removed.GetTotalBytes();
   int64_t temporary_bytes = 0;
   for (const auto& [id, object] : catalog_->GetObjects()) {
-    if (StoredSize::IsTemporaryObject(*catalog_, *object))
+    if (IsTemporaryObject(*catalog_, *object))
       temporary_bytes += std::ssize(EncodeCatalogObject(*object));
   }
   if (added.temporary_bytes > removed.temporary_bytes)
@@ -329,6 +340,8 @@ Status TransactionCatalog::WriteChanges(const StatementOptions& options) {
     RETURN_IF_ERROR(LockSystemRow(statement, key, unused_value).GetStatus());
     RETURN_IF_ERROR(statement.Delete(key));
   }
+  if (connection_.GetGroupFormat() >= GroupFormat::kVersion4)
+    RETURN_IF_ERROR(WriteDroppedObjects(statement, changes_.dropped_objects, GetSystemWallTime()));
   for (const KeyspaceId keyspace : changes_.dropped_keyspaces) {
     reusable_keyspaces_.erase(keyspace);
     RETURN_IF_ERROR(statement.DropKeyspace(keyspace));

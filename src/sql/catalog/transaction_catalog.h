@@ -10,6 +10,7 @@
 
 #include "sql/catalog/catalog_cache.h"
 #include "sql/catalog/catalog_codec.h"
+#include "sql/catalog/latest_access.h"
 
 namespace tallydb::sql {
 
@@ -25,6 +26,7 @@ class TransactionCatalog {
     std::map<ObjectId, std::set<ObjectId>> known_index_ids;
     std::vector<KeyspaceId> dropped_keyspaces;
     std::vector<ObjectId> dropped_counter_ids;
+    DroppedObjects dropped_objects;
 
     bool operator==(const Changes&) const = default;
   };
@@ -87,10 +89,10 @@ class TransactionCatalog {
   // Like RefreshCatalog, but a replica, which takes no locks, moves to the statement's snapshot.
   // It keeps the latest roles, owners and grants.
   Status RefreshForStatement(StatementScope& statement);
-  // Returns the latest catalog if RefreshForStatement has moved to an older one, or else null.
-  const Catalog* FindNewerCatalog() const {
-    return outdated_.snapshot.version == committed_.version ? outdated_.latest.catalog.get()
-                                                            : nullptr;
+  // Returns null unless RefreshForStatement has moved to a catalog that is not the latest.
+  const LatestAccess* FindLatestAccess() const {
+    const bool is_outdated = outdated_.merged && outdated_.snapshot.version == committed_.version;
+    return is_outdated ? &outdated_.access : nullptr;
   }
 
   // Returns the newest committed version without moving to it.
@@ -174,6 +176,7 @@ class TransactionCatalog {
   struct OutdatedSnapshot {
     CatalogVersion snapshot;
     CatalogVersion latest;
+    LatestAccess access;
     std::shared_ptr<const Catalog> merged;  // From ApplyLatestAccess.
   };
 
@@ -181,6 +184,8 @@ class TransactionCatalog {
   void ForgetSearchPaths();
   void AddStaleCatalog(std::shared_ptr<const Catalog> catalog);
   Status Load(StatementScope& statement, ReadScope scope);
+  // Call before `new_object`, which can be null, replaces object `id`.
+  void RecordDroppedObjects(ObjectId id, const CatalogObject* new_object);
   void ChangeObject(ObjectId id, std::shared_ptr<const CatalogObject> object);
   void AdoptCommittedIndexes();
   void MergeChanges();

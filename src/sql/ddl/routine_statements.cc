@@ -155,6 +155,7 @@ Status ApplySetClause(RoutineHost& host, const PgQuery__VariableSetStmt& clause,
     return {};
   }
   ASSIGN_OR_RETURN(const RoutineHost::SetClause setting, host.EvaluateSetClause(clause));
+  if (setting.name == "role" && setting.value) return MakeUnsupportedError("a SET clause for role");
   std::erase_if(routine.settings, [&](const auto& other) { return other.first == setting.name; });
   if (setting.value) routine.settings.emplace_back(setting.name, *setting.value);
   return {};

@@ -56,7 +56,7 @@ Status CheckTablePrivileges(SessionContext& context, std::span<const TableUse> t
 
 Status CheckSnapshotHasLatestAccess(SessionContext& context, std::span<const TableUse> tables) {
   const TransactionCatalog& catalog = context.GetTransactionCatalog();
-  const Catalog* latest = catalog.FindNewerCatalog();
+  const LatestAccess* latest = catalog.FindLatestAccess();
   if (latest == nullptr) return {};
   // The session's role decides SET ROLE.
   std::vector<ObjectId> role_ids = {context.GetRoleId(), context.GetSessionRoleId()};
@@ -81,7 +81,7 @@ Status CheckSnapshotHasLatestAccess(SessionContext& context, std::span<const Tab
 // with the latest grants, which can refuse what every committed catalog permits.
 Status CheckRefusalIsCurrent(SessionContext& context, const ParsedStatement& parsed) {
   const TransactionCatalog& catalog = context.GetTransactionCatalog();
-  if (catalog.FindNewerCatalog() == nullptr ||
+  if (catalog.FindLatestAccess() == nullptr ||
       catalog.GetCommitted()->FindRole(context.GetRoleId()) == nullptr)
     return {};
   const auto plan = CompileStatement(

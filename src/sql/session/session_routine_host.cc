@@ -237,7 +237,7 @@ Status SessionRoutineHost::RestartTransaction(bool should_commit, bool is_chaine
 
 Status SessionRoutineHost::RunWithRoutineSettings(const Routine& routine, Action action) {
   const TransactionCatalog& catalog = context_.GetTransactionCatalog();
-  if (const Catalog* latest = catalog.FindNewerCatalog();
+  if (const LatestAccess* latest = catalog.FindLatestAccess();
       latest != nullptr && routine.is_security_definer) {
     const ObjectId role_ids[] = {GetRoleId(), context_.GetSessionRoleId(), routine.access.owner_id};
     RETURN_IF_ERROR(
@@ -337,6 +337,7 @@ Result<RoutineHost::SetClause> SessionRoutineHost::EvaluateSetClause(
   } else {
     return clause;
   }
+  if (clause.name == "role") return clause;  // Each login checks it for its own role.
   const Status status =
       SettingValues(*context_.GetSettings().Get()).Set(clause.name, *clause.value);
   if (status.GetCode() == StatusCode::kUndefinedObject && context_.GetSetting(clause.name).IsOk()) {

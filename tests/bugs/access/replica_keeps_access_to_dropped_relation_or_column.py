@@ -1,4 +1,3 @@
-# flags: open
 """An open transaction on a replica reads a table, view or column that was revoked and then dropped.
 
 Cause: ApplyLatestAccess keeps the snapshot's grants of a dropped object or column.

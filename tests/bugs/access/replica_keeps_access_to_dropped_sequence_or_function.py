@@ -1,4 +1,3 @@
-# flags: open
 """An open transaction on a replica uses a sequence or function that was revoked and then dropped.
 
 Cause: ApplyLatestAccess keeps the snapshot's grants of a dropped object. --control omits the drop.

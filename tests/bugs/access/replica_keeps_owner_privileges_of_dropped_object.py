@@ -1,7 +1,6 @@
-# flags: open
 """A drop restores the access that a change to the invoker's privileges had removed from a replica's open transaction.
 
-Cause: FindRevokingOwner ignores security_invoker and SECURITY INVOKER. --control omits the drop.
+Cause: the latest catalog has no trace of the change. --control omits the drop.
 """
 import sys
 

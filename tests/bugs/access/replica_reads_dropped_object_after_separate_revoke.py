@@ -1,5 +1,4 @@
-# flags: open
-"""An open transaction on a replica uses a dropped object only if its owner has revoked nothing since the snapshot.
+"""An open transaction on a replica uses a dropped object with the access that it had when it was dropped.
 
 Each change is a list of transactions. Cause: the latest catalog had no trace of a dropped object's last grants.
 """
@@ -11,14 +10,17 @@ SETUP = """CREATE ROLE analyst; CREATE ROLE ledger; CREATE ROLE successor;
     CREATE TABLE bank.fees (); GRANT SELECT ON bank.cards, bank.fees TO analyst"""
 REVOKE, DROP = "REVOKE ALL ON bank.cards FROM analyst", "DROP TABLE bank.cards"
 CASES = [
-    ("analyst", [REVOKE, DROP], "40001"),
-    ("analyst", [REVOKE, "ALTER ROLE ledger CONNECTION LIMIT 5", DROP], "40001"),
-    ("analyst", [f"ALTER ROLE ledger CONNECTION LIMIT 5; {REVOKE}; {DROP}"], "40001"),
-    ("analyst", [f"{REVOKE}; {DROP}; REVOKE ALL ON SCHEMA bank FROM ledger; DROP ROLE ledger"], "40001"),
-    ("analyst", ["ALTER TABLE bank.cards OWNER TO successor", REVOKE, DROP], "40001"),
+    ("analyst", [REVOKE, DROP], "42501"),
+    ("analyst", [REVOKE, "ALTER ROLE ledger CONNECTION LIMIT 5", DROP], "42501"),
+    ("analyst", [f"ALTER ROLE ledger CONNECTION LIMIT 5; {REVOKE}; {DROP}"], "42501"),
+    ("analyst", [f"{REVOKE}; {DROP}; REVOKE ALL ON SCHEMA bank FROM ledger; DROP ROLE ledger"], "42501"),
+    ("analyst", ["ALTER TABLE bank.cards OWNER TO successor", REVOKE, DROP], "42501"),
     ("analyst", ["ALTER TABLE bank.cards ENABLE ROW LEVEL SECURITY", DROP], "40001"),
-    ("analyst", ["REVOKE USAGE ON SCHEMA bank FROM analyst", "DROP SCHEMA bank CASCADE"], "40001"),
+    ("analyst", ["REVOKE USAGE ON SCHEMA bank FROM analyst", "DROP SCHEMA bank CASCADE"], "42501"),
+    ("analyst", [REVOKE, f"BEGIN; {DROP}; PREPARE TRANSACTION 'drop'", "COMMIT PREPARED 'drop'"], "42501"),
+    ("analyst", [f"BEGIN; SAVEPOINT s; {DROP}; ROLLBACK TO s; COMMIT", REVOKE, DROP], "42501"),
     ("analyst", [DROP], [(4111,)]),
+    ("analyst", ["DROP SCHEMA bank CASCADE"], [(4111,)]),
     ("analyst", ["GRANT SELECT ON bank.cards TO successor", DROP], [(4111,)]),
     ("analyst", ["REVOKE ALL ON bank.fees FROM analyst", DROP], [(4111,)]),
     ("analyst", [f"BEGIN; SAVEPOINT s; {REVOKE}; ROLLBACK TO s; {DROP}; COMMIT"], [(4111,)]),
