@@ -103,6 +103,10 @@ Status ChangeSetting(SchemaEditor& editor, const PgQuery__VariableSetStmt& claus
     return MakeOkStatus();
   }
   ASSIGN_OR_RETURN(const auto setting, editor.GetRoutineHost().EvaluateSetClause(clause));
+  if (setting.name == "role" && setting.value) {
+    RETURN_IF_ERROR(RequireGroupFormat(editor.GetGroupFormat(), GroupFormat::kVersion4,
+                                       "a default for the setting \"role\""));
+  }
   settings.erase(setting.name);
   if (setting.value) settings[setting.name] = *setting.value;
   return MakeOkStatus();

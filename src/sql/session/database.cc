@@ -38,8 +38,25 @@ std::vector<std::string> SplitArguments(std::string_view text) {
   return arguments;
 }
 
+// The values with which a session of `login_role` starts.
+struct InitialSettings {
+  Status Set(std::string_view name, std::string_view text) const {
+    if (GetCanonicalSettingName(name) != "role") return values.Set(name, text);
+    ASSIGN_OR_RETURN(values.role_id, ResolveRoleSetting(catalog, login_role.id, text));
+    return MakeOkStatus();
+  }
+  Status SetFromClient(std::string_view name, std::string_view text) const {
+    RETURN_IF_ERROR(CheckCanChangeSetting(name, login_role.is_superuser));
+    return Set(name, text);
+  }
+
+  const Catalog& catalog;
+  const Role& login_role;
+  SettingValues& values;
+};
+
 // Applies "-c name=value", "-cname=value" and "--name=value".
-Status ApplyCommandLineOptions(std::string_view text, bool is_superuser, SettingValues& settings) {
+Status ApplyCommandLineOptions(std::string_view text, const InitialSettings& settings) {
   const std::vector<std::string> arguments = SplitArguments(text);
   for (size_t i = 0; i < arguments.size(); ++i) {
     std::string argument = arguments[i];
@@ -52,32 +69,31 @@ Status ApplyCommandLineOptions(std::string_view text, bool is_superuser, Setting
     }
     std::string name = argument.substr(2, separator_offset - 2);
     std::ranges::replace(name, '-', '_');
-    RETURN_IF_ERROR(CheckCanChangeSetting(name, is_superuser));
-    RETURN_IF_ERROR(settings.Set(name, argument.substr(separator_offset + 1)));
+    RETURN_IF_ERROR(settings.SetFromClient(name, argument.substr(separator_offset + 1)));
   }
   return MakeOkStatus();
 }
 
 // A startup parameter overrides `options`, which overrides the role, which overrides the database.
-Status ApplyInitialSettings(const DatabaseDefinition& database, const Role& role,
-                            const SessionOptions& options, SettingValues& settings) {
+Status ApplyInitialSettings(const Catalog& catalog, const Role& role, const SessionOptions& options,
+                            SettingValues& settings) {
+  const InitialSettings initial_settings{catalog, role, settings};
+  const DatabaseDefinition& database = catalog.GetDatabase();
   if (database.has_version1_origin) settings.texts["lc_ctype"] = "C";
   for (const auto* stored_settings : {&database.settings, &role.settings}) {
     for (const auto& [name, value] : *stored_settings) {
       // A stored value that this node rejects, such as a time zone, must not prevent every login.
-      if (const Status status = settings.Set(name, value); !status.IsOk())
+      if (const Status status = initial_settings.Set(name, value); !status.IsOk())
         spdlog::warn("ignoring the stored setting {}={}: {}", name, value, status.GetMessage());
     }
   }
   for (const auto& [name, value] : options.startup_parameters) {
-    if (name == "options")
-      RETURN_IF_ERROR(ApplyCommandLineOptions(value, role.is_superuser, settings));
+    if (name == "options") RETURN_IF_ERROR(ApplyCommandLineOptions(value, initial_settings));
   }
   for (const auto& [name, value] : options.startup_parameters) {
     if (name == "user" || name == "database" || name == "replication" || name == "options")
       continue;
-    RETURN_IF_ERROR(CheckCanChangeSetting(name, role.is_superuser));
-    RETURN_IF_ERROR(settings.Set(name, value));
+    RETURN_IF_ERROR(initial_settings.SetFromClient(name, value));
   }
   return MakeOkStatus();
 }
@@ -177,7 +193,7 @@ class NodeDatabase final : public Database {
   Status MigrateCatalog(const std::stop_token& stop_token) override {
     ASSIGN_OR_RETURN(const auto catalog, node_.ReadLatestCatalog());
     SettingValues settings = *node_.default_settings.load();
-    RETURN_IF_ERROR(ApplyInitialSettings(catalog->GetDatabase(), Role(), {}, settings));
+    RETURN_IF_ERROR(ApplyInitialSettings(*catalog, Role(), {}, settings));
     return sql::MigrateCatalog(node_, settings, stop_token);
   }
 
@@ -235,7 +251,7 @@ class NodeDatabase final : public Database {
           .WithDetail("User does not have CONNECT privilege.");
     }
     auto settings = std::make_shared<SettingValues>(*node_.default_settings.load());
-    RETURN_IF_ERROR(ApplyInitialSettings(catalog->GetDatabase(), *role, options, *settings));
+    RETURN_IF_ERROR(ApplyInitialSettings(*catalog, *role, options, *settings));
 
     auto context = std::make_unique<SessionContext>(node_, connection, options, *role,
                                                     expected_name, std::move(settings));

@@ -129,21 +129,28 @@ Status SessionContext::CheckConnectionLimit(const Role& role) const {
                    role.name);
 }
 
-Status SessionContext::SetRole(std::string_view name, bool is_local) {
+Result<ObjectId> ResolveRoleSetting(const Catalog& catalog, ObjectId login_role_id,
+                                    std::string_view name) {
+  if (name == "none") return kNoObjectId;
+  const Role* role = catalog.FindRole(name);
+  if (role == nullptr)
+    return MakeError(StatusCode::kInvalidParameterValue, "role \"{}\" does not exist", name);
+  if (!catalog.HasPrivilegesOfRole(login_role_id, role->id))
+    return MakeError(StatusCode::kInsufficientPrivilege, "permission denied to set role \"{}\"",
+                     name);
+  return role->id;
+}
+
+Status SessionContext::SetRole(std::optional<std::string_view> name, bool is_local) {
   if (definer_role_id_ != kNoObjectId)
     return {StatusCode::kInsufficientPrivilege,
             "cannot set parameter \"role\" within security-definer function"};
-  const Role* role = nullptr;
-  if (name != "none") {
-    RETURN_IF_ERROR(catalog_.RefreshCatalog());
-    role = GetCatalog().FindRole(name);
-    if (role == nullptr)
-      return MakeError(StatusCode::kInvalidParameterValue, "role \"{}\" does not exist", name);
-    if (!GetCatalog().HasPrivilegesOfRole(role_id_, role->id))
-      return MakeError(StatusCode::kInsufficientPrivilege, "permission denied to set role \"{}\"",
-                       name);
+  ObjectId selected_role_id = settings_.GetInitialRoleId();
+  if (name) {
+    if (*name != "none") RETURN_IF_ERROR(catalog_.RefreshCatalog());
+    ASSIGN_OR_RETURN(selected_role_id, ResolveRoleSetting(GetCatalog(), role_id_, *name));
   }
-  settings_.SetRole(role != nullptr ? role->id : kNoObjectId, is_local);
+  settings_.SetRole(selected_role_id, is_local);
   return MakeOkStatus();
 }
 
@@ -247,9 +254,10 @@ Status SessionContext::SetSetting(std::string_view name, std::optional<std::stri
     ASSIGN_OR_RETURN(const bool is_read_only, ParseBooleanSetting(name, value.value_or("off")));
     return block_.SetReadOnly(is_read_only);
   }
-  if (canonical_name == "role") return SetRole(value.value_or("none"), is_local);
+  if (canonical_name == "role") return SetRole(value, is_local);
   if (canonical_name == "session_authorization") {
-    if (!value || *value == user_name_) return SetRole("none", is_local);
+    if (!value) return SetRole(std::nullopt, is_local);
+    if (*value == user_name_) return SetRole("none", is_local);
     if (GetCatalog().IsSuperuser(role_id_))
       return MakeUnsupportedError("SET SESSION AUTHORIZATION");
     return {StatusCode::kInsufficientPrivilege, "permission denied to set session authorization"};
@@ -278,7 +286,7 @@ void SessionContext::ReportChangedParameters() {
   if (reported_settings_ == settings_.Get()) return;
   if (!reported_settings_) {
     connection_.SendParameterStatus("is_superuser",
-                                    FormatBoolean(GetCatalog().IsSuperuser(role_id_)));
+                                    FormatBoolean(GetCatalog().IsSuperuser(GetRoleId())));
     connection_.SendParameterStatus("session_authorization", user_name_);
   }
   settings_.Get()->VisitSettings(

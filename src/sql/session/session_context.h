@@ -157,7 +157,8 @@ class SessionContext final : public SessionServices {
   friend class ActiveStatement;
 
   void ApplyChangedSettings();
-  Status SetRole(std::string_view name, bool is_local);
+  // Without `name`, selects the role that the session started with.
+  Status SetRole(std::optional<std::string_view> name, bool is_local);
 
   NodeState& node_;
   ClientConnection& connection_;
@@ -193,5 +194,9 @@ class SessionContext final : public SessionServices {
   std::optional<bool> was_reported_as_replica_;
   uint64_t default_settings_version_ = 0;
 };
+
+// Returns SettingValues::role_id for the value `name` of the setting "role".
+Result<ObjectId> ResolveRoleSetting(const Catalog& catalog, ObjectId login_role_id,
+                                    std::string_view name);
 
 }  // namespace tallydb::sql

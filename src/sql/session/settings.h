@@ -82,6 +82,7 @@ class SessionSettings {
   Result<std::string> GetText(std::string_view name) const;
   // Without `text`, restores the value that the session started with.
   Status Set(std::string_view name, std::optional<std::string_view> text, bool is_local);
+  Oid GetInitialRoleId() const { return initial_->role_id; }
   void SetRole(Oid role_id, bool is_local);
   void ResetAll();  // Keeps the role.
   void DiscardAll() { RestoreState({initial_, initial_}); }
