@@ -15,8 +15,11 @@ After a large commit the row's write index is not exact, so `FOR KEY SHARE` trea
 
 ## Fix
 
-None: the bug is open.
+If a key write is possible, the write index is not exact and the value is equal, `LockAndFollowRow` asks the engine whether the row has a newer version.
+
+A prototype failed the check whenever a key write was possible. That is only a bound, which a large deletion raises for a seventh of all keyspaces, so
+checks of unchanged parent rows would have got 40001.
 
 ## Tests
 
-`record/large_write_hides_reverted_key_update`.
+`transactions/large_write_hides_reverted_key_update`, which also requires that unchanged parent rows pass.

@@ -270,6 +270,14 @@ Result<LockedRowState> StatementRowLocker::LockAndFollowRow(
                           read.version.key_write_index > complete_index || !moved_key.empty(),
                       .has_uncommitted_non_key_write =
                           (read.other_modes & (kNonKeyWriteFlag | kReservationFlag)) != 0};
+          // Without an exact write index, an equal value can hide a key write and its reversal.
+          if (changes->can_have_key_write && !is_read_committed &&
+              !read.version.is_write_index_exact && state == LockedRowState::kPresent &&
+              value == request.snapshot_value) {
+            ASSIGN_OR_RETURN(
+                changes->is_rewritten,
+                HasChangedSinceSnapshot(transaction->GetSnapshot(), key, read.version));
+          }
         }
         const bool has_changed = state == LockedRowState::kPresent && !read.is_own_write &&
                                  read.version.write_index > complete_index &&
