@@ -63,20 +63,23 @@ Result<IndexRange> ResolveDumpRange(const ArchiveDumpOptions& options,
   return range;
 }
 
-// Visits the archived records before `end_index`, and skips missing entries.
-Status VisitEarlierRecords(backup::EntryFiles files, LogIndex end_index,
-                           EarlierKeyModifiers::RecordVisitor visit) {
+// Visits the archived records before `end_index`, and skips missing entries. Returns whether none
+// was missing.
+Result<bool> VisitEarlierRecords(backup::EntryFiles files, LogIndex end_index,
+                                 EarlierKeyModifiers::RecordVisitor visit) {
   ASSIGN_OR_RETURN(LogIndex index, files.FindNextIndex(LogIndex{}));
+  bool is_complete = index == LogIndex{1};
   while (index != LogIndex{} && index < end_index) {
     ASSIGN_OR_RETURN(const auto entries, files.ReadEntries(index, backup::kUnknownChecksum));
     if (entries.empty()) {
+      is_complete = false;
       ASSIGN_OR_RETURN(index, files.FindNextIndex(index));
     }
     for (auto entry = entries.begin(); entry != entries.end() && index < end_index;
          ++entry, ++index)
       RETURN_IF_ERROR(VisitRecords(*entry, visit));
   }
-  return MakeOkStatus();
+  return is_complete;
 }
 
 // These two return the index up to which `formatter` knows the schema changes.
@@ -133,8 +136,9 @@ Status DumpArchive(const ArchiveDumpOptions& options, const AdminTarget* target,
                    target != nullptr
                        ? LoadGroupCatalog(*target, range.first_index, formatter)
                        : LoadBackupCatalog(repository, range.first_index, formatter, files));
-  const auto visit_earlier_records = [&](EarlierKeyModifiers::RecordVisitor visit) {
-    return VisitEarlierRecords(files, range.first_index, visit);
+  const auto visit_earlier_records = [&](EarlierKeyModifiers::RecordVisitor visit) -> Result<bool> {
+    ASSIGN_OR_RETURN(const bool is_complete, VisitEarlierRecords(files, range.first_index, visit));
+    return is_complete || catalog_index < range.first_index;
   };
   EarlierKeyModifiers key_modifiers;
   Status history_status;  // Damage before the range fails the command only after its output.

@@ -244,7 +244,8 @@ class ChangeFollower {
   }
 
   Status FindEarlierKeyModifiers(const std::string& address, const std::vector<LogEntry>& entries) {
-    const auto visit_earlier_records = [&](EarlierKeyModifiers::RecordVisitor visit) {
+    const auto visit_earlier_records =
+        [&](EarlierKeyModifiers::RecordVisitor visit) -> Result<bool> {
       Status status;
       const LogIndex first_index = requested_index_.value_or(next_index_);
       RETURN_IF_ERROR(VisitRetainedRecords(address, first_index - 1,
@@ -252,7 +253,9 @@ class ChangeFollower {
                                              if (index < first_index && status.IsOk())
                                                status = visit(record);
                                            }));
-      return status;
+      RETURN_IF_ERROR(status);
+      ASSIGN_OR_RETURN(const NodeReport report, client_.GetReport(address));
+      return report.first_log_index <= 1;
     };
     return earlier_key_modifiers_.UpdateFormatter(entries, visit_earlier_records, *formatter_);
   }

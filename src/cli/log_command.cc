@@ -125,9 +125,11 @@ Status DumpFiles(const DumpOptions& options) {
       RETURN_IF_ERROR(WritePurgedPrepares(*snapshot, *log, formatter));
     }
   }
-  const auto visit_earlier_records = [&](EarlierKeyModifiers::RecordVisitor visit) {
-    return VisitEntries(*log, retained_index, first_index - 1,
-                        [&](const LogEntry& entry) { return VisitRecords(entry, visit); });
+  const auto visit_earlier_records = [&](EarlierKeyModifiers::RecordVisitor visit) -> Result<bool> {
+    RETURN_IF_ERROR(VisitEntries(*log, retained_index, first_index - 1, [&](const LogEntry& entry) {
+      return VisitRecords(entry, visit);
+    }));
+    return retained_index == LogIndex{1};
   };
   EarlierKeyModifiers key_modifiers;
   RETURN_IF_ERROR(

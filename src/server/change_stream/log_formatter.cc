@@ -72,6 +72,12 @@ void LogFormatter::AddKeyModifiers(sql::KeyModifiers modifiers) {
   records_.SetKeyModifiers(std::move(modifiers));
 }
 
+void LogFormatter::AddUnknownKeyChange(LogIndex index, std::string table_name) {
+  // A snapshot that precedes the entry has the earlier definition.
+  if (!snapshot_index_ || index <= *snapshot_index_)
+    unknown_key_changes_[index] = std::move(table_name);
+}
+
 Status LogFormatter::SetFinalizedIndex(const EngineSnapshot& snapshot, LogIndex index) {
   bool has_prepared_ddl = false;
   RETURN_IF_ERROR(VisitKeyspace(
@@ -293,6 +299,16 @@ Status LogFormatter::CheckCommittedDefinitions(LogIndex index,
                      "key of table {}, which changes the key text of its rows",
                      index, table_name)
         .WithHint(kCopyHint);
+  }
+  if (unknown_key_changes_.contains(index) && index != accepted_key_change_index_) {
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "at index {}, an earlier release may have removed the scale or length of the "
+                     "primary key of table {}: no earlier definition is retained",
+                     index, unknown_key_changes_.at(index))
+        .WithHint(fmt::format(
+            "{} If the key never had one, a dump without --follow prints this entry, and a stream "
+            "can continue with --from-index {} --ignore-history.",
+            kCopyHint, index + 1));
   }
   if (!write) return MakeOkStatus();
   const auto has_chunk_rows = [&](KeyspaceId keyspace) {

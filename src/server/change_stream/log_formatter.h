@@ -54,6 +54,9 @@ class LogFormatter {
   bool HasUnknownKeys() const { return has_unknown_keys_; }
   // Adds the modifiers with which that other stream has printed keys.
   void AddKeyModifiers(sql::KeyModifiers modifiers);
+  // The entry at `index` defines a key of `table_name` without a modifier, and no retained record
+  // shows whether it had one before.
+  void AddUnknownKeyChange(LogIndex index, std::string table_name);
   // GetDefinitionStatus ignores a change of the key text in the entry at `index`.
   void AcceptKeyChange(LogIndex index) { accepted_key_change_index_ = index; }
   // No release before 0.3.0 has written an entry after `index`. Has no effect if `snapshot` has
@@ -99,6 +102,7 @@ class LogFormatter {
   std::set<LargeWriteId> open_snapshot_writes_;
   bool has_unknown_keys_ = false;
   bool has_restored_empty_state_ = false;
+  std::map<LogIndex, std::string> unknown_key_changes_;  // The table names.
   LogIndex accepted_key_change_index_{};
   LogIndex finalized_index_{UINT64_MAX};
   Status definition_status_;

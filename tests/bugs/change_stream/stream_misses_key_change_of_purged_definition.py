@@ -1,4 +1,4 @@
-# flags: open long 0.2.0
+# flags: long 0.2.0
 """A stream from --from-index passes the removal of a primary key's scale by release 0.2.0, if the node has purged the
 table's earlier definition. It deletes the key 1.5 of a row that an earlier stream has put as 1.50.
 
