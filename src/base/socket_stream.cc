@@ -69,6 +69,8 @@ Result<size_t> SocketStream::Write(std::string_view bytes) {
   return tls_session_ ? tls_session_->Write(bytes) : SendToSocket(descriptor_.Get(), bytes);
 }
 
+void SocketStream::SendCloseNotify() { tls_session_->SendCloseNotify(); }
+
 void SocketStream::ListHotMemory(PrefetchList& list) const {
   if (tls_session_) tls_session_->ListHotMemory(list);
 }

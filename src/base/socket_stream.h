@@ -51,6 +51,9 @@ class SocketStream {
   // call again with the remaining bytes (more may follow them, and their address may change).
   Result<size_t> Write(std::string_view bytes);
 
+  // Requires IsEncrypted. Ends the output with the alert close_notify, if that needs no wait.
+  void SendCloseNotify();
+
   void ListHotMemory(PrefetchList& list) const;
 
  private:

@@ -45,7 +45,8 @@ Result<std::unique_ptr<TlsSession>> TlsSession::Create(int descriptor, const Tls
   if (return_code == 0 && role == TlsRole::kServer) {
     static unsigned char protocol_name[] = "postgresql";
     const gnutls_datum_t protocol{protocol_name, sizeof(protocol_name) - 1};
-    return_code = gnutls_alpn_set_protocols(session, &protocol, 1, 0);
+    // Refuses a client that offers only other protocols, and accepts one that offers none.
+    return_code = gnutls_alpn_set_protocols(session, &protocol, 1, GNUTLS_ALPN_MANDATORY);
   }
   if (return_code != 0) {
     return MakeError(StatusCode::kConnectionFailure, "cannot create a TLS session: {}",
@@ -167,6 +168,10 @@ Result<size_t> TlsSession::Write(std::string_view bytes) {
   }
   RETURN_IF_ERROR(output_status_);
   return total_size_bytes;
+}
+
+void TlsSession::SendCloseNotify() {
+  if (is_established_ && output_status_.IsOk()) gnutls_bye(session_, GNUTLS_SHUT_WR);
 }
 
 ssize_t TlsSession::PullInput(std::span<char> buffer) {

@@ -35,6 +35,7 @@ class TlsSession {
   Result<bool> ContinueHandshake();
   Result<size_t> Read(std::span<char> buffer);
   Result<size_t> Write(std::string_view bytes);
+  void SendCloseNotify();
 
   bool HasUnsentOutput() const { return !unsent_output_.empty(); }
   bool HasRejectedPeerCertificate() const { return has_rejected_peer_certificate_; }

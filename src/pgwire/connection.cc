@@ -43,15 +43,24 @@ void Connection::Start() {
   ActivateFiber();
 }
 
+void Connection::StartTerminationTimer() {
+  if (state_ == State::kClosed || termination_timer_) return;
+  termination_timer_ =
+      loop_.AddTimer(GetSystemMonotonicTime() + context_.options.termination_timeout, [this] {
+        stream_.GetClientStream().ShutDownStream();
+        if (!has_startup_request_) stream_.Interrupt(MakeNormalClosure());
+      });
+}
+
 void Connection::Terminate(Status reason) {
   if (state_ == State::kClosed) return;
-  stream_.Interrupt(std::move(reason));
-  // A fiber that waits for a hung disk cannot be interrupted.
-  if (!termination_timer_) {
-    termination_timer_ =
-        loop_.AddTimer(GetSystemMonotonicTime() + context_.options.termination_timeout,
-                       [this] { stream_.GetClientStream().ShutDownStream(); });
+  // libpq tries no other host after an error in answer to SSLRequest, or during the TLS handshake.
+  if (!has_startup_request_) {
+    deferred_termination_reason_ = std::move(reason);
+    return;
   }
+  stream_.Interrupt(std::move(reason));
+  StartTerminationTimer();  // A fiber that waits for a hung disk cannot be interrupted.
   if (state_ == State::kIdle) {
     ActivateFiber();
   } else if (is_logged_in_) {
@@ -149,6 +158,8 @@ Status Connection::LogIn() {
   }
   is_multiplexed_ = std::holds_alternative<MultiplexRequest>(request);
   if (is_multiplexed_) return MakeNormalClosure();
+  has_startup_request_ = true;
+  RETURN_IF_ERROR(deferred_termination_reason_);
   const auto terminate = [&loop = loop_, weak_self = std::weak_ptr(self_)](std::string message) {
     loop.Post([weak_self, message = std::move(message)] {
       if (const auto self = weak_self.lock())
@@ -259,6 +270,8 @@ void Connection::Close(Status reason) {
   if (flush_timer_) loop_.CancelTimer(*flush_timer_);
   processor_.SendFinalReplies(reason);
   if (is_logged_in_) processor_.GetSession()->DropTemporaryObjects();
+  if (stream_.IsEncrypted() && !is_multiplexed_)
+    stream_.GetClientStream().GetSocket().SendCloseNotify();
   if (code == StatusCode::kInvalidPassword || code == StatusCode::kProtocolViolation ||
       code == StatusCode::kInvalidAuthorizationSpecification) {
     if (!is_logged_in_) ++context_.failed_login_count;

@@ -49,7 +49,10 @@ class Connection final : public IoHandler {
   // Starts the login.
   void Start();
   // Cancels the running statement and ends the connection with `reason`. Can be repeated.
+  // A client that has not sent its StartupMessage gets `reason` as the answer to it.
   void Terminate(Status reason);
+  // Disconnects the client after WireOptions::termination_timeout. Can be repeated.
+  void StartTerminationTimer();
 
   // For `on_closed`: returns the socket if the connection has ended with a MultiplexRequest.
   std::optional<SocketStream> TakeMultiplexedSocket();
@@ -77,6 +80,7 @@ class Connection final : public IoHandler {
   void HandleIdleTimer();
 
   State state_ = State::kIdle;
+  bool has_startup_request_ = false;
   bool is_logged_in_ = false;
   bool has_notifications_ = false;
   bool has_priority_ = false;
@@ -90,6 +94,7 @@ class Connection final : public IoHandler {
   // Armed while replies are buffered behind later messages of a pipeline.
   std::optional<EventLoop::TimerId> flush_timer_;
   std::optional<EventLoop::TimerId> termination_timer_;
+  Status deferred_termination_reason_;  // From a Terminate call before has_startup_request_.
   // Posted tasks hold weak references to this.
   const std::shared_ptr<Connection*> self_ = std::make_shared<Connection*>(this);
   ServerContext& context_;

@@ -102,7 +102,11 @@ Result<StartupRequest> ReadStartupRequest(MessageStream& stream, const WireOptio
     ByteReader reader(packet);
     const auto code = reader.ReadBigEndian<uint32_t>();
     if (code == kCancelRequestCode) {
-      return CancelRequest{reader.ReadBigEndian<int32_t>(), reader.ReadBigEndian<uint32_t>()};
+      const CancelRequest request{reader.ReadBigEndian<int32_t>(),
+                                  reader.ReadBigEndian<uint32_t>()};
+      // A key of another length matches no session, and a cancel request gets no answer.
+      if (reader.HasFailed() || !reader.IsAtEnd()) return MakeNormalClosure();
+      return request;
     }
     if ((code == kSslRequestCode && !std::exchange(has_requested_ssl, true)) ||
         (code == kGssEncryptionRequestCode && !std::exchange(has_requested_gss, true))) {

@@ -100,7 +100,10 @@ WireServer::~WireServer() {
   while (socket_count_ > 0) {
     for (const std::unique_ptr<Shard>& shard : shards_) {
       shard->loop.Post([&shard = *shard, reason] {
-        for (const auto& [key, connection] : shard.connections) connection->Terminate(reason);
+        for (const auto& [key, connection] : shard.connections) {
+          connection->Terminate(reason);
+          connection->StartTerminationTimer();
+        }
         for (const std::shared_ptr<Multiplexer>& multiplexer : shard.multiplexers) {
           if (!multiplexer->HasChannels()) multiplexer->Close(reason);
         }
@@ -181,7 +184,9 @@ void WireServer::HandleIoEvents(uint32_t /*epoll_events*/) {
 bool WireServer::AdmitClient(ClientStream& client, bool has_spare_descriptors) {
   const WireOptions& options = context_->options;
   const WireStatistics statistics = GetStatistics();
-  if (!is_stopping_ && statistics.pending_login_count < options.maximum_pending_login_count &&
+  // The destructor closes the listener before it terminates the connections of admitted sockets.
+  const bool is_stopping = is_stopping_ && client.IsChannel();
+  if (!is_stopping && statistics.pending_login_count < options.maximum_pending_login_count &&
       socket_count_ < options.maximum_socket_count && has_spare_descriptors) {
     ++accepted_connection_count_;
     ++socket_count_;
@@ -190,10 +195,10 @@ bool WireServer::AdmitClient(ClientStream& client, bool has_spare_descriptors) {
   ++refused_connection_count_;
   std::string output;
   AppendFatalError(
-      output, is_stopping_ ? MakeError(StatusCode::kCannotConnectNow, "the server is shutting down")
-                           : MakeError(StatusCode::kTooManyConnections,
-                                       "too many clients already: {} sessions, {} pending logins",
-                                       statistics.session_count, statistics.pending_login_count));
+      output, is_stopping ? MakeError(StatusCode::kCannotConnectNow, "the server is shutting down")
+                          : MakeError(StatusCode::kTooManyConnections,
+                                      "too many clients already: {} sessions, {} pending logins",
+                                      statistics.session_count, statistics.pending_login_count));
   std::ignore = client.Write(output);
   return false;
 }
