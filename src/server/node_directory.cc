@@ -64,8 +64,16 @@ Status CreateMissingDirectories(const std::string& path) {
 
 Status CreatePrivateDirectory(const std::string& path) {
   RETURN_IF_ERROR(CreateMissingDirectories(path));
-  if (chmod(path.c_str(), S_IRWXU) != 0) return MakeSystemError(errno, "chmod", path);
-  return MakeOkStatus();
+  if (chmod(path.c_str(), S_IRWXU) == 0) return MakeOkStatus();
+  if (errno != EPERM) return MakeSystemError(errno, "chmod", path);
+  // Another user owns the directory, and can have shared it with a group. New files are private.
+  struct stat attributes {};
+  if (stat(path.c_str(), &attributes) != 0) return MakeSystemError(errno, "stat", path);
+  if ((attributes.st_mode & S_IWOTH) == 0) return MakeOkStatus();
+  return MakeError(StatusCode::kInsufficientPrivilege,
+                   "every user can replace files in \"{}\", and only its owner can change that",
+                   path)
+      .WithHint("Remove the write permission of others, or use a new subdirectory.");
 }
 
 Status ClaimEmptyDirectory(const std::string& path) {

@@ -1,8 +1,10 @@
 """Authentication, TLS and the protection of secrets."""
 
+import os
 import socket
 import ssl
 import stat
+import tempfile
 from pathlib import Path
 
 import psycopg
@@ -45,15 +47,38 @@ def test_generated_certificate_supports_verification_and_channel_binding(tls_gro
         assert query_value(connection, "SELECT %s::text", [text]) == text
 
 
-@pytest.mark.parametrize("protocol, expected_reply_type", [("postgresql", b"R"), ("http/1.1", b"E")])
-def test_direct_tls_needs_the_alpn_protocol(tls_group, protocol, expected_reply_type):
-    node = tls_group.nodes[0]
-    context = ssl.create_default_context(cafile=node.data_directory / "server.crt")
-    context.set_alpn_protocols([protocol])
-    with context.wrap_socket(socket.create_connection(("127.0.0.1", node.sql_port)),
-                             server_hostname="127.0.0.1") as stream:
-        stream.sendall(b"\0\0\0\x16\0\3\0\0user\0tallydb\0\0")
-        assert stream.recv(1) == expected_reply_type
+def test_direct_tls_needs_the_alpn_protocol(tls_group):
+    def get_reply_type(protocols):
+        node = tls_group.nodes[0]
+        context = ssl.create_default_context(cafile=node.data_directory / "server.crt")
+        context.set_alpn_protocols(protocols)
+        with context.wrap_socket(socket.create_connection(("127.0.0.1", node.sql_port)),
+                                 server_hostname="127.0.0.1") as stream:
+            stream.sendall(b"\0\0\0\x16\0\3\0\0user\0tallydb\0\0")
+            return stream.recv(1)
+
+    assert get_reply_type(["postgresql"]) == b"R"
+    assert get_reply_type([]) == b"E"
+    with pytest.raises(ssl.SSLError, match="no application protocol"):
+        get_reply_type(["http/1.1"])
+
+
+@pytest.mark.parametrize("mode, is_accepted", [(0o2775, True), (0o2777, False)])
+def test_init_by_group_member_in_directory_of_root(mode, is_accepted):
+    if os.geteuid() != 0:
+        report_missing_prerequisite("root", "only root can run a command as another user")
+    user_id = 65534
+    # The user cannot enter the directories of pytest, or necessarily that of the executable.
+    with tempfile.TemporaryDirectory(dir="/var/tmp") as directory, open(TALLYDB_EXECUTABLE, "rb") as program:
+        os.chown(directory, 0, user_id)
+        os.chmod(directory, mode)
+        result = run_command(f"/proc/self/fd/{program.fileno()}", "init", "--data-dir", directory,
+                             "--set", "log_segment_size_mb=1", check=False, user=user_id, group=user_id,
+                             pass_fds=[program.fileno()], cwd=directory)
+        paths = list(Path(directory).rglob("*"))
+        assert (result.returncode == 0, bool(paths)) == (is_accepted, is_accepted), result.stderr
+        assert is_accepted or "every user can replace files" in result.stderr
+        assert [path for path in paths if path.stat().st_mode & (stat.S_IRWXG | stat.S_IRWXO)] == []
 
 
 def run_with_remote_node(work_directory, script):
