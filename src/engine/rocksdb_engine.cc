@@ -2,6 +2,7 @@
 
 #include "engine/rocks/engine.h"
 #include "engine/rocks/file_checksums.h"
+#include "engine/rocks/guarded_file_system.h"
 #include "engine/rocks/options.h"
 
 namespace tallydb {
@@ -14,7 +15,7 @@ class RocksDbEngineFactory final : public EngineFactory {
   Result<std::unique_ptr<Engine>> OpenEngine(const std::string& directory,
                                              EngineOpenMode mode) override {
     return rocks::OpenEngine(directory, mode, rocks::MakeOptions(options_),
-                             rocksdb::FileSystem::Default(), options_.machine_memory_bytes);
+                             rocks::CreateBaseFileSystem(), options_.machine_memory_bytes);
   }
 
   Status VerifyInternalChecksums(const std::string& path) override {

@@ -5,8 +5,24 @@
 #include <algorithm>
 
 #include "engine/rocks/conversions.h"
+#include "engine/rocks/properties.h"
 
 namespace tallydb::rocks {
+namespace {
+
+// RocksDB lists the families of an open database only with all their files. Instead, this compares
+// the sum of a positive and increasing property over the families with that of the default one.
+bool HasOneColumnFamily(rocksdb::DB& database) {
+  const std::string& property = rocksdb::DB::Properties::kCurrentSuperVersionNumber;
+  for (;;) {
+    const uint64_t default_value = GetNumericProperty(database, property);
+    uint64_t sum = 0;
+    database.GetAggregatedIntProperty(property, &sum);
+    if (GetNumericProperty(database, property) == default_value) return sum == default_value;
+  }
+}
+
+}  // namespace
 
 void DurabilityTracker::MarkApplied(LogIndex index, rocksdb::SequenceNumber sequence) {
   const std::lock_guard lock(mutex_);
@@ -29,10 +45,13 @@ void DurabilityTracker::AdvanceDurableIndex() {
   }
 }
 
-void DurabilityTracker::OnFlushCompleted(rocksdb::DB* /*database*/,
+void DurabilityTracker::OnFlushCompleted(rocksdb::DB* database,
                                          const rocksdb::FlushJobInfo& flush) {
   flushed_bytes_ += flush.table_properties.data_size;
-  MarkFlushed(flush.largest_seqno);
+  if (HasOneColumnFamily(*database)) return MarkFlushed(flush.largest_seqno);
+  std::ignore = latch_->Update(
+      {StatusCode::kInternalError,
+       "the database has several column families, so a flush does not determine a durable index"});
 }
 
 void DurabilityTracker::OnCompactionCompleted(rocksdb::DB* /*database*/,

@@ -13,6 +13,8 @@
 namespace tallydb::rocks {
 
 // Translates completed flushes into a durable log index, and background errors into the latch.
+// A flush sets the latch if the database has a second column family: that can have unflushed writes
+// with lower sequence numbers, which the log must keep.
 class DurabilityTracker final : public rocksdb::EventListener {
  public:
   explicit DurabilityTracker(std::shared_ptr<ErrorLatch> latch) : latch_(std::move(latch)) {}

@@ -17,6 +17,8 @@
 #include "base/state_file.h"
 #include "base/testing/status_assertions.h"
 #include "base/testing/temporary_directory.h"
+#include "engine/rocks/compatibility.h"
+#include "engine/rocks/durability_tracker.h"
 #include "engine/rocks/engine.h"
 #include "engine/rocks/guarded_file_system.h"
 #include "engine/rocks/options.h"
@@ -669,6 +671,51 @@ TEST_F(RocksFaultTest, RefusesUnknownFormatVersion) {
   ASSERT_OK(Open());
   ASSERT_OK(WriteStateFile(GetPosixFileSystem(), JoinPath(path_, "FORMAT"), 99, ""));
   EXPECT_THAT(Open().ToString(), ::testing::HasSubstr("format version 99"));
+}
+
+TEST_F(RocksFaultTest, IgnoresFailedWriteOfOptionsFile) {
+  for (int successful_count = 0; successful_count < 2; ++successful_count) {
+    const auto volume = std::make_shared<TransientErrorFileSystem>("OPTIONS-", successful_count,
+                                                                   IOStatus::NoSpace());
+    ASSERT_OK(Open(volume));
+    ASSERT_TRUE(volume->HasFailed());
+    ASSERT_OK(CommitEntry(successful_count + 1));
+    ASSERT_OK(engine_->Sync());
+  }
+  ExpectRecoveryByReplay(LogIndex{2}, 2);
+}
+
+TEST_F(RocksFaultTest, SecondColumnFamilyStopsDurableIndex) {
+  const auto latch = std::make_shared<ErrorLatch>();
+  const auto tracker = std::make_shared<DurabilityTracker>(latch);
+  rocksdb::Options options;
+  options.create_if_missing = true;
+  options.listeners = {tracker};
+  std::unique_ptr<rocksdb::DB> database;
+  ASSERT_TRUE(OpenDatabase(database, [&](auto* opened) {
+                return rocksdb::DB::Open(options, path_, opened);
+              }).ok());
+  rocksdb::ColumnFamilyHandle* family = nullptr;
+  ASSERT_TRUE(database->CreateColumnFamily(options, "second", &family).ok());
+  EXPECT_TRUE(database->Put({}, family, "unflushed", "").ok());
+  EXPECT_TRUE(database->Put({}, "flushed", "").ok());
+  tracker->MarkApplied(LogIndex{1}, database->GetLatestSequenceNumber());
+  EXPECT_TRUE(database->Flush({}).ok());
+  database->DestroyColumnFamilyHandle(family);
+  EXPECT_TRUE(database->PauseBackgroundWork().ok());  // Waits for the listener.
+  EXPECT_EQ(tracker->GetDurableIndex(), LogIndex{});
+  EXPECT_TRUE(latch->HasError());
+}
+
+TEST_F(RocksFaultTest, FreeSpaceExcludesReservedBlocks) {
+  ASSERT_OK(Open());
+  const std::filesystem::space_info space = std::filesystem::space(path_);
+  const uint64_t reserved_bytes = space.free - space.available;
+  // Other processes change the free space meanwhile.
+  if (reserved_bytes < uint64_t{1} << 30) GTEST_SKIP() << "reserved_bytes=" << reserved_bytes;
+  uint64_t free_bytes = 0;
+  ASSERT_TRUE(CreateBaseFileSystem()->GetFreeSpace(path_, {}, &free_bytes, nullptr).ok());
+  EXPECT_NEAR(free_bytes, space.available, static_cast<double>(reserved_bytes) / 2);
 }
 
 }  // namespace

@@ -93,6 +93,30 @@ class GuardedWritableFile final : public rocksdb::FSWritableFileOwnerWrapper {
   const std::shared_ptr<ErrorLatch> latch_;
 };
 
+// RocksDB ignores a failure to write this file, and never reads it. CompactionSpaceGuard causes
+// such writes when the volume is nearly full.
+bool IsTemporaryOptionsPath(std::string_view path) {
+  return path.ends_with(".dbtmp") && path.substr(path.rfind('/') + 1).starts_with("OPTIONS-");
+}
+
+// Masks errors in a latch of its own. It then removes the file, so that RocksDB cannot rename it.
+class TemporaryOptionsFile final : public rocksdb::FSWritableFileOwnerWrapper {
+ public:
+  TemporaryOptionsFile(std::unique_ptr<FSWritableFile> file, const std::string& path,
+                       const std::shared_ptr<ErrorLatch>& latch = std::make_shared<ErrorLatch>())
+      : FSWritableFileOwnerWrapper(
+            std::make_unique<GuardedWritableFile>(std::move(file), path, latch)),
+        path_(path),
+        latch_(latch) {}
+  ~TemporaryOptionsFile() override {
+    if (latch_->HasError()) std::ignore = GetPosixFileSystem().Remove(path_);
+  }
+
+ private:
+  const std::string path_;
+  const std::shared_ptr<ErrorLatch> latch_;
+};
+
 class GuardedDirectory final : public rocksdb::FSDirectoryWrapper {
  public:
   GuardedDirectory(std::unique_ptr<FSDirectory> directory, std::shared_ptr<ErrorLatch> latch)
@@ -284,6 +308,10 @@ class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
     const HangDetector::OperationScope operation(GetEngineWriteHangDetector());
     IOStatus status =
         RunUnlessLatched([&] { return target()->NewWritableFile(path, options, file, debug); });
+    if (IsTemporaryOptionsPath(path)) {
+      if (status.ok()) *file = std::make_unique<TemporaryOptionsFile>(std::move(*file), path);
+      return status;
+    }
     if (status.ok()) *file = std::make_unique<GuardedWritableFile>(std::move(*file), path, latch_);
     std::ignore = latch_->Update(ConvertStatus(status));
     return status;
@@ -390,7 +418,25 @@ class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
   const std::shared_ptr<PageCacheAdmission> admission_;
 };
 
+class UnreservedSpaceFileSystem final : public rocksdb::FileSystemWrapper {
+ public:
+  UnreservedSpaceFileSystem() : FileSystemWrapper(Default()) {}
+
+  const char* Name() const override { return "UnreservedSpaceFileSystem"; }
+  IOStatus GetFreeSpace(const std::string& path, const IOOptions& /*options*/, uint64_t* free_bytes,
+                        IODebugContext* /*debug*/) override {
+    const Result<DiskSpace> space = GetPosixFileSystem().GetDiskSpace(path);
+    if (!space.IsOk()) return IOStatus::IOError(space.GetStatus().GetMessage());
+    *free_bytes = space->available_bytes;
+    return IOStatus::OK();
+  }
+};
+
 }  // namespace
+
+std::shared_ptr<rocksdb::FileSystem> CreateBaseFileSystem() {
+  return std::make_shared<UnreservedSpaceFileSystem>();
+}
 
 std::shared_ptr<rocksdb::FileSystem> CreateGuardedFileSystem(
     const std::shared_ptr<rocksdb::FileSystem>& base, std::shared_ptr<ErrorLatch> latch,

@@ -14,12 +14,16 @@
 
 namespace tallydb::rocks {
 
+// Returns RocksDB's default file system with the free space of FileSystem::GetDiskSpace. For root,
+// the default one also counts the reserved blocks.
+std::shared_ptr<rocksdb::FileSystem> CreateBaseFileSystem();
+
 // Wraps `base` for one database:
 //
 // - The first failed write or sync sets `latch`. From then on no file changes, so the directory
 //   holds what a crash at that moment would have left. Writes to open files report success to
 //   RocksDB, whose error paths can fail assertions or delete the valid MANIFEST; the engine
-//   therefore checks `latch` after every call.
+//   therefore checks `latch` after every call. A failed write of an OPTIONS file is ignored.
 // - Torn write-ahead and MANIFEST records are hidden, and CURRENT is replaced between directory
 // syncs.
 // - Table reads honor ReadTierScope. `memory_size_bytes` is that of a PageCacheAdmission.
