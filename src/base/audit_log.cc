@@ -1,6 +1,7 @@
 #include "base/audit_log.h"
 
 #include <absl/time/time.h>
+#include <spdlog/spdlog.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -8,8 +9,10 @@
 #include <atomic>
 #include <climits>
 #include <cstdio>
+#include <mutex>
 #include <nlohmann/json.hpp>
 
+#include "base/audit_spool.h"
 #include "base/executor.h"
 
 namespace tallydb {
@@ -22,12 +25,42 @@ std::atomic<AuditLevel> enabled_audit_level = AuditLevel::kOff;
 std::atomic<uint64_t> audit_record_count = 0;
 std::atomic<uint64_t> dropped_audit_record_count = 0;
 std::atomic<size_t> queued_audit_bytes = 0;
+std::atomic<AuditSpool*> audit_spool = nullptr;  // Used only by GetSpoolExecutor's thread.
+std::atomic<size_t> unspooled_audit_record_count = 0;
+std::atomic<size_t> unreleased_audit_record_count = 0;
 
 // Never destroyed, because its thread can be blocked when the process exits.
 Executor& GetAuditExecutor() {
   static Executor* const executor =
       GetThreadExecutorFactory().CreateExecutor("audit-log").release();
   return *executor;
+}
+
+// Never destroyed, as the executor of GetAuditExecutor.
+Executor& GetSpoolExecutor() {
+  static Executor* const executor =
+      GetThreadExecutorFactory().CreateExecutor("audit-spool").release();
+  return *executor;
+}
+
+// A full or failing volume must not prevent the DDL that frees space, or a revocation.
+void LogSpoolError(const Status& status) {
+  if (!status.IsOk()) spdlog::warn("cannot use the audit spool: {}", status.GetMessage());
+}
+
+// `spooled_size_bytes` is the size of the line's copy in audit_spool, or 0 without one.
+void QueueAuditLine(std::string line, size_t spooled_size_bytes) {
+  queued_audit_bytes += line.size();
+  if (spooled_size_bytes > 0) ++unreleased_audit_record_count;
+  GetAuditExecutor().Post([line = std::move(line), spooled_size_bytes] {
+    if (std::fwrite(line.data(), line.size(), 1, stderr) != 1) ++dropped_audit_record_count;
+    queued_audit_bytes -= line.size();
+    if (spooled_size_bytes == 0) return;
+    GetSpoolExecutor().Post([spooled_size_bytes] {
+      LogSpoolError(audit_spool.load()->ReleaseLine(spooled_size_bytes));
+      --unreleased_audit_record_count;
+    });
+  });
 }
 
 // Returns the number of bytes that stderr has accepted without blocking. A pipe accepts at most
@@ -59,21 +92,42 @@ void WriteAuditRecord(AuditLevel level, std::string_view event, const AuditField
   std::string line =
       "AUDIT: " + record.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + '\n';
   // A crash cannot lose a record that bypasses the queue.
-  if (!HasQueuedAuditRecords()) line.erase(0, TryWriteLine(line));
-  if (line.empty()) return;
+  const size_t written_bytes = queued_audit_bytes == 0 ? TryWriteLine(line) : 0;
+  if (written_bytes == line.size()) return;
   // Anyone can cause records of logins, so they cannot fill the whole queue.
   if (queued_audit_bytes > kAuditQueueSizeBytes / (level == AuditLevel::kAll ? 2 : 1)) {
     ++dropped_audit_record_count;
     return;
   }
-  queued_audit_bytes += line.size();
-  GetAuditExecutor().Post([line = std::move(line)] {
-    if (std::fwrite(line.data(), line.size(), 1, stderr) != 1) ++dropped_audit_record_count;
-    queued_audit_bytes -= line.size();
+  if (level == AuditLevel::kAll || audit_spool == nullptr)
+    return QueueAuditLine(line.substr(written_bytes), /*spooled_size_bytes=*/0);
+  static std::mutex order_mutex;  // The spool releases its lines in the order of the queue.
+  const std::lock_guard lock(order_mutex);
+  ++unspooled_audit_record_count;
+  GetSpoolExecutor().Post([line] {
+    LogSpoolError(audit_spool.load()->AppendLine(line));
+    --unspooled_audit_record_count;
   });
+  QueueAuditLine(line.substr(written_bytes), line.size());
 }
 
-bool HasQueuedAuditRecords() { return queued_audit_bytes > 0; }
+void StartAuditSpool(const std::string& path) {
+  auto spool = std::make_unique<AuditSpool>(GetPosixFileSystem(), path);
+  const Result<std::vector<std::string>> lines = spool->RecoverLines();
+  GetAuditExecutor();
+  GetSpoolExecutor();
+  audit_spool = spool.release();
+  if (!lines.IsOk()) return LogSpoolError(lines.GetStatus());
+  for (const std::string& line : *lines) QueueAuditLine(line, line.size());
+}
+
+bool HasUnspooledAuditRecords() { return unspooled_audit_record_count > 0; }
+
+void NotifyWhenAuditRecordsAreSpooled(std::function<void()> callback) {
+  GetSpoolExecutor().Post(std::move(callback));
+}
+
+bool HasQueuedAuditRecords() { return queued_audit_bytes > 0 || unreleased_audit_record_count > 0; }
 
 uint64_t GetDroppedAuditRecordCount() { return dropped_audit_record_count; }
 

@@ -5,6 +5,7 @@
 // All functions are thread-safe.
 
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -22,6 +23,15 @@ void SetAuditLevel(AuditLevel level);
 // Writes a record if `level` is enabled, or queues it if stderr does not accept it at once. Adds
 // the time and a record number. Never blocks.
 void WriteAuditRecord(AuditLevel level, std::string_view event, const AuditFields& fields);
+
+// From this call on, another thread copies queued records of kChanges to the file `path`, so that
+// they survive a crash of the process. Queues the records that an earlier process has left there.
+// Call at most once, before other threads write records.
+void StartAuditSpool(const std::string& path);
+// True if that thread has yet to copy a record. It does not wait for stderr.
+bool HasUnspooledAuditRecords();
+// Calls `callback` on that thread after it has copied the earlier records, or failed to.
+void NotifyWhenAuditRecordsAreSpooled(std::function<void()> callback);
 
 bool HasQueuedAuditRecords();
 uint64_t GetDroppedAuditRecordCount();
