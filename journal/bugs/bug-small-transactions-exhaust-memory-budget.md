@@ -11,11 +11,11 @@ That happened in two of three runs, one of them on 29b0dfff. In the third, the u
 
 ## Cause
 
-Unknown. The memory remains in use after the governor has shrunk the caches.
+Each thread's statement cache counted only the text of its statements, and shrank only at an insertion.
 
 ## Fix
 
-None; the bug is open. The long test is unchanged, so it can fail.
+The caches [count measured bytes](../decisions/statement-cache-memory.md), and the governor evicts their entries.
 
 ## Failed attempts
 
@@ -27,4 +27,4 @@ None.
 
 ## Tests
 
-`constraints/small_transactions_exhaust_memory_budget`, marked `open`.
+`resources/small_transactions_exhaust_memory_budget` and `test_plans_of_short_statements_stay_within_the_memory_budget`.

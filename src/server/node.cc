@@ -33,6 +33,7 @@
 #include "server/preferred_primary.h"
 #include "server/read_index.h"
 #include "server/service_monitor.h"
+#include "sql/session/thread_statement_cache.h"
 #include "sql/types/large_values.h"
 
 namespace tallydb {
@@ -97,6 +98,7 @@ class ServerNode final : public Node {
 
   Status Open() {
     SetLogLevels(config_);
+    StartAuditSpool(JoinPath(data_directory_, "audit-spool"));
     if (const Status status = pid_file_.WriteProcessId(); !status.IsOk()) {
       spdlog::warn("{}", status.GetMessage());  // A full disk must not prevent a restart.
     }
@@ -214,9 +216,13 @@ class ServerNode final : public Node {
     memory_governor_ = std::make_unique<MemoryGovernor>(
         budget_bytes, [budget_bytes] { return MeasureBudgetedMemoryBytes(budget_bytes); });
     options.engine.memory_governor = options.transaction.memory_governor = memory_governor_.get();
-    statement_cache_registration_ = memory_governor_->RegisterCache([](double fraction) {
+    const auto resize_statement_caches = [budget_bytes](double fraction) {
+      sql::ThreadStatementCache::SetTotalLimit(
+          static_cast<size_t>(fraction * static_cast<double>(budget_bytes) / 16));
       if (fraction < 0.25) sql::EvictCachedLargeValues();
-    });
+    };
+    resize_statement_caches(1);
+    statement_cache_registration_ = memory_governor_->RegisterCache(resize_statement_caches);
   }
 
   Status OpenCommitNode(const ComponentOptions& options, GroupCredentials credentials,

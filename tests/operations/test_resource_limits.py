@@ -142,3 +142,17 @@ def test_accepted_prepares_are_restored_and_decided_within_the_budget(small_grou
         assert query_value(connection, "SELECT count(*) FROM postings") == large_count * 10_000 + 3
         for batch in range(large_count):
             prepare_batch(connection, -1 - batch)
+
+
+def test_plans_of_short_statements_stay_within_the_memory_budget(start_group):
+    thread_count = 8
+    group = start_group(node_count=1, memory_budget_mb=BUDGET_MB, sql_thread_count=thread_count)
+    with contextlib.ExitStack() as resources:
+        connections = [resources.enter_context(group.connect()) for _ in range(thread_count)]
+        connections[0].execute(f"""CREATE TABLE accounts (id int PRIMARY KEY);
+            CREATE TABLE entries (id int PRIMARY KEY, account_id int {"REFERENCES accounts " * 8})""")
+        initial_mb = group.nodes[0].get_memory_mb("RssAnon")
+        for connection in connections:
+            for index in range(1000):
+                connection.execute(f"UPDATE entries e{index} SET account_id = 1 WHERE id = 0")
+        assert group.nodes[0].get_memory_mb("RssAnon") - initial_mb < BUDGET_MB / 2

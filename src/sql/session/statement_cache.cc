@@ -1,6 +1,5 @@
 #include "sql/session/statement_cache.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 #include <absl/strings/match.h>
 
@@ -8,65 +7,28 @@
 #include <string>
 
 #include "base/checksum.h"
-#include "base/coding.h"
-#include "base/memory_governor.h"
+#include "base/fiber_memory.h"
 #include "sql/parser/normalized_text.h"
 #include "sql/parser/token_count.h"
 #include "sql/session/statement_statistics.h"
 #include "sql/session/template_check.h"
+#include "sql/session/thread_statement_cache.h"
 #include "sql/types/strings.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {
 namespace {
 
-// A parse tree and its plan take about 60 times the size of their text.
 constexpr size_t kMaximumCachedTextSizeBytes = 48 << 10;
-constexpr size_t kGenerationSizeBytes = 96 << 10;
 constexpr size_t kMaximumIdentityTextSizeBytes = 1024;
 constexpr size_t kMaximumPlanCount = 8;  // Of one statement.
 
-// Approximates LRU with two generations: a full new generation replaces the old one, and a hit in
-// the old one moves the entry.
-class StatementCache {
- public:
-  // Valid until the next call.
-  const std::string& MakeKey(char kind, std::string_view text, std::span<const Type> types) {
-    key_.assign(1, kind);
-    AppendLengthPrefixed(key_, text);
-    for (const Type& type : types) {
-      key_.push_back(static_cast<char>(type.id));
-      AppendVarint(key_, type.descriptor ? GetTypeOid(type) : 0);
-    }
-    return key_;
-  }
+thread_local ThreadStatementCache thread_cache;
 
-  // Returns nullptr after a miss. The entry itself can be null.
-  const ParsedStatementPointer* Find(const std::string& key) {
-    if (const auto entry = new_entries_.find(key); entry != new_entries_.end()) {
-      return &entry->second;
-    }
-    const auto old_entry = old_entries_.extract(key);
-    return old_entry.empty() ? nullptr : &Insert(key, old_entry.mapped());
-  }
-
-  const ParsedStatementPointer& Insert(const std::string& key, ParsedStatementPointer statement) {
-    new_size_bytes_ += key.size();
-    if (new_size_bytes_ > MemoryGovernor::ScaleThreadCacheSize(kGenerationSizeBytes)) {
-      old_entries_ = std::exchange(new_entries_, {});
-      new_size_bytes_ = key.size();
-    }
-    return new_entries_[key] = std::move(statement);
-  }
-
- private:
-  std::string key_;
-  absl::flat_hash_map<std::string, ParsedStatementPointer> new_entries_;
-  absl::flat_hash_map<std::string, ParsedStatementPointer> old_entries_;
-  size_t new_size_bytes_ = 0;
-};
-
-thread_local StatementCache thread_cache;
+// Returns what the calling fiber has retained since GetFiberHeapBytes returned `start_bytes`.
+size_t MeasureHeapGrowthBytes(int64_t start_bytes) {
+  return std::max<int64_t>(GetFiberHeapBytes() - start_bytes, 0);
+}
 
 bool StartsWithAny(std::string_view text, std::initializer_list<const char*> prefixes) {
   return std::ranges::any_of(prefixes, [&](const char* prefix) {
@@ -125,8 +87,10 @@ ParsedStatementPointer FindOrParseTemplate(const StatementTemplate& statement) {
   if (text.size() > kMaximumCachedTextSizeBytes) return nullptr;
   absl::InlinedVector<Type, 32> types;
   for (const Literal& literal : statement.literals) types.push_back({literal.type});
-  if (const auto* entry = thread_cache.Find(thread_cache.MakeKey('T', text, types))) return *entry;
+  if (auto entry = thread_cache.Find(thread_cache.MakeKey('T', text, types)))
+    return *std::move(entry);
 
+  const int64_t start_bytes = GetFiberHeapBytes();
   ParsedStatementPointer parsed;
   if (StartsWithAny(text, {"select", "insert", "update", "delete", "with", "values", "execute"})) {
     parsed = ParseCheckedTemplate(statement, types);
@@ -135,7 +99,9 @@ ParsedStatementPointer FindOrParseTemplate(const StatementTemplate& statement) {
   } else {
     return nullptr;
   }
-  return thread_cache.Insert(thread_cache.MakeKey('T', text, types), std::move(parsed));
+  thread_cache.Insert(thread_cache.MakeKey('T', text, types), parsed,
+                      MeasureHeapGrowthBytes(start_bytes));
+  return parsed;
 }
 
 // XA drivers send a new two-phase statement for each gid. Returns nullptr for other statements.
@@ -186,18 +152,34 @@ Result<std::shared_ptr<const CompiledStatement>> ParsedStatement::GetPlan(
     const std::shared_ptr<const Catalog>& catalog, const EvaluationContext& literal_context) const {
   {
     const std::lock_guard lock(mutex_);
-    for (const auto& plan : plans_) {
+    for (const auto& [plan, size_bytes] : plans_) {
       if (plan->catalog == catalog) return plan;
     }
   }
+  const int64_t start_bytes = GetFiberHeapBytes();
   ASSIGN_OR_RETURN(auto plan,
                    CompileStatement(node_, tree_, catalog, declared_types_, &literal_context));
   if (plan->has_context_literals) return plan;
+  const size_t size_bytes = MeasureHeapGrowthBytes(start_bytes);
+  const size_t old_total_bytes = GetPlanSizeBytes();
+  {
+    const std::lock_guard lock(mutex_);
+    std::erase_if(plans_, [&](const SizedPlan& other) {
+      return !other.plan->catalog->HasSameObjects(*catalog);
+    });
+    if (plans_.size() == kMaximumPlanCount) plans_.erase(plans_.begin());
+    plans_.push_back({plan, size_bytes});
+  }
+  if (const size_t total_bytes = GetPlanSizeBytes(); is_cached_ && total_bytes > old_total_bytes)
+    thread_cache.AddCharge(total_bytes - old_total_bytes);
+  return plan;
+}
+
+size_t ParsedStatement::GetPlanSizeBytes() const {
   const std::lock_guard lock(mutex_);
-  std::erase_if(plans_,
-                [&](const auto& other) { return !other->catalog->HasSameObjects(*catalog); });
-  if (plans_.size() == kMaximumPlanCount) plans_.erase(plans_.begin());
-  return plans_.emplace_back(std::move(plan));
+  size_t total_bytes = inner_query_ ? inner_query_->GetPlanSizeBytes() : 0;
+  for (const auto& [plan, size_bytes] : plans_) total_bytes += size_bytes;
+  return total_bytes;
 }
 
 ParsedStatementPointer ParsedStatement::CopyWithGid(std::string gid) const {
@@ -213,6 +195,7 @@ ParsedStatementPointer ParsedStatement::GetInnerQuery(const ParseNode& query,
   const std::lock_guard lock(mutex_);
   if (!inner_query_ || !std::ranges::equal(inner_query_->GetDeclaredTypes(), declared_types))
     inner_query_ = std::make_shared<ParsedStatement>(tree_, query, declared_types);
+  if (is_cached_) inner_query_->MarkCached();
   return inner_query_;
 }
 
@@ -234,15 +217,17 @@ const ParseNode* FindInnerQuery(const ParseNode& statement) {
 Result<ParsedStatementPointer> ParseStatement(std::string_view text,
                                               std::span<const Type> declared_types) {
   if (text.size() > kMaximumCachedTextSizeBytes) return ParseWithoutCache(text, declared_types);
-  if (const auto* entry = thread_cache.Find(thread_cache.MakeKey('S', text, declared_types))) {
-    return *entry;
+  if (auto entry = thread_cache.Find(thread_cache.MakeKey('S', text, declared_types))) {
+    return *std::move(entry);
   }
   if (declared_types.empty()) {
     if (auto statement = ParseTwoPhaseStatement(text)) return statement;
   }
+  const int64_t start_bytes = GetFiberHeapBytes();
   ASSIGN_OR_RETURN(auto statement, ParseWithoutCache(text, declared_types));
   if (statement && IsLikelyToRepeat(*statement)) {
-    thread_cache.Insert(thread_cache.MakeKey('S', text, declared_types), statement);
+    thread_cache.Insert(thread_cache.MakeKey('S', text, declared_types), statement,
+                        MeasureHeapGrowthBytes(start_bytes));
   }
   return statement;
 }

@@ -49,18 +49,28 @@ class ParsedStatement {
   std::shared_ptr<const ParsedStatement> GetInnerQuery(const ParseNode& query,
                                                        std::span<const Type> declared_types) const;
 
+  // Includes the plans of the inner query.
+  size_t GetPlanSizeBytes() const;
+  // Charges later plans to the cache of the thread that compiles them.
+  void MarkCached() const { is_cached_ = true; }
+
  private:
+  struct SizedPlan {
+    std::shared_ptr<const CompiledStatement> plan;
+    size_t size_bytes = 0;
+  };
+
   const std::shared_ptr<const ParseTree> tree_;
   const ParseNode& node_;
   const bool is_query_;
   const std::vector<Type> declared_types_;
   const std::string_view text_;
+  mutable std::atomic<bool> is_cached_ = false;
   mutable std::atomic<bool> has_identity_ = false;
   mutable std::shared_ptr<const StatementIdentity> identity_;
   std::string gid_;
   mutable std::mutex mutex_;
-  mutable std::vector<std::shared_ptr<const CompiledStatement>>
-      plans_;  // For different search paths.
+  mutable std::vector<SizedPlan> plans_;  // For different search paths.
   mutable std::shared_ptr<const ParsedStatement> inner_query_;
 };
 

@@ -1,7 +1,7 @@
-# flags: open long race
+# flags: long
 """A primary with a budget of 512 MB refuses DDL with 53200 after small transactions, although none is open.
 
-Cause: unknown. Its memory grows to 600 MB during the workloads of check_constraints.py, and can fall again later.
+Cause: the statement caches counted the text of a statement, and not its plans.
 --control has a budget of 2048 MB.
 """
 import subprocess
