@@ -55,6 +55,8 @@ An entry describes the source as it was then, so its file names can be outdated.
 
 - [One path for a statement](decisions/statement-path.md)
 - [Statements without the parser](decisions/statement-cache.md)
+- [The memory of cached plans](decisions/statement-cache-memory.md)
+- [The access to a dropped object on a replica](decisions/dropped-object-access.md)
 - [Query planning and execution](decisions/query-execution.md)
 - [Plans by cost, without stored statistics](decisions/cost-based-plans.md)
 - [Reports as fast as PostgreSQL's](decisions/report-execution.md)
