@@ -92,6 +92,7 @@ An entry describes the source as it was then, so its file names can be outdated.
 - [Changes without a restart](decisions/reconfiguration.md)
 - [Finalizing an upgrade](decisions/upgrade-finalization.md)
 - [Statistics within 2% of the main job](decisions/diagnosis.md)
+- [Audit records that survive a crash](decisions/audit-spool.md)
 
 ### Build and tests
 

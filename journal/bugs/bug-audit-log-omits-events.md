@@ -20,9 +20,8 @@ Long DDL is compacted first, by the lexer that allocates nothing for each token.
 A record of up to 4 KiB bypasses an empty queue if stderr accepts it under `RWF_NOWAIT`, as a pipe or socket with free space does. It then precedes the
 reply, so a crash of the process cannot lose it. A blocking write to a regular file was rejected, because a stalled disk would delay statements.
 
-Still open: while nothing reads stderr, records beyond 8 MB are dropped, and a crash loses the queue (`access/crash_loses_queued_audit_records`). No
-complete fix keeps the promise that the audit log never delays a statement. With a blocked reader, any finite queue must drop a record or stop its
-statement. A record that survives a power loss must be synced before the reply. A queue on disk would narrow both losses; it was not built.
+A crash lost the queue (`access/crash_loses_queued_audit_records`), until it got [a copy on disk](../decisions/audit-spool.md).
+While nothing reads stderr, records beyond 8 MB are still dropped and counted.
 
 ## Failed attempts
 

@@ -25,8 +25,8 @@ bool ChangesRolesOrPrivileges(const ParseNode& statement) {
 
 }  // namespace
 
-void SessionAudit::RecordDefinition(const ParsedStatement& statement, const Status& outcome) {
-  if (statement.GetNode().node_case == PG_QUERY__NODE__NODE_LOCK_STMT) return;
+Status SessionAudit::RecordDefinition(const ParsedStatement& statement, const Status& outcome) {
+  if (statement.GetNode().node_case == PG_QUERY__NODE__NODE_LOCK_STMT) return MakeOkStatus();
   // The message of an error can quote a constant.
   WriteRecord(ChangesRolesOrPrivileges(statement.GetNode()) ? "role" : "ddl",
               {{"statement", statement.GetNormalizedText()},
@@ -35,6 +35,26 @@ void SessionAudit::RecordDefinition(const ParsedStatement& statement, const Stat
   if (outcome.IsOk()) ++audited_statement_count_;
   if (++context_.GetNode().definition_count % kDefinitionsPerUsagePruning == 0)
     PruneRelationUsage(context_.GetCatalog());
+  return outcome.IsOk() ? WaitForSpool() : MakeOkStatus();
+}
+
+void SessionAudit::WriteTransactionEnd(std::string_view outcome, std::string_view gid) {
+  WriteRecord("transaction_end", {{"outcome", std::string(outcome)}, {"gid", std::string(gid)}});
+  if (outcome == "rollback") return;
+  // The transaction has ended, so a cancellation applies to the next statement.
+  if (Status status = WaitForSpool(); status.GetCode() == StatusCode::kQueryCanceled)
+    context_.GetTransactionConnection().Interrupt(std::move(status));
+}
+
+Status SessionAudit::WaitForSpool() {
+  if (!HasUnspooledAuditRecords()) return MakeOkStatus();
+  TransactionConnection& connection = context_.GetTransactionConnection();
+  const auto is_spooled = std::make_shared<std::atomic<bool>>(false);
+  NotifyWhenAuditRecordsAreSpooled([is_spooled, shared = connection.GetShared()] {
+    *is_spooled = true;
+    shared->GetWaiter().Signal();
+  });
+  return StatementWaiter(connection).WaitUntil([&] { return is_spooled->load(); });
 }
 
 void SessionAudit::RecordSavepointRollback(uint64_t savepoint_statement_count) {

@@ -17,19 +17,24 @@ class SessionAudit {
   explicit SessionAudit(SessionContext& context) : context_(context) {}
 
   // Audits a statement that defines objects, roles or privileges, and later its transaction's end.
-  void RecordDefinition(const ParsedStatement& statement, const Status& outcome);
+  // Fails only if the wait for the audit spool is interrupted; the statement must then fail too.
+  Status RecordDefinition(const ParsedStatement& statement, const Status& outcome);
   // Counts the session's successful audited statements that no rollback to a savepoint has undone.
   uint64_t GetStatementCount() const { return audited_statement_count_; }
   void RecordSavepointRollback(uint64_t savepoint_statement_count);
+  // Suspends unless `outcome` is "rollback".
   void RecordTransactionEnd(std::string_view outcome, std::string_view gid = {}) {
     if (std::exchange(has_audited_statement_, false)) [[unlikely]]
-      WriteRecord("transaction_end",
-                  {{"outcome", std::string(outcome)}, {"gid", std::string(gid)}});
+      WriteTransactionEnd(outcome, gid);
   }
   // Adds the identity of the session to `fields`.
   void WriteRecord(std::string_view event, AuditFields fields);
 
  private:
+  void WriteTransactionEnd(std::string_view outcome, std::string_view gid);
+  // Returns once a crash of the process cannot lose the earlier records. Does not wait for stderr.
+  Status WaitForSpool();
+
   SessionContext& context_;
   bool has_audited_statement_ = false;
   uint64_t audited_statement_count_ = 0;

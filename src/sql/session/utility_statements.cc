@@ -51,9 +51,10 @@ Result<std::string> StatementRunner::ExecuteUtility(Portal& portal) {
       node.node_case == PG_QUERY__NODE__NODE_DISCARD_STMT) {
     RETURN_IF_ERROR(ScopedStatement(context_).BeginAnalysis());
   }
-  const auto run_definition = [&](absl::FunctionRef<Result<std::string>()> run_command) {
+  const auto run_definition =
+      [&](absl::FunctionRef<Result<std::string>()> run_command) -> Result<std::string> {
     Result<std::string> result = RunWithEventTriggers(context_, portals_, node, run_command);
-    context_.GetAudit().RecordDefinition(*parsed, result.GetStatus());
+    RETURN_IF_ERROR(context_.GetAudit().RecordDefinition(*parsed, result.GetStatus()));
     return result;
   };
   switch (node.node_case) {

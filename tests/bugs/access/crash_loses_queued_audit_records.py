@@ -1,4 +1,3 @@
-# flags: open
 """A committed CREATE ROLE has no audit record if the node crashes while nothing reads its stderr.
 
 Cause: the queue of src/base/audit_log.cc is in memory, and no statement waits for it.
@@ -35,6 +34,8 @@ with tempfile.TemporaryDirectory(dir=WORK_DIRECTORY) as directory:
             session = connect_to_node(node_directory)
             execute_checked(session, "DROP ROLE IF EXISTS teller;" * 1000)  # The records fill the pipe.
             execute_checked(session, "CREATE ROLE teller SUPERUSER")
+            execute_checked(session, "CREATE TABLE accounts AS SELECT 0 AS balance")  # The full pipe blocks no statement.
+            execute_checked(connect_to_node(node_directory), "UPDATE accounts SET balance = balance + 1")
             while IS_CONTROL and "SUPERUSER" not in output:
                 output = server.stderr.readline()
         finally:

@@ -1,0 +1,29 @@
+# Audit records that survive a crash
+
+## Problem
+
+A record that stderr does not accept at once goes to a queue in memory. A crash lost that queue, so a committed `CREATE ROLE ... SUPERUSER` could have no record.
+A blocked reader of stderr must not stop transfers.
+
+## Options
+
+| Option | Result |
+|---|---|
+| DDL waits until stderr has its record | The first plan; not built. `ALTER TABLE` would wait with its table lock, and so stop every transfer |
+| The same with a timeout, after which the DDL fails | Not built. A blocked reader would then refuse an urgent `REVOKE`, tomorrow's partition and each temporary table |
+| Replicate the records in the log | Not built. A failed statement has no log entry, and the node needs a position up to which stderr has them |
+| Copy queued records to a file, and write them again at the next start | Chosen |
+
+## Design
+
+A thread of its own writes the file, so a hung data volume blocks neither an event loop nor stderr. A successful audited statement waits for that thread,
+and so does the reply to its commit. The wait ends at a cancellation or step-down. Other statements never wait.
+
+The file is truncated when stderr has every record, and rewritten when 1 MiB of it is obsolete. A restart can therefore repeat records.
+
+An error of the file is logged, and the statement proceeds: `DROP TABLE` must work on a full volume. The file is not synced, because the records that stderr has accepted are not either.
+Beyond 8 MB of unread records, the queue still drops and counts them. Any finite queue must drop a record or stop its statement.
+
+## Cost
+
+None while stderr accepts each record at once. Otherwise an audited statement waits for one buffered write. Speed was not measured.
