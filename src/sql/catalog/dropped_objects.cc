@@ -35,7 +35,7 @@ Status DeleteExpiredRecords(StatementScope& statement, WallTime now, size_t maxi
     ASSIGN_OR_RETURN(const bool has_record, AdvanceEngineCursor(*cursor));
     if (!has_record) break;
     ASSIGN_OR_RETURN(const LockedRowState state,
-                     statement.LockRow(cursor->GetKey(), request, unused_value));
+                     statement.GetRowLocker().LockRow(cursor->GetKey(), request, unused_value));
     if (state != LockedRowState::kPresent) continue;
     RETURN_IF_ERROR(statement.Delete(cursor->GetKey()));
     ++deleted_count;

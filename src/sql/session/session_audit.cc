@@ -2,6 +2,7 @@
 
 #include "sql/catalog/relation_usage.h"
 #include "sql/session/session_context.h"
+#include "transaction/connection_registry.h"
 
 namespace tallydb::sql {
 namespace {
