@@ -97,6 +97,7 @@ An entry describes the source as it was then, so its file names can be outdated.
 ### Build and tests
 
 - [Build time](decisions/build-time.md)
+- [Layers of the SQL component](decisions/sql-layers.md)
 - [Deterministic simulator](decisions/simulator.md)
 - [Simulating the transaction layer](decisions/transaction-simulator.md)
 - [Black-box fault testing](decisions/fault-testing.md)
