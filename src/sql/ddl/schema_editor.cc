@@ -344,7 +344,8 @@ std::string SchemaEditor::ConvertToGroupFormat(std::string text) const {
 
 Status SchemaEditor::SkipErrorIf(bool should_skip, Status error) {
   if (!should_skip) return error;
-  const bool is_duplicate = error.GetMessage().ends_with("already exists");
+  const bool is_duplicate = error.GetCode() == StatusCode::kDuplicateObject ||
+                            error.GetCode() == StatusCode::kDuplicateSchema;
   SendNotice(fmt::format("{}, skipping", error.GetMessage()),
              is_duplicate ? error.GetCode() : StatusCode::kSuccessfulCompletion);
   return MakeOkStatus();
