@@ -45,7 +45,7 @@ std::vector<std::string> ListFilesWithExtension(const std::string& directory,
   return paths;
 }
 
-// These two add to `sources` each mount point, with the path of the file that declares it.
+// Each Add function adds to `sources` each mount point, with the path of the file that declares it.
 
 void AddUnitMountPoints(const std::string& directory, std::map<std::string, std::string>& sources) {
   for (const std::string& path : ListFilesWithExtension(directory, ".mount")) {

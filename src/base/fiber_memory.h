@@ -14,7 +14,7 @@ struct ThreadMemoryCounters {
   const volatile uint64_t* allocated_bytes = &kAbsentCounter;
   const volatile uint64_t* freed_bytes = &kAbsentCounter;
   uint64_t next_check_allocated_bytes = 1;
-  // These two belong to the running fiber.
+  // heap_offset_bytes and deep_stack_bytes belong to the running fiber.
   uint64_t heap_offset_bytes = 0;
   int64_t deep_stack_bytes = 0;  // The stack that recursion has used beyond the usual depth.
 };

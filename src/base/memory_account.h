@@ -58,7 +58,7 @@ class MemoryAccount {
     return is_measuring_ && (charged_bytes_ > 0 || GetSizeBytes() >= kStepBytes) && !is_exempt_;
   }
 
-  // These two can wait for the eviction of caches, and fail with kOutOfMemory.
+  // AdmitGrowth and AdmitObject can wait for the eviction of caches, and fail with kOutOfMemory.
 
   // Admits what the account holds now. Requires NeedsAdmission.
   Status AdmitGrowth(SleepFunction sleep);

@@ -54,12 +54,12 @@ struct SocketAddress {
 
 bool HasNumericHost(std::string_view host_and_port);
 
-// These three block on DNS unless the host is numeric.
+// Each Resolve function blocks on DNS unless the host is numeric.
 Result<std::vector<SocketAddress>> ResolveAddresses(std::string_view host_and_port);
 // Returns the first address.
 Result<SocketAddress> ResolveAddress(std::string_view host_and_port);
-// Likewise, but returns 0.0.0.0 for a name that resolves to 127.0.1.1. Debian maps the machine's
-// own name to that address, where no other machine could connect.
+// As ResolveAddress, but returns 0.0.0.0 for a name that resolves to 127.0.1.1. Debian maps the
+// machine's own name to that address, where no other machine could connect.
 Result<SocketAddress> ResolveListenAddress(std::string_view host_and_port);
 
 // Binds with SO_REUSEADDR and listens with the largest backlog that the kernel allows.

@@ -82,7 +82,7 @@ Result<bool> VisitEarlierRecords(backup::EntryFiles files, LogIndex end_index,
   return is_complete;
 }
 
-// These two return the index up to which `formatter` knows the schema changes.
+// Each Load function returns the index up to which `formatter` knows the schema changes.
 
 Result<LogIndex> LoadGroupCatalog(const AdminTarget& target, LogIndex first_index,
                                   LogFormatter& formatter) {

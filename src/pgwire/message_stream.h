@@ -50,7 +50,7 @@ class MessageStream {
   MessageStream(ClientStream socket, MemoryBudget& input_budget);
   ~MessageStream();
 
-  // These two can be called while the fiber is suspended.
+  // HandleIoEvents and Interrupt can be called while the fiber is suspended.
   void HandleIoEvents(uint32_t epoll_events);
   // Makes the current and every later wait for the socket fail with `reason`.
   void Interrupt(Status reason);

@@ -92,7 +92,7 @@ class TransactionConnection {
 
   TransactionNodeContext& GetNode() const { return node_; }
   const std::shared_ptr<SharedConnection>& GetShared() const { return shared_; }
-  // These two require IsOnPrimary.
+  // GetPrimary and GetLocks require IsOnPrimary.
   PrimaryState& GetPrimary() const { return *primary_; }
   ConnectionLocks& GetLocks() const { return *locks_; }
   // Returns the open transaction if it has `number`, or nullptr.

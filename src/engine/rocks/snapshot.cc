@@ -397,7 +397,7 @@ class Cursor final : public EngineCursor, private Reader {
   ByteReader readahead_reader_{std::string_view()};
   std::string_view key_;
   std::string_view value_;
-  size_t returned_bytes_ = 0;  // These two include the batch.
+  size_t returned_bytes_ = 0;  // This size and returned_row_count_ include the batch.
   size_t returned_row_count_ = 0;
   Status read_error_;  // The position is unknown after it.
   bool needs_new_iterator_ = false;

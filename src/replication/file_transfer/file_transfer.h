@@ -80,7 +80,7 @@ struct FileDownloadOptions {
 struct FileDownloadProgress {
   uint64_t copied_size_bytes = 0;
   uint64_t total_size_bytes = 0;
-  // These two leave out the files of an earlier download.
+  // new_table_file_count and bytes_per_second omit the files of an earlier download.
   uint64_t new_table_file_count = 0;
   double bytes_per_second = 0;
 };

@@ -12,7 +12,7 @@ namespace tallydb {
 class DelayMeter {
  public:
   bool IsRunning() const { return start_time_.has_value(); }
-  // These two do nothing if an operation is, or is not, running.
+  // StartOperation does nothing if IsRunning, and FinishOperation does nothing unless IsRunning.
   void StartOperation(MonotonicTime time) { start_time_ = start_time_.value_or(time); }
   void FinishOperation(MonotonicTime now) {
     if (!start_time_) return;

@@ -61,7 +61,8 @@ class RaftLog {
   const Membership& GetCommittedMembership() const { return memberships_.front().membership; }
   LogIndex GetMembershipIndex() const { return memberships_.back().index; }
   const Quorum& GetQuorum() const { return quorum_; }
-  // These three cover the committed membership and the later ones, and prefer the newest.
+  // FindMember, ListMembers and CanBeVoter cover the committed membership and the later ones, and
+  // prefer the newest.
   const Member* FindMember(NodeId id) const;
   std::vector<Member> ListMembers() const;
   bool CanBeVoter(NodeId id) const;

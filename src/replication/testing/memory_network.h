@@ -17,7 +17,8 @@ struct NetworkConditions {
   Duration minimum_delay = std::chrono::microseconds(50);
   Duration maximum_delay = std::chrono::microseconds(300);
   double loss_percent = 0;
-  // These two add up to `maximum_reorder_delay`; other packets of one channel keep their order.
+  // A duplicated or reordered packet is delayed by up to `maximum_reorder_delay`; other packets of
+  // one channel keep their order.
   double duplicate_percent = 0;
   double reorder_percent = 0;
   Duration maximum_reorder_delay = std::chrono::milliseconds(20);

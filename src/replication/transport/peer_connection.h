@@ -41,7 +41,7 @@ class PeerConnection final : public IoHandler, public std::enable_shared_from_th
   // Null if the peer has the full credentials of the group.
   const CertificateSummary* FindReader() const { return reader_ ? &*reader_ : nullptr; }
 
-  // These two do nothing after Close. Connect tries each address until one authenticates.
+  // Connect and Start do nothing after Close. Connect tries each address until one authenticates.
   void Connect(const std::vector<SocketAddress>& addresses, const TlsContext& tls_context);
   // Takes an accepted or connecting socket.
   void Start(UniqueDescriptor descriptor, const TlsContext& tls_context);
@@ -61,7 +61,7 @@ class PeerConnection final : public IoHandler, public std::enable_shared_from_th
   Status ContinueHandshake();
   Status ReadFrames();
   Status WriteQueuedBytes();
-  // These three require mutex_.
+  // ChargeQueuedBuffer, WriteFirstBuffer and ScheduleIo require mutex_.
   Status ChargeQueuedBuffer(size_t size_bytes);
   Result<bool> WriteFirstBuffer();
   void ScheduleIo();

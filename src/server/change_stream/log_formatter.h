@@ -81,14 +81,14 @@ class LogFormatter {
     uint32_t chunk_count = 0;  // The number of the next chunk to render.
     bool has_first_chunk = false;
     bool is_prepared = false;
-    // These two describe the chunks without schema_mutations: their transaction has no DDL, or
-    // release 0.1.0 logged them.
+    // has_unknown_rows and keyspaces describe the chunks without schema_mutations: their
+    // transaction has no DDL, or release 0.1.0 logged them.
     bool has_unknown_rows = false;
     std::set<KeyspaceId> keyspaces;
   };
 
   bool RestoreDefinitionState(std::string_view state);
-  // These two check the last rendered record.
+  // CheckChunkDefinitions and CheckCommittedDefinitions check the last rendered record.
   Status CheckChunkDefinitions(LogIndex index, LargeWriteId id);
   Status CheckCommittedDefinitions(LogIndex index, const std::optional<LargeWrite>& write) const;
   Status AbortInterruptedWrites(const LogEntry& entry, std::string& output);
@@ -98,8 +98,8 @@ class LogFormatter {
   RecordFormatter records_{format_};
   std::map<LargeWriteId, LargeWrite> large_writes_;  // The open ones.
   std::set<std::string> rendered_gids_;              // By WriteOpenTransactions, and undecided.
-  std::optional<LogIndex> snapshot_index_;           // These two are from EnableChunkCheck.
-  std::set<LargeWriteId> open_snapshot_writes_;
+  std::optional<LogIndex> snapshot_index_;           // Set by EnableChunkCheck.
+  std::set<LargeWriteId> open_snapshot_writes_;      // Set by EnableChunkCheck.
   bool has_unknown_keys_ = false;
   bool has_restored_empty_state_ = false;
   std::map<LogIndex, std::string> unknown_key_changes_;  // The table names.

@@ -35,9 +35,9 @@ std::shared_ptr<const Catalog> ApplyLatestAccess(std::shared_ptr<const Catalog> 
 Status CheckPoliciesAreUnchanged(const Table& table, ObjectId role_id, const LatestAccess& latest);
 
 // The result of ApplyLatestAccess can permit a read that no committed catalog permits: a view can
-// be masked and then granted. These two fail with 40001 if the access of one of `role_ids` to the
-// object differs in `latest`, and any definition differs too. They also fail if the object's last
-// definition is unknown, unless role_ids[0], the current role, is a superuser.
+// be masked and then granted. Each Check function fails with 40001 if the access of one of
+// `role_ids` to the object differs in `latest`, and any definition differs too. They also fail if
+// the object's last definition is unknown, unless role_ids[0], the current role, is a superuser.
 Status CheckTableAccessIsUnchanged(const Catalog& snapshot, const LatestAccess& latest,
                                    ObjectId table_id, std::span<const ObjectId> role_ids);
 Status CheckRoutineAccessIsUnchanged(const Catalog& snapshot, const LatestAccess& latest,

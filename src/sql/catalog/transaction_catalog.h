@@ -124,7 +124,7 @@ class TransactionCatalog {
     return committed_table == nullptr || committed_table->keyspace != table.keyspace;
   }
 
-  // These three serve IdentifierAllocator.
+  // GetIdentifierPool, TryAddAllocatedId and AddReusableKeyspace serve IdentifierAllocator.
   IdentifierPool& GetIdentifierPool() { return cache_.GetIdentifierPool(); }
   // Returns false if the transaction has already allocated `id`.
   bool TryAddAllocatedId(ObjectId id) { return allocated_ids_.insert(id).second; }

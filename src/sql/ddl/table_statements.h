@@ -6,7 +6,7 @@ namespace tallydb::sql {
 
 Status CreateTable(SchemaEditor& editor, const PgQuery__CreateStmt& statement);
 Status AlterTable(SchemaEditor& editor, const PgQuery__AlterTableStmt& statement);
-// These two set the QueryTarget of the editor.
+// CreateTableForQuery and EmptyMaterializedView set the QueryTarget of the editor.
 Status CreateTableForQuery(SchemaEditor& editor, const PgQuery__CreateTableAsStmt& statement);
 Status EmptyMaterializedView(SchemaEditor& editor, const PgQuery__RefreshMatViewStmt& statement);
 

@@ -78,7 +78,7 @@ class StoredExpression::Binder {
       case PG_QUERY__NODE__NODE_SUB_LINK:
         return BindOperator(node.sub_link->location, node.sub_link->oper_name,
                             node.sub_link->n_oper_name);
-      // These two take their names from nodes that can become OIDs.
+      // The next two cases take their names from nodes that can become OIDs.
       case PG_QUERY__NODE__NODE_RES_TARGET:
         if (*node.res_target->name == '\0' && HasBoundName(*node.res_target->val)) {
           node.res_target->name = CopyString(arena_, DeriveColumnName(*node.res_target->val));

@@ -53,7 +53,7 @@ ExpressionList ExtractConditions(ExpressionList& conditions,
 struct JoinStep {
   Source* source = nullptr;
   ExpressionList conditions;
-  // These two divide `conditions` by whether they read the earlier inputs.
+  // Of `conditions`, probe_conditions read the earlier inputs, and local_conditions do not.
   ExpressionList local_conditions;
   ExpressionList probe_conditions;
   ExpressionList deferred_conditions;  // Removed from both, to be tested after the hash lookup.

@@ -45,7 +45,7 @@ struct AccessPath {
   // The index columns and, in a secondary index, the primary key columns that follow them.
   std::vector<IndexColumn> key_columns;
   std::vector<KeyEquality> equalities;  // On the leading key columns.
-  KeyBound lower_bound;                 // These three apply to the next key column.
+  KeyBound lower_bound;                 // The bounds and like_pattern: on the next key column.
   KeyBound upper_bound;
   Expression* like_pattern = nullptr;
   std::vector<TokenCondition> token_conditions;  // The only conditions of an inverted index.
@@ -100,7 +100,7 @@ struct TableScanPlan {
   const Source* source = nullptr;
   AccessPath access;
   int decoded_column_count = 0;      // The leading columns that are read.
-  bool reads_index_columns = false;  // These two divide the columns that are read.
+  bool reads_index_columns = false;  // The scan reads a column of its index.
   bool reads_other_columns = false;
 
   PartitionSelection partitions;
@@ -369,7 +369,7 @@ struct StatementPlan : std::enable_shared_from_this<StatementPlan> {
   const PlanNode& GetPlan(const Query& query) const { return *query_plans[query.index]; }
 };
 
-// These two give the expressions that `node` itself evaluates, none of which is null.
+// Lists or visits the expressions that `node` itself evaluates, none of which is null.
 ExpressionReferences ListNodeExpressions(PlanNode& node);
 void VisitNodeExpressions(const PlanNode& node, absl::FunctionRef<void(Expression&)> visit);
 

@@ -60,7 +60,7 @@ class PlanBuilder {
   // Compiles the index predicates of the tables in `source` and its subqueries, and inlines its
   // WITH queries.
   Status PrepareSource(Source& source);
-  // These two are for a source that is not a join.
+  // PlanLeaf and EstimateLeaf are for a source that is not a join.
   Result<PlannedSource> PlanLeaf(Source& source, const ExpressionList& conditions,
                                  RequestedOrder order);
   Estimate EstimateLeaf(Source& source, const ExpressionList& conditions, RequestedOrder order);

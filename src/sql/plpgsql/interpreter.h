@@ -87,7 +87,7 @@ class Interpreter {
   // Calls `visit` for each statement of `source`, with the frame that has its variables.
   Status VisitQueries(const QuerySource& source,
                       absl::FunctionRef<Status(Frame&, const EmbeddedQuery&, bool is_last)> visit);
-  // These two fail if `source` has several statements.
+  // VisitSingleQuery and RunSource fail if `source` has several statements.
   Status VisitSingleQuery(const QuerySource& source,
                           absl::FunctionRef<Status(Frame&, const EmbeddedQuery&)> visit);
   Status RunSource(const QuerySource& source, RowConsumer consume,

@@ -65,7 +65,7 @@ struct Block {
   std::vector<Declaration> declarations;
   StatementList body;
   std::vector<ExceptionHandler> handlers;
-  VariableIndex sqlstate_variable = 0;  // These two exist only with handlers.
+  VariableIndex sqlstate_variable = 0;  // It and message_variable exist only with handlers.
   VariableIndex message_variable = 0;
 };
 

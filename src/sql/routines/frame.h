@@ -120,7 +120,7 @@ class Frame {
   Status RunQuery(const EmbeddedQuery& query, RowConsumer consume,
                   bool can_change_variables = false);
   Status RunDo(const EmbeddedQuery& query, bool can_end_transaction);
-  // These two take a CALL. `result` receives the record of the output parameters.
+  // `query` must be a CALL. `result` receives the record of the output parameters.
   Result<const RoutineCall*> DescribeCall(const EmbeddedQuery& query);
   Result<const RoutineCall*> CallProcedure(const EmbeddedQuery& query, bool can_end_transaction,
                                            Value& result);

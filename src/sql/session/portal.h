@@ -99,7 +99,7 @@ class PortalTable {
   Result<std::shared_ptr<Portal>> Open(std::string_view name,
                                        std::shared_ptr<PreparedStatement> statement);
   Result<std::shared_ptr<Portal>> Find(std::string_view name) const;
-  // These two leave a running portal open.
+  // Close and CloseAll leave a running portal open.
   void Close(std::string_view name);
   void CloseAll();
   // As Close, but fails if the portal does not exist or is running.

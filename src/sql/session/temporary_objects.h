@@ -18,7 +18,7 @@ Status CheckNoTemporaryObjectIsUsed(SessionContext& context);
 // DISCARD TEMP, in the current transaction.
 Status DiscardTemporaryObjects(SessionContext& context, const PortalTable& portals);
 
-// These two run their own transactions, and log a failure: a later login repeats the work.
+// Each function runs its own transactions, and logs a failure: a later login repeats the work.
 // Drops the session's objects, after a rollback of its open transaction.
 void DropOwnTemporaryObjects(SessionContext& context);
 // Drops the objects that no session of this node uses, which a failover or restart leaves.

@@ -208,7 +208,7 @@ Status DecideOpenTransaction(TransactionConnection& connection, StatementWaiter&
   while (const std::optional<Mutation> mutation = ReadMutation(reader)) {
     const bool is_drop = mutation->type == MutationType::kDropKeyspace;
     has_schema_changes |= is_drop || GetKeyspace(mutation->key) == kCatalogKeyspace;
-    // These two kinds have no row lock, and follow the sorted writes.
+    // Keyspace drops and commit outcomes have no row lock, and follow the sorted writes.
     if (!is_drop && GetKeyspace(mutation->key) != kCommitOutcomeKeyspace)
       mutations.push_back(*mutation);
   }

@@ -29,7 +29,7 @@ class MemoryTable {
   void InsertWrite(const Write& write) { tree_->insert(tree_->end(), CopyWrite(write)); }
   void AppendWrite(const Write& write);
 
-  // These two can yield the fiber.
+  // FindWrite and AddSources can yield the fiber.
   // Returns the newest write of `key` below `write_limit` that `is_discarded` does not reject.
   const Write* FindWrite(std::string_view key, uint64_t write_limit,
                          absl::FunctionRef<bool(uint64_t number)> is_discarded);

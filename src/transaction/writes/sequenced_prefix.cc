@@ -31,7 +31,7 @@ class RecordSegment {
     LogIndex index{};
     std::string mutation_list;
     uint64_t removal_count = 0;  // Of the primary, including this record's.
-    size_t write_count = 0;      // Likewise, of the segment.
+    size_t write_count = 0;      // Of the segment, including this record's.
   };
   // Selects those of the first `record_count` records that follow `published_index`.
   struct Visibility {
@@ -49,7 +49,7 @@ class RecordSegment {
   size_t GetRecordCount() const { return record_count_.load(); }
   const Record& GetRecord(size_t number) const { return records_[number]; }
 
-  // These two require the sequencing mutex of PendingRecords.
+  // CanAddRecord and AddRecord require the sequencing mutex of PendingRecords.
   bool CanAddRecord(size_t write_count) const {
     return GetRecordCount() < records_.size() && size_bytes_ < kMaximumSizeBytes &&
            write_count_ + write_count <= writes_.size();

@@ -94,7 +94,8 @@ class Memoize final : public BasicOperator<MemoizePlan> {
 
   RecordStore rows_{execution_.GetEnvironment(), /*is_on_disk=*/false, kBlockSizeBytes};
   RecordStore::Reader reader_{rows_};
-  // These two map the values of node_.key_slots to the key of their run in rows_.
+  // recent_run_ids_ and spilled_run_ids_ map the values of node_.key_slots to the key of their run
+  // in rows_.
   std::unique_ptr<RecordIndex> recent_run_ids_ =
       std::make_unique<RecordIndex>(execution_.GetEnvironment());
   std::unique_ptr<RecordIndex> spilled_run_ids_ =

@@ -47,7 +47,7 @@ class DeferredEvents {
 
   Status AddEvent(const Handler& handler, std::string_view payload);
   uint64_t GetEventCount() const { return event_count_; }
-  // These two include the events that a running RunEvents has selected but not started.
+  // The pending events include those that a running RunEvents has selected but not started.
   bool HasPendingEvents() const;
   // Also includes the handlers of the running events.
   std::vector<Handler> ListPendingHandlers() const;

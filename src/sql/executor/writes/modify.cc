@@ -72,7 +72,7 @@ class Modify : public BasicOperator<ModifyPlan> {
     return RunRowChecks(modification_, subject, row_, evaluator_);
   }
 
-  // These two require CheckNewRow.
+  // ChangesPartition and ChangesKey require CheckNewRow.
   bool ChangesPartition(const WriteTarget& old_target) const {
     return new_target_ == nullptr || new_target_->rules.table->id != old_target.rules.table->id;
   }

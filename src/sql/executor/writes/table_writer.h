@@ -21,8 +21,8 @@ class TableWriter {
               std::span<const Assignment> assignments = {});
 
   Status Insert(RowView row);
-  // These two refer to the columns of ListKeyColumns. A trigger can change one that the statement
-  // does not assign.
+  // AssignsKey and ChangesKey refer to the columns of ListKeyColumns. A trigger can change one that
+  // the statement does not assign.
   bool AssignsKey() const { return assigns_key_; }
   bool ChangesKey(RowView old_row, RowView new_row) const {
     return !assigned_key_columns_.empty() &&
@@ -86,8 +86,9 @@ class TableWriter {
   // Waits for the writer of the row that has the key of new_entry_, and returns whether a row has
   // that key afterwards.
   Result<bool> IsDuplicateFinal(const Index& index);
-  // These two concern an invalid unique index whose entry with the key of new_entry_ is
-  // `stored_value`. The first requires that locked_value_ is the row to which that refers.
+  // IsEntryStale and DeleteEntryIfStale concern an invalid unique index whose entry with the key of
+  // new_entry_ is `stored_value`. The first requires that locked_value_ is the row to which that
+  // refers.
   Result<bool> IsEntryStale(const Index& index, std::string_view stored_value,
                             std::string_view row_key);
   Status DeleteEntryIfStale(const Index& index, std::string_view stored_value,
