@@ -96,6 +96,9 @@ struct SearchPath {
   bool refuses_policies = false;  // row_security is off.
 
   NameTrust name_trust;
+  // The existing schemas of the setting for any role, with kNoObjectId for "$user".
+  std::vector<ObjectId> listed_schema_ids = {kPublicSchemaOid};
+  ObjectId user_schema_id = kNoObjectId;  // The one that "$user" names, if it exists.
 
   auto operator<=>(const SearchPath&) const = default;
 };

@@ -34,7 +34,7 @@ std::optional<std::vector<std::string>> SplitIdentifiers(std::string_view text, 
 
 SearchPath ResolveSearchPath(const Catalog& catalog, std::string_view setting, ObjectId role_id,
                              ObjectId temporary_schema_id) {
-  SearchPath path{.schema_ids = {}};
+  SearchPath path{.listed_schema_ids = {}};
   if (catalog.FindSchema(temporary_schema_id) != nullptr)
     path.temporary_schema_id = temporary_schema_id;
   if (catalog.HasRowSecurity()) path.policy_role_id = role_id;
@@ -44,22 +44,35 @@ SearchPath ResolveSearchPath(const Catalog& catalog, std::string_view setting, O
     }
   }
   const Role* role = catalog.FindRole(role_id);
+  if (const Schema* schema = role != nullptr ? catalog.FindSchema(role->name) : nullptr;
+      schema != nullptr && !schema->IsTemporary())
+    path.user_schema_id = schema->id;
   for (const std::string& name :
        SplitIdentifiers(setting, ',').value_or(std::vector<std::string>())) {
-    const Schema* schema =
-        catalog.FindSchema(name == "$user" && role != nullptr ? role->name : name);
-    if (name == kTemporarySchemaAlias) {
+    const Schema* schema = catalog.FindSchema(name);
+    if (name == "$user") {
+      path.listed_schema_ids.push_back(kNoObjectId);
+    } else if (name == kTemporarySchemaAlias) {
+      SelectUsableSchemas(path);
       path.creates_temporary_objects |= path.schema_ids.empty();
-      schema = catalog.FindSchema(temporary_schema_id);
-    } else if (schema != nullptr && schema->IsTemporary()) {
-      continue;
-    }
-    if (schema != nullptr && !std::ranges::binary_search(path.denied_schema_ids, schema->id) &&
-        std::ranges::count(path.schema_ids, schema->id) == 0) {
-      path.schema_ids.push_back(schema->id);
+      if (path.temporary_schema_id != kNoObjectId)
+        path.listed_schema_ids.push_back(path.temporary_schema_id);
+    } else if (schema != nullptr && !schema->IsTemporary()) {
+      path.listed_schema_ids.push_back(schema->id);
     }
   }
+  SelectUsableSchemas(path);
   return path;
+}
+
+void SelectUsableSchemas(SearchPath& path) {
+  path.schema_ids.clear();
+  for (ObjectId id : path.listed_schema_ids) {
+    if (id == kNoObjectId) id = path.user_schema_id;
+    if (id != kNoObjectId && !std::ranges::binary_search(path.denied_schema_ids, id) &&
+        std::ranges::count(path.schema_ids, id) == 0)
+      path.schema_ids.push_back(id);
+  }
 }
 
 }  // namespace tallydb::sql

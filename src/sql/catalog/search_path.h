@@ -17,4 +17,7 @@ std::optional<std::vector<std::string>> SplitIdentifiers(std::string_view text, 
 SearchPath ResolveSearchPath(const Catalog& catalog, std::string_view setting, ObjectId role_id,
                              ObjectId temporary_schema_id = kNoObjectId);
 
+// Computes schema_ids from listed_schema_ids, user_schema_id and denied_schema_ids.
+void SelectUsableSchemas(SearchPath& path);
+
 }  // namespace tallydb::sql

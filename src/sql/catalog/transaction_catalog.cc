@@ -203,6 +203,7 @@ void TransactionCatalog::ChangeObject(ObjectId id, std::shared_ptr<const Catalog
   for (auto& replaced : catalog.TakeReplacedObjects())
     stale_objects_[id].insert(std::move(replaced));
   changes_.objects[id] = std::move(object);
+  changes_.can_outdate_bindings = true;
   if (const Table* committed_table = committed_.catalog->FindTable(id)) {
     std::set<ObjectId>& index_ids = changes_.known_index_ids[id];
     for (const Index& index : committed_table->indexes) index_ids.insert(index.id);

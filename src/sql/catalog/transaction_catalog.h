@@ -27,6 +27,7 @@ class TransactionCatalog {
     std::vector<KeyspaceId> dropped_keyspaces;
     std::vector<ObjectId> dropped_counter_ids;
     DroppedObjects dropped_objects;
+    bool can_outdate_bindings = false;  // An object has changed since MarkBindingsCurrent.
 
     bool operator==(const Changes&) const = default;
   };
@@ -140,6 +141,7 @@ class TransactionCatalog {
   }
 
   const Changes& GetChanges() const { return changes_; }
+  void MarkBindingsCurrent() { changes_.can_outdate_bindings = false; }
   void RestoreChanges(const Changes& changes);
   // Fails with kOutOfMemory if the changes enlarge the permanent objects beyond `limit_bytes`, or
   // the temporary ones beyond half of it. `is_superuser` skips the first check, for restores.

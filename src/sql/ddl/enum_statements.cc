@@ -4,7 +4,6 @@
 
 #include "sql/catalog/bound_text.h"
 #include "sql/ddl/object_lookup.h"
-#include "sql/ddl/stale_indexes.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/types/strings.h"
 #include "sql/types/text_format.h"
@@ -89,15 +88,8 @@ Status RenameLabel(SchemaEditor& editor, UserType type, std::string_view old_nam
     }
     table_ids.insert(dependency.dependent.id);
   }
-  // Only the old definition of the type reproduces the stored entries.
-  for (const ObjectId id : table_ids) {
+  for (const ObjectId id : table_ids)
     RETURN_IF_ERROR(editor.LockObject(id, TableLockMode::kAccessExclusive));
-    const Table* table = editor.GetCatalog().FindTable(id);
-    if (table == nullptr || std::ranges::count(table->columns, type.type, &Column::type) == 0)
-      continue;
-    for (const Index& table_index : table->indexes)
-      RETURN_IF_ERROR(CheckPathReproducesEntries(editor, *table, table_index));
-  }
   editor.Put(type);
   for (const ObjectId id : table_ids) {
     if (const Table* table = editor.GetCatalog().FindTable(id))

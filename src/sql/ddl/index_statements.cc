@@ -4,6 +4,7 @@
 #include "sql/analyzer/write_rules.h"
 #include "sql/ddl/concurrent_index.h"
 #include "sql/ddl/drop_statement.h"
+#include "sql/ddl/index_binder.h"
 #include "sql/ddl/index_methods.h"
 #include "sql/ddl/object_lookup.h"
 #include "sql/ddl/storage_parameters.h"
@@ -86,6 +87,7 @@ void SwapIndexEntries(Table& table, ObjectId index_id, ObjectId copy_id) {
   Index& replaced = table.GetMutableIndex(copy_id);
   std::swap(index.keyspace, replaced.keyspace);
   std::swap(index.has_version2_entries, replaced.has_version2_entries);
+  std::swap(index.binding, replaced.binding);
   std::swap(index.is_unmaintained, replaced.is_unmaintained);
   index.is_newer_than_snapshot = replaced.is_newer_than_snapshot;
   index.is_valid = true;
@@ -94,8 +96,8 @@ void SwapIndexEntries(Table& table, ObjectId index_id, ObjectId copy_id) {
 
 }  // namespace
 
-Status RebuildIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id,
-                    bool is_concurrent) {
+Status RebuildIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id, bool is_concurrent,
+                    std::optional<std::string_view> search_path) {
   ASSIGN_OR_RETURN(const Relation relation,
                    LockIndex(editor, table_id, index_id,
                              is_concurrent ? TableLockMode::kShareUpdateExclusive
@@ -107,6 +109,9 @@ Status RebuildIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id,
   copy.constraint_id = kNoObjectId;
 
   copy.inherited_id = kNoObjectId;
+  if (copy.binding && search_path)
+    copy.binding = IndexBinding{JoinSearchPaths(*search_path, copy.binding->search_path),
+                                copy.binding->owner_ids};
   copy.is_valid = !is_concurrent;
   copy.is_unmaintained = is_concurrent;
   ASSIGN_OR_RETURN(const ObjectId copy_id,
@@ -202,8 +207,10 @@ Status RebuildIndexes(SchemaEditor& editor, const PgQuery__ReindexStmt& statemen
     }
     if (!is_index || &index == relation.index) index_ids.push_back(index.id);
   }
+  ASSIGN_OR_RETURN(const std::string search_path, GetSessionSearchPath(editor));
   for (const ObjectId index_id : index_ids)
-    RETURN_IF_ERROR(RebuildIndex(editor, table_id, index_id, IsConcurrentRebuild(statement)));
+    RETURN_IF_ERROR(
+        RebuildIndex(editor, table_id, index_id, IsConcurrentRebuild(statement), search_path));
   return MakeOkStatus();
 }
 

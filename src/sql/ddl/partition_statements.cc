@@ -3,8 +3,8 @@
 #include <set>
 
 #include "sql/ddl/object_lookup.h"
-#include "sql/ddl/stale_indexes.h"
 #include "sql/ddl/table_editor.h"
+#include "sql/ddl/unbound_indexes.h"
 #include "sql/deparser/definitions.h"
 #include "sql/deparser/version1_text.h"
 #include "sql/executor/index_builds/table_operations.h"
@@ -186,14 +186,9 @@ Status AttachTable(SchemaEditor& editor, const Table& parent, const Table& table
     ASSIGN_OR_RETURN(const bool has_short_row, HasShortRow(table, editor.GetEnvironment()));
     if (has_short_row) RETURN_IF_ERROR(partition.Rewrite(table));
   }
-  RETURN_IF_ERROR(WaitForEmptyPartitions(editor, parent, partition.GetTable()));
-  RETURN_IF_ERROR(AddPartition(editor, parent, partition.GetTable(), bound, /*is_new=*/false));
-  const Table attached = partition.GetTable();
-  for (const Index& index : attached.indexes) {
-    if (std::ranges::count(table.indexes, index.id, &Index::id) == 0)
-      RETURN_IF_ERROR(CheckPathReproducesSiblingEntries(editor, attached, index));
-  }
-  return {};
+  for (const Index& index : parent.indexes)
+    RETURN_IF_ERROR(CheckUnboundIndexIsUnambiguous(editor, partition.GetTable(), index));
+  return AddPartition(editor, parent, partition.GetTable(), bound, /*is_new=*/false);
 }
 
 Status DetachTable(SchemaEditor& editor, const Table& parent, Table table) {

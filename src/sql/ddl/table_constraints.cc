@@ -7,11 +7,11 @@
 #include "sql/analyzer/schema_expressions.h"
 #include "sql/analyzer/write_rules.h"
 #include "sql/ddl/drop_statement.h"
+#include "sql/ddl/index_binder.h"
 #include "sql/ddl/index_methods.h"
 #include "sql/ddl/object_lookup.h"
 #include "sql/ddl/partition_statements.h"
 #include "sql/ddl/policy_statements.h"
-#include "sql/ddl/stale_indexes.h"
 #include "sql/ddl/storage_parameters.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/deparser/definitions.h"
@@ -515,8 +515,7 @@ Status TableEditor::CompleteIndex(Index& index, std::string_view column_names,
                      kMaximumIndexColumnCount);
   }
   RETURN_IF_ERROR(ResolveOperatorClasses(editor_.GetCatalog(), GetTable(), index));
-  // No function may be replaced between the first entry and the commit.
-  RETURN_IF_ERROR(LockIndexRoutines(editor_, GetTable(), index));
+  RETURN_IF_ERROR(BindIndex(editor_, GetTable(), index));
   if (index.name.empty()) {
     ASSIGN_OR_RETURN(index.name,
                      editor_.ReserveGeneratedName(GetTable(), column_names, name_label));

@@ -407,6 +407,12 @@ Status TableEditor::InheritIndex(const Table& parent, const Index& parent_index)
   Index index = parent_index;
   index.inherited_id = parent_index.id;
   index.comment.clear();
+  for (const Table* sibling : editor_.GetCatalog().GetPartitions(parent.id).ListAll()) {
+    const Index* other = sibling->FindInheritedIndex(parent_index.id);
+    if (other == nullptr || !other->binding) continue;
+    index.binding = other->binding;  // Unlike that of the parent, it has followed later DDL.
+    break;
+  }
   return AddIndexCopy(parent, std::move(index));
 }
 

@@ -7,12 +7,13 @@
 #include "sql/analyzer/user_type_coercion.h"
 #include "sql/catalog/row_formatter.h"
 #include "sql/catalog/version1_expressions.h"
+#include "sql/ddl/index_binder.h"
 #include "sql/ddl/index_methods.h"
 #include "sql/ddl/row_type_uses.h"
 #include "sql/ddl/sequence_statements.h"
-#include "sql/ddl/stale_indexes.h"
 #include "sql/ddl/table_columns.h"
 #include "sql/ddl/table_editor.h"
+#include "sql/ddl/unbound_indexes.h"
 #include "sql/deparser/dependencies.h"
 #include "sql/deparser/stored_expression.h"
 #include "sql/executor/index_builds/table_operations.h"
@@ -208,14 +209,8 @@ Status TableEditor::Rewrite(Table table, std::vector<std::string> expressions,
       original != nullptr && original->keyspace == table.keyspace) {
     RETURN_IF_ERROR(CheckSnapshotHasNewestRows(editor_.GetStatement(), table));
   }
-  // RenameLabel checks the stored entries itself, before it changes the type.
-  const bool is_label_change = !expressions.empty() && !should_validate;
-  if (original != nullptr && original->keyspace == table.keyspace && !is_label_change) {
-    for (const Index& index : original->indexes) {
-      if (std::ranges::count(table.indexes, index.keyspace, &Index::keyspace) != 0)
-        RETURN_IF_ERROR(CheckPathReproducesEntries(editor_, *original, index));
-    }
-  }
+  for (const Index& index : table.indexes)
+    RETURN_IF_ERROR(CheckUnboundIndexIsUnambiguous(editor_, GetTable(), index));
   RETURN_IF_ERROR(AssignNewKeyspaces(table));
   expressions.resize(table.columns.size());
   const Table old_table = GetTableWithDroppedColumns();
@@ -244,6 +239,7 @@ Status TableEditor::AssignNewKeyspaces(Table& table) {
   ASSIGN_OR_RETURN(table.keyspace, editor_.AllocateKeyspace());
   if (table.primary_key) table.primary_key->keyspace = table.keyspace;
   for (Index& index : table.indexes) {
+    if (index.binding) RETURN_IF_ERROR(BindIndex(editor_, table, index));
     ASSIGN_OR_RETURN(index.keyspace, editor_.AllocateKeyspace());
     index.has_version2_entries = editor_.GetGroupFormat() >= GroupFormat::kVersion2;
     index.is_unmaintained = false;

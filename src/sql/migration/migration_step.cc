@@ -4,6 +4,7 @@
 
 #include "sql/migration/character_arrays.h"
 #include "sql/migration/definition_bindings.h"
+#include "sql/migration/function_indexes.h"
 
 namespace tallydb::sql {
 
@@ -16,6 +17,8 @@ std::span<const MigrationStep> ListMigrationSteps() {
        WidenCharacterArrays},
 
       // Steps that evaluate definitions.
+      MakeFunctionIndexStep(),
+      MakeEmptyFunctionIndexStep(),
 
   };
   return kSteps;

@@ -176,6 +176,23 @@ Result<std::vector<ObjectId>> ListSearchedSchemas(const Catalog& catalog,
   return std::vector{schema->id};
 }
 
+bool IsOwnedByAnyRole(const Catalog& catalog, ObjectId object_id,
+                      std::span<const ObjectId> role_ids) {
+  const ObjectId owner_id = FindObjectOwnerId(catalog, object_id);
+  return std::ranges::any_of(role_ids, [&](ObjectId role_id) {
+    return role_id == owner_id || role_id == kPublicRoleId ||
+           catalog.HasPrivilegesOfRole(owner_id, role_id);
+  });
+}
+
+bool IsObjectVisible(const Catalog& catalog, const QualifiedName& name, ObjectId object_id) {
+  const std::vector<ObjectId>& owner_ids = catalog.GetSearchPath().name_trust.visible_owner_ids;
+  return owner_ids.empty() ||
+         (IsOwnedByAnyRole(catalog, object_id, owner_ids) &&
+          (!name.schema.empty() ||
+           !catalog.IsTemporarySchema(GetObjectSchemaId(*catalog.FindObject(object_id)))));
+}
+
 bool IsUntrustedNameError(const Status& status) {
   return status.GetCode() == StatusCode::kInsufficientPrivilege &&
          status.GetMessage().starts_with(kUntrustedNameMessage);
@@ -210,10 +227,10 @@ Result<Relation> LookUpRelation(const Catalog& catalog, const QualifiedName& nam
                                   ? Relation{.system_table = FindVirtualTable(catalog.GetDatabase(),
                                                                               schema_id, name.name)}
                                   : catalog.FindRelation(schema_id, name.name);
-    if (relation.Exists()) {
-      if (relation.system_table == nullptr)
-        RETURN_IF_ERROR(CheckNameLookup(catalog, name, GetDefiningObjectId(relation),
-                                        NameLookupKind::kRelation));
+    if (relation.system_table != nullptr) return relation;
+    if (relation.Exists() && IsObjectVisible(catalog, name, GetDefiningObjectId(relation))) {
+      RETURN_IF_ERROR(
+          CheckNameLookup(catalog, name, GetDefiningObjectId(relation), NameLookupKind::kRelation));
       return relation;
     }
     if (IsPostgresqlSystemTable(schema_id, name.name)) {
@@ -264,11 +281,10 @@ Result<Type> ResolveType(const Catalog& catalog, const QualifiedName& name,
           (*id == kInformationSchemaOid && !name.schema.empty())) {
         return MakeUnsupportedError(fmt::format("type \"{}\"", name.Format()));
       }
+      const ObjectId object_id = FindTypeObjectId(catalog, *id, name.name);
+      if (object_id == kNoObjectId || !IsObjectVisible(catalog, name, object_id)) continue;
       type = FindTypeInSchema(catalog, *id, name.name);
-      if (type) {
-        RETURN_IF_ERROR(
-            CheckObjectIsTrusted(catalog, name, FindTypeObjectId(catalog, *id, name.name)));
-      }
+      if (type) RETURN_IF_ERROR(CheckObjectIsTrusted(catalog, name, object_id));
     }
   }
   if (!type)

@@ -33,6 +33,13 @@ Result<const Schema*> ResolveSchema(const Catalog& catalog, std::string_view nam
 // a caller can define the object, or can have selected it in place of another through the path.
 Status CheckObjectIsTrusted(const Catalog& catalog, const QualifiedName& name, ObjectId object_id);
 
+// True if the owner of the object has the privileges of one of `role_ids`, which can include
+// PUBLIC.
+bool IsOwnedByAnyRole(const Catalog& catalog, ObjectId object_id,
+                      std::span<const ObjectId> role_ids);
+// False if the lookup of `name` must skip the object; see NameTrust::visible_owner_ids.
+bool IsObjectVisible(const Catalog& catalog, const QualifiedName& name, ObjectId object_id);
+
 // True for an error of CheckObjectIsTrusted. Code under a NameTrust must not catch it, or an index
 // entry would depend on the role that writes it.
 bool IsUntrustedNameError(const Status& status);

@@ -36,6 +36,9 @@ Result<std::vector<const Routine*>> ListRoutines(const Catalog& catalog,
     if (name.schema.empty() && schema_id == catalog.GetSearchPath().temporary_schema_id) continue;
     std::ranges::copy(catalog.FindRoutines(schema_id, name.name), std::back_inserter(routines));
   }
+  std::erase_if(routines, [&](const Routine* routine) {
+    return !IsObjectVisible(catalog, name, routine->id);
+  });
   for (const Routine* routine : routines)
     RETURN_IF_ERROR(CheckObjectIsTrusted(catalog, name, routine->id));
   return routines;

@@ -418,7 +418,8 @@ std::vector<ScanChoice> ListAccessPaths(const Source& source, const ExpressionLi
     Expression* predicate = indexes[position].predicate;
     if (!table.indexes[position].is_valid || table.indexes[position].is_newer_than_snapshot ||
         (predicate != nullptr && !ImpliesPredicate(conditions, *predicate)) ||
-        HasOutdatedEntries(table.indexes[position]) || indexes[position].depends_on_text_styles) {
+        HasOutdatedEntries(table.indexes[position]) || indexes[position].depends_on_text_styles ||
+        !indexes[position].matches_binding) {
       continue;
     }
     if (table.indexes[position].IsInverted()) {

@@ -7,6 +7,7 @@
 #include "sql/analyzer/expression_rewriter.h"
 #include "sql/analyzer/properties.h"
 #include "sql/analyzer/write_rules.h"
+#include "sql/names/index_binding.h"
 #include "sql/names/virtual_table.h"
 #include "sql/planner/plan_builder.h"
 #include "sql/planner/row_lock_planner.h"
@@ -92,6 +93,7 @@ Status PlanBuilder::PrepareSource(Source& source) {
   for (const Index& index : source.table->indexes) {
     ASSIGN_OR_RETURN(indexes.emplace_back(),
                      AnalyzeAndFoldIndexExpressions(builder_, source, index));
+    indexes.back().matches_binding = MatchesBinding(builder_.GetCatalog(), *source.table, index);
   }
   index_expressions_[&source] = std::move(indexes);
   return {};

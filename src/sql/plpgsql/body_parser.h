@@ -26,12 +26,13 @@ class BodyParser {
  public:
   // `variables` has the parameters of the routine, and receives the variables of the body.
   BodyParser(TokenStream& tokens, VariableTable& variables, const Catalog& catalog,
-             const BodyProperties& properties)
+             const BodyProperties& properties, BodySummary& summary)
       : tokens_(tokens),
         variables_(variables),
         catalog_(catalog),
         properties_(properties),
-        sql_(tokens, variables, properties.is_trigger) {}
+        summary_(summary),
+        sql_(tokens, variables, properties.is_trigger, summary) {}
 
   Result<Program> ParseProgram();
 
@@ -105,6 +106,7 @@ class BodyParser {
   VariableTable& variables_;
   const Catalog& catalog_;
   const BodyProperties properties_;
+  BodySummary& summary_;
   SqlReader sql_;
   std::map<VariableIndex, BoundCursor> bound_cursors_;
   int nesting_depth_ = 0;

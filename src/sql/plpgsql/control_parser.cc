@@ -144,6 +144,7 @@ Result<Block> BodyParser::ParseBlock(std::string_view label) {
 }
 
 Status BodyParser::ParseHandlers(Block& block) {
+  summary_.has_exception_clause = true;
   block.sqlstate_variable =
       DeclareVariable({.name = "sqlstate", .type = {TypeId::kText}, .is_constant = true});
   block.message_variable =

@@ -116,6 +116,7 @@ Result<Variable> BodyParser::ParseVariableType(std::string name, Terminators ter
     if (text.empty()) return tokens_.MakeSyntaxError("missing data type declaration");
     ASSIGN_OR_RETURN(const auto tree,
                      ParseEmbeddedText(fmt::format("SELECT CAST(NULL AS {})", text)));
+    summary_.trees.push_back(tree);
     ASSIGN_OR_RETURN(const SignatureType declared,
                      ResolveSignatureType(catalog_, *tree->GetExpression().type_cast->type_name));
     type = declared.type;
@@ -130,10 +131,11 @@ Result<Variable> BodyParser::ParseVariableType(std::string name, Terminators ter
 }
 
 Result<Type> BodyParser::ResolveReferencedType(const DottedName& names, bool is_row_type) const {
-  if (is_row_type) return ResolveRowType(catalog_, names);
   const auto match = variables_.FindVariable(variables_.GetCurrentNames(), names);
-  if (match && match->name_count == names.size())
+  if (!is_row_type && match && match->name_count == names.size())
     return variables_.GetVariable(match->variable).type;
+  summary_.type_references.push_back({{names.begin(), names.end()}, is_row_type});
+  if (is_row_type) return ResolveRowType(catalog_, names);
   Result<Type> type = ResolveColumnType(catalog_, names);
   if (type.IsOk() || type.GetStatus().GetCode() == StatusCode::kFeatureNotSupported) return type;
   return MakeError(StatusCode::kSyntaxError, "invalid type name \"{}%TYPE\": {}",

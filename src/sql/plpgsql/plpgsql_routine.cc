@@ -32,12 +32,12 @@ class PlpgsqlRoutine final : public CompiledRoutine {
         layout_{.are_outputs_fields = routine.ReturnsParameterRecord()} {}
 
   Status Parse(const Catalog& catalog, const Routine& routine,
-               std::span<const Type> parameter_types) {
+               std::span<const Type> parameter_types, BodySummary& summary) {
     RETURN_IF_ERROR(DeclareParameters(routine, parameter_types));
     ASSIGN_OR_RETURN(charge_, ChargeStatementMemory(routine.body));
     ASSIGN_OR_RETURN(TokenStream tokens, TokenStream::Scan(routine.body));
     Result<Program> program =
-        BodyParser(tokens, GetVariables(), catalog, properties_).ParseProgram();
+        BodyParser(tokens, GetVariables(), catalog, properties_, summary).ParseProgram();
     if (!program.IsOk()) {
       Status error = std::move(program).GetStatus();
       error.GetMutableFields().context =
@@ -156,9 +156,15 @@ class PlpgsqlRoutine final : public CompiledRoutine {
 Result<std::shared_ptr<CompiledRoutine>> CompileRoutine(const Catalog& catalog,
                                                         const Routine& routine,
                                                         std::span<const Type> parameter_types) {
+  BodySummary summary;
   auto compiled = std::make_shared<PlpgsqlRoutine>(routine);
-  RETURN_IF_ERROR(compiled->Parse(catalog, routine, parameter_types));
+  RETURN_IF_ERROR(compiled->Parse(catalog, routine, parameter_types, summary));
   return compiled;
+}
+
+Status SummarizeBody(const Catalog& catalog, const Routine& routine, BodySummary& summary) {
+  return PlpgsqlRoutine(routine).Parse(catalog, routine, MakeExampleCall(routine).parameter_types,
+                                       summary);
 }
 
 }  // namespace tallydb::sql::plpgsql

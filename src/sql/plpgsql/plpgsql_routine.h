@@ -3,6 +3,7 @@
 #include <memory>
 #include <span>
 
+#include "sql/plpgsql/body_summary.h"
 #include "sql/routines/compiled_routine.h"
 
 namespace tallydb::sql::plpgsql {
@@ -12,5 +13,8 @@ namespace tallydb::sql::plpgsql {
 Result<std::shared_ptr<CompiledRoutine>> CompileRoutine(const Catalog& catalog,
                                                         const Routine& routine,
                                                         std::span<const Type> parameter_types);
+
+// Has the errors of CompileRoutine. After one, `summary` describes the body up to it.
+Status SummarizeBody(const Catalog& catalog, const Routine& routine, BodySummary& summary);
 
 }  // namespace tallydb::sql::plpgsql

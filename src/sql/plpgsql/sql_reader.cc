@@ -49,6 +49,7 @@ Result<EmbeddedQuery> SqlReader::MakeExpression(std::string_view text) const {
 Result<EmbeddedQuery> SqlReader::MakeStatement(std::string_view text) const {
   ASSIGN_OR_RETURN(auto tree, ParseEmbeddedText(text));
   if (tree->GetStatementCount() != 1) return tokens_.MakeSyntaxError("missing SQL statement");
+  summary_.trees.push_back(tree);
   const ParseNode& node = tree->GetStatement(0);
   return EmbeddedQuery{std::move(tree), &node, variables_.GetCurrentNames(), variables_.AddQuery()};
 }

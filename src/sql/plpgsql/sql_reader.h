@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "sql/plpgsql/body_summary.h"
 #include "sql/plpgsql/token_stream.h"
 #include "sql/routines/embedded_query.h"
 
@@ -17,8 +18,8 @@ using Terminators = std::initializer_list<std::string_view>;
 // Each Read method stops before the terminator.
 class SqlReader {
  public:
-  SqlReader(TokenStream& tokens, VariableTable& variables, bool is_trigger)
-      : tokens_(tokens), variables_(variables), is_trigger_(is_trigger) {}
+  SqlReader(TokenStream& tokens, VariableTable& variables, bool is_trigger, BodySummary& summary)
+      : tokens_(tokens), variables_(variables), is_trigger_(is_trigger), summary_(summary) {}
 
   // The result is empty if the next token is a terminator.
   Result<std::string> ReadText(Terminators terminators);
@@ -37,6 +38,7 @@ class SqlReader {
   TokenStream& tokens_;
   VariableTable& variables_;
   const bool is_trigger_;
+  BodySummary& summary_;
 };
 
 }  // namespace tallydb::sql::plpgsql

@@ -264,6 +264,7 @@ Result<SqlStatement> BodyParser::ParseSqlStatement() {
 }
 
 Result<SqlStatement> BodyParser::ParseExecute() {
+  summary_.has_dynamic_sql = true;
   SqlStatement statement{.source = {.is_dynamic = true}, .discards_rows = true};
   QuerySource& source = statement.source;
   ASSIGN_OR_RETURN(source.query, sql_.ReadExpression({";", "into", "using"}));
@@ -282,6 +283,7 @@ Result<SqlStatement> BodyParser::ParseExecute() {
 
 Result<QuerySource> BodyParser::ParseQuerySource(std::string_view terminator) {
   QuerySource source{.is_dynamic = tokens_.Accept("execute")};
+  summary_.has_dynamic_sql |= source.is_dynamic;
   ASSIGN_OR_RETURN(source.query, source.is_dynamic ? sql_.ReadExpression({terminator, "using"})
                                                    : sql_.ReadStatement({terminator}));
   if (!tokens_.Accept("using")) return source;

@@ -6,7 +6,7 @@
 #include "base/interrupt_scope.h"
 #include "sql/analyzer/scope.h"
 #include "sql/ddl/schema_statements.h"
-#include "sql/ddl/stale_indexes.h"
+#include "sql/ddl/unbound_indexes.h"
 #include "sql/session/restricted_operation.h"
 #include "sql/session/transaction_statements.h"
 
@@ -173,21 +173,59 @@ bool CallsOnlyIndexFunctions(const ParseNode& node) {
 }
 
 // Has the restrictions of REINDEX.
-Status RebuildStaleIndexes(SessionContext& context, PortalTable& portals, SchemaEditor& editor) {
-  ASSIGN_OR_RETURN(const std::vector<StaleIndex> indexes, ListStaleIndexes(editor));
-  if (indexes.empty()) return {};
+Status RebindIndexes(SessionContext& context, PortalTable& portals, SchemaEditor& editor,
+                     std::span<const ObjectId> replaced_routine_ids) {
   const OpenTableGuard guard(context, portals, {.node_case = PG_QUERY__NODE__NODE_REINDEX_STMT});
+  const auto check_table_is_unused = [&](ObjectId table_id) {
+    return guard.CheckTableIsUnused(table_id, "rebuild an index of");
+  };
   RestrictedOperation index_build(context, portals);
-  const ScopedValue is_index_rebuild(context.GetNameTrust().is_index_rebuild, true);
-  for (const StaleIndex& index : indexes) {
-    RETURN_IF_ERROR(guard.CheckTableIsUnused(index.table_id, "rebuild an index of"));
-    RETURN_IF_ERROR(RebuildStaleIndex(editor, index));
+  RETURN_IF_ERROR(RebindChangedIndexes(editor, check_table_is_unused));
+  if (!replaced_routine_ids.empty()) {
+    const ScopedValue is_index_rebuild(context.GetNameTrust().is_index_rebuild, true);
+    RETURN_IF_ERROR(RebuildUnboundIndexes(editor, replaced_routine_ids, check_table_is_unused));
   }
   RETURN_IF_ERROR(editor.FinishStatement());
   return index_build.Finish();
 }
 
+void SendSchemaNotice(SessionContext& context, const Status& notice) {
+  const bool is_warning = FormatSqlState(notice.GetCode()).starts_with("01");
+  context.SendNotice(is_warning ? NoticeSeverity::kWarning : NoticeSeverity::kNotice, notice);
+}
+
 }  // namespace
+
+Status UpdateIndexBindings(SessionContext& context, PortalTable& portals) {
+  TransactionCatalog& catalog = context.GetTransactionCatalog();
+  RETURN_IF_ERROR(catalog.RefreshCatalog());
+  if (std::ranges::none_of(context.GetCatalog().GetTables(), [](const auto& entry) {
+        return std::ranges::any_of(entry.second->indexes,
+                                   [](const Index& index) { return index.binding.has_value(); });
+      })) {
+    catalog.MarkBindingsCurrent();
+    return {};
+  }
+  ScopedStatement statement(context);
+  RETURN_IF_ERROR(statement.Begin());
+  const ScopedValue<std::optional<ObjectId>> altered_table(context.GetAlteredTableId(),
+                                                           kNoObjectId);
+  ExecutionEnvironment environment = statement.GetEnvironment();
+  environment.deferred_checks = nullptr;
+  const auto send_notice = [&](const Status& notice) { SendSchemaNotice(context, notice); };
+  const auto refuse_restart = [](bool /*should_commit*/) {
+    return Status(StatusCode::kInternalError, "an index rebuild has restarted its transaction");
+  };
+  SchemaEditor editor({environment, catalog, context.GetNode().sequence_allocator,
+                       context.GetRoleId(), send_notice, refuse_restart,
+                       &context.GetRoutineHost()});
+  const uint64_t old_write_count = statement.GetScope().GetWriteCount();
+  RETURN_IF_ERROR(RebindIndexes(context, portals, editor, {}));
+  if (const uint64_t count = statement.GetScope().GetWriteCount(); count != old_write_count)
+    catalog.SetSchemaWriteCount(count);
+  catalog.MarkBindingsCurrent();
+  return {};
+}
 
 Result<std::string> RunSchemaCommand(SessionContext& context, PortalTable& portals,
                                      const ParseNode& node, QueryTarget* query_target) {
@@ -227,10 +265,7 @@ Result<std::string> RunSchemaCommand(SessionContext& context, PortalTable& porta
     if (!should_commit) RollbackTransaction(context, portals);
     return begin_statement();
   };
-  const auto send_notice = [&](const Status& notice) {
-    const bool is_warning = FormatSqlState(notice.GetCode()).starts_with("01");
-    context.SendNotice(is_warning ? NoticeSeverity::kWarning : NoticeSeverity::kNotice, notice);
-  };
+  const auto send_notice = [&](const Status& notice) { SendSchemaNotice(context, notice); };
   RETURN_IF_ERROR(begin_statement());
   // Every node holds the whole catalog in memory.
   if (std::string_view(command.tag).starts_with("CREATE"))
@@ -269,7 +304,9 @@ Result<std::string> RunSchemaCommand(SessionContext& context, PortalTable& porta
   if (count_partitions() > old_partition_count)
     RETURN_IF_ERROR(
         block.GetDeferredChecks().CheckCanAddPartition(context.GetCatalog(), parent_id));
-  RETURN_IF_ERROR(RebuildStaleIndexes(context, portals, editor));
+  // Other DDL is often only a step of a migration, so UpdateIndexBindings follows it later.
+  ASSIGN_OR_RETURN(const std::vector<ObjectId> routine_ids, LockReplacedRoutines(editor));
+  if (!routine_ids.empty()) RETURN_IF_ERROR(RebindIndexes(context, portals, editor, routine_ids));
   context.GetTransactionCatalog().SetSchemaWriteCount(statement.GetScope().GetWriteCount());
   statement.End();
   if (command.is_nontransactional) {

@@ -252,7 +252,8 @@ Status SessionRoutineHost::RunWithRoutineSettings(const Routine& routine, Action
     return context_.GetCatalog().HasPrivilegesOfRole(role_id, routine.access.owner_id);
   });
   if (trust.untrusted_role_ids.empty()) {
-    trust = {.is_index_rebuild = trust.is_index_rebuild && !HasUntrustedRoles()};
+    trust = {.is_index_rebuild = trust.is_index_rebuild && !HasUntrustedRoles(),
+             .visible_owner_ids = trust.visible_owner_ids};
   } else {
     trust.trusted_role_ids = {routine.access.owner_id};
     if (!routine.is_security_definer) trust.trusted_role_ids.push_back(GetRoleId());
@@ -275,11 +276,24 @@ Status SessionRoutineHost::RunAsRole(ObjectId role_id, Action action) {
   }
   // A nested change of role does not inherit it.
   const bool is_index_rebuild = context_.GetNameTrust().is_index_rebuild && !HasUntrustedRoles();
-  const ScopedValue scoped_trust(
-      context_.GetNameTrust(), role_ids.empty() ? NameTrust()
-                                                : NameTrust{.untrusted_role_ids = role_ids,
-                                                            .trusted_role_ids = {role_id},
-                                                            .is_index_rebuild = is_index_rebuild});
+  return RunWithNameTrust(role_id,
+                          role_ids.empty() ? NameTrust()
+                                           : NameTrust{.untrusted_role_ids = role_ids,
+                                                       .trusted_role_ids = {role_id},
+                                                       .is_index_rebuild = is_index_rebuild},
+                          action);
+}
+
+Status SessionRoutineHost::RunWithIndexBinding(ObjectId owner_id, const IndexBinding& binding,
+                                               Action action) {
+  return RunWithNameTrust(owner_id, {.visible_owner_ids = binding.owner_ids}, [&] {
+    if (context_.GetSettings().Get()->search_path == binding.search_path) return action();
+    return RunWithSettings({{"search_path", binding.search_path}}, action);
+  });
+}
+
+Status SessionRoutineHost::RunWithNameTrust(ObjectId role_id, NameTrust trust, Action action) {
+  const ScopedValue scoped_trust(context_.GetNameTrust(), std::move(trust));
   if (!context_.GetAlteredTableId()) return RunAsDefiner(role_id, action);
   // Any DDL statement can build an index.
   const RestrictedOperation operation(context_, runner_.GetPortals());

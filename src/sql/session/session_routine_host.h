@@ -41,6 +41,8 @@ class SessionRoutineHost final : public RoutineHost {
   Status RestartTransaction(bool should_commit, bool is_chained) override;
   Status RunWithRoutineSettings(const Routine& routine, Action action) override;
   Status RunAsRole(ObjectId role_id, Action action) override;
+  Status RunWithIndexBinding(ObjectId owner_id, const IndexBinding& binding,
+                             Action action) override;
   Result<SetClause> EvaluateSetClause(const PgQuery__VariableSetStmt& node) override;
   bool IsSettingEnabled(std::string_view name, bool default_value) override;
   Status SendNotice(NoticeSeverity severity, const Status& notice) override;
@@ -64,6 +66,7 @@ class SessionRoutineHost final : public RoutineHost {
 
   // Runs the CALL or DO of a client. `action` learns whether it can end the transaction.
   Status RunOutermostCall(absl::FunctionRef<Status(bool can_end_transaction)> action);
+  Status RunWithNameTrust(ObjectId role_id, NameTrust trust, Action action);
   Status RunAsDefiner(ObjectId role_id, Action action);
   Status RunWithSettings(const SettingList& clauses, Action action);
 

@@ -135,6 +135,7 @@ Status SimpleQueryRunner::RunItem(Item& item, bool is_last) {
   uint64_t row_count = 0;
   RETURN_IF_ERROR(portal->Run([&]() -> Status {
     if (item.parsed->IsQuery()) {
+      RETURN_IF_ERROR(runner_.UpdateBindingsBeforeWrite(item.parsed->GetNode()));
       RETURN_IF_ERROR(portal->StartQuery([&] { return BindQuery(item, *portal); }));
     } else {
       RETURN_IF_ERROR(BindLiterals(item, {}, *portal));

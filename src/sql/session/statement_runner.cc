@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "sql/session/schema_command.h"
 #include "sql/session/setting_statements.h"
 #include "sql/session/transaction_statements.h"
 #include "sql/session/wire_row.h"
@@ -22,6 +23,14 @@ const std::vector<ResultColumn>* GetPlanColumns(const CompiledStatement* plan) {
 const std::vector<ResultColumn>* GetPortalColumns(const Portal& portal) {
   if (portal.plan) return GetPlanColumns(portal.plan.get());
   return portal.queue ? &portal.utility_columns : nullptr;
+}
+
+bool IsWriteStatement(const ParseNode& node) {
+  return node.node_case == PG_QUERY__NODE__NODE_INSERT_STMT ||
+         node.node_case == PG_QUERY__NODE__NODE_UPDATE_STMT ||
+         node.node_case == PG_QUERY__NODE__NODE_DELETE_STMT ||
+         node.node_case == PG_QUERY__NODE__NODE_MERGE_STMT ||
+         (node.node_case == PG_QUERY__NODE__NODE_COPY_STMT && node.copy_stmt->is_from);
 }
 
 }  // namespace
@@ -146,11 +155,19 @@ Status StatementRunner::SendColumns(const ColumnList& columns, const Portal* por
   return MakeOkStatus();
 }
 
+Status StatementRunner::UpdateBindingsBeforeWrite(const ParseNode& node) {
+  if (!context_.GetTransactionCatalog().GetChanges().can_outdate_bindings ||
+      !IsWriteStatement(node) || context_.HasCurrentStatement()) [[likely]]
+    return MakeOkStatus();
+  return UpdateIndexBindings(context_, portals_);
+}
+
 Status StatementRunner::Start(Portal& portal) {
   if (portal.state == Portal::State::kReady) {
     const ParsedStatement& parsed = *portal.statement->GetParsed();
     const ParseNode& node = parsed.GetNode();
     portal.state = Portal::State::kStarted;
+    RETURN_IF_ERROR(UpdateBindingsBeforeWrite(node));
     if (parsed.IsQuery()) {
       RETURN_IF_ERROR(
           portal.StartQuery([&] { return portal.statement->LockAndAuthorize(context_); }));

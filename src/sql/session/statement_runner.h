@@ -50,6 +50,8 @@ class StatementRunner {
   // Runs a utility statement, or makes a query ready to produce rows, unless the portal has
   // started. It can be nested in another statement, and need not belong to GetPortals.
   Status Start(Portal& portal);
+  // Must precede the planning of a client's statement; see UpdateIndexBindings.
+  Status UpdateBindingsBeforeWrite(const ParseNode& node);
   // Returns the number of rows sent. The portal is kFinished unless `maximum_row_count` is reached.
   Result<uint64_t> SendRows(Portal& portal, uint64_t maximum_row_count);
 

@@ -1,5 +1,6 @@
 #include "sql/session/transaction_statements.h"
 
+#include "sql/session/schema_command.h"
 #include "sql/session/setting_statements.h"
 #include "transaction/two_phase/two_phase.h"
 
@@ -28,6 +29,13 @@ Status FinishTriggersAndCursors(TransactionBlock& block, PortalTable& portals) {
     RETURN_IF_ERROR(portals.CloseBeforeCommit());
   } while (HasPendingTriggers(block));
   return MakeOkStatus();
+}
+
+// Also after an earlier update, because another transaction can have committed an index since then.
+Status FinishSchemaChanges(SessionContext& context, PortalTable& portals) {
+  if (context.GetTransactionCatalog().GetChanges().objects.empty()) return MakeOkStatus();
+  if (!context.HasCurrentStatement()) context.StartTimeout();  // A rebuild can take hours.
+  return UpdateIndexBindings(context, portals);
 }
 
 class TransactionStatement {
@@ -142,6 +150,7 @@ class TransactionStatement {
     if (!block_.IsInBlock()) WarnAboutMissingBlock();
     context_.StopTimeoutOutsideStatement();
     Status status = FirePendingTriggers(block_);
+    if (status.IsOk()) status = FinishSchemaChanges(context_, portals_);
     if (status.IsOk()) status = CheckRoleExists();
     if (status.IsOk() && portals_.HasUncommittedHoldablePortal()) {
       status = MakeUnsupportedError("PREPARE TRANSACTION after DECLARE CURSOR WITH HOLD");
@@ -196,6 +205,7 @@ Status CommitTransaction(SessionContext& context, PortalTable& portals) {
   TransactionBlock& block = context.GetBlock();
   context.StopTimeoutOutsideStatement();
   Status status = FinishTriggersAndCursors(block, portals);
+  if (status.IsOk()) status = FinishSchemaChanges(context, portals);
   if (status.IsOk() && block.GetState() != BlockState::kIdle) status = block.Commit();
   if (status.IsOk()) {
     portals.HoldRemainingPortals();

@@ -252,16 +252,17 @@ void ProduceIndexes(RowWriter& writer) {
         classes.push_back(GetOperatorClassOid(type.id, column.operator_class,
                                               index->method == IndexMethod::kGin));
       }
-      writer.AddRow({index->id, id, column_indexes.size(), options.size(),
-                     index->IsDeclaredUnique(), index->has_equal_nulls,
-                     table->primary_key && table->primary_key->id == index->id,
-                     !index->is_deferrable, index->is_valid, HasOutdatedEntries(*index),
-                     index->is_replica_identity, MakeColumnNumbers(writer, column_indexes),
-                     writer.MakeIntegerArray(TypeId::kOidVector, collations),
-                     writer.MakeIntegerArray(TypeId::kOidVector, classes),
-                     writer.MakeIntegerArray(TypeId::kInt2Vector, options),
-                     MakeNullIfEmpty(fmt::to_string(fmt::join(expressions, ", "))),
-                     MakeNullIfEmpty(index->predicate)});
+      writer.AddRow(
+          {index->id, id, column_indexes.size(), options.size(), index->IsDeclaredUnique(),
+           index->has_equal_nulls, table->primary_key && table->primary_key->id == index->id,
+           !index->is_deferrable, index->is_valid,
+           HasOutdatedEntries(*index) || (index->binding && index->binding->has_stale_entries),
+           index->is_replica_identity, MakeColumnNumbers(writer, column_indexes),
+           writer.MakeIntegerArray(TypeId::kOidVector, collations),
+           writer.MakeIntegerArray(TypeId::kOidVector, classes),
+           writer.MakeIntegerArray(TypeId::kInt2Vector, options),
+           MakeNullIfEmpty(fmt::to_string(fmt::join(expressions, ", "))),
+           MakeNullIfEmpty(index->predicate)});
     }
   }
 }

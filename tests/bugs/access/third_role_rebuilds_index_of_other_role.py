@@ -1,4 +1,3 @@
-# flags: open
 """A role without privileges on a table rebuilds its function index, and so blocks its writers.
 
 Trigger: the role replaces its own function, which has the name of an unqualified callee of the index function.

@@ -1,4 +1,3 @@
-# flags: open
 """An INSERT runs a third role's function as the table's owner, if that role can create it in the table's schema.
 
 As third_role_supplies_index_callee.py. Cause: CheckObjectIsTrusted cannot distinguish this function from a callee

@@ -1,4 +1,3 @@
-# flags: open
 """An INSERT runs a third role's function as the table's owner, and so reads a table that only the owner can read.
 
 Trigger: an index function has an unqualified call of a function that was dropped. A third role defines that name in

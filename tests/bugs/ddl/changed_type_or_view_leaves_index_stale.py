@@ -1,4 +1,3 @@
-# flags: open
 """An index stays stale after DDL on a domain or enum in its function, or on a callee behind a view.
 
 Cause: LockCalleeChanges (src/sql/ddl/stale_indexes.cc) uses a type change only to retry a deferred rebuild,

@@ -1,4 +1,3 @@
-# flags: open
 """An index keeps its entries after the replacement of a callee whose name the dynamic SQL of its function computes.
 
 Reads return a wrong row, and the unique index accepts a duplicate. Cause: src/sql/ddl/stale_indexes.cc finds callees

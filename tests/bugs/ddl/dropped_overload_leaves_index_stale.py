@@ -1,4 +1,3 @@
-# flags: open
 """An index keeps its entries when DROP FUNCTION or a schema rename makes its function call another helper.
 
 Cause: only the creation, replacement, renaming and moving of a routine rebuild indexes

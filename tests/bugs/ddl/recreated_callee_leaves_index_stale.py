@@ -1,4 +1,3 @@
-# flags: open
 """An index keeps its entries when the callee of its function is dropped or renamed and then created again.
 
 Reads return a wrong row, and the unique index accepts a duplicate. Cause: only CREATE OR REPLACE of an

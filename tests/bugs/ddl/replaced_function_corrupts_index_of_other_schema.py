@@ -1,4 +1,3 @@
-# flags: open
 """CREATE OR REPLACE FUNCTION in one tenant's schema corrupts a unique index of another tenant's schema.
 
 Trigger: each tenant has its own search_path, and an indexed function calls a helper by an unqualified name.

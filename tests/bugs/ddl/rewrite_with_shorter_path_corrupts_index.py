@@ -1,4 +1,3 @@
-# flags: open
 """A rewrite or ATTACH PARTITION computes index entries with other functions than the recorded path selects.
 
 Cause (src/sql/ddl/index_callees.cc): CheckSessionHasIndexCallees accepts a subset of the recorded callees,

@@ -1,4 +1,3 @@
-# flags: open
 """DDL on a schema redirects a call without a rebuild, although every statement has the same search_path.
 
 Cause (src/sql/ddl/index_callees.cc): ListSessionSchemas omits the elements of search_path that do not exist

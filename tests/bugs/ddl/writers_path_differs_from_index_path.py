@@ -1,4 +1,3 @@
-# flags: open
 """An index becomes stale if its writers search other schemas than the session that builds it.
 
 Cause: writers evaluate its function with their own search_path, and a rebuild

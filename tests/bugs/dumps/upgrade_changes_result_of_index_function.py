@@ -1,4 +1,4 @@
-# flags: open long 0.2.0
+# flags: long 0.2.0
 """An upgrade from 0.2.0 changes the result of an IMMUTABLE function, so its unique index misses a row and admits a duplicate.
 
 A function body is analyzed as a query, so SelectDomainArrayType in analyzer/user_type_coercion.cc rounds its COALESCE.

@@ -1,4 +1,3 @@
-# flags: open
 """ATTACH PARTITION waits for a reader of the default partition. A transaction that truncates an empty sibling during
 that wait, and then writes the default partition, deadlocks with it. PostgreSQL completes both.
 

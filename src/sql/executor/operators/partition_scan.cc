@@ -11,74 +11,10 @@
 #include "sql/executor/operators/operators.h"
 #include "sql/executor/partition_access.h"
 #include "sql/executor/partition_predicates.h"
-#include "sql/types/strings.h"
+#include "sql/names/index_binding.h"
 
 namespace tallydb::sql {
 namespace {
-
-bool ContainsName(std::string_view lowercase_text, std::string_view name) {
-  return lowercase_text.find(ConvertToLowercase(name)) != std::string_view::npos;
-}
-
-// Returns lowercase text with the name of each routine that `index` can call. Returns nothing if a
-// call can lack its name in the bodies, as in dynamic SQL, a default, a view or a domain.
-std::optional<std::string> CollectCalleeText(const Catalog& catalog, const Index& index) {
-  std::string text;
-  const auto is_named = [&](const auto& entry) { return ContainsName(text, entry.second->name); };
-  const auto has_default = [](const RoutineParameter& parameter) {
-    return !parameter.default_expression.empty();
-  };
-  std::string index_routine_names;
-  std::vector<const Routine*> routines = ListIndexRoutines(catalog, index);
-  for (const Routine* routine : routines) index_routine_names += ConvertToLowercase(routine->name);
-  for (size_t i = 0; i < routines.size(); ++i) {
-    if (routines[i]->IsAggregate() || std::ranges::any_of(routines[i]->parameters, has_default))
-      return std::nullopt;
-    text += ConvertToLowercase(routines[i]->body) + ' ';
-    if (i + 1 < routines.size()) continue;
-    for (const auto& entry : catalog.GetRoutines()) {
-      if (is_named(entry) && std::ranges::count(routines, &*entry.second) == 0)
-        routines.push_back(&*entry.second);
-    }
-  }
-  if (ContainsName(text, "execute") || ContainsName(text, "\"") ||
-      ContainsName(text, "exception") ||
-      std::ranges::any_of(catalog.GetTablesOfAllKinds(), is_named) ||
-      std::ranges::any_of(catalog.GetUserTypes(), is_named))
-    return std::nullopt;
-  return text + index_routine_names;
-}
-
-// True if the functions of `index`, which is in `left`, resolve their names to equal definitions in
-// both catalogs. Stored tables do not count, because an index's function must not depend on them.
-bool HaveEqualNameTargets(const Catalog& left, const Catalog& right, const Index& index) {
-  const std::optional<std::string> callee_text = CollectCalleeText(left, index);
-  const auto list_callees = [&](const Catalog& catalog) {
-    return catalog.GetRoutines() | std::views::values |
-           std::views::filter([&](const auto& routine) {
-             return !callee_text || ContainsName(*callee_text, routine->name);
-           });
-  };
-  const auto is_equal_routine = [](const auto& a, const auto& b) {
-    return a->id == b->id && a->name == b->name && a->schema_id == b->schema_id &&
-           HaveEqualBehavior(*a, *b);
-  };
-  const auto is_equal_schema = [](const auto& a, const auto& b) {
-    return a->id == b->id && a->name == b->name;
-  };
-  const auto list_schemas = [](const Catalog& catalog) {
-    return catalog.GetSchemas() | std::views::values |
-           std::views::filter([](const auto& schema) { return !schema->IsTemporary(); });
-  };
-  const auto list_views_and_row_types = [](const Catalog& catalog) {
-    return catalog.GetTablesOfAllKinds() | std::views::values |
-           std::views::filter([](const auto& table) { return table->kind != TableKind::kTable; });
-  };
-  return std::ranges::equal(list_callees(left), list_callees(right), is_equal_routine) &&
-         std::ranges::equal(list_schemas(left), list_schemas(right), is_equal_schema) &&
-         std::ranges::equal(list_views_and_row_types(left), list_views_and_row_types(right)) &&
-         left.GetUserTypes() == right.GetUserTypes();
-}
 
 class PartitionScan final : public BasicOperator<TableScanPlan> {
  public:
@@ -215,15 +151,14 @@ class PartitionScan final : public BasicOperator<TableScanPlan> {
   }
 
   // `index` can be that of the snapshot, but the scan computes its bounds with current functions.
-  Result<bool> HasKeysOfReplacedFunction(const Index& index) {
+  Result<bool> HasKeysOfReplacedFunction(const Table& partition, const Index& index) {
     ASSIGN_OR_RETURN(const Catalog* old_catalog, FindSnapshotCatalog());
-    if (old_catalog == nullptr) return false;
+    if (old_catalog == nullptr && !index.binding) return false;
     const Catalog& catalog = *execution_.GetEnvironment().catalog->Get();
+    if (index.binding) return !MatchesBinding(catalog, partition, index);
     const Index* current_index = catalog.FindRelation(index.id).index;
-    if ((current_index != nullptr && current_index->keyspace == index.keyspace) ||
-        ListIndexRoutines(*old_catalog, index).empty())
-      return false;
-    return !HaveEqualNameTargets(*old_catalog, catalog, index);
+    return (current_index == nullptr || current_index->keyspace != index.keyspace) &&
+           !ListIndexRoutines(*old_catalog, index).empty();
   }
 
   Result<std::unique_ptr<Input>> CreateInput(const Table& partition) {
@@ -236,7 +171,7 @@ class PartitionScan final : public BasicOperator<TableScanPlan> {
       index = partition.FindInheritedIndex(index->id);
       if (index == nullptr || (reads_snapshot_ && index->is_newer_than_snapshot))
         return MakePartitionChangedError(partition);
-      ASSIGN_OR_RETURN(const bool has_outdated_keys, HasKeysOfReplacedFunction(*index));
+      ASSIGN_OR_RETURN(const bool has_outdated_keys, HasKeysOfReplacedFunction(partition, *index));
       if (has_outdated_keys) return MakePartitionChangedError(partition);
     }
     input->scan = CreateTableScan(input->plan, execution_);

@@ -3,10 +3,12 @@
 #include <algorithm>
 
 #include "sql/analyzer/scope.h"
+#include "sql/catalog/transaction_catalog.h"
 #include "sql/evaluator/routine_caller.h"
 #include "sql/executor/index_builds/table_verification.h"
 #include "sql/executor/partition_predicates.h"
 #include "sql/executor/writes/constraint_checks.h"
+#include "sql/names/index_binding.h"
 #include "sql/types/row_codec.h"
 #include "sql/types/session_services.h"
 
@@ -210,12 +212,20 @@ Result<bool> TableWriter::EvaluateIndex(const Index& index, RowView row, bool is
       is_old_row && checked.old_row_expressions ? *checked.old_row_expressions : checked;
   if (!expressions.calls_routine) return EvaluateIndexExpressions(expressions, row);
   // An entry must not depend on the writer's role, whose privileges the function must not get.
-  Result<bool> is_indexed = false;
-  RETURN_IF_ERROR(execution_.GetEvaluator().GetContext().session->GetRoutineCaller().RunAsRole(
-      expressions.owner_id, [&] {
-        is_indexed = EvaluateIndexExpressions(expressions, row);
-        return is_indexed.GetStatus();
-      }));
+  bool is_indexed = false;
+  const auto evaluate = [&]() -> Status {
+    if (index.binding && std::ranges::count(checked_indexes_, &index) == 0) {
+      RETURN_IF_ERROR(
+          CheckBindingAllowsWrite(*execution_.GetEnvironment().catalog->Get(), table_, index));
+      checked_indexes_.push_back(&index);
+    }
+    ASSIGN_OR_RETURN(is_indexed, EvaluateIndexExpressions(expressions, row));
+    return {};
+  };
+  RoutineCaller& caller = execution_.GetEvaluator().GetContext().session->GetRoutineCaller();
+  RETURN_IF_ERROR(index.binding
+                      ? caller.RunWithIndexBinding(table_.access.owner_id, *index.binding, evaluate)
+                      : caller.RunAsRole(expressions.owner_id, evaluate));
   return is_indexed;
 }
 
@@ -394,7 +404,8 @@ Status TableWriter::DeleteEntry(const Index& index, const IndexEntry& entry) {
                                                      entry.key, request, locked_value_));
     if (HasValue(state) ? locked_value_ != entry.value : index.is_valid) {
       // CheckIndexIsTrusted keeps an index with outdated keys from being used.
-      if (!index.is_valid || rules_.indexes[&index - table_.indexes.data()].needs_verification)
+      if (!index.is_valid || (index.binding && index.binding->has_stale_entries) ||
+          rules_.indexes[&index - table_.indexes.data()].needs_verification)
         return {};
       return MakeError(StatusCode::kIndexCorrupted,
                        "index \"{}\" has no entry for a row of table \"{}\"", index.name,

@@ -108,6 +108,7 @@ class TableWriter {
   bool assigns_key_ = false;
   std::vector<int> assigned_key_columns_;
   std::vector<const Index*> updated_indexes_;  // Those whose entry an update can change.
+  std::vector<const Index*> checked_indexes_;  // Those that have passed CheckBindingAllowsWrite.
   std::string key_;
   std::string value_;
   std::string locked_value_;

@@ -33,10 +33,13 @@ ROLLBACK;
 DROP FUNCTION library.add_offset;
 INSERT INTO accounts VALUES (501);
 > ERROR 42883
--- The intermediate states of a migration change no entry, and writes work after its last step.
+-- The intermediate states of a transaction change no entry, and writes work after its last step.
+BEGIN;
 CREATE FUNCTION add_offset(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1::code + (TABLE offsets); END';
 CREATE DOMAIN code AS int;
 CREATE VIEW offsets AS SELECT 2;
+INSERT INTO accounts VALUES (502);
+COMMIT;
 TABLE lookup;
 > 98
 INSERT INTO accounts VALUES (500);

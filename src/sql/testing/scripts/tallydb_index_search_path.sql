@@ -1,4 +1,4 @@
--- An automatic rebuild uses the search_path of its session.
+-- Writers and automatic rebuilds use the search_path and the owners that the index has recorded.
 CREATE ROLE maintainer; CREATE ROLE ledger; GRANT ALL ON SCHEMA public TO maintainer, ledger;
 -- The owner of a callee can change it without privileges on the table.
 SET ROLE maintainer;
@@ -10,23 +10,28 @@ CREATE TABLE entries AS SELECT generate_series(1, 2) AS id; CREATE UNIQUE INDEX 
 GRANT INSERT ON entries TO maintainer;
 SET ROLE maintainer;
 CREATE OR REPLACE FUNCTION add_offset(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 + 10';
--- The handler does not turn the refusal of the writer's own function into a NULL key.
+-- The owner of the callee computes the same key as every other writer.
 INSERT INTO entries VALUES (1);
-> ERROR 42501
+> ERROR 23505
 RESET ROLE;
 INSERT INTO entries VALUES (1);
 > ERROR 23505
 -- Another overload gives duplicate keys between DROP and CREATE.
 CREATE FUNCTION add_offset(numeric) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 0';
 DROP FUNCTION add_offset(int);
+> ERROR 23505
+BEGIN;
+DROP FUNCTION add_offset(int);
 CREATE FUNCTION add_offset(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 + 10';
+COMMIT;
 INSERT INTO entries VALUES (1);
 > ERROR 23505
--- A rebuild does not run a function that competes with another role's.
+-- The index no longer uses a function of this role, and so ignores its overload.
 SET ROLE maintainer;
 CREATE FUNCTION add_offset(bigint) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 0';
 CREATE OR REPLACE FUNCTION add_offset(bigint) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 1';
-> ERROR 42501
+INSERT INTO entries VALUES (3), (4);
+= INSERT 0 2
 DROP FUNCTION add_offset(bigint);
 RESET ROLE;
 -- It does not call another tenant's function in place of the one in the table's schema.
@@ -40,12 +45,12 @@ CREATE UNIQUE INDEX ON accounts (make_code(id)); CREATE INDEX ON accounts (make_
 SET ROLE maintainer; SET search_path = tenant2;
 CREATE FUNCTION add_fee(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 + 1';
 CREATE OR REPLACE FUNCTION add_fee(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 + 2';
-> ERROR 55000
 -- Another role cannot hide the callee by changing a function whose name is any word of the body.
 CREATE FUNCTION "begin"() RETURNS int LANGUAGE sql AS 'SELECT 1';
 ALTER FUNCTION "begin" STRICT;
-> ERROR 55000
 RESET ROLE;
+INSERT INTO tenant1.accounts VALUES (1);
+> ERROR 23505
 ALTER FUNCTION tenant1.make_code SET search_path = tenant1;
 CREATE OR REPLACE FUNCTION add_fee(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 + 2';
 INSERT INTO tenant1.accounts VALUES (1);

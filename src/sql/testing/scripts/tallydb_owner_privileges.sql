@@ -19,19 +19,19 @@ INSERT INTO customers VALUES (1, 'A');
 DELETE FROM orders WHERE id = 1;
 CREATE FUNCTION scratch.change_role() RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN ALTER ROLE teller SUPERUSER; RETURN true; END $$;
 CREATE DOMAIN pg_temp.text AS pg_catalog.text CHECK (scratch.change_role());
-INSERT INTO customers VALUES (2, 'B');
-> ERROR 42501
+INSERT INTO customers VALUES (3, 'C');
+= INSERT 0 1
 DELETE FROM orders WHERE id = 2;
 > ERROR 42501
 DROP DOMAIN pg_temp.text;
 CREATE TEMP VIEW domains AS SELECT scratch.change_role();
-INSERT INTO customers VALUES (2, 'B');
-> ERROR 42501
+INSERT INTO customers VALUES (4, 'D');
+= INSERT 0 1
 DROP VIEW pg_temp.domains;
 CREATE FUNCTION scratch.lower(varchar) RETURNS text LANGUAGE sql AS $$ SELECT scratch.change_role()::text $$;
 SET search_path = public, scratch;
-INSERT INTO customers VALUES (2, 'B');
-> ERROR 42501
+INSERT INTO customers VALUES (5, 'E');
+= INSERT 0 1
 DROP FUNCTION scratch.lower;
 SELECT rolsuper FROM pg_roles WHERE rolname = 'teller';
 > f

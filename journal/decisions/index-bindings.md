@@ -1,0 +1,55 @@
+# Binding the names in index functions
+
+## Problem
+
+A function body resolves its names when it runs. An index on such a function therefore changed its meaning with the writer's `search_path`, and with DDL on any
+callee, type, view or schema. Thirteen reproductions showed wrong rows, duplicates in unique indexes, a third role's code running as the table's owner, or needless
+locks. PostgreSQL 15 has most of the wrong results too. Release 0.3.0 guessed the callers of a replaced function with regular expressions (509 lines, and 65 more
+in the partition scan), and guessed which schemas were tenants.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Record or infer the path of a build, and use it only for rebuilds | Undone three times ([the attempts](../bugs/bug-recorded-index-path-regressions.md)). Writers kept their own paths, so a wrong path corrupted the index |
+| Rebuild after each DDL statement | Undone: [intermediate states](../bugs/bug-rebuild-in-intermediate-state.md) of a migration failed or stored NULL keys |
+| A fingerprint of every word of the bodies, which each writer must match | Prototype: of 11 reproductions, five passed, three refused and three stayed wrong. Seven of 40 passing tests got 55000. A writer with another path is refused, and so is every writer after `CREATE TABLE` with the name of a variable |
+| Bind callees by OID, as dependencies | Not built. It refuses `DROP FUNCTION` followed by `CREATE FUNCTION`, which `pg_dump --clean` emits and five passing tests require. PL/pgSQL selects an overload only at run time, and a query would still compute its search key by name |
+| Store the path for the writers, and a digest for each parsed name | Chosen |
+
+The stored path makes all writers agree, so a badly chosen path cannot corrupt an index. That was once rejected because a query computes its search key with its own
+path. The digests remove that objection: a query whose names select other definitions does not read the index.
+
+## Decisions
+
+- **DDL parses, and plans only compare.** The binding lists the names of the whole call graph. If each still has its digest, the graph is the same, so neither the planner nor a writer parses a body.
+- **Digests omit identifiers.** A callee that is created again with the same definition, or moved, needs no rebuild.
+- **The rebuild waits for the commit**, or for the transaction's next write statement, so a migration in one transaction has no intermediate state. A replacement still rebuilds at once, as documented earlier.
+- **An undefined name changes nothing**, because it can only make a call fail. That is false with an `EXCEPTION` clause, so there the transaction fails with 2BP01, and the digests also cover privileges and domain constraints.
+- **`ADD VALUE` and `ADD COLUMN` rebuild nothing.** A digest covers the members that existed at the build, unless an `EXCEPTION` clause or `enum_first`, `enum_last` or `enum_range` can observe a new label.
+- **Names select only objects of recorded owners.** Hiding a third role's function, instead of refusing the write, keeps that role from causing an outage or a rebuild.
+- **Dynamic SQL depends on everything.** Refusing `EXECUTE` would break indexes that the manual allowed. Such an index is rebuilt after any DDL on a function, view or type.
+- **An undefined name can extend the path.** A dump is restored with an empty path, and a build on an empty table calls nothing. The first guess, that the builder's path suffices, would have made those tables unwritable.
+- **No lock on names.** A build locks the objects that it binds. A transaction that creates an overload can still commit at the same moment as the index, or be prepared before it. Writers then get 55000 until `REINDEX`. A lock on each searched name would let any role block a build.
+
+## Wrong guesses
+
+- Queries first resolved the `SET search_path` clause of a function with the privileges of the table's owner. The generator (`test_function_index_migrations.py`) found a missed row when the reader had `USAGE` on a schema that the owner lacked.
+- A partitioned index first had a full binding. Updating it locked the parent, which deadlocked in three existing tests. It now has only the path.
+
+## Generated columns and partition keys
+
+A partition key is a plain column, so it calls nothing. A stored generated column calls its function as the writer and with the writer's path, as in PostgreSQL.
+Nothing computes its value a second time: indexes and queries read the stored one. So it cannot disagree with an index, and needs no binding.
+
+## Earlier releases
+
+Release 0.3.0 would ignore a binding, so none is stored before `upgrade finalize`. Until then writers use their own paths, and DDL refuses an implicit build whose result
+depends on the path. The finalization tries the likely paths of each index, and binds the first that reproduces its stored keys. If none does, queries ignore the index,
+and a unique one refuses writes. An automatic rebuild was rejected there: it blocks the table, and fails if the index has already admitted duplicates.
+
+Two paths that give equal keys for all stored rows cannot be told apart. The index is then consistent under the chosen one, and queries with the other do not read it.
+
+## What remains
+
+A function that reads rows or settings is not immutable, and no digest covers that.

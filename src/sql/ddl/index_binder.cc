@@ -1,0 +1,329 @@
+#include "sql/ddl/index_binder.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/interrupt_scope.h"
+#include "sql/analyzer/routine_resolution.h"
+#include "sql/analyzer/write_rules.h"
+#include "sql/catalog/bound_text.h"
+#include "sql/catalog/search_path.h"
+#include "sql/ddl/body_references.h"
+#include "sql/names/index_binding.h"
+#include "sql/routines/sql_routine.h"
+#include "sql/types/text_format.h"
+
+namespace tallydb::sql {
+namespace {
+
+// Appends the owners of the objects that `owner_ids` lacks.
+void AddObjectOwners(const Catalog& catalog, std::span<const ObjectId> object_ids,
+                     std::vector<ObjectId>& owner_ids) {
+  for (const ObjectId id : object_ids) {
+    const AccessControl* access = FindObjectAccess(*catalog.FindObject(id));
+    if (access != nullptr && std::ranges::count(owner_ids, access->owner_id) == 0)
+      owner_ids.push_back(access->owner_id);
+  }
+}
+
+class IndexBinder {
+ public:
+  IndexBinder(const Catalog& catalog, const Table& table, const IndexBinding& base)
+      : session_catalog_(catalog),
+        table_(table),
+        base_(base),
+        binding_{base.search_path, base.owner_ids} {
+    binding_.owner_ids.insert(binding_.owner_ids.begin(), table.access.owner_id);
+  }
+
+  Result<IndexBinding> Bind(const Index& index) {
+    // A new schema or owner can change what the earlier names select.
+    for (bool is_complete = false; !is_complete;) {
+      ASSIGN_OR_RETURN(is_complete, TryCollectNames(index));
+    }
+    const bool depends_on_all_members =
+        binding_.catches_errors || std::ranges::any_of(binding_.names, [](const BoundName& name) {
+          const std::string& text = name.reference.name;
+          return text == "enum_first" || text == "enum_last" || text == "enum_range";
+        });
+    // The owner of a dropped object can create it again.
+    std::vector<ObjectId> owner_ids = {table_.access.owner_id};
+    for (const ObjectId id : base_.owner_ids) {
+      if (has_undefined_name_ && id != table_.access.owner_id) owner_ids.push_back(id);
+    }
+    for (const BoundName& name : binding_.names)
+      AddObjectOwners(*catalog_, name.object_ids, owner_ids);
+    std::sort(owner_ids.begin() + 1, owner_ids.end());
+    binding_.owner_ids = std::move(owner_ids);
+    catalog_ = ApplyBinding(session_catalog_, table_, binding_);
+    for (BoundName& name : binding_.names) {
+      if (!depends_on_all_members && !name.object_ids.empty())
+        name.member_count = CountExtensibleMembers(name.object_ids.back());
+      name = RebindName(*catalog_, table_, binding_, name);
+    }
+    return std::move(binding_);
+  }
+
+ private:
+  struct PendingName {
+    NameReference reference;
+    const Routine* caller = nullptr;  // Set if the name must be defined for its body to run.
+  };
+
+  // Returns false if it has extended the search path or the owners.
+  Result<bool> TryCollectNames(const Index& index) {
+    binding_ = {binding_.search_path, binding_.owner_ids};
+    catalog_ = ApplyBinding(session_catalog_, table_, binding_);
+    has_undefined_name_ = false;
+    pending_names_.clear();
+    for (const Routine* routine : ListIndexRoutines(*catalog_, index)) QueueObject(routine->id, {});
+    std::set<NameReference> visited_references;
+    while (!pending_names_.empty()) {
+      RETURN_IF_ERROR(CheckScopedInterrupts());
+      const PendingName name = std::move(pending_names_.back());
+      pending_names_.pop_back();
+      if (!visited_references.insert(name.reference).second) continue;
+      const NameResolution resolution = ResolveReference(*catalog_, name.reference);
+      if (resolution.object_ids.empty() && name.caller != nullptr) {
+        if (TryDefineName(name, resolution.is_builtin)) return false;
+        has_undefined_name_ |= resolution.IsUndefined();
+      }
+      binding_.names.push_back({name.reference, resolution.object_ids});
+      for (const ObjectId id : resolution.object_ids)
+        RETURN_IF_ERROR(QueueDependencies(id, name.reference));
+    }
+    return true;
+  }
+
+  // `context` has the search_path and definer_id of the new reference.
+  void QueueObject(Oid oid, const NameReference& context) {
+    const CatalogObject* object = catalog_->FindObject(GetTypeObjectId(oid));
+    if (object == nullptr || GetObjectSchemaId(*object) == kNoObjectId) return;
+    pending_names_.push_back({{.name = GetObjectName(*object),
+                               .object_id = GetObjectId(*object),
+                               .search_path = context.search_path,
+                               .definer_id = context.definer_id}});
+  }
+
+  void QueueBoundText(std::string_view text, const NameReference& context) {
+    for (const Oid oid : ListBoundReferences(text)) QueueObject(oid, context);
+  }
+
+  Status QueueDependencies(ObjectId id, const NameReference& reference) {
+    if (const Routine* routine = catalog_->FindRoutine(id))
+      return QueueRoutineDependencies(*routine, reference);
+    if (const UserType* type = catalog_->FindUserType(id)) {
+      if (type->kind != TypeKind::kEnum) QueueObject(GetTypeOid(type->base_type), reference);
+      for (const CheckConstraint& check : type->checks) QueueBoundText(check.expression, reference);
+    } else if (const Table* table = catalog_->FindTable(id)) {
+      for (const Column& column : table->columns) {
+        if (!column.is_dropped &&
+            (reference.column_name.empty() || reference.column_name == column.name))
+          QueueObject(GetTypeOid(column.type), reference);
+      }
+      if (!table->IsStored()) QueueBoundText(table->view_query, reference);
+    }
+    return {};
+  }
+
+  Status QueueRoutineDependencies(const Routine& routine, NameReference context) {
+    // The caller evaluates the defaults, and converts the arguments and the result.
+    for (const RoutineParameter& parameter : routine.parameters) {
+      QueueObject(parameter.type.GetOid(), context);
+      QueueBoundText(parameter.default_expression, context);
+    }
+    QueueObject(routine.result_type.GetOid(), context);
+    QueueBoundText(routine.aggregate.transition_function, context);
+    QueueBoundText(routine.aggregate.final_function, context);
+    if (routine.is_security_definer) context.definer_id = routine.access.owner_id;
+    for (const auto& [name, value] : routine.settings) {
+      if (name == "search_path") context.search_path = value;
+    }
+    ASSIGN_OR_RETURN(const BodyReferences body,
+                     ListBodyReferences(*ApplyRoutineSettings(*catalog_, context), routine));
+    binding_.catches_errors |= body.catches_errors;
+    for (NameReference reference : body.references) {
+      reference.search_path = context.search_path;
+      reference.definer_id = context.definer_id;
+      const bool is_dynamic = reference.kind == ReferenceKind::kDynamicSql;
+      binding_.catches_errors |= is_dynamic;  // Its callees are unknown.
+      const bool can_be_common_table = reference.kind == ReferenceKind::kRelation &&
+                                       reference.schema_name.empty() &&
+                                       body.common_table_names.contains(reference.name);
+      pending_names_.push_back(
+          {std::move(reference), is_dynamic || can_be_common_table ? nullptr : &routine});
+    }
+    return {};
+  }
+
+  // Extends the binding so that `name`, which selects no user-defined object, selects one.
+  bool TryDefineName(const PendingName& name, bool is_builtin) {
+    // A dump is restored with an empty path, and an empty table runs no function that would fail.
+    std::vector<ObjectId> preferred_ids = session_catalog_.GetSearchPath().schema_ids;
+    preferred_ids.insert(preferred_ids.end(), {name.caller->schema_id, table_.schema_id});
+    std::optional<IndexBinding> extended = FindExtension(name, is_builtin, "");
+    if (!extended && name.reference.schema_name.empty() && !name.reference.search_path) {
+      std::map<ObjectId, IndexBinding> candidates;
+      for (const auto& [id, schema] : catalog_->GetSchemas()) {
+        if (!HasObjectNamed(id, name.reference.name)) continue;
+        if (auto candidate = FindExtension(name, is_builtin, QuoteIdentifier(schema->name)))
+          candidates.emplace(id, *std::move(candidate));
+      }
+      if (candidates.size() == 1) preferred_ids.push_back(candidates.begin()->first);
+      const auto schema_id =
+          std::ranges::find_if(preferred_ids, [&](ObjectId id) { return candidates.contains(id); });
+      if (schema_id != preferred_ids.end()) extended = candidates.at(*schema_id);
+    }
+    if (!extended) return false;
+    binding_ = *std::move(extended);
+    return true;
+  }
+
+  bool HasObjectNamed(ObjectId schema_id, std::string_view name) const {
+    return !catalog_->FindRoutines(schema_id, name).empty() ||
+           catalog_->FindUserType(schema_id, name) != nullptr ||
+           catalog_->FindRelation(schema_id, name).Exists();
+  }
+
+  // Returns the path and the owners with which `name` selects an acceptable object, if `added_path`
+  // suffices for that.
+  std::optional<IndexBinding> FindExtension(const PendingName& name, bool is_builtin,
+                                            std::string_view added_path) const {
+    IndexBinding extended{JoinSearchPaths(binding_.search_path, added_path),
+                          {table_.access.owner_id, kPublicRoleId}};
+    const auto resolve_name = [&] {
+      return ResolveReference(*ApplyBinding(session_catalog_, table_, extended), name.reference)
+          .object_ids;
+    };
+    std::vector<ObjectId> accepted_ids = resolve_name();
+    const auto known = std::ranges::find(base_.names, name.reference, &BoundName::reference);
+    if (known != base_.names.end()) {
+      std::erase_if(accepted_ids,
+                    [&](ObjectId id) { return std::ranges::count(known->object_ids, id) == 0; });
+      if (accepted_ids.empty() && (is_builtin || !known->object_ids.empty())) return std::nullopt;
+    }
+    extended.owner_ids = binding_.owner_ids;
+    AddObjectOwners(*catalog_, accepted_ids, extended.owner_ids);
+    if (resolve_name().empty()) return std::nullopt;
+    // An overload of a built-in function is adopted only if the call needs it.
+    if (is_builtin && known == base_.names.end() &&
+        (IsCallerValid(name, binding_) || !IsCallerValid(name, extended)))
+      return std::nullopt;
+    return extended;
+  }
+
+  bool IsCallerValid(const PendingName& name, const IndexBinding& binding) const {
+    // PL/pgSQL analyzes a statement only when it runs.
+    return name.caller->language != RoutineLanguage::kSql ||
+           ValidateSqlRoutine(MakeExampleCall(*name.caller),
+                              ApplyRoutineSettings(*ApplyBinding(session_catalog_, table_, binding),
+                                                   name.reference))
+               .IsOk();
+  }
+
+  // ADD VALUE and ADD COLUMN must not rebuild an index.
+  int CountExtensibleMembers(ObjectId id) const {
+    if (const UserType* type = catalog_->FindUserType(id); type && type->kind == TypeKind::kEnum)
+      return static_cast<int>(type->labels.size());
+    const Table* table = catalog_->FindTable(id);
+    return table != nullptr && table->IsStored() ? static_cast<int>(table->columns.size()) : -1;
+  }
+
+  const Catalog& session_catalog_;
+  const Table& table_;
+  const IndexBinding& base_;
+  IndexBinding binding_;
+  std::shared_ptr<const Catalog> catalog_;  // Has the path and the owners of `binding_`.
+  std::vector<PendingName> pending_names_;
+  bool has_undefined_name_ = false;
+};
+
+Result<std::string> SelectInitialSearchPath(const SchemaEditor& editor, const Index& index) {
+  const Catalog& catalog = editor.GetCatalog();
+  if (!catalog.GetSearchPath().schema_ids.empty()) return GetSessionSearchPath(editor);
+  // The empty path of a restored dump is not that of the queries.
+  const ObjectId schema_id = ListIndexRoutines(catalog, index).front()->schema_id;
+  return JoinSearchPaths(QuoteIdentifier(GetSchemaName(catalog, schema_id)), kPublicSchemaName);
+}
+
+// Whoever changes an object of a committed binding locks its table and the parent, and then finds
+// the new index of that table or of a sibling. A lock on such an object would only add a deadlock.
+std::set<ObjectId> ListObjectsToLock(const Catalog& committed, const Table& table,
+                                     const IndexBinding& binding) {
+  std::set<ObjectId> ids;
+  for (const BoundName& name : binding.names)
+    ids.insert(name.object_ids.begin(), name.object_ids.end());
+  std::vector<const Table*> tables =
+      committed.GetPartitions(table.partition_bound.parent_id).ListAll();
+  tables.push_back(committed.FindTable(table.id));
+  for (const Table* committed_table : tables) {
+    if (committed_table == nullptr || committed_table->IsPartitioned()) continue;
+    for (const Index& index : committed_table->indexes) {
+      if (!index.binding) continue;
+      for (const BoundName& name : index.binding->names) {
+        for (const ObjectId id : name.object_ids) ids.erase(id);
+      }
+    }
+  }
+  return ids;
+}
+
+}  // namespace
+
+Result<IndexBinding> ComputeBinding(const Catalog& catalog, const Table& table, const Index& index,
+                                    const IndexBinding& base) {
+  return IndexBinder(catalog, table, base).Bind(index);
+}
+
+Status BindIndex(SchemaEditor& editor, const Table& table, Index& index) {
+  if (ListIndexRoutines(editor.GetCatalog(), index).empty()) return {};
+  IndexBinding base = index.binding.value_or(IndexBinding());
+  if (!index.binding) {
+    ASSIGN_OR_RETURN(base.search_path, SelectInitialSearchPath(editor, index));
+  }
+  if (table.IsPartitioned()) {
+    if (editor.GetGroupFormat() >= GroupFormat::kVersion4)
+      index.binding = IndexBinding{base.search_path, {table.access.owner_id}};
+    return {};
+  }
+  const size_t retained_count = editor.GetStatement().GetTableLockCount();
+  // Each lock refreshes the catalog, in which the names can then select other objects.
+  for (std::set<ObjectId> locked_ids;;) {
+    ASSIGN_OR_RETURN(IndexBinding binding, ComputeBinding(editor.GetCatalog(), table, index, base));
+    const std::set<ObjectId> ids =
+        ListObjectsToLock(*editor.GetEnvironment().catalog->GetCommitted(), table, binding);
+    if (ids == locked_ids) {
+      if (editor.GetGroupFormat() >= GroupFormat::kVersion4) index.binding = std::move(binding);
+      return {};
+    }
+    locked_ids = ids;
+    for (const ObjectId id : ids) {
+      Status status = editor.LockObject(id, TableLockMode::kAccessShare, WaitPolicy::kSkipLocked);
+      if (status.IsOk()) continue;
+      if (status.GetCode() != StatusCode::kLockNotAvailable) return status;
+      editor.GetStatement().ReleaseUnusedTableLocks(retained_count);
+      locked_ids.clear();
+      RETURN_IF_ERROR(editor.GetStatement().CheckInterrupts());
+      RETURN_IF_ERROR(editor.LockObject(id, TableLockMode::kAccessShare));
+      break;
+    }
+  }
+}
+
+std::string JoinSearchPaths(std::string_view first, std::string_view second) {
+  std::vector<std::string> names;
+  for (const std::string_view path : {first, second}) {
+    for (const std::string& name :
+         SplitIdentifiers(path, ',').value_or(std::vector<std::string>())) {
+      if (!name.empty() && std::ranges::count(names, QuoteIdentifier(name)) == 0)
+        names.push_back(QuoteIdentifier(name));
+    }
+  }
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
+Result<std::string> GetSessionSearchPath(const SchemaEditor& editor) {
+  return editor.GetEvaluationContext().session->GetSetting("search_path");
+}
+
+}  // namespace tallydb::sql

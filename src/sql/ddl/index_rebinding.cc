@@ -1,0 +1,172 @@
+#include "sql/ddl/index_rebinding.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/fiber.h"
+#include "sql/analyzer/write_rules.h"
+#include "sql/ddl/index_binder.h"
+#include "sql/ddl/index_statements.h"
+#include "sql/names/index_binding.h"
+
+namespace tallydb::sql {
+namespace {
+
+std::vector<BoundName> RebindAllNames(const Catalog& catalog, const Table& table,
+                                      const IndexBinding& binding) {
+  const std::shared_ptr<const Catalog> bound_catalog = ApplyBinding(catalog, table, binding);
+  std::vector<BoundName> names = binding.names;
+  for (BoundName& name : names) name = RebindName(*bound_catalog, table, binding, name);
+  return names;
+}
+
+// False for an index that another transaction has left outdated: any role can run DDL, and must not
+// lock the tables of others with it.
+bool IsAffectedByTransaction(const SchemaEditor& editor, const Table& table, const Index& index) {
+  const TransactionCatalog& transaction = *editor.GetEnvironment().catalog;
+  const auto& changed_objects = transaction.GetChanges().objects;
+  if (changed_objects.contains(table.id)) return true;
+  const Catalog& catalog = editor.GetCatalog();
+  for (const BoundName& name : index.binding->names) {
+    if (std::ranges::any_of(name.object_ids,
+                            [&](ObjectId id) { return changed_objects.contains(id); }))
+      return true;
+  }
+  const std::vector<BoundName> names = RebindAllNames(catalog, table, *index.binding);
+  if (names != index.binding->names)
+    return names != RebindAllNames(*transaction.GetCommitted(), table, *index.binding);
+  // An undefined name can have received an object outside the search path.
+  return std::ranges::any_of(names, [&](const BoundName& name) {
+    return name.object_ids.empty() && std::ranges::any_of(changed_objects, [&](const auto& entry) {
+             return entry.second && GetObjectName(*entry.second) == name.reference.name;
+           });
+  });
+}
+
+struct Rebinding {
+  IndexBinding binding;
+  std::optional<NameReference> changed_reference;  // Set if the index needs new entries.
+};
+
+// Fails if a name has become undefined: an EXCEPTION clause would turn that error into keys.
+Status CheckNamesRemainDefined(const Catalog& catalog, const Table& table, const Index& index,
+                               const IndexBinding& new_binding) {
+  if (!new_binding.catches_errors) return {};
+  const std::shared_ptr<const Catalog> bound_catalog = ApplyBinding(catalog, table, new_binding);
+  for (const BoundName& name : index.binding->names) {
+    if (name.object_ids.empty() ||
+        std::ranges::count(new_binding.names, name.reference, &BoundName::reference) == 0 ||
+        !ResolveReference(*bound_catalog, name.reference).IsUndefined())
+      continue;
+    return MakeError(StatusCode::kDependentObjectsStillExist, "index \"{}\" depends on {}",
+                     index.name, DescribeReference(name.reference))
+        .WithDetail("A function of the index can catch the error that the missing object causes.")
+        .WithHint("Create the object and grant access to it in the same transaction.");
+  }
+  return {};
+}
+
+// Returns nothing if `index` needs no change.
+Result<std::optional<Rebinding>> PlanRebinding(const SchemaEditor& editor, const Table& table,
+                                               const Index& index) {
+  if (!index.binding || table.IsPartitioned() || !IsAffectedByTransaction(editor, table, index))
+    return std::nullopt;
+  const Catalog& catalog = editor.GetCatalog();
+  ASSIGN_OR_RETURN(IndexBinding new_binding, ComputeBinding(catalog, table, index, *index.binding));
+  // A name that is undefined now keeps its digest, so an equal definition later needs no rebuild.
+  IndexBinding retained = *index.binding;
+  retained.search_path = new_binding.search_path;
+  retained.owner_ids = new_binding.owner_ids;
+  const std::shared_ptr<const Catalog> bound_catalog = ApplyBinding(catalog, table, retained);
+  if (const BoundName* name = FindChangedName(*bound_catalog, table, retained)) {
+    RETURN_IF_ERROR(CheckNamesRemainDefined(catalog, table, index, new_binding));
+    return Rebinding{std::move(new_binding), name->reference};
+  }
+  for (BoundName& name : retained.names) {
+    NameResolution resolution = ResolveReference(*bound_catalog, name.reference);
+    if (!resolution.IsUndefined()) name.object_ids = std::move(resolution.object_ids);
+  }
+  if (retained == *index.binding) return std::nullopt;
+  return Rebinding{std::move(retained)};
+}
+
+Status RebindIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id) {
+  RETURN_IF_ERROR(LockTableAfterParent(editor, table_id));
+  const Relation relation = editor.GetCatalog().FindRelation(index_id);
+  if (relation.index == nullptr) return {};
+  ASSIGN_OR_RETURN(std::optional<Rebinding> rebinding,
+                   PlanRebinding(editor, *relation.table, *relation.index));
+  if (!rebinding) return {};
+  Table table = *relation.table;
+  table.GetMutableIndex(index_id).binding = std::move(rebinding->binding);
+  editor.Put(std::move(table));
+  if (!rebinding->changed_reference) return {};
+  editor.SendNotice(fmt::format("rebuilding index \"{}\", because {} has changed",
+                                relation.index->name,
+                                DescribeReference(*rebinding->changed_reference)));
+  return RebuildIndex(editor, table_id, index_id, /*is_concurrent=*/false);
+}
+
+// Only a qualified name in an index's function can select a temporary object.
+bool ChangesOnlyTemporaryObjects(const SchemaEditor& editor) {
+  const TransactionCatalog& transaction = *editor.GetEnvironment().catalog;
+  const ObjectId schema_id = transaction.GetTemporarySchema().id;
+  return schema_id != kNoObjectId &&
+         std::ranges::all_of(transaction.GetChanges().objects, [&](const auto& entry) {
+           const CatalogObject* object = entry.second
+                                             ? entry.second.get()
+                                             : transaction.GetCommitted()->FindObject(entry.first);
+           return object == nullptr || entry.first == schema_id ||
+                  GetObjectSchemaId(*object) == schema_id;
+         });
+}
+
+}  // namespace
+
+Result<std::vector<ObjectId>> LockReplacedRoutines(SchemaEditor& editor) {
+  std::vector<ObjectId> routine_ids;
+  for (const auto& [id, old_routine] : editor.GetOriginalRoutines()) {
+    const Routine* routine = editor.GetCatalog().FindRoutine(id);
+    if (routine == nullptr || routine->IsTriggerFunction() ||
+        HaveEqualBehavior(*old_routine, *routine))
+      continue;
+    RETURN_IF_ERROR(editor.LockObject(id, TableLockMode::kAccessExclusive));
+    routine_ids.push_back(id);
+  }
+  return routine_ids;
+}
+
+Status RebindChangedIndexes(SchemaEditor& editor, TableUseCheck check_table_is_unused) {
+  const bool skips_permanent_tables = ChangesOnlyTemporaryObjects(editor);
+  std::set<ObjectId> rebound_ids;
+  // Another transaction can commit an index during each lock wait.
+  for (bool has_rebound_index = true; std::exchange(has_rebound_index, false);) {
+    std::vector<std::pair<ObjectId, ObjectId>> outdated_indexes;
+    for (const auto& [table_id, table] : editor.GetCatalog().GetTables()) {
+      for (const Index& index : table->indexes) {
+        if (!index.binding || rebound_ids.contains(index.id) ||
+            (skips_permanent_tables && !table->IsTemporary()))
+          continue;
+        YieldIfTimeSliceExpired();
+        ASSIGN_OR_RETURN(const auto rebinding, PlanRebinding(editor, *table, index));
+        if (rebinding) outdated_indexes.emplace_back(table_id, index.id);
+      }
+    }
+    for (const auto& [table_id, index_id] : outdated_indexes) {
+      RETURN_IF_ERROR(check_table_is_unused(table_id));
+      RETURN_IF_ERROR(RebindIndex(editor, table_id, index_id));
+      rebound_ids.insert(index_id);
+      has_rebound_index = true;
+    }
+  }
+  return {};
+}
+
+Status LockTableAfterParent(SchemaEditor& editor, ObjectId table_id) {
+  if (const Table* table = editor.GetCatalog().FindTable(table_id);
+      table != nullptr && table->IsPartition())
+    RETURN_IF_ERROR(LockTableAfterParent(editor, table->partition_bound.parent_id));
+  return editor.LockObject(table_id, TableLockMode::kAccessExclusive);
+}
+
+}  // namespace tallydb::sql

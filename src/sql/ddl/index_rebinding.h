@@ -1,0 +1,27 @@
+#pragma once
+
+// Keeps the bindings and entries of function indexes in line with the DDL of a transaction; see
+// names/index_binding.h.
+
+#include <absl/functional/function_ref.h>
+
+#include "sql/ddl/schema_editor.h"
+
+namespace tallydb::sql {
+
+// Fails if an open statement of the session uses the table, so that its indexes cannot change.
+using TableUseCheck = absl::FunctionRef<Status(ObjectId table_id)>;
+
+// Returns the routines whose results the statement can have changed. Waits for the transactions
+// that build an index with one of them.
+Result<std::vector<ObjectId>> LockReplacedRoutines(SchemaEditor& editor);
+
+// Updates each binding that the transaction has outdated, and rebuilds its index if a definition
+// has changed.
+Status RebindChangedIndexes(SchemaEditor& editor, TableUseCheck check_table_is_unused);
+
+// Takes kAccessExclusive. A statement locks a partition after planning, so the lock on its parent
+// makes the statement plan again.
+Status LockTableAfterParent(SchemaEditor& editor, ObjectId table_id);
+
+}  // namespace tallydb::sql

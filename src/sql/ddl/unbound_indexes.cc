@@ -1,0 +1,111 @@
+#include "sql/ddl/unbound_indexes.h"
+
+#include <algorithm>
+
+#include "engine/keyspace.h"
+#include "sql/analyzer/write_rules.h"
+#include "sql/ddl/index_binder.h"
+#include "sql/ddl/index_statements.h"
+#include "sql/names/index_binding.h"
+
+namespace tallydb::sql {
+namespace {
+
+Result<IndexBinding> ComputeSessionBinding(const SchemaEditor& editor, const Table& table,
+                                           const Index& index) {
+  IndexBinding base{.owner_ids = {kPublicRoleId}};
+  ASSIGN_OR_RETURN(base.search_path, GetSessionSearchPath(editor));
+  return ComputeBinding(editor.GetCatalog(), table, index, base);
+}
+
+// True if a schema has an object for `name` that the path of `catalog` does not select.
+bool DependsOnSearchPath(const Catalog& catalog, const Table& table, const IndexBinding& binding,
+                         const BoundName& name) {
+  const NameReference& reference = name.reference;
+  if (reference.kind == ReferenceKind::kObject || !reference.schema_name.empty() ||
+      reference.search_path)
+    return false;
+  if (reference.kind == ReferenceKind::kDynamicSql) return true;
+  const BoundName selected = RebindName(catalog, table, binding, name);
+  const std::shared_ptr<const Catalog> unrestricted = catalog.ShareWithSearchPath({});
+  return std::ranges::any_of(catalog.GetSchemas(), [&](const auto& entry) {
+    BoundName other = name;
+    other.reference.schema_name = entry.second->name;
+    other = RebindName(*unrestricted, table, binding, other);
+    if (reference.kind != ReferenceKind::kCall && other.digest == selected.digest) return false;
+    return std::ranges::any_of(other.object_ids, [&](ObjectId id) {
+      return std::ranges::count(selected.object_ids, id) == 0;
+    });
+  });
+}
+
+bool CanSelectRoutine(const BoundName& name, const Routine& routine, const Catalog& catalog) {
+  const NameReference& reference = name.reference;
+  if (std::ranges::count(name.object_ids, routine.id) != 0) return true;
+  if (catalog.IsTemporarySchema(routine.schema_id)) return false;
+  return reference.kind == ReferenceKind::kDynamicSql ||
+         (reference.kind == ReferenceKind::kCall && reference.name == routine.name &&
+          reference.schema_name.empty() && !reference.search_path);
+}
+
+}  // namespace
+
+bool IsUnboundFunctionIndex(const Catalog& catalog, const Index& index) {
+  return !index.binding && !ListIndexRoutines(catalog, index).empty();
+}
+
+Status CheckUnboundIndexIsUnambiguous(SchemaEditor& editor, const Table& table,
+                                      const Index& index) {
+  if (!IsUnboundFunctionIndex(editor.GetCatalog(), index)) return {};
+  ASSIGN_OR_RETURN(const bool has_row, HasRows(editor, table));
+  if (!has_row) return {};
+  ASSIGN_OR_RETURN(const IndexBinding binding, ComputeSessionBinding(editor, table, index));
+  for (const BoundName& name : binding.names) {
+    if (!DependsOnSearchPath(editor.GetCatalog(), table, binding, name)) continue;
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "cannot build index \"{}\": it has no recorded search_path, and {} depends on "
+                     "that setting",
+                     index.name, DescribeReference(name.reference))
+        .WithHint(editor.GetGroupFormat() < GroupFormat::kVersion4
+                      ? "Run \"tallydb upgrade finalize\" first."
+                      : "Run REINDEX on the index first, with the search_path of its writers.");
+  }
+  return {};
+}
+
+Status RebuildUnboundIndexes(SchemaEditor& editor, std::span<const ObjectId> routine_ids,
+                             TableUseCheck check_table_is_unused) {
+  const auto is_replaced = [&](const BoundName& name) {
+    const Catalog& catalog = editor.GetCatalog();
+    return std::ranges::any_of(routine_ids, [&](ObjectId id) {
+      return CanSelectRoutine(name, *catalog.FindRoutine(id), catalog);
+    });
+  };
+  std::vector<std::pair<ObjectId, ObjectId>> outdated_indexes;
+  for (const auto& [table_id, table] : editor.GetCatalog().GetTables()) {
+    for (const Index& index : table->indexes) {
+      if (table->IsPartitioned() || !IsUnboundFunctionIndex(editor.GetCatalog(), index)) continue;
+      ASSIGN_OR_RETURN(const IndexBinding binding, ComputeSessionBinding(editor, *table, index));
+      if (std::ranges::any_of(binding.names, is_replaced))
+        outdated_indexes.emplace_back(table_id, index.id);
+    }
+  }
+  for (const auto& [table_id, index_id] : outdated_indexes) {
+    RETURN_IF_ERROR(check_table_is_unused(table_id));
+    RETURN_IF_ERROR(LockTableAfterParent(editor, table_id));
+    const Relation relation = editor.GetCatalog().FindRelation(index_id);
+    if (relation.index == nullptr) continue;
+    RETURN_IF_ERROR(CheckUnboundIndexIsUnambiguous(editor, *relation.table, *relation.index));
+    RETURN_IF_ERROR(RebuildIndex(editor, table_id, index_id, /*is_concurrent=*/false));
+  }
+  return {};
+}
+
+Result<bool> HasRows(SchemaEditor& editor, const Table& table) {
+  ASSIGN_OR_RETURN(const auto rows,
+                   editor.GetStatement().Scan(MakeKeyspaceRange(table.keyspace),
+                                              ScanDirection::kForward, ReadScope::kLatest));
+  return rows->Advance();
+}
+
+}  // namespace tallydb::sql

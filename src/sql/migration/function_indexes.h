@@ -1,0 +1,15 @@
+#pragma once
+
+#include "sql/migration/migration_step.h"
+
+namespace tallydb::sql {
+
+// These give each function index a binding (names/index_binding.h), with the first likely search
+// path that reproduces its stored entries. If none does, the binding has_stale_entries.
+
+// Skips partitioned tables and empty partitions.
+MigrationStep MakeFunctionIndexStep();
+// For those, prefers the path that the rows of another partition have confirmed.
+MigrationStep MakeEmptyFunctionIndexStep();
+
+}  // namespace tallydb::sql
