@@ -14,7 +14,10 @@ In the binary result of a function that returns `record`, an enum has the OID of
 
 ## Fix
 
-`CheckBinaryFieldTypes` fails with 0A000 for an enum, or an array of enums, in a field that the plan does not know. The bug is open for a composite value: its fields are right, but its OID is that of `record`. A fix needs the type in the value.
+In release 0.3.0: `CheckBinaryFieldTypes` fails with 0A000 for an enum, or an array of enums, in a field that the plan does not know. The bug is open for a composite value: its fields are right, but its OID is that of `record`. A fix needs the type in the value.
+
+Since 0.4.0: a nested row in such a field gets 0A000 if a statement of an open portal, or of its routines, has an expression of a
+composite type. A check at the return of the routine would miss a cast to `record[]`. The cost: an anonymous nested row beside such an expression is refused too.
 
 ## Failed attempts
 
@@ -26,4 +29,4 @@ One more pass over each record in a binary result. PostgreSQL returns the refuse
 
 ## Tests
 
-`drivers/binary_record_names_anyenum`; `drivers/binary_record_names_pseudo_types` (open).
+`drivers/binary_record_names_anyenum`; `drivers/binary_record_names_pseudo_types`.

@@ -14,7 +14,10 @@ No array has the lower bound 0, and an exception for pgcli accepted every elemen
 
 ## Fix
 
-Only a cast to `regtype[]`, which pgcli sends, is accepted. The others fail with 0A000.
+In release 0.3.0: Only a cast to `regtype[]`, which pgcli sends, is accepted. The others fail with 0A000.
+
+Since 0.4.0: analysis stores the error in `lower_bound_status`, and a routine that reads such a portal gets 0A000. That replaces
+`CheckCoalescedLowerBounds`, which searched the expressions. A client still gets the lower bound 1.
 
 ## Failed attempts
 

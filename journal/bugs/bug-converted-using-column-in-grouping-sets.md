@@ -15,7 +15,9 @@ The column shares the slot of its input. Neither that cast nor the conversion of
 
 ## Fix
 
-None. The bug is open.
+In release 0.3.0: None. The bug is open.
+
+Since 0.4.0: see [the decision](../decisions/converted-using-columns.md).
 
 ## Failed attempts
 
@@ -27,4 +29,4 @@ None.
 
 ## Tests
 
-`equivalence/cast_of_using_column_reads_other_key` and `equivalence/domain_using_column_shares_grouping_key` (open).
+`equivalence/cast_of_using_column_reads_other_key` and `equivalence/domain_using_column_shares_grouping_key`.

@@ -26,7 +26,7 @@ None was built. Memoizing by the referenced items alone would omit calls that bo
 ## Cost
 
 As in 0.2.0 and PostgreSQL, the plan decides whether an earlier item that the call does not reference multiplies its runs. The two planners can
-disagree: `querycheck/earlier_table_precedes_lateral_call_in_plan` is open. Speed: not measured.
+disagree: `querycheck/earlier_table_precedes_lateral_call_in_plan` accepts either of the two results below, for all payments alike. Speed: not measured.
 
 PostgreSQL 15 has no single answer for that case. With its 50 payments and 500 lines:
 

@@ -14,7 +14,10 @@ If an SQL function returns `ROW(code, number)` and converts `code` from `text` t
 
 ## Fix
 
-`FindConstructorField` selects a `name` field only if it is a literal or a parameter.
+In release 0.3.0: `FindConstructorField` selects a `name` field only if it is a literal or a parameter.
+
+Since 0.4.0: `HasCCollation` follows a `name` through casts and subqueries to the value whose collation it inherits. Accepting every
+column would be wrong for a subquery that converts `text`.
 
 ## Failed attempts
 
@@ -26,4 +29,4 @@ If the value is a column with the collation `"C"`, the other fields are still ev
 
 ## Tests
 
-`equivalence/name_field_of_inlined_row_removes_call`, and `equivalence/name_column_of_row_keeps_call` (open).
+`equivalence/name_field_of_inlined_row_removes_call`, and `equivalence/name_column_of_row_keeps_call`.

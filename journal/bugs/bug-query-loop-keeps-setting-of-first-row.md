@@ -14,7 +14,9 @@ A stable expression without columns is computed once for each execution.
 
 ## Fix
 
-None: the bug is open.
+In release 0.3.0: None: the bug is open.
+
+Since 0.4.0: see [the decision](../decisions/settings-in-open-queries.md).
 
 ## Failed attempts
 
@@ -26,4 +28,4 @@ None.
 
 ## Tests
 
-`regressions/query_loop_keeps_setting_of_first_row`, marked `open`.
+`regressions/query_loop_keeps_setting_of_first_row`.

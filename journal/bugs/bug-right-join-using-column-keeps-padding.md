@@ -14,7 +14,9 @@ A `RIGHT JOIN` of `text` and `char(5)` returns its `USING` column with trailing 
 
 ## Fix
 
-None. The bug is open. Another type would change the columns of stored views.
+In release 0.3.0: None. The bug is open. Another type would change the columns of stored views.
+
+Since 0.4.0: see [the decision](../decisions/converted-using-columns.md).
 
 ## Failed attempts
 
@@ -26,4 +28,4 @@ None.
 
 ## Tests
 
-`equivalence/right_join_using_column_keeps_padding` (open).
+`equivalence/right_join_using_column_keeps_padding`.

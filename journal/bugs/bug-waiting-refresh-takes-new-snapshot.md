@@ -16,7 +16,9 @@ PostgreSQL writes the new rows as visible to every snapshot.
 
 ## Fix
 
-None. The stored rows are those of a `REFRESH` that starts after the commit.
+In release 0.3.0: None. The stored rows are those of a `REFRESH` that starts after the commit.
+
+Since 0.4.0: the manual promises that result, and the test requires it.
 
 ## Failed attempts
 
@@ -29,4 +31,4 @@ None.
 
 ## Tests
 
-`recorded/waiting_refresh_takes_new_snapshot`, marked `open`.
+`recorded/waiting_refresh_takes_new_snapshot`.

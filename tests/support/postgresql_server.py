@@ -18,7 +18,8 @@ PASSWORD = "test-password"
 class PostgresqlServer:
     """Has the connection methods of ReplicaGroup. Uses byte order, C.UTF-8 letters, UTC and SCRAM-SHA-256."""
 
-    def __init__(self):
+    def __init__(self, bin_directory=POSTGRESQL_BIN_DIRECTORY):
+        self._bin_directory = bin_directory
         self._ports = PortBlock()
         self.port = self._ports.base_port
         self.directory = Path(tempfile.mkdtemp(prefix="tallydb-postgresql-"))
@@ -54,5 +55,5 @@ class PostgresqlServer:
         return psycopg.connect(**{**self.get_connection_options(), "autocommit": True, **options})
 
     def _run_program(self, program, *arguments, **options):
-        run_command(POSTGRESQL_BIN_DIRECTORY / program, "-D", self._data_directory, *arguments,
+        run_command(self._bin_directory / program, "-D", self._data_directory, *arguments,
                     user=self._system_user, cwd=self.directory, **options)

@@ -47,6 +47,42 @@ bool HasFieldCollation(const Catalog& catalog, const Expression& selection,
          (value.collation == Collation::kImplicitC || value.collation == Collation::kExplicitC);
 }
 
+// Returns the expression that computes `slot` in the first row or branch of a subquery, or null.
+Expression* FindSlotDefinition(const AnalyzedStatement& statement, SlotIndex slot) {
+  const auto find_value = [&](const ExpressionList& values, SlotRange slots) {
+    return slot - slots.begin < std::ssize(values) ? values[slot - slots.begin] : nullptr;
+  };
+  for (const Query& query : statement.queries) {
+    if (query.output_slots.Contains(slot)) return find_value(query.outputs, query.output_slots);
+  }
+  for (const Source& source : statement.sources) {
+    if (!source.columns.Contains(slot)) continue;
+    if (source.kind == SourceKind::kCommonTable)
+      return find_value(source.common_table->query->outputs, source.columns);
+    if (!source.rows.empty()) return find_value(source.rows[0], source.columns);
+  }
+  return nullptr;
+}
+
+// Returns true if the string `value` has the collation "C" in PostgreSQL, where a name has it only
+// if it does not inherit another from a string.
+bool HasCCollation(const AnalyzedStatement& statement, Expression* value) {
+  while (GetElementType(value->type.id) == TypeId::kName &&
+         value->collation <= Collation::kImplicitC) {
+    Expression* origin = value->kind == ExpressionKind::kSlot
+                             ? FindSlotDefinition(statement, value->index)
+                             : nullptr;
+    for (Expression* argument : value->arguments) {
+      const TypeId type = GetElementType(argument->type.id);
+      const bool can_have_c = type == TypeId::kName || HasOnlyAsciiLetters(argument->collation);
+      if (IsStringType(type) && (origin == nullptr || can_have_c)) origin = argument;
+    }
+    if (origin == nullptr) return true;
+    value = origin;
+  }
+  return HasOnlyAsciiLetters(value->collation);
+}
+
 class ConstantFolder {
  public:
   ConstantFolder(StatementBuilder& builder, bool inlines_functions, const Query* query = nullptr)
@@ -212,7 +248,9 @@ class ConstantFolder {
     if (GetElementType(selection.type.id) == TypeId::kName) {
       const bool is_literal = IsRowConstructor(unfolded_record) &&
                               unfolded_record.arguments.at(field_index)->IsConstant();
-      return is_literal || field->kind == ExpressionKind::kParameter ? field : nullptr;
+      const bool has_c_collation =
+          field->IsConstant() ? is_literal : HasCCollation(builder_.GetStatement(), field);
+      return has_c_collation ? field : nullptr;
     }
     return HasFieldCollation(builder_.GetCatalog(), selection, *field) ? field : nullptr;
   }

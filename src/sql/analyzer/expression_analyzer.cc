@@ -85,8 +85,10 @@ Result<Expression*> AnalyzeCast(Scope& scope, const PgQuery__TypeCast& node, Arr
              GetLowerBound(type.id) != 0 && !type.descriptor) {
     ASSIGN_OR_RETURN(value, AnalyzeExpression(scope, *node.arg, array_use));
     if (array_use == ArrayUse::kCoalescedClientResult) {
-      if (GetElementType(type.id) != TypeId::kRegtype)
-        RETURN_IF_ERROR(CheckLowerBoundIsKept(value->type.id, type.id));
+      if (Status status = CheckLowerBoundIsKept(value->type.id, type.id); !status.IsOk()) {
+        if (GetElementType(type.id) != TypeId::kRegtype) return status;
+        scope.builder.GetStatement().description.lower_bound_status = std::move(status);
+      }
       value = scope.builder.GetCoercer().ConvertVectorToArray(value);
     }
     if (array_use != ArrayUse::kClientResult && GetLowerBound(value->type.id) == 0 &&
@@ -185,6 +187,19 @@ Result<Expression*> AnalyzeBooleanTest(Scope& scope, const PgQuery__BooleanTest&
 }
 
 // `operand` is null for a searched CASE.
+// PostgreSQL converts the value of `operand`, not its expression, so no group key matches that
+// cast.
+Result<Expression*> CompareCaseOperand(StatementBuilder& builder, Expression* operand,
+                                       Expression* value) {
+  ASSIGN_OR_RETURN(Expression* const test, builder.MakeOperator("=", {operand, value}));
+  ExpressionList arguments = test->arguments;
+  if (arguments[0] == operand && IsDomainType(operand->type) &&
+      !GetBaseType(operand->type).descriptor)
+    arguments[0] = builder.MakeExpression(ExpressionKind::kCast, {operand->type.id}, {operand});
+  if (arguments[0] != operand) arguments[0] = builder.MarkSynthesized(arguments[0]);
+  return builder.MarkSynthesized(builder.ReplaceArguments(test, std::move(arguments)));
+}
+
 Result<Expression*> AnalyzeCaseBranches(Scope& scope, const PgQuery__CaseExpr& node,
                                         Expression* operand) {
   StatementBuilder& builder = scope.builder;
@@ -193,8 +208,7 @@ Result<Expression*> AnalyzeCaseBranches(Scope& scope, const PgQuery__CaseExpr& n
   for (const ParseNode* branch : PARSE_LIST(node, args)) {
     ASSIGN_OR_RETURN(Expression * condition, AnalyzeExpression(scope, *branch->case_when->expr));
     if (operand != nullptr) {
-      ASSIGN_OR_RETURN(condition, builder.MakeOperator("=", {operand, condition}));
-      condition = builder.MarkSynthesized(condition);
+      ASSIGN_OR_RETURN(condition, CompareCaseOperand(builder, operand, condition));
     }
     ASSIGN_OR_RETURN(conditions.emplace_back(),
                      builder.GetCoercer().CoerceArgument(condition, TypeId::kBool, "CASE/WHEN"));

@@ -410,44 +410,55 @@ class FromAnalyzer {
     return column;
   }
 
-  // Returns the result column of a USING pair. Unless it is one of the two, a single-row source in
-  // conversions_ computes it.
-  Result<ScopeColumn> MergeUsingColumns(PgQuery__JoinType join_type, ScopeColumn column,
-                                        ScopeColumn other) {
-    if (join_type == PG_QUERY__JOIN_TYPE__JOIN_FULL) return CoalesceUsingColumns(column, other);
-    if (join_type == PG_QUERY__JOIN_TYPE__JOIN_RIGHT) std::swap(column, other);
-    Expression* const values[] = {builder_.MakeSlot(column.slot), builder_.MakeSlot(other.slot)};
+  // Returns the result column of a USING pair. Unless it shares the slot of one of the two, a
+  // single-row source in conversions_ computes it.
+  Result<ScopeColumn> MergeUsingColumns(PgQuery__JoinType join_type, const ScopeColumn& left,
+                                        const ScopeColumn& right) {
+    ExpressionList values = {MakeColumnReference(builder_, left),
+                             MakeColumnReference(builder_, right)};
+    if (join_type == PG_QUERY__JOIN_TYPE__JOIN_FULL)
+      return CoalesceUsingColumns(left.description.name, std::move(values));
+    const bool is_right_join = join_type == PG_QUERY__JOIN_TYPE__JOIN_RIGHT;
+    const ScopeColumn& column = is_right_join ? right : left;
+    Expression* const input = values[is_right_join ? 1 : 0];
     if (values[0]->type == values[1]->type) return column;
-    ASSIGN_OR_RETURN(const Type type, SelectCommonValueType(values, "JOIN/USING"));
-    if (type == values[0]->type) return column;
-    if (type == values[1]->type && join_type == PG_QUERY__JOIN_TYPE__JOIN_INNER) return other;
+    ASSIGN_OR_RETURN(Type type, SelectCommonValueType(values, "JOIN/USING"));
+    if (is_right_join) {
+      // The view of an earlier release keeps the type that prefers the right input.
+      const Result<Type> swapped_type =
+          SelectCommonValueType({{values[1], values[0]}}, "JOIN/USING");
+      if (swapped_type.IsOk() && *swapped_type != type &&
+          builder_.GetCoercer().UsesVersion2Conversions())
+        type = *swapped_type;
+    }
+    if (type == input->type) return column;
+    if (type == values[1]->type && join_type == PG_QUERY__JOIN_TYPE__JOIN_INNER) return right;
     ASSIGN_OR_RETURN(Expression* const value,
-                     builder_.GetCoercer().Coerce(values[0], type, CastContext::kImplicit));
-    // A conversion that only drops the type modifier would hide the column from its indexes.
-    if (value != values[0]) return AddComputedColumn(column.description.name, value);
-    ScopeColumn merged{{column.description.name, type}, column.slot};
-    // Of two string types, PostgreSQL selects that of the left input.
-    const bool has_swapped_type =
-        join_type == PG_QUERY__JOIN_TYPE__JOIN_RIGHT && IsStringType(type.id);
-    const TypeId merged_type = has_swapped_type ? values[1]->type.id : type.id;
-    // The conversion of a domain to its base type has no node that MergeRelabelings could match.
-    if (IsRelabeling(type.id, merged_type) && !IsUserDefinedType(values[0]->type))
-      merged.relabeled_type = merged_type;
-    return merged;
+                     builder_.GetCoercer().Coerce(input, type, CastContext::kImplicit));
+    if (value != input) return AddComputedColumn(column.description.name, value);
+    return ScopeColumn{.description = {column.description.name, type},
+                       .slot = column.slot,
+                       .using_conversion = SelectUsingConversion(input->type)};
   }
 
-  Result<ScopeColumn> CoalesceUsingColumns(const ScopeColumn& left, const ScopeColumn& right) {
-    ExpressionList values = {builder_.MakeSlot(left.slot), builder_.MakeSlot(right.slot)};
+  UsingConversion SelectUsingConversion(const Type& input_type) const {
+    if (!builder_.GetCoercer().UsesVersion2Conversions()) return UsingConversion::kCast;
+    return IsUserDefinedType(input_type) ? UsingConversion::kNone
+                                         : UsingConversion::kSynthesizedSlot;
+  }
+
+  Result<ScopeColumn> CoalesceUsingColumns(const std::string& name, ExpressionList values) {
     ASSIGN_OR_RETURN(const Type type,
                      builder_.GetCoercer().CoerceToCommonType(values, "JOIN/USING"));
     // Unlike a written COALESCE, PostgreSQL relabels an input that loses its type modifier.
     for (Expression*& value : values) {
-      if (value->kind == ExpressionKind::kSlot && value->type != type)
-        value = builder_.MarkSynthesized(value);
+      if (value->kind != ExpressionKind::kSlot || value->type == type) continue;
+      value = builder_.GetCoercer().UsesVersion2Conversions()
+                  ? builder_.MarkSynthesized(value)
+                  : builder_.MakeExpression(ExpressionKind::kCast, type, {value});
     }
     return AddComputedColumn(
-        left.description.name,
-        builder_.MakeExpression(ExpressionKind::kCoalesce, type, std::move(values)));
+        name, builder_.MakeExpression(ExpressionKind::kCoalesce, type, std::move(values)));
   }
 
   ScopeColumn AddComputedColumn(const std::string& name, Expression* value) {

@@ -6,6 +6,7 @@
 #include "sql/analyzer/constant_folding.h"
 #include "sql/analyzer/expression_analyzer.h"
 #include "sql/analyzer/expression_rewriter.h"
+#include "sql/analyzer/implicit_casts.h"
 #include "sql/analyzer/properties.h"
 #include "sql/analyzer/query_analyzer.h"
 #include "sql/analyzer/user_type_coercion.h"
@@ -75,50 +76,6 @@ Expression* FindMergedColumnDefinition(const Source* source, SlotIndex slot) {
     return definition != nullptr ? definition : FindMergedColumnDefinition(source->right, slot);
   }
   return source->merged_slots.empty() ? nullptr : source->calls[0].arguments[0];
-}
-
-// Returns nothing unless `value` is a relabeled USING column or its input.
-std::optional<TypeId> FindRelabeledType(const Scope& scope, const Expression* value) {
-  if (value->kind != ExpressionKind::kSlot) return std::nullopt;
-  for (const ScopeRelation& relation : scope.relations) {
-    for (const ScopeColumn& column : relation.columns) {
-      if (column.relabeled_type && column.slot == value->index) return column.relabeled_type;
-    }
-  }
-  return std::nullopt;
-}
-
-// PostgreSQL merges consecutive relabelings, so the type to which `node` converts an operand
-// decides whether that is a USING column or its input. A SubtreeReplacer.
-Expression* MergeRelabelings(Scope& scope, Expression* node) {
-  constexpr int kMaximumDepth = 64;  // Its stack frames are larger than CheckTreeDepth assumes.
-  if (node->depth > kMaximumDepth) return nullptr;
-  // Unlike NULLIF, `CASE operand WHEN` converts the value of its operand, not the expression.
-  if (node->kind == ExpressionKind::kCase) {
-    Expression* test = node->arguments[0];
-    if (test->kind == ExpressionKind::kCompare && test->is_synthesized &&
-        !AreExpressionsEqual(*test->arguments[0], *node->arguments.back()))
-      return node;
-  }
-  const auto is_relabeled = [&](Expression* operand) {
-    return FindRelabeledType(scope, operand) && IsRelabeling(operand->type.id, node->type.id) &&
-           (node->type == Type{node->type.id} || operand->type.id != node->type.id);
-  };
-  if ((node->kind != ExpressionKind::kCast && !node->IsBuiltinCall("||")) ||
-      std::ranges::none_of(node->arguments, is_relabeled))
-    return nullptr;
-  ExpressionList operands = node->arguments;
-  for (Expression*& operand : operands) {
-    if (is_relabeled(operand)) {
-      ExpressionNode column = *operand;
-      column.is_synthesized = FindRelabeledType(scope, operand) == node->type.id;
-      operand = scope.builder.Add(std::move(column));
-    } else {
-      operand = RewriteExpression(scope.builder, operand,
-                                  [&](Expression* part) { return MergeRelabelings(scope, part); });
-    }
-  }
-  return scope.builder.ReplaceArguments(node, std::move(operands));
 }
 
 Expression* ExpandMergedColumns(Scope& scope, Expression* expression);
@@ -191,6 +148,31 @@ void RewriteGroupingExpressions(Scope& scope, Expression* (*replace)(Scope&, Exp
   for (auto& [slot, arguments] : scope.grouping_calls) AppendReferences(arguments, references);
   for (Expression** reference : references) *reference = rewrite(*reference);
   scope.query->group_keys = std::move(keys);
+}
+
+// Returns true if `value` has a cast or a computed USING column.
+bool ContainsConversion(const Query& query, const Expression& value) {
+  if (value.kind == ExpressionKind::kSlot)
+    return FindMergedColumnDefinition(query.from, value.index) != nullptr;
+  return value.kind == ExpressionKind::kCast ||
+         std::ranges::any_of(value.arguments, [&](const Expression* argument) {
+           return ContainsConversion(query, *argument);
+         });
+}
+
+bool HasConvertedKey(const Query& query) {
+  return std::ranges::any_of(
+      query.group_keys, [&](const GroupKey& key) { return ContainsConversion(query, *key.value); });
+}
+
+// Lets a key that is a cast match the implicit conversion of an operand.
+void AddImplicitCasts(Scope& scope) {
+  if (!HasConvertedKey(*scope.query)) return;
+  ImplicitCastInserter inserter(scope.builder);
+  ExpressionReferences references = ListUpperExpressions(*scope.query);
+  for (auto& [slot, arguments] : scope.grouping_calls) AppendReferences(arguments, references);
+  for (GroupKey& key : scope.query->group_keys) references.push_back(&key.value);
+  for (Expression** reference : references) *reference = inserter.InsertCasts(*reference);
 }
 
 bool IsOutput(const Query& query, Expression* value) {
@@ -334,31 +316,69 @@ bool HaveSameSyntax(const Expression* left, const Expression* right) {
          std::ranges::equal(left->arguments, right->arguments, HaveSameSyntax<kIgnoresRelabeling>);
 }
 
-// Returns the first of `keys` that has the syntax of `value`, else the first that differs only in
-// relabeled USING columns, else null.
-const GroupKey* FindSetKey(const std::vector<GroupKey>& keys, Expression* value) {
+// Of two equal expressions, returns false if only one has a USING column in place of a cast.
+bool HaveSameUsingColumns(const Expression* left, const Expression* right) {
+  return left->is_using_column == right->is_using_column &&
+         std::ranges::equal(left->arguments, right->arguments, HaveSameUsingColumns);
+}
+
+// Returns the first of `keys` that has the syntax of `value`, or null. The view of an earlier
+// release can also need a key that differs only in relabeled USING columns.
+const GroupKey* FindSetKey(const Scope& scope, const std::vector<GroupKey>& keys,
+                           Expression* value) {
   const GroupKey* relabeled_key = nullptr;
   for (const GroupKey& key : keys) {
     if (!AreExpressionsEqual(*key.value, *value)) continue;
     if (HaveSameSyntax(key.value, value)) return &key;
     if (relabeled_key == nullptr && HaveSameSyntax<true>(key.value, value)) relabeled_key = &key;
   }
-  return relabeled_key;
+  return scope.builder.IsReadingStoredDefinition() ? relabeled_key : nullptr;
 }
 
 // Gives each argument of GROUPING the node of the first key of GROUP BY that it matches.
-Status ShareKeysWithGroupingCalls(Scope& scope) {
-  std::vector<GroupKey> keys = scope.query->group_keys;
+Status ShareKeysWithGroupingCalls(Scope& scope, std::vector<GroupKey> keys) {
   std::ranges::stable_sort(keys, {}, &GroupKey::item_index);
   for (auto& [slot, arguments] : scope.grouping_calls) {
     for (Expression*& argument : arguments) {
-      const GroupKey* key = FindSetKey(keys, argument);
+      const GroupKey* key = FindSetKey(scope, keys, argument);
       if (key == nullptr)
         return {StatusCode::kGroupingError, "arguments to GROUPING must be grouping expressions"};
-      argument = key->value;
+      argument = std::ranges::find(scope.query->group_keys, key->slot, &GroupKey::slot)->value;
     }
   }
   return {};
+}
+
+Expression* StripRelabelings(Expression* value) {
+  while (value->kind == ExpressionKind::kCast &&
+         (value->type.modifier == kNoTypeModifier || IsDomainType(value->type)) &&
+         IsRelabeling(value->arguments[0]->type.id, value->type.id))
+    value = value->arguments[0];
+  return value;
+}
+
+// Returns true if the two are equal once PostgreSQL has merged their consecutive relabelings.
+bool AreEqualAfterMerging(Expression* left, Expression* right) {
+  if (left->type != right->type) return false;
+  left = StripRelabelings(left);
+  right = StripRelabelings(right);
+  return AreNodesEqual(*left, *right) &&
+         std::ranges::equal(left->arguments, right->arguments, AreEqualAfterMerging);
+}
+
+// PostgreSQL's plan can read either of two such expressions for the other.
+Status CheckDiffersFromKeys(const Scope& scope, Expression* value, bool is_key) {
+  const auto is_ambiguous = [&](const GroupKey& key) {
+    return key.value != value && !key.is_dependent && AreEqualAfterMerging(key.value, value) &&
+           (!AreExpressionsEqual(*key.value, *value) ||
+            (is_key && value->kind == ExpressionKind::kCast));
+  };
+  if (scope.builder.IsReadingStoredDefinition() ||
+      std::ranges::none_of(scope.query->group_keys, is_ambiguous))
+    return {};
+  return MakeUnsupportedError(
+             "an expression that differs from a key of a grouping set only in redundant casts")
+      .WithHint("Write both in the same form.");
 }
 
 // As in PostgreSQL, the keys are distinguished before the expansion of USING columns and of ROW
@@ -374,29 +394,30 @@ Status PrepareGroupingSets(Scope& scope) {
       return MakeUnsupportedError("grouping sets of two equal result columns");
   }
   RewriteGroupingExpressions(scope, FindWholeRowColumn);
+  AddImplicitCasts(scope);
   MergeRepeatedKeys(scope);
   ShareKeysWithOrderings(scope);
   RewriteGroupingExpressions(scope, ExpandMergedColumn);
-  RETURN_IF_ERROR(ShareKeysWithGroupingCalls(scope));
+  AddImplicitCasts(scope);
+  RETURN_IF_ERROR(ShareKeysWithGroupingCalls(scope, query.group_keys));
   RewriteGroupingExpressions(scope, FindSelectedColumn);
-  RewriteGroupingExpressions(scope, MergeRelabelings);
+  for (const GroupKey& key : query.group_keys)
+    RETURN_IF_ERROR(CheckDiffersFromKeys(scope, key.value, /*is_key=*/true));
   return {};
 }
 
-// Returns the COALESCE that the slot `value` stands for if it is a USING column of a FULL JOIN in
-// `source`, and otherwise `value`.
-const Expression* ExpandFullJoinColumn(const Source* source, const Expression* value) {
-  const Expression* definition = FindMergedColumnDefinition(source, value->index);
-  return definition != nullptr && definition->kind == ExpressionKind::kCoalesce ? definition
-                                                                                : value;
-}
-
-// Returns true if one operand is a USING column of a FULL JOIN, and the other is its COALESCE.
-bool AreSameFullJoinColumn(const Query& query, const Expression* left, const Expression* right) {
-  if (left->kind == ExpressionKind::kCoalesce) std::swap(left, right);
-  return right->kind == ExpressionKind::kCoalesce && left->kind == ExpressionKind::kSlot &&
-         left->collation == right->collation &&
-         AreExpressionsEqual(*ExpandFullJoinColumn(query.from, left), *right);
+// Returns the keys that the upper expressions of a query without grouping sets are matched with.
+// The query keeps a USING column as its key, which a subquery can read.
+std::vector<GroupKey> PreparePlainGrouping(Scope& scope) {
+  Query& query = *scope.query;
+  if (!HasConvertedKey(query) &&
+      std::ranges::all_of(scope.builder.GetStatement().sources,
+                          [](const Source& source) { return source.merged_slots.empty(); }))
+    return query.group_keys;
+  std::vector<GroupKey> keys = query.group_keys;
+  RewriteGroupingExpressions(scope, ExpandMergedColumn);
+  AddImplicitCasts(scope);
+  return std::exchange(query.group_keys, std::move(keys));
 }
 
 // Returns the keys in the order of PostgreSQL's target list: outputs, sort keys, and the others.
@@ -429,7 +450,7 @@ Result<Expression*> ReplaceGroupKeys(Scope& scope, const std::vector<GroupKey>& 
 // Returns the replacement of `node` in a query with grouping sets, or null if it matches no key.
 Result<Expression*> MatchSetKey(Scope& scope, const std::vector<GroupKey>& keys, Expression* node) {
   // A key is NULL in the sets that lack it, so it must not replace a mere equivalent.
-  if (const GroupKey* key = FindSetKey(keys, node)) {
+  if (const GroupKey* key = FindSetKey(scope, keys, node)) {
     if (Expression* constant = FindConstantEquivalent(scope, node)) return constant;
     // PostgreSQL evaluates these separately. With an ungrouped column, only the key has a value.
     const bool is_relabeled_column = node->kind == ExpressionKind::kSlot && node->is_synthesized;
@@ -443,6 +464,7 @@ Result<Expression*> MatchSetKey(Scope& scope, const std::vector<GroupKey>& keys,
     }
     return scope.builder.MakeSlot(key->slot);
   }
+  RETURN_IF_ERROR(CheckDiffersFromKeys(scope, node, /*is_key=*/false));
   if (scope.query->from == nullptr || !IsWholeRowWithNullableKey(scope, node) ||
       !DependsOnGroupedKey(scope, *scope.query->from,
                            FindRowConstructor(node)->arguments[0]->index))
@@ -457,13 +479,10 @@ Result<Expression*> MatchSetKey(Scope& scope, const std::vector<GroupKey>& keys,
 }
 
 // The same without grouping sets.
-Expression* MatchPlainKey(Scope& scope, Expression* node) {
-  const std::vector<GroupKey>& keys = scope.query->group_keys;
+Expression* MatchPlainKey(Scope& scope, const std::vector<GroupKey>& keys, Expression* node) {
   for (const GroupKey& key : keys) {
-    if (AreExpressionsEqual(*key.value, *node)) return scope.builder.MakeSlot(key.slot);
-  }
-  for (const GroupKey& key : keys) {
-    if (AreSameFullJoinColumn(*scope.query, key.value, node))
+    if (AreExpressionsEqual(*key.value, *node) &&
+        (HaveSameSyntax(key.value, node) || scope.builder.IsReadingStoredDefinition()))
       return scope.builder.MakeSlot(key.slot);
   }
   return nullptr;
@@ -479,7 +498,7 @@ Result<Expression*> ReplaceGroupKeys(Scope& scope, const std::vector<GroupKey>& 
     if (node->IsConstant()) return node;
     Expression* replacement = nullptr;
     if (scope.grouping_sets.empty()) {
-      replacement = MatchPlainKey(scope, node);
+      replacement = MatchPlainKey(scope, keys, node);
     } else if (matches_root || node != expression) {
       ASSIGN_OR_RETURN(replacement, MatchSetKey(scope, keys, node));
     }
@@ -522,7 +541,6 @@ Status ExpandGroupingSets(Scope& scope) {
   StatementBuilder& builder = scope.builder;
   if (!CanInline(query)) return MakeUnsupportedError("grouping sets with a volatile function");
   if (scope.grouping_sets.empty()) {
-    RETURN_IF_ERROR(ShareKeysWithGroupingCalls(scope));
     std::vector<size_t>& all_keys = scope.grouping_sets.emplace_back(query.group_keys.size());
     std::iota(all_keys.begin(), all_keys.end(), 0);
   }
@@ -564,7 +582,8 @@ Status ExpandGroupingSets(Scope& scope) {
 }  // namespace
 
 bool AreGroupingExpressionsEqual(const Expression& left, const Expression& right) {
-  return AreExpressionsEqual(left, right) && HaveSameSyntax(&left, &right);
+  return AreExpressionsEqual(left, right) && HaveSameSyntax(&left, &right) &&
+         HaveSameUsingColumns(&left, &right);
 }
 
 Result<Expression*> AnalyzeGroupingCall(Scope& scope, const PgQuery__GroupingFunc& node) {
@@ -597,7 +616,8 @@ Status ApplyGrouping(Scope& scope) {
   if (!query.is_grouped) return {};
   if (!scope.grouping_sets.empty()) RETURN_IF_ERROR(PrepareGroupingSets(scope));
   const std::vector<GroupKey> keys =
-      scope.grouping_sets.empty() ? query.group_keys : ListKeysInTargetOrder(query);
+      scope.grouping_sets.empty() ? PreparePlainGrouping(scope) : ListKeysInTargetOrder(query);
+  if (scope.grouping_sets.empty()) RETURN_IF_ERROR(ShareKeysWithGroupingCalls(scope, keys));
   for (Expression** expression : ListUpperExpressions(query)) {
     ASSIGN_OR_RETURN(*expression, ReplaceGroupKeys(scope, keys, *expression));
   }

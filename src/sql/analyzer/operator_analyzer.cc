@@ -336,7 +336,10 @@ Result<Expression*> AnalyzeNullIf(Scope& scope, const ExpressionList& operands) 
         ExpressionNode bound_test = *test;
         bound_test.arguments[0] = keeps_type ? builder.ReplaceArguments(compared, {value}) : value;
         bound_test.is_synthesized = true;
-        const Type& type = GetBaseType(value->type);  // A domain can forbid NULL.
+        Type type = GetBaseType(value->type);  // A domain can forbid NULL.
+        if (IsDomainType(value->type) && type.modifier != kNoTypeModifier && !type.descriptor &&
+            !builder.GetCoercer().UsesVersion2Conversions())
+          type = {type.id};
         return builder.MakeExpression(
             ExpressionKind::kCase, type,
             {builder.Add(std::move(bound_test)), builder.MakeConstant(Value(), type), value});

@@ -99,6 +99,10 @@ bool CanEvaluateOncePerScan(const Expression* expression) {
           expression->subquery->runs_once_per_invocation);
 }
 
+bool IsStableOperation(const Expression& node) {
+  return node.subquery == nullptr && node.volatility == Volatility::kStable;
+}
+
 bool CanCacheForExecution(const AnalyzedStatement& statement, const Expression* expression) {
   // A volatile function can change a setting that a stable function reads.
   return (IsImmutable(expression) ||
@@ -109,22 +113,19 @@ bool CanCacheForExecution(const AnalyzedStatement& statement, const Expression* 
 bool CanStoreForAllOuterRows(const AnalyzedStatement& statement, const Source& source,
                              const ExpressionList& conditions) {
   if (!statement.calls_volatile_function || HasSideEffects(source)) return true;
-  const auto is_stable_call = [](const Expression& node) {
-    return node.subquery == nullptr && node.volatility == Volatility::kStable;
-  };
   bool has_subquery = !source.subqueries.empty();
   bool has_stable_call = false;
   const auto inspect_expressions = [&](const ExpressionList& expressions) {
     for (const Expression* expression : expressions) {
       has_subquery |= ContainsSubquery(*expression);
-      has_stable_call |= is_stable_call(*expression);
+      has_stable_call |= IsStableOperation(*expression);
     }
   };
   inspect_expressions(conditions);
   std::ranges::for_each(source.rows, inspect_expressions);
   if (!has_subquery) return !has_stable_call;
   // Any expression of the statement can belong to such a subquery.
-  return std::ranges::none_of(statement.expressions, is_stable_call);
+  return std::ranges::none_of(statement.expressions, IsStableOperation);
 }
 
 bool CanFailForSomeRow(const Expression* expression, SlotRange row) {

@@ -13,6 +13,9 @@ bool IsImmutable(const Expression* expression);
 // Returns true if that holds for the arguments and the filter of `call`.
 bool HasImmutableInput(const AggregateCall& call);
 
+// Returns true if `node` is no subquery, and a setting can change its value.
+bool IsStableOperation(const Expression& node);
+
 // Returns true if `expression` can be evaluated more or less often than written, or not at all.
 bool CanRepeat(const Expression* expression);
 bool CanRepeatCall(const SetCall& call);

@@ -170,15 +170,17 @@ ScopeRelation MakeTableRelation(std::string_view name, const Table& table, SlotR
   return relation;
 }
 
-bool IsRelabeling(TypeId source, TypeId target) {
-  const auto is_text = [](TypeId id) { return id == TypeId::kText || id == TypeId::kVarchar; };
-  return source == target || (is_text(source) && is_text(target));
-}
-
 Expression* MakeColumnReference(StatementBuilder& builder, const ScopeColumn& column) {
   Expression* reference = builder.MakeSlot(column.slot);
-  if (!column.relabeled_type || reference->kind != ExpressionKind::kSlot) return reference;
-  return builder.MarkSynthesized(reference);
+  if (column.using_conversion == UsingConversion::kCast) {
+    return builder.Add({.kind = ExpressionKind::kCast,
+                        .type = column.description.type,
+                        .arguments = {reference},
+                        .is_using_column = true});
+  }
+  const bool is_synthesized = column.using_conversion == UsingConversion::kSynthesizedSlot &&
+                              reference->kind == ExpressionKind::kSlot;
+  return is_synthesized ? builder.MarkSynthesized(reference) : reference;
 }
 
 bool IsStarReference(const ParseNode& node) {

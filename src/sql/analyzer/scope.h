@@ -11,13 +11,20 @@ namespace tallydb::sql {
 
 class VariableResolver;
 
+// How a USING column differs from its input if it only loses a type modifier or a domain. It shares
+// the slot of that input, because a computed column would have no index.
+enum class UsingConversion : uint8_t {
+  kNone,
+  kCast,  // Each reference casts the slot to the type of the column.
+  // In a view of an earlier release, a reference keeps the type of the input and is_synthesized.
+  kSynthesizedSlot,
+};
+
 struct ScopeColumn {
   ResultColumn description;
   SlotIndex slot = 0;
   bool is_dropped = false;  // See RestoreViewColumnNames.
-  // Set for a USING column that shares the slot of its input, which PostgreSQL converts to this
-  // type.
-  std::optional<TypeId> relabeled_type;
+  UsingConversion using_conversion = UsingConversion::kNone;
 };
 
 // A FROM item as its query can name it.
@@ -114,9 +121,6 @@ ScopeRelation MakeRelation(std::string_view name, std::span<const ResultColumn> 
                            SlotRange slots);
 ScopeRelation MakeTableRelation(std::string_view name, const Table& table, SlotRange slots);
 
-// Returns true if the conversion from `source` to `target` changes only the name of the type.
-bool IsRelabeling(TypeId source, TypeId target);
-// The reference to a relabeled column is_synthesized, which distinguishes it in grouping sets.
 Expression* MakeColumnReference(StatementBuilder& builder, const ScopeColumn& column);
 
 // Returns true if `node` is `*` or `relation.*`.

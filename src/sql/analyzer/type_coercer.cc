@@ -157,8 +157,16 @@ Result<Expression*> TypeCoercer::Coerce(Expression* value, Type target, CastCont
         return builder_.ApplyCollation(parameter, value->collation);
       }
     }
-    ASSIGN_OR_RETURN(value, Coerce(value, target.descriptor->base_type, cast_context));
-    return ConvertToDomain(builder_, value, target);
+    ASSIGN_OR_RETURN(Expression * base, Coerce(value, target.descriptor->base_type, cast_context));
+    // PostgreSQL relabels to the base type only to drop a modifier, so no group key matches
+    // another.
+    const bool drops_modifier = target.modifier == kNoTypeModifier &&
+                                value->type.modifier != kNoTypeModifier &&
+                                !IsDomainType(value->type);
+    if (base != value && !drops_modifier && base->kind == ExpressionKind::kCast &&
+        IsRelabeling(value->type.id, target.id))
+      base = builder_.MarkSynthesized(base);
+    return ConvertToDomain(builder_, base, target);
   }
   if (NeedsElementCoercion(*value, target) && CanCoerce(value->type, target, cast_context)) {
     return CoerceElements(builder_, value, target, cast_context);
@@ -169,9 +177,14 @@ Result<Expression*> TypeCoercer::Coerce(Expression* value, Type target, CastCont
   ASSIGN_OR_RETURN(value, CoerceRepresentation(value, target, cast_context));
   ASSIGN_OR_RETURN(Expression* const check, CheckContainedDomains(builder_, value, target));
   // A stored literal can be older than the constraint that it violates.
-  if (is_unknown && value->IsConstant() && check != value &&
-      !builder_.IsReadingStoredDefinition() && IsPureDomainCheck(check))
+  if (!is_unknown || !value->IsConstant() || check == value || builder_.IsReadingStoredDefinition())
+    return check;
+  if (IsPureDomainCheck(check)) {
     RETURN_IF_ERROR(EvaluateLiteralCheck(*check));
+  } else if (builder_.GetStatement().runs_literal_checks) {
+    builder_.GetStatement().literal_checks.push_back(check);
+    return value;
+  }
   return check;
 }
 

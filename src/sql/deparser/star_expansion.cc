@@ -137,7 +137,7 @@ class StarExpander {
       const auto match = std::ranges::find(relation.columns, column.slot, &ScopeColumn::slot);
       if (!relation.name.empty() && match != relation.columns.end() &&
           match->description.type == column.description.type &&
-          match->relabeled_type == column.relabeled_type)
+          match->using_conversion == column.using_conversion)
         return FormatQualifiedColumn(relation, match - relation.columns.begin());
     }
     // It is a USING column of a join without an alias.

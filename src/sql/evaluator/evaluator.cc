@@ -243,7 +243,8 @@ Status Evaluator::CompareWithElements(const Expression& expression, const Value&
   result = {};
   if (array.IsNull()) return {};
   const Expression& array_expression = *expression.arguments[1];
-  if (array_expression.kind == ExpressionKind::kCached && !left.IsNull() && !ContainsRecord(left) &&
+  if (array_expression.kind == ExpressionKind::kCached &&
+      caches_[array_expression.index].is_valid && !left.IsNull() && !ContainsRecord(left) &&
       expression.comparison == (is_any ? Comparison::kEqual : Comparison::kNotEqual) &&
       array.GetBytes().size() >= kMinimumSearchedSizeBytes) {
     result = SearchCachedArray(caches_[array_expression.index], left, is_any);
@@ -339,12 +340,16 @@ Status Evaluator::EvaluateLet(const Expression& expression, Value& result) {
 }
 
 Status Evaluator::EvaluateCached(const Expression& expression, Value& result) {
-  std::optional<Value>& cached = caches_[expression.index].value;
-  if (!cached) {
+  Cache& cache = caches_[expression.index];
+  if (!cache.is_valid) {
     RETURN_IF_ERROR(Evaluate(*expression.arguments[0], result));
-    cached = result.CopyTo(execution_arena_);
+    cache.is_disabled =
+        cache.is_disabled || (cache.value && !AreConstantsIdentical(*cache.value, result));
+    if (cache.is_disabled) return {};
+    if (!cache.value) cache.value = result.CopyTo(execution_arena_);
+    cache.is_valid = true;
   }
-  result = *cached;
+  result = *cache.value;
   return {};
 }
 

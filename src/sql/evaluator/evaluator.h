@@ -46,6 +46,11 @@ class Evaluator {
   // Its content lasts until End is called.
   Arena& GetExecutionArena() { return execution_arena_; }
 
+  // Makes the kCached expressions with `cache_indexes` compute their values again.
+  void InvalidateCaches(std::span<const int> cache_indexes) {
+    for (const int index : cache_indexes) caches_[index].is_valid = false;
+  }
+
   // True if a volatile function or a trigger has run since Begin, in a nested statement too.
   bool HasSideEffects() const { return has_side_effects_; }
   void RecordSideEffect();
@@ -89,6 +94,9 @@ class Evaluator {
   struct Cache {
     std::optional<Value> value;
     std::vector<Value> sorted_elements;  // Of an array `value`, once it is searched.
+    bool is_valid = false;
+    // The expression has had a second value. Storing each would grow the execution's arena.
+    bool is_disabled = false;
   };
 
   Status EvaluateComposite(const Expression& expression, Value& result);

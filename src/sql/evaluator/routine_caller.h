@@ -56,6 +56,10 @@ class RoutineCaller {
                                      absl::FunctionRef<Status()> action) = 0;
   // The number of running triggers.
   virtual int GetTriggerDepth() const = 0;
+  // A value has no type descriptor. After this call, a nested record in the result of an open
+  // portal can therefore be a composite value, although the result's type does not declare one.
+  virtual void RecordCompositeTypeUse() = 0;
+  virtual bool HasUsedCompositeType() const = 0;
 
   // Counts the calls of volatile functions and triggers in all statements of the session.
   void RecordSideEffect() { ++side_effect_count_; }

@@ -27,6 +27,10 @@ Value ConvertDateTimeBound(const Value& bound, bool is_lower, TypeId type, const
   return Value::MakeInteger(type, type == TypeId::kDate ? result / kMicrosecondsPerDay : result);
 }
 
+KeyRange MakeNonNullRange() {
+  return {std::string(1, kNullsFirstKeyByte + 1), std::string(1, kNullsLastKeyByte)};
+}
+
 }  // namespace
 
 KeyRange MakeLikePatternRange(std::string_view pattern) {
@@ -74,9 +78,7 @@ Result<bool> KeyRanges::EvaluateEqualities(Evaluator& evaluator) {
 }
 
 void KeyRanges::ApplyBound(const Value& value, bool is_lower, bool is_inclusive) {
-  if (bounds_.begin.empty()) {  // No comparison is true for NULL.
-    bounds_ = {std::string(1, kNullsFirstKeyByte + 1), std::string(1, kNullsLastKeyByte)};
-  }
+  if (bounds_.begin.empty()) bounds_ = MakeNonNullRange();  // No comparison is true for NULL.
   const KeyOrder order = GetKeyOrder(path_.key_columns[path_.equalities.size()]);
   std::string key;
   AppendKeyValue(key, value, order);
@@ -92,6 +94,7 @@ void KeyRanges::ApplyBound(const Value& value, bool is_lower, bool is_inclusive)
 Result<bool> KeyRanges::EvaluateBounds(Evaluator& evaluator) {
   bounds_.begin.clear();
   bounds_.end.clear();
+  if (path_.excludes_nulls) bounds_ = MakeNonNullRange();
   Value value;
   for (const KeyBound* bound : {&path_.lower_bound, &path_.upper_bound}) {
     if (bound->value == nullptr) continue;

@@ -60,7 +60,8 @@ Expression* FindSimpleExpression(const AnalyzedStatement& statement) {
   const bool is_simple = statement.description.command == CommandKind::kSelect &&
                          statement.queries.size() == 1 && query.outputs.size() == 1 &&
                          query.from == nullptr && query.where == nullptr && !query.is_grouped &&
-                         query.sort_keys.empty() && query.CommutesWithFilter();
+                         query.sort_keys.empty() && query.CommutesWithFilter() &&
+                         statement.literal_checks.empty();
   return is_simple ? query.outputs[0] : nullptr;
 }
 
@@ -79,6 +80,7 @@ Result<std::shared_ptr<StatementPlan>> BuildPlan(const StatementSource& source,
                                                  const CostInputs* inputs) {
   const auto plan = std::make_shared<StatementPlan>();
   plan->catalog = source.catalog;
+  plan->statement.runs_literal_checks = true;
   StatementDescription& description = plan->statement.description;
   description.parameter_types = source.parameter_types;
   for (Type& type : description.parameter_types) {
@@ -106,6 +108,8 @@ Result<std::shared_ptr<StatementPlan>> BuildPlan(const StatementSource& source,
   const InterruptScope interrupt_scope;
   Status status = RunInlineIf(text.size() <= kMaximumInlineSizeBytes, [&]() -> Status {
     RETURN_IF_ERROR(AnalyzeStatement(builder, *query, source.variables.get()));
+    plan->statement.runs_literal_checks =
+        false;  // The body of an inlined routine keeps its checks.
     for (const TableUse& use : description.tables)
       RETURN_IF_ERROR(CheckPrimaryKeyIsUsable(*source.catalog, *use.table));
     for (RoutineCall& call : plan->statement.routine_calls) {

@@ -50,8 +50,10 @@ class StatementExecution::State {
     if (phase_ == Phase::kInitial) RETURN_IF_ERROR(Start());
     if (phase_ == Phase::kFinished) return false;
     if (phase_ == Phase::kReadingStoredRows) return ReadStoredRow();
+    if (has_new_settings_) execution_.GetEvaluator().InvalidateCaches(plan_.setting_cache_indexes);
     ASSIGN_OR_RETURN(const bool has_row,
                      phase_ == Phase::kStreaming ? root_->Next() : ReadDelayedRow());
+    has_new_settings_ = false;  // A routine has restored the settings of its SET clause.
     replanner_.PreventRestart();
     if (has_row) {
       ++row_count_;
@@ -90,6 +92,7 @@ class StatementExecution::State {
     context.extra_float_digits = source.extra_float_digits;
     context.styles = source.styles;
     context.statement_timestamp = source.statement_timestamp;
+    has_new_settings_ = true;
   }
 
  private:
@@ -139,6 +142,9 @@ class StatementExecution::State {
     }
     if (plan_.statement.needs_snapshot)
       RETURN_IF_ERROR(execution_.GetStatement().GetReader().TakeSnapshot());
+    if (cached_plan_ == nullptr) RETURN_IF_ERROR(CheckLiterals());
+    if (plan_.uses_composite_type)
+      execution_.GetEvaluator().GetContext().session->GetRoutineCaller().RecordCompositeTypeUse();
     if (may_replan_) RETURN_IF_ERROR(replanner_.Start(execution_.IsReadToEnd()));
     if (cached_plan_ != nullptr) replanner_.StartReplacement(*cached_plan_);
     if (plan_.is_explain) return Explain();
@@ -146,6 +152,19 @@ class StatementExecution::State {
     ASSIGN_OR_RETURN(root_, execution_.OpenQuery(*plan_.statement.root));
     phase_ = Phase::kStreaming;
     return execution_.IsReadToEnd() && CanPlanChange() ? DelayRows() : MakeOkStatus();
+  }
+
+  Status CheckLiterals() {
+    Evaluator& evaluator = execution_.GetEvaluator();
+    for (const Expression* check : plan_.statement.literal_checks) {
+      Arena* const arena =
+          std::exchange(evaluator.GetContext().arena, &evaluator.GetExecutionArena());
+      Value value;
+      Status status = evaluator.Evaluate(*check, value);
+      evaluator.GetContext().arena = arena;
+      RETURN_IF_ERROR(std::move(status));
+    }
+    return {};
   }
 
   bool CanPlanChange() const {
@@ -235,6 +254,7 @@ class StatementExecution::State {
   const std::span<Value> row_;
   std::span<const Value> current_row_;
   bool may_replan_ = false;
+  bool has_new_settings_ = false;  // RefreshSettings was called after the last row.
   Replanner replanner_{execution_};
   DelayedRows delayed_rows_;
   Result<bool> result_after_delay_ = false;  // Of the root's Next call after delayed_rows_.

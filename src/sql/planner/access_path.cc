@@ -196,6 +196,13 @@ class IndexMatcher {
       if (!MatchBound(*condition, column)) remaining.push_back(condition);
     }
     for (const Expression* condition : remaining) MatchConvertedBound(*condition, column);
+    const auto is_not_null_test = [&](const Expression* condition) {
+      return condition->kind == ExpressionKind::kNot &&
+             condition->arguments[0]->kind == ExpressionKind::kIsNull &&
+             IsColumn(condition->arguments[0]->arguments[0], column);
+    };
+    if (path_.index != nullptr && GetBoundCount() == 0 && path_.like_pattern == nullptr)
+      path_.excludes_nulls = std::erase_if(remaining, is_not_null_test) > 0;
     choice_.residual_conditions = std::move(remaining);
   }
 
@@ -239,7 +246,7 @@ class IndexMatcher {
       const bool excludes_nulls =
           (!column.IsExpression() && source_.table->columns[column.column_index].is_not_null) ||
           position < path_.equalities.size() ||
-          (position == path_.equalities.size() && GetBoundCount() > 0);
+          (position == path_.equalities.size() && (GetBoundCount() > 0 || path_.excludes_nulls));
       if ((column.is_descending != is_backward) != key.order.is_descending ||
           (!excludes_nulls &&
            (column.is_nulls_first != is_backward) != key.order.has_nulls_first)) {
@@ -284,7 +291,8 @@ class IndexMatcher {
   }
 
   void EstimateCost(RequestedOrder order) {
-    const size_t filter_count = choice_.residual_conditions.size();
+    // Most columns have few NULLs, so their exclusion alone does not make an index cheaper.
+    const size_t filter_count = choice_.residual_conditions.size() + (path_.excludes_nulls ? 1 : 0);
     double scanned_row_count = EstimateScannedRowCount();
     choice_.estimate.row_count =
         std::max(1.0, scanned_row_count * EstimateSelectivity(filter_count));

@@ -71,6 +71,7 @@ AccessPath Estimator::KeepKnownValues(const AccessPath& path) {
                          known.equalities.end());
   const bool has_all_equalities = known.equalities.size() == path.equalities.size();
   known.is_point &= has_all_equalities;
+  known.excludes_nulls &= has_all_equalities;
   for (Expression** value :
        {&known.lower_bound.value, &known.upper_bound.value, &known.like_pattern}) {
     if (*value != nullptr && (!has_all_equalities || !CanEvaluateBeforeExecution(*value)))

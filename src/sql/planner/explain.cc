@@ -155,6 +155,7 @@ class PlanPrinter {
       add(position, bound.is_inclusive ? "<=" : "<", bound.value);
     }
     if (access.like_pattern != nullptr) add(position, "LIKE", access.like_pattern);
+    if (access.excludes_nulls) add(position, "IS NOT NULL", nullptr);
     constexpr std::string_view kTokenOperators[] = {"@>", "&&", "?&", "?|", "LIKE", "="};
     for (const TokenCondition& condition : access.token_conditions)
       add(condition.position, kTokenOperators[static_cast<size_t>(condition.token_operator)],

@@ -48,6 +48,7 @@ struct AccessPath {
   KeyBound lower_bound;                 // The bounds and like_pattern: on the next key column.
   KeyBound upper_bound;
   Expression* like_pattern = nullptr;
+  bool excludes_nulls = false;                   // Of the next key column, which then has no bound.
   std::vector<TokenCondition> token_conditions;  // The only conditions of an inverted index.
   bool is_backward = false;
   bool is_point = false;     // The equalities give complete keys, which are read without a cursor.
@@ -165,6 +166,7 @@ struct FilterPlan {
 struct ProjectPlan {
   ExpressionList values;
   std::vector<SlotIndex> slots;
+  bool follows_sort = false;  // These are outputs that PostgreSQL computes before its sort.
 };
 
 struct LimitPlan {
@@ -341,7 +343,10 @@ struct StatementPlan : std::enable_shared_from_this<StatementPlan> {
   std::vector<const TableScanPlan*> partitioned_scans;  // Except those of foreign keys.
   // As in PostgreSQL, an execution needs the privilege on these even if it calls none.
   std::vector<const Routine*> called_routines;
-  int cache_count = 0;  // The number of kCached expressions.
+  int cache_count = 0;                     // The number of kCached expressions.
+  std::vector<int> setting_cache_indexes;  // The caches that a changed setting invalidates.
+  bool has_stable_expression = false;
+  bool uses_composite_type = false;  // See RoutineCaller::RecordCompositeTypeUse.
   // In a routine: the output of a SELECT that has nothing else. It needs no Execution.
   Expression* simple_expression = nullptr;
   std::vector<const Expression*> parameter_operations;  // See ListParameterOperations.

@@ -6,8 +6,8 @@
 #include <atomic>
 
 #include "sql/analyzer/constant_folding.h"
-#include "sql/analyzer/expression_rewriter.h"
 #include "sql/analyzer/properties.h"
+#include "sql/planner/invariant_caches.h"
 #include "sql/planner/lookup_drivers.h"
 #include "sql/planner/plan_builder.h"
 #include "sql/planner/slot_liveness.h"
@@ -45,6 +45,10 @@ std::vector<const Routine*> ListCalledRoutines(const StatementPlan& plan) {
   return routines;
 }
 
+bool HasCompositeType(const Expression& value) {
+  return GetElementType(value.type.id) == TypeId::kRecord && IsUserDefinedType(value.type);
+}
+
 class StatementPlanner {
  public:
   StatementPlanner(StatementBuilder& builder, StatementPlan& plan, Estimator* estimator)
@@ -76,15 +80,7 @@ class StatementPlanner {
     for (size_t index = 0; index < plan_.nodes.size(); ++index) {  // NOLINT(modernize-loop-convert)
       RETURN_IF_ERROR(PlanDependencies(plan_.nodes[index]));
     }
-    for (PlanNode& node : plan_.nodes) {
-      // These evaluate each expression once, or belong to a write that is usually of one row.
-      if (node.Is<ValuesPlan>() || node.Is<TableScanPlan>() || node.Is<LockRowsPlan>() ||
-          node.Is<ModifyPlan>()) {
-        continue;
-      }
-      for (Expression** reference : ListNodeExpressions(node))
-        *reference = CacheInvariants(*reference);
-    }
+    CacheInvariants(builder_, plan_);
     for (const PlanNode& node : plan_.nodes) {
       if (!node.Is<TableScanPlan>() || node.As<TableScanPlan>().source->reads_latest) continue;
       statement.needs_snapshot |= !node.IsUnreadScan();
@@ -95,6 +91,8 @@ class StatementPlanner {
     AssignStoredSlots(plan_);
     AssignDrivingTables(plan_);
     plan_.called_routines = ListCalledRoutines(plan_);
+    plan_.has_stable_expression = std::ranges::any_of(statement.expressions, IsStableOperation);
+    plan_.uses_composite_type = std::ranges::any_of(statement.expressions, HasCompositeType);
     return {};
   }
 
@@ -147,19 +145,6 @@ class StatementPlanner {
       hashed_tests_[query] = &expression;
     }
     return {};
-  }
-
-  // Makes `root` evaluate its row-independent parts, such as now() - $1, once per execution.
-  Expression* CacheInvariants(Expression* root) {
-    return RewriteExpression(builder_, root, [&](Expression* node) -> Expression* {
-      if (node == root || !CanCacheForExecution(plan_.statement, node)) return nullptr;
-      const bool is_leaf = node->IsConstant() || node->kind == ExpressionKind::kParameter;
-      if (is_leaf && !IsArrayType(node->type.id)) return node;
-      return builder_.Add({.kind = ExpressionKind::kCached,
-                           .type = node->type,
-                           .index = plan_.cache_count++,
-                           .arguments = {node}});
-    });
   }
 
   StatementBuilder& builder_;

@@ -145,11 +145,33 @@ class QueryPlanner {
     return orders;
   }
 
+  Expression* MakeNotNullTest(Expression* value) {
+    return builder_.MakeNot(builder_.MakeExpression(ExpressionKind::kIsNull, kBoolType, {value}));
+  }
+
   PlanNode* KeepExtremeRow(PlanNode* ordered_rows, const SortKey& order) {
-    Expression* is_null =
-        builder_.MakeExpression(ExpressionKind::kIsNull, kBoolType, {order.value});
     return planner_.MakeNode(LimitPlan{.limit = builder_.MakeConstant(Value::MakeInt8(1))},
-                             {planner_.MakeFilter(ordered_rows, {builder_.MakeNot(is_null)})});
+                             {planner_.MakeFilter(ordered_rows, {MakeNotNullTest(order.value)})});
+  }
+
+  // Returns conditions_ and, if an index has NULL entries for the column of `order`, a condition
+  // that lets its scan skip them.
+  ExpressionList ListExtremumConditions(const std::vector<Source*>& sources, const SortKey& order) {
+    Expression* column = StripOrderPreservingCasts(order.value);
+    const auto has_null_entries = [&](const Source* source) {
+      if (source->kind != SourceKind::kTable || !source->columns.Contains(column->index))
+        return false;
+      const int column_index = column->index - source->columns.begin;
+      return !source->table->columns[column_index].is_not_null &&
+             std::ranges::any_of(source->table->indexes, [&](const Index& index) {
+               return std::ranges::count(index.columns, column_index, &IndexColumn::column_index) >
+                      0;
+             });
+    };
+    ExpressionList conditions = conditions_;
+    if (CanChoosePlanByCost(query_) && std::ranges::any_of(sources, has_null_entries))
+      conditions.push_back(MakeNotNullTest(column));
+    return conditions;
   }
 
   // Returns the first row of a single table in each of `orders`, or null unless indexes have them
@@ -162,7 +184,8 @@ class QueryPlanner {
     std::vector<PlanNode*> inputs;
     for (const SortKey& order : orders) {
       ASSIGN_OR_RETURN(const PlannedSource input,
-                       planner_.PlanJoin(sources, conditions_, RequestFirstRow(order)));
+                       planner_.PlanJoin(sources, ListExtremumConditions(sources, order),
+                                         RequestFirstRow(order)));
       if (!input.is_ordered) return nullptr;
       inputs.push_back(KeepExtremeRow(input.node, order));
     }
@@ -208,9 +231,10 @@ class QueryPlanner {
   Result<PlanNode*> PlanGroupedRows(const std::vector<Source*>& sources) {
     const std::vector<SortKey> extremum_orders = ListExtremumOrders();
     if (extremum_orders.size() == 1) {
-      ASSIGN_OR_RETURN(const PlannedSource input,
-                       planner_.PlanJoin(sources, conditions_, RequestFirstRow(extremum_orders[0]),
-                                         outer_slots_));
+      ASSIGN_OR_RETURN(
+          const PlannedSource input,
+          planner_.PlanJoin(sources, ListExtremumConditions(sources, extremum_orders[0]),
+                            RequestFirstRow(extremum_orders[0]), outer_slots_));
       return input.is_ordered ? KeepExtremeRow(input.node, extremum_orders[0]) : input.node;
     }
     if (extremum_orders.size() > 1) {
@@ -381,7 +405,7 @@ class QueryPlanner {
       values.push_back(query_.outputs[index]);
       slots.push_back(query_.output_slots.begin + static_cast<int>(index));
     }
-    node_ = planner_.MakeProject(node_, std::move(values), std::move(slots));
+    if (!values.empty()) AddNode(ProjectPlan{std::move(values), std::move(slots), has_sort_});
   }
 
   // Returns a reference to the output that `key` is, if that has been computed, or else its value.
@@ -423,6 +447,7 @@ class QueryPlanner {
         sort.presorted_key_count = presorted_key_count_;
       }
       AddNode(std::move(sort));
+      has_sort_ = true;
     }
     if (query_.is_distinct_on) {
       keys.resize(query_.distinct_key_count);
@@ -530,6 +555,7 @@ class QueryPlanner {
   std::vector<SlotIndex> outer_slots_ = query_.outer_slots;  // With those of pushed conditions.
   PlanNode* node_ = nullptr;
   bool is_ordered_ = false;
+  bool has_sort_ = false;  // Of the query's sort keys.
   bool is_group_input_sorted_ = false;
   size_t presorted_key_count_ = 0;
   std::vector<bool> is_computed_ = std::vector<bool>(query_.outputs.size());

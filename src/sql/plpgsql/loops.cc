@@ -73,7 +73,7 @@ Result<bool> Interpreter::IterateOverQuery(const Loop& loop, const RowTarget& ta
       return {StatusCode::kInvalidCursorDefinition, "cannot loop over a query without result rows"};
     }
     const auto prefetched_rows =
-        rows.LocksRows() && !frame_.CanEndTransaction()
+        (rows.LocksRows() || rows.CanReadSettings()) && !frame_.CanEndTransaction()
             ? std::make_unique<PrefetchedRows>(host_.GetEnvironment(), rows)
             : nullptr;
     for (bool should_continue = true; should_continue; has_iterated = true) {
@@ -85,6 +85,7 @@ Result<bool> Interpreter::IterateOverQuery(const Loop& loop, const RowTarget& ta
         return has_iterated ? Status() : AssignRow(frame_, target, rows.GetRowType(), {});
       RETURN_IF_ERROR(AssignRow(frame_, target, rows.GetRowType(), row));
       ASSIGN_OR_RETURN(should_continue, RunIteration(loop));
+      rows.RefreshSettings();
     }
     return {};
   };

@@ -50,6 +50,8 @@ class Frame::ExecutionRows final : public RowSource {
   bool LocksRows() const override {
     return GetKind() == Kind::kSelect && !plan_.statement->write_command_name.empty();
   }
+  bool CanReadSettings() const override { return plan_.statement->plan->has_stable_expression; }
+  void RefreshSettings() override { execution_.RefreshSettings(); }
   void SetReadToEnd() override { execution_.SetReadToEnd(); }
   const Type& GetRowType() const override { return plan_.row_type; }
   uint64_t GetRowCount() const override { return execution_.GetRowCount(); }
@@ -168,6 +170,7 @@ Status Frame::EvaluateSimpleExpression(const EmbeddedPlan& plan, const Expressio
     evaluator_.SetArena(arena_);
     return evaluator_.Evaluate(expression, result);
   };
+  if (plan.statement->plan->uses_composite_type) host_->RecordCompositeTypeUse();
   if (plan.calls_routines)
     RETURN_IF_ERROR(host_->CheckExecutePrivileges(plan.statement->plan->called_routines));
   // A function that is not IMMUTABLE must see this routine's writes and the newest commits.

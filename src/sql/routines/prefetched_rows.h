@@ -7,7 +7,8 @@
 namespace tallydb::sql {
 
 // Reads `source` in the batches of a FOR loop in PostgreSQL. A locking query skips a row that the
-// loop's body has updated before the row's batch was read, so the batch sizes affect the result.
+// loop's body has updated before the row's batch was read, and a batch uses the settings of that
+// time, so the batch sizes affect the result.
 class PrefetchedRows {
  public:
   PrefetchedRows(const ExecutionEnvironment& environment, RowSource& source)

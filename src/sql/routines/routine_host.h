@@ -46,6 +46,9 @@ class RowSource {
     }
   }
   virtual bool LocksRows() const { return false; }
+  virtual bool CanReadSettings() const { return false; }
+  // Makes the later rows use the current settings of the session.
+  virtual void RefreshSettings() {}
   // Promises that the caller runs nothing else before it has fetched every row.
   virtual void SetReadToEnd() {}
   Status DiscardRows() {

@@ -94,6 +94,8 @@ Status Portal::StartCursor(absl::FunctionRef<Status()> bind) {
 }
 
 Result<uint64_t> Portal::VisitRows(uint64_t maximum_row_count, RowVisitor visit) {
+  if (plan && !plan->lower_bound_status.IsOk() && context_.GetRoutineHost().IsInRoutine())
+    return plan->lower_bound_status;
   uint64_t row_count = 0;
   if (query.IsExecuting()) {
     const ActiveStatement::Activation activation(query);
@@ -157,6 +159,9 @@ Result<std::shared_ptr<Portal>> PortalTable::Open(std::string_view name,
       return MakeError(StatusCode::kDuplicateCursor, "cursor \"{}\" already exists", name);
     }
   }
+  if (named_portals_.size() == (name.empty() ? 0 : 1) &&
+      unnamed_portal_->state == Portal::State::kClosed)
+    has_used_composite_type_ = false;
   portal->state = Portal::State::kReady;
   portal->statement = std::move(statement);
   portal->savepoint_number = context_.GetBlock().GetSavepointNumber();

@@ -117,6 +117,10 @@ class PortalTable {
   void RecordMaintenanceCommand() { follows_maintenance_command_ = true; }
   bool FollowsMaintenanceCommand() const { return follows_maintenance_command_; }
 
+  // As in RoutineCaller. Open resets the state if no other portal is open.
+  void RecordCompositeTypeUse() { has_used_composite_type_ = true; }
+  bool HasUsedCompositeType() const { return has_used_composite_type_; }
+
   // Call these before the transaction commits, or rolls back in whole or in part. A running portal
   // becomes orphaned instead of closed.
   Status CloseBeforeCommit();
@@ -135,6 +139,7 @@ class PortalTable {
   SessionContext& context_;
   const std::shared_ptr<Portal> unnamed_portal_ = std::make_shared<Portal>(context_);
   absl::flat_hash_map<std::string, std::shared_ptr<Portal>> named_portals_;
+  bool has_used_composite_type_ = false;
   bool follows_maintenance_command_ = false;
 };
 

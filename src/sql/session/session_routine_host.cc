@@ -186,6 +186,12 @@ Status SessionRoutineHost::RunUtility(const std::shared_ptr<const ParseTree>& tr
   });
 }
 
+void SessionRoutineHost::RecordCompositeTypeUse() { runner_.GetPortals().RecordCompositeTypeUse(); }
+
+bool SessionRoutineHost::HasUsedCompositeType() const {
+  return runner_.GetPortals().HasUsedCompositeType();
+}
+
 // ---- Transactions ----
 
 Status SessionRoutineHost::RunSubtransaction(Action action) {

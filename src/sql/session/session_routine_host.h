@@ -38,6 +38,8 @@ class SessionRoutineHost final : public RoutineHost {
   void RecordFailedCall() override { context_.GetBlock().RecordFailedCall(); }
   bool IsFatal(const Status& error) override;
   void ClearExpiredTimeout() override { context_.ClearExpiredTimeout(); }
+  void RecordCompositeTypeUse() override;
+  bool HasUsedCompositeType() const override;
   Status RestartTransaction(bool should_commit, bool is_chained) override;
   Status RunWithRoutineSettings(const Routine& routine, Action action) override;
   Status RunAsRole(ObjectId role_id, Action action) override;

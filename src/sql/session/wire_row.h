@@ -4,10 +4,12 @@
 #include <string>
 
 #include "base/coding.h"
+#include "sql/evaluator/routine_caller.h"
 #include "sql/tree/statement_description.h"
 #include "sql/types/binary_format.h"
 #include "sql/types/character_encoding.h"
 #include "sql/types/errors.h"
+#include "sql/types/session_services.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {
@@ -24,7 +26,10 @@ Status AppendWireRow(const EvaluationContext& context, std::span<const ResultCol
     if (row[i].IsNull()) continue;
     const size_t offset = output.size();
     RETURN_IF_ERROR(ChargeRowValue(offset, row[i], charge));
-    if (is_binary(i)) RETURN_IF_ERROR(CheckBinaryFieldTypes(columns[i].type, row[i]));
+    if (is_binary(i) && GetElementType(columns[i].type.id) == TypeId::kRecord) {
+      RETURN_IF_ERROR(CheckBinaryFieldTypes(
+          columns[i].type, row[i], context.session->GetRoutineCaller().HasUsedCompositeType()));
+    }
     if (!is_binary(i)) {
       RETURN_IF_ERROR(CheckTextSize(row[i]));
       AppendText(context, row[i], output);

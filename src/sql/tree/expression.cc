@@ -13,14 +13,6 @@ namespace {
 // Indexed by Comparison.
 constexpr std::array<std::string_view, 7> kComparisonNames = {"", "=", "<>", "<", "<=", ">", ">="};
 
-bool AreConstantsIdentical(const Value& left, const Value& right) {
-  std::string left_bytes;
-  std::string right_bytes;
-  AppendRowValue(left_bytes, left);
-  AppendRowValue(right_bytes, right);
-  return left_bytes == right_bytes;
-}
-
 }  // namespace
 
 Comparison FindComparison(std::string_view operator_name) {
@@ -48,8 +40,15 @@ Comparison CommuteComparison(Comparison comparison) {
   }
 }
 
-bool AreExpressionsEqual(const Expression& left, const Expression& right) {
-  if (&left == &right) return true;
+bool AreConstantsIdentical(const Value& left, const Value& right) {
+  std::string left_bytes;
+  std::string right_bytes;
+  AppendRowValue(left_bytes, left);
+  AppendRowValue(right_bytes, right);
+  return left_bytes == right_bytes;
+}
+
+bool AreNodesEqual(const Expression& left, const Expression& right) {
   if (left.kind != right.kind || left.type != right.type || left.index != right.index ||
       left.comparison != right.comparison || left.function != right.function ||
       left.name != right.name || left.subquery != right.subquery ||
@@ -58,8 +57,13 @@ bool AreExpressionsEqual(const Expression& left, const Expression& right) {
     return false;
   }
   if (left.routine != nullptr && left.routine->routine != right.routine->routine) return false;
-  if (left.IsConstant()) return AreConstantsIdentical(left.constant, right.constant);
-  return std::ranges::equal(left.arguments, right.arguments,
+  return !left.IsConstant() || AreConstantsIdentical(left.constant, right.constant);
+}
+
+bool AreExpressionsEqual(const Expression& left, const Expression& right) {
+  if (&left == &right) return true;
+  return AreNodesEqual(left, right) &&
+         std::ranges::equal(left.arguments, right.arguments,
                             [](const Expression* first, const Expression* second) {
                               return AreExpressionsEqual(*first, *second);
                             });
@@ -105,6 +109,11 @@ void AppendConjuncts(Expression* condition, ExpressionList& conjuncts) {
   } else if (!condition->IsConstant() || !condition->constant.GetBool()) {
     conjuncts.push_back(condition);
   }
+}
+
+bool IsRelabeling(TypeId source, TypeId target) {
+  const auto is_text = [](TypeId id) { return id == TypeId::kText || id == TypeId::kVarchar; };
+  return source == target || (is_text(source) && (is_text(target) || target == TypeId::kBpchar));
 }
 
 Expression* StripOrderPreservingCasts(Expression* expression) {

@@ -100,6 +100,7 @@ struct ExpressionNode {
   bool is_synthesized = false;
   // Of a kCast that a comparison has applied to a date or timestamp; see CastComparedDateTime.
   bool is_compared_datetime = false;
+  bool is_using_column = false;  // Of the kCast of UsingConversion::kCast.
 
   bool IsConstant() const { return kind == ExpressionKind::kConstant; }
   // A routine can have the name of any built-in function or operator.
@@ -140,6 +141,10 @@ constexpr bool SatisfiesComparison(Comparison comparison, int order) {
   return false;
 }
 
+// Returns true if both values have the same type and representation, unlike 1.0 and 1.00.
+bool AreConstantsIdentical(const Value& left, const Value& right);
+// As AreExpressionsEqual, but ignores the arguments.
+bool AreNodesEqual(const Expression& left, const Expression& right);
 // Returns true if the two trees have the same structure.
 bool AreExpressionsEqual(const Expression& left, const Expression& right);
 
@@ -151,6 +156,9 @@ bool ContainsSubquery(const Expression& expression);
 
 // Appends the operands of the top-level AND of `condition`, which can be null, to `conjuncts`.
 void AppendConjuncts(Expression* condition, ExpressionList& conjuncts);
+
+// Returns true if the conversion from `source` to `target` changes only the name of the type.
+bool IsRelabeling(TypeId source, TypeId target);
 
 // Removes the casts that change neither equality nor order, such as varchar to text.
 Expression* StripOrderPreservingCasts(Expression* expression);

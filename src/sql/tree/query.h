@@ -441,6 +441,10 @@ struct AnalyzedStatement {
   std::deque<WriteRules> write_rules;
   std::deque<ReferentialTrigger> triggers;
   std::deque<TriggerGroup> trigger_groups;
+  // The domain checks of literals that need a session, and so run when an execution starts. Without
+  // `runs_literal_checks`, each evaluation of such a literal checks it instead.
+  ExpressionList literal_checks;
+  bool runs_literal_checks = false;
   Arena constants;
   bool calls_volatile_function = false;
   bool calls_locking_function = false;  // A volatile routine, or an advisory lock.

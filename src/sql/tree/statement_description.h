@@ -50,6 +50,9 @@ struct StatementDescription {
   bool distinguishes_literals = false;
   // True if a constant, such as 'today', was read in the context of the compiling session.
   bool has_context_literals = false;
+  // An error if a result is an array whose lower bound is 0 in PostgreSQL. Only a client may read
+  // it.
+  Status lower_bound_status;
   std::vector<Type> parameter_types;
   std::vector<ResultColumn> result_columns;
   const RoutineCall* procedure_call = nullptr;  // Of kCall.

@@ -268,20 +268,21 @@ Status ParseBinary(EvaluationContext& context, const Type& type, std::string_vie
   return ApplyTypeModifier(type.modifier, /*is_explicit_cast=*/false, *context.arena, result);
 }
 
-Status CheckBinaryFieldTypes(const Type& type, const Value& value) {
+Status CheckBinaryFieldTypes(const Type& type, const Value& value, bool can_have_composite) {
   if (GetElementType(type.id) != TypeId::kRecord || value.IsNull()) return MakeOkStatus();
   const std::vector<Field>* fields = FindFields(type);
   ElementReader reader(value);
   Value element;
   for (size_t i = 0; reader.ReadNext(element); ++i) {
     if (IsArrayType(type.id)) {
-      RETURN_IF_ERROR(CheckBinaryFieldTypes(GetElementType(type), element));
+      RETURN_IF_ERROR(CheckBinaryFieldTypes(GetElementType(type), element, can_have_composite));
     } else if (fields != nullptr && i < fields->size()) {
-      RETURN_IF_ERROR(CheckBinaryFieldTypes((*fields)[i].type, element));
-    } else if (GetElementType(element.GetType()) == TypeId::kEnum) {
+      RETURN_IF_ERROR(CheckBinaryFieldTypes((*fields)[i].type, element, can_have_composite));
+    } else if (const TypeId id = GetElementType(element.GetType());
+               id == TypeId::kEnum || (id == TypeId::kRecord && can_have_composite)) {
       return MakeError(StatusCode::kFeatureNotSupported,
-                       "binary output of a record is not supported if the enum type "
-                       "of its field {} is not declared",
+                       "binary output of a record is not supported if the enum or composite "
+                       "type of its field {} is not declared",
                        i + 1)
           .WithHint("Declare OUT parameters, or request the text format.");
     }

@@ -17,7 +17,8 @@ Status ParseBinary(EvaluationContext& context, const Type& type, std::string_vie
 
 // Fails with 0A000 if the binary form of `value` needs the OID of an enum that `type` does not
 // describe. An enum value does not identify its type.
-Status CheckBinaryFieldTypes(const Type& type, const Value& value);
+// With `can_have_composite`, that also applies to a nested record, which is otherwise anonymous.
+Status CheckBinaryFieldTypes(const Type& type, const Value& value, bool can_have_composite);
 
 // Appends the binary form of `value`, which must not be NULL, without a length prefix. `type` is
 // the type that the client was told.

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from servers import TIMEOUT, PostgresServer, Result, Session, TallyServer
 
-STEP = re.compile(r"^(/\* session 2 \*/ )?([A-Z].*)\n(?:-- expected: (.*))?", re.M)
+STEP = re.compile(r"^(/\* session 2 \*/ )?([A-Z].*)\n(?:-- expected: (.*)(?:\n-- in PostgreSQL 15: (.*))?)?", re.M)
 BASE_PORT = 24500
 STEP_TIMEOUT_SECONDS = 20
 
@@ -54,11 +54,13 @@ def format_outcome(result):
     return f"{result.tag} {sorted(result.rows, key=str) or ''}".strip()
 
 
-def find_mismatches(dsn, case_text):
+def find_mismatches(dsn, case_text, is_postgresql=False):
     observer = Session(dsn)
     queues = [StepQueue(dsn, observer) for _ in range(2)]
     steps = []
-    for marker, statement, expected in STEP.findall(case_text):
+    for marker, statement, expected, postgresql_expected in STEP.findall(case_text):
+        if is_postgresql and postgresql_expected:
+            expected = postgresql_expected
         steps.append({"statement": statement, "expected": expected, "result": Result(TIMEOUT)})
         queues[bool(marker)].steps.append(steps[-1])
         while any([queue.run_steps() for queue in queues]):
@@ -76,7 +78,7 @@ def find_mismatches(dsn, case_text):
 def main(path):
     case_text = Path(path).read_text()
     with PostgresServer(BASE_PORT) as oracle:
-        if mismatches := list(find_mismatches(oracle.create_database("tallydb"), case_text)):
+        if mismatches := list(find_mismatches(oracle.create_database("tallydb"), case_text, is_postgresql=True)):
             sys.exit("\n".join(["PostgreSQL does not give the expected values:", *mismatches]))
     with TallyServer(BASE_PORT + 1) as server:
         if mismatches := list(find_mismatches(server.dsn, case_text)):

@@ -1,4 +1,3 @@
--- flags: open
 -- analyzer/from_analyzer.cc MergeUsingColumns prefers the type of the right input of a RIGHT JOIN. PostgreSQL prefers the left.
 CREATE TABLE payments AS SELECT 'USD'::text AS currency;
 CREATE TABLE refunds AS SELECT 'USD'::char(5) AS currency;

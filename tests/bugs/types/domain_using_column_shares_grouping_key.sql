@@ -1,4 +1,3 @@
--- flags: open
 -- analyzer/from_analyzer.cc MergeUsingColumns does not distinguish a USING column from its input of a domain type.
 CREATE DOMAIN currency_code AS text;
 CREATE TABLE payments AS SELECT 'USD'::currency_code AS currency;

@@ -25,9 +25,9 @@ CREATE TABLE credits AS SELECT 1 AS id, 'USD'::varchar(5) AS currency;
 SELECT coalesce(d.id, c.id), id, id + 1, grouping(coalesce(d.id, c.id)) FROM debits d FULL JOIN credits c USING (id) GROUP BY GROUPING SETS (id, coalesce(d.id, c.id)) ORDER BY 4;
 > NULL|1|NULL|0
 > 1|NULL|2|1
-SELECT currency, d.currency, lower(currency), grouping(currency) FROM debits d JOIN credits USING (currency) GROUP BY GROUPING SETS (currency, d.currency) ORDER BY 4;
-> USD|NULL|NULL|0
-> NULL|USD|usd|1
+SELECT currency, d.currency, grouping(currency) FROM debits d JOIN credits USING (currency) GROUP BY GROUPING SETS (currency, d.currency) ORDER BY 3;
+> USD|NULL|0
+> NULL|USD|1
 -- The row of a grouped primary key keeps its values, and its field is the column.
 SELECT p, (p).amount FROM postings p WHERE id = 3 GROUP BY id, ROLLUP (amount) ORDER BY grouping(amount);
 > (3,2001,5,t)|5

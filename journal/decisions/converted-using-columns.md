@@ -1,0 +1,28 @@
+# A converted USING column is a cast of its input
+
+## Problem
+
+A `USING` column that only lost a type modifier or a domain was the slot of its input, so grouping sets confused the two. `MergeRelabelings`
+imitated how PostgreSQL 15 merges casts before it matches keys. PostgreSQL 18 matches them during analysis, so it is the reference here.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Release 0.3.0 | 164 of 6,000 queries of an earlier generator differ from PostgreSQL 18 |
+| A computed column for every conversion (prototype) | 5 of those differ, and the column has no index |
+| The same, refusing a column beside its input as keys | None differ, and 636 are refused |
+| Each reference is a cast of the input's slot (chosen) | None of 50,000 queries of `grouping_queries.py` differ, and 153 are refused |
+
+The planner already looks through such a cast for an index. A `RIGHT JOIN` selects the type before it swaps its inputs. A view of an earlier
+release keeps its types and the marked slot.
+
+## Wrong guesses
+
+The cast alone is not enough: a key can equal a conversion for which only PostgreSQL has a node. `ImplicitCastInserter` adds those if a key has a cast.
+48 of 20,000 queries still differed after that, for these reasons:
+
+- `NULLIF` of a domain has no type modifier (33 of them).
+- `CASE operand WHEN` converts a value, and a cast to a domain usually has no relabeling, so neither matches a key.
+- An ungrouped column was accepted in `pg_typeof`, and in a written `COALESCE` that resembles the column of a `FULL JOIN`.
+- PostgreSQL 18 still confuses expressions that become equal when it merges relabelings, such as `k::text` and `l.k::text`. They get 0A000.
