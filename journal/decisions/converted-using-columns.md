@@ -26,3 +26,6 @@ The cast alone is not enough: a key can equal a conversion for which only Postgr
 - `CASE operand WHEN` converts a value, and a cast to a domain usually has no relabeling, so neither matches a key.
 - An ungrouped column was accepted in `pg_typeof`, and in a written `COALESCE` that resembles the column of a `FULL JOIN`.
 - PostgreSQL 18 still confuses expressions that become equal when it merges relabelings, such as `k::text` and `l.k::text`. They get 0A000.
+
+Another 100,000 queries had two differences. A cast to a domain must match a key that applies the same modifier to the same type. The other was
+the generator's: a group contained both 2 and 2.00, and the plan decides which is shown. Of 50,000 further queries, none differed and 190 were refused.

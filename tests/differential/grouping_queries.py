@@ -5,7 +5,7 @@ NUMBER_TYPES = ["int", "bigint", "smallint", "numeric(8,2)", "numeric", "quantit
 TYPES = STRING_TYPES + NUMBER_TYPES
 JOINS = ["JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"]
 OPERATIONS = [
-    "{0} = '1'", "{0} IS NULL", "{0} BETWEEN '1' AND '2'", "{0} IN ('1', '3')", "coalesce({0}, '9')",
+    "{0} = '1'", "{0} IS NULL", "{0} BETWEEN '1' AND '3'", "{0} IN ('1', '3')", "coalesce({0}, '9')",
     "{0} = {1}", "coalesce({0}, {1})", "concat({0}, 'x')", "{0} || 'x'", "{0} IS DISTINCT FROM '1'",
     "CASE {0} WHEN '1' THEN 'one' END", "nullif({0}, '1')", "greatest({0}, '2')", "pg_typeof({0})::text"]
 STRING_OPERATIONS = ["lower({0})", "length({0})", "{0} LIKE '1%'"]
@@ -17,7 +17,8 @@ def generate_schema():
     yield """CREATE DOMAIN code AS text; CREATE DOMAIN short_code AS varchar(3);
              CREATE DOMAIN quantity AS int; CREATE DOMAIN amount AS numeric(8,2) CHECK (VALUE > 0)"""
     for index, type_name in enumerate(TYPES):
-        for own_value, alias in enumerate("lrs", start=2):
+        # No value equals the operand of greatest: the plan decides whether a group shows 2 or 2.00.
+        for own_value, alias in enumerate("lrs", start=3):
             yield f"""CREATE TABLE {alias}{index} (id int PRIMARY KEY, k {type_name});
                       INSERT INTO {alias}{index} VALUES (1, '1'), (2, '{own_value}'), (3, NULL)"""
 

@@ -158,12 +158,13 @@ Result<Expression*> TypeCoercer::Coerce(Expression* value, Type target, CastCont
       }
     }
     ASSIGN_OR_RETURN(Expression * base, Coerce(value, target.descriptor->base_type, cast_context));
-    // PostgreSQL relabels to the base type only to drop a modifier, so no group key matches
-    // another.
-    const bool drops_modifier = target.modifier == kNoTypeModifier &&
-                                value->type.modifier != kNoTypeModifier &&
-                                !IsDomainType(value->type);
-    if (base != value && !drops_modifier && base->kind == ExpressionKind::kCast &&
+    // PostgreSQL omits a relabeling to the base type unless it drops a modifier, so no group key
+    // may match one.
+    const bool has_same_cast =
+        !IsDomainType(value->type) &&
+        (value->type.id == target.id ||
+         (target.modifier == kNoTypeModifier && value->type.modifier != kNoTypeModifier));
+    if (base != value && !has_same_cast && base->kind == ExpressionKind::kCast &&
         IsRelabeling(value->type.id, target.id))
       base = builder_.MarkSynthesized(base);
     return ConvertToDomain(builder_, base, target);
