@@ -36,6 +36,7 @@ path. The digests remove that objection: a query whose names select other defini
 
 - Queries first resolved the `SET search_path` clause of a function with the privileges of the table's owner. The generator (`test_function_index_migrations.py`) found a missed row when the reader had `USAGE` on a schema that the owner lacked.
 - A partitioned index first had a full binding. Updating it locked the parent, which deadlocked in three existing tests. It now has only the path.
+- Dropping a callee first succeeded even if the name then selected a hidden function of another role. Queries kept working while every write failed. Five of 120 generator seeds reached a state with a hidden function and failing writes. That drop now fails with 2BP01.
 
 ## Generated columns and partition keys
 

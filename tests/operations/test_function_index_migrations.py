@@ -102,14 +102,28 @@ def check_lookups(session, counts):
     return not sqlstate
 
 
-def check_writes(session, account_id, is_function_valid):
+def list_accepted_sqlstates(owner, counts):
+    """Returns the valid results of inserting a duplicate. `owner` has the role and the path of the index."""
+    function_errors = {"42883", "42704", "42P01", "42501"}
+    earlier_scan_count = counts["index scans"]
+    is_function_valid = check_lookups(owner, counts)
+    if counts["index scans"] > earlier_scan_count:
+        return {"23505"}
+    # The index ignores a function of another role, although a query can call it.
+    if owner.execute("SELECT FROM pg_proc WHERE proowner = 'maintainer'::regrole").rowcount > 0:
+        return {"23505", *function_errors}
+    assert not is_function_valid, "a query with the path of the index must read it"
+    return function_errors
+
+
+def check_writes(session, account_id, accepted_sqlstates):
+    """Returns the result of inserting a duplicate."""
     insertion = f"INSERT INTO accounts (id, region) VALUES ({account_id}, {account_id % 2})"
     sqlstate, _ = execute_statement(session, insertion)
-    if not is_function_valid:
-        assert sqlstate not in ("", "55000")
-        return
-    assert sqlstate == "23505"
-    session.execute(f"DELETE FROM accounts WHERE id = {account_id}; {insertion}")
+    assert sqlstate in accepted_sqlstates
+    if sqlstate == "23505":
+        session.execute(f"DELETE FROM accounts WHERE id = {account_id}; {insertion}")
+    return sqlstate
 
 
 @pytest.mark.parametrize("seed", range(8))
@@ -125,9 +139,10 @@ def test_index_agrees_with_table_after_generated_ddl(single_node_group, seed):
             print(f"{migration}; -- {sqlstate=}")
             counts["commits"] += not sqlstate
             client.execute(f"SET ROLE ledger_owner; SET search_path = {INDEX_PATH}")
-            is_function_valid = check_lookups(client, counts)
+            sqlstates = list_accepted_sqlstates(client, counts)
             for search_path in SEARCH_PATHS:
                 client.execute(f"SET ROLE writer; SET search_path = {search_path}")
-                check_writes(client, generator.randrange(1, 13), is_function_valid)
+                # Every later writer must get the result of the first.
+                sqlstates = {check_writes(client, generator.randrange(1, 13), sqlstates)}
                 check_lookups(client, counts)
     assert counts["commits"] >= TRANSACTION_COUNT // 3 and counts["index scans"] > 0, counts

@@ -66,6 +66,28 @@ Status CheckNamesRemainDefined(const Catalog& catalog, const Table& table, const
   return {};
 }
 
+// Fails if the transaction redirects a name to an object that the index cannot see. Queries would
+// keep working, so nobody would expect the writes to fail.
+Status CheckNamesRemainVisible(const SchemaEditor& editor, const Table& table, const Index& index,
+                               const IndexBinding& new_binding) {
+  const auto is_defined = [&](const Catalog& catalog, const IndexBinding& binding,
+                              const BoundName& name) {
+    return !ResolveReference(*ApplyBinding(catalog, table, binding), name.reference).IsUndefined();
+  };
+  const Catalog& catalog = editor.GetCatalog();
+  for (const BoundName& name : new_binding.names) {
+    if (!name.object_ids.empty() || is_defined(catalog, new_binding, name) ||
+        !is_defined(catalog, {new_binding.search_path, {kPublicRoleId}}, name) ||
+        !is_defined(*editor.GetEnvironment().catalog->GetCommitted(), *index.binding, name))
+      continue;
+    return MakeError(StatusCode::kDependentObjectsStillExist, "index \"{}\" depends on {}",
+                     index.name, DescribeReference(name.reference))
+        .WithDetail("The name would select an object of a role that the index does not trust.")
+        .WithHint("Give that object to the owner of the table, or drop it.");
+  }
+  return {};
+}
+
 // Returns nothing if `index` needs no change.
 Result<std::optional<Rebinding>> PlanRebinding(const SchemaEditor& editor, const Table& table,
                                                const Index& index) {
@@ -73,6 +95,7 @@ Result<std::optional<Rebinding>> PlanRebinding(const SchemaEditor& editor, const
     return std::nullopt;
   const Catalog& catalog = editor.GetCatalog();
   ASSIGN_OR_RETURN(IndexBinding new_binding, ComputeBinding(catalog, table, index, *index.binding));
+  RETURN_IF_ERROR(CheckNamesRemainVisible(editor, table, index, new_binding));
   // A name that is undefined now keeps its digest, so an equal definition later needs no rebuild.
   IndexBinding retained = *index.binding;
   retained.search_path = new_binding.search_path;

@@ -38,6 +38,9 @@ SET search_path = next;
 REINDEX INDEX public.codes;
 INSERT INTO public.accounts VALUES (11);
 > ERROR 23505
+-- The next function of that name belongs to a role that the index no longer trusts.
+DROP FUNCTION next.add_offset;
+> ERROR 2BP01
 -- A routine cannot write between a change and the rebuild.
 SET search_path = next, public;
 DO $$ BEGIN DROP FUNCTION next.add_offset; CREATE DOMAIN add_offset AS int; INSERT INTO accounts VALUES (1); END $$;
