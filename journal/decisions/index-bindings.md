@@ -51,6 +51,17 @@ and a unique one refuses writes. An automatic rebuild was rejected there: it blo
 
 Two paths that give equal keys for all stored rows cannot be told apart. The index is then consistent under the chosen one, and queries with the other do not read it.
 
+## Cost
+
+Microseconds for each of 40,000 single-row inserts in one `DO` block, in three alternating runs on a fully loaded machine with 32 cores. The runs of one build differ by up to 3.
+
+| Unique index | Release 0.3.0 | With bindings |
+|---|---|---|
+| On a column | 9.3, 10.2, 10.5 | 11.2, 9.2, 12.3 |
+| On a PL/pgSQL function with one callee | 13.2, 12.1, 15.3 | 17.1, 14.1, 17.2 |
+
+A write compares the digests once for each statement and function index. A table without such an index runs none of that code.
+
 ## What remains
 
 A function that reads rows or settings is not immutable, and no digest covers that.
