@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import random
+import threading
 import uuid
 
 import psycopg
@@ -19,41 +20,57 @@ def module_group(start_module_group):
     return start_module_group()
 
 
-def run_clients(group, level, run_transaction, expected_errors=()):
-    """Commits one transaction in four in two phases. Returns the results of the committed transactions."""
-    results, undecided_gids = [], set()
+def run_attempts(group, level, run_transaction, expected_errors, waits_for_commits):
+    """Makes TRANSACTION_COUNT attempts on each client, and commits one transaction in four in two phases.
+
+    With `waits_for_commits`, an aborted client waits for the commits that are then in progress.
+    Returns the results of the committed transactions.
+    """
+    results, commit_events = [], set()
+
+    def commit_transaction(connection, is_two_phase):
+        gid, commit_event = uuid.uuid4(), threading.Event()
+        commit_events.add(commit_event)
+        try:
+            if is_two_phase:
+                connection.execute(f"PREPARE TRANSACTION '{gid}'")
+            connection.execute(f"COMMIT PREPARED '{gid}'" if is_two_phase else "COMMIT")
+        finally:
+            commit_events.remove(commit_event)
+            commit_event.set()
 
     def run_client(seed):
-        generator, attempt_count, previous_gids = random.Random(seed), 0, set()
+        generator = random.Random(seed)
         with group.connect() as connection:
-            while attempt_count < TRANSACTION_COUNT:
-                attempt_count += 1
+            for _ in range(TRANSACTION_COUNT):
                 try:
                     connection.execute(f"BEGIN ISOLATION LEVEL {level}")
                     result = run_transaction(connection, generator)
-                    if generator.random() < 0.25:
-                        gid = uuid.uuid4()
-                        undecided_gids.add(gid)
-                        try:
-                            connection.execute(f"PREPARE TRANSACTION '{gid}'")
-                            connection.execute(f"COMMIT PREPARED '{gid}'")
-                        finally:
-                            undecided_gids.remove(gid)
-                    else:
-                        connection.execute("COMMIT")
+                    commit_transaction(connection, is_two_phase=generator.random() < 0.25)
                     results.append(result)
-                    previous_gids = set()
                 except RETRYABLE_ERRORS + expected_errors:
                     connection.rollback()
-                    # At SERIALIZABLE, consecutive aborts during one undecided prepare count as one attempt.
-                    current_gids = undecided_gids.copy()
-                    if level == "SERIALIZABLE" and current_gids & previous_gids:
-                        attempt_count -= 1
-                    previous_gids = current_gids
+                    for commit_event in commit_events.copy() if waits_for_commits else ():
+                        commit_event.wait()
 
     with concurrent.futures.ThreadPoolExecutor(CLIENT_COUNT) as executor:
         list(executor.map(run_client, range(CLIENT_COUNT)))
+    print(f"{level=} {waits_for_commits=} commit_count={len(results)}")
+    return results
+
+
+def run_clients(group, level, run_transaction, expected_errors=()):
+    """Requires one commit in CLIENT_COUNT attempts. Returns the results of the committed transactions.
+
+    That bound holds if a commit aborts each other client at most once. At SERIALIZABLE, a transaction can
+    abort every conflicting attempt until its commit is acknowledged, so the share of immediate retries that
+    commit depends on the duration of a sync. They run in a second phase, which has no such bound.
+    """
+    is_serializable = level == "SERIALIZABLE"
+    results = run_attempts(group, level, run_transaction, expected_errors, waits_for_commits=is_serializable)
     assert len(results) >= TRANSACTION_COUNT
+    if is_serializable:
+        results += run_attempts(group, level, run_transaction, expected_errors, waits_for_commits=False)
     return results
 
 
