@@ -48,6 +48,8 @@ SINGLE_ROLES = [
     *[Role("transfer", maximum_pause_seconds=1, transactions_per_connection=1)] * 4,
     *[Role("reader", maximum_pause_seconds=5)] * 12,
 ]
+OVERDRAFT_ROLE = Role("overdraft", lock_timeout_ms=100)  # See OverdraftClient.
+OVERDRAFT_PREPARED_SECONDS = 3
 PROTOCOLS = ["simple", "extended", "prepared", "pipeline"]
 RETRY_DELAY_SECONDS = 0.05
 RECEIPT_IDS_PER_CLIENT = 10**7
@@ -153,6 +155,11 @@ class Connection:
             raise psycopg.OperationalError("the connection is lost")
 
 
+def check_connection_is_usable(statements):
+    if any(statement.sqlstate in ("25006", "0A000") for statement in statements):
+        raise psycopg.OperationalError("the node is a replica, or a prepared statement is stale")
+
+
 class Client:
     def __init__(self, client_id, role, seed, connection_strings, stop_event):
         self._role = role
@@ -193,7 +200,7 @@ class Client:
             elif self._role.workload == "function":
                 self._call_function(connection)
             else:
-                self._run_transaction(connection)
+                self._run_generated_transaction(connection)
             self._stop_event.wait(self._role.maximum_pause_seconds * self._generator.random())
 
     def _record_transaction(self, transaction):
@@ -254,9 +261,15 @@ class Client:
             level, body = workload.READ_COMMITTED, [Statement(Kind.READ, workload.PREPARED_QUERY)]
         return prefix, level, body
 
-    def _run_transaction(self, connection):
-        generator = self._generator
+    def _run_generated_transaction(self, connection):
         prefix, level, body = self._generate_body()
+        self._run_transaction(connection, prefix, level, body)
+        self._send_decision(connection)
+        check_connection_is_usable(body)
+
+    def _run_transaction(self, connection, prefix, level, body, forced_ending=None):
+        """`forced_ending` replaces a writer's random ending. The caller must decide a prepare."""
+        generator = self._generator
         transaction = Transaction(
             connection.node, prefix, level, [Statement(Kind.CONTROL, f"BEGIN ISOLATION LEVEL {level}")]
         )
@@ -270,6 +283,7 @@ class Client:
             body.insert(0, Statement(Kind.CONSTRAINED_WRITE, *receipt, always_writes=True))
             prepare_weight = 200 if self._role.mean_prepared_seconds else 6
             (ending,) = generator.choices(["COMMIT", "ROLLBACK", "PREPARE"], [90, 4, prepare_weight])
+            ending = forced_ending or ending
         if ending == "PREPARE":
             transaction.gid = f"g{transaction.receipt_id}"
             ending = f"PREPARE TRANSACTION '{transaction.gid}'"
@@ -292,9 +306,6 @@ class Client:
         ):
             index_query = connection.run_text("SELECT tallydb_last_commit_index()")
             transaction.commit_index = None if index_query.sqlstate else int(index_query.reply[0][0])
-        self._send_decision(connection)
-        if any(statement.sqlstate in ("25006", "0A000") for statement in body):
-            raise psycopg.OperationalError("the node is a replica, or a prepared statement is stale")
 
     def _send_decision(self, connection):
         if self._undecided:
@@ -309,8 +320,39 @@ class Client:
             self._undecided = None
 
 
+class OverdraftClient(Client):
+    """Prepares a debit of a wallet's whole balance, and sends debits that only this prepare makes overdraw.
+
+    It sends one on each new connection before the decision, and so on each new primary.
+    """
+
+    def _run_generated_transaction(self, connection):
+        self._run_wallet_transaction(connection, workload.make_wallet_refill(), "COMMIT")
+        self._run_wallet_transaction(connection, workload.make_wallet_debit(is_bounded=False), "PREPARE")
+        end_time = time.monotonic() + OVERDRAFT_PREPARED_SECONDS
+        while time.monotonic() < end_time and not self._stop_event.wait(RETRY_DELAY_SECONDS):
+            self._send_bounded_debit(connection)
+        self._send_decision(connection)
+
+    def _send_decision(self, connection):
+        if self._undecided:
+            self._send_bounded_debit(connection)
+        super()._send_decision(connection)
+
+    def _send_bounded_debit(self, connection):
+        self._run_wallet_transaction(connection, workload.make_wallet_debit(is_bounded=True), "COMMIT")
+
+    def _run_wallet_transaction(self, connection, statement, ending):
+        body = [statement]
+        self._run_transaction(connection, workload.MIXED_PREFIX, workload.READ_COMMITTED, body, ending)
+        check_connection_is_usable(body)
+
+
 def run_clients(roles_by_id, seed, connection_strings, stop_event, output_path):
-    clients = [Client(*item, seed, connection_strings, stop_event) for item in roles_by_id]
+    clients = []
+    for client_id, role in roles_by_id:
+        client_class = OverdraftClient if role == OVERDRAFT_ROLE else Client
+        clients.append(client_class(client_id, role, seed, connection_strings, stop_event))
     with ThreadPoolExecutor(len(clients)) as executor:
         histories = list(executor.map(Client.run, clients))
     output_path.write_bytes(pickle.dumps(list(itertools.chain(*histories))))
@@ -321,7 +363,8 @@ class ClientProcesses:
 
     def __init__(self, connection_strings, seed, process_count, output_directory):
         context = multiprocessing.get_context("spawn")
-        roles_by_id = list(enumerate(SINGLE_ROLES + SCALED_ROLES * max(process_count // 3, 1)))
+        roles = SINGLE_ROLES + SCALED_ROLES * max(process_count // 3, 1) + [OVERDRAFT_ROLE]
+        roles_by_id = list(enumerate(roles))
         self._stop_event = context.Event()
         self._paths = [output_directory / f"history-{i}.pickle" for i in range(process_count)]
         self._processes = [

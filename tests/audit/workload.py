@@ -34,6 +34,7 @@ MODEL_PARTITION_SCHEMA = [
         DELETE FROM detached_postings WHERE day = OLD.day; END""",
 ]
 FULL_BALANCE = 10**9
+WALLET_BALANCE = 100
 SNAPSHOT_QUERY = "SELECT tallydb_applied_index(), pg_is_in_recovery()"
 PREPARED_QUERY = "SELECT gid FROM pg_prepared_xacts ORDER BY gid"
 SEQUENCE_QUERY = "SELECT nextval('numbers')"
@@ -94,6 +95,8 @@ def list_schema_statements(is_model=False):
         "CREATE INDEX jobs_priority_index ON jobs (priority)",
         "CREATE TABLE bulk_rows (id int PRIMARY KEY, version bigint NOT NULL, padding text)",
         insert_rows("bulk_rows", BULK_ROW_COUNT, f"n, 0, '{'x' * 300}'"),
+        "CREATE TABLE wallets (id int PRIMARY KEY, balance bigint NOT NULL)",
+        "INSERT INTO wallets VALUES (0, 0)",
     ]
     statements += MODEL_PARTITION_SCHEMA if is_model else [
         f"CREATE TABLE postings ({POSTING_COLUMNS}) PARTITION BY RANGE (day)",
@@ -132,7 +135,7 @@ def list_schema_statements(is_model=False):
 
 def list_row_locking_statements(row_locking):
     tables = [f"{MIXED_PREFIX}_accounts", f"{SERIAL_PREFIX}_accounts", "bulk_rows"]
-    tables += ["advisory_counters", "table_counters"]
+    tables += ["advisory_counters", "table_counters", "wallets"]
     return [f"ALTER TABLE {table} SET (row_locking = '{row_locking}')" for table in tables]
 
 
@@ -140,6 +143,7 @@ def list_full_state_queries():
     queries = ["SELECT id FROM receipts ORDER BY id", "SELECT id, version FROM bulk_rows ORDER BY id"]
     queries += ["SELECT * FROM jobs ORDER BY id", "SELECT * FROM postings ORDER BY day, id"]
     queries += [f"SELECT * FROM {table}_counters ORDER BY id" for table in ("advisory", "table")]
+    queries.append("SELECT * FROM wallets ORDER BY id")
     for prefix in (MIXED_PREFIX, SERIAL_PREFIX):
         queries += [
             f"SELECT {ACCOUNT_COLUMNS} FROM {prefix}_accounts ORDER BY id",
@@ -184,6 +188,16 @@ def list_schema_changes(generator):
             ],
         ]
     )
+
+
+def make_wallet_refill():
+    return Statement(Kind.UPDATE, "UPDATE wallets SET balance = {0} WHERE id = 0", (WALLET_BALANCE,))
+
+
+def make_wallet_debit(is_bounded):
+    """A debit without a bound restricts no other debit, so only its delta can make a bounded one wait."""
+    update = "UPDATE wallets SET balance = balance - {0} WHERE id = 0"
+    return Statement(Kind.UPDATE, update + " AND balance >= {0}" * is_bounded, (WALLET_BALANCE,))
 
 
 class StatementGenerator:
