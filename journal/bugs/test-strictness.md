@@ -17,7 +17,7 @@ A model reader of the history listed the checks below as too permissive. The sim
 | `compare_if_accepted` passed every error, and partition statements any violation | Narrowed to class 22 and 0A000, and to statements other than `INSERT`. Generated conditions still cannot fail, because PostgreSQL does not specify their order |
 | The log comparison omits `is_incomplete` and `resume_token` | Kept. The first depends on each node's purge point. `test_change_stream.py` resumes from tokens |
 | Two tests were rewritten to avoid a case | Kept. The deferred check still follows a rewrite, and the other change avoids an error of the reference server |
-| `test_invariants_under_load.py` required 120 commits of 960 attempts | Replaced at SERIALIZABLE, where it tested timing: two cases had 100 to 128 commits on a busy machine, one of them also on 0.2.0. Allowing five times as many attempts was weaker, as two second readers said. The second one wrote the replacement: the limits are the original ones, and a client's consecutive aborts during one undecided prepare count as one attempt. That still depends on the disk: with 8 ms added to each sync, two cases had 90 to 106 commits, and 113 to 125 on 0.2.0. Extending the rule to every successful commit passed with that delay, but an independent model tester found it weaker, because one case made 2,008 attempts. Rounds that start at a barrier had 119 commits once. Neither was kept, so the test can fail on a disk with slow syncs |
+| `test_invariants_under_load.py` required 120 commits of 960 attempts | Replaced at SERIALIZABLE, where it tested timing: two cases had 100 to 128 commits on a busy machine, one of them also on 0.2.0. Allowing five times as many attempts was weaker, as two second readers said. The second one wrote the replacement: the limits are the original ones, and a client's consecutive aborts during one undecided prepare count as one attempt. That still depends on the disk: with 8 ms added to each sync, two cases had 90 to 106 commits, and 113 to 125 on 0.2.0. Extending the rule to every successful commit passed with that delay, but an independent model tester found it weaker, because one case made 2,008 attempts. Rounds that start at a barrier had 119 commits once. Neither was kept. Now an aborted client waits for the commits in progress, so each commit aborts each of the seven others at most once, and exactly 960 attempts must give 120 commits. The lowest counts were 146, 125 and 120 with 0, 8 and 20 ms added to each sync. Waiting only for prepares gave 82 with 8 ms. A second phase of 960 immediate retries checks the invariants |
 
 ## What the stricter checks found
 
@@ -50,7 +50,7 @@ Without a planted bug, two audits, `transaction_test` and 20,000 seeds of the tr
 
 | Planted bug | Violations in the audit | First failing seed | Other failing tests | Verdict |
 |---|---|--:|---|---|
-| `promotion_omits_deltas` | None with seeds 1 and 3, also with two more `payer` clients whose prepares last 4 s on average | 101 | `test_prepared_reservations.py` | The audit still misses it, and so is no evidence for restored deltas |
+| `promotion_omits_deltas` | None with seeds 1 and 3, also with two more `payer` clients whose prepares last 4 s on average | 101 | `test_prepared_reservations.py` | Missed until `OverdraftClient` was added; 60 s now give 8 and 5 violations with those seeds. Its first version gave none: the wrongly accepted debit committed before the prepared one, which is a valid serial order |
 | Promotion restores no `FOR SHARE` or `FOR KEY SHARE` lock | 1 | 88 | `PromotionRestoresEveryKindOfLock` | The audit barely detects it. The unit test covers `FOR SHARE`; `FOR KEY SHARE` was not planted alone |
 | Promotion restores no table lock | 2 | 15 | The same | The audit barely detects it. The unit test covers it |
 | Replies do not wait for pending versions, as `lock_has_no_dependency` | 11,996, of which 17 are wrong replies and the others unexpected errors | 0 | Eight of `transaction_test` | Detected by each |

@@ -323,28 +323,41 @@ class Client:
 class OverdraftClient(Client):
     """Prepares a debit of a wallet's whole balance, and sends debits that only this prepare makes overdraw.
 
-    It sends one on each new connection before the decision, and so on each new primary.
+    It sends one on each new connection before the decision, and so on each new primary. It prepares them
+    too, and decides in the order of the prepares. A wrongly accepted debit thus commits on an empty wallet.
     """
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self._undecided_queue = []  # Between transactions, self._undecided is its first element.
 
     def _run_generated_transaction(self, connection):
         self._run_wallet_transaction(connection, workload.make_wallet_refill(), "COMMIT")
         self._run_wallet_transaction(connection, workload.make_wallet_debit(is_bounded=False), "PREPARE")
         end_time = time.monotonic() + OVERDRAFT_PREPARED_SECONDS
         while time.monotonic() < end_time and not self._stop_event.wait(RETRY_DELAY_SECONDS):
-            self._send_bounded_debit(connection)
+            self._prepare_bounded_debit(connection)
         self._send_decision(connection)
 
     def _send_decision(self, connection):
         if self._undecided:
-            self._send_bounded_debit(connection)
-        super()._send_decision(connection)
+            self._prepare_bounded_debit(connection)
+        while self._undecided_queue:
+            self._undecided = self._undecided_queue[0]
+            super()._send_decision(connection)
+            del self._undecided_queue[0]
 
-    def _send_bounded_debit(self, connection):
-        self._run_wallet_transaction(connection, workload.make_wallet_debit(is_bounded=True), "COMMIT")
+    def _prepare_bounded_debit(self, connection):
+        self._run_wallet_transaction(connection, workload.make_wallet_debit(is_bounded=True), "PREPARE")
 
     def _run_wallet_transaction(self, connection, statement, ending):
-        body = [statement]
-        self._run_transaction(connection, workload.MIXED_PREFIX, workload.READ_COMMITTED, body, ending)
+        body, self._undecided = [statement], None
+        try:
+            self._run_transaction(connection, workload.MIXED_PREFIX, workload.READ_COMMITTED, body, ending)
+        finally:
+            if self._undecided:
+                self._undecided_queue.append(self._undecided)
+            self._undecided = next(iter(self._undecided_queue), None)
         check_connection_is_usable(body)
 
 

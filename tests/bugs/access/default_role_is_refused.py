@@ -1,6 +1,6 @@
 """The setting `role` is refused as a default of a role, of the database, or of a connection.
 
-Cause: only SET handled it. --postgresql runs on PostgreSQL 15.
+Cause: only SET handled it. The expected values are those of PostgreSQL 15.
 """
 import psycopg2
 
