@@ -89,6 +89,7 @@ An entry describes the source as it was then, so its file names can be outdated.
 - [Running a fleet](decisions/fleet.md)
 - [Restoring several groups together](decisions/fleet-restore.md)
 - [Sync points instead of clocks in `fleet reconcile`](decisions/fleet-sync-points.md)
+- [Archives are registered before their first use](decisions/archive-registry.md)
 - [Changes without a restart](decisions/reconfiguration.md)
 - [Finalizing an upgrade](decisions/upgrade-finalization.md)
 - [Statistics within 2% of the main job](decisions/diagnosis.md)

@@ -2,6 +2,7 @@
 
 #include <cstdlib>
 
+#include "base/checksum.h"
 #include "base/state_file.h"
 
 namespace tallydb::backup {
@@ -10,8 +11,6 @@ namespace {
 constexpr uint32_t kProgressFormatVersion = 1;
 constexpr std::string_view kProgressSuffix = ".progress";
 constexpr std::string_view kSuccessorSuffix = ".successor";
-// The file stores `own_archive` as an observation with this id, which no node has.
-constexpr NodeId kOwnArchiveNodeId{};
 
 std::string GetProgressPath(const Repository& repository, NodeId node_id) {
   return JoinPath(repository.GetArchivePath(), fmt::format("node-{}{}", node_id, kProgressSuffix));
@@ -32,22 +31,16 @@ Result<ArchiveProgress> ReadProgressFile(FileSystem& file_system, const std::str
   progress.successor.path = reader.ReadLengthPrefixed();
   progress.successor.id = reader.ReadLengthPrefixed();
   progress.change_index = LogIndex{reader.ReadVarint()};
-  while (!reader.IsAtEnd() && !reader.HasFailed()) {
-    const NodeId voter_id{reader.ReadVarint()};
-    if (voter_id == NodeId{}) break;
-    progress.voter_ids.push_back(voter_id);
+  // Release 0.3.0 stores a list of voters here, and then the archives of other members before the
+  // node's own archive, which has the node id 0.
+  while (!reader.IsAtEnd() && reader.ReadVarint() != 0) {
   }
   while (!reader.IsAtEnd() && !reader.HasFailed()) {
-    ObservedArchive observation;
-    observation.node_id = NodeId{reader.ReadVarint()};
-    observation.archive.path = reader.ReadLengthPrefixed();
-    observation.archive.id = reader.ReadLengthPrefixed();
-    observation.applied_index = LogIndex{reader.ReadVarint()};
-    if (observation.node_id == kOwnArchiveNodeId) {
-      progress.own_archive = std::move(observation.archive);
-    } else {
-      progress.observed_archives.push_back(std::move(observation));
-    }
+    const bool is_own_archive = reader.ReadVarint() == 0;
+    ArchiveReference archive{std::string(reader.ReadLengthPrefixed()),
+                             std::string(reader.ReadLengthPrefixed())};
+    std::ignore = reader.ReadVarint();
+    if (is_own_archive) progress.own_archive = std::move(archive);
   }
   return progress;
 }
@@ -59,22 +52,14 @@ Status WriteProgressFile(const Repository& repository, FileSystem& file_system,
   AppendVarint(payload, ToInteger(progress.confirmed_index));
   AppendBigEndian<int64_t>(payload, progress.confirmed_time.time_since_epoch().count());
   AppendVarint(payload, ToInteger(progress.diverged_index));
-  // Release 0.2.0 ignores these fields.
   AppendVarint(payload, ToInteger(progress.end_reason));
   AppendLengthPrefixed(payload, progress.successor.path);
   AppendLengthPrefixed(payload, progress.successor.id);
   AppendVarint(payload, ToInteger(progress.change_index));
-  for (const NodeId voter_id : progress.voter_ids) AppendVarint(payload, ToInteger(voter_id));
-  AppendVarint(payload, 0);
-  std::vector<ObservedArchive> observations = progress.observed_archives;
-  if (!progress.own_archive.path.empty())
-    observations.push_back({kOwnArchiveNodeId, progress.own_archive});
-  for (const ObservedArchive& observation : observations) {
-    AppendVarint(payload, ToInteger(observation.node_id));
-    AppendLengthPrefixed(payload, observation.archive.path);
-    AppendLengthPrefixed(payload, observation.archive.id);
-    AppendVarint(payload, ToInteger(observation.applied_index));
-  }
+  payload.append(2, '\0');  // See ReadProgressFile for the zeros.
+  AppendLengthPrefixed(payload, progress.own_archive.path);
+  AppendLengthPrefixed(payload, progress.own_archive.id);
+  payload.push_back('\0');
   RETURN_IF_ERROR(CreateDurableDirectory(file_system, repository.GetArchivePath()));
   return WriteStateFile(file_system, path, kProgressFormatVersion, payload);
 }
@@ -87,14 +72,6 @@ ArchiveProgress MakeSuccessorRecord(const ArchiveReference& successor, LogIndex 
 
 }  // namespace
 
-std::vector<NodeId> ListVoterIds(const std::vector<Member>& members) {
-  std::vector<NodeId> voter_ids;
-  for (const Member& member : members) {
-    if (member.role != MemberRole::kNonVoter) voter_ids.push_back(member.id);
-  }
-  return voter_ids;
-}
-
 Status WriteArchiveProgress(const Repository& repository, NodeId node_id,
                             const ArchiveProgress& progress) {
   return WriteProgressFile(repository, repository.GetKey().GetFileSystem(),
@@ -102,8 +79,11 @@ Status WriteArchiveProgress(const Repository& repository, NodeId node_id,
 }
 
 Status WriteArchiveSuccessor(const Repository& repository, NodeId node_id,
-                             const ArchiveReference& successor, LogIndex change_index) {
-  const std::string name = fmt::format("node-{}-{}{}", node_id, successor.id, kSuccessorSuffix);
+                             const ArchiveReference& successor, LogIndex change_index,
+                             NodeId writer_id) {
+  const std::string name =
+      fmt::format("node-{}-{:016x}-{}{}", node_id, ComputeChecksum(successor.id + successor.path),
+                  writer_id, kSuccessorSuffix);
   return WriteProgressFile(repository, GetPosixFileSystem(),
                            JoinPath(repository.GetArchivePath(), name),
                            MakeSuccessorRecord(successor, change_index));

@@ -3,7 +3,6 @@
 #include <vector>
 
 #include "backup/repository.h"
-#include "replication/membership/membership.h"
 
 namespace tallydb::backup {
 
@@ -13,13 +12,6 @@ enum class ArchiveEndReason : uint8_t {
   kSettingChanged = 1,
   kNodeRemoved = 2,
   kGroupForced = 3,  // `force-new-group` has made the node a member of another group.
-};
-
-// Where another member archived when a node last reached it.
-struct ObservedArchive {
-  NodeId node_id{};
-  ArchiveReference archive;
-  LogIndex applied_index{};  // Of the node that asked, before its request.
 };
 
 // What one node knows about an archive. Each node stores its own record there.
@@ -34,19 +26,18 @@ struct ArchiveProgress {
   // For kSettingChanged and kGroupForced: where the node archives after `change_index`.
   ArchiveReference successor;
   LogIndex change_index{};
-  NodeId node_id{};               // From the file's name; only ListArchiveProgress sets it.
-  std::vector<NodeId> voter_ids;  // Of the node's membership; empty up to release 0.2.0.
-  std::vector<ObservedArchive> observed_archives;
+  NodeId node_id{};              // From the file's name; only ListArchiveProgress sets it.
   ArchiveReference own_archive;  // The node's path of this archive; empty up to release 0.2.0.
 };
 
-std::vector<NodeId> ListVoterIds(const std::vector<Member>& members);
-
 Status WriteArchiveProgress(const Repository& repository, NodeId node_id,
                             const ArchiveProgress& progress);
-// Adds a record with kSettingChanged. It needs no key, and outlasts a return of the node.
+// Adds a successor file: a record with kSettingChanged, which says that `node_id` archives to
+// `successor` from `change_index` at the latest. It needs no key, and outlasts a return of the
+// node.
 Status WriteArchiveSuccessor(const Repository& repository, NodeId node_id,
-                             const ArchiveReference& successor, LogIndex change_index);
+                             const ArchiveReference& successor, LogIndex change_index,
+                             NodeId writer_id);
 Result<ArchiveProgress> ReadArchiveProgress(const Repository& repository, NodeId node_id);
 // Includes those of WriteArchiveSuccessor. Returns an error for each record that cannot be read.
 Result<std::vector<Result<ArchiveProgress>>> ListArchiveProgress(const Repository& repository);

@@ -54,11 +54,6 @@ LogIndex FindArchivedIndex(std::span<const ArchiveProgress> records, NodeId node
   return index;
 }
 
-// Release 0.2.0 reports no id.
-bool IsSameArchive(const ArchiveReference& left, const ArchiveReference& right) {
-  return left.path == right.path && (left.id.empty() || right.id.empty() || left.id == right.id);
-}
-
 // A successor that began as a copy of `former` has the same id.
 Result<Repository> OpenSuccessor(const ArchiveReference& reference, const Repository& former,
                                  std::span<const Repository> candidates) {
@@ -79,7 +74,7 @@ Result<ArchiveSet> ArchiveSet::Open(const Repository& repository,
     RETURN_IF_ERROR(archive.CheckGroupId(repository.GetGroupId()));
     set.AddRepository(archive);
   }
-  std::set<std::pair<std::string, std::string>> member_archives;
+  std::map<std::tuple<NodeId, std::string, std::string>, MemberArchive> member_archives;
   bool is_member_archive = false;
   for (const BackupDirectory& backup : backups) {
     // The caller reads the description of each backup that it uses.
@@ -94,130 +89,52 @@ Result<ArchiveSet> ArchiveSet::Open(const Repository& repository,
       if (!named_archives.empty() || member.archive.path.empty()) continue;
       is_member_archive |= member.is_backup_repository;
       if (!member.is_backup_repository)
-        member_archives.emplace(member.archive.path, member.archive.id);
+        member_archives[{member.node_id, member.archive.path, member.archive.id}] = member;
     }
     set.newest_backup_ = *description;
   }
-  std::vector<Repository> candidates(named_archives.begin(), named_archives.end());
-  candidates.push_back(repository);
-  const LogIndex first_index = backups.empty() ? LogIndex{} : backups.front().GetEndIndex();
-  RETURN_IF_ERROR(set.ReadRecords(0, first_index, candidates, /*are_successors_required=*/true));
+  const SuccessorSearch search{repository, named_archives,
+                               backups.empty() ? LogIndex{} : backups.front().GetEndIndex()};
+  RETURN_IF_ERROR(set.ReadRecords(0, search, /*are_successors_required=*/true));
 
   const size_t required_count = set.repositories_.size();
   if (is_member_archive) set.AddRepository(repository);
-  set.AddMemberArchives(repository, member_archives);
+  for (const auto& [key, member] : member_archives) set.AddMemberArchive(repository, member);
   if (set.repositories_.empty()) set.AddRepository(repository);
-  // The records of an observed archive can name further ones.
-  size_t read_count = required_count;
-  do {
-    RETURN_IF_ERROR(
-        set.ReadRecords(read_count, first_index, candidates, /*are_successors_required=*/false));
-    read_count = set.repositories_.size();
-    if (named_archives.empty()) set.AddObservedArchives(repository);
-  } while (read_count < set.repositories_.size());
+  // A repository that is no archive can have successor files too.
+  if (named_archives.empty() && !set.HasRepository(repository)) {
+    ASSIGN_OR_RETURN(const auto results, ListArchiveProgress(repository));
+    std::vector<ArchiveProgress> records;
+    for (const Result<ArchiveProgress>& record : results) {
+      if (record.IsOk()) records.push_back(*record);
+      if (!record.IsOk()) set.record_error_ = record.GetStatus();
+    }
+    set.AddSuccessors(repository, records, search, /*are_successors_required=*/false);
+  }
+  RETURN_IF_ERROR(set.ReadRecords(required_count, search, /*are_successors_required=*/false));
+  // One volume can have another path on each machine.
+  std::erase_if(set.unread_archives_, [&](const auto& unread) {
+    return std::ranges::any_of(set.repositories_, [&](const Repository& archive) {
+      return set.HasNodeWritten(archive, unread.first, unread.second);
+    });
+  });
   return set;
 }
 
-void ArchiveSet::AddObservedArchives(const Repository& repository) {
-  std::vector<MemberArchive>& members = newest_backup_.archives.members;
-  std::set<std::pair<std::string, std::string>> paths_and_ids;
-  for (const ArchiveProgress& record : records_) {
-    for (const auto& [node_id, archive, applied_index] : record.observed_archives) {
-      const auto member = std::ranges::find(members, node_id, &MemberArchive::node_id);
-      if (member == members.end() || applied_index < newest_backup_.end_position.index) continue;
-      if (!member->archive.path.empty()) {
-        if (!IsArchiveRecorded(node_id, archive)) paths_and_ids.emplace(archive.path, archive.id);
-        continue;
-      }
-      if (applied_index == newest_backup_.end_position.index) continue;
-      // CheckVoterArchive then requires an archive with the member's own progress record.
-      member->is_known = false;
-      // A copy of a shared repository has that record, and must not read the original.
-      if (FindArchivedIndex(records_, node_id) <= newest_backup_.end_position.index)
-        paths_and_ids.emplace(archive.path, archive.id);
-    }
-  }
-  AddMemberArchives(repository, paths_and_ids);
+bool ArchiveSet::HasNodeWritten(const Repository& archive, NodeId node_id,
+                                const ArchiveReference& reference) const {
+  const Result<ArchiveProgress> record = ReadArchiveProgress(archive, node_id);
+  return record.IsOk() && record->own_archive.HasSamePathAndId(reference) &&
+         record->archived_index > newest_backup_.end_position.index;
 }
 
-void ArchiveSet::AddWrittenArchives(std::span<const ArchiveProgress> records) {
-  for (const ArchiveProgress& record : records) {
-    if (record.archived_index <= newest_backup_.end_position.index) continue;
-    for (const ArchiveProgress& other : records) {
-      // Release 0.2.0 stores no `own_archive`, so those of the archive's other writers apply.
-      if (&other == &record || record.own_archive.path.empty())
-        written_archives_.emplace_back(record.node_id, other.own_archive);
-    }
-  }
-}
-
-bool ArchiveSet::IsArchiveRecorded(NodeId node_id, const ArchiveReference& archive) const {
-  const auto is_same = [&](const ArchiveReference& other) { return IsSameArchive(other, archive); };
-  return std::ranges::any_of(newest_backup_.archives.members,
-                             [&](const MemberArchive& member) {
-                               return member.node_id == node_id && is_same(member.archive);
-                             }) ||
-         std::ranges::any_of(records_,
-                             [&](const ArchiveProgress& record) {
-                               return record.node_id == node_id && is_same(record.successor) &&
-                                      record.change_index >= newest_backup_.end_position.index;
-                             }) ||
-         std::ranges::any_of(written_archives_, [&](const auto& written) {
-           return written.first == node_id && is_same(written.second);
-         });
-}
-
-bool ArchiveSet::HasObservedArchive(const ObservedArchive& observation) const {
-  const auto& [node_id, reference, applied_index] = observation;
-  if (IsArchiveRecorded(node_id, reference)) return true;
-  // Without a recorded path, the member can have used the original of a copy in this set.
-  const bool accepts_copy =
-      std::ranges::none_of(newest_backup_.archives.members, [&](const MemberArchive& member) {
-        return member.node_id == observation.node_id && !member.archive.path.empty();
-      });
-  if (accepts_copy && !reference.id.empty() && HasRepositoryId(reference.id)) return true;
-  const Result<Repository> archive = OpenReferencedArchive(reference, repositories_.front());
-  if (!archive.IsOk()) return false;
-  // Release 0.2.0 reports no id, and its path can name another directory on this machine.
-  const Result<ArchiveProgress> progress = ReadArchiveProgress(*archive, node_id);
-  if (!progress.IsOk() || progress->archived_index == LogIndex{}) return false;
-  const auto is_same = [&](const Repository& other) { return other.IsSameDirectory(*archive); };
-  if (std::ranges::any_of(repositories_, is_same)) return true;
-  const Result<std::string> id = archive->ReadId();
-  return accepts_copy && id.IsOk() && !id->empty() && HasRepositoryId(*id);
-}
-
-Status ArchiveSet::CheckObservedArchive(NodeId node_id) const {
-  LogIndex latest_index = newest_backup_.end_position.index;
-  std::vector<ObservedArchive> observations;
-  for (const ArchiveProgress& record : records_) {
-    for (const ObservedArchive& observation : record.observed_archives) {
-      if (observation.node_id != node_id) continue;
-      observations.push_back(observation);
-      latest_index = std::max(latest_index, observation.applied_index);
-    }
-  }
-  for (const ObservedArchive& observation : observations) {
-    if (observation.applied_index < latest_index || HasObservedArchive(observation)) continue;
-    return MakeError(StatusCode::kUndefinedFile,
-                     "the archive \"{}\" of voter {} can have later commits, and is not available",
-                     observation.archive.path, node_id);
-  }
-  return MakeOkStatus();
-}
-
-bool ArchiveSet::HasGroupArchive() const {
+bool ArchiveSet::HasRepository(const Repository& archive) const {
   return std::ranges::any_of(
-             newest_backup_.archives.members,
-             [](const MemberArchive& member) { return !member.archive.path.empty(); }) ||
-         std::ranges::any_of(records_, [&](const ArchiveProgress& record) {
-           return record.archived_index > newest_backup_.end_position.index;
-         });
+      repositories_, [&](const Repository& other) { return other.IsSameDirectory(archive); });
 }
 
 void ArchiveSet::AddRepository(const Repository& archive) {
-  const auto is_same = [&](const Repository& other) { return other.IsSameDirectory(archive); };
-  if (std::ranges::none_of(repositories_, is_same)) repositories_.push_back(archive);
+  if (!HasRepository(archive)) repositories_.push_back(archive);
 }
 
 void ArchiveSet::AddRequiredArchive(const Result<Repository>& archive) {
@@ -228,48 +145,16 @@ void ArchiveSet::AddRequiredArchive(const Result<Repository>& archive) {
           .WithHint("Mount it, or name it with --archive.");
 }
 
-void ArchiveSet::AddMemberArchives(
-    const Repository& repository,
-    const std::set<std::pair<std::string, std::string>>& paths_and_ids) {
-  const Result<std::string> own_id = repository.ReadId();
-  for (const auto& [path, id] : paths_and_ids) {
-    if (own_id.IsOk() && !id.empty() && *own_id == id) AddRepository(repository);
-    // Archives that began as copies of one repository have the same id.
-    if (const auto archive = OpenReferencedArchive({path, id}, repository); archive.IsOk()) {
-      AddRepository(*archive);
-      if (!archive->IsSameDirectory(repository)) opened_archives_.emplace(path, id);
-    } else if (!HasRepositoryId(id)) {
-      unread_paths_.insert(path);
-    }
-  }
+void ArchiveSet::AddMemberArchive(const Repository& repository, const MemberArchive& member) {
+  if (HasNodeWritten(repository, member.node_id, member.archive)) return AddRepository(repository);
+  const Result<Repository> archive = OpenReferencedArchive(member.archive, repository);
+  if (archive.IsOk()) AddRepository(*archive);
+  // The member did not use `repository` at the backup, so it used a copy with the same path.
+  if (!archive.IsOk() || archive->IsSameDirectory(repository))
+    unread_archives_.emplace_back(member.node_id, member.archive);
 }
 
-bool ArchiveSet::HasRepositoryId(const std::string& id) const {
-  // CheckAvailable covers the archive of the backup's node.
-  return id == newest_backup_.archives.node_archive_id ||
-         std::ranges::any_of(repositories_, [&](const Repository& archive) {
-           const Result<std::string> archive_id = archive.ReadId();
-           return archive_id.IsOk() && *archive_id == id;
-         });
-}
-
-bool ArchiveSet::HasMemberArchive(const MemberArchive& member) const {
-  if (member.is_backup_repository ||
-      opened_archives_.contains({member.archive.path, member.archive.id}))
-    return true;
-  if (member.archive.id == newest_backup_.archives.node_archive_id) {
-    // The node's archive is the repository, and the member's is a copy that lacked the probe.
-    if (newest_backup_.separate_archive_path.empty()) return false;
-    // CheckAvailable covers the archive of the backup's node.
-    if (member.archive.path == newest_backup_.separate_archive_path) return true;
-  }
-  // One volume can have another path on each machine.
-  return HasRepositoryId(member.archive.id) &&
-         FindArchivedIndex(records_, member.node_id) != LogIndex{};
-}
-
-Status ArchiveSet::ReadRecords(size_t first_number, LogIndex first_index,
-                               std::span<const Repository> candidates,
+Status ArchiveSet::ReadRecords(size_t first_number, const SuccessorSearch& search,
                                bool are_successors_required) {
   for (size_t number = first_number; number < repositories_.size(); ++number) {
     const Repository archive = repositories_[number];  // The vector grows below.
@@ -292,52 +177,46 @@ Status ArchiveSet::ReadRecords(size_t first_number, LogIndex first_index,
                 .WithHint(std::string(kAbandonedHistoryHint));
       }
     }
-    const auto added_records = std::span(records_).subspan(first_record_index);
-    AddWrittenArchives(added_records);
-    for (const ArchiveProgress& record : added_records) {
-      if (record.end_reason != ArchiveEndReason::kSettingChanged) continue;
-      if (record.change_index >= first_index) {
-        const Result<Repository> successor = OpenSuccessor(record.successor, archive, candidates);
-        // After a return, the successor can only fill a gap, which a reader notices.
-        const bool has_returned =
-            FindArchivedIndex(added_records, record.node_id) > record.change_index;
-        if (successor.IsOk() || (are_successors_required && !has_returned))
-          AddRequiredArchive(successor);
-        if (successor.IsOk()) continue;
-        unread_paths_.insert(record.successor.path);
-      }
-      LogIndex& change_index = unread_change_indexes_[record.node_id];
-      change_index = std::max(change_index, record.change_index);
-    }
+    AddSuccessors(archive, std::span(records_).subspan(first_record_index), search,
+                  are_successors_required);
   }
   return MakeOkStatus();
 }
 
-Status ArchiveSet::CheckVoterArchive(NodeId node_id) const {
-  const std::vector<MemberArchive>& members = newest_backup_.archives.members;
-  const auto member = std::ranges::find(members, node_id, &MemberArchive::node_id);
-  const auto change = unread_change_indexes_.find(node_id);
-  const LogIndex change_index =
-      change == unread_change_indexes_.end() ? LogIndex{} : change->second;
-  // A voter without an archive can have got one after the last archiving node had stopped.
-  if (member != members.end() && member->is_known &&
-      (!member->archive.path.empty() || !HasGroupArchive())) {
-    if (!member->archive.path.empty() && !HasMemberArchive(*member)) {
-      return MakeError(
-          StatusCode::kUndefinedFile,
-          "the archive \"{}\" of voter {} can have later commits, and is not available",
-          member->archive.path, node_id);
-    }
-    if (change_index < newest_backup_.end_position.index) return CheckObservedArchive(node_id);
+void ArchiveSet::AddSuccessors(const Repository& referrer, std::span<const ArchiveProgress> records,
+                               const SuccessorSearch& search, bool are_successors_required) {
+  for (const ArchiveProgress& record : records) {
+    if (record.end_reason != ArchiveEndReason::kSettingChanged ||
+        record.change_index < search.first_index)
+      continue;
+    const Result<Repository> successor =
+        HasNodeWritten(search.repository, record.node_id, record.successor)
+            ? Result<Repository>(search.repository)
+            : OpenSuccessor(record.successor, referrer, search.named_archives);
+    const LogIndex archived_index = FindArchivedIndex(records, record.node_id);
+    if (successor.IsOk()) AddRepository(*successor);
+    // After a return, the successor can only fill a gap, which a reader notices.
+    if (successor.IsOk() || archived_index > record.change_index) continue;
+    unread_archives_.emplace_back(record.node_id, record.successor);
+    if (are_successors_required && archived_index != LogIndex{}) AddRequiredArchive(successor);
   }
-  const LogIndex archived_index = FindArchivedIndex(records_, node_id);
-  // A voter that left the archive before the backup of an idle group has reached its end index too.
-  // One that was down during the backup can have restarted with any archive.
-  if (archived_index > std::max(change_index, newest_backup_.end_position.index))
-    return CheckObservedArchive(node_id);
-  return MakeError(
-      StatusCode::kUndefinedFile,
-      "voter {} uses none of the available archives, and its own can have later commits", node_id);
+}
+
+std::set<std::string> ArchiveSet::ListUnreadPaths() const {
+  std::set<std::string> paths;
+  for (const auto& [node_id, archive] : unread_archives_) paths.insert(archive.path);
+  return paths;
+}
+
+Status ArchiveSet::CheckVoterArchive(NodeId node_id) const {
+  for (const auto& [owner_id, archive] : unread_archives_) {
+    if (owner_id != node_id) continue;
+    return MakeError(StatusCode::kUndefinedFile,
+                     "voter {} uses none of the available archives: its archive \"{}\" can have "
+                     "later commits, and is not available",
+                     node_id, archive.path);
+  }
+  return MakeOkStatus();
 }
 
 EntryFiles ArchiveSet::GetFiles() const {

@@ -1,11 +1,10 @@
 #include "backup/backup_registry.h"
 
+#include <algorithm>
 #include <climits>
-#include <thread>
 
+#include "backup/group_state_rows.h"
 #include "base/format_version.h"
-#include "commit/pipeline/publisher.h"
-#include "engine/mutation.h"
 
 namespace tallydb::backup {
 namespace {
@@ -13,60 +12,53 @@ namespace {
 constexpr uint8_t kRegistryFormatVersion = 1;
 constexpr size_t kMaximumRepositoryCount = 1000;
 constexpr size_t kMaximumIdSizeBytes = 64;
-constexpr Duration kRegistrationPollInterval = std::chrono::milliseconds(5);
 
 // A restored group has the rows of its origin, but another id.
 std::string MakeRegistryPrefix(const std::string& group_id) {
   return MakeKey(kGroupStateKeyspace, fmt::format("backup:{}:", group_id));
 }
 
-// Releases up to 0.2.0 ignore these rows.
 std::string MakeRepositoryIdPrefix(const std::string& group_id) {
   return MakeKey(kGroupStateKeyspace, fmt::format("repository:{}:", group_id));
 }
 
 Result<std::map<std::string, BackupRegistration>> ReadRegistrations(const CommitNode& node,
                                                                     const std::string& prefix) {
-  const std::shared_ptr<const ReadView> view = node.GetReadView();
-  if (!view) return MakeUnavailableError();
-  const auto cursor = view->snapshot->OpenCursor(MakePrefixRange(prefix), ScanDirection::kForward);
+  ASSIGN_OR_RETURN(const auto rows, ReadGroupStateRows(node, prefix));
   std::map<std::string, BackupRegistration> registrations;
-  while (true) {
-    ASSIGN_OR_RETURN(const ReadOutcome outcome, cursor->Advance(ReadTier::kAllowDisk));
-    if (outcome != ReadOutcome::kFound) return registrations;
-    ByteReader value(cursor->GetValue());
+  for (const auto& [name, row] : rows) {
+    ByteReader value(row);
     RETURN_IF_ERROR(CheckFormatVersion("backup record", value.ReadBigEndian<uint8_t>(),
                                        kRegistryFormatVersion));
-    BackupRegistration& registration =
-        registrations[std::string(cursor->GetKey().substr(prefix.size()))];
+    BackupRegistration& registration = registrations[name];
     registration.end_index = LogIndex{value.ReadVarint()};
     if (value.IsAtEnd()) continue;
     registration.node_id = NodeId{value.ReadVarint()};
     registration.archive_id = value.ReadLengthPrefixed();
+    registration.lists_archives = !value.IsAtEnd() && value.ReadVarint() != 0;
+    while (!value.IsAtEnd() && !value.HasFailed())
+      registration.archive_fingerprints.emplace_back(value.ReadLengthPrefixed());
   }
+  return registrations;
 }
 
-Result<std::map<std::string, LogIndex>> ReadEndIndexes(const CommitNode& node,
-                                                       const std::string& prefix) {
+Status CommitRegistration(CommitNode& node, Epoch epoch, const std::string& prefix,
+                          const std::string& name, const BackupRegistration& registration) {
   ASSIGN_OR_RETURN(const auto registrations, ReadRegistrations(node, prefix));
   std::map<std::string, LogIndex> end_indexes;
-  for (const auto& [name, registration] : registrations) end_indexes[name] = registration.end_index;
-  return end_indexes;
-}
-
-Result<LogIndex> SequenceRegistration(CommitNode& node, Epoch epoch, const std::string& prefix,
-                                      const std::string& name,
-                                      const BackupRegistration& registration) {
-  ASSIGN_OR_RETURN(const auto end_indexes, ReadEndIndexes(node, prefix));
+  for (const auto& [other_name, other] : registrations) end_indexes[other_name] = other.end_index;
   RETURN_IF_ERROR(
       CheckRegistration(end_indexes, node.GetStatus().commit_index, name, registration.end_index));
   std::string value = {kRegistryFormatVersion};
   AppendVarint(value, ToInteger(registration.end_index));
   AppendVarint(value, ToInteger(registration.node_id));
   AppendLengthPrefixed(value, registration.archive_id);
-  std::string mutation_list;
-  AppendMutation(mutation_list, {MutationType::kPut, prefix + name, value});
-  return node.Sequence(epoch, {.mutation_list = mutation_list});
+  if (registration.lists_archives && node.GetGroupFormat() >= GroupFormat::kVersion4) {
+    AppendVarint(value, 1);
+    for (const std::string& fingerprint : registration.archive_fingerprints)
+      AppendLengthPrefixed(value, fingerprint);
+  }
+  return CommitGroupStateRow(node, epoch, prefix + name, value);
 }
 
 }  // namespace
@@ -90,30 +82,24 @@ Status CheckRegistration(const std::map<std::string, LogIndex>& registered_backu
 Status RegisterBackup(CommitNode& node, const std::string& group_id,
                       const std::string& repository_path, const std::string& repository_id,
                       const BackupRegistration& registration) {
-  if (std::max(repository_id.size(), registration.archive_id.size()) > kMaximumIdSizeBytes) {
-    return MakeError(StatusCode::kInvalidParameterValue, "a repository id has at most {} bytes",
-                     kMaximumIdSizeBytes);
+  const auto is_too_long = [](const std::string& id) { return id.size() > kMaximumIdSizeBytes; };
+  if (is_too_long(repository_id) || is_too_long(registration.archive_id) ||
+      std::ranges::any_of(registration.archive_fingerprints, is_too_long) ||
+      registration.archive_fingerprints.size() > kMaximumMemberCount) {
+    return MakeError(StatusCode::kInvalidParameterValue,
+                     "a repository id has at most {} bytes, and a backup at most {} archives",
+                     kMaximumIdSizeBytes, kMaximumMemberCount);
   }
   const Epoch epoch = node.GetStatus().epoch;
-  // The change stream omits only records with one row of kGroupStateKeyspace.
-  ASSIGN_OR_RETURN(LogIndex index, SequenceRegistration(node, epoch, MakeRegistryPrefix(group_id),
-                                                        repository_path, registration));
-  if (!repository_id.empty()) {
-    ASSIGN_OR_RETURN(index, SequenceRegistration(node, epoch, MakeRepositoryIdPrefix(group_id),
-                                                 repository_id, registration));
-  }
-  // A primary that cannot commit steps down.
-  for (;; std::this_thread::sleep_for(kRegistrationPollInterval)) {
-    const CommitNodeStatus status = node.GetStatus();
-    if (status.role != NodeRole::kPrimary || status.epoch != epoch)
-      return MakeNotPrimaryError(epoch);
-    if (status.applied_index >= index) return MakeOkStatus();
-  }
+  RETURN_IF_ERROR(
+      CommitRegistration(node, epoch, MakeRegistryPrefix(group_id), repository_path, registration));
+  return CommitRegistration(node, epoch, MakeRepositoryIdPrefix(group_id), repository_id,
+                            registration);
 }
 
-Result<std::map<std::string, LogIndex>> ListRegisteredBackups(const CommitNode& node,
-                                                              const std::string& group_id) {
-  return ReadEndIndexes(node, MakeRegistryPrefix(group_id));
+Result<std::map<std::string, BackupRegistration>> ListBackupsByRepositoryPath(
+    const CommitNode& node, const std::string& group_id) {
+  return ReadRegistrations(node, MakeRegistryPrefix(group_id));
 }
 
 Result<std::map<std::string, BackupRegistration>> ListBackupsByRepositoryId(

@@ -5,6 +5,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "commit/commit_node.h"
 
@@ -15,6 +16,9 @@ struct BackupRegistration {
   LogIndex end_index{};
   NodeId node_id{};        // The source of the backup.
   std::string archive_id;  // Of that node's archive; empty if it had none, or if unknown.
+  // The command adds the rows of archive_registry.h to the backup after this registration.
+  bool lists_archives = false;
+  std::vector<std::string> archive_fingerprints;  // Of those that the backup lists already.
 };
 
 // A reader can register backups. It must neither grow the registry without limit, nor suppress the
@@ -23,8 +27,7 @@ Status CheckRegistration(const std::map<std::string, LogIndex>& registered_backu
                          LogIndex commit_index, const std::string& repository_path,
                          LogIndex end_index);
 
-// Commits the fact that a repository has a new backup. `repository_id` is empty for a command of
-// release 0.2.0. Needs the primary. Blocks.
+// Commits the fact that a repository has a new backup. Needs the primary. Blocks.
 Status RegisterBackup(CommitNode& node, const std::string& group_id,
                       const std::string& repository_path, const std::string& repository_id,
                       const BackupRegistration& registration);
@@ -33,8 +36,8 @@ Status RegisterBackup(CommitNode& node, const std::string& group_id,
 Result<std::map<std::string, BackupRegistration>> ListBackupsByRepositoryId(
     const CommitNode& node, const std::string& group_id);
 
-// Returns the end index of the latest backup of each repository path. Blocks.
-Result<std::map<std::string, LogIndex>> ListRegisteredBackups(const CommitNode& node,
-                                                              const std::string& group_id);
+// Returns the latest backup of each repository path. Blocks.
+Result<std::map<std::string, BackupRegistration>> ListBackupsByRepositoryPath(
+    const CommitNode& node, const std::string& group_id);
 
 }  // namespace tallydb::backup

@@ -5,16 +5,16 @@
 #include <atomic>
 #include <condition_variable>
 #include <deque>
+#include <filesystem>
 #include <mutex>
 
-#include "backup/archive_marker.h"
-#include "backup/archive_observer.h"
 #include "backup/archive_progress.h"
 #include "backup/archive_scrubber.h"
 #include "backup/backup_registry.h"
 #include "backup/history_check.h"
 #include "backup/log_service.h"
 #include "backup/restore_point.h"
+#include "backup/successor_writer.h"
 #include "base/wait_for_callback.h"
 #include "commit/pipeline/publisher.h"
 
@@ -29,6 +29,20 @@ constexpr Duration kRepositoryReadTimeout = std::chrono::seconds(2);
 constexpr Duration kMemberRequestTimeout = std::chrono::seconds(30);
 constexpr Duration kMaximumScrubInterval = std::chrono::hours(1);
 constexpr Duration kGapRepairStepDuration = std::chrono::milliseconds(250);
+constexpr Duration kRegistrationRetryInterval = std::chrono::milliseconds(50);
+// A registration can need an election or a round of another node, so it is no error until then.
+constexpr Duration kRegistrationTimeout = std::chrono::seconds(3);
+
+std::string NormalizeArchivePath(const std::string& path) {
+  return (std::filesystem::path(path) / "").lexically_normal().parent_path();
+}
+
+Result<ArchiveReference> IdentifyArchive(const Repository& repository) {
+  ArchiveReference archive{NormalizeArchivePath(repository.GetPath())};
+  ASSIGN_OR_RETURN(archive.id, repository.ReadOrCreateId());
+  ASSIGN_OR_RETURN(archive.fingerprint, repository.ReadFingerprint());
+  return archive;
+}
 
 // Returns about one file's size of entries from `first_index`, or none if the archive lacks it.
 Result<std::vector<LogEntry>> ReadArchivedBatch(EntryFiles archive, LogIndex first_index,
@@ -60,10 +74,8 @@ class LogArchiver::Worker {
 
   void Run(const std::stop_token& stop_token) {
     SetThreadName("log-archiver");
-    std::mutex mutex;
-    std::condition_variable_any stop_signal;
     std::string previous_error;
-    for (std::unique_lock lock(mutex);;) {
+    while (true) {
       const bool is_stopping = stop_token.stop_requested();
       const Status status = RunRound(is_stopping);
       if (const std::lock_guard node_lock(node_mutex_); node_ == nullptr) return;
@@ -73,11 +85,23 @@ class LogArchiver::Worker {
       }
       previous_error = status.GetMessage();
       if (is_stopping) return;
-      stop_signal.wait_for(lock, stop_token, options.interval, [] { return false; });
+      const Duration delay = std::exchange(awaits_registration_, false)
+                                 ? std::min(options.interval, kRegistrationRetryInterval)
+                                 : options.interval;
+      std::unique_lock lock(state_mutex_);
+      round_signal_.wait_for(lock, stop_token, delay, [this] { return is_round_requested_; });
+      is_round_requested_ = false;
     }
   }
 
-  // After this call, the worker does not use the node, the transport or `options.fetch_read_index`.
+  void RequestRound() {
+    const std::lock_guard lock(state_mutex_);
+    is_round_requested_ = true;
+    next_progress_time_ = MonotonicTime();
+    round_signal_.notify_one();
+  }
+
+  // After this call, the worker does not use the node, the transport or the callbacks of `options`.
   void ReleaseNode() {
     const std::lock_guard lock(node_mutex_);
     node_ = nullptr;
@@ -85,7 +109,7 @@ class LogArchiver::Worker {
 
   ArchiveState GetArchiveState() const {
     const std::lock_guard lock(state_mutex_);
-    return {repository_id_, archived_index, diverged_index_ != LogIndex{}};
+    return {archive_, archived_index, diverged_index_ != LogIndex{}};
   }
 
   // A node never creates a repository. A missing one can be on an unmounted file system, and a new
@@ -108,7 +132,6 @@ class LogArchiver::Worker {
   }
 
   const LogArchiverOptions options;
-  ArchiveMarker marker{options.marker_path, options.group_id, options.repository_path};
   const TimedTaskRunner id_task_runner{};
   const TimedTaskRunner read_task_runner{};
   std::atomic<LogIndex> archived_index{};
@@ -143,13 +166,10 @@ class LogArchiver::Worker {
 
   Result<Repository> OpenRepository() {
     ASSIGN_OR_RETURN(Repository repository, OpenExistingRepository());
-    RETURN_IF_ERROR(marker.RecordRepositoryUse());
-    ASSIGN_OR_RETURN(const std::string id, repository.ReadOrCreateId());
-    if (id != repository_id_) {
-      ResetProgress();
-      const std::lock_guard lock(state_mutex_);
-      repository_id_ = id;
-    }
+    ASSIGN_OR_RETURN(ArchiveReference archive, IdentifyArchive(repository));
+    if (archive.id != archive_.id) ResetProgress();
+    const std::lock_guard lock(state_mutex_);
+    archive_ = std::move(archive);
     return repository;
   }
 
@@ -165,31 +185,36 @@ class LogArchiver::Worker {
 
   Status RunRound(bool is_stopping) {
     const MonotonicTime now = GetSystemMonotonicTime();
-    const bool is_progress_due = now >= next_progress_time_;
+    const bool is_progress_due = now >= next_progress_time_.load();
     if (is_progress_due) next_progress_time_ = now + kProgressInterval;
     ASSIGN_OR_RETURN(const CommitNodeStatus status, GetNodeStatus());
     // The log of a removed node can be the only one that has some entries.
     const bool is_removed =
         !status.is_member && !status.is_rebuilding && status.applied_index != LogIndex{};
-    if (status.role == NodeRole::kUnavailable && !is_removed) return MakeOkStatus();
-    applied_indexes_.push_back(status.applied_index);
-    applied_indexes_.pop_front();
-    if (!is_stopping && !is_removed) RequestArchiveIdentities(status);
+    if (status.role == NodeRole::kUnavailable && !is_removed) {
+      awaits_registration_ = archive_.id.empty();
+      return MakeOkStatus();
+    }
+    if (!registration_start_time_) {
+      applied_indexes_.push_back(status.applied_index);
+      applied_indexes_.pop_front();
+    }
     ArchiveProgress progress = progress_;
     // The times of entries are from the primary's clock, so no other clock is comparable.
     if (is_progress_due && !is_stopping && status.role == NodeRole::kPrimary)
       ConfirmCurrentTime(progress);
-    const bool stores_progress = is_progress_due || is_stopping ||
-                                 observer_->ListObservations(status.membership.members).size() >
-                                     progress_.observed_archives.size();
+    const bool stores_progress =
+        is_progress_due || is_stopping || registration_start_time_ || archive_.id.empty();
     if (!stores_progress && status.applied_index <= archived_index) return MakeOkStatus();
 
-    const bool is_first_use = repository_id_.empty();
     ASSIGN_OR_RETURN(const Repository repository, OpenRepository());
-    if (is_first_use) LoadObservations(repository, status.node_id);
-    if (is_first_use || (is_progress_due && !is_stopping)) {
-      RETURN_IF_ERROR(marker.UpdateFormerArchives(repository, repository_id_, status.node_id,
-                                                  status.last_log_index));
+    if (!is_removed) {
+      if (Status registration = UpdateRegistrations(repository, status); !registration.IsOk()) {
+        registration_start_time_ = registration_start_time_.value_or(now);
+        awaits_registration_ = now < *registration_start_time_ + kRegistrationTimeout;
+        return awaits_registration_ && !is_stopping ? MakeOkStatus() : registration;
+      }
+      registration_start_time_.reset();
     }
     Status outcome = CopyMissingEntries(repository, status, is_stopping);
     if (!stores_progress || (!outcome.IsOk() && diverged_index_ == LogIndex{})) return outcome;
@@ -197,30 +222,69 @@ class LogArchiver::Worker {
     progress_.archived_index = archived_index;
     progress_.diverged_index = diverged_index_;
     progress_.end_reason = is_removed ? ArchiveEndReason::kNodeRemoved : ArchiveEndReason::kNone;
-    progress_.voter_ids = ListVoterIds(status.membership.members);
-    progress_.observed_archives = observer_->ListObservations(status.membership.members);
-    progress_.own_archive = {options.repository_path, repository_id_};
+    progress_.own_archive = archive_;
     if (std::max(progress_.archived_index, progress_.diverged_index) != LogIndex{}) {
       RETURN_IF_ERROR(WriteArchiveProgress(repository, status.node_id, progress_));
     }
     return outcome.IsOk() && !is_stopping && !is_removed ? MeasureGap(repository, status) : outcome;
   }
 
-  void RequestArchiveIdentities(const CommitNodeStatus& status) {
-    const std::lock_guard lock(node_mutex_);
-    for (const Member& member : status.membership.members) {
-      if (node_ != nullptr && member.id != status.node_id)
-        observer_->RequestIdentity(transport_, member, status.applied_index,
-                                   status.membership.group_format <= GroupFormat::kVersion2);
+  // Fails unless this node's archive is reachable. A voter then makes those of other members
+  // reachable from its own.
+  Status UpdateRegistrations(const Repository& repository, const CommitNodeStatus& status) {
+    using Registrations = std::map<NodeId, ArchiveRegistration>;
+    ASSIGN_OR_RETURN(const GroupFormat format, GetGroupFormat());
+    if (format < GroupFormat::kVersion4) return MakeOkStatus();
+    ASSIGN_OR_RETURN(Registrations registrations, CallNode<Registrations>([&](CommitNode& node) {
+                       return ListArchiveRegistrations(node, options.group_id);
+                     }));
+    const auto own = registrations.extract(status.node_id);
+    if (!own || !own.mapped().is_reachable || !own.mapped().archive.HasSamePathAndId(archive_))
+      return RegisterOwnArchive(status.node_id);
+    // The former archive can return after a backup has made the new one reachable.
+    std::ignore = UpdateFormerArchive({own.mapped(), status.last_log_index});
+    const Member* self = status.membership.FindMember(status.node_id);
+    if (self == nullptr || !self->IsVoter()) return MakeOkStatus();
+    for (const auto& [node_id, row] : registrations) {
+      if (row.is_reachable || status.membership.FindMember(node_id) == nullptr) continue;
+      // `status` can precede the row.
+      ASSIGN_OR_RETURN(const CommitNodeStatus latest, GetNodeStatus());
+      RETURN_IF_ERROR(WriteArchiveSuccessor(repository, node_id, row.archive, latest.last_log_index,
+                                            status.node_id));
+      // The next round repeats a failed call.
+      std::ignore = CallRegisterArchive({node_id, row.archive, /*is_reachable=*/true});
     }
+    return MakeOkStatus();
   }
 
-  // The node replaces a record that it cannot read.
-  void LoadObservations(const Repository& repository, NodeId node_id) {
-    const Result<ArchiveProgress> stored = ReadArchiveProgress(repository, node_id);
-    if (!stored.IsOk()) return;
-    for (const ObservedArchive& observation : stored->observed_archives)
-      observer_->AddObservation(observation);
+  Status RegisterOwnArchive(NodeId node_id) {
+    ASSIGN_OR_RETURN(const ArchiveRegistrationResult result,
+                     CallRegisterArchive({node_id, archive_}));
+    if (UpdateFormerArchive(result).IsOk() || result.registration.is_reachable)
+      return MakeOkStatus();
+    const Status status = successor_writer_.WriteToBackupRepositories(result);
+    if (status.IsOk())
+      return CallRegisterArchive({node_id, archive_, /*is_reachable=*/true}).GetStatus();
+    return MakeError(
+        StatusCode::kObjectNotInPrerequisiteState,
+        "no restore would find the new archive \"{}\", because {}; mount the repository "
+        "or the former archive, or take a backup",
+        archive_.path, status.GetMessage());
+  }
+
+  Status UpdateFormerArchive(ArchiveRegistrationResult result) {
+    RETURN_IF_ERROR(successor_writer_.WriteToFormerArchive(result));
+    result.registration.is_reachable = true;
+    return CallRegisterArchive(result.registration).GetStatus();
+  }
+
+  Result<ArchiveRegistrationResult> CallRegisterArchive(const ArchiveRegistration& request) {
+    return CallNode<ArchiveRegistrationResult>(
+        [&](CommitNode&) { return options.register_archive(request); });
+  }
+
+  Result<GroupFormat> GetGroupFormat() {
+    return CallNode<GroupFormat>([](CommitNode& node) { return node.GetGroupFormat(); });
   }
 
   void ConfirmCurrentTime(ArchiveProgress& progress) {
@@ -289,8 +353,7 @@ class LogArchiver::Worker {
 
   Status WriteEntries(const Repository& repository, std::span<const LogEntry> entries,
                       EntryChecksum previous_checksum, NodeId node_id) {
-    ASSIGN_OR_RETURN(const GroupFormat format,
-                     CallNode<GroupFormat>([](CommitNode& node) { return node.GetGroupFormat(); }));
+    ASSIGN_OR_RETURN(const GroupFormat format, GetGroupFormat());
     RETURN_IF_ERROR(ArchiveRestorePoints(repository, entries, node_id));
     Status status = repository.GetArchive().AddFile(entries, previous_checksum, node_id, format);
     has_failed_write_ = !status.IsOk();
@@ -395,8 +458,7 @@ class LogArchiver::Worker {
     ASSIGN_OR_RETURN(const std::vector<BackupDirectory> backups, repository.ListBackups());
     LogIndex index = backups.empty() ? LogIndex{} : backups.back().GetEndIndex();
     for (const auto& [id, registration] : registrations) {
-      if (registration.archive_id == repository_id_)
-        index = std::max(index, registration.end_index);
+      if (registration.archive_id == archive_.id) index = std::max(index, registration.end_index);
     }
     return index;
   }
@@ -499,8 +561,15 @@ class LogArchiver::Worker {
   CommitNode* node_;
   Transport& transport_;
 
-  mutable std::mutex state_mutex_;  // For other threads that read `repository_id_`.
-  std::string repository_id_;
+  mutable std::mutex
+      state_mutex_;  // For `is_round_requested_`, and other threads that read `archive_`.
+  ArchiveReference archive_{NormalizeArchivePath(options.repository_path)};
+  bool is_round_requested_ = false;
+  std::condition_variable_any round_signal_;
+
+  const SuccessorWriter successor_writer_{options.group_id};
+  std::optional<MonotonicTime> registration_start_time_;  // Set while the registration fails.
+  bool awaits_registration_ = false;  // Shortens the delay before the next round.
 
   EntryChecksum archived_checksum_ = kUnknownChecksum;
   std::atomic<LogIndex> diverged_index_{};
@@ -521,8 +590,7 @@ class LogArchiver::Worker {
   // covers `skipped_index_`.
   LogIndex retained_index_{UINT64_MAX};
   ArchiveProgress progress_;
-  const std::shared_ptr<ArchiveObserver> observer_ = std::make_shared<ArchiveObserver>();
-  MonotonicTime next_progress_time_{};
+  std::atomic<MonotonicTime> next_progress_time_{};
 };
 
 LogArchiver::LogArchiver(LogArchiverOptions options, CommitNode& node, Transport& transport)
@@ -538,11 +606,6 @@ LogArchiver::LogArchiver(LogArchiverOptions options, CommitNode& node, Transport
               [worker, request] { return worker->AnswerReadRequest(request); }));
         });
       });
-  transport_.SetRpcHandler(
-      kIdentifyArchiveMethod, [worker = worker_](const std::string&, RpcCallback respond) {
-        respond(EncodeArchiveIdentity(
-            {worker->options.repository_path, worker->GetArchiveState().repository_id}));
-      });
   std::packaged_task<void(std::stop_token)> task(
       [worker = worker_](const std::stop_token& stop_token) { worker->Run(stop_token); });
   completion_ = task.get_future();
@@ -551,7 +614,6 @@ LogArchiver::LogArchiver(LogArchiverOptions options, CommitNode& node, Transport
 
 LogArchiver::~LogArchiver() {
   transport_.SetRpcHandler(kReadArchivedEntriesMethod, nullptr);
-  transport_.SetRpcHandler(kIdentifyArchiveMethod, nullptr);
   thread_.request_stop();
   if (completion_.wait_for(kArchiverStopTimeout) == std::future_status::ready) return;
   spdlog::warn("the archive does not respond; the node stops with the log archived up to index {}",
@@ -560,16 +622,7 @@ LogArchiver::~LogArchiver() {
   thread_.detach();
 }
 
-const std::string& LogArchiver::GetRepositoryPath() const {
-  return worker_->options.repository_path;
-}
-
 const RepositoryKey& LogArchiver::GetKey() const { return worker_->options.key; }
-
-bool LogArchiver::HasUsedRepository() const {
-  const Result<bool> has_used_repository = worker_->marker.HasUsedRepository();
-  return !has_used_repository.IsOk() || *has_used_repository;
-}
 
 LogIndex LogArchiver::GetArchivedIndex() const { return worker_->archived_index; }
 
@@ -578,15 +631,20 @@ ArchiveState LogArchiver::ReadArchiveState(uint64_t probe_id) const {
       kRepositoryReadTimeout, [worker = worker_, probe_id]() -> Result<ArchiveState> {
         ASSIGN_OR_RETURN(const Repository repository, worker->OpenExistingRepository());
         ArchiveState state;
-        ASSIGN_OR_RETURN(state.repository_id, repository.ReadOrCreateId());
+        ASSIGN_OR_RETURN(state.archive, IdentifyArchive(repository));
         ASSIGN_OR_RETURN(state.has_probe,
                          GetPosixFileSystem().HasPath(repository.GetProbePath(probe_id)));
         return state;
       });
   ArchiveState state = worker_->GetArchiveState();
   if (!current.IsOk()) return state;
+  if (current->archive.id != state.archive.id) {
+    worker_->RequestRound();  // The calling backup waits for the registration.
+    return *current;
+  }
+  state.archive = current->archive;
   state.has_probe = current->has_probe;
-  return current->repository_id == state.repository_id ? state : *current;
+  return state;
 }
 
 uint64_t LogArchiver::GetGapEntryCount() const { return worker_->gap_entry_count; }

@@ -6,6 +6,7 @@
 #include <string>
 #include <thread>
 
+#include "backup/archive_registry.h"
 #include "backup/repository.h"
 #include "base/clock.h"
 #include "commit/commit_node.h"
@@ -16,8 +17,8 @@ namespace tallydb::backup {
 struct LogArchiverOptions {
   std::string repository_path;
   std::string group_id;
-  // A file in which the node records that it has used the repository.
-  std::string marker_path;
+  // Calls RegisterArchive on the primary.
+  std::function<Result<ArchiveRegistrationResult>(const ArchiveRegistration&)> register_archive;
   Duration interval = std::chrono::seconds(1);
   // Returns an index that covers every commit that the group acknowledged before the call.
   std::function<Result<LogIndex>()> fetch_read_index;
@@ -26,7 +27,7 @@ struct LogArchiverOptions {
 };
 
 struct ArchiveState {
-  std::string repository_id;      // Empty if unknown.
+  ArchiveReference archive;       // The id and the fingerprint are empty if unknown.
   LogIndex archived_index{};      // In the repository with that id.
   bool is_diverged = false;       // The repository holds another history than the node.
   std::optional<bool> has_probe;  // Unset if the repository is not available.
@@ -42,10 +43,7 @@ class LogArchiver {
   // Copies the remaining entries. If the repository hangs, abandons the thread after a timeout.
   ~LogArchiver();
 
-  const std::string& GetRepositoryPath() const;
   const RepositoryKey& GetKey() const;
-  // Reads the marker file.
-  bool HasUsedRepository() const;
   // The repository holds every entry of this node's log up to this index.
   LogIndex GetArchivedIndex() const;
   // Reads the id of the repository that is at the path now, or else returns the last known one.

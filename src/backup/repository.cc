@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -9,6 +10,7 @@
 #include <filesystem>
 
 #include "backup/mount_check.h"
+#include "base/checksum.h"
 #include "base/coding.h"
 #include "base/scram.h"
 #include "base/state_file.h"
@@ -64,23 +66,6 @@ Status WriteDescriptionFile(FileSystem& file_system, const std::string& path,
   return WriteStateFile(file_system, path, ToInteger(format), payload);
 }
 
-Status WriteArchivesFile(const BackupDirectory& backup, const BackupArchives& archives) {
-  std::string payload;
-  AppendLengthPrefixed(payload, archives.node_archive_id);
-  AppendVarint(payload, ToInteger(archives.minimum_end_index));
-  AppendVarint(payload, archives.is_registered ? 1 : 0);
-  for (const MemberArchive& member : archives.members) {
-    AppendVarint(payload, ToInteger(member.node_id));
-    AppendVarint(payload, member.is_voter ? 1 : 0);
-    AppendVarint(payload, member.is_known ? 1 : 0);
-    AppendLengthPrefixed(payload, member.archive.path);
-    AppendLengthPrefixed(payload, member.archive.id);
-    AppendVarint(payload, member.is_backup_repository ? 1 : 0);
-  }
-  return WriteStateFile(backup.key.GetFileSystem(), JoinPath(backup.path, kArchivesFileName),
-                        kArchivesFileFormatVersion, payload);
-}
-
 Result<BackupArchives> ReadArchivesFile(const BackupDirectory& backup) {
   ASSIGN_OR_RETURN(
       const std::optional<std::string> payload,
@@ -89,8 +74,10 @@ Result<BackupArchives> ReadArchivesFile(const BackupDirectory& backup) {
   if (!payload) return BackupArchives();
   ByteReader reader(*payload);
   BackupArchives archives{.node_archive_id = std::string(reader.ReadLengthPrefixed()),
-                          .minimum_end_index = LogIndex{reader.ReadVarint()},
-                          .is_registered = reader.ReadVarint() != 0};
+                          .minimum_end_index = LogIndex{reader.ReadVarint()}};
+  const uint64_t registration_state = reader.ReadVarint();
+  archives.is_registered = registration_state >= 1;
+  archives.is_complete = registration_state >= 2;
   while (!reader.IsAtEnd() && !reader.HasFailed()) {
     archives.members.push_back({.node_id = NodeId{reader.ReadVarint()},
                                 .is_voter = reader.ReadVarint() != 0,
@@ -126,7 +113,7 @@ LogIndex BackupDirectory::GetEndIndex() const {
 }
 
 Status BackupDirectory::WriteDescription(const BackupDescription& description) const {
-  RETURN_IF_ERROR(WriteArchivesFile(*this, description.archives));
+  RETURN_IF_ERROR(WriteArchives(description.archives));
   if (description.group_format < GroupFormat::kVersion2) {
     RETURN_IF_ERROR(WriteDescriptionFile(key.GetFileSystem(),
                                          JoinPath(path, kFullDescriptionFileName), description,
@@ -148,9 +135,9 @@ Result<BackupDescription> BackupDirectory::ReadDescription() const {
       .end_position = {Epoch{reader.ReadVarint()}, LogIndex{reader.ReadVarint()}},
       .end_time = WallTime(WallTime::duration(reader.ReadBigEndian<int64_t>())),
       .group_format = GroupFormat{LoadBigEndian<uint32_t>(content.data())}};
-  description.is_archive_path_known = description.group_format >= GroupFormat::kVersion2;
+  const bool has_version2_fields = description.group_format >= GroupFormat::kVersion2;
   if (has_full_description) description.group_format = GroupFormat::kVersion1;
-  if (description.is_archive_path_known) {
+  if (has_version2_fields) {
     description.end_checksum = reader.ReadBigEndian<uint64_t>();
     description.separate_archive_path = reader.ReadLengthPrefixed();
   }
@@ -167,10 +154,21 @@ Result<BackupDescription> BackupDirectory::ReadDescription() const {
                    description.end_position.index);
 }
 
-Status BackupDirectory::MarkRegistered() const {
-  ASSIGN_OR_RETURN(BackupArchives archives, ReadArchivesFile(*this));
-  archives.is_registered = true;
-  return WriteArchivesFile(*this, archives);
+Status BackupDirectory::WriteArchives(const BackupArchives& archives) const {
+  std::string payload;
+  AppendLengthPrefixed(payload, archives.node_archive_id);
+  AppendVarint(payload, ToInteger(archives.minimum_end_index));
+  AppendVarint(payload, archives.is_complete ? 2 : archives.is_registered ? 1 : 0);
+  for (const MemberArchive& member : archives.members) {
+    AppendVarint(payload, ToInteger(member.node_id));
+    AppendVarint(payload, member.is_voter ? 1 : 0);
+    AppendVarint(payload, member.is_known ? 1 : 0);
+    AppendLengthPrefixed(payload, member.archive.path);
+    AppendLengthPrefixed(payload, member.archive.id);
+    AppendVarint(payload, member.is_backup_repository ? 1 : 0);
+  }
+  return WriteStateFile(key.GetFileSystem(), JoinPath(path, kArchivesFileName),
+                        kArchivesFileFormatVersion, payload);
 }
 
 Result<Repository> Repository::OpenWithoutKey(const std::string& path) {
@@ -225,6 +223,16 @@ Result<std::string> Repository::ReadOrCreateId() const {
       CreateFileOnce(path_, kIdFileName, kIdFileFormatVersion,
                      absl::BytesToHexString(GenerateRandomBytes(kRepositoryIdSizeBytes))));
   return ReadId();
+}
+
+Result<std::string> Repository::ReadFingerprint() const {
+  ASSIGN_OR_RETURN(const std::string id, ReadOrCreateId());
+  const std::string path = JoinPath(path_, kIdFileName);
+  struct stat status {};
+  if (stat(path.c_str(), &status) != 0) return MakeSystemError(errno, "stat", path);
+  return fmt::format("{:016x}",
+                     ComputeChecksum(fmt::format("{} {} {} {}", id, status.st_ino,
+                                                 status.st_ctim.tv_sec, status.st_ctim.tv_nsec)));
 }
 
 bool Repository::IsSameDirectory(const Repository& other) const {

@@ -28,16 +28,20 @@ struct FileFingerprint {
 
 // A path can name different directories on different machines, or at different times.
 struct ArchiveReference {
-  std::string path;  // On the node that archives there.
-  std::string id;    // Of the repository; empty if unknown.
+  bool HasSamePathAndId(const ArchiveReference& other) const {
+    return path == other.path && id == other.id;
+  }
+
+  std::string path;         // On the node that archives there.
+  std::string id;           // Of the repository; empty if unknown.
+  std::string fingerprint;  // See Repository::ReadFingerprint. No file of a repository stores it.
 };
 
-// What a backup records about one member.
+// What a backup records about one archive of a member.
 struct MemberArchive {
   NodeId node_id{};
   bool is_voter = false;
-  // If false, the member did not identify its archive, and `archive` is at most a guess. Otherwise
-  // an empty path means that it has none.
+  // If false, the member did not identify its archive. Only release 0.3.0 uses this field.
   bool is_known = false;
   ArchiveReference archive;
   // The archive is the repository that received the backup. A copy of that repository has the
@@ -52,6 +56,8 @@ struct BackupArchives {
   LogIndex minimum_end_index{};
   // The group's registry (backup_registry.h) has had this backup under the repository's id.
   bool is_registered = false;
+  // `members` has every archive that archive_registry.h had after that registration.
+  bool is_complete = false;
   std::vector<MemberArchive> members;
 };
 
@@ -64,7 +70,6 @@ struct BackupDescription {
   // These are stored from format version 2 on.
   EntryChecksum end_checksum = kUnknownChecksum;
   std::string separate_archive_path;  // Empty unless the group archives to another repository.
-  bool is_archive_path_known = true;  // False for a backup of release 0.1.0.
   BackupArchives archives;            // Empty for a backup of release 0.2.0 or earlier.
 };
 
@@ -78,8 +83,8 @@ struct BackupDirectory {
   LogIndex GetEndIndex() const;
   Status WriteDescription(const BackupDescription& description) const;
   Result<BackupDescription> ReadDescription() const;
-  // Sets BackupArchives::is_registered.
-  Status MarkRegistered() const;
+  // Replaces BackupDescription::archives.
+  Status WriteArchives(const BackupArchives& archives) const;
 
   std::string path;
   RepositoryKey key;
@@ -102,6 +107,9 @@ class Repository {
   // has written to the repository.
   Result<std::string> ReadId() const;
   Result<std::string> ReadOrCreateId() const;
+  // Returns a value that a rename or another mount of the directory keeps, and that a copy of its
+  // files does not: a hash of the id, and of the inode number and change time of its file.
+  Result<std::string> ReadFingerprint() const;
   bool IsSameDirectory(const Repository& other) const;
   // A temporary file that shows whether a node uses this directory or a copy of it.
   std::string GetProbePath(uint64_t probe_id) const;

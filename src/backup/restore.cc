@@ -102,27 +102,12 @@ Status ReplayToIndex(Engine& engine, EntrySources& sources, const BackupDescript
       if (entry.GetType() != EntryType::kMembership) continue;
       ASSIGN_OR_RETURN(const Membership membership, DecodeMembership(entry.GetPayload()));
       report.group_format = membership.group_format;
-      report.replayed_members = membership.members;
+      for (const NodeId id : membership.ListVoterIds()) report.replayed_voter_ids.insert(id);
     }
     report_progress("replaying",
                     static_cast<double>(index - start_index) / (end_index - start_index));
   }
   return MakeOkStatus();
-}
-
-// A backup of release 0.1.0 does not say where its group archived. It was `repository` if the
-// archive there has reached that backup.
-Status CheckArchiveIsIdentified(const Repository& repository, LogIndex archive_end_index) {
-  ASSIGN_OR_RETURN(const auto newest, SelectBackup(repository, std::nullopt));
-  const LogIndex end_index = newest.second.end_position.index;
-  if (newest.second.is_archive_path_known || archive_end_index >= end_index) return MakeOkStatus();
-  return MakeError(
-             StatusCode::kObjectNotInPrerequisiteState,
-             "backup {} is from release 0.1.0, and does not record whether an archive continues it",
-             newest.first.path)
-      .WithHint(fmt::format(
-          "Name the archive with --archive, or restore only the backup with --to-index {}.",
-          end_index));
 }
 
 bool HasTarget(const RestoreOptions& options) {
@@ -140,8 +125,8 @@ Status AddIncompleteRestoreHint(Status error, LogIndex end_index) {
                   end_index));
 }
 
-Result<LogIndex> FindNewestIndex(const Repository& repository, const ArchiveSet& archives,
-                                 const BackupDescription& newest, const RestoreOptions& options) {
+Result<LogIndex> FindNewestIndex(const ArchiveSet& archives, const BackupDescription& newest,
+                                 const RestoreOptions& options) {
   RETURN_IF_ERROR(archives.CheckNotForkedBefore(LogIndex{UINT64_MAX}));
   ASSIGN_OR_RETURN(const LogIndex archive_end_index, archives.FindEndIndex());
   const LogIndex end_index = std::max(archive_end_index, newest.end_position.index);
@@ -151,82 +136,24 @@ Result<LogIndex> FindNewestIndex(const Repository& repository, const ArchiveSet&
     if (status.IsOk() && member.is_voter && RequiresVoterArchives(options))
       status = archives.CheckVoterArchive(member.node_id);
   }
-  if (status.IsOk() && options.archives.empty()) {
-    RETURN_IF_ERROR(CheckArchiveIsIdentified(repository, archive_end_index));
-    if (archive_end_index < newest.archives.minimum_end_index) {
-      status = MakeError(StatusCode::kObjectNotInPrerequisiteState,
-                         "the group's archive is not available: the one that was found ends at "
-                         "index {}, but the newest backup expects at least index {}",
-                         archive_end_index, newest.archives.minimum_end_index);
-    }
+  if (status.IsOk() && options.archives.empty() &&
+      archive_end_index < newest.archives.minimum_end_index) {
+    status = MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                       "the group's archive is not available: the one that was found ends at "
+                       "index {}, but the newest backup expects at least index {}",
+                       archive_end_index, newest.archives.minimum_end_index);
+  }
+  if (status.IsOk() && RequiresVoterArchives(options) && !newest.archives.is_complete) {
+    std::set<std::string> paths = archives.ListUnreadPaths();
+    for (const Repository& archive : archives.GetRepositories()) paths.insert(archive.GetPath());
+    status = MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                       "the newest backup does not list all archives of the group, because it "
+                       "precedes `upgrade finalize` of release 0.4.0, or no primary registered it; "
+                       "the known ones are {}",
+                       fmt::join(paths, ", "));
   }
   if (status.IsOk()) return end_index;
   return AddIncompleteRestoreHint(std::move(status), end_index);
-}
-
-// Returns the members of the last membership entry up to `end_index`. The result is empty if that
-// entry or a later one is missing or damaged.
-Result<std::vector<Member>> FindArchivedMembers(EntryFiles files, LogIndex end_index) {
-  std::vector<Member> members;
-  for (LogIndex index{}; index < end_index;) {
-    const Result<std::vector<LogEntry>> entries = files.ReadEntries(index + 1, kUnknownChecksum);
-    if (!entries.IsOk() || entries->empty()) {
-      members.clear();
-      const Result<LogIndex> next_index = files.FindNextIndex(index + 1);
-      if (!entries.IsOk() || !next_index.IsOk() || *next_index == LogIndex{}) break;
-      index = *next_index - 1;
-      continue;
-    }
-    for (const LogEntry& entry : *entries) {
-      index = entry.GetIndex();
-      if (index > end_index || entry.GetType() != EntryType::kMembership) continue;
-      ASSIGN_OR_RETURN(const Membership membership, DecodeMembership(entry.GetPayload()));
-      members = membership.members;
-    }
-  }
-  return members;
-}
-
-// Checks the voters at the end of the replay, unless they are those that `description` lists.
-Status CheckVotersAfterBackup(const BackupDescription& description, const RestoreReport& report,
-                              const ArchiveSet& archives) {
-  std::vector<Member> members = report.replayed_members;
-  // FindNewestIndex checks the listed members.
-  if (members.empty() && !description.archives.members.empty()) return MakeOkStatus();
-  std::vector<NodeId> voter_ids = ListVoterIds(members);
-  if (members.empty()) {
-    // A backup of release 0.2.0 or earlier lists no members.
-    LogIndex newest_index = description.end_position.index;
-    for (const ArchiveProgress& record : archives.GetProgressRecords()) {
-      if (record.voter_ids.empty() || record.archived_index < newest_index) continue;
-      newest_index = record.archived_index;
-      voter_ids = record.voter_ids;
-    }
-  }
-  if (voter_ids.empty()) {
-    EntryFiles files = archives.GetFiles();
-    files.AddReadPath(report.backup.GetLogPath());
-    ASSIGN_OR_RETURN(members, FindArchivedMembers(files, description.end_position.index));
-    voter_ids = ListVoterIds(members);
-  }
-  if (voter_ids.empty()) {
-    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
-                     "backup {} is from release 0.2.0 or earlier, and neither it nor the archive "
-                     "lists the voters, whose own archives can have later commits",
-                     report.backup.path);
-  }
-  // A single node that has returned to release 0.1.0 leaves the record of the later release.
-  const auto is_own_record = [&](const ArchiveProgress& record) {
-    return report.replayed_members.empty() && record.node_id == voter_ids.front() &&
-           record.end_reason == ArchiveEndReason::kNone;
-  };
-  // Release 0.1.0 writes no progress record, but only one node can have written this archive. An
-  // entry after the backup shows that the node still used it.
-  if (members.size() == 1 && std::ranges::all_of(archives.GetProgressRecords(), is_own_record) &&
-      !description.is_archive_path_known && report.position.index > description.end_position.index)
-    return MakeOkStatus();
-  for (const NodeId voter_id : voter_ids) RETURN_IF_ERROR(archives.CheckVoterArchive(voter_id));
-  return MakeOkStatus();
 }
 
 Result<RestorePlan> PlanRestoreToIndex(const Repository& repository,
@@ -266,7 +193,7 @@ Result<RestorePlan> PlanRestore(const Repository& repository, const RestoreOptio
   const Result<LogIndex> end_index =
       options.target_time   ? ResolveTargetTime(repository, archives, *options.target_time)
       : options.target_name ? FindRestorePoint(archives.GetRepositories(), *options.target_name)
-                            : FindNewestIndex(repository, archives, newest, options);
+                            : FindNewestIndex(archives, newest, options);
   if (end_index.IsOk()) {
     RETURN_IF_ERROR(archives.CheckNotForkedBefore(*end_index));
     return RestorePlan{std::move(archives), *end_index};
@@ -296,11 +223,12 @@ Result<RestoreReport> RestoreEngine(const Repository& repository, const RestoreO
   EntrySources sources(backup.GetEntryFiles(), plan.archives.GetFiles(), options.node_log);
   RestoreReport report{
       backup, description.end_position, description.end_time, {}, description.group_format};
-  if (!HasTarget(options)) report.unread_archive_paths = plan.archives.GetUnreadPaths();
+  if (!HasTarget(options)) report.unread_archive_paths = plan.archives.ListUnreadPaths();
   RETURN_IF_ERROR(ReplayToIndex(*engine, sources, description, plan.end_index,
                                 options.report_progress, report));
-  if (RequiresVoterArchives(options)) {
-    if (Status status = CheckVotersAfterBackup(description, report, plan.archives); !status.IsOk())
+  for (const NodeId voter_id : report.replayed_voter_ids) {
+    Status status = plan.archives.CheckVoterArchive(voter_id);
+    if (!status.IsOk() && RequiresVoterArchives(options))
       return AddIncompleteRestoreHint(std::move(status), plan.end_index);
   }
   RETURN_IF_ERROR(engine->Sync());

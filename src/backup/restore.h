@@ -8,7 +8,6 @@
 #include "backup/target_time.h"
 #include "engine/engine.h"
 #include "log/log.h"
-#include "replication/membership/membership.h"
 
 namespace tallydb::backup {
 
@@ -30,7 +29,7 @@ struct RestoreReport {
   // Without a target: archives of other members that can hold later entries.
   std::set<std::string> unread_archive_paths;
   GroupFormat group_format = GroupFormat::kVersion1;  // At `position`.
-  std::vector<Member> replayed_members;  // Of the last membership entry after the backup, if any.
+  std::set<NodeId> replayed_voter_ids;                // Of the membership entries after the backup.
 };
 
 struct RestorePlan {

@@ -12,6 +12,11 @@
 namespace tallydb::cli {
 
 struct TargetOptions {
+  // Empty for --peer.
+  const std::string& GetLocalDirectory() const {
+    return data_directory.empty() ? cluster_directory : data_directory;
+  }
+
   std::string data_directory;
   std::string cluster_directory;
   std::optional<size_t> node_index;

@@ -1,15 +1,19 @@
 #include "backup/backup.h"
 #include "base/coding.h"
+#include "base/fiber.h"
 #include "base/scram.h"
 #include "cli/admin_target.h"
 #include "cli/command.h"
 #include "cli/ownership.h"
+#include "cli/repository_creation.h"
 #include "cli/repository_options.h"
 
 namespace tallydb::cli {
 namespace {
 
 constexpr auto kPrimaryTimeout = std::chrono::seconds(10);
+constexpr auto kArchiveRegistrationTimeout = std::chrono::seconds(3);
+constexpr auto kArchiveRegistrationPollInterval = std::chrono::milliseconds(20);
 
 struct BackupCommandOptions {
   TargetOptions target;
@@ -18,6 +22,7 @@ struct BackupCommandOptions {
   uint32_t rate_mb_per_second = 200;
   bool is_full = false;
   bool creates_repository = false;
+  bool allows_local_repository = false;
   bool prints_json = false;
 };
 
@@ -43,17 +48,6 @@ bool IsArchiveOfNode(const backup::Repository& repository, const std::string& re
          (report.archive_id.empty() || report.archive_id == repository_id);
 }
 
-// Returns what the newest backup records about the archive of `node_id`, if anything.
-backup::ArchiveReference FindRecordedArchive(const backup::Repository& repository, NodeId node_id) {
-  const auto backups = repository.ListBackups();
-  if (!backups.IsOk() || backups->empty()) return {};
-  const auto description = backups->back().ReadDescription();
-  if (!description.IsOk()) return {};
-  const auto& members = description->archives.members;
-  const auto member = std::ranges::find(members, node_id, &backup::MemberArchive::node_id);
-  return member == members.end() ? backup::ArchiveReference() : member->archive;
-}
-
 // Adds to `options` what the backup's node and the other members know about the repositories.
 Status DescribeArchives(const backup::Repository& repository, const std::string& repository_id,
                         const RepositoryReport& node,
@@ -77,40 +71,79 @@ Status DescribeArchives(const backup::Repository& repository, const std::string&
     backup::MemberArchive record{member.node_id, member.is_voter};
     const auto report = member.is_backup_source ? node : member.report;
     if (report) {
-      if (report->node_id != 0) {
-        options.registered_index = std::max(options.registered_index.value_or(LogIndex{}),
-                                            LogIndex{report->registered_index});
-      }
-      if (!report->is_archive_diverged) record.archive = {report->archive_path, report->archive_id};
-      record.is_known =
-          member.is_backup_source || record.archive.path.empty() || !record.archive.id.empty();
-    } else {
-      record.archive = FindRecordedArchive(repository, member.node_id);
+      options.registered_index = std::max(options.registered_index.value_or(LogIndex{}),
+                                          LogIndex{report->registered_index});
+      record.is_known = report->archive_path.empty() ||
+                        (!report->archive_id.empty() && !report->is_archive_diverged);
     }
-    // Without a probe result, the path and id of the node's archive are taken for that archive.
-    const bool matches_node = record.archive.path == node.archive_path &&
-                              (record.archive.id.empty() || record.archive.id == repository_id);
-    record.is_backup_repository =
-        !record.archive.path.empty() &&
-        (report && report->is_archive_available ? report->has_probe
-                                                : is_node_archive && matches_node);
+    if (report && !report->archive_path.empty() && !report->is_archive_diverged) {
+      record.archive = {report->archive_path, report->archive_id, report->archive_fingerprint};
+      record.is_backup_repository = IsArchiveOfNode(repository, repository_id, *report);
+    }
     options.archives.members.push_back(std::move(record));
   }
   return MakeOkStatus();
 }
 
-Status RegisterBackup(const AdminTarget& target, const BackupRequest& request,
-                      const backup::BackupDirectory& directory) {
+// True if a member has reported its archive, or none, but the registry still has its preceding one.
+bool HasOutdatedRegistration(const backup::BackupArchives& archives,
+                             const RepositoryReport& report) {
+  return std::ranges::any_of(report.registered_archives, [&](const backup::MemberArchive& row) {
+    const auto member =
+        std::ranges::find(archives.members, row.node_id, &backup::MemberArchive::node_id);
+    return member != archives.members.end() && member->is_known &&
+           !member->archive.HasSamePathAndId(row.archive);
+  });
+}
+
+// Adds the archives of the members that did not answer, and of those that have since changed.
+void AddRegisteredArchives(const RepositoryReport& report,
+                           const std::string& repository_fingerprint,
+                           backup::BackupArchives& archives) {
+  for (backup::MemberArchive row : report.registered_archives) {
+    row.is_known = true;
+    row.is_backup_repository = row.archive.fingerprint == repository_fingerprint;
+    for (const backup::MemberArchive& member : archives.members) {
+      const bool is_same_archive =
+          member.archive.fingerprint == row.archive.fingerprint ||
+          (member.node_id == row.node_id && member.archive.HasSamePathAndId(row.archive));
+      row.is_backup_repository |= is_same_archive && member.is_backup_repository;
+    }
+    std::erase_if(archives.members, [&](const backup::MemberArchive& member) {
+      return member.node_id == row.node_id &&
+             (member.archive.id.empty() || member.archive.HasSamePathAndId(row.archive));
+    });
+    archives.members.push_back(std::move(row));
+  }
+}
+
+// Reads the archive registry after the registration. A node that registers an archive later
+// therefore finds this backup, and writes a successor file for it.
+Status RegisterBackup(const AdminTarget& target, BackupRequest request,
+                      const backup::Repository& repository, const backup::BackupReport& backup) {
+  backup::BackupArchives archives = backup.description.archives;
+  request.lists_archives = true;
+  for (const backup::MemberArchive& member : archives.members) {
+    if (!member.archive.fingerprint.empty())
+      request.archive_fingerprints.push_back(member.archive.fingerprint);
+  }
   ASSIGN_OR_RETURN(const NodeReport primary,
                    target.client.WaitForPrimary(target.group_addresses, kPrimaryTimeout));
   RETURN_IF_ERROR(
       target.client.Call(primary.peer_address, kRegisterBackupMethod, request, kPrimaryTimeout)
           .GetStatus());
-  // A primary of release 0.2.0 records only the path.
-  const auto report =
-      target.client.Call(primary.peer_address, kDescribeRepositoryMethod, request, kPrimaryTimeout);
-  return report.IsOk() && report->registered_index >= request.end_index ? directory.MarkRegistered()
-                                                                        : MakeOkStatus();
+  RepositoryReport report;
+  const MonotonicTime deadline = GetSystemMonotonicTime() + kArchiveRegistrationTimeout;
+  for (;; SleepFor(kArchiveRegistrationPollInterval)) {
+    ASSIGN_OR_RETURN(report, target.client.Call(primary.peer_address, kDescribeRepositoryMethod,
+                                                request, kPrimaryTimeout));
+    if (!HasOutdatedRegistration(archives, report) || GetSystemMonotonicTime() >= deadline) break;
+  }
+  ASSIGN_OR_RETURN(const std::string fingerprint, repository.ReadFingerprint());
+  AddRegisteredArchives(report, fingerprint, archives);
+  archives.is_registered = true;
+  archives.is_complete = report.lists_archives;
+  return backup.directory.WriteArchives(archives);
 }
 
 // Lists all members, and asks each but the node at `peer_address`.
@@ -146,24 +179,13 @@ Result<ArchiveReports> ProbeArchives(const AdminTarget& target, const std::strin
   return ArchiveReports{*node, *members};
 }
 
-// A new node has not used the archive yet, and release 0.1.0 registered no backups.
-bool HasAnyMemberUsed(const AdminTarget& target, const std::string& peer_address,
-                      const std::string& repository_path) {
-  const auto reports = FetchMemberReports(target, peer_address, {repository_path});
-  return !reports.IsOk() || std::ranges::any_of(*reports, [](const MemberRepositoryReport& member) {
-    return member.report && member.report->was_used;
-  });
-}
-
 // A restore opens the backup and the archive with one key.
 Status CheckKeyMatchesNode(const backup::RepositoryKey& key, const RepositoryReport& node) {
   if (node.requires_encryption && key.IsEmpty()) {
     return MakeError(StatusCode::kInvalidParameterValue,
                      "the node has a repository_key_file, so a backup needs --key-file");
   }
-  // Release 0.2.0 reports no fingerprint.
-  if (node.archive_path.empty() || key.FormatFingerprint() == node.archive_key_fingerprint ||
-      (node.requires_encryption && node.archive_key_fingerprint.empty()))
+  if (node.archive_path.empty() || key.FormatFingerprint() == node.archive_key_fingerprint)
     return MakeOkStatus();
   return MakeError(StatusCode::kInvalidParameterValue,
                    "the node's archive \"{}\" does not have the key of --key-file, so no restore "
@@ -184,10 +206,11 @@ Status TakeBackup(const BackupCommandOptions& options, const AdminTarget& target
                    target.client.Call(peer_address, kDescribeRepositoryMethod,
                                       BackupRequest{options.repository_path}, kPrimaryTimeout));
   RETURN_IF_ERROR(CheckKeyMatchesNode(key, usage));
-  const bool can_create =
-      options.creates_repository ||
-      (!usage.was_used && !backup::Repository::OpenExisting(options.repository_path, key).IsOk() &&
-       !HasAnyMemberUsed(target, peer_address, options.repository_path));
+  const bool can_create = options.creates_repository || !usage.was_used;
+  if (can_create && !options.allows_local_repository) {
+    RETURN_IF_ERROR(
+        CheckRepositoryVolume(options.repository_path, options.target.GetLocalDirectory()));
+  }
   ASSIGN_OR_RETURN(const auto repository,
                    backup::Repository::OpenForGroup(options.repository_path,
                                                     target.client.GetGroupId(), key, can_create));
@@ -211,8 +234,10 @@ Status TakeBackup(const BackupCommandOptions& options, const AdminTarget& target
   request.end_index = ToInteger(end_index);
   request.node_id = node.node_id;
   request.archive_id = node.archive_id;
-  if (const Status status = RegisterBackup(target, request, report.directory); !status.IsOk()) {
-    fmt::print(stderr, "The backup is complete, but the group has no record of it: {}\n",
+  if (const Status status = RegisterBackup(target, request, repository, report); !status.IsOk()) {
+    fmt::print(stderr,
+               "The backup is complete, but the group has no record of it, so its restore needs "
+               "--archive or a target: {}\n",
                status.GetMessage());
   }
   const std::string end_time = backup::FormatUtcTime(report.description.end_time);
@@ -251,6 +276,7 @@ void RegisterBackupCommand(CLI::App& app) {
   command.add_flag("--full", options.is_full, "Share no file with the previous backup");
   command.add_flag("--create", options.creates_repository,
                    "Create the repository although the group has had one at this path");
+  AddLocalRepositoryFlag(command, options.allows_local_repository);
   AddJsonFlag(command, options.prints_json);
 }
 

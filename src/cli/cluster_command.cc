@@ -22,6 +22,7 @@ struct ClusterOptions {
   std::optional<int> node_count;
   std::optional<int> base_port;
   std::vector<std::string> assignments;
+  bool allows_local_repository = false;
   int timeout_seconds = 60;
   bool prints_json = false;
 };
@@ -36,8 +37,8 @@ Result<UniqueDescriptor> LockDirectory(const std::string& path) {
   return descriptor;
 }
 
-Status FoundCluster(const std::string& directory, const ClusterConfig& config) {
-  const GroupSpec group = MakeClusterSpec(directory, config);
+Status FoundCluster(const ClusterOptions& options, const ClusterConfig& config) {
+  const GroupSpec group = MakeClusterSpec(options.directory, config);
   for (const NodeSpec& node : group.nodes) {
     ASSIGN_OR_RETURN(const bool exists, HasNodeConfig(node.data_directory));
     if (!exists) continue;
@@ -46,7 +47,8 @@ Status FoundCluster(const std::string& directory, const ClusterConfig& config) {
         .WithHint("Restore cluster.toml, or delete the nodes of a creation that was interrupted.");
   }
   RETURN_IF_ERROR(CreateGroupSecrets(group));
-  return FoundLocalNodes(group, BootstrapMode::kAllNodesAtOnce);
+  return FoundLocalNodes(group, BootstrapMode::kAllNodesAtOnce,
+                         {.allows_local_repository = options.allows_local_repository});
 }
 
 std::string GetArchiveSetting(const ClusterConfig& config) {
@@ -54,13 +56,14 @@ std::string GetArchiveSetting(const ClusterConfig& config) {
   return setting == config.settings.end() ? "" : setting->second;
 }
 
-Status CreateClusterArchives(const GroupSpec& group, const std::string& archive_path) {
+Status CreateClusterArchives(const GroupSpec& group, const std::string& archive_path,
+                             bool allows_local_repository) {
   for (const NodeSpec& node : group.nodes) {
     ASSIGN_OR_RETURN(const bool exists, HasNodeConfig(node.data_directory));
     if (!exists) continue;
     RETURN_IF_ERROR(
         UpdateNodeConfig(node.data_directory, {{"log_archive_directory", archive_path}}));
-    RETURN_IF_ERROR(CreateNodeArchive(node.data_directory));
+    RETURN_IF_ERROR(CreateNodeArchive(node.data_directory, allows_local_repository));
   }
   return MakeOkStatus();
 }
@@ -76,7 +79,7 @@ Result<ClusterConfig> PrepareCluster(const ClusterOptions& options, const Settin
   config.base_port = options.base_port.value_or(config.base_port);
   for (const auto& [name, value] : settings) config.settings[name] = value;
   if (!stored.IsOk()) {
-    RETURN_IF_ERROR(FoundCluster(options.directory, config));
+    RETURN_IF_ERROR(FoundCluster(options, config));
   } else if (config.base_port != stored->base_port || config.node_count < stored->node_count) {
     return MakeError(
         StatusCode::kInvalidParameterValue,
@@ -87,7 +90,8 @@ Result<ClusterConfig> PrepareCluster(const ClusterOptions& options, const Settin
   }
   if (GetArchiveSetting(config) != (stored.IsOk() ? GetArchiveSetting(*stored) : "")) {
     RETURN_IF_ERROR(CreateClusterArchives(MakeClusterSpec(options.directory, config),
-                                          GetArchiveSetting(config)));
+                                          GetArchiveSetting(config),
+                                          options.allows_local_repository));
   }
   RETURN_IF_ERROR(WriteGroupEnvironment(MakeClusterSpec(options.directory, config),
                                         JoinPath(options.directory, kClientEnvironmentFileName)));
@@ -155,6 +159,7 @@ void RegisterClusterCommand(CLI::App& app) {
       .add_option("--base-port", options.base_port,
                   fmt::format("The first of 30 ports; {} for a new group", kDefaultBasePort))
       ->check(CLI::Range(1, kMaximumBasePort));
+  AddLocalRepositoryFlag(start, options.allows_local_repository);
   AddSettingOption(start, options.assignments);
   AddTimeoutOption(start, options.timeout_seconds);
 

@@ -12,6 +12,7 @@
 #include "cli/fleet_restore_point.h"
 #include "cli/founding_record.h"
 #include "cli/local_nodes.h"
+#include "cli/repository_creation.h"
 #include "cli/status_output.h"
 #include "cli/systemd_units.h"
 #include "cli/topology.h"
@@ -24,6 +25,7 @@ struct FleetOptions {
   std::string topology_path;
   std::string machine_name;
   bool creates_groups = false;
+  FoundingOptions founding;
   std::string point_name;
   int hold_ms = 240;
   std::string matching_rule;
@@ -76,7 +78,7 @@ Status InitializeFleet(const FleetOptions& options) {
 
 // Returns the status of each group. Stop signals are deferred, because a repetition of the command
 // cannot distinguish an incomplete node directory from a damaged one.
-std::vector<Status> FoundLocalGroups(const Topology& topology) {
+std::vector<Status> FoundLocalGroups(const Topology& topology, const FoundingOptions& options) {
   sigset_t signals;
   sigset_t original_signals;
   sigemptyset(&signals);
@@ -86,7 +88,7 @@ std::vector<Status> FoundLocalGroups(const Topology& topology) {
   std::ignore = RunForEachGroup(topology, [&](size_t index) {
     const GroupSpec& group = topology.groups[index];
     if (std::ranges::any_of(group.nodes, &NodeSpec::IsLocal))
-      statuses[index] = FoundLocalNodes(group, BootstrapMode::kHandshake);
+      statuses[index] = FoundLocalNodes(group, BootstrapMode::kHandshake, options);
     return MakeOkStatus();
   });
   pthread_sigmask(SIG_SETMASK, &original_signals, nullptr);
@@ -97,7 +99,7 @@ Status StartFleet(const FleetOptions& options) {
   RaiseDescriptorLimit();
   ASSIGN_OR_RETURN(const Topology topology, LoadTopology(options));
   std::vector<Status> founding_statuses;
-  if (options.creates_groups) founding_statuses = FoundLocalGroups(topology);
+  if (options.creates_groups) founding_statuses = FoundLocalGroups(topology, options.founding);
   std::atomic<size_t> started_count = 0;
   std::atomic<size_t> supervised_count = 0;
   Status status = RunForEachGroup(topology, [&](size_t index) -> Status {
@@ -323,6 +325,12 @@ void RegisterFleetCommand(CLI::App& app) {
   AddMachineOptions(start, start_options);
   start.add_flag("--create", start_options.creates_groups,
                  "Found each group whose nodes are all new, once all of them run");
+  start
+      .add_flag(
+          "--allow-unarchived-group", start_options.founding.allows_unarchived_group,
+          "With --create: also found a group of one node without an archive on another volume")
+      ->envname("TALLYDB_ALLOW_UNARCHIVED_GROUP");
+  AddLocalRepositoryFlag(start, start_options.founding.allows_local_repository);
 
   CLI::App& stop = *fleet.add_subcommand("stop", "Hand over and stop the nodes of this machine");
   AddMachineOptions(stop, BindFleetCommand(stop, StopFleet));

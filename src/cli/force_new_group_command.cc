@@ -24,6 +24,7 @@ struct ForceOptions {
   bool is_confirmed = false;
   bool accepts_damaged_engine = false;
   bool accepts_missing_end_marker = false;
+  bool allows_local_repository = false;
   std::string archive_path;
   std::string log_source_directory;
 };
@@ -75,6 +76,9 @@ Status FoundForcedGroup(const ForceOptions& options, NodeId node_id) {
   ASSIGN_OR_RETURN(const std::string group_id, GetGroupId(credentials));
   ASSIGN_OR_RETURN(const NodeConfig config, LoadNodeConfig(options.data_directory));
   ASSIGN_OR_RETURN(const std::string archive_path, ChooseArchivePath(options, config, group_id));
+  if (!options.archive_path.empty() && !options.allows_local_repository)
+    RETURN_IF_ERROR(CheckRepositoryVolume(JoinPath(options.data_directory, archive_path),
+                                          options.data_directory));
   SettingTexts settings = {{"is_voter", "true"}};
   if (!archive_path.empty()) {
     RETURN_IF_ERROR(CreateRepository(JoinPath(options.data_directory, archive_path), group_id,
@@ -181,6 +185,7 @@ void RegisterForceNewGroupCommand(CLI::App& app) {
                    "Do not verify the table files; damaged rows stay unreadable");
   command.add_flag("--accept-missing-end-marker", options.accepts_missing_end_marker,
                    "Accept a log that can have lost its last write");
+  AddLocalRepositoryFlag(command, options.allows_local_repository);
   command.add_flag("--confirm", options.is_confirmed,
                    "Make the change; without it, only print where the log ends");
 }

@@ -23,6 +23,7 @@ struct InitOptions {
   std::string password_path;
   bool is_non_voter = false;
   std::vector<std::string> assignments;
+  bool allows_local_repository = false;
 };
 
 Status CheckInitialPeerAddresses(const std::vector<std::string>& addresses,
@@ -53,7 +54,7 @@ Status FoundNewGroup(const InitOptions& options, SettingTexts settings) {
     bootstrap.membership.members = {self};
   }
   RETURN_IF_ERROR(CreateNodeDirectory(options.data_directory, settings, credentials, bootstrap));
-  RETURN_IF_ERROR(CreateNodeArchive(options.data_directory));
+  RETURN_IF_ERROR(CreateNodeArchive(options.data_directory, options.allows_local_repository));
   const std::string environment_path = JoinPath(options.data_directory, kClientEnvironmentFileName);
   RETURN_IF_ERROR(WriteClientEnvironment(environment_path, {self.sql_address}, password));
   fmt::print(
@@ -121,6 +122,7 @@ void RegisterInitCommand(CLI::App& app) {
   AddPathOption(command, "--password-file", options.password_path,
                 "Holds the administrator's password for a new group; default: a random one")
       ->excludes(join);
+  AddLocalRepositoryFlag(command, options.allows_local_repository);
   AddSettingOption(command, options.assignments);
 }
 

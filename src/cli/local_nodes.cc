@@ -252,7 +252,7 @@ Result<bool> CanFoundGroup(const GroupSpec& group) {
 
 }  // namespace
 
-Status FoundLocalNodes(const GroupSpec& group, BootstrapMode mode) {
+Status FoundLocalNodes(const GroupSpec& group, BootstrapMode mode, const FoundingOptions& options) {
   ASSIGN_OR_RETURN(const auto credentials, LoadGroupCredentials(group.credentials_path));
   ASSIGN_OR_RETURN(const std::string password, ReadPasswordFile(group.password_path));
   GroupBootstrap bootstrap{.administrator_verifier = MakeAdministratorVerifier(password)};
@@ -270,13 +270,14 @@ Status FoundLocalNodes(const GroupSpec& group, BootstrapMode mode) {
     if (mode == BootstrapMode::kHandshake && &node == &group.nodes.front()) {
       ASSIGN_OR_RETURN(const bool can_found_group, CanFoundGroup(group));
       if (!can_found_group) continue;
+      if (!options.allows_unarchived_group) RETURN_IF_ERROR(CheckFoundingIsDetectable(group));
     }
     bootstrap.is_bootstrap_node = needs_handshake && &node == &group.nodes.front();
     RETURN_IF_ERROR(RunPreservingOwner(node.data_directory, [&] {
       return CreateNodeDirectory(node.data_directory, MakeNodeSettings(group, node), credentials,
                                  bootstrap);
     }));
-    RETURN_IF_ERROR(CreateNodeArchive(node.data_directory));
+    RETURN_IF_ERROR(CreateNodeArchive(node.data_directory, options.allows_local_repository));
   }
   return MakeOkStatus();
 }

@@ -18,8 +18,13 @@ enum class BootstrapMode : uint8_t {
   kHandshake,
 };
 
+struct FoundingOptions {
+  bool allows_local_repository = false;  // Omits CheckRepositoryVolume.
+  bool allows_unarchived_group = false;  // Omits CheckFoundingIsDetectable.
+};
+
 // Creates each local node of `group` that has no configuration, with a new identity.
-Status FoundLocalNodes(const GroupSpec& group, BootstrapMode mode);
+Status FoundLocalNodes(const GroupSpec& group, BootstrapMode mode, const FoundingOptions& options);
 
 struct StartedNode {
   const NodeSpec* spec;

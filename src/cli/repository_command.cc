@@ -19,10 +19,14 @@ struct RepositoryCreationOptions {
   TargetOptions target;
   std::string repository_path;
   std::string key_path;
+  bool allows_local_repository = false;
 };
 
 Status RunRepositoryCreate(const RepositoryCreationOptions& options) {
   ASSIGN_OR_RETURN(const AdminTarget target, ResolveTarget(options.target));
+  if (!options.allows_local_repository)
+    RETURN_IF_ERROR(
+        CheckRepositoryVolume(options.repository_path, options.target.GetLocalDirectory()));
   RETURN_IF_ERROR(
       CreateRepository(options.repository_path, target.client.GetGroupId(), options.key_path));
   fmt::print("{} is a repository of group {}.\n", options.repository_path,
@@ -110,6 +114,7 @@ void RegisterRepositoryCommand(CLI::App& app) {
   CLI::App& create = *repository.add_subcommand("create", "Create an empty repository of a group");
   RepositoryCreationOptions& creation = BindCommand(create, RunRepositoryCreate);
   AddTargetOptions(create, creation.target);
+  AddLocalRepositoryFlag(create, creation.allows_local_repository);
   AddKeyFileOption(create, creation.key_path);
   AddPathOption(create, "--repository", creation.repository_path, "A directory on a mounted volume")
       ->required();

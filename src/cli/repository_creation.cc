@@ -1,5 +1,7 @@
 #include "cli/repository_creation.h"
 
+#include <sys/stat.h>
+
 #include <filesystem>
 
 #include "backup/archive_progress.h"
@@ -29,7 +31,45 @@ Status WriteForkRecord(const backup::Repository& archive, NodeId node_id, LogInd
                             /*modified_names=*/{"archive"});
 }
 
+// Returns the device of `path`, or of its nearest existing parent.
+Result<dev_t> FindDevice(const std::string& path) {
+  struct stat status {};
+  for (auto parent = std::filesystem::absolute(path); stat(parent.c_str(), &status) != 0;
+       parent = parent.parent_path()) {
+    if (errno != ENOENT) return MakeSystemError(errno, "stat", parent.string());
+  }
+  return status.st_dev;
+}
+
 }  // namespace
+
+void AddLocalRepositoryFlag(CLI::App& command, bool& allows_local_repository) {
+  command
+      .add_flag("--allow-local-repository", allows_local_repository,
+                "Create a repository even on the root file system or that of the data")
+      ->envname("TALLYDB_ALLOW_LOCAL_REPOSITORY");
+}
+
+Status CheckRepositoryVolume(const std::string& path, const std::string& data_directory) {
+  if (backup::Repository::OpenWithoutKey(path).GetStatus().GetCode() != StatusCode::kUndefinedFile)
+    return MakeOkStatus();
+  ASSIGN_OR_RETURN(const dev_t device, FindDevice(path));
+  for (const std::string& local_path : {std::string("/"), data_directory}) {
+    if (local_path.empty()) continue;
+    ASSIGN_OR_RETURN(const dev_t local_device, FindDevice(local_path));
+    if (device != local_device) continue;
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "cannot create repository \"{}\" on the file system of \"{}\": mount its "
+                     "volume, or pass --allow-local-repository",
+                     path, local_path);
+  }
+  return MakeOkStatus();
+}
+
+bool IsArchiveInsideNode(const std::string& log_archive_directory) {
+  return !log_archive_directory.starts_with('/') &&
+         log_archive_directory.find("..") == std::string::npos;
+}
 
 Status CreateRepository(const std::string& path, const std::string& group_id,
                         const std::string& key_path) {
@@ -39,16 +79,20 @@ Status CreateRepository(const std::string& path, const std::string& group_id,
   });
 }
 
-Status CreateNodeArchive(const std::string& data_directory) {
+Status CreateNodeArchive(const std::string& data_directory, bool allows_local_repository) {
   ASSIGN_OR_RETURN(const NodeConfig config, LoadNodeConfig(data_directory));
   if (config.log_archive_directory.empty()) return MakeOkStatus();
   ASSIGN_OR_RETURN(const GroupCredentials credentials,
                    LoadGroupCredentials(JoinPath(data_directory, kCredentialsFileName)));
   ASSIGN_OR_RETURN(const std::string group_id, GetGroupId(credentials));
+  const std::string path = JoinPath(data_directory, config.log_archive_directory);
+  Status status;
+  if (!allows_local_repository && !IsArchiveInsideNode(config.log_archive_directory))
+    status = CheckRepositoryVolume(path, data_directory);
+  if (status.IsOk())
+    status = CreateRepository(path, group_id, config.GetRepositoryKeyPath(data_directory));
   // The node is complete, and keeps its log until the repository exists.
-  if (const Status status = CreateRepository(JoinPath(data_directory, config.log_archive_directory),
-                                             group_id, config.GetRepositoryKeyPath(data_directory));
-      !status.IsOk()) {
+  if (!status.IsOk()) {
     fmt::print(stderr, "The log is not archived until `tallydb repository create` succeeds: {}\n",
                status.GetMessage());
   }
@@ -58,11 +102,11 @@ Status CreateNodeArchive(const std::string& data_directory) {
 Status CreateArchiveIfInsideNode(const std::string& data_directory) {
   ASSIGN_OR_RETURN(const NodeConfig config, LoadNodeConfig(data_directory));
   const std::string& path = config.log_archive_directory;
-  if (path.starts_with('/') || path.find("..") != std::string::npos) return MakeOkStatus();
+  if (!IsArchiveInsideNode(path)) return MakeOkStatus();
   std::filesystem::path parent = data_directory;
   for (const std::filesystem::path& name : std::filesystem::path(path).parent_path())
     RETURN_IF_ERROR(CreateDurableDirectory(GetPosixFileSystem(), parent /= name));
-  return CreateNodeArchive(data_directory);
+  return CreateNodeArchive(data_directory, /*allows_local_repository=*/false);
 }
 
 Status RecordForcedGroup(const std::string& data_directory, NodeId node_id, LogIndex last_index,

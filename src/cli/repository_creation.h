@@ -4,8 +4,19 @@
 
 #include "base/ids.h"
 #include "base/status.h"
+#include "cli/command.h"
 
 namespace tallydb::cli {
+
+// Adds --allow-local-repository, which omits CheckRepositoryVolume.
+void AddLocalRepositoryFlag(CLI::App& command, bool& allows_local_repository);
+
+// Fails if `path` holds no repository, and is on the file system of "/" or of `data_directory`,
+// which can be empty. Such a path is indistinguishable from one below an unmounted volume.
+Status CheckRepositoryVolume(const std::string& path, const std::string& data_directory);
+
+// True if that value of log_archive_directory names a directory inside the node's own.
+bool IsArchiveInsideNode(const std::string& log_archive_directory);
 
 // Creates a repository of the group at `path`, unless it has one there.
 Status CreateRepository(const std::string& path, const std::string& group_id,
@@ -13,7 +24,7 @@ Status CreateRepository(const std::string& path, const std::string& group_id,
 
 // Creates the repository at the log_archive_directory of the node in `data_directory`, if it has
 // that setting. Call it only if the group cannot have archived to that path yet.
-Status CreateNodeArchive(const std::string& data_directory);
+Status CreateNodeArchive(const std::string& data_directory, bool allows_local_repository);
 
 // For a new member: creates its archive if that is inside `data_directory`, and so is new too.
 Status CreateArchiveIfInsideNode(const std::string& data_directory);

@@ -23,6 +23,7 @@ struct RestoreCommandOptions {
   std::string host = "127.0.0.1";
   int sql_port = kDefaultBasePort;
   std::vector<std::string> assignments;
+  bool allows_local_repository = false;
   bool prints_json = false;
 };
 
@@ -72,7 +73,7 @@ Result<backup::RestoreReport> RestoreNode(const RestoreCommandOptions& options) 
   if (needs_finalization) membership.group_format = report.group_format;
   RETURN_IF_ERROR(directory.Initialize(*engine_factory, self.id, membership, report.position));
   RETURN_IF_ERROR(WriteNodeFiles(options.data_directory, settings, credentials));
-  RETURN_IF_ERROR(CreateNodeArchive(options.data_directory));
+  RETURN_IF_ERROR(CreateNodeArchive(options.data_directory, options.allows_local_repository));
   return report;
 }
 
@@ -127,6 +128,7 @@ void RegisterRestoreCommand(CLI::App& app) {
       ->excludes(index)
       ->excludes(time);
   AddAddressOptions(command, options.host, options.sql_port);
+  AddLocalRepositoryFlag(command, options.allows_local_repository);
   AddSettingOption(command, options.assignments);
   AddJsonFlag(command, options.prints_json);
 }

@@ -10,12 +10,23 @@
 #include <string_view>
 #include <vector>
 
+#include "backup/archive_registry.h"
 #include "base/coding.h"
 #include "base/status.h"
 #include "server/node_report.h"
 #include "transaction/two_phase/sync_points.h"
 
 namespace tallydb {
+namespace backup {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ArchiveReference, path, id, fingerprint)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberArchive, node_id, is_voter, archive)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ArchiveRegistration, node_id, archive, is_reachable,
+                                                former_archive)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ArchiveRegistrationResult, registration,
+                                                applied_index, backup_end_indexes)
+
+}  // namespace backup
 
 // A method name, with the types of its request and its response.
 template <typename Request, typename Response>
@@ -62,17 +73,19 @@ struct BackupRequest {
   uint64_t end_index = 0;
   uint64_t node_id = 0;
   std::string archive_id;
+  bool lists_archives = false;
+  std::vector<std::string> archive_fingerprints;
   uint64_t probe_id = 0;  // Only for kDescribeRepositoryMethod; see Repository::GetProbePath.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BackupRequest, repository_path, repository_id,
-                                                end_index, node_id, archive_id, probe_id)
+                                                end_index, node_id, archive_id, lists_archives,
+                                                archive_fingerprints, probe_id)
 
 struct RepositoryReport {
   bool was_used = false;     // The group has had a backup or its archive at the requested path.
   std::string archive_path;  // Empty if the node does not archive.
   uint64_t archived_index = 0;
   bool requires_encryption = false;
-  // Releases up to 0.2.0 omit these.
   uint64_t node_id = 0;
   std::string archive_id;  // Empty if unknown.
   bool is_archive_diverged = false;
@@ -80,12 +93,15 @@ struct RepositoryReport {
   uint64_t registered_index = 0;  // The end of the latest backup with the requested repository_id.
   bool is_archive_available = false;
   bool has_probe = false;  // The archive has the file with the requested probe_id.
+  // Release 0.3.0 omits the remaining fields.
+  std::string archive_fingerprint;
+  bool lists_archives = false;  // Of the backup at `registered_index`.
+  std::vector<backup::MemberArchive> registered_archives;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RepositoryReport, was_used, archive_path,
-                                                archived_index, requires_encryption, node_id,
-                                                archive_id, is_archive_diverged,
-                                                archive_key_fingerprint, registered_index,
-                                                is_archive_available, has_probe)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
+    RepositoryReport, was_used, archive_path, archived_index, requires_encryption, node_id,
+    archive_id, is_archive_diverged, archive_key_fingerprint, registered_index,
+    is_archive_available, has_probe, archive_fingerprint, lists_archives, registered_archives)
 
 // Each of the first three steps runs on all groups before the next. kRelease cancels a hold.
 enum class RestorePointStep : uint8_t { kHold = 1, kMark = 2, kValidate = 3, kRelease = 4 };
@@ -136,6 +152,8 @@ inline constexpr AdminMethod<MemberRequest, EmptyMessage> kRemoveMemberMethod{"r
 inline constexpr AdminMethod<MemberRequest, EmptyMessage> kFinalizeUpgradeMethod{
     "finalize_upgrade"};
 inline constexpr AdminMethod<BackupRequest, EmptyMessage> kRegisterBackupMethod{"register_backup"};
+inline constexpr AdminMethod<backup::ArchiveRegistration, backup::ArchiveRegistrationResult>
+    kRegisterArchiveMethod{"register_archive"};
 inline constexpr AdminMethod<RestorePointRequest, IndexMessage> kRestorePointMethod{
     "restore_point"};
 inline constexpr AdminMethod<SyncPointRequest, EmptyMessage> kSyncPointMethod{"sync_point"};

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <filesystem>
-
 #include "backup/backup_registry.h"
 #include "base/wait_for_callback.h"
 #include "commit/storage/verification.h"
@@ -54,26 +52,38 @@ Result<RepositoryReport> DescribeRepository(const NodeComponents& node,
                                             const BackupRequest& request) {
   const std::string& path = request.repository_path;
   ASSIGN_OR_RETURN(const auto backups,
-                   backup::ListRegisteredBackups(node.commit_node, node.group_id));
+                   backup::ListBackupsByRepositoryPath(node.commit_node, node.group_id));
   RepositoryReport report{.was_used = backups.contains(path),
                           .requires_encryption = !node.config.repository_key_file.empty(),
                           .node_id = ToInteger(node.commit_node.GetStatus().node_id)};
   ASSIGN_OR_RETURN(const auto registrations,
                    backup::ListBackupsByRepositoryId(node.commit_node, node.group_id));
-  if (const auto entry = registrations.find(request.repository_id); entry != registrations.end())
+  if (const auto entry = registrations.find(request.repository_id); entry != registrations.end()) {
     report.registered_index = ToInteger(entry->second.end_index);
+    report.lists_archives = entry->second.lists_archives;
+  }
+  ASSIGN_OR_RETURN(const auto archives,
+                   backup::ListArchiveRegistrations(node.commit_node, node.group_id));
+  const Membership membership = node.commit_node.GetStatus().membership;
+  for (const auto& [node_id, row] : archives) {
+    report.was_used |= row.archive.path == path;
+    const Member* member = membership.FindMember(node_id);
+    if (member != nullptr && !row.archive.path.empty())
+      report.registered_archives.push_back({.node_id = node_id,
+                                            .is_voter = member->role != MemberRole::kNonVoter,
+                                            .archive = row.archive});
+  }
   if (node.log_archiver) {
-    report.archive_path = (std::filesystem::path(node.log_archiver->GetRepositoryPath()) / "")
-                              .lexically_normal()
-                              .parent_path();
-    const backup::ArchiveState archive = node.log_archiver->ReadArchiveState(request.probe_id);
-    report.is_archive_available = archive.has_probe.has_value();
-    report.has_probe = archive.has_probe.value_or(false);
-    report.archive_id = archive.repository_id;
-    report.archived_index = ToInteger(archive.archived_index);
-    report.is_archive_diverged = archive.is_diverged;
+    const backup::ArchiveState state = node.log_archiver->ReadArchiveState(request.probe_id);
+    report.archive_path = state.archive.path;
+    report.is_archive_available = state.has_probe.has_value();
+    report.has_probe = state.has_probe.value_or(false);
+    report.archive_id = state.archive.id;
+    report.archive_fingerprint = state.archive.fingerprint;
+    report.archived_index = ToInteger(state.archived_index);
+    report.is_archive_diverged = state.is_diverged;
     report.archive_key_fingerprint = node.log_archiver->GetKey().FormatFingerprint();
-    report.was_used |= report.archive_path == path && node.log_archiver->HasUsedRepository();
+    report.was_used |= report.archive_path == path && !report.archive_id.empty();
   }
   return report;
 }
@@ -174,11 +184,16 @@ AdminService::AdminService(Transport& transport, const NodeComponents& node,
            });
   Register(kDescribeRepositoryMethod, *backup_executor_,
            [this](const BackupRequest& request) { return DescribeRepository(node_, request); });
+  Register(kRegisterArchiveMethod, *backup_executor_,
+           [this](const backup::ArchiveRegistration& request) {
+             return backup::RegisterArchive(node_.commit_node, node_.group_id, request);
+           });
   Register(kRegisterBackupMethod, *backup_executor_,
            [this](const BackupRequest& request) -> Result<EmptyMessage> {
              RETURN_IF_ERROR(backup::RegisterBackup(
                  node_.commit_node, node_.group_id, request.repository_path, request.repository_id,
-                 {LogIndex{request.end_index}, NodeId{request.node_id}, request.archive_id}));
+                 {LogIndex{request.end_index}, NodeId{request.node_id}, request.archive_id,
+                  request.lists_archives, request.archive_fingerprints}));
              return EmptyMessage{};
            });
 }

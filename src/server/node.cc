@@ -20,6 +20,7 @@
 #include "server/address_prefetcher.h"
 #include "server/admin_protocol.h"
 #include "server/admin_service.h"
+#include "server/archive_registry_client.h"
 #include "server/call_authorization.h"
 #include "server/client_tls.h"
 #include "server/commit_timeline.h"
@@ -260,12 +261,17 @@ class ServerNode final : public Node {
       ASSIGN_OR_RETURN(const auto key,
                        backup::RepositoryKey::Load(config_.GetRepositoryKeyPath(data_directory_)));
       log_archiver_.emplace(
-          backup::LogArchiverOptions{JoinPath(data_directory_, config_.log_archive_directory),
-                                     group_id_, JoinPath(data_directory_, kArchiveMarkerFileName),
-                                     std::chrono::milliseconds(config_.log_archive_interval_ms),
-                                     [this] { return read_index_service_->FetchReadIndex(); }, key,
-                                     std::chrono::seconds(config_.scrub_interval_seconds)},
+          backup::LogArchiverOptions{
+              JoinPath(data_directory_, config_.log_archive_directory), group_id_,
+              std::bind_front(RegisterArchiveOnPrimary, std::ref(*commit_node_),
+                              std::ref(*transport_), group_id_),
+              std::chrono::milliseconds(config_.log_archive_interval_ms),
+              [this] { return read_index_service_->FetchReadIndex(); }, key,
+              std::chrono::seconds(config_.scrub_interval_seconds)},
           *commit_node_, *transport_);
+    } else {
+      archive_unregistration_thread_ =
+          StartArchiveUnregistration(*commit_node_, *transport_, group_id_);
     }
     return MakeOkStatus();
   }
@@ -342,6 +348,7 @@ class ServerNode final : public Node {
     database_.reset();
     transaction_manager_.reset();
     log_archiver_.reset();
+    archive_unregistration_thread_ = {};
     read_index_service_.reset();
     log_service_.reset();
     commit_timeline_.reset();
@@ -367,6 +374,7 @@ class ServerNode final : public Node {
   std::optional<backup::LogService> log_service_;
   std::optional<ReadIndexService> read_index_service_;
   std::optional<backup::LogArchiver> log_archiver_;
+  std::jthread archive_unregistration_thread_;
   std::unique_ptr<TransactionManager> transaction_manager_;
   std::unique_ptr<sql::Database> database_;
   MonotonicTime bootstrap_request_time_ = GetSystemMonotonicTime() + kSwitchoverTimeout;

@@ -20,7 +20,6 @@ inline constexpr std::string_view kCredentialsFileName = "group.pem";
 // The SCRAM verifier of the first administrator, until a primary has committed it.
 inline constexpr std::string_view kBootstrapFileName = "bootstrap.verifier";
 // Names the log archive that the node has used.
-inline constexpr std::string_view kArchiveMarkerFileName = "log-archive-marker";
 // Exists until a joining node has copied the settings of its group.
 inline constexpr std::string_view kPendingSettingsFileName = "group-settings-pending";
 inline constexpr std::string_view kDatabaseName = "tallydb";

@@ -1,19 +1,21 @@
 """A restore finds every archive that continues its backup, and no archive of another history."""
 
 import contextlib
+import os
 import re
 import shutil
 
+import psycopg
 import pytest
 
-from support.commands import run_tallydb
+from support.commands import LOCAL_STORAGE_VARIABLES, run_tallydb
 from support.http_endpoints import fetch_metrics
 from support.paths import TALLYDB_EXECUTABLE
 from support.releases import get_release_executable
-from support.replica_group import ReplicaGroup, query_value
+from support.replica_group import Node, ReplicaGroup, query_value
 from support.repository import (commit_event, commit_events, create_backup, get_gap_entry_count,
                                 get_restore_error, invert_middle_byte, list_archive_files, list_events,
-                                purge_log_beyond, restore_and_connect)
+                                purge_log_beyond, restore_and_connect, wait_until_archived)
 from support.waiting import wait_until
 
 
@@ -115,20 +117,106 @@ def test_restore_needs_the_successor_of_another_voter(start_archiving_group, rep
     assert "uses none of the available archives" in get_restore_error(group, repository)
 
 
-def test_unavailable_former_archive_is_a_gap_and_is_updated_later(start_archiving_group, repository):
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_new_archive_waits_for_the_former_one_or_a_backup(start_archiving_group, repository, is_replaced):
     group, archive = start_archiving_group(), repository.with_name("new-archive")
     create_backup(group.nodes[0], repository)
     group.stop()
     unmounted_path = repository.rename(repository.with_name("unmounted"))
     start_with_archive(group, archive)
+    index = commit_events(group, [0])
+    wait_until(lambda: "no restore would find" in (group.directory / "node0.log").read_text(),
+               "the archiver refuses")
+    assert fetch_metrics(group.nodes[0])["tallydb_log_archive_lag_entries"] > 0
+    assert not list_archive_files(archive)
+
+    if is_replaced:
+        create_backup(group.nodes[0], repository, "--create")
+    else:
+        unmounted_path.rename(repository)
+    wait_until_archived(archive, index)
+    commit_events(group, [1], archive)
+    group.kill()
+    assert list_restored_events(group, repository) == [0, 1]
+
+
+def test_archive_can_be_replaced_while_commits_lack_disk_space(start_archiving_group, repository):
+    group, archive = start_archiving_group(), repository.with_name("new-archive")
+    create_backup(group.nodes[0], repository)
+    index = commit_events(group, [0])
+    group.stop()
+    shutil.rmtree(repository)
+    group.settings["minimum_free_space_mb"] = 10**8
+    start_with_archive(group, archive)
+    with pytest.raises(psycopg.errors.DiskFull):
+        commit_events(group, [1])
+
+    create_backup(group.nodes[0], archive)
+    wait_until_archived(archive, index)
+    assert list_restored_events(group, archive) == [0]
+
+
+def test_former_archive_learns_its_successor_when_it_returns(start_archiving_group, repository):
+    group, archive = start_archiving_group(), repository.with_name("new-archive")
+    create_backup(group.nodes[0], repository)
+    group.stop()
+    unmounted_path = repository.rename(repository.with_name("unmounted"))
+    start_with_archive(group, archive)
+    create_backup(group.nodes[0], archive)
     commit_events(group, [0], archive)
-    wait_until(lambda: get_gap_entry_count(group.nodes[0]) > 0, "the gap is reported")
     group.stop()
 
     unmounted_path.rename(repository)
     group.start()
     group.stop()
     assert list_restored_events(group, repository) == [0]
+
+
+def test_voter_records_the_archive_of_a_member_that_joins(start_archiving_group, repository):
+    group = start_archiving_group(3, log_archive_directory="archive")
+    create_backup(group.nodes[0], repository)
+    remote_repository = repository.rename(repository.with_name("remote"))  # No node can write there.
+    group.nodes.append(Node(group, 3))
+    group.start()
+    archive = group.nodes[3].data_directory / "archive"
+    commit_events(group, [0], archive)
+    for node in group.nodes[:3]:
+        (node.data_directory / "archive").rename(node.data_directory / "unmounted")
+    commit_events(group, [1], archive)
+    group.kill()
+    for node in group.nodes[:3]:
+        (node.data_directory / "unmounted").rename(node.data_directory / "archive")
+
+    assert list_restored_events(group, remote_repository) == [0, 1]
+    shutil.rmtree(archive)
+    assert str(archive) in get_restore_error(group, remote_repository)
+
+
+def test_restore_finds_the_first_archive_of_a_node_and_omits_a_retired_one(start_group, repository):
+    group, archive = start_group(1), repository.with_name("archive")
+    create_backup(group.nodes[0], repository)
+    group.stop()
+    start_with_archive(group, archive)
+    commit_events(group, [0], archive)
+    group.stop()
+    assert list_restored_events(group, repository) == [0]
+
+    group.settings["log_archive_directory"] = ""
+    group.start()
+    shutil.rmtree(archive)
+    create_backup(group.nodes[0], repository)
+    assert list_restored_events(group, repository) == [0]
+
+
+@pytest.mark.parametrize("command", [["backup"], ["repository", "create"]])
+def test_only_a_new_repository_on_the_data_volume_needs_an_option(start_group, repository, command):
+    environment = {name: value for name, value in os.environ.items() if name not in LOCAL_STORAGE_VARIABLES}
+    arguments = [*command, "--dir", start_group(1).directory, "--repository", repository]
+    result = run_tallydb(*arguments, env=environment, check=False)
+    assert result.returncode == 1 and "--allow-local-repository" in result.stderr
+    assert not repository.exists()
+    run_tallydb(*arguments, "--allow-local-repository", env=environment)
+    run_tallydb(*arguments, env=environment)
 
 
 def test_earlier_time_is_restored_from_the_archive_of_an_earlier_backup(start_archiving_group, repository):
@@ -356,7 +444,34 @@ def test_repository_is_shared_with_an_earlier_release(tmp_path, repository, vers
                 create_backup(group.nodes[0], repository)
             commit_events(group, [number], repository)
             group.stop()
-            assert list_restored_events(group, repository) == list(range(number + 1))
+            assert list_restored_events(group, repository, "--archive", repository) == list(range(number + 1))
             run_tallydb("restore", "--repository", repository, "--data-dir", tmp_path / f"old-{number}",
                         executable=old_executable)
     assert run_maintenance("verify", repository).returncode == 0
+
+
+@pytest.mark.long
+def test_archives_continue_through_a_rolling_upgrade(tmp_path, repository):
+    old_executable = get_release_executable("0.3.0")
+    group = ReplicaGroup(tmp_path / "group", 3, old_executable, log_archive_directory="archive")
+    with contextlib.closing(group):
+        group.start()
+        run_tallydb("backup", "--dir", group.directory, "--repository", repository, executable=old_executable)
+        remote_repository = repository.rename(repository.with_name("remote"))  # No node can write there.
+        group.executable = TALLYDB_EXECUTABLE
+        for number, node in enumerate(group.nodes):
+            node.stop()
+            group.start()
+            commit_events(group, [number], node.data_directory / "archive")
+        wait_until(lambda: run_tallydb("upgrade", "finalize", "--dir", group.directory), "the finalization",
+                   ignored_errors=AssertionError)
+        index = commit_events(group, [3])
+        for node in group.nodes:
+            wait_until_archived(node.data_directory / "archive", index)
+        assert "does not list all archives" in get_restore_error(group, remote_repository)
+        archive = group.nodes[0].data_directory / "archive"
+        assert list_restored_events(group, remote_repository, "--archive", archive) == [0, 1, 2, 3]
+
+        create_backup(group.nodes[0], remote_repository)
+        commit_events(group, [4], archive)
+        assert list_restored_events(group, remote_repository) == [0, 1, 2, 3, 4]

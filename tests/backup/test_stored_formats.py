@@ -62,7 +62,8 @@ def test_opens_stored_data_directory(stored_directory, node):
 @pytest.mark.parametrize("is_restored", [False, True])
 def test_opens_the_objects_of_version_2(stored_directory, node, is_restored):
     if is_restored:
-        node.create("restore", "--repository", stored_directory / "repository")
+        repository = stored_directory / "repository"
+        node.create("restore", "--repository", repository, "--archive", repository)
     else:
         install_stored_data(stored_directory, node)
 
@@ -99,7 +100,8 @@ def test_prepared_increment_survives_a_restart_in_the_stored_format(stored_direc
 
 
 def test_restores_stored_backup_and_archive(stored_directory, node):
-    node.create("restore", "--repository", stored_directory / "repository")
+    repository = stored_directory / "repository"
+    node.create("restore", "--repository", repository, "--archive", repository)
 
     with node.start() as connection:
         check_content(connection)

@@ -4,7 +4,7 @@ import os
 import re
 import sys
 
-from support.commands import run_command
+from support.commands import LOCAL_STORAGE_VARIABLES, run_command
 from support.paths import BUILD_DIRECTORY, REPOSITORY_DIRECTORY
 from support.replica_group import HOST
 
@@ -22,7 +22,7 @@ def run_runbook(group, heading, data_directory, block_index=0, **variables):
     environment = {
         **group.get_environment(), "PATH": f"{BUILD_DIRECTORY}:{os.environ['PATH']}", "HOST": HOST,
         "PYTHONPATH": REPOSITORY_DIRECTORY / "tests", "DIR": data_directory, "NAME": data_directory.name,
-        "no_proxy": HOST, **variables}
+        "no_proxy": HOST, **LOCAL_STORAGE_VARIABLES, **variables}
     systemctl = f'systemctl() {{ "{sys.executable}" -m operations.node_service "$@"; }}\n'
     return run_command("bash", "-euc", systemctl + block,
                        env={name: str(value) for name, value in environment.items()}).stdout

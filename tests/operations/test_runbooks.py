@@ -18,7 +18,7 @@ from support.benchmark_process import BenchmarkProcess, run_benchmark
 from support.commands import run_tallydb
 from support.paths import WORKLOAD_DIRECTORY
 from support.replica_group import HOST, query_value
-from support.repository import (commit_event, get_restore_error, list_events, restore_and_connect,
+from support.repository import (commit_event, list_events, restore_and_connect,
                                 wait_until_archived)
 from support.waiting import wait_until
 
@@ -164,9 +164,9 @@ def test_copy_in_another_region(group, work_directory, base_port):
     assert count_voters(group.nodes[0]) == 4
     group.kill()
 
-    assert "--archive" in get_restore_error(group, repository)
-    with restore_and_connect(group, repository, "--archive", repository) as restored:
-        assert list_events(restored) == [1]
+    for arguments in ([], ["--archive", repository]):  # The voters have no archive.
+        with restore_and_connect(group, repository, *arguments) as restored:
+            assert list_events(restored) == [1]
     run_runbook(group, "Lost majority", directory)
     run_runbook(group, "Lost majority", directory, 1)
     with connect_to_port(group, base_port) as connection:

@@ -1,8 +1,13 @@
 """Execution of external programs."""
 
+import os
 import subprocess
 
 from support.paths import TALLYDB_EXECUTABLE
+
+# Tests keep nodes and repositories on one file system. Earlier releases ignore these variables.
+LOCAL_STORAGE_VARIABLES = {"TALLYDB_ALLOW_LOCAL_REPOSITORY": "1", "TALLYDB_ALLOW_UNARCHIVED_GROUP": "1"}
+os.environ.update(LOCAL_STORAGE_VARIABLES)
 
 
 def run_command(*arguments, check=True, timeout_seconds=300, **options):

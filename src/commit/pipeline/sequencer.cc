@@ -21,7 +21,7 @@ constexpr uint64_t kPutBytesPerDroppedKeyspace = 4 << 10;
 constexpr uint64_t kMinimumTotalPutBytes = 1 << 20;
 constexpr uint64_t kTotalPutBytesDivisor = 32;  // Of CommitOptions::minimum_free_space_bytes.
 
-// Returns the size of the users' rows that `mutation_list` puts, or nullopt if `level` refuses it.
+// Returns the bytes of `mutation_list` that count toward these limits, or nullopt for a refusal.
 // Statements that release space can commit other records first: TRUNCATE advances the counter of
 // identifiers, and DROP INDEX CONCURRENTLY and DETACH PARTITION change the catalog.
 std::optional<uint64_t> MeasureAllowedPuts(std::string_view mutation_list, DiskSpaceLevel level) {
@@ -30,17 +30,21 @@ std::optional<uint64_t> MeasureAllowedPuts(std::string_view mutation_list, DiskS
   bool has_deletion = false;
   bool changes_catalog = false;
   bool has_only_counters = !mutation_list.empty();
+  bool has_only_group_state = !mutation_list.empty();
   ByteReader reader(mutation_list);
   while (const std::optional<Mutation> mutation = ReadMutation(reader)) {
     const KeyspaceId keyspace = GetKeyspace(mutation->key);
     changes_catalog |= keyspace == kCatalogKeyspace;
     has_only_counters &= keyspace == kCounterKeyspace;
+    has_only_group_state &= keyspace == kGroupStateKeyspace;
     drop_count += mutation->type == MutationType::kDropKeyspace ? 1 : 0;
     if (keyspace < kFirstUserKeyspace) continue;
     has_deletion |= mutation->type != MutationType::kPut;
     if (mutation->type == MutationType::kPut)
       put_bytes += mutation->key.size() + mutation->value.size();
   }
+  // A node can purge its log only after it has registered a new archive.
+  if (has_only_group_state) return mutation_list.size();
   const bool is_deletion = (has_deletion || changes_catalog) && put_bytes == 0;
   const bool is_allowed =
       drop_count > 0

@@ -1,4 +1,3 @@
-# flags: open
 """Known A4: a repository is created below a mount point that is not mounted and that /etc/fstab omits.
 
 CheckVolumeIsMounted (src/backup/mount_check.cc) knows only /etc/fstab, not systemd mount units or autofs. `cluster start`
@@ -14,6 +13,7 @@ from audit_support import check_equal, execute_sql, exit_with_result, open_group
 from payments_support import IS_CONTROL, mount_volume
 
 SETTINGS = ["memory_budget_mb=256", "log_archive_directory={root}/backup/wallets", "log_segment_size_mb=1", "log_retention_seconds=1", "engine_sync_interval_ms=300"]
+del os.environ["TALLYDB_ALLOW_LOCAL_REPOSITORY"]
 with open_group(17100, 1, SETTINGS, should_start=False) as group, contextlib.ExitStack() as stack:
     mount_point = group.root / "backup"
     mount_point.mkdir()

@@ -5,15 +5,9 @@ It returns and is the only node that archives the later commits. `restore` exits
 Cause: ArchiveSet::CheckVoterArchive (src/backup/archive_set.cc) accepts the voter's outdated progress record,
 although another node has observed its new archive before the backup.
 """
-from recovery_support import (check_equal, exit_with_result, open_group, query_restored_copy, require_result,
-                              wait_until)
+from recovery_support import check_equal, exit_with_result, open_group, query_restored_copy
 from restores_support import (COUNT_QUERY, configure_archive, create_tables, insert_payments, take_backup,
                               wait_for_archives, wait_for_progress_records)
-
-
-def is_new_archive_observed():
-    return any(b"new_archive" in path.read_bytes() for path in repository.glob("archive/*.progress"))
-
 
 with open_group(3, ["log_archive_interval_ms=100"]) as group:
     source, moved_node, other_node = nodes = list(group.nodes)
@@ -28,7 +22,7 @@ with open_group(3, ["log_archive_interval_ms=100"]) as group:
     wait_for_progress_records(nodes, repository)
     mount_point.unlink()
     configure_archive(group, moved_node, group.root / "new_archive")
-    require_result(wait_until(is_new_archive_observed), "no progress record names the new archive")
+    wait_for_progress_records([moved_node], group.root / "new_archive")
     moved_node.stop_server()
     insert_payments(group, 1)
     wait_for_archives([source])

@@ -9,7 +9,7 @@ import signal
 
 from recovery_support import check_equal, exit_with_result, open_group, query_restored_copy
 from restores_support import (COUNT_QUERY, configure_archive, create_tables, insert_payments, take_backup,
-                              wait_for_archives)
+                              wait_for_archive_or_refusal, wait_for_archives)
 
 with open_group(3, ["log_archive_interval_ms=100"]) as group:
     source, *others = nodes = list(group.nodes)
@@ -30,10 +30,13 @@ with open_group(3, ["log_archive_interval_ms=100"]) as group:
     for node in others:
         configure_archive(group, node, new_archive)
     insert_payments(group, 100, others)
+    if not wait_for_archive_or_refusal(others[0], new_archive):
+        unmounted_path.rename(repository)
     wait_for_archives(others)
     for node in others:
         node.stop_server()
-    unmounted_path.rename(repository)
+    if unmounted_path.exists():
+        unmounted_path.rename(repository)
     if (rows := query_restored_copy(group, repository, COUNT_QUERY)) is not None:
         check_equal("payments after a restore with exit code 0", rows, [(100,)])
     options = ["--archive", repository, "--archive", new_archive]

@@ -1,4 +1,4 @@
-# flags: open long 0.2.0
+# flags: long 0.2.0
 """A single node of release 0.2.0 changes log_archive_directory after its backup, and commits more. Although the
 repository stays accessible, `restore` exits with 0 without the commits in the new archive.
 

@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """A single node archives after its backup, and then changes its archive while the repository is unmounted. It is lost
 before the repository returns. `restore` exits with 0 without the commits in the new archive.
 
@@ -7,7 +7,7 @@ Cause: the repository has the same files as that of a node that was lost before 
 """
 from recovery_support import IS_CONTROL, check_equal, exit_with_result, open_group, query_restored_copy
 from restores_support import (COUNT_QUERY, configure_archive, create_tables, insert_payments, take_backup,
-                              wait_for_progress_records)
+                              wait_for_archive_or_refusal, wait_for_progress_records)
 
 with open_group(1, ["log_archive_interval_ms=100"]) as group:
     [node] = group.nodes
@@ -21,9 +21,11 @@ with open_group(1, ["log_archive_interval_ms=100"]) as group:
         repository.rename(group.root / "unmounted")
     configure_archive(group, node, new_archive)
     insert_payments(group, 99)
+    if not wait_for_archive_or_refusal(node, new_archive):
+        (group.root / "unmounted").rename(repository)
     wait_for_progress_records([node], new_archive)
     node.stop_server()
-    if not IS_CONTROL:
+    if not repository.exists():
         (group.root / "unmounted").rename(repository)
     check_equal("payments after a restore with --archive",
                 query_restored_copy(group, repository, COUNT_QUERY, "--archive", new_archive), [(100,)])

@@ -7,7 +7,7 @@ and no node can record the change in the repository. --control keeps the reposit
 """
 from recovery_support import IS_CONTROL, check_equal, exit_with_result, open_group, query_restored_copy
 from restores_support import (COUNT_QUERY, configure_archive, create_tables, insert_payments, take_backup,
-                              wait_for_progress_records)
+                              wait_for_archive_or_refusal, wait_for_progress_records)
 
 with open_group(3, ["log_archive_interval_ms=100"]) as group:
     source, other_node, moved_node = nodes = list(group.nodes)
@@ -26,10 +26,12 @@ with open_group(3, ["log_archive_interval_ms=100"]) as group:
     group.wait_for_nodes([moved_node])
     configure_archive(group, moved_node, new_archive)
     insert_payments(group, 99)
+    if not wait_for_archive_or_refusal(moved_node, new_archive):
+        (group.root / "unmounted").rename(repository)
     wait_for_progress_records([moved_node], new_archive)
     for node in nodes:
         node.stop_server()
-    if not IS_CONTROL:
+    if not repository.exists():
         (group.root / "unmounted").rename(repository)
     check_equal("payments after a restore with --archive",
                 query_restored_copy(group, repository, COUNT_QUERY, "--archive", new_archive), [(100,)])

@@ -1,6 +1,6 @@
 # flags: long 0.2.0
-"""Three voters of release 0.2.0 share one repository. `restore` must return every commit without an option,
-because the archive has the membership and a progress record of each voter.
+"""Three voters of release 0.2.0 share one repository. `restore` must return every commit if --archive names it.
+That release does not record a change of its archive, so the option is required.
 """
 import os
 
@@ -24,5 +24,5 @@ with open_group(0, ["log_archive_interval_ms=100"]) as group:
     source.stop_server()
     insert_payments(group, 100, others)
     wait_for_archives(others)
-    check_equal("restored payments", query_restored_copy(group, repository, COUNT_QUERY), [(100,)])
+    check_equal("restored payments", query_restored_copy(group, repository, COUNT_QUERY, "--archive", repository), [(100,)])
 exit_with_result()

@@ -1,5 +1,5 @@
 # flags: long 0.1.0 0.2.0
-"""`restore` must return every commit of a single node of release 0.1.0 or 0.2.0 without an option.
+"""`restore` must return every commit of a single node of release 0.1.0 or 0.2.0 if --archive names its archive.
 
 --control uses the current release for the node.
 """
@@ -26,5 +26,5 @@ for variable_name in ("TALLYDB_0_1_0", "TALLYDB_0_2_0"):
         time.sleep(1)  # The node archives the payments.
         node.stop_server(signal.SIGTERM)
         check_equal(f"restored payments of {variable_name}",
-                    query_restored_copy(group, repository, COUNT_QUERY), [(100,)])
+                    query_restored_copy(group, repository, COUNT_QUERY, "--archive", repository), [(100,)])
 exit_with_result()

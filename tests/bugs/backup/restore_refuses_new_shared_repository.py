@@ -1,4 +1,4 @@
-# flags: open race long
+# flags: long
 """Directly after `backup --create` has replaced a shared repository, `restore` refuses it, although every
 voter archives to it. The same command succeeds two seconds later.
 

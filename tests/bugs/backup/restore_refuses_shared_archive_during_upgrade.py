@@ -1,9 +1,6 @@
-# flags: long 0.2.0
-"""Three voters share one repository, and two of them run release 0.2.0. `restore` refuses that repository
-under another path, although it has the current progress record of every voter.
-
-Cause: that release reports no repository id, so ArchiveSet::HasObservedArchive (src/backup/archive_set.cc)
-requires the observed path. --control keeps the path.
+# flags: long 0.3.0
+"""Three voters share one repository, and two of them run release 0.3.0. `restore --archive` must return every commit
+from that repository under another path. --control keeps the path.
 """
 import os
 import signal
@@ -12,12 +9,12 @@ from recovery_support import (EXECUTABLE, IS_CONTROL, check_equal, exit_with_res
                               query_restored_copy, restart_with_executable, run_command)
 from restores_support import COUNT_QUERY, configure_archive, create_tables, insert_payments, wait_for_archives
 
-for backup_executable in (os.environ["TALLYDB_0_2_0"], EXECUTABLE):
+for backup_executable in (os.environ["TALLYDB_0_3_0"], EXECUTABLE):
     with open_group(0, ["log_archive_interval_ms=100"]) as group:
         repository = group.root / "repository"
         source, *_ = nodes = [group.create_node() for _ in range(3)]
         for node in nodes:
-            node.executable = os.environ["TALLYDB_0_2_0"]
+            node.executable = os.environ["TALLYDB_0_3_0"]
         group.found_group(nodes)
         create_tables(group)
         for node in nodes:
@@ -33,5 +30,5 @@ for backup_executable in (os.environ["TALLYDB_0_2_0"], EXECUTABLE):
             node.stop_server(signal.SIGTERM)
         if not IS_CONTROL:
             repository = repository.rename(group.root / "other_mount_point")
-        check_equal("restored payments", query_restored_copy(group, repository, COUNT_QUERY), [(100,)])
+        check_equal("restored payments", query_restored_copy(group, repository, COUNT_QUERY, "--archive", repository), [(100,)])
 exit_with_result()

@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """A voter changes from its own archive to the shared repository between two backups, and is down during the
 second one. `restore` fails with "uses none of the available archives", although it reads both archives.
 

@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """A voter changes from its own archive to the shared repository between two backups, and is lost with that
 archive before the second one. `restore` refuses the repository, although it has every commit.
 

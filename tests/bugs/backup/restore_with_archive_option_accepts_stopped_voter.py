@@ -1,8 +1,8 @@
 # flags: long
-"""A voter of a group with a shared repository is down since before the backup. As docs/backup.md states, `restore`
-without a target must refuse the repository, and must recover every commit with --archive.
+"""A voter of a group with a shared repository is down since before the backup. The backup lists its registered archive,
+so `restore` must recover every commit, with and without --archive.
 """
-from recovery_support import check_equal, exit_with_result, open_group, query_restored_copy, run_command
+from recovery_support import check_equal, exit_with_result, open_group, query_restored_copy
 from restores_support import (COUNT_QUERY, configure_archive, create_tables, insert_payments, take_backup,
                               wait_for_archives, wait_for_progress_records)
 
@@ -20,10 +20,6 @@ with open_group(3, ["log_archive_interval_ms=100"]) as group:
     take_backup(source, repository)
     insert_payments(group, 25)
     wait_for_progress_records([source, other_node], repository)
-    result = run_command("restore", "--repository", repository, "--data-dir", group.root / "refused",
-                         "--set", "memory_budget_mb=256", check=False)
-    check_equal(f"exit code, and the error names the voter's archive and --archive, stderr={result.stderr!r}",
-                (result.returncode, "uses none of the available archives" in result.stderr, "--archive" in result.stderr),
-                (1, True, True))
+    check_equal("restored payments without an option", query_restored_copy(group, repository, COUNT_QUERY), [(100,)])
     check_equal("restored payments", query_restored_copy(group, repository, COUNT_QUERY, "--archive", repository), [(100,)])
 exit_with_result()

@@ -59,6 +59,17 @@ def wait_for_progress_records(nodes, repository):
     require_result(wait_until(lambda: count_current_records() == len(nodes)), "a progress record is outdated")
 
 
+def wait_for_archive_or_refusal(node, archive):
+    """Returns False if node reports that no restore would find archive, and has written no entry there."""
+    def is_refused():
+        return "no restore would find the new archive" in node.log_path.read_text()
+
+    time.sleep(0.3)  # As in wait_for_archives.
+    require_result(wait_until(lambda: is_refused() or get_archive_metrics(node)[0] == 0),
+                   f"node{node.index} neither archives its log nor refuses")
+    return not is_refused() or any(archive.glob("archive/*/*.entries"))
+
+
 def take_backup(node, repository, *options):
     return json.loads(run_command("backup", "--data-dir", node.directory, "--repository", repository,
                                   "--json", *options).stdout)

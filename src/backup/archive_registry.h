@@ -1,0 +1,41 @@
+#pragma once
+
+// The replicated record of each node's archive: one row of kGroupStateKeyspace per node, from group
+// format 4. A node writes entries only to an archive that its row marks as reachable.
+
+#include <map>
+#include <string>
+
+#include "backup/repository.h"
+#include "commit/commit_node.h"
+
+namespace tallydb::backup {
+
+struct ArchiveRegistration {
+  NodeId node_id{};
+  ArchiveReference archive;  // The path is empty if the node has no archive.
+  // A restore of the newest backup finds `archive`, through that backup or through successor files.
+  bool is_reachable = false;
+  // The preceding reachable archive, until it has a successor file.
+  ArchiveReference former_archive;
+};
+
+struct ArchiveRegistrationResult {
+  ArchiveRegistration registration;
+  LogIndex applied_index{};  // Includes the registration.
+  // The end of the latest backup at each repository path, if that backup lists the archives.
+  std::map<std::string, LogIndex> backup_end_indexes;
+};
+
+// Without `request.is_reachable`, replaces the node's archive, and marks it reachable if the
+// replicated state shows that it is. Otherwise reports that a successor file names the archive, and
+// that `request.former_archive`, if set, has one. Such a report has no effect if the node has since
+// registered another archive. Needs the primary. Blocks.
+Result<ArchiveRegistrationResult> RegisterArchive(CommitNode& node, const std::string& group_id,
+                                                  const ArchiveRegistration& request);
+
+// Includes the rows of former members. Blocks.
+Result<std::map<NodeId, ArchiveRegistration>> ListArchiveRegistrations(const CommitNode& node,
+                                                                       const std::string& group_id);
+
+}  // namespace tallydb::backup
