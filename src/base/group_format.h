@@ -10,13 +10,15 @@ namespace tallydb {
 // The newest format that a replica group may store or send. It is replicated, and never decreases.
 // A new group starts at kLatestGroupFormat; `tallydb upgrade finalize` raises that of an older one.
 enum class GroupFormat : uint32_t {
-  kVersion1 = 1,  // Every node can still return to release 0.1.0.
-  kVersion2 = 2,  // Every node can still return to release 0.2.0.
-  kVersion3 = 3,
+  kVersion1 = 1,  // Release 0.1.0.
+  kVersion2 = 2,  // Release 0.2.0.
+  kVersion3 = 3,  // Release 0.3.0, to which every node can still return.
   kVersion4 = 4,
 };
 
 inline constexpr GroupFormat kLatestGroupFormat = GroupFormat::kVersion4;
+// A peer must support this format. A primary raises an older group to it before it serves clients.
+inline constexpr GroupFormat kMinimumGroupFormat = GroupFormat::kVersion3;
 
 // Call before storing or sending anything that a release older than `required_format` would refuse
 // or misread. `feature` names it in the error.

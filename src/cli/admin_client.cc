@@ -57,7 +57,6 @@ std::vector<Result<NodeReport>> AdminClient::GetReports(
   std::vector<Result<NodeReport>> reports;
   reports.reserve(futures.size());
   for (auto& future : futures) reports.push_back(future.get());
-  MarkUnconfirmedLags(reports);
   return reports;
 }
 
@@ -87,18 +86,6 @@ Result<NodeReport> AdminClient::WaitForPrimary(std::vector<std::string> peer_add
     }
     probe_timeout = std::min<Duration>(probe_timeout + probe_timeout / 8, kStatusTimeout);
     SleepFor(kPollInterval);
-  }
-}
-
-void MarkUnconfirmedLags(std::vector<Result<NodeReport>>& reports) {
-  const NodeReport* primary = FindPrimary(reports);
-  for (Result<NodeReport>& report : reports) {
-    if (!report.IsOk() || report->version != "0.1.0" || &*report == primary) continue;
-    report->is_apply_lag_known =
-        primary != nullptr &&
-        std::ranges::any_of(primary->members, [&](const MemberReport& member) {
-          return member.node_id == report->node_id && member.is_active;
-        });
   }
 }
 

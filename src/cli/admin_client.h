@@ -71,9 +71,6 @@ class AdminClient {
   GroupCredentials credentials_;
 };
 
-// Release 0.1.0 reports a lag of 0 also if it receives no entries. Marks the lag of such a replica
-// as unknown, unless the primary among `reports` lists it as active.
-void MarkUnconfirmedLags(std::vector<Result<NodeReport>>& reports);
 // Returns the report with the role "primary" and the highest epoch, or nullptr.
 const NodeReport* FindPrimary(const std::vector<Result<NodeReport>>& reports);
 // Returns the report with the highest commit index, or nullptr if no node answered.

@@ -17,21 +17,14 @@ Status InheritGroupSettings(const std::string& data_directory) {
   ASSIGN_OR_RETURN(const AdminTarget target, ResolveTarget({.data_directory = data_directory}));
   Status error;
   for (const std::string& address : config.join_addresses) {
-    error = target.client.GetReport(address).GetStatus();
-    if (!error.IsOk()) continue;
     const auto group = target.client.Call(address, kGetGroupSettingsMethod,
                                           HostMessage{own_address.host}, kStatusTimeout);
     error = group.GetStatus();
-    if (error.GetCode() == StatusCode::kConnectionFailure) continue;
-    if (error.GetCode() != StatusCode::kCannotConnectNow) {
-      RETURN_IF_ERROR(error);
-      RETURN_IF_ERROR(InstallGroupSettings(data_directory, *group));
-    } else if (target.client.GetReport(address).IsOk()) {
-      spdlog::warn("{} runs release 0.1.0: copy its settings to {} yourself", address,
-                   JoinPath(data_directory, kConfigFileName));
-    } else {
-      continue;  // The peer is stopping.
-    }
+    if (error.GetCode() == StatusCode::kConnectionFailure ||
+        error.GetCode() == StatusCode::kCannotConnectNow)
+      continue;
+    RETURN_IF_ERROR(error);
+    RETURN_IF_ERROR(InstallGroupSettings(data_directory, *group));
     return GetPosixFileSystem().Remove(marker_path);
   }
   return MakeError(StatusCode::kConnectionFailure, "cannot copy the group's settings: {}",

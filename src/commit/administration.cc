@@ -175,10 +175,11 @@ ReplicationDriver::Condition MakeMemberRemoval(NodeContext& context, NodeId id, 
       [id](const Membership& membership) { return membership.FindMember(id) == nullptr; });
 }
 
-ReplicationDriver::Condition MakeUpgradeFinalization(NodeContext& context, Duration timeout) {
+ReplicationDriver::Condition MakeGroupFormatChange(NodeContext& context, GroupFormat format,
+                                                   Duration timeout) {
   return MakeMembershipChange(
-      context, timeout, [](Raft& raft) { return raft.FinalizeUpgrade(); },
-      [](const Membership& membership) { return membership.group_format == kLatestGroupFormat; });
+      context, timeout, [format](Raft& raft) { return raft.RaiseGroupFormat(format); },
+      [format](const Membership& membership) { return membership.group_format >= format; });
 }
 
 }  // namespace tallydb

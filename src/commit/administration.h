@@ -16,6 +16,7 @@ ReplicationDriver::Condition MakeHandover(NodeContext& context, Epoch epoch,
 ReplicationDriver::Condition MakeMemberUpdate(NodeContext& context, const Member& member,
                                               Duration timeout);
 ReplicationDriver::Condition MakeMemberRemoval(NodeContext& context, NodeId id, Duration timeout);
-ReplicationDriver::Condition MakeUpgradeFinalization(NodeContext& context, Duration timeout);
+ReplicationDriver::Condition MakeGroupFormatChange(NodeContext& context, GroupFormat format,
+                                                   Duration timeout);
 
 }  // namespace tallydb

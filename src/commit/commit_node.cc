@@ -126,8 +126,8 @@ class RecoveringNode final : public CommitNode {
     RunRequest(MakeMemberRemoval(context_, id, timeout), std::move(callback));
   }
 
-  void FinalizeUpgrade(Duration timeout, StatusCallback callback) override {
-    RunRequest(MakeUpgradeFinalization(context_, timeout), std::move(callback));
+  void RaiseGroupFormat(GroupFormat format, Duration timeout, StatusCallback callback) override {
+    RunRequest(MakeGroupFormatChange(context_, format, timeout), std::move(callback));
   }
 
   Result<LogIndex> LogComparisonPoint() override {

@@ -48,8 +48,11 @@ class CommitNode : public CommitService {
   // Both succeed when the change is committed, and wait for other changes until `timeout`.
   virtual void SetMember(const Member& member, Duration timeout, StatusCallback callback) = 0;
   virtual void RemoveMember(NodeId id, Duration timeout, StatusCallback callback) = 0;
-  // As above: raises the group to kLatestGroupFormat, after which older releases refuse its data.
-  virtual void FinalizeUpgrade(Duration timeout, StatusCallback callback) = 0;
+  // As above: raises the group to at least `format`, after which older releases refuse its data.
+  virtual void RaiseGroupFormat(GroupFormat format, Duration timeout, StatusCallback callback) = 0;
+  void FinalizeUpgrade(Duration timeout, StatusCallback callback) {
+    RaiseGroupFormat(kLatestGroupFormat, timeout, std::move(callback));
+  }
 
   // Online comparison: log a point on the primary, then get each node's view at its index and pass
   // it to ComputeKeyspaceChecksums (verification.h). A node keeps only its latest point, for a

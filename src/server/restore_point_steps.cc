@@ -10,8 +10,6 @@ namespace {
 Status CheckPointIsNew(const PrimaryState& primary, const std::string& key,
                        const RestorePointRequest& request) {
   ASSIGN_OR_RETURN(const auto view, primary.GetReadView());
-  RETURN_IF_ERROR(
-      RequireGroupFormat(view->group_format, GroupFormat::kVersion2, "a restore point"));
   std::string value;
   ASSIGN_OR_RETURN(const bool exists, ReadEngineRow(*view->snapshot, key, value));
   if (!exists) return MakeOkStatus();

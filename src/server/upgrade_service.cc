@@ -5,6 +5,9 @@
 #include <condition_variable>
 #include <functional>
 
+#include "base/wait_for_callback.h"
+#include "sql/migration/group_conversion.h"
+
 namespace tallydb {
 
 UpgradeService::UpgradeService(CommitNode& commit_node,
@@ -27,21 +30,28 @@ void UpgradeService::RunAttempts(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     const Result<GroupFormat> catalog_format = database_.GetCatalogFormat();
     if (catalog_format.IsOk() && *catalog_format == kLatestGroupFormat) return;
-    const bool can_upgrade =
-        catalog_format.IsOk() && transaction_manager_.GetRole() == NodeRole::kPrimary;
-    const Status status = can_upgrade ? UpgradeGroup(stop_token) : Status();
+    const Status status = catalog_format.IsOk() ? UpgradeGroup(stop_token) : Status();
+    const bool has_failed = !status.IsOk() && status.GetCode() != StatusCode::kCannotConnectNow;
     std::unique_lock lock(mutex_);
     if (!status.IsOk() && status.GetMessage() != last_error_)
-      spdlog::warn("the upgrade is incomplete and will be retried: {}", status.GetMessage());
+      spdlog::warn("the upgrade is incomplete: {}", status.GetMessage());
     last_error_ = status.GetMessage();
-    stop_condition.wait_for(lock, stop_token, status.IsOk() ? kPollInterval : kRetryDelay,
+    stop_condition.wait_for(lock, stop_token, has_failed ? kRetryDelay : kPollInterval,
                             [] { return false; });
   }
 }
 
 Status UpgradeService::UpgradeGroup(const std::stop_token& stop_token) {
-  if (commit_node_.GetGroupFormat() < GroupFormat::kVersion4) return {};
-  return database_.MigrateCatalog(stop_token);
+  constexpr auto kConversionTimeout = std::chrono::seconds(2);
+  const GroupFormat format = commit_node_.GetGroupFormat();
+  const bool is_primary = transaction_manager_.GetRole() == NodeRole::kPrimary;
+  if (format >= kMinimumGroupFormat)
+    return is_primary ? database_.MigrateCatalog(stop_token) : Status();
+  if (!is_primary) return sql::MakeUnconvertedGroupError(format);
+  RETURN_IF_ERROR(database_.PrepareGroupConversion(stop_token));
+  return WaitForCallback<Status>([&](StatusCallback callback) {
+    commit_node_.RaiseGroupFormat(kMinimumGroupFormat, kConversionTimeout, std::move(callback));
+  });
 }
 
 }  // namespace tallydb

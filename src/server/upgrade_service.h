@@ -10,8 +10,9 @@
 
 namespace tallydb {
 
-// While this node is the primary, migrates the catalog to the group's format on its own thread, and
-// retries after each error. The thread ends when the catalog has kLatestGroupFormat.
+// While this node is the primary, raises the group to kMinimumGroupFormat and migrates the catalog
+// to the group's format. Its thread retries after each error, and ends when the catalog has
+// kLatestGroupFormat.
 class UpgradeService {
  public:
   // The arguments must outlive the service.

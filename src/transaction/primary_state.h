@@ -90,11 +90,6 @@ struct PrimaryState {
     return uptime_clock.ReadUptime(commit_service.GetGroupFormat());
   }
 
-  // See version1_locks.h.
-  bool CanHaveVersion1Prepares() const {
-    return has_restored_version1_locks || commit_service.GetGroupFormat() == GroupFormat::kVersion1;
-  }
-
   // Releases every lock of `owner`, whose writes are discarded.
   void ReleaseAllLocks(LockOwner& owner);
 
@@ -109,7 +104,7 @@ struct PrimaryState {
   PrepareMemoryQuota prepare_memory;
   DecisionGate decision_gate;
   bool has_restored_prepares = false;        // Set before any connection attaches.
-  bool has_restored_version1_locks = false;  // Likewise.
+  bool has_restored_version1_locks = false;  // Set at the same time. See version1_locks.h.
   TransactionIds transaction_ids;
   RemovalHistory removals;
   KeyspaceChecks keyspace_checks;

@@ -21,7 +21,7 @@ def test_client_record_with_cascading_keys_matches_the_model(variants):
 
 @pytest.mark.parametrize("mode", ["mixed", "seed"])
 def test_power_cuts_in_upgrades_and_seeds_lose_nothing(mode):
-    run_script([BUG_DIRECTORY / "checkers/check_recovery.py", mode, 1, 90], releases=["0.1.0"])
+    run_script([BUG_DIRECTORY / "checkers/check_recovery.py", mode, 1, 90], releases=["0.3.0"])
 
 
 def test_restores_beside_faults_match_the_client_record():

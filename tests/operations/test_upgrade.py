@@ -1,13 +1,12 @@
-"""A rolling upgrade from releases 0.1.0 and 0.2.0, which are built from the repository's history."""
+"""The rolling upgrade from release 0.3.0, and the definitions and locks of earlier releases."""
 
 import contextlib
 import json
-from random import Random
 
 import psycopg
 import pytest
 
-from fuzz.builtin_calls import generate_calls
+from operations.upgrades import LARGE_INSERT, finalize_upgrade, restart_nodes, start_nodes
 from support.benchmark_process import BenchmarkProcess
 from support.commands import run_command, run_tallydb
 from support.paths import TALLYDB_EXECUTABLE
@@ -15,22 +14,9 @@ from support.releases import get_release_executable
 from support.replica_group import ReplicaGroup, query_value
 from support.repository import (commit_event, create_backup, get_restore_error, list_events, purge_log_beyond,
                                 restore_and_connect)
+from support.waiting import wait_until
 
 pytestmark = pytest.mark.long
-LARGE_INSERT = "INSERT INTO documents SELECT repeat('x', 1000) FROM generate_series(1, 5000)"
-VERSION_2_OBJECTS = [
-    "FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT 1'", "SCHEMA s", "VIEW v AS SELECT 1", "DOMAIN d int",
-    "TYPE e AS ENUM ()", "EXTENSION pgcrypto", "ROLE r CONNECTION LIMIT 1", "TABLE u (a inet)",
-    "TABLE u (a int) PARTITION BY RANGE (a)", "TABLE u (a int UNIQUE NULLS NOT DISTINCT)",
-    "TABLE u (a int GENERATED ALWAYS AS (1) STORED)", "TABLE u (a int); CREATE INDEX ON u (abs(a))",
-    "TABLE u (a text CHECK (a SIMILAR TO 'x'))", "TABLE u (a text CHECK (a::inet IS NOT NULL))",
-    "TABLE u (a int DEFAULT (ROW(1, 2)).f1)", "TABLE u (a jsonb DEFAULT to_jsonb(ROW(1, 2)))",
-    "TABLE u (a text DEFAULT substring('a', 'a', '#'))", "TEMP TABLE u (a int)",
-    "TABLE u (a int UNIQUE DEFERRABLE)", "TABLE u (a jsonb); CREATE INDEX ON u USING gin (a)",
-    "TABLE u (a int); ALTER TABLE u ENABLE ROW LEVEL SECURITY", "TABLE u (); CREATE POLICY p ON u",
-    "TABLE u (a int[] CHECK (a[1:2] IS NULL))", "TABLE u (a int DEFAULT B'1'::int)",
-    "TABLE u (a text DEFAULT LOCALTIME)",
-    "MATERIALIZED VIEW v AS SELECT 1", "AGGREGATE g(jsonb) (sfunc = jsonb_concat, stype = jsonb)"]
 
 
 @pytest.fixture(scope="module")
@@ -38,21 +24,9 @@ def old_executable():
     return get_release_executable("0.1.0")
 
 
-def start_nodes(group, executable):
-    settings = [f"--set={key}={value}" for key, value in group.settings.items()]
-    run_command(executable, "cluster", "start", "--dir", group.directory, "--base-port", group.base_port,
-                *settings)
-    group.wait_for_replicas()
-
-
-def restart_nodes(group, nodes, executable):
-    for node in nodes:
-        node.stop()
-        start_nodes(group, executable)
-
-
-def finalize_upgrade(group, **options):
-    return run_tallydb("upgrade", "finalize", "--dir", group.directory, "--json", **options)
+@pytest.fixture(scope="module")
+def previous_executable():
+    return get_release_executable("0.3.0")
 
 
 def finalize_with_release_2(group):
@@ -69,23 +43,21 @@ def check_prepared_row_is_locked(group):
         connection.execute("SET lock_timeout = 50; INSERT INTO events VALUES (1)")
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
-def test_rolling_upgrade_downgrade_and_finalization_lose_nothing(release, repository):
-    old_executable = get_release_executable(release)
+def test_rolling_upgrade_downgrade_and_finalization_lose_nothing(previous_executable, repository):
     group = ReplicaGroup(repository.with_name("group"), log_archive_directory=repository)
     try:
-        start_nodes(group, old_executable)
+        start_nodes(group, previous_executable)
         with group.connect() as connection:
             commit_event(connection, 0)
             connection.execute("CREATE TABLE documents (body text)")
             connection.execute("BEGIN; INSERT INTO events VALUES (1); PREPARE TRANSACTION 'small'")
             connection.execute(f"BEGIN; {LARGE_INSERT}; PREPARE TRANSACTION 'large'")
-        run_command(old_executable, "backup", "--dir", group.directory, "--repository", repository)
+        run_command(previous_executable, "backup", "--dir", group.directory, "--repository", repository)
         group.kill()
         with restore_and_connect(group, repository, "--archive", repository) as restored:
             restored.execute("COMMIT PREPARED 'small'")
             assert list_events(restored) == [0, 1]
-        start_nodes(group, old_executable)
+        start_nodes(group, previous_executable)
 
         with BenchmarkProcess(group, workload="mix", accounts=2000, connections=8, rate=300) as benchmark:
             benchmark.wait_for_commits()
@@ -95,13 +67,11 @@ def test_rolling_upgrade_downgrade_and_finalization_lose_nothing(release, reposi
             with group.connect() as connection:
                 connection.execute("ALTER TABLE accounts SET (row_locking = 'escrow')")
                 connection.execute(f"BEGIN; CREATE TABLE t (id int); {LARGE_INSERT}; PREPARE TRANSACTION 'n'")
-                for definition in VERSION_2_OBJECTS if release == "0.1.0" else []:
-                    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
-                        connection.execute(f"CREATE {definition}")
             benchmark.wait_for_commits()
 
             # A primary of each release is killed while the group has both.
-            for node, executable in [(group.nodes[0], TALLYDB_EXECUTABLE), (group.nodes[3], old_executable)]:
+            for node, executable in [(group.nodes[0], TALLYDB_EXECUTABLE),
+                                     (group.nodes[3], previous_executable)]:
                 group.promote_node(node)
                 check_prepared_row_is_locked(group)
                 benchmark.wait_for_commits()
@@ -109,10 +79,10 @@ def test_rolling_upgrade_downgrade_and_finalization_lose_nothing(release, reposi
                 benchmark.wait_for_commits()
                 start_nodes(group, executable)
 
-            restart_nodes(group, group.nodes[:3], old_executable)
+            restart_nodes(group, group.nodes[:3], previous_executable)
             benchmark.wait_for_commits()
             restart_nodes(group, group.nodes, TALLYDB_EXECUTABLE)
-            assert json.loads(finalize_upgrade(group).stdout) == {"group_format": 3}
+            assert json.loads(finalize_upgrade(group).stdout) == {"group_format": 4}
             check_prepared_row_is_locked(group)
             benchmark.wait_for_commits()
             benchmark.finish()
@@ -122,8 +92,8 @@ def test_rolling_upgrade_downgrade_and_finalization_lose_nothing(release, reposi
         group.stop()
         for arguments in (["server", "--data-dir", group.nodes[1].data_directory],
                           ["restore", "--repository", repository, "--data-dir", group.directory / "old"]):
-            result = run_command(old_executable, *arguments, check=False, timeout_seconds=60)
-            assert (result.returncode, "format version 3" in result.stderr) == (1, True)
+            result = run_command(previous_executable, *arguments, check=False, timeout_seconds=60)
+            assert (result.returncode, "format version 4" in result.stderr) == (1, True)
         group.start()
         with group.connect() as upgraded, restore_and_connect(group, repository) as restored:
             for connection in (upgraded, restored):
@@ -137,12 +107,49 @@ def test_rolling_upgrade_downgrade_and_finalization_lose_nothing(release, reposi
         group.close()
 
 
-def test_backup_before_the_finalization_records_a_separate_archive(old_executable, repository):
+def test_catalog_migration_resumes_after_a_lock_conflict_and_a_failover(previous_executable, tmp_path):
+    def get_formats():
+        report = group.get_node_status(group.wait_for_primary())
+        return report["group_format"], report["catalog_format"]
+
+    with contextlib.closing(ReplicaGroup(tmp_path / "group")) as group:
+        start_nodes(group, previous_executable)
+        with group.connect() as connection:
+            commit_event(connection, 0)
+            connection.execute("""
+                CREATE FUNCTION negate(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN -$1; END';
+                CREATE UNIQUE INDEX ON events (negate(number));
+                ALTER TABLE events ADD CHECK (number >= 0);
+                CREATE VIEW all_events AS SELECT * FROM events""")
+            connection.execute("BEGIN; INSERT INTO events VALUES (1); PREPARE TRANSACTION 'payment'")
+            connection.execute("BEGIN; COMMENT ON SCHEMA public IS 'books'; PREPARE TRANSACTION 'ddl'")
+        restart_nodes(group, group.nodes, TALLYDB_EXECUTABLE)
+
+        result = finalize_upgrade(group, "--timeout", 3, check=False)
+        assert (result.returncode, "catalog is incomplete" in result.stderr) == (1, True)
+        group.wait_for_primary().kill()
+        assert get_formats() == (4, 3)
+        with group.connect() as connection:
+            commit_event(connection, 2)
+            connection.execute("COMMIT PREPARED 'ddl'")
+            wait_until(lambda: get_formats() == (4, 4), "the migration ends beside the prepared payment")
+            check_prepared_row_is_locked(group)
+            connection.execute("COMMIT PREPARED 'payment'")
+            assert query_value(connection, "SELECT count(*) FROM all_events WHERE negate(number) = -1") == 1
+            assert query_value(connection, "SELECT obj_description(2200, 'pg_namespace')") == "books"
+            commit_event(connection, 3)
+            assert list_events(connection) == [0, 1, 2, 3]
+        finalize_upgrade(group)
+
+
+def test_backup_before_the_finalization_records_a_separate_archive(
+        old_executable, previous_executable, repository):
     settings = {"log_archive_directory": repository.with_name("archive")}
     with contextlib.closing(ReplicaGroup(repository.with_name("group"), **settings)) as group:
         start_nodes(group, old_executable)
-        restart_nodes(group, group.nodes[:1], TALLYDB_EXECUTABLE)
-        create_backup(group.nodes[0], repository)
+        restart_nodes(group, group.nodes[:1], previous_executable)
+        run_command(previous_executable, "backup", "--data-dir", group.nodes[0].data_directory,
+                    "--repository", repository)
         with group.connect() as connection:
             commit_event(connection, 0)
         group.stop()
@@ -154,18 +161,16 @@ def test_backup_before_the_finalization_records_a_separate_archive(old_executabl
         end_index = error.rpartition("--to-index ")[2].strip(".\n")
         with restore_and_connect(group, repository, "--to-index", end_index) as restored:
             assert list_events(restored) == [0]
-        run_command(old_executable, "restore", "--repository", repository,
-                    "--data-dir", group.directory / "old")
 
 
-def test_abandoned_upgrade_leaves_the_rules_of_release_2(old_executable, repository):
+def test_abandoned_upgrade_leaves_the_rules_of_release_2(old_executable, previous_executable, repository):
     def check_rules(connection):
         assert query_value(connection, "UPDATE names SET name = name RETURNING lower(name)") == "éva"
 
     with contextlib.closing(ReplicaGroup(repository.with_name("group"))) as group:
         for executable, statement in [
                 (old_executable, "CREATE TABLE names (name text, hash int CHECK (hash = hashtext(name)))"),
-                (TALLYDB_EXECUTABLE, "GRANT ALL ON SCHEMA public TO PUBLIC; GRANT ALL ON names TO PUBLIC")]:
+                (previous_executable, "GRANT ALL ON SCHEMA public TO PUBLIC; GRANT ALL ON names TO PUBLIC")]:
             start_nodes(group, executable)
             with group.connect() as connection:
                 connection.execute(statement)
@@ -182,9 +187,9 @@ def test_abandoned_upgrade_leaves_the_rules_of_release_2(old_executable, reposit
             check_rules(connection)
 
 
-def test_voters_of_the_old_release_repair_a_corrupted_log(old_executable, tmp_path):
+def test_voters_of_the_old_release_repair_a_corrupted_log(previous_executable, tmp_path):
     with contextlib.closing(ReplicaGroup(tmp_path / "group")) as group:
-        start_nodes(group, old_executable)
+        start_nodes(group, previous_executable)
         with group.connect() as connection:
             commit_event(connection, 0)
         node = group.nodes[0]
@@ -197,14 +202,14 @@ def test_voters_of_the_old_release_repair_a_corrupted_log(old_executable, tmp_pa
             assert list_events(connection) == [0]
 
 
-def test_each_release_seeds_the_other(old_executable, tmp_path):
+def test_each_release_seeds_the_other(previous_executable, tmp_path):
     settings = {"log_segment_size_mb": 1, "log_retention_seconds": 0}
     with contextlib.closing(ReplicaGroup(tmp_path / "group", **settings)) as group:
-        start_nodes(group, old_executable)
+        start_nodes(group, previous_executable)
         with group.connect() as connection:
             connection.execute("CREATE TABLE documents (body text)")
         receiver, *donors = group.nodes
-        for number, executable in enumerate([TALLYDB_EXECUTABLE, old_executable]):
+        for number, executable in enumerate([TALLYDB_EXECUTABLE, previous_executable]):
             receiver.stop()
             group.wait_for_primary()
             with group.connect() as connection:
@@ -219,9 +224,10 @@ def test_each_release_seeds_the_other(old_executable, tmp_path):
 
 
 @pytest.mark.parametrize("is_downgraded", [False, True])
-def test_prepare_before_the_finalization_keeps_each_kind_of_write(old_executable, tmp_path, is_downgraded):
+def test_prepare_before_the_finalization_keeps_each_kind_of_write(
+        previous_executable, tmp_path, is_downgraded):
     with contextlib.closing(ReplicaGroup(tmp_path / "group")) as group:
-        start_nodes(group, old_executable)
+        start_nodes(group, previous_executable)
         group.stop()
         start_nodes(group, TALLYDB_EXECUTABLE)
         with group.connect() as connection:
@@ -238,7 +244,7 @@ def test_prepare_before_the_finalization_keeps_each_kind_of_write(old_executable
                 DELETE FROM accounts WHERE id = 5;
                 PREPARE TRANSACTION 'transfer'""")
         group.stop()
-        start_nodes(group, old_executable if is_downgraded else TALLYDB_EXECUTABLE)
+        start_nodes(group, previous_executable if is_downgraded else TALLYDB_EXECUTABLE)
 
         with group.connect() as connection:
             connection.execute("COMMIT PREPARED 'transfer'")
@@ -246,8 +252,9 @@ def test_prepare_before_the_finalization_keeps_each_kind_of_write(old_executable
         assert balances == {1: 70, 2: 130, 3: 0, 6: 100}
 
 
-@pytest.mark.parametrize("is_direct", [False, True])
-def test_partial_indexes_of_the_old_release_give_no_wrong_rows(old_executable, tmp_path, is_direct):
+@pytest.mark.parametrize("next_release", ["0.2.0", "0.3.0", None])
+def test_partial_indexes_of_the_old_release_give_no_wrong_rows(old_executable, tmp_path, next_release):
+    is_direct = next_release != "0.2.0"
     predicates = {"lowered": "lower(name) = 'é'", "matched": "name ILIKE 'é'",
                   "hashed": "hashtext(id::text) > 0", "unchanged": "name = 'É'"}
     outdated_query = ("SELECT array_agg(indexrelid::regclass::text ORDER BY indexrelid) FROM pg_index "
@@ -276,10 +283,11 @@ def test_partial_indexes_of_the_old_release_give_no_wrong_rows(old_executable, t
             for name, predicate in predicates.items():
                 connection.execute(f"CREATE INDEX {name} ON t (code) WHERE {predicate}")
         group.stop()
-        executable = TALLYDB_EXECUTABLE if is_direct else get_release_executable("0.2.0")
+        executable = get_release_executable(next_release) if next_release else TALLYDB_EXECUTABLE
         start_nodes(group, executable)
         with group.connect() as connection:
-            connection.execute("REINDEX INDEX lowered")
+            if next_release:  # The group has format version 1, so the index stays outdated.
+                connection.execute("REINDEX INDEX lowered")
             assert list_used_indexes(connection) == ["unchanged"]
         run_command(executable, "upgrade", "finalize", "--dir", group.directory)
         group.wait_for_replicas()
@@ -341,28 +349,24 @@ def test_outdated_unique_index_admits_no_duplicate(old_executable, tmp_path, is_
                     connection.execute(insertion)
 
 
-@pytest.mark.parametrize("is_downgraded", [False, True])
 @pytest.mark.parametrize("prepared_statement, statement", [
     ("CREATE ROLE merchant", "CREATE ROLE merchant"), ("ALTER ROLE clerk LOGIN", "ALTER ROLE clerk NOLOGIN"),
     ("DROP ROLE clerk", "GRANT SELECT ON t TO clerk"), ("ALTER TABLE t OWNER TO clerk", "DROP ROLE clerk")])
-def test_prepared_role_lock_excludes_the_other_release(old_executable, tmp_path, is_downgraded,
-                                                       prepared_statement, statement):
+def test_prepared_role_lock_of_the_old_release_is_kept(old_executable, tmp_path, prepared_statement,
+                                                       statement):
     with contextlib.closing(ReplicaGroup(tmp_path / "group")) as group:
         start_nodes(group, old_executable)
-        if is_downgraded:
-            group.stop()
-            start_nodes(group, TALLYDB_EXECUTABLE)
         with group.connect() as connection:
             connection.execute("CREATE ROLE clerk; CREATE TABLE t (id int)")
             connection.execute(f"BEGIN; {prepared_statement}; PREPARE TRANSACTION 'role'")
         group.stop()
-        start_nodes(group, old_executable if is_downgraded else TALLYDB_EXECUTABLE)
+        start_nodes(group, TALLYDB_EXECUTABLE)
 
         with group.connect() as connection, pytest.raises(psycopg.errors.LockNotAvailable):
             connection.execute(f"SET lock_timeout = 50; {statement}")
 
 
-def test_converted_table_keeps_its_meaning_after_a_return(old_executable, tmp_path):
+def test_converted_table_keeps_its_meaning_after_a_return(old_executable, previous_executable, tmp_path):
     with contextlib.closing(ReplicaGroup(tmp_path / "group")) as group:
         start_nodes(group, old_executable)
         with group.connect() as connection:
@@ -370,7 +374,7 @@ def test_converted_table_keeps_its_meaning_after_a_return(old_executable, tmp_pa
                 CREATE SEQUENCE numbers;
                 CREATE TABLE t (id int DEFAULT nextval('numbers'::text),
                                 c0 text DEFAULT substring('1É' FROM '\pL') CHECK (lower(c0) ~ '\p{Lu}'))""")
-        for index, executable in enumerate([TALLYDB_EXECUTABLE, old_executable, TALLYDB_EXECUTABLE]):
+        for index, executable in enumerate([previous_executable, old_executable, TALLYDB_EXECUTABLE]):
             group.stop()
             start_nodes(group, executable)
             with group.connect() as connection:
@@ -382,27 +386,6 @@ def test_converted_table_keeps_its_meaning_after_a_return(old_executable, tmp_pa
         for node in group.nodes:
             with node.connect() as connection:
                 assert query_value(connection, "SELECT string_agg(lower(c3), '') FROM t") == "ÉÉÉ"
-
-
-def test_old_release_accepts_every_expression_stored_before_the_finalization(old_executable, tmp_path):
-    def is_accepted(connection, call):
-        result = connection.pgconn.exec_(f"BEGIN; CREATE TABLE t (a text DEFAULT ({call})::text)".encode())
-        connection.execute("ROLLBACK")
-        return result.status == psycopg.pq.ExecStatus.COMMAND_OK
-
-    with contextlib.closing(ReplicaGroup(tmp_path / "group")) as group:
-        start_nodes(group, old_executable)
-        group.stop()
-        start_nodes(group, TALLYDB_EXECUTABLE)
-        with group.connect() as connection:
-            calls = [call for call in generate_calls(connection, Random(0), 2)
-                     if is_accepted(connection, call)]
-        assert len(calls) > 800
-        group.stop()
-        start_nodes(group, old_executable)
-        with group.connect() as connection:
-            rejected_calls = [call for call in calls if not is_accepted(connection, call)]
-        assert not rejected_calls, "\n".join(rejected_calls)
 
 
 def test_stored_expressions_that_are_now_rejected_keep_working(old_executable, tmp_path):

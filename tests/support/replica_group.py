@@ -71,10 +71,10 @@ class Node:
         terminate_nodes([self], signal.SIGTERM)
 
     @contextlib.contextmanager
-    def run_alone(self):
+    def run_alone(self, **options):
         """Runs this node's server, and no other, during the block."""
         command = [self.group.executable, "server", "--data-dir", self.data_directory]
-        with subprocess.Popen(command) as process:
+        with subprocess.Popen(command, **options) as process:
             try:
                 yield
             finally:

@@ -299,7 +299,11 @@ Status Applier::PublishBatch() {
   applied_index_ = batch_end_.index;
   if (!CanPublish()) return MakeOkStatus();
   const bool is_first_publication = !std::exchange(has_published_, true);
-  const GroupFormat group_format = memberships_.back().membership.group_format;
+  // A joining node can publish before it knows a membership, and a published format never
+  // decreases.
+  const Membership& membership = memberships_.back().membership;
+  const GroupFormat group_format =
+      membership.members.empty() ? GroupFormat::kVersion1 : membership.group_format;
   lock.unlock();
 
   // The primary throttles commits for a voter's backlog once its rebuild has ended.

@@ -26,6 +26,7 @@ class ScriptedDatabase final : public sql::Database {
 
   Status Bootstrap(std::string_view, std::string_view, std::string_view) override { return {}; }
   Status ResetPassword(std::string_view, std::string_view) override { return MakeOkStatus(); }
+  Status PrepareGroupConversion(const std::stop_token&) override { return MakeOkStatus(); }
   Status PrepareFinalization() override { return MakeOkStatus(); }
   Status MigrateCatalog(const std::stop_token&) override { return MakeOkStatus(); }
   Result<GroupFormat> GetCatalogFormat() override { return kLatestGroupFormat; }

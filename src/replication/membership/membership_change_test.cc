@@ -153,7 +153,7 @@ TEST_F(MembershipChangeTest, VotersChangeOnlyAfterUpgradeIsFinalized) {
   EXPECT_EQ(GetRaft(0).GetMembership().FindMember(GetId(3))->role, MemberRole::kJoiningVoter);
   EXPECT_EQ(GetRaft(0).SetMember(machines_[3].options.self).GetCode(),
             StatusCode::kObjectNotInPrerequisiteState);
-  ASSERT_TRUE(GetRaft(0).FinalizeUpgrade().IsOk());
+  ASSERT_TRUE(GetRaft(0).RaiseGroupFormat(kLatestGroupFormat).IsOk());
   scheduler_.RunFor(1s);
   EXPECT_TRUE(GetRaft(0).GetCommittedMembership().IsVoter(GetId(3)));
 }

@@ -74,6 +74,12 @@ Status Raft::HandleMessage(PeerMessage message, MonotonicTime now) {
                      header.sender_id(), header.sender_boot_nonce(), header.epoch());
   }
   if (NodeId{header.sender_id()} == context_->GetSelfId()) return MakeOkStatus();
+  if (DecodeSupportedGroupFormat(header) < kMinimumGroupFormat) {
+    return MakeError(StatusCode::kFeatureNotSupported,
+                     "the node at {} runs a release before 0.3.0, which cannot be a peer of this "
+                     "release: stop it, and start it with this release",
+                     header.sender_address());
+  }
   if (const Membership& membership = GetCommittedMembership();
       !membership.members.empty() && DecodeSupportedGroupFormat(header) < membership.group_format) {
     return MakeError(StatusCode::kFeatureNotSupported,
@@ -333,17 +339,17 @@ Status Raft::RemoveMember(NodeId id) {
   return primary_->ProposeMembership(std::move(membership));
 }
 
-Status Raft::FinalizeUpgrade() {
+Status Raft::RaiseGroupFormat(GroupFormat format) {
   if (primary_ == nullptr) return MakeNotPrimaryError(context_->GetSelfId());
   for (const ReplicaStatus& replica : GetReplicaStatuses()) {
-    if (replica.is_active && replica.supported_group_format < kLatestGroupFormat) {
+    if (replica.is_active && replica.supported_group_format < format) {
       return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                        "the node at {} runs an older release; upgrade it first",
                        replica.member.peer_address);
     }
   }
   Membership membership = GetMembership();
-  membership.group_format = kLatestGroupFormat;
+  membership.group_format = std::max(membership.group_format, format);
   return primary_->ProposeMembership(std::move(membership));
 }
 

@@ -82,8 +82,8 @@ class Raft {
   // an inactive member with its peer address. The primary cannot remove, replace or demote itself.
   Status SetMember(Member member);
   Status RemoveMember(NodeId id);
-  // Starts a change, as above, to kLatestGroupFormat. Every responding member must support it.
-  Status FinalizeUpgrade();
+  // Starts a change, as above, to at least `format`. Every responding member must support it.
+  Status RaiseGroupFormat(GroupFormat format);
 
   // Outputs.
 

@@ -134,6 +134,7 @@ TEST_F(RaftReplicationTest, VoterRefusesSameCandidateWithAnotherBootNonce) {
                                                            MonotonicTime())](uint64_t boot_nonce) {
     wire::Message message;
     message.set_format_version(kReplicationFormatVersion);
+    message.set_supported_group_format(ToInteger(kLatestGroupFormat));
     message.set_sender_id(2);
     message.set_sender_boot_nonce(boot_nonce);
     message.set_recipient_id(1);

@@ -6,66 +6,10 @@
 #include "sql/analyzer/query_analyzer.h"
 #include "sql/analyzer/trigger_rules.h"
 #include "sql/analyzer/user_type_coercion.h"
-#include "sql/functions/version1_functions.h"
 #include "sql/parser/offloading.h"
-#include "sql/types/time_zone.h"
 
 namespace tallydb::sql {
 namespace {
-
-// True if release 0.1.0 rejects a constant pattern, flag or time zone among the arguments of
-// `call`.
-bool HasVersion2Argument(const Expression& call) {
-  const ScalarFunction function = FindVersion1Function(call.function);
-  if (const Expression* last = call.arguments.back();
-      function != nullptr && IsArrayType(last->type.id)) {
-    // As in value ~ ANY (ARRAY['a', 'b']).
-    return std::ranges::any_of(last->arguments, [&](Expression* element) {
-      ExpressionNode element_call = call;
-      element_call.arguments.back() = element;
-      return HasVersion2Argument(element_call);
-    });
-  }
-  std::vector<Value> values;
-  for (const Expression* argument : call.arguments) {
-    const bool is_string = IsStringType(argument->type.id);
-    const bool is_known = is_string && argument->IsConstant() && !argument->constant.IsNull();
-    values.push_back(is_known ? argument->constant : is_string ? Value::MakeText("") : Value());
-  }
-  if (call.name == "timezone" || call.name == "make_timestamptz" || call.name == "date_trunc") {
-    const Value& zone = call.name == "timezone" ? values.front() : values.back();
-    return !zone.IsNull() && IsVersion2TimeZone(zone.GetBytes());
-  }
-  if (function == nullptr || std::ranges::any_of(values, &Value::IsNull)) return false;
-  Arena arena;
-  EvaluationContext context{.arena = &arena};
-  Value result;
-  return !function(context, values, result).IsOk();
-}
-
-// Complements FindVersion2Name, which does not know the types. Returns an empty string if release
-// 0.1.0 has every type and overload of `statement`.
-std::string FindVersion2TypeOrOverload(const AnalyzedStatement& statement) {
-  using enum TypeId;
-  for (const Expression& node : statement.expressions) {
-    if (GetElementType(node.type.id) > kRecord) return "type " + FormatType(node.type);
-    if (node.arguments.empty()) continue;
-    if (HasVersion2Argument(node)) return fmt::format("this argument of {}", node.name);
-    const TypeId first = node.arguments.front()->type.id;
-    const TypeId last = node.arguments.back()->type.id;
-    if (node.type.id == kBool && first == kXid && GetElementType(last) == kInt4)
-      return "a comparison of xid and integer";
-    if ((node.name == "to_char" && (first == kInterval || IsFloatType(first))) ||
-        (node.name.ends_with("_privilege") && node.arguments.size() == 3 && first == kOid) ||
-        (node.name == "pg_has_role" && (first == kOid || node.arguments[1]->type.id == kOid)) ||
-        (node.name == "pg_get_viewdef" && (first == kText || last == kInt4)) ||
-        (node.name == "isfinite" && first == kInterval) ||
-        (node.name == "shobj_description" && node.arguments.size() == 1) ||
-        (node.name == "substring" && node.arguments.size() == 3 && last == kText))
-      return fmt::format("this form of {}", node.name);
-  }
-  return "";
-}
 
 // Converts the result to the type of `column` unless that is kUnknown, or without one to boolean.
 Result<Expression*> AnalyzeAndConvert(Scope& scope, const ParseNode& node,
@@ -106,8 +50,6 @@ Result<SchemaExpressionProperties> AnalyzeSchemaExpression(const ParseNode& node
   }
   ASSIGN_OR_RETURN(const Expression* converted,
                    AnalyzeAndConvert(scope, node, clause_name, column));
-  if (context.catalog.GetDatabase().has_version1_origin)
-    bindings.version2_feature = FindVersion2TypeOrOverload(statement);
   Volatility volatility = converted->volatility;
   // As in PostgreSQL, the constraints of a domain do not count. Only the first analysis can check
   // literals against them.
@@ -255,7 +197,7 @@ Result<ViewProperties> AnalyzeViewQuery(const ParseNode& query, const SchemaCont
   StatementBuilder builder(statement, &context.catalog, /*text=*/{});
   builder.GetCoercer().SetLiteralContext(context.evaluation);
   builder.GetBindings().CollectBindings(view.bindings);
-  view.bindings.has_version1_origin = context.catalog.GetDatabase().has_version1_origin;
+  view.bindings.has_version1_view_oids = context.catalog.GetDatabase().has_version1_view_oids;
   RETURN_IF_ERROR(RunInlineIf(false, [&] { return AnalyzeStatement(builder, query); }));
   const StatementDescription& description = statement.description;
   if (!description.parameter_types.empty())
@@ -281,7 +223,7 @@ Result<ViewProperties> AnalyzeStoredViewBindings(const Catalog& catalog, const T
                                                  const ParseNode& query) {
   ViewProperties properties;
   AnalyzedStatement statement;
-  properties.bindings.has_version1_origin = catalog.GetDatabase().has_version1_origin;
+  properties.bindings.has_version1_view_oids = catalog.GetDatabase().has_version1_view_oids;
   RETURN_IF_ERROR(RunInlineIf(false, [&] {
     return AnalyzeStoredView(catalog, view, query, statement, {}, &properties.bindings);
   }));
@@ -296,7 +238,7 @@ Result<ViewProperties> AnalyzePolicyCondition(const ParseNode& expression, const
   StatementBuilder builder(statement, &context.catalog, /*text=*/{});
   builder.GetCoercer().SetLiteralContext(context.evaluation);
   builder.GetBindings().CollectBindings(properties.bindings);
-  properties.bindings.has_version1_origin = context.catalog.GetDatabase().has_version1_origin;
+  properties.bindings.has_version1_view_oids = context.catalog.GetDatabase().has_version1_view_oids;
   Scope root{builder};
   Scope scope = root.MakeChild(builder.BeginQuery());
   const SlotRange slots = builder.AddTableSlots(table.name, table);

@@ -91,7 +91,7 @@ class StatementBuilder {
   void InheritCollation(SlotIndex slot, const Expression& value);
   // A database of release 0.1.0 keeps its lc_ctype, "C".
   Collation GetDatabaseCollation() const {
-    const bool has_c_ctype = catalog_ != nullptr && catalog_->GetDatabase().has_version1_origin;
+    const bool has_c_ctype = catalog_ != nullptr && catalog_->GetDatabase().has_c_ctype;
     return has_c_ctype ? Collation::kVersion1 : Collation::kDefault;
   }
   // The collation of new expressions whose arguments have none.

@@ -49,8 +49,7 @@ struct NameBindings {
   std::optional<ConversionRules> conversion_rules;
 
   std::vector<SlotIndex> key_dependent_slots;  // Ungrouped, but determined by a grouped key.
-  std::string version2_feature;      // A type or overload in use that release 0.1.0 lacks, if any.
-  bool has_version1_origin = false;  // Of the catalog. The OIDs of system views depend on it.
+  bool has_version1_view_oids = false;  // Of the catalog. The OIDs of system views depend on it.
 };
 
 // While it exists, the builder analyzes text from the catalog: names resolve independently of the

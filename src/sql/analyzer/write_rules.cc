@@ -242,7 +242,7 @@ Result<Expression*> AnalyzeStoredExpression(Scope& scope, std::string_view text,
   const StoredDefinitionScope definition(scope.builder, rules);
   // An abandoned upgrade can have left the prefix in a group that release 0.2.0 has finalized.
   const bool has_version1_rules = text.starts_with(kVersion1Prefix) &&
-                                  scope.builder.GetCatalog().GetDatabase().has_version1_origin;
+                                  scope.builder.GetCatalog().GetDatabase().has_version1_expressions;
   Collation& default_collation = scope.builder.GetDefaultCollation();
   const ScopedValue collation(default_collation,
                               has_version1_rules ? Collation::kVersion1 : default_collation);

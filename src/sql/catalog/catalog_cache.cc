@@ -110,7 +110,7 @@ Result<std::shared_ptr<const CatalogCache::Entry>> CatalogCache::LoadEntry(RowCu
     }
     const auto is_unchanged = [&] {
       return old_row->first == id && *old_row->second == cursor.GetValue() &&
-             has_version1_origin == previous.catalog.GetDatabase().has_version1_origin;
+             has_version1_origin == previous.catalog.GetDatabase().has_version1_expressions;
     };
     for (; old_row != previous.rows.end() && old_row->first <= id && !is_unchanged(); ++old_row) {
       entry->catalog.Remove(old_row->first);

@@ -35,7 +35,7 @@ class CatalogCache {
     size_t stored_size_bytes = 0;
   };
 
-  // The group format is part of the key because it affects has_version1_origin.
+  // The group format is part of the key because it affects HasVersion1Origin.
   using Key = std::pair<LogIndex, GroupFormat>;
   using EntryResult = Result<std::shared_ptr<const Entry>>;
   struct PendingLoad;

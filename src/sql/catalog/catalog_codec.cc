@@ -4,7 +4,6 @@
 
 #include "base/format_version.h"
 #include "engine/keyspace.h"
-#include "sql/catalog/bound_text.h"
 #include "sql/catalog/version1_expressions.h"
 
 // An optional is an array of zero or one elements.
@@ -100,77 +99,11 @@ DEFINE_STORED_FIELDS(UserType, id, name, schema_id, kind, labels, base_type, is_
 
 namespace {
 
-// A row has version 2 only if it has a feature of that version, so that release 0.1.0 refuses it.
+// Version 1 has the same encoding.
 constexpr uint8_t kLatestCatalogFormatVersion = 2;
 constexpr size_t kHeaderSizeBytes = 2;
 // Releases before 0.3.0 ignore this field of a table, and omit it when they store the table.
 constexpr char kPreservesKeyTextField[] = "preserves_key_text";
-
-constexpr char kTemporaryFeature[] = "a temporary object";
-constexpr char kSchemaFeature[] = "a schema other than \"public\"";
-
-std::string FindNewFeature(const DatabaseDefinition& database) {
-  if (database.access != DatabaseDefinition().access) return "a privilege on the database";
-  if (!database.settings.empty()) return "a setting of the database";
-  const auto grant = database.schema_access.grants.find(kPublicRoleId);
-  const bool is_usable =
-      grant != database.schema_access.grants.end() && (grant->second & kPrivilegeUsage) != 0;
-  return database.has_public_schema && is_usable
-             ? ""
-             : "dropping the schema \"public\" or revoking its USAGE";
-}
-
-std::string FindNewFeature(const Table& table) {
-  if (!table.IsStored()) return "a view or composite type";
-  if (table.partition_column_index >= 0) return "partitioning";
-
-  if (table.IsTemporary()) return kTemporaryFeature;
-  if (table.IsMaterializedView()) return "a materialized view";
-  if (table.has_row_security || table.forces_row_security || !table.policies.empty())
-    return "row-level security";
-  if (!table.triggers.empty()) return "a trigger";
-  if (table.schema_id != kPublicSchemaOid) return kSchemaFeature;
-  const auto is_bound = [](const std::string& text) { return !ListBoundReferences(text).empty(); };
-  if (std::ranges::any_of(table.columns, is_bound, &Column::default_expression) ||
-      std::ranges::any_of(table.checks, is_bound, &CheckConstraint::expression) ||
-      std::ranges::any_of(table.indexes, is_bound, &Index::predicate)) {
-    return "a stored expression that names an object other than a sequence";
-  }
-  for (const Index& index : table.indexes) {
-    if (index.HasExpression()) return "an index on an expression";
-    if (index.method != IndexMethod::kBtree) return "an index method other than btree";
-    if (index.is_deferrable) return "a deferrable unique constraint";
-    if (index.has_equal_nulls) return "NULLS NOT DISTINCT";
-  }
-  for (const Column& column : table.columns) {
-    if (!column.grants.empty()) return "a column privilege";
-    if (column.is_generated) return "a generated column";
-    if (column.type.descriptor || GetElementType(column.type.id) >= TypeId::kRecord) {
-      return "a column of type " + FormatType(column.type);
-    }
-  }
-  return "";
-}
-
-std::string FindNewFeature(const Sequence& sequence) {
-  return sequence.schema_id != kPublicSchemaOid ? kSchemaFeature : "";
-}
-
-std::string FindNewFeature(const Routine& /*routine*/) { return "a function or procedure"; }
-std::string FindNewFeature(const Role& role) {
-  return role.connection_limit >= 0 || !role.settings.empty() || role.has_password_expiry
-             ? "a setting, password expiry or connection limit of a role"
-             : "";
-}
-std::string FindNewFeature(const Extension& /*extension*/) { return "an extension"; }
-std::string FindNewFeature(const DefaultPrivileges& /*privileges*/) {
-  return "ALTER DEFAULT PRIVILEGES";
-}
-std::string FindNewFeature(const Schema& schema) {
-  return schema.IsTemporary() ? kTemporaryFeature : kSchemaFeature;
-}
-std::string FindNewFeature(const EventTrigger& /*trigger*/) { return "an event trigger"; }
-std::string FindNewFeature(const UserType& /*type*/) { return "an enum or domain"; }
 
 template <size_t kIndex = 0>
 Result<CatalogObject> ConvertToObject(size_t variant_index, const nlohmann::json& fields) {
@@ -183,10 +116,6 @@ Result<CatalogObject> ConvertToObject(size_t variant_index, const nlohmann::json
 }
 
 }  // namespace
-
-std::string FindVersion2Feature(const CatalogObject& object) {
-  return std::visit([](const auto& fields) { return FindNewFeature(fields); }, object);
-}
 
 std::string MakeCatalogKey(ObjectId id) {
   std::string key = MakeKey(kCatalogKeyspace);
@@ -210,8 +139,7 @@ Result<ObjectId> DecodeCatalogKey(std::string_view key) {
 }
 
 std::string EncodeCatalogObject(const CatalogObject& object) {
-  const char version = FindVersion2Feature(object).empty() ? 1 : kLatestCatalogFormatVersion;
-  std::string bytes = {version, static_cast<char>(object.index())};
+  std::string bytes = {kLatestCatalogFormatVersion, static_cast<char>(object.index())};
   auto fields = std::visit([](const auto& value) -> nlohmann::json { return value; }, object);
   if (std::holds_alternative<Table>(object)) fields[kPreservesKeyTextField] = true;
   nlohmann::json::to_cbor(fields, bytes);
@@ -241,8 +169,11 @@ Result<CatalogObject> DecodeCatalogObject(std::string_view bytes, bool has_versi
   try {
     const auto fields = nlohmann::json::from_cbor(reader.GetRemaining());
     ASSIGN_OR_RETURN(CatalogObject object, ConvertToObject(variant_index, fields));
-    if (auto* database = std::get_if<DatabaseDefinition>(&object))
-      database->has_version1_origin = has_version1_origin;
+    if (auto* database = std::get_if<DatabaseDefinition>(&object)) {
+      database->has_c_ctype = has_version1_origin;
+      database->has_version1_view_oids = has_version1_origin;
+      database->has_version1_expressions = has_version1_origin;
+    }
     if (!has_version1_origin) return object;
     // Every release after 0.1.0 stores this field.
     if (auto* table = std::get_if<Table>(&object); table && !fields.contains("schema_id"))

@@ -16,10 +16,6 @@ Result<ObjectId> DecodeCatalogKey(std::string_view key);
 // The key of a definition of `table_id` that was replaced after the log entry `last_index`.
 std::string MakeTableHistoryKey(LogIndex last_index, ObjectId table_id);
 
-// Returns a feature of `object` that release 0.1.0 would refuse or misread, or an empty string.
-// Storing such an object needs GroupFormat::kVersion2.
-std::string FindVersion2Feature(const CatalogObject& object);
-
 // A format version byte, the variant index, and the object's fields as a CBOR map.
 std::string EncodeCatalogObject(const CatalogObject& object);
 // Fails with kDataCorrupted, or kFeatureNotSupported for an unknown format version.

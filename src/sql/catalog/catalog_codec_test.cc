@@ -26,7 +26,7 @@ TEST(CatalogCodecTest, IgnoresTheStoredOriginBeforeVersion3) {
     EXPECT_FALSE(GetValueOrAbort(HasVersion1Origin(bytes, GroupFormat::kVersion2)));
     EXPECT_EQ(GetValueOrAbort(HasVersion1Origin(bytes, GroupFormat::kVersion3)), is_stored);
     const CatalogObject database = GetValueOrAbort(DecodeCatalogObject(bytes));
-    EXPECT_FALSE(std::get<DatabaseDefinition>(database).has_version1_origin);
+    EXPECT_FALSE(std::get<DatabaseDefinition>(database).has_version1_expressions);
   }
 }
 

@@ -569,12 +569,16 @@ struct DatabaseDefinition {
                  {kBootstrapRoleId, kPrivilegeCreate | kPrivilegeConnect | kPrivilegeTemporary}}};
   std::map<std::string, std::string> settings;  // The defaults of every session.
   ObjectId id = kDatabaseObjectId;
-  // The group has GroupFormat::kVersion1, or a release after 0.2.0 has finalized its upgrade from
-  // it. What release 0.1.0 stored then has the meaning of that release, and otherwise that of
-  // 0.2.0.
+  // The group was converted from GroupFormat::kVersion1 by a release other than 0.2.0, so its data
+  // keeps the meaning of release 0.1.0. Not valid below kVersion3; see HasVersion1Origin.
   bool has_version1_origin = false;
   // Every step of sql/migration up to this group format has completed.
   GroupFormat catalog_format = GroupFormat::kVersion3;
+
+  // The properties of a database of release 0.1.0. DecodeCatalogObject sets them.
+  bool has_c_ctype = false;               // lc_ctype is "C" instead of "C.UTF-8".
+  bool has_version1_view_oids = false;    // See GetSystemTables.
+  bool has_version1_expressions = false;  // kVersion1Prefix takes effect.
 };
 
 }  // namespace tallydb::sql

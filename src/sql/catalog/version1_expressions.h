@@ -9,9 +9,6 @@
 
 namespace tallydb::sql {
 
-// Returns a function, type or syntax in `expression` that release 0.1.0 lacks, or an empty string.
-std::string FindVersion2Name(const ParseNode& expression);
-
 // A stored expression that starts with this comment is evaluated as in release 0.1.0: with its
 // ASCII letter case, and with the functions of functions/version1_functions.h.
 inline constexpr std::string_view kVersion1Prefix = "/* version 1 */ ";
@@ -21,8 +18,7 @@ inline std::string GetVersion1Prefix(std::string_view text) {
   return std::string(text.starts_with(kVersion1Prefix) ? kVersion1Prefix : "");
 }
 
-// Makes explicit what release 0.1.0 implied in its definition of `table`. That release reads the
-// result with the same meaning.
+// Makes explicit what release 0.1.0 implied in its definition of `table`.
 void ConvertVersion1Table(Table& table);
 
 // True if release 0.1.0 can have written entries of `index`, and its predicate can select other

@@ -157,11 +157,6 @@ Result<Relation> LockIndex(SchemaEditor& editor, ObjectId table_id, ObjectId ind
 }
 
 Status BuildIndexConcurrently(SchemaEditor& editor, ObjectId table_id, ObjectId index_id) {
-  // Release 0.1.0 would take a stale entry of the invalid index for a duplicate.
-  if (editor.GetCatalog().FindRelation(index_id).index->is_unique) {
-    RETURN_IF_ERROR(RequireGroupFormat(editor.GetGroupFormat(), GroupFormat::kVersion2,
-                                       "a concurrent build of a unique index"));
-  }
   ConcurrentBuild build(editor, table_id, index_id);
   RETURN_IF_ERROR(editor.RestartTransaction(/*should_commit=*/true));
   Status status = build.RunSteps();
@@ -183,12 +178,6 @@ Status DropIndexConcurrently(SchemaEditor& editor, ObjectId table_id, ObjectId i
     if (HasIndexDependents(editor.GetCatalog(), relation))
       return DropObjects(editor, {{table_id, ObjectPart::kIndex, index_id}},
                          /*should_cascade=*/false);
-    if (relation.index->is_unique && editor.GetGroupFormat() == GroupFormat::kVersion1) {
-      // An unmaintained index gets stale entries; see BuildIndexConcurrently.
-      RETURN_IF_ERROR(
-          LockIndex(editor, table_id, index_id, TableLockMode::kAccessExclusive).GetStatus());
-      return TableEditor(editor, table_id).RemovePart(ObjectPart::kIndex, index_id);
-    }
     if (relation.index->is_valid) {
       SetIndexFlag(editor, index_id, &Index::is_valid, false);
       RETURN_IF_ERROR(editor.RestartTransaction(/*should_commit=*/true));

@@ -17,7 +17,7 @@ using AddressSet = std::set<ObjectAddress>;
 // The dependencies of one catalog, by the identifier of the referenced object.
 class DependentIndex {
  public:
-  DependentIndex(const Catalog& catalog, GroupFormat format) : catalog_(catalog), format_(format) {
+  explicit DependentIndex(const Catalog& catalog) : catalog_(catalog) {
     Add(ListAllDependencies(catalog));
   }
 
@@ -62,13 +62,7 @@ class DependentIndex {
                                     table, dropped.part_id);
     }
     if (dependent.part != ObjectPart::kWhole) return false;
-    ASSIGN_OR_RETURN(const bool can_keep,
-                     CanViewOutliveColumn(catalog_, dependent.id, table, dropped.part_id));
-    if (!can_keep) return false;
-    RETURN_IF_ERROR(
-        RequireGroupFormat(format_, GroupFormat::kVersion3,
-                           "dropping a column of a table whose whole row a view reads"));
-    return true;
+    return CanViewOutliveColumn(catalog_, dependent.id, table, dropped.part_id);
   }
 
   void Add(const std::vector<Dependency>& dependencies) {
@@ -77,7 +71,6 @@ class DependentIndex {
   }
 
   const Catalog& catalog_;
-  const GroupFormat format_;
   std::map<ObjectId, std::vector<Dependency>> by_referenced_id_;
   std::set<ObjectId> parsed_table_ids_;
 };
@@ -117,7 +110,7 @@ Result<AddressSet> LockClosure(SchemaEditor& editor, const std::vector<ObjectAdd
                                bool should_cascade) {
   for (std::set<ObjectId> locked_ids;;) {
     const Catalog& catalog = editor.GetCatalog();
-    DependentIndex index(catalog, editor.GetGroupFormat());
+    DependentIndex index(catalog);
     std::vector<Dependency> cascaded;
     ASSIGN_OR_RETURN(const AddressSet owned, index.FindClosure(targets, nullptr));
     ASSIGN_OR_RETURN(AddressSet closure, index.FindClosure(targets, &cascaded));

@@ -46,9 +46,8 @@ Status ReserveObjectName(SchemaEditor& editor, const CatalogObject& object, Obje
                                                   : editor.ReserveTypeName(schema_id, name);
 }
 
-// Binds the expressions that refer to the relation `id` by name, and returns their locked tables.
-Result<std::vector<ObjectId>> BindReferencesByName(SchemaEditor& editor, ObjectId id) {
-  std::vector<ObjectId> table_ids;
+// Binds the expressions that refer to the relation `id` by name.
+Status BindReferencesByName(SchemaEditor& editor, ObjectId id) {
   for (const Dependency& dependency : ListAllDependencies(editor.GetCatalog())) {
     const ObjectId table_id = dependency.dependent.id;
     const auto bind_copy = [&]() -> std::optional<Table> {
@@ -61,32 +60,20 @@ Result<std::vector<ObjectId>> BindReferencesByName(SchemaEditor& editor, ObjectI
     };
     if (dependency.referenced.id != id || !bind_copy()) continue;
     RETURN_IF_ERROR(editor.LockObject(table_id, TableLockMode::kShareUpdateExclusive));
-    if (std::optional<Table> table = bind_copy()) {
-      editor.Put(*std::move(table));
-      table_ids.push_back(table_id);
-    }
+    if (std::optional<Table> table = bind_copy()) editor.Put(*std::move(table));
   }
-  return table_ids;
+  return MakeOkStatus();
 }
 
 // Gives the locked object `id`, which is in a schema, another schema or name.
 Status MoveObject(SchemaEditor& editor, ObjectId id, ObjectId schema_id, const std::string& name) {
   const CatalogObject& object = *editor.GetCatalog().FindObject(id);
   RETURN_IF_ERROR(ReserveObjectName(editor, object, schema_id, name));
-  std::vector<ObjectId> table_ids;
-  if (std::holds_alternative<Sequence>(object)) {
-    ASSIGN_OR_RETURN(table_ids, BindReferencesByName(editor, id));
-  }
+  if (std::holds_alternative<Sequence>(object)) RETURN_IF_ERROR(BindReferencesByName(editor, id));
   ModifyObject(editor, id, [&](auto& fields) {
     fields.name = name;
     if constexpr (requires { fields.schema_id; }) fields.schema_id = schema_id;
   });
-  for (const ObjectId table_id : table_ids) {
-    Table table = *editor.GetCatalog().FindTable(table_id);
-    TransformExpressions(
-        table, [&](const std::string& text) { return editor.ConvertToGroupFormat(text); });
-    editor.Put(std::move(table));
-  }
   return MakeOkStatus();
 }
 

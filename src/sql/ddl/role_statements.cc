@@ -231,10 +231,6 @@ Status ChangeMemberships(SchemaEditor& editor, const PgQuery__GrantRoleStmt& sta
                        editor.GetCatalog().ResolveRole(node->access_priv->priv_name));
       std::erase(member.granted_role_ids, role->id);
       if (!statement.is_grant) continue;
-      if (IsPredefinedRole(role->id)) {
-        RETURN_IF_ERROR(RequireGroupFormat(editor.GetGroupFormat(), GroupFormat::kVersion2,
-                                           "a predefined role"));
-      }
       if (editor.GetCatalog().InheritsRole(role->id, member.id)) {
         return MakeError(StatusCode::kInvalidGrantOperation,
                          "role \"{}\" is a member of role \"{}\"", role->name, member.name);

@@ -7,12 +7,10 @@
 
 #include "base/fiber.h"
 #include "sql/analyzer/view_access.h"
-#include "sql/catalog/version1_expressions.h"
 #include "sql/ddl/object_lookup.h"
 #include "sql/ddl/policy_statements.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/deparser/stored_expression.h"
-#include "sql/deparser/version1_text.h"
 #include "sql/names/object_names.h"
 #include "sql/types/session_services.h"
 #include "sql/types/strings.h"
@@ -28,7 +26,7 @@ constexpr size_t kMaximumIdentifierSizeBytes = 63;
 
 Status LockVersion1Roles(StatementScope& statement, HeldTableLock lock) {
   const TransactionConnection& connection = statement.GetConnection();
-  if (!connection.IsOnPrimary() || !connection.GetPrimary().CanHaveVersion1Prepares()) return {};
+  if (!connection.IsOnPrimary() || !connection.GetPrimary().has_restored_version1_locks) return {};
   return statement.LockTable(lock.table_id, lock.mode);
 }
 
@@ -160,9 +158,6 @@ Status SchemaEditor::FinishStatement() {
   for (const auto& [id, old_object] : std::exchange(old_objects_, {})) {
     const CatalogObject* object = GetCatalog().FindObject(id);
     if (object == nullptr) continue;
-    if (const std::string feature = FindVersion2Feature(*object); !feature.empty()) {
-      RETURN_IF_ERROR(RequireGroupFormat(GetGroupFormat(), GroupFormat::kVersion2, feature));
-    }
     RETURN_IF_ERROR(CheckTypeComplexity(*object));
     if (const Table* view = std::get_if<Table>(object);
         view != nullptr && HasCheckOption(*view) && !IsUpdatableView(GetCatalog(), *view))
@@ -297,12 +292,6 @@ const Table* SchemaEditor::FindOriginalTable(ObjectId id) const {
                                      : std::get_if<Table>(entry->second);
 }
 
-Status SchemaEditor::CheckFunctionNames(const ParseNode& definition) const {
-  if (GetGroupFormat() >= GroupFormat::kVersion3 || !CallsVersion1Function(definition)) return {};
-  return RequireGroupFormat(GetGroupFormat(), GroupFormat::kVersion3,
-                            "a stored definition that names a function of release 0.1.0");
-}
-
 Result<ConversionRules> SchemaEditor::SelectConversionRules(const NameBindings& bindings) const {
   if (bindings.conversion_rules != ConversionRules::kVersion4) return ConversionRules::kVersion2;
   RETURN_IF_ERROR(RequireGroupFormat(GetGroupFormat(), GroupFormat::kVersion4,
@@ -314,7 +303,6 @@ Result<std::string> SchemaEditor::FormatDefinition(const ParseNode& definition,
                                                    const NameBindings& bindings,
                                                    ConversionRules& rules) const {
   ASSIGN_OR_RETURN(rules, SelectConversionRules(bindings));
-  RETURN_IF_ERROR(CheckFunctionNames(definition));
   return StoredExpression(definition, bindings).Format();
 }
 
@@ -322,24 +310,7 @@ Result<std::string> SchemaEditor::FormatExpression(const ParseNode& expression,
                                                    const NameBindings& bindings,
                                                    ConversionRules& rules) const {
   ASSIGN_OR_RETURN(rules, SelectConversionRules(bindings));
-  RETURN_IF_ERROR(CheckFunctionNames(expression));
-  if (GetGroupFormat() < GroupFormat::kVersion2) {
-    std::string name = FindVersion2Name(expression);
-    if (name.empty()) name = bindings.version2_feature;
-    if (!name.empty())
-      return RequireGroupFormat(GetGroupFormat(), GroupFormat::kVersion2,
-                                name + " in a stored expression");
-  }
-  ASSIGN_OR_RETURN(
-      std::string text,
-      StoredExpression(expression, bindings, StoredExpression::Qualifiers::kRemove).Format());
-  return ConvertToGroupFormat(std::move(text));
-}
-
-std::string SchemaEditor::ConvertToGroupFormat(std::string text) const {
-  if (GetGroupFormat() >= GroupFormat::kVersion2) return text;
-  std::string named_text = FormatStoredText(GetCatalog().CopyForStoredDefinitions(), text);
-  return BindStoredText(GetCatalog(), named_text) == text ? named_text : text;
+  return StoredExpression(expression, bindings, StoredExpression::Qualifiers::kRemove).Format();
 }
 
 Status SchemaEditor::SkipErrorIf(bool should_skip, Status error) {
@@ -398,13 +369,9 @@ Result<ObjectId> SchemaEditor::ResolveRole(const PgQuery__RoleSpec& role, TableL
       const std::string_view name =
           is_named ? role.rolename : GetEvaluationContext().session->GetSessionUserName();
       ASSIGN_OR_RETURN(const Role* resolved_role, GetCatalog().ResolveRole(name));
-      if (IsPredefinedRole(resolved_role->id)) {
-        // A stronger lock precedes a change of the role.
-        if (mode != TableLockMode::kAccessShare)
-          return MakeError(StatusCode::kReservedName, "role name \"{}\" is reserved", name);
-        RETURN_IF_ERROR(
-            RequireGroupFormat(GetGroupFormat(), GroupFormat::kVersion2, "a predefined role"));
-      }
+      // A stronger lock precedes a change of the role.
+      if (IsPredefinedRole(resolved_role->id) && mode != TableLockMode::kAccessShare)
+        return MakeError(StatusCode::kReservedName, "role name \"{}\" is reserved", name);
       return resolved_role->id;
     }
     if (GetCatalog().FindRole(GetRoleId()) != nullptr) return GetRoleId();

@@ -97,9 +97,8 @@ class SchemaEditor {
   void SetOnlyKeyword() { has_only_keyword_ = true; }
   bool HasOnlyKeyword() const { return has_only_keyword_; }
 
-  // Call after the last change. Updates the partitions of a changed table, checks that the group's
-  // format can store the changed objects, and keeps other transactions from dropping what they now
-  // depend on.
+  // Call after the last change. Updates the partitions of a changed table, checks the changed
+  // objects, and keeps other transactions from dropping what they now depend on.
   Status FinishStatement();
   GroupFormat GetGroupFormat() const;
   // Returns a table as it was before the statement, or nullptr if the statement has created it.
@@ -117,8 +116,6 @@ class SchemaEditor {
   // The same for an expression on at most one table.
   Result<std::string> FormatExpression(const ParseNode& expression, const NameBindings& bindings,
                                        ConversionRules& rules) const;
-  // Returns bound `text` in a form that the group's format can store, if there is one.
-  std::string ConvertToGroupFormat(std::string text) const;
 
   IdentifierAllocator& GetIdentifierAllocator();
   Result<ObjectId> AllocateId() { return GetIdentifierAllocator().AllocateObjectId(); }
@@ -166,8 +163,6 @@ class SchemaEditor {
                                         ObjectId owner_id = kNoObjectId);
 
  private:
-  // Fails with 55000 if `definition` names a function of release 0.1.0 before format version 3.
-  Status CheckFunctionNames(const ParseNode& definition) const;
   Result<ConversionRules> SelectConversionRules(const NameBindings& bindings) const;
   Status CheckPermission(const Relation& relation, const RelationRequest& request) const;
   Result<ObjectId> EnsureTemporarySchema();

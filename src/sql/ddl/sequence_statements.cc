@@ -225,8 +225,7 @@ Result<std::string> CreateColumnSequence(SchemaEditor& editor, const Table& tabl
     ASSIGN_OR_RETURN(sequence.name, editor.ReserveGeneratedName(table, column.name, "seq"));
   }
   RETURN_IF_ERROR(AddSequence(editor, sequence, options));
-  return editor.ConvertToGroupFormat(
-      fmt::format("nextval('{}'::regclass)", FormatBoundReference(sequence.id)));
+  return fmt::format("nextval('{}'::regclass)", FormatBoundReference(sequence.id));
 }
 
 Result<std::string> CopyColumnSequence(SchemaEditor& editor, const Table& source,

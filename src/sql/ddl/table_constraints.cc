@@ -525,8 +525,8 @@ Status TableEditor::CompleteIndex(Index& index, std::string_view column_names,
   if (index.constraint_id != kNoObjectId) RETURN_IF_ERROR(CheckConstraintNameIsUnused(index.name));
   ASSIGN_OR_RETURN(index.id, editor_.AllocateId());
   ASSIGN_OR_RETURN(index.keyspace, editor_.AllocateKeyspace(index.id));
-  index.has_version2_entries = editor_.GetGroupFormat() >= GroupFormat::kVersion2;
-  return MarkIndexAsTrusted(editor_.GetStatement(), index);
+  index.has_version2_entries = true;
+  return MakeOkStatus();
 }
 
 Result<ObjectId> TableEditor::AddIndex(Index index, std::string_view name_label) {

@@ -241,9 +241,8 @@ Status TableEditor::AssignNewKeyspaces(Table& table) {
   for (Index& index : table.indexes) {
     if (index.binding) RETURN_IF_ERROR(BindIndex(editor_, table, index));
     ASSIGN_OR_RETURN(index.keyspace, editor_.AllocateKeyspace());
-    index.has_version2_entries = editor_.GetGroupFormat() >= GroupFormat::kVersion2;
+    index.has_version2_entries = true;
     index.is_unmaintained = false;
-    RETURN_IF_ERROR(MarkIndexAsTrusted(editor_.GetStatement(), index));
   }
   if (table.IsPartitioned()) return MakeOkStatus();  // Its partitions can keep their rows.
   for (Column& column : table.columns) column.missing_value_row.clear();

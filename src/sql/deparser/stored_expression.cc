@@ -138,7 +138,7 @@ class StoredExpression::Binder {
     if (entry == bindings_.objects.end()) return;
     relation.catalogname = CopyString(arena_, "");
     if (const SystemTable* table = FindVirtualTable(
-            {.has_version1_origin = bindings_.has_version1_origin}, entry->second)) {
+            {.has_version1_view_oids = bindings_.has_version1_view_oids}, entry->second)) {
       relation.schemaname = CopyString(
           arena_, table->schema_oid == kCatalogSchemaOid ? "pg_catalog" : "information_schema");
       return;

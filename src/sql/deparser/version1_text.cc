@@ -107,7 +107,7 @@ std::string ExpandVersion1Prefix(const Catalog& catalog, const Table* table,
                                  std::string_view text) {
   if (!text.starts_with(kVersion1Prefix)) return std::string(text);
   text.remove_prefix(kVersion1Prefix.size());
-  if (!catalog.GetDatabase().has_version1_origin) return std::string(text);
+  if (!catalog.GetDatabase().has_version1_expressions) return std::string(text);
   Result<std::string> renamed =
       RunInlineIf(false, [&] { return RenameVersion1Operations(catalog, table, text); });
   // No such function exists, so a restore fails instead of changing the meaning.
@@ -119,13 +119,6 @@ bool AreChecksEqual(const Catalog& catalog, const Table& table, const CheckConst
   return left.conversion_rules == right.conversion_rules &&
          AreStoredExpressionsEqual(ExpandVersion1Prefix(catalog, &table, left.expression),
                                    ExpandVersion1Prefix(catalog, &table, right.expression));
-}
-
-bool CallsVersion1Function(const ParseNode& expression) {
-  return std::ranges::any_of(
-      RunInlineIf(false, [&] { return ListOperations(expression); }), [](const ParseNode* node) {
-        return IsVersion1FunctionName(GetStringValue(*FindOperationName(*node)));
-      });
 }
 
 }  // namespace tallydb::sql

@@ -6,7 +6,6 @@
 #include <string_view>
 
 #include "sql/catalog/catalog.h"
-#include "sql/parser/parser.h"
 
 namespace tallydb::sql {
 
@@ -17,8 +16,5 @@ std::string ExpandVersion1Prefix(const Catalog& catalog, const Table* table, std
 // True if two checks on the columns of `table` have the same expression and the same rules.
 bool AreChecksEqual(const Catalog& catalog, const Table& table, const CheckConstraint& left,
                     const CheckConstraint& right);
-
-// True if `expression` has a result of GetVersion1FunctionName.
-bool CallsVersion1Function(const ParseNode& expression);
 
 }  // namespace tallydb::sql

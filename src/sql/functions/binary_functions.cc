@@ -255,12 +255,9 @@ void RegisterBinaryFunctions(FunctionRegistry& registry) {
                         RETURN_IF_ERROR(ValidateUtf8(bytes));
                         return std::string(bytes);
                       });
-  registry.Add<kInt4>("hashtext", {kText}, [](Text text) {
-    RecordHashFunctionEvaluation();
-    return static_cast<int32_t>(ComputeTextHash(text, 0));
-  });
+  registry.Add<kInt4>("hashtext", {kText},
+                      [](Text text) { return static_cast<int32_t>(ComputeTextHash(text, 0)); });
   registry.Add<kInt8>("hashtextextended", {kText, kInt8}, [](Text text, uint64_t seed) {
-    RecordHashFunctionEvaluation();
     return static_cast<int64_t>(ComputeTextHash(text, seed));
   });
   registry

@@ -52,7 +52,7 @@ void SetSystemTableFactory(SystemTableFactory factory) { create_system_tables = 
 
 std::span<const SystemTable> GetSystemTables(const DatabaseDefinition& database) {
   static const std::vector<SystemTable> kTables = create_system_tables();
-  if (!database.has_version1_origin) return kTables;
+  if (!database.has_version1_view_oids) return kTables;
   static const std::vector<SystemTable> kVersion1Tables = AssignVersion1Oids(kTables);
   return kVersion1Tables;
 }

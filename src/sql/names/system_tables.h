@@ -34,7 +34,7 @@ using SystemTableFactory = std::vector<SystemTable> (*)();
 void SetSystemTableFactory(SystemTableFactory factory);
 
 // Users store OIDs as regclass values, so a table keeps its OID in every later release. Those of
-// the views differ between releases 0.1.0 and 0.2.0, and follow database.has_version1_origin.
+// the views differ between releases 0.1.0 and 0.2.0, and follow database.has_version1_view_oids.
 std::span<const SystemTable> GetSystemTables(const DatabaseDefinition& database);
 
 // Returns nullptr if there is no such table.

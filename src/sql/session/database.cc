@@ -7,7 +7,9 @@
 
 #include "sql/catalog/transaction_catalog.h"
 #include "sql/executor/writes/amounts.h"
+#include "sql/migration/group_conversion.h"
 #include "sql/session/catalog_migration.h"
+#include "sql/session/migration_session.h"
 #include "sql/session/node_state.h"
 #include "sql/session/protocol_session.h"
 #include "sql/system/system_objects.h"
@@ -79,7 +81,7 @@ Status ApplyInitialSettings(const Catalog& catalog, const Role& role, const Sess
                             SettingValues& settings) {
   const InitialSettings initial_settings{catalog, role, settings};
   const DatabaseDefinition& database = catalog.GetDatabase();
-  if (database.has_version1_origin) settings.texts["lc_ctype"] = "C";
+  if (database.has_c_ctype) settings.texts["lc_ctype"] = "C";
   for (const auto* stored_settings : {&database.settings, &role.settings}) {
     for (const auto& [name, value] : *stored_settings) {
       // A stored value that this node rejects, such as a time zone, must not prevent every login.
@@ -171,23 +173,19 @@ class NodeDatabase final : public Database {
     }
   }
 
+  Status PrepareGroupConversion(const std::stop_token& stop_token) override {
+    Status status = RunMigrationTransaction(node_, *node_.default_settings.load(), stop_token,
+                                            StoreVersion1Origin);
+    if (status.GetCode() != StatusCode::kLockNotAvailable) return status;
+    node_.is_group_conversion_blocked = true;
+    return MakeBlockedConversionError();
+  }
+
   Status PrepareFinalization() override {
-    TransactionConnection connection(node_.transaction_manager,
-                                     node_.transaction_manager.AllocateConnectionId());
-    if (connection.GetGroupFormat() >= GroupFormat::kVersion3) return MakeOkStatus();
-    StatementScope statement(connection);
-    TransactionCatalog catalog(node_.catalog_cache, connection);
-    RETURN_IF_ERROR(connection.BeginTransaction(IsolationLevel::kReadCommitted));
-    RETURN_IF_ERROR(statement.Begin({.lock_timeout = std::chrono::seconds(5)}));
-    RETURN_IF_ERROR(
-        statement.LockTable(kDatabaseObjectId, TableLockMode::kShareUpdateExclusive)
-            .WithHint("End the transaction that changes the schema \"public\" or the database."));
-    RETURN_IF_ERROR(catalog.RefreshCatalog());
-    // Stores has_version1_origin, which the group format has determined so far.
-    catalog.Put(catalog.Get()->GetDatabase());
-    RETURN_IF_ERROR(catalog.WriteChanges());
-    RETURN_IF_ERROR(connection.Commit());
-    return connection.GetReplyBarrier().Wait();
+    const GroupFormat format = node_.transaction_manager.GetGroupFormat();
+    if (format >= kMinimumGroupFormat) return MakeOkStatus();
+    return node_.is_group_conversion_blocked ? MakeBlockedConversionError()
+                                             : MakeUnconvertedGroupError(format);
   }
 
   Status MigrateCatalog(const std::stop_token& stop_token) override {
@@ -210,7 +208,7 @@ class NodeDatabase final : public Database {
   }
 
   Result<std::string> FindPasswordVerifier(std::string_view user_name) override {
-    ASSIGN_OR_RETURN(const auto catalog, node_.ReadLatestCatalog());
+    ASSIGN_OR_RETURN(const auto catalog, ReadCatalogForLogin());
     const Role* role = catalog->FindRole(user_name);
     if (role == nullptr || !role->can_login) return "";
     return HasExpiredPassword(*role) ? "" : role->password_verifier;
@@ -231,7 +229,7 @@ class NodeDatabase final : public Database {
         if (is_replication) return MakeUnsupportedError("PostgreSQL's replication protocol");
       }
     }
-    ASSIGN_OR_RETURN(const auto catalog, node_.ReadLatestCatalog());
+    ASSIGN_OR_RETURN(const auto catalog, ReadCatalogForLogin());
     const Role* role = catalog->FindRole(user_name);
     if (role == nullptr || !role->can_login) {
       return MakeError(StatusCode::kInvalidAuthorizationSpecification,
@@ -263,6 +261,13 @@ class NodeDatabase final : public Database {
 
  private:
   static bool IsBootstrapped(const Catalog& catalog) { return !catalog.GetDatabase().name.empty(); }
+
+  Result<std::shared_ptr<const Catalog>> ReadCatalogForLogin() {
+    ASSIGN_OR_RETURN(auto catalog, node_.ReadLatestCatalog());
+    const GroupFormat format = node_.transaction_manager.GetGroupFormat();
+    if (format >= kMinimumGroupFormat || node_.is_group_conversion_blocked) return catalog;
+    return MakeUnconvertedGroupError(format);
+  }
 
   NodeState node_;
 };

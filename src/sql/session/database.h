@@ -64,7 +64,11 @@ class Database {
 
   // On the primary: commits a new password for `user_name`, and permits its login.
   virtual Status ResetPassword(std::string_view user_name, std::string_view password_verifier) = 0;
-  // On the primary: commits what the catalog must record before the group format is raised.
+  // On the primary of a group below kMinimumGroupFormat, outside a fiber: commits what the catalog
+  // must record before the format is raised. Such a group refuses logins. If a prepared
+  // transaction blocks this method, it accepts sessions that only read and decide transactions.
+  virtual Status PrepareGroupConversion(const std::stop_token& stop_token) = 0;
+  // Call before the group is raised to kLatestGroupFormat. Fails until it has been converted.
   virtual Status PrepareFinalization() = 0;
   // On the primary, outside a fiber: runs the steps of sql/migration between GetCatalogFormat and
   // the group's format, and then raises the former. A call after an error resumes the work.

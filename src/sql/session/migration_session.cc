@@ -77,7 +77,7 @@ class MigrationSession final : private InterruptSource {
     RETURN_IF_ERROR(block.EnsureStarted());
     RETURN_IF_ERROR(block.SetIsolationLevel(IsolationLevel::kReadCommitted));
     RETURN_IF_ERROR(block.SetReadOnly(false));
-    RETURN_IF_ERROR(block.CheckWritable("a catalog migration"));
+    RETURN_IF_ERROR(context_.GetTransactionConnection().CheckWritable());
     const RestrictedOperation restrictions(context_, runner_.GetPortals());
     ScopedStatement statement(context_);
     RETURN_IF_ERROR(statement.Begin());
@@ -117,6 +117,7 @@ Status RunMigrationTransaction(NodeState& node, const SettingValues& settings,
   ASSIGN_OR_RETURN(const auto catalog, node.ReadLatestCatalog());
   auto session_settings = std::make_shared<SettingValues>(settings);
   RETURN_IF_ERROR(session_settings->Set("application_name", "catalog migration"));
+  session_settings->role_id = kNoObjectId;
   session_settings->statement_timeout = Duration::zero();
   session_settings->lock_timeout = kMigrationLockTimeout;
   return MigrationSession(node, *catalog, std::move(session_settings))

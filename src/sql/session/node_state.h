@@ -31,6 +31,7 @@ struct NodeState {
   std::atomic<size_t> maximum_session_count = options.maximum_session_count;
   StatementStatistics statement_statistics;
   std::atomic<uint64_t> definition_count = 0;
+  std::atomic<bool> is_group_conversion_blocked = false;  // See Database::PrepareGroupConversion.
 
   CatalogCache catalog_cache;
   SequenceAllocator sequence_allocator;

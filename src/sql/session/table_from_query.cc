@@ -124,7 +124,7 @@ Result<std::vector<Column>> ListResultColumns(const CompiledStatement& query) {
   RETURN_IF_ERROR(CheckCoalescedLowerBounds(statement));
   std::vector<Column> columns;
   columns.reserve(query.result_columns.size());
-  const bool has_c_ctype = query.plan->catalog->GetDatabase().has_version1_origin;
+  const bool has_c_ctype = query.plan->catalog->GetDatabase().has_c_ctype;
   for (SlotIndex slot = statement.root->output_slots.begin;
        const ResultColumn& column : query.result_columns)
     columns.push_back({.name = column.name,

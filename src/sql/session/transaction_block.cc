@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "sql/executor/index_builds/table_operations.h"
+#include "sql/migration/group_conversion.h"
 #include "sql/session/session_context.h"
 #include "sql/session/temporary_objects.h"
-#include "sql/types/text_hash.h"
 #include "sql/types/time_zone.h"
 #include "transaction/locks/connection_locks.h"
 #include "transaction/two_phase/two_phase.h"
@@ -81,12 +81,7 @@ Status TransactionBlock::Prepare(std::string_view gid, std::string_view owner,
     status = {StatusCode::kFeatureNotSupported,
               "cannot PREPARE a transaction that has executed LISTEN, UNLISTEN, or NOTIFY"};
   }
-  // A primary of release 0.1.0 would compute another key, and pass the lock.
-  if (status.IsOk() && HasEvaluatedHashFunction() && transactions_.IsOnPrimary() &&
-      transactions_.GetLocks().HasTakenTransactionAdvisoryLock()) {
-    status = RequireGroupFormat(transactions_.GetGroupFormat(), GroupFormat::kVersion2,
-                                "a prepared advisory lock whose key can derive from hashtext");
-  }
+  if (status.IsOk()) status = CheckGroupIsConverted(transactions_);
   if (status.IsOk())
     status =
         PrepareTransaction(transactions_, {gid, owner, database}, context_.MakeStatementOptions());
@@ -242,7 +237,7 @@ Status TransactionBlock::SetIsolationLevel(IsolationLevel level) {
 }
 
 Status TransactionBlock::CheckWritable(std::string_view command_name) const {
-  if (!is_read_only_ && transactions_.IsOnPrimary()) return MakeOkStatus();
+  if (!is_read_only_ && transactions_.IsOnPrimary()) return CheckGroupIsConverted(transactions_);
   return MakeError(StatusCode::kReadOnlySqlTransaction,
                    "cannot execute {} in a read-only transaction", command_name)
       .WithHint(transactions_.IsOnPrimary() ? ""

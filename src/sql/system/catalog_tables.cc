@@ -16,7 +16,7 @@ void ProduceSchemas(RowWriter& writer) {
 void ProduceDatabase(RowWriter& writer) {
   const DatabaseDefinition& database = writer.GetCatalog().GetDatabase();
   writer.AddRow({kDatabaseOid, database.name, database.access.owner_id,
-                 database.has_version1_origin ? "C" : "C.UTF-8",
+                 database.has_c_ctype ? "C" : "C.UTF-8",
                  MakeObjectAccessList(writer.GetCatalog(), kDatabaseObjectId, writer.GetArena())});
 }
 

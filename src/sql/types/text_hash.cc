@@ -3,7 +3,6 @@
 #include "sql/types/text_hash.h"
 
 #include <array>
-#include <atomic>
 #include <bit>
 
 namespace tallydb::sql {
@@ -38,15 +37,7 @@ void FinalizeHashWords(HashWords& words) {
   }
 }
 
-std::atomic<bool> has_evaluated_hash_function = false;
-
 }  // namespace
-
-bool HasEvaluatedHashFunction() { return has_evaluated_hash_function; }
-
-void RecordHashFunctionEvaluation() {
-  if (!has_evaluated_hash_function) has_evaluated_hash_function = true;
-}
 
 uint64_t ComputeTextHash(std::string_view text, uint64_t seed) {
   constexpr uint32_t kInitialWord = 0x9E3779B9 + 3923095;

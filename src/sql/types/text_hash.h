@@ -9,9 +9,4 @@ namespace tallydb::sql {
 // low 32 bits are those of hashtext. Applications derive lock keys and shard numbers from both.
 uint64_t ComputeTextHash(std::string_view text, uint64_t seed);
 
-// Whether this process has evaluated hashtext or hashtextextended. A result can reach an advisory
-// lock through arithmetic, a cached plan or a client, so any later key can derive from one.
-bool HasEvaluatedHashFunction();
-void RecordHashFunctionEvaluation();
-
 }  // namespace tallydb::sql

@@ -128,11 +128,6 @@ Result<NamedTimeZone> ParseTimeZone(std::string_view text) {
                    "invalid value for parameter \"TimeZone\": \"{}\"", text);
 }
 
-bool IsVersion2TimeZone(std::string_view text) {
-  return std::ranges::count(text, ':') > 1 ||
-         (std::ranges::any_of(text, absl::ascii_isdigit) && !FindNamedZone(text));
-}
-
 Result<TimeZone> ParseZoneSpecification(std::string_view text) {
   const std::string lowercase_name = ConvertToLowercase(text);
   for (const auto& [abbreviation, minutes] : kAbbreviations) {

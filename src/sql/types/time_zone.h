@@ -54,7 +54,4 @@ Result<NamedTimeZone> ParseTimeZone(std::string_view text);
 // name or a POSIX offset. Fails with 22023.
 Result<TimeZone> ParseZoneSpecification(std::string_view text);
 
-// True for a POSIX zone with seconds or daylight saving time, which release 0.1.0 rejects.
-bool IsVersion2TimeZone(std::string_view text);
-
 }  // namespace tallydb::sql

@@ -20,9 +20,7 @@ Result<ReserveOutcome> ReserveRow(StatementScope& statement, const RowReservatio
   LockOwner& owner = locks.GetOwner();
   WriteSet& write_set = transaction->GetWriteSet();
   ASSIGN_OR_RETURN(const auto write, write_set.FindWrite(request.key, WriteSet::kAllWrites));
-  // Any transaction can be prepared, and a prepare record of version 1 holds no reservation.
-  if (connection.GetGroupFormat() < GroupFormat::kVersion2 ||
-      transaction->GetIsolationLevel() != IsolationLevel::kReadCommitted ||
+  if (transaction->GetIsolationLevel() != IsolationLevel::kReadCommitted ||
       owner.reservations.size() >= node.options.maximum_reservation_count ||
       owner.has_unwritten_reservation || (write && write->mutation.type != kReservationWrite)) {
     return ReserveOutcome::kNeedsExclusiveLock;

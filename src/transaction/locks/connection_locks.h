@@ -56,7 +56,6 @@ class ConnectionLocks {
   void ReleaseSessionAdvisoryLocks();
   // True if the session and its transaction hold an advisory lock with the same name.
   bool HasAdvisoryLockAtBothLevels() const;
-  bool HasTakenTransactionAdvisoryLock() const { return advisory_key_filter_ != 0; }
 
  private:
   struct SessionLock {

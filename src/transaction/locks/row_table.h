@@ -181,7 +181,7 @@ class RowTable {
   // Declares that any key without an entry can have been written at the published `index`.
   void RaiseWriteBounds(LogIndex index);
   // Calls `consume` with the compact locks of one shard after another, without a mutex held.
-  Status ExportCompactLocks(const LockOwner& owner, GroupFormat format,
+  Status ExportCompactLocks(const LockOwner& owner,
                             absl::FunctionRef<Status(std::span<const uint64_t>)> consume);
   void RestoreCompactLock(LockOwner& owner, uint64_t compact_lock, GroupFormat format);
   void RestoreCompactAdvisoryLock(LockOwner& owner, const ExportedRowLock& lock);

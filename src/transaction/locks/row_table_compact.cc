@@ -165,7 +165,7 @@ void RowTable::RaiseWriteBounds(LogIndex index) {
   }
 }
 
-Status RowTable::ExportCompactLocks(const LockOwner& owner, GroupFormat format,
+Status RowTable::ExportCompactLocks(const LockOwner& owner,
                                     absl::FunctionRef<Status(std::span<const uint64_t>)> consume) {
   std::vector<uint64_t> locks;
   for (RowShard& shard : shards_) {
@@ -176,11 +176,6 @@ Status RowTable::ExportCompactLocks(const LockOwner& owner, GroupFormat format,
       locks.assign(set->locks.begin(), set->locks.end());
     }
     RETURN_IF_ERROR(consume(locks));
-    if (format < GroupFormat::kVersion2) {
-      // There kWriterBit is a bit of the hash, which can have either value.
-      for (uint64_t& lock : locks) lock ^= CompactLockSet::kWriterBit;
-      RETURN_IF_ERROR(consume(locks));
-    }
     YieldIfTimeSliceExpired();
   }
   return {};

@@ -77,8 +77,6 @@ Result<bool> AmendPreparedTransaction(StatementScope& statement, std::string_vie
                                       AmendmentFunction compute_amendment) {
   TransactionConnection& connection = statement.GetConnection();
   RETURN_IF_ERROR(connection.CheckWritable());
-  // The change stream of release 0.1.0 would print the rows of the new record as committed.
-  if (connection.GetGroupFormat() < GroupFormat::kVersion2) return false;
   PrimaryState& primary = connection.GetPrimary();
   GidLock gid_lock(connection);
   RETURN_IF_ERROR(gid_lock.Acquire(statement.GetWaiter(), gid));

@@ -39,7 +39,7 @@ using AmendmentFunction = absl::FunctionRef<Result<std::optional<PrepareAmendmen
 // Changes what the commit of `gid` writes, in a log entry of its own, and returns after that is
 // published. No decision runs meanwhile. Returns true if `gid` is not open. Returns false if
 // `compute_amendment` declines, if the transaction is a large write or would exceed the memory
-// quota of the prepares, or before GroupFormat::kVersion2.
+// quota of the prepares.
 Result<bool> AmendPreparedTransaction(StatementScope& statement, std::string_view gid,
                                       AmendmentFunction compute_amendment);
 

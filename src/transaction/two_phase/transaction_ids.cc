@@ -164,8 +164,6 @@ Result<uint64_t> AssignTransactionId(StatementScope& statement) {
   statement.RecordRevealedRead();
   Transaction& transaction = connection.GetTransaction();
   if (transaction.GetId()) return *transaction.GetId();
-  RETURN_IF_ERROR(
-      RequireGroupFormat(connection.GetGroupFormat(), GroupFormat::kVersion2, "a transaction id"));
   PrimaryState& primary = connection.GetPrimary();
   ASSIGN_OR_RETURN(const auto issued,
                    primary.transaction_ids.IssueId(primary, connection.GetNode()));

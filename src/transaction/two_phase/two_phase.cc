@@ -8,7 +8,6 @@
 #include "transaction/locks/connection_locks.h"
 #include "transaction/node_context.h"
 #include "transaction/two_phase/gid_lock.h"
-#include "transaction/two_phase/version1_locks.h"
 #include "transaction/writes/commit_sequence.h"
 
 namespace tallydb {
@@ -56,11 +55,10 @@ Status StoreCompactLocks(PrimaryState& primary, const LockOwner& owner,
     ASSIGN_OR_RETURN(const LogIndex index, primary.Sequence({.mutation_list = mutation_list}));
     return primary.WaitForPublication(index);
   };
-  RETURN_IF_ERROR(primary.rows.ExportCompactLocks(
-      owner, transaction.record.format, [&](std::span<const uint64_t> locks) {
-        for (const uint64_t lock : locks) AppendBigEndian(row, lock);
-        return row.size() >= kLockRowSizeBytes ? store_row() : Status();
-      }));
+  RETURN_IF_ERROR(primary.rows.ExportCompactLocks(owner, [&](std::span<const uint64_t> locks) {
+    for (const uint64_t lock : locks) AppendBigEndian(row, lock);
+    return row.size() >= kLockRowSizeBytes ? store_row() : Status();
+  }));
   return row.empty() ? Status() : store_row();
 }
 
@@ -74,17 +72,12 @@ Result<LogIndex> SequencePrepare(TransactionConnection& connection, StatementWai
   PrepareRecord& record = transaction.record;
   RETURN_IF_ERROR(StageWrites(open_transaction, waiter));
   record.format = primary.commit_service.GetGroupFormat();
-  if (!owner.reservations.empty()) {
-    RETURN_IF_ERROR(
-        RequireGroupFormat(record.format, GroupFormat::kVersion2, "a prepared reservation"));
-  }
   record.removals = owner.removals;
   for (const HeldReservation& held : owner.reservations)
     record.reservations.emplace_back(held.key, held.reservation);
   record.mutation_list = staged_writes.mutation_list;
   record.large_write_id = staged_writes.large_write_id;
   record.table_locks.assign(owner.table_locks.begin(), owner.table_locks.end());
-  ConvertToVersion1Locks(record);
   if (read_write_set && !read_write_set->writes.IsEmpty()) record.read_write_set = *read_write_set;
   // The estimate omits the sizes of the locked rows, which the row cache retains.
   if (connection.GetMemoryAccount().IsCharged()) RETURN_IF_ERROR(waiter.AdmitRetainedObject(0));
@@ -238,11 +231,10 @@ Result<Result<DecisionResult>> TryDecide(TransactionConnection& connection, Stat
   ASSIGN_OR_RETURN(const auto outcome, ReadNewestOutcome(primary, request.gid, request.user));
   if (!outcome && request.decision == Decision::kRollback) {
     std::string mutation_list;
-    const bool is_for_every_role =
-        request.is_administrator || connection.GetGroupFormat() < GroupFormat::kVersion2;
-    const std::string key = is_for_every_role ? MakeKey(kOutcomeKeyspace, request.gid)
-                                              : MakeRoleOutcomeKey(request.gid, request.user);
-    AppendOutcome(connection, key, request.decision, is_for_every_role ? "" : request.user,
+    const std::string key = request.is_administrator
+                                ? MakeKey(kOutcomeKeyspace, request.gid)
+                                : MakeRoleOutcomeKey(request.gid, request.user);
+    AppendOutcome(connection, key, request.decision, request.is_administrator ? "" : request.user,
                   mutation_list);
     ASSIGN_OR_RETURN(const LogIndex index,
                      primary.Sequence({RecordType::kRollbackPrepared, request.gid, mutation_list}));

@@ -35,13 +35,4 @@ std::vector<HeldTableLock> ListRestoredVersion1Locks(const PrepareRecord& record
   return locks;
 }
 
-void ConvertToVersion1Locks(PrepareRecord& record) {
-  if (record.format != GroupFormat::kVersion1) return;
-  for (HeldTableLock& lock : record.table_locks) {
-    if (lock.table_id != kRoleUseLock.table_id) continue;
-    lock.table_id = kVersion1RolesLockId;
-    if (lock.mode == kRoleChangeLock.mode) lock.mode = TableLockMode::kShareUpdateExclusive;
-  }
-}
-
 }  // namespace tallydb

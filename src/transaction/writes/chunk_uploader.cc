@@ -53,7 +53,6 @@ void ChunkUploader::YieldToOtherCommits() {
 }
 
 void ChunkUploader::CompressChunk(std::string& mutation_list) {
-  if (primary_.commit_service.GetGroupFormat() < GroupFormat::kVersion2) return;
   if (skipped_chunk_count_ > 0) {
     --skipped_chunk_count_;
     return;

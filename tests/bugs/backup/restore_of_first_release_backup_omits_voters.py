@@ -8,7 +8,7 @@ although the archive has a progress record that lists the voters. --control fina
 a membership entry; `restore` then refuses.
 """
 from recovery_support import (EXECUTABLE, IS_CONTROL, check_equal, exit_with_result, found_old_group,
-                              open_group, query_restored_copy, require_result, restart_with_executable,
+                              open_group, query_restored_copy, require_result,
                               run_command, wait_until)
 from restores_support import COUNT_QUERY, create_tables, insert_payments, wait_for_archives
 
@@ -24,7 +24,11 @@ with open_group(0, ["log_archive_directory=archive", "log_archive_interval_ms=10
     run_command("backup", "--data-dir", source.directory, "--repository", repository,
                 executable=source.executable)
     for node in nodes:
-        restart_with_executable(group, node, EXECUTABLE)
+        node.stop_server()
+        node.executable = EXECUTABLE
+    for node in nodes:
+        node.start_server()
+    group.wait_for_nodes(nodes)
     if IS_CONTROL:
         require_result(wait_until(finalize_upgrade), "cannot finalize the upgrade")
     wait_for_archives(nodes)

@@ -1,4 +1,4 @@
-# flags: long 0.1.0
+# flags: long 0.1.0 0.3.0
 """A single node returns to release 0.1.0, takes a backup and changes its archive. `restore` exits with 0
 without the commits in the new archive.
 
@@ -7,7 +7,7 @@ which writes no successor record. --control keeps the archive.
 """
 import signal
 
-from recovery_support import (EXECUTABLE, IS_CONTROL, OLD_EXECUTABLE, check_equal, exit_with_result,
+from recovery_support import (IS_CONTROL, OLD_EXECUTABLE, RELEASE_3_EXECUTABLE, check_equal, exit_with_result,
                               found_old_group, open_group, query_restored_copy, require_result,
                               restart_with_executable, run_command, wait_until)
 from restores_support import COUNT_QUERY, create_tables, insert_payments, wait_for_progress_records
@@ -23,7 +23,7 @@ with open_group(0, ["log_archive_directory=archive", "log_archive_interval_ms=10
     repository = node.directory / "archive"
     archive = repository if IS_CONTROL else group.root / "new_archive"
     create_tables(group)
-    restart_with_executable(group, node, EXECUTABLE)
+    restart_with_executable(group, node, RELEASE_3_EXECUTABLE)
     wait_for_progress_records([node], repository)
     restart_with_executable(group, node, OLD_EXECUTABLE)
     insert_payments(group, 1)

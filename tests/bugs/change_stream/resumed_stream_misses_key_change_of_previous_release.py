@@ -1,4 +1,4 @@
-# flags: long 0.2.0
+# flags: long 0.2.0 0.3.0
 """Release 0.2.0 removes the scale of a numeric primary key while the new `log dump --follow` is stopped. The resumed
 stream deletes the key 1.5 of a row that it has put as 1.50, and does not fail.
 
@@ -35,7 +35,7 @@ with open_group(0) as group:
         node.executable = os.environ["TALLYDB_0_2_0"]
     group.found_group(nodes)
     replica = next(node for node in nodes if node is not group.find_primary())
-    restart_with_executable(group, replica, EXECUTABLE)
+    restart_with_executable(group, replica, os.environ["TALLYDB_0_3_0"])
     group.commit_sql("CREATE TABLE prices (id numeric(10,2) PRIMARY KEY)")
     group.commit_sql("INSERT INTO prices VALUES (1.5)")
     put_key, line = find_row("put")

@@ -1,4 +1,4 @@
-# flags: long 0.1.0
+# flags: long 0.1.0 0.3.0
 """During an upgrade from 0.1.0, the new `log dump --follow` on an upgraded replica prints the rows of a large
 transaction that creates or truncates its table as keyspace_<number>, and those of one that renames it under the old
 name. The command continues, so the consumer lacks the rows.
@@ -10,8 +10,9 @@ The follower must fail before the first such chunk. --control commits the DDL be
 import json
 import subprocess
 
-from recovery_support import (EXECUTABLE, IS_CONTROL, check_equal, exit_with_result, found_old_group, open_group, require_result,
-                              restart_with_executable, wait_until)
+from recovery_support import (EXECUTABLE, IS_CONTROL, RELEASE_3_EXECUTABLE, check_equal, exit_with_result,
+                              found_old_group, open_group, require_result, restart_with_executable,
+                              wait_until)
 
 ROW_COUNT = 40
 CASES = {"created": "CREATE TABLE created (id int PRIMARY KEY, content text)", "truncated": "TRUNCATE truncated",
@@ -19,7 +20,7 @@ CASES = {"created": "CREATE TABLE created (id int PRIMARY KEY, content text)", "
 with open_group(0) as group:
     nodes = found_old_group(group, 3)
     replica = next(node for node in nodes if node is not group.find_primary())
-    restart_with_executable(group, replica, EXECUTABLE)
+    restart_with_executable(group, replica, RELEASE_3_EXECUTABLE)
     group.commit_sql("CREATE TABLE truncated (id int PRIMARY KEY, content text); CREATE TABLE staging (id int PRIMARY KEY, content text)")
     path = group.root / "stream"
     with open(path, "w") as output:

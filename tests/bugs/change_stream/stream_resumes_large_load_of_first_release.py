@@ -1,4 +1,4 @@
-# flags: long 0.1.0
+# flags: long 0.1.0 0.3.0
 """A follower that has failed at a large transaction with DDL of release 0.1.0 must deliver the right rows after
 --resume, also if that transaction was rolled back. Only a rename must fail again.
 
@@ -7,8 +7,9 @@ Cause: the chunks of 0.1.0 have no schema_mutations, and the follower printed th
 import json
 import subprocess
 
-from recovery_support import (EXECUTABLE, check_equal, exit_with_result, found_old_group, open_group, require_result,
-                              restart_with_executable, wait_until)
+from recovery_support import (EXECUTABLE, RELEASE_3_EXECUTABLE, check_equal, exit_with_result,
+                              found_old_group, open_group, require_result, restart_with_executable,
+                              wait_until)
 
 ROW_COUNT = 40
 # The table, its DDL, the decision, and the expected columns; None if the resumed follower must fail.
@@ -53,7 +54,7 @@ def has_reached_marker(follower, path, marker):
 with open_group(0) as group:
     nodes = found_old_group(group, 3)
     replica = next(node for node in nodes if node is not group.find_primary())
-    restart_with_executable(group, replica, EXECUTABLE)
+    restart_with_executable(group, replica, RELEASE_3_EXECUTABLE)
     for table in ("plain", "truncated", "extended", "indexed", "staging"):
         group.commit_sql(f"CREATE TABLE {table} (id int PRIMARY KEY, content text)")
     path = group.root / "stream"

@@ -1,6 +1,6 @@
 """A load with its own checker, under power cuts. Usage: check_recovery.py mixed|seed SEED SECONDS
 
-mixed: each start selects release 0.1.0 or the current one; the run ends with a return to 0.1.0.
+mixed: each start selects release 0.3.0 or the current one; the run ends with a return to 0.3.0.
 seed: a voter acknowledges commits during its seed while the fourth is down. Its power is cut at a random file operation of the seed,
 together with that of the other two. Its log is then compared with the acknowledged commits. Temporary tables and concurrent index builds run too.
 """
@@ -17,7 +17,7 @@ from pathlib import Path
 
 import psycopg2
 
-from recovery_support import (EXECUTABLE, OLD_EXECUTABLE, check_equal, execute_sql, exit_with_result,
+from recovery_support import (EXECUTABLE, RELEASE_3_EXECUTABLE, check_equal, execute_sql, exit_with_result,
                               failures, open_connection, open_group, run_command, try_sql, wait_until)
 
 mode, seed, duration_seconds = sys.argv[1], int(sys.argv[2]), int(sys.argv[3])
@@ -103,7 +103,7 @@ def write_padding():
 def start_nodes(selected_nodes):
     for node in selected_nodes:
         if mode == "mixed":
-            node.executable = generator.choice([EXECUTABLE, OLD_EXECUTABLE])
+            node.executable = generator.choice([EXECUTABLE, RELEASE_3_EXECUTABLE])
         node.start_server()
 
 
@@ -187,9 +187,7 @@ with open_group(0, SETTINGS) as group:
     nodes = [group.create_node() for _ in range(4)]
     for node in nodes:
         node.mount_faulty_disk()
-        node.executable = OLD_EXECUTABLE if mode == "mixed" else EXECUTABLE
-    if mode == "mixed":
-        group.settings.remove("busy_poll_us=0")
+        node.executable = RELEASE_3_EXECUTABLE if mode == "mixed" else EXECUTABLE
     group.found_group(nodes)
     group.commit_sql("""CREATE TABLE accounts (id int PRIMARY KEY, balance int, version int); CREATE TABLE payments (id int PRIMARY KEY, account int, note text);
         CREATE TABLE padding (id int PRIMARY KEY, round int, body text); INSERT INTO accounts SELECT id, 0, 0 FROM generate_series(0, 499) id;
@@ -216,7 +214,7 @@ with open_group(0, SETTINGS) as group:
     print(dict(counts), "acknowledged:", len(acknowledged), flush=True)
     cut_nodes([node for node in nodes if node.process])
     for node in nodes:
-        node.executable = OLD_EXECUTABLE if mode == "mixed" else EXECUTABLE
+        node.executable = RELEASE_3_EXECUTABLE if mode == "mixed" else EXECUTABLE
         node.start_server()
     commit_old_prepares(group.connect(), 0)
     group.wait_for_nodes(nodes)

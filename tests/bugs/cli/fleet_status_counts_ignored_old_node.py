@@ -1,26 +1,25 @@
-# flags: long 0.1.0
+# flags: long 0.3.0
 """`fleet status` counts a node of release 0.1.0 as serving after `upgrade finalize`, although it receives no
 further entry.
 
 Cause: SummarizeGroup (src/cli/fleet_command.cc) uses only the role that the node reports.
---previous uses release 0.2.0. --control upgrades that node too.
+--control upgrades that node too.
+The script uses release 0.3.0, the oldest that can share a group with this one.
 """
 import os
 import signal
-import sys
 import time
 
 from audit_support import check_equal, execute_sql, exit_with_result, run_command, wait_until
-from upgrade_support import (IS_CONTROL, NEW_EXECUTABLE, OLD_EXECUTABLE, finalize_upgrade, open_release_group,
-                             start_nodes)
+from upgrade_support import (IS_CONTROL, NEW_EXECUTABLE, RELEASE_3_EXECUTABLE, finalize_upgrade,
+                             open_release_group, start_nodes)
 
 
 def get_serving_column():
     return run_command("fleet", "status", "--topology", topology_path, check=False).stdout.split("\n")[1].split()[2]
 
 
-executable = os.environ["TALLYDB_0_2_0"] if "--previous" in sys.argv else OLD_EXECUTABLE
-with open_release_group(executable, 23480, node_count=4) as group:
+with open_release_group(RELEASE_3_EXECUTABLE, 23480, node_count=4) as group:
     # The command finds the other members through the one that the topology lists.
     topology_path = group.root / "topology.toml"
     topology_path.write_text('data_directory = "nodes"\nsecrets_directory = "."\n[machines]\ndb1 = "127.0.0.1"\n'

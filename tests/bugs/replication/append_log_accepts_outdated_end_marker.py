@@ -1,5 +1,5 @@
-# flags: long 0.2.0
-"""`force-new-group --append-log` must refuse a source that ran the current release and then returned to
+# flags: long 0.2.0 0.3.0
+"""`force-new-group --append-log` must refuse a source that ran release 0.3.0 and then returned to
 release 0.2.0, which does not update log/end_marker. --control omits the upgrade and the return.
 """
 import os
@@ -14,14 +14,14 @@ with open_group(0) as group:
         node.executable = os.environ["TALLYDB_0_2_0"]
     group.found_group(nodes)
     create_payments_table(group)
-    for variable_name in () if IS_CONTROL else ("TALLYDB", "TALLYDB_0_2_0"):
+    for variable_name in () if IS_CONTROL else ("TALLYDB_0_3_0", "TALLYDB_0_2_0"):
         source.stop_server(signal.SIGTERM)
         source.executable = os.environ[variable_name]
         source.start_server()
         require_result(read_payment_notes(source) == [], f"the source does not run {variable_name}")
     # The founder writes an end marker, so only the source can cause a refusal.
     founder.stop_server()
-    founder.executable = os.environ["TALLYDB"]
+    founder.executable = os.environ["TALLYDB_0_3_0"]
     founder.start_server()
     group.wait_for_nodes([founder])
     group.promote_node(source)

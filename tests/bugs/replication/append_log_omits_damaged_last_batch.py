@@ -1,4 +1,4 @@
-# flags: long 0.2.0
+# flags: long 0.2.0 0.3.0
 """`force-new-group --append-log` exits with 0, and omits an acknowledged commit of a source of release 0.2.0.
 
 Trigger: the last batch of the source, the commit's only remaining copy, is damaged. --control omits that.
@@ -17,7 +17,7 @@ with open_group(0) as group:
     create_payments_table(group)
     # The founder writes an end marker, so only the source can cause a refusal.
     founder.stop_server()
-    founder.executable = os.environ["TALLYDB"]
+    founder.executable = os.environ["TALLYDB_0_3_0"]
     founder.start_server()
     group.wait_for_nodes([founder])
     group.promote_node(source)

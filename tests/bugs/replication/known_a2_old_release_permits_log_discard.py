@@ -1,9 +1,10 @@
-# flags: long 0.1.0
+# flags: long 0.3.0
 """A2: an erased node of release 0.1.0 counts as permitting the discard of the last two copies of a commit.
 
 Two upgraded voters read one wrong byte at their start, and the fourth voter lags. Cause: DiscardCoordinator::AskNextVoter
 takes "does not serve method" for a permission, although that node has an empty log and is not even a member.
 The script then repairs the byte, as after a transient fault. With --control, the erased node runs the new release.
+The script uses release 0.3.0, the oldest that can share a group with this one.
 """
 import os
 import shutil
@@ -17,7 +18,7 @@ from consensus_support import (EXECUTABLE, IS_CONTROL, check_equal, commit_payme
 with open_group(0) as group:
     nodes = first, second, erased_node, lagging_node = [group.create_node() for _ in range(4)]
     for node in nodes:
-        node.executable = os.environ["TALLYDB_0_1_0"]
+        node.executable = os.environ["TALLYDB_0_3_0"]
     group.found_group([first])
     for node in nodes[1:]:
         node.initialize_joining_node([first])

@@ -1,5 +1,5 @@
-# flags: long 0.2.0
-"""A damaged log, an old disk and a lagging voter lose no commit while some of these nodes run release 0.2.0.
+# flags: long 0.3.0
+"""A damaged log, an old disk and a lagging voter lose no commit while some of these nodes run release 0.3.0.
 
 First only the damaged node runs this release, and then only the others. With --control, no old disk is restored.
 """
@@ -10,7 +10,7 @@ from consensus_support import (EXECUTABLE, IS_CONTROL, check_equal, commit_payme
                                corrupt_log_entry, create_payments_table, exit_with_result, open_group,
                                read_payment_notes)
 
-PREVIOUS_EXECUTABLE = os.environ["TALLYDB_0_2_0"]
+PREVIOUS_EXECUTABLE = os.environ["TALLYDB_0_3_0"]
 for is_damaged_node_upgraded in (True, False):
     with open_group(0) as group:
         nodes = primary, damaged_node, old_node, lagging_node = [group.create_node() for _ in range(4)]

@@ -1,7 +1,7 @@
-# flags: long 0.2.0
+# flags: long 0.2.0 0.3.0
 """`status` reports the old-disk tolerance although a copy of a former only voter can elect itself.
 
-A sole voter of the current release adds a voter of release 0.2.0, which is then upgraded and promoted.
+A sole voter of release 0.3.0 adds a voter of release 0.2.0, which is then upgraded and promoted.
 Cause: that node has stored the membership without only_voter_end_index.
 With --control, the second voter has the current release from the start.
 """
@@ -16,7 +16,7 @@ with open_group(0) as group:
     founder.executable = os.environ["TALLYDB_0_2_0"]
     group.found_group([founder])
     founder.stop_server(signal.SIGTERM)
-    founder.executable = EXECUTABLE
+    founder.executable = os.environ["TALLYDB_0_3_0"]
     founder.start_server()
     group.wait_for_nodes([founder])
     voter.executable = EXECUTABLE if IS_CONTROL else os.environ["TALLYDB_0_2_0"]
@@ -25,9 +25,12 @@ with open_group(0) as group:
     run_command("member", "add", "--data-dir", voter.directory, "--timeout", "15")
     require_result(wait_until(lambda: "was the only voter" in group.get_status_text(founder)),
                    "old_disk_risk does not name the founder")
-    voter.stop_server(signal.SIGTERM)
-    voter.executable = EXECUTABLE
-    voter.start_server()
-    group.promote_node(voter)
+    for executable in (os.environ["TALLYDB_0_3_0"], EXECUTABLE):
+        voter.stop_server(signal.SIGTERM)
+        voter.executable = executable
+        voter.start_server()
+        group.promote_node(voter)
+        if executable != EXECUTABLE:
+            run_command("upgrade", "finalize", "--data-dir", voter.directory, executable=executable)
     check_equal("tolerates_old_disk", bool(group.wait_for_old_disk_tolerance(voter, 3)), False)
 exit_with_result()

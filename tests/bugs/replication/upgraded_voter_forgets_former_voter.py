@@ -1,7 +1,7 @@
-# flags: long 0.2.0
+# flags: long 0.2.0 0.3.0
 """`status` reports the old-disk tolerance beside an unconfirmed former voter, and a commit is lost.
 
-A primary of the current release removes a stopped voter of three while the other replica runs 0.2.0.
+A primary of release 0.3.0 removes a stopped voter of three while the other replica runs 0.2.0.
 That replica is then upgraded and promoted. Cause: it has stored the membership without former_voter_sets.
 With --previous-primary, it also adds a non-voter as the primary before its upgrade.
 With --control, the replica is upgraded before the removal.
@@ -12,12 +12,12 @@ import sys
 
 from consensus_support import (EXECUTABLE, IS_CONTROL, check_equal, commit_payment, copy_stopped_node,
                                create_payments_table, execute_sql, exit_with_result, open_group,
-                               require_result, wait_until)
+                               require_result, run_command, wait_until)
 
 
-def upgrade_node(node):
+def upgrade_node(node, executable=EXECUTABLE):
     node.stop_server(signal.SIGTERM)
-    node.executable = EXECUTABLE
+    node.executable = executable
     node.start_server()
     group.wait_for_nodes([node])
 
@@ -28,7 +28,7 @@ with open_group(0) as group:
         node.executable = os.environ["TALLYDB_0_2_0"]
     group.found_group(group.nodes)
     for node in group.nodes if IS_CONTROL else [restored_voter, removed_voter]:
-        upgrade_node(node)
+        upgrade_node(node, os.environ["TALLYDB_0_3_0"])
     create_payments_table(group)
     old_copy = copy_stopped_node(group, restored_voter)
     group.promote_node(restored_voter)
@@ -41,6 +41,9 @@ with open_group(0) as group:
     if "--previous-primary" in sys.argv:
         group.promote_node(upgraded_voter)
         group.add_node(upgraded_voter, "--non-voter")
+    upgrade_node(upgraded_voter, os.environ["TALLYDB_0_3_0"])
+    group.promote_node(upgraded_voter)
+    run_command("upgrade", "finalize", "--data-dir", upgraded_voter.directory, executable=upgraded_voter.executable)
     upgrade_node(upgraded_voter)
     group.promote_node(upgraded_voter)
     has_tolerance = group.wait_for_old_disk_tolerance(upgraded_voter, 3)

@@ -1,18 +1,20 @@
-# flags: long 0.1.0
+# flags: long 0.3.0
 """A 0.1.0 node that was paused during `upgrade finalize` gets no further entry, but the new `fleet status` and `status` print it as a serving
 replica with a lag of 0, however old its data are.
 
 Cause: a report of 0.1.0 lacks is_apply_lag_known, which NodeReport (src/server/node_report.h) then takes as true. The commands do not
 compare it with the primary's report of that member. --control upgrades that node too.
+The script uses release 0.3.0, the oldest that can share a group with this one.
 """
 import os
 import signal
 import time
 
 from audit_support import check_equal, execute_sql, exit_with_result, run_command, try_sql
-from upgrade_support import IS_CONTROL, NEW_EXECUTABLE, OLD_EXECUTABLE, finalize_upgrade, open_release_group, start_nodes
+from upgrade_support import (IS_CONTROL, NEW_EXECUTABLE, RELEASE_3_EXECUTABLE, finalize_upgrade,
+                             open_release_group, start_nodes)
 
-with open_release_group(OLD_EXECUTABLE, 23480, node_count=4) as group:
+with open_release_group(RELEASE_3_EXECUTABLE, 23480, node_count=4) as group:
     execute_sql(group.connect(), "CREATE TABLE accounts (balance int); INSERT INTO accounts VALUES (100)")
     for index in range(4 if IS_CONTROL else 3):
         group.stop_node(index, signal.SIGTERM)

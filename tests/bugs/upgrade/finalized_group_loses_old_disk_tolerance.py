@@ -1,4 +1,4 @@
-# flags: open long 0.1.0 0.2.0
+# flags: open long 0.1.0 0.2.0 0.3.0
 """A group whose members never changed reports no old-disk tolerance after its second upgrade.
 
 Trigger: release 0.1.0 founds the group, and release 0.2.0 finalizes its upgrade.
@@ -26,6 +26,7 @@ with open_group(0) as group:
         group.create_node().executable = os.environ["TALLYDB_0_2_0" if IS_CONTROL else "TALLYDB_0_1_0"]
     group.found_group(group.nodes)
     upgrade_group(os.environ["TALLYDB_0_2_0"])
+    upgrade_group(os.environ["TALLYDB_0_3_0"])
     upgrade_group(EXECUTABLE)
     primary = group.find_primary()
     check_equal("tolerates_old_disk", group.wait_for_old_disk_tolerance(primary, 3), True)

@@ -1,17 +1,18 @@
-# flags: open long 0.2.0
+# flags: long 0.3.0
 """At format version 2, the current release stores definitions that release 0.2.0 cannot execute.
 
 Trigger: before `upgrade finalize`, a default with a cast to an array of a domain, or a view with
 tallydb_row_id, and then a return to 0.2.0. Insertions and reads then fail. Expected: 55000 for the DDL, or
 the same result in both releases. Cause: no DDL calls RequireGroupFormat with GroupFormat::kVersion3.
 --control restarts the current release instead.
+The script uses release 0.3.0, the oldest to which this one can return.
 """
 import os
 
 from audit_support import check_equal, execute_sql, exit_with_result, try_sql
 from upgrade_support import IS_CONTROL, NEW_EXECUTABLE, open_release_group, restart_nodes
 
-PREVIOUS_EXECUTABLE = os.environ["TALLYDB_0_2_0"]
+PREVIOUS_EXECUTABLE = os.environ["TALLYDB_0_3_0"]
 STATEMENTS_BY_DEFINITION = {
     "ALTER TABLE wallets ALTER currencies SET DEFAULT string_to_array('EUR,USD', ',')::currency[]":
         "INSERT INTO wallets DEFAULT VALUES",

@@ -1,5 +1,5 @@
-# flags: long 0.1.0
-"""A backup that the new release takes before `upgrade finalize` is restored without the rules of 0.1.0.
+# flags: long 0.1.0 0.3.0
+"""A backup that release 0.3.0 takes before `upgrade finalize` is restored without the rules of 0.1.0.
 
 The restored group has the latest format and no has_version1_origin, so RE2 patterns stop writes, and defaults
 and stored regclass values change their meaning. formats.md promises that it has version 1.
@@ -7,8 +7,8 @@ Cause: src/backup/repository.cc takes group_format from the version of the descr
 it prefers `description.2`, which has version 2. --control takes the backup with release 0.1.0.
 """
 from audit_support import check_equal, execute_sql, exit_with_result, open_connection, try_sql, wait_until
-from upgrade_support import (IS_CONTROL, NEW_EXECUTABLE, OLD_EXECUTABLE, open_release_group, restart_nodes,
-                             run_executable)
+from upgrade_support import (IS_CONTROL, NEW_EXECUTABLE, OLD_EXECUTABLE, RELEASE_3_EXECUTABLE,
+                             open_release_group, restart_nodes, run_executable)
 
 RESTORED_PORT = 23100
 DEFINITIONS = """CREATE TABLE payees (name text CHECK (name ~ '^[a-z0-9-_]+$'));
@@ -20,7 +20,7 @@ STATEMENTS = ["INSERT INTO payees VALUES ('a-b')", "INSERT INTO hashes DEFAULT V
 with open_release_group(OLD_EXECUTABLE, 23000) as group:
     repository, data_directory = group.root / "repository", group.root / "restored"
     execute_sql(group.connect(), DEFINITIONS)
-    executable = OLD_EXECUTABLE if IS_CONTROL else NEW_EXECUTABLE
+    executable = OLD_EXECUTABLE if IS_CONTROL else RELEASE_3_EXECUTABLE
     restart_nodes(group, executable)
     expected_results = [execute_sql(group.connect(), statement) for statement in STATEMENTS]
     run_executable(executable, "backup", "--dir", group.directory, "--repository", repository)

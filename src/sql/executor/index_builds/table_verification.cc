@@ -200,12 +200,6 @@ Status CheckIndexIsTrusted(StatementScope& statement, const Table& table, const 
       .WithHint("Run REINDEX INDEX on it.");
 }
 
-Status MarkIndexAsTrusted(StatementScope& statement, const Index& index) {
-  if (index.has_version2_entries) return {};
-  return statement.CheckKeyspaceOnce(index.keyspace, []() -> Result<bool> { return true; })
-      .GetStatus();
-}
-
 Result<uint64_t> VerifyTables(const EngineSnapshot& snapshot, GroupFormat format) {
   ASSIGN_OR_RETURN(const Catalog catalog, ReadSnapshotCatalog(snapshot, format));
   std::set<std::string> mismatches;

@@ -19,7 +19,5 @@ Result<uint64_t> VerifyTables(const EngineSnapshot& snapshot, GroupFormat format
 // this release computes for the committed and prepared rows. The first call of an epoch reads the
 // table, because a primary of release 0.1.0 can have written it before.
 Status CheckIndexIsTrusted(StatementScope& statement, const Table& table, const Index& index);
-// Declares that only this release has written the new keyspace of `index`.
-Status MarkIndexAsTrusted(StatementScope& statement, const Index& index);
 
 }  // namespace tallydb::sql
