@@ -37,4 +37,4 @@ no record, and the notice is sent only from format version 3. Speed was not meas
 
 ## Tests
 
-`NodeCopyTest.*FormerOnlyVoter*` and `consensus/status_ignores_former_only_voter`. The first reproduction stays open.
+`NodeCopyTest.*FormerOnlyVoter*` and `consensus/status_ignores_former_only_voter`. The first reproduction stayed open until [a node detected copies of its files](../decisions/restarted-voters.md).

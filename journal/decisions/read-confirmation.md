@@ -108,3 +108,9 @@ Variants at 16 connections, switched every 200 ms in one run of 20 s, relative t
 
 Wrong guess: spreading the loops over all replicas would be best. It only makes three threads poll or wake instead of one.
 The opposite is wrong too: with 16 loops on 32 cores, one replica for all gave 50,466 reads/s against 104,358.
+
+## A majority again
+
+Two of four voters confirm a read only if neither has forgotten anything. A restarted replica was excluded by its boot nonce, but a primary that returns to a memory
+snapshot keeps its nonce, and a lagging witness then confirmed a stale read. A read now needs a majority, whose probes are sent in parallel, so five and six voters use probes too.
+That also removed the rule that a replica confirms reads only after a round that follows its start. See [restarted-voters.md](restarted-voters.md).

@@ -213,13 +213,15 @@ Status PollGroup(const GroupSpec& group, const std::vector<StartedNode>& started
     const Reports reports = client.GetReports(addresses, kProbeTimeout + elapsed / 10);
     RETURN_IF_ERROR(CheckProcessesRun(started_nodes));
     if (is_done(reports)) return MakeOkStatus();
+    if (reports.size() == 1 && reports.front().IsOk() && reports.front()->needs_confirmation)
+      return {StatusCode::kObjectNotInPrerequisiteState, reports.front()->log_loss};
     if (elapsed >= timeout) {
       std::string detail;
       for (size_t index = 0; index < reports.size(); ++index) {
         const Result<NodeReport>& report = reports[index];
-        detail += fmt::format("\n  {}: {} {}", group.nodes[index].name,
-                              report.IsOk() ? report->role : "no answer:",
-                              report.IsOk() ? report->error : report.GetStatus().GetMessage());
+        detail += fmt::format(
+            "\n  {}: {} {}", group.nodes[index].name, report.IsOk() ? report->role : "no answer:",
+            report.IsOk() ? report->error + report->log_loss : report.GetStatus().GetMessage());
       }
       return MakeError(StatusCode::kConnectionFailure, "timeout waiting for {}", goal)
           .WithDetail(std::move(detail));

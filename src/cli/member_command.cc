@@ -1,7 +1,9 @@
 #include "base/fiber.h"
 #include "cli/admin_target.h"
 #include "cli/command.h"
+#include "cli/member_confirm_command.h"
 #include "cli/progress.h"
+#include "cli/status_output.h"
 #include "replication/membership/membership.h"
 
 namespace tallydb::cli {
@@ -67,11 +69,6 @@ Status PrintMember(const MemberOptions& options, const MemberReport& member,
     fmt::print("Node {} at {} is {}.\n", member.node_id, member.peer_address, state);
   }
   return MakeOkStatus();
-}
-
-size_t CountVoters(const NodeReport& report) {
-  return std::ranges::count(report.members, GetMemberRoleName(MemberRole::kVoter),
-                            &MemberReport::role);
 }
 
 // Commits `request` on `primary`. If that leaves an even number of voters in place of one more,
@@ -196,6 +193,8 @@ void RegisterMemberCommand(CLI::App& app) {
   CLI::App& remove = *member.add_subcommand("remove", "Remove a member, which can be down");
   remove.add_option("--member", BindMemberCommand(remove, RemoveMember).member_name,
                     "The id or address of the member; default: the target node");
+
+  RegisterMemberConfirmCommand(member);
 }
 
 }  // namespace tallydb::cli

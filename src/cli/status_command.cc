@@ -17,13 +17,13 @@ Status PrintStatus(const StatusOptions& options) {
   if (newest == nullptr) return first_reports.front().GetStatus();
 
   std::vector<std::string> addresses;
-  addresses.reserve(newest->members.size());
-  for (const MemberReport& member : newest->members) addresses.push_back(member.peer_address);
+  // An erased node shares its address with its former identity.
+  const auto add_address = [&](const std::string& address) {
+    if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
+  };
+  for (const MemberReport& member : newest->members) add_address(member.peer_address);
   // A node that is not a member yet is listed too.
-  if (const auto& named = first_reports.front();
-      named.IsOk() && std::ranges::count(addresses, named->peer_address) == 0) {
-    addresses.push_back(named->peer_address);
-  }
+  if (const auto& named = first_reports.front(); named.IsOk()) add_address(named->peer_address);
   const auto reports = target.client.GetReports(addresses);
   PrintGroupStatus(addresses, reports, options.prints_json);
   return RequirePrimary(reports);

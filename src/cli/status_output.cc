@@ -6,7 +6,7 @@
 #include <cmath>
 
 #include "cli/admin_client.h"
-#include "replication/membership/membership.h"
+#include "replication/membership/quorum.h"
 
 namespace tallydb::cli {
 namespace {
@@ -27,7 +27,23 @@ std::string DescribeCondition(const NodeReport& report) {
   if (report.is_rebuilding) return "rebuilding";
   if (report.is_disk_space_low) return "disk space is low";
   if (self == report.members.end() || !report.is_member) return "not a member";
-  return self->role == GetMemberRoleName(MemberRole::kVoter) ? "" : self->role;
+  if (self->role != GetMemberRoleName(MemberRole::kVoter)) return self->role;
+  return !report.is_confirmed && Quorum::DependsOnConfirmation(CountVoters(report)) ? "unconfirmed"
+                                                                                    : "";
+}
+
+void PrintTolerance(const NodeReport& primary) {
+  if (primary.tolerates_old_disk) {
+    fmt::print("The group tolerates one old disk.\n");
+  } else if (!primary.old_disk_risk.empty()) {
+    fmt::print("The group tolerates no old disk: {}.\n", primary.old_disk_risk);
+  }
+  if (const size_t voter_count = CountVoters(primary); Quorum::DependsOnConfirmation(voter_count)) {
+    fmt::print(
+        "It needs one more voter. With {}, a node's return to a memory snapshot can lose commits, "
+        "and {} must respond after a restart of all nodes.\n",
+        voter_count, Quorum::GetMajoritySize(voter_count) + 1);
+  }
 }
 
 }  // namespace
@@ -85,18 +101,12 @@ void PrintGroupStatus(const std::vector<std::string>& names,
                     DescribeCondition(*report)});
   }
   PrintTable(rows);
-  const NodeReport* primary = FindPrimary(reports);
-  if (primary != nullptr && primary->tolerates_old_disk) {
-    fmt::print("The group tolerates one old disk.\n");
-    const auto lacks_checksums = [](const Result<NodeReport>& report) {
-      return report.IsOk() &&
-             (report->version.starts_with("0.1.") || report->version.starts_with("0.2."));
-    };
-    if (std::ranges::any_of(reports, lacks_checksums))
-      fmt::print("It tolerates no memory snapshot: a node runs a release before 0.3.0.\n");
-  } else if (primary != nullptr && !primary->old_disk_risk.empty()) {
-    fmt::print("The group tolerates no old disk: {}.\n", primary->old_disk_risk);
-  }
+  if (const NodeReport* primary = FindPrimary(reports)) PrintTolerance(*primary);
+}
+
+size_t CountVoters(const NodeReport& report) {
+  return std::ranges::count(report.members, GetMemberRoleName(MemberRole::kVoter),
+                            &MemberReport::role);
 }
 
 Status RequirePrimary(const std::vector<Result<NodeReport>>& reports) {

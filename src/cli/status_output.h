@@ -27,4 +27,6 @@ std::string FormatLag(double lag_seconds, bool is_known);
 // Returns "-", or the quoted gid and the age of the oldest open prepare.
 std::string FormatOldestPrepare(const NodeReport& report);
 
+size_t CountVoters(const NodeReport& report);
+
 }  // namespace tallydb::cli

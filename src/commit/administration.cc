@@ -163,7 +163,7 @@ ReplicationDriver::Condition MakeMemberUpdate(NodeContext& context, const Member
                found->sql_address == member.sql_address &&
                (!member.are_only_voter_copies_deleted ||
                 (membership.ListOnlyVoterCopyAddresses().empty() &&
-                 !membership.HasUnconfirmedRemovedVoter() && !membership.can_lack_voter_records)) &&
+                 !membership.history.is_incomplete)) &&
                (found->IsVoter() || found->predecessor_id == member.predecessor_id) &&
                (found->role == MemberRole::kNonVoter) == (member.role == MemberRole::kNonVoter);
       });

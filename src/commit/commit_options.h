@@ -9,6 +9,7 @@
 #include "base/clock.h"
 #include "base/executor.h"
 #include "base/file_system.h"
+#include "commit/storage/disk_confirmation.h"
 #include "engine/engine.h"
 #include "replication/membership/membership.h"
 #include "replication/transport/transport.h"
@@ -94,6 +95,8 @@ struct CommitEnvironment {
   Transport& transport;
   uint64_t random_seed = 0;                       // Must differ at each start of a node.
   SerialCommitPolling* serial_polling = nullptr;  // If set, it is told of each log write.
+  // GetPosixFileIdentity for the POSIX file system. A simulated one has no inodes.
+  FileIdentityGetter get_file_identity = [](const std::string&) { return std::string(); };
 };
 
 }  // namespace tallydb

@@ -74,7 +74,8 @@ struct NodeContext {
   NodeId node_id{};
 
   DamageRegistry damage;
-  std::atomic<bool> is_rebuilding = false;  // As in CommitNodeStatus.
+  std::atomic<bool> is_rebuilding = false;   // As in CommitNodeStatus.
+  std::optional<Confirmation> confirmation;  // From the last pipeline that has stopped.
   Publisher publisher{environment.clock};
   Sequencer sequencer{options, environment.clock, publisher};
   std::atomic<LogIndex> purge_limit = options.initial_purge_limit;

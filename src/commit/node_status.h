@@ -85,6 +85,8 @@ struct CommitNodeStatus {
   Membership membership;
   std::vector<ReplicaStatus> replicas;  // Empty unless this node is the primary.
   bool is_member = false;
+  bool is_confirmed = false;        // As Raft::IsConfirmed.
+  bool needs_confirmation = false;  // As Raft::NeedsConfirmation.
   bool was_primary_before_start = false;
   bool is_service_blocked = false;  // As in CommitNode::SetServiceBlocked.
   // As Raft::CheckOldDiskTolerance; meaningful only on the primary.

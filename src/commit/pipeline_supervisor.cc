@@ -115,9 +115,17 @@ Status PipelineSupervisor::OpenPipeline(const std::optional<LogLoss>& permitted_
     needed_permission_ = {loss, point};
     return false;
   };
+  RETURN_IF_ERROR(InspectOrigin());
   ASSIGN_OR_RETURN(RecoveredState state,
                    RecoverNode(context_, accepts_damaged_engine_, can_discard));
   if (!state.storage.has_engine) context_.is_rebuilding = true;
+  state.raft_state.is_directory_copy = is_directory_copy_;
+  state.raft_state.confirmation = context_.confirmation;
+  // UpdateConfirmation repeats this after an error, and reports it.
+  if (!context_.confirmation) {
+    const Result<bool> has_confirmation = disk_confirmation_.ConsumeConfirmation();
+    if (has_confirmation.IsOk() && *has_confirmation) state.raft_state.confirmation.emplace();
+  }
   open_time_ = context_.GetTime();
 
   // Runs `handler` on the executor, unless the pipeline has been stopped by then.
@@ -207,10 +215,35 @@ Result<bool> PipelineSupervisor::HasEngineFiles() const {
 
 void PipelineSupervisor::CheckPeriodically() {
   if (const std::shared_ptr<Pipeline> pipeline = GetPipeline()) {
+    if (const Status status = UpdateConfirmation(*pipeline); !status.IsOk())
+      spdlog::warn("cannot update the confirmation of this node: {}", status.GetMessage());
     const Status status = RepairEngine(*pipeline);
     if (!status.IsOk()) spdlog::warn("a step of the rebuild has failed: {}", status.GetMessage());
   }
   executor_->PostAfter(context_.options.maintenance_interval, [this] { CheckPeriodically(); });
+}
+
+Status PipelineSupervisor::InspectOrigin() {
+  ASSIGN_OR_RETURN(is_directory_copy_, IsDirectoryCopy(context_, disk_confirmation_));
+  if (is_directory_copy_) return MakeOkStatus();
+  // A node must open on a full disk, and the previous file stays valid.
+  if (const Status status = disk_confirmation_.MarkAsOriginal(); !status.IsOk())
+    spdlog::warn("cannot renew the origin of the data directory: {}", status.GetMessage());
+  return MakeOkStatus();
+}
+
+Status PipelineSupervisor::UpdateConfirmation(Pipeline& pipeline) {
+  ASSIGN_OR_RETURN(const bool has_confirmation, disk_confirmation_.ConsumeConfirmation());
+  if (!has_confirmation && !is_directory_copy_) return MakeOkStatus();
+  bool is_confirmed = false;
+  pipeline.GetDriver().HandleInput([&](Raft& raft, MonotonicTime) {
+    if (has_confirmation) raft.ConfirmDisk();
+    is_confirmed = raft.IsConfirmed();
+  });
+  if (!is_confirmed) return MakeOkStatus();
+  RETURN_IF_ERROR(disk_confirmation_.MarkAsOriginal());
+  is_directory_copy_ = false;
+  return MakeOkStatus();
 }
 
 Status PipelineSupervisor::RepairEngine(Pipeline& pipeline) {
@@ -347,30 +380,21 @@ void PipelineSupervisor::RequestSeed(Pipeline& pipeline, const std::string& sour
   if (is_running && !expects_primary) seeder_.RequestSeed(std::move(request));
 }
 
-Result<bool> PipelineSupervisor::PrepareForSeed(const ExportedCheckpoint& checkpoint,
-                                                bool is_behind_purge_point) {
+Status PipelineSupervisor::PrepareForSeed(const ExportedCheckpoint& checkpoint,
+                                          bool is_behind_purge_point) {
   const std::shared_ptr<Pipeline> pipeline = GetPipeline();
   if (!pipeline) return MakeUnavailableError();
   const DurablePoint& point = checkpoint.point;
   RETURN_IF_ERROR(CheckCheckpointIsUseful(context_, *pipeline, point.position));
-  // Release 0.1.0 cannot open a node without an engine. But if the log could not continue the
-  // previous seed, another one that stores no log would end behind the purge point again.
-  const Log& log = pipeline->GetLog();
-  const bool was_seed_outdated = seed_count_ > 0 && log.GetLastPosition() == log.GetStartPosition();
-  if (point.membership.membership.group_format < GroupFormat::kVersion2 && pipeline->HasEngine() &&
-      !context_.damage.HasEngineDamage() && !was_seed_outdated) {
-    return false;
-  }
   accepts_damaged_engine_ = false;
   donor_search_start_time_ = context_.GetTime();
-  if (!pipeline->HasEngine() && !is_behind_purge_point) return true;
-  RETURN_IF_ERROR(RestartPipeline([&](Pipeline& stopped) {
+  if (!pipeline->HasEngine() && !is_behind_purge_point) return MakeOkStatus();
+  return RestartPipeline([&](Pipeline& stopped) {
     // If another primary has sent the entries meanwhile, the log can hold later acknowledged ones.
     if (!is_behind_purge_point || stopped.HoldsPosition(point.position)) return MakeOkStatus();
     stopped.CloseStorage();
     return context_.directory.RestartLogAt(point);
-  }));
-  return true;
+  });
 }
 
 bool PipelineSupervisor::IsMissingEntries(LogPosition position, LogIndex last_index) const {

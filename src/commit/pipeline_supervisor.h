@@ -48,6 +48,8 @@ class PipelineSupervisor final : private SeedReceiver {
   Result<bool> HasEngineFiles() const;
 
   void CheckPeriodically();
+  Status InspectOrigin();
+  Status UpdateConfirmation(Pipeline& pipeline);
   Status RepairEngine(Pipeline& pipeline);
   Status StoreRepairState(Pipeline& pipeline);
   Status StoreCommittedPoint(const Pipeline& pipeline);
@@ -57,13 +59,15 @@ class PipelineSupervisor final : private SeedReceiver {
   // `source_address` is set if that node has purged entries that the log lacks.
   void RequestSeed(Pipeline& pipeline, const std::string& source_address);
 
-  Result<bool> PrepareForSeed(const ExportedCheckpoint& checkpoint,
-                              bool is_behind_purge_point) override;
+  Status PrepareForSeed(const ExportedCheckpoint& checkpoint, bool is_behind_purge_point) override;
   bool IsMissingEntries(LogPosition position, LogIndex last_index) const override;
   Status InstallSeed(const ExportedCheckpoint& checkpoint, LogIndex highest_written_index) override;
   Status AdoptEpoch(Epoch epoch);
 
   NodeContext& context_;
+  const DiskConfirmation disk_confirmation_{context_.environment.file_system,
+                                            context_.environment.get_file_identity,
+                                            context_.directory.GetPath()};
   std::mt19937_64 random_;
   std::atomic<uint64_t> pipeline_number_ = 0;
   std::atomic<uint64_t> reopen_count_ = 0;
@@ -72,6 +76,7 @@ class PipelineSupervisor final : private SeedReceiver {
   // Used only on the executor.
   bool accepts_damaged_engine_ = false;  // No peer has offered a seed.
   bool is_damage_stored_ = false;
+  bool is_directory_copy_ = false;
   uint64_t required_seed_space_bytes_ = 0;
   bool is_discard_refused_ = false;  // No seed starts meanwhile, because it would fill the disk.
   std::optional<NeededPermission> needed_permission_;  // By the last recovery.

@@ -40,19 +40,13 @@ std::string EncodeMembership(const Membership& membership) {
   message.set_format_version(ToInteger(membership.group_format));
   for (const Member& member : membership.members) EncodeMember(member, *message.add_members());
   for (const NodeId id : membership.former_voter_ids) message.add_former_voter_ids(ToInteger(id));
-  for (const Member& member : membership.removed_only_voters)
+  for (const Member& member : membership.history.removed_only_voters)
     EncodeMember(member, *message.add_removed_only_voters());
-  message.set_has_complete_voter_records(!membership.can_lack_voter_records);
+  message.set_has_complete_voter_records(!membership.history.is_incomplete);
   message.set_has_address_change(membership.has_address_change);
-  for (const NodeId id : membership.removed_ids) message.add_removed_ids(ToInteger(id));
-  for (const std::string& address : membership.removed_peer_addresses)
-    message.add_removed_peer_addresses(address);
-  for (const FormerVoterSet& voter_set : membership.former_voter_sets) {
-    wire::FormerVoterSet& encoded_set = *message.add_former_voter_sets();
-    encoded_set.set_end_index(ToInteger(voter_set.end_index));
-    encoded_set.set_voter_count(voter_set.voter_count);
-    for (const Member& voter : voter_set.unconfirmed_voters)
-      EncodeMember(voter, *encoded_set.add_unconfirmed_voters());
+  for (const VoterHistory::Removal& removal : membership.history.removals) {
+    message.add_removed_ids(ToInteger(removal.id));
+    message.add_removed_peer_addresses(removal.peer_address);
   }
   return message.SerializeAsString();
 }
@@ -82,21 +76,16 @@ Result<Membership> DecodeMembership(std::string_view bytes) {
   }
   for (const wire::Member& encoded_member : message.removed_only_voters()) {
     ASSIGN_OR_RETURN(Member member, DecodeMember(encoded_member));
-    membership.removed_only_voters.push_back(std::move(member));
+    membership.history.removed_only_voters.push_back(std::move(member));
   }
-  membership.can_lack_voter_records = !message.has_complete_voter_records();
+  membership.history.is_incomplete =
+      !message.has_complete_voter_records() || !message.former_voter_sets().empty();
   membership.has_address_change = message.has_address_change();
-  for (const uint64_t id : message.removed_ids()) membership.removed_ids.push_back(NodeId{id});
-  membership.removed_peer_addresses.assign(message.removed_peer_addresses().begin(),
-                                           message.removed_peer_addresses().end());
-  membership.removed_peer_addresses.resize(membership.removed_ids.size());
-  for (const wire::FormerVoterSet& encoded_set : message.former_voter_sets()) {
-    FormerVoterSet voter_set{LogIndex{encoded_set.end_index()}, encoded_set.voter_count(), {}};
-    for (const wire::Member& encoded_voter : encoded_set.unconfirmed_voters()) {
-      ASSIGN_OR_RETURN(Member voter, DecodeMember(encoded_voter));
-      voter_set.unconfirmed_voters.push_back(std::move(voter));
-    }
-    membership.former_voter_sets.push_back(std::move(voter_set));
+  for (int index = 0; index < message.removed_ids_size(); ++index) {
+    membership.history.removals.push_back(
+        {NodeId{message.removed_ids(index)}, index < message.removed_peer_addresses_size()
+                                                 ? message.removed_peer_addresses(index)
+                                                 : ""});
   }
   if (!membership.members.empty() && membership.GetVoterCount() == 0) {
     return MakeError(StatusCode::kDataCorrupted, "membership has no voter");

@@ -2,6 +2,7 @@
 
 #include "commit/storage/damage_registry.h"
 #include "commit/storage/data_directory.h"
+#include "commit/storage/disk_confirmation.h"
 #include "commit/storage/offline_log.h"
 #include "engine/rocksdb_engine.h"
 
@@ -241,6 +242,10 @@ Status ForceNewGroup(const std::string& data_directory, const GroupCredentials& 
   RETURN_IF_ERROR(ReplaceFileAtomically(file_system, JoinPath(data_directory, kCredentialsFileName),
                                         credentials.pem_text));
   RETURN_IF_ERROR(UpdateNodeConfig(data_directory, settings));
+
+  // The operator has chosen this directory, even if it is a copy.
+  RETURN_IF_ERROR(
+      DiskConfirmation(file_system, GetPosixFileIdentity, data_directory).MarkAsOriginal());
 
   const LogPosition last_position = log->GetLastPosition();
   const Epoch epoch{ToInteger(std::max(old_state.epoch, last_position.epoch)) + 1};

@@ -249,10 +249,10 @@ class ServerNode final : public Node {
       RETURN_IF_ERROR(directory.Initialize(*engine_factory_, GenerateNodeId(), Membership{}));
     }
     const CommitEnvironment environment{
-        GetPosixFileSystem(), *engine_factory_,
-        GetSystemClock(),     *executor_factory_,
-        *transport_,          LoadBigEndian<uint64_t>(GenerateRandomBytes(8).data()),
-        serial_polling_.get()};
+        GetPosixFileSystem(),  *engine_factory_,
+        GetSystemClock(),      *executor_factory_,
+        *transport_,           LoadBigEndian<uint64_t>(GenerateRandomBytes(8).data()),
+        serial_polling_.get(), GetPosixFileIdentity};
     ASSIGN_OR_RETURN(commit_node_, CommitNode::Open(options.commit, environment));
     commit_timeline_.emplace(*commit_node_);
     log_service_.emplace(*transport_, *commit_node_);

@@ -81,6 +81,8 @@ NodeReport CollectNodeReport(const NodeComponents& node) {
       .epoch = ToInteger(status.epoch),
       .primary_id = ToInteger(status.primary_id),
       .is_member = status.is_member,
+      .is_confirmed = status.is_confirmed,
+      .needs_confirmation = status.needs_confirmation,
       .first_log_index = ToInteger(status.first_log_index),
       .last_log_index = ToInteger(status.last_log_index),
       .commit_index = ToInteger(status.commit_index),
@@ -107,8 +109,7 @@ NodeReport CollectNodeReport(const NodeComponents& node) {
     report.old_disk_risk = status.old_disk_tolerance.GetMessage();
     report.is_membership_changing = status.old_disk_tolerance.GetCode() == StatusCode::kObjectInUse;
     report.has_only_voter_copy_risk =
-        status.old_disk_tolerance.GetCode() == StatusCode::kDuplicateObject &&
-        status.membership.former_voter_sets.empty();
+        status.old_disk_tolerance.GetCode() == StatusCode::kDuplicateObject;
   }
   report.is_rebuilding = status.is_rebuilding;
   report.damage = status.damage.engine_damage;

@@ -49,6 +49,8 @@ struct NodeReport {
   uint64_t primary_id = 0;
   std::vector<MemberReport> members;
   bool is_member = true;
+  bool is_confirmed = false;        // Its disk is known not to be an older copy.
+  bool needs_confirmation = false;  // The group waits for a missing voter or `member confirm`.
   // Only the primary knows these: whether the group survives one disk that returns to an older
   // state now, or else why not.
   bool tolerates_old_disk = false;
@@ -93,7 +95,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     open_prepare_count, oldest_prepare_gid, oldest_prepare_age_seconds, session_count,
     is_disk_space_low, seed_received_bytes, seed_total_bytes, seed_remaining_seconds, seed_donor,
     is_rebuilding, damage, recovery_committed_count, recovery_rolled_back_count,
-    recovery_in_doubt_count, error, log_loss, catalog_format, upgrade_error)
+    recovery_in_doubt_count, error, log_loss, catalog_format, upgrade_error, is_confirmed,
+    needs_confirmation)
 
 MemberReport MakeMemberReport(const Member& member, const CommitNodeStatus& status);
 

@@ -50,6 +50,7 @@ def abandon_history(group):
     group.stop()
     shutil.rmtree(directory)
     shutil.move(snapshot_path, directory)
+    group.nodes[0].confirm_directory()
 
 
 @pytest.mark.parametrize("is_copy", [False, True])
@@ -109,6 +110,8 @@ def test_restore_needs_the_successor_of_another_voter(start_archiving_group, rep
     group.stop()
     path = group.nodes[1].data_directory / "tallydb.toml"
     path.write_text(path.read_text().replace('"archive"', f'"{archive}"'))
+    for node in group.nodes[:2]:
+        node.confirm_directory()
     with group.nodes[0].run_alone(), group.nodes[1].run_alone():  # `cluster start` would reset the setting.
         group.wait_for_primary()
         commit_events(group, [0], archive)

@@ -159,6 +159,7 @@ def test_repository_refuses_a_group_that_returned_to_a_snapshot(
     group.stop()
     shutil.rmtree(node.data_directory)
     shutil.move(snapshot_path, node.data_directory)
+    node.confirm_directory()
     unmounted_path = repository.rename(repository.with_name("unmounted"))
     group.start()  # In the same epoch as the abandoned history.
     commit_events(group, [100])

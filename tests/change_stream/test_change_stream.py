@@ -188,6 +188,7 @@ def test_stream_refuses_another_history(start_group, tmp_path):
         group.stop()
         shutil.rmtree(data_directory)
         shutil.move(tmp_path / "snapshot", data_directory)
+        group.nodes[0].confirm_directory()
         group.start()
         with group.connect() as connection:
             for number in range(10):

@@ -172,7 +172,7 @@ struct Model : Options {
   bool CanHideElection(BitSet lost_votes) const {
     if (rule == kLostVotesConfirmEachOther) return false;
     if (rule == kHalfOfVotersKeptTheirVotes) return IsMajority(lost_votes, raft.old_voters);
-    return !IsMajority(~lost_votes, raft.old_voters);
+    return !IsMajority(kAllNodes & ~lost_votes, raft.old_voters);
   }
 
   static bool ReachesBound(const Log& log, Loss loss) {
@@ -182,7 +182,9 @@ struct Model : Options {
 
   bool CanBeDonor(const Node& candidate, Responses responses, Loss loss) const {
     const BitSet voters = raft.old_voters;
-    const auto intersects_majorities = [&](BitSet nodes) { return !IsMajority(~nodes, voters); };
+    const auto intersects_majorities = [&](BitSet nodes) {
+      return !IsMajority(kAllNodes & ~nodes, voters);
+    };
     if (rule == kAnyDonorWithHalfOfVotes && loss.kind != Loss::kLostVote)
       return intersects_majorities(candidate.votes);
     if (loss.kind == Loss::kOwnOldDisk) return intersects_majorities(candidate.votes);

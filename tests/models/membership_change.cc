@@ -6,16 +6,14 @@
 enum OldDiskCondition {
   kAtAnyTime,
   kNever,
-  // The new voters are an odd number, which tolerates no old disk, so the run ends once they are
-  // certain to take over.
+  // The new voters are an odd number, which tolerates no counted old disk, so the run ends once
+  // they are certain to take over.
   kBeforeCommitOfChange,
   kChangeCommitted,
   kNewVotersHoldChange,
   // Also, the removed voter is neither a primary nor a candidate: its process has ended, or it has
   // answered the primary that removed it.
   kRemovedVoterIsReplica,
-  // kNewVotersHoldChange, and the old voters that lack the change are no majority with one more.
-  kFormerVotersConfirmed,
 };
 
 struct Options {
@@ -28,6 +26,9 @@ struct Options {
   // Node 0 counts a new process only after a majority has confirmed epoch 1 since its start. The
   // other primaries do without that rule, which only adds runs.
   bool confirms_epoch_for_new_process = false;
+  // If false, the old disk counts like any voter, as in release 0.3.0. If true, it stays
+  // unconfirmed; restarted_voters.cc checks its confirmation.
+  bool discounts_unconfirmed_voter = false;
 };
 
 struct State : RaftGroup {
@@ -58,6 +59,7 @@ struct Model : Options {
       if (!HasBit(old_disk_nodes, id)) continue;
       State next = state;
       next.RestoreOldDisk(id);
+      if (discounts_unconfirmed_voter) next.unconfirmed_mark = MakeUnconfirmedMark(id);
       if (confirms_epoch_for_new_process && !CanConfirmInitialEpoch(next))
         next.unconfirmed_nodes = MakeBit(id);
       search.AddSuccessor(next, "node %d restarts with an old disk", id);
@@ -77,18 +79,15 @@ struct Model : Options {
   bool CanRestoreOldDisk(const State& state) const {
     if (old_disk_condition < kChangeCommitted) return old_disk_condition != kNever;
     if (!state.committed.FindEntry(raft.GetLastEntryTypeOfChange())) return false;
-    int unconfirmed_count = 0;
     for (int id = 0; id < raft.GetNodeCount(); ++id) {
       const Node& node = state.nodes[id];
-      if (HasBit(raft.old_voters, id) && !node.log.FindEntry(kMembership)) ++unconfirmed_count;
       const bool is_unsettled =
           HasBit(raft.new_voters, id)
               ? old_disk_condition >= kNewVotersHoldChange && !node.log.FindEntry(kMembership)
               : old_disk_condition == kRemovedVoterIsReplica && node.role != kReplica;
       if (is_unsettled) return false;
     }
-    return old_disk_condition != kFormerVotersConfirmed ||
-           unconfirmed_count < CountBits(raft.old_voters) / 2;
+    return true;
   }
 };
 
@@ -115,6 +114,10 @@ int main(int argument_count, char** arguments) {
       .maximum_epoch = 2, .old_voters = 0b111, .new_voters = 0b11011};
   constexpr RaftRules kFiveToTwo = {
       .maximum_epoch = 2, .old_voters = kAllNodes, .new_voters = 0b11};
+  const auto discount_unconfirmed = [](RaftRules rules) {
+    rules.maximum_epoch = 2;
+    return Options{.raft = rules, .discounts_unconfirmed_voter = true};
+  };
   const std::vector<Variant<Options>> variants = {
       {"safe/replace_voter", kSafe, {kCompetingCampaigns, kAtAnyTime, 0b11011}},
       {"safe/replace_voter_in_three_epochs", kSafe, make_replacement(kJointChange, 3)},
@@ -131,9 +134,12 @@ int main(int argument_count, char** arguments) {
         .old_disk_condition = kNewVotersHoldChange,
         .confirms_epoch_for_new_process = true}},
       {"safe/remove_paused_candidate", kSafe, {kFiveToFour, kNewVotersHoldChange}},
-      {"safe/three_to_two_voters", kSafe, {kThreeToTwo, kFormerVotersConfirmed}},
-      {"safe/replace_one_of_three", kSafe, {kReplaceOneOfThreeAndGrow, kFormerVotersConfirmed}},
-      {"safe/five_to_two_voters", kSafe, {kFiveToTwo, kFormerVotersConfirmed}},
+      {"safe/three_to_two_voters", kSafe, discount_unconfirmed(kThreeToTwo)},
+      {"safe/replace_one_of_three", kSafe, discount_unconfirmed(kReplaceOneOfThreeAndGrow)},
+      {"safe/five_to_two_voters", kSafe, discount_unconfirmed(kFiveToTwo)},
+      {"safe/unconfirmed_in_three_to_four", kSafe, discount_unconfirmed(kThreeToFour)},
+      {"safe/unconfirmed_in_four_to_three", kSafe, discount_unconfirmed(kFourToThree)},
+      {"safe/unconfirmed_in_five_to_four", kSafe, discount_unconfirmed(kFiveToFour)},
       {"weakened/one_of_three_misses_removal",
        "lost_commit",
        {kReplaceOneOfThreeAndGrow, kNewVotersHoldChange}},

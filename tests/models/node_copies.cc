@@ -2,14 +2,9 @@
 
 #include "raft_group.h"
 
-// Which replicas can confirm a read of the resumed primary alone.
-enum Witnesses { kNoWitness, kWitnessWithCommittedLog, kAnyWitness };
-
 struct Options {
   RaftRules raft = {};
   bool has_memory_snapshot = false;
-  Witnesses witnesses = kNoWitness;
-  bool probe_has_last_entry = true;
 };
 
 struct State : RaftGroup {
@@ -19,21 +14,7 @@ struct State : RaftGroup {
 struct Model : Options {
   static State MakeInitialState() { return {}; }
 
-  void CheckRead(const State& state, StateSearch<State>& search) const {
-    const Log& log = state.nodes[0].log;
-    if (witnesses == kNoWitness || state.old_disk_count == 0 || !state.HasInitialPrimary()) return;
-    for (int id = 1; id < raft.GetNodeCount(); ++id) {
-      const Node& witness = state.nodes[id];
-      if (witness.epoch != 1 || (probe_has_last_entry && !log.HasPrefix(witness.log)) ||
-          (witnesses == kWitnessWithCommittedLog && !witness.log.HasPrefix(state.committed)))
-        continue;
-      search.CheckProperty(log.HasPrefix(state.committed.GetPrefix(state.acknowledged_index)),
-                           "stale_read", "node %d confirms a read of node 0", id);
-    }
-  }
-
   void ExpandState(const State& state, StateSearch<State>& search) const {
-    CheckRead(state, search);
     raft.ExpandState(state, search);
     if (!has_memory_snapshot || state.old_disk_count > 0) return;
     State next = state;
@@ -64,13 +45,6 @@ int main(int argument_count, char** arguments) {
        make_copy(0b0111, 0b1011, kAddressChange, 0b1)},
       {"weakened/any_address_counts", "lost_commit", make_copy(0b0111, 0b1011, kAnyAddressCounts)},
       {"safe/memory_snapshot", kSafe, {{}, true}},
-      {"safe/read_after_memory_snapshot",
-       kSafe,
-       {{.maximum_epoch = 2}, true, kWitnessWithCommittedLog}},
-      {"weakened/probe_without_last_entry",
-       "stale_read",
-       {{}, true, kWitnessWithCommittedLog, false}},
-      {"weakened/lagging_witness", "stale_read", {{}, true, kAnyWitness}},
       {"weakened/vote_without_checksum", "lost_commit", {{.vote_has_checksum = false}, true}},
       {"weakened/primary_replaces_own_entry",
        "conflicting_commits",

@@ -15,9 +15,10 @@ enum Deviation {
   kReadCountsUnconfirmed,
   kMajorityOfOthersConfirms,
   kEarlierRoundConfirms,
-  kConfirmationWithoutCatchUp,
+  kConfirmationWithoutBound,
   kEndedProcessCountsAsConfirmed,
   kHalfOfVotersConfirmRead,  // The read rule of release 0.3.0.
+  kResponseOmitsLastEntry,
   kOperatorConfirmsOldDisk,
 };
 
@@ -37,6 +38,7 @@ struct Voter {
   uint8_t epoch = 1;
   bool has_write = false;
   bool is_confirmed = true;
+  bool has_bound = false;  // Its vote is confirmed only for a candidate with the write.
   bool has_old_disk = false;
   bool is_candidate = false;
   uint8_t restart_number = 0;  // From 1, in the order of all restarts. Zero without a restart.
@@ -44,7 +46,7 @@ struct Voter {
 
   // What the primary and the candidate have received from this voter.
   bool is_restart_known = false;
-  bool needs_write = false;  // It was committed when the primary saw the restart.
+  bool needs_write = false;      // It was committed when the primary saw the restart.
   BitSet answered_restarts = 0;  // It has answered a round that followed these restart numbers.
   Response acknowledgement = kNoResponse;
   Response read_response = kNoResponse;
@@ -54,6 +56,21 @@ struct Voter {
 struct State {
   State GetCanonicalForm() const {
     State state = *this;
+    const bool has_candidate = std::ranges::any_of(voters, &Voter::is_candidate);
+    for (Voter& voter : state.voters) {
+      if (has_later_primary || !has_candidate) voter.vote = kNoResponse;
+      voter.is_candidate &= !has_later_primary;
+      voter.has_old_disk &= !voter.is_confirmed;
+      voter.needs_write &= !voter.is_confirmed;
+      if (is_write_acknowledged || !HasInitialPrimary()) voter.acknowledgement = kNoResponse;
+      for (const Voter& other : voters) {
+        if (other.is_confirmed || !HasInitialPrimary() || voter_count % 2 == 0)
+          voter.answered_restarts &= ~MakeBit(other.restart_number);
+      }
+      if (HasInitialPrimary()) continue;
+      voter.read_response = kNoResponse;
+      voter.has_delayed_acknowledgement = voter.is_restart_known = voter.needs_write = false;
+    }
     std::ranges::sort(state.voters + 1, state.voters + voter_count);
     return state;
   }
@@ -103,12 +120,12 @@ struct Model : Options {
     search.CheckProperty(!IsReadConfirmed(state), "stale_read", "node 0 answers the read");
     for (int id = 0; id < voter_count; ++id) {
       RestartNode(state, search, id);
-      ConfirmByOperator(state, search, id);
+      if (voter_count <= 3) ConfirmByOperator(state, search, id);
       RunElection(state, search, id);
       if (!state.HasInitialPrimary()) continue;
       DeliverDelayedAcknowledgement(state, search, id);
       if (state.voters[id].epoch == 1) AnswerPrimary(state, search, id);
-      ConfirmByPrimary(state, search, id);
+      if (voter_count % 2 == 1) ConfirmByPrimary(state, search, id);
     }
     if (!state.HasInitialPrimary()) return;
     if (state.voters[0].acknowledgement != kNoResponse &&
@@ -152,7 +169,7 @@ struct Model : Options {
 
   void ConfirmByPrimary(const State& state, StateSearch<State>& search, int id) const {
     const Voter& voter = state.voters[id];
-    if (!voter.is_restart_known || voter.epoch != 1) return;
+    if (voter.is_confirmed || !voter.is_restart_known || voter.epoch != 1) return;
     int answer_count = 0;
     for (int other_id = 0; other_id < voter_count; ++other_id) {
       answer_count +=
@@ -162,17 +179,17 @@ struct Model : Options {
     const int required_count =
         deviation == kMajorityOfOthersConfirms ? other_count / 2 + 1 : other_count;
     if (answer_count < required_count && deviation != kEarlierRoundConfirms) return;
-    if (voter.needs_write && !voter.has_write &&
-        deviation != kConfirmationWithoutCatchUp)
-      return;
     State next = state;
     next.voters[id].is_confirmed = true;
+    next.voters[id].has_bound = voter.needs_write && deviation != kConfirmationWithoutBound;
     search.AddSuccessor(next, "node 0 confirms node %d", id);
   }
 
   void AnswerPrimary(const State& state, StateSearch<State>& search, int id) const {
     // The response would show the primary that it has forgotten an entry.
-    if (state.voters[id].has_write && !state.voters[0].has_write) return;
+    if (state.voters[id].has_write && !state.voters[0].has_write &&
+        deviation != kResponseOmitsLastEntry)
+      return;
     State next = state;
     Voter& voter = next.voters[id];
     if (voter.restart_number != 0 && !voter.is_restart_known) {
@@ -218,7 +235,7 @@ struct Model : Options {
         (voter.has_write && !candidate->has_write))
       return;
     voter.epoch = 2;
-    voter.vote = voter.MakeResponse();
+    voter.vote = voter.has_bound && !candidate->has_write ? kUnconfirmed : voter.MakeResponse();
     next.has_later_primary = IsQuorum(next, &Voter::vote, kElectionCountsUnconfirmed);
     next.later_primary_has_write = next.has_later_primary && candidate->has_write;
     search.AddSuccessor(next, "node %d votes for node %d%s", id,
@@ -239,12 +256,13 @@ int main(int argument_count, char** arguments) {
       {"weakened/memory_snapshot_among_three", "lost_commit", {3, kNone, true}},
       {"weakened/read_after_snapshot_among_three", "stale_read", {3, kNone, true}},
       {"weakened/half_of_voters_confirm_read", "stale_read", {4, kHalfOfVotersConfirmRead, true}},
+      {"weakened/response_omits_last_entry", "stale_read", {4, kResponseOmitsLastEntry, true}},
       {"weakened/election_counts_unconfirmed", "lost_commit", {3, kElectionCountsUnconfirmed}},
       {"weakened/commit_counts_unconfirmed", "lost_commit", {3, kCommitCountsUnconfirmed}},
       {"weakened/read_counts_unconfirmed", "stale_read", {3, kReadCountsUnconfirmed}},
       {"weakened/majority_of_others_confirms", "lost_commit", {5, kMajorityOfOthersConfirms}},
       {"weakened/earlier_round_confirms", "lost_commit", {3, kEarlierRoundConfirms}},
-      {"weakened/confirmation_without_catch_up", "lost_commit", {3, kConfirmationWithoutCatchUp}},
+      {"weakened/confirmation_without_bound", "lost_commit", {3, kConfirmationWithoutBound}},
       {"weakened/ended_process_is_confirmed", "lost_commit", {3, kEndedProcessCountsAsConfirmed}},
       {"weakened/operator_confirms_old_disk", "lost_commit", {3, kOperatorConfirmsOldDisk}},
   };

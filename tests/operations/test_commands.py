@@ -310,6 +310,8 @@ def test_fleet_starts_machine_by_machine(work_directory, base_port):
     run_fleet("start", "--create", "--machine=a")
     nodes = [node for group in get_groups() for node in group["nodes"] if "node_id" in node]
     assert [(node["last_log_index"], node["node_id"] in old_ids) for node in nodes] == [(0, False)] * 2
+    for data_directory in (work_directory / "data").glob("*@[bc]"):
+        run_tallydb("member", "confirm", "--data-dir", data_directory)
     for machine in "bc":
         run_fleet("start", "--create", f"--machine={machine}")
     wait_until(lambda: has_serving_count(3), "the erased machine serves")

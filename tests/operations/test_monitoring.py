@@ -64,7 +64,7 @@ def test_removed_node_refuses_reads(group):
         wait_until(lambda: fetch_page(node, "/health") == (503, "unavailable\n"), "the node is unavailable")
         with pytest.raises(psycopg.OperationalError):
             connection.execute("SELECT * FROM items")
-    assert "tolerates no old disk: the number of voters, 3, is odd" in get_status_text()
+    assert "It needs one more voter. With 3," in get_status_text()
 
 
 @pytest.mark.parametrize("is_extended_query", [False, True])

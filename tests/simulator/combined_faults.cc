@@ -96,8 +96,8 @@ std::optional<LogPosition> ReadLostPositionBound(Machine& machine) {
 
 }  // namespace
 
-void InjectDamageBesideOldDisk(SimulationContext& context, std::deque<Machine>& machines,
-                               Duration election_timeout) {
+Machine& InjectDamageBesideOldDisk(SimulationContext& context, std::deque<Machine>& machines,
+                                   Duration election_timeout) {
   SeededRandom& random = context.random;
   const std::vector<Machine*> voters = ListVoters(machines);
   const auto draw_voter = [&]() -> Machine& { return *voters[random.DrawBelow(voters.size())]; };
@@ -123,7 +123,7 @@ void InjectDamageBesideOldDisk(SimulationContext& context, std::deque<Machine>& 
     if (!files.empty() && files.front().machine == &damaged) continue;
     crash_machine(damaged);
     // A lost vote needs a primary, and so three voters with their votes.
-    if (count > 1 || voters.size() == 2 || !random.DrawPercent(15)) {
+    if (count > 1 || voters.size() <= 3 || !random.DrawPercent(15)) {
       DamageLog(context, damaged, voters.size(), files);
       continue;
     }
@@ -150,6 +150,7 @@ void InjectDamageBesideOldDisk(SimulationContext& context, std::deque<Machine>& 
   }
   context.scheduler.RunFor(30 * election_timeout);
   std::ranges::for_each(files, UndoDamage);
+  return restored;
 }
 
 void RepeatCampaignOnOldDisk(SimulationContext& context, Machine& primary, Machine& successor,
@@ -194,6 +195,46 @@ void AssertNoOldDiskWhereNeeded(SimulationContext& context, std::deque<Machine>&
     context.TraceEvent("the operator creates {} on {}", path, voter->GetName());
     return;
   }
+}
+
+void ConfirmDisksWhereNeeded(std::deque<Machine>& machines, const Machine* restored) {
+  const auto can_vote = [&](const Member& member) {
+    return std::ranges::any_of(machines, [&](Machine& machine) {
+      if (machine.GetMember().id != member.id || machine.GetNode() == nullptr) return false;
+      const CommitNodeStatus status = machine.GetNode()->GetStatus();
+      const auto state =
+          DataDirectory(machine.GetDisk(), machine.GetDataDirectory()).ReadRaftState();
+      return status.last_error.empty() && state.IsOk() && !state->has_lost_entries;
+    });
+  };
+  const auto has_intact_members = [&](Machine& machine) {
+    return machine.GetNode() == nullptr ||
+           std::ranges::all_of(machine.GetNode()->GetStatus().membership.members, can_vote);
+  };
+  for (Machine& machine : machines) {
+    if (machine.GetNode() == nullptr || &machine == restored) continue;
+    const CommitNodeStatus status = machine.GetNode()->GetStatus();
+    if (!status.needs_confirmation) continue;
+    CHECK(!std::ranges::all_of(machines, has_intact_members),
+          "{} needs a confirmation although every member is intact", machine.GetName());
+    machine.ConfirmDisk();
+  }
+}
+
+void StartOnlyVoterOnCopies(SimulationContext& context, Machine& machine,
+                            Duration election_timeout) {
+  std::unique_ptr<SimulatedFileSystem> old_disk = machine.CopyDisk();
+  context.scheduler.RunFor(election_timeout);
+  machine.Crash(CrashKind::kKill, Duration::zero());
+  std::unique_ptr<SimulatedFileSystem> current_disk = machine.CopyDisk();
+  machine.RestoreOldDisk(std::move(old_disk), Duration::zero());
+  machine.RenewFileIdentities();
+  context.scheduler.RunFor(5 * election_timeout);
+  machine.RestoreOldDisk(std::move(current_disk), Duration::zero());
+  machine.RenewFileIdentities();
+  context.scheduler.RunFor(context.random.DrawDuration({}, election_timeout));
+  machine.ConfirmDisk();
+  context.coverage.AddCount(Counter::kOnlyVoterCopies);
 }
 
 }  // namespace tallydb

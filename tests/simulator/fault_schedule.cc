@@ -277,7 +277,7 @@ void FaultSchedule::StartSwitchover() {
 
 // Alternately copies a disk and puts the copy back.
 void FaultSchedule::RestoreOldDisk() {
-  if (CountVoters() % 2 == 1 || !CanLoseDisk()) return;
+  if (CountVoters() == 1 || !CanLoseDisk()) return;
   if (!disk_copy_) {
     Machine& machine = DrawMachine();
     disk_copy_ = {&machine, machine.GetMember().id, machine.CopyDisk()};
@@ -288,6 +288,7 @@ void FaultSchedule::RestoreOldDisk() {
     recovering_machine_->SetNodeId(disk_copy_->node_id);
     context_.coverage.AddCount(Counter::kOldDisksAfterErasures);
   }
+  if (CountVoters() % 2 == 1) context_.coverage.AddCount(Counter::kOldDisksInOddGroups);
   recovering_machine_->RestoreOldDisk(std::move(disk_copy_->disk), DrawFaultDuration());
   disk_copy_.reset();
   // Without an election at this moment, the primary would simply refill the disk.
@@ -320,7 +321,7 @@ void FaultSchedule::RestoreOldDiskAfterErasure() {
 }
 
 // A suspended primary resumes after a later epoch has committed, and reaches only a node that has
-// forgotten that epoch. They are two of four voters.
+// forgotten that epoch. They are two of three or four voters.
 void FaultSchedule::RestoreOldDiskBesideDeposedPrimary() {
   Machine* primary = FindPrimary(machines_);
   disk_copy_.reset();
@@ -409,6 +410,7 @@ bool FaultSchedule::HasRecovered(Machine& machine) const {
   if (machine.GetRole() == NodeRole::kUnavailable) return false;
   const CommitNodeStatus status = machine.GetNode()->GetStatus();
   return status.applied_index == status.last_log_index &&
+         (status.is_confirmed || CountVoters() % 2 == 0) &&
          status.membership.members.size() == machines_.size() &&
          std::ranges::all_of(machines_, [&](const Machine& other) {
            return std::ranges::count(status.membership.members, other.GetMember()) == 1;

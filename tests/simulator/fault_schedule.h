@@ -18,8 +18,7 @@ Machine* FindPrimary(std::deque<Machine>& machines);
 // high rate reach states that a mix of all of them rarely does.
 //
 // Crashes, pauses, partitions and disk errors are unlimited. The faults that destroy synced data
-// stay within the promise: one node at a time, and a silent loss only with an even number of
-// voters.
+// stay within the promise: one node at a time.
 class FaultSchedule {
  public:
   FaultSchedule(SimulationContext& context, std::deque<Machine>& machines,

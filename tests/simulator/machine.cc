@@ -119,9 +119,9 @@ void Machine::StartProcess() {
       [this](const Engine& engine) { CheckEngineHoldsDurablePoint(engine); });
   process.transport = context_.network.CreateTransport(GetName(), process.threads);
   const bool had_disk_fault = disk_fault_.has_value();
-  Result<std::unique_ptr<CommitNode>> node =
-      CommitNode::Open(options_, {*disk_, *process.engine_factory, process.threads, process.threads,
-                                  *process.transport, random.DrawInteger()});
+  Result<std::unique_ptr<CommitNode>> node = CommitNode::Open(
+      options_, {*disk_, *process.engine_factory, process.threads, process.threads,
+                 *process.transport, random.DrawInteger(), nullptr, MakeFileIdentityGetter()});
   if (process.is_dead) return;
   if (!node.IsOk()) {
     CHECK(had_disk_fault, "{} cannot start: {}", GetName(), node.GetStatus().ToString());
@@ -186,6 +186,20 @@ void Machine::RestoreOldDisk(std::unique_ptr<SimulatedFileSystem> copy, Duration
   context_.monitor.ForgetVotes(node_id_);
   context_.monitor.ForgetAcknowledgements(node_id_);
   context_.coverage.AddCount(Counter::kOldDisks);
+}
+
+FileIdentityGetter Machine::MakeFileIdentityGetter() const {
+  return [this](const std::string&) { return std::to_string(file_generation_); };
+}
+
+void Machine::ConfirmDisk() {
+  context_.TraceEvent("the operator confirms {}", GetName());
+  is_inspecting_disk_ = true;
+  const Status status = DiskConfirmation(*disk_, MakeFileIdentityGetter(), options_.data_directory)
+                            .WriteConfirmation();
+  is_inspecting_disk_ = false;
+  CHECK(status.IsOk(), "cannot confirm {}: {}", GetName(), status.ToString());
+  context_.coverage.AddCount(Counter::kOperatorConfirmations);
 }
 
 void Machine::RestartWithEmptyDisk(Duration downtime) {

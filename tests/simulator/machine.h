@@ -46,6 +46,10 @@ class Machine {
   std::unique_ptr<SimulatedFileSystem> CopyDisk();
   // Kills the process, and restarts it on `copy`.
   void RestoreOldDisk(std::unique_ptr<SimulatedFileSystem> copy, Duration downtime);
+  // Gives every file a new identity, as a restore by a file copy does. Requires a stopped process.
+  void RenewFileIdentities() { ++file_generation_; }
+  // As `tallydb member confirm`.
+  void ConfirmDisk();
   void RestartWithEmptyDisk(Duration downtime);
   // Stops the node cleanly, if the disk permits.
   void ShutDown(Duration downtime);
@@ -89,6 +93,7 @@ class Machine {
   };
 
   bool IsRunning() const { return process_ != nullptr && !process_->is_dead; }
+  FileIdentityGetter MakeFileIdentityGetter() const;
   void StartProcess();
   void MarkProcessDead();
   void DestroyProcess();
@@ -105,6 +110,7 @@ class Machine {
   std::unique_ptr<SimulatedFileSystem> disk_;
   std::optional<DiskFault> disk_fault_;
   int erasure_count_ = 0;  // Includes the first, empty disk.
+  int file_generation_ = 0;
   bool had_engine_damage_ = false;
   bool has_lost_position_bound_ = false;
   bool has_latent_damage_ = false;

@@ -98,10 +98,6 @@ void MembershipFaults::RestoreOldDiskAfterRemoval(const SettledGroup& group) {
   context_.TraceEvent("{} removes {}", group.primary->GetName(), removed.GetName());
   group.primary->GetNode()->RemoveMember(removed.GetMember().id, election_timeout_, TrackRequest());
   context_.scheduler.RunFor(context_.random.DrawDuration({}, 2 * election_timeout_));
-  Machine* primary = FindPrimary(machines_);
-  if (primary == nullptr) return;
-  const CommitNodeStatus status = primary->GetNode()->GetStatus();
-  if (status.role != NodeRole::kPrimary || !status.old_disk_tolerance.IsOk()) return;
   context_.coverage.AddCount(Counter::kOldDisksAfterRemovals);
   RestoreDisk(restored, std::move(disk), {group.primary, group.other_voters[1]});
 }

@@ -88,6 +88,7 @@ class Simulation {
     if (context_.random.DrawPercent(10)) RequireHandoverOfDegradedSuccessor();
     if (context_.random.DrawPercent(15)) RequireRecoveryFromConsecutiveErasures(faults);
     if (context_.random.DrawPercent(10)) RequireRepairFromLaggingDonor(faults);
+    if (machines_.size() == 1) RequireSafetyOfDirectoryCopies();
     for (Machine& machine : machines_) machine.Crash(CrashKind::kPowerLoss, 1h);
     for (Machine& machine : machines_) machine.VerifyDirectory();
     context_.coverage.AddCount(Counter::kLostTransactions, context_.history.GetUncommittedCount());
@@ -238,7 +239,14 @@ class Simulation {
     if (!status.old_disk_tolerance.IsOk() || !has_configured_roles) return;
     context_.accepts_new_work = true;
     has_old_disk_beside_damage_ = true;
-    InjectDamageBesideOldDisk(context_, machines_, kElectionTimeout);
+    restored_machine_ = &InjectDamageBesideOldDisk(context_, machines_, kElectionTimeout);
+    RequireRecovery();
+    restored_machine_ = nullptr;
+  }
+
+  void RequireSafetyOfDirectoryCopies() {
+    context_.accepts_new_work = true;
+    StartOnlyVoterOnCopies(context_, machines_.front(), kElectionTimeout);
     RequireRecovery();
   }
 
@@ -353,6 +361,8 @@ class Simulation {
       CHECK(elapsed < timeout, "the group does not {}:{}", goal, DescribeMachines());
       if (elapsed == kOperatorDelay && !has_old_disk_beside_damage_)
         AssertNoOldDiskWhereNeeded(context_, machines_);
+      if (elapsed % kOperatorDelay == kOperatorDelay / 2)
+        ConfirmDisksWhereNeeded(machines_, restored_machine_);
       context_.scheduler.RunFor(kPollInterval);
     }
   }
@@ -423,6 +433,7 @@ class Simulation {
   SimulationContext context_;
   std::deque<Machine> machines_;
   bool has_old_disk_beside_damage_ = false;
+  const Machine* restored_machine_ = nullptr;  // Has that old disk, until the group has recovered.
 };
 
 }  // namespace

@@ -80,6 +80,9 @@ class Node:
             finally:
                 process.terminate()
 
+    def confirm_directory(self):
+        run_command(self.group.executable, "member", "confirm", "--data-dir", self.data_directory)
+
     def pause(self):
         self.send_signal(signal.SIGSTOP)
 
@@ -184,10 +187,8 @@ class ReplicaGroup:
             self.executable, "promote", "--dir", self.directory, "--node", node.index, **options)
 
     def remove_node(self, node):
-        """Commits the removal of `node`. A voter that stalls meanwhile can end the old-disk tolerance."""
-        result = run_command(self.executable, "member", "remove", "--dir", self.directory,
-                             "--node", node.index, "--timeout", 20, check=False)
-        assert result.returncode == 0 or "missed a change of the voters" in result.stderr, result.stderr
+        run_command(self.executable, "member", "remove", "--dir", self.directory, "--node", node.index,
+                    "--timeout", 20)
 
     def wait_for_voters(self):
         """Waits until the members are exactly the group's nodes, each an active voter."""

@@ -123,6 +123,9 @@ class ServerNode:
         shutil.rmtree(self.directory, ignore_errors=True)
         shutil.copytree(path, self.directory)
 
+    def confirm_directory(self):
+        run_command(*self.command_prefix, self.executable, "member", "confirm", "--data-dir", self.directory)
+
     def get_metrics(self):
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         text = opener.open(f"http://{self.host}:{self.sql_port + 20}/metrics", timeout=5).read().decode()

@@ -32,45 +32,60 @@ void EpochProber::CopyRecentEntries(const Raft& raft) {
 void EpochProber::CopyState(const Raft& raft) {
   CopyRecentEntries(raft);
   ReadWitnesses witnesses = raft.ListReadWitnesses();
-  if (witnesses == witnesses_ && raft.GetEpoch() == epoch_) return;
+  if (witnesses == targets_->witnesses && raft.GetEpoch() == epoch_) return;
+  auto targets = std::make_shared<Targets>(Targets{std::move(witnesses)});
+  for (const ReadWitness& witness : targets->witnesses.processes)
+    targets->addresses.emplace_back(raft.GetPeerAddress(witness.id));
   const std::lock_guard lock(mutex_);
   epoch_ = raft.GetEpoch();
   boot_nonce_ = raft.GetBootNonce();
-  witnesses_ = std::move(witnesses);
-  addresses_.clear();
-  for (const ReadWitness& witness : witnesses_) {
-    if (witness.is_preferred) addresses_.emplace_back(raft.GetPeerAddress(witness.id));
-  }
+  targets_ = std::move(targets);
 }
 
 void EpochProber::ClearState() {
   const std::lock_guard lock(mutex_);
   epoch_ = Epoch{};
   boot_nonce_ = 0;
-  witnesses_.clear();
-  addresses_.clear();
+  targets_ = std::make_shared<Targets>();
 }
 
 bool EpochProber::SendProbe(Transport& transport, Epoch epoch, size_t selector,
                             ProbeCallback callback) {
   std::unique_lock lock(mutex_);
-  if (addresses_.empty()) return false;
-  const std::string address = addresses_[selector % addresses_.size()];
+  const std::shared_ptr<const Targets> targets = targets_;
+  // The witnesses of another epoch can belong to another membership.
+  if (epoch_ != epoch || targets->addresses.empty()) return false;
   lock.unlock();
-  transport.CallFromLoop(address, kProbeLastEntryMethod,
-                         [self = shared_from_this(), epoch, callback = std::move(callback)](
-                             const Result<std::string>& response) mutable {
-                           callback(response.IsOk() && self->IsConfirmation(epoch, *response));
-                         });
+  struct Probe {
+    std::shared_ptr<const EpochProber> prober;
+    size_t pending_count = 0;
+    ProbeCallback callback;  // Null after its call.
+  };
+  const size_t required_count = targets->witnesses.required_count;
+  const auto probe =
+      std::make_shared<Probe>(Probe{shared_from_this(), required_count, std::move(callback)});
+  // Every response arrives on this thread.
+  for (size_t offset = 0; offset < required_count; ++offset) {
+    const size_t index = (selector + offset) % targets->addresses.size();
+    const uint64_t boot_nonce = targets->witnesses.processes[index].boot_nonce;
+    transport.CallFromLoop(targets->addresses[index], kProbeLastEntryMethod,
+                           [probe, epoch, boot_nonce](const Result<std::string>& response) {
+                             if (!probe->callback) return;
+                             const bool is_confirmed =
+                                 response.IsOk() &&
+                                 probe->prober->IsConfirmation(epoch, boot_nonce, *response);
+                             if (!is_confirmed || --probe->pending_count == 0)
+                               std::exchange(probe->callback, nullptr)(is_confirmed);
+                           });
+  }
   return true;
 }
 
-std::string EpochProber::MakeResponse(std::string_view method) const {
+std::string EpochProber::MakeResponse() const {
   std::string response;
   const std::lock_guard lock(mutex_);
   AppendBigEndian(response, ToInteger(epoch_));
   AppendBigEndian(response, boot_nonce_);
-  if (method == kProbeEpochMethod) return response;
   const EntryChecksum& last = recent_entries_.back();
   AppendBigEndian(response, ToInteger(last.position.epoch));
   AppendBigEndian(response, ToInteger(last.position.index));
@@ -87,17 +102,18 @@ bool EpochProber::IsForgottenEntry(EntryChecksum entry) const {
   return entry.checksum != 0 && own_checksum != 0 && entry.checksum != own_checksum;
 }
 
-bool EpochProber::IsConfirmation(Epoch epoch, std::string_view response) const {
+bool EpochProber::IsConfirmation(Epoch epoch, uint64_t boot_nonce,
+                                 std::string_view response) const {
   if (response.size() != 5 * sizeof(uint64_t)) return false;
   ByteReader reader(response);
   const Epoch witness_epoch{reader.ReadBigEndian<uint64_t>()};
-  const auto boot_nonce = reader.ReadBigEndian<uint64_t>();
+  const auto witness_boot_nonce = reader.ReadBigEndian<uint64_t>();
   const EntryChecksum last{
       {Epoch{reader.ReadBigEndian<uint64_t>()}, LogIndex{reader.ReadBigEndian<uint64_t>()}},
       reader.ReadBigEndian<uint64_t>()};
   const std::lock_guard lock(mutex_);
   return witness_epoch == epoch && epoch_ == epoch && !IsForgottenEntry(last) &&
-         std::ranges::count(witnesses_, boot_nonce, &ReadWitness::boot_nonce) > 0;
+         witness_boot_nonce == boot_nonce;
 }
 
 }  // namespace tallydb

@@ -12,12 +12,11 @@
 
 namespace tallydb {
 
-inline constexpr std::string_view kProbeEpochMethod = "probe_epoch";  // Sent by release 0.2.0.
 inline constexpr std::string_view kProbeLastEntryMethod = "probe_last_entry";
 
 // Both ends of an epoch probe, which confirms reads without the Raft mutex of either node: the
-// primary asks one ReadWitness for its epoch, boot nonce and last entry. That entry shows whether
-// the primary has returned to a memory snapshot. Thread-safe.
+// primary asks enough witnesses for a quorum, in parallel, for their epoch, boot nonce and last
+// entry. That entry shows whether the primary has returned to a memory snapshot. Thread-safe.
 class EpochProber : public std::enable_shared_from_this<EpochProber> {
  public:
   // Call after each input, before any message of its output is sent. Calls to these two are
@@ -27,11 +26,16 @@ class EpochProber : public std::enable_shared_from_this<EpochProber> {
 
   // As CommitService::ProbeEpoch.
   bool SendProbe(Transport& transport, Epoch epoch, size_t selector, ProbeCallback callback);
-  // kProbeEpochMethod omits the last entry.
-  std::string MakeResponse(std::string_view method) const;
-  bool IsConfirmation(Epoch epoch, std::string_view response) const;
+  std::string MakeResponse() const;
+  // True if the process with `boot_nonce` has sent `response`, and confirms `epoch` with it.
+  bool IsConfirmation(Epoch epoch, uint64_t boot_nonce, std::string_view response) const;
 
  private:
+  struct Targets {
+    ReadWitnesses witnesses;
+    std::vector<std::string> addresses;  // One for each of witnesses.processes.
+  };
+
   void CopyRecentEntries(const Raft& raft);
   // Requires mutex_.
   bool IsForgottenEntry(EntryChecksum entry) const;
@@ -41,8 +45,7 @@ class EpochProber : public std::enable_shared_from_this<EpochProber> {
   uint64_t boot_nonce_ = 0;
   // The newest entries of the log, and at least its last one.
   std::deque<EntryChecksum> recent_entries_{EntryChecksum()};
-  ReadWitnesses witnesses_;
-  std::vector<std::string> addresses_;  // Of the preferred witnesses.
+  std::shared_ptr<const Targets> targets_ = std::make_shared<Targets>();
 };
 
 }  // namespace tallydb

@@ -84,12 +84,10 @@ void Pipeline::Start(uint64_t random_seed) {
   transport.SetRpcHandler(kListSeedDonorsMethod, [this](const std::string&, RpcCallback respond) {
     respond(ListSeedDonors());
   });
-  for (const std::string_view method : {kProbeEpochMethod, kProbeLastEntryMethod}) {
-    transport.SetRpcHandler(method, [this, method](const std::string&, RpcCallback respond) {
-      respond(context_.epoch_prober->MakeResponse(method));
-      if (auto* polling = context_.environment.serial_polling) polling->RecordControlMessage();
-    });
-  }
+  transport.SetRpcHandler(kProbeLastEntryMethod, [this](const std::string&, RpcCallback respond) {
+    respond(context_.epoch_prober->MakeResponse());
+    if (auto* polling = context_.environment.serial_polling) polling->RecordControlMessage();
+  });
   driver_.Start(std::move(state_.raft_state), random_seed);
   maintenance_.Start();
   scrubber_.Start();
@@ -104,7 +102,6 @@ void Pipeline::Stop() {
   context_.environment.transport.SetUnreachableHandler(nullptr);
   context_.environment.transport.SetRpcHandler(kExportCheckpointMethod, nullptr);
   context_.environment.transport.SetRpcHandler(kListSeedDonorsMethod, nullptr);
-  context_.environment.transport.SetRpcHandler(kProbeEpochMethod, nullptr);
   context_.environment.transport.SetRpcHandler(kProbeLastEntryMethod, nullptr);
   driver_.Stop();
   large_commit_queue_.Stop();

@@ -52,6 +52,7 @@ void ReplicationDriver::HaltReplication() {
   for (OutgoingMessage& message : raft_->TakeOutput().messages) {
     context_.environment.transport.Send(std::move(message));
   }
+  context_.confirmation = raft_->GetConfirmation();
   raft_ = nullptr;
   FailConfirmations(completions);
   for (Request& request : std::exchange(requests_, {})) {
@@ -153,6 +154,8 @@ void ReplicationDriver::UpdateRole(Completions& completions) {
   }
   if (raft_->HasDiverged() && !std::exchange(has_diverged_, true))
     spdlog::error("{}", raft_->DescribeLogLoss());
+  if (raft_->NeedsConfirmation() && !std::exchange(has_needed_confirmation_, true))
+    spdlog::warn("{}", raft_->DescribeLogLoss());
   if ((raft_->IsMember() && !has_diverged_) != is_member_) {
     is_member_ = !is_member_;
     spdlog::info(is_member_ ? "this node is a member of the group"
@@ -372,6 +375,8 @@ void ReplicationDriver::FillStatus(CommitNodeStatus& status) {
     status.commit_index = raft.GetCommitIndex();
     status.is_member = raft.IsMember();
     status.was_primary_before_start = was_primary_before_start_;
+    status.is_confirmed = raft.IsConfirmed();
+    status.needs_confirmation = raft.NeedsConfirmation();
     status.log_loss = raft.DescribeLogLoss();
     status.old_disk_tolerance = raft.CheckOldDiskTolerance();
     const std::optional<CommitObservation> observation = raft.GetCommitObservation();

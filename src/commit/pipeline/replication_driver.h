@@ -98,6 +98,7 @@ class ReplicationDriver {
   bool is_elected_ = false;
   bool is_member_ = true;
   bool has_diverged_ = false;
+  bool has_needed_confirmation_ = false;
   bool has_lost_entries_ = false;
   Epoch followed_epoch_{};  // The last epoch whose primary was logged.
   LogIndex commit_index_{};

@@ -3,8 +3,7 @@
 namespace tallydb {
 namespace {
 
-// Any other voter with an engine permits with an empty response, as does every voter of release
-// 0.2.0.
+// Any other voter with an engine permits with an empty response.
 constexpr std::string_view kIntactEngineResponse = "\x01";
 constexpr size_t kRequiredIntactEngineCount = 2;
 

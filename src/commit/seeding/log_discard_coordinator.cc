@@ -12,9 +12,7 @@ constexpr std::string_view kIntactLogMethod = "permit_corrupted_log_discard";
 constexpr std::string_view kCompleteLogMethod = "permit_unreadable_log_discard";
 constexpr std::array kLogDiscardMethods = {kGetMembershipMethod, kIntactLogMethod,
                                            kCompleteLogMethod};
-// Release 0.1.0 has none of those. This one succeeds on a primary that a majority confirms.
-constexpr std::string_view kConfirmedPrimaryMethod = "read_index";
-// The version of a request. Release 0.2.0 sends an empty one, and stores no bound of its loss.
+// The format version of a request.
 constexpr std::string_view kLogDiscardRequest = "\x02";
 
 }  // namespace
@@ -25,11 +23,10 @@ LogDiscardCoordinator::LogDiscardCoordinator(
     : context_(context), executor_(std::move(executor)), get_pipeline_(std::move(get_pipeline)) {
   for (const std::string_view method : kLogDiscardMethods) {
     context_.environment.transport.SetRpcHandler(
-        method, [this, method](std::string request, RpcCallback respond) {
-          executor_->Post(
-              [this, method, request = std::move(request), respond = std::move(respond)]() mutable {
-                respond(AnswerRequest(method, request));
-              });
+        method, [this, method](const std::string&, RpcCallback respond) {
+          executor_->Post([this, method, respond = std::move(respond)]() mutable {
+            respond(AnswerRequest(method));
+          });
         });
   }
 }
@@ -99,33 +96,13 @@ void LogDiscardCoordinator::HandleIntactLogs(const Responses& responses) {
   const bool has_donor = std::ranges::any_of(responses, [this](const auto& response) {
     return donor_addresses_.contains(response.first);
   });
-  // These voters hold every commit despite one old disk. If they have moved, they elect a primary
-  // only once this node responds (Quorum::DiscountMovedVoters).
-  const Membership& membership = newest_point_.membership.membership;
-  const bool are_all_others_intact = IsVoter() && !membership.IsJoint() &&
-                                     membership.GetVoterCount() >= kMinimumVoterCountForExemption &&
-                                     responses.size() + 1 == membership.GetVoterCount();
-  if (are_all_others_intact) return FinishRequest(/*is_permitted=*/true);
-  if ((has_donor && responses.size() + (IsVoter() ? 1 : 0) >= GetMajoritySize()) ||
-      (loss_.excludes_other_old_disks && 2 * responses.size() > voter_addresses_.size())) {
+  if (MakePolicy().AreIntactLogsSufficient(loss_, responses.size(), has_donor))
     return FinishRequest(/*is_permitted=*/true);
-  }
   CallPeers(voter_addresses_, kCompleteLogMethod, &LogDiscardCoordinator::HandleCompleteLogs);
 }
 
-// These voters can elect a primary, or meet DonorCondition::kOnlyOtherVoter.
 void LogDiscardCoordinator::HandleCompleteLogs(const Responses& responses) {
-  const bool is_permitted =
-      responses.size() >= std::min(GetMajoritySize(), voter_addresses_.size());
-  const Membership& membership = newest_point_.membership.membership;
-  if (is_permitted ||
-      (!membership.members.empty() && membership.group_format >= GroupFormat::kVersion2))
-    return FinishRequest(is_permitted);
-  CallPeers(voter_addresses_, kConfirmedPrimaryMethod, &LogDiscardCoordinator::HandleReadIndexes);
-}
-
-void LogDiscardCoordinator::HandleReadIndexes(const Responses& responses) {
-  FinishRequest(/*is_permitted=*/!responses.empty());
+  FinishRequest(MakePolicy().AreCompleteLogsSufficient(responses.size()));
 }
 
 void LogDiscardCoordinator::FinishRequest(bool is_permitted) {
@@ -134,19 +111,13 @@ void LogDiscardCoordinator::FinishRequest(bool is_permitted) {
                    : MakeError(StatusCode::kObjectInUse, "the other voters cannot repair the log"));
 }
 
-bool LogDiscardCoordinator::IsVoter() const {
-  return newest_point_.membership.membership.IsVoter(context_.node_id);
+LogDiscardPolicy LogDiscardCoordinator::MakePolicy() const {
+  return {newest_point_.membership.membership, context_.node_id, voter_addresses_.size()};
 }
 
-size_t LogDiscardCoordinator::GetMajoritySize() const {
-  return (voter_addresses_.size() + (IsVoter() ? 1 : 0)) / 2 + 1;
-}
-
-Result<std::string> LogDiscardCoordinator::AnswerRequest(std::string_view method,
-                                                         std::string_view request) const {
+Result<std::string> LogDiscardCoordinator::AnswerRequest(std::string_view method) const {
   if (method == kGetMembershipMethod) return EncodeOwnMembership();
-  if (method == kIntactLogMethod && !request.empty() ? HasIntactLog() : HasCompleteLog())
-    return std::string();
+  if (method == kIntactLogMethod ? HasIntactLog() : HasCompleteLog()) return std::string();
   return MakeError(StatusCode::kObjectInUse, "the log of node {} can lack entries",
                    context_.options.peer_address);
 }

@@ -7,6 +7,7 @@
 
 #include "commit/pipeline/pipeline.h"
 #include "commit/storage/recovery.h"
+#include "replication/membership/log_discard_policy.h"
 
 namespace tallydb {
 
@@ -37,12 +38,10 @@ class LogDiscardCoordinator {
   void HandleMemberships(const Responses& responses);
   void HandleIntactLogs(const Responses& responses);
   void HandleCompleteLogs(const Responses& responses);
-  void HandleReadIndexes(const Responses& responses);
   void FinishRequest(bool is_permitted);
-  bool IsVoter() const;
-  size_t GetMajoritySize() const;
+  LogDiscardPolicy MakePolicy() const;
 
-  Result<std::string> AnswerRequest(std::string_view method, std::string_view request) const;
+  Result<std::string> AnswerRequest(std::string_view method) const;
   Result<std::string> EncodeOwnMembership() const;
   bool HasIntactLog() const;
   bool HasCompleteLog() const;

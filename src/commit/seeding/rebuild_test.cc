@@ -127,7 +127,6 @@ TEST_P(SeedFormatTest, KeepsVotingIfThePrimaryFailsWhileTheSeedIsAheadOfTheLog) 
     mutation_list += MakePut(std::to_string(number), "1");
   ASSERT_OK(Commit(primary, {.mutation_list = mutation_list}));
   scheduler_.RunFor(300ms);
-  // In format 1 the primary would be the first donor.
   ASSERT_OK(DataDirectory(GetFileSystem(receiver), kDirectory)
                 .WriteAdvisoryFile(AdvisoryFile::kSeedDonor, GetAddress(donor)));
   ASSERT_OK(OpenNode(receiver));
@@ -401,10 +400,10 @@ TEST_F(RebuildTest, SegmentIsPurgedOnlyIfItIsStillUnreadableAfterARecovery) {
           return operation == FileOperation::kRead && path.ends_with(name) ? EIO : 0;
         });
     ASSERT_OK(OpenNode(receiver));
-    if (!is_permanent) {
-      ASSERT_TRUE(RunUntil([&] { return GetStatus(primary).statistics.reopen_count > 0; }));
-      GetFileSystem(primary).SetFaultInjector(nullptr);
-    }
+    for (const size_t index : {primary, receiver}) ConfirmNode(index);
+    ASSERT_TRUE(RunUntil([&] { return GetStatus(primary).statistics.reopen_count > 0; }));
+    if (!is_permanent) GetFileSystem(primary).SetFaultInjector(nullptr);
+    ConfirmNode(primary);
     scheduler_.RunFor(15s);
 
     EXPECT_EQ(GetStatus(receiver).statistics.seed_count, is_permanent ? 1 : 0);

@@ -16,15 +16,12 @@ std::string EncodeSeedDonors(const Raft& raft, const std::string& own_address,
   std::ranges::stable_sort(replicas, std::greater(), [](const ReplicaStatus& replica) {
     return std::pair(!replica.member.IsVoter(), replica.apply_progress.applied_index);
   });
-  // A receiver that cannot store the log during its seed needs the primary to retain it.
-  const bool prefers_primary = raft.GetCommittedMembership().group_format < GroupFormat::kVersion2;
   std::string bytes;
   AppendVarint(bytes, ToInteger(minimum_index));
-  if (prefers_primary) AppendLengthPrefixed(bytes, own_address);
   for (const ReplicaStatus& replica : replicas) {
     AppendLengthPrefixed(bytes, replica.member.peer_address);
   }
-  if (!prefers_primary) AppendLengthPrefixed(bytes, own_address);
+  AppendLengthPrefixed(bytes, own_address);
   return bytes;
 }
 

@@ -80,7 +80,7 @@ auto Seeder::BindToAttempt(auto step) {
 
 void Seeder::RequestSeed(SeedRequest request) {
   if (request_ && request.is_behind_purge_point &&
-      (stores_log_ || !request_->is_behind_purge_point)) {
+      (is_downloading_ || !request_->is_behind_purge_point)) {
     CancelAttempt();  // The stored log cannot be continued, so a newer checkpoint is needed.
   }
   const MonotonicTime now = context_.GetTime();
@@ -160,11 +160,10 @@ Status Seeder::StartDownload(const std::string& address, const Result<std::strin
                      "the checkpoint of {} at entry {} precedes the purge point {}", address, index,
                      remaining_donors_.minimum_index);
   }
-  ASSIGN_OR_RETURN(const bool stores_log,
-                   receiver_.PrepareForSeed(checkpoint, request_->is_behind_purge_point));
+  RETURN_IF_ERROR(receiver_.PrepareForSeed(checkpoint, request_->is_behind_purge_point));
   RETURN_IF_ERROR(context_.directory.WriteAdvisoryFile(AdvisoryFile::kSeedDonor, address));
   spdlog::info("copying a seed at log index {} from {}", index, address);
-  stores_log_ = stores_log;
+  is_downloading_ = true;
   previous_donor_address_ = address;
   export_timeout_count_ = 0;
   last_error_.clear();
@@ -181,7 +180,6 @@ Status Seeder::StartDownload(const std::string& address, const Result<std::strin
                                   : MakeOkStatus();
   };
   options.has_foreground_load = CommitActivityDetector(context_);
-  if (!stores_log) options.has_foreground_load = [] { return true; };
   auto download = std::make_unique<FileDownload>(
       std::move(options), environment.transport, environment.file_system, environment.clock,
       environment.executor_factory, BindToAttempt([this, checkpoint](const Status& status) {
@@ -214,8 +212,7 @@ void Seeder::FinishDownload(const ExportedCheckpoint& checkpoint, const Status& 
 // voting. Without the engine it still votes, and so can elect the primary that sends those entries.
 void Seeder::InstallAfterEntries(const ExportedCheckpoint& checkpoint,
                                  LogIndex highest_written_index) {
-  if (!stores_log_ ||
-      !receiver_.IsMissingEntries(checkpoint.point.position, highest_written_index)) {
+  if (!receiver_.IsMissingEntries(checkpoint.point.position, highest_written_index)) {
     return FinishSeed(receiver_.InstallSeed(checkpoint, highest_written_index));
   }
   executor_->PostAfter(context_.options.election_timeout / 10,
@@ -295,7 +292,7 @@ void Seeder::CancelAttempt() {
 }
 
 void Seeder::StopDownload() {
-  stores_log_ = false;
+  is_downloading_ = false;
   std::unique_lock lock(mutex_);
   const std::unique_ptr<FileDownload> download = std::move(download_);
   lock.unlock();

@@ -24,9 +24,9 @@ class SeedReceiver {
  public:
   virtual ~SeedReceiver() = default;
 
-  // Precedes the download of `checkpoint`. Returns whether the node stores the log meanwhile.
-  virtual Result<bool> PrepareForSeed(const CommitNode::ExportedCheckpoint& checkpoint,
-                                      bool is_behind_purge_point) = 0;
+  // Precedes the download of `checkpoint`. The node stores the log meanwhile.
+  virtual Status PrepareForSeed(const CommitNode::ExportedCheckpoint& checkpoint,
+                                bool is_behind_purge_point) = 0;
   // True if the log has yet to receive the entries after `position`, up to `last_index`.
   virtual bool IsMissingEntries(LogPosition position, LogIndex last_index) const = 0;
   // The seed directory holds the verified `checkpoint`, with rows up to `highest_written_index`.
@@ -82,7 +82,7 @@ class Seeder {
   uint64_t attempt_number_ = 0;
   std::optional<SeedRequest> request_;  // Of the running attempt.
   SeedDonors remaining_donors_;
-  bool stores_log_ = false;
+  bool is_downloading_ = false;
   int export_timeout_count_ = 0;
   MonotonicTime next_attempt_time_ = MonotonicTime::min();
   std::string last_error_;

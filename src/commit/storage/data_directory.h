@@ -28,7 +28,7 @@ Result<DurablePoint> DecodeDurablePoint(std::string_view bytes);
 // Fails if `engine` has returned to an older state, which a replay from `point` would not repair.
 Status CheckEngineHoldsPoint(const Engine& engine, const DurablePoint& point);
 
-// A state file that a node can lose without harm, and that release 0.1.0 ignores.
+// A state file that a node can lose without harm.
 enum class AdvisoryFile : uint8_t { kEngineDamage, kCommittedPoint, kScrubState, kSeedDonor };
 
 // Methods block on the disk, and their effects are durable on return.

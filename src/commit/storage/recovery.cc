@@ -237,7 +237,8 @@ Status OpenOrRepairLog(NodeContext& context, bool excludes_old_disks, DiscardChe
 }
 
 // The assertion covers the present loss, if there is one, and no later one.
-Status ConsumeOperatorAssertion(const NodeContext& context, RecoveredState& state) {
+Status ConsumeOperatorAssertion(NodeContext& context, RecoveredState& state) {
+  if (!context.confirmation) context.confirmation.emplace();
   if (RaftPersistentState& raft_state = state.raft_state.persistent_state;
       raft_state.has_lost_entries) {
     spdlog::warn("the file {} asserts that no voter runs on an older disk", kNoOldDiskFileName);
@@ -298,6 +299,17 @@ Status RepairStateFiles(NodeContext& context) {
   return context.directory.RepairStateFiles([&](const Status& cause) {
     context.damage.ReportDamagedFile(cause, "a damaged state file is written again");
   });
+}
+
+Result<bool> IsDirectoryCopy(const NodeContext& context, const DiskConfirmation& confirmation) {
+  bool is_copy = true;
+  const auto check_report = [](const Status&) { return MakeOkStatus(); };  // It removes no file.
+  Status status = RepeatAfterReadErrors(context, check_report, [&]() -> Status {
+    ASSIGN_OR_RETURN(is_copy, confirmation.IsDirectoryCopy());
+    return MakeOkStatus();
+  });
+  if (!IsDamage(status)) RETURN_IF_ERROR(std::move(status));
+  return is_copy;
 }
 
 std::vector<std::string> ListPeerAddresses(const NodeContext& context,

@@ -39,6 +39,9 @@ Result<RecoveredState> RecoverNode(NodeContext& context, bool accepts_damaged_en
 // Calls DataDirectory::RepairStateFiles, and reports the damage. Blocks.
 Status RepairStateFiles(NodeContext& context);
 
+// As DiskConfirmation::IsDirectoryCopy, but also true if the file that shows it stays unreadable.
+Result<bool> IsDirectoryCopy(const NodeContext& context, const DiskConfirmation& confirmation);
+
 // Returns the peer addresses of the other members or, before the node has joined, of its group.
 std::vector<std::string> ListPeerAddresses(const NodeContext& context,
                                            const Membership& membership);

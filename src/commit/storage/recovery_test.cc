@@ -407,6 +407,10 @@ TEST_F(RecoveryTest, ThreeVotersRecoverWithOneDeadAndOneDamagedLog) {
   for (size_t index = 0; index < 3; ++index) CutPower(index);
   CorruptLogText(damaged, "damaged value");
   for (const size_t index : {primary, damaged}) ASSERT_OK(OpenNode(index));
+  for (const size_t index : {primary, damaged}) {
+    ASSERT_TRUE(RunUntil([&] { return GetStatus(index).needs_confirmation; }));
+    ConfirmNode(index);
+  }
   ASSERT_TRUE(WaitUntilConverged());
   EXPECT_EQ(ReadValue(damaged, "a"), "damaged value");
 }

@@ -64,6 +64,12 @@ Status SimulatedGroupTest::OpenNode(size_t index) {
   return MakeOkStatus();
 }
 
+void SimulatedGroupTest::ConfirmNode(size_t index) {
+  const auto get_file_identity = [](const std::string&) { return std::string(); };
+  ASSERT_OK(
+      DiskConfirmation(GetFileSystem(index), get_file_identity, kDirectory).WriteConfirmation());
+}
+
 void SimulatedGroupTest::KillNode(size_t index) {
   Machine& machine = machines_[index];
   if (machine.transport) network_.MuteTransport(GetAddress(index));

@@ -41,7 +41,8 @@ class SimulatedGroupTest : public testing::Test {
   // Gives machine `index`, which can be a new one, an empty disk and a new identity.
   void InitializeMachine(size_t index, const Membership& membership = {});
   Status OpenNode(size_t index);
-  // A process crash: unsynced writes survive.
+  void ConfirmNode(size_t index);  // As `tallydb member confirm`.
+                                   // A process crash: unsynced writes survive.
   void KillNode(size_t index);
   void CutPower(size_t index, PowerLossMode mode = PowerLossMode::kKeepRandomSubset);
 

@@ -32,17 +32,8 @@ std::vector<std::string> Membership::ListOnlyVoterCopyAddresses() const {
   for (const Member& member : members) {
     if (member.CanHaveOnlyVoterCopy()) addresses.push_back(member.peer_address);
   }
-  for (const Member& member : removed_only_voters) addresses.push_back(member.peer_address);
+  for (const Member& member : history.removed_only_voters) addresses.push_back(member.peer_address);
   return addresses;
-}
-
-bool Membership::HasUnconfirmedRemovedVoter() const {
-  for (const FormerVoterSet& voter_set : former_voter_sets) {
-    for (const Member& voter : voter_set.unconfirmed_voters) {
-      if (FindMember(voter.id) == nullptr) return true;
-    }
-  }
-  return false;
 }
 
 std::string_view GetMemberRoleName(MemberRole role) {

@@ -1,10 +1,7 @@
 #include "replication/membership/membership_change.h"
 
 #include <algorithm>
-#include <functional>
 #include <utility>
-
-#include "replication/membership/old_disk_tolerance.h"
 
 namespace tallydb {
 namespace {
@@ -17,26 +14,6 @@ Status MakePrimaryChangeError(NodeId primary_id) {
 
 void EraseMember(Membership& membership, NodeId id) {
   std::erase_if(membership.members, [id](const Member& member) { return member.id == id; });
-}
-
-void EraseRemovalRecord(Membership& membership, ptrdiff_t index) {
-  membership.removed_ids.erase(membership.removed_ids.begin() + index);
-  membership.removed_peer_addresses.erase(membership.removed_peer_addresses.begin() + index);
-}
-
-void RecordRemoval(Membership& membership, const Member& member) {
-  if (membership.removed_ids.size() >= kMaximumRemovedIdCount) EraseRemovalRecord(membership, 0);
-  membership.removed_ids.push_back(member.id);
-  membership.removed_peer_addresses.push_back(member.peer_address);
-}
-
-// The disk of a new member can return to a copy with a removed identity, which must then rejoin.
-void RecordAdmission(Membership& membership, const Member& member) {
-  for (ptrdiff_t index = std::ssize(membership.removed_ids) - 1; index >= 0; --index) {
-    if (membership.removed_ids[index] == member.id ||
-        membership.removed_peer_addresses[index] == member.peer_address)
-      EraseRemovalRecord(membership, index);
-  }
 }
 
 void CancelPromotion(Member& member) {
@@ -68,26 +45,25 @@ void ApplyAddressChange(Membership& target, Member& moved, std::string_view old_
   }
 }
 
-// Returns nullopt, for at most about one election timeout, while a responding kLeavingVoter has yet
-// to confirm the joint membership. After its removal, only the operator could confirm it.
-std::optional<Membership> MakeFinalMembership(const RaftContext& context,
-                                              std::span<const ReplicaProgress> replicas,
-                                              LogIndex recent_commit_index) {
-  Membership membership = context.log.GetMembership();
-  membership.former_voter_sets = ListUnconfirmedVoterSets(context, replicas);
-  const LogIndex joint_index = context.log.GetMembershipIndex();
-  const auto is_confirmation_pending = [&](const ReplicaProgress& replica) {
-    return replica.member.role == MemberRole::kLeavingVoter &&
-           replica.durable_position.index < joint_index &&
-           replica.HasRespondedSince(context.now - 2 * context.GetHeartbeatInterval());
-  };
-  if (!membership.former_voter_sets.empty() && recent_commit_index < joint_index &&
-      std::ranges::any_of(replicas, is_confirmation_pending))
-    return std::nullopt;
+Membership MakeFinalMembership(Membership membership) {
   membership.former_voter_ids.clear();
   std::erase_if(membership.members,
                 [](const Member& member) { return member.role == MemberRole::kLeavingVoter; });
   return membership;
+}
+
+// True if a voter of the joint membership's former set can miss that entry, and can run release
+// 0.3.0. As a candidate, it would count the vote of an old disk.
+bool CanFormerVoterCountOldDisk(const RaftContext& context,
+                                std::span<const ReplicaProgress> replicas) {
+  const Membership& joint = context.log.GetMembership();
+  return joint.group_format < GroupFormat::kVersion4 &&
+         Quorum::DependsOnConfirmation(joint.former_voter_ids.size()) &&
+         std::ranges::any_of(replicas, [&](const ReplicaProgress& replica) {
+           return std::ranges::count(joint.former_voter_ids, replica.member.id) > 0 &&
+                  replica.supported_group_format < GroupFormat::kVersion4 &&
+                  replica.durable_position.index < context.log.GetMembershipIndex();
+         });
 }
 
 bool IsReadyForPromotion(const RaftContext& context, const ReplicaProgress& replica,
@@ -137,7 +113,7 @@ std::optional<Membership> MakePromotion(const RaftContext& context,
     });
     if (!is_replaced) return std::nullopt;
   } else if (predecessor != nullptr) {
-    RecordRemoval(membership, *predecessor);
+    membership.history.RecordRemoval(*predecessor);
   }
   // Another successor of the same voter would become an additional voter, unless it has `address`.
   for (Member& other : membership.members) {
@@ -209,14 +185,8 @@ Result<Membership> MakeMembershipWith(Membership membership, Member member, Node
   if (member.role == MemberRole::kNonVoter) CancelReplacements(membership, member);
   if (member.are_only_voter_copies_deleted) {
     // The assertion covers every node that CheckVotersTolerateOldDisk names.
-    membership.can_lack_voter_records = false;
-    membership.removed_only_voters.clear();
-    for (FormerVoterSet& voter_set : membership.former_voter_sets) {
-      std::erase_if(voter_set.unconfirmed_voters, [&](const Member& voter) {
-        return membership.FindMember(voter.id) == nullptr;
-      });
-    }
-    std::erase_if(membership.former_voter_sets, std::mem_fn(&FormerVoterSet::IsMajorityPrevented));
+    membership.history.is_incomplete = false;
+    membership.history.removed_only_voters.clear();
     for (Member& other : membership.members) {
       if (other.CanHaveOnlyVoterCopy()) other.are_only_voter_copies_deleted = true;
     }
@@ -238,7 +208,7 @@ Result<Membership> MakeMembershipWith(Membership membership, Member member, Node
     }
     membership.members.erase(predecessor);
   }
-  RecordAdmission(membership, member);
+  membership.history.RecordAdmission(member);
   membership.members.push_back(std::move(member));
   return membership;
 }
@@ -256,7 +226,7 @@ Result<Membership> MakeMembershipWithout(Membership membership, NodeId id, NodeI
            !other.is_address_reassigned && !member->is_address_reassigned;
   };
   if (!member->IsVoter() || std::ranges::none_of(membership.members, is_successor))
-    RecordRemoval(membership, *member);
+    membership.history.RecordRemoval(*member);
   EraseMember(membership, id);
   return membership;
 }
@@ -274,15 +244,18 @@ std::optional<Membership> FindAutomaticMembershipChange(const RaftContext& conte
                                                         std::span<const ReplicaProgress> replicas,
                                                         LogIndex recent_commit_index) {
   const Membership& current = context.log.GetMembership();
-  if (current.IsJoint()) return MakeFinalMembership(context, replicas, recent_commit_index);
+  if (current.IsJoint()) {
+    Membership membership = MakeFinalMembership(current);
+    membership.history.is_incomplete |= CanFormerVoterCountOldDisk(context, replicas);
+    return membership;
+  }
   if (const Member& self = context.options.self;
       !current.FindMember(self.id)->HasAddressesOf(self)) {
     return MakeMembershipWithAddresses(current, self);
   }
   if (current.has_address_change) return current;  // MakeNextMembership clears the flag.
   for (const ReplicaProgress& replica : replicas) {
-    if (IsReadyForPromotion(context, replica, recent_commit_index) &&
-        RequireJointFormat(current).IsOk()) {
+    if (IsReadyForPromotion(context, replica, recent_commit_index)) {
       if (auto membership = MakePromotion(context, replicas, replica)) return membership;
     }
   }
@@ -290,13 +263,6 @@ std::optional<Membership> FindAutomaticMembershipChange(const RaftContext& conte
     if (!IsObsolete(context, replicas, replica)) continue;
     Membership membership = current;
     EraseMember(membership, replica.member.id);
-    return membership;
-  }
-  // Only this primary has the confirmations in `replicas`, until an entry records them.
-  if (auto voter_sets = ListUnconfirmedVoterSets(context, replicas);
-      voter_sets != current.former_voter_sets) {
-    Membership membership = current;
-    membership.former_voter_sets = std::move(voter_sets);
     return membership;
   }
   return std::nullopt;
@@ -311,7 +277,7 @@ Result<Membership> MakeNextMembership(const Membership& current, Membership targ
       if (next->peer_address != member.peer_address)
         ApplyAddressChange(target, *next, member.peer_address);
     } else if (!member.IsVoter() && member.CanHaveOnlyVoterCopy()) {
-      target.removed_only_voters.push_back(member);  // A voter becomes kLeavingVoter first.
+      target.history.removed_only_voters.push_back(member);  // A voter becomes kLeavingVoter first.
     }
   }
   for (Member& member : target.members) {
@@ -319,7 +285,6 @@ Result<Membership> MakeNextMembership(const Membership& current, Membership targ
       member.is_address_reassigned = false;
   }
   if (current.ListVoterIds() == target.ListVoterIds()) return target;
-  RETURN_IF_ERROR(RequireJointFormat(current));
   target.former_voter_ids = current.ListVoterIds();
   for (const Member& member : current.members) {
     if (member.IsVoter() && target.FindMember(member.id) == nullptr) {
@@ -333,11 +298,6 @@ Result<Membership> MakeNextMembership(const Membership& current, Membership targ
     only_voter.are_only_voter_copies_deleted = false;
   }
   return target;
-}
-
-Status RequireJointFormat(const Membership& membership) {
-  return RequireGroupFormat(membership.group_format, GroupFormat::kVersion2,
-                            "a change of the voters");
 }
 
 }  // namespace tallydb

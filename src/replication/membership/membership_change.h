@@ -25,8 +25,7 @@ Membership MakeMembershipWithAddresses(Membership membership, const Member& move
 
 // Returns the first that is due: the end of a joint membership; the primary's new addresses; the
 // promotion of a joining member that holds `recent_commit_index`, in place of its predecessor; the
-// removal of a non-voter whose peer address now belongs to another member; the confirmation of
-// a voter in former_voter_sets.
+// removal of a non-voter whose peer address now belongs to another member.
 std::optional<Membership> FindAutomaticMembershipChange(const RaftContext& context,
                                                         std::span<const ReplicaProgress> replicas,
                                                         LogIndex recent_commit_index);
@@ -35,8 +34,5 @@ std::optional<Membership> FindAutomaticMembershipChange(const RaftContext& conte
 // membership if their voters differ.
 Result<Membership> MakeNextMembership(const Membership& current, Membership target,
                                       LogIndex next_index);
-
-// Release 0.1.0 would misread a joint membership.
-Status RequireJointFormat(const Membership& membership);
 
 }  // namespace tallydb

@@ -140,27 +140,22 @@ TEST_F(MembershipChangeTest, UncommittedRemovalOfOldReleaseNeedsMajorityOfFormer
   machines_[0].disk.entries.push_back(
       LogEntry::Create(position, EntryType::kMembership, {}, EncodeMembership(membership)));
   RestartNode(0);
+  GetRaft(0).ConfirmDisk();
   EXPECT_FALSE(ElectsPrimary());
   RestartNode(3);
   EXPECT_TRUE(ElectsPrimary());
 }
 
-TEST_F(MembershipChangeTest, VotersChangeOnlyAfterUpgradeIsFinalized) {
+TEST_F(MembershipChangeTest, GroupOfFormat1ElectsPrimaryAndReplacesErasedVoter) {
   StartGroup(4, GroupFormat::kVersion1);
-  EXPECT_EQ(GetRaft(0).RemoveMember(GetId(3)).GetCode(), StatusCode::kObjectNotInPrerequisiteState);
   StartEmptyNode(3);
   scheduler_.RunFor(kTimeout);
-  EXPECT_EQ(GetRaft(0).GetMembership().FindMember(GetId(3))->role, MemberRole::kJoiningVoter);
-  EXPECT_EQ(GetRaft(0).SetMember(machines_[3].options.self).GetCode(),
-            StatusCode::kObjectNotInPrerequisiteState);
-  ASSERT_TRUE(GetRaft(0).RaiseGroupFormat(kLatestGroupFormat).IsOk());
-  scheduler_.RunFor(1s);
-  EXPECT_TRUE(GetRaft(0).GetCommittedMembership().IsVoter(GetId(3)));
+  ExpectMembers({0, 1, 2, 3}, /*member_count=*/4);
 }
 
 TEST_F(MembershipChangeTest, ToleratesOldDiskOnceEveryVoterHoldsTheRemovalOfTheFifth) {
   StartGroup(5);
-  EXPECT_FALSE(WaitForOldDiskTolerance());
+  EXPECT_TRUE(WaitForOldDiskTolerance());
   StopNodes({3, 4});
   RequestRemoval(4);
   EXPECT_FALSE(WaitForOldDiskTolerance());
@@ -417,39 +412,26 @@ TEST_F(MembershipChangeTest, ForwardedJoinRequestCorrectsUnreachableAddress) {
   ExpectMembers({0, 1, 2, 3}, /*member_count=*/4);
 }
 
-TEST_F(MembershipChangeTest, OneOfThreeVotersThatMissedItsRemovalPreventsOldDiskTolerance) {
+TEST_F(MembershipChangeTest, VoterThatMissedItsRemovalElectsNoPrimaryWithOldDisk) {
   StartGroup(3);
-  StopNodes({2});
+  const RaftTestDisk old_disk = machines_[1].disk;
+  network_.IsolateAddress(GetAddress(2));
   RequestRemoval(2);
-  EXPECT_FALSE(WaitForOldDiskTolerance());
-  AssertOldCopiesDeleted();
-  EXPECT_TRUE(WaitForOldDiskTolerance());
+  ASSERT_TRUE(WaitForOldDiskTolerance());
+  StopNodes({0, 1});
+  machines_[1].disk = old_disk;
+  RestartNode(1);
+  network_.HealLinks();
+  EXPECT_FALSE(ElectsPrimary());
 }
 
-TEST_F(MembershipChangeTest, VoterThatMissedGrowthPreventsOldDiskToleranceAfterItsReplacement) {
-  StartGroup(3);
-  StopNodes({2});
-  StartEmptyNode(3);
-  StartEmptyNode(4, MemberRole::kNonVoter);
-  scheduler_.RunFor(kTimeout);
-  AssertOldCopiesDeleted();  // Does not cover node 2, which is still a member.
-  ASSERT_TRUE(
-      GetRaft(0).SetMember({GetId(4), GetAddress(4), "", MemberRole::kVoter, GetId(2)}).IsOk());
-  EXPECT_FALSE(WaitForOldDiskTolerance());
-  ExpectMembers({0, 1, 3, 4}, /*member_count=*/4);
-  AssertOldCopiesDeleted();
-  EXPECT_TRUE(WaitForOldDiskTolerance());
-}
-
-TEST_F(MembershipChangeTest, DemotedVoterPreventsOldDiskToleranceUntilItHoldsTheChange) {
-  StartGroup(3);
-  StopNodes({2});
-  Member member = machines_[2].options.self;
-  member.role = MemberRole::kNonVoter;
-  ASSERT_TRUE(GetRaft(0).SetMember(member).IsOk());
-  EXPECT_FALSE(WaitForOldDiskTolerance());
-  RestartNode(2);
-  EXPECT_TRUE(WaitForOldDiskTolerance());
+TEST_F(MembershipChangeTest, FormerVoterRecordOfPreviousReleaseMakesHistoryIncomplete) {
+  StartGroup(2);
+  wire::Membership message;
+  ASSERT_TRUE(message.ParseFromString(EncodeMembership(GetRaft(0).GetMembership())));
+  EXPECT_FALSE(DecodeMembership(message.SerializeAsString())->history.is_incomplete);
+  message.add_former_voter_sets("\x08\x02\x10\x03");  // end_index=2, voter_count=3.
+  EXPECT_TRUE(DecodeMembership(message.SerializeAsString())->history.is_incomplete);
 }
 
 TEST_F(MembershipChangeTest, DroppedVoterRecordsPreventOldDiskTolerance) {
@@ -474,17 +456,6 @@ TEST_F(MembershipChangeTest, FoundingMembershipNeedsNoVoterRecords) {
   EXPECT_TRUE(WaitForOldDiskTolerance());
 }
 
-TEST_F(MembershipChangeTest, LateConfirmationOfFormerVoterIsReplicated) {
-  StartGroup(3);
-  StopNodes({2});
-  StartEmptyNode(3);
-  scheduler_.RunFor(kTimeout);
-  EXPECT_EQ(GetRaft(1).GetCommittedMembership().former_voter_sets.size(), 1);
-  RestartNode(2);
-  scheduler_.RunFor(kTimeout);
-  EXPECT_TRUE(GetRaft(1).GetCommittedMembership().former_voter_sets.empty());
-}
-
 TEST_F(MembershipChangeTest, RemovedVoterAtAddressOfStoppedNonVoterDoesNotRejoin) {
   StartGroup(4);
   StartEmptyNode(4, MemberRole::kNonVoter);
@@ -494,7 +465,8 @@ TEST_F(MembershipChangeTest, RemovedVoterAtAddressOfStoppedNonVoterDoesNotRejoin
   scheduler_.RunFor(kTimeout);
   RequestRemoval(3);
   scheduler_.RunFor(kTimeout);
-  EXPECT_EQ(GetRaft(0).GetCommittedMembership().removed_ids, std::vector{GetId(3)});
+  EXPECT_EQ(GetRaft(0).GetCommittedMembership().history.removals,
+            (std::vector<VoterHistory::Removal>{{GetId(3), GetAddress(4)}}));
   ExpectMembers({0, 1, 2}, /*member_count=*/4);
 }
 
@@ -531,6 +503,8 @@ TEST_F(MembershipChangeTest, OldDiskOfRemovedIdentityRejoinsAfterReadmissionOfIt
   RequestRemoval(3);
   scheduler_.RunFor(1s);
   StartEmptyNode(3);
+  scheduler_.RunFor(1s);
+  ExpectMembers({0, 1, 2, 3}, /*member_count=*/4);
   ASSERT_TRUE(WaitForOldDiskTolerance());
   StopNodes({3});
   machines_[3].disk = old_disk;

@@ -9,12 +9,6 @@
 
 namespace tallydb {
 
-// Returns the former_voter_sets of the current membership, and its former voters if it is joint,
-// without the voters that `replicas` confirm. Omits the sets in which one old disk cannot complete
-// a majority.
-std::vector<FormerVoterSet> ListUnconfirmedVoterSets(const RaftContext& context,
-                                                     std::span<const ReplicaProgress> replicas);
-
 // True if the voters can have changed without a record in the current membership of `log`.
 bool IsVoterHistoryUnknown(const RaftLog& log);
 

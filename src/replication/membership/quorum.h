@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <functional>
+#include <iterator>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "replication/membership/membership.h"
@@ -13,6 +15,10 @@ namespace tallydb {
 
 // The sets of voters that must agree: one, or two while the voters change. Elections, commits and
 // confirmation rounds all count with this class.
+//
+// A process is unconfirmed from its start, because its disk can be an older copy, until the primary
+// or the operator confirms it. A quorum is a majority that still intersects every majority without
+// any one of its unconfirmed voters. tests/models/restarted_voters.cc checks these rules.
 class Quorum {
  public:
   Quorum() = default;
@@ -31,19 +37,52 @@ class Quorum {
                                [id](const auto& ids) { return std::ranges::count(ids, id) > 0; });
   }
 
-  // `get_value` maps a NodeId to a value. Returns the highest one that a majority of each set has
-  // reached, or the default value if there is no voter.
-  auto GetMajorityValue(auto get_value) const {
-    return GetValueAtRank(get_value, [](size_t voter_count) { return voter_count / 2; });
+  static constexpr size_t GetMajoritySize(size_t voter_count) { return voter_count / 2 + 1; }
+  // Returns nullopt unless there is exactly one set.
+  std::optional<size_t> FindMajoritySize() const {
+    if (voter_sets_.size() != 1) return std::nullopt;
+    return GetMajoritySize(voter_sets_.front().size());
   }
-  // Likewise for nodes that share one with every majority: half of an even number of voters.
-  auto GetIntersectingValue(auto get_value) const {
-    return GetValueAtRank(get_value, [](size_t voter_count) { return (voter_count - 1) / 2; });
+  // True if two majorities can share only one voter, and there is another voter to ask.
+  static constexpr bool DependsOnConfirmation(size_t voter_count) {
+    return voter_count > 1 && voter_count % 2 == 1;
+  }
+  bool DependsOnConfirmation() const {
+    return std::ranges::any_of(voter_sets_,
+                               [](const auto& ids) { return DependsOnConfirmation(ids.size()); });
   }
 
-  // Likewise for every voter.
+  // `get_value` maps a NodeId to a value. Returns the highest one that a quorum of each set has
+  // reached, or the default value if there is no voter.
+  auto GetQuorumValue(auto get_value, std::predicate<NodeId> auto is_confirmed) const {
+    return GetMinimumOfSets([&](const std::vector<NodeId>& ids) {
+      const size_t majority_size = GetMajoritySize(ids.size());
+      if (!DependsOnConfirmation(ids.size()))
+        return GetValueReachedBy(majority_size, ids, get_value);
+      absl::InlinedVector<NodeId, kMaximumMemberCount> confirmed_ids;
+      std::ranges::copy_if(ids, std::back_inserter(confirmed_ids), is_confirmed);
+      const auto value = GetValueReachedBy(majority_size + 1, ids, get_value);
+      if (confirmed_ids.size() < majority_size) return value;
+      return std::max(value, GetValueReachedBy(majority_size, confirmed_ids, get_value));
+    });
+  }
+  // As GetQuorumValue, for any majority. No answer to a client may depend on it.
+  auto GetMajorityValue(auto get_value) const {
+    return GetMinimumOfSets([&](const std::vector<NodeId>& ids) {
+      return GetValueReachedBy(GetMajoritySize(ids.size()), ids, get_value);
+    });
+  }
+  // As GetQuorumValue, for voters that intersect every majority: half of an even number.
+  auto GetIntersectingValue(auto get_value) const {
+    return GetMinimumOfSets([&](const std::vector<NodeId>& ids) {
+      return GetValueReachedBy((ids.size() + 1) / 2, ids, get_value);
+    });
+  }
+  // As GetQuorumValue, for every voter.
   auto GetMinimumValue(auto get_value) const {
-    return GetValueAtRank(get_value, [](size_t voter_count) { return voter_count - 1; });
+    return GetMinimumOfSets([&](const std::vector<NodeId>& ids) {
+      return GetValueReachedBy(ids.size(), ids, get_value);
+    });
   }
   // Returns the getter to count with. A voter that `has_moved` can be a copy whose original still
   // runs, so it counts only for a value that every voter has reached.
@@ -61,6 +100,10 @@ class Quorum {
     };
   }
 
+  bool HasQuorum(std::predicate<NodeId> auto is_counted,
+                 std::predicate<NodeId> auto is_confirmed) const {
+    return GetQuorumValue(is_counted, is_confirmed);
+  }
   bool HasMajority(std::predicate<NodeId> auto is_counted) const {
     return GetMajorityValue(is_counted);
   }
@@ -69,15 +112,21 @@ class Quorum {
   }
 
  private:
-  // The highest value of a set has rank 0.
+  // Returns the highest value that `voter_count` of `ids` have reached.
   template <typename Getter, typename Value = std::invoke_result_t<Getter, NodeId>>
-  Value GetValueAtRank(Getter get_value, auto get_rank) const {
+  static Value GetValueReachedBy(size_t voter_count, std::span<const NodeId> ids,
+                                 const Getter& get_value) {
+    absl::InlinedVector<Value, kMaximumMemberCount> values;
+    for (const NodeId id : ids) values.push_back(get_value(id));
+    std::ranges::sort(values, std::greater());
+    return values[voter_count - 1];
+  }
+  template <typename Getter,
+            typename Value = std::invoke_result_t<Getter, const std::vector<NodeId>&>>
+  Value GetMinimumOfSets(Getter get_set_value) const {
     std::optional<Value> result;
     for (const std::vector<NodeId>& ids : voter_sets_) {
-      absl::InlinedVector<Value, kMaximumMemberCount> values;
-      for (const NodeId id : ids) values.push_back(get_value(id));
-      std::ranges::sort(values, std::greater());
-      const Value value = values[get_rank(ids.size())];
+      const Value value = get_set_value(ids);
       result = std::min(result.value_or(value), value);
     }
     return result.value_or(Value());

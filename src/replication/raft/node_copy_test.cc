@@ -118,46 +118,6 @@ TEST_F(NodeCopyTest, NextPrimaryReplacesEntryAtReusedPosition) {
   ExpectForgottenEntrySurvives();
 }
 
-TEST_F(NodeCopyTest, PrimaryOfEarlierReleaseMustResendUncommittedEntries) {
-  StartGroup(4, GroupFormat::kVersion2);
-  network_.IsolateAddress(GetAddress(0));
-  const LogPosition committed = GetRaft(0).GetLastPosition();
-  const LogPosition reused{committed.epoch, GetNode(0).AppendEntry("reused")};
-  const Epoch epoch{ToInteger(reused.epoch) + 1};
-  const LogEntry no_op = LogEntry::Create({epoch, reused.index + 1}, EntryType::kNoOp, {}, "");
-  std::optional<LogPosition> hint;
-  network_.SetObserver([&](const OutgoingMessage& outgoing) {
-    wire::Message message;
-    ASSERT_TRUE(message.ParseFromString(outgoing.message.header));
-    if (message.append_response().has_rejection())
-      hint = DecodePosition(message.append_response().rejection().hint_position());
-  });
-  const auto send_entries = [&](LogPosition previous, std::vector<LogEntry> entries) {
-    wire::Message message;
-    message.set_format_version(kReplicationFormatVersion);
-    message.set_supported_group_format(ToInteger(GroupFormat::kVersion2));
-    message.set_sender_id(ToInteger(GetId(1)));
-    message.set_sender_address(GetAddress(1));
-    message.set_sender_boot_nonce(1);
-    message.set_recipient_id(ToInteger(GetId(0)));
-    message.set_epoch(ToInteger(epoch));
-    message.mutable_append_request()->set_commit_index(ToInteger(no_op.GetIndex()));
-    EncodePosition(previous, *message.mutable_append_request()->mutable_previous_position());
-    const MonotonicTime now = GetNode(0).GetProcess().GetMonotonicTime();
-    ASSERT_TRUE(
-        GetRaft(0).HandleMessage({message.SerializeAsString(), std::move(entries)}, now).IsOk());
-    GetNode(0).ExecuteOutput();
-    scheduler_.RunFor(50ms);
-  };
-  send_entries(reused, {no_op});
-  EXPECT_EQ(GetRaft(0).GetCommitIndex(), committed.index);
-  EXPECT_EQ(hint, committed);
-  send_entries(committed,
-               {LogEntry::Create(reused, EntryType::kCommitGroup, {}, "forgotten"), no_op});
-  EXPECT_FALSE(HasPayload(0, "reused"));
-  network_.SetObserver(nullptr);
-}
-
 TEST_F(NodeCopyTest, NextPrimaryReadsChecksumOfReusedPositionFromItsLog) {
   StartGroup(4);
   ForgetEntry({1, 2, 3});
@@ -253,7 +213,8 @@ TEST_F(NodeCopyTest, RunningCopyConfirmsNeitherCommitNorRead) {
   scheduler_.RunFor(200ms);
   ASSERT_EQ(GetRaft(0).GetRole(), RaftRole::kPrimary);
   EXPECT_LT(GetRaft(0).GetConfirmedRound(), round);
-  EXPECT_EQ(std::ranges::count(GetRaft(0).ListReadWitnesses(), GetId(1), &ReadWitness::id), 0);
+  EXPECT_EQ(
+      std::ranges::count(GetRaft(0).ListReadWitnesses().processes, GetId(1), &ReadWitness::id), 0);
 }
 
 TEST_F(NodeCopyTest, NodeReportsCommitThatThreeVotersHaveLost) {
@@ -265,7 +226,10 @@ TEST_F(NodeCopyTest, NodeReportsCommitThatThreeVotersHaveLost) {
   scheduler_.RunFor(10ms);
   StopNodes({1});
   machines_[1].disk = old_disk;
-  for (const size_t index : {1, 2}) RestartNode(index);
+  for (const size_t index : {1, 2}) {
+    RestartNode(index);
+    GetRaft(index).ConfirmDisk();  // The assertion is false for node 1.
+  }
   scheduler_.RunFor(kTimeout);
   network_.HealLinks();
   scheduler_.RunFor(kTimeout);
@@ -355,7 +319,10 @@ TEST_F(NodeCopyTest, CommittedAddressCountsAfterEveryNodeHasRestarted) {
       kTimeout));
   ASSERT_TRUE(CommitEntry(0, "after the move"));
   StopNodes({0, 1, 2});
-  for (const size_t index : {1, 2}) RestartNode(index);
+  for (const size_t index : {1, 2}) {
+    RestartNode(index);
+    GetRaft(index).ConfirmDisk();
+  }
   EXPECT_TRUE(WaitUntilConverged());
 }
 

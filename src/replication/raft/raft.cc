@@ -21,6 +21,18 @@ Status MakeNotPrimaryError(NodeId id) {
   return MakeError(StatusCode::kConnectionFailure, "node {} is not the primary", id);
 }
 
+std::string DescribeNeededConfirmation(const RaftContext& context) {
+  if (context.log.IsOnlyVoter(context.GetSelfId())) {
+    return "this data directory is a copy, and names this node as the only voter. If the group has "
+           "other voters now, start them. Otherwise run `tallydb member confirm --data-dir DIR` on "
+           "this node, which loses every commit that was made after the copy";
+  }
+  return "this voter has restarted, and the responding voters cannot rule out that its disk is an "
+         "older copy. Start a missing voter. If none can return, and this node's directory was not "
+         "restored from a snapshot or another copy, run `tallydb member confirm --data-dir DIR` on "
+         "this node. On an older copy, that command can lose acknowledged commits";
+}
+
 // `vote` is a VoteRequest or a VoteResponse.
 bool NamesForgottenOwnEntry(const RaftContext& context, const auto& vote) {
   return context.IsForgottenOwnEntry(DecodePosition(vote.last_position()), vote.last_checksum());
@@ -30,8 +42,7 @@ bool NamesForgottenOwnEntry(const RaftContext& context, const auto& vote) {
 
 Raft::Raft(RaftOptions options, RaftInitialState initial_state, MonotonicTime now)
     : context_(std::make_unique<RaftContext>(std::move(options), initial_state, now)),
-      election_(std::make_unique<RaftElection>(
-          *context_, /*is_first_start=*/initial_state.persistent_state.epoch == Epoch{})),
+      election_(std::make_unique<RaftElection>(*context_, initial_state)),
       replica_(std::make_unique<RaftReplica>(*context_)),
       repair_(std::make_unique<RaftRepair>(*context_)),
       bootstrap_(std::make_unique<RaftBootstrap>(*context_)) {}
@@ -97,7 +108,7 @@ Status Raft::HandleMessage(PeerMessage message, MonotonicTime now) {
   // The epoch of a removed node must not depose the primary.
   if (header.has_membership_query()) {
     if (primary_ != nullptr) {
-      primary_->HandleMembershipQuery(header);
+      primary_->GetProposer().HandleMembershipQuery(header);
     } else if (GetPrimaryId() != NodeId{}) {
       replica_->RedirectMembershipQuery(header);
     }
@@ -133,9 +144,10 @@ Status Raft::HandleJoinRequest(const wire::Message& message) {
     // A node without a log reports its new addresses only in join requests.
     if (!known->HasAddressesOf(member) && !context_->log.CanBeVoter(member.id) &&
         context_->address_book.RecordSender(*known, member.peer_address, context_->now)) {
-      status = primary_->ProposeMembership(MakeMembershipWithAddresses(membership, member));
+      status = primary_->GetProposer().ProposeMembership(
+          MakeMembershipWithAddresses(membership, member));
     }
-  } else if (std::ranges::count(membership.removed_ids, member.id) == 0) {
+  } else if (!membership.history.IsRemoved(member.id)) {
     status = ProposeMember(InheritMemberRole(membership, std::move(member)));
   }
   // The node repeats its request.
@@ -237,9 +249,7 @@ Status Raft::DispatchMessage(const wire::Message& message, std::vector<LogEntry>
   } else if (message.has_append_request() && !election_->HasPrimaryResigned(epoch)) {
     election_->HandlePrimaryContact(/*grants_lease=*/!message.append_request().waives_lease());
     repair_->Cancel();
-    received_retained_index_ = LogIndex{message.append_request().has_retained_index()
-                                            ? message.append_request().retained_index()
-                                            : UINT64_MAX};
+    received_retained_index_ = LogIndex{message.append_request().retained_index()};
     return replica_->HandleAppendRequest(message, std::move(entries));
   } else if (message.has_repair_offer() && replica_->GetPrimaryId() == NodeId{}) {
     repair_->HandleOffer(message);
@@ -297,6 +307,11 @@ void Raft::HandlePipelineStall() {
   if (primary_ != nullptr) primary_->HandlePipelineStall();
 }
 
+void Raft::ConfirmDisk() {
+  // The bound of a primary names a commit, which no assertion can undo.
+  if (!context_->confirmation_bound) context_->confirmation_bound = LogPosition{};
+}
+
 bool Raft::AppendEntry(LogEntry entry, MonotonicTime now) {
   AdvanceTime(now);
   if (primary_ == nullptr || entry.GetEpoch() != GetEpoch()) return false;
@@ -320,23 +335,20 @@ void Raft::ResignAsPrimary(NodeId successor_id, MonotonicTime now) {
 
 Status Raft::SetMember(Member member) {
   if (primary_ == nullptr) return MakeNotPrimaryError(context_->GetSelfId());
-  if (member.role != MemberRole::kNonVoter && !GetMembership().IsVoter(member.id)) {
-    RETURN_IF_ERROR(RequireJointFormat(GetMembership()));
-  }
   return ProposeMember(std::move(member));
 }
 
 Status Raft::ProposeMember(Member member) {
   ASSIGN_OR_RETURN(Membership membership,
                    MakeMembershipWith(GetMembership(), std::move(member), context_->GetSelfId()));
-  return primary_->ProposeMembership(std::move(membership));
+  return primary_->GetProposer().ProposeMembership(std::move(membership));
 }
 
 Status Raft::RemoveMember(NodeId id) {
   if (primary_ == nullptr) return MakeNotPrimaryError(context_->GetSelfId());
   ASSIGN_OR_RETURN(Membership membership,
                    MakeMembershipWithout(GetMembership(), id, context_->GetSelfId()));
-  return primary_->ProposeMembership(std::move(membership));
+  return primary_->GetProposer().ProposeMembership(std::move(membership));
 }
 
 Status Raft::RaiseGroupFormat(GroupFormat format) {
@@ -350,7 +362,7 @@ Status Raft::RaiseGroupFormat(GroupFormat format) {
   }
   Membership membership = GetMembership();
   membership.group_format = std::max(membership.group_format, format);
-  return primary_->ProposeMembership(std::move(membership));
+  return primary_->GetProposer().ProposeMembership(std::move(membership));
 }
 
 RaftOutput Raft::TakeOutput() {
@@ -385,6 +397,16 @@ Epoch Raft::GetEpoch() const { return context_->GetEpoch(); }
 
 bool Raft::HasLostEntries() const { return context_->CanHaveLostEntriesFlag(); }
 
+bool Raft::IsConfirmed() const {
+  return context_->confirmation_bound && GetCommitIndex() >= context_->confirmation_bound->index;
+}
+
+std::optional<Confirmation> Raft::GetConfirmation() const { return context_->GetConfirmation(); }
+
+bool Raft::NeedsConfirmation() const {
+  return primary_ == nullptr && election_->NeedsConfirmation();
+}
+
 bool Raft::HasDiverged() const { return context_->GetState().diverged_position.has_value(); }
 
 std::string Raft::DescribeLogLoss() const {
@@ -394,6 +416,7 @@ std::string Raft::DescribeLogLoss() const {
         "of epoch {}. Keep a copy of its data directory, then replace the node",
         position->index, position->epoch);
   }
+  if (NeedsConfirmation()) return DescribeNeededConfirmation(*context_);
   if (!HasLostEntries() && GetPrimaryId() == NodeId{} &&
       context_->log.HasMoved(context_->GetSelfId(), context_->options.self.peer_address)) {
     return "the group has not recorded the new address of this node. Start every voter, or a "
@@ -446,11 +469,11 @@ MonotonicTime Raft::GetLeaseExpiry() const {
 uint64_t Raft::GetNextRound() const { return context_->last_round + 1; }
 
 uint64_t Raft::GetConfirmedRound() const {
-  return primary_ != nullptr ? primary_->GetConfirmedRound() : 0;
+  return primary_ != nullptr ? primary_->GetReplicas().GetQuorumRound() : 0;
 }
 
 ReadWitnesses Raft::ListReadWitnesses() const {
-  return primary_ != nullptr ? primary_->ListReadWitnesses() : ReadWitnesses();
+  return primary_ != nullptr ? primary_->GetReplicas().ListReadWitnesses() : ReadWitnesses();
 }
 
 uint64_t Raft::GetBootNonce() const { return context_->boot_nonce; }
@@ -464,15 +487,17 @@ std::vector<ReplicaStatus> Raft::GetReplicaStatuses() const {
 }
 
 LogIndex Raft::GetRetainedIndex() const {
-  return primary_ != nullptr ? primary_->GetRetainedIndex() : received_retained_index_;
+  return primary_ != nullptr ? primary_->GetReplicas().GetRetainedIndex()
+                             : received_retained_index_;
 }
 
 ApplyProgress Raft::GetMajorityApplyProgress() const {
-  return primary_ != nullptr ? primary_->GetMajorityApplyProgress() : ApplyProgress();
+  return primary_ != nullptr ? primary_->GetReplicas().GetMajorityApplyProgress() : ApplyProgress();
 }
 
 DiskSpaceLevel Raft::GetReplicaDiskSpaceLevel() const {
-  return primary_ != nullptr ? primary_->GetReplicaDiskSpaceLevel() : DiskSpaceLevel::kSufficient;
+  return primary_ != nullptr ? primary_->GetReplicas().GetReplicaDiskSpaceLevel()
+                             : DiskSpaceLevel::kSufficient;
 }
 
 void Raft::AdvanceTime(MonotonicTime now) { context_->now = std::max(context_->now, now); }

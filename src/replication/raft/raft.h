@@ -63,6 +63,8 @@ class Raft {
   // An entry is overdue, perhaps in a stage that Raft does not see. A primary then compares its
   // disk with the replicas'.
   void HandlePipelineStall();
+  // The operator asserts that the disk is not an older copy.
+  void ConfirmDisk();
 
   // Inputs in kPrimary.
 
@@ -94,6 +96,11 @@ class Raft {
   Epoch GetEpoch() const;
   NodeId GetPrimaryId() const;  // Zero if unknown.
   bool HasLostEntries() const;  // True until has_lost_entries is durably cleared.
+  // True if this process is confirmed (quorum.h), and its log has reached the bound.
+  bool IsConfirmed() const;
+  std::optional<Confirmation> GetConfirmation() const;  // For RaftInitialState.
+  // True if the group has no primary for lack of confirmed voters, and this one is unconfirmed.
+  bool NeedsConfirmation() const;
   // Why this node's vote does not count, and what the operator can do; empty if it counts.
   std::string DescribeLogLoss() const;
   LogPosition GetLastPosition() const;
@@ -125,7 +132,7 @@ class Raft {
   uint64_t GetNextRound() const;
   // No later epoch had committed an entry when this round started. Zero unless kPrimary.
   uint64_t GetConfirmedRound() const;
-  // Empty unless kPrimary, and if a confirmation needs no replica or more than one.
+  // Empty unless kPrimary, and if a confirmation needs no replica, or more than a majority.
   ReadWitnesses ListReadWitnesses() const;
   uint64_t GetBootNonce() const;
   // Requires a member.

@@ -27,6 +27,10 @@ RaftContext::RaftContext(RaftOptions raft_options, RaftInitialState& initial_sta
       random_(options.random_seed),
       state_(initial_state.persistent_state) {
   boot_nonce = random_() | 1;
+  if (const std::optional<Confirmation>& earlier = initial_state.confirmation;
+      earlier && !state_.has_lost_vote && durable_vote_ >= earlier->durable_vote &&
+      log.GetLastPosition() >= earlier->durable_position)
+    confirmation_bound = earlier->bound;
   // An earlier process can have sent entries that it never synced.
   if (state_.primary_epoch != Epoch{})
     last_own_position = {state_.primary_epoch, LogIndex{UINT64_MAX}};
@@ -49,7 +53,9 @@ void RaftContext::SetHasLostEntries(bool has_lost_entries) {
   state_.has_lost_vote &= has_lost_entries;
   state_.loss = {.excludes_other_old_disks = has_lost_entries};
   lost_entries_version_ = ++state_version_;
-  if (has_lost_entries) withheld_messages_.clear();  // They can include a vote.
+  if (!has_lost_entries) return;
+  confirmation_bound.reset();
+  withheld_messages_.clear();  // They can include a vote.
 }
 
 void RaftContext::FinishRepair() {
@@ -75,6 +81,11 @@ Status RaftContext::CheckAppliedEntry(LogPosition previous, const std::vector<Lo
       "with entry {} of epoch {}. Keep a copy of its data directory, then replace the node",
       applied.index, applied.minimum_epoch, applied.maximum_epoch, position.index, position.epoch);
   return applied_entry_conflict;
+}
+
+std::optional<Confirmation> RaftContext::GetConfirmation() const {
+  if (!confirmation_bound) return std::nullopt;
+  return Confirmation{*confirmation_bound, durable_vote_, log.GetPosition(log.GetDurableIndex())};
 }
 
 void RaftContext::MarkJoined() {
@@ -127,9 +138,7 @@ bool RaftContext::RestartIfPositionWasPrepared(const std::vector<LogEntry>& entr
 }
 
 void RaftContext::SendGrowthNotices(bool has_primary) {
-  // An earlier release would adopt the epoch of a message that it does not know.
   const Membership& membership = log.GetSettledMembership();
-  if (membership.group_format < GroupFormat::kVersion3) return;
   const auto send_notice = [&](const Member& recorded) {
     if (recorded.only_voter_end_index == LogIndex{} || recorded.id == GetSelfId()) return;
     const Member* member = log.GetMembership().FindMember(recorded.id);
@@ -141,7 +150,7 @@ void RaftContext::SendGrowthNotices(bool has_primary) {
     if (address != options.self.peer_address) SendMessage(recorded.id, address, message);
   };
   std::ranges::for_each(membership.members, send_notice);
-  std::ranges::for_each(membership.removed_only_voters, send_notice);
+  std::ranges::for_each(membership.history.removed_only_voters, send_notice);
 }
 
 void RaftContext::ObserveCommitIndex(LogIndex commit_index, MonotonicTime time) {
@@ -163,6 +172,7 @@ void RaftContext::HandleStatePersisted() {
   health.disk_write.FinishOperation(now);
   durable_version_ = written_version_;
   if (!IsVoteDurable()) return;
+  durable_vote_ = GetVote();
   std::ranges::move(withheld_messages_, std::back_inserter(output.messages));
   withheld_messages_.clear();
 }

@@ -46,6 +46,11 @@ class RaftContext {
     return catch_up_index &&
            std::min(log.GetCommitIndex(), log.GetDurableIndex()) >= *catch_up_index;
   }
+  // True if the vote of this process counts as confirmed for a log that ends at `last_position`.
+  bool IsConfirmedFor(LogPosition last_position) const {
+    return confirmation_bound && last_position >= *confirmation_bound;
+  }
+  std::optional<Confirmation> GetConfirmation() const;
   // Stays true until the cleared flag is durable, because a restart would bring it back.
   bool CanHaveLostEntriesFlag() const {
     return state_.has_lost_entries || durable_version_ < lost_entries_version_;
@@ -98,6 +103,9 @@ class RaftContext {
   LogPosition last_own_position;  // This node has created no later entry in that epoch.
   ApplyProgress apply_progress;
   std::optional<LogIndex> catch_up_index;
+  // Set once this process is confirmed (quorum.h). It has forgotten no vote that can count, and no
+  // commit after this position.
+  std::optional<LogPosition> confirmation_bound;
   std::optional<CommitObservation> commit_observation;
   Status applied_entry_conflict;  // The last error of CheckAppliedEntry.
   RaftOutput output;
@@ -105,8 +113,12 @@ class RaftContext {
   uint64_t boot_nonce = 0;
 
  private:
+  std::pair<Epoch, bool> GetVote() const { return {state_.epoch, state_.voted_for != NodeId{}}; }
+
   std::mt19937_64 random_;
   RaftPersistentState state_;
+  std::pair<Epoch, bool> durable_vote_ = GetVote();  // The last one that a message can have shown.
+
   std::optional<std::string> restart_reason_;
   // Each change of state_ increments state_version_.
   uint64_t state_version_ = 0;

@@ -8,17 +8,11 @@ namespace {
 constexpr int kMaximumBackoffExponent = 6;
 constexpr int kMaximumVoteDurationFactor = 20;  // A multiple of the retry delay.
 
-// A voter of an earlier release names no condition, and accepts any offer.
-DonorCondition DecodeDonorCondition(uint32_t value) {
-  return value == 0 || value > ToInteger(DonorCondition::kOnlyOtherVoter)
-             ? DonorCondition::kOnlyOtherVoter
-             : static_cast<DonorCondition>(value);
-}
-
 }  // namespace
 
-RaftElection::RaftElection(RaftContext& context, bool is_first_start)
+RaftElection::RaftElection(RaftContext& context, const RaftInitialState& initial_state)
     : context_(context),
+      is_directory_copy_(initial_state.is_directory_copy),
       deadline_(context.now),
       suspension_end_(context.now),
       suspension_epoch_(context.GetEpoch()) {
@@ -29,6 +23,8 @@ RaftElection::RaftElection(RaftContext& context, bool is_first_start)
     deadline_ += 3 * context.GetHeartbeatInterval();
     return;
   }
+  // A node that has never stored an epoch has granted no lease.
+  const bool is_first_start = initial_state.persistent_state.epoch == Epoch{};
   if (!is_first_start) suspension_end_ += context.options.election_timeout;
   lease_end_ = suspension_end_;
   const auto first_voter = std::ranges::find_if(membership.members, &Member::IsVoter);
@@ -40,7 +36,19 @@ RaftElection::RaftElection(RaftContext& context, bool is_first_start)
 }
 
 bool RaftElection::HasWon() const {
-  return role_ == RaftRole::kCandidate && context_.IsVoteDurable() && HasMajority();
+  return role_ == RaftRole::kCandidate && context_.IsVoteDurable() && HasQuorum();
+}
+
+bool RaftElection::NeedsConfirmation() const {
+  if (context_.confirmation_bound) return false;
+  if (IsUnconfirmedOnlyVoterCopy()) return CanVote();
+  return context_.now < blocked_round_time_ + context_.options.election_timeout;
+}
+
+// The group can have other voters by now.
+bool RaftElection::IsUnconfirmedOnlyVoterCopy() const {
+  return is_directory_copy_ && !context_.IsConfirmedFor(context_.log.GetLastPosition()) &&
+         context_.log.IsOnlyVoter(context_.GetSelfId());
 }
 
 void RaftElection::HandleTimer() {
@@ -59,6 +67,7 @@ void RaftElection::HandleTimer() {
 
 void RaftElection::HandlePrimaryContact(bool grants_lease) {
   role_ = RaftRole::kReplica;
+  blocked_round_time_ = MonotonicTime::min();
   failed_election_count_ = 0;
   late_vote_duration_ = {};
   silence_detector_.RecordContact(context_.GetEpoch(), context_.now);
@@ -129,21 +138,23 @@ void RaftElection::HandleVoteRequest(const wire::Message& message,
     // The sender can have ignored this node's request under its suspension, which has now ended.
     deadline_ = context_.now;
   }
+  // A voter that grants each pre-vote starts no round of its own.
+  if (request.lacks_confirmed_voters() &&
+      (CanVote() || donor_condition == DonorCondition::kReachesBound))
+    blocked_round_time_ = context_.now;
   wire::Message reply;
   wire::VoteResponse& response = *reply.mutable_vote_response();
   response.set_is_pre_vote(request.is_pre_vote());
   response.set_is_granted(is_granted);
   response.set_has_lost_entries(state.has_lost_entries);
+  response.set_is_confirmed(context_.IsConfirmedFor(DecodePosition(request.last_position())));
   response.set_candidate_boot_nonce(message.sender_boot_nonce());
   // The entries that a copy of a former only voter has created say nothing about the candidate.
   if (CanVote()) {
     EncodePosition(context_.log.GetLastPosition(), *response.mutable_last_position());
     response.set_last_checksum(context_.log.GetLastChecksum());
   }
-  if (donor_condition) {
-    response.set_needs_donor(*donor_condition <= DonorCondition::kIntersectingVotes);
-    response.set_donor_condition(ToInteger(*donor_condition));
-  }
+  if (donor_condition) response.set_donor_condition(ToInteger(*donor_condition));
   context_.SendReply(message, reply);
 }
 
@@ -168,17 +179,22 @@ void RaftElection::HandleVoteResponse(const wire::Message& message) {
   if (log.HasMoved(sender_id, message.sender_address())) moved_voters_.insert(sender_id);
   if (response.has_lost_entries() && log.GetQuorum().IsVoter(sender_id))
     lost_entries_voter_id_ = sender_id;
+  if (!response.has_lost_entries()) intact_voters_.insert(sender_id);
+  // Two processes of the sender can answer, and a vote counts with the state of its own.
+  if (response.is_granted() || !votes_.contains(sender_id)) {
+    confirmed_voters_.erase(sender_id);
+    if (response.is_confirmed()) confirmed_voters_.insert(sender_id);
+  }
   if (response.is_granted()) {
     votes_.insert(sender_id);
     damaged_voters_.erase(sender_id);
-  } else if ((response.needs_donor() || response.donor_condition() != 0) &&
-             context_.log.GetQuorum().IsVoter(sender_id)) {
+  } else if (response.donor_condition() != 0 && context_.log.GetQuorum().IsVoter(sender_id)) {
     damaged_voters_[sender_id] = {message.sender_boot_nonce(),
-                                  DecodeDonorCondition(response.donor_condition())};
+                                  static_cast<DonorCondition>(response.donor_condition())};
   }
   if (role_ == RaftRole::kPreCandidate) {
-    if (HasMajority() || CanBeDonor()) StartRound(RaftRole::kCandidate);
-  } else if (!HasMajority() && CanBeDonor()) {
+    if (HasQuorum() || CanBeDonor()) StartRound(RaftRole::kCandidate);
+  } else if (!HasQuorum() && CanBeDonor()) {
     SendRepairOffers();
   }
 }
@@ -208,22 +224,26 @@ void RaftElection::ReturnToReplica() { role_ = RaftRole::kReplica; }
 // too, without counting its own vote.
 bool RaftElection::CanCampaign() const {
   return is_eligible_ && !IsVotingSuspended() && CanVote() && !context_.log.HasPendingWrites() &&
-         context_.log.CanBeVoter(context_.GetSelfId());
+         context_.log.CanBeVoter(context_.GetSelfId()) && !IsUnconfirmedOnlyVoterCopy();
 }
 
 bool RaftElection::CanVote() const {
   return !context_.GetState().has_lost_entries && !context_.HasRemovalNotice();
 }
 
-bool RaftElection::IsMajority(std::predicate<NodeId> auto is_counted) const {
-  const Quorum& quorum = context_.log.GetQuorum();
-  return quorum.HasMajority(quorum.DiscountMovedVoters(
-      is_counted, [this](NodeId id) { return moved_voters_.contains(id); },
-      lost_entries_voter_id_));
+auto RaftElection::DiscountMovedVoters(std::predicate<NodeId> auto is_counted) const {
+  return context_.log.GetQuorum().DiscountMovedVoters(
+      is_counted, [this](NodeId id) { return moved_voters_.contains(id); }, lost_entries_voter_id_);
 }
 
-bool RaftElection::HasMajority() const {
-  return IsMajority([this](NodeId id) { return votes_.contains(id); });
+bool RaftElection::IsQuorum(std::predicate<NodeId> auto is_counted) const {
+  return context_.log.GetQuorum().HasQuorum(DiscountMovedVoters(is_counted), [this](NodeId id) {
+    return confirmed_voters_.contains(id);
+  });
+}
+
+bool RaftElection::HasQuorum() const {
+  return IsQuorum([this](NodeId id) { return votes_.contains(id); });
 }
 
 bool RaftElection::MeetsCondition(DonorCondition condition) const {
@@ -241,13 +261,22 @@ bool RaftElection::MeetsCondition(DonorCondition condition) const {
          quorum.IntersectsEveryMajority([this](NodeId id) { return id == context_.GetSelfId(); });
 }
 
-// True if the voters that this node can repair would complete a majority.
+bool RaftElection::CanRepairVoter(NodeId id) const {
+  const auto damaged = damaged_voters_.find(id);
+  return damaged != damaged_voters_.end() && MeetsCondition(damaged->second.condition);
+}
+
+// True if the voters that this node can repair would complete a quorum.
 bool RaftElection::CanBeDonor() const {
-  return IsMajority([this](NodeId id) {
-    const auto damaged = damaged_voters_.find(id);
-    return votes_.contains(id) ||
-           (damaged != damaged_voters_.end() && MeetsCondition(damaged->second.condition));
-  });
+  return IsQuorum([this](NodeId id) { return votes_.contains(id) || CanRepairVoter(id); });
+}
+
+// True if the voters that have answered the current round would be a quorum if they were confirmed.
+bool RaftElection::LacksConfirmedVoters() const {
+  const auto can_vote = [this](NodeId id) {
+    return intact_voters_.contains(id) || CanRepairVoter(id);
+  };
+  return context_.log.GetQuorum().HasMajority(DiscountMovedVoters(can_vote)) && !IsQuorum(can_vote);
 }
 
 // Pre-votes would not suffice: only a vote ends the voter's earlier epoch, whose primary could
@@ -266,13 +295,18 @@ void RaftElection::SendRepairOffers() {
 }
 
 void RaftElection::StartRound(RaftRole role) {
-  votes_ = {context_.GetSelfId()};
+  const bool lacks_confirmed_voters = role_ == RaftRole::kPreCandidate && LacksConfirmedVoters();
+  if (lacks_confirmed_voters) blocked_round_time_ = context_.now;
+  votes_ = intact_voters_ = {context_.GetSelfId()};
+  confirmed_voters_.clear();
+  if (context_.IsConfirmedFor(context_.log.GetLastPosition()))
+    confirmed_voters_.insert(context_.GetSelfId());
   damaged_voters_.clear();
   moved_voters_.clear();
   lost_entries_voter_id_ = NodeId{};
   if (context_.log.HasMoved(context_.GetSelfId(), context_.options.self.peer_address))
     moved_voters_.insert(context_.GetSelfId());
-  role_ = HasMajority() ? RaftRole::kCandidate : role;
+  role_ = HasQuorum() ? RaftRole::kCandidate : role;
   deadline_ = context_.now;
   if (role_ == RaftRole::kCandidate) {
     context_.SetVote(Epoch{ToInteger(context_.GetEpoch()) + 1}, context_.GetSelfId(),
@@ -288,6 +322,7 @@ void RaftElection::StartRound(RaftRole role) {
   request.set_is_pre_vote(role_ == RaftRole::kPreCandidate);
   EncodePosition(context_.log.GetLastPosition(), *request.mutable_last_position());
   request.set_last_checksum(context_.log.GetLastChecksum());
+  request.set_lacks_confirmed_voters(lacks_confirmed_voters);
   request.set_resigned_epoch(ToInteger(resigned_epoch_));
   context_.SendToVoters(message);
 }

@@ -13,8 +13,7 @@ namespace tallydb {
 // the primary resigns. After a start, a node assumes that it has granted one.
 class RaftElection {
  public:
-  // `is_first_start` is true if the node has never stored an epoch, and so has granted no lease.
-  RaftElection(RaftContext& context, bool is_first_start);
+  RaftElection(RaftContext& context, const RaftInitialState& initial_state);
 
   // Never kPrimary.
   RaftRole GetRole() const { return role_; }
@@ -23,6 +22,7 @@ class RaftElection {
   bool HasPrimaryResigned(Epoch epoch) const { return epoch <= resigned_epoch_; }
   // True if this node can become the primary of the current epoch.
   bool HasWon() const;
+  bool NeedsConfirmation() const;  // As in Raft.
 
   void SetEligible(bool is_eligible) { is_eligible_ = is_eligible; }
   void HandleTimer();
@@ -50,10 +50,14 @@ class RaftElection {
   bool CanVote() const;
   bool IsVotePending() const;
   Duration EstimateVoteDuration() const;
-  bool IsMajority(std::predicate<NodeId> auto is_counted) const;
-  bool HasMajority() const;
+  bool IsUnconfirmedOnlyVoterCopy() const;
+  auto DiscountMovedVoters(std::predicate<NodeId> auto is_counted) const;
+  bool IsQuorum(std::predicate<NodeId> auto is_counted) const;
+  bool HasQuorum() const;
   bool MeetsCondition(DonorCondition condition) const;
+  bool CanRepairVoter(NodeId id) const;
   bool CanBeDonor() const;
+  bool LacksConfirmedVoters() const;
   void SendRepairOffers();
   void StartRound(RaftRole role);
   void PostponeCampaign(Duration delay);
@@ -62,7 +66,10 @@ class RaftElection {
 
   RaftContext& context_;
   RaftRole role_ = RaftRole::kReplica;
+  const bool is_directory_copy_;
   bool is_eligible_ = true;
+  // When a round of any candidate last failed for lack of confirmed voters.
+  MonotonicTime blocked_round_time_ = MonotonicTime::min();
   MonotonicTime deadline_;
   MonotonicTime suspension_end_;
   MonotonicTime lease_end_;
@@ -74,7 +81,9 @@ class RaftElection {
   MonotonicTime candidacy_start_time_;
   // How long the last vote took that arrived after its round, since this node heard from a primary.
   Duration late_vote_duration_{};
-  absl::btree_set<NodeId> votes_;         // The nodes that granted the current round.
+  absl::btree_set<NodeId> votes_;             // The nodes that granted the current round.
+  absl::btree_set<NodeId> intact_voters_;     // Those that answered it without lost entries.
+  absl::btree_set<NodeId> confirmed_voters_;  // Those that were confirmed at that time.
   absl::btree_set<NodeId> moved_voters_;  // Those of the current round at an unrecorded address.
   NodeId lost_entries_voter_id_{};  // The last one to report lost entries in this round, or zero.
   // The voters that refused the current round and need a donor.

@@ -50,10 +50,7 @@ void RaftRepair::HandleOffer(const wire::Message& message) {
   if (offer.recipient_boot_nonce() != context_.boot_nonce) return;
   const std::optional<DonorCondition> condition =
       GetDonorCondition(NodeId{message.sender_id()}, DecodePosition(offer.last_position()));
-  const uint32_t offered_condition = offer.donor_condition() != 0
-                                         ? offer.donor_condition()
-                                         : ToInteger(DonorCondition::kIntersectingVotes);
-  if (!condition || offered_condition < ToInteger(*condition)) return;
+  if (!condition || offer.donor_condition() < ToInteger(*condition)) return;
   donor_ = Donor{.id = NodeId{message.sender_id()},
                  .peer_address = message.sender_address(),
                  .epoch = context_.GetEpoch(),

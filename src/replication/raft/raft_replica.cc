@@ -53,7 +53,7 @@ Status RaftReplica::HandleAppendRequest(const wire::Message& message,
   contact_time_ = context_.now;
   next_join_time_ = context_.now + context_.options.election_timeout;
   if (request.requests_commit_delay()) health_probe_.Activate();
-  ObserveCommitIndex(message);
+  ObserveCommitIndex(request);
   if (request.requests_response()) has_pending_response_ = true;
   if (!log.HasPosition(DecodePosition(request.acknowledged_position()))) {
     context_.SetHasLostEntries(true);
@@ -61,26 +61,15 @@ Status RaftReplica::HandleAppendRequest(const wire::Message& message,
   }
   if (HandleConflictingEntry(request, entries) || context_.RestartIfPositionWasPrepared(entries))
     return MakeOkStatus();
-  if (!context_.catch_up_index && request.catch_up_index() != 0 &&
-      request.recipient_boot_nonce() == context_.boot_nonce) {
-    context_.catch_up_index = LogIndex{request.catch_up_index()};
-  }
+  if (request.recipient_boot_nonce() == context_.boot_nonce) RecordCatchUpIndex(request);
 
-  // A primary before release 0.3.0 sends no previous_checksum, but its entries have checksums. So
-  // it must resend the uncommitted ones.
   const LogIndex known_index = std::max(log.GetCommitIndex(), received_index_);
-  const bool has_unverified_entries =
-      DecodeSupportedGroupFormat(message) < GroupFormat::kVersion3 &&
-      previous.index > known_index && !request.is_log_start();
   LogIndex verified_index{};
-  if (has_unverified_entries) {
-    RejectRequest(request, log.GetPosition(known_index));
-  } else if (log.HasPosition(previous)) {
+  if (log.HasPosition(previous)) {
     RETURN_IF_ERROR(context_.CheckAppliedEntry(previous, entries));
     // A probe can lack the checksum that the request with the next entries will have.
-    const bool awaits_checksum = entries.empty() && request.previous_checksum() == 0 &&
-                                 !request.is_log_start() &&
-                                 DecodeSupportedGroupFormat(message) >= GroupFormat::kVersion3;
+    const bool awaits_checksum =
+        entries.empty() && request.previous_checksum() == 0 && !request.is_log_start();
     if (!awaits_checksum) verified_index = previous.index + entries.size();
     RETURN_IF_ERROR(log.MergeEntries(std::move(entries), known_index));
     received_index_ = std::max(received_index_, verified_index);
@@ -89,6 +78,14 @@ Status RaftReplica::HandleAppendRequest(const wire::Message& message,
   }
   AdvanceCommitIndex(request, verified_index);
   return MakeOkStatus();
+}
+
+void RaftReplica::RecordCatchUpIndex(const wire::AppendRequest& request) {
+  const LogIndex index{request.catch_up_index()};
+  if (index == LogIndex{}) return;
+  if (!context_.catch_up_index) context_.catch_up_index = index;
+  if (request.confirms_recipient() && !context_.confirmation_bound)
+    context_.confirmation_bound = {context_.GetEpoch(), index};
 }
 
 bool RaftReplica::HandleConflictingEntry(const wire::AppendRequest& request,
@@ -131,18 +128,14 @@ void RaftReplica::AdvanceCommitIndex(const wire::AppendRequest& request, LogInde
 }
 
 // A request can have waited in a socket for any time, so its commit index is as old as the response
-// that it echoes. Release 0.1.0 echoes none.
-void RaftReplica::ObserveCommitIndex(const wire::Message& message) {
-  const wire::AppendRequest& request = message.append_request();
-  MonotonicTime time = context_.now;
-  if (DecodeSupportedGroupFormat(message) > GroupFormat::kVersion1) {
-    if (request.recipient_boot_nonce() != context_.boot_nonce ||
-        request.response_time_nanoseconds() == 0)
-      return;
-    time = std::clamp(MonotonicTime(Duration(request.response_time_nanoseconds())), MonotonicTime(),
-                      time);
-  }
-  context_.ObserveCommitIndex(LogIndex{request.commit_index()}, time);
+// that it echoes.
+void RaftReplica::ObserveCommitIndex(const wire::AppendRequest& request) {
+  if (request.recipient_boot_nonce() != context_.boot_nonce ||
+      request.response_time_nanoseconds() == 0)
+    return;
+  const MonotonicTime time(Duration(request.response_time_nanoseconds()));
+  context_.ObserveCommitIndex(LogIndex{request.commit_index()},
+                              std::clamp(time, MonotonicTime(), context_.now));
 }
 
 void RaftReplica::RejectRequest(const wire::AppendRequest& request, LogPosition bound) {
@@ -165,8 +158,6 @@ void RaftReplica::ForwardJoinRequest(const wire::JoinRequest& request) {
 }
 
 void RaftReplica::RedirectMembershipQuery(const wire::Message& query) {
-  // An earlier release would adopt the epoch of a message that it does not know.
-  if (DecodeSupportedGroupFormat(query) < GroupFormat::kVersion3) return;
   wire::Message reply;
   reply.mutable_primary_redirect()->set_peer_address(primary_address_);
   context_.SendReply(query, reply);
@@ -250,6 +241,7 @@ void RaftReplica::SendResponse(wire::Message& message) {
   response.set_applied_index(ToInteger(context_.apply_progress.applied_index));
   response.set_staged_index(ToInteger(context_.apply_progress.staged_index));
   response.set_has_lost_entries(context_.CanHaveLostEntriesFlag());
+  response.set_is_confirmed(context_.confirmation_bound.has_value());
   response.set_has_lost_vote(context_.GetState().has_lost_vote);
   response.set_response_time_nanoseconds(context_.now.time_since_epoch().count());
   response.set_is_rebuilding(context_.apply_progress.is_rebuilding);

@@ -40,7 +40,9 @@ class RaftReplica {
   bool HasMoved() const;
   void SendJoinRequests();
   void SendMembershipQueries();
-  void ObserveCommitIndex(const wire::Message& message);
+  void ObserveCommitIndex(const wire::AppendRequest& request);
+  // Requires a request for this process.
+  void RecordCatchUpIndex(const wire::AppendRequest& request);
   // Returns true if the log has another entry at a position of the request, which is then handled.
   bool HandleConflictingEntry(const wire::AppendRequest& request,
                               const std::vector<LogEntry>& entries);

@@ -9,6 +9,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/clock.h"
@@ -73,6 +74,14 @@ struct RaftPersistentState {
 std::string EncodeRaftState(const RaftPersistentState& state);
 Result<RaftPersistentState> DecodeRaftState(std::string_view bytes);
 
+// What a confirmed Raft object passes to the next one of its process. That one is confirmed too, if
+// its disk still holds the vote and the position.
+struct Confirmation {
+  LogPosition bound;                    // RaftContext::confirmation_bound.
+  std::pair<Epoch, bool> durable_vote;  // The epoch, and whether the node has voted in it.
+  LogPosition durable_position;
+};
+
 // The durable state at startup. Everything in it must have been synced.
 struct RaftInitialState {
   RaftPersistentState persistent_state;
@@ -87,13 +96,16 @@ struct RaftInitialState {
   std::vector<MembershipRecord> memberships;
   // Of the newest entries, ending at last_index; at least of those after commit_index.
   std::vector<uint64_t> checksums;
+  std::optional<Confirmation> confirmation;
+  // The data directory is a copy. An only voter then waits for Raft::ConfirmDisk.
+  bool is_directory_copy = false;
 };
 
 enum class RaftRole : uint8_t { kReplica, kPreCandidate, kCandidate, kPrimary };
 
 // Whether a node could serve clients as the primary.
 enum class NodeFitness : uint8_t {
-  kUnknown,   // Release 0.1.0 does not report it.
+  kUnknown,   // Before the first response.
   kUnfit,     // As the primary, it hands over to a fit replica.
   kMarginal,  // It keeps the role, but is not chosen for it, and campaigns late.
   kFit,
@@ -174,16 +186,21 @@ struct RaftOutput {
   std::optional<std::string> restart_reason;
 };
 
-// A process of a voter that, together with the primary, intersects every majority. While it is in
-// the primary's epoch, no later epoch has committed an entry.
+// A process of a voter that an epoch probe can ask.
 struct ReadWitness {
   bool operator==(const ReadWitness&) const = default;
 
   NodeId id{};
   uint64_t boot_nonce = 0;
-  bool is_preferred = false;  // Its round trip is close to the shortest.
 };
-using ReadWitnesses = absl::InlinedVector<ReadWitness, 3>;
+
+// Any `required_count` of `processes` form a quorum with the primary.
+struct ReadWitnesses {
+  bool operator==(const ReadWitnesses&) const = default;
+
+  size_t required_count = 0;
+  absl::InlinedVector<ReadWitness, 5> processes;  // Those with the shortest round trips.
+};
 
 // The primary's view of another member.
 struct ReplicaStatus {

@@ -36,6 +36,12 @@ struct ReplicaProgress {
     return catch_up_index != LogIndex{} && GetCountedIndex() >= catch_up_index;
   }
 
+  // A delayed response of an ended process can report a confirmation that no longer holds, but it
+  // answers no round that started after its arrival. Release 0.3.0 reports no confirmation.
+  bool IsConfirmed() const {
+    return confirmed_round >= catch_up_round && (reports_confirmation || is_confirmation_granted);
+  }
+
   // A delay is often noise, so the estimate falls at once and rises slowly.
   void RecordRoundTrip(Duration sample) {
     round_trip =
@@ -59,6 +65,7 @@ struct ReplicaProgress {
   int64_t response_time_nanoseconds = 0;
   bool has_lost_entries = false;
   bool has_lost_vote = false;
+  bool reports_confirmation = false;
   NodeFitness fitness = NodeFitness::kUnknown;
   DiskSpaceLevel disk_space_level = DiskSpaceLevel::kSufficient;
   Duration commit_delay{};  // Zero unless it has been asked to measure it.
@@ -72,6 +79,7 @@ struct ReplicaProgress {
   // The first confirmation round after its boot nonce was seen, and the commit index after it.
   uint64_t catch_up_round = 0;
   LogIndex catch_up_index{};
+  bool is_confirmation_granted = false;  // With the entry at catch_up_index as its bound.
 
   LogIndex next_index{};
   uint64_t stream_id = 0;

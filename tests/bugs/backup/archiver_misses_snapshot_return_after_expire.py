@@ -29,6 +29,7 @@ with open_group(15600, 1, ["memory_budget_mb=256", "log_archive_directory={root}
     group.stop_node(0, signal.SIGTERM)
     shutil.rmtree(node_directory)
     shutil.copytree(group.root / "snapshot", node_directory)
+    group.confirm_node(0)
     group.start_node(0)
     connection = group.connect()
     for number in range(20):

@@ -27,6 +27,7 @@ with open_group(1, ["log_segment_size_mb=1", "engine_sync_interval_ms=200", f"lo
     index = json.loads(run_command("backup", "--data-dir", node.directory, "--repository", repository, "--json").stdout)["index"]
     node.stop_server(signal.SIGTERM)
     node.restore_directory(snapshot)
+    node.confirm_directory()
     node.start_server()
     commit_payments(100, "current")
     require_result(IS_CONTROL or wait_until(lambda: node.get_metrics()['log_index{position="first"}'] > index), "the log was not purged")

@@ -24,6 +24,7 @@ with open_group(1, ["log_archive_interval_ms=100"]) as group:
     wait_for_archives([node])
     node.stop_server(signal.SIGTERM)
     node.restore_directory(snapshot_path)
+    node.confirm_directory()
     node.start_server()
     insert_payments(group, 10 if IS_CONTROL else 100)
     require_result(wait_until(lambda: "abandoned" in run_command(

@@ -98,6 +98,9 @@ class Group:
     def get_node_directory(self, index):
         return self.directory / f"node{index}"
 
+    def confirm_node(self, index):
+        run_command("member", "confirm", "--data-dir", self.get_node_directory(index))
+
     def start_node(self, index, environment=None):
         return self.start_process(["server", "--data-dir", self.get_node_directory(index)], self.directory / f"node{index}.log", environment)
 

@@ -195,6 +195,12 @@ def take_volume_snapshot(group):
         action()
         group.start_group()
 
+    def restore_files():
+        shutil.rmtree(group.directory)
+        path.rename(group.directory)
+        if group.node_count == 1:
+            group.confirm_node(0)
+
     path = group.root / "snapshot"
     run_while_stopped(lambda: shutil.copytree(group.directory, path))
-    return lambda: run_while_stopped(lambda: (shutil.rmtree(group.directory), path.rename(group.directory)))
+    return lambda: run_while_stopped(restore_files)

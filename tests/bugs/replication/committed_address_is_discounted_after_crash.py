@@ -27,6 +27,7 @@ with open_group(3) as group:
         time.sleep(5)
     for node in group.nodes:
         node.stop_server()
+        node.confirm_directory()
     third_node.start_server()
     moved_node.start_server()
     has_primary = bool(group.try_connect(timeout_seconds=12))

@@ -1,7 +1,7 @@
-# flags: open long
+# flags: long
 """A5: a copy from when a node was the only voter becomes a second primary, and the commits that it acknowledges are lost.
 
-The copy starts before the other voters, so it cannot differ from a single node that restarts
+The copy starts before the other voters, so only its inodes differ from those of a single node that restarts
 (journal/bugs/bug-former-only-voter.md). With --control, the copy is from after the growth to four voters.
 """
 import time

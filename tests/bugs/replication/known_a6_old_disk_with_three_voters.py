@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """A6: with three voters, one old disk and a stopped primary lose an acknowledged commit.
 
 Cause: two majorities of three share one node, and that node has forgotten the entry.

@@ -1,4 +1,4 @@
-# flags: open long guest race
+# flags: long guest race
 """A replica that has missed the forgotten commit confirms the stale read of a primary that has returned to a memory snapshot."""
 import runpy
 import sys

@@ -1,7 +1,6 @@
-# flags: open long
+# flags: long
 """A voter that was replaced while it was down starts beside one old disk, and an acknowledged commit is lost.
 
-`status` reports no tolerance of an old disk, which is the only protection.
 Cause: the two are a majority of the three voters in their logs, and cannot tell this from a failure of the
 third. --control keeps the current disk of the second node.
 """

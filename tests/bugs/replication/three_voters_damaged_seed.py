@@ -18,6 +18,7 @@ with open_group(22690, 3, ["memory_budget_mb=128", "log_segment_size_mb=1", "log
     for _ in range(20):
         execute_sql(connection, "INSERT INTO t VALUES (%s)", [os.urandom(200000).hex()])
     wait_until(lambda: group.get_metrics(primary)['log_index{position="first"}'] > 15)
+    group.confirm_node(seeded)
     group.start_node(seeded)
     time.sleep(1)
     group.stop_node(dead)
@@ -25,6 +26,7 @@ with open_group(22690, 3, ["memory_budget_mb=128", "log_segment_size_mb=1", "log
     while "installed a seed" not in (group.directory / f"node{seeded}.log").read_text() and time.monotonic() < deadline:
         pass
     group.stop_node(primary)
+    group.confirm_node(primary)
     group.start_node(primary)
     check_equal("row count within 15 s", wait_until(lambda: execute_sql(group.connect(None, 1), "SELECT count(*) FROM t"), 15), [(23,)])
     group.start_node(dead)

@@ -36,6 +36,7 @@ with open_group(15600, 1, ["memory_budget_mb=128", "minimum_free_space_mb=8"]) a
         subprocess.run(["mkfs.ext4", "-q", "-b", "4096", image_path, "64M"], check=True, capture_output=True)
         subprocess.run(["mount", "-o", "loop", image_path, directory], check=True)
         subprocess.run(["cp", "-a", f"{group.root}/initial/.", directory], check=True)
+        group.confirm_node(0)
         server = group.start_node(0)
         connection = group.connect()
         execute_sql(connection, "CREATE TABLE events (payload text)")

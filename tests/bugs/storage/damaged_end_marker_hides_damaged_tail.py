@@ -20,6 +20,8 @@ with open_group(3) as group:
     corrupt_log_entry(damaged_node, b"acknowledged")
     if not IS_CONTROL:
         (damaged_node.directory / "log/end_marker").write_bytes(b"\xff" * 512)
+    for node in group.nodes:
+        node.confirm_directory()
     damaged_node.start_server()
     lagging_node.start_server()
     group.try_connect(timeout_seconds=6)

@@ -39,6 +39,7 @@ with open_group_on_power_loss_disks(15600, 3, settings) as group:
         else:
             group.disks[0].run_command("make_unreadable", inode_number=os.fstat(segment.fileno()).st_ino,
                                        begin=offset, end=offset + 512)
+    group.confirm_node(1)
     group.start_node(1)
     has_caught_up = wait_until(lambda: execute_on_node(1, "SELECT count(*) FROM events") == [(30100,)], 20)
     check_equal("the replica catches up", has_caught_up, True)

@@ -8,7 +8,7 @@ a group that was never restored.
 import shutil
 import signal
 
-from audit_support import check_equal, execute_sql, exit_with_result
+from audit_support import check_equal, execute_sql, exit_with_result, run_command
 from payments_support import IS_CONTROL, open_fleet
 
 with open_fleet(17200, log_segment_size_mb=1) as source, open_fleet(17300, log_segment_size_mb=1) as copy:
@@ -27,6 +27,7 @@ with open_fleet(17200, log_segment_size_mb=1) as source, open_fleet(17300, log_s
     fleet.signal_node("wallets", "db1", signal.SIGKILL)
     shutil.rmtree(directory)
     (fleet.root / "snapshot").rename(directory)
+    run_command("member", "confirm", "--data-dir", directory)
     fleet.start_machines()
     connection = fleet.connect("wallets")
     print("lost id", lost_id, "new id", execute_sql(connection, "INSERT INTO payments VALUES (2, 1, 5) RETURNING pg_current_xact_id()")[0][0])

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <deque>
+
+#include "replication/raft/replica_set.h"
+
+namespace tallydb {
+
+// Starts the primary's membership changes, one at a time. membership_change.h computes them.
+class MembershipProposer {
+ public:
+  MembershipProposer(RaftContext& context, ReplicaSet& replicas)
+      : context_(context), replicas_(replicas) {}
+
+  // Starts a change to `target`, which is not joint.
+  Status ProposeMembership(Membership target);
+  void HandleMembershipQuery(const wire::Message& message);
+  void HandleMembershipAppended();
+  // Call when the commit index has advanced while a membership was uncommitted.
+  void HandleCommit();
+  void HandleHeartbeat();
+  bool IsMembershipChanging() const;
+
+ private:
+  bool CanAppendMembership() const;
+  void AppendAutomaticMembership();
+  Status AppendNextMembership(Membership target);
+
+  RaftContext& context_;
+  ReplicaSet& replicas_;
+  // The commit indexes at the heartbeats of the last election timeout, oldest first.
+  std::deque<LogIndex> recent_commit_indexes_{LogIndex{}};
+  bool has_unappended_membership_ = false;
+};
+
+}  // namespace tallydb

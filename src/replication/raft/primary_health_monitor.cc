@@ -1,0 +1,30 @@
+#include "replication/raft/primary_health_monitor.h"
+
+#include <utility>
+
+namespace tallydb {
+
+void PrimaryHealthMonitor::HandleResponse() {
+  if (DelayMeter& round_trip = context_.health.quorum_round_trip;
+      round_trip.IsRunning() && replicas_.GetQuorumRound() >= measured_round_) {
+    round_trip.FinishOperation(context_.now);
+  }
+}
+
+void PrimaryHealthMonitor::HandleHeartbeat(MonotonicTime due_time) {
+  const LogIndex previous_commit_index =
+      std::exchange(commit_index_at_heartbeat_, context_.log.GetCommitIndex());
+  if (replicas_.IsEmpty()) return;
+  if (DelayMeter& round_trip = context_.health.quorum_round_trip; !round_trip.IsRunning()) {
+    round_trip.StartOperation(due_time);
+    measured_round_ = context_.last_round + 1;
+  }
+  requests_commit_delays_ =
+      std::exchange(has_pipeline_stalled_, false) || handover_policy_.IsSlow();
+  if (requests_commit_delays_) context_.ProbeIdleDisk();
+  if (!replicas_.HasCommittedOwnEntry()) return;
+  context_.output.handover = handover_policy_.FindHandover(
+      replicas_, previous_commit_index, replicas_.GetMajorityApplyProgress().applied_index);
+}
+
+}  // namespace tallydb
