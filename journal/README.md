@@ -62,6 +62,8 @@ An entry describes the source as it was then, so its file names can be outdated.
 - [Plans by cost, without stored statistics](decisions/cost-based-plans.md)
 - [Reports as fast as PostgreSQL's](decisions/report-execution.md)
 - [SQL values and numeric arithmetic](decisions/sql-values.md)
+- [A converted USING column is a cast of its input](decisions/converted-using-columns.md)
+- [A changed setting invalidates some caches of an open query](decisions/settings-in-open-queries.md)
 - [Regular expressions and letter case](decisions/regular-expressions.md)
 - [Functions, procedures and triggers](decisions/routines.md)
 - [LISTEN and NOTIFY](decisions/notifications.md)

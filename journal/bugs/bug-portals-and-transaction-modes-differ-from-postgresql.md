@@ -14,7 +14,10 @@ PostgreSQL resets the access mode at the error, before the chain copies it. The 
 
 ## Fix
 
-None; the bug is open. A match would make `ROLLBACK AND CHAIN` lose `READ ONLY` after an error.
+In release 0.3.0: None; the bug is open. A match would make `ROLLBACK AND CHAIN` lose `READ ONLY` after an error.
+
+Since 0.4.0: `TransactionBlock` stores the modes at the start of the transaction, those of a chain included, and an error
+restores them. It never lowers the isolation level: a retry through `ROLLBACK AND CHAIN` after 40001 could then lose an update. The SQLSTATE is still open.
 
 ## Failed attempts
 

@@ -106,22 +106,9 @@ bool IsExistingRelation(const Catalog& catalog, const PgQuery__RangeVar& new_tab
   return schema.IsOk() && catalog.FindRelation((*schema)->id, name.name).Exists();
 }
 
-// A table must not store the conversion that ArrayUse::kCoalescedClientResult permits.
-Status CheckCoalescedLowerBounds(const AnalyzedStatement& statement) {
-  for (const Expression& node : statement.expressions) {
-    if (node.kind != ExpressionKind::kCoalesce) continue;
-    for (Expression* operand : node.arguments) {
-      while (operand->kind == ExpressionKind::kCast && IsArrayType(operand->arguments[0]->type.id))
-        operand = operand->arguments[0];
-      RETURN_IF_ERROR(CheckLowerBoundIsKept(operand->type.id, node.type.id));
-    }
-  }
-  return {};
-}
-
 Result<std::vector<Column>> ListResultColumns(const CompiledStatement& query) {
   const AnalyzedStatement& statement = query.plan->statement;
-  RETURN_IF_ERROR(CheckCoalescedLowerBounds(statement));
+  RETURN_IF_ERROR(query.lower_bound_status);
   std::vector<Column> columns;
   columns.reserve(query.result_columns.size());
   const bool has_c_ctype = query.plan->catalog->GetDatabase().has_c_ctype;

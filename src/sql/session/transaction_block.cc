@@ -32,9 +32,9 @@ Status TransactionBlock::EnsureStarted() {
   if (state_ != BlockState::kIdle) return CheckNotFailed();
   const SettingValues& settings = *settings_.Get();
   RETURN_IF_ERROR(transactions_.BeginTransaction(settings.default_isolation_level));
-  isolation_level_ = settings.default_isolation_level;
+  initial_isolation_level_ = isolation_level_ = settings.default_isolation_level;
   state_ = BlockState::kImplicit;
-  is_read_only_ = settings.is_read_only_by_default;
+  is_initially_read_only_ = is_read_only_ = settings.is_read_only_by_default;
   // A statement that has ended an earlier transaction, as a procedure can, may have run for long.
   EvaluationContext& evaluation = context_.GetEvaluationContext();
   evaluation.transaction_timestamp = context_.GetOpenStatements().empty()
@@ -61,6 +61,15 @@ Status TransactionBlock::Begin() {
   // If a script ignores a failed BEGIN, its statements must not commit one by one.
   state_ = status.IsOk() ? BlockState::kExplicit : BlockState::kFailed;
   return status;
+}
+
+Status TransactionBlock::BeginChained(IsolationLevel isolation_level, bool is_read_only) {
+  RETURN_IF_ERROR(Begin());
+  RETURN_IF_ERROR(SetIsolationLevel(isolation_level));
+  if (is_read_only != is_read_only_) RETURN_IF_ERROR(SetReadOnly(is_read_only));
+  initial_isolation_level_ = isolation_level;
+  is_initially_read_only_ = is_read_only;
+  return MakeOkStatus();
 }
 
 Status TransactionBlock::Commit() {
@@ -142,6 +151,9 @@ void TransactionBlock::Abort() {
   transactions_.GetReplyBarrier().RecordError();
   if (savepoints_.empty() || !was_in_block) {
     Rollback();
+    is_read_only_ = is_initially_read_only_;
+    // PostgreSQL also lowers the level, which would let a retry after 40001 lose an update.
+    isolation_level_ = std::max(isolation_level_, initial_isolation_level_);
   } else {
     RestoreLastSavepoint();
   }

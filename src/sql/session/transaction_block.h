@@ -50,6 +50,8 @@ class TransactionBlock {
   Status CheckOutsideTransaction(std::string_view command_name) const;
   // Requires !IsInBlock. Adopts an implicit transaction.
   Status Begin();
+  // Begin for AND CHAIN. Unlike the modes of SET TRANSACTION, these remain after an error.
+  Status BeginChained(IsolationLevel isolation_level, bool is_read_only);
 
   // Each leaves the block in kIdle, whatever it returns. Commit and Prepare require kImplicit or
   // kExplicit.
@@ -77,7 +79,7 @@ class TransactionBlock {
   // True if `table` had its current keyspace, uncommitted, when the last savepoint was created.
   bool IsKeyspaceOlderThanSavepoint(const Table& table) const;
 
-  // Of the open transaction or, in kFailed, of the one that was rolled back.
+  // Of the open transaction or, in kFailed, those that AND CHAIN would copy.
   IsolationLevel GetIsolationLevel() const { return isolation_level_; }
   bool IsReadOnly() const { return is_read_only_; }
   bool IsReadOnlyOutsideSavepoints() const {
@@ -145,6 +147,9 @@ class TransactionBlock {
   BlockState state_ = BlockState::kIdle;
   IsolationLevel isolation_level_ = IsolationLevel::kReadCommitted;
   bool is_read_only_ = false;
+  // The modes before BEGIN or SET TRANSACTION has changed them.
+  IsolationLevel initial_isolation_level_ = IsolationLevel::kReadCommitted;
+  bool is_initially_read_only_ = false;
   bool has_statement_ = false;
   bool has_executed_ = false;
   bool has_failed_call_ = false;

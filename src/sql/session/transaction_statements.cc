@@ -112,11 +112,7 @@ class TransactionStatement {
     } else {
       RollbackTransaction(context_, portals_);
     }
-    if (statement_.chain) {
-      RETURN_IF_ERROR(block_.Begin());
-      RETURN_IF_ERROR(block_.SetIsolationLevel(isolation_level));
-      if (is_read_only != block_.IsReadOnly()) RETURN_IF_ERROR(block_.SetReadOnly(is_read_only));
-    }
+    if (statement_.chain) RETURN_IF_ERROR(block_.BeginChained(isolation_level, is_read_only));
     return tag;
   }
 
