@@ -181,3 +181,35 @@ def test_random_changes(servers, seed):
             servers.execute("ROLLBACK TO before_query")
         servers.assert_no_differences(minimum_success_count=2)
     servers.assert_no_differences(minimum_success_count=175)
+
+
+def generate_domain_change(generator):
+    number = generator.randrange(8)
+    name = f"constraint_{generator.randrange(2)}"
+    literal = f"'{{{number}.001}}'" + generator.choice(["", "::amount[]"])
+    condition = f"fees {generator.choice(['@>', '<@', '&&', '=', '<>'])} {literal}"
+    index = generator.choice([f"(id) WHERE {condition}", "((id::amount))", "(id) WHERE id::amount > 3"])
+    insertion = f"INSERT INTO plans VALUES ({generator.randrange(8)}, '{{{number}}}')"
+    return generator.choice([
+        f"ALTER DOMAIN amount ADD CONSTRAINT {name} CHECK (VALUE <> {number}) NOT VALID",
+        f"ALTER DOMAIN amount DROP CONSTRAINT {name}",
+        f"CREATE INDEX ON plans {index}",
+        f"ALTER TABLE plans ADD CHECK (id <> {number} OR {condition})",
+        f"CREATE OR REPLACE VIEW plan_ids AS SELECT id FROM plans WHERE {condition}",
+        f"DELETE FROM plans WHERE id = {number}", f"SELECT id FROM plans WHERE {condition}",
+        insertion, insertion])
+
+
+def test_random_changes_of_domain_constraints(servers, seed):
+    generator = random.Random(seed)
+    # PostgreSQL caches an index expression without its check while the domain has no constraint.
+    servers.execute("DROP TABLE IF EXISTS plans CASCADE; DROP DOMAIN IF EXISTS amount;"
+                    "CREATE DOMAIN amount AS numeric(18, 2) CHECK (VALUE >= 0);"
+                    "CREATE TABLE plans (id int, fees amount[]);"
+                    "CREATE VIEW plan_ids AS SELECT id FROM plans")
+    for _ in range(100):
+        change = generate_domain_change(generator)
+        servers.compare(change)
+        for query in ("SELECT id, fees::text FROM plans", "TABLE plan_ids"):
+            servers.compare(f"{query} -- after {change}")
+    servers.assert_no_differences(minimum_success_count=230)

@@ -64,6 +64,10 @@ Status TypeCoercer::CoerceArguments(const ResolvedFunction& function, Expression
   RETURN_IF_ERROR(UnifyPolymorphicArguments(builder_, function, arguments));
   for (size_t index = 0; index < arguments.size(); ++index) {
     Expression*& argument = arguments[index];
+    // The operand of a comparison reaches no column, so a later constraint must not reject it.
+    if (const auto entry = literals_by_check_.find(argument);
+        entry != literals_by_check_.end() && function.result_type == TypeId::kBool)
+      argument = entry->second;
     if (IsJsonType(function.result_type) && GetElementType(argument->type.id) == TypeId::kRecord) {
       ASSIGN_OR_RETURN(argument, AttachFieldNames(builder_, argument));
     } else {
@@ -177,11 +181,12 @@ Result<Expression*> TypeCoercer::Coerce(Expression* value, Type target, CastCont
     return CoerceRepresentation(value, target, cast_context);  // MakeParameter adds the checks.
   ASSIGN_OR_RETURN(value, CoerceRepresentation(value, target, cast_context));
   ASSIGN_OR_RETURN(Expression* const check, CheckContainedDomains(builder_, value, target));
-  // A stored literal can be older than the constraint that it violates.
-  if (!is_unknown || !value->IsConstant() || check == value || builder_.IsReadingStoredDefinition())
-    return check;
-  if (IsPureDomainCheck(check)) {
+  if (!is_unknown || !value->IsConstant() || check == value) return check;
+  if (builder_.IsReadingStoredDefinition()) {
+    literals_by_check_[check] = value;  // It can be older than a constraint that it violates.
+  } else if (IsPureDomainCheck(check)) {
     RETURN_IF_ERROR(EvaluateLiteralCheck(*check));
+    literals_by_check_[check] = value;
   } else if (builder_.GetStatement().runs_literal_checks) {
     builder_.GetStatement().literal_checks.push_back(check);
     return value;
