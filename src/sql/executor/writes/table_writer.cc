@@ -210,7 +210,9 @@ Result<bool> TableWriter::EvaluateIndex(const Index& index, RowView row, bool is
   if (checked.predicate == nullptr && checked.keys.empty()) return true;
   const IndexExpressions& expressions =
       is_old_row && checked.old_row_expressions ? *checked.old_row_expressions : checked;
-  if (!expressions.calls_routine) return EvaluateIndexExpressions(expressions, row);
+  const bool checks_domain = expressions.old_row_expressions != nullptr;  // It can call a routine.
+  if (!expressions.calls_routine && !checks_domain)
+    return EvaluateIndexExpressions(expressions, row);
   // An entry must not depend on the writer's role, whose privileges the function must not get.
   bool is_indexed = false;
   const auto evaluate = [&]() -> Status {
