@@ -159,7 +159,7 @@ class ExpressionPrinter {
       if (node.a_array_expr->n_elements == 0)
         return Printed{"ARRAY[]::" + FormatTypeReference(context_.catalog, target)};
       return PrintUniformList("ARRAY[{}]", PARSE_LIST(*node.a_array_expr, elements),
-                              GetElementType(target), /*is_explicit=*/true);
+                              GetElementType(target));
     }
     ASSIGN_OR_RETURN(Printed operand, PrintNode(node));
     if (operand.value->type.id == target.id && operand.value->type != target)
@@ -167,13 +167,10 @@ class ExpressionPrinter {
     return CastOperand(std::move(operand), target);
   }
 
-  Result<Printed> PrintUniformList(std::string_view format, ParseNodeList nodes, const Type& type,
-                                   bool is_explicit = false) {
+  Result<Printed> PrintUniformList(std::string_view format, ParseNodeList nodes, const Type& type) {
     PrintedList items;
     for (const ParseNode* node : nodes) {
-      ASSIGN_OR_RETURN(const Printed item, PrintNode(*node));
-      ASSIGN_OR_RETURN(items.emplace_back(),
-                       is_explicit ? CastOperand(item, type) : CastOperand(item, type));
+      ASSIGN_OR_RETURN(items.emplace_back(), PrintConverted(*node, type));
     }
     return Printed{fmt::format(fmt::runtime(format), JoinPrintedExpressions(items))};
   }
@@ -363,12 +360,9 @@ class ExpressionPrinter {
     if (std::ranges::count(routine.parameters, ParameterMode::kVariadic, &RoutineParameter::mode) >
         0)
       return MakeUnsupportedError("printing a variadic call");
-    const bool is_overloaded =
-        context_.catalog.FindRoutines(routine.schema_id, routine.name).size() > 1;
     for (size_t i = 0; i < arguments.size(); ++i) {
       const Type type = RemoveModifier(call.arguments[i]->type);
-      ASSIGN_OR_RETURN(arguments[i], is_overloaded ? CastOperand(arguments[i], type)
-                                                   : CastOperand(arguments[i], type));
+      ASSIGN_OR_RETURN(arguments[i], CastOperand(arguments[i], type));
     }
     return Printed{fmt::format("{}({})", FormatRoutineName(context_.catalog, routine),
                                JoinPrintedExpressions(arguments))};
