@@ -41,6 +41,8 @@ class TableVerifier {
   Status VerifyTable(const EngineSnapshot& snapshot, bool includes_prepared_writes) {
     AnalyzedStatement statement;
     StatementBuilder builder(statement, &catalog_, /*text=*/{});
+    // The constraints of a domain can need a session, or be newer than a row.
+    builder.GetCoercer().ExchangeOmitsDomainChecks(true);
     ASSIGN_OR_RETURN(const WriteRules* rules, GetWriteRules(builder, table_));
     Arena arena;
     Evaluator evaluator(statement.slots.size());
