@@ -183,10 +183,14 @@ Result<Expression*> TypeCoercer::Coerce(Expression* value, Type target, CastCont
   ASSIGN_OR_RETURN(Expression* const check, CheckContainedDomains(builder_, value, target));
   if (!is_unknown || !value->IsConstant() || check == value) return check;
   if (builder_.IsReadingStoredDefinition()) {
-    literals_by_check_[check] = value;  // It can be older than a constraint that it violates.
+    // The DDL of an earlier release did not check the literal, and no DDL runs an impure check.
+    if (builder_.GetStoredDefinition() != nullptr && !UsesVersion2Conversions() &&
+        IsPureDomainCheck(check))
+      return value;
+    literals_by_check_[check] = value;
   } else if (IsPureDomainCheck(check)) {
     RETURN_IF_ERROR(EvaluateLiteralCheck(*check));
-    literals_by_check_[check] = value;
+    return value;
   } else if (builder_.GetStatement().runs_literal_checks) {
     builder_.GetStatement().literal_checks.push_back(check);
     return value;

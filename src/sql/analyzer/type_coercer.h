@@ -86,8 +86,7 @@ class TypeCoercer {
   // The indexes of the parameters whose only reference is a field that ResolveUnknownField made
   // text.
   std::set<int> field_parameter_indexes_;
-  // Each array or row literal that is stored, or that analysis has checked, by the expression that
-  // checks its domains at run time.
+  // Each stored array or row literal, by the expression that checks its domains at run time.
   std::map<const Expression*, Expression*> literals_by_check_;
 };
 
