@@ -2,12 +2,15 @@
 
 #include <algorithm>
 
+#include "sql/ddl/column_editor.h"
+#include "sql/ddl/constraint_editor.h"
 #include "sql/ddl/drop_statement.h"
+#include "sql/ddl/inheritance_editor.h"
 #include "sql/ddl/object_statements.h"
 #include "sql/ddl/partition_statements.h"
 #include "sql/ddl/policy_statements.h"
 #include "sql/ddl/storage_parameters.h"
-#include "sql/ddl/table_editor.h"
+#include "sql/ddl/table_rewriter.h"
 #include "sql/ddl/table_statements.h"
 #include "sql/ddl/trigger_statements.h"
 
@@ -91,9 +94,9 @@ Status ResetInPartitions(SchemaEditor& editor, const Table& table, int column_in
     if (column.*property == inherited.*property) continue;
     // These fail if the partition's own primary key or identity needs the property.
     if constexpr (std::is_same_v<Property, bool>) {
-      RETURN_IF_ERROR(TableEditor(editor, id).SetNotNull(column_index, false));
+      RETURN_IF_ERROR(ColumnEditor(editor, id).SetNotNull(column_index, false));
     } else {
-      RETURN_IF_ERROR(TableEditor(editor, id).SetDefault(column_index, nullptr));
+      RETURN_IF_ERROR(ColumnEditor(editor, id).SetDefault(column_index, nullptr));
     }
     Table partition = *editor.GetCatalog().FindTable(id);
     partition.columns[column_index].*property = inherited.*property;
@@ -116,22 +119,22 @@ Status AlterColumn(SchemaEditor& editor, TableEditor& table,
       return DropObjects(editor, {MakeColumnAddress(table.GetTable().id, index)},
                          IsCascade(command.behavior));
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault:
-      RETURN_IF_ERROR(table.SetDefault(index, command.def));
+      RETURN_IF_ERROR(ColumnEditor(table).SetDefault(index, command.def));
       return ResetInPartitions(editor, table.GetTable(), index, &Column::default_expression);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetNotNull:
-      return table.SetNotNull(index, true);
+      return ColumnEditor(table).SetNotNull(index, true);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropNotNull:
-      RETURN_IF_ERROR(table.SetNotNull(index, false));
+      RETURN_IF_ERROR(ColumnEditor(table).SetNotNull(index, false));
       return ResetInPartitions(editor, table.GetTable(), index, &Column::is_not_null);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_AddIdentity:
-      return table.AddIdentity(index, *command.def->constraint);
+      return ColumnEditor(table).AddIdentity(index, *command.def->constraint);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetIdentity:
-      return table.ChangeIdentity(index, PARSE_LIST(*command.def->list, items));
+      return ColumnEditor(table).ChangeIdentity(index, PARSE_LIST(*command.def->list, items));
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropIdentity:
-      return table.DropIdentity(index, command.missing_ok);
+      return ColumnEditor(table).DropIdentity(index, command.missing_ok);
 
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropExpression:
-      return table.DropGeneration(index, command.missing_ok);
+      return ColumnEditor(table).DropGeneration(index, command.missing_ok);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetStatistics:
       return SetStatisticsTarget(editor, table.GetTable(), index, command.def->integer->ival);
     default:
@@ -159,21 +162,22 @@ Status ApplyCommand(SchemaEditor& editor, TableEditor& table, const PgQuery__Alt
                           StatusCode::kDuplicateColumn);
         return MakeOkStatus();
       }
-      RETURN_IF_ERROR(table.AddColumn(*command.def->column_def));
-      RETURN_IF_ERROR(table.AddConstraints(
-          {&command.def, 1}, added_columns ? TableEditor::ConstraintFilter::kIndependent
-                                           : TableEditor::ConstraintFilter::kAll));
+      RETURN_IF_ERROR(ColumnEditor(table).AddColumn(*command.def->column_def));
+      RETURN_IF_ERROR(ConstraintEditor(table).AddConstraints(
+          {&command.def, 1}, added_columns ? ConstraintEditor::ConstraintFilter::kIndependent
+                                           : ConstraintEditor::ConstraintFilter::kAll));
       if (added_columns) added_columns->push_back(command.def);
       // The partitions must fill the column before a later command replaces its default.
       return table.GetTable().IsPartitioned() ? editor.FinishStatement() : MakeOkStatus();
     case PG_QUERY__ALTER_TABLE_TYPE__AT_AddConstraint:
-      return table.AddConstraints({&command.def, 1});
+      return ConstraintEditor(table).AddConstraints({&command.def, 1});
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropConstraint:
-      return table.DropConstraint(command.name, command.missing_ok, IsCascade(command.behavior));
+      return ConstraintEditor(table).DropConstraint(command.name, command.missing_ok,
+                                                    IsCascade(command.behavior));
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ValidateConstraint:
-      return table.ValidateConstraint(command.name);
+      return ConstraintEditor(table).ValidateConstraint(command.name);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_AlterConstraint:
-      return table.ChangeDeferral(*command.def->constraint);
+      return ConstraintEditor(table).ChangeDeferral(*command.def->constraint);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions:
       return table.ChangeStorageParameters(
@@ -264,7 +268,7 @@ Status ApplyTypeChanges(TableEditor& table, ParseNodeList commands) {
       return MakeUnsupportedError("changing the type of a column twice");
     }
   }
-  return table.SetTypes(definitions_by_column);
+  return TableRewriter(table).SetTypes(definitions_by_column);
 }
 
 // ALTER TABLE accepts every kind of relation.
@@ -347,8 +351,9 @@ Status AlterTable(SchemaEditor& editor, const PgQuery__AlterTableStmt& statement
   std::vector<ParseNode*> added_columns;
   const auto add_dependent_constraints = [&]() -> Status {
     for (ParseNode* const& column : std::exchange(added_columns, {})) {
-      RETURN_IF_ERROR(TableEditor(editor, relation_id)
-                          .AddConstraints({&column, 1}, TableEditor::ConstraintFilter::kDependent));
+      RETURN_IF_ERROR(
+          ConstraintEditor(editor, relation_id)
+              .AddConstraints({&column, 1}, ConstraintEditor::ConstraintFilter::kDependent));
     }
     return {};
   };

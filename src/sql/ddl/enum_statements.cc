@@ -3,8 +3,9 @@
 #include <set>
 
 #include "sql/catalog/bound_text.h"
+#include "sql/ddl/column_editor.h"
 #include "sql/ddl/object_lookup.h"
-#include "sql/ddl/table_editor.h"
+#include "sql/ddl/table_rewriter.h"
 #include "sql/types/strings.h"
 #include "sql/types/text_format.h"
 
@@ -58,7 +59,7 @@ Status RenameLabelInTable(SchemaEditor& editor, Table table, const UserType& typ
                                  QuoteIdentifier(table.columns[i].name), QuoteLiteral(old_name),
                                  QuoteLiteral(new_name), cast);
   }
-  return has_enum_column ? TableEditor(editor, table.id).Rewrite(table, std::move(expressions))
+  return has_enum_column ? TableRewriter(editor, table.id).Rewrite(table, std::move(expressions))
                          : MakeOkStatus();
 }
 

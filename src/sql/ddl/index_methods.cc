@@ -1,6 +1,6 @@
 #include "sql/ddl/index_methods.h"
 
-#include "sql/ddl/table_editor.h"
+#include "sql/ddl/column_editor.h"
 
 namespace tallydb::sql {
 

@@ -2,13 +2,14 @@
 
 #include "sql/analyzer/schema_expressions.h"
 #include "sql/analyzer/write_rules.h"
+#include "sql/ddl/column_editor.h"
 #include "sql/ddl/concurrent_index.h"
 #include "sql/ddl/drop_statement.h"
 #include "sql/ddl/index_binder.h"
+#include "sql/ddl/index_editor.h"
 #include "sql/ddl/index_methods.h"
 #include "sql/ddl/object_lookup.h"
 #include "sql/ddl/storage_parameters.h"
-#include "sql/ddl/table_editor.h"
 #include "sql/parser/option_list.h"
 #include "sql/types/collation.h"
 #include "sql/types/strings.h"
@@ -115,7 +116,7 @@ Status RebuildIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id, 
   copy.is_valid = !is_concurrent;
   copy.is_unmaintained = is_concurrent;
   ASSIGN_OR_RETURN(const ObjectId copy_id,
-                   TableEditor(editor, table_id).AddIndex(std::move(copy), "ccnew"));
+                   IndexEditor(editor, table_id).AddIndex(std::move(copy), "ccnew"));
   if (is_concurrent) RETURN_IF_ERROR(BuildIndexConcurrently(editor, table_id, copy_id));
   ASSIGN_OR_RETURN(const Relation locked,
                    LockIndex(editor, table_id, index_id, TableLockMode::kShareUpdateExclusive));
@@ -163,10 +164,10 @@ Status CreateIndex(SchemaEditor& editor, const PgQuery__IndexStmt& statement) {
     return MakeOkStatus();
   }
   ASSIGN_OR_RETURN(const ObjectId index_id,
-                   TableEditor(editor, table_id).AddIndex(std::move(index), "idx"));
+                   IndexEditor(editor, table_id).AddIndex(std::move(index), "idx"));
   if (!statement.concurrent) return MakeOkStatus();
   RETURN_IF_ERROR(BuildIndexConcurrently(editor, table_id, index_id));
-  TableEditor(editor, table_id).MarkIndexValid(index_id);
+  IndexEditor(editor, table_id).MarkIndexValid(index_id);
   return MakeOkStatus();
 }
 

@@ -1,8 +1,8 @@
 #include "sql/ddl/object_statements.h"
 
+#include "sql/ddl/column_editor.h"
 #include "sql/ddl/object_lookup.h"
 #include "sql/ddl/sequence_statements.h"
-#include "sql/ddl/table_editor.h"
 #include "sql/names/object_names.h"
 
 namespace tallydb::sql {

@@ -2,8 +2,12 @@
 
 #include <set>
 
+#include "sql/ddl/column_editor.h"
+#include "sql/ddl/constraint_editor.h"
+#include "sql/ddl/index_editor.h"
+#include "sql/ddl/inheritance_editor.h"
 #include "sql/ddl/object_lookup.h"
-#include "sql/ddl/table_editor.h"
+#include "sql/ddl/table_rewriter.h"
 #include "sql/ddl/unbound_indexes.h"
 #include "sql/deparser/definitions.h"
 #include "sql/deparser/version1_text.h"
@@ -139,10 +143,10 @@ Status AddPartition(SchemaEditor& editor, const Table& parent, Table table,
   if (!is_new) RETURN_IF_ERROR(ValidatePartitionRows(editor, id));
   TableEditor partition(editor, id, is_new);
   for (const Index* index : parent.ListIndexes())
-    RETURN_IF_ERROR(partition.InheritIndex(parent, *index));
+    RETURN_IF_ERROR(InheritanceEditor(partition).InheritIndex(parent, *index));
   // A foreign key that references `parent` is validated through those indexes.
-  RETURN_IF_ERROR(partition.InheritConstraints(parent));
-  return partition.InheritTriggers(parent);
+  RETURN_IF_ERROR(InheritanceEditor(partition).InheritConstraints(parent));
+  return InheritanceEditor(partition).InheritTriggers(parent);
 }
 
 Status CheckHasDefinitionOf(const Catalog& catalog, const Table& parent, const Table& table) {
@@ -184,7 +188,7 @@ Status AttachTable(SchemaEditor& editor, const Table& parent, const Table& table
   if (!std::ranges::equal(parent.columns, table.columns, {}, &Column::missing_value_row,
                           &Column::missing_value_row)) {
     ASSIGN_OR_RETURN(const bool has_short_row, HasShortRow(table, editor.GetEnvironment()));
-    if (has_short_row) RETURN_IF_ERROR(partition.Rewrite(table));
+    if (has_short_row) RETURN_IF_ERROR(TableRewriter(partition).Rewrite(table));
   }
   for (const Index& index : parent.indexes)
     RETURN_IF_ERROR(CheckUnboundIndexIsUnambiguous(editor, partition.GetTable(), index));
@@ -214,7 +218,7 @@ Status DetachTable(SchemaEditor& editor, const Table& parent, Table table) {
     if (!key->is_validated)
       return MakeUnsupportedError("detaching a partition that a NOT VALID foreign key references");
   }
-  return TableEditor(editor, parent.id).RevalidateReferencingKeys();
+  return ConstraintEditor(editor, parent.id).RevalidateReferencingKeys();
 }
 
 // As in PostgreSQL, the table keeps its bound as a CHECK constraint.
@@ -229,7 +233,7 @@ Status DetachTableConcurrently(SchemaEditor& editor, const Table& parent, const 
   ASSIGN_OR_RETURN(const auto tree,
                    ParseTree::Parse(fmt::format("ALTER TABLE t ADD CHECK ({})", condition)));
   // Every row satisfies the condition, so none is read.
-  return TableEditor(editor, table.id, /*is_new=*/true)
+  return ConstraintEditor(editor, table.id, /*is_new=*/true)
       .AddConstraints({&tree->GetStatement(0).alter_table_stmt->cmds[0]->alter_table_cmd->def, 1});
 }
 
@@ -253,7 +257,7 @@ Status AttachIndex(SchemaEditor& editor, const Relation& parent, const Relation&
     return partition->FindInheritedIndex(parent_index_id) != nullptr;
   };
   if (std::ranges::all_of(editor.GetCatalog().GetPartitions(parent.table->id).ListAll(), has_index))
-    TableEditor(editor, parent.table->id).MarkIndexValid(parent_index_id);
+    IndexEditor(editor, parent.table->id).MarkIndexValid(parent_index_id);
   return MakeOkStatus();
 }
 

@@ -6,7 +6,7 @@
 
 #include "sql/analyzer/view_access.h"
 #include "sql/catalog/bound_text.h"
-#include "sql/ddl/table_editor.h"
+#include "sql/ddl/column_editor.h"
 #include "sql/deparser/dependencies.h"
 #include "sql/parser/column_selection.h"
 #include "sql/parser/offloading.h"

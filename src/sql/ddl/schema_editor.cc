@@ -7,9 +7,9 @@
 
 #include "base/fiber.h"
 #include "sql/analyzer/view_access.h"
+#include "sql/ddl/inheritance_editor.h"
 #include "sql/ddl/object_lookup.h"
 #include "sql/ddl/policy_statements.h"
-#include "sql/ddl/table_editor.h"
 #include "sql/deparser/stored_expression.h"
 #include "sql/names/object_names.h"
 #include "sql/types/session_services.h"
@@ -149,11 +149,11 @@ GroupFormat SchemaEditor::GetGroupFormat() const {
 Status SchemaEditor::FinishStatement() {
   for (const auto& [id, old_object] : old_objects_) {
     if (GetCatalog().FindTable(id) != nullptr)
-      RETURN_IF_ERROR(TableEditor(*this, id).UpdatePartitions(has_only_keyword_));
+      RETURN_IF_ERROR(InheritanceEditor(*this, id).UpdatePartitions(has_only_keyword_));
   }
   for (const auto& [id, old_object] : old_objects_) {
     if (GetCatalog().FindTable(id) != nullptr)
-      RETURN_IF_ERROR(TableEditor(*this, id).CheckPartitioning());
+      RETURN_IF_ERROR(InheritanceEditor(*this, id).CheckPartitioning());
   }
   for (const auto& [id, old_object] : std::exchange(old_objects_, {})) {
     const CatalogObject* object = GetCatalog().FindObject(id);

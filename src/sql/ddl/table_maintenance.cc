@@ -6,7 +6,7 @@
 #include "sql/ddl/drop_statement.h"
 #include "sql/ddl/partition_statements.h"
 #include "sql/ddl/sequence_statements.h"
-#include "sql/ddl/table_editor.h"
+#include "sql/ddl/table_rewriter.h"
 #include "sql/ddl/table_statements.h"
 #include "sql/executor/index_builds/table_operations.h"
 #include "sql/executor/snapshot_catalog.h"
@@ -66,7 +66,7 @@ Status EmptyMaterializedView(SchemaEditor& editor, const PgQuery__RefreshMatView
   if (!statement.concurrent) {
     view.is_populated = !statement.skip_data;
     editor.Put(view);
-    return TableEditor(editor, view.id).Truncate();
+    return TableRewriter(editor, view.id).Truncate();
   }
   if (!view.is_populated)
     return MakeUnsupportedError("CONCURRENTLY for a materialized view that is not populated");
@@ -128,7 +128,7 @@ Status TruncateTables(SchemaEditor& editor, const PgQuery__TruncateStmt& stateme
   };
   RETURN_IF_ERROR(fire_triggers(/*is_before=*/true));
   for (const ObjectId id : table_ids) {
-    RETURN_IF_ERROR(TableEditor(editor, id).Truncate());
+    RETURN_IF_ERROR(TableRewriter(editor, id).Truncate());
     if (!statement.restart_seqs) continue;
     ASSIGN_OR_RETURN(const auto sequences, LockOwnedSequences(editor, id));
     for (const Sequence& sequence : sequences) RETURN_IF_ERROR(RestartSequence(editor, sequence));

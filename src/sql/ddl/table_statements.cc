@@ -1,7 +1,9 @@
 #include "sql/ddl/table_statements.h"
 
+#include "sql/ddl/column_editor.h"
+#include "sql/ddl/constraint_editor.h"
 #include "sql/ddl/partition_statements.h"
-#include "sql/ddl/table_editor.h"
+#include "sql/ddl/table_copier.h"
 #include "sql/ddl/view_statement.h"
 
 namespace tallydb::sql {
@@ -88,17 +90,18 @@ Status CreateTable(SchemaEditor& editor, const PgQuery__CreateStmt& statement) {
   for (ParseNode* element : PARSE_LIST(statement, table_elts)) {
     if (element->node_case == PG_QUERY__NODE__NODE_TABLE_LIKE_CLAUSE) {
       const Table* source = sources[copied_tables.size()];
-      RETURN_IF_ERROR(table_editor.CopyDefinition(*source, element->table_like_clause->options));
+      RETURN_IF_ERROR(
+          TableCopier(table_editor).CopyDefinition(*source, element->table_like_clause->options));
       copied_tables.emplace_back(source, element->table_like_clause->options);
       continue;
     }
     if (element->node_case == PG_QUERY__NODE__NODE_COLUMN_DEF)
-      RETURN_IF_ERROR(table_editor.AddColumn(*element->column_def));
+      RETURN_IF_ERROR(ColumnEditor(table_editor).AddColumn(*element->column_def));
     elements.push_back(element);
   }
-  RETURN_IF_ERROR(table_editor.AddConstraints(elements));
+  RETURN_IF_ERROR(ConstraintEditor(table_editor).AddConstraints(elements));
   for (const auto& [source, options] : copied_tables)
-    RETURN_IF_ERROR(table_editor.CopyIndexes(*source, options));
+    RETURN_IF_ERROR(TableCopier(table_editor).CopyIndexes(*source, options));
   return statement.partspec != nullptr ? SetPartitionColumn(editor, table.id, *statement.partspec)
                                        : MakeOkStatus();
 }
@@ -126,7 +129,7 @@ Status CreateTableForQuery(SchemaEditor& editor, const PgQuery__CreateTableAsStm
   TableEditor table_editor(editor, table.id, /*is_new=*/true);
   RETURN_IF_ERROR(
       table_editor.ChangeStorageParameters(PARSE_LIST(target, options), /*is_reset=*/false));
-  RETURN_IF_ERROR(table_editor.AddQueryColumns(query.columns));
+  RETURN_IF_ERROR(ColumnEditor(table_editor).AddQueryColumns(query.columns));
   if (!target.skip_data) editor.GetQueryTarget().table_id = table.id;
   if (!is_view) return {};
   table = table_editor.GetTable();
@@ -148,7 +151,7 @@ Status CreateCompositeType(SchemaEditor& editor, const PgQuery__CompositeTypeStm
   ASSIGN_OR_RETURN(type.access, editor.MakeOwnerAccess(kTypePrivileges, type.schema_id));
   editor.Put(type);
   for (const ParseNode* column : PARSE_LIST(statement, coldeflist)) {
-    RETURN_IF_ERROR(TableEditor(editor, type.id, /*is_new=*/true).AddColumn(*column->column_def));
+    RETURN_IF_ERROR(ColumnEditor(editor, type.id, /*is_new=*/true).AddColumn(*column->column_def));
   }
   return MakeOkStatus();
 }

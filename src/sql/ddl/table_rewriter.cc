@@ -1,4 +1,4 @@
-// The methods of TableEditor that change column types or replace the stored rows.
+#include "sql/ddl/table_rewriter.h"
 
 #include <algorithm>
 
@@ -7,12 +7,12 @@
 #include "sql/analyzer/user_type_coercion.h"
 #include "sql/catalog/row_formatter.h"
 #include "sql/catalog/version1_expressions.h"
+#include "sql/ddl/column_editor.h"
+#include "sql/ddl/constraint_editor.h"
 #include "sql/ddl/index_binder.h"
 #include "sql/ddl/index_methods.h"
 #include "sql/ddl/row_type_uses.h"
 #include "sql/ddl/sequence_statements.h"
-#include "sql/ddl/table_columns.h"
-#include "sql/ddl/table_editor.h"
 #include "sql/ddl/unbound_indexes.h"
 #include "sql/deparser/dependencies.h"
 #include "sql/deparser/stored_expression.h"
@@ -151,7 +151,7 @@ Status CheckSnapshotHasNewestRows(StatementScope& statement, const Table& table)
 
 }  // namespace
 
-Status TableEditor::SetTypes(
+Status TableRewriter::SetTypes(
     const std::map<int, const PgQuery__ColumnDef*>& definitions_by_column) {
   Table table = GetTable();
   std::vector<std::string> expressions(table.columns.size());
@@ -187,11 +187,11 @@ Status TableEditor::SetTypes(
   }
   RETURN_IF_ERROR(Rewrite(std::move(table), std::move(expressions), /*should_validate=*/true));
   for (const int column_index : converted_column_indexes)
-    RETURN_IF_ERROR(RevalidateForeignKeys(column_index));
+    RETURN_IF_ERROR(ConstraintEditor(*this).RevalidateForeignKeys(column_index));
   return MakeOkStatus();
 }
 
-Table TableEditor::GetTableWithDroppedColumns() const {
+Table TableRewriter::GetTableWithDroppedColumns() const {
   Table table = GetTable();
   const Table* original = editor_.FindOriginalTable(table_id_);
   if (original == nullptr || original->keyspace != table.keyspace) return table;
@@ -202,8 +202,8 @@ Table TableEditor::GetTableWithDroppedColumns() const {
   return table;
 }
 
-Status TableEditor::Rewrite(Table table, std::vector<std::string> expressions,
-                            bool should_validate) {
+Status TableRewriter::Rewrite(Table table, std::vector<std::string> expressions,
+                              bool should_validate) {
   const Table* original = editor_.FindOriginalTable(table_id_);
   if (editor_.GetStatement().GetIsolationLevel() != IsolationLevel::kReadCommitted &&
       original != nullptr && original->keyspace == table.keyspace) {
@@ -228,14 +228,14 @@ Status TableEditor::Rewrite(Table table, std::vector<std::string> expressions,
   return MakeOkStatus();
 }
 
-Status TableEditor::Truncate() {
+Status TableRewriter::Truncate() {
   Table table = GetTable();
   RETURN_IF_ERROR(AssignNewKeyspaces(table));
   editor_.Put(std::move(table));
   return MakeOkStatus();
 }
 
-Status TableEditor::AssignNewKeyspaces(Table& table) {
+Status TableRewriter::AssignNewKeyspaces(Table& table) {
   ASSIGN_OR_RETURN(table.keyspace, editor_.AllocateKeyspace());
   if (table.primary_key) table.primary_key->keyspace = table.keyspace;
   for (Index& index : table.indexes) {

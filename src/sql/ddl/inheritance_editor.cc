@@ -1,14 +1,17 @@
-// The methods of TableEditor that keep a partition's definition in line with its partitioned table.
+#include "sql/ddl/inheritance_editor.h"
 
 #include <algorithm>
 #include <tuple>
 
 #include "sql/catalog/row_formatter.h"
 #include "sql/catalog/version1_expressions.h"
+#include "sql/ddl/column_editor.h"
+#include "sql/ddl/constraint_editor.h"
 #include "sql/ddl/drop_statement.h"
 #include "sql/ddl/object_lookup.h"
 #include "sql/ddl/partition_statements.h"
-#include "sql/ddl/table_editor.h"
+#include "sql/ddl/table_copier.h"
+#include "sql/ddl/table_rewriter.h"
 #include "sql/deparser/version1_text.h"
 #include "sql/executor/index_builds/table_operations.h"
 
@@ -180,7 +183,7 @@ bool CanInheritIndex(const Relation& parent, const Relation& child) {
                             get_column_fields);
 }
 
-Status TableEditor::CheckPartitioning() const {
+Status InheritanceEditor::CheckPartitioning() const {
   if (const Table* parent = editor_.GetCatalog().FindTable(GetTable().partition_bound.parent_id);
       parent != nullptr && parent->IsTemporary() != GetTable().IsTemporary())
     return {StatusCode::kWrongObjectType,
@@ -201,7 +204,7 @@ Status TableEditor::CheckPartitioning() const {
                                                 old_table, table);
 }
 
-Status TableEditor::UpdatePartitions(bool has_only_keyword) {
+Status InheritanceEditor::UpdatePartitions(bool has_only_keyword) {
   const Table* old_parent = editor_.FindOriginalTable(table_id_);
   if (old_parent == nullptr || !old_parent->IsPartitioned()) return MakeOkStatus();
   RETURN_IF_ERROR(CheckPartitioning());
@@ -237,7 +240,7 @@ Status TableEditor::UpdatePartitions(bool has_only_keyword) {
   }
   ASSIGN_OR_RETURN(const auto partition_ids, LockPartitions(editor_, table_id_, *mode));
   for (const ObjectId id : partition_ids) {
-    TableEditor partition(editor_, id);
+    InheritanceEditor partition(editor_, id);
     // Unlike `parent`, the current definition has the indexes that others have committed meanwhile.
     RETURN_IF_ERROR(partition.RemoveDisinheritedParts(GetTable()));
     RETURN_IF_ERROR(partition.InheritColumns(*old_parent, parent));
@@ -252,7 +255,7 @@ Status TableEditor::UpdatePartitions(bool has_only_keyword) {
   return MakeOkStatus();
 }
 
-Status TableEditor::RemoveDisinheritedParts(const Table& parent) {
+Status InheritanceEditor::RemoveDisinheritedParts(const Table& parent) {
   const Table& table = GetTable();
   std::vector<ObjectId> parent_ids = parent.ListConstraintIds();
   for (const Index* index : parent.ListIndexes()) parent_ids.push_back(index->id);
@@ -275,15 +278,16 @@ Status TableEditor::RemoveDisinheritedParts(const Table& parent) {
   return DropObjects(editor_, targets, /*should_cascade=*/false);
 }
 
-Status TableEditor::InheritColumns(const Table& old_parent, const Table& parent) {
+Status InheritanceEditor::InheritColumns(const Table& old_parent, const Table& parent) {
   const int old_count = std::ssize(old_parent.columns);
   const bool rewrites_partition =
       old_parent.keyspace != parent.keyspace && old_count < std::ssize(parent.columns);
   for (int i = 0; i < old_count; ++i) {
     const Column& column = parent.columns[i];
-    if (column.name != GetTable().columns[i].name) RETURN_IF_ERROR(RenameColumn(i, column.name));
+    if (column.name != GetTable().columns[i].name)
+      RETURN_IF_ERROR(ColumnEditor(*this).RenameColumn(i, column.name));
     if (column.is_not_null != old_parent.columns[i].is_not_null)
-      RETURN_IF_ERROR(SetNotNull(i, column.is_not_null));
+      RETURN_IF_ERROR(ColumnEditor(*this).SetNotNull(i, column.is_not_null));
   }
   Table table = GetTable();
   for (int i = 0; i < old_count; ++i) {
@@ -307,7 +311,7 @@ Status TableEditor::InheritColumns(const Table& old_parent, const Table& parent)
               "cannot add an identity column to a table that has partitions"};
     table.columns.push_back(MakeInheritedColumn(column));
   }
-  if (rewrites_partition) return Rewrite(std::move(table));
+  if (rewrites_partition) return TableRewriter(*this).Rewrite(std::move(table));
   for (int i = old_count; i < std::ssize(table.columns); ++i) {
     if (table.columns[i].is_not_null && table.columns[i].missing_value_row.empty())
       RETURN_IF_ERROR(ValidateNotNull(table, i, editor_.GetEnvironment()));
@@ -316,7 +320,7 @@ Status TableEditor::InheritColumns(const Table& old_parent, const Table& parent)
   return MakeOkStatus();
 }
 
-Status TableEditor::InheritConstraints(const Table& parent) {
+Status InheritanceEditor::InheritConstraints(const Table& parent) {
   Table table = GetTable();
   std::vector<std::string> unvalidated_names;
   // Returns the constraint among `own` that implements `original`, which it adopts or adds.
@@ -356,11 +360,12 @@ Status TableEditor::InheritConstraints(const Table& parent) {
   }
   std::ranges::sort(table.checks, {}, &CheckConstraint::name);
   editor_.Put(std::move(table));
-  for (const std::string& name : unvalidated_names) RETURN_IF_ERROR(ValidateConstraint(name));
+  for (const std::string& name : unvalidated_names)
+    RETURN_IF_ERROR(ConstraintEditor(*this).ValidateConstraint(name));
   return MakeOkStatus();
 }
 
-Status TableEditor::InheritTriggers(const Table& parent) {
+Status InheritanceEditor::InheritTriggers(const Table& parent) {
   Table table = GetTable();
   for (Trigger trigger : parent.triggers) {
     if (!trigger.is_row_level) continue;
@@ -389,7 +394,7 @@ Status TableEditor::InheritTriggers(const Table& parent) {
   return MakeOkStatus();
 }
 
-Status TableEditor::InheritIndex(const Table& parent, const Index& parent_index) {
+Status InheritanceEditor::InheritIndex(const Table& parent, const Index& parent_index) {
   if (GetTable().FindInheritedIndex(parent_index.id) != nullptr) return MakeOkStatus();
   const auto can_attach = [&](const Index* own) {
     return CanInheritIndex({&parent, &parent_index}, {&GetTable(), own});
@@ -413,7 +418,7 @@ Status TableEditor::InheritIndex(const Table& parent, const Index& parent_index)
     index.binding = other->binding;  // Unlike that of the parent, it has followed later DDL.
     break;
   }
-  return AddIndexCopy(parent, std::move(index));
+  return TableCopier(*this).AddIndexCopy(parent, std::move(index));
 }
 
 }  // namespace tallydb::sql

@@ -1,4 +1,4 @@
-// The constraint and index methods of TableEditor.
+#include "sql/ddl/constraint_editor.h"
 
 #include <absl/strings/str_join.h>
 
@@ -6,24 +6,19 @@
 
 #include "sql/analyzer/schema_expressions.h"
 #include "sql/analyzer/write_rules.h"
+#include "sql/ddl/column_editor.h"
 #include "sql/ddl/drop_statement.h"
-#include "sql/ddl/index_binder.h"
-#include "sql/ddl/index_methods.h"
+#include "sql/ddl/index_editor.h"
 #include "sql/ddl/object_lookup.h"
 #include "sql/ddl/partition_statements.h"
 #include "sql/ddl/policy_statements.h"
 #include "sql/ddl/storage_parameters.h"
-#include "sql/ddl/table_editor.h"
-#include "sql/deparser/definitions.h"
-#include "sql/executor/index_builds/index_builder.h"
+#include "sql/ddl/table_rewriter.h"
 #include "sql/executor/index_builds/table_operations.h"
-#include "sql/executor/index_builds/table_verification.h"
 #include "sql/executor/writes/deferrable_keys.h"
 
 namespace tallydb::sql {
 namespace {
-
-constexpr size_t kMaximumIndexColumnCount = 32;
 
 // A constraint with the name of the column that it follows, if any.
 struct ConstraintElement {
@@ -187,7 +182,7 @@ Status ValidateReferencingRows(SchemaEditor& editor, const Table& table, const F
 
 }  // namespace
 
-Status TableEditor::AddConstraints(ParseNodeList elements, ConstraintFilter filter) {
+Status ConstraintEditor::AddConstraints(ParseNodeList elements, ConstraintFilter filter) {
   std::multimap<int, ConstraintElement> elements_by_step;
   for (ParseNode* const& element : elements) {
     const bool is_column = element->node_case == PG_QUERY__NODE__NODE_COLUMN_DEF;
@@ -224,7 +219,7 @@ Status TableEditor::AddConstraints(ParseNodeList elements, ConstraintFilter filt
                constraint.contype != PG_QUERY__CONSTR_TYPE__CONSTR_UNIQUE) {
       return MakeUnsupportedError("DEFERRABLE on a constraint other than UNIQUE or FOREIGN KEY");
     } else if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_GENERATED) {
-      RETURN_IF_ERROR(SetGeneration(element.column_name, *constraint.raw_expr));
+      RETURN_IF_ERROR(ColumnEditor(*this).SetGeneration(element.column_name, *constraint.raw_expr));
     } else if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_CHECK) {
       RETURN_IF_ERROR(AddCheck(constraint));
     } else {
@@ -236,7 +231,7 @@ Status TableEditor::AddConstraints(ParseNodeList elements, ConstraintFilter filt
   return MakeOkStatus();
 }
 
-Status TableEditor::AddCheck(const PgQuery__Constraint& constraint) {
+Status ConstraintEditor::AddCheck(const PgQuery__Constraint& constraint) {
   const Table& table = GetTable();
   ASSIGN_OR_RETURN(auto properties,
                    AnalyzeCheckConstraint(*constraint.raw_expr, table, editor_.GetSchemaContext()));
@@ -252,7 +247,7 @@ Status TableEditor::AddCheck(const PgQuery__Constraint& constraint) {
   return StoreCheck(std::move(check));
 }
 
-Status TableEditor::StoreCheck(CheckConstraint check) {
+Status ConstraintEditor::StoreCheck(CheckConstraint check) {
   Table table = GetTable();
   ASSIGN_OR_RETURN(check.id, editor_.AllocateId());
   if (!is_new_ && check.is_validated) {
@@ -264,8 +259,8 @@ Status TableEditor::StoreCheck(CheckConstraint check) {
   return MakeOkStatus();
 }
 
-Status TableEditor::AddKey(const PgQuery__Constraint& constraint, std::string_view column_name,
-                           Index index) {
+Status ConstraintEditor::AddKey(const PgQuery__Constraint& constraint, std::string_view column_name,
+                                Index index) {
   if (*constraint.indexname != '\0' && index.is_deferrable)
     return MakeUnsupportedError("DEFERRABLE with USING INDEX");
   if (*constraint.indexname != '\0') return AdoptIndex(constraint);
@@ -302,22 +297,23 @@ Status TableEditor::AddKey(const PgQuery__Constraint& constraint, std::string_vi
     const bool takes_name = !index.name.empty() &&
                             named_key_ids_.insert(other_index->constraint_id).second &&
                             index.name != other_index->name;
-    return takes_name ? RenameIndex(other_index->id, index.name) : MakeOkStatus();
+    return takes_name ? IndexEditor(*this).RenameIndex(other_index->id, index.name)
+                      : MakeOkStatus();
   }
   ASSIGN_OR_RETURN(index.constraint_id, editor_.AllocateId());
   if (!index.name.empty()) named_key_ids_.insert(index.constraint_id);
   if (is_primary) return AddPrimaryKey(std::move(index));
-  RETURN_IF_ERROR(AddIndex(index, "key").GetStatus());
+  RETURN_IF_ERROR(IndexEditor(*this).AddIndex(index, "key").GetStatus());
   return index.is_deferrable ? ValidateDeferrableKeys(GetTable(), editor_.GetEnvironment())
                              : Status();
 }
 
-Status TableEditor::AddPrimaryKey(Index index) {
-  if (!GetTable().primary_key) RETURN_IF_ERROR(CompleteIndex(index, "", "pkey"));
+Status ConstraintEditor::AddPrimaryKey(Index index) {
+  if (!GetTable().primary_key) RETURN_IF_ERROR(IndexEditor(*this).CompleteIndex(index, "", "pkey"));
   return SetPrimaryKey(GetTable(), std::move(index));
 }
 
-Status TableEditor::SetPrimaryKey(Table table, Index index) {
+Status ConstraintEditor::SetPrimaryKey(Table table, Index index) {
   if (GetTable().primary_key) {
     return MakeError(StatusCode::kInvalidTableDefinition,
                      "multiple primary keys for table \"{}\" are not allowed", GetTable().name);
@@ -327,12 +323,12 @@ Status TableEditor::SetPrimaryKey(Table table, Index index) {
     table.columns[column.column_index].is_not_null = true;
   index.keyspace = table.keyspace;
   table.primary_key = std::move(index);
-  if (!is_new_) return Rewrite(std::move(table));
+  if (!is_new_) return TableRewriter(*this).Rewrite(std::move(table));
   editor_.Put(std::move(table));
   return MakeOkStatus();
 }
 
-Status TableEditor::AdoptIndex(const PgQuery__Constraint& constraint) {
+Status ConstraintEditor::AdoptIndex(const PgQuery__Constraint& constraint) {
   if (GetTable().IsPartitioned()) return MakeUnsupportedError("USING INDEX on a partitioned table");
 
   const Index* index = FindByName(GetTable().indexes, constraint.indexname);
@@ -364,7 +360,7 @@ Status TableEditor::AdoptIndex(const PgQuery__Constraint& constraint) {
   }
   const std::string name = *constraint.conname != '\0' ? constraint.conname : index->name;
   RETURN_IF_ERROR(CheckConstraintNameIsUnused(name));
-  if (name != index->name) RETURN_IF_ERROR(RenameIndex(index->id, name));
+  if (name != index->name) RETURN_IF_ERROR(IndexEditor(*this).RenameIndex(index->id, name));
   Table table = GetTable();
   ASSIGN_OR_RETURN(table.GetMutableIndex(index->id).constraint_id, editor_.AllocateId());
   if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY) {
@@ -379,8 +375,8 @@ Status TableEditor::AdoptIndex(const PgQuery__Constraint& constraint) {
   return MakeOkStatus();
 }
 
-Status TableEditor::AddForeignKey(const PgQuery__Constraint& constraint,
-                                  std::string_view column_name, ForeignKey key) {
+Status ConstraintEditor::AddForeignKey(const PgQuery__Constraint& constraint,
+                                       std::string_view column_name, ForeignKey key) {
   if (constraint.n_fk_del_set_cols != 0) return MakeUnsupportedError("ON DELETE SET with columns");
   // With one column, MATCH FULL and MATCH SIMPLE are the same.
   if (*constraint.fk_matchtype == 'f' && constraint.n_fk_attrs > 1) {
@@ -424,16 +420,9 @@ Status TableEditor::AddForeignKey(const PgQuery__Constraint& constraint,
   return MakeOkStatus();
 }
 
-Status TableEditor::CheckConstraintNameIsUnused(std::string_view name) const {
-  const Table& table = GetTable();
-  if (!table.HasConstraint(name)) return MakeOkStatus();
-  return MakeError(StatusCode::kDuplicateObject,
-                   "constraint \"{}\" for relation \"{}\" already exists", name, table.name);
-}
-
-Result<std::string> TableEditor::ChooseConstraintName(std::string_view given_name,
-                                                      const std::vector<int>& column_indexes,
-                                                      std::string_view label) const {
+Result<std::string> ConstraintEditor::ChooseConstraintName(std::string_view given_name,
+                                                           const std::vector<int>& column_indexes,
+                                                           std::string_view label) const {
   if (!given_name.empty()) {
     RETURN_IF_ERROR(CheckConstraintNameIsUnused(given_name));
     return std::string(given_name);
@@ -449,14 +438,15 @@ Result<std::string> TableEditor::ChooseConstraintName(std::string_view given_nam
   }
 }
 
-Status TableEditor::DropConstraint(std::string_view name, bool is_missing_ok, bool should_cascade) {
+Status ConstraintEditor::DropConstraint(std::string_view name, bool is_missing_ok,
+                                        bool should_cascade) {
   const Result<ObjectAddress> address =
       ResolveTablePart(GetTable(), PG_QUERY__OBJECT_TYPE__OBJECT_TABCONSTRAINT, name);
   if (!address.IsOk()) return editor_.SkipErrorIf(is_missing_ok, address.GetStatus());
   return DropObjects(editor_, {*address}, should_cascade);
 }
 
-Status TableEditor::ChangeDeferral(const PgQuery__Constraint& constraint) {
+Status ConstraintEditor::ChangeDeferral(const PgQuery__Constraint& constraint) {
   Table table = GetTable();
   if (!table.HasConstraint(constraint.conname))
     return MakeUnknownConstraintError(table, constraint.conname);
@@ -470,7 +460,7 @@ Status TableEditor::ChangeDeferral(const PgQuery__Constraint& constraint) {
   return MakeOkStatus();
 }
 
-Status TableEditor::ValidateConstraint(std::string_view name) {
+Status ConstraintEditor::ValidateConstraint(std::string_view name) {
   Table table = GetTable();
   if (CheckConstraint* check = FindByName(table.checks, name)) {
     RETURN_IF_ERROR(ValidateCheck(editor_.GetCatalog(), table, *check, editor_.GetEnvironment()));
@@ -491,86 +481,11 @@ Status TableEditor::ValidateConstraint(std::string_view name) {
   return MakeOkStatus();
 }
 
-Status TableEditor::RenamePart(ObjectPart part, uint32_t part_id, std::string_view new_name) {
-  if (part == ObjectPart::kColumn) return RenameColumn(part_id, new_name);
-  if (part == ObjectPart::kIndex) return RenameIndex(part_id, new_name);
-  Table table = GetTable();
-  if (part == ObjectPart::kConstraint) RETURN_IF_ERROR(CheckConstraintNameIsUnused(new_name));
-  if (part == ObjectPart::kTrigger && FindByName(table.triggers, new_name) != nullptr) {
-    return MakeError(StatusCode::kDuplicateObject,
-                     "trigger \"{}\" for relation \"{}\" already exists", new_name, table.name);
-  }
-  if (part == ObjectPart::kPolicy) RETURN_IF_ERROR(CheckPolicyNameIsUnused(table, new_name));
-  VisitTablePart(table, part_id, [&](auto& fields) { fields.name = new_name; });
-  std::ranges::sort(table.checks, {}, &CheckConstraint::name);
-  std::ranges::sort(table.triggers, {}, &Trigger::name);
-  editor_.Put(std::move(table));
-  return MakeOkStatus();
-}
-
-Status TableEditor::CompleteIndex(Index& index, std::string_view column_names,
-                                  std::string_view name_label) {
-  if (index.columns.size() > kMaximumIndexColumnCount) {
-    return MakeError(StatusCode::kTooManyColumns, "cannot use more than {} columns in an index",
-                     kMaximumIndexColumnCount);
-  }
-  RETURN_IF_ERROR(ResolveOperatorClasses(editor_.GetCatalog(), GetTable(), index));
-  RETURN_IF_ERROR(BindIndex(editor_, GetTable(), index));
-  if (index.name.empty()) {
-    ASSIGN_OR_RETURN(index.name,
-                     editor_.ReserveGeneratedName(GetTable(), column_names, name_label));
-  } else {
-    RETURN_IF_ERROR(editor_.ReserveName(GetTable().schema_id, index.name));
-  }
-  if (index.constraint_id != kNoObjectId) RETURN_IF_ERROR(CheckConstraintNameIsUnused(index.name));
-  ASSIGN_OR_RETURN(index.id, editor_.AllocateId());
-  ASSIGN_OR_RETURN(index.keyspace, editor_.AllocateKeyspace(index.id));
-  index.has_version2_entries = true;
-  return MakeOkStatus();
-}
-
-Result<ObjectId> TableEditor::AddIndex(Index index, std::string_view name_label) {
-  RETURN_IF_ERROR(CompleteIndex(
-      index, absl::StrJoin(ListIndexColumnNames(editor_.GetCatalog(), GetTable(), index), "_"),
-      name_label));
-  Table table = GetTable();
-  index.is_newer_than_snapshot =
-      !is_new_ && editor_.GetStatement().GetIsolationLevel() != IsolationLevel::kReadCommitted;
-  table.indexes.push_back(index);
-  if (!is_new_ && index.is_valid) {
-    IndexBuilder builder(editor_.GetCatalog(), table, index);
-    RETURN_IF_ERROR(builder.Start(editor_.GetEnvironment()));
-    RETURN_IF_ERROR(builder.LoadEntries(ReadScope::kLatest));
-    // A function of the index can have refreshed the catalog, with the index of another
-    // transaction.
-    table = GetTable();
-    table.indexes.push_back(index);
-  }
-  editor_.Put(std::move(table));
-  return index.id;
-}
-
-Status TableEditor::RenameIndex(ObjectId index_id, std::string_view new_name) {
-  RETURN_IF_ERROR(editor_.ReserveName(GetTable().schema_id, new_name));
-  Table table = GetTable();
-  Index& index = table.GetMutableIndex(index_id);
-  if (index.constraint_id != kNoObjectId) RETURN_IF_ERROR(CheckConstraintNameIsUnused(new_name));
-  index.name = new_name;
-  editor_.Put(std::move(table));
-  return MakeOkStatus();
-}
-
-void TableEditor::MarkIndexValid(ObjectId index_id) {
-  Table table = GetTable();
-  table.GetMutableIndex(index_id).is_valid = true;
-  editor_.Put(std::move(table));
-}
-
-Status TableEditor::RevalidateReferencingKeys() {
+Status ConstraintEditor::RevalidateReferencingKeys() {
   return LockAndValidateKeys([&] { return editor_.GetCatalog().ListReferencingKeys(table_id_); });
 }
 
-Status TableEditor::RevalidateForeignKeys(int column_index) {
+Status ConstraintEditor::RevalidateForeignKeys(int column_index) {
   return LockAndValidateKeys([&] {
     std::vector<ReferencingKey> keys = editor_.GetCatalog().ListReferencingKeys(table_id_);
     std::erase_if(keys, [&](const ReferencingKey& key) {
@@ -584,7 +499,7 @@ Status TableEditor::RevalidateForeignKeys(int column_index) {
   });
 }
 
-Status TableEditor::LockAndValidateKeys(
+Status ConstraintEditor::LockAndValidateKeys(
     absl::FunctionRef<std::vector<ReferencingKey>()> list_keys) {
   for (const auto& [child, key] : list_keys()) {
     RETURN_IF_ERROR(LockAgainstWriters(editor_, child->id));

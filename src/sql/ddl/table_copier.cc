@@ -1,10 +1,11 @@
-// The methods of TableEditor that copy the definition of another table.
+#include "sql/ddl/table_copier.h"
 
 #include <algorithm>
 
+#include "sql/ddl/column_editor.h"
+#include "sql/ddl/constraint_editor.h"
+#include "sql/ddl/index_editor.h"
 #include "sql/ddl/sequence_statements.h"
-#include "sql/ddl/table_columns.h"
-#include "sql/ddl/table_editor.h"
 
 namespace tallydb::sql {
 namespace {
@@ -19,7 +20,7 @@ constexpr uint32_t kLikeIndexes = 1 << 6;
 
 }  // namespace
 
-Status TableEditor::CopyDefinition(const Table& source, uint32_t options) {
+Status TableCopier::CopyDefinition(const Table& source, uint32_t options) {
   for (size_t i = 0; i < source.columns.size(); ++i) {
     if (!source.columns[i].is_dropped) RETURN_IF_ERROR(CopyColumn(source, i, options));
   }
@@ -30,13 +31,13 @@ Status TableEditor::CopyDefinition(const Table& source, uint32_t options) {
       check.is_validated = true;
       check.inherited_id = kNoObjectId;
       if ((options & kLikeComments) == 0) check.comment.clear();
-      RETURN_IF_ERROR(StoreCheck(std::move(check)));
+      RETURN_IF_ERROR(ConstraintEditor(*this).StoreCheck(std::move(check)));
     }
   }
   return MakeOkStatus();
 }
 
-Status TableEditor::CopyIndexes(const Table& source, uint32_t options) {
+Status TableCopier::CopyIndexes(const Table& source, uint32_t options) {
   if ((options & kLikeIndexes) == 0) return MakeOkStatus();
   const auto translate = [&](int& column_index) {
     if (column_index >= 0) column_index = *GetTable().FindColumn(source.columns[column_index].name);
@@ -53,7 +54,7 @@ Status TableEditor::CopyIndexes(const Table& source, uint32_t options) {
   return MakeOkStatus();
 }
 
-Status TableEditor::AddIndexCopy(const Table& source, Index index) {
+Status TableCopier::AddIndexCopy(const Table& source, Index index) {
   index.name.clear();
   index.is_valid = true;
   index.is_unmaintained = false;
@@ -63,11 +64,12 @@ Status TableEditor::AddIndexCopy(const Table& source, Index index) {
   if (is_key) {
     ASSIGN_OR_RETURN(index.constraint_id, editor_.AllocateId());
   }
-  if (index.keyspace == source.keyspace) return AddPrimaryKey(std::move(index));
-  return AddIndex(std::move(index), is_key ? "key" : "idx").GetStatus();
+  if (index.keyspace == source.keyspace)
+    return ConstraintEditor(*this).AddPrimaryKey(std::move(index));
+  return IndexEditor(*this).AddIndex(std::move(index), is_key ? "key" : "idx").GetStatus();
 }
 
-Status TableEditor::CopyColumn(const Table& source, int column_index, uint32_t options) {
+Status TableCopier::CopyColumn(const Table& source, int column_index, uint32_t options) {
   RETURN_IF_ERROR(BeginElement());
   const Column& original = source.columns[column_index];
   Table table = GetTable();

@@ -1,6 +1,4 @@
-// The column methods of TableEditor.
-
-#include "sql/ddl/table_columns.h"
+#include "sql/ddl/column_editor.h"
 
 #include <algorithm>
 
@@ -11,7 +9,8 @@
 #include "sql/ddl/row_type_uses.h"
 #include "sql/ddl/sequence_statements.h"
 #include "sql/ddl/storage_parameters.h"
-#include "sql/ddl/table_editor.h"
+#include "sql/ddl/table_copier.h"
+#include "sql/ddl/table_rewriter.h"
 #include "sql/deparser/stored_expression.h"
 #include "sql/executor/index_builds/table_operations.h"
 #include "sql/names/object_names.h"
@@ -165,7 +164,7 @@ Status CheckNewColumnType(const Catalog& catalog, const Table& table, const Type
                    "composite type {} cannot be made a member of itself", table.name);
 }
 
-Status TableEditor::AddColumn(const PgQuery__ColumnDef& definition) {
+Status ColumnEditor::AddColumn(const PgQuery__ColumnDef& definition) {
   RETURN_IF_ERROR(BeginElement());
   Table table = GetTable();
   if (!IsRestoredSystemColumnName(editor_, table, definition.colname))
@@ -207,7 +206,7 @@ Status TableEditor::AddColumn(const PgQuery__ColumnDef& definition) {
                    (IsDomainType(column.type) && properties.default_expression == nullptr &&
                     (HasDomainConstraints(editor_.GetCatalog(), column.type) ||
                      FindDomainWithDefault(editor_.GetCatalog(), column.type) != nullptr)))) {
-    return Rewrite(std::move(table));
+    return TableRewriter(*this).Rewrite(std::move(table));
   }
   if (has_rows && properties.default_expression != nullptr) {
     Arena arena;
@@ -224,7 +223,7 @@ Status TableEditor::AddColumn(const PgQuery__ColumnDef& definition) {
   return MakeOkStatus();
 }
 
-Status TableEditor::AddQueryColumns(const std::vector<Column>& columns) {
+Status ColumnEditor::AddQueryColumns(const std::vector<Column>& columns) {
   for (const Column& column : columns) {
     if (!IsStorableType(column.type))
       return MakeError(StatusCode::kInvalidTableDefinition, "column \"{}\" has pseudo-type {}",
@@ -232,34 +231,10 @@ Status TableEditor::AddQueryColumns(const std::vector<Column>& columns) {
     RETURN_IF_ERROR(editor_.CheckTypeUsage(column.type));
     RETURN_IF_ERROR(CheckNewColumnType(editor_.GetCatalog(), GetTable(), column.type));
   }
-  return CopyDefinition({.columns = columns}, /*options=*/0);
+  return TableCopier(*this).CopyDefinition({.columns = columns}, /*options=*/0);
 }
 
-Status TableEditor::RemovePart(ObjectPart part, uint32_t part_id) {
-  Table table = GetTable();
-  if (part == ObjectPart::kDefault) {
-    table.columns[part_id].default_expression.clear();
-  } else if (part == ObjectPart::kColumn) {
-    Column& column = table.columns[part_id];
-    column = {.name = fmt::format("........pg.dropped.{}........", part_id + 1),
-              .type = {column.type.id, column.type.modifier},
-              .is_dropped = true};
-  } else if (table.primary_key && table.primary_key->id == part_id) {
-    table.primary_key.reset();
-    return Rewrite(std::move(table));
-  } else {
-    const auto has_id = [&](const auto& other) { return other.id == part_id; };
-    std::erase_if(table.indexes, has_id);
-    std::erase_if(table.checks, has_id);
-    std::erase_if(table.foreign_keys, has_id);
-    std::erase_if(table.triggers, has_id);
-    std::erase_if(table.policies, has_id);
-  }
-  editor_.Put(std::move(table));
-  return MakeOkStatus();
-}
-
-Status TableEditor::RenameColumn(int column_index, std::string_view new_name) {
+Status ColumnEditor::RenameColumn(int column_index, std::string_view new_name) {
   Table table = GetTable();
   RETURN_IF_ERROR(CheckColumnNameIsUnused(table, new_name));
   RETURN_IF_ERROR(
@@ -295,7 +270,7 @@ Status TableEditor::RenameColumn(int column_index, std::string_view new_name) {
   return MakeOkStatus();
 }
 
-Status TableEditor::SetNotNull(int column_index, bool is_not_null) {
+Status ColumnEditor::SetNotNull(int column_index, bool is_not_null) {
   Table table = GetTable();
   Column& column = table.columns[column_index];
   if (column.is_not_null == is_not_null) return MakeOkStatus();
@@ -317,7 +292,7 @@ Status TableEditor::SetNotNull(int column_index, bool is_not_null) {
   return MakeOkStatus();
 }
 
-Status TableEditor::SetDefault(int column_index, const ParseNode* expression) {
+Status ColumnEditor::SetDefault(int column_index, const ParseNode* expression) {
   RETURN_IF_ERROR(CheckIsNotIdentity(column_index));
   Table table = GetTable();
   Column& column = table.columns[column_index];
@@ -333,7 +308,7 @@ Status TableEditor::SetDefault(int column_index, const ParseNode* expression) {
   return MakeOkStatus();
 }
 
-Status TableEditor::AddIdentity(int column_index, const PgQuery__Constraint& constraint) {
+Status ColumnEditor::AddIdentity(int column_index, const PgQuery__Constraint& constraint) {
   Table table = GetTable();
   Column& column = table.columns[column_index];
   if (!column.is_not_null || !column.default_expression.empty()) {
@@ -350,7 +325,7 @@ Status TableEditor::AddIdentity(int column_index, const PgQuery__Constraint& con
   return MakeOkStatus();
 }
 
-Status TableEditor::ChangeIdentity(int column_index, ParseNodeList options) {
+Status ColumnEditor::ChangeIdentity(int column_index, ParseNodeList options) {
   Table table = GetTable();
   Column& column = table.columns[column_index];
   if (column.identity == IdentityKind::kNone) return MakeNotIdentityError(table, column_index);
@@ -364,7 +339,7 @@ Status TableEditor::ChangeIdentity(int column_index, ParseNodeList options) {
   return ChangeSequenceOptions(editor_, sequence, options);
 }
 
-Status TableEditor::DropIdentity(int column_index, bool is_missing_ok) {
+Status ColumnEditor::DropIdentity(int column_index, bool is_missing_ok) {
   Table table = GetTable();
   Column& column = table.columns[column_index];
   if (column.identity == IdentityKind::kNone)
@@ -376,7 +351,7 @@ Status TableEditor::DropIdentity(int column_index, bool is_missing_ok) {
   return DropObjects(editor_, {{sequence.id}}, /*should_cascade=*/false);
 }
 
-Status TableEditor::SetGeneration(std::string_view column_name, const ParseNode& expression) {
+Status ColumnEditor::SetGeneration(std::string_view column_name, const ParseNode& expression) {
   Table table = GetTable();
   ASSIGN_OR_RETURN(const int column_index, table.ResolveColumn(column_name));
   Column& column = table.columns[column_index];
@@ -385,12 +360,12 @@ Status TableEditor::SetGeneration(std::string_view column_name, const ParseNode&
   ASSIGN_OR_RETURN(
       column.default_expression,
       editor_.FormatExpression(expression, properties.bindings, column.conversion_rules));
-  if (!is_new_) return Rewrite(std::move(table));
+  if (!is_new_) return TableRewriter(*this).Rewrite(std::move(table));
   editor_.Put(std::move(table));
   return MakeOkStatus();
 }
 
-Status TableEditor::DropGeneration(int column_index, bool is_missing_ok) {
+Status ColumnEditor::DropGeneration(int column_index, bool is_missing_ok) {
   Table table = GetTable();
   Column& column = table.columns[column_index];
   if (!std::exchange(column.is_generated, false)) {
@@ -405,7 +380,7 @@ Status TableEditor::DropGeneration(int column_index, bool is_missing_ok) {
   return MakeOkStatus();
 }
 
-Status TableEditor::CheckIsNotIdentity(int column_index) const {
+Status ColumnEditor::CheckIsNotIdentity(int column_index) const {
   const Table& table = GetTable();
   if (table.columns[column_index].identity == IdentityKind::kNone) return MakeOkStatus();
   return MakeError(StatusCode::kSyntaxError,
@@ -447,18 +422,6 @@ Status CheckCollation(ParseNodeList name) {
   const std::string_view collation = name.empty() ? "default" : GetStringValue(*name.back());
   if (collation == "default" || collation == "C") return MakeOkStatus();
   return MakeUnsupportedError(fmt::format("collation \"{}\"", collation));
-}
-
-Status TableEditor::ChangeStorageParameters(ParseNodeList options, bool is_reset) {
-  Table table = GetTable();
-  std::vector<std::string>& parameters = table.storage_parameters;
-  RETURN_IF_ERROR(is_reset ? ResetStorageParameters(options, parameters)
-                           : SetStorageParameters(table.IsStored() ? RelationKind::kTable
-                                                                   : GetRelationKind({&table}),
-                                                  options, parameters));
-  table.row_locking = GetRowLocking(parameters);
-  editor_.Put(std::move(table));
-  return MakeOkStatus();
 }
 
 }  // namespace tallydb::sql
