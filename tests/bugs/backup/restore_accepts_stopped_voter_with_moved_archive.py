@@ -29,6 +29,7 @@ with open_group(3, ["log_archive_interval_ms=100"]) as group:
     take_backup(source, repository)
     other_mount_point.unlink()
     source.stop_server()
+    moved_node.confirm_directory()
     moved_node.start_server()
     insert_payments(group, 99, nodes[1:])
     wait_for_archives([moved_node])

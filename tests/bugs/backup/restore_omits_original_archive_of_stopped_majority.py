@@ -36,6 +36,7 @@ with open_group(3, ["log_archive_interval_ms=100"]) as group:
         take_backup(source, repository)
     source.stop_server()
     for node in others:
+        node.confirm_directory()
         node.start_server()
     insert_payments(group, 99, others)
     wait_for_progress_records(others, original)

@@ -27,6 +27,7 @@ with open_group(3, ["log_archive_interval_ms=100"]) as group:
         node.update_settings(log_archive_directory=str(repository))
     running_nodes = nodes if IS_CONTROL else moved_nodes
     for node in running_nodes:
+        node.confirm_directory()
         node.start_server()
     group.wait_for_nodes(running_nodes)
     insert_payments(group, 1)

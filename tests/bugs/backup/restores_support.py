@@ -31,6 +31,8 @@ def configure_archive(group, node, path, *key_options, **settings):
     run_command("repository", "create", "--data-dir", node.directory, "--repository", path, *key_options)
     node.stop_server(signal.SIGTERM)
     node.update_settings(log_archive_directory=str(path), **settings)
+    if not all(other.is_running() for other in group.nodes if other is not node):
+        node.confirm_directory()
     node.start_server()
     group.wait_for_nodes([node])
 
