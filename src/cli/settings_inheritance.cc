@@ -21,7 +21,8 @@ Status InheritGroupSettings(const std::string& data_directory) {
                                           HostMessage{own_address.host}, kStatusTimeout);
     error = group.GetStatus();
     if (error.GetCode() == StatusCode::kConnectionFailure ||
-        error.GetCode() == StatusCode::kCannotConnectNow)
+        error.GetCode() == StatusCode::kCannotConnectNow ||
+        error.GetCode() == StatusCode::kInvalidAuthorizationSpecification)
       continue;
     RETURN_IF_ERROR(error);
     RETURN_IF_ERROR(InstallGroupSettings(data_directory, *group));
