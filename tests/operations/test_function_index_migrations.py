@@ -1,7 +1,7 @@
 """Generated DDL on the callees, types, views and schemas that the function of a unique index uses.
 
 After each transaction, lookups with every search path must agree with a table scan, and no writer may insert
-a duplicate. No writer may be refused while the index's own path can evaluate the function.
+a duplicate. No transaction may stop the writers while the index's own path can evaluate the function.
 """
 
 import collections
@@ -60,7 +60,7 @@ def generate_statement(generator):
         f"ALTER TABLE ledger.accounts ADD token_{number} float8 DEFAULT random()"])
 
 
-def create_schemas(session, generator, is_partitioned):
+def create_schemas(session, generator, is_partitioned, has_several_owners):
     session.execute(f"""DROP SCHEMA IF EXISTS ledger, {", ".join(SCHEMAS)} CASCADE;
         DROP ROLE IF EXISTS ledger_owner, maintainer, writer;
         CREATE ROLE ledger_owner; CREATE ROLE maintainer; CREATE ROLE writer; CREATE SCHEMA ledger""")
@@ -73,7 +73,12 @@ def create_schemas(session, generator, is_partitioned):
     partitioning = """PARTITION BY LIST (region);
         CREATE TABLE ledger.even_accounts PARTITION OF accounts FOR VALUES IN (0);
         CREATE TABLE ledger.odd_accounts PARTITION OF accounts DEFAULT"""
+    # The overload that the index calls has the owner of the caller, and the others do not.
+    ownership = f"""{FUNCTION.format("first.add_offset(int)", "$1 + get_offset()")};
+        GRANT USAGE ON SCHEMA {INDEX_PATH} TO maintainer;
+        ALTER FUNCTION first.add_offset OWNER TO maintainer; ALTER FUNCTION make_code OWNER TO maintainer"""
     session.execute(f"""SET search_path = {INDEX_PATH}; {CALLER + generator.choice(CALLER_DEFINITIONS)};
+        {ownership if has_several_owners else ""};
         CREATE TABLE ledger.accounts (id int, region int) {partitioning if is_partitioned else ""};
         INSERT INTO accounts SELECT id, id % 2 FROM generate_series(1, 12) id;
         CREATE UNIQUE INDEX codes ON accounts (make_code(id), region); GRANT ALL ON accounts TO writer""")
@@ -102,7 +107,7 @@ def check_lookups(session, counts):
     return not sqlstate
 
 
-def list_accepted_sqlstates(owner, counts):
+def list_accepted_sqlstates(owner, counts, was_writable):
     """Returns the valid results of inserting a duplicate. `owner` has the role and the path of the index."""
     function_errors = {"42883", "42704", "42P01", "42501"}
     earlier_scan_count = counts["index scans"]
@@ -111,7 +116,7 @@ def list_accepted_sqlstates(owner, counts):
         return {"23505"}
     # The index ignores a function of another role, although a query can call it.
     if owner.execute("SELECT FROM pg_proc WHERE proowner = 'maintainer'::regrole").rowcount > 0:
-        return {"23505", *function_errors}
+        return {"23505"} if is_function_valid and was_writable else {"23505", *function_errors}
     assert not is_function_valid, "a query with the path of the index must read it"
     return function_errors
 
@@ -126,12 +131,13 @@ def check_writes(session, account_id, accepted_sqlstates):
     return sqlstate
 
 
-@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("seed", range(16))
 def test_index_agrees_with_table_after_generated_ddl(single_node_group, seed):
     generator = random.Random(seed)
     counts = collections.Counter()
     with single_node_group.connect() as migrator, single_node_group.connect() as client:
-        create_schemas(migrator, generator, is_partitioned=seed % 2 == 1)
+        create_schemas(migrator, generator, is_partitioned=seed % 2 == 1, has_several_owners=seed % 16 >= 8)
+        sqlstates = {"23505"}
         for _ in range(TRANSACTION_COUNT):
             statements = [generate_statement(generator) for _ in range(generator.choice([1, 1, 2, 3]))]
             migration = f"SET search_path = {generator.choice(SEARCH_PATHS)}; {'; '.join(statements)}"
@@ -139,7 +145,7 @@ def test_index_agrees_with_table_after_generated_ddl(single_node_group, seed):
             print(f"{migration}; -- {sqlstate=}")
             counts["commits"] += not sqlstate
             client.execute(f"SET ROLE ledger_owner; SET search_path = {INDEX_PATH}")
-            sqlstates = list_accepted_sqlstates(client, counts)
+            sqlstates = list_accepted_sqlstates(client, counts, was_writable=sqlstates == {"23505"})
             for search_path in SEARCH_PATHS:
                 client.execute(f"SET ROLE writer; SET search_path = {search_path}")
                 # Every later writer must get the result of the first.

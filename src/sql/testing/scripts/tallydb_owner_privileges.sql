@@ -39,6 +39,10 @@ SELECT rolsuper FROM pg_roles WHERE rolname = 'teller';
 CREATE FUNCTION scratch.double_number(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RETURN $1 * 2; END $$;
 CREATE FUNCTION scratch.get_rank(int) RETURNS int IMMUTABLE LANGUAGE plpgsql SET search_path = scratch AS $$ BEGIN RETURN double_number($1); END $$;
 @administrator
+SELECT id FROM customers WHERE normalize_email(email) = 'e';
+> 5
+INSERT INTO customers VALUES (6, 'e');
+> ERROR 23505
 CREATE INDEX ON customers (scratch.get_rank(id));
 @teller teller
 INSERT INTO customers VALUES (2, 'B');
