@@ -50,6 +50,8 @@ void AddTypeReference(plpgsql::BodySummary::TypeReference type, BodyReferences& 
     *part = std::move(type.names.back());
     type.names.pop_back();
   }
+  if (type.is_row_type)
+    body.references.insert({ReferenceKind::kType, reference.schema_name, reference.name});
   body.references.insert(std::move(reference));
 }
 

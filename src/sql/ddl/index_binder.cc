@@ -48,7 +48,7 @@ class IndexBinder {
         });
     // The owner of a dropped object can create it again.
     std::vector<ObjectId> owner_ids = {table_.access.owner_id};
-    for (const ObjectId id : base_.owner_ids) {
+    for (const ObjectId id : binding_.owner_ids) {
       if (has_undefined_name_ && id != table_.access.owner_id) owner_ids.push_back(id);
     }
     for (const BoundName& name : binding_.names)
@@ -58,7 +58,7 @@ class IndexBinder {
     catalog_ = ApplyBinding(session_catalog_, table_, binding_);
     for (BoundName& name : binding_.names) {
       if (!depends_on_all_members && !name.object_ids.empty())
-        name.member_count = CountExtensibleMembers(name.object_ids.back());
+        name.member_count = CountExtensibleMembers(name);
       name = RebindName(*catalog_, table_, binding_, name);
     }
     return std::move(binding_);
@@ -69,6 +69,13 @@ class IndexBinder {
     NameReference reference;
     const Routine* caller = nullptr;  // Set if the name must be defined for its body to run.
   };
+
+  enum class SchemaScope : uint8_t { kUsable, kAll };  // Whether a lookup requires USAGE.
+
+  const BoundName* FindBaseName(const PendingName& name) const {
+    const auto known = std::ranges::find(base_.names, name.reference, &BoundName::reference);
+    return known != base_.names.end() ? &*known : nullptr;
+  }
 
   // Returns false if it has extended the search path or the owners.
   Result<bool> TryCollectNames(const Index& index) {
@@ -84,8 +91,16 @@ class IndexBinder {
       pending_names_.pop_back();
       if (!visited_references.insert(name.reference).second) continue;
       const NameResolution resolution = ResolveReference(*catalog_, name.reference);
-      if (resolution.object_ids.empty() && name.caller != nullptr) {
-        if (TryDefineName(name, resolution.is_builtin)) return false;
+      // The functions will see every object of these owners, so the traversal must too.
+      const size_t owner_count = binding_.owner_ids.size();
+      AddObjectOwners(*catalog_, resolution.object_ids, binding_.owner_ids);
+      if (binding_.owner_ids.size() != owner_count) return false;
+      if (name.caller != nullptr) {
+        if (TryExtendBinding(name, resolution, SchemaScope::kUsable)) return false;
+        // A dump grants USAGE on a schema only after it has created the indexes.
+        if (resolution.IsUndefined() && FindBaseName(name) == nullptr &&
+            TryExtendBinding(name, resolution, SchemaScope::kAll))
+          return false;
         has_undefined_name_ |= resolution.IsUndefined();
       }
       binding_.names.push_back({name.reference, resolution.object_ids});
@@ -156,17 +171,20 @@ class IndexBinder {
     return {};
   }
 
-  // Extends the binding so that `name`, which selects no user-defined object, selects one.
-  bool TryDefineName(const PendingName& name, bool is_builtin) {
+  // Extends the binding so that `name` selects an object that `resolution` lacks.
+  bool TryExtendBinding(const PendingName& name, const NameResolution& resolution,
+                        SchemaScope scope) {
+    const bool is_defined = !resolution.IsUndefined();
     // A dump is restored with an empty path, and an empty table runs no function that would fail.
     std::vector<ObjectId> preferred_ids = session_catalog_.GetSearchPath().schema_ids;
     preferred_ids.insert(preferred_ids.end(), {name.caller->schema_id, table_.schema_id});
-    std::optional<IndexBinding> extended = FindExtension(name, is_builtin, "");
-    if (!extended && name.reference.schema_name.empty() && !name.reference.search_path) {
+    std::optional<IndexBinding> extended = FindExtension(name, is_defined, "", scope);
+    if (!extended && resolution.object_ids.empty() && name.reference.schema_name.empty() &&
+        !name.reference.search_path) {
       std::map<ObjectId, IndexBinding> candidates;
       for (const auto& [id, schema] : catalog_->GetSchemas()) {
         if (!HasObjectNamed(id, name.reference.name)) continue;
-        if (auto candidate = FindExtension(name, is_builtin, QuoteIdentifier(schema->name)))
+        if (auto candidate = FindExtension(name, is_defined, QuoteIdentifier(schema->name), scope))
           candidates.emplace(id, *std::move(candidate));
       }
       if (candidates.size() == 1) preferred_ids.push_back(candidates.begin()->first);
@@ -174,7 +192,9 @@ class IndexBinder {
           std::ranges::find_if(preferred_ids, [&](ObjectId id) { return candidates.contains(id); });
       if (schema_id != preferred_ids.end()) extended = candidates.at(*schema_id);
     }
-    if (!extended) return false;
+    if (!extended || (extended->owner_ids == binding_.owner_ids &&
+                      extended->search_path == JoinSearchPaths(binding_.search_path, "")))
+      return false;
     binding_ = *std::move(extended);
     return true;
   }
@@ -187,29 +207,40 @@ class IndexBinder {
 
   // Returns the path and the owners with which `name` selects an acceptable object, if `added_path`
   // suffices for that.
-  std::optional<IndexBinding> FindExtension(const PendingName& name, bool is_builtin,
-                                            std::string_view added_path) const {
+  std::optional<IndexBinding> FindExtension(const PendingName& name, bool is_defined,
+                                            std::string_view added_path, SchemaScope scope) const {
     IndexBinding extended{JoinSearchPaths(binding_.search_path, added_path),
                           {table_.access.owner_id, kPublicRoleId}};
-    const auto resolve_name = [&] {
-      return ResolveReference(*ApplyBinding(session_catalog_, table_, extended), name.reference)
-          .object_ids;
-    };
-    std::vector<ObjectId> accepted_ids = resolve_name();
-    const auto known = std::ranges::find(base_.names, name.reference, &BoundName::reference);
-    if (known != base_.names.end()) {
+    std::vector<ObjectId> accepted_ids = ListSelectedObjects(name.reference, extended, scope);
+    const BoundName* known = FindBaseName(name);
+    if (known != nullptr) {
       std::erase_if(accepted_ids,
                     [&](ObjectId id) { return std::ranges::count(known->object_ids, id) == 0; });
-      if (accepted_ids.empty() && (is_builtin || !known->object_ids.empty())) return std::nullopt;
+      if (accepted_ids.empty() && (is_defined || !known->object_ids.empty())) return std::nullopt;
     }
     extended.owner_ids = binding_.owner_ids;
     AddObjectOwners(*catalog_, accepted_ids, extended.owner_ids);
-    if (resolve_name().empty()) return std::nullopt;
-    // An overload of a built-in function is adopted only if the call needs it.
-    if (is_builtin && known == base_.names.end() &&
+    const std::vector<ObjectId> selected_ids = ListSelectedObjects(name.reference, extended, scope);
+    if (selected_ids == ResolveReference(*catalog_, name.reference).object_ids) return std::nullopt;
+    // A further overload is adopted only if the call needs it.
+    if (is_defined && known == nullptr &&
         (IsCallerValid(name, binding_) || !IsCallerValid(name, extended)))
       return std::nullopt;
     return extended;
+  }
+
+  std::vector<ObjectId> ListSelectedObjects(NameReference reference, const IndexBinding& binding,
+                                            SchemaScope scope) const {
+    std::shared_ptr<const Catalog> catalog = ApplyBinding(session_catalog_, table_, binding);
+    if (scope == SchemaScope::kAll) {
+      SearchPath path = ApplyRoutineSettings(*catalog, reference)->GetSearchPath();
+      path.denied_schema_ids.clear();
+      SelectUsableSchemas(path);
+      catalog = catalog->ShareWithSearchPath(path);
+      reference.search_path.reset();
+      reference.definer_id = kNoObjectId;
+    }
+    return ResolveReference(*catalog, reference).object_ids;
   }
 
   bool IsCallerValid(const PendingName& name, const IndexBinding& binding) const {
@@ -221,10 +252,12 @@ class IndexBinder {
                .IsOk();
   }
 
-  // ADD VALUE and ADD COLUMN must not rebuild an index.
-  int CountExtensibleMembers(ObjectId id) const {
+  // ADD VALUE and ADD COLUMN must not rebuild an index, unless it uses the table as a row type.
+  int CountExtensibleMembers(const BoundName& name) const {
+    const ObjectId id = name.object_ids.back();
     if (const UserType* type = catalog_->FindUserType(id); type && type->kind == TypeKind::kEnum)
       return static_cast<int>(type->labels.size());
+    if (name.reference.kind != ReferenceKind::kRelation) return -1;
     const Table* table = catalog_->FindTable(id);
     return table != nullptr && table->IsStored() ? static_cast<int>(table->columns.size()) : -1;
   }

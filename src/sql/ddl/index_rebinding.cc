@@ -5,9 +5,11 @@
 
 #include "base/fiber.h"
 #include "sql/analyzer/write_rules.h"
+#include "sql/catalog/search_path.h"
 #include "sql/ddl/index_binder.h"
 #include "sql/ddl/index_statements.h"
 #include "sql/names/index_binding.h"
+#include "sql/types/text_format.h"
 
 namespace tallydb::sql {
 namespace {
@@ -88,13 +90,31 @@ Status CheckNamesRemainVisible(const SchemaEditor& editor, const Table& table, c
   return {};
 }
 
+// Returns `search_path` with the name that the transaction has given the schema of `table`. The
+// clients of the table must use that name too, so their calls do not move to a later schema.
+std::string ApplySchemaRename(const SchemaEditor& editor, const Table& table,
+                              const std::string& search_path) {
+  const Schema* old_schema =
+      editor.GetEnvironment().catalog->GetCommitted()->FindSchema(table.schema_id);
+  const std::string new_name(GetSchemaName(editor.GetCatalog(), table.schema_id));
+  auto names = SplitIdentifiers(search_path, ',').value_or(std::vector<std::string>());
+  if (old_schema == nullptr || std::ranges::count(names, old_schema->name) == 0 ||
+      std::ranges::count(names, new_name) != 0)
+    return search_path;
+  for (std::string& name : names)
+    name = QuoteIdentifier(name == old_schema->name ? new_name : name);
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
 // Returns nothing if `index` needs no change.
 Result<std::optional<Rebinding>> PlanRebinding(const SchemaEditor& editor, const Table& table,
                                                const Index& index) {
   if (!index.binding || table.IsPartitioned() || !IsAffectedByTransaction(editor, table, index))
     return std::nullopt;
   const Catalog& catalog = editor.GetCatalog();
-  ASSIGN_OR_RETURN(IndexBinding new_binding, ComputeBinding(catalog, table, index, *index.binding));
+  IndexBinding base = *index.binding;
+  base.search_path = ApplySchemaRename(editor, table, base.search_path);
+  ASSIGN_OR_RETURN(IndexBinding new_binding, ComputeBinding(catalog, table, index, base));
   RETURN_IF_ERROR(CheckNamesRemainVisible(editor, table, index, new_binding));
   // A name that is undefined now keeps its digest, so an equal definition later needs no rebuild.
   IndexBinding retained = *index.binding;

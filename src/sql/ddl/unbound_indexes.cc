@@ -54,23 +54,29 @@ bool IsUnboundFunctionIndex(const Catalog& catalog, const Index& index) {
   return !index.binding && !ListIndexRoutines(catalog, index).empty();
 }
 
+Result<std::optional<NameReference>> FindAmbiguousName(const SchemaEditor& editor,
+                                                       const Table& table, const Index& index) {
+  ASSIGN_OR_RETURN(const IndexBinding binding, ComputeSessionBinding(editor, table, index));
+  for (const BoundName& name : binding.names) {
+    if (DependsOnSearchPath(editor.GetCatalog(), table, binding, name)) return name.reference;
+  }
+  return std::nullopt;
+}
+
 Status CheckUnboundIndexIsUnambiguous(SchemaEditor& editor, const Table& table,
                                       const Index& index) {
   if (!IsUnboundFunctionIndex(editor.GetCatalog(), index)) return {};
   ASSIGN_OR_RETURN(const bool has_row, HasRows(editor, table));
   if (!has_row) return {};
-  ASSIGN_OR_RETURN(const IndexBinding binding, ComputeSessionBinding(editor, table, index));
-  for (const BoundName& name : binding.names) {
-    if (!DependsOnSearchPath(editor.GetCatalog(), table, binding, name)) continue;
-    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
-                     "cannot build index \"{}\": it has no recorded search_path, and {} depends on "
-                     "that setting",
-                     index.name, DescribeReference(name.reference))
-        .WithHint(editor.GetGroupFormat() < GroupFormat::kVersion4
-                      ? "Run \"tallydb upgrade finalize\" first."
-                      : "Run REINDEX on the index first, with the search_path of its writers.");
-  }
-  return {};
+  ASSIGN_OR_RETURN(const auto reference, FindAmbiguousName(editor, table, index));
+  if (!reference) return {};
+  return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                   "cannot build index \"{}\": it has no recorded search_path, and {} depends on "
+                   "that setting",
+                   index.name, DescribeReference(*reference))
+      .WithHint(editor.GetGroupFormat() < GroupFormat::kVersion4
+                    ? "Run \"tallydb upgrade finalize\" first."
+                    : "Run REINDEX on the index first, with the search_path of its writers.");
 }
 
 Status RebuildUnboundIndexes(SchemaEditor& editor, std::span<const ObjectId> routine_ids,

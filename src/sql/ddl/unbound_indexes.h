@@ -11,6 +11,10 @@ namespace tallydb::sql {
 
 bool IsUnboundFunctionIndex(const Catalog& catalog, const Index& index);
 
+// Returns a name in the functions of `index` for which search paths can select different objects.
+Result<std::optional<NameReference>> FindAmbiguousName(const SchemaEditor& editor,
+                                                       const Table& table, const Index& index);
+
 // Call before a statement other than CREATE INDEX or REINDEX computes the entries of `index` for
 // the rows of `table`. Fails with 55000 if another search path would select other objects.
 Status CheckUnboundIndexIsUnambiguous(SchemaEditor& editor, const Table& table, const Index& index);

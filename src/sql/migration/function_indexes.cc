@@ -9,6 +9,7 @@
 #include "sql/ddl/index_binder.h"
 #include "sql/ddl/unbound_indexes.h"
 #include "sql/executor/index_builds/index_builder.h"
+#include "sql/names/name_resolver.h"
 #include "sql/routines/routine_host.h"
 #include "sql/types/text_format.h"
 
@@ -58,12 +59,19 @@ Result<bool> HasReproducibleKeys(SchemaEditor& editor, const Table& table, const
   return are_keys_equal;
 }
 
+struct CandidatePath {
+  std::string text;
+  bool is_trusted = false;  // False if any role can add it, with its own schema or setting.
+};
+
 // Returns the search paths that the writers of `table` are likely to have, the likeliest first.
-std::vector<std::string> ListCandidatePaths(const Catalog& catalog, const Table& table,
-                                            const Index& index, const std::string& default_path) {
-  std::vector<std::string> paths;
+std::vector<CandidatePath> ListCandidatePaths(const Catalog& catalog, const Table& table,
+                                              const Index& index, const std::string& default_path) {
+  std::vector<CandidatePath> paths;
+  bool is_trusted = true;
   const auto add_path = [&](const std::string& path) {
-    if (std::ranges::count(paths, path) == 0) paths.push_back(path);
+    if (std::ranges::count(paths, path, &CandidatePath::text) == 0)
+      paths.push_back({path, is_trusted});
   };
   const auto add_setting = [&](const std::map<std::string, std::string>& settings) {
     if (const auto entry = settings.find("search_path"); entry != settings.end())
@@ -86,6 +94,7 @@ std::vector<std::string> ListCandidatePaths(const Catalog& catalog, const Table&
   add_schema(root.schema_id);
   for (const Routine* routine : ListIndexRoutines(catalog, index)) add_schema(routine->schema_id);
   add_path(default_path);
+  is_trusted = false;
   for (const auto& [id, role] : catalog.GetRoles()) {
     if ((catalog.GetPrivileges(id, root.access) & (kPrivilegeInsert | kPrivilegeUpdate)) != 0)
       add_setting(role->settings);
@@ -94,13 +103,52 @@ std::vector<std::string> ListCandidatePaths(const Catalog& catalog, const Table&
   return paths;
 }
 
+// True if an unqualified name of `binding` selects an object of a role outside `trusted_owner_ids`
+// although another role has an object of that name.
+bool SelectsSubstitutedObject(const Catalog& catalog, const IndexBinding& binding,
+                              std::span<const ObjectId> trusted_owner_ids) {
+  for (const BoundName& name : binding.names) {
+    if (name.reference.kind == ReferenceKind::kObject || !name.reference.schema_name.empty())
+      continue;
+    for (const ObjectId id : name.object_ids) {
+      if (IsOwnedByAnyRole(catalog, id, trusted_owner_ids)) continue;
+      const ObjectId owner_id = FindObjectAccess(*catalog.FindObject(id))->owner_id;
+      for (const auto& [other_id, other] : catalog.GetObjects()) {
+        const AccessControl* access = FindObjectAccess(*other);
+        if (access != nullptr && access->owner_id != owner_id &&
+            GetObjectName(*other) == name.reference.name)
+          return true;
+      }
+    }
+  }
+  return false;
+}
+
+// An empty table accepts every path, but an open or prepared transaction can have rows for it.
+Status WaitForFirstWriters(SchemaEditor& editor, const Table& table) {
+  ASSIGN_OR_RETURN(const bool has_row, HasRows(editor, table));
+  if (has_row || table.IsPartitioned()) return {};
+  for (const Index& index : table.indexes) {
+    if (!IsUnboundFunctionIndex(editor.GetCatalog(), index)) continue;
+    ASSIGN_OR_RETURN(const auto reference, FindAmbiguousName(editor, table, index));
+    if (reference) return editor.LockObject(table.id, TableLockMode::kShare);
+  }
+  return {};
+}
+
 Result<IndexBinding> SelectBinding(SchemaEditor& editor, const Table& table, Index index) {
   ASSIGN_OR_RETURN(const std::string default_path, GetSessionSearchPath(editor));
   std::vector<IndexBinding> failed_bindings;
-  for (const std::string& path :
+  std::vector<ObjectId> trusted_owner_ids;
+  for (const CandidatePath& path :
        ListCandidatePaths(editor.GetCatalog(), table, index, default_path)) {
-    index.binding = IndexBinding{path};
+    index.binding = IndexBinding{path.text};
     RETURN_IF_ERROR(BindIndex(editor, table, index));
+    if (path.is_trusted) {
+      std::ranges::copy(index.binding->owner_ids, std::back_inserter(trusted_owner_ids));
+    } else if (SelectsSubstitutedObject(editor.GetCatalog(), *index.binding, trusted_owner_ids)) {
+      continue;  // The scan would run that object as the owner of the table.
+    }
     // Most paths select the same objects, and need no further scan.
     if (std::ranges::count(failed_bindings, index.binding->names, &IndexBinding::names) != 0)
       continue;
@@ -126,6 +174,7 @@ bool HasUnboundFunctionIndex(const Catalog& catalog, const CatalogObject& object
 
 Status BindTableIndexes(SchemaEditor& editor, ObjectId table_id) {
   const Table& original = *editor.GetCatalog().FindTable(table_id);
+  RETURN_IF_ERROR(WaitForFirstWriters(editor, original));
   Table table = original;
   for (Index& index : table.indexes) {
     if (!IsUnboundFunctionIndex(editor.GetCatalog(), index)) continue;

@@ -85,20 +85,27 @@ bool CanDefineResult(const CatalogObject& object) {
   return std::holds_alternative<UserType>(object);
 }
 
-// Adds everything that a computed name can select.
-void AddDynamicTargets(const Catalog& catalog, const IndexBinding& binding,
+// Adds everything that a computed name can select. The functions of the index run as `role_id`.
+void AddDynamicTargets(const Catalog& catalog, const IndexBinding& binding, ObjectId role_id,
                        DefinitionDigest& digest) {
   const std::vector<ObjectId> schema_ids = *ListSearchedSchemas(catalog, {});
   for (const ObjectId id : schema_ids) {
     if (!catalog.IsTemporarySchema(id)) digest.AddText(GetSchemaName(catalog, id));
   }
+  // A qualified name in a query also selects an object that the binding hides from the writers.
+  const auto is_qualified_target = [&](ObjectId id, ObjectId schema_id) {
+    const Schema* schema = catalog.FindSchema(schema_id);
+    return !catalog.IsTemporarySchema(schema_id) &&
+           (IsOwnedByAnyRole(catalog, id, binding.owner_ids) ||
+            (schema != nullptr && IsObjectVisible(catalog, {}, id) &&
+             (catalog.GetPrivileges(role_id, schema->access) & kPrivilegeUsage) != 0));
+  };
   for (const auto& [id, object] : catalog.GetObjects()) {
     if (!CanDefineResult(*object)) continue;
     const ObjectId schema_id = GetObjectSchemaId(*object);
     const bool is_target = std::ranges::count(schema_ids, schema_id) != 0
                                ? IsObjectVisible(catalog, {}, id)
-                               : !catalog.IsTemporarySchema(schema_id) &&
-                                     IsOwnedByAnyRole(catalog, id, binding.owner_ids);
+                               : is_qualified_target(id, schema_id);
     if (!is_target) continue;
     digest.AddText(GetSchemaName(catalog, schema_id));
     digest.AddText(GetObjectName(*object));
@@ -109,11 +116,11 @@ void AddDynamicTargets(const Catalog& catalog, const IndexBinding& binding,
 uint64_t ComputeNameDigest(const Catalog& catalog, const Table& table, const IndexBinding& binding,
                            const BoundName& name, const NameResolution& resolution) {
   const NameReference& reference = name.reference;
-  DefinitionDigest digest(
-      catalog, reference.definer_id != kNoObjectId ? reference.definer_id : table.access.owner_id,
-      binding.catches_errors);
+  const ObjectId role_id =
+      reference.definer_id != kNoObjectId ? reference.definer_id : table.access.owner_id;
+  DefinitionDigest digest(catalog, role_id, binding.catches_errors);
   if (reference.kind == ReferenceKind::kDynamicSql)
-    AddDynamicTargets(*ApplyRoutineSettings(catalog, reference), binding, digest);
+    AddDynamicTargets(*ApplyRoutineSettings(catalog, reference), binding, role_id, digest);
   const std::vector<ObjectId>& path = catalog.GetSearchPath().schema_ids;
   const auto builtin_schema = std::ranges::find(path, kCatalogSchemaOid);
   for (const ObjectId id : resolution.object_ids) {
@@ -194,11 +201,20 @@ bool MatchesBinding(const Catalog& catalog, const Table& table, const Index& ind
     return !index.binding->has_stale_entries &&
            FindChangedName(catalog, table, *index.binding) == nullptr;
   }
-  return std::ranges::all_of(
-      catalog.GetPartitions(table.id).ListAll(), [&](const Table* partition) {
-        const Index* inherited = partition->FindInheritedIndex(index.id);
-        return inherited == nullptr || MatchesBinding(catalog, *partition, *inherited);
-      });
+  // Most partitions have equal bindings and owners, which give equal results.
+  const Index* matching_index = nullptr;
+  ObjectId matching_owner_id = kNoObjectId;
+  for (const Table* partition : catalog.GetPartitions(table.id).ListAll()) {
+    const Index* inherited = partition->FindInheritedIndex(index.id);
+    if (inherited == nullptr ||
+        (matching_index != nullptr && partition->access.owner_id == matching_owner_id &&
+         inherited->binding == matching_index->binding))
+      continue;
+    if (!MatchesBinding(catalog, *partition, *inherited)) return false;
+    matching_index = partition->IsPartitioned() ? nullptr : inherited;
+    matching_owner_id = partition->access.owner_id;
+  }
+  return true;
 }
 
 Status CheckBindingAllowsWrite(const Catalog& catalog, const Table& table, const Index& index) {

@@ -26,6 +26,13 @@ const std::vector<ResultColumn>* GetPortalColumns(const Portal& portal) {
 }
 
 bool IsWriteStatement(const ParseNode& node) {
+  if (node.node_case == PG_QUERY__NODE__NODE_SELECT_STMT) {
+    const PgQuery__WithClause* clause = node.select_stmt->with_clause;
+    return clause != nullptr &&
+           std::ranges::any_of(PARSE_LIST(*clause, ctes), [](const ParseNode* item) {
+             return IsWriteStatement(*item->common_table_expr->ctequery);
+           });
+  }
   return node.node_case == PG_QUERY__NODE__NODE_INSERT_STMT ||
          node.node_case == PG_QUERY__NODE__NODE_UPDATE_STMT ||
          node.node_case == PG_QUERY__NODE__NODE_DELETE_STMT ||

@@ -121,6 +121,7 @@ Status StatementRunner::StartPreparedStatement(Portal& portal,
         .WithDetail(
             fmt::format("Expected {} parameters but got {}.", parameter_count, statement.n_params));
   }
+  RETURN_IF_ERROR(UpdateBindingsBeforeWrite(target->GetParsed()->GetNode()));
   return portal.StartQuery([&]() -> Status {
     EvaluationContext evaluation = context_.GetEvaluationContext();
     evaluation.arena = &portal.arena;

@@ -1,0 +1,15 @@
+"""EXECUTE of an INSERT, and an INSERT in WITH, fail with 55000 after DDL of their transaction on an index's callee.
+
+Cause: UpdateBindingsBeforeWrite checked only the kind of the outermost statement.
+"""
+from audit_support import check_equal, execute_sql, exit_with_result, open_database, try_sql
+from function_definitions import format_function
+from function_index_support import INDEXED_TABLE
+
+with open_database(24640) as connect:
+    connection = connect()
+    execute_sql(connection, format_function("add_fee(bigint)", "$1::int") + format_function("make_code(int)", "add_fee($1)")
+                + INDEXED_TABLE + "PREPARE insertion AS INSERT INTO accounts VALUES (1)")
+    for statement in ("EXECUTE insertion", "WITH added AS (INSERT INTO accounts VALUES (1) RETURNING id) TABLE added"):
+        check_equal(statement, try_sql(connection, format_function("add_fee(int)", "$1 + 10") + statement), "23505")
+exit_with_result()
