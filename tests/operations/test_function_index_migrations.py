@@ -82,6 +82,8 @@ def create_schemas(session, generator, is_partitioned, has_several_owners):
         CREATE TABLE ledger.accounts (id int, region int) {partitioning if is_partitioned else ""};
         INSERT INTO accounts SELECT id, id % 2 FROM generate_series(1, 12) id;
         CREATE UNIQUE INDEX codes ON accounts (make_code(id), region); GRANT ALL ON accounts TO writer""")
+    if has_several_owners:  # Any other DDL would first compute the binding again.
+        session.execute(FUNCTION.format("first.get_offset()", 500))
     for table in ["accounts", "even_accounts", "odd_accounts"] if is_partitioned else ["accounts"]:
         session.execute(f"ALTER TABLE {table} OWNER TO ledger_owner")
 
