@@ -1,7 +1,7 @@
 # Reading the bindings of function indexes
 
 An independent model tester (indexes) read [the bindings](../decisions/index-bindings.md) before release 0.4.0, listed the precondition of each shortcut, and ran
-28 scenarios on the new build and on release 0.3.0. Most finds were regressions, and most needed objects of two roles, with which the generator never started.
+29 scenarios on the new build and on release 0.3.0. Most finds were regressions, and most needed objects of two roles, with which the generator never started.
 
 ## Fixed
 
