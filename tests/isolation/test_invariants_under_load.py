@@ -1,6 +1,7 @@
 """Concurrent transactions keep the invariants that their isolation level or their constraints promise."""
 
 import concurrent.futures
+import functools
 import random
 import threading
 import uuid
@@ -12,6 +13,7 @@ from support.replica_group import query_value
 
 CLIENT_COUNT = 8
 TRANSACTION_COUNT = 120
+MAXIMUM_REPEATED_ROUND_COUNT = 10
 RETRYABLE_ERRORS = (psycopg.errors.SerializationFailure, psycopg.errors.DeadlockDetected)
 
 
@@ -20,58 +22,71 @@ def module_group(start_module_group):
     return start_module_group()
 
 
-def run_attempts(group, level, run_transaction, expected_errors, waits_for_commits):
-    """Makes TRANSACTION_COUNT attempts on each client, and commits one transaction in four in two phases.
+def run_attempts(group, level, run_transaction, expected_errors, generators, round_count, is_synchronized):
+    """Makes `round_count` attempts on each client, and commits one transaction in four in two phases.
 
-    With `waits_for_commits`, an aborted client waits for the commits that are then in progress.
-    Returns the results of the committed transactions.
+    With `is_synchronized`, the attempts of one round start together, after the previous round has ended.
+    Returns, for each round, the result or the error of each client.
     """
-    results, commit_events = [], set()
+    barrier = threading.Barrier(CLIENT_COUNT if is_synchronized else 1)
 
-    def commit_transaction(connection, is_two_phase):
-        gid, commit_event = uuid.uuid4(), threading.Event()
-        commit_events.add(commit_event)
+    def run_attempt(connection, generator):
         try:
-            if is_two_phase:
+            barrier.wait()
+            connection.execute(f"BEGIN ISOLATION LEVEL {level}")
+            result = run_transaction(connection, generator)
+            if generator.random() < 0.25:
+                gid = uuid.uuid4()
                 connection.execute(f"PREPARE TRANSACTION '{gid}'")
-            connection.execute(f"COMMIT PREPARED '{gid}'" if is_two_phase else "COMMIT")
-        finally:
-            commit_events.remove(commit_event)
-            commit_event.set()
+                connection.execute(f"COMMIT PREPARED '{gid}'")
+            else:
+                connection.execute("COMMIT")
+            return result
+        except RETRYABLE_ERRORS + expected_errors as error:
+            connection.rollback()
+            return error
 
-    def run_client(seed):
-        generator = random.Random(seed)
-        with group.connect() as connection:
-            for _ in range(TRANSACTION_COUNT):
-                try:
-                    connection.execute(f"BEGIN ISOLATION LEVEL {level}")
-                    result = run_transaction(connection, generator)
-                    commit_transaction(connection, is_two_phase=generator.random() < 0.25)
-                    results.append(result)
-                except RETRYABLE_ERRORS + expected_errors:
-                    connection.rollback()
-                    for commit_event in commit_events.copy() if waits_for_commits else ():
-                        commit_event.wait()
+    def run_client(generator):
+        try:
+            with group.connect() as connection:
+                return [run_attempt(connection, generator) for _ in range(round_count)]
+        except threading.BrokenBarrierError:
+            return []  # The client that has aborted the barrier raises its error.
+        except BaseException:
+            barrier.abort()
+            raise
 
     with concurrent.futures.ThreadPoolExecutor(CLIENT_COUNT) as executor:
-        list(executor.map(run_client, range(CLIENT_COUNT)))
-    print(f"{level=} {waits_for_commits=} commit_count={len(results)}")
-    return results
+        return list(zip(*executor.map(run_client, generators)))
+
+
+def list_committed_results(rounds):
+    return [outcome for outcomes in rounds for outcome in outcomes if not isinstance(outcome, psycopg.Error)]
 
 
 def run_clients(group, level, run_transaction, expected_errors=()):
     """Requires one commit in CLIENT_COUNT attempts. Returns the results of the committed transactions.
 
-    That bound holds if a commit aborts each other client at most once. At SERIALIZABLE, a transaction can
-    abort every conflicting attempt until its commit is acknowledged, so the share of immediate retries that
-    commit depends on the duration of a sync. They run in a second phase, which has no such bound.
+    At SERIALIZABLE, a transaction can abort every conflicting attempt until its commit is acknowledged, so
+    the share of immediate retries that commit depends on the duration of a sync. In synchronized rounds it
+    does not: whatever the timing, conflicts alone must not abort all attempts of a round. The attempt that
+    survives them can still violate a constraint, and then the round is repeated.
     """
-    is_serializable = level == "SERIALIZABLE"
-    results = run_attempts(group, level, run_transaction, expected_errors, waits_for_commits=is_serializable)
-    assert len(results) >= TRANSACTION_COUNT
-    if is_serializable:
-        results += run_attempts(group, level, run_transaction, expected_errors, waits_for_commits=False)
-    return results
+    def create_generators():
+        return [random.Random(seed) for seed in range(CLIENT_COUNT)]
+
+    run_rounds = functools.partial(run_attempts, group, level, run_transaction, expected_errors)
+    generators, rounds = create_generators(), []
+    while len(synchronized_results := list_committed_results(rounds)) < TRANSACTION_COUNT:
+        rounds += run_rounds(generators, TRANSACTION_COUNT - len(synchronized_results), is_synchronized=True)
+        for outcomes in rounds:
+            assert not all(isinstance(outcome, RETRYABLE_ERRORS) for outcome in outcomes), outcomes
+        assert len(rounds) <= TRANSACTION_COUNT + MAXIMUM_REPEATED_ROUND_COUNT
+    immediate_results = list_committed_results(
+        run_rounds(create_generators(), TRANSACTION_COUNT, is_synchronized=False))
+    print(f"{level=} {len(rounds)=} {len(synchronized_results)=} {len(immediate_results)=}")
+    assert len(immediate_results) >= (1 if level == "SERIALIZABLE" else TRANSACTION_COUNT)
+    return synchronized_results + immediate_results
 
 
 @pytest.fixture
