@@ -6,10 +6,18 @@
 #include "sql/analyzer/query_analyzer.h"
 #include "sql/analyzer/trigger_rules.h"
 #include "sql/analyzer/user_type_coercion.h"
+#include "sql/evaluator/evaluator.h"
 #include "sql/parser/offloading.h"
 
 namespace tallydb::sql {
 namespace {
+
+// The caller of a definition's analysis has a session, so it runs the checks that need one.
+Status RunLiteralChecks(const AnalyzedStatement& statement, const SchemaContext& context) {
+  Evaluator evaluator;
+  evaluator.Begin(context.evaluation, /*parameters=*/{});
+  return evaluator.RunChecks(statement.literal_checks);
+}
 
 // Converts the result to the type of `column` unless that is kUnknown, or without one to boolean.
 Result<Expression*> AnalyzeAndConvert(Scope& scope, const ParseNode& node,
@@ -37,6 +45,7 @@ Result<SchemaExpressionProperties> AnalyzeSchemaExpression(const ParseNode& node
                                                            const SchemaContext& context,
                                                            TriggerGroup* triggers = nullptr) {
   AnalyzedStatement statement;
+  statement.runs_literal_checks = true;
   StatementBuilder builder(statement, &context.catalog, /*text=*/{});
   builder.GetCoercer().SetLiteralContext(context.evaluation);
   builder.GetCoercer().ExchangeConversionRules(context.conversion_rules);
@@ -50,6 +59,7 @@ Result<SchemaExpressionProperties> AnalyzeSchemaExpression(const ParseNode& node
   }
   ASSIGN_OR_RETURN(const Expression* converted,
                    AnalyzeAndConvert(scope, node, clause_name, column));
+  RETURN_IF_ERROR(RunLiteralChecks(statement, context));
   Volatility volatility = converted->volatility;
   // As in PostgreSQL, the constraints of a domain do not count. Only the first analysis can check
   // literals against them.
@@ -194,6 +204,7 @@ Result<SchemaExpressionProperties> AnalyzeColumnConversion(const ParseNode& expr
 Result<ViewProperties> AnalyzeViewQuery(const ParseNode& query, const SchemaContext& context) {
   ViewProperties view;
   AnalyzedStatement statement;
+  statement.runs_literal_checks = true;
   StatementBuilder builder(statement, &context.catalog, /*text=*/{});
   builder.GetCoercer().SetLiteralContext(context.evaluation);
   builder.GetBindings().CollectBindings(view.bindings);
@@ -215,6 +226,7 @@ Result<ViewProperties> AnalyzeViewQuery(const ParseNode& query, const SchemaCont
                             .type = column.type,
                             .has_c_collation = HasOnlyAsciiLetters(slot.collation)});
   }
+  RETURN_IF_ERROR(RunLiteralChecks(statement, context));
   CollectViewSources(statement, view);
   return view;
 }
@@ -235,6 +247,7 @@ Result<ViewProperties> AnalyzePolicyCondition(const ParseNode& expression, const
                                               const SchemaContext& context) {
   ViewProperties properties;
   AnalyzedStatement statement;
+  statement.runs_literal_checks = true;
   StatementBuilder builder(statement, &context.catalog, /*text=*/{});
   builder.GetCoercer().SetLiteralContext(context.evaluation);
   builder.GetBindings().CollectBindings(properties.bindings);
@@ -251,6 +264,7 @@ Result<ViewProperties> AnalyzePolicyCondition(const ParseNode& expression, const
     return Status(StatusCode::kUndefinedParameter, "a policy cannot have parameters");
   if (!statement.description.write_command_name.empty())
     return MakeUnsupportedError("a policy that locks rows");
+  RETURN_IF_ERROR(RunLiteralChecks(statement, context));
   properties.has_subquery = statement.queries.size() > 1;
   CollectViewSources(statement, properties);
   return properties;

@@ -339,6 +339,17 @@ Status Evaluator::EvaluateLet(const Expression& expression, Value& result) {
   return status;
 }
 
+Status Evaluator::RunChecks(const ExpressionList& checks) {
+  for (const Expression* check : checks) {
+    Arena* const arena = std::exchange(context_.arena, &execution_arena_);
+    Value unused_value;
+    Status status = Evaluate(*check, unused_value);
+    context_.arena = arena;
+    RETURN_IF_ERROR(std::move(status));
+  }
+  return {};
+}
+
 Status Evaluator::EvaluateCached(const Expression& expression, Value& result) {
   Cache& cache = caches_[expression.index];
   if (!cache.is_valid) {

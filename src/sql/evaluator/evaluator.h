@@ -46,6 +46,9 @@ class Evaluator {
   // Its content lasts until End is called.
   Arena& GetExecutionArena() { return execution_arena_; }
 
+  // Evaluates each of `checks` and discards its value.
+  Status RunChecks(const ExpressionList& checks);
+
   // Makes the kCached expressions with `cache_indexes` compute their values again.
   void InvalidateCaches(std::span<const int> cache_indexes) {
     for (const int index : cache_indexes) caches_[index].is_valid = false;

@@ -142,7 +142,8 @@ class StatementExecution::State {
     }
     if (plan_.statement.needs_snapshot)
       RETURN_IF_ERROR(execution_.GetStatement().GetReader().TakeSnapshot());
-    if (cached_plan_ == nullptr) RETURN_IF_ERROR(CheckLiterals());
+    if (cached_plan_ == nullptr && !plan_.statement.literal_checks.empty())
+      RETURN_IF_ERROR(execution_.GetEvaluator().RunChecks(plan_.statement.literal_checks));
     if (plan_.uses_composite_type)
       execution_.GetEvaluator().GetContext().session->GetRoutineCaller().RecordCompositeTypeUse();
     if (may_replan_) RETURN_IF_ERROR(replanner_.Start(execution_.IsReadToEnd()));
@@ -152,19 +153,6 @@ class StatementExecution::State {
     ASSIGN_OR_RETURN(root_, execution_.OpenQuery(*plan_.statement.root));
     phase_ = Phase::kStreaming;
     return execution_.IsReadToEnd() && CanPlanChange() ? DelayRows() : MakeOkStatus();
-  }
-
-  Status CheckLiterals() {
-    Evaluator& evaluator = execution_.GetEvaluator();
-    for (const Expression* check : plan_.statement.literal_checks) {
-      Arena* const arena =
-          std::exchange(evaluator.GetContext().arena, &evaluator.GetExecutionArena());
-      Value value;
-      Status status = evaluator.Evaluate(*check, value);
-      evaluator.GetContext().arena = arena;
-      RETURN_IF_ERROR(std::move(status));
-    }
-    return {};
   }
 
   bool CanPlanChange() const {
