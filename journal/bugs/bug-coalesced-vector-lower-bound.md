@@ -22,7 +22,7 @@ Since 0.4.0: analysis stores the error in `lower_bound_status`, and a routine th
 ## Failed attempts
 
 A build also refused that cast. pgcli's query of functions then failed with 0A000 in `test_framework_sessions.py`. A match needs bounds in array values,
-which was not tried. `recorded/coalesced_argument_types_have_lower_bound_one` is open.
+which was not tried. `queries/client_gets_coalesced_vector_with_lower_bound_one` is open.
 
 ## Cost
 

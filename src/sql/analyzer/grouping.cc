@@ -29,6 +29,19 @@ bool IsAlwaysGrouped(const Scope& scope, SlotIndex slot) {
          (!scope.grouping_sets.empty() && std::ranges::all_of(scope.grouping_sets, has_slot));
 }
 
+// Returns true if a view without grouping sets groups by a USING column that has the value of
+// `slot`. PostgreSQL does not count `slot` as grouped, but a dumped view of release 0.3.0 needs it.
+bool IsInputOfViewKey(const Scope& scope, SlotIndex slot) {
+  if (!scope.grouping_sets.empty() ||
+      !(scope.builder.IsCheckingDefinition() || scope.builder.IsReadingStoredDefinition()))
+    return false;
+  return std::ranges::any_of(scope.query->group_keys, [&](const GroupKey& key) {
+    const Expression* input = key.value;
+    while (input->is_using_column) input = input->arguments[0];
+    return input != key.value && input->kind == ExpressionKind::kSlot && input->index == slot;
+  });
+}
+
 // Returns true if `slot` is a column of a table in `source` whose primary key is grouped, or the
 // conversion of a grouped column.
 bool DependsOnGroupedKey(const Scope& scope, const Source& source, SlotIndex slot) {
@@ -44,7 +57,8 @@ bool DependsOnGroupedKey(const Scope& scope, const Source& source, SlotIndex slo
   }
   return source.extent.Contains(slot) && source.table != nullptr && source.table->primary_key &&
          std::ranges::all_of(source.table->primary_key->columns, [&](const IndexColumn& column) {
-           return IsAlwaysGrouped(scope, source.columns.begin + column.column_index);
+           const SlotIndex key_slot = source.columns.begin + column.column_index;
+           return IsAlwaysGrouped(scope, key_slot) || IsInputOfViewKey(scope, key_slot);
          });
 }
 
@@ -53,10 +67,10 @@ Status CheckSlotIsGrouped(Scope& scope, SlotIndex slot, int location) {
   if (query.from == nullptr || !query.from->extent.Contains(slot) || IsGrouped(query, slot)) {
     return {};
   }
-  if (DependsOnGroupedKey(scope, *query.from, slot)) {
+  const bool is_key_input = IsInputOfViewKey(scope, slot);
+  if (is_key_input || DependsOnGroupedKey(scope, *query.from, slot)) {
     query.group_keys.push_back({scope.builder.MakeSlot(slot), slot, /*is_dependent=*/true});
-
-    scope.builder.GetBindings().RecordKeyDependence(query, slot);
+    if (!is_key_input) scope.builder.GetBindings().RecordKeyDependence(query, slot);
     return {};
   }
   const SlotDescription& column = scope.builder.GetStatement().slots[slot];

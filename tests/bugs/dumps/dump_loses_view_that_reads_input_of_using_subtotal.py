@@ -1,0 +1,8 @@
+# flags: open long 0.3.0
+"""A dump must restore a view of release 0.3.0 whose grouping sets have a converted USING column, and that reads its input.
+
+CREATE VIEW rejects the query with 42803, as PostgreSQL does.
+"""
+from released_view_support import check_restored_views
+
+check_restored_views(["SELECT a.code, sum(amount) FROM accounts a JOIN payments USING (code) GROUP BY ROLLUP (code)"])
