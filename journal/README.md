@@ -95,6 +95,7 @@ An entry describes the source as it was then, so its file names can be outdated.
 - [Archives are registered before their first use](decisions/archive-registry.md)
 - [Changes without a restart](decisions/reconfiguration.md)
 - [Finalizing an upgrade](decisions/upgrade-finalization.md)
+- [One upgrade policy](decisions/upgrade-policy.md)
 - [Statistics within 2% of the main job](decisions/diagnosis.md)
 - [Audit records that survive a crash](decisions/audit-spool.md)
 

@@ -22,7 +22,7 @@ constexpr uint32_t kGroupFileFormatVersion = 1;
 constexpr size_t kGroupIdSizeBytes = 16;  // The fingerprint of the key follows it.
 constexpr std::string_view kGroupFileName = "group";
 constexpr std::string_view kDescriptionFileName = "description";
-// Beside a description of version 1, the same one in version 2. Release 0.1.0 ignores it.
+// Beside a description of version 1, release 0.3.0 wrote the same one in version 2.
 constexpr std::string_view kFullDescriptionFileName = "description.2";
 // Releases up to 0.2.0 ignore these files.
 constexpr std::string_view kIdFileName = "id";
@@ -114,11 +114,6 @@ LogIndex BackupDirectory::GetEndIndex() const {
 
 Status BackupDirectory::WriteDescription(const BackupDescription& description) const {
   RETURN_IF_ERROR(WriteArchives(description.archives));
-  if (description.group_format < GroupFormat::kVersion2) {
-    RETURN_IF_ERROR(WriteDescriptionFile(key.GetFileSystem(),
-                                         JoinPath(path, kFullDescriptionFileName), description,
-                                         GroupFormat::kVersion2));
-  }
   return WriteDescriptionFile(key.GetFileSystem(), JoinPath(path, kDescriptionFileName),
                               description, description.group_format);
 }

@@ -148,11 +148,12 @@ Status StopFleet(const FleetOptions& options) {
   return MakeOkStatus();
 }
 
-// A node that lacks the group's format version receives no entries, but reports itself as a
-// replica.
+// A node whose release the primary refuses receives no entries, but reports itself as a replica.
 bool IsIgnoredByPrimary(const NodeReport& report, const NodeReport& primary) {
-  return (report.version == "0.1.0" && primary.group_format > ToInteger(GroupFormat::kVersion1)) ||
-         (report.version == "0.2.0" && primary.group_format > ToInteger(GroupFormat::kVersion2));
+  return report.version != primary.version &&
+         std::ranges::none_of(primary.members, [&](const MemberReport& member) {
+           return member.node_id == report.node_id && member.is_active;
+         });
 }
 
 TableRow SummarizeGroup(const GroupSpec& group, const std::vector<Result<NodeReport>>& reports) {

@@ -28,7 +28,7 @@ struct RestoreCommandOptions {
 };
 
 // True if the catalog at `engine_path` would have another origin at kLatestGroupFormat than at
-// `format`. Only `upgrade finalize` records the origin.
+// `format`. Only the conversion of a running group records the origin.
 Result<bool> NeedsFinalization(EngineFactory& engine_factory, const std::string& engine_path,
                                GroupFormat format) {
   if (format != GroupFormat::kVersion2) return format == GroupFormat::kVersion1;

@@ -433,23 +433,27 @@ def test_index_with_leading_zeros_is_decimal(start_archiving_group, repository):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0"])
 def test_repository_is_shared_with_an_earlier_release(tmp_path, repository, version):
     old_executable = get_release_executable(version)
+    can_return = version == "0.3.0"
     group = ReplicaGroup(tmp_path / "group", 1, old_executable, log_archive_directory=repository)
     with contextlib.closing(group):
-        for number, executable in enumerate([old_executable, TALLYDB_EXECUTABLE] * 2):
+        for number, executable in enumerate([old_executable, TALLYDB_EXECUTABLE] * (2 if can_return else 1)):
             group.executable = executable
             group.start()
-            run_tallydb("backup", "--dir", group.directory, "--repository", repository,
-                        executable=old_executable)
-            if (version, executable) != ("0.1.0", old_executable):  # No later command can back up that node.
+            has_old_format = can_return or executable == old_executable
+            if has_old_format:
+                run_tallydb("backup", "--dir", group.directory, "--repository", repository,
+                            executable=old_executable)
+            if can_return or executable != old_executable:
                 create_backup(group.nodes[0], repository)
             commit_events(group, [number], repository)
             group.stop()
             assert list_restored_events(group, repository, "--archive", repository) == list(range(number + 1))
-            run_tallydb("restore", "--repository", repository, "--data-dir", tmp_path / f"old-{number}",
-                        executable=old_executable)
+            if has_old_format:
+                run_tallydb("restore", "--repository", repository, "--data-dir", tmp_path / f"old-{number}",
+                            executable=old_executable)
     assert run_maintenance("verify", repository).returncode == 0
 
 

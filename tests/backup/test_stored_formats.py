@@ -58,9 +58,10 @@ def test_opens_stored_data_directory(stored_directory, node):
     node.stop_and_verify()
 
 
-@pytest.mark.parametrize("fixture_name", ["version-2", "version-3"])
+@pytest.mark.parametrize("fixture_name", ["version-2", "version-3", "release-0.3.0"])
 @pytest.mark.parametrize("is_restored", [False, True])
-def test_opens_the_objects_of_version_2(stored_directory, node, is_restored):
+@pytest.mark.parametrize("is_finalized", [False, True])
+def test_opens_the_objects_of_version_2(stored_directory, node, is_restored, is_finalized):
     if is_restored:
         repository = stored_directory / "repository"
         node.create("restore", "--repository", repository, "--archive", repository)
@@ -68,6 +69,8 @@ def test_opens_the_objects_of_version_2(stored_directory, node, is_restored):
         install_stored_data(stored_directory, node)
 
     with node.start() as connection:
+        if is_finalized:
+            run_tallydb("upgrade", "finalize", "--data-dir", node.data_directory)
         connection.execute("SET search_path = books, public")
         connection.execute("INSERT INTO entries VALUES (4, 'debit', 80, '{}')")  # Beside the reservation.
         connection.execute("COMMIT PREPARED 'reserved'")

@@ -136,13 +136,12 @@ def test_exhausted_object_identifiers(old_group):
     with old_group.connect() as connection:
         connection.execute(create_table.format("payouts"))
         connection.execute("CREATE ROLE teller; REINDEX TABLE postings")
-    # Before the finalization, the group can return to release 0.2.0, which again allocates nothing.
-    restart_group(old_group, get_release_executable("0.2.0"))
+    # Before the finalization, the group can return to release 0.3.0.
+    restart_group(old_group, get_release_executable("0.3.0"))
     with old_group.connect() as connection:
         for table in ("postings", "payouts"):
             assert connection.execute(f"SELECT * FROM {table} WHERE code = 7").fetchall() == [(1, 7)]
-        with pytest.raises(psycopg.errors.SequenceGeneratorLimitExceeded):
-            connection.execute("CREATE TABLE refunds ()")
+        connection.execute(create_table.format("refunds"))
     restart_group(old_group)
     stop_and_verify(old_group)
 
@@ -167,15 +166,15 @@ def test_definitions_of_previous_release(old_group):
         assert query_value(writer, lookup) == 98
         migration.execute("SET search_path = tenant;" + function.format("add_offset", "$1 + 3"))
         assert query_value(writer, lookup) == 97
-        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="finalize"):
-            writer.execute("ALTER TABLE accounts DROP note CASCADE")
+        writer.execute("ALTER TABLE accounts DROP note CASCADE")
         definition = query_value(writer, "SELECT pg_get_viewdef('codes')")
         writer.execute(f"CREATE OR REPLACE VIEW codes AS {definition}")
         with pytest.raises(psycopg.errors.DependentObjectsStillExist):
             writer.execute("DROP EXTENSION pg_trgm")
-    restart_group(old_group, get_release_executable("0.2.0"))
+    restart_group(old_group, get_release_executable("0.3.0"))
     with old_group.connect() as writer:
         writer.execute("SET search_path = tenant")
+        assert query_value(writer, "SELECT count(*) FROM documents") == 500
         writer.execute("BEGIN; ALTER FUNCTION make_code RENAME TO get_code")
         assert query_value(writer, "TABLE codes") is False
         writer.execute("ROLLBACK")
