@@ -1,5 +1,6 @@
 """The definitions and prepares of release 0.1.0 keep their meaning. definition_fixture.py lists them."""
 
+import json
 import os
 import subprocess
 
@@ -19,6 +20,11 @@ def get_sqlstate(connection, statement):
     except psycopg.Error as error:
         return error.sqlstate
     return None
+
+
+def get_group_format(node):
+    status = json.loads(run_tallydb("status", "--data-dir", node.data_directory, "--json").stdout)
+    return max(report.get("group_format", 0) for report in status["nodes"])
 
 
 def finalize_upgrade(node):
@@ -182,16 +188,15 @@ def test_group_that_release_2_finalized_keeps_the_meaning_of_that_release(node, 
     "CREATE TABLE t (value text CHECK (value ~# 'a'))",
     "CREATE TABLE t (value text DEFAULT regexp_replace('a', 'a', 'b', 'n'))",
     "CREATE TABLE t (value timestamp DEFAULT (now() AT TIME ZONE 'CET-1CEST,M3.5.0,M10.5.0/3'))"])
-def test_statement_that_release_1_would_misread_needs_the_finalization(node, statement):
+def test_statement_that_release_1_would_misread_needs_no_finalization(node, statement):
     with start_stored_node(node) as connection:
         connection.execute("COMMIT PREPARED 'withdrawal'")
-        assert get_sqlstate(connection, statement) == "55000"
-        assert query_value(connection, "SELECT bool_and(indisvalid) FROM pg_index")
-        finalize_upgrade(node)
+        assert get_group_format(node) == 3  # Release 0.1.0 refuses the files.
         connection.execute(statement)
+        assert query_value(connection, "SELECT bool_and(indisvalid) FROM pg_index")
 
 
-def test_names_of_old_functions_need_format_3_in_every_definition(node):
+def test_names_of_old_functions_are_accepted_in_every_definition(node):
     statements = [
         "CREATE VIEW matches AS SELECT 'a' ~# 'a'",
         "CREATE VIEW any_matches AS SELECT 'a' ~# ANY (SELECT 'a')",
@@ -202,18 +207,21 @@ def test_names_of_old_functions_need_format_3_in_every_definition(node):
     with start_stored_node(node, "0.2.0") as connection:
         connection.execute("""CREATE TABLE notes (note text);
             CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'""")
-        assert [get_sqlstate(connection, text) for text in statements] == ["55000"] * len(statements)
-        finalize_upgrade(node)
-        for statement in statements:
-            connection.execute(statement)
+        assert [get_sqlstate(connection, text) for text in statements] == [None] * len(statements)
+        assert get_group_format(node) == 3  # Release 0.2.0 refuses the files.
 
 
-def test_forced_group_keeps_its_format(node):
-    start_stored_node(node).close()
-    node.kill()
+@pytest.mark.parametrize("is_converted", [False, True])
+def test_forced_group_keeps_its_format(node, is_converted):
+    if is_converted:
+        start_stored_node(node).close()
+        node.kill()
+    else:
+        install_stored_data(extract_fixture("0.1.0", node.data_directory.with_name("stored")), node)
     run_tallydb("force-new-group", "--data-dir", node.data_directory, "--confirm")
     with node.start() as connection:
-        assert get_sqlstate(connection, "CREATE SCHEMA books") == "55000"
+        assert get_group_format(node) == 3
+        assert query_value(connection, "SELECT lower(plain) FROM names") == "Éva"
 
 
 def test_restored_dump_keeps_patterns_and_hashes(node, start_group):

@@ -95,7 +95,8 @@ def test_rolling_upgrade_downgrade_and_finalization_lose_nothing(previous_execut
             result = run_command(previous_executable, *arguments, check=False, timeout_seconds=60)
             assert (result.returncode, "format version 4" in result.stderr) == (1, True)
         group.start()
-        with group.connect() as upgraded, restore_and_connect(group, repository) as restored:
+        with (group.connect() as upgraded,
+              restore_and_connect(group, repository, "--archive", repository) as restored):
             for connection in (upgraded, restored):
                 for gid in ("small", "large", "n"):
                     connection.execute(f"COMMIT PREPARED '{gid}'")
@@ -157,7 +158,7 @@ def test_backup_before_the_finalization_records_a_separate_archive(
         # Voters of release 0.1.0 do not report their archives. The target is after the backup, so
         # the restore needs the recorded archive.
         error = get_restore_error(group, repository)
-        assert "uses none of the available archives" in error
+        assert "does not list all archives" in error and str(settings["log_archive_directory"]) in error
         end_index = error.rpartition("--to-index ")[2].strip(".\n")
         with restore_and_connect(group, repository, "--to-index", end_index) as restored:
             assert list_events(restored) == [0]
@@ -181,7 +182,7 @@ def test_abandoned_upgrade_leaves_the_rules_of_release_2(old_executable, previou
             connection.execute("INSERT INTO names VALUES ('Éva', hashtext('Éva'))")
             group.wait_for_replicas()
             create_backup(group.nodes[0], repository)
-            with restore_and_connect(group, repository) as restored:
+            with restore_and_connect(group, repository, "--archive", repository) as restored:
                 check_rules(restored)
             finalize_upgrade(group)
             check_rules(connection)

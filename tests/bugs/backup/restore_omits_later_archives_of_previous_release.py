@@ -1,9 +1,10 @@
-# flags: long 0.2.0
+# flags: long 0.3.0
 """An upgraded voter archives and is backed up. Two voters of release 0.2.0 then get archives of their own,
 the first one fails, and the group commits more. `restore` exits with 0, without those commits.
 
 Cause: ArchiveObserver (src/backup/archive_observer.cc) asks with a method that release 0.2.0 lacks.
 --control upgrades every voter.
+The script uses release 0.3.0, the oldest that can share a group with this one.
 """
 import os
 import time
@@ -13,7 +14,7 @@ from recovery_support import (EXECUTABLE, IS_CONTROL, check_equal, exit_with_res
 from restores_support import (COUNT_QUERY, configure_archive, create_tables, insert_payments, take_backup,
                               wait_for_archives)
 
-PREVIOUS_EXECUTABLE = os.environ["TALLYDB_0_2_0"]
+PREVIOUS_EXECUTABLE = os.environ["TALLYDB_0_3_0"]
 
 with open_group(0, ["log_archive_interval_ms=100"]) as group:
     repository = group.root / "repository"
