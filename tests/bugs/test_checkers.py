@@ -19,6 +19,15 @@ def test_client_record_with_cascading_keys_matches_the_model(variants):
     run_script([BUG_DIRECTORY / "checkers/check_history.py", "--variants", variants])
 
 
+@pytest.mark.parametrize("voter_count", [3, 5])
+def test_client_record_of_an_odd_number_of_voters_matches_the_model(voter_count):
+    run_script([BUG_DIRECTORY / "checkers/check_history.py", "--voters", voter_count])
+
+
+def test_client_record_of_a_rolling_upgrade_matches_the_model():
+    run_script([BUG_DIRECTORY / "checkers/check_history.py", "--upgrade"], releases=["0.3.0"])
+
+
 @pytest.mark.parametrize("mode", ["mixed", "seed"])
 def test_power_cuts_in_upgrades_and_seeds_lose_nothing(mode):
     run_script([BUG_DIRECTORY / "checkers/check_recovery.py", mode, 1, 90], releases=["0.3.0"])

@@ -1,7 +1,9 @@
-"""Records what clients send and receive while a four-node group has faults, and checks the record against a model.
+"""Records what clients send and receive while a group has faults, and checks the record against a model.
 
   check_history.py --seconds 120 --seed 1 [--faults kill,pause,...|none] [--fault-threads 2] [--no-ddl] [--plain-disks] [--set KEY=VALUE]
   check_history.py --variants unique_id,deferrable,no_action,partitioned,escrow,before_triggers     any subset; see format_schema
+  check_history.py --voters 3                   three or more; the default is four
+  check_history.py --upgrade                    starts with TALLYDB_0_3_0, upgrades one node at a time between the faults, and finalizes
   check_history.py --load-history FILE          checks a record that --save-history wrote
   check_history.py --faults ignored_syncs       must fail: the disks ignore fsync, and then lose power
 
@@ -34,7 +36,7 @@ import traceback
 from pathlib import Path
 
 from history_support import (Connection, EXECUTABLE, SYNC, connect_primary, encode_extended, encode_query,
-                             enter_private_namespaces, get_host, open_cluster, wait_until)
+                             enter_private_namespaces, get_host, list_node_indexes, open_cluster, wait_until)
 
 MODULUS, BULK_ROW_COUNT, INFINITY = 1000000007, 3000, float("inf")
 INVERSE_OF_31 = pow(31, -1, MODULUS)
@@ -178,12 +180,12 @@ class Client:
 
     def ensure_connection(self):
         if self.connection is None or self.connection.is_closed:
-            self.connection = connect_primary(120, self.random.sample(range(5), 5))
+            self.connection = connect_primary(120, self.random.sample(list_node_indexes(), self.options.voters + 1))
             if self.connection is None:
                 raise RuntimeError("no primary for 120 s")
 
     def connect_any_node(self):
-        index = self.random.randrange(5)
+        index = self.random.randrange(self.options.voters + 1)
         with contextlib.suppress(OSError):
             connection = Connection(get_host(index))
             connection.node_index = index
@@ -608,7 +610,7 @@ class FaultInjector:
 
     def inject_fault(self, name, node, fault):
         cluster, generator = self.cluster, self.random
-        others = generator.sample([other for other in cluster.members if other is not node], 3)
+        others = generator.sample([other for other in cluster.members if other is not node], cluster.voter_count - 1)
         if name in ("kill", "terminate", "long_outage", "erase", "damage_stopped"):
             with node.lock:
                 node.stop_server(generator.choice([signal.SIGTERM, signal.SIGINT]) if name == "terminate" else signal.SIGKILL)
@@ -618,7 +620,7 @@ class FaultInjector:
                 time.sleep(12 if name == "long_outage" else generator.choice([0, 0, 0.5, 2]))
                 self.start_member(node)
         elif name.startswith("power_cut") or name in ("restart_loop", "ignored_syncs"):
-            nodes = sorted([node, *others[:{"power_cut_two": 1, "power_cut_all": 3, "ignored_syncs": 3}.get(name, 0)]], key=lambda other: other.index)
+            nodes = sorted([node, *others[:{"power_cut_two": 1, "power_cut_all": len(others), "ignored_syncs": len(others)}.get(name, 0)]], key=lambda other: other.index)
             with contextlib.ExitStack() as stack:
                 for other in nodes:
                     stack.enter_context(other.lock)
@@ -708,6 +710,17 @@ class FaultInjector:
                 time.sleep(0.5)
                 node.stop_server()
                 shutil.rmtree(node.directory)
+        elif name == "upgrade":
+            node = generator.choice([other for other in cluster.members if other.executable == cluster.old_executable] or [node])
+            with node.lock:
+                fault["detail"] = node.index
+                node.stop_server(generator.choice([signal.SIGTERM, signal.SIGKILL]))
+                for other in [node, *(set(cluster.nodes) - set(cluster.members))]:
+                    other.executable = str(EXECUTABLE)
+                node.start_server()
+        elif name == "finalize":
+            if not wait_until(lambda: cluster.get_primary().run_command("upgrade", "finalize").returncode == 0, 60):
+                raise RuntimeError("`upgrade finalize` has not succeeded in 60 s")
         else:
             raise ValueError(f"unknown fault name={name}")
 
@@ -722,15 +735,18 @@ class FaultInjector:
                     node.stop_server()
                     node.start_server()
                 node.lock.release()
-        return self.cluster.is_healthy()
+        return self.cluster.is_healthy(requires_tolerance=not self.cluster.old_executable)
 
     def run_faults(self, names, deadline, waits_for_recovery):
+        steps = ["upgrade"] * self.cluster.voter_count + ["finalize"] if self.cluster.old_executable and waits_for_recovery else []
+        step_interval_seconds = (deadline - time.monotonic()) / (len(steps) + 1)
         try:
-            while time.monotonic() < deadline and not self.history["failures"]:
+            while (steps or time.monotonic() < deadline) and not self.history["failures"]:
                 time.sleep(self.random.uniform(0.5, 2.5) * (1 if waits_for_recovery else 3))
-                if not names:
+                is_step_due = steps and time.monotonic() >= deadline - len(steps) * step_interval_seconds
+                if not names and not is_step_due:
                     continue
-                name = self.random.choice(names)
+                name = steps.pop(0) if is_step_due else self.random.choice(names)
                 primary = self.cluster.get_primary(2)
                 node = self.random.random() < 0.6 and primary or self.random.choice(self.cluster.members)
                 fault = {"name": name, "node": node.index, "is_primary": node is primary, "start": time.monotonic(), "end": INFINITY, "time": time.strftime("%T")}
@@ -1080,13 +1096,14 @@ def record_history(options):
     settings = dict(setting.split("=", 1) for setting in [
         "memory_budget_mb=128", "sql_thread_count=3", "log_segment_size_mb=2", "log_retention_seconds=9", "engine_sync_interval_ms=3000", "minimum_free_space_mb=32",
         "lock_timeout=1s", "scrub_interval_seconds=2", "scrub_rate_mb_per_second=30", *options.set])
-    with open_cluster([f"{key}={value}" for key, value in settings.items()], not options.plain_disks) as cluster:
+    with open_cluster([f"{key}={value}" for key, value in settings.items()], not options.plain_disks, voter_count=options.voters,
+                      old_executable=os.environ["TALLYDB_0_3_0"] if options.upgrade else None) as cluster:
         print("directory", cluster.root, flush=True)
         connect_primary().require_query(format_schema(options.variants))
-        wait_until(cluster.is_healthy)
+        wait_until(lambda: cluster.is_healthy(requires_tolerance=not options.upgrade))
         tasks = ([("run_writer", ())] * options.writers + [("run_writer", (True,)), ("run_writer", (False, True)), ("run_writer", (True, True))]
                  + [("run_promoted_writer", ())] * 2 + [("run_listener", ())] + [("run_ddl", ())] * (not options.no_ddl)
-                 + [("run_reader", (index, is_slow)) for index in range(5) for is_slow in (False, True)] + [("run_availability_probe", (index,)) for index in range(5)])
+                 + [("run_reader", (index, is_slow)) for index in list_node_indexes() for is_slow in (False, True)] + [("run_availability_probe", (index,)) for index in list_node_indexes()])
         stop_event, paths = multiprocessing.Event(), [cluster.root / f"clients{index}.pickle" for index in range(3)]
         processes = [multiprocessing.Process(target=run_client_process, args=(list(enumerate(tasks, 1))[index::3], options, stop_event, path), daemon=True) for index, path in enumerate(paths)]
         for process in processes:
@@ -1169,11 +1186,11 @@ def print_availability(history):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    for name, default in {"seconds": 90, "seed": 1, "writers": 14, "fault-threads": 1, "faults": "all", "hold-seconds": 2.0, "large-interval-seconds": 3.0, "think-seconds": 0.002,
+    for name, default in {"seconds": 90, "seed": 1, "voters": 4, "writers": 14, "fault-threads": 1, "faults": "all", "hold-seconds": 2.0, "large-interval-seconds": 3.0, "think-seconds": 0.002,
                           "ddl-interval-seconds": 0.7, "variants": "", "ignored-violations": "", "fault-seconds": 0.0, "tables": "chains,wallets,items,parts,children,bulk",
                           "concurrent-faults": "kill,terminate,pause,power_cut,switchover,isolate,drop_input,drop_output"}.items():
         parser.add_argument(f"--{name}", type=type(default), default=default)
-    for name in ("no-ddl", "plain-disks"):
+    for name in ("no-ddl", "plain-disks", "upgrade"):
         parser.add_argument(f"--{name}", action="store_true")
     parser.add_argument("--set", action="append", default=[])
     parser.add_argument("--save-history", type=Path)
