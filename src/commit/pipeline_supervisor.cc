@@ -82,6 +82,7 @@ Status PipelineSupervisor::Shutdown() {
   const std::shared_ptr<Pipeline> pipeline = StopPipeline();
   seeder_.CancelAttempt();
   if (!pipeline) return MakeOkStatus();
+  if (was_only_voter_) RenewOrigin();
   Status status = pipeline->SyncForShutdown();
   pipeline->CloseStorage();
   return status;
@@ -217,6 +218,7 @@ void PipelineSupervisor::CheckPeriodically() {
   if (const std::shared_ptr<Pipeline> pipeline = GetPipeline()) {
     if (const Status status = UpdateConfirmation(*pipeline); !status.IsOk())
       spdlog::warn("cannot update the confirmation of this node: {}", status.GetMessage());
+    RenewOriginOfOnlyVoter(*pipeline);
     const Status status = RepairEngine(*pipeline);
     if (!status.IsOk()) spdlog::warn("a step of the rebuild has failed: {}", status.GetMessage());
   }
@@ -225,11 +227,30 @@ void PipelineSupervisor::CheckPeriodically() {
 
 Status PipelineSupervisor::InspectOrigin() {
   ASSIGN_OR_RETURN(is_directory_copy_, IsDirectoryCopy(context_, disk_confirmation_));
-  if (is_directory_copy_) return MakeOkStatus();
-  // A node must open on a full disk, and the previous file stays valid.
-  if (const Status status = disk_confirmation_.MarkAsOriginal(); !status.IsOk())
-    spdlog::warn("cannot renew the origin of the data directory: {}", status.GetMessage());
+  RenewOrigin();
   return MakeOkStatus();
+}
+
+void PipelineSupervisor::RenewOrigin() {
+  if (is_directory_copy_) return;
+  const Status status = disk_confirmation_.MarkAsOriginal();
+  if (status.IsOk()) return;
+  // A node must run on a full disk, and the previous file stays valid.
+  spdlog::warn("cannot renew the origin of the data directory: {}", status.GetMessage());
+  origin_position_ = {};
+}
+
+// A copy of a running node holds the current file, which is valid again after a restore in place.
+void PipelineSupervisor::RenewOriginOfOnlyVoter(Pipeline& pipeline) {
+  bool needs_renewal = false;
+  pipeline.GetDriver().HandleInput([&](Raft& raft, MonotonicTime) {
+    const bool is_only_voter = raft.GetMembership().GetVoterCount() == 1;
+    needs_renewal =
+        (is_only_voter || was_only_voter_) && raft.GetLastPosition() != origin_position_;
+    was_only_voter_ = is_only_voter;
+    origin_position_ = raft.GetLastPosition();
+  });
+  if (needs_renewal) RenewOrigin();
 }
 
 Status PipelineSupervisor::UpdateConfirmation(Pipeline& pipeline) {

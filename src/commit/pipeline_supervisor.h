@@ -49,6 +49,8 @@ class PipelineSupervisor final : private SeedReceiver {
 
   void CheckPeriodically();
   Status InspectOrigin();
+  void RenewOrigin();
+  void RenewOriginOfOnlyVoter(Pipeline& pipeline);
   Status UpdateConfirmation(Pipeline& pipeline);
   Status RepairEngine(Pipeline& pipeline);
   Status StoreRepairState(Pipeline& pipeline);
@@ -77,6 +79,8 @@ class PipelineSupervisor final : private SeedReceiver {
   bool accepts_damaged_engine_ = false;  // No peer has offered a seed.
   bool is_damage_stored_ = false;
   bool is_directory_copy_ = false;
+  bool was_only_voter_ = false;  // At the last periodic check.
+  LogPosition origin_position_;  // The end of the log at that check.
   uint64_t required_seed_space_bytes_ = 0;
   bool is_discard_refused_ = false;  // No seed starts meanwhile, because it would fill the disk.
   std::optional<NeededPermission> needed_permission_;  // By the last recovery.

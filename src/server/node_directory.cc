@@ -10,6 +10,7 @@
 #include "base/file_system.h"
 #include "base/scram.h"
 #include "commit/storage/data_directory.h"
+#include "commit/storage/disk_confirmation.h"
 #include "engine/rocksdb_engine.h"
 
 namespace tallydb {
@@ -82,7 +83,7 @@ Status ClaimEmptyDirectory(const std::string& path) {
   for (const std::string& name : names) {
     // A mount point has the first; an interrupted WriteNodeFiles leaves the others.
     if (name == "lost+found" || name == fmt::format("{}.tmp", kConfigFileName) ||
-        name.starts_with(kCredentialsFileName)) {
+        name.starts_with(kCredentialsFileName) || name.starts_with(kOriginFileName)) {
       continue;
     }
     return MakeError(StatusCode::kDuplicateFile, "\"{}\" is not empty: it holds \"{}\"", path,
@@ -113,6 +114,8 @@ Status WriteNodeFiles(const std::string& path, const SettingTexts& settings,
   ASSIGN_OR_RETURN(const std::string text, UpdateConfigText(kConfigHeader, config_path, settings));
   RETURN_IF_ERROR(ReplaceFileAtomically(GetPosixFileSystem(), JoinPath(path, kCredentialsFileName),
                                         credentials.pem_text));
+  RETURN_IF_ERROR(
+      DiskConfirmation(GetPosixFileSystem(), GetPosixFileIdentity, path).MarkAsOriginal());
   return ReplaceFileAtomically(GetPosixFileSystem(), config_path, text);
 }
 

@@ -55,8 +55,8 @@ Status CreateNodeDirectory(const std::string& path, const SettingTexts& settings
                            const GroupCredentials& credentials,
                            const std::optional<GroupBootstrap>& bootstrap);
 
-// Writes only the configuration and the credentials, for a directory that has its data. The
-// configuration is written last, so a directory that has one is complete.
+// Writes only the configuration, the credentials and the origin, for a directory that has its data.
+// The configuration is written last, so a directory that has one is complete.
 Status WriteNodeFiles(const std::string& path, const SettingTexts& settings,
                       const GroupCredentials& credentials);
 

@@ -13,7 +13,6 @@ namespace tallydb {
 namespace {
 
 constexpr uint32_t kFileIdentityFormatVersion = 1;
-constexpr std::string_view kOriginFileName = "origin";
 
 }  // namespace
 

@@ -14,6 +14,7 @@ using FileIdentityGetter = std::function<Result<std::string>(const std::string& 
 // The inode number and, if the file system has one, the creation time.
 Result<std::string> GetPosixFileIdentity(const std::string& path);
 
+inline constexpr std::string_view kOriginFileName = "origin";
 inline constexpr std::string_view kConfirmationFileName = "confirmation";
 
 // Detects a copy of a data directory, and passes the operator's confirmation to its node. Each of
