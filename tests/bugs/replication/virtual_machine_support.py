@@ -1,4 +1,4 @@
-"""A group of four voters, one of which runs in a virtual machine.
+"""A group, one of whose voters runs in a virtual machine.
 
 Needs qemu-system-x86 and qemu-utils (software emulation). GUEST_PACKAGES names a directory into which `dpkg-deb -x` has extracted
 Debian's busybox-static and linux-image-*-cloud-amd64; the default is /, for installed packages.
@@ -60,13 +60,13 @@ def start_virtual_machine(node):
 
 
 @contextlib.contextmanager
-def open_group_with_guest():
+def open_group_with_guest(voter_count=4):
     """Yields the group, whose last node is the guest, and a function that runs a monitor command."""
     with open_group(0, ["tls_mode=optional", "max_primary_delay_ms=1000"]) as group:  # Software emulation must not cause a handover.
         for command in ("tuntap add tap0 mode tap", f"address add {HOST_ADDRESS}/24 dev tap0", "link set tap0 up"):
             subprocess.run(["ip", *command.split()], check=True)
-        nodes = [group.create_node() for _ in range(4)]
-        guest_node = nodes[3]
+        nodes = [group.create_node() for _ in range(voter_count)]
+        guest_node = nodes[-1]
         for node in nodes:
             node.host = GUEST_ADDRESS if node is guest_node else HOST_ADDRESS
         monitors = []
