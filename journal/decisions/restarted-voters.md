@@ -52,7 +52,7 @@ It can ask nobody, so it must detect a copy by itself.
 | The inode of the directory | Not used: a restore into a mount point keeps it, and a file system can reuse a freed inode at once |
 | The change time of a file | Not used: `chown -R` changes it, and some container platforms run that at each mount |
 | The device number | Not used: it can change at a reboot |
-| **A file that holds its own inode number and creation time, replaced at each open** | Also detects a copy that overwrites the files in place, if the node has started since the copy |
+| **A file that holds its own inode number and creation time, replaced at each open** | Also detects a copy that overwrites the files in place, if the node has started since the copy. That [missed copies of a running node](../bugs/quorum-and-upgrade-search.md), so it is also replaced while the log grows |
 
 The override is a file of the same kind, not a call. So one mechanism serves a running and a stopped node, and a copy of a pending confirmation is invalid.
 
