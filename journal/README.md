@@ -16,6 +16,7 @@ An entry describes the source as it was then, so its file names can be outdated.
 - [Commits of a few connections](decisions/commit-latency.md)
 - [How the log writes and recovers](decisions/log-writes.md)
 - [Large transactions in the commit pipeline](decisions/large-transactions.md)
+- [Logical publishing](decisions/logical-publishing.md)
 - [The reply barrier and the lifetimes of a transaction](decisions/reply-barrier.md)
 - [The outcome of a commit whose reply was lost](decisions/transaction-ids.md)
 

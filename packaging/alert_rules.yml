@@ -89,3 +89,17 @@ groups:
         expr: increase(tallydb_audit_records_dropped_total[10m]) > 0
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} has dropped audit records; check the reader of its log"}
+      - alert: TallyDbSlotInactive
+        expr: tallydb_inactive_slots > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "A replication slot of {{ $labels.instance }} has no consumer; start it or drop the slot"}
+      - alert: TallyDbSlotLag
+        expr: tallydb_maximum_slot_lag_entries > 100000
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "A consumer of {{ $labels.instance }} lags; see pg_replication_slots"}
+      - alert: TallyDbSlotLost
+        expr: tallydb_lost_slots > 0
+        labels: {severity: page}
+        annotations: {summary: "A replication slot of {{ $labels.instance }} is invalidated; its consumer must copy the tables again"}

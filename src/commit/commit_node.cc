@@ -35,7 +35,8 @@ class RecoveringNode final : public CommitNode {
         {.type = static_cast<GroupRecordType>(record.type),
          .gid = record.type == RecordType::kCommit ? std::string_view() : record.gid,
          .mutation_list = record.mutation_list,
-         .large_write_id = record.large_write_id},
+         .large_write_id = record.large_write_id,
+         .change_list = record.change_list},
         record.sequenced_callback);
   }
 

@@ -54,6 +54,9 @@ struct TransactionRecord {
   std::optional<LargeWriteId> large_write_id;
   // Runs if the record is sequenced, before any later record is. It must not block. Can be null.
   const std::function<void()>* sequenced_callback = nullptr;
+  // Of a kCommit or kCommitPrepared, for logical replication: a length-prefixed value, which unless
+  // empty is stored under MakeChangeHistoryKey, then GroupRecord::change_list. Can be empty.
+  std::string_view change_list;
 };
 
 enum class NodeRole : uint8_t {

@@ -34,6 +34,12 @@ inline constexpr KeyspaceId kGroupStateKeyspace{8};
 inline constexpr KeyspaceId kCommitOutcomeKeyspace{10};
 // The ranges of transaction ids whose outcomes are all retained.
 inline constexpr KeyspaceId kTransactionRangeKeyspace{11};
+// Retention holds of the log, and replication slots.
+inline constexpr KeyspaceId kLogConsumerKeyspace{13};
+// Log position -> the earlier catalog rows of that commit, and the name of its change segments.
+inline constexpr KeyspaceId kChangeHistoryKeyspace{14};
+// The change lists of large transactions.
+inline constexpr KeyspaceId kChangeSegmentKeyspace{15};
 inline constexpr KeyspaceId kFirstUserKeyspace{16384};
 
 inline void AppendKeyspacePrefix(std::string& key, KeyspaceId keyspace) {

@@ -377,6 +377,21 @@ Status CommandProcessor::BeginCopyIn(int column_count, bool is_binary) {
   return FlushOutput();
 }
 
+Status CommandProcessor::BeginCopyBoth() {
+  stream_.RetainMessage();
+  AppendCopyResponse(stream_.GetOutput(), BackendType::kCopyBothResponse, 0, /*is_binary=*/false);
+  return FlushOutput();
+}
+
+Result<bool> CommandProcessor::PollCopyData() {
+  RETURN_IF_ERROR(connection_error_);
+  const Result<bool> has_input = stream_.PollInput();
+  if (!has_input.IsOk()) return FailConnection(has_input.GetStatus());
+  if (*has_input && FrontendType{stream_.PeekInput().front()} == FrontendType::kTerminate)
+    return FailConnection(MakeNormalClosure());
+  return *has_input;
+}
+
 Result<std::string_view> CommandProcessor::ReadCopyData() {
   while (true) {
     const Result<FrontendMessage> message = stream_.ReadMessage(maximum_message_size_bytes_);

@@ -40,8 +40,7 @@ class CommandProcessor final : public sql::ClientConnection {
     is_canceled_by_disconnect_ = true;
     session_->Cancel();
   }
-  // Waits for the reply barrier, and writes all buffered replies.
-  Status FlushOutput();
+  Status FlushOutput() override;
   // Writes what can be written at once. Can be called while the fiber is suspended.
   void FlushIfBarrierPassed();
   // Discards the buffered replies, and makes later calls fail with `error`.
@@ -73,6 +72,8 @@ class CommandProcessor final : public sql::ClientConnection {
   void SendCopyDone() override { Send(BackendType::kCopyDone); }
   Status BeginCopyIn(int column_count, bool is_binary) override;
   Result<std::string_view> ReadCopyData() override;
+  Status BeginCopyBoth() override;
+  Result<bool> PollCopyData() override;
 
  private:
   Status HandleMessage(const FrontendMessage& message);

@@ -12,6 +12,7 @@
 #include "base/spill_file.h"
 #include "server/node_report.h"
 #include "server/server_log.h"
+#include "sql/publication/slot_rows.h"
 
 namespace tallydb {
 namespace {
@@ -164,6 +165,24 @@ void AddDamageMetrics(const DamageStatus& damage, MetricList& metrics) {
               now - std::min(now, damage.scrub_end_time));
 }
 
+void AddSlotMetrics(const ReadView& view, uint64_t history_id, MetricList& metrics) {
+  const auto slots = sql::ListSlots(*view.snapshot, history_id);
+  if (!slots.IsOk()) return;
+  metrics.Add("inactive_slots", "Replication slots without a consumer.",
+              std::ranges::count(*slots, 0U, &sql::ReplicationSlot::owner_process_id));
+  metrics.Add("lost_slots", "Invalidated replication slots.",
+              std::ranges::count_if(*slots, &sql::ReplicationSlot::is_lost));
+  uint64_t maximum_lag = 0;
+  for (const sql::ReplicationSlot& slot : *slots) {
+    const uint64_t lag =
+        ToInteger(view.applied_index) + 1 - ToInteger(sql::GetLogIndex(slot.confirmed_lsn));
+    metrics.Add("slot_lag_entries", "Log entries after the slot's confirmed position.", lag,
+                {{"slot", slot.name}});
+    if (!slot.is_lost) maximum_lag = std::max(maximum_lag, lag);
+  }
+  metrics.Add("maximum_slot_lag_entries", "The highest lag of a valid slot, or 0.", maximum_lag);
+}
+
 void AddTransactionMetrics(const TransactionManager& manager, const NodeReport& report,
                            MetricList& metrics) {
   const TransactionStatistics statistics = manager.GetStatistics();
@@ -247,6 +266,8 @@ std::string CollectMetrics(const NodeComponents& node) {
     metrics.Add("log_archive_gap_entries", "The first gap in the archive after the newest backup.",
                 node.log_archiver->GetGapEntryCount());
   }
+  if (const auto view = node.commit_node.GetReadView())
+    AddSlotMetrics(*view, node.transaction_manager.GetOptions().history_id, metrics);
   AddTransactionMetrics(node.transaction_manager, report, metrics);
   AddConnectionMetrics(node, metrics);
   AddConfigurationMetrics(node, metrics);

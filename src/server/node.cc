@@ -32,6 +32,7 @@
 #include "server/node_report.h"
 #include "server/pid_file.h"
 #include "server/preferred_primary.h"
+#include "server/publication_service.h"
 #include "server/read_index.h"
 #include "server/service_monitor.h"
 #include "sql/session/thread_statement_cache.h"
@@ -291,7 +292,10 @@ class ServerNode final : public Node {
       RunBlocking([&] { status = config_reloader_.Reload().GetStatus(); });
       return status;
     };
+    database_options.group_access =
+        &group_access_.emplace(*transport_, *commit_node_, options.commit.log_retention_size_bytes);
     ASSIGN_OR_RETURN(database_, sql::Database::Create(*transaction_manager_, database_options));
+    slot_service_.emplace(*transport_, *database_->FindReplicationSlots());
     const std::string path = JoinPath(data_directory_, kBootstrapFileName);
     Result<std::string> verifier = ReadWholeFile(GetPosixFileSystem(), path);
     if (verifier.GetStatus().GetCode() == StatusCode::kUndefinedFile) return MakeOkStatus();
@@ -345,6 +349,7 @@ class ServerNode final : public Node {
     wire_server.reset();
     bootstrap_thread_ = {};
     upgrade_service_.reset();
+    slot_service_.reset();
     database_.reset();
     transaction_manager_.reset();
     log_archiver_.reset();
@@ -376,7 +381,9 @@ class ServerNode final : public Node {
   std::optional<backup::LogArchiver> log_archiver_;
   std::jthread archive_unregistration_thread_;
   std::unique_ptr<TransactionManager> transaction_manager_;
+  std::optional<PublicationGroupAccess> group_access_;
   std::unique_ptr<sql::Database> database_;
+  std::optional<SlotService> slot_service_;
   MonotonicTime bootstrap_request_time_ = GetSystemMonotonicTime() + kSwitchoverTimeout;
   std::jthread bootstrap_thread_;
   std::optional<UpgradeService> upgrade_service_;

@@ -8,6 +8,7 @@
 #include "commit/commit_service.h"
 #include "transaction/barrier/publication_queue.h"
 #include "transaction/connection_registry.h"
+#include "transaction/exported_snapshots.h"
 #include "transaction/locks/contention_tracker.h"
 #include "transaction/transaction_manager.h"
 
@@ -37,6 +38,7 @@ struct TransactionNodeContext {
   RowCacheLoader* row_cache_loader = nullptr;
   ContentionTracker contention;
   ConnectionRegistry connections;
+  ExportedSnapshots exported_snapshots;
   // Unlike the queue of a PrimaryState, it continues across role changes.
   PublicationQueue publications{LogIndex{}};
   // ReadView::catalog_index of the newest published state.

@@ -3,6 +3,7 @@
 #include "transaction/connection.h"
 #include "transaction/isolation/locked_reads.h"
 #include "transaction/locks/connection_locks.h"
+#include "transaction/node_context.h"
 #include "transaction/statement_waiter.h"
 #include "transaction/writes/transaction_buffers.h"
 
@@ -48,11 +49,33 @@ Result<std::shared_ptr<const ReadView>> Transaction::BeginStatement() {
   return snapshot_;
 }
 
+Result<std::string> Transaction::ExportSnapshot() {
+  ASSIGN_OR_RETURN(auto view, snapshot_ ? snapshot_ : connection_.WaitForDependencies());
+  exported_snapshots_.push_back(
+      connection_.GetNode().exported_snapshots.AddSnapshot(connection_, std::move(view)));
+  return exported_snapshots_.back()->name;
+}
+
+Status Transaction::CheckCanImportSnapshot() const {
+  if (has_statement_)
+    return {StatusCode::kActiveSqlTransaction, "a snapshot must be imported before any query"};
+  // The serializable validator keeps only the commits that follow the registration of a reader.
+  if (isolation_level_ == IsolationLevel::kRepeatableRead) return {};
+  return {StatusCode::kFeatureNotSupported,
+          "a snapshot-importing transaction must have isolation level REPEATABLE READ"};
+}
+
+ChangeList& Transaction::GetChangeList() {
+  if (!change_list_) change_list_ = std::make_unique<ChangeList>(GetWriteSet());
+  return *change_list_;
+}
+
 Result<Savepoint> Transaction::CreateSavepoint() {
   RETURN_IF_ERROR(StatementWaiter(connection_).AdmitMemoryGrowth());
   BeginOperation();
   Savepoint savepoint{.write_count = GetWriteSet().GetWriteCount(),
                       .dropped_keyspace_count = dropped_keyspaces_.size()};
+  if (change_list_) savepoint.change_position = change_list_->GetPosition();
   if (connection_.IsOnPrimary()) {
     LockOwner& owner = connection_.GetLocks().GetOwner();
     owner.has_savepoint = true;
@@ -71,6 +94,7 @@ Result<Savepoint> Transaction::CreateSavepoint() {
 void Transaction::RollbackToSavepoint(const Savepoint& savepoint) {
   BeginOperation();
   GetWriteSet().DiscardWrites(savepoint.write_count);
+  if (change_list_) change_list_->RollbackToPosition(savepoint.change_position);
   dropped_keyspaces_.resize(savepoint.dropped_keyspace_count);
   if (!connection_.IsOnPrimary()) return;
   LockOwner& owner = connection_.GetLocks().GetOwner();

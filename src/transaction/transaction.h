@@ -11,9 +11,11 @@
 #include "commit/commit_service.h"
 #include "engine/mutation.h"
 #include "transaction/types.h"
+#include "transaction/writes/change_list.h"
 
 namespace tallydb {
 
+struct ExportedSnapshot;
 class LockedReads;
 struct ReadWriteSet;
 struct TransactionBuffers;
@@ -28,6 +30,7 @@ struct Savepoint {
   size_t removal_count = 0;
   size_t reservation_count = 0;
   size_t locked_read_count = 0;
+  ChangeList::Position change_position;
 };
 
 // The state of one open transaction. TransactionConnection begins and ends it, and a StatementScope
@@ -52,6 +55,21 @@ class Transaction {
   // Discards later writes and releases later locks, but keeps the reply barrier's dependencies. The
   // savepoint stays valid, and so do the statements that began before it.
   void RollbackToSavepoint(const Savepoint& savepoint);
+
+  // Returns a name under which other transactions of this node can import the snapshot (at READ
+  // COMMITTED, a new one) until this transaction ends. Requires BeginStatement.
+  Result<std::string> ExportSnapshot();
+  Status CheckCanImportSnapshot() const;
+  // Requires CheckCanImportSnapshot, and a `view` of the connection's epoch.
+  void ImportSnapshot(std::shared_ptr<const ReadView> view) {
+    has_statement_ = true;
+    snapshot_ = std::move(view);
+  }
+
+  // Requires GroupFormat::kVersion4.
+  ChangeList& GetChangeList();
+  // Null before the first GetChangeList.
+  ChangeList* FindChangeList() const { return change_list_.get(); }
 
   // ---- For the transaction layer ----
 
@@ -108,6 +126,8 @@ class Transaction {
   std::vector<KeyspaceId> retired_keyspaces_;
   std::set<KeyspaceId> private_keyspaces_;
   std::unique_ptr<WriteSet> reused_keys_;  // Used as a set of keys that can spill.
+  std::unique_ptr<ChangeList> change_list_;
+  std::vector<std::shared_ptr<const ExportedSnapshot>> exported_snapshots_;
 };
 
 }  // namespace tallydb

@@ -11,6 +11,7 @@ constexpr uint8_t kGroupFormatVersion = 1;
 constexpr uint8_t kTypeMask = 0x0F;
 constexpr uint8_t kHasGid = 0x10;
 constexpr uint8_t kHasLargeWrite = 0x20;
+constexpr uint8_t kHasChangeList = 0x40;
 
 bool RequiresLargeWrite(GroupRecordType type) {
   return type >= GroupRecordType::kLargeWriteChunk && type <= GroupRecordType::kLargeWriteAbort;
@@ -46,7 +47,8 @@ void AppendGroupRecord(std::string& payload, const GroupRecord& record) {
   const std::string_view gid_field =
       record.type == GroupRecordType::kLargeWriteChunk ? record.schema_mutations : record.gid;
   payload.push_back(static_cast<char>(ToInteger(record.type) | (gid_field.empty() ? 0 : kHasGid) |
-                                      (record.large_write_id ? kHasLargeWrite : 0)));
+                                      (record.large_write_id ? kHasLargeWrite : 0) |
+                                      (record.change_list.empty() ? 0 : kHasChangeList)));
   if (!gid_field.empty()) AppendLengthPrefixed(payload, gid_field);
   if (record.large_write_id) {
     AppendVarint(payload, ToInteger(record.large_write_id->epoch));
@@ -54,6 +56,31 @@ void AppendGroupRecord(std::string& payload, const GroupRecord& record) {
     AppendBigEndian(payload, record.chunk_number);
   }
   AppendLengthPrefixed(payload, record.mutation_list);
+  if (!record.change_list.empty()) AppendLengthPrefixed(payload, record.change_list);
+}
+
+void AppendSequencedRecord(std::string& payload, const GroupRecord& record, LogIndex index) {
+  if (record.change_list.empty()) return AppendGroupRecord(payload, record);
+  ByteReader reader(record.change_list);
+  const std::string_view history = reader.ReadLengthPrefixed();
+  GroupRecord logged_record = record;
+  logged_record.change_list = reader.GetRemaining();
+  std::string mutation_list;
+  if (!history.empty()) {
+    mutation_list = record.mutation_list;
+    AppendMutation(mutation_list,
+                   {MutationType::kPut,
+                    MakeChangeHistoryKey(index, static_cast<uint32_t>(payload.size())), history});
+    logged_record.mutation_list = mutation_list;
+  }
+  AppendGroupRecord(payload, logged_record);
+}
+
+std::string MakeChangeHistoryKey(LogIndex index, uint32_t offset) {
+  std::string key = MakeKey(kChangeHistoryKeyspace);
+  AppendBigEndian(key, ToInteger(index));
+  AppendBigEndian(key, offset);
+  return key;
 }
 
 CommitGroupReader::CommitGroupReader(std::string_view payload)
@@ -74,7 +101,8 @@ std::optional<GroupRecord> CommitGroupReader::ReadRecord() {
     record.chunk_number = reader_.ReadBigEndian<uint32_t>();
   }
   record.mutation_list = reader_.ReadLengthPrefixed();
-  if ((tag & ~(kTypeMask | kHasGid | kHasLargeWrite)) != 0 ||
+  if (tag & kHasChangeList) record.change_list = reader_.ReadLengthPrefixed();
+  if ((tag & ~(kTypeMask | kHasGid | kHasLargeWrite | kHasChangeList)) != 0 ||
       record.type < GroupRecordType::kCommit || record.type > GroupRecordType::kComparisonPoint ||
       (RequiresLargeWrite(record.type) && !record.large_write_id)) {
     reader_.MarkFailed();

@@ -42,6 +42,8 @@ struct GroupRecord {
   uint32_t chunk_number = 0;
   // For readers of a chunk: the catalog rows that its transaction writes. Stored instead of a gid.
   std::string_view schema_mutations;
+  // For logical replication; never applied. Needs GroupFormat::kVersion4.
+  std::string_view change_list;
 
   // True if the staged write set becomes visible with this record.
   bool CommitsLargeWrite() const {
@@ -58,6 +60,15 @@ struct GroupRecord {
 // A payload is one header followed by records.
 void AppendGroupHeader(std::string& payload);
 void AppendGroupRecord(std::string& payload, const GroupRecord& record);
+// The same for a `record` with TransactionRecord::change_list, in the entry `index`. Moves the
+// history row of that list to the mutations.
+void AppendSequencedRecord(std::string& payload, const GroupRecord& record, LogIndex index);
+
+// `offset` increases with the records of an entry.
+std::string MakeChangeHistoryKey(LogIndex index, uint32_t offset);
+inline LogIndex GetChangeHistoryIndex(std::string_view key) {
+  return LogIndex{LoadBigEndian<uint64_t>(key.data() + kKeyspacePrefixSizeBytes)};
+}
 
 // Decodes an untrusted payload, which must outlive the reader. Does not decode mutation lists.
 class CommitGroupReader {

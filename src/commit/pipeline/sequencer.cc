@@ -31,12 +31,18 @@ std::optional<uint64_t> MeasureAllowedPuts(std::string_view mutation_list, DiskS
   bool changes_catalog = false;
   bool has_only_counters = !mutation_list.empty();
   bool has_only_group_state = !mutation_list.empty();
+  // Slots must advance or be invalidated to release space, and a large DELETE puts change segments.
+  bool has_only_publication_rows = !mutation_list.empty();
   ByteReader reader(mutation_list);
   while (const std::optional<Mutation> mutation = ReadMutation(reader)) {
     const KeyspaceId keyspace = GetKeyspace(mutation->key);
     changes_catalog |= keyspace == kCatalogKeyspace;
     has_only_counters &= keyspace == kCounterKeyspace;
     has_only_group_state &= keyspace == kGroupStateKeyspace;
+    has_only_publication_rows &=
+        keyspace == kLogConsumerKeyspace || keyspace == kChangeHistoryKeyspace ||
+        (keyspace == kChangeSegmentKeyspace &&
+         (mutation->type != MutationType::kPut || level < DiskSpaceLevel::kCritical));
     drop_count += mutation->type == MutationType::kDropKeyspace ? 1 : 0;
     if (keyspace < kFirstUserKeyspace) continue;
     has_deletion |= mutation->type != MutationType::kPut;
@@ -46,10 +52,10 @@ std::optional<uint64_t> MeasureAllowedPuts(std::string_view mutation_list, DiskS
   // A node can purge its log only after it has registered a new archive.
   if (has_only_group_state) return mutation_list.size();
   const bool is_deletion = (has_deletion || changes_catalog) && put_bytes == 0;
-  const bool is_allowed =
-      drop_count > 0
-          ? put_bytes <= kPutBytesPerDropRecord + drop_count * kPutBytesPerDroppedKeyspace
-          : has_only_counters || (is_deletion && level < DiskSpaceLevel::kCritical);
+  const bool is_allowed = drop_count > 0 ? put_bytes <= kPutBytesPerDropRecord +
+                                                            drop_count * kPutBytesPerDroppedKeyspace
+                                         : has_only_counters || has_only_publication_rows ||
+                                               (is_deletion && level < DiskSpaceLevel::kCritical);
   return is_allowed ? std::optional(put_bytes) : std::nullopt;
 }
 
@@ -115,10 +121,14 @@ Status Sequencer::CheckRecord(Epoch epoch, const GroupRecord& record) const {
     return MakeError(StatusCode::kConnectionFailure,
                      "the primary of epoch {} is switching over to another node", epoch);
   }
-  if (record.mutation_list.size() > kMaximumRecordSizeBytes) {
+  // The change list of a decision has passed this check inside its prepare record.
+  const size_t size_bytes =
+      record.mutation_list.size() +
+      (record.type == GroupRecordType::kCommit ? record.change_list.size() : 0);
+  if (size_bytes > kMaximumRecordSizeBytes) {
     return MakeError(StatusCode::kProgramLimitExceeded,
-                     "log record of {} bytes exceeds the limit of {} bytes",
-                     record.mutation_list.size(), kMaximumRecordSizeBytes);
+                     "log record of {} bytes exceeds the limit of {} bytes", size_bytes,
+                     kMaximumRecordSizeBytes);
   }
   return MakeOkStatus();
 }
@@ -162,7 +172,7 @@ Result<LogIndex> Sequencer::SequenceRecord(Epoch epoch, const GroupRecord& recor
       joins_open_group ? pending_entries_.back() : OpenEntry(EntryType::kCommitGroup, now);
   const size_t old_size_bytes = group.buffer.size();
   if (!joins_open_group) AppendGroupHeader(group.buffer);
-  AppendGroupRecord(group.buffer, record);
+  AppendSequencedRecord(group.buffer, record, group.index);
   group.accepts_records = !needs_own_entry && group.buffer.size() < kFullGroupSizeBytes;
   unpublished_size_bytes_ += group.buffer.size() - old_size_bytes;
   ++record_count_;

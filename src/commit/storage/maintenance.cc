@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "commit/storage/retention_holds.h"
+
 namespace tallydb {
 namespace {
 
@@ -173,11 +175,16 @@ void Maintenance::ReportFailureAfterSync(LogIndex index, MonotonicTime deadline,
   handle_failure_(status.IsOk() ? error : status);
 }
 
-// Returns the highest index that neither a checkpoint nor a replica needs.
+// Returns the highest index that no checkpoint, replica or retention hold needs.
 LogIndex Maintenance::GetRetainedIndex() {
-  LogIndex index{UINT64_MAX};
+  if (const auto view = context_.publisher.GetReadView()) {
+    const Result<LogIndex> unheld_index = FindLastUnheldIndex(*view->snapshot);
+    if (unheld_index.IsOk()) last_unheld_index_ = *unheld_index;
+  }
+  LogIndex index = last_unheld_index_;
   driver_.HandleInput([&](Raft& raft, MonotonicTime) {
-    if (context_.options.retains_log_for_absent_members) index = raft.GetRetainedIndex();
+    if (context_.options.retains_log_for_absent_members)
+      index = std::min(index, raft.GetRetainedIndex());
     for (const ReplicaStatus& replica : raft.GetReplicaStatuses()) {
       if (replica.is_active && !replica.needs_seed) index = std::min(index, replica.durable_index);
     }

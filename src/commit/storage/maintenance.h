@@ -87,6 +87,7 @@ class Maintenance {
   // By last index: when this object first saw the segment end there. Entry times can step.
   std::map<LogIndex, MonotonicTime> segment_times_;
   LogIndex purged_index_{};
+  LogIndex last_unheld_index_{};  // The last successful result of FindLastUnheldIndex.
   LogPosition previous_last_position_;
   LogPosition confirmed_position_;
   StoppableExecutor executor_;

@@ -361,6 +361,7 @@ Result<const WriteRules*> GetWriteRules(StatementBuilder& builder, const Table& 
   if (existing != all_rules.end()) return &*existing;
   WriteRules& rules =
       all_rules.emplace_back(WriteRules{&table, builder.AddTableSlots(table.name, table)});
+  rules.is_published = IsPublished(builder.GetCatalog(), table);
   for (const CheckConstraint& check : table.checks) {
     ASSIGN_OR_RETURN(rules.checks.emplace_back(),
                      AnalyzeStoredCondition(builder, check.expression, check.conversion_rules,

@@ -56,8 +56,8 @@ const AccessControl* FindObjectAccess(const CatalogObject& object) {
 
 std::string_view GetObjectKindName(const CatalogObject& object) {
   static constexpr std::string_view kNames[] = {
-      "database", "table",     "sequence",           "role",         "schema", "type",
-      "function", "extension", "default privileges", "event trigger"};
+      "database", "table",     "sequence",           "role",          "schema",     "type",
+      "function", "extension", "default privileges", "event trigger", "publication"};
   static_assert(std::size(kNames) == std::variant_size_v<CatalogObject>);
   if (const Routine* routine = std::get_if<Routine>(&object)) return routine->GetKindName();
   const Table* table = std::get_if<Table>(&object);

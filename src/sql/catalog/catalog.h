@@ -15,6 +15,7 @@
 
 #include "base/status.h"
 #include "sql/catalog/partition_set.h"
+#include "sql/catalog/publication.h"
 #include "sql/catalog/routine.h"
 #include "sql/catalog/schema_objects.h"
 
@@ -27,8 +28,9 @@ constexpr bool IsSystemSchema(ObjectId id) {
 }
 
 // Each is one row of kCatalogKeyspace. The indexes of the alternatives are stored.
-using CatalogObject = std::variant<DatabaseDefinition, Table, Sequence, Role, Schema, UserType,
-                                   Routine, Extension, DefaultPrivileges, EventTrigger>;
+using CatalogObject =
+    std::variant<DatabaseDefinition, Table, Sequence, Role, Schema, UserType, Routine, Extension,
+                 DefaultPrivileges, EventTrigger, Publication>;
 
 ObjectId GetObjectId(const CatalogObject& object);
 const std::string& GetObjectName(const CatalogObject& object);
@@ -156,6 +158,7 @@ class Catalog {
     return contents_->default_privileges;
   }
   const ObjectMap<EventTrigger>& GetEventTriggers() const { return contents_->event_triggers; }
+  const ObjectMap<Publication>& GetPublications() const { return contents_->publications; }
   bool HasRowSecurity() const { return contents_->secured_table_count > 0; }
   const DatabaseDefinition& GetDatabase() const { return contents_->database; }
 
@@ -219,6 +222,7 @@ class Catalog {
     ObjectMap<Extension> extensions;
     ObjectMap<DefaultPrivileges> default_privileges;
     ObjectMap<EventTrigger> event_triggers;
+    ObjectMap<Publication> publications;
     size_t secured_table_count = 0;
     DatabaseDefinition database;
     absl::flat_hash_map<NameKey, Relation> relations_by_name;
@@ -255,6 +259,10 @@ class Catalog {
       event_triggers[trigger->id] = trigger;
     }
     void RemoveFromIndexes(const EventTrigger& trigger) { event_triggers.erase(trigger.id); }
+    void AddToIndexes(const std::shared_ptr<const Publication>& publication) {
+      publications[publication->id] = publication;
+    }
+    void RemoveFromIndexes(const Publication& publication) { publications.erase(publication.id); }
     void AddToIndexes(const std::shared_ptr<const DefaultPrivileges>& defaults) {
       default_privileges[defaults->id] = defaults;
     }

@@ -89,9 +89,15 @@ DEFINE_STORED_FIELDS(Sequence, id, name, type, counter_id, first_value, start_va
                      minimum_value, maximum_value, cache_size, is_cyclic, owner_table_id,
                      owner_column_index, access, comment, schema_id)
 DEFINE_STORED_FIELDS(Role, id, name, is_superuser, can_login, password_verifier, granted_role_ids,
-                     connection_limit, settings, has_password_expiry, password_expiry_timestamp)
+                     connection_limit, settings, has_password_expiry, password_expiry_timestamp,
+                     can_replicate)
 DEFINE_STORED_FIELDS(DatabaseDefinition, name, schema_access, schema_comment, has_public_schema,
                      comment, access, settings, has_version1_origin, catalog_format)
+DEFINE_STORED_FIELDS(PublicationTable, id, table_id, row_filter, column_indexes)
+DEFINE_STORED_FIELDS(PublicationSchema, id, schema_id)
+DEFINE_STORED_FIELDS(Publication, id, name, access, comment, has_all_tables, publishes_inserts,
+                     publishes_updates, publishes_deletes, publishes_truncates, publishes_via_root,
+                     tables, schemas)
 DEFINE_STORED_FIELDS(Schema, id, name, access, comment)
 DEFINE_STORED_FIELDS(EnumLabel, id, name, sort_key)
 DEFINE_STORED_FIELDS(UserType, id, name, schema_id, kind, labels, base_type, is_not_null,

@@ -225,7 +225,7 @@ struct Index {
   ObjectId inherited_id = kNoObjectId;  // In a partition: the index of the partitioned table.
 
   IndexMethod method = IndexMethod::kBtree;
-  bool is_replica_identity = false;  // Only reported.
+  bool is_replica_identity = false;
 
   // A DEFERRABLE UNIQUE constraint. It can have duplicate entries until its check, so `is_unique`
   // is false.
@@ -413,7 +413,7 @@ struct Table {
   Type row_type;             // Not stored: Catalog::Put derives it.
   std::string schema_name;   // Empty for "public". It makes a definition in the log self-contained.
   bool is_unlogged = false;  // Only reported: every table is logged.
-  char replica_identity = 'd';  // pg_class.relreplident. Only reported.
+  char replica_identity = 'd';  // pg_class.relreplident.
 
   // Set in a partitioned table, whose keyspaces stay empty, and in its partitions, which have its
   // columns at the same indexes.
@@ -495,6 +495,7 @@ struct Role {
   std::map<std::string, std::string> settings;  // The defaults of its sessions.
   bool has_password_expiry = false;             // VALID UNTIL
   int64_t password_expiry_timestamp = 0;
+  bool can_replicate = false;
 };
 
 struct Schema {

@@ -27,6 +27,12 @@ bool DescribesOldRows(const Table& old_table, const Table* new_table) {
                             &Column::name);
 }
 
+// `object` is null for a deletion.
+void AppendDefinition(std::string& mutation_list, ObjectId id, const CatalogObject* object) {
+  AppendMutation(mutation_list, {object ? MutationType::kPut : MutationType::kDelete,
+                                 MakeCatalogKey(id), object ? EncodeCatalogObject(*object) : ""});
+}
+
 }  // namespace
 
 Status TransactionCatalog::RefreshForStatement(StatementScope& statement) {
@@ -203,6 +209,7 @@ void TransactionCatalog::ChangeObject(ObjectId id, std::shared_ptr<const Catalog
   for (auto& replaced : catalog.TakeReplacedObjects())
     stale_objects_[id].insert(std::move(replaced));
   changes_.objects[id] = std::move(object);
+  changes_.unlisted_ids.insert(id);
   changes_.can_outdate_bindings = true;
   if (const Table* committed_table = committed_.catalog->FindTable(id)) {
     std::set<ObjectId>& index_ids = changes_.known_index_ids[id];
@@ -310,6 +317,15 @@ Status TransactionCatalog::CheckStoredSize(size_t limit_bytes, bool is_superuser
   return check_size("permanent", size_bytes - temporary_bytes, limit_bytes);
 }
 
+Status TransactionCatalog::ListChangedDefinitions() {
+  if (changes_.unlisted_ids.empty()) return {};
+  std::string definitions;
+  for (const ObjectId id : std::exchange(changes_.unlisted_ids, {}))
+    AppendDefinition(definitions, id, changes_.objects.at(id).get());
+  return connection_.GetTransaction().GetChangeList().AddChange(
+      {.type = ChangeType::kCatalog, .new_row = definitions});
+}
+
 Status TransactionCatalog::WriteChanges(const StatementOptions& options) {
   if (changes_.objects.empty()) return MakeOkStatus();
   StatementScope statement(connection_);
@@ -319,9 +335,11 @@ Status TransactionCatalog::WriteChanges(const StatementOptions& options) {
     RETURN_IF_ERROR(LockSystemRow(statement, MakeCatalogKey(id), unused_value).GetStatus());
   // The previous holder of such a lock has kept it until its indexes were published.
   RETURN_IF_ERROR(RefreshCatalog());
+  std::string catalog_undo;
   for (const auto& [id, object] : changes_.objects) {
     // An object that the transaction has created and dropped must not invalidate any plan.
     if (!object && committed_.catalog->FindObject(id) == nullptr) continue;
+    AppendDefinition(catalog_undo, id, committed_.catalog->FindObject(id));
     const std::string key = MakeCatalogKey(id);
     RETURN_IF_ERROR(object ? statement.Put(key, EncodeCatalogObject(*object))
                            : statement.Delete(key));
@@ -341,8 +359,11 @@ Status TransactionCatalog::WriteChanges(const StatementOptions& options) {
     RETURN_IF_ERROR(LockSystemRow(statement, key, unused_value).GetStatus());
     RETURN_IF_ERROR(statement.Delete(key));
   }
-  if (connection_.GetGroupFormat() >= GroupFormat::kVersion4)
+  if (connection_.GetGroupFormat() >= GroupFormat::kVersion4) {
     RETURN_IF_ERROR(WriteDroppedObjects(statement, changes_.dropped_objects, GetSystemWallTime()));
+    // Also without a slot, because one can be created before this transaction commits.
+    connection_.GetTransaction().GetChangeList().SetCatalogUndo(std::move(catalog_undo));
+  }
   for (const KeyspaceId keyspace : changes_.dropped_keyspaces) {
     reusable_keyspaces_.erase(keyspace);
     RETURN_IF_ERROR(statement.DropKeyspace(keyspace));

@@ -27,6 +27,7 @@ class TransactionCatalog {
     std::vector<KeyspaceId> dropped_keyspaces;
     std::vector<ObjectId> dropped_counter_ids;
     DroppedObjects dropped_objects;
+    std::set<ObjectId> unlisted_ids;    // Changed since the last ListChangedDefinitions.
     bool can_outdate_bindings = false;  // An object has changed since MarkBindingsCurrent.
 
     bool operator==(const Changes&) const = default;
@@ -146,6 +147,8 @@ class TransactionCatalog {
   // Fails with kOutOfMemory if the changes enlarge the permanent objects beyond `limit_bytes`, or
   // the temporary ones beyond half of it. `is_superuser` skips the first check, for restores.
   Status CheckStoredSize(size_t limit_bytes, bool is_superuser) const;
+  // Call before adding a change to the transaction's change list, whose readers need the catalog.
+  Status ListChangedDefinitions();
   // Call immediately before Commit or Prepare.
   Status WriteChanges(const StatementOptions& options = {});
   // Call when the transaction has ended.

@@ -50,6 +50,9 @@ Result<ObjectId> ResolveWholeObject(const Catalog& catalog, const ObjectReferenc
         if (trigger->name == name) return id;
       }
       return MakeError(StatusCode::kUndefinedObject, "event trigger \"{}\" does not exist", name);
+    case PG_QUERY__OBJECT_TYPE__OBJECT_PUBLICATION:
+      if (const Publication* publication = FindPublication(catalog, name)) return publication->id;
+      return MakeUndefinedPublicationError(name);
     case PG_QUERY__OBJECT_TYPE__OBJECT_EXTENSION:
       for (const auto& [id, extension] : catalog.GetExtensions()) {
         if (extension->name == name) return id;
@@ -139,7 +142,7 @@ Result<std::string> GetObjectTypeKeyword(PgQuery__ObjectType type) {
   constexpr std::string_view kSupportedNames[] = {
       "TABLE",         "VIEW",      "SEQUENCE", "INDEX",     "COLUMN",    "TRIGGER",
       "TABCONSTRAINT", "TYPE",      "DOMAIN",   "SCHEMA",    "EXTENSION", "DATABASE",
-      "FUNCTION",      "PROCEDURE", "ROUTINE",  "AGGREGATE", "POLICY"};
+      "FUNCTION",      "PROCEDURE", "ROUTINE",  "AGGREGATE", "POLICY",    "PUBLICATION"};
   if (type == PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW) return "MATERIALIZED VIEW";
   if (type == PG_QUERY__OBJECT_TYPE__OBJECT_EVENT_TRIGGER) return "EVENT TRIGGER";
   std::string name =

@@ -2,6 +2,7 @@
 
 #include "sql/ddl/column_editor.h"
 #include "sql/ddl/object_lookup.h"
+#include "sql/ddl/publication_statements.h"
 #include "sql/ddl/sequence_statements.h"
 #include "sql/names/object_names.h"
 
@@ -40,6 +41,7 @@ Status ReserveObjectName(SchemaEditor& editor, const CatalogObject& object, Obje
     return MakeOkStatus();
   }
   if (std::holds_alternative<EventTrigger>(object)) return editor.ReserveEventTriggerName(name);
+  if (std::holds_alternative<Publication>(object)) return ReservePublicationName(editor, name);
   if (!std::holds_alternative<UserType>(object))
     RETURN_IF_ERROR(editor.ReserveName(schema_id, name));
   return std::holds_alternative<Sequence>(object) ? MakeOkStatus()
@@ -195,7 +197,8 @@ Status RenameObject(SchemaEditor& editor, const PgQuery__RenameStmt& statement) 
                                                statement.subname));
   } else if (!std::holds_alternative<UserType>(*object) &&
              (table == nullptr || table->kind != TableKind::kCompositeType) &&
-             !std::holds_alternative<EventTrigger>(*object)) {
+             !std::holds_alternative<EventTrigger>(*object) &&
+             !std::holds_alternative<Publication>(*object)) {
     RETURN_IF_ERROR(CheckCanCreateInSchema(editor, GetObjectSchemaId(*object)));
   }
   if (address.part == ObjectPart::kColumn ||
@@ -255,6 +258,12 @@ Status ChangeOwner(SchemaEditor& editor, ObjectId id, const PgQuery__RoleSpec& n
   if (std::holds_alternative<EventTrigger>(object) && !catalog.IsSuperuser(owner_id))
     return {StatusCode::kInsufficientPrivilege,
             "the owner of an event trigger must be a superuser"};
+  if (const auto* publication = std::get_if<Publication>(&object);
+      publication != nullptr && (publication->has_all_tables || !publication->schemas.empty()) &&
+      !catalog.IsSuperuser(owner_id)) {
+    return {StatusCode::kInsufficientPrivilege,
+            "the owner of a publication of all tables or of a schema must be a superuser"};
+  }
   if (id == kDatabaseObjectId && !catalog.IsSuperuser(editor.GetRoleId()))
     return {StatusCode::kInsufficientPrivilege, "permission denied to change owner of database"};
   if (const Sequence* sequence = std::get_if<Sequence>(&object);

@@ -66,6 +66,12 @@ Status ApplyRoleOptions(SchemaEditor& editor, Role& role, ParseNodeList options)
       role.is_superuser = is_set;
     } else if (name == "canlogin") {
       role.can_login = is_set;
+    } else if (name == "isreplication") {
+      if (is_set) {
+        RETURN_IF_ERROR(RequireGroupFormat(editor.GetGroupFormat(), GroupFormat::kVersion4,
+                                           "the role attribute REPLICATION"));
+      }
+      role.can_replicate = is_set;
     } else if (name == "connectionlimit") {
       ASSIGN_OR_RETURN(role.connection_limit, GetOptionInteger(option));
       if (role.connection_limit < -1)

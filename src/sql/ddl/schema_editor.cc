@@ -10,6 +10,7 @@
 #include "sql/ddl/inheritance_editor.h"
 #include "sql/ddl/object_lookup.h"
 #include "sql/ddl/policy_statements.h"
+#include "sql/ddl/publication_statements.h"
 #include "sql/deparser/stored_expression.h"
 #include "sql/names/object_names.h"
 #include "sql/types/session_services.h"
@@ -100,6 +101,13 @@ bool HasNewDefaults(const CatalogObject* old_object, const CatalogObject& object
                              &RoutineParameter::default_expression);
 }
 
+bool HasLsnColumn(const CatalogObject& object) {
+  const Table* table = std::get_if<Table>(&object);
+  return table != nullptr && std::ranges::any_of(table->columns, [](const Column& column) {
+           return GetElementType(column.type.id) == TypeId::kLsn;
+         });
+}
+
 Status MakeDuplicateError(std::string_view name) {
   return MakeError(StatusCode::kDuplicateTable, "relation \"{}\" already exists", name);
 }
@@ -155,10 +163,14 @@ Status SchemaEditor::FinishStatement() {
     if (GetCatalog().FindTable(id) != nullptr)
       RETURN_IF_ERROR(InheritanceEditor(*this, id).CheckPartitioning());
   }
+  RETURN_IF_ERROR(UpdatePublicationMembers(*this));
   for (const auto& [id, old_object] : std::exchange(old_objects_, {})) {
     const CatalogObject* object = GetCatalog().FindObject(id);
     if (object == nullptr) continue;
     RETURN_IF_ERROR(CheckTypeComplexity(*object));
+    if (HasLsnColumn(*object))
+      RETURN_IF_ERROR(
+          RequireGroupFormat(GetGroupFormat(), GroupFormat::kVersion4, "the type pg_lsn"));
     if (const Table* view = std::get_if<Table>(object);
         view != nullptr && HasCheckOption(*view) && !IsUpdatableView(GetCatalog(), *view))
       return MakeUnsupportedError("WITH CHECK OPTION on a view that is not updatable");

@@ -14,6 +14,7 @@
 #include "sql/ddl/partition_statements.h"
 #include "sql/ddl/policy_statements.h"
 #include "sql/ddl/privilege_statements.h"
+#include "sql/ddl/publication_statements.h"
 #include "sql/ddl/role_statements.h"
 #include "sql/ddl/routine_statements.h"
 #include "sql/ddl/sequence_statements.h"
@@ -86,6 +87,12 @@ Result<SchemaCommand> ClassifySchemaStatement(const ParseNode& statement) {
       return SchemaCommand{"CREATE POLICY", Execute<CreatePolicy, &ParseNode::create_policy_stmt>};
     case PG_QUERY__NODE__NODE_ALTER_POLICY_STMT:
       return SchemaCommand{"ALTER POLICY", Execute<AlterPolicy, &ParseNode::alter_policy_stmt>};
+    case PG_QUERY__NODE__NODE_CREATE_PUBLICATION_STMT:
+      return SchemaCommand{"CREATE PUBLICATION",
+                           Execute<CreatePublication, &ParseNode::create_publication_stmt>};
+    case PG_QUERY__NODE__NODE_ALTER_PUBLICATION_STMT:
+      return SchemaCommand{"ALTER PUBLICATION",
+                           Execute<AlterPublication, &ParseNode::alter_publication_stmt>};
     case PG_QUERY__NODE__NODE_CREATE_EVENT_TRIG_STMT:
       return SchemaCommand{"CREATE EVENT TRIGGER",
                            Execute<CreateEventTrigger, &ParseNode::create_event_trig_stmt>};

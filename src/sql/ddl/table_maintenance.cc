@@ -11,6 +11,7 @@
 #include "sql/executor/index_builds/table_operations.h"
 #include "sql/executor/snapshot_catalog.h"
 #include "sql/executor/table_layout.h"
+#include "sql/executor/writes/change_recorder.h"
 #include "sql/executor/writes/user_triggers.h"
 #include "sql/parser/option_list.h"
 #include "sql/types/session_services.h"
@@ -127,6 +128,8 @@ Status TruncateTables(SchemaEditor& editor, const PgQuery__TruncateStmt& stateme
     return MakeOkStatus();
   };
   RETURN_IF_ERROR(fire_triggers(/*is_before=*/true));
+  RETURN_IF_ERROR(RecordTruncation(editor.GetEnvironment(), table_ids,
+                                   IsCascade(statement.behavior), statement.restart_seqs));
   for (const ObjectId id : table_ids) {
     RETURN_IF_ERROR(TableRewriter(editor, id).Truncate());
     if (!statement.restart_seqs) continue;

@@ -158,9 +158,9 @@ Oid GetCollationOid(const Column& column) {
 
 CatalogRow LocateObject(const CatalogObject& object) {
   // pg_database, pg_class twice, pg_authid, pg_namespace, pg_type, pg_proc, pg_extension,
-  // pg_default_acl, pg_event_trigger
-  constexpr Oid kTableOids[] = {1262,          kClassTableOid, kClassTableOid, 1260, 2615,
-                                kTypeTableOid, 1255,           3079,           826,  3466};
+  // pg_default_acl, pg_event_trigger, pg_publication
+  constexpr Oid kTableOids[] = {
+      1262, kClassTableOid, kClassTableOid, 1260, 2615, kTypeTableOid, 1255, 3079, 826, 3466, 6104};
   static_assert(std::size(kTableOids) == std::variant_size_v<CatalogObject>);
   const ObjectId id = GetObjectId(object);
   return {kTableOids[object.index()], id == kDatabaseObjectId ? kDatabaseOid : id};

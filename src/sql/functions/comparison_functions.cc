@@ -22,7 +22,7 @@ void RegisterRelation(FunctionRegistry& registry, std::string_view name) {
   for (const TypeId type : {kBool, kInternalChar, kOid, kDate, kTime, kTimestamp, kTimestampTz}) {
     registry.Add<kBool>(name, {type, type}, compare_integers);
   }
-  for (const TypeId type : {kFloat4, kFloat8, kNumeric, kText, kBpchar, kName, kBytea, kUuid,
+  for (const TypeId type : {kFloat4, kFloat8, kNumeric, kText, kBpchar, kName, kBytea, kUuid, kLsn,
                             kInterval, kInet, kBit, kVarbit, kJsonb, kRecord, kEnum, kAnyArray}) {
     registry.Add<kBool>(name, {type, type}, compare_values);
   }

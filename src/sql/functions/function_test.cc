@@ -54,6 +54,7 @@ const std::map<TypeId, std::vector<std::string_view>> kExtremeTexts = {
     {kCidr, {"10.0.0.0/8"}},
     {kName, {"", "UTF8"}},
     {kBytea, {"", "\\xff00", "\\xc3"}},
+    {kLsn, {"0/0", "FFFFFFFF/FFFFFFFF"}},
     {kUuid, {"ffffffff-ffff-ffff-ffff-ffffffffffff"}},
     {kInternalChar, {"", "a"}},
     {kOid, {"4294967295"}},

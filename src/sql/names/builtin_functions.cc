@@ -47,6 +47,17 @@ void AddTypeFunctions(std::vector<BuiltinFunction>& functions) {
       kCstringTypeOid, GetTypeOid(TypeId::kOid), GetTypeOid(TypeId::kInt4)};
 }
 
+// Later functions follow these, whose OIDs an earlier release can have stored.
+bool ExistsInVersion3(const BuiltinFunction& function) {
+  constexpr std::string_view kLaterNames[] = {
+      "pg_drop_replication_slot", "pg_export_snapshot", "pg_get_publication_tables",
+      "pg_get_replica_identity_index", "pg_create_logical_replication_slot"};
+  const Oid lsn_oid = GetTypeOid(TypeId::kLsn);
+  return function.result_type_oid != lsn_oid &&
+         std::ranges::count(function.parameter_type_oids, lsn_oid) == 0 &&
+         std::ranges::count(kLaterNames, function.name) == 0;
+}
+
 std::vector<BuiltinFunction> ListBuiltinFunctions() {
   std::vector<BuiltinFunction> functions;
   for (const auto& [name, overloads] : GetFunctionRegistry().GetOverloadsByName()) {
@@ -62,6 +73,7 @@ std::vector<BuiltinFunction> ListBuiltinFunctions() {
   }
   AddTypeFunctions(functions);
   std::ranges::stable_sort(functions, {}, &BuiltinFunction::name);
+  std::ranges::stable_partition(functions, ExistsInVersion3);
   for (Oid oid = kFirstBuiltinFunctionOid; BuiltinFunction & function : functions)
     function.oid = oid++;
   return functions;

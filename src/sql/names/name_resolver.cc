@@ -275,6 +275,10 @@ Result<Type> ResolveType(const Catalog& catalog, const QualifiedName& name,
     for (auto id = schema_ids.begin(); !type && id != schema_ids.end(); ++id) {
       if (*id == kCatalogSchemaOid) {
         Result<Type> builtin = ResolveTypeName(name.name, modifiers, is_array);
+        if (builtin.IsOk() && GetElementType(builtin->id) == TypeId::kLsn) {
+          RETURN_IF_ERROR(RequireGroupFormat(catalog.GetDatabase().catalog_format,
+                                             GroupFormat::kVersion4, "the type pg_lsn"));
+        }
         if (builtin.GetStatus().GetCode() != StatusCode::kUndefinedObject) return builtin;
       }
       if (IsPostgresqlSystemTable(*id, name.name) ||

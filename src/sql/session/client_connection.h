@@ -56,6 +56,12 @@ class ClientConnection {
   // CopyDone. CopyFail is kQueryCanceled. If the session stops reading after an error, the
   // connection discards the remaining COPY messages.
   virtual Result<std::string_view> ReadCopyData() = 0;
+  // Sends CopyBothResponse and flushes. ReadCopyData then reads the client's messages.
+  virtual Status BeginCopyBoth() = 0;
+  // Returns whether a message for ReadCopyData has begun to arrive. Does not suspend.
+  virtual Result<bool> PollCopyData() = 0;
+  // Waits for the reply barrier, and writes all buffered messages.
+  virtual Status FlushOutput() = 0;
 };
 
 }  // namespace tallydb::sql

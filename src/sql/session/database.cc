@@ -8,6 +8,7 @@
 #include "sql/catalog/transaction_catalog.h"
 #include "sql/executor/writes/amounts.h"
 #include "sql/migration/group_conversion.h"
+#include "sql/publication/slot_commands.h"
 #include "sql/session/catalog_migration.h"
 #include "sql/session/migration_session.h"
 #include "sql/session/node_state.h"
@@ -214,19 +215,23 @@ class NodeDatabase final : public Database {
     return HasExpiredPassword(*role) ? "" : role->password_verifier;
   }
 
+  ReplicationSlots* FindReplicationSlots() override { return &node_.replication_slots; }
+
   Result<std::unique_ptr<Session>> OpenSession(const SessionOptions& options,
                                                ClientConnection& connection) override {
     std::string_view user_name;
     std::string_view database_name;
+    bool is_replication = false;
     for (const auto& [name, value] : options.startup_parameters) {
       if (name == "user") {
         user_name = value;
       } else if (name == "database") {
         database_name = value;
       } else if (name == "replication") {
-        ASSIGN_OR_RETURN(const bool is_replication,
-                         value == "database" ? true : ParseBooleanSetting(name, value));
-        if (is_replication) return MakeUnsupportedError("PostgreSQL's replication protocol");
+        is_replication = value == "database";
+        ASSIGN_OR_RETURN(const bool is_physical,
+                         is_replication ? false : ParseBooleanSetting(name, value));
+        if (is_physical) return MakeUnsupportedError("physical replication");
       }
     }
     ASSIGN_OR_RETURN(const auto catalog, ReadCatalogForLogin());
@@ -248,6 +253,7 @@ class NodeDatabase final : public Database {
                        database_name)
           .WithDetail("User does not have CONNECT privilege.");
     }
+    if (is_replication) RETURN_IF_ERROR(CheckReplicationPrivilege(*catalog, role->id));
     auto settings = std::make_shared<SettingValues>(*node_.default_settings.load());
     RETURN_IF_ERROR(ApplyInitialSettings(*catalog, *role, options, *settings));
 
@@ -256,7 +262,7 @@ class NodeDatabase final : public Database {
     RETURN_IF_ERROR(context->CheckConnectionLimit(*role));
 
     RETURN_IF_ERROR(context->GetTransactionCatalog().RefreshCatalog());
-    return CreateProtocolSession(std::move(context));
+    return CreateProtocolSession(std::move(context), is_replication);
   }
 
  private:

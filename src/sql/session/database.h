@@ -20,6 +20,8 @@ class TransactionManager;
 
 namespace tallydb::sql {
 
+class GroupAccess;
+
 using SettingList = std::vector<std::pair<std::string, std::string>>;
 
 struct DatabaseOptions {
@@ -34,6 +36,8 @@ struct DatabaseOptions {
   std::function<Result<LogIndex>()> fetch_read_index;
   // For pg_reload_conf. Can suspend.
   std::function<Status()> reload_configuration = MakeOkStatus;
+  // For logical replication. Can be null; otherwise it must outlive the database.
+  GroupAccess* group_access = nullptr;
 };
 
 struct SessionOptions {
@@ -82,6 +86,9 @@ class Database {
   // Returns the SCRAM verifier of `user_name`, or an empty string if that role does not exist, has
   // no password or cannot log in. kCannotConnectNow before Bootstrap or while the node recovers.
   virtual Result<std::string> FindPasswordVerifier(std::string_view user_name) = 0;
+
+  // Returns null if the database has no replication slots.
+  virtual ReplicationSlots* FindReplicationSlots() { return nullptr; }
 
   // Call after authentication. `connection` must outlive the session.
   virtual Result<std::unique_ptr<Session>> OpenSession(const SessionOptions& options,

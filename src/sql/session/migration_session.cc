@@ -36,6 +36,9 @@ class NullConnection final : public ClientConnection {
   void SendCopyOutResponse(int, bool) override {}
   void SendCopyDone() override {}
   Status BeginCopyIn(int, bool) override { return MakeUnsupportedError("COPY without a client"); }
+  Status BeginCopyBoth() override { return {}; }
+  Result<bool> PollCopyData() override { return false; }
+  Status FlushOutput() override { return {}; }
   Result<std::string_view> ReadCopyData() override { return std::string_view(); }
 
  private:

@@ -9,6 +9,7 @@
 
 #include "sql/catalog/catalog_cache.h"
 #include "sql/catalog/sequence_allocator.h"
+#include "sql/publication/replication_slots.h"
 #include "sql/session/database.h"
 #include "sql/session/notification_hub.h"
 #include "sql/session/settings.h"
@@ -35,6 +36,7 @@ struct NodeState {
 
   CatalogCache catalog_cache;
   SequenceAllocator sequence_allocator;
+  ReplicationSlots replication_slots{transaction_manager, options.group_access};
 
   NotificationHub notification_hub{transaction_manager.GetWorkMemoryBudget().GetLimitBytes() / 2};
 

@@ -9,6 +9,7 @@
 #include "engine/keyspace.h"
 #include "sql/analyzer/user_type_coercion.h"
 #include "sql/routines/value_converter.h"
+#include "sql/session/replication_session.h"
 #include "sql/session/simple_query.h"
 #include "sql/session/statement_runner.h"
 #include "sql/session/temporary_objects.h"
@@ -41,10 +42,11 @@ bool CanContainDomain(const Type& type) {
 
 class ProtocolSession final : public Session, private InterruptSource {
  public:
-  explicit ProtocolSession(std::unique_ptr<SessionContext> context)
+  ProtocolSession(std::unique_ptr<SessionContext> context, bool is_replication)
       : context_(std::move(context)),
         runner_(*context_),
-        simple_query_runner_(*context_, runner_) {}
+        simple_query_runner_(*context_, runner_),
+        replication_(is_replication ? std::make_unique<ReplicationSession>(*context_) : nullptr) {}
 
   Status ExecuteSimpleQuery(std::string_view text) override {
     return HandleMessage([&]() -> Status {
@@ -52,6 +54,10 @@ class ProtocolSession final : public Session, private InterruptSource {
       std::string decoded_text;
       RETURN_IF_ERROR(DecodeClientText(text, decoded_text));
       context_->SetSimpleQueryText(text);
+      if (replication_) [[unlikely]] {
+        ASSIGN_OR_RETURN(const bool is_command, replication_->TryRunCommand(text));
+        if (is_command) return {};
+      }
       return simple_query_runner_.Run(text);
     });
   }
@@ -437,15 +443,17 @@ class ProtocolSession final : public Session, private InterruptSource {
   const std::unique_ptr<SessionContext> context_;
   StatementRunner runner_;
   SimpleQueryRunner simple_query_runner_;
+  const std::unique_ptr<ReplicationSession> replication_;  // Null without replication=database.
   bool is_in_command_cycle_ = false;
   LogIndex confirmed_commit_index_{};  // At the last ReadyForQuery.
 };
 
 }  // namespace
 
-std::unique_ptr<Session> CreateProtocolSession(std::unique_ptr<SessionContext> context) {
+std::unique_ptr<Session> CreateProtocolSession(std::unique_ptr<SessionContext> context,
+                                               bool is_replication) {
   SessionContext& session_context = *context;
-  auto session = std::make_unique<ProtocolSession>(std::move(context));
+  auto session = std::make_unique<ProtocolSession>(std::move(context), is_replication);
   DropOrphanedTemporaryObjects(session_context);
   return session;
 }

@@ -183,4 +183,6 @@ std::vector<SystemState::Setting> SessionSystemState::ListSettings() {
   return settings;
 }
 
+StatementScope& SessionSystemState::GetStatement() { return context_.GetStatement(); }
+
 }  // namespace tallydb::sql

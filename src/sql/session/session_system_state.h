@@ -19,6 +19,8 @@ class SessionSystemState final : public SystemState {
   }
   void SetStatementRunner(const StatementRunner& runner) { statement_runner_ = &runner; }
 
+  StatementScope& GetStatement() override;
+  ReplicationSlots& GetReplicationSlots() override { return node_.replication_slots; }
   Result<std::vector<PreparedTransaction>> ListPreparedTransactions() override;
   Status VisitGidOutcomePage(KeyRange& remaining_gids,
                              absl::FunctionRef<Status(const GidOutcome&)> visit) override;

@@ -6,6 +6,7 @@
 #include "sql/parser/option_list.h"
 #include "sql/types/interval.h"
 #include "sql/types/text_format.h"
+#include "transaction/node_context.h"
 
 namespace tallydb::sql {
 namespace {
@@ -72,6 +73,18 @@ Status AppendPartitionsWithConstraint(const Catalog& catalog, std::string_view n
   return MakeOkStatus();
 }
 
+Status ImportSnapshot(SessionContext& context, const ParseNode& name_literal) {
+  ASSIGN_OR_RETURN(const std::string name, GetConstantText(name_literal));
+  if (context.GetBlock().GetLastSavepointNumber() != 0)
+    return {StatusCode::kActiveSqlTransaction, "a snapshot must be imported before any savepoint"};
+  RETURN_IF_ERROR(context.GetBlock().RegisterStatement());
+  TransactionConnection& connection = context.GetTransactionConnection();
+  RETURN_IF_ERROR(connection.GetTransaction().CheckCanImportSnapshot());
+  ASSIGN_OR_RETURN(auto view, connection.GetNode().exported_snapshots.FindView(connection, name));
+  connection.GetTransaction().ImportSnapshot(std::move(view));
+  return {};
+}
+
 }  // namespace
 
 Result<std::string> FormatSetValue(const PgQuery__VariableSetStmt& statement) {
@@ -112,7 +125,10 @@ Result<std::string_view> ExecuteSet(SessionContext& context,
       context.GetSettings().ResetAll();
       return "RESET";
     case PG_QUERY__VARIABLE_SET_KIND__VAR_SET_MULTI:
-      if (name == "TRANSACTION SNAPSHOT") return MakeUnsupportedError("SET TRANSACTION SNAPSHOT");
+      if (name == "TRANSACTION SNAPSHOT") {
+        RETURN_IF_ERROR(ImportSnapshot(context, *statement.args[0]));
+        return "SET";
+      }
       RETURN_IF_ERROR(SetTransactionModes(context, PARSE_LIST(statement, args),
                                           name == "TRANSACTION" ? "" : "default_"));
       return "SET";

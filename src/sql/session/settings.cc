@@ -286,6 +286,8 @@ const SettingDefinition kDefinitions[] = {
     {"TimeZone", "UTC", ApplyTimeZone, kReported},
     {"transaction_timeout", "0", RequireDefaultValue},
     {"transform_null_equals", "off", RequireDefaultValue},
+    {"wal_level", "logical"},
+    {"data_directory_mode", "0700"},  // pg_recvlogical reads it.
     // Drivers and pg_dump scripts set these. They have no effect; docs/sql-sessions.md says why.
     {"check_function_bodies", "on", ApplyBoolean},
     {"cpu_tuple_cost", "0.01", AcceptCost},

@@ -128,7 +128,7 @@ void AddNameLookup(FunctionRegistry& registry) {
       });
 }
 
-// TallyDB has no rules, publications or extended statistics.
+// TallyDB has no rules or extended statistics.
 // These are the results that PostgreSQL gives for an object without them.
 void RegisterAbsentFeatures(FunctionRegistry& registry) {
   const auto return_null = [] { return Value(); };
@@ -142,7 +142,6 @@ void RegisterAbsentFeatures(FunctionRegistry& registry) {
     AddStable<kBool>(registry, fmt::format("pg_{}_is_visible", kind), {{kOid}},
                      [] { return true; });
   AddStable<kText>(registry, "pg_tablespace_location", {{kOid}}, [] { return Text(); });
-  AddStable<kBool>(registry, "pg_relation_is_publishable", {{kRegclass}}, [] { return false; });
 }
 
 GeneratorResult ListPartitionAncestors(Context& context, Arguments arguments) {

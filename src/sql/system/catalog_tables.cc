@@ -75,7 +75,8 @@ Cell GetPasswordExpiry(const Role& role) {
 
 void ProduceRoles(RowWriter& writer) {
   for (const auto& [id, role] : writer.GetCatalog().GetRoles()) {
-    writer.AddRow({role->name, role->is_superuser, role->can_login, role->connection_limit,
+    writer.AddRow({role->name, role->is_superuser, role->can_login,
+                   id == kBootstrapRoleId || role->can_replicate, role->connection_limit,
                    GetPasswordExpiry(*role), MakeSettingList(writer, role->settings), id});
   }
 }
@@ -89,7 +90,8 @@ void CheckCanReadPasswords(RowWriter& writer) {
 void ProduceAuthorizations(RowWriter& writer) {
   CheckCanReadPasswords(writer);
   for (const auto& [id, role] : writer.GetCatalog().GetRoles()) {
-    writer.AddRow({id, role->name, role->is_superuser, role->can_login, role->connection_limit,
+    writer.AddRow({id, role->name, role->is_superuser, role->can_login,
+                   id == kBootstrapRoleId || role->can_replicate, role->connection_limit,
                    MakeNullIfEmpty(role->password_verifier), GetPasswordExpiry(*role)});
   }
 }
@@ -100,6 +102,7 @@ void ProduceUsers(RowWriter& writer) {
   for (const auto& [id, role] : writer.GetCatalog().GetRoles()) {
     if (!role->can_login) continue;
     writer.AddRow({role->name, id, role->is_superuser,
+                   id == kBootstrapRoleId || role->can_replicate,
                    kShowsPasswords ? MakeNullIfEmpty(role->password_verifier) : "********",
                    GetPasswordExpiry(*role), MakeSettingList(writer, role->settings)});
   }
@@ -169,21 +172,21 @@ void AddCatalogTables(TableBuilder& builder) {
                    ProduceDefaultPrivileges);
   builder.AddTable("pg_roles", 0,
                    "rolname:name rolsuper:bool rolinherit:bool=t rolcreaterole:bool=f "
-                   "rolcreatedb:bool=f rolcanlogin:bool rolreplication:bool=f rolconnlimit:int4 "
+                   "rolcreatedb:bool=f rolcanlogin:bool rolreplication:bool rolconnlimit:int4 "
                    "rolpassword:text=******** rolvaliduntil:timestamptz rolbypassrls:bool=f "
                    "rolconfig:_text oid:oid",
                    ProduceRoles);
   builder.AddTable("pg_authid", 1260,
                    "oid:oid rolname:name rolsuper:bool rolinherit:bool=t rolcreaterole:bool=f "
-                   "rolcreatedb:bool=f rolcanlogin:bool rolreplication:bool=f rolbypassrls:bool=f "
+                   "rolcreatedb:bool=f rolcanlogin:bool rolreplication:bool rolbypassrls:bool=f "
                    "rolconnlimit:int4 rolpassword:text rolvaliduntil:timestamptz",
                    ProduceAuthorizations);
   builder.AddTable("pg_user", 0,
-                   "usename:name usesysid:oid usecreatedb:bool=f usesuper:bool userepl:bool=f "
+                   "usename:name usesysid:oid usecreatedb:bool=f usesuper:bool userepl:bool "
                    "usebypassrls:bool=f passwd:text valuntil:timestamptz useconfig:_text",
                    ProduceUsers<false>);
   builder.AddTable("pg_shadow", 0,
-                   "usename:name usesysid:oid usecreatedb:bool=f usesuper:bool userepl:bool=f "
+                   "usename:name usesysid:oid usecreatedb:bool=f usesuper:bool userepl:bool "
                    "usebypassrls:bool=f passwd:text valuntil:timestamptz useconfig:_text",
                    ProduceUsers<true>);
   builder.AddTable("pg_db_role_setting", 2964, "setdatabase:oid setrole:oid setconfig:_text",

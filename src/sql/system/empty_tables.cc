@@ -26,12 +26,7 @@ void AddEmptyTables(TableBuilder& builder) {
 
   builder.AddTable("pg_opfamily", 2753,
                    "oid:oid opfmethod:oid opfname:name opfnamespace:oid opfowner:oid");
-  builder.AddTable("pg_publication", 6104,
-                   "oid:oid pubname:name pubowner:oid puballtables:bool pubinsert:bool "
-                   "pubupdate:bool pubdelete:bool pubtruncate:bool pubviaroot:bool");
-  builder.AddTable("pg_publication_namespace", 6237, "oid:oid pnpubid:oid pnnspid:oid");
-  builder.AddTable("pg_publication_rel", 6106,
-                   "oid:oid prpubid:oid prrelid:oid prqual:text prattrs:int2vector");
+  AddPublicationTables(builder);  // The OID of a view depends on the number of tables before it.
   builder.AddTable("pg_range", 3541,
                    "rngtypid:oid rngsubtype:oid rngmultitypid:oid rngcollation:oid rngsubopc:oid "
                    "rngcanonical:regproc rngsubdiff:regproc");
@@ -48,8 +43,7 @@ void AddEmptyTables(TableBuilder& builder) {
                    "oid:oid subdbid:oid subskiplsn:text subname:name subowner:oid subenabled:bool "
                    "subbinary:bool substream:bool subtwophasestate:char subdisableonerr:bool "
                    "subconninfo:text subslotname:name subsynccommit:text subpublications:_text");
-  builder.AddTable("pg_publication_tables", 0,
-                   "pubname:name schemaname:name tablename:name attnames:_name rowfilter:text");
+  AddPublishedTablesView(builder);
   builder.AddTable("pg_seclabel", 3596,
                    "objoid:oid classoid:oid objsubid:int4 provider:text label:text");
   builder.AddTable("pg_shseclabel", 3592, "objoid:oid classoid:oid provider:text label:text");

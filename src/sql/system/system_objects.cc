@@ -21,6 +21,7 @@ std::vector<SystemTable> CreateSystemTables() {
   AddInformationSchemaViews(information_schema_builder);
   AddRoutineTables(catalog_builder, information_schema_builder);
   AddStatisticsViews(catalog_builder);
+  AddReplicationSlotsView(catalog_builder);
   return tables;
 }
 
@@ -31,6 +32,7 @@ void RegisterSystemFunctions(FunctionRegistry& registry) {
   RegisterRoutineFunctions(registry);
   RegisterSessionFunctions(registry);
   RegisterObjectIdentityFunctions(registry);
+  RegisterPublicationFunctions(registry);
 }
 
 }  // namespace

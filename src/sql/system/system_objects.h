@@ -12,6 +12,7 @@ void InstallSystemObjects();
 void RegisterCatalogFunctions(FunctionRegistry& registry);
 void RegisterObjectIdentityFunctions(FunctionRegistry& registry);
 void RegisterPrivilegeFunctions(FunctionRegistry& registry);
+void RegisterPublicationFunctions(FunctionRegistry& registry);
 void RegisterRoutineFunctions(FunctionRegistry& registry);
 void RegisterSessionFunctions(FunctionRegistry& registry);
 void RegisterSizeFunctions(FunctionRegistry& registry);

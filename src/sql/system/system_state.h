@@ -17,7 +17,13 @@
 #include "sql/types/type.h"
 #include "transaction/types.h"
 
+namespace tallydb {
+class StatementScope;
+}
+
 namespace tallydb::sql {
+
+class ReplicationSlots;
 
 // The state of the node that the monitoring views show. Any call can suspend the calling fiber.
 class SystemState {
@@ -104,6 +110,9 @@ class SystemState {
   using NamedStatementVisitor = absl::FunctionRef<void(const NamedStatement&)>;
 
   virtual ~SystemState() = default;
+
+  virtual StatementScope& GetStatement() = 0;
+  virtual ReplicationSlots& GetReplicationSlots() = 0;
 
   virtual Result<std::vector<PreparedTransaction>> ListPreparedTransactions() = 0;
   // Visits the next retained outcomes; see VisitOutcomePage. Stops at the first error of `visit`.

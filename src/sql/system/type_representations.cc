@@ -28,9 +28,10 @@ const std::vector<OperatorClass>& GetOperatorClasses() {
                                           {"varchar_pattern_ops", GetTypeOid(kText), false},
                                           {"bpchar_pattern_ops", GetTypeOid(kBpchar), false}};
     for (const TypeId type :
-         {kBool,   kInt2,         kInt4, kInt8,   kFloat4,    kFloat8,      kNumeric,  kText,
-          kBpchar, kBytea,        kUuid, kDate,   kTimestamp, kTimestampTz, kInterval, kJsonb,
-          kName,   kInternalChar, kOid,  kRecord, kTime,      kInet,        kBit,      kVarbit})
+         {kBool,     kInt2,   kInt4,   kInt8,         kFloat4, kFloat8,    kNumeric,
+          kText,     kBpchar, kBytea,  kUuid,         kDate,   kTimestamp, kTimestampTz,
+          kInterval, kJsonb,  kName,   kInternalChar, kOid,    kRecord,    kTime,
+          kInet,     kBit,    kVarbit, kLsn})
       classes.push_back(
           {fmt::format("{}_ops", GetTypeProperties(type).catalog_name), GetTypeOid(type)});
     return classes;

@@ -76,6 +76,9 @@ class TestClient final : private ClientConnection {
   void SendCopyOutResponse(int, bool) override {}
   void SendCopyDone() override {}
   Status BeginCopyIn(int, bool) override { return MakeOkStatus(); }
+  Status BeginCopyBoth() override { return {}; }
+  Result<bool> PollCopyData() override { return false; }
+  Status FlushOutput() override { return {}; }
   Result<std::string_view> ReadCopyData() override;
 
   ClientOutput output_;

@@ -284,6 +284,7 @@ struct WriteRules {
   ExpressionList checks;                  // Parallel to table->checks.
   std::vector<IndexExpressions> indexes;  // Parallel to table->indexes.
   std::vector<Assignment> generated_columns;
+  bool is_published = false;
 };
 
 struct ConflictClause {

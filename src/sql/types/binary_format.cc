@@ -226,6 +226,7 @@ Status ReadValue(EvaluationContext& context, const Type& type, ByteReader& reade
     case TypeId::kVarbit:
       return ReadBitStringBinary(type.id, reader, *context.arena, result);
     case TypeId::kUuid:
+    case TypeId::kLsn:
     case TypeId::kInterval:
       result = Value::MakeBytes(type.id, reader.ReadBytes(GetTypeSizeBytes(type.id)));
       return MakeOkStatus();

@@ -189,6 +189,7 @@ void AppendAscending(std::string& key, const Value& value) {
       return AppendFloat(key, value.GetFloat());
     case TypeId::kNumeric:
       return AppendNumeric(key, value);
+    case TypeId::kLsn:
     case TypeId::kUuid:
       key += value.GetBytes();
       return;
@@ -254,6 +255,7 @@ Value ReadAscending(ByteReader& reader, TypeId type, Arena& arena, int depth) {
     }
     case TypeId::kNumeric:
       return ReadNumeric(reader, arena);
+    case TypeId::kLsn:
     case TypeId::kUuid:
       return Value::MakeBytes(type, arena.CopyBytes(reader.ReadBytes(GetTypeSizeBytes(type))));
     case TypeId::kInterval:

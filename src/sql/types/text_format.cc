@@ -18,6 +18,7 @@
 #include "sql/types/float.h"
 #include "sql/types/integer.h"
 #include "sql/types/json.h"
+#include "sql/types/lsn.h"
 #include "sql/types/modifier.h"
 #include "sql/types/network_address.h"
 #include "sql/types/numeric.h"
@@ -154,6 +155,11 @@ Status ParseScalar(EvaluationContext& context, const Type& type, std::string_vie
     case TypeId::kBit:
     case TypeId::kVarbit:
       return ParseBitString(type.id, text, *context.arena, result);
+    case TypeId::kLsn: {
+      ASSIGN_OR_RETURN(const Lsn lsn, ParseLsn(text));
+      result = MakeLsnValue(lsn, *context.arena);
+      return MakeOkStatus();
+    }
     case TypeId::kUuid:
       return ParseUuid(text, *context.arena, result);
     case TypeId::kDate:
@@ -242,6 +248,9 @@ void AppendText(const EvaluationContext& context, const Value& value, std::strin
       return AppendNumericText(value, output);
     case TypeId::kBytea:
       return AppendHex(value.GetBytes(), output += "\\x");
+    case TypeId::kLsn:
+      output += FormatLsn(GetLsn(value));
+      return;
     case TypeId::kUuid:
       return AppendUuid(value.GetBytes(), output);
     case TypeId::kDate:

@@ -52,6 +52,7 @@ constexpr std::array<TypeProperties, kScalarTypeCount> kTypeProperties = {{
     {"cidr", "cidr", 650, 651, -1, 'I', false, Representation::kBytes},
     {"bit", "bit", 1560, 1561, -1, 'V', false, Representation::kBytes},
     {"varbit", "bit varying", 1562, 1563, -1, 'V', true, Representation::kBytes},
+    {"pg_lsn", "pg_lsn", 3220, 3221, 8, 'U', false, Representation::kBytes},
 }};
 
 constexpr std::string_view kUnsupportedTypeNames[] = {"timetz",
@@ -69,7 +70,6 @@ constexpr std::string_view kUnsupportedTypeNames[] = {"timetz",
                                                       "xml",
                                                       "tsvector",
                                                       "tsquery",
-                                                      "pg_lsn",
                                                       "jsonpath",
                                                       "int4range",
                                                       "int8range",

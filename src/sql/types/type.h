@@ -54,8 +54,9 @@ enum class TypeId : uint8_t {
   kCidr = 36,
   kBit = 37,
   kVarbit = 38,
+  kLsn = 39,  // See lsn.h.
 };
-inline constexpr int kScalarTypeCount = 39;
+inline constexpr int kScalarTypeCount = 40;
 
 // The TypeId of a one-dimensional array is that of its element with this bit set.
 inline constexpr uint8_t kArrayTypeFlag = 0x80;

@@ -167,7 +167,7 @@ class RowTable {
   // Appends the images of the reserved rows to `mutation_list` and calls `sequence`, while no other
   // transaction can change them. On success, installs the images and releases the reservations.
   Result<LogIndex> CommitReservations(LockOwner& owner, const ColumnCodec& codec,
-                                      std::string& mutation_list,
+                                      std::string& mutation_list, std::string& change_list,
                                       absl::FunctionRef<Result<LogIndex>()> sequence);
 
   // Replaces owner.row_locks by compact locks: a key's hash with the mode in its low bits.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "transaction/locks/row_shard.h"
+#include "transaction/writes/change_list.h"
 
 namespace tallydb {
 
@@ -80,9 +81,10 @@ void RowTable::RetainFinalReservations(LockOwner& owner) {
 }
 
 // The analysis cannot follow a set of mutexes that is chosen at run time.
-Result<LogIndex> RowTable::CommitReservations(
-    LockOwner& owner, const ColumnCodec& codec, std::string& mutation_list,
-    absl::FunctionRef<Result<LogIndex>()> sequence) ABSL_NO_THREAD_SAFETY_ANALYSIS {
+Result<LogIndex> RowTable::CommitReservations(LockOwner& owner, const ColumnCodec& codec,
+                                              std::string& mutation_list, std::string& change_list,
+                                              absl::FunctionRef<Result<LogIndex>()> sequence)
+    ABSL_NO_THREAD_SAFETY_ANALYSIS {
   absl::InlinedVector<RowShard*, 4> shards;
   for (const HeldReservation& held : owner.reservations)
     shards.push_back(&GetShard(held.lock->hash));
@@ -101,6 +103,8 @@ Result<LogIndex> RowTable::CommitReservations(
           ToInteger(entry.version.presence));
     RETURN_IF_ERROR(ApplyReservation(codec, held.reservation, entry.GetValue(), image));
     AppendMutation(mutation_list, {MutationType::kPut, held.key, image});
+    if (!change_list.empty())
+      AppendReservedUpdate(change_list, GetKeyspace(held.key), entry.GetValue(), image);
   }
   ASSIGN_OR_RETURN(const LogIndex index, sequence());
 

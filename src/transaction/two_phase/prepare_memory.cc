@@ -28,7 +28,7 @@ size_t EstimatePrepareSizeBytes(const PrepareRecord& record, const LockOwner& ow
       sizeof(RowLock) + sizeof(HeldRowLock) + sizeof(RowEntry) + kUsualRowSizeBytes;
   constexpr size_t kCompactLockSizeBytes = 20;
   size_t size_bytes =
-      sizeof(record) + sizeof(owner) + record.mutation_list.size() +
+      sizeof(record) + sizeof(owner) + record.mutation_list.size() + record.change_list.size() +
       (owner.row_locks.size() + added_lock_count) * kRowLockSizeBytes +
       owner.compacted_lock_count * kCompactLockSizeBytes +
       owner.reservations.size() *

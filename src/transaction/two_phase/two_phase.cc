@@ -76,6 +76,7 @@ Result<LogIndex> SequencePrepare(TransactionConnection& connection, StatementWai
   for (const HeldReservation& held : owner.reservations)
     record.reservations.emplace_back(held.key, held.reservation);
   record.mutation_list = staged_writes.mutation_list;
+  record.change_list = staged_writes.change_list;
   record.large_write_id = staged_writes.large_write_id;
   record.table_locks.assign(owner.table_locks.begin(), owner.table_locks.end());
   if (read_write_set && !read_write_set->writes.IsEmpty()) record.read_write_set = *read_write_set;
@@ -125,6 +126,7 @@ Result<LogIndex> SequenceDecision(TransactionConnection& connection,
   std::string mutation_list;
   mutation_list.reserve((is_commit ? record.mutation_list.size() : 0) + request.gid.size() + 64);
   if (is_commit) mutation_list = record.mutation_list;
+  std::string change_list = is_commit ? record.change_list : std::string();
   AppendMutation(mutation_list, {MutationType::kDelete, MakePrepareKey(transaction.slot)});
   for (uint32_t row_index = 0; row_index < record.lock_row_count; ++row_index) {
     AppendMutation(mutation_list,
@@ -135,7 +137,7 @@ Result<LogIndex> SequenceDecision(TransactionConnection& connection,
   const auto sequence = [&] {
     return primary.Sequence(
         {is_commit ? RecordType::kCommitPrepared : RecordType::kRollbackPrepared, request.gid,
-         mutation_list, record.large_write_id},
+         mutation_list, record.large_write_id, /*sequenced_callback=*/nullptr, change_list},
         &transaction.owner->removals);
   };
   const auto validate_and_sequence = [&] {
@@ -144,7 +146,7 @@ Result<LogIndex> SequenceDecision(TransactionConnection& connection,
                : sequence();
   };
   if (!is_commit) return validate_and_sequence();
-  return SequenceWithReservations(connection, *transaction.owner, mutation_list,
+  return SequenceWithReservations(connection, *transaction.owner, mutation_list, change_list,
                                   validate_and_sequence);
 }
 

@@ -122,6 +122,7 @@ std::string EncodePrepareRecord(const PrepareRecord& record) {
     AppendLengthPrefixed(output, key);
     AppendLengthPrefixed(output, bytes);
   }
+  if (!record.change_list.empty()) AppendLengthPrefixed(output, record.change_list);
   return output;
 }
 
@@ -166,6 +167,8 @@ Result<PrepareRecord> DecodePrepareRecord(std::string_view value) {
       record.reservations.emplace_back(key, *std::move(reservation));
     });
   }
+  if (record.format >= GroupFormat::kVersion4 && !reader.IsAtEnd())
+    record.change_list = reader.ReadLengthPrefixed();
   if (reader.HasFailed() || !reader.IsAtEnd()) {
     return MakeError(StatusCode::kDataCorrupted, "prepare record of gid \"{}\" is malformed",
                      record.info.gid);

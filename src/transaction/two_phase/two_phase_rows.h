@@ -29,6 +29,7 @@ struct PrepareRecord {
   std::optional<ReadWriteSet> read_write_set;
   RemovalList removals;                                           // Since version 2.
   std::vector<std::pair<std::string, Reservation>> reservations;  // By key. Since version 2.
+  std::string change_list;  // As in TransactionRecord. Since version 4.
 };
 
 std::string MakePrepareKey(PrepareSlot slot);

@@ -56,7 +56,8 @@ Status StageWritesWithCursor(Transaction& transaction, StatementWaiter& waiter) 
     if (!mutation) break;
     if (!IsStaged(transaction, *mutation)) continue;
     // The commit pipeline must see catalog writes, to advance ReadView::catalog_index.
-    const bool is_system_row = GetKeyspace(mutation->key) < kFirstUserKeyspace;
+    const bool is_system_row = GetKeyspace(mutation->key) < kFirstUserKeyspace &&
+                               GetKeyspace(mutation->key) != kChangeSegmentKeyspace;
     AppendMutation(is_system_row ? staged.mutation_list : chunk, *mutation);
     if (GetKeyspace(mutation->key) == kCatalogKeyspace) AppendMutation(schema_mutations, *mutation);
     if (staged.large_write_id) {
@@ -112,11 +113,12 @@ Result<LogIndex> SequenceTransaction(Transaction& transaction, StatementWaiter& 
   const auto sequence = [&] {
     return primary.Sequence({.mutation_list = staged.mutation_list,
                              .large_write_id = staged.large_write_id,
-                             .sequenced_callback = sequenced_callback},
+                             .sequenced_callback = sequenced_callback,
+                             .change_list = staged.change_list},
                             &owner.removals);
   };
   const ReadWriteSet* read_write_set = transaction.GetValidatedReadWriteSet();
-  return SequenceWithReservations(connection, owner, staged.mutation_list, [&] {
+  return SequenceWithReservations(connection, owner, staged.mutation_list, staged.change_list, [&] {
     if (!read_write_set || read_write_set->writes.IsEmpty()) return sequence();
     return CountSerializationFailure(
         node, primary.validator.SequenceCommit(*read_write_set, transaction.GetSnapshotIndex(),
@@ -131,6 +133,11 @@ Status StageWrites(Transaction& transaction, StatementWaiter& waiter) {
   const std::vector<KeyspaceId>& dropped_keyspaces = transaction.GetDroppedKeyspaces();
   StagedWrites& staged = transaction.GetBuffers().staged_writes;
   RETURN_IF_ERROR(SelectFinalReservations(transaction));
+  if (ChangeList* changes = transaction.FindChangeList()) {
+    ASSIGN_OR_RETURN(const uint64_t list_id,
+                     changes->HasSegments() ? connection.GetPrimary().AllocateUniqueIds(1) : 0);
+    ASSIGN_OR_RETURN(staged.change_list, changes->Stage(list_id, waiter));
+  }
   transaction.GetWriteSet().SortMemoryTable();
   if (IsSmall(transaction)) {
     transaction.GetWriteSet().ListMutations(staged.mutations);
@@ -165,14 +172,14 @@ void FlushBeforeLargeCommit(CommitService& commit_service, LargeWriteId id) {
 }
 
 Result<LogIndex> SequenceWithReservations(TransactionConnection& connection, LockOwner& owner,
-                                          std::string& mutation_list,
+                                          std::string& mutation_list, std::string& change_list,
                                           absl::FunctionRef<Result<LogIndex>()> sequence) {
   owner.transitions.BeginRelease();
   Result<LogIndex> index =
       owner.reservations.empty()
           ? sequence()
           : connection.GetPrimary().rows.CommitReservations(
-                owner, *connection.GetNode().column_codec, mutation_list, sequence);
+                owner, *connection.GetNode().column_codec, mutation_list, change_list, sequence);
   if (!index.IsOk()) owner.transitions.EndRelease();
   return index;
 }

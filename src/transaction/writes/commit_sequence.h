@@ -23,9 +23,10 @@ Status StageWrites(Transaction& transaction, StatementWaiter& waiter);
 // Call if no record that names the staged writes was sequenced.
 void AbortStagedWrites(Transaction& transaction);
 void FlushBeforeLargeCommit(CommitService& commit_service, LargeWriteId id);
-// Adds the images of the rows that `owner` has reserved to `mutation_list`, which `sequence` logs.
+// Adds the images of the rows that `owner` has reserved to `mutation_list` and `change_list`, which
+// `sequence` logs.
 Result<LogIndex> SequenceWithReservations(TransactionConnection& connection, LockOwner& owner,
-                                          std::string& mutation_list,
+                                          std::string& mutation_list, std::string& change_list,
                                           absl::FunctionRef<Result<LogIndex>()> sequence);
 // Releases the locks of `owner`, whose `mutations` (ordered by key) were sequenced at `index`.
 Status FinishCommit(TransactionConnection& connection, LockOwner& owner,

@@ -15,6 +15,7 @@ struct StagedWrites {
   std::optional<LargeWriteId> large_write_id;
   // Sorted views of the writes. Empty if the transaction has compact locks.
   std::vector<Mutation> mutations;
+  std::string change_list;  // As in TransactionRecord.
 };
 
 // The memory that a connection lends to each of its transactions, so that they allocate none.
@@ -33,6 +34,7 @@ struct TransactionBuffers {
     write_set.Clear();
     ClearBuffer(staged_writes.mutation_list);
     ClearBuffer(staged_writes.mutations);
+    ClearBuffer(staged_writes.change_list);
     staged_writes.large_write_id.reset();
     ClearBuffer(row_value);
   }

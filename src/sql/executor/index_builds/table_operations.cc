@@ -13,6 +13,7 @@
 #include "sql/executor/index_builds/index_builder.h"
 #include "sql/executor/internal_statement.h"
 #include "sql/executor/records/memory_reservation.h"
+#include "sql/executor/writes/change_recorder.h"
 #include "sql/executor/writes/constraint_checks.h"
 #include "sql/executor/writes/table_writer.h"
 #include "sql/types/row_codec.h"
@@ -215,6 +216,7 @@ Status ValidateForeignKey(const Catalog& catalog, const Table& table, const Fore
 Status RewriteTable(const Catalog& catalog, const Table& old_table, const Table& new_table,
                     std::span<const std::string> expressions,
                     const ExecutionEnvironment& environment) {
+  RETURN_IF_ERROR(RecordOwnReservations(environment, old_table));
   InternalStatement statement(catalog);
   StatementBuilder& builder = statement.GetBuilder();
   const SlotRange old_slots = builder.AddTableSlots(old_table.name, old_table);

@@ -159,6 +159,7 @@ Result<ReserveOutcome> EscrowWriter::UpdateRow(std::string_view key, RemovalPosi
     RETURN_IF_ERROR(std::exchange(interrupt_, Status()));
     return ReserveOutcome::kNeedsExclusiveLock;
   }
+  RETURN_IF_ERROR(change_recorder_.RecordReservation());
   bool is_own_row = false;
   if (std::ranges::any_of(modification_.triggers, &ReferentialTrigger::IsOnChild)) {
     ASSIGN_OR_RETURN(is_own_row, execution_.GetStatement().IsWrittenSince(key, 0));

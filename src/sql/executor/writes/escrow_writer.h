@@ -2,6 +2,7 @@
 
 #include "sql/catalog/relation_usage.h"
 #include "sql/executor/execution.h"
+#include "sql/executor/writes/change_recorder.h"
 #include "transaction/escrow/reservation.h"
 #include "transaction/escrow/statement_reservations.h"
 
@@ -44,6 +45,7 @@ class EscrowWriter {
   Evaluator& evaluator_;
   const std::span<Value> row_;
   std::vector<Value> new_row_;
+  ChangeRecorder change_recorder_{execution_, rules_};
   std::string row_bytes_;
   ReservationRequest request_;
   Status interrupt_;  // Consumed by TryEvaluate.

@@ -95,6 +95,7 @@ Result<bool> TableWriter::InsertRow() {
 Status TableWriter::Insert(RowView row) {
   RETURN_IF_ERROR(AssignKey(row));
   RETURN_IF_ERROR(InsertRowAndEntries(row));
+  RETURN_IF_ERROR(change_recorder_.RecordWrite(ChangeType::kInsert, key_, {}, row));
   usage_->Add(UsageCounter::kInsertedRows);
   for (const ReferentialTrigger* trigger : triggers_)
     RETURN_IF_ERROR(execution_.GetTriggerQueue().AddInsertion(*trigger, key_, row));
@@ -128,6 +129,7 @@ Status TableWriter::LockForWrite(std::string_view key, RowLockMode mode) {
 }
 
 Status TableWriter::Update(std::string_view key, RowView old_row, RowView new_row) {
+  RETURN_IF_ERROR(change_recorder_.RecordWrite(ChangeType::kUpdate, key, old_row, new_row));
   usage_->Add(UsageCounter::kUpdatedRows);
   RecordPartitionWrite(execution_.GetStatement(), table_);
   if (assigns_primary_key_) {
@@ -164,6 +166,7 @@ Status TableWriter::UpdatePrimaryKey(std::string_view key, RowView old_row, RowV
 }
 
 Status TableWriter::DeleteMovedRow(std::string_view key, RowView row, const Table& destination) {
+  RETURN_IF_ERROR(change_recorder_.RecordWrite(ChangeType::kDelete, key, row, {}));
   // A trigger can still change the new key, but no lock follows a row to another keyspace.
   execution_.GetStatement().RecordRowRemoval(key, MakeKeyspaceRange(destination.keyspace).begin);
   return DeleteRowAndEntries(key, row);
@@ -171,6 +174,7 @@ Status TableWriter::DeleteMovedRow(std::string_view key, RowView row, const Tabl
 
 Status TableWriter::InsertMovedRow(RowView old_row, RowView new_row) {
   RETURN_IF_ERROR(AssignKey(new_row));
+  RETURN_IF_ERROR(change_recorder_.RecordWrite(ChangeType::kInsert, key_, {}, new_row));
   RETURN_IF_ERROR(InsertRowAndEntries(new_row));
   // As in PostgreSQL, the checks of the inserted row precede the actions for its old key.
   for (const bool is_on_child : {true, false}) {
@@ -184,6 +188,7 @@ Status TableWriter::InsertMovedRow(RowView old_row, RowView new_row) {
 }
 
 Status TableWriter::Delete(std::string_view key, RowView row) {
+  RETURN_IF_ERROR(change_recorder_.RecordWrite(ChangeType::kDelete, key, row, {}));
   // A generated key is never reused.
   if (table_.primary_key) execution_.GetStatement().RecordRowRemoval(key, {});
   RETURN_IF_ERROR(DeleteRowAndEntries(key, row));

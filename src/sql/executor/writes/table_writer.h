@@ -7,6 +7,7 @@
 #include "sql/catalog/relation_usage.h"
 #include "sql/executor/execution.h"
 #include "sql/executor/table_layout.h"
+#include "sql/executor/writes/change_recorder.h"
 
 namespace tallydb::sql {
 
@@ -103,6 +104,7 @@ class TableWriter {
   const WriteRules& rules_;
   const Table& table_;
   const std::shared_ptr<RelationUsage> usage_ = GetThreadRelationUsage(table_.id);
+  ChangeRecorder change_recorder_{execution_, rules_};
   std::vector<const ReferentialTrigger*> triggers_;
   bool assigns_primary_key_ = false;
   bool assigns_key_ = false;

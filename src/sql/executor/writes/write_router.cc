@@ -26,7 +26,8 @@ Result<WriteRules> AssembleRules(const AnalyzedStatement& statement, const Write
   };
   WriteRules rules{.table = &partition,
                    .row_slots = source.row_slots,
-                   .generated_columns = source.generated_columns};
+                   .generated_columns = source.generated_columns,
+                   .is_published = source.is_published};
   for (const CheckConstraint& check : partition.checks) {
     if (!append_compiled(check, source.table->checks, source.checks, rules.checks))
       return MakePartitionChangedError(partition);
@@ -83,6 +84,7 @@ Result<WriteTarget*> WriteRouter::GetTarget(const Table& partition) {
     return entry->second.target.get();
   ASSIGN_OR_RETURN(WriteRules rules,
                    AssembleRules(execution_.GetPlan().statement, *modification_.rules, partition));
+  rules.is_published |= IsPublished(*execution_.GetEnvironment().catalog->Get(), partition);
   for (const ForeignKey& key : partition.foreign_keys) {
     if (key.inherited_id == kNoObjectId && modification_.command != CommandKind::kDelete &&
         std::ranges::count(modification_.known_foreign_key_ids, key.id) == 0)

@@ -1,0 +1,107 @@
+#include "server/publication_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "backup/log_service.h"
+#include "base/fiber.h"
+#include "base/wait_for_callback.h"
+#include "replication/transport/tcp_transport.h"
+
+namespace tallydb {
+namespace {
+
+// Each method has its own thread, because the creation of a slot waits for writers.
+constexpr std::string_view kCreateSlotMethod = "create_slot";
+constexpr std::string_view kChangeSlotMethod = "change_slot";
+constexpr Duration kCreateSlotTimeout = std::chrono::seconds(30);
+constexpr Duration kPeerCallTimeout = std::chrono::seconds(5);
+constexpr Duration kMaintenanceInterval = std::chrono::seconds(1);
+
+void ScheduleMaintenance(Executor& executor, sql::ReplicationSlots& slots) {
+  executor.PostAfter(kMaintenanceInterval, [&] {
+    const Status status = slots.RunMaintenance();
+    if (!status.IsOk() && status.GetCode() != StatusCode::kConnectionFailure)
+      spdlog::warn("the maintenance of replication slots failed: {}", status.GetMessage());
+    ScheduleMaintenance(executor, slots);
+  });
+}
+
+bool IsPurged(const Status& status) {
+  return status.GetCode() == StatusCode::kObjectNotInPrerequisiteState;
+}
+
+}  // namespace
+
+Result<std::vector<LogEntry>> PublicationGroupAccess::ReadEntries(LogIndex first_index) {
+  constexpr size_t kReadSizeBytes = 1 << 20;
+  Result<std::vector<LogEntry>> entries = std::vector<LogEntry>();
+  RunBlocking([&] {
+    entries = WaitForCallback<Result<std::vector<LogEntry>>>([&](auto callback) {
+      node_.ReadCommittedEntries(first_index, kReadSizeBytes, std::move(callback));
+    });
+  });
+  if (!IsPurged(entries.GetStatus())) return entries;
+  Status error = entries.GetStatus();
+  for (const CommitNodeStatus status = node_.GetStatus();
+       const Member& member : status.membership.members) {
+    if (member.id == status.node_id) continue;
+    Result<backup::RemoteEntries> remote = backup::RemoteEntries();
+    RunBlocking([&] {
+      remote = backup::ReadRemoteEntries(transport_, member.peer_address, first_index,
+                                         backup::kUnknownChecksum, kPeerCallTimeout);
+    });
+    if (remote.IsOk()) {
+      if (!remote->entries.empty()) return std::move(remote->entries);
+    } else if (!IsPurged(remote.GetStatus())) {
+      error = MakeError(StatusCode::kCannotConnectNow, "cannot read log entry {} from node {}: {}",
+                        first_index, member.id, remote.GetStatus().GetMessage());
+    }
+  }
+  return error;
+}
+
+uint64_t PublicationGroupAccess::GetSegmentLimitBytes() {
+  const CommitNodeStatus status = node_.GetStatus();
+  if (status.is_disk_space_low) return 0;
+  return retention_size_bytes_ != 0 ? retention_size_bytes_ : status.available_disk_bytes / 2;
+}
+
+Result<std::string> PublicationGroupAccess::ForwardSlotRequest(const std::string& request,
+                                                               bool can_wait) {
+  const CommitNodeStatus status = node_.GetStatus();
+  const auto primary = std::ranges::find(status.membership.members, status.primary_id, &Member::id);
+  if (primary == status.membership.members.end())
+    return MakeError(StatusCode::kCannotConnectNow, "no primary is known in epoch {}",
+                     status.epoch);
+  Result<std::string> response = std::string();
+  RunBlocking([&] {
+    response = CallAndWait(transport_, primary->peer_address,
+                           can_wait ? kCreateSlotMethod : kChangeSlotMethod, request,
+                           can_wait ? kCreateSlotTimeout : kPeerCallTimeout);
+  });
+  return response;
+}
+
+SlotService::SlotService(Transport& transport, sql::ReplicationSlots& slots)
+    : transport_(transport) {
+  const auto add_executor = [&](std::string_view name) {
+    return executors_.emplace_back(GetThreadExecutorFactory().CreateExecutor(name)).get();
+  };
+  for (const std::string_view method : {kCreateSlotMethod, kChangeSlotMethod}) {
+    transport_.SetRpcHandler(method, [&slots, executor = add_executor(method)](
+                                         std::string request, RpcCallback respond) {
+      executor->Post(
+          [&slots, request = std::move(request), respond = std::move(respond)]() mutable {
+            respond(slots.ServeRequest(request));
+          });
+    });
+  }
+  ScheduleMaintenance(*add_executor("slots"), slots);
+}
+
+SlotService::~SlotService() {
+  for (const std::string_view method : {kCreateSlotMethod, kChangeSlotMethod})
+    transport_.SetRpcHandler(method, nullptr);
+}
+
+}  // namespace tallydb

@@ -1,0 +1,138 @@
+#include "sql/executor/writes/change_recorder.h"
+
+#include <set>
+
+#include "sql/catalog/transaction_catalog.h"
+#include "sql/deparser/dependencies.h"
+#include "sql/types/row_codec.h"
+#include "transaction/locks/connection_locks.h"
+#include "transaction/writes/write_set.h"
+
+namespace tallydb::sql {
+namespace {
+
+ChangeList& GetChangeList(const StatementScope& statement) {
+  return statement.GetConnection().GetTransaction().GetChangeList();
+}
+
+// A consumer must be able to find the row of a kUpdate or kDelete.
+Status CheckReplicaIdentity(const Catalog& catalog, const Table& table, ChangeType type) {
+  const bool is_update = type == ChangeType::kUpdate;
+  const std::string message =
+      fmt::format("cannot {} table \"{}\"", is_update ? "update" : "delete from", table.name);
+  const auto is_identity = [&](int index) { return IsReplicaIdentityColumn(table, index); };
+  for (const auto& [id, publication] : catalog.GetPublications()) {
+    const Table* published_table = publication->FindPublishedTable(catalog, table);
+    if (published_table == nullptr ||
+        !(is_update ? publication->publishes_updates : publication->publishes_deletes))
+      continue;
+    const Index* index = FindReplicaIdentityIndex(table);
+    const PublicationTable* member = publication->FindTable(published_table->id);
+    if (member != nullptr && !member->row_filter.empty()) {
+      ASSIGN_OR_RETURN(const auto used_indexes, ListUsedColumns(table, member->row_filter));
+      if (!std::ranges::all_of(used_indexes, is_identity)) {
+        return Status(StatusCode::kInvalidColumnReference, message)
+            .WithDetail(
+                "Column used in the publication WHERE expression is not part of the replica "
+                "identity.");
+      }
+    }
+    if (member != nullptr && !member->column_indexes.empty() &&
+        (table.replica_identity == 'f' ||
+         (index != nullptr && std::ranges::count_if(member->column_indexes, is_identity) <
+                                  std::ssize(index->columns)))) {
+      return Status(StatusCode::kInvalidColumnReference, message)
+          .WithDetail("Column list used by the publication does not cover the replica identity.");
+    }
+    if (index == nullptr && table.replica_identity != 'f') {
+      return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                       "{} because it does not have a replica identity and publishes {}", message,
+                       is_update ? "updates" : "deletes")
+          .WithHint("Set REPLICA IDENTITY using ALTER TABLE.");
+    }
+  }
+  return {};
+}
+
+// Lists the own reservation of `key`, if it is the newest write of that exclusively locked row.
+Status RecordAbsorbedReservation(StatementScope& statement, ObjectId table_id,
+                                 std::string_view key) {
+  TransactionConnection& connection = statement.GetConnection();
+  if (connection.GetLocks().GetOwner().reservations.empty()) return {};
+  ASSIGN_OR_RETURN(const auto write,
+                   connection.GetTransaction().GetWriteSet().FindWrite(key, WriteSet::kAllWrites));
+  if (!write || write->mutation.type != kReservationWrite) return {};
+  ASSIGN_OR_RETURN(LatestState state, statement.GetReader().PinLatestState());
+  std::string old_row;
+  std::string new_row;
+  for (std::string* row : {&old_row, &new_row}) {
+    state.write_limit = row == &old_row ? 0 : WriteSet::kAllWrites;
+    ASSIGN_OR_RETURN(const bool is_found, statement.Get(key, *row, ReadScope::kLatest, &state));
+    if (!is_found)
+      return MakeError(StatusCode::kInternalError, "a reserved row is missing: table_id={}",
+                       table_id);
+  }
+  return GetChangeList(statement).AddChange({ChangeType::kUpdate, table_id, old_row, new_row});
+}
+
+}  // namespace
+
+Status ChangeRecorder::BeginChange(ChangeType type) {
+  TransactionCatalog& catalog = *execution_.GetEnvironment().catalog;
+  if (type != ChangeType::kInsert && type != checked_type_) {
+    RETURN_IF_ERROR(CheckReplicaIdentity(*catalog.Get(), table_, type));
+    checked_type_ = type;
+  }
+  return catalog.ListChangedDefinitions();
+}
+
+Status ChangeRecorder::AddWrite(ChangeType type, std::string_view key, RowView old_row,
+                                RowView new_row) {
+  StatementScope& statement = execution_.GetStatement();
+  RETURN_IF_ERROR(BeginChange(type));
+  if (type != ChangeType::kInsert)
+    RETURN_IF_ERROR(RecordAbsorbedReservation(statement, table_.id, key));
+  std::string rows;
+  RETURN_IF_ERROR(TryAppendRow(rows, old_row));
+  const size_t old_size_bytes = rows.size();
+  RETURN_IF_ERROR(TryAppendRow(rows, new_row));
+  const std::string_view bytes = rows;
+  return GetChangeList(statement).AddChange(
+      {type, table_.id, bytes.substr(0, old_size_bytes), bytes.substr(old_size_bytes)});
+}
+
+Status ChangeRecorder::AddReservation() {
+  GetChangeList(execution_.GetStatement()).AddReservedTable(table_.keyspace, table_.id);
+  return BeginChange(ChangeType::kUpdate);
+}
+
+Status RecordOwnReservations(const ExecutionEnvironment& environment, const Table& table) {
+  if (!IsPublished(*environment.catalog->Get(), table)) return {};
+  StatementScope& statement = *environment.statement;
+  std::set<std::string> keys;
+  for (const HeldReservation& held : statement.GetConnection().GetLocks().GetOwner().reservations) {
+    if (GetKeyspace(held.key) == table.keyspace) keys.insert(held.key);
+  }
+  for (const std::string& key : keys)
+    RETURN_IF_ERROR(RecordAbsorbedReservation(statement, table.id, key));
+  return {};
+}
+
+Status RecordTruncation(const ExecutionEnvironment& environment,
+                        std::span<const ObjectId> table_ids, bool is_cascade,
+                        bool restarts_identity) {
+  const std::shared_ptr<const Catalog> catalog = environment.catalog->Get();
+  std::string published_ids;
+  for (const ObjectId id : table_ids) {
+    const Table& table = *catalog->FindTable(id);
+    RETURN_IF_ERROR(RecordOwnReservations(environment, table));
+    if (IsPublished(*catalog, table)) AppendVarint(published_ids, id);
+  }
+  if (published_ids.empty()) return {};
+  RETURN_IF_ERROR(environment.catalog->ListChangedDefinitions());
+  const char options = static_cast<char>((is_cascade ? 1 : 0) | (restarts_identity ? 2 : 0));
+  return GetChangeList(*environment.statement)
+      .AddChange({ChangeType::kTruncate, kNoObjectId, published_ids, {&options, 1}});
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "sql/executor/execution.h"
+#include "sql/executor/table_layout.h"
+#include "transaction/writes/change_list.h"
+
+namespace tallydb::sql {
+
+// Adds the writes of one table to the change list of the transaction, if the table is published.
+class ChangeRecorder {
+ public:
+  ChangeRecorder(Execution& execution, const WriteRules& rules)
+      : execution_(execution), table_(*rules.table), is_published_(rules.is_published) {}
+
+  // Call before the write of the row `key`. `old_row` is empty for kInsert, `new_row` for kDelete.
+  Status RecordWrite(ChangeType type, std::string_view key, RowView old_row, RowView new_row) {
+    return is_published_ ? AddWrite(type, key, old_row, new_row) : Status();
+  }
+  // Call before a reservation, which the commit lists.
+  Status RecordReservation() { return is_published_ ? AddReservation() : Status(); }
+
+ private:
+  Status AddWrite(ChangeType type, std::string_view key, RowView old_row, RowView new_row);
+  Status AddReservation();
+  Status BeginChange(ChangeType type);
+
+  Execution& execution_;
+  const Table& table_;
+  const bool is_published_;
+  ChangeType checked_type_ = ChangeType::kInsert;  // The replica identity suffices for it.
+};
+
+// Lists the transaction's reservations in `table` as updates. Call before its keyspace is replaced.
+Status RecordOwnReservations(const ExecutionEnvironment& environment, const Table& table);
+// Call before the tables are truncated.
+Status RecordTruncation(const ExecutionEnvironment& environment,
+                        std::span<const ObjectId> table_ids, bool is_cascade,
+                        bool restarts_identity);
+
+}  // namespace tallydb::sql

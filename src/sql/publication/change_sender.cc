@@ -1,0 +1,273 @@
+#include "sql/publication/change_sender.h"
+
+#include "commit/pipeline/commit_group.h"
+#include "sql/publication/change_history.h"
+#include "sql/publication/slot_commands.h"
+#include "transaction/engine_reads.h"
+
+namespace tallydb::sql {
+namespace {
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(10);
+constexpr Duration kSlotUpdateInterval = std::chrono::seconds(1);
+
+// The commits and inline changes of an entry use the lower half of its LSNs.
+constexpr uint64_t kHalfEntryLsnCount = uint64_t{1} << (kLsnOffsetBitCount - 1);
+
+// The changes in segments can be any number, so they use the upper halves of the preceding entries.
+// As in PostgreSQL, their LSNs can therefore be lower than that of the previous commit.
+Lsn GetSegmentChangeLsn(LogIndex commit_index, uint64_t later_change_count) {
+  return GetEndLsn(commit_index - 1 - later_change_count / kHalfEntryLsnCount) - 1 -
+         later_change_count % kHalfEntryLsnCount;
+}
+
+Status VisitChanges(std::string_view bytes, absl::FunctionRef<Status(const Change&)> visit) {
+  ByteReader reader(bytes);
+  while (const std::optional<Change> change = ReadChange(reader)) RETURN_IF_ERROR(visit(*change));
+  if (!reader.HasFailed()) return {};
+  return {StatusCode::kDataCorrupted, "a change list is malformed"};
+}
+
+class ChangeSender {
+ public:
+  ChangeSender(const StreamRequest& request, ReplicationSlots& slots, StatementScope& statement,
+               const EvaluationContext& context, ConsumerStream& stream)
+      : request_(request),
+        slots_(slots),
+        statement_(statement),
+        stream_(stream),
+        encoder_(request.options, context,
+                 [this](Lsn lsn, std::string_view message) { return SendData(lsn, message); }) {}
+
+  Status RunStream() {
+    ASSIGN_OR_RETURN(slot_,
+                     AcquireSlot(slots_, statement_, request_.slot_name, request_.process_id));
+    Status status = StartStream();
+    while (status.IsOk() && !is_finished_) status = SendAvailableEntries();
+    // The consumer can have confirmed a position just before it disconnected.
+    if (has_started_ && !is_finished_) std::ignore = ReadFeedback();
+    slot_.owner_process_id = 0;
+    const Status release_status = UpdateSlot();
+    return status.IsOk() ? release_status : status;
+  }
+
+ private:
+  Status StartStream() {
+    if (request_.start_lsn > slot_.sent_limit_lsn) {
+      return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                       "requested position {} is beyond {}, the last that replication slot \"{}\" "
+                       "has sent",
+                       FormatLsn(request_.start_lsn), FormatLsn(slot_.sent_limit_lsn), slot_.name)
+          .WithHint(
+              "If the group has returned to an earlier state, copy the tables again. To skip "
+              "changes, call pg_replication_slot_advance.");
+    }
+    sent_lsn_ = start_lsn_ = std::max(request_.start_lsn, slot_.confirmed_lsn);
+    next_index_ = GetLogIndex(start_lsn_);
+    // While the slot is valid and has this owner, the view has the history rows from next_index_.
+    ASSIGN_OR_RETURN(const auto view, statement_.GetConnection().GetPublishedView());
+    ASSIGN_OR_RETURN(catalog_, LoadEarlierCatalog(*view->snapshot, next_index_));
+    RETURN_IF_ERROR(UpdateSlot());
+    ASSIGN_OR_RETURN(const auto newest_catalog,
+                     LoadEarlierCatalog(*view->snapshot, view->applied_index + 1));
+    for (const std::string& name : request_.options.publication_names) {
+      if (!FindPublication(*catalog_, name) && !FindPublication(*newest_catalog, name))
+        return MakeUndefinedPublicationError(name);
+    }
+    has_started_ = true;
+    RETURN_IF_ERROR(stream_.BeginStream());
+    return SendKeepalive();
+  }
+
+  Status UpdateSlot() {
+    next_update_time_ = GetSystemMonotonicTime() + kSlotUpdateInterval;
+    return slots_.ChangeSlot({SlotOperation::kUpdate, slot_}, statement_).GetStatus();
+  }
+
+  // Call before the consumer learns of `lsn`, which must not exceed the end of published_index_.
+  Status RaiseSentLimit(Lsn lsn) {
+    if (lsn <= slot_.sent_limit_lsn) return {};
+    slot_.sent_limit_lsn = GetEndLsn(published_index_);
+    return UpdateSlot();
+  }
+
+  Status SendData(Lsn lsn, std::string_view message) {
+    RETURN_IF_ERROR(RaiseSentLimit(GetEndLsn(next_index_)));
+    header_ = 'w';
+    AppendBigEndian(header_, lsn);
+    AppendBigEndian(header_, lsn);
+    AppendBigEndian(header_, ConvertToTimestamp(GetSystemWallTime()));
+    has_unflushed_data_ = true;
+    return stream_.SendMessage(header_, message);
+  }
+
+  Status SendKeepalive() {
+    RETURN_IF_ERROR(RaiseSentLimit(sent_lsn_));
+    header_ = 'k';
+    AppendBigEndian(header_, sent_lsn_);
+    AppendBigEndian(header_, ConvertToTimestamp(GetSystemWallTime()));
+    header_ += '\0';
+    has_unflushed_data_ = false;
+    RETURN_IF_ERROR(stream_.SendMessage(header_, {}));
+    return stream_.FlushMessages();
+  }
+
+  // Returns whether the consumer has requested a keepalive.
+  Result<bool> ReadFeedback() {
+    bool needs_reply = false;
+    while (!is_finished_) {
+      ASSIGN_OR_RETURN(const auto message, stream_.PollMessage());
+      if (!message) break;
+      is_finished_ = message->empty();
+      if (is_finished_ || message->front() == 'h') continue;  // Hot standby feedback.
+      ByteReader reader(message->substr(1));
+      reader.ReadBigEndian<Lsn>();  // Received.
+      const auto flushed_lsn = reader.ReadBigEndian<Lsn>();
+      reader.ReadBytes(sizeof(Lsn) + sizeof(int64_t));  // Applied, and the time.
+      needs_reply |= reader.ReadBigEndian<uint8_t>() != 0;
+      if (message->front() != 'r' || reader.HasFailed())
+        return Status(StatusCode::kProtocolViolation, "invalid standby status update");
+      slot_.confirmed_lsn = std::max(slot_.confirmed_lsn, std::min(flushed_lsn, sent_lsn_));
+      YieldIfTimeSliceExpired();
+    }
+    return needs_reply;
+  }
+
+  Status ServeConsumer() {
+    RETURN_IF_ERROR(statement_.GetWaiter().CheckInterruptsNow());
+    ASSIGN_OR_RETURN(bool needs_keepalive, ReadFeedback());
+    if (GetSystemMonotonicTime() >= next_update_time_) {
+      slot_.sent_limit_lsn = std::max(slot_.sent_limit_lsn, sent_lsn_);
+      RETURN_IF_ERROR(UpdateSlot());
+      needs_keepalive = true;
+    }
+    return needs_keepalive && !is_finished_ ? SendKeepalive() : Status();
+  }
+
+  Status SendAvailableEntries() {
+    ASSIGN_OR_RETURN(published_index_, statement_.GetConnection().GetPublishedIndex());
+    while (next_index_ <= published_index_) {
+      const auto entries = slots_.GetGroup().ReadEntries(next_index_);
+      if (entries.GetStatus().GetCode() == StatusCode::kObjectNotInPrerequisiteState)
+        return MakeLostSlotError(slot_.name);
+      RETURN_IF_ERROR(entries.GetStatus());
+      if (entries->empty()) break;
+      for (const LogEntry& entry : *entries) {
+        if (next_index_ > published_index_) break;
+        RETURN_IF_ERROR(SendEntry(entry));
+        RETURN_IF_ERROR(ServeConsumer());
+        if (is_finished_) return {};
+      }
+    }
+    if (has_unflushed_data_) RETURN_IF_ERROR(SendKeepalive());
+    RETURN_IF_ERROR(statement_.Sleep(kPollInterval));
+    return ServeConsumer();
+  }
+
+  Status SendEntry(const LogEntry& entry) {
+    CHECK(entry.GetIndex() == next_index_, "expected entry {}, got {}", next_index_,
+          entry.GetIndex());
+    Lsn lsn = GetEndLsn(next_index_ - 1);
+    RETURN_IF_ERROR(VisitRecords(entry, [&](const GroupRecord& record) -> Status {
+      if (is_finished_ || (record.type != GroupRecordType::kCommit &&
+                           record.type != GroupRecordType::kCommitPrepared))
+        return {};
+      if (!record.change_list.empty())
+        RETURN_IF_ERROR(SendTransaction(record.change_list, entry.GetTime(), lsn));
+      ASSIGN_OR_RETURN(const auto catalog, ApplyCatalogMutations(catalog_, record.mutation_list));
+      return catalog == catalog_ ? Status() : AdoptCatalog(catalog, lsn);
+    }));
+    if (!is_finished_) sent_lsn_ = GetEndLsn(next_index_);
+    ++next_index_;
+    return {};
+  }
+
+  // Without its publication, a table has no change lists, so the consumer would miss rows.
+  Status AdoptCatalog(const std::shared_ptr<const Catalog>& catalog, Lsn end_lsn) {
+    for (const std::string& name : request_.options.publication_names) {
+      if (end_lsn >= start_lsn_ && FindPublication(*catalog_, name) &&
+          !FindPublication(*catalog, name))
+        return MakeUndefinedPublicationError(name);
+    }
+    catalog_ = catalog;
+    return {};
+  }
+
+  // Advances `lsn` from the end of the previous transaction to the end of this one.
+  Status SendTransaction(std::string_view change_list, WallTime commit_time, Lsn& lsn) {
+    ASSIGN_OR_RETURN(const LoggedChanges changes, DecodeLoggedChanges(change_list));
+    Lsn change_lsn = lsn;
+    RETURN_IF_ERROR(VisitChanges(changes.inline_changes, [&](const Change&) {
+      ++lsn;
+      return MakeOkStatus();
+    }));
+    const Lsn commit_lsn = lsn + 1;
+    lsn = commit_lsn + 1;
+    if (lsn - GetEndLsn(next_index_ - 1) >= kHalfEntryLsnCount)
+      return MakeError(StatusCode::kDataCorrupted, "entry {} has too many changes", next_index_);
+    if (commit_lsn < start_lsn_) return {};
+    encoder_.SetCatalog(catalog_);
+    encoder_.BeginTransaction(commit_lsn, commit_time);
+    RETURN_IF_ERROR(SendSegments(changes.segments));
+    if (is_finished_) return {};
+    RETURN_IF_ERROR(VisitChanges(changes.inline_changes, [&](const Change& change) {
+      return SendChange(++change_lsn, change);
+    }));
+    return encoder_.CommitTransaction();
+  }
+
+  Status SendSegments(const ChangeSegments& segments) {
+    uint64_t remaining_count = segments.change_count;
+    std::string segment;
+    for (uint64_t index = 0; index < segments.segment_count && !is_finished_; ++index) {
+      RETURN_IF_ERROR(ReadSegment(segments.MakeSegmentKey(index), segment));
+      RETURN_IF_ERROR(VisitChanges(segment, [&](const Change& change) {
+        return SendChange(GetSegmentChangeLsn(next_index_, --remaining_count), change);
+      }));
+      RETURN_IF_ERROR(ServeConsumer());
+    }
+    return {};
+  }
+
+  // Holds no snapshot afterwards, because a stalled consumer must not retain old row versions.
+  Status ReadSegment(std::string_view key, std::string& segment) {
+    ASSIGN_OR_RETURN(const auto view, statement_.GetConnection().GetPublishedView());
+    ASSIGN_OR_RETURN(const bool is_found, ReadEngineRow(*view->snapshot, key, segment));
+    return is_found ? Status() : MakeLostSlotError(slot_.name);
+  }
+
+  Status SendChange(Lsn lsn, const Change& change) {
+    RETURN_IF_ERROR(statement_.CheckInterrupts());
+    if (change.type != ChangeType::kCatalog) return encoder_.EncodeChange(lsn, change);
+    ASSIGN_OR_RETURN(const auto catalog,
+                     ApplyCatalogMutations(encoder_.GetCatalog(), change.new_row));
+    encoder_.SetCatalog(catalog);
+    return {};
+  }
+
+  const StreamRequest& request_;
+  ReplicationSlots& slots_;
+  StatementScope& statement_;
+  ConsumerStream& stream_;
+  PgoutputEncoder encoder_;
+  ReplicationSlot slot_;
+  std::shared_ptr<const Catalog> catalog_;  // Committed before the next record.
+  LogIndex next_index_{};
+  LogIndex published_index_{};
+  Lsn start_lsn_ = 0;
+  Lsn sent_lsn_ = 0;  // Every commit before it was sent or skipped.
+  MonotonicTime next_update_time_;
+  std::string header_;
+  bool has_started_ = false;
+  bool has_unflushed_data_ = false;
+  bool is_finished_ = false;  // The consumer has sent CopyDone.
+};
+
+}  // namespace
+
+Status SendChanges(const StreamRequest& request, ReplicationSlots& slots, StatementScope& statement,
+                   const EvaluationContext& context, ConsumerStream& stream) {
+  return ChangeSender(request, slots, statement, context, stream).RunStream();
+}
+
+}  // namespace tallydb::sql

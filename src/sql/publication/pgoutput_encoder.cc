@@ -1,0 +1,190 @@
+#include "sql/publication/pgoutput_encoder.h"
+
+#include "sql/types/binary_format.h"
+#include "sql/types/character_encoding.h"
+#include "sql/types/text_format.h"
+
+namespace tallydb::sql {
+namespace {
+
+// As in PostgreSQL, Type and Relation messages have no position.
+constexpr Lsn kNoLsn = 0;
+
+// The same on every node. PostgreSQL reserves the ids below 3.
+uint32_t DeriveTransactionId(Lsn commit_lsn) {
+  constexpr uint64_t kLargest32BitPrime = 4'294'967'291;
+  return static_cast<uint32_t>(commit_lsn % kLargest32BitPrime + 3);
+}
+
+}  // namespace
+
+void PgoutputEncoder::SetCatalog(const std::shared_ptr<const Catalog>& catalog) {
+  if (catalog == catalog_) return;
+  relations_.clear();
+  described_table_ids_.clear();
+  catalog_ = catalog;
+}
+
+Result<PublishedRelation*> PgoutputEncoder::GetRelation(ObjectId table_id) {
+  const auto [entry, is_new] = relations_.try_emplace(table_id);
+  if (is_new) {
+    const Table* table = catalog_->FindTable(table_id);
+    if (table == nullptr) {
+      return MakeError(StatusCode::kDataCorrupted, "the commit at {} changes the unknown table {}",
+                       FormatLsn(commit_lsn_), table_id);
+    }
+    RETURN_IF_ERROR(entry->second.Compile(*catalog_, *table, options_.publication_names, context_));
+  }
+  return &entry->second;
+}
+
+void PgoutputEncoder::BeginTransaction(Lsn commit_lsn, WallTime commit_time) {
+  commit_lsn_ = commit_lsn;
+  commit_timestamp_ = ConvertToTimestamp(commit_time);
+  has_sent_begin_ = false;
+}
+
+Status PgoutputEncoder::CommitTransaction() {
+  if (!has_sent_begin_) return {};
+  message_ = {'C', '\0'};
+  AppendBigEndian(message_, commit_lsn_);
+  AppendBigEndian(message_, commit_lsn_ + 1);
+  AppendBigEndian(message_, commit_timestamp_);
+  return send_(commit_lsn_ + 1, message_);
+}
+
+Status PgoutputEncoder::EncodeChange(Lsn lsn, const Change& change) {
+  if (change.type == ChangeType::kTruncate) return EncodeTruncation(lsn, change);
+  ASSIGN_OR_RETURN(PublishedRelation* const relation, GetRelation(change.table_id));
+  if (!relation->PublishesType(change.type)) return {};
+  const auto select_row = [&](std::string_view bytes, std::vector<Value>& row) -> Result<bool> {
+    row.resize(relation->GetSourceTable().columns.size());
+    RETURN_IF_ERROR(DecodeTableRow(relation->GetSourceTable(), bytes, row));
+    return relation->MatchesFilter(change.type, row);
+  };
+  // An update that enters or leaves the row filter becomes an insert or a delete.
+  ASSIGN_OR_RETURN(const bool has_old_row, change.type != ChangeType::kInsert
+                                               ? select_row(change.old_row, old_row_)
+                                               : false);
+  ASSIGN_OR_RETURN(const bool has_new_row, change.type != ChangeType::kDelete
+                                               ? select_row(change.new_row, new_row_)
+                                               : false);
+  if (!has_old_row && !has_new_row) return {};
+  RETURN_IF_ERROR(SendPreamble(lsn, *relation));
+  message_ = !has_old_row ? 'I' : has_new_row ? 'U' : 'D';
+  AppendBigEndian(message_, relation->GetPublishedTable().id);
+  const bool is_full = relation->GetPublishedTable().replica_identity == 'f';
+  if (has_old_row && (is_full || !has_new_row ||
+                      !HaveIdenticalColumns(old_row_, new_row_, relation->GetIdentityIndexes()))) {
+    message_ += is_full ? 'O' : 'K';
+    RETURN_IF_ERROR(AppendTuple(*relation, old_row_, /*has_only_identity=*/!is_full));
+  }
+  if (has_new_row) {
+    message_ += 'N';
+    RETURN_IF_ERROR(AppendTuple(*relation, new_row_, /*has_only_identity=*/false));
+  }
+  return send_(lsn, message_);
+}
+
+Status PgoutputEncoder::EncodeTruncation(Lsn lsn, const Change& change) {
+  std::vector<ObjectId> table_ids;
+  for (ByteReader reader(change.old_row); !reader.IsAtEnd();) {
+    const auto id = static_cast<ObjectId>(reader.ReadVarint());
+    ASSIGN_OR_RETURN(const PublishedRelation* relation, GetRelation(id));
+    // As in PostgreSQL, the truncation of one partition is not published via its root.
+    if (!relation->PublishesType(change.type) || relation->GetPublishedTable().id != id) continue;
+    RETURN_IF_ERROR(SendPreamble(lsn, *relation));
+    table_ids.push_back(id);
+  }
+  if (table_ids.empty()) return {};
+  message_ = 'T';
+  AppendBigEndian(message_, static_cast<uint32_t>(table_ids.size()));
+  message_ += change.new_row;
+  for (const ObjectId id : table_ids) AppendBigEndian(message_, id);
+  return send_(lsn, message_);
+}
+
+Status PgoutputEncoder::SendPreamble(Lsn lsn, const PublishedRelation& relation) {
+  if (!std::exchange(has_sent_begin_, true)) {
+    message_ = 'B';
+    AppendBigEndian(message_, commit_lsn_);
+    AppendBigEndian(message_, commit_timestamp_);
+    AppendBigEndian(message_, DeriveTransactionId(commit_lsn_));
+    RETURN_IF_ERROR(send_(lsn, message_));
+  }
+  const Table& table = relation.GetPublishedTable();
+  if (!described_table_ids_.insert(table.id).second) return {};
+  for (const int index : relation.GetColumnIndexes()) {
+    if (table.columns[index].type.descriptor) RETURN_IF_ERROR(SendType(table.columns[index].type));
+  }
+  message_ = 'R';
+  AppendBigEndian(message_, table.id);
+  RETURN_IF_ERROR(AppendName(table.schema_name.empty() ? kPublicSchemaName : table.schema_name));
+  RETURN_IF_ERROR(AppendName(table.name));
+  message_ += table.replica_identity;
+  AppendBigEndian(message_, static_cast<uint16_t>(relation.GetColumnIndexes().size()));
+  for (const int index : relation.GetColumnIndexes()) {
+    const Column& column = table.columns[index];
+    message_ += static_cast<char>(IsReplicaIdentityColumn(table, index));
+    RETURN_IF_ERROR(AppendName(column.name));
+    AppendBigEndian(message_, GetTypeOid(column.type));
+    AppendBigEndian(message_, IsDomainType(column.type) ? kNoTypeModifier : column.type.modifier);
+  }
+  return send_(kNoLsn, message_);
+}
+
+Status PgoutputEncoder::SendType(const Type& type) {
+  message_ = 'Y';
+  AppendBigEndian(message_, GetTypeOid(type));
+  const Type* base_type = &type;
+  while (IsDomainType(*base_type)) base_type = &base_type->descriptor->base_type;
+  std::string name = IsArrayType(base_type->id) ? "_" : "";
+  const CatalogObject* object = base_type->descriptor
+                                    ? catalog_->FindObject(GetTypeObjectId(GetTypeOid(*base_type)))
+                                    : nullptr;
+  const Schema* schema = object ? catalog_->FindSchema(GetObjectSchemaId(*object)) : nullptr;
+  name += object ? GetObjectName(*object)
+                 : GetTypeProperties(GetElementType(base_type->id)).catalog_name;
+  RETURN_IF_ERROR(AppendName(schema ? schema->name : ""));  // Empty for pg_catalog.
+  RETURN_IF_ERROR(AppendName(name));
+  return send_(kNoLsn, message_);
+}
+
+Status PgoutputEncoder::AppendName(std::string_view name) {
+  const size_t offset = message_.size();
+  message_ += name;
+  if (context_.client_encoding != nullptr)
+    RETURN_IF_ERROR(EncodeTextSuffix(*context_.client_encoding, message_, offset));
+  message_ += '\0';
+  return {};
+}
+
+Status PgoutputEncoder::AppendTuple(const PublishedRelation& relation, RowView row,
+                                    bool has_only_identity) {
+  AppendBigEndian(message_, static_cast<uint16_t>(relation.GetColumnIndexes().size()));
+  for (const int index : relation.GetColumnIndexes()) {
+    if (row[index].IsNull() ||
+        (has_only_identity && !std::ranges::binary_search(relation.GetIdentityIndexes(), index))) {
+      message_ += 'n';
+      continue;
+    }
+    message_ += options_.is_binary ? 'b' : 't';
+    AppendBigEndian(message_, uint32_t{0});
+    const size_t offset = message_.size();
+    if (options_.is_binary) {
+      const Type& type = relation.GetSourceTable().columns[index].type;
+      RETURN_IF_ERROR(CheckBinaryFieldTypes(type, row[index], /*can_have_composite=*/true));
+      AppendBinary(type, row[index], message_);
+    } else {
+      RETURN_IF_ERROR(CheckTextSize(row[index]));
+      AppendText(context_, row[index], message_);
+      if (context_.client_encoding != nullptr)
+        RETURN_IF_ERROR(EncodeTextSuffix(*context_.client_encoding, message_, offset));
+    }
+    StoreBigEndian(&message_[offset - sizeof(uint32_t)],
+                   static_cast<uint32_t>(message_.size() - offset));
+  }
+  return {};
+}
+
+}  // namespace tallydb::sql

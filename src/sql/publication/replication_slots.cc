@@ -1,0 +1,274 @@
+#include "sql/publication/replication_slots.h"
+
+#include <spdlog/spdlog.h>
+
+#include "commit/storage/retention_holds.h"
+#include "sql/catalog/sequence_allocator.h"
+#include "sql/parser/parser.h"
+#include "sql/publication/change_history.h"
+
+namespace tallydb::sql {
+namespace {
+
+constexpr size_t kMaximumSlotCount = 100;
+constexpr size_t kMaximumSlotNameSizeBytes = 63;
+constexpr Duration kLeaseDuration = std::chrono::seconds(5);
+constexpr Duration kForwardedWaitTimeout = std::chrono::seconds(10);
+
+Status CheckSlotName(std::string_view name) {
+  if (!name.empty() && name.size() <= kMaximumSlotNameSizeBytes &&
+      name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789_") == std::string_view::npos)
+    return {};
+  return MakeError(StatusCode::kInvalidName, "replication slot name \"{}\" is invalid", name)
+      .WithHint("A name has 1 to 63 lower case letters, digits and underscores.");
+}
+
+std::string EncodeRequest(const SlotRequest& request) {
+  std::string bytes(1, static_cast<char>(request.operation));
+  AppendSlot(bytes, request.slot);
+  return bytes;
+}
+
+Result<SlotRequest> DecodeRequest(std::string_view bytes) {
+  ByteReader reader(bytes);
+  SlotRequest request{SlotOperation{reader.ReadBigEndian<uint8_t>()}};
+  if (request.operation < SlotOperation::kCreate || request.operation > SlotOperation::kDrop)
+    return MakeUnsupportedError(fmt::format("slot operation {}", ToInteger(request.operation)));
+  ASSIGN_OR_RETURN(request.slot, DecodeSlot(reader.GetRemaining()));
+  return request;
+}
+
+Result<std::shared_ptr<const Catalog>> LoadNewestCatalog(const TransactionConnection& connection) {
+  ASSIGN_OR_RETURN(const auto view, connection.GetPublishedView());
+  return LoadEarlierCatalog(*view->snapshot, view->applied_index + 1);
+}
+
+Status WaitForPublishedWriters(StatementScope& statement) {
+  ASSIGN_OR_RETURN(const auto catalog, LoadNewestCatalog(statement.GetConnection()));
+  for (const auto& [id, table] : catalog->GetTables()) {
+    if (!IsPublished(*catalog, *table)) continue;
+    // A running statement on the partitioned table can lock the partition later.
+    for (const ObjectId locked_id : {table->partition_bound.parent_id, id}) {
+      if (locked_id == kNoObjectId) continue;
+      RETURN_IF_ERROR(
+          statement.WaitForEarlierHolders(locked_id, TableLockMode::kShare,
+                                          [](std::string_view) -> Result<bool> { return false; }));
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+class ReplicationSlots::SlotTransaction {
+ public:
+  explicit SlotTransaction(TransactionManager& manager)
+      : connection_(manager, manager.AllocateConnectionId()) {}
+
+  // Returns a state with the writes of every earlier holder. The lock of the empty name orders the
+  // creation of slots and the deletion of history rows.
+  Result<std::shared_ptr<const ReadView>> LockSlot(std::string_view name) {
+    if (!connection_.IsInTransaction()) {
+      RETURN_IF_ERROR(connection_.BeginTransaction(IsolationLevel::kReadCommitted));
+      RETURN_IF_ERROR(statement_.Begin({}));
+    }
+    std::string unused_value;
+    RETURN_IF_ERROR(LockSystemRow(statement_, MakeSlotKey(name), unused_value).GetStatus());
+    return connection_.WaitForDependencies();
+  }
+
+  Status WriteSlot(const ReplicationSlot& slot, bool is_dropped = false) {
+    const std::string hold_key = MakeRetentionHoldKey("slot " + slot.name);
+    RETURN_IF_ERROR(
+        is_dropped || slot.is_lost
+            ? DeleteRow(hold_key)
+            : statement_.Put(hold_key, EncodeRetentionHold(GetLogIndex(slot.confirmed_lsn))));
+    if (is_dropped) return DeleteRow(MakeSlotKey(slot.name));
+    std::string value;
+    AppendSlot(value, slot);
+    return statement_.Put(MakeSlotKey(slot.name), value);
+  }
+
+  Status DeleteRow(std::string_view key) { return statement_.Delete(key); }
+
+  Result<LogIndex> CommitWrites() {
+    statement_.End();
+    RETURN_IF_ERROR(connection_.Commit());
+    RETURN_IF_ERROR(connection_.GetReplyBarrier().Wait());
+    return connection_.GetOwnCommitIndex();
+  }
+
+ private:
+  TransactionConnection connection_;
+  StatementScope statement_{connection_};
+};
+
+Result<ReplicationSlot> ReplicationSlots::ChangeSlot(const SlotRequest& request,
+                                                     StatementScope& caller) {
+  if (group_ == nullptr) return MakeUnsupportedError("a replication slot without a log");
+  RETURN_IF_ERROR(
+      RequireGroupFormat(manager_.GetGroupFormat(), GroupFormat::kVersion4, "a replication slot"));
+  RETURN_IF_ERROR(CheckSlotName(request.slot.name));
+  SlotResponse response;
+  if (caller.GetConnection().TryAttachToPrimary()) {
+    ASSIGN_OR_RETURN(response, ExecuteRequest(request, caller));
+  } else {
+    ASSIGN_OR_RETURN(const std::string bytes,
+                     group_->ForwardSlotRequest(EncodeRequest(request),
+                                                request.operation == SlotOperation::kCreate));
+    ByteReader reader(bytes);
+    response.commit_index = LogIndex{reader.ReadVarint()};
+    ASSIGN_OR_RETURN(response.slot, DecodeSlot(reader.GetRemaining()));
+  }
+  RETURN_IF_ERROR(caller.GetWaiter().WaitForIndex(response.commit_index));
+  return response.slot;
+}
+
+Result<std::string> ReplicationSlots::ServeRequest(std::string_view bytes) {
+  ASSIGN_OR_RETURN(const SlotRequest request, DecodeRequest(bytes));
+  TransactionConnection connection(manager_, manager_.AllocateConnectionId());
+  if (!connection.TryAttachToPrimary())
+    return Status(StatusCode::kCannotConnectNow, "the primary has changed");
+  StatementScope statement(connection);
+  statement.SetOptions({.deadline = GetSystemMonotonicTime() + kForwardedWaitTimeout});
+  ASSIGN_OR_RETURN(const SlotResponse response, ExecuteRequest(request, statement));
+  std::string output;
+  AppendVarint(output, ToInteger(response.commit_index));
+  AppendSlot(output, response.slot);
+  return output;
+}
+
+Result<SlotResponse> ReplicationSlots::ExecuteRequest(const SlotRequest& request,
+                                                      StatementScope& caller) {
+  SlotTransaction transaction(manager_);
+  if (request.operation == SlotOperation::kCreate) {
+    RETURN_IF_ERROR(WaitForPublishedWriters(caller));
+    RETURN_IF_ERROR(transaction.LockSlot("").GetStatus());
+  }
+  ASSIGN_OR_RETURN(const auto view, transaction.LockSlot(request.slot.name));
+  ASSIGN_OR_RETURN(const ReplicationSlot slot, ComputeNewSlot(request, *view));
+  RETURN_IF_ERROR(transaction.WriteSlot(slot, request.operation == SlotOperation::kDrop));
+  if (slot.owner_process_id != 0) {
+    const MonotonicTime now = GetSystemMonotonicTime();
+    const std::lock_guard lock(mutex_);
+    std::erase_if(lease_ends_, [&](const auto& entry) { return entry.second < now; });
+    lease_ends_[slot.owner_token] = now + kLeaseDuration;
+  }
+  ASSIGN_OR_RETURN(const LogIndex commit_index, transaction.CommitWrites());
+  return SlotResponse{slot, commit_index};
+}
+
+Result<ReplicationSlot> ReplicationSlots::ComputeNewSlot(const SlotRequest& request,
+                                                         const ReadView& view) {
+  const std::string& name = request.slot.name;
+  const Lsn end_lsn = GetEndLsn(view.applied_index);
+  if (request.operation == SlotOperation::kCreate) {
+    ASSIGN_OR_RETURN(const auto slots, ListSlots(*view.snapshot, GetHistoryId()));
+    if (std::ranges::count(slots, name, &ReplicationSlot::name) > 0)
+      return MakeError(StatusCode::kDuplicateObject, "replication slot \"{}\" already exists",
+                       name);
+    if (slots.size() >= kMaximumSlotCount) {
+      return MakeError(StatusCode::kProgramLimitExceeded, "all {} replication slots are in use",
+                       kMaximumSlotCount);
+    }
+    return ReplicationSlot{name, GetHistoryId(), end_lsn, end_lsn, request.slot.owner_token};
+  }
+  ASSIGN_OR_RETURN(ReplicationSlot slot, ReadSlot(*view.snapshot, GetHistoryId(), name));
+  if (slot.is_lost && request.operation != SlotOperation::kDrop) return MakeLostSlotError(name);
+  if (request.operation == SlotOperation::kUpdate) {
+    if (slot.owner_token != request.slot.owner_token) {
+      return MakeError(StatusCode::kObjectInUse,
+                       "another session has acquired replication slot \"{}\"", name);
+    }
+  } else if (HasLease(slot)) {
+    return MakeError(StatusCode::kObjectInUse, "replication slot \"{}\" is active for PID {}", name,
+                     slot.owner_process_id);
+  }
+  if (request.operation == SlotOperation::kAdvance &&
+      request.slot.confirmed_lsn < slot.confirmed_lsn) {
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "cannot advance replication slot to {}, minimum is {}",
+                     FormatLsn(request.slot.confirmed_lsn), FormatLsn(slot.confirmed_lsn));
+  }
+  slot.owner_token = request.slot.owner_token;
+  slot.owner_process_id = request.slot.owner_process_id;
+  slot.confirmed_lsn =
+      std::max(slot.confirmed_lsn, request.operation == SlotOperation::kAdvance
+                                       ? std::min(request.slot.confirmed_lsn, end_lsn)
+                                       : request.slot.confirmed_lsn);
+  slot.sent_limit_lsn =
+      std::max({slot.sent_limit_lsn, slot.confirmed_lsn, request.slot.sent_limit_lsn});
+  return slot;
+}
+
+bool ReplicationSlots::HasLease(const ReplicationSlot& slot) {
+  const std::lock_guard lock(mutex_);
+  const auto lease = lease_ends_.find(slot.owner_token);
+  return slot.owner_process_id != 0 && lease != lease_ends_.end() &&
+         lease->second >= GetSystemMonotonicTime();
+}
+
+Status ReplicationSlots::RunMaintenance() {
+  if (manager_.GetRole() != NodeRole::kPrimary) return {};
+  ASSIGN_OR_RETURN(
+      const auto view,
+      TransactionConnection(manager_, manager_.AllocateConnectionId()).GetPublishedView());
+  ASSIGN_OR_RETURN(const auto slots, ListSlots(*view->snapshot, GetHistoryId()));
+  if (!slots.empty()) {
+    ASSIGN_OR_RETURN(const LogIndex first_retained_index,
+                     FindFirstRetainedIndex(*view->snapshot, group_->GetSegmentLimitBytes()));
+    for (const ReplicationSlot& slot : slots)
+      RETURN_IF_ERROR(MaintainSlot(slot, first_retained_index));
+  }
+  // Takes no lock unless there can be rows to delete.
+  ASSIGN_OR_RETURN(const auto keys,
+                   ListUnusedHistoryKeys(*view->snapshot, view->applied_index + 1));
+  for (bool has_more = !keys.empty(); has_more;) {
+    ASSIGN_OR_RETURN(has_more, DeleteUnusedHistory());
+  }
+  return {};
+}
+
+Status ReplicationSlots::MaintainSlot(const ReplicationSlot& old_slot,
+                                      LogIndex first_retained_index) {
+  // A slot of another history still has its retention hold.
+  if (old_slot.is_lost && old_slot.history_id == GetHistoryId()) return {};
+  const LogIndex index = GetLogIndex(old_slot.confirmed_lsn);
+  const bool is_lost =
+      old_slot.is_lost || index < first_retained_index ||
+      (index < group_->GetFirstLocalIndex() && group_->ReadEntries(index).GetStatus().GetCode() ==
+                                                   StatusCode::kObjectNotInPrerequisiteState);
+  if (!is_lost && (old_slot.owner_process_id == 0 || HasLease(old_slot))) return {};
+  SlotTransaction transaction(manager_);
+  ASSIGN_OR_RETURN(const auto view, transaction.LockSlot(old_slot.name));
+  ASSIGN_OR_RETURN(ReplicationSlot slot, ReadSlot(*view->snapshot, GetHistoryId(), old_slot.name));
+  if (slot.confirmed_lsn != old_slot.confirmed_lsn) return {};
+  if (is_lost) {
+    spdlog::warn("invalidating replication slot {}: confirmed_lsn={}", slot.name,
+                 FormatLsn(slot.confirmed_lsn));
+    slot.is_lost = true;
+    slot.history_id = GetHistoryId();
+  }
+  if (!HasLease(slot)) slot.owner_process_id = 0;
+  RETURN_IF_ERROR(transaction.WriteSlot(slot));
+  return transaction.CommitWrites().GetStatus();
+}
+
+// Returns whether it has deleted rows.
+Result<bool> ReplicationSlots::DeleteUnusedHistory() {
+  SlotTransaction transaction(manager_);
+  ASSIGN_OR_RETURN(const auto view, transaction.LockSlot(""));
+  ASSIGN_OR_RETURN(const auto slots, ListSlots(*view->snapshot, GetHistoryId()));
+  LogIndex first_needed_index = view->applied_index + 1;
+  for (const ReplicationSlot& slot : slots) {
+    if (!slot.is_lost)
+      first_needed_index = std::min(first_needed_index, GetLogIndex(slot.confirmed_lsn));
+  }
+  ASSIGN_OR_RETURN(const auto keys, ListUnusedHistoryKeys(*view->snapshot, first_needed_index));
+  if (keys.empty()) return false;
+  for (const std::string& key : keys) RETURN_IF_ERROR(transaction.DeleteRow(key));
+  RETURN_IF_ERROR(transaction.CommitWrites().GetStatus());
+  return true;
+}
+
+}  // namespace tallydb::sql

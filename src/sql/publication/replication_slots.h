@@ -1,0 +1,67 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "sql/publication/group_access.h"
+#include "sql/publication/slot_rows.h"
+#include "transaction/statement_scope.h"
+#include "transaction/transaction_manager.h"
+
+namespace tallydb::sql {
+
+// The values are sent to peers.
+enum class SlotOperation : uint8_t {
+  // Waits for the open writers of published tables, which can predate the publication.
+  kCreate = 1,
+  kAcquire = 2,  // Fails with kObjectInUse for an active slot, as kAdvance and kDrop do.
+  kUpdate = 3,   // By the owner: raises both positions, and renews or ends its lease.
+  kAdvance = 4,
+  kDrop = 5,
+};
+
+struct SlotRequest {
+  SlotOperation operation = SlotOperation::kCreate;
+  ReplicationSlot slot;  // The name, and the fields that the operation sets.
+};
+
+struct SlotResponse {
+  ReplicationSlot slot;
+  LogIndex commit_index{};
+};
+
+// Changes slots, each in a transaction of its own on the primary. Thread-safe.
+class ReplicationSlots {
+ public:
+  // `group` is null in a database without a log, which has no slots.
+  ReplicationSlots(TransactionManager& manager, GroupAccess* group)
+      : manager_(manager), group_(group) {}
+
+  GroupAccess& GetGroup() const { return *group_; }
+  uint64_t GetHistoryId() const { return manager_.GetOptions().history_id; }
+
+  // On any node. Returns after this node has published the change. The waits end with those of
+  // `caller`.
+  Result<ReplicationSlot> ChangeSlot(const SlotRequest& request, StatementScope& caller);
+  // Runs a request that a replica has forwarded. Blocks.
+  Result<std::string> ServeRequest(std::string_view bytes);
+  // Call periodically. On the primary, ends expired leases, invalidates the slots that exceed the
+  // retention limits, and deletes the history rows and segments that no slot needs. Blocks.
+  Status RunMaintenance();
+
+ private:
+  class SlotTransaction;
+
+  Result<SlotResponse> ExecuteRequest(const SlotRequest& request, StatementScope& caller);
+  Result<ReplicationSlot> ComputeNewSlot(const SlotRequest& request, const ReadView& view);
+  bool HasLease(const ReplicationSlot& slot);
+  Status MaintainSlot(const ReplicationSlot& old_slot, LogIndex first_retained_index);
+  Result<bool> DeleteUnusedHistory();
+
+  TransactionManager& manager_;
+  GroupAccess* const group_;
+  std::mutex mutex_;
+  std::map<uint64_t, MonotonicTime> lease_ends_;  // By owner token.
+};
+
+}  // namespace tallydb::sql

@@ -1,0 +1,163 @@
+#include "transaction/writes/change_list.h"
+
+#include <algorithm>
+
+#include "base/format_version.h"
+#include "transaction/statement_waiter.h"
+#include "transaction/writes/write_set.h"
+
+namespace tallydb {
+namespace {
+
+// Also bounds the inline changes of a record, on which kLsnOffsetBitCount depends.
+constexpr size_t kSegmentSizeBytes = 128 << 10;
+constexpr uint8_t kChangeListVersion = 1;
+
+void AppendChange(std::string& output, const Change& change) {
+  output.push_back(static_cast<char>(change.type));
+  AppendVarint(output, change.table_id);
+  AppendLengthPrefixed(output, change.old_row);
+  AppendLengthPrefixed(output, change.new_row);
+}
+
+void AppendHeader(std::string& output, const ChangeSegments& segments) {
+  output.push_back(kChangeListVersion);
+  AppendVarint(output, segments.segment_count);
+  if (segments.segment_count == 0) return;
+  for (const uint64_t field : {segments.list_id, segments.change_count, segments.size_bytes})
+    AppendVarint(output, field);
+}
+
+Result<ChangeSegments> ReadHeader(ByteReader& reader) {
+  RETURN_IF_ERROR(
+      CheckFormatVersion("change list", reader.ReadBigEndian<uint8_t>(), kChangeListVersion));
+  ChangeSegments segments{reader.ReadVarint()};
+  if (segments.segment_count != 0) {
+    for (uint64_t* field : {&segments.list_id, &segments.change_count, &segments.size_bytes})
+      *field = reader.ReadVarint();
+  }
+  if (reader.HasFailed()) return Status(StatusCode::kDataCorrupted, "change list is truncated");
+  return segments;
+}
+
+}  // namespace
+
+std::optional<Change> ReadChange(ByteReader& reader) {
+  if (reader.IsAtEnd()) return std::nullopt;
+  const Change change{ChangeType{reader.ReadBigEndian<uint8_t>()},
+                      static_cast<uint32_t>(reader.ReadVarint()), reader.ReadLengthPrefixed(),
+                      reader.ReadLengthPrefixed()};
+  if (change.type < ChangeType::kInsert || change.type > ChangeType::kCatalog) reader.MarkFailed();
+  return reader.HasFailed() ? std::nullopt : std::optional(change);
+}
+
+std::string ChangeSegments::MakeSegmentKey(uint64_t segment_index) const {
+  std::string key = MakeKey(kChangeSegmentKeyspace);
+  AppendBigEndian(key, list_id);
+  AppendBigEndian(key, segment_index);
+  return key;
+}
+
+Result<LoggedChanges> DecodeLoggedChanges(std::string_view bytes) {
+  ByteReader reader(bytes);
+  ASSIGN_OR_RETURN(const ChangeSegments segments, ReadHeader(reader));
+  reader.ReadLengthPrefixed();  // The reserved tables.
+  if (reader.HasFailed()) return Status(StatusCode::kDataCorrupted, "change list is truncated");
+  return LoggedChanges{segments, reader.GetRemaining()};
+}
+
+Result<ChangeHistory> DecodeChangeHistory(std::string_view value) {
+  ByteReader reader(value);
+  ASSIGN_OR_RETURN(const ChangeSegments segments, ReadHeader(reader));
+  return ChangeHistory{segments, reader.GetRemaining()};
+}
+
+void AppendReservedUpdate(std::string& staged_list, KeyspaceId keyspace, std::string_view old_row,
+                          std::string_view new_row) {
+  ByteReader reader(staged_list);
+  reader.ReadLengthPrefixed();  // The history row.
+  CHECK(ReadHeader(reader).IsOk(), "a staged change list of {} bytes has no header",
+        staged_list.size());
+  for (ByteReader tables(reader.ReadLengthPrefixed()); !tables.IsAtEnd();) {
+    const bool is_match = tables.ReadVarint() == ToInteger(keyspace);
+    const auto table_id = static_cast<uint32_t>(tables.ReadVarint());
+    if (is_match)
+      return AppendChange(staged_list, {ChangeType::kUpdate, table_id, old_row, new_row});
+  }
+}
+
+ChangeList::ChangeList(WriteSet& write_set) : write_set_(write_set) {}
+ChangeList::~ChangeList() = default;
+
+Status ChangeList::AddChange(const Change& change) {
+  const size_t old_size_bytes = open_segment_.size();
+  AppendChange(open_segment_, change);
+  position_.size_bytes += open_segment_.size() - old_size_bytes;
+  ++position_.change_count;
+  return open_segment_.size() < kSegmentSizeBytes ? Status() : CloseSegment();
+}
+
+Status ChangeList::CloseSegment() {
+  if (!spilled_segments_) spilled_segments_ = write_set_.CreateEmptyCopy();
+  std::string key = ChangeSegments().MakeSegmentKey(spilled_segments_->GetWriteCount());
+  RETURN_IF_ERROR(
+      spilled_segments_->AddWrite({MutationType::kPut, key, open_segment_}, /*is_limited=*/false));
+  segments_.push_back({std::move(key), std::exchange(open_segment_, {}).size()});
+  return {};
+}
+
+void ChangeList::AddReservedTable(KeyspaceId keyspace, uint32_t table_id) {
+  if (std::ranges::count(reserved_tables_, std::pair(keyspace, table_id)) == 0)
+    reserved_tables_.emplace_back(keyspace, table_id);
+}
+
+void ChangeList::RollbackToPosition(Position position) {
+  uint64_t excess_bytes = position_.size_bytes - position.size_bytes;
+  const auto shorten_size = [&](size_t size_bytes) {
+    const size_t removed_bytes = std::min<uint64_t>(size_bytes, excess_bytes);
+    excess_bytes -= removed_bytes;
+    return size_bytes - removed_bytes;
+  };
+  open_segment_.resize(shorten_size(open_segment_.size()));
+  while (excess_bytes > 0) {
+    segments_.back().size_bytes = shorten_size(segments_.back().size_bytes);
+    if (segments_.back().size_bytes == 0) segments_.pop_back();
+  }
+  position_ = position;
+}
+
+Result<std::string> ChangeList::Stage(uint64_t list_id, StatementWaiter& waiter) {
+  if (HasSegments() && !open_segment_.empty()) RETURN_IF_ERROR(CloseSegment());
+  const ChangeSegments segments{segments_.size(), list_id, position_.change_count,
+                                position_.size_bytes};
+  for (size_t index = 0; index < segments_.size(); ++index) {
+    RETURN_IF_ERROR(waiter.CheckInterruptsNow());
+    ASSIGN_OR_RETURN(const auto write,
+                     spilled_segments_->FindWrite(segments_[index].key, WriteSet::kAllWrites));
+    CHECK(write.has_value(), "segment {} of a change list is missing", index);
+    RETURN_IF_ERROR(
+        write_set_.AddWrite({MutationType::kPut, segments.MakeSegmentKey(index),
+                             write->mutation.value.substr(0, segments_[index].size_bytes)},
+                            /*is_limited=*/false));
+  }
+  spilled_segments_.reset();
+
+  std::string history;
+  if (HasSegments() || !catalog_undo_.empty()) {
+    AppendHeader(history, segments);
+    history += catalog_undo_;
+  }
+  std::string tables;
+  for (const auto& [keyspace, table_id] : reserved_tables_) {
+    AppendVarint(tables, ToInteger(keyspace));
+    AppendVarint(tables, table_id);
+  }
+  std::string output;
+  AppendLengthPrefixed(output, history);
+  AppendHeader(output, segments);
+  AppendLengthPrefixed(output, tables);
+  output += open_segment_;
+  return output;
+}
+
+}  // namespace tallydb
