@@ -55,6 +55,7 @@ Not tried: a seed or a log discard between this release and a refused peer, beca
 | The two deleted planted bugs of removals | Retired: the simulator now restores an old disk after every removal, not only a tolerated one |
 | P1 | Stricter for odd numbers. Its claim about copies was wrong until the fixes above |
 | Tests with a peer of, or a return to, 0.1.0 or 0.2.0 | Retired by the policy. Those that now run 0.3.0 in that role cannot show their original bug, and check only compatibility |
+| Refusals at format 1 or 2 in `test_version1_definitions.py` and `test_schema_repairs.py` | Retired by the policy: the first start converts the group |
 | Tests in which 0.3.0 writes the data and this release reads it | As strict |
 
 The three proofs under "What remains" hold, given that a guest reads nothing from its hypervisor. Each case now has an `open` reproduction with a passing control:
