@@ -28,6 +28,7 @@ Skipping equal bindings gives 1.1 ms. These are single runs on a loaded machine.
 | `dynamic_sql_cannot_call_other_owner` | The same holds for a computed name |
 | `finalization_ignores_prepared_row_of_other_path` | The committed entries are equal under both paths. Waiting for the writers would block them during the scan of every tenant's table |
 | `finalization_disables_index_with_writer_time_zone` | The writers' settings are not stored. Entries of another time zone cannot be told from entries of a dropped callee |
+| `overload_deadlocks_with_writer_of_two_tables` | A rebuild locks its tables in the order of their creation, and cannot know the writers' order |
 
 Each transaction with DDL checks every binding, and each check lists every schema. With 900 tenant schemas that have one function index each, `CREATE TABLE` took
 61 and 68 ms, against 22 ms in release 0.3.0. A third role's overload in the path makes the owner's `DROP FUNCTION` of the last visible one fail with 2BP01.
@@ -40,6 +41,20 @@ pgcrypto and pg_trgm, and tenant indexes of 0.2.0 and 0.3.0 before and after the
 One run on three nodes had six writers (plain, `ON CONFLICT` and prepared, each with a credit of one busy row) and a reader on each node. It covered a rolling upgrade
 from 0.3.0, the finalization, two sessions with DDL on callees, partitions and `CONCURRENTLY`, and three kills of the primary. All 29,360 acknowledged rows were on each
 node, without a duplicate, and all 67,719 lookups were right. Of 307 DDL statements, 123 failed with 40P01; each of those rebuilt indexes of two tables that every writer changed.
+
+## Deadlocks of rebuilds
+
+A second independent model tester (documentation) compared those deadlocks with release 0.3.0. Two tables had an index with the same callee. Each of seven kinds of writer
+transaction ran on four connections beside 20 statements of each kind below. No writer failed. DDL failed only when the writers used the newer table before the older one:
+
+| DDL | 40P01 in release 0.3.0 | With bindings |
+|---|--:|--:|
+| Replacing the callee | 20 | 20 |
+| Creating or dropping an overload that the call selects | 0, because it rebuilds nothing | 20 |
+| The same for an overload with a type that the call cannot select | 0 | 19 |
+| An overload with another parameter count, an equal replacement, or a function without an index | 0 | 0 |
+
+`LOCK TABLE` in the writers' order, before the DDL, avoids the deadlock.
 
 ## Changed tests
 
