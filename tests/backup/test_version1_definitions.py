@@ -218,7 +218,8 @@ def test_forced_group_keeps_its_format(node, is_converted):
         node.kill()
     else:
         install_stored_data(extract_fixture("0.1.0", node.data_directory.with_name("stored")), node)
-    run_tallydb("force-new-group", "--data-dir", node.data_directory, "--confirm")
+    options = [] if is_converted else ["--accept-missing-end-marker"]
+    run_tallydb("force-new-group", "--data-dir", node.data_directory, "--confirm", *options)
     with node.start() as connection:
         assert get_group_format(node) == 3
         assert query_value(connection, "SELECT lower(plain) FROM names") == "Éva"
