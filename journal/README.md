@@ -77,6 +77,8 @@ An entry describes the source as it was then, so its file names can be outdated.
 - [Schema features that public projects need](decisions/schema-features.md)
 - [Range partitioning and online index builds](decisions/partitioning.md)
 - [Index builds and bulk loads](decisions/index-builds.md)
+- [Binding the names in index functions](decisions/index-bindings.md)
+- [Stored definitions across releases and dumps](decisions/stored-definitions.md)
 
 ### Runtime
 
