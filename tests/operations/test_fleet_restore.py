@@ -396,6 +396,21 @@ def test_expired_start_of_a_sync_point_permits_no_rollback(tmp_path):
         assert fleet.reconcile("--match", "gid", "--after-restore") == (1, {"p": ("too old", "none")})
 
 
+@pytest.mark.xfail(strict=True)
+def test_prepare_of_another_role_does_not_exclude_an_expired_commit(tmp_path):
+    with Fleet(tmp_path / "live", ["a"], outcome_retention_seconds=1) as fleet:
+        fleet.create()
+        for name in GROUP_NAMES:
+            fleet.execute(name, make_prepare("p"))
+        fleet.execute("wallets", "COMMIT PREPARED 'p'")
+        wait_for_outcome_expiry(fleet, "wallets")
+        fleet.execute("wallets", "CREATE ROLE reporter LOGIN PASSWORD 'secret'")
+        with psycopg.connect(host=HOST, port=fleet.get_port("wallets"), dbname="tallydb", user="reporter",
+                             password="secret", autocommit=True) as connection:
+            connection.execute("BEGIN; PREPARE TRANSACTION 'p'")
+        assert fleet.reconcile("--match", "gid", "--after-restore") == (1, {"p": ("too old", "none")})
+
+
 def test_branches_that_exclude_an_expired_commit_need_no_sync_point(tmp_path):
     with Fleet(tmp_path / "live", ["a"]) as fleet:
         fleet.topology_path.write_text(fleet.topology_path.read_text().replace(

@@ -1,0 +1,125 @@
+"""A restore without options fails unless it has read every archive that can have later commits."""
+
+import shutil
+
+import pytest
+
+from backup.test_archive_identity import list_restored_events, start_with_archive
+from support.commands import run_tallydb
+from support.replica_group import Node
+from support.repository import (commit_events, create_backup, get_restore_error, list_archive_files,
+                                wait_until_archived)
+from support.waiting import wait_until
+
+pytestmark = pytest.mark.xfail(strict=True)
+
+
+def set_archive(node, archive):
+    with (node.data_directory / "tallydb.toml").open("a") as config_file:
+        config_file.write(f'log_archive_directory = "{archive}"\n')
+
+
+def restart_with_archive(node, archive):
+    run_tallydb("repository", "create", "--data-dir", node.data_directory, "--repository", archive)
+    node.stop()
+    set_archive(node, archive)
+    node.group.start()
+
+
+def add_member(node, *arguments):
+    run_tallydb("member", "add", "--dir", node.group.directory, "--node", node.index, *arguments)
+
+
+def add_voter(group):
+    group.nodes.append(Node(group, len(group.nodes)))
+    group.start()
+    return group.nodes[-1]
+
+
+def test_restore_needs_the_archive_of_a_voter_whose_join_only_it_holds(start_group, repository):
+    group, archive = start_group(3, log_archive_interval_ms=20), repository.with_name("archive")
+    create_backup(group.nodes[0], repository)
+    restart_with_archive(add_voter(group), archive)
+    commit_events(group, [0], archive)
+    group.kill()
+
+    assert list_restored_events(group, repository) == [0]
+    shutil.rmtree(archive)
+    assert str(archive) in get_restore_error(group, repository)
+
+
+def test_restore_needs_the_archive_of_a_non_voter_if_no_voter_has_one(start_group, repository):
+    group, archive = start_group(4, log_archive_interval_ms=20), repository.with_name("archive")
+    node = group.get_replicas()[0]
+    restart_with_archive(node, archive)
+    add_member(node, "--non-voter")
+    create_backup(group.wait_for_primary(), repository)
+    add_member(node)
+    commit_events(group, [0], archive)
+    group.kill()
+
+    assert list_restored_events(group, repository) == [0]
+    shutil.rmtree(archive)
+    assert str(archive) in get_restore_error(group, repository)
+
+
+def test_restore_needs_the_archive_that_a_voter_shares_with_a_non_voter(start_group, repository):
+    group, archive = start_group(5, log_archive_interval_ms=20), repository.with_name("archive")
+    source, voter, non_voter = group.get_replicas()[:3]
+    restart_with_archive(source, repository)
+    restart_with_archive(non_voter, archive)
+    add_member(non_voter, "--non-voter")
+    group.wait_for_replicas()
+    create_backup(source, repository)
+    voter.stop()
+    set_archive(voter, archive)
+    with voter.run_alone():
+        wait_until(lambda: len(list(archive.glob("archive/*.progress"))) == 2, "the voter archives")
+        source.stop()
+        non_voter.stop()
+        commit_events(group, [0], archive)
+    group.kill()
+
+    assert list_restored_events(group, repository) == [0]
+    shutil.rmtree(archive)
+    assert str(archive) in get_restore_error(group, repository)
+
+
+def test_restore_finds_the_archive_of_a_removed_member_that_returns(start_group, repository):
+    group, archive = start_group(4, log_archive_interval_ms=20), repository.with_name("archive")
+    node = group.get_replicas()[0]
+    restart_with_archive(node, archive)
+    commit_events(group, [0], archive)
+    group.remove_node(node)
+    create_backup(group.wait_for_primary([node]), repository)
+    add_member(node)
+    commit_events(group, [1], archive)
+    group.kill()
+
+    assert list_restored_events(group, repository) == [0, 1]
+
+
+@pytest.mark.parametrize("is_abandoned", [False, True])
+def test_unavailable_repository_is_abandoned_only_by_an_option(
+        start_archiving_group, repository, is_abandoned):
+    group, archive = start_archiving_group(), repository.with_name("new-archive")
+    create_backup(group.nodes[0], repository)
+    group.stop()
+    unmounted_path = repository.rename(repository.with_name("unmounted"))
+    start_with_archive(group, archive)
+    result = run_tallydb("backup", "--dir", group.directory, "--repository", archive, check=False)
+    index = commit_events(group, [0])
+    group.stop()  # The archiver runs a last round.
+    assert not list_archive_files(archive), "a restore of the former repository would omit these entries"
+    assert result.returncode == 1
+    assert str(repository) in result.stderr and "--abandon-other-repositories" in result.stderr
+
+    group.start()
+    if is_abandoned:
+        create_backup(group.nodes[0], archive, "--abandon-other-repositories")
+    else:
+        unmounted_path.rename(repository)
+    wait_until_archived(archive, index)
+    commit_events(group, [1], archive)
+    group.kill()
+    assert list_restored_events(group, archive if is_abandoned else repository) == [0, 1]
