@@ -39,7 +39,13 @@ and `--allow-unarchived-group` as overrides. Only creation is checked, so an exi
 
 The check of fstab, systemd and autofs stays. The new rule does not cover a mount point on a third file system, such as `/var/backups` with a separate `/var`.
 
-## What remains
+## Replacing an unavailable repository
 
 A repository is unmounted, the operator takes a backup into a new one, and the old one returns only after the node is lost. Its files equal those of a group that was lost at the time of the
 unmount, for which `restore` must succeed. So a restore of the replaced repository exits with 0 at its last entry.
+
+That argument holds for `restore`, but the first design wrongly concluded that nothing could refuse. The primary knows, at the new backup, that another repository lists only other
+archives. The new archive now keeps waiting, and `backup` completes its copy and exits with 1, until that repository returns or the operator passes `--abandon-other-repositories`.
+A refusal before the copy was rejected: it would stop the daily backups just when nothing is archived. Reader credentials cannot abandon a repository, except by creating another at its path.
+
+The loss remains only for a restore of a repository that the operator has abandoned in one of these two ways.

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <mutex>
 
-#include "backup/backup_registry.h"
 #include "backup/group_state_rows.h"
 #include "base/format_version.h"
 #include "commit/pipeline/publisher.h"
@@ -12,6 +11,14 @@ namespace tallydb::backup {
 namespace {
 
 constexpr uint8_t kArchiveRowFormatVersion = 1;
+
+using BackupsByPath = std::map<std::string, BackupRegistration>;
+
+// Serializes the registrations of archives and of backups, so that the later one sees the earlier.
+std::mutex& GetRegistryMutex() {
+  static std::mutex mutex;
+  return mutex;
+}
 
 // A restored group has the rows of its origin, but another id.
 std::string MakeArchiveRowPrefix(const std::string& group_id) {
@@ -44,13 +51,43 @@ Result<ArchiveRegistration> DecodeArchiveRow(std::string_view value) {
                    value.size());
 }
 
-// True also without any backup, because each backup reads the registry after its own registration.
-bool IsListedByNewestBackup(const ArchiveReference& archive,
-                            const std::map<std::string, BackupRegistration>& backups) {
+Status CommitArchiveRow(CommitNode& node, Epoch epoch, const std::string& group_id,
+                        const ArchiveRegistration& stored, const ArchiveRegistration& row) {
+  const std::string value = EncodeArchiveRow(row);
+  if (value == EncodeArchiveRow(stored)) return MakeOkStatus();
+  const std::string key = fmt::format("{}{}", MakeArchiveRowPrefix(group_id), row.node_id);
+  return CommitGroupStateRow(node, epoch, key, value);
+}
+
+Result<BackupsByPath> ListBackupsWithArchiveList(const CommitNode& node,
+                                                 const std::string& group_id) {
+  ASSIGN_OR_RETURN(BackupsByPath backups, ListBackupsByRepositoryPath(node, group_id));
+  std::erase_if(backups, [](const auto& backup) { return !backup.second.lists_archives; });
+  return backups;
+}
+
+// True if the newest backup lists the archive of `row`, and no restore of another repository would
+// take the end of other archives for that of the group. True also without any backup, because each
+// backup reads the registry after its own registration.
+bool IsListedByBackups(const ArchiveRegistration& row, const BackupsByPath& backups,
+                       const Membership& membership) {
+  if (backups.empty()) return true;
+  const auto lists_archive = [&](const BackupRegistration& backup) {
+    return std::ranges::any_of(backup.archive_fingerprints, [&](const std::string& fingerprint) {
+      return fingerprint == row.archive.fingerprint ||
+             fingerprint == MakeListedFingerprint({.node_id = row.node_id, .archive = row.archive});
+    });
+  };
   const auto newest = std::ranges::max_element(
       backups, {}, [](const auto& backup) { return backup.second.end_index; });
-  return newest == backups.end() ||
-         std::ranges::count(newest->second.archive_fingerprints, archive.fingerprint) > 0;
+  if (!lists_archive(newest->second)) return false;
+  // The first archive of a non-voter replaces none that a restore needs.
+  const Member* member = membership.FindMember(row.node_id);
+  if (member != nullptr && member->role == MemberRole::kNonVoter && row.former_archive.path.empty())
+    return true;
+  return std::ranges::all_of(backups, [&](const auto& backup) {
+    return backup.second.archive_fingerprints.empty() || lists_archive(backup.second);
+  });
 }
 
 // A restore can omit the archive of another node that has no vote.
@@ -69,20 +106,19 @@ bool IsDirectoryReachable(const ArchiveRegistration& request,
 
 Result<ArchiveRegistrationResult> RegisterArchive(CommitNode& node, const std::string& group_id,
                                                   const ArchiveRegistration& request) {
-  static std::mutex mutex;  // Serializes the reads and writes of the rows.
-  const std::lock_guard lock(mutex);
+  const std::lock_guard lock(GetRegistryMutex());
   const CommitNodeStatus status = node.GetStatus();
   if (status.role != NodeRole::kPrimary) return MakeNotPrimaryError(status.epoch);
   RETURN_IF_ERROR(
       RequireGroupFormat(node.GetGroupFormat(), GroupFormat::kVersion4, "an archive registration"));
   ASSIGN_OR_RETURN(auto registrations, ListArchiveRegistrations(node, group_id));
-  ASSIGN_OR_RETURN(auto backups, ListBackupsByRepositoryPath(node, group_id));
-  std::erase_if(backups, [](const auto& backup) { return !backup.second.lists_archives; });
+  ASSIGN_OR_RETURN(const BackupsByPath backups, ListBackupsWithArchiveList(node, group_id));
 
   const ArchiveRegistration& stored =
       registrations.try_emplace(request.node_id, ArchiveRegistration{request.node_id})
           .first->second;
   ArchiveRegistrationResult result{stored};
+  if (request.IsQuery()) return result;
   ArchiveRegistration& row = result.registration;
   const bool is_same_archive = stored.archive.HasSamePathAndId(request.archive);
   if (request.is_reachable) {
@@ -94,17 +130,41 @@ Result<ArchiveRegistrationResult> RegisterArchive(CommitNode& node, const std::s
       row = {request.node_id, request.archive, /*is_reachable=*/false,
              stored.is_reachable ? stored.archive : ArchiveReference()};
     }
+    row.archive.fingerprint = request.archive.fingerprint;
     row.is_reachable |= request.archive.path.empty() ||
-                        IsListedByNewestBackup(request.archive, backups) ||
+                        IsListedByBackups(row, backups, status.membership) ||
                         IsDirectoryReachable(request, registrations, status.membership);
   }
-  if (const std::string value = EncodeArchiveRow(row); value != EncodeArchiveRow(stored)) {
-    const std::string key = fmt::format("{}{}", MakeArchiveRowPrefix(group_id), request.node_id);
-    RETURN_IF_ERROR(CommitGroupStateRow(node, status.epoch, key, value));
-  }
+  RETURN_IF_ERROR(CommitArchiveRow(node, status.epoch, group_id, stored, row));
   result.applied_index = node.GetStatus().applied_index;
   for (const auto& [path, backup] : backups) result.backup_end_indexes[path] = backup.end_index;
   return result;
+}
+
+Status RegisterBackup(CommitNode& node, const std::string& group_id,
+                      const std::string& repository_path, const std::string& repository_id,
+                      const BackupRegistration& registration) {
+  const std::lock_guard lock(GetRegistryMutex());
+  RETURN_IF_ERROR(CommitBackupRows(node, group_id, repository_path, repository_id, registration));
+  const CommitNodeStatus status = node.GetStatus();
+  ASSIGN_OR_RETURN(const auto registrations, ListArchiveRegistrations(node, group_id));
+  ASSIGN_OR_RETURN(const BackupsByPath backups, ListBackupsWithArchiveList(node, group_id));
+  for (const auto& [node_id, stored] : registrations) {
+    ArchiveRegistration row = stored;
+    if (status.membership.FindMember(node_id) == nullptr) {
+      row = {node_id,
+             stored.archive};  // The backup omits this node, which `member add` can return.
+    } else {
+      row.is_reachable |= !backups.empty() && IsListedByBackups(row, backups, status.membership);
+    }
+    RETURN_IF_ERROR(CommitArchiveRow(node, status.epoch, group_id, stored, row));
+  }
+  return MakeOkStatus();
+}
+
+std::string MakeListedFingerprint(const MemberArchive& member) {
+  const std::string& fingerprint = member.archive.fingerprint;
+  return member.is_voter ? fingerprint : fmt::format("{}:{}", fingerprint, member.node_id);
 }
 
 Result<std::map<NodeId, ArchiveRegistration>> ListArchiveRegistrations(

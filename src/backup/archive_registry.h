@@ -6,12 +6,16 @@
 #include <map>
 #include <string>
 
+#include "backup/backup_registry.h"
 #include "backup/repository.h"
 #include "commit/commit_node.h"
 
 namespace tallydb::backup {
 
 struct ArchiveRegistration {
+  // True for a request that only reads the node's row, which a reader may send.
+  bool IsQuery() const { return is_reachable && archive.path.empty(); }
+
   NodeId node_id{};
   ArchiveReference archive;  // The path is empty if the node has no archive.
   // A restore of the newest backup finds `archive`, through that backup or through successor files.
@@ -28,11 +32,21 @@ struct ArchiveRegistrationResult {
 };
 
 // Without `request.is_reachable`, replaces the node's archive, and marks it reachable if the
-// replicated state shows that it is. Otherwise reports that a successor file names the archive, and
-// that `request.former_archive`, if set, has one. Such a report has no effect if the node has since
-// registered another archive. Needs the primary. Blocks.
+// replicated state shows that it is. Otherwise reports that a successor file or a backup names the
+// archive, and that `request.former_archive`, if set, has a successor file. If the node has
+// registered another archive, such a report only returns its row. Needs the primary. Blocks.
 Result<ArchiveRegistrationResult> RegisterArchive(CommitNode& node, const std::string& group_id,
                                                   const ArchiveRegistration& request);
+
+// Commits the rows of a new backup, and updates which archives are reachable. Needs the primary.
+// Blocks.
+Status RegisterBackup(CommitNode& node, const std::string& group_id,
+                      const std::string& repository_path, const std::string& repository_id,
+                      const BackupRegistration& registration);
+
+// Returns the element of BackupRegistration::archive_fingerprints for `member`. A restore can omit
+// the archive of a non-voter, so that element matches only the same node.
+std::string MakeListedFingerprint(const MemberArchive& member);
 
 // Includes the rows of former members. Blocks.
 Result<std::map<NodeId, ArchiveRegistration>> ListArchiveRegistrations(const CommitNode& node,

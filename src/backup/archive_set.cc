@@ -208,11 +208,17 @@ std::set<std::string> ArchiveSet::ListUnreadPaths() const {
   return paths;
 }
 
+std::set<NodeId> ArchiveSet::ListNodesWithUnreadArchive() const {
+  std::set<NodeId> node_ids;
+  for (const auto& [node_id, archive] : unread_archives_) node_ids.insert(node_id);
+  return node_ids;
+}
+
 Status ArchiveSet::CheckVoterArchive(NodeId node_id) const {
   for (const auto& [owner_id, archive] : unread_archives_) {
     if (owner_id != node_id) continue;
     return MakeError(StatusCode::kUndefinedFile,
-                     "voter {} uses none of the available archives: its archive \"{}\" can have "
+                     "member {} uses none of the available archives: its archive \"{}\" can have "
                      "later commits, and is not available",
                      node_id, archive.path);
   }

@@ -30,6 +30,7 @@ class ArchiveSet {
   const std::vector<ArchiveProgress>& GetProgressRecords() const { return records_; }
   // The paths of other members' own archives that are not available.
   std::set<std::string> ListUnreadPaths() const;
+  std::set<NodeId> ListNodesWithUnreadArchive() const;
   // Returns the highest index that an archive holds or once held.
   Result<LogIndex> FindEndIndex() const;
 

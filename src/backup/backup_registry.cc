@@ -79,9 +79,9 @@ Status CheckRegistration(const std::map<std::string, LogIndex>& registered_backu
                    kMaximumRepositoryCount, PATH_MAX);
 }
 
-Status RegisterBackup(CommitNode& node, const std::string& group_id,
-                      const std::string& repository_path, const std::string& repository_id,
-                      const BackupRegistration& registration) {
+Status CommitBackupRows(CommitNode& node, const std::string& group_id,
+                        const std::string& repository_path, const std::string& repository_id,
+                        const BackupRegistration& registration) {
   const auto is_too_long = [](const std::string& id) { return id.size() > kMaximumIdSizeBytes; };
   if (is_too_long(repository_id) || is_too_long(registration.archive_id) ||
       std::ranges::any_of(registration.archive_fingerprints, is_too_long) ||

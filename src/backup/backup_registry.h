@@ -28,9 +28,9 @@ Status CheckRegistration(const std::map<std::string, LogIndex>& registered_backu
                          LogIndex end_index);
 
 // Commits the fact that a repository has a new backup. Needs the primary. Blocks.
-Status RegisterBackup(CommitNode& node, const std::string& group_id,
-                      const std::string& repository_path, const std::string& repository_id,
-                      const BackupRegistration& registration);
+Status CommitBackupRows(CommitNode& node, const std::string& group_id,
+                        const std::string& repository_path, const std::string& repository_id,
+                        const BackupRegistration& registration);
 
 // Returns the latest backup of each repository id. Blocks.
 Result<std::map<std::string, BackupRegistration>> ListBackupsByRepositoryId(

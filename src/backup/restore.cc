@@ -102,7 +102,8 @@ Status ReplayToIndex(Engine& engine, EntrySources& sources, const BackupDescript
       if (entry.GetType() != EntryType::kMembership) continue;
       ASSIGN_OR_RETURN(const Membership membership, DecodeMembership(entry.GetPayload()));
       report.group_format = membership.group_format;
-      for (const NodeId id : membership.ListVoterIds()) report.replayed_voter_ids.insert(id);
+      for (const Member& member : membership.members)
+        report.is_voter_by_node_id[member.id] |= member.role != MemberRole::kNonVoter;
     }
     report_progress("replaying",
                     static_cast<double>(index - start_index) / (end_index - start_index));
@@ -154,6 +155,23 @@ Result<LogIndex> FindNewestIndex(const ArchiveSet& archives, const BackupDescrip
   }
   if (status.IsOk()) return end_index;
   return AddIncompleteRestoreHint(std::move(status), end_index);
+}
+
+// The entry that made a node a voter can be in its own archive alone. So a restore omits only the
+// archive of a known non-voter, and only if that of a voter would hold such an entry.
+Status CheckUnreadArchives(const ArchiveSet& archives, const BackupDescription& newest,
+                           std::map<NodeId, bool> is_voter_by_node_id) {
+  bool has_voter_archive = false;
+  for (const MemberArchive& member : newest.archives.members) {
+    is_voter_by_node_id[member.node_id] |= member.is_voter;
+    has_voter_archive |= member.is_voter && !member.archive.path.empty();
+  }
+  for (const NodeId node_id : archives.ListNodesWithUnreadArchive()) {
+    const auto entry = is_voter_by_node_id.find(node_id);
+    if (!has_voter_archive || entry == is_voter_by_node_id.end() || entry->second)
+      RETURN_IF_ERROR(archives.CheckVoterArchive(node_id));
+  }
+  return MakeOkStatus();
 }
 
 Result<RestorePlan> PlanRestoreToIndex(const Repository& repository,
@@ -226,10 +244,9 @@ Result<RestoreReport> RestoreEngine(const Repository& repository, const RestoreO
   if (!HasTarget(options)) report.unread_archive_paths = plan.archives.ListUnreadPaths();
   RETURN_IF_ERROR(ReplayToIndex(*engine, sources, description, plan.end_index,
                                 options.report_progress, report));
-  for (const NodeId voter_id : report.replayed_voter_ids) {
-    Status status = plan.archives.CheckVoterArchive(voter_id);
-    if (!status.IsOk() && RequiresVoterArchives(options))
-      return AddIncompleteRestoreHint(std::move(status), plan.end_index);
+  if (RequiresVoterArchives(options)) {
+    Status status = CheckUnreadArchives(plan.archives, description, report.is_voter_by_node_id);
+    if (!status.IsOk()) return AddIncompleteRestoreHint(std::move(status), plan.end_index);
   }
   RETURN_IF_ERROR(engine->Sync());
   return report;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 
@@ -29,7 +30,9 @@ struct RestoreReport {
   // Without a target: archives of other members that can hold later entries.
   std::set<std::string> unread_archive_paths;
   GroupFormat group_format = GroupFormat::kVersion1;  // At `position`.
-  std::set<NodeId> replayed_voter_ids;                // Of the membership entries after the backup.
+  // The members in the membership entries after the backup, and whether each was ever a voter
+  // there.
+  std::map<NodeId, bool> is_voter_by_node_id;
 };
 
 struct RestorePlan {

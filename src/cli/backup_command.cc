@@ -23,6 +23,7 @@ struct BackupCommandOptions {
   bool is_full = false;
   bool creates_repository = false;
   bool allows_local_repository = false;
+  bool abandons_other_repositories = false;
   bool prints_json = false;
 };
 
@@ -118,14 +119,15 @@ void AddRegisteredArchives(const RepositoryReport& report,
 }
 
 // Reads the archive registry after the registration. A node that registers an archive later
-// therefore finds this backup, and writes a successor file for it.
-Status RegisterBackup(const AdminTarget& target, BackupRequest request,
-                      const backup::Repository& repository, const backup::BackupReport& backup) {
+// therefore finds this backup, and writes a successor file for it. Returns the primary's address.
+Result<std::string> RegisterBackup(const AdminTarget& target, BackupRequest request,
+                                   const backup::Repository& repository,
+                                   const backup::BackupReport& backup) {
   backup::BackupArchives archives = backup.description.archives;
   request.lists_archives = true;
   for (const backup::MemberArchive& member : archives.members) {
     if (!member.archive.fingerprint.empty())
-      request.archive_fingerprints.push_back(member.archive.fingerprint);
+      request.archive_fingerprints.push_back(backup::MakeListedFingerprint(member));
   }
   ASSIGN_OR_RETURN(const NodeReport primary,
                    target.client.WaitForPrimary(target.group_addresses, kPrimaryTimeout));
@@ -143,7 +145,50 @@ Status RegisterBackup(const AdminTarget& target, BackupRequest request,
   AddRegisteredArchives(report, fingerprint, archives);
   archives.is_registered = true;
   archives.is_complete = report.lists_archives;
-  return backup.directory.WriteArchives(archives);
+  RETURN_IF_ERROR(backup.directory.WriteArchives(archives));
+  return primary.peer_address;
+}
+
+// Returns true if `member` writes no entry to its archive until another repository names it.
+bool IsArchiveWaiting(const AdminTarget& target, const std::string& primary_address,
+                      const backup::MemberArchive& member) {
+  // See ArchiveRegistration::IsQuery.
+  const backup::ArchiveRegistration request{.node_id = member.node_id, .is_reachable = true};
+  const auto result =
+      target.client.Call(primary_address, kRegisterArchiveMethod, request, kPrimaryTimeout);
+  return result.IsOk() && !result->registration.is_reachable &&
+         result->registration.archive.HasSamePathAndId(member.archive);
+}
+
+// Fails if a member still waits for another repository, unless the operator abandons those.
+// `archives` are those of a registered backup.
+Status ResolveWaitingArchives(const AdminTarget& target, const std::string& primary_address,
+                              const backup::BackupArchives& archives,
+                              bool abandons_other_repositories) {
+  const MonotonicTime deadline = GetSystemMonotonicTime() + kArchiveRegistrationTimeout;
+  for (const backup::MemberArchive& member : archives.members) {
+    while (!member.archive.id.empty() && IsArchiveWaiting(target, primary_address, member)) {
+      if (abandons_other_repositories) {
+        const backup::ArchiveRegistration request{member.node_id, member.archive,
+                                                  /*is_reachable=*/true};
+        RETURN_IF_ERROR(
+            target.client.Call(primary_address, kRegisterArchiveMethod, request, kPrimaryTimeout)
+                .GetStatus());
+      } else if (GetSystemMonotonicTime() < deadline) {
+        SleepFor(kArchiveRegistrationPollInterval);
+      } else {
+        return MakeError(
+                   StatusCode::kObjectNotInPrerequisiteState,
+                   "the backup is complete, but node {} does not archive to \"{}\", because a "
+                   "restore of another repository would omit those commits",
+                   member.node_id, member.archive.path)
+            .WithHint(
+                "Mount the repository that the node's log names. If you will never restore it "
+                "without a target, repeat the backup with --abandon-other-repositories.");
+      }
+    }
+  }
+  return MakeOkStatus();
 }
 
 // Lists all members, and asks each but the node at `peer_address`.
@@ -234,11 +279,12 @@ Status TakeBackup(const BackupCommandOptions& options, const AdminTarget& target
   request.end_index = ToInteger(end_index);
   request.node_id = node.node_id;
   request.archive_id = node.archive_id;
-  if (const Status status = RegisterBackup(target, request, repository, report); !status.IsOk()) {
+  const Result<std::string> primary_address = RegisterBackup(target, request, repository, report);
+  if (!primary_address.IsOk()) {
     fmt::print(stderr,
                "The backup is complete, but the group has no record of it, so its restore needs "
                "--archive or a target: {}\n",
-               status.GetMessage());
+               primary_address.GetStatus().GetMessage());
   }
   const std::string end_time = backup::FormatUtcTime(report.description.end_time);
   if (options.prints_json) {
@@ -252,7 +298,9 @@ Status TakeBackup(const BackupCommandOptions& options, const AdminTarget& target
                report.directory.path, end_index, end_time, report.copied_bytes,
                report.reused_bytes);
   }
-  return MakeOkStatus();
+  if (!primary_address.IsOk()) return MakeOkStatus();
+  return ResolveWaitingArchives(target, *primary_address, report.description.archives,
+                                options.abandons_other_repositories);
 }
 
 Status RunBackup(const BackupCommandOptions& options) {
@@ -276,6 +324,8 @@ void RegisterBackupCommand(CLI::App& app) {
   command.add_flag("--full", options.is_full, "Share no file with the previous backup");
   command.add_flag("--create", options.creates_repository,
                    "Create the repository although the group has had one at this path");
+  command.add_flag("--abandon-other-repositories", options.abandons_other_repositories,
+                   "Let nodes use a new archive that an unavailable repository does not name");
   AddLocalRepositoryFlag(command, options.allows_local_repository);
   AddJsonFlag(command, options.prints_json);
 }

@@ -238,16 +238,23 @@ std::optional<Decision> ChooseDecision(PaymentState state, const ReconciliationO
 }
 
 // `branches` have no commit. With `has_one_gid`, no group can have two branches of the payment.
+// Every role can prepare a gid after its commit has expired, so a prepare is evidence only for the
+// branches of its owner, unless that owner is trusted.
 bool CanHaveExpiredCommit(const std::vector<PaymentBranch>& branches, bool has_one_gid,
-                          const std::vector<GroupSyncPoints>& sync_points) {
-  for (size_t index = 0; index < sync_points.size(); ++index) {
-    const auto excludes_commit = [&](const PaymentBranch& branch) {
-      if (branch.decision) return false;
-      return (has_one_gid && branch.group_index == index) ||
-             sync_points[index].HasCommitsSincePrepare(sync_points[branch.group_index],
-                                                       branch.transaction_id);
-    };
-    if (std::ranges::none_of(branches, excludes_commit)) return true;
+                          const std::vector<GroupSyncPoints>& sync_points,
+                          const ReconciliationOptions& options) {
+  for (const PaymentBranch& prepared : branches) {
+    if (prepared.decision) continue;
+    for (size_t index = 0; index < sync_points.size(); ++index) {
+      const auto excludes_commit = [&](const PaymentBranch& branch) {
+        if (branch.decision) return false;
+        if (branch.owner != prepared.owner && !HasTrustedOwner(branch, options)) return false;
+        return (has_one_gid && branch.group_index == index) ||
+               sync_points[index].HasCommitsSincePrepare(sync_points[branch.group_index],
+                                                         branch.transaction_id);
+      };
+      if (std::ranges::none_of(branches, excludes_commit)) return true;
+    }
   }
   return false;
 }
@@ -303,7 +310,8 @@ Result<std::vector<PaymentReport>> ReconcileFleet(const Topology& topology,
     const bool lacks_decision =
         state == PaymentState::kUndecided ||
         (state == PaymentState::kPartlyRolledBack && !IsDecidedByCoordinator(branches, options));
-    if (lacks_decision && CanHaveExpiredCommit(branches, /*has_one_gid=*/!has_xa_ids, sync_points))
+    if (lacks_decision &&
+        CanHaveExpiredCommit(branches, /*has_one_gid=*/!has_xa_ids, sync_points, options))
       state = PaymentState::kTooOld;
     if (!options.matches_xa_ids && has_xa_ids && !HasDecision(branches, Decision::kCommit)) {
       ASSIGN_OR_RETURN(const bool has_commit, HasCommittedXaBranch(snapshots, id));

@@ -57,6 +57,10 @@ Status AuthorizeReader(const NodeConfig& config, const CertificateSummary& reade
   };
   if (std::ranges::count(revoked_names, reader.common_name) > 0) return refuse("are revoked");
   if (GetSystemWallTime() > reader.expiry) return refuse("have expired");
+  if (method == kRegisterArchiveMethod.name) {
+    const auto registration = DecodeAdminMessage<backup::ArchiveRegistration>(request);
+    if (registration.IsOk() && registration->IsQuery()) return MakeOkStatus();
+  }
   if (std::ranges::count(kReaderMethods, method) == 0)
     return refuse(fmt::format("do not permit {}", method));
   // The limits of a backup's checkpoint do not apply to a seed.

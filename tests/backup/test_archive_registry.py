@@ -6,12 +6,10 @@ import pytest
 
 from backup.test_archive_identity import list_restored_events, start_with_archive
 from support.commands import run_tallydb
-from support.replica_group import Node
+from support.replica_group import HOST, Node
 from support.repository import (commit_events, create_backup, get_restore_error, list_archive_files,
                                 wait_until_archived)
 from support.waiting import wait_until
-
-pytestmark = pytest.mark.xfail(strict=True)
 
 
 def set_archive(node, archive):
@@ -112,9 +110,15 @@ def test_unavailable_repository_is_abandoned_only_by_an_option(
     group.stop()  # The archiver runs a last round.
     assert not list_archive_files(archive), "a restore of the former repository would omit these entries"
     assert result.returncode == 1
-    assert str(repository) in result.stderr and "--abandon-other-repositories" in result.stderr
+    assert "--abandon-other-repositories" in result.stderr
 
     group.start()
+    credentials = repository.with_name("reader.pem")
+    run_tallydb("credentials", "issue-reader", "--data-dir", group.nodes[0].data_directory,
+                "--name", "backup", "--output", credentials)
+    result = run_tallydb("backup", "--peer", f"{HOST}:{group.base_port + 10}", "--credentials", credentials,
+                         "--repository", archive, "--abandon-other-repositories", check=False)
+    assert result.returncode == 1 and "do not permit register_archive" in result.stderr
     if is_abandoned:
         create_backup(group.nodes[0], archive, "--abandon-other-repositories")
     else:

@@ -396,7 +396,6 @@ def test_expired_start_of_a_sync_point_permits_no_rollback(tmp_path):
         assert fleet.reconcile("--match", "gid", "--after-restore") == (1, {"p": ("too old", "none")})
 
 
-@pytest.mark.xfail(strict=True)
 def test_prepare_of_another_role_does_not_exclude_an_expired_commit(tmp_path):
     with Fleet(tmp_path / "live", ["a"], outcome_retention_seconds=1) as fleet:
         fleet.create()
