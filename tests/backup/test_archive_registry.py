@@ -1,11 +1,13 @@
 """A restore without options fails unless it has read every archive that can have later commits."""
 
 import shutil
+import tempfile
 
 import pytest
 
 from backup.test_archive_identity import list_restored_events, start_with_archive
-from support.commands import run_tallydb
+from operations.test_fleet_restore import Fleet
+from support.commands import LOCAL_STORAGE_VARIABLES, run_tallydb
 from support.replica_group import HOST, Node
 from support.repository import (commit_events, create_backup, get_restore_error, list_archive_files,
                                 wait_until_archived)
@@ -127,3 +129,22 @@ def test_unavailable_repository_is_abandoned_only_by_an_option(
     commit_events(group, [1], archive)
     group.kill()
     assert list_restored_events(group, archive if is_abandoned else repository) == [0, 1]
+
+
+@pytest.mark.parametrize("is_local", [False, True])
+def test_only_a_fleet_with_local_archives_needs_options(tmp_path, monkeypatch, is_local):
+    for name in LOCAL_STORAGE_VARIABLES:
+        monkeypatch.delenv(name)
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as volume, Fleet(tmp_path / "live", ["a"]) as fleet:
+        if is_local:
+            fleet.run("init")
+            result = fleet.run("start", "--machine", "a", "--create", check=False)
+            assert result.returncode == 1 and "--allow-unarchived-group" in result.stderr
+            fleet.start("a", "--create", "--allow-unarchived-group", "--allow-local-repository")
+        else:
+            fleet.repositories.rmdir()
+            fleet.repositories.symlink_to(volume)
+            fleet.create()
+        assert (fleet.repositories / "wallets" / "group").exists()
+        run_tallydb("backup", "--data-dir", fleet.directory / "data" / "wallets@a",
+                    "--repository", fleet.repositories / "wallets")

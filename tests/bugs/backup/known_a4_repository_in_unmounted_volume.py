@@ -6,7 +6,6 @@ and `backup` succeed on the local disk, the node purges its log, and the backup 
 import contextlib
 import os
 import signal
-import sys
 import time
 
 from audit_support import check_equal, execute_sql, exit_with_result, open_group, run_command
@@ -25,7 +24,10 @@ with open_group(17100, 1, SETTINGS, should_start=False) as group, contextlib.Exi
         run_command("backup", "--dir", group.directory, "--repository", mount_point / "wallets")
     except RuntimeError as error:
         print("refused:", error)
-        sys.exit(0)
+        check_equal("the volume is mounted, and the error names the option",
+                    (IS_CONTROL, "--allow-local-repository" in str(error)), (False, True))
+        check_equal("files below the mount point", list(mount_point.iterdir()), [])
+        exit_with_result()
     group.stop_node(0, signal.SIGTERM)  # Ends the log retention for the backup.
     group.start_group()
     connection = group.connect()

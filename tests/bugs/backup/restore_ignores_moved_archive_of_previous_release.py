@@ -1,6 +1,6 @@
 # flags: long 0.3.0
-"""Two voters of release 0.3.0 change log_archive_directory after the newest backup. The upgraded voter
-fails, and the group commits more. `restore` must not exit with 0 without those commits.
+"""Two voters of release 0.3.0 change log_archive_directory after the newest backup, while the repository is unmounted.
+The upgraded voter fails, and the group commits more. `restore` must not exit with 0 without those commits.
 
 --control upgrades every voter.
 """
@@ -24,12 +24,18 @@ with open_group(0, ["log_archive_interval_ms=100"]) as group:
         configure_archive(group, node, repository)
     wait_for_archives(nodes)
     take_backup(source, repository)
+    unmounted_path = repository.rename(group.root / "unmounted")  # It gets no successor file.
     for node in others:
         configure_archive(group, node, group.root / "new_archive")
     insert_payments(group, 1)
     source.stop_server()
     insert_payments(group, 99, others)
     wait_for_archives(others)
+    for node in others:
+        node.stop_server()
+    unmounted_path.rename(repository)
+    check_equal("payments after a restore with --archive",
+                query_restored_copy(group, repository, COUNT_QUERY, "--archive", group.root / "new_archive"), [(100,)])
     if (rows := query_restored_copy(group, repository, COUNT_QUERY)) is not None:
         check_equal("payments after a restore with exit code 0", rows, [(100,)])
 exit_with_result()
