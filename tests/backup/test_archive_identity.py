@@ -154,7 +154,7 @@ def test_archive_can_be_replaced_while_commits_lack_disk_space(start_archiving_g
     with pytest.raises(psycopg.errors.DiskFull):
         commit_events(group, [1])
 
-    create_backup(group.nodes[0], archive)
+    create_backup(group.nodes[0], archive, "--abandon-other-repositories")
     wait_until_archived(archive, index)
     assert list_restored_events(group, archive) == [0]
 
@@ -165,7 +165,7 @@ def test_former_archive_learns_its_successor_when_it_returns(start_archiving_gro
     group.stop()
     unmounted_path = repository.rename(repository.with_name("unmounted"))
     start_with_archive(group, archive)
-    create_backup(group.nodes[0], archive)
+    create_backup(group.nodes[0], archive, "--abandon-other-repositories")
     commit_events(group, [0], archive)
     group.stop()
 

@@ -141,6 +141,7 @@ def test_only_a_fleet_with_local_archives_needs_options(tmp_path, monkeypatch, i
             result = fleet.run("start", "--machine", "a", "--create", check=False)
             assert result.returncode == 1 and "--allow-unarchived-group" in result.stderr
             fleet.start("a", "--create", "--allow-unarchived-group", "--allow-local-repository")
+            fleet.execute("wallets", "SELECT 1")  # Waits for the primary.
         else:
             fleet.repositories.rmdir()
             fleet.repositories.symlink_to(volume)
