@@ -43,3 +43,15 @@ Only read: the charges of cached plans, TLS, the reverted key update and the Roc
 
 With 15 ms added to each sync, exactly one of eight serializable attempts commits, which is the test's bound. The clients now also run in synchronized
 rounds, and conflicts must never abort a whole round. The first version counted 119 commits, because a round without a commit had a unique violation. Such a round is now repeated, at most 10 times.
+
+## Second reading
+
+An independent model tester (documentation) read these fixes.
+
+**The check of literals in DDL made a dump lose a table**, if a default's domain check reads a lookup table, which is still empty then. PostgreSQL 15 loses it too, and release 0.3.0
+did not. DDL now skips those checks while `check_function_bodies` is off (`dumps/dump_loses_table_with_default_of_lookup_domain`).
+A view of 0.3.0 that passes the input of its `USING` key to `GROUPING` stays readable, but creating it again fails with 42803.
+
+**`test_invariants_under_load` checks the same invariants, and is weaker in one respect.** At SERIALIZABLE, the immediate retries need 1 commit instead of 120. A server that aborts
+every transaction until none is open would pass, because each barrier ends that state. The old bound cannot return: the lowest counts were 143, 56 and 46 with 0, 8 and 30 ms added to each sync.
+A bound without timing is that each 40001 overlaps a committed attempt. It held in all 13 cases without a delay, and in the five that ran with 30 ms. No round was repeated in any of these runs.

@@ -8,12 +8,19 @@
 #include "sql/analyzer/user_type_coercion.h"
 #include "sql/evaluator/evaluator.h"
 #include "sql/parser/offloading.h"
+#include "sql/types/session_services.h"
 
 namespace tallydb::sql {
 namespace {
 
 // The caller of a definition's analysis has a session, so it runs the checks that need one.
 Status RunLiteralChecks(const AnalyzedStatement& statement, const SchemaContext& context) {
+  if (statement.literal_checks.empty()) return {};
+  // A check can read a table, which a dump loads after all definitions. pg_dump disables
+  // check_function_bodies. A write that stores the literal still runs the check.
+  ASSIGN_OR_RETURN(const std::string setting_value,
+                   context.evaluation.session->GetSetting("check_function_bodies"));
+  if (setting_value == "off") return {};
   Evaluator evaluator;
   evaluator.Begin(context.evaluation, /*parameters=*/{});
   return evaluator.RunChecks(statement.literal_checks);
