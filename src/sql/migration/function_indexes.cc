@@ -1,5 +1,6 @@
 #include "sql/migration/function_indexes.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/hash/hash.h>
 
 #include <algorithm>
@@ -9,31 +10,64 @@
 #include "sql/ddl/index_binder.h"
 #include "sql/ddl/unbound_indexes.h"
 #include "sql/executor/index_builds/index_builder.h"
+#include "sql/names/index_binding.h"
 #include "sql/names/name_resolver.h"
 #include "sql/routines/routine_host.h"
 #include "sql/types/text_format.h"
+#include "transaction/engine_reads.h"
+#include "transaction/two_phase/prepared_writes.h"
 
 namespace tallydb::sql {
 namespace {
 
-// Compares the sums of the hashes of the stored and the computed keys of `index`.
-Result<bool> CompareKeys(SchemaEditor& editor, const Table& table, const Index& index) {
-  IndexBuilder builder(editor.GetCatalog(), table, index);
-  RETURN_IF_ERROR(builder.Start(editor.GetEnvironment()));
-  ASSIGN_OR_RETURN(const LatestState state, editor.GetStatement().GetReader().PinLatestState());
+// No writer queues behind this wait, so it can be longer than that for a lock.
+constexpr auto kOpenWriterTimeout = std::chrono::seconds(10);
+
+enum class KeyComparison : uint8_t { kEqual, kCommittedKeysDiffer, kPreparedKeysDiffer };
+
+size_t SumKeyHashes(std::span<const IndexEntry> entries) {
+  size_t hash_sum = 0;
+  for (const IndexEntry& entry : entries) hash_sum += absl::HashOf(std::string_view(entry.key));
+  return hash_sum;
+}
+
+// True if the prepared transactions add and remove exactly the keys that their rows require.
+Result<bool> ComparePreparedKeys(IndexBuilder& builder, const EngineSnapshot& snapshot) {
+  size_t hash_sum = 0;
+  std::string old_value;
+  RETURN_IF_ERROR(VisitPreparedWrites(snapshot, [&](const Mutation& mutation) -> Status {
+    const bool is_put = mutation.type == MutationType::kPut;
+    if (GetKeyspace(mutation.key) == builder.GetIndex().keyspace) {
+      ASSIGN_OR_RETURN(const bool has_old_entry, ReadEngineRow(snapshot, mutation.key, old_value));
+      if (has_old_entry) hash_sum += absl::HashOf(mutation.key);
+      if (is_put) hash_sum -= absl::HashOf(mutation.key);
+    } else if (GetKeyspace(mutation.key) == builder.GetTable().keyspace) {
+      ASSIGN_OR_RETURN(const auto old_entries, builder.ReadEntries(snapshot, mutation.key));
+      hash_sum -= SumKeyHashes(old_entries);
+      if (!is_put) return {};
+      ASSIGN_OR_RETURN(const auto entries, builder.ListEntries(mutation.key, mutation.value));
+      hash_sum += SumKeyHashes(entries);
+    }
+    return {};
+  }));
+  return hash_sum == 0;
+}
+
+// Compares the sums of the hashes of the stored and the computed keys.
+Result<bool> CompareCommittedKeys(IndexBuilder& builder, const LatestState& state) {
   const auto scan_keyspace = [&](KeyspaceId keyspace) {
-    return editor.GetStatement().Scan(MakeKeyspaceRange(keyspace), ScanDirection::kForward,
-                                      ReadScope::kLatest, &state);
+    return builder.GetStatement().Scan(MakeKeyspaceRange(keyspace), ScanDirection::kForward,
+                                       ReadScope::kLatest, &state);
   };
   size_t hash_sum = 0;
-  ASSIGN_OR_RETURN(const auto rows, scan_keyspace(table.keyspace));
+  ASSIGN_OR_RETURN(const auto rows, scan_keyspace(builder.GetTable().keyspace));
   while (true) {
     ASSIGN_OR_RETURN(const bool has_row, rows->Advance());
     if (!has_row) break;
     ASSIGN_OR_RETURN(const auto entries, builder.ListEntries(rows->GetKey(), rows->GetValue()));
-    for (const IndexEntry& entry : entries) hash_sum += absl::HashOf(std::string_view(entry.key));
+    hash_sum += SumKeyHashes(entries);
   }
-  ASSIGN_OR_RETURN(const auto entries, scan_keyspace(index.keyspace));
+  ASSIGN_OR_RETURN(const auto entries, scan_keyspace(builder.GetIndex().keyspace));
   while (true) {
     ASSIGN_OR_RETURN(const bool has_entry, entries->Advance());
     if (!has_entry) return hash_sum == 0;
@@ -48,15 +82,39 @@ bool CanRetryResolve(const Status& error) {
                              [&](const char* prefix) { return sqlstate.starts_with(prefix); });
 }
 
-// Also false if a function fails for a stored row.
-Result<bool> HasReproducibleKeys(SchemaEditor& editor, const Table& table, const Index& index) {
-  bool are_keys_equal = false;
+// The keys also differ if a function fails for a row.
+Result<KeyComparison> CompareKeys(SchemaEditor& editor, const Table& table, const Index& index) {
+  KeyComparison comparison = KeyComparison::kCommittedKeysDiffer;
   Status status = editor.GetRoutineHost().RunSubtransaction([&]() -> Status {
-    ASSIGN_OR_RETURN(are_keys_equal, CompareKeys(editor, table, index));
+    IndexBuilder builder(editor.GetCatalog(), table, index);
+    RETURN_IF_ERROR(builder.Start(editor.GetEnvironment()));
+    ASSIGN_OR_RETURN(const LatestState state, editor.GetStatement().GetReader().PinLatestState());
+    comparison = KeyComparison::kPreparedKeysDiffer;
+    ASSIGN_OR_RETURN(bool are_equal, ComparePreparedKeys(builder, *state.view->snapshot));
+    if (!are_equal) return {};
+    comparison = KeyComparison::kCommittedKeysDiffer;
+    ASSIGN_OR_RETURN(are_equal, CompareCommittedKeys(builder, state));
+    if (are_equal) comparison = KeyComparison::kEqual;
     return {};
   });
   if (CanRetryResolve(status)) return status;
-  return are_keys_equal;
+  return comparison;
+}
+
+// A stale unique index would refuse writes, and its REINDEX would wait for the same transaction.
+Status MakePreparedKeysError(const Index& index) {
+  return MakeError(StatusCode::kLockNotAvailable,
+                   "a prepared transaction has other entries for index \"{}\" than its functions "
+                   "return; commit it or roll it back",
+                   index.name);
+}
+
+void MarkEntriesStale(SchemaEditor& editor, const Table& table, Index& index) {
+  editor.SendNotice(
+      fmt::format("index {} has other entries than its functions return; run REINDEX on it{}",
+                  FormatQualifiedName(editor.GetCatalog(), table.schema_id, index.name),
+                  index.is_unique ? ", because it refuses writes until then" : ""));
+  index.binding->has_stale_entries = true;
 }
 
 struct CandidatePath {
@@ -104,7 +162,7 @@ std::vector<CandidatePath> ListCandidatePaths(const Catalog& catalog, const Tabl
 }
 
 // True if an unqualified name of `binding` selects an object of a role outside `trusted_owner_ids`
-// although another role has an object of that name.
+// although a built-in object or one of another role has that name.
 bool SelectsSubstitutedObject(const Catalog& catalog, const IndexBinding& binding,
                               std::span<const ObjectId> trusted_owner_ids) {
   for (const BoundName& name : binding.names) {
@@ -112,6 +170,7 @@ bool SelectsSubstitutedObject(const Catalog& catalog, const IndexBinding& bindin
       continue;
     for (const ObjectId id : name.object_ids) {
       if (IsOwnedByAnyRole(catalog, id, trusted_owner_ids)) continue;
+      if (ResolveReference(catalog, name.reference).is_builtin) return true;
       const ObjectId owner_id = FindObjectAccess(*catalog.FindObject(id))->owner_id;
       for (const auto& [other_id, other] : catalog.GetObjects()) {
         const AccessControl* access = FindObjectAccess(*other);
@@ -124,21 +183,26 @@ bool SelectsSubstitutedObject(const Catalog& catalog, const IndexBinding& bindin
   return false;
 }
 
-// An empty table accepts every path, but an open or prepared transaction can have rows for it.
-Status WaitForFirstWriters(SchemaEditor& editor, const Table& table) {
-  ASSIGN_OR_RETURN(const bool has_row, HasRows(editor, table));
-  if (has_row || table.IsPartitioned()) return {};
-  for (const Index& index : table.indexes) {
-    if (!IsUnboundFunctionIndex(editor.GetCatalog(), index)) continue;
-    ASSIGN_OR_RETURN(const auto reference, FindAmbiguousName(editor, table, index));
-    if (reference) return editor.LockObject(table.id, TableLockMode::kShare);
-  }
-  return {};
+// If the keys of `index` depend on a writer's path, waits until CompareKeys sees the rows of the
+// current writers, and returns true.
+Result<bool> WaitForAmbiguousWriters(SchemaEditor& editor, const Table& table, const Index& index) {
+  if (table.IsPartitioned() || !index.is_valid) return false;
+  ASSIGN_OR_RETURN(const auto reference, FindAmbiguousName(editor, table, index));
+  if (!reference) return false;
+  StatementScope& statement = editor.GetStatement();
+  const StatementOptions options = statement.GetOptions();
+  const absl::Cleanup restore_options = [&] { statement.SetOptions(options); };
+  statement.SetOptions({kOpenWriterTimeout, options.deadline});
+  RETURN_IF_ERROR(statement.WaitForEarlierHolders(
+      table.id, TableLockMode::kShare,
+      [](std::string_view /*gid*/) -> Result<bool> { return true; }));
+  return true;
 }
 
 Result<IndexBinding> SelectBinding(SchemaEditor& editor, const Table& table, Index index) {
   ASSIGN_OR_RETURN(const std::string default_path, GetSessionSearchPath(editor));
   std::vector<IndexBinding> failed_bindings;
+  bool has_other_prepared_keys = false;
   std::vector<ObjectId> trusted_owner_ids;
   for (const CandidatePath& path :
        ListCandidatePaths(editor.GetCatalog(), table, index, default_path)) {
@@ -153,16 +217,15 @@ Result<IndexBinding> SelectBinding(SchemaEditor& editor, const Table& table, Ind
     if (std::ranges::count(failed_bindings, index.binding->names, &IndexBinding::names) != 0)
       continue;
     if (!index.is_valid) return *index.binding;
-    ASSIGN_OR_RETURN(const bool is_reproducible, HasReproducibleKeys(editor, table, index));
-    if (is_reproducible) return *index.binding;
+    ASSIGN_OR_RETURN(const KeyComparison comparison, CompareKeys(editor, table, index));
+    if (comparison == KeyComparison::kEqual) return *index.binding;
+    has_other_prepared_keys |= comparison == KeyComparison::kPreparedKeysDiffer;
     failed_bindings.push_back(*index.binding);
   }
-  editor.SendNotice(
-      fmt::format("index {} has other entries than its functions return; run REINDEX on it{}",
-                  FormatQualifiedName(editor.GetCatalog(), table.schema_id, index.name),
-                  index.is_unique ? ", because it refuses writes until then" : ""));
-  failed_bindings.front().has_stale_entries = true;
-  return failed_bindings.front();
+  if (has_other_prepared_keys) return MakePreparedKeysError(index);
+  index.binding = failed_bindings.front();
+  MarkEntriesStale(editor, table, index);
+  return *index.binding;
 }
 
 bool HasUnboundFunctionIndex(const Catalog& catalog, const CatalogObject& object) {
@@ -174,10 +237,10 @@ bool HasUnboundFunctionIndex(const Catalog& catalog, const CatalogObject& object
 
 Status BindTableIndexes(SchemaEditor& editor, ObjectId table_id) {
   const Table& original = *editor.GetCatalog().FindTable(table_id);
-  RETURN_IF_ERROR(WaitForFirstWriters(editor, original));
   Table table = original;
   for (Index& index : table.indexes) {
     if (!IsUnboundFunctionIndex(editor.GetCatalog(), index)) continue;
+    RETURN_IF_ERROR(WaitForAmbiguousWriters(editor, original, index).GetStatus());
     ASSIGN_OR_RETURN(index.binding, SelectBinding(editor, original, index));
   }
   editor.Put(std::move(table));
@@ -191,6 +254,33 @@ Status BindUnlessEmptyPartition(SchemaEditor& editor, ObjectId table_id) {
                                                      : Status();
 }
 
+bool HasUsableBinding(const Index& index) {
+  return index.binding && !index.binding->has_stale_entries;
+}
+
+bool HasBoundFunctionIndex(const Catalog& /*catalog*/, const CatalogObject& object) {
+  const Table* table = std::get_if<Table>(&object);
+  return table != nullptr && std::ranges::any_of(table->indexes, HasUsableBinding);
+}
+
+Status VerifyConcurrentWrites(SchemaEditor& editor, ObjectId table_id) {
+  const Table& original = *editor.GetCatalog().FindTable(table_id);
+  Table table = original;
+  bool has_stale_index = false;
+  for (const Index& index : original.indexes) {
+    if (!HasUsableBinding(index)) continue;
+    ASSIGN_OR_RETURN(const bool is_ambiguous, WaitForAmbiguousWriters(editor, original, index));
+    if (!is_ambiguous) continue;
+    ASSIGN_OR_RETURN(const KeyComparison comparison, CompareKeys(editor, original, index));
+    if (comparison == KeyComparison::kEqual) continue;
+    if (comparison == KeyComparison::kPreparedKeysDiffer) return MakePreparedKeysError(index);
+    MarkEntriesStale(editor, table, table.GetMutableIndex(index.id));
+    has_stale_index = true;
+  }
+  if (has_stale_index) editor.Put(std::move(table));
+  return {};
+}
+
 }  // namespace
 
 MigrationStep MakeFunctionIndexStep() {
@@ -201,6 +291,11 @@ MigrationStep MakeFunctionIndexStep() {
 MigrationStep MakeEmptyFunctionIndexStep() {
   return {"bind the function indexes", GroupFormat::kVersion4, HasUnboundFunctionIndex,
           BindTableIndexes};
+}
+
+MigrationStep MakeConcurrentIndexWriteStep() {
+  return {"verify the latest function index entries", GroupFormat::kVersion4, HasBoundFunctionIndex,
+          VerifyConcurrentWrites};
 }
 
 }  // namespace tallydb::sql

@@ -19,6 +19,7 @@ std::span<const MigrationStep> ListMigrationSteps() {
       // Steps that evaluate definitions.
       MakeFunctionIndexStep(),
       MakeEmptyFunctionIndexStep(),
+      MakeConcurrentIndexWriteStep(),
 
   };
   return kSteps;

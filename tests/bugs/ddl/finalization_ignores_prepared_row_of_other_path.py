@@ -1,7 +1,7 @@
-# flags: open long 0.3.0
+# flags: long 0.3.0
 """If two paths reproduce the committed entries of an index, the finalization can bind the one that a prepared row did not use.
 
-Cause: CompareKeys reads only committed rows, and a lock that waits for the others would block writers during the scan.
+Cause: CompareKeys read only committed rows.
 """
 from audit_support import execute_sql, exit_with_result
 from function_definitions import format_function
