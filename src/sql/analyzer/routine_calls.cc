@@ -129,8 +129,9 @@ Result<RoutineCall*> BindArguments(StatementBuilder& builder, const RoutineCandi
 Result<bool> HasRoutineName(const Scope& scope, const PgQuery__FuncCall& node) {
   const Catalog& catalog = scope.builder.GetCatalog();
   if (catalog.GetRoutines().empty()) return false;
-  ASSIGN_OR_RETURN(const auto routines,
-                   ListRoutines(catalog, QualifiedName::FromParts(PARSE_LIST(node, funcname))));
+  ASSIGN_OR_RETURN(
+      const auto routines,
+      ListRoutinesOfAllOwners(catalog, QualifiedName::FromParts(PARSE_LIST(node, funcname))));
   return !routines.empty();
 }
 
@@ -249,8 +250,8 @@ Result<Query*> AnalyzeCallStatement(Scope& parent, const PgQuery__CallStmt& node
 }
 
 bool HasUserAggregateName(const Scope& scope, const PgQuery__FuncCall& node) {
-  const auto routines = ListRoutines(scope.builder.GetCatalog(),
-                                     QualifiedName::FromParts(PARSE_LIST(node, funcname)));
+  const auto routines = ListRoutinesOfAllOwners(
+      scope.builder.GetCatalog(), QualifiedName::FromParts(PARSE_LIST(node, funcname)));
   return routines.IsOk() && std::ranges::any_of(*routines, &Routine::IsAggregate);
 }
 

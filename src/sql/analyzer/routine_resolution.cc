@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/analyzer/statement_builder.h"
+#include "sql/names/hidden_objects.h"
 
 namespace tallydb::sql {
 namespace {
@@ -73,6 +74,55 @@ bool AcceptsArguments(const RoutineCandidate& candidate, std::span<const Type> t
   return true;
 }
 
+Result<std::optional<RoutineCandidate>> SelectCandidate(const Catalog& catalog,
+                                                        const CallSignature& call,
+                                                        std::span<const Routine* const> routines) {
+  std::vector<RoutineCandidate> candidates;
+  for (const Routine* routine : routines) {
+    if (auto candidate = MatchParameters(*routine, call))
+      AddCandidate(*std::move(candidate), candidates);
+  }
+  std::vector<Oid> argument_oids;
+  std::vector<TypeId> argument_ids;
+  for (const Type& type : call.argument_types) {
+    argument_oids.push_back(GetTypeOid(type));
+    argument_ids.push_back(type.id);
+  }
+  const bool has_exact_match = std::ranges::count(candidates, argument_oids, ListArgumentOids) > 0;
+  std::erase_if(candidates, [&](const RoutineCandidate& candidate) {
+    return has_exact_match ? ListArgumentOids(candidate) != argument_oids
+                           : !AcceptsArguments(candidate, call.argument_types);
+  });
+  if (candidates.empty()) return std::nullopt;
+
+  const std::vector<ObjectId>& path = catalog.GetSearchPath().schema_ids;
+  const auto builtin_schema = std::ranges::find(path, kCatalogSchemaOid);
+  std::vector<UserOverload> overloads;
+  for (const RoutineCandidate& candidate : candidates) {
+    UserOverload& overload = overloads.emplace_back();
+    overload.precedes_builtins =
+        builtin_schema != path.end() &&
+        std::ranges::find(path, candidate.routine->schema_id) < builtin_schema;
+    for (size_t index = 0; index < argument_ids.size(); ++index) {
+      const Type type = candidate.GetArgumentType(index).type;
+      overload.argument_types.push_back(type.id);
+      if (IsDomainType(type)) overload.domain_indexes.push_back(index);
+    }
+  }
+
+  // No built-in function has a parameter of a user's type.
+  const bool can_be_builtin =
+      call.CanNameBuiltin() &&
+      !(has_exact_match && std::ranges::any_of(call.argument_types, IsUserDefinedType));
+  const Result<std::optional<size_t>> index =
+      SelectUserOverload(can_be_builtin ? call.name.name : "", argument_ids, overloads);
+  if (index.IsOk() && !*index) return std::nullopt;
+  if (index.IsOk() && !candidates[**index].is_ambiguous) return candidates[**index];
+  return MakeError(StatusCode::kAmbiguousFunction, "{} {} is not unique",
+                   call.is_call_statement ? "procedure" : "function", call.Format())
+      .WithHint("Add explicit casts to the arguments.");
+}
+
 }  // namespace
 
 std::string CallSignature::Format() const {
@@ -140,51 +190,17 @@ Result<Type> PolymorphicTypes::ResolveType(const SignatureType& declared) const 
 
 Result<std::optional<RoutineCandidate>> SelectRoutine(const Catalog& catalog,
                                                       const CallSignature& call) {
-  ASSIGN_OR_RETURN(const std::vector<const Routine*> routines, ListRoutines(catalog, call.name));
-  std::vector<RoutineCandidate> candidates;
-  for (const Routine* routine : routines) {
-    if (auto candidate = MatchParameters(*routine, call))
-      AddCandidate(*std::move(candidate), candidates);
-  }
-  std::vector<Oid> argument_oids;
-  std::vector<TypeId> argument_ids;
-  for (const Type& type : call.argument_types) {
-    argument_oids.push_back(GetTypeOid(type));
-    argument_ids.push_back(type.id);
-  }
-  const bool has_exact_match = std::ranges::count(candidates, argument_oids, ListArgumentOids) > 0;
-  std::erase_if(candidates, [&](const RoutineCandidate& candidate) {
-    return has_exact_match ? ListArgumentOids(candidate) != argument_oids
-                           : !AcceptsArguments(candidate, call.argument_types);
-  });
-  if (candidates.empty()) return std::nullopt;
-
-  const std::vector<ObjectId>& path = catalog.GetSearchPath().schema_ids;
-  const auto builtin_schema = std::ranges::find(path, kCatalogSchemaOid);
-  std::vector<UserOverload> overloads;
-  for (const RoutineCandidate& candidate : candidates) {
-    UserOverload& overload = overloads.emplace_back();
-    overload.precedes_builtins =
-        builtin_schema != path.end() &&
-        std::ranges::find(path, candidate.routine->schema_id) < builtin_schema;
-    for (size_t index = 0; index < argument_ids.size(); ++index) {
-      const Type type = candidate.GetArgumentType(index).type;
-      overload.argument_types.push_back(type.id);
-      if (IsDomainType(type)) overload.domain_indexes.push_back(index);
-    }
-  }
-
-  // No built-in function has a parameter of a user's type.
-  const bool can_be_builtin =
-      call.CanNameBuiltin() &&
-      !(has_exact_match && std::ranges::any_of(call.argument_types, IsUserDefinedType));
-  const Result<std::optional<size_t>> index =
-      SelectUserOverload(can_be_builtin ? call.name.name : "", argument_ids, overloads);
-  if (index.IsOk() && !*index) return std::nullopt;
-  if (index.IsOk() && !candidates[**index].is_ambiguous) return candidates[**index];
-  return MakeError(StatusCode::kAmbiguousFunction, "{} {} is not unique",
-                   call.is_call_statement ? "procedure" : "function", call.Format())
-      .WithHint("Add explicit casts to the arguments.");
+  // Hidden routines compete too: without them, an index would call another overload than a query.
+  ASSIGN_OR_RETURN(const auto routines, ListRoutinesOfAllOwners(catalog, call.name));
+  const auto is_hidden = [&](const Routine* routine) {
+    return FindBoundOid(catalog, call.name) == 0 &&
+           !IsObjectVisible(catalog, call.name, routine->id);
+  };
+  Result<std::optional<RoutineCandidate>> candidate = SelectCandidate(catalog, call, routines);
+  if (candidate.IsOk() ? *candidate && is_hidden((*candidate)->routine)
+                       : std::ranges::any_of(routines, is_hidden))
+    return MakeHiddenObjectError(call.name);
+  return candidate;
 }
 
 Result<RoutineCall> MakeRoutineCall(const Routine& routine, const PolymorphicTypes& types) {

@@ -45,6 +45,35 @@ bool IsAffectedByTransaction(const SchemaEditor& editor, const Table& table, con
   });
 }
 
+// Returns a name for which the transaction has added a candidate that the index cannot use, or
+// null. Only a rebuild shows whether a call selects it, and a third role must not cause one.
+const BoundName* FindNameWithNewHiddenObject(const SchemaEditor& editor, const Table& table,
+                                             const Index& index) {
+  const Catalog& catalog = editor.GetCatalog();
+  const Catalog& committed = *editor.GetEnvironment().catalog->GetCommitted();
+  const IndexBinding& binding = *index.binding;
+  if (committed.FindRelation(index.id).index == nullptr ||
+      !catalog.HasPrivilegesOfRole(editor.GetRoleId(), table.access.owner_id))
+    return nullptr;
+  const IndexBinding unrestricted{binding.search_path, {kPublicRoleId}};
+  const auto new_catalog = ApplyBinding(catalog, table, unrestricted);
+  for (const BoundName& name : binding.names) {
+    const bool is_dynamic = name.reference.kind == ReferenceKind::kDynamicSql;
+    std::vector<ObjectId> hidden_ids = ResolveReference(*new_catalog, name.reference).object_ids;
+    std::erase_if(hidden_ids, [&](ObjectId id) {
+      return IsOwnedByAnyRole(catalog, id, binding.owner_ids) ||
+             std::ranges::count(name.object_ids, id) != 0;
+    });
+    const uint64_t digest = is_dynamic ? RebindName(*new_catalog, table, binding, name).digest : 0;
+    if (is_dynamic ? digest == name.digest : hidden_ids.empty()) continue;
+    const auto old_catalog = ApplyBinding(committed, table, unrestricted);
+    const BoundName old_name = RebindName(*old_catalog, table, binding, name);
+    for (const ObjectId id : old_name.object_ids) std::erase(hidden_ids, id);
+    if (is_dynamic ? digest != old_name.digest : !hidden_ids.empty()) return &name;
+  }
+  return nullptr;
+}
+
 struct Rebinding {
   IndexBinding binding;
   std::optional<NameReference> changed_reference;  // Set if the index needs new entries.
@@ -109,7 +138,9 @@ std::string ApplySchemaRename(const SchemaEditor& editor, const Table& table,
 // Returns nothing if `index` needs no change.
 Result<std::optional<Rebinding>> PlanRebinding(const SchemaEditor& editor, const Table& table,
                                                const Index& index) {
-  if (!index.binding || table.IsPartitioned() || !IsAffectedByTransaction(editor, table, index))
+  if (!index.binding || table.IsPartitioned()) return std::nullopt;
+  const BoundName* redirected_name = FindNameWithNewHiddenObject(editor, table, index);
+  if (redirected_name == nullptr && !IsAffectedByTransaction(editor, table, index))
     return std::nullopt;
   const Catalog& catalog = editor.GetCatalog();
   IndexBinding base = *index.binding;
@@ -125,6 +156,8 @@ Result<std::optional<Rebinding>> PlanRebinding(const SchemaEditor& editor, const
     RETURN_IF_ERROR(CheckNamesRemainDefined(catalog, table, index, new_binding));
     return Rebinding{std::move(new_binding), name->reference};
   }
+  if (redirected_name != nullptr)
+    return Rebinding{std::move(new_binding), redirected_name->reference};
   for (BoundName& name : retained.names) {
     NameResolution resolution = ResolveReference(*bound_catalog, name.reference);
     if (!resolution.IsUndefined()) name.object_ids = std::move(resolution.object_ids);

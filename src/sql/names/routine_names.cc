@@ -23,8 +23,8 @@ Result<const Table*> ResolveDottedTable(const Catalog& catalog,
 
 }  // namespace
 
-Result<std::vector<const Routine*>> ListRoutines(const Catalog& catalog,
-                                                 const QualifiedName& name) {
+Result<std::vector<const Routine*>> ListRoutinesOfAllOwners(const Catalog& catalog,
+                                                            const QualifiedName& name) {
   std::vector<const Routine*> routines;
   if (const Oid oid = FindBoundOid(catalog, name)) {
     if (const Routine* routine = catalog.FindRoutine(oid)) routines.push_back(routine);
@@ -36,11 +36,17 @@ Result<std::vector<const Routine*>> ListRoutines(const Catalog& catalog,
     if (name.schema.empty() && schema_id == catalog.GetSearchPath().temporary_schema_id) continue;
     std::ranges::copy(catalog.FindRoutines(schema_id, name.name), std::back_inserter(routines));
   }
+  for (const Routine* routine : routines)
+    RETURN_IF_ERROR(CheckObjectIsTrusted(catalog, name, routine->id));
+  return routines;
+}
+
+Result<std::vector<const Routine*>> ListRoutines(const Catalog& catalog,
+                                                 const QualifiedName& name) {
+  ASSIGN_OR_RETURN(std::vector<const Routine*> routines, ListRoutinesOfAllOwners(catalog, name));
   std::erase_if(routines, [&](const Routine* routine) {
     return !IsObjectVisible(catalog, name, routine->id);
   });
-  for (const Routine* routine : routines)
-    RETURN_IF_ERROR(CheckObjectIsTrusted(catalog, name, routine->id));
   return routines;
 }
 

@@ -12,6 +12,9 @@ namespace tallydb::sql {
 
 // Returns the routines with `name`, in the order of the searched schemas.
 Result<std::vector<const Routine*>> ListRoutines(const Catalog& catalog, const QualifiedName& name);
+// Includes those for which IsObjectVisible is false.
+Result<std::vector<const Routine*>> ListRoutinesOfAllOwners(const Catalog& catalog,
+                                                            const QualifiedName& name);
 
 // Resolves the routine that DROP, ALTER, GRANT or COMMENT names. `object_type` is OBJECT_FUNCTION,
 // OBJECT_PROCEDURE or OBJECT_ROUTINE. Fails with 42883, 42725 or 42809.

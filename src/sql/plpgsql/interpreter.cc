@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/analyzer/scope.h"
+#include "sql/names/hidden_objects.h"
 #include "sql/names/name_resolver.h"
 #include "sql/plpgsql/assignment.h"
 #include "sql/plpgsql/conditions.h"
@@ -71,7 +72,7 @@ Status Interpreter::ExecuteWithHandlers(const Block& block) {
                            }),
                            frame_.GetLocation()};
   const Status& error = caught.error;
-  if (error.IsOk() || host_.IsFatal(error)) return error;
+  if (error.IsOk() || host_.IsFatal(error) || IsHiddenObjectError(error)) return error;
   if (host_.HasUntrustedRoles() && IsUntrustedNameError(error)) return error;
   for (const ExceptionHandler& handler : block.handlers) {
     if (!CanHandle(handler, error.GetCode())) continue;

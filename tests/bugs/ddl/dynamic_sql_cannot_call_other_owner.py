@@ -1,14 +1,20 @@
-# flags: open
-"""The dynamic SQL of an index function cannot call another role's function. An EXCEPTION clause turns that into NULL keys.
+"""An EXCEPTION clause gives an index NULL keys if the dynamic SQL of its function uses another role's object.
 
-Cause: IndexBinder does not know a computed name, and so does not record the owner of its object.
+Cause: the lookup skipped that object, and reported an ordinary undefined name.
 """
+from audit_support import execute_sql, exit_with_result, open_database
 from function_definitions import format_function
-from function_index_support import INDEXED_TABLE, check_migration, format_as_role
+from function_index_support import ROLES, check_refusal, format_as_role
 
-SETUP = f"""CREATE SCHEMA library AUTHORIZATION maintainer;
-    {format_as_role("maintainer", format_function("library.add_fee(int)", "$1"))}
-    CREATE FUNCTION make_code(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$DECLARE code int; BEGIN
-        EXECUTE 'SELECT library.add_fee($1)' INTO code USING $1; RETURN code;
-        EXCEPTION WHEN others THEN RETURN NULL; END$$;"""
-check_migration(SETUP, INDEXED_TABLE)
+QUERIES = {"FUNCTION library.add_fee": "SELECT library.add_fee($1)", "FUNCTION add_tax(int)": "SELECT add_tax($1)"}
+
+with open_database(24640) as connect:
+    connection = connect()
+    execute_sql(connection, ROLES + "CREATE SCHEMA library AUTHORIZATION maintainer;" + format_function("add_tax(bigint)", "NULL::int")
+                + format_as_role("maintainer", format_function("library.add_fee(int)", "$1") + format_function("add_tax(int)", "$1")))
+    for object_name, query in QUERIES.items():
+        execute_sql(connection, f"""CREATE OR REPLACE FUNCTION make_code(int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+            AS $$DECLARE code int; BEGIN EXECUTE '{query}' INTO code USING $1; RETURN code;
+            EXCEPTION WHEN others THEN RETURN NULL; END$$""")
+        check_refusal(connection, object_name)
+exit_with_result()

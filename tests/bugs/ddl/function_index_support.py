@@ -15,6 +15,14 @@ def check_index(connection, duplicate_id=1):
     check_equal("duplicate", try_sql(connection, f"INSERT INTO accounts VALUES ({duplicate_id})"), "23505")
 
 
+def check_refusal(connection, object_name):
+    """CREATE INDEX must fail until the table's owner has `object_name`, as in `FUNCTION add_fee`."""
+    check_equal(object_name, try_sql(connection, INDEXED_TABLE), "42501")
+    execute_sql(connection, f"DROP TABLE IF EXISTS accounts; ALTER {object_name} OWNER TO CURRENT_USER; {INDEXED_TABLE}")
+    check_index(connection)
+    execute_sql(connection, "DROP TABLE accounts")
+
+
 def check_migration(setup, migration, duplicate_id=1):
     """Runs `setup` and `migration` in one transaction each, and exits with the result of check_index."""
     with open_database(24640) as connect:

@@ -4,10 +4,9 @@ Cause: outside the search path, AddDynamicTargets omitted the objects of other o
 """
 from audit_support import check_equal, execute_sql, exit_with_result, open_database, try_sql
 from function_definitions import format_function
-from function_index_support import INDEXED_TABLE, ROLES, format_as_role
+from function_index_support import INDEXED_TABLE, ROLES
 
 SETUP = f"""CREATE SCHEMA library AUTHORIZATION maintainer;
-    {format_as_role("maintainer", format_function("library.add_fee(int)", "$1"))}
     CREATE FUNCTION make_code(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$DECLARE code int; BEGIN
         EXECUTE 'SELECT library.add_fee($1)' INTO code USING $1; RETURN code;
         EXCEPTION WHEN others THEN RETURN NULL; END$$;"""
@@ -15,5 +14,6 @@ SETUP = f"""CREATE SCHEMA library AUTHORIZATION maintainer;
 with open_database(24640) as connect:
     connection = connect()
     execute_sql(connection, ROLES + SETUP + INDEXED_TABLE)
+    execute_sql(connect(), "SET ROLE maintainer;" + format_function("library.add_fee(int)", "$1"))
     check_equal("lookup", try_sql(connection, "SELECT id FROM accounts WHERE make_code(id) = 1"), [(1,)])
 exit_with_result()
