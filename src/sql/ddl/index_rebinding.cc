@@ -119,19 +119,13 @@ Status CheckNamesRemainVisible(const SchemaEditor& editor, const Table& table, c
   return {};
 }
 
-// Returns `search_path` with the name that the transaction has given the schema of `table`. The
-// clients of the table must use that name too, so their calls do not move to a later schema.
-std::string ApplySchemaRename(const SchemaEditor& editor, const Table& table,
-                              const std::string& search_path) {
-  const Schema* old_schema =
-      editor.GetEnvironment().catalog->GetCommitted()->FindSchema(table.schema_id);
-  const std::string new_name(GetSchemaName(editor.GetCatalog(), table.schema_id));
+std::string RenameSchemaInPath(const std::string& search_path, std::string_view old_name,
+                               std::string_view new_name) {
   auto names = SplitIdentifiers(search_path, ',').value_or(std::vector<std::string>());
-  if (old_schema == nullptr || std::ranges::count(names, old_schema->name) == 0 ||
-      std::ranges::count(names, new_name) != 0)
+  if (std::ranges::count(names, old_name) == 0 || std::ranges::count(names, new_name) != 0)
     return search_path;
   for (std::string& name : names)
-    name = QuoteIdentifier(name == old_schema->name ? new_name : name);
+    name = QuoteIdentifier(name == old_name ? new_name : std::string_view(name));
   return fmt::format("{}", fmt::join(names, ", "));
 }
 
@@ -143,9 +137,7 @@ Result<std::optional<Rebinding>> PlanRebinding(const SchemaEditor& editor, const
   if (redirected_name == nullptr && !IsAffectedByTransaction(editor, table, index))
     return std::nullopt;
   const Catalog& catalog = editor.GetCatalog();
-  IndexBinding base = *index.binding;
-  base.search_path = ApplySchemaRename(editor, table, base.search_path);
-  ASSIGN_OR_RETURN(IndexBinding new_binding, ComputeBinding(catalog, table, index, base));
+  ASSIGN_OR_RETURN(IndexBinding new_binding, ComputeBinding(catalog, table, index, *index.binding));
   RETURN_IF_ERROR(CheckNamesRemainVisible(editor, table, index, new_binding));
   // A name that is undefined now keeps its digest, so an equal definition later needs no rebuild.
   IndexBinding retained = *index.binding;
@@ -235,6 +227,29 @@ Status RebindChangedIndexes(SchemaEditor& editor, TableUseCheck check_table_is_u
       has_rebound_index = true;
     }
   }
+  return {};
+}
+
+Status RenameSchemaInBindings(SchemaEditor& editor, ObjectId table_id, std::string_view old_name,
+                              std::string_view new_name) {
+  RETURN_IF_ERROR(editor.LockObject(table_id, TableLockMode::kAccessExclusive));
+  const Table* original = editor.GetCatalog().FindTable(table_id);
+  if (original == nullptr) return {};
+  Table table = *original;
+  for (Index& index : table.indexes) {
+    if (index.binding)
+      index.binding->search_path =
+          RenameSchemaInPath(index.binding->search_path, old_name, new_name);
+  }
+  editor.Put(std::move(table));
+  std::vector<ObjectId> partition_ids;
+  for (const Table* partition : editor.GetCatalog().GetPartitions(table_id).ListAll()) {
+    if (std::ranges::any_of(partition->indexes,
+                            [](const Index& index) { return index.binding.has_value(); }))
+      partition_ids.push_back(partition->id);
+  }
+  for (const ObjectId id : partition_ids)
+    RETURN_IF_ERROR(RenameSchemaInBindings(editor, id, old_name, new_name));
   return {};
 }
 

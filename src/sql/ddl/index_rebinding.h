@@ -20,6 +20,11 @@ Result<std::vector<ObjectId>> LockReplacedRoutines(SchemaEditor& editor);
 // has changed.
 Status RebindChangedIndexes(SchemaEditor& editor, TableUseCheck check_table_is_unused);
 
+// Gives the paths of the table's indexes, and of its partitions', the new name of its schema. Its
+// clients must use that name too, so their calls do not move to a later schema.
+Status RenameSchemaInBindings(SchemaEditor& editor, ObjectId table_id, std::string_view old_name,
+                              std::string_view new_name);
+
 // Takes kAccessExclusive. A statement locks a partition after planning, so the lock on its parent
 // makes the statement plan again.
 Status LockTableAfterParent(SchemaEditor& editor, ObjectId table_id);

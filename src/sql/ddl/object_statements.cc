@@ -1,6 +1,7 @@
 #include "sql/ddl/object_statements.h"
 
 #include "sql/ddl/column_editor.h"
+#include "sql/ddl/index_rebinding.h"
 #include "sql/ddl/object_lookup.h"
 #include "sql/ddl/publication_statements.h"
 #include "sql/ddl/sequence_statements.h"
@@ -101,6 +102,7 @@ Status RenameSchema(SchemaEditor& editor, std::string_view old_name, std::string
     RETURN_IF_ERROR(editor.LockObject(table_id, TableLockMode::kAccessExclusive));
     if (const Table* locked_table = editor.GetCatalog().FindTable(table_id))
       editor.Put(*locked_table);
+    RETURN_IF_ERROR(RenameSchemaInBindings(editor, table_id, old_name, new_name));
   }
   return MakeOkStatus();
 }
