@@ -5,6 +5,7 @@
 
 #include "sql/catalog/bound_text.h"
 #include "sql/names/builtin_functions.h"
+#include "sql/names/hidden_objects.h"
 #include "sql/names/system_tables.h"
 #include "sql/types/text_format.h"
 
@@ -119,6 +120,13 @@ Status CheckNameLookup(const Catalog& catalog, const QualifiedName& name, Object
       .WithHint("Qualify the name with its schema.");
 }
 
+// The keys of a bound index must not depend on the temporary objects of its writer.
+bool IsSkippedTemporarySchema(const Catalog& catalog, const QualifiedName& name,
+                              ObjectId schema_id) {
+  return !catalog.GetSearchPath().name_trust.visible_owner_ids.empty() && name.schema.empty() &&
+         catalog.IsTemporarySchema(schema_id);
+}
+
 // Resolves table.column%TYPE.
 Result<Type> ResolveColumnTypeReference(const Catalog& catalog, ParseNodeList names) {
   if (names.size() < 2) {
@@ -189,8 +197,8 @@ bool IsObjectVisible(const Catalog& catalog, const QualifiedName& name, ObjectId
   const std::vector<ObjectId>& owner_ids = catalog.GetSearchPath().name_trust.visible_owner_ids;
   return owner_ids.empty() ||
          (IsOwnedByAnyRole(catalog, object_id, owner_ids) &&
-          (!name.schema.empty() ||
-           !catalog.IsTemporarySchema(GetObjectSchemaId(*catalog.FindObject(object_id)))));
+          !IsSkippedTemporarySchema(catalog, name,
+                                    GetObjectSchemaId(*catalog.FindObject(object_id))));
 }
 
 bool IsUntrustedNameError(const Status& status) {
@@ -228,7 +236,9 @@ Result<Relation> LookUpRelation(const Catalog& catalog, const QualifiedName& nam
                                                                               schema_id, name.name)}
                                   : catalog.FindRelation(schema_id, name.name);
     if (relation.system_table != nullptr) return relation;
-    if (relation.Exists() && IsObjectVisible(catalog, name, GetDefiningObjectId(relation))) {
+    if (relation.Exists() && !IsSkippedTemporarySchema(catalog, name, schema_id)) {
+      if (!IsObjectVisible(catalog, name, GetDefiningObjectId(relation)))
+        return MakeHiddenObjectError(name);
       RETURN_IF_ERROR(
           CheckNameLookup(catalog, name, GetDefiningObjectId(relation), NameLookupKind::kRelation));
       return relation;
@@ -286,7 +296,8 @@ Result<Type> ResolveType(const Catalog& catalog, const QualifiedName& name,
         return MakeUnsupportedError(fmt::format("type \"{}\"", name.Format()));
       }
       const ObjectId object_id = FindTypeObjectId(catalog, *id, name.name);
-      if (object_id == kNoObjectId || !IsObjectVisible(catalog, name, object_id)) continue;
+      if (object_id == kNoObjectId || IsSkippedTemporarySchema(catalog, name, *id)) continue;
+      if (!IsObjectVisible(catalog, name, object_id)) return MakeHiddenObjectError(name);
       type = FindTypeInSchema(catalog, *id, name.name);
       if (type) RETURN_IF_ERROR(CheckObjectIsTrusted(catalog, name, object_id));
     }
