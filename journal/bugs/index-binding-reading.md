@@ -20,13 +20,26 @@ An independent model tester (indexes) read [the bindings](../decisions/index-bin
 Planning also computed the digests for each partition. With 1,000 partitions, a new query on the primary key took 10.6 ms, against 0.7 ms in release 0.3.0.
 Skipping equal bindings gives 1.1 ms. These are single runs on a loaded machine.
 
+## Second reading
+
+Another model read those fixes, and ran ten scenarios. It also closed `dynamic_sql_cannot_call_other_owner` and `plpgsql_index_refuses_overload_of_other_owner`
+with a refusal, and fixed `finalization_ignores_prepared_row_of_other_path`.
+
+| Shortcut | Precondition | Result |
+|---|---|---|
+| The commit infers a schema's rename | The schema is committed, is renamed once, and still has the table and all its partitions; the index is not partitioned | Duplicates in six scenarios. Fixed: `index_path_misses_schema_rename`. A rollback to a savepoint was right |
+| A substituted object has a user-defined namesake | It overloads no built-in function | With the new refusal, the finalization adopted and ran it. Fixed: `finalization_runs_overload_of_builtin_function` |
+| Only `EXECUTE` and `WITH` contain a write | No `EXPLAIN ANALYZE` | 55000; open |
+| Only an empty table needs its writers | Committed rows distinguish the paths | Fixed: `finalization_ignores_open_writer_of_other_path` |
+| A schema without `USAGE` can define a name | Its owner is the intended one | Not tested |
+| Equal bindings and owners of partitions give equal digests | A digest reads nothing else of the table | Holds by reading |
+
 ## Open
 
 | Reproduction | Why it is not fixed |
 |---|---|
-| `plpgsql_index_refuses_overload_of_other_owner` | Before a call runs, a needed overload cannot be told from one that a third role has added |
-| `dynamic_sql_cannot_call_other_owner` | The same holds for a computed name |
-| `finalization_ignores_prepared_row_of_other_path` | The committed entries are equal under both paths. Waiting for the writers would block them during the scan of every tenant's table |
+| `third_role_overload_stops_index_writers` | Skipping the overload gave wrong keys; see [the decision](../decisions/index-bindings.md#wrong-guesses) |
+| `explained_write_precedes_index_rebuild` | Not attempted. It is a refusal |
 | `finalization_disables_index_with_writer_time_zone` | The writers' settings are not stored. Entries of another time zone cannot be told from entries of a dropped callee |
 | `overload_deadlocks_with_writer_of_two_tables` | A rebuild locks its tables in the order of their creation, and cannot know the writers' order |
 

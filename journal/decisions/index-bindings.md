@@ -27,7 +27,7 @@ path. The digests remove that objection: a query whose names select other defini
 - **The rebuild waits for the commit**, or for the transaction's next write statement, so a migration in one transaction has no intermediate state. A replacement still rebuilds at once, as documented earlier.
 - **An undefined name changes nothing**, because it can only make a call fail. That is false with an `EXCEPTION` clause, so there the transaction fails with 2BP01, and the digests also cover privileges and domain constraints.
 - **`ADD VALUE` and `ADD COLUMN` rebuild nothing.** A digest covers the members that existed at the build, unless an `EXCEPTION` clause or `enum_first`, `enum_last` or `enum_range` can observe a new label.
-- **Names select only objects of recorded owners.** Hiding a third role's function, instead of refusing the write, keeps that role from causing an outage or a rebuild.
+- **Names select only objects of recorded owners.** A lookup that would select a third role's object fails with a 42501 that no `EXCEPTION` clause catches. Adopting every overload was rejected: PL/pgSQL and dynamic SQL do not show before they run which one they need, and its code would run as the table's owner.
 - **Dynamic SQL depends on everything.** Refusing `EXECUTE` would break indexes that the manual allowed. Such an index is rebuilt after any DDL on a function, view or type.
 - **An undefined name can extend the path.** A dump is restored with an empty path, and a build on an empty table calls nothing. The first guess, that the builder's path suffices, would have made those tables unwritable.
 - **No lock on names.** A build locks the objects that it binds. A transaction that creates an overload can still commit at the same moment as the index, or be prepared before it. Writers then get 55000 until `REINDEX`. A lock on each searched name would let any role block a build.
@@ -37,6 +37,7 @@ path. The digests remove that objection: a query whose names select other defini
 - Queries first resolved the `SET search_path` clause of a function with the privileges of the table's owner. The generator (`test_function_index_migrations.py`) found a missed row when the reader had `USAGE` on a schema that the owner lacked.
 - A partitioned index first had a full binding. Updating it locked the parent, which deadlocked in three existing tests. It now has only the path.
 - Dropping a callee first succeeded even if the name then selected a hidden function of another role. Queries kept working while every write failed. Five of 120 generator seeds reached a state with a hidden function and failing writes. That drop now fails with 2BP01.
+- A third role's object was first skipped, so that this role could cause no outage. The index then called another overload than every query, or caught 42883, and admitted duplicates. With only the refusal, one of 16 generator seeds stopped the writers, so the owner's DDL that adds such a candidate now rebuilds the index and fails instead. A third role's own DDL still can stop them. Refusing that DDL would let any index block every overload of a name.
 
 ## Generated columns and partition keys
 
@@ -48,6 +49,11 @@ Nothing computes its value a second time: indexes and queries read the stored on
 Release 0.3.0 would ignore a binding, so none is stored before `upgrade finalize`. Until then writers use their own paths, and DDL refuses an implicit build whose result
 depends on the path. The finalization tries the likely paths of each index, and binds the first that reproduces its stored keys. If none does, queries ignore the index,
 and a unique one refuses writes. An automatic rebuild was rejected there: it blocks the table, and fails if the index has already admitted duplicates.
+
+A path must also reproduce the entries in the prepare records, which the same snapshot has. Waiting for the prepares instead could take hours, and a `SHARE` lock made
+writers queue behind them. If no path fits a prepare, the pass fails and is repeated: a stale unique index would refuse writes until that decision. Open writers are
+awaited without a lock. Those that begin later still use their own paths, so a second comparison follows the binding's commit if the keys depend on the path. Between
+such a writer's commit and that comparison, the index can miss its row. Closing that interval needs a stored state in which queries and unique checks avoid the index.
 
 Two paths that give equal keys for all stored rows cannot be told apart. The index is then consistent under the chosen one, and queries with the other do not read it.
 

@@ -6,7 +6,7 @@ from audit_support import check_equal, execute_sql, exit_with_result, open_datab
 from function_definitions import format_function
 from function_index_support import INDEXED_TABLE, ROLES
 
-SETUP = f"""CREATE SCHEMA library AUTHORIZATION maintainer;
+SETUP = """CREATE SCHEMA library AUTHORIZATION maintainer;
     CREATE FUNCTION make_code(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$DECLARE code int; BEGIN
         EXECUTE 'SELECT library.add_fee($1)' INTO code USING $1; RETURN code;
         EXCEPTION WHEN others THEN RETURN NULL; END$$;"""
