@@ -1,0 +1,21 @@
+# Zones
+
+Four voters in three zones put two in one, and its loss stops all commits.
+
+## The model of log-only voters
+
+The server has no log-only voters. `tests/models/log_only_voters.cc` checks their design. Its extension to reads, repair, the archive and large transactions
+showed that the design lacked these rules:
+
+| Rule | Variant with the counterexample |
+|---|---|
+| An engine permits the discard of another only if it is behind no log's start | `outdated_engine_permits_discard` |
+| A new log starts at or before the archived index | `log_starts_after_archive` |
+| The index that permits a purge stays before the first chunk of an unfinished large transaction | `purge_ignores_staged_chunks` |
+| A log-only voter that has discarded its log does not vote until it has caught up | `vote_after_log_discard` |
+| A log-only voter starts unconfirmed too. This matters with five voters, so during each conversion from four | `log_only_voter_starts_confirmed` |
+
+A wrong guess: that a gap follows if only log-only voters purge without regard to the archive. With three full voters, one entry and two faults,
+94,278 states had no counterexample. The variant `purge_ignores_archive` therefore applies to every voter.
+
+The extensions are checked one at a time. The model has no epochs or messages: a read is a property of quorums, and permissions and confirmations are atomic.
