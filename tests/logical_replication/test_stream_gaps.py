@@ -1,0 +1,63 @@
+"""No commit is missing from both a slot's snapshot and its stream."""
+
+import concurrent.futures
+
+import psycopg2
+import pytest
+
+from logical_replication.pgoutput_consumer import Consumer
+from support.http_endpoints import fetch_metrics
+from support.replica_group import query_value
+from support.repository import write_log_segments
+from support.waiting import wait_until
+
+
+@pytest.mark.parametrize("is_prepared", [False, True])
+def test_slot_waits_for_uncommitted_table(start_group, is_prepared):
+    group = start_group(1)
+    with concurrent.futures.ThreadPoolExecutor() as executor, group.connect() as writer, \
+            group.connect() as connection:
+        writer.execute("BEGIN; CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
+        if is_prepared:
+            writer.execute("PREPARE TRANSACTION 'early'")
+        connection.execute("CREATE PUBLICATION capture FOR ALL TABLES")
+        creation = executor.submit(Consumer, group, table_names=["t"])
+        query = "SELECT count(*) FROM tallydb_lock_waits"
+        wait_until(lambda: creation.done() or query_value(connection, query), "the creation waits or ends")
+        writer.execute("COMMIT PREPARED 'early'" if is_prepared else "COMMIT")
+        creation.result().read_changes()
+        creation.result().assert_table_is_equal(connection, "t")
+
+
+def test_write_before_publication_stops_stream(start_group):
+    group = start_group(1)
+    with group.connect() as connection:
+        connection.execute("CREATE TABLE t (id int PRIMARY KEY)")
+        earlier_consumer = Consumer(group, "earlier", ["t"])
+        connection.execute("INSERT INTO t VALUES (1)")
+        later_consumer = Consumer(group, "later", ["t"], publications="added,capture")
+        connection.execute("CREATE PUBLICATION capture FOR TABLE t")
+        connection.execute("INSERT INTO t VALUES (2)")
+        connection.execute("CREATE PUBLICATION added")
+        with pytest.raises(psycopg2.errors.UndefinedObject):
+            earlier_consumer.read_changes()
+        later_consumer.read_changes()
+        later_consumer.assert_table_is_equal(connection, "t")
+
+
+@pytest.mark.long
+def test_slot_retains_log_past_default_retention(start_group):
+    group = start_group(1, log_segment_size_mb=1)
+    with group.connect() as connection:
+        connection.execute("CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION capture FOR TABLE t")
+        write_log_segments(connection)
+        consumer = Consumer(group)
+        connection.execute("INSERT INTO t VALUES (1)")
+        write_log_segments(connection)
+    # After a restart, every segment expires at the same time.
+    group.stop()
+    group.start()
+    wait_until(lambda: fetch_metrics(group.nodes[0])['tallydb_log_index{position="first"}'] > 2,
+               "the segments before the slot are purged", timeout_seconds=400)
+    consumer.read_changes()
+    assert len(consumer.changes) == 1
