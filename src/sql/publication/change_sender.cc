@@ -28,6 +28,13 @@ Status VisitChanges(std::string_view bytes, absl::FunctionRef<Status(const Chang
   return {StatusCode::kDataCorrupted, "a change list is malformed"};
 }
 
+bool WritesUserRows(const GroupRecord& record) {
+  for (ByteReader reader(record.mutation_list); const auto mutation = ReadMutation(reader);) {
+    if (GetKeyspace(mutation->key) >= kFirstUserKeyspace) return true;
+  }
+  return record.CommitsLargeWrite();
+}
+
 class ChangeSender {
  public:
   ChangeSender(const StreamRequest& request, ReplicationSlots& slots, StatementScope& statement,
@@ -172,6 +179,9 @@ class ChangeSender {
       if (is_finished_ || (record.type != GroupRecordType::kCommit &&
                            record.type != GroupRecordType::kCommitPrepared))
         return {};
+      // Before the first of its publications, the stream would omit every row.
+      if (lsn >= start_lsn_ && !HasAnyPublication() && WritesUserRows(record))
+        return MakeUndefinedPublicationError(request_.options.publication_names.front());
       if (!record.change_list.empty())
         RETURN_IF_ERROR(SendTransaction(record.change_list, entry.GetTime(), lsn));
       ASSIGN_OR_RETURN(const auto catalog, ApplyCatalogMutations(catalog_, record.mutation_list));
@@ -180,6 +190,12 @@ class ChangeSender {
     if (!is_finished_) sent_lsn_ = GetEndLsn(next_index_);
     ++next_index_;
     return {};
+  }
+
+  bool HasAnyPublication() const {
+    return std::ranges::any_of(request_.options.publication_names, [&](const std::string& name) {
+      return FindPublication(*catalog_, name) != nullptr;
+    });
   }
 
   // Without its publication, a table has no change lists, so the consumer would miss rows.

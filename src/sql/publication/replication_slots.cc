@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/fiber.h"
 #include "commit/storage/retention_holds.h"
 #include "sql/catalog/sequence_allocator.h"
 #include "sql/parser/parser.h"
@@ -43,7 +44,17 @@ Result<std::shared_ptr<const Catalog>> LoadNewestCatalog(const TransactionConnec
   return LoadEarlierCatalog(*view->snapshot, view->applied_index + 1);
 }
 
-Status WaitForPublishedWriters(StatementScope& statement) {
+Result<bool> RefuseExemption(std::string_view /*gid*/) { return false; }
+
+Status WaitForPublishedWriters(const TransactionManager& manager, StatementScope& statement) {
+  // The catalog lacks the tables that an open transaction has created or made publishable.
+  std::vector<LockInfo> locks;
+  RunBlocking([&] { locks = manager.ListLocks(); });
+  for (const LockInfo& lock : locks) {
+    if (lock.mode != TableLockMode::kAccessExclusive) continue;
+    RETURN_IF_ERROR(statement.WaitForEarlierHolders(lock.table_id, TableLockMode::kAccessShare,
+                                                    RefuseExemption));
+  }
   ASSIGN_OR_RETURN(const auto catalog, LoadNewestCatalog(statement.GetConnection()));
   for (const auto& [id, table] : catalog->GetTables()) {
     if (!IsPublished(*catalog, *table)) continue;
@@ -51,8 +62,7 @@ Status WaitForPublishedWriters(StatementScope& statement) {
     for (const ObjectId locked_id : {table->partition_bound.parent_id, id}) {
       if (locked_id == kNoObjectId) continue;
       RETURN_IF_ERROR(
-          statement.WaitForEarlierHolders(locked_id, TableLockMode::kShare,
-                                          [](std::string_view) -> Result<bool> { return false; }));
+          statement.WaitForEarlierHolders(locked_id, TableLockMode::kShare, RefuseExemption));
     }
   }
   return {};
@@ -142,7 +152,7 @@ Result<SlotResponse> ReplicationSlots::ExecuteRequest(const SlotRequest& request
                                                       StatementScope& caller) {
   SlotTransaction transaction(manager_);
   if (request.operation == SlotOperation::kCreate) {
-    RETURN_IF_ERROR(WaitForPublishedWriters(caller));
+    RETURN_IF_ERROR(WaitForPublishedWriters(manager_, caller));
     RETURN_IF_ERROR(transaction.LockSlot("").GetStatus());
   }
   ASSIGN_OR_RETURN(const auto view, transaction.LockSlot(request.slot.name));
