@@ -19,3 +19,10 @@ A wrong guess: that a gap follows if only log-only voters purge without regard t
 94,278 states had no counterexample. The variant `purge_ignores_archive` therefore applies to every voter.
 
 The extensions are checked one at a time. The model has no epochs or messages: a read is a property of quorums, and permissions and confirmations are atomic.
+
+The first rule may concern the server already: `DiscardCoordinator::AnswerRequest` does not compare its engine's durable index with the other logs' starts. No reproduction was tried.
+
+## Zones as labels
+
+Commit 9e838834 has zones of full voters, in the membership, the commands, `status`, the metrics and the fleet's topology, with its choices in this file.
+None of its tests has run, so the next commit withdraws it.
