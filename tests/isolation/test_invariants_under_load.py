@@ -4,6 +4,7 @@ import concurrent.futures
 import functools
 import random
 import threading
+import time
 import uuid
 
 import psycopg
@@ -29,10 +30,10 @@ def run_attempts(group, level, run_transaction, expected_errors, generators, rou
     Returns, for each round, the result or the error of each client.
     """
     barrier = threading.Barrier(CLIENT_COUNT if is_synchronized else 1)
+    attempts = []
 
     def run_attempt(connection, generator):
         try:
-            barrier.wait()
             connection.execute(f"BEGIN ISOLATION LEVEL {level}")
             result = run_transaction(connection, generator)
             if generator.random() < 0.25:
@@ -46,10 +47,17 @@ def run_attempts(group, level, run_transaction, expected_errors, generators, rou
             connection.rollback()
             return error
 
+    def record_attempt(connection, generator):
+        barrier.wait()
+        start_time = time.monotonic()
+        outcome = run_attempt(connection, generator)
+        attempts.append((start_time, time.monotonic(), outcome))
+        return outcome
+
     def run_client(generator):
         try:
             with group.connect() as connection:
-                return [run_attempt(connection, generator) for _ in range(round_count)]
+                return [record_attempt(connection, generator) for _ in range(round_count)]
         except threading.BrokenBarrierError:
             return []  # The client that has aborted the barrier raises its error.
         except BaseException:
@@ -57,7 +65,14 @@ def run_attempts(group, level, run_transaction, expected_errors, generators, rou
             raise
 
     with concurrent.futures.ThreadPoolExecutor(CLIENT_COUNT) as executor:
-        return list(zip(*executor.map(run_client, generators)))
+        rounds = list(zip(*executor.map(run_client, generators)))
+    commit_intervals = [(start, end) for start, end, outcome in attempts
+                        if not isinstance(outcome, psycopg.Error)]
+    for start_time, end_time, outcome in attempts:
+        if isinstance(outcome, psycopg.errors.SerializationFailure):
+            assert any(start <= end_time and start_time <= end for start, end in commit_intervals), \
+                f"no committed transaction overlaps the attempt with {outcome=}"
+    return rounds
 
 
 def list_committed_results(rounds):
