@@ -34,6 +34,8 @@ inline constexpr KeyspaceId kGroupStateKeyspace{8};
 inline constexpr KeyspaceId kCommitOutcomeKeyspace{10};
 // The ranges of transaction ids whose outcomes are all retained.
 inline constexpr KeyspaceId kTransactionRangeKeyspace{11};
+// The last owners and grants of dropped objects.
+inline constexpr KeyspaceId kDroppedObjectKeyspace{12};
 // Retention holds of the log, and replication slots.
 inline constexpr KeyspaceId kLogConsumerKeyspace{13};
 // Log position -> the earlier catalog rows of that commit, and the name of its change segments.

@@ -9,7 +9,6 @@
 namespace tallydb::sql {
 namespace {
 
-constexpr KeyspaceId kDroppedObjectKeyspace{12};
 // A transaction deletes at most this many expired records more than it writes.
 constexpr size_t kExtraDeletionCount = 64;
 
