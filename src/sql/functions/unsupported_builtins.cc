@@ -175,6 +175,7 @@ constexpr std::string_view kUnsupportedOverloads =
     " json_extract_path_text:array jsonb_extract_path:array jsonb_extract_path_text:array length/2"
     " like_escape:bytea ltrim:bytea make_timestamptz/7 numeric/2 regexp_replace/4 regexp_replace/5 "
     "regexp_replace/6"
+    " +:pg_lsn -:pg_lsn max:pg_lsn min:pg_lsn numeric_pl_pg_lsn:pg_lsn"
     " rtrim:bytea timestamp/2 timestamptz/2 varchar/3 ";
 
 }  // namespace

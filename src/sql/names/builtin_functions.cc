@@ -87,7 +87,7 @@ std::vector<std::string> ListTypeFunctionNames(const Type& type) {
                      : type == GetXid8Type()           ? "xid8"
                                                        : GetTypeProperties(type.id).catalog_name);
   if (ContainsWord(" array enum numeric uuid date time timestamp timestamptz interval json jsonb "
-                   "void record inet cidr bit varbit ",
+                   "void record inet cidr bit varbit pg_lsn ",
                    prefix))
     prefix += '_';
   const std::string input_prefix =
@@ -101,9 +101,14 @@ std::span<const BuiltinFunction> GetBuiltinFunctions() {
 }
 
 std::span<const BuiltinFunction> FindBuiltinFunctions(std::string_view name) {
-  return std::ranges::equal_range(
-      GetBuiltinFunctions(), name, {},
-      [](const BuiltinFunction& function) { return std::string_view(function.name); });
+  static const std::vector<BuiltinFunction> kFunctionsByName = [] {
+    std::vector<BuiltinFunction> functions = ListBuiltinFunctions();
+    std::ranges::stable_sort(functions, {}, &BuiltinFunction::name);
+    return functions;
+  }();
+  return std::ranges::equal_range(kFunctionsByName, name, {}, [](const BuiltinFunction& function) {
+    return std::string_view(function.name);
+  });
 }
 
 const BuiltinFunction* FindBuiltinFunction(Oid oid) {
