@@ -156,8 +156,7 @@ std::vector<LockContentionInfo> TransactionManager::ListLockContention() const {
 }
 
 Result<int64_t> TransactionManager::EstimateSizeBytes(std::span<const KeyspaceId> keyspaces) const {
-  const auto view = commit_service_.GetReadView();
-  if (!view) return MakeRecoveringError();
+  ASSIGN_OR_RETURN(const auto view, GetPublishedView());
   int64_t total_size_bytes = 0;
   for (const KeyspaceId keyspace : keyspaces) {
     ASSIGN_OR_RETURN(const uint64_t size_bytes,
@@ -197,8 +196,7 @@ std::optional<LockWaitInfo> TransactionManager::FindLockWait(ConnectionId connec
 
 Result<std::vector<PreparedTransactionInfo>> TransactionManager::ListLocalPreparedTransactions()
     const {
-  const auto view = commit_service_.GetReadView();
-  if (!view) return MakeRecoveringError();
+  ASSIGN_OR_RETURN(const auto view, GetPublishedView());
   std::vector<PreparedTransactionInfo> transactions;
   RETURN_IF_ERROR(VisitKeyspace(
       *view->snapshot, kPreparedKeyspace, [&](std::string_view, std::string_view value) -> Status {
@@ -207,6 +205,11 @@ Result<std::vector<PreparedTransactionInfo>> TransactionManager::ListLocalPrepar
         return {};
       }));
   return transactions;
+}
+
+Result<std::shared_ptr<const ReadView>> TransactionManager::GetPublishedView() const {
+  if (auto view = commit_service_.GetReadView()) return view;
+  return MakeRecoveringError();
 }
 
 ConnectionId TransactionManager::AllocateConnectionId() {

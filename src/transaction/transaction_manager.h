@@ -93,6 +93,8 @@ class TransactionManager final : private CommitListener {
   // Takes time in proportion to the cached rows, without a yield.
   std::vector<LockInfo> ListLocks() const;
 
+  // The newest published state, for background work that needs no connection.
+  Result<std::shared_ptr<const ReadView>> GetPublishedView() const;
   // The sum of EngineSnapshot::EstimateFileSizeBytes. Can read from disk.
   Result<int64_t> EstimateSizeBytes(std::span<const KeyspaceId> keyspaces) const;
   // The locks with the most waiting time since the start of the node, in descending order.

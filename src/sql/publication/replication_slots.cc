@@ -220,9 +220,7 @@ bool ReplicationSlots::HasLease(const ReplicationSlot& slot) {
 
 Status ReplicationSlots::RunMaintenance() {
   if (manager_.GetRole() != NodeRole::kPrimary) return {};
-  ASSIGN_OR_RETURN(
-      const auto view,
-      TransactionConnection(manager_, manager_.AllocateConnectionId()).GetPublishedView());
+  ASSIGN_OR_RETURN(const auto view, manager_.GetPublishedView());
   ASSIGN_OR_RETURN(const auto slots, ListSlots(*view->snapshot, GetHistoryId()));
   if (!slots.empty()) {
     ASSIGN_OR_RETURN(const LogIndex first_retained_index,
