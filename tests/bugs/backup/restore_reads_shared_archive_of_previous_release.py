@@ -25,5 +25,6 @@ with open_group(0, ["log_archive_interval_ms=100"]) as group:
     insert_payments(group, 100, others)
     wait_for_archives(others)
     check_equal("restored payments", query_restored_copy(group, repository, COUNT_QUERY, "--archive", repository), [(100,)])
-    check_equal("result of a restore without --archive", query_restored_copy(group, repository, COUNT_QUERY), None)
+    rows = query_restored_copy(group, repository, COUNT_QUERY, expected_error="because it precedes `upgrade finalize`")
+    check_equal("result of a restore without --archive", rows, None)
 exit_with_result()

@@ -27,5 +27,6 @@ for variable_name in ("TALLYDB_0_1_0", "TALLYDB_0_2_0"):
         node.stop_server(signal.SIGTERM)
         check_equal(f"restored payments of {variable_name}",
                     query_restored_copy(group, repository, COUNT_QUERY, "--archive", repository), [(100,)])
-        check_equal("result of a restore without --archive", query_restored_copy(group, repository, COUNT_QUERY), None)
+        rows = query_restored_copy(group, repository, COUNT_QUERY, expected_error="because it precedes `upgrade finalize`")
+        check_equal("result of a restore without --archive", rows, None)
 exit_with_result()

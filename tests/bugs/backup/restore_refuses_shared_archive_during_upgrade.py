@@ -31,5 +31,6 @@ for backup_executable in (os.environ["TALLYDB_0_3_0"], EXECUTABLE):
         if not IS_CONTROL:
             repository = repository.rename(group.root / "other_mount_point")
         check_equal("restored payments", query_restored_copy(group, repository, COUNT_QUERY, "--archive", repository), [(100,)])
-        check_equal("result of a restore without --archive", query_restored_copy(group, repository, COUNT_QUERY), None)
+        rows = query_restored_copy(group, repository, COUNT_QUERY, expected_error="because it precedes `upgrade finalize`")
+        check_equal("result of a restore without --archive", rows, None)
 exit_with_result()
