@@ -27,7 +27,7 @@ class PostgresqlServer:
         # PostgreSQL refuses to run as root.
         self._system_user = "nobody" if os.geteuid() == 0 else None
 
-    def start(self):
+    def start(self, extra_options=""):
         if self._system_user:
             shutil.chown(self.directory, self._system_user)
         password_path = self.directory / "password"
@@ -36,7 +36,7 @@ class PostgresqlServer:
                           "--locale", "C", "--lc-ctype", "C.UTF-8", "--encoding", "UTF8", "--no-sync")
         self._run_program("pg_ctl", "start", "--wait", "--log", self.directory / "server.log", "-o",
                           f"-p {self.port} -h 127.0.0.1 -k '' -c fsync=off -c timezone=UTC "
-                          "-c max_prepared_transactions=100 -c deadlock_timeout=50ms")
+                          f"-c max_prepared_transactions=100 -c deadlock_timeout=50ms {extra_options}")
 
     def close(self):
         self._run_program("pg_ctl", "stop", "--mode", "immediate", check=False)

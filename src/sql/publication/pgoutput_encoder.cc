@@ -128,7 +128,7 @@ Status PgoutputEncoder::SendPreamble(Lsn lsn, const PublishedRelation& relation)
     message_ += static_cast<char>(IsReplicaIdentityColumn(table, index));
     RETURN_IF_ERROR(AppendName(column.name));
     AppendBigEndian(message_, GetTypeOid(column.type));
-    AppendBigEndian(message_, IsDomainType(column.type) ? kNoTypeModifier : column.type.modifier);
+    AppendBigEndian(message_, column.type.descriptor ? kNoTypeModifier : column.type.modifier);
   }
   return send_(kNoLsn, message_);
 }
