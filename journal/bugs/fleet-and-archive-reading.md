@@ -22,9 +22,22 @@ after `force-new-group`. That ran after the fixes.
 
 By reading: transaction ids ascend across restores and failovers, a sweep deletes a start before later outcomes, and a primary of 0.3.0 cannot write the empty expiry record again.
 
+## Tried later
+
+| Shortcut or retained state | Result | Fix |
+|---|---|---|
+| A failed query means that no archive waits | `backup` exited with 0 if the primary stopped while a node archived nothing | The error fails the command. A group without the registry is not queried |
+| A backup lists the rows of current members | A member that was removed between a backup's registration and its reading of the rows, and added again, kept a reachable archive that `restore` omitted | The backup lists every reachable row |
+| A group without a stored uptime has every commit | After a deletion by 0.1.0 and a finalization by 0.2.0, `--after-restore` rolled back half of a committed payment | A prepare record of format 1 or 2 proves nothing about another group |
+| An archive with the same path and id is the same directory | A copy replaced a member's archive at its path. A later backup into the original took itself for that archive, and `restore` omitted the copy | A changed fingerprint makes the row unreachable, until the repositories of the backups name it |
+
+Two cases have no fix left, because their files equal those of a harmless history:
+
+- The original of such a copy is restored without a later backup. No node can write to it, so it is now a copy that ends early, as the manual describes.
+  Stopping the archiver until the next backup was rejected: that restore would have the same rows, and the later commits would be in no archive.
+- A group of format 3 prepares a payment while another group still runs 0.1.0, which deletes its commit and is then finalized by 0.2.0. That
+  finalization erases the origin, and the upgrade manual needs no step through 0.2.0.
+
 ## Not tried
 
-- A member that is down during a backup, is removed between that backup's registration and its reading of the rows, and is added again keeps a reachable row that the backup omits.
-- A group whose outcomes release 0.1.0 deleted, and which 0.2.0 finalized without storing another, may count as having every commit. It matters only for a prepare that is open since 0.1.0.
-- A copy that is mounted at the path of its original has the same path and id, so a running node registers nothing, and the original ends early.
 - Network file systems, on which the fingerprint needs stable inode numbers.

@@ -129,6 +129,9 @@ Result<ArchiveRegistrationResult> RegisterArchive(CommitNode& node, const std::s
     if (!is_same_archive) {
       row = {request.node_id, request.archive, /*is_reachable=*/false,
              stored.is_reachable ? stored.archive : ArchiveReference()};
+    } else if (stored.is_reachable && stored.archive.fingerprint != request.archive.fingerprint) {
+      // A copy has the path of its original, so the original cannot get a successor file there.
+      row = {request.node_id, request.archive};
     }
     row.archive.fingerprint = request.archive.fingerprint;
     row.is_reachable |= request.archive.path.empty() ||

@@ -239,7 +239,7 @@ class LogArchiver::Worker {
                        return ListArchiveRegistrations(node, options.group_id);
                      }));
     const auto own = registrations.extract(status.node_id);
-    if (!own || !own.mapped().is_reachable || !own.mapped().archive.HasSamePathAndId(archive_))
+    if (!own || !own.mapped().is_reachable || own.mapped().archive != archive_)
       return RegisterOwnArchive(status.node_id);
     // The former archive can return after a backup has made the new one reachable.
     std::ignore = UpdateFormerArchive({own.mapped(), status.last_log_index});

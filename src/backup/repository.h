@@ -28,6 +28,7 @@ struct FileFingerprint {
 
 // A path can name different directories on different machines, or at different times.
 struct ArchiveReference {
+  bool operator==(const ArchiveReference&) const = default;
   bool HasSamePathAndId(const ArchiveReference& other) const {
     return path == other.path && id == other.id;
   }

@@ -110,6 +110,12 @@ void AddRegisteredArchives(const RepositoryReport& report,
           (member.node_id == row.node_id && member.archive.HasSamePathAndId(row.archive));
       row.is_backup_repository |= is_same_archive && member.is_backup_repository;
     }
+    // A copy has replaced the archive at its path, so either the row or the report is outdated.
+    row.is_backup_repository &=
+        std::ranges::none_of(archives.members, [&](const backup::MemberArchive& member) {
+          return member.node_id == row.node_id && member.archive.HasSamePathAndId(row.archive) &&
+                 member.archive.fingerprint != row.archive.fingerprint;
+        });
     std::erase_if(archives.members, [&](const backup::MemberArchive& member) {
       return member.node_id == row.node_id &&
              (member.archive.id.empty() || member.archive.HasSamePathAndId(row.archive));
@@ -118,11 +124,16 @@ void AddRegisteredArchives(const RepositoryReport& report,
   }
 }
 
+struct RegistrationResult {
+  std::string primary_address;
+  bool has_archive_registry = false;  // False before group format 4.
+};
+
 // Reads the archive registry after the registration. A node that registers an archive later
-// therefore finds this backup, and writes a successor file for it. Returns the primary's address.
-Result<std::string> RegisterBackup(const AdminTarget& target, BackupRequest request,
-                                   const backup::Repository& repository,
-                                   const backup::BackupReport& backup) {
+// therefore finds this backup, and writes a successor file for it.
+Result<RegistrationResult> RegisterBackup(const AdminTarget& target, BackupRequest request,
+                                          const backup::Repository& repository,
+                                          const backup::BackupReport& backup) {
   backup::BackupArchives archives = backup.description.archives;
   request.lists_archives = true;
   for (const backup::MemberArchive& member : archives.members) {
@@ -146,17 +157,24 @@ Result<std::string> RegisterBackup(const AdminTarget& target, BackupRequest requ
   archives.is_registered = true;
   archives.is_complete = report.lists_archives;
   RETURN_IF_ERROR(backup.directory.WriteArchives(archives));
-  return primary.peer_address;
+  return RegistrationResult{primary.peer_address, report.lists_archives};
 }
 
 // Returns true if `member` writes no entry to its archive until another repository names it.
-bool IsArchiveWaiting(const AdminTarget& target, const std::string& primary_address,
-                      const backup::MemberArchive& member) {
+Result<bool> IsArchiveWaiting(const AdminTarget& target, const std::string& primary_address,
+                              const backup::MemberArchive& member) {
   // See ArchiveRegistration::IsQuery.
   const backup::ArchiveRegistration request{.node_id = member.node_id, .is_reachable = true};
   const auto result =
       target.client.Call(primary_address, kRegisterArchiveMethod, request, kPrimaryTimeout);
-  return result.IsOk() && !result->registration.is_reachable &&
+  if (!result.IsOk()) {
+    return MakeError(
+               result.GetStatus().GetCode(),
+               "the backup is complete, but it is unknown whether node {} archives to \"{}\": {}",
+               member.node_id, member.archive.path, result.GetStatus().GetMessage())
+        .WithHint("Repeat the backup.");
+  }
+  return !result->registration.is_reachable &&
          result->registration.archive.HasSamePathAndId(member.archive);
 }
 
@@ -167,7 +185,9 @@ Status ResolveWaitingArchives(const AdminTarget& target, const std::string& prim
                               bool abandons_other_repositories) {
   const MonotonicTime deadline = GetSystemMonotonicTime() + kArchiveRegistrationTimeout;
   for (const backup::MemberArchive& member : archives.members) {
-    while (!member.archive.id.empty() && IsArchiveWaiting(target, primary_address, member)) {
+    while (!member.archive.id.empty()) {
+      ASSIGN_OR_RETURN(const bool is_waiting, IsArchiveWaiting(target, primary_address, member));
+      if (!is_waiting) break;
       if (abandons_other_repositories) {
         const backup::ArchiveRegistration request{member.node_id, member.archive,
                                                   /*is_reachable=*/true};
@@ -279,12 +299,12 @@ Status TakeBackup(const BackupCommandOptions& options, const AdminTarget& target
   request.end_index = ToInteger(end_index);
   request.node_id = node.node_id;
   request.archive_id = node.archive_id;
-  const Result<std::string> primary_address = RegisterBackup(target, request, repository, report);
-  if (!primary_address.IsOk()) {
+  const auto registration = RegisterBackup(target, request, repository, report);
+  if (!registration.IsOk()) {
     fmt::print(stderr,
                "The backup is complete, but the group has no record of it, so its restore needs "
                "--archive or a target: {}\n",
-               primary_address.GetStatus().GetMessage());
+               registration.GetStatus().GetMessage());
   }
   const std::string end_time = backup::FormatUtcTime(report.description.end_time);
   if (options.prints_json) {
@@ -298,8 +318,10 @@ Status TakeBackup(const BackupCommandOptions& options, const AdminTarget& target
                report.directory.path, end_index, end_time, report.copied_bytes,
                report.reused_bytes);
   }
-  if (!primary_address.IsOk()) return MakeOkStatus();
-  return ResolveWaitingArchives(target, *primary_address, report.description.archives,
+  std::fflush(stdout);  // The report must precede an error of the following steps.
+  if (options.abandons_other_repositories) RETURN_IF_ERROR(registration.GetStatus());
+  if (!registration.IsOk() || !registration->has_archive_registry) return MakeOkStatus();
+  return ResolveWaitingArchives(target, registration->primary_address, report.description.archives,
                                 options.abandons_other_repositories);
 }
 

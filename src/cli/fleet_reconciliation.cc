@@ -205,7 +205,7 @@ Result<Payments> FindUnsettledPayments(const Snapshots& snapshots,
           ASSIGN_OR_RETURN(const PrepareRecord record, DecodePrepareRecord(value));
           payments[GetPaymentId(record.info.gid, options)].push_back(
               {index, record.info.gid, std::nullopt, record.info.prepared_at, record.info.owner,
-               /*is_role_rollback=*/false, record.info.transaction_id});
+               /*is_role_rollback=*/false, record.info.transaction_id, record.format});
           return MakeOkStatus();
         }));
   }
@@ -250,8 +250,8 @@ bool CanHaveExpiredCommit(const std::vector<PaymentBranch>& branches, bool has_o
         if (branch.decision) return false;
         if (branch.owner != prepared.owner && !HasTrustedOwner(branch, options)) return false;
         return (has_one_gid && branch.group_index == index) ||
-               sync_points[index].HasCommitsSincePrepare(sync_points[branch.group_index],
-                                                         branch.transaction_id);
+               sync_points[index].HasCommitsSincePrepare(
+                   sync_points[branch.group_index], branch.transaction_id, branch.record_format);
       };
       if (std::ranges::none_of(branches, excludes_commit)) return true;
     }

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/group_format.h"
 #include "cli/topology.h"
 #include "transaction/types.h"
 
@@ -33,6 +34,7 @@ struct PaymentBranch {
   std::string owner;                 // Empty if the outcome belongs to every role.
   bool is_role_rollback = false;     // Of an unknown gid; it binds only the role that sent it.
   uint64_t transaction_id = 0;       // Of the prepare. Zero after the decision.
+  GroupFormat record_format{};       // Of the prepare.
 };
 
 enum class PaymentState : uint8_t {

@@ -41,7 +41,11 @@ Result<GroupSyncPoints> GroupSyncPoints::Read(const EngineSnapshot& snapshot, Gr
 }
 
 bool GroupSyncPoints::HasCommitsSincePrepare(const GroupSyncPoints& preparing_group,
-                                             uint64_t transaction_id) const {
+                                             uint64_t transaction_id,
+                                             GroupFormat record_format) const {
+  // This group can have run release 0.1.0 beside a group of format 1 or 2. Neither its deletions
+  // nor a finalization by release 0.2.0 have left a trace.
+  if (record_format < GroupFormat::kVersion3) return false;
   return has_every_commit_ ||
          std::ranges::any_of(preparing_group.confirmations_, [&](const SyncPointRow& row) {
            return row.transaction_id < transaction_id && started_point_ids_.contains(row.point_id);

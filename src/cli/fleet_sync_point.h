@@ -21,9 +21,9 @@ class GroupSyncPoints {
   static Result<GroupSyncPoints> Read(const EngineSnapshot& snapshot, GroupFormat format);
 
   // True if this group has deleted no commit that was requested after `preparing_group` prepared
-  // the transaction with `transaction_id`.
-  bool HasCommitsSincePrepare(const GroupSyncPoints& preparing_group,
-                              uint64_t transaction_id) const;
+  // the transaction with `transaction_id`, whose prepare record has `record_format`.
+  bool HasCommitsSincePrepare(const GroupSyncPoints& preparing_group, uint64_t transaction_id,
+                              GroupFormat record_format) const;
 
  private:
   bool has_every_commit_ = false;

@@ -68,10 +68,11 @@ Result<RepositoryReport> DescribeRepository(const NodeComponents& node,
   for (const auto& [node_id, row] : archives) {
     report.was_used |= row.archive.path == path;
     const Member* member = membership.FindMember(node_id);
-    if (member != nullptr && !row.archive.path.empty())
-      report.registered_archives.push_back({.node_id = node_id,
-                                            .is_voter = member->role != MemberRole::kNonVoter,
-                                            .archive = row.archive});
+    // A former member's row is reachable if it was removed after the latest backup's registration.
+    if (row.archive.path.empty() || (member == nullptr && !row.is_reachable)) continue;
+    const bool is_voter = member == nullptr || member->role != MemberRole::kNonVoter;
+    report.registered_archives.push_back(
+        {.node_id = node_id, .is_voter = is_voter, .archive = row.archive});
   }
   if (node.log_archiver) {
     const backup::ArchiveState state = node.log_archiver->ReadArchiveState(request.probe_id);

@@ -1,6 +1,9 @@
 """A restore without options fails unless it has read every archive that can have later commits."""
 
+import contextlib
 import shutil
+import signal
+import subprocess
 import tempfile
 
 import pytest
@@ -8,6 +11,8 @@ import pytest
 from backup.test_archive_identity import list_restored_events, start_with_archive
 from operations.test_fleet_restore import Fleet
 from support.commands import LOCAL_STORAGE_VARIABLES, run_tallydb
+from support.http_endpoints import fetch_metrics
+from support.paths import TALLYDB_EXECUTABLE
 from support.replica_group import HOST, Node
 from support.repository import (commit_events, create_backup, get_restore_error, list_archive_files,
                                 wait_until_archived)
@@ -34,6 +39,31 @@ def add_voter(group):
     group.nodes.append(Node(group, len(group.nodes)))
     group.start()
     return group.nodes[-1]
+
+
+@contextlib.contextmanager
+def start_backup(node, repository, *arguments):
+    command = [TALLYDB_EXECUTABLE, "backup", "--data-dir", node.data_directory, "--repository", repository]
+    with subprocess.Popen([*command, *arguments], stdout=subprocess.PIPE, stderr=subprocess.PIPE,
+                          text=True) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+@contextlib.contextmanager
+def pause_process(process):
+    process.send_signal(signal.SIGSTOP)
+    yield
+    process.send_signal(signal.SIGCONT)
+
+
+def replace_with_copy(archive):
+    """Returns the new path of the original."""
+    original = archive.rename(archive.with_name("original"))
+    shutil.copytree(original, archive.with_name("copy")).rename(archive)
+    return original
 
 
 def test_restore_needs_the_archive_of_a_voter_whose_join_only_it_holds(start_group, repository):
@@ -97,6 +127,88 @@ def test_restore_finds_the_archive_of_a_removed_member_that_returns(start_group,
     group.kill()
 
     assert list_restored_events(group, repository) == [0, 1]
+
+
+@pytest.mark.long
+def test_backup_lists_a_member_that_is_removed_after_its_registration(start_group, repository):
+    group, archive = start_group(5, log_archive_interval_ms=20), repository.with_name("archive")
+    primary, (node, other_node, *_) = group.wait_for_primary(), group.get_replicas()
+    other_archive = repository.with_name("other-archive")
+    for member, member_archive in (node, archive), (other_node, other_archive):
+        restart_with_archive(member, member_archive)
+    wait_until_archived(other_archive, commit_events(group, [0], archive))
+    with group.connect() as connection:
+        connection.execute("CREATE TABLE filler (id uuid PRIMARY KEY)")
+        connection.execute("INSERT INTO filler SELECT gen_random_uuid() FROM generate_series(1, 100000)")
+    node.stop()
+
+    def get_commit_index():
+        return fetch_metrics(primary)['tallydb_log_index{position="committed"}']
+
+    with start_backup(primary, repository, "--rate-mb-per-second", "1") as backup:
+        wait_until(lambda: list(repository.glob("backups/*/engine")), "the copy starts")
+        with pause_process(backup):  # The outdated report of other_node makes the backup poll for 3 s.
+            other_node.stop()
+            new_archive = repository.with_name("new-archive")
+            run_tallydb("repository", "create", "--dir", group.directory, "--repository", new_archive)
+            config_path = other_node.data_directory / "tallydb.toml"
+            config_path.write_text(config_path.read_text().replace(str(other_archive), str(new_archive)))
+            group.start()
+            node.stop()
+            index = commit_events(group, [1], new_archive)
+        wait_until(lambda: get_commit_index() >= index + 2, "both rows of the backup are committed")
+        with pause_process(backup):
+            group.remove_node(node)
+        assert backup.wait() == 0, backup.stderr.read()
+    group.start()
+    add_member(node)
+    other_node.stop()
+    commit_events(group, [2], archive)
+    group.kill()
+
+    assert list_restored_events(group, repository) == [0, 1, 2]
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_backup_in_the_original_finds_the_copy_that_has_its_path(start_group, repository, is_running):
+    group = start_group(3, log_archive_interval_ms=20)
+    node = group.get_replicas()[0]
+    restart_with_archive(node, repository)
+    commit_events(group, [0], repository)
+    if not is_running:
+        node.stop()
+    original = replace_with_copy(repository)
+    create_backup(group.wait_for_primary(), original)
+    group.start()
+    commit_events(group, [1], repository)
+    group.kill()
+
+    assert list_restored_events(group, original) == [0, 1]
+
+
+def test_archive_continues_in_a_copy_of_the_repository_at_its_path(start_archiving_group, repository):
+    group = start_archiving_group()
+    create_backup(group.nodes[0], repository)
+    commit_events(group, [0], repository)
+    replace_with_copy(repository)
+    commit_events(group, [1], repository)
+    group.stop()
+
+    assert list_restored_events(group, repository) == [0, 1]
+    assert list_restored_events(group, repository.rename(repository.with_name("moved"))) == [0, 1]
+
+
+def test_backup_fails_if_the_primary_stops_while_an_archive_waits(start_archiving_group, repository):
+    group, archive = start_archiving_group(), repository.with_name("new-archive")
+    create_backup(group.nodes[0], repository)
+    group.stop()
+    repository.rename(repository.with_name("unmounted"))
+    start_with_archive(group, archive)
+    with start_backup(group.nodes[0], archive) as backup:
+        assert "Created and verified" in backup.stdout.readline()
+        group.kill()
+        assert backup.wait() == 1
+    assert not list_archive_files(archive)
 
 
 @pytest.mark.parametrize("is_abandoned", [False, True])

@@ -20,7 +20,9 @@ from operations.runbooks import run_runbook
 from support.clock_offsets import ClockOffsets
 from support.commands import run_tallydb
 from support.http_endpoints import fetch_metrics
+from support.paths import TALLYDB_EXECUTABLE
 from support.ports import PortBlock
+from support.releases import get_release_executable
 from support.replica_group import HOST, query_value
 from support.waiting import wait_until
 
@@ -32,6 +34,7 @@ class Fleet:
     def __init__(self, directory, machines, **settings):
         self.repositories = directory / "repositories"
         self.repositories.mkdir(parents=True)
+        self.executable = TALLYDB_EXECUTABLE
         self.clocks = {}  # The ClockOffsets of some machines.
         self.directory, self.machines, self.ports = directory, machines, PortBlock()
         self.topology_path = directory / "fleet.toml"
@@ -58,7 +61,8 @@ class Fleet:
         return {"TOPOLOGY": self.topology_path, "SECRETS": self.directory / "secrets", "MACHINE": "a"}
 
     def run(self, *arguments, **options):
-        return run_tallydb("fleet", *arguments, "--topology", self.topology_path, **options)
+        return run_tallydb("fleet", *arguments, "--topology", self.topology_path,
+                           executable=self.executable, **options)
 
     def create(self):
         self.run("init")
@@ -393,6 +397,28 @@ def test_expired_start_of_a_sync_point_permits_no_rollback(tmp_path):
             fleet.execute(name, make_prepare("p"))
         fleet.execute("wallets", "COMMIT PREPARED 'p'")
         wait_for_outcome_expiry(fleet, "wallets")
+        assert fleet.reconcile("--match", "gid", "--after-restore") == (1, {"p": ("too old", "none")})
+
+
+@pytest.mark.long
+def test_commit_that_release_0_1_0_has_deleted_permits_no_rollback(tmp_path):
+    with Fleet(tmp_path / "live", ["a"], outcome_retention_seconds=1) as fleet:
+        fleet.executable = get_release_executable("0.1.0")
+        fleet.run("init")
+        fleet.start("a", "--create")
+        for name in GROUP_NAMES:
+            fleet.execute(name, "CREATE TABLE accounts (id text PRIMARY KEY, balance int)")
+            fleet.execute(name, make_prepare("p"))
+        fleet.execute("wallets", "COMMIT PREPARED 'p'")
+        wait_for_outcome_expiry(fleet, "wallets")
+        for executable in get_release_executable("0.2.0"), TALLYDB_EXECUTABLE:
+            fleet.stop()
+            fleet.executable = executable
+            fleet.start("a")
+            for name in GROUP_NAMES:
+                fleet.execute(name, "SELECT 1")  # Waits for the primary.
+                run_tallydb("upgrade", "finalize", "--data-dir", fleet.directory / "data" / f"{name}@a",
+                            executable=executable)
         assert fleet.reconcile("--match", "gid", "--after-restore") == (1, {"p": ("too old", "none")})
 
 
