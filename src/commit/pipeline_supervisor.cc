@@ -209,11 +209,6 @@ void PipelineSupervisor::ReopenPipeline() {
       });
 }
 
-Result<bool> PipelineSupervisor::HasEngineFiles() const {
-  ASSIGN_OR_RETURN(const bool is_discarded, context_.directory.IsWaitingForSeed());
-  return !is_discarded;
-}
-
 void PipelineSupervisor::CheckPeriodically() {
   if (const std::shared_ptr<Pipeline> pipeline = GetPipeline()) {
     if (const Status status = UpdateConfirmation(*pipeline); !status.IsOk())

@@ -45,7 +45,6 @@ class PipelineSupervisor final : private SeedReceiver {
   void HandlePipelineFailure(const Status& status);
   void ScheduleReopen(const Status& cause);
   void ReopenPipeline();
-  Result<bool> HasEngineFiles() const;
 
   void CheckPeriodically();
   Status InspectOrigin();
@@ -96,8 +95,8 @@ class PipelineSupervisor final : private SeedReceiver {
 
   const std::shared_ptr<StoppableExecutor> executor_;
   Seeder seeder_;
-  DiscardCoordinator engine_discard_coordinator_{context_, executor_, "permit_engine_discard",
-                                                 [this] { return HasEngineFiles(); }};
+  DiscardCoordinator engine_discard_coordinator_{context_, executor_,
+                                                 [this] { return GetPipeline(); }};
   LogDiscardCoordinator log_discard_coordinator_{context_, executor_,
                                                  [this] { return GetPipeline(); }};
 };

@@ -1,30 +1,31 @@
 #include "commit/seeding/discard_coordinator.h"
 
+#include <algorithm>
+
+#include "base/coding.h"
+
 namespace tallydb {
 namespace {
 
-// Any other voter with an engine permits with an empty response.
-constexpr std::string_view kIntactEngineResponse = "\x01";
+// The request is empty. The response has two varints: the index after which the log starts, and the
+// applied index of an intact engine, or zero. Release 0.3.0 sends at most one byte.
+constexpr std::string_view kEngineDiscardMethod = "permit_engine_discard";
 constexpr size_t kRequiredIntactEngineCount = 2;
 
 }  // namespace
 
 DiscardCoordinator::DiscardCoordinator(NodeContext& context,
                                        std::shared_ptr<StoppableExecutor> executor,
-                                       std::string_view method,
-                                       std::function<Result<bool>()> has_own_copy)
-    : context_(context),
-      executor_(std::move(executor)),
-      method_(method),
-      has_own_copy_(std::move(has_own_copy)) {
-  context_.environment.transport.SetRpcHandler(method_, [this](const std::string&,
-                                                               RpcCallback respond) {
+                                       std::function<std::shared_ptr<Pipeline>()> get_pipeline)
+    : context_(context), executor_(std::move(executor)), get_pipeline_(std::move(get_pipeline)) {
+  context_.environment.transport.SetRpcHandler(kEngineDiscardMethod, [this](const std::string&,
+                                                                            RpcCallback respond) {
     executor_->Post([this, respond = std::move(respond)]() mutable { respond(AnswerRequest()); });
   });
 }
 
 DiscardCoordinator::~DiscardCoordinator() {
-  context_.environment.transport.SetRpcHandler(method_, nullptr);
+  context_.environment.transport.SetRpcHandler(kEngineDiscardMethod, nullptr);
 }
 
 void DiscardCoordinator::RequestPermission(const std::vector<std::string>& voter_addresses,
@@ -33,19 +34,19 @@ void DiscardCoordinator::RequestPermission(const std::vector<std::string>& voter
   callback_ = std::move(callback);
   // Two members can have one address while one of them moves. That process must count once.
   remaining_addresses_ = {voter_addresses.begin(), voter_addresses.end()};
-  intact_engine_count_ = 0;
-  call_error_ = MakeOkStatus();
+  required_engine_count_ =
+      std::clamp<size_t>(voter_addresses.size(), 1, kRequiredIntactEngineCount);
+  intact_engine_indexes_.clear();
+  highest_log_start_index_ = {};
   AskNextVoter();
 }
 
 void DiscardCoordinator::AskNextVoter() {
-  if (remaining_addresses_.empty()) {
-    return std::exchange(callback_, nullptr)(
-        intact_engine_count_ >= kRequiredIntactEngineCount ? MakeOkStatus() : call_error_);
-  }
+  if (remaining_addresses_.empty())
+    return std::exchange(callback_, nullptr)(CheckRemainingEngines());
   // The transport can call back after this object is destroyed.
   context_.environment.transport.Call(
-      *remaining_addresses_.begin(), method_, "", context_.options.election_timeout,
+      *remaining_addresses_.begin(), kEngineDiscardMethod, "", context_.options.election_timeout,
       [this, executor = executor_](const Result<std::string>& response) {
         executor->Post([this, response] { HandleResponse(response); });
       });
@@ -55,22 +56,45 @@ void DiscardCoordinator::AskNextVoter() {
 void DiscardCoordinator::HandleResponse(const Result<std::string>& response) {
   if (response.GetStatus().GetCode() == StatusCode::kObjectInUse)
     return std::exchange(callback_, nullptr)(response.GetStatus());
-  if (!response.IsOk()) {
-    call_error_ = response.GetStatus();
-  } else if (*response == kIntactEngineResponse) {
-    ++intact_engine_count_;
+  if (response.IsOk()) {
+    ByteReader reader(*response);
+    const LogIndex log_start_index{reader.ReadVarint()};
+    const LogIndex engine_index{reader.ReadVarint()};
+    if (!reader.HasFailed()) {
+      highest_log_start_index_ = std::max(highest_log_start_index_, log_start_index);
+      if (engine_index != LogIndex{}) intact_engine_indexes_.push_back(engine_index);
+    }
   }
   AskNextVoter();
 }
 
+Status DiscardCoordinator::CheckRemainingEngines() const {
+  // The log of this node starts at or before its durable point.
+  ASSIGN_OR_RETURN(const DurablePoint own_point, context_.directory.ReadDurablePoint());
+  const LogIndex required_index = std::max(highest_log_start_index_, own_point.position.index);
+  const size_t engine_count = std::ranges::count_if(
+      intact_engine_indexes_, [&](LogIndex index) { return index >= required_index; });
+  if (engine_count >= required_engine_count_) return MakeOkStatus();
+  return MakeError(StatusCode::kObjectInUse,
+                   "{} other voters must report an intact engine that holds entry {}, but {} did",
+                   required_engine_count_, required_index, engine_count);
+}
+
 Result<std::string> DiscardCoordinator::AnswerRequest() const {
-  ASSIGN_OR_RETURN(const bool has_own_copy, has_own_copy_());
+  ASSIGN_OR_RETURN(const bool is_discarded, context_.directory.IsWaitingForSeed());
+  if (is_discarded || callback_) {
+    return MakeError(StatusCode::kObjectInUse, "node {} replaces its own copy first",
+                     context_.options.peer_address);
+  }
+  const std::shared_ptr<Pipeline> pipeline = get_pipeline_();
+  if (!pipeline) return MakeUnavailableError();
   // A node that has not caught up can have an empty or old disk.
-  const bool is_intact = !context_.damage.HasEngineDamage() &&
+  const bool is_intact = pipeline->HasEngine() && !context_.damage.HasEngineDamage() &&
                          context_.publisher.GetRoleAndEpoch().first != NodeRole::kUnavailable;
-  if (has_own_copy && !callback_) return std::string(is_intact ? kIntactEngineResponse : "");
-  return MakeError(StatusCode::kObjectInUse, "node {} replaces its own copy first",
-                   context_.options.peer_address);
+  std::string response;
+  AppendVarint(response, ToInteger(pipeline->GetLog().GetStartPosition().index));
+  AppendVarint(response, is_intact ? ToInteger(pipeline->GetApplier().GetAppliedIndex()) : 0);
+  return response;
 }
 
 }  // namespace tallydb

@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "commit/node_context.h"
+#include "commit/pipeline/pipeline.h"
 #include "commit/stoppable_executor.h"
 
 namespace tallydb {
@@ -15,12 +15,12 @@ namespace tallydb {
 // Limits how many voters discard a damaged engine, which can hold the last
 // copy of some data. A node announces its intent, and then asks the other voters. A voter refuses
 // while it has the same intent or lacks its own copy, so two nodes never permit each other.
-// A voter that does not answer can lack its engine, so two others must then report intact ones.
+// Two other voters, or the only one, must report intact engines that every reported log continues.
 class DiscardCoordinator {
  public:
-  // The request of the RPC `method` is empty. `has_own_copy` runs on `executor`.
+  // `get_pipeline` runs on `executor`, and returns nullptr while the storage is closed.
   DiscardCoordinator(NodeContext& context, std::shared_ptr<StoppableExecutor> executor,
-                     std::string_view method, std::function<Result<bool>()> has_own_copy);
+                     std::function<std::shared_ptr<Pipeline>()> get_pipeline);
   // The executor must have stopped.
   ~DiscardCoordinator();
 
@@ -31,15 +31,16 @@ class DiscardCoordinator {
  private:
   void AskNextVoter();
   void HandleResponse(const Result<std::string>& response);
+  Status CheckRemainingEngines() const;
   Result<std::string> AnswerRequest() const;
 
   NodeContext& context_;
   const std::shared_ptr<StoppableExecutor> executor_;
-  const std::string method_;
-  const std::function<Result<bool>()> has_own_copy_;
+  const std::function<std::shared_ptr<Pipeline>()> get_pipeline_;
   std::set<std::string> remaining_addresses_;
-  size_t intact_engine_count_ = 0;
-  Status call_error_;        // Of the last voter that did not answer the running request.
+  size_t required_engine_count_ = 0;
+  std::vector<LogIndex> intact_engine_indexes_;
+  LogIndex highest_log_start_index_{};
   StatusCallback callback_;  // Set while this node has the intent.
 };
 

@@ -266,6 +266,31 @@ TEST_P(EngineDiscardTest, StoppedVoterBlocksTheDiscardUnlessTwoIntactEnginesRema
   EXPECT_EQ(RunUntil([&] { return GetNode(receiver).GetReadView() != nullptr; }), voter_count == 4);
 }
 
+TEST_P(EngineDiscardTest, EngineBehindTheLogStartDoesNotPermitTheDiscard) {
+  const size_t voter_count = GetParam();
+  const size_t primary = StartGroupWithSlowSeeds(voter_count);
+  const size_t receiver = (primary + 1) % voter_count;
+  const size_t outdated = (primary + 2) % voter_count;
+  network_.BlockLink(GetAddress(primary), GetAddress(outdated));
+  PurgeThrough(primary, GetStatus(primary).last_log_index + 1);
+  GetFileSystem(receiver).SetAvailableBytes(options_.minimum_free_space_bytes);
+  RestartWithDamagedEngine(receiver);
+  EXPECT_EQ(RunUntil([&] { return !HasFile(receiver, "engine"); }), voter_count == 4);
+}
+
+TEST_P(EngineDiscardTest, DamagedEngineDoesNotPermitTheDiscard) {
+  const size_t voter_count = GetParam();
+  const size_t primary = StartGroupWithSlowSeeds(voter_count);
+  const size_t receiver = (primary + 1) % voter_count;
+  RestartWithDamagedEngine((primary + 2) % voter_count);
+  GetFileSystem(receiver).SetAvailableBytes(options_.minimum_free_space_bytes);
+  RestartWithDamagedEngine(receiver);
+  EXPECT_EQ(scheduler_.RunUntil([&] { return !HasFile(receiver, "engine"); }, 5s),
+            voter_count == 4);
+  EXPECT_TRUE(
+      scheduler_.RunUntil([&] { return GetStatus(receiver).statistics.seed_count == 1; }, 90s));
+}
+
 TEST_F(RebuildTest, DiscardsDamagedEngineIfDownloadFillsVolumeBetweenMaintenanceTicks) {
   const size_t primary = StartGroup(4);
   ASSERT_OK(CommitPut(primary, "a", "1"));

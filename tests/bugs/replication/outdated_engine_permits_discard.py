@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """A voter behind every log's start permits an engine discard, which leaves one current engine. --control stops that voter."""
 import os
 import shutil
