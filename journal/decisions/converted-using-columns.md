@@ -29,3 +29,16 @@ The cast alone is not enough: a key can equal a conversion for which only Postgr
 
 Another 100,000 queries had two differences. A cast to a domain must match a key that applies the same modifier to the same type. The other was
 the generator's: a group contained both 2 and 2.00, and the plan decides which is shown. Of 50,000 further queries, none differed and 190 were refused.
+
+## Views of earlier releases in a dump
+
+A restored view is a new definition, so the dump lost a view that reads the input of its key, and one whose placeholder has the earlier column type.
+
+| Option | Result |
+|---|---|
+| Count the input of a plain key as grouped in any view | It was the first fix. It covers neither grouping sets, `GROUPING` nor the placeholder |
+| Print the rules as a view option, or as a comment in the query | Not built. A dump that release 0.3.0 has written has no such mark, and PostgreSQL refuses the option |
+| Analyze again with the earlier rules after 42803, or if only they keep the types of the replaced view (chosen) | Only statements that PostgreSQL rejects change |
+
+A view is also exempt from the 0A000 for redundant casts. It keeps the two keys distinct, as PostgreSQL's analysis does.
+`generated_grouping_views_keep_results` now creates each view that release 0.3.0 accepted again.

@@ -19,6 +19,12 @@ bool IsGrouped(const Query& query, SlotIndex slot) {
   return std::ranges::find(query.group_keys, slot, &GroupKey::slot) != query.group_keys.end();
 }
 
+// Returns true if the query can be a definition that an earlier release has accepted.
+bool AcceptsEarlierGrouping(const Scope& scope) {
+  return scope.builder.IsReadingStoredDefinition() ||
+         scope.builder.GetCoercer().GetConversionRules() == ConversionRules::kVersion2;
+}
+
 // Returns true if the column `slot` is a key of every grouping set.
 bool IsAlwaysGrouped(const Scope& scope, SlotIndex slot) {
   const auto has_slot = [&](const std::vector<size_t>& set) {
@@ -27,19 +33,6 @@ bool IsAlwaysGrouped(const Scope& scope, SlotIndex slot) {
   };
   return IsGrouped(*scope.query, slot) ||
          (!scope.grouping_sets.empty() && std::ranges::all_of(scope.grouping_sets, has_slot));
-}
-
-// Returns true if a view without grouping sets groups by a USING column that has the value of
-// `slot`. PostgreSQL does not count `slot` as grouped, but a dumped view of release 0.3.0 needs it.
-bool IsInputOfViewKey(const Scope& scope, SlotIndex slot) {
-  if (!scope.grouping_sets.empty() ||
-      !(scope.builder.IsCheckingDefinition() || scope.builder.IsReadingStoredDefinition()))
-    return false;
-  return std::ranges::any_of(scope.query->group_keys, [&](const GroupKey& key) {
-    const Expression* input = key.value;
-    while (input->is_using_column) input = input->arguments[0];
-    return input != key.value && input->kind == ExpressionKind::kSlot && input->index == slot;
-  });
 }
 
 // Returns true if `slot` is a column of a table in `source` whose primary key is grouped, or the
@@ -57,8 +50,7 @@ bool DependsOnGroupedKey(const Scope& scope, const Source& source, SlotIndex slo
   }
   return source.extent.Contains(slot) && source.table != nullptr && source.table->primary_key &&
          std::ranges::all_of(source.table->primary_key->columns, [&](const IndexColumn& column) {
-           const SlotIndex key_slot = source.columns.begin + column.column_index;
-           return IsAlwaysGrouped(scope, key_slot) || IsInputOfViewKey(scope, key_slot);
+           return IsAlwaysGrouped(scope, source.columns.begin + column.column_index);
          });
 }
 
@@ -67,10 +59,10 @@ Status CheckSlotIsGrouped(Scope& scope, SlotIndex slot, int location) {
   if (query.from == nullptr || !query.from->extent.Contains(slot) || IsGrouped(query, slot)) {
     return {};
   }
-  const bool is_key_input = IsInputOfViewKey(scope, slot);
-  if (is_key_input || DependsOnGroupedKey(scope, *query.from, slot)) {
+  if (DependsOnGroupedKey(scope, *query.from, slot)) {
     query.group_keys.push_back({scope.builder.MakeSlot(slot), slot, /*is_dependent=*/true});
-    if (!is_key_input) scope.builder.GetBindings().RecordKeyDependence(query, slot);
+
+    scope.builder.GetBindings().RecordKeyDependence(query, slot);
     return {};
   }
   const SlotDescription& column = scope.builder.GetStatement().slots[slot];
@@ -311,7 +303,7 @@ Status CheckNodeIsGrouped(Scope& scope, const Expression& node) {
     return CheckSlotIsGrouped(scope, node.index, node.location);
   const bool has_sets = !scope.grouping_sets.empty();
   // PostgreSQL rejects this row. In a view of release 0.2.0, its omitted columns are NULL.
-  if (IsWholeRowWithNullableKey(scope, &node) && !scope.builder.IsReadingStoredDefinition())
+  if (IsWholeRowWithNullableKey(scope, &node) && !AcceptsEarlierGrouping(scope))
     return MakeUnsupportedError("a whole-row reference with a column that a grouping set omits");
   if (node.subquery == nullptr) return {};
   for (const SlotIndex slot : node.subquery->outer_slots) {
@@ -346,7 +338,7 @@ const GroupKey* FindSetKey(const Scope& scope, const std::vector<GroupKey>& keys
     if (HaveSameSyntax(key.value, value)) return &key;
     if (relabeled_key == nullptr && HaveSameSyntax<true>(key.value, value)) relabeled_key = &key;
   }
-  return scope.builder.IsReadingStoredDefinition() ? relabeled_key : nullptr;
+  return AcceptsEarlierGrouping(scope) ? relabeled_key : nullptr;
 }
 
 // Gives each argument of GROUPING the node of the first key of GROUP BY that it matches.
@@ -380,14 +372,15 @@ bool AreEqualAfterMerging(Expression* left, Expression* right) {
          std::ranges::equal(left->arguments, right->arguments, AreEqualAfterMerging);
 }
 
-// PostgreSQL's plan can read either of two such expressions for the other.
+// PostgreSQL's plan can read either of two such expressions for the other. A view keeps them
+// distinct, because a dump of an earlier release can contain it.
 Status CheckDiffersFromKeys(const Scope& scope, Expression* value, bool is_key) {
   const auto is_ambiguous = [&](const GroupKey& key) {
     return key.value != value && !key.is_dependent && AreEqualAfterMerging(key.value, value) &&
            (!AreExpressionsEqual(*key.value, *value) ||
             (is_key && value->kind == ExpressionKind::kCast));
   };
-  if (scope.builder.IsReadingStoredDefinition() ||
+  if (scope.builder.IsReadingStoredDefinition() || scope.builder.IsCheckingDefinition() ||
       std::ranges::none_of(scope.query->group_keys, is_ambiguous))
     return {};
   return MakeUnsupportedError(
@@ -473,7 +466,7 @@ Result<Expression*> MatchSetKey(Scope& scope, const std::vector<GroupKey>& keys,
       Result<Expression*> value = ReplaceGroupKeys(scope, keys, node, /*matches_root=*/false);
       const StatusCode code = value.GetStatus().GetCode();
       if (code != StatusCode::kGroupingError &&
-          (code != StatusCode::kFeatureNotSupported || !scope.builder.IsReadingStoredDefinition()))
+          (code != StatusCode::kFeatureNotSupported || !AcceptsEarlierGrouping(scope)))
         return value;
     }
     return scope.builder.MakeSlot(key->slot);
@@ -496,7 +489,7 @@ Result<Expression*> MatchSetKey(Scope& scope, const std::vector<GroupKey>& keys,
 Expression* MatchPlainKey(Scope& scope, const std::vector<GroupKey>& keys, Expression* node) {
   for (const GroupKey& key : keys) {
     if (AreExpressionsEqual(*key.value, *node) &&
-        (HaveSameSyntax(key.value, node) || scope.builder.IsReadingStoredDefinition()))
+        (HaveSameSyntax(key.value, node) || AcceptsEarlierGrouping(scope)))
       return scope.builder.MakeSlot(key.slot);
   }
   return nullptr;

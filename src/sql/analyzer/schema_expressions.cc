@@ -85,6 +85,20 @@ Result<SchemaExpressionProperties> AnalyzeSchemaExpression(const ParseNode& node
                                     converted->type};
 }
 
+// A dump can have a definition whose grouping is valid only under ConversionRules::kVersion2.
+// Returns the result of `analyze` with those rules, or `error`, which it returned for `context`.
+Result<ViewProperties> RetryWithVersion2Grouping(
+    Status error, SchemaContext context,
+    absl::FunctionRef<Result<ViewProperties>(const SchemaContext&)> analyze) {
+  if (error.GetCode() != StatusCode::kGroupingError ||
+      context.conversion_rules == ConversionRules::kVersion2)
+    return error;
+  context.conversion_rules = ConversionRules::kVersion2;
+  Result<ViewProperties> properties = analyze(context);
+  if (!properties.IsOk()) return error;
+  return properties;
+}
+
 void CollectViewSources(const AnalyzedStatement& statement, ViewProperties& view) {
   for (const auto& [table, slots] : view.bindings.sources) {
     auto source = std::ranges::find(view.sources, table->id, &ViewSource::table_id);
@@ -214,9 +228,14 @@ Result<ViewProperties> AnalyzeViewQuery(const ParseNode& query, const SchemaCont
   statement.runs_literal_checks = true;
   StatementBuilder builder(statement, &context.catalog, /*text=*/{});
   builder.GetCoercer().SetLiteralContext(context.evaluation);
+  builder.GetCoercer().ExchangeConversionRules(context.conversion_rules);
   builder.GetBindings().CollectBindings(view.bindings);
   view.bindings.has_version1_view_oids = context.catalog.GetDatabase().has_version1_view_oids;
-  RETURN_IF_ERROR(RunInlineIf(false, [&] { return AnalyzeStatement(builder, query); }));
+  Status status = RunInlineIf(false, [&] { return AnalyzeStatement(builder, query); });
+  if (!status.IsOk()) {
+    return RetryWithVersion2Grouping(std::move(status), context,
+                                     std::bind_front(AnalyzeViewQuery, std::cref(query)));
+  }
   const StatementDescription& description = statement.description;
   if (!description.parameter_types.empty())
     return Status(StatusCode::kUndefinedParameter, "a view cannot have parameters");
@@ -257,6 +276,7 @@ Result<ViewProperties> AnalyzePolicyCondition(const ParseNode& expression, const
   statement.runs_literal_checks = true;
   StatementBuilder builder(statement, &context.catalog, /*text=*/{});
   builder.GetCoercer().SetLiteralContext(context.evaluation);
+  builder.GetCoercer().ExchangeConversionRules(context.conversion_rules);
   builder.GetBindings().CollectBindings(properties.bindings);
   properties.bindings.has_version1_view_oids = context.catalog.GetDatabase().has_version1_view_oids;
   Scope root{builder};
@@ -265,8 +285,13 @@ Result<ViewProperties> AnalyzePolicyCondition(const ParseNode& expression, const
   builder.GetBindings().RecordSourceBinding(table, slots);
   scope.relations = {MakeTableRelation(table.name, table, slots)};
   scope.relations[0].allows_whole_row = false;
-  RETURN_IF_ERROR(RunInlineIf(
-      false, [&] { return AnalyzeCondition(scope, &expression, {"POLICY"}).GetStatus(); }));
+  Status status = RunInlineIf(
+      false, [&] { return AnalyzeCondition(scope, &expression, {"POLICY"}).GetStatus(); });
+  if (!status.IsOk()) {
+    return RetryWithVersion2Grouping(
+        std::move(status), context,
+        std::bind_front(AnalyzePolicyCondition, std::cref(expression), std::cref(table)));
+  }
   if (!statement.description.parameter_types.empty())
     return Status(StatusCode::kUndefinedParameter, "a policy cannot have parameters");
   if (!statement.description.write_command_name.empty())

@@ -24,6 +24,7 @@ class TypeCoercer {
   bool HasResolvedLiterals() const { return has_resolved_literals_; }
   // Call if Bind or EXECUTE checks the domains of the parameters.
   void AssumeCheckedParameters() { has_checked_parameters_ = true; }
+  ConversionRules GetConversionRules() const { return conversion_rules_; }
   // Sets the rules of the text outside stored definitions, and returns the previous ones.
   ConversionRules ExchangeConversionRules(ConversionRules rules) {
     return std::exchange(conversion_rules_, rules);

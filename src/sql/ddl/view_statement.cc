@@ -1,5 +1,6 @@
 #include "sql/ddl/view_statement.h"
 
+#include <ranges>
 #include <set>
 
 #include "sql/analyzer/view_access.h"
@@ -32,6 +33,11 @@ Status ExtendViewColumns(const Catalog& catalog, const std::vector<Column>& colu
     }
   }
   return MakeOkStatus();
+}
+
+bool KeepsColumnTypes(const Table& view, const std::vector<Column>& columns) {
+  return std::ranges::equal(view.columns, columns | std::views::take(view.columns.size()), {},
+                            &Column::type, &Column::type);
 }
 
 // RENAME VALUE can commit between the analysis of a query and the lock on the view that it
@@ -110,6 +116,16 @@ Status CreateView(SchemaEditor& editor, const PgQuery__ViewStmt& statement) {
                                          {.kind = RelationKind::kView}));
     view = *relation.table;
     view.storage_parameters.clear();
+    if (properties.bindings.conversion_rules && !KeepsColumnTypes(view, properties.columns)) {
+      // The placeholder of pg_dump has the column types that an earlier release has derived.
+      Result<ViewProperties> earlier_properties = AnalyzeUnderLocks(editor, [&] {
+        SchemaContext context = editor.GetSchemaContext();
+        context.conversion_rules = ConversionRules::kVersion2;
+        return AnalyzeViewQuery(*statement.query, context);
+      });
+      if (earlier_properties.IsOk() && KeepsColumnTypes(view, earlier_properties->columns))
+        properties = *std::move(earlier_properties);
+    }
   } else {
     RETURN_IF_ERROR(editor.ReserveName(schema_id, view.name));
     RETURN_IF_ERROR(editor.ReserveTypeName(schema_id, view.name));

@@ -1,5 +1,5 @@
 # flags: long 0.3.0
-"""Views of release 0.3.0 with generated grouping queries keep their rows before and after finalization.
+"""Views of release 0.3.0 with generated grouping queries keep their rows before and after finalization, and can be created again.
 
 A view with grouping sets must only stay readable, because its subtotals can read another key; see CHANGELOG.md.
 """
@@ -43,4 +43,8 @@ with open_release_group(os.environ["TALLYDB_0_3_0"], 23000) as group:
     check_views("upgraded")
     finalize_upgrade(group)
     check_views("finalized")
+    new_connection = group.connect()
+    for index in expected_results:
+        error = try_sql(new_connection, f"CREATE VIEW view_{index}_copy AS SELECT result::text AS row_text FROM ({queries[index]}) result")
+        check_equal(f"created again: {queries[index]}: {error}", isinstance(read_view(new_connection, f"{index}_copy"), list), True)
 exit_with_result()
