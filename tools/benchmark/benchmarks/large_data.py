@@ -22,12 +22,13 @@ import subprocess
 import threading
 import time
 import urllib.request
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
 from harness.clients import Result, Run, check_equal, find_number, ingest_ledger, run_bench
+from harness.memory_cgroup import MemoryCgroup, drop_page_cache, list_files
 from harness.monitoring import compute_steal_percent, read_steal_seconds
 from harness.options import parse_assignment
 from harness.servers import (
@@ -51,37 +52,6 @@ POLL_INTERVAL_SECONDS = 0.01
 SECTOR_SIZE_BYTES = 512
 HTTP_PORT_OFFSET = 20
 STEP_NAMES = ["transfers", "restart", "failover", "seed", "delete", "serve"]
-
-
-class MemoryCgroup:
-    """A child of this process's memory cgroup (version 1), or of the root cgroup (version 2)."""
-
-    def __init__(self, limit_bytes: int) -> None:
-        paths = dict(line.split(":")[1:] for line in Path("/proc/self/cgroup").read_text().splitlines())
-        is_version_1 = "memory" in paths
-        root = Path("/sys/fs/cgroup/memory" if is_version_1 else "/sys/fs/cgroup")
-        self._own_path = root / paths["memory" if is_version_1 else ""].lstrip("/")
-        self._path = (self._own_path if is_version_1 else root) / f"tallydb-large-data-{os.getpid()}"
-        self._path.mkdir()
-        (self._path / ("memory.limit_in_bytes" if is_version_1 else "memory.max")).write_text(
-            str(limit_bytes)
-        )
-
-    def run_inside(self, function: Callable[[], None]) -> None:
-        """The processes that `function` starts stay in the cgroup."""
-        (self._path / "cgroup.procs").write_text(str(os.getpid()))
-        try:
-            function()
-        finally:
-            (self._own_path / "cgroup.procs").write_text(str(os.getpid()))
-
-    def get_anonymous_bytes(self) -> int:
-        fields = dict(line.split() for line in (self._path / "memory.stat").read_text().splitlines())
-        return int(fields.get("anon") or fields["rss"]) + int(fields["shmem"])
-
-    def close(self) -> None:
-        with contextlib.suppress(OSError):  # A stopped process can take a moment to leave.
-            self._path.rmdir()
 
 
 class TallydbNode(PostgresqlProtocolServer):
@@ -180,17 +150,6 @@ class TallydbNode(PostgresqlProtocolServer):
         while not stop_event.wait(POLL_INTERVAL_SECONDS):
             states += [path.read_text().split()[2] for path in paths]
         return 100 * states.count("D") / len(states)
-
-
-def list_files(directory: Path) -> Iterator[Path]:
-    return (Path(parent) / name for parent, _, names in os.walk(directory) for name in names)
-
-
-def drop_page_cache(directory: Path) -> None:
-    os.sync()
-    for path in list_files(directory):
-        with path.open("rb") as file:
-            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 def read_disk_counters(directory: Path) -> dict[str, int]:
