@@ -52,8 +52,19 @@ and a unique one refuses writes. An automatic rebuild was rejected there: it blo
 
 A path must also reproduce the entries in the prepare records, which the same snapshot has. Waiting for the prepares instead could take hours, and a `SHARE` lock made
 writers queue behind them. If no path fits a prepare, the pass fails and is repeated: a stale unique index would refuse writes until that decision. Open writers are
-awaited without a lock. Those that begin later still use their own paths, so a second comparison follows the binding's commit if the keys depend on the path. Between
-such a writer's commit and that comparison, the index can miss its row. Closing that interval needs a stored state in which queries and unique checks avoid the index.
+awaited without a lock.
+
+Writers that began later first kept their own paths, and a second comparison followed the binding's commit. Until then the index missed their rows and admitted
+duplicates (`finalization_admits_late_writer_of_other_path`).
+
+| Option | Result |
+|---|---|
+| A state in which queries and unique checks avoid the index | Not built: each lookup and insertion would scan the table for the duration of the comparison |
+| Writers use the path before it is verified | Not built: a wrong candidate would corrupt an index that was right |
+| A provisional binding, with which a writer computes the keys under both paths, and fails if they differ | Chosen |
+
+The first and last 500 rows select the provisional path, so every table has one before any is scanned. One scan then confirms it, instead of two. If another
+path fits instead, that one becomes provisional, and the wait and the scan are repeated. The writer cannot wait instead of failing, because the comparison can be waiting for it.
 
 Two paths that give equal keys for all stored rows cannot be told apart. The index is then consistent under the chosen one, and queries with the other do not read it.
 

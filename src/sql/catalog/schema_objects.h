@@ -189,6 +189,9 @@ struct IndexBinding {
   bool catches_errors = false;      // One of the functions has an EXCEPTION clause.
   // The entries are those of an earlier release, and differ from the results of the functions.
   bool has_stale_entries = false;
+  // The finalization has not compared all entries yet, and can still select another path. So a
+  // write fails unless the writer's own path gives the same keys.
+  bool is_provisional = false;
 
   bool operator==(const IndexBinding&) const = default;
 };

@@ -23,6 +23,9 @@ namespace {
 // No writer queues behind this wait, so it can be longer than that for a lock.
 constexpr auto kOpenWriterTimeout = std::chrono::seconds(10);
 
+constexpr int kSampleRowCount = 500;  // At each end of a table.
+
+enum class ComparedRows : uint8_t { kSample, kAll };
 enum class KeyComparison : uint8_t { kEqual, kCommittedKeysDiffer, kPreparedKeysDiffer };
 
 size_t SumKeyHashes(std::span<const IndexEntry> entries) {
@@ -75,6 +78,28 @@ Result<bool> CompareCommittedKeys(IndexBuilder& builder, const LatestState& stat
   }
 }
 
+// True if the index has the entries of the first and the last rows.
+Result<bool> CompareSampledKeys(IndexBuilder& builder, const LatestState& state) {
+  StatementScope& statement = builder.GetStatement();
+  for (const ScanDirection direction : {ScanDirection::kForward, ScanDirection::kBackward}) {
+    ASSIGN_OR_RETURN(const auto rows, statement.Scan(MakeKeyspaceRange(builder.GetTable().keyspace),
+                                                     direction, ReadScope::kLatest, &state));
+    for (int row_count = 0; row_count < kSampleRowCount; ++row_count) {
+      ASSIGN_OR_RETURN(const bool has_row, rows->Advance());
+      if (!has_row) return true;
+      ASSIGN_OR_RETURN(const auto entries, builder.ListEntries(rows->GetKey(), rows->GetValue()));
+      for (const IndexEntry& entry : entries) {
+        ASSIGN_OR_RETURN(const auto cursor,
+                         statement.Scan(MakePrefixRange(entry.key), ScanDirection::kForward,
+                                        ReadScope::kLatest, &state));
+        ASSIGN_OR_RETURN(const bool has_entry, cursor->Advance());
+        if (!has_entry) return false;
+      }
+    }
+  }
+  return true;
+}
+
 // True for a conflict, a lack of resources, an interrupt, an I/O error or the loss of the role.
 bool CanRetryResolve(const Status& error) {
   const std::string sqlstate = FormatSqlState(error.GetCode());
@@ -83,7 +108,8 @@ bool CanRetryResolve(const Status& error) {
 }
 
 // The keys also differ if a function fails for a row.
-Result<KeyComparison> CompareKeys(SchemaEditor& editor, const Table& table, const Index& index) {
+Result<KeyComparison> CompareKeys(SchemaEditor& editor, const Table& table, const Index& index,
+                                  ComparedRows rows) {
   KeyComparison comparison = KeyComparison::kCommittedKeysDiffer;
   Status status = editor.GetRoutineHost().RunSubtransaction([&]() -> Status {
     IndexBuilder builder(editor.GetCatalog(), table, index);
@@ -93,7 +119,10 @@ Result<KeyComparison> CompareKeys(SchemaEditor& editor, const Table& table, cons
     ASSIGN_OR_RETURN(bool are_equal, ComparePreparedKeys(builder, *state.view->snapshot));
     if (!are_equal) return {};
     comparison = KeyComparison::kCommittedKeysDiffer;
-    ASSIGN_OR_RETURN(are_equal, CompareCommittedKeys(builder, state));
+    ASSIGN_OR_RETURN(are_equal, CompareSampledKeys(builder, state));
+    if (are_equal && rows == ComparedRows::kAll) {
+      ASSIGN_OR_RETURN(are_equal, CompareCommittedKeys(builder, state));
+    }
     if (are_equal) comparison = KeyComparison::kEqual;
     return {};
   });
@@ -142,10 +171,13 @@ std::vector<CandidatePath> ListCandidatePaths(const Catalog& catalog, const Tabl
   const Table& root =
       table.IsPartition() ? *catalog.FindTable(table.partition_bound.parent_id) : table;
   const ObjectId root_index_id = table.IsPartition() ? index.inherited_id : index.id;
-  for (const Table* partition : catalog.GetPartitions(root.id).ListAll()) {
-    const Index* other = partition->FindInheritedIndex(root_index_id);
-    if (other != nullptr && other->binding && !other->binding->has_stale_entries)
-      add_path(other->binding->search_path);
+  for (const bool is_provisional : {false, true}) {
+    for (const Table* partition : catalog.GetPartitions(root.id).ListAll()) {
+      const Index* other = partition->FindInheritedIndex(root_index_id);
+      if (other != nullptr && other->binding && !other->binding->has_stale_entries &&
+          other->binding->is_provisional == is_provisional)
+        add_path(other->binding->search_path);
+    }
   }
   if (const Role* owner = catalog.FindRole(table.access.owner_id)) add_setting(owner->settings);
   add_setting(catalog.GetDatabase().settings);
@@ -184,22 +216,22 @@ bool SelectsSubstitutedObject(const Catalog& catalog, const IndexBinding& bindin
 }
 
 // If the keys of `index` depend on a writer's path, waits until CompareKeys sees the rows of the
-// current writers, and returns true.
-Result<bool> WaitForAmbiguousWriters(SchemaEditor& editor, const Table& table, const Index& index) {
-  if (table.IsPartitioned() || !index.is_valid) return false;
+// current writers.
+Status WaitForAmbiguousWriters(SchemaEditor& editor, const Table& table, const Index& index) {
+  if (table.IsPartitioned() || !index.is_valid) return {};
   ASSIGN_OR_RETURN(const auto reference, FindAmbiguousName(editor, table, index));
-  if (!reference) return false;
+  if (!reference) return {};
   StatementScope& statement = editor.GetStatement();
   const StatementOptions options = statement.GetOptions();
   const absl::Cleanup restore_options = [&] { statement.SetOptions(options); };
   statement.SetOptions({kOpenWriterTimeout, options.deadline});
-  RETURN_IF_ERROR(statement.WaitForEarlierHolders(
+  return statement.WaitForEarlierHolders(
       table.id, TableLockMode::kShare,
-      [](std::string_view /*gid*/) -> Result<bool> { return true; }));
-  return true;
+      [](std::string_view /*gid*/) -> Result<bool> { return true; });
 }
 
-Result<IndexBinding> SelectBinding(SchemaEditor& editor, const Table& table, Index index) {
+Result<IndexBinding> SelectBinding(SchemaEditor& editor, const Table& table, Index index,
+                                   ComparedRows rows) {
   ASSIGN_OR_RETURN(const std::string default_path, GetSessionSearchPath(editor));
   std::vector<IndexBinding> failed_bindings;
   bool has_other_prepared_keys = false;
@@ -217,7 +249,7 @@ Result<IndexBinding> SelectBinding(SchemaEditor& editor, const Table& table, Ind
     if (std::ranges::count(failed_bindings, index.binding->names, &IndexBinding::names) != 0)
       continue;
     if (!index.is_valid) return *index.binding;
-    ASSIGN_OR_RETURN(const KeyComparison comparison, CompareKeys(editor, table, index));
+    ASSIGN_OR_RETURN(const KeyComparison comparison, CompareKeys(editor, table, index, rows));
     if (comparison == KeyComparison::kEqual) return *index.binding;
     has_other_prepared_keys |= comparison == KeyComparison::kPreparedKeysDiffer;
     failed_bindings.push_back(*index.binding);
@@ -228,74 +260,83 @@ Result<IndexBinding> SelectBinding(SchemaEditor& editor, const Table& table, Ind
   return *index.binding;
 }
 
-bool HasUnboundFunctionIndex(const Catalog& catalog, const CatalogObject& object) {
+bool HasProvisionalBinding(const Index& index) {
+  return index.binding && index.binding->is_provisional;
+}
+
+bool NeedsProposal(const Catalog& catalog, const CatalogObject& object) {
   const Table* table = std::get_if<Table>(&object);
-  return table != nullptr && std::ranges::any_of(table->indexes, [&](const Index& index) {
+  return table != nullptr && !table->IsPartitioned() &&
+         std::ranges::any_of(table->indexes, [&](const Index& index) {
            return IsUnboundFunctionIndex(catalog, index);
          });
 }
 
+bool LacksConfirmedBinding(const Catalog& catalog, const CatalogObject& object) {
+  const Table* table = std::get_if<Table>(&object);
+  return table != nullptr && std::ranges::any_of(table->indexes, [&](const Index& index) {
+           return HasProvisionalBinding(index) || IsUnboundFunctionIndex(catalog, index);
+         });
+}
+
+// Returns the first binding of `index`, or the successor of its provisional one.
+Result<IndexBinding> SelectNextBinding(SchemaEditor& editor, const Table& table,
+                                       const Index& index) {
+  if (index.binding) RETURN_IF_ERROR(WaitForAmbiguousWriters(editor, table, index));
+  ASSIGN_OR_RETURN(IndexBinding binding,
+                   SelectBinding(editor, table, index,
+                                 index.binding ? ComparedRows::kAll : ComparedRows::kSample));
+  binding.is_provisional = true;
+  // Only the stored binding has constrained the writers that the comparison has not seen.
+  const bool is_confirmed = binding == index.binding;
+  binding.is_provisional =
+      !is_confirmed && !binding.has_stale_entries && index.is_valid && !table.IsPartitioned();
+  return binding;
+}
+
+// With kSample, changes only the indexes without a binding.
+template <ComparedRows kRows>
 Status BindTableIndexes(SchemaEditor& editor, ObjectId table_id) {
   const Table& original = *editor.GetCatalog().FindTable(table_id);
   Table table = original;
   for (Index& index : table.indexes) {
-    if (!IsUnboundFunctionIndex(editor.GetCatalog(), index)) continue;
-    RETURN_IF_ERROR(WaitForAmbiguousWriters(editor, original, index).GetStatus());
-    ASSIGN_OR_RETURN(index.binding, SelectBinding(editor, original, index));
+    if (IsUnboundFunctionIndex(editor.GetCatalog(), index) ||
+        (kRows == ComparedRows::kAll && HasProvisionalBinding(index))) {
+      ASSIGN_OR_RETURN(index.binding, SelectNextBinding(editor, original, index));
+    }
   }
   editor.Put(std::move(table));
   return {};
 }
 
+template <ComparedRows kRows>
 Status BindUnlessEmptyPartition(SchemaEditor& editor, ObjectId table_id) {
   const Table& table = *editor.GetCatalog().FindTable(table_id);
   ASSIGN_OR_RETURN(const bool has_row, HasRows(editor, table));
-  return has_row || table.partition_column_index < 0 ? BindTableIndexes(editor, table_id)
+  return has_row || table.partition_column_index < 0 ? BindTableIndexes<kRows>(editor, table_id)
                                                      : Status();
-}
-
-bool HasUsableBinding(const Index& index) {
-  return index.binding && !index.binding->has_stale_entries;
-}
-
-bool HasBoundFunctionIndex(const Catalog& /*catalog*/, const CatalogObject& object) {
-  const Table* table = std::get_if<Table>(&object);
-  return table != nullptr && std::ranges::any_of(table->indexes, HasUsableBinding);
-}
-
-Status VerifyConcurrentWrites(SchemaEditor& editor, ObjectId table_id) {
-  const Table& original = *editor.GetCatalog().FindTable(table_id);
-  Table table = original;
-  bool has_stale_index = false;
-  for (const Index& index : original.indexes) {
-    if (!HasUsableBinding(index)) continue;
-    ASSIGN_OR_RETURN(const bool is_ambiguous, WaitForAmbiguousWriters(editor, original, index));
-    if (!is_ambiguous) continue;
-    ASSIGN_OR_RETURN(const KeyComparison comparison, CompareKeys(editor, original, index));
-    if (comparison == KeyComparison::kEqual) continue;
-    if (comparison == KeyComparison::kPreparedKeysDiffer) return MakePreparedKeysError(index);
-    MarkEntriesStale(editor, table, table.GetMutableIndex(index.id));
-    has_stale_index = true;
-  }
-  if (has_stale_index) editor.Put(std::move(table));
-  return {};
 }
 
 }  // namespace
 
-MigrationStep MakeFunctionIndexStep() {
-  return {"verify the function indexes", GroupFormat::kVersion4, HasUnboundFunctionIndex,
-          BindUnlessEmptyPartition};
+MigrationStep MakeIndexProposalStep() {
+  return {"bind the function indexes", GroupFormat::kVersion4, NeedsProposal,
+          BindUnlessEmptyPartition<ComparedRows::kSample>};
 }
 
-MigrationStep MakeEmptyFunctionIndexStep() {
-  return {"bind the function indexes", GroupFormat::kVersion4, HasUnboundFunctionIndex,
-          BindTableIndexes};
+MigrationStep MakeEmptyIndexProposalStep() {
+  return {"bind the function indexes", GroupFormat::kVersion4, NeedsProposal,
+          BindTableIndexes<ComparedRows::kSample>};
 }
 
-MigrationStep MakeConcurrentIndexWriteStep() {
-  return {"verify the latest function index entries", GroupFormat::kVersion4, HasBoundFunctionIndex,
-          VerifyConcurrentWrites};
+MigrationStep MakeIndexVerificationStep() {
+  return {"verify the function indexes", GroupFormat::kVersion4, LacksConfirmedBinding,
+          BindUnlessEmptyPartition<ComparedRows::kAll>};
+}
+
+MigrationStep MakeFinalIndexBindingStep() {
+  return {"verify the function indexes", GroupFormat::kVersion4, LacksConfirmedBinding,
+          BindTableIndexes<ComparedRows::kAll>, /*is_repeated=*/true};
 }
 
 }  // namespace tallydb::sql

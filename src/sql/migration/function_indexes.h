@@ -8,12 +8,15 @@ namespace tallydb::sql {
 // path that reproduces its stored and prepared entries. If none does, the binding
 // has_stale_entries.
 
-// Skips partitioned tables and empty partitions.
-MigrationStep MakeFunctionIndexStep();
-// For those, prefers the path that the rows of another partition have confirmed.
-MigrationStep MakeEmptyFunctionIndexStep();
-// Writers have used their own paths until the binding was committed, so this step compares the keys
-// again if they depend on the path. It stores no fact, so each attempt of the pass repeats it.
-MigrationStep MakeConcurrentIndexWriteStep();
+// Stores a provisional binding that fits a sample of the rows, so that no later writer adds other
+// entries. Skips partitioned tables and empty partitions.
+MigrationStep MakeIndexProposalStep();
+// The same for empty partitions, which prefer the path of another partition.
+MigrationStep MakeEmptyIndexProposalStep();
+// Waits for the earlier writers, and compares all entries. Confirms the binding, or replaces it
+// with another provisional one. Skips partitioned tables and empty partitions.
+MigrationStep MakeIndexVerificationStep();
+// Does both for every table, until its bindings are confirmed.
+MigrationStep MakeFinalIndexBindingStep();
 
 }  // namespace tallydb::sql

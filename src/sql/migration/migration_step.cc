@@ -17,9 +17,10 @@ std::span<const MigrationStep> ListMigrationSteps() {
        WidenCharacterArrays},
 
       // Steps that evaluate definitions.
-      MakeFunctionIndexStep(),
-      MakeEmptyFunctionIndexStep(),
-      MakeConcurrentIndexWriteStep(),
+      MakeIndexProposalStep(),
+      MakeEmptyIndexProposalStep(),
+      MakeIndexVerificationStep(),
+      MakeFinalIndexBindingStep(),
 
   };
   return kSteps;

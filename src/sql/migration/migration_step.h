@@ -17,6 +17,8 @@ struct MigrationStep {
   // Runs as one DDL statement of a superuser, in its own transaction, which holds
   // kShareUpdateExclusive on object `id`. The caller finishes the statement and commits.
   Status (*migrate_object)(SchemaEditor& editor, ObjectId id);
+  // `migrate_object` runs again, in a new transaction, until `needs_migration` is false.
+  bool is_repeated = false;
 };
 
 // In the order of execution.

@@ -232,6 +232,14 @@ Status CheckBindingAllowsWrite(const Catalog& catalog, const Table& table, const
       .WithHint("Run REINDEX on the index.");
 }
 
+Status MakeProvisionalBindingError(const Index& index) {
+  return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                   "the functions of index \"{}\" have other results with this session's "
+                   "search_path than with \"{}\", which the upgrade is verifying",
+                   index.name, index.binding->search_path)
+      .WithHint("Retry when \"tallydb upgrade finalize\" has ended.");
+}
+
 std::string DescribeReference(const NameReference& reference) {
   if (reference.kind == ReferenceKind::kDynamicSql) return "an object that its dynamic SQL can use";
   static constexpr std::string_view kKindNames[] = {"object", "function", "type", "relation"};

@@ -6,11 +6,20 @@
 namespace tallydb::sql {
 namespace {
 
-Status MigrateObject(const MigrationStep& step, SchemaEditor& editor, ObjectId id) {
-  RETURN_IF_ERROR(editor.LockObject(id, TableLockMode::kShareUpdateExclusive));
-  const CatalogObject* object = editor.GetCatalog().FindObject(id);
-  if (object == nullptr || !step.needs_migration(editor.GetCatalog(), *object)) return {};
-  return step.migrate_object(editor, id);
+Status MigrateObject(const MigrationStep& step, NodeState& node, const SettingValues& settings,
+                     const std::stop_token& stop_token, ObjectId id) {
+  for (bool is_complete = false; !is_complete;) {
+    RETURN_IF_ERROR(
+        RunMigrationTransaction(node, settings, stop_token, [&](SchemaEditor& editor) -> Status {
+          RETURN_IF_ERROR(editor.LockObject(id, TableLockMode::kShareUpdateExclusive));
+          const CatalogObject* object = editor.GetCatalog().FindObject(id);
+          const bool needs_migration =
+              object != nullptr && step.needs_migration(editor.GetCatalog(), *object);
+          is_complete = !needs_migration || !step.is_repeated;
+          return needs_migration ? step.migrate_object(editor, id) : Status();
+        }));
+  }
+  return {};
 }
 
 // Continues after the failure of one object, and returns the first error.
@@ -20,9 +29,7 @@ Status RunStep(const MigrationStep& step, NodeState& node, const SettingValues& 
   Status first_error;
   for (const auto& entry : catalog->GetObjects()) {
     if (!step.needs_migration(*catalog, *entry.second)) continue;
-    Status status = RunMigrationTransaction(node, settings, stop_token, [&](SchemaEditor& editor) {
-      return MigrateObject(step, editor, entry.first);
-    });
+    Status status = MigrateObject(step, node, settings, stop_token, entry.first);
     if (status.IsOk()) continue;
     if (stop_token.stop_requested() || node.transaction_manager.GetRole() != NodeRole::kPrimary)
       return status;

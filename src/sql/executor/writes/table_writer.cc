@@ -221,18 +221,34 @@ Result<bool> TableWriter::EvaluateIndex(const Index& index, RowView row, bool is
   // An entry must not depend on the writer's role, whose privileges the function must not get.
   bool is_indexed = false;
   const auto evaluate = [&]() -> Status {
-    if (index.binding && std::ranges::count(checked_indexes_, &index) == 0) {
-      RETURN_IF_ERROR(
-          CheckBindingAllowsWrite(*execution_.GetEnvironment().catalog->Get(), table_, index));
-      checked_indexes_.push_back(&index);
-    }
     ASSIGN_OR_RETURN(is_indexed, EvaluateIndexExpressions(expressions, row));
     return {};
   };
   RoutineCaller& caller = execution_.GetEvaluator().GetContext().session->GetRoutineCaller();
-  RETURN_IF_ERROR(index.binding
-                      ? caller.RunWithIndexBinding(table_.access.owner_id, *index.binding, evaluate)
-                      : caller.RunAsRole(expressions.owner_id, evaluate));
+  const auto encode_keys = [&]() -> Result<std::string> {
+    std::string keys(1, static_cast<char>(is_indexed));
+    if (is_indexed) RETURN_IF_ERROR(TryAppendRow(keys, key_values_));
+    return keys;
+  };
+  std::string session_keys;
+  if (!index.binding || index.binding->is_provisional) {
+    RETURN_IF_ERROR(caller.RunAsRole(expressions.owner_id, evaluate));
+    if (!index.binding) return is_indexed;
+    ASSIGN_OR_RETURN(session_keys, encode_keys());
+  }
+  RETURN_IF_ERROR(
+      caller.RunWithIndexBinding(table_.access.owner_id, *index.binding, [&]() -> Status {
+        if (std::ranges::count(checked_indexes_, &index) == 0) {
+          RETURN_IF_ERROR(
+              CheckBindingAllowsWrite(*execution_.GetEnvironment().catalog->Get(), table_, index));
+          checked_indexes_.push_back(&index);
+        }
+        return evaluate();
+      }));
+  if (index.binding->is_provisional) {
+    ASSIGN_OR_RETURN(const std::string bound_keys, encode_keys());
+    if (bound_keys != session_keys) return MakeProvisionalBindingError(index);
+  }
   return is_indexed;
 }
 
