@@ -27,7 +27,9 @@ Requests, acknowledgements, commit indexes, votes and repairs carry the entry's 
 
 **Not fixable:** a resumed replica answers from the snapshot until a peer reaches it (`recovery/memory_snapshot_rewinds_isolated_replica`).
 Run 1: the replica is isolated at time T, and a client reads. Run 2: it is saved at T, applies and shows a commit, returns to T, is isolated,
-and the client reads. Memory, disk and inputs are equal, and run 1 must answer.
+and the client reads. Memory, disk and inputs are equal, and run 1 must answer (P4). The guest's clocks are part of the snapshot, so a lease does not
+separate the runs. A virtual machine generation id would, but the reproduction's machine has none, and a hypervisor need not offer one.
+Confirming each read with a peer would end the reads of an isolated replica.
 
 **Not covered:** an entry whose checksum one side no longer has (the last purged one, or a seed's position) is compared by position.
 See also [peers before 0.3.0](bug-memory-snapshot-in-mixed-group.md) and [reads of the resumed primary](bug-memory-snapshot-stale-read.md).

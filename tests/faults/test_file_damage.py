@@ -75,6 +75,36 @@ def test_each_file_of_a_node(start_fault_group, pattern):
         scenarios.finish()
 
 
+def flip_bit_in_largest_table_file(node, generator):
+    """The scrub reads that file in several steps. Returns its path."""
+
+    def flip_bit():
+        path = max(node.data_directory.glob("engine/*.sst"), key=lambda path: path.stat().st_size)
+        return damage_file(path.parent, path.name, "flip", generator)
+
+    return wait_until(flip_bit, "a table file is damaged", ignored_errors=FileNotFoundError)
+
+
+def damage_largest_table_file_and_wait_for_seed(scenarios, node, generator):
+    """A compaction that has already read the file deletes the damage. Then its output is damaged, once."""
+    path = flip_bit_in_largest_table_file(node, generator)
+
+    def has_detected_damage():
+        metrics = fetch_metrics(node)
+        return any(metrics[f"tallydb_{name}"] for name in ("engine_damaged", "rebuilding", "seeds_total"))
+
+    def is_seeded():
+        nonlocal path
+        if path and not path.exists() and not has_detected_damage():
+            assert fetch_metrics(node)["tallydb_engine_compacted_bytes_total"]
+            scenarios.check_all_nodes()
+            flip_bit_in_largest_table_file(node, generator)
+            path = None
+        return fetch_metrics(node)["tallydb_seeds_total"]
+
+    wait_until(is_seeded, "the node is seeded")
+
+
 def test_sample_of_the_files_of_a_node(start_fault_group):
     generator = random.Random(0)
     with start_storage_scenarios(start_fault_group, **FREQUENT_SCRUB_SETTINGS) as scenarios:
@@ -82,10 +112,7 @@ def test_sample_of_the_files_of_a_node(start_fault_group):
         node = group.wait_for_primary()
         assert damage_file(node.data_directory, STAGED_FILES, "remove", generator)
         wait_until(lambda: fetch_metrics(node)["tallydb_damaged_files_total"], "the scrub finds the damage")
-        # The scrub reads the largest file in several steps.
-        path = max(node.data_directory.glob("engine/*.sst"), key=lambda path: path.stat().st_size)
-        assert damage_file(path.parent, path.name, "flip", generator)
-        wait_until(lambda: fetch_metrics(node)["tallydb_seeds_total"], "the node is seeded")
+        damage_largest_table_file_and_wait_for_seed(scenarios, node, generator)
         wait_for_repair(scenarios, node)
         scenarios.finish()
 
