@@ -17,7 +17,8 @@ The domain is checked during evaluation, not during the input of the literal.
 In release 0.3.0: Analysis runs the constraints if they are immutable and call no routine. The bug is open for the others, and in a stored definition. Evaluation still checks all.
 
 Since 0.4.0: analysis collects the other checks of a statement in `literal_checks`, which run once when its execution starts.
-DDL runs them after it has analyzed a definition. `PREPARE`, the body of a SQL function and `CREATE TABLE AS ... WITH NO DATA` do not.
+DDL runs them after it has analyzed a definition. So do `PREPARE`, `CREATE FUNCTION` and `CREATE TABLE AS ... WITH NO DATA`.
+An array operator gives an untyped operand the element domain of the others; it did so only for a domain with a type modifier.
 
 ## Failed attempts
 
@@ -31,4 +32,4 @@ A simple query with such a literal does not share its plan with other values.
 
 `drivers/unevaluated_literal_skips_nested_domain_check`; `drivers/unevaluated_literal_skips_routine_domain_check`.
 `types/definition_skips_routine_domain_check`. `types/unexecuted_query_skips_routine_domain_check` and
-`types/compared_literal_skips_element_domain_check` are open.
+`types/compared_literal_skips_element_domain_check`.

@@ -88,8 +88,8 @@ Result<Expression*> AnalyzeCast(Scope& scope, const PgQuery__TypeCast& node, Arr
       if (Status status = CheckLowerBoundIsKept(value->type.id, type.id); !status.IsOk()) {
         if (GetElementType(type.id) != TypeId::kRegtype) return status;
         scope.builder.GetStatement().description.lower_bound_status = std::move(status);
+        return scope.builder.GetCoercer().ConvertVectorKeepingLowerBound(value, type);
       }
-      value = scope.builder.GetCoercer().ConvertVectorToArray(value);
     }
     if (array_use != ArrayUse::kClientResult && GetLowerBound(value->type.id) == 0 &&
         GetElementType(value->type.id) == GetElementType(type.id))

@@ -10,14 +10,15 @@ namespace tallydb::sql {
 
 // expression_analyzer.cc
 
-// What the parent of an expression reads from it if it is an array. No array value has lower bound
-// 0, so this decides whether a cast of an int2vector or oidvector to an array is supported.
+// What the parent of an expression reads from it if it is an array. No function accepts an ordinary
+// array with lower bound 0, so this decides whether a cast of an int2vector or oidvector to an
+// array is supported.
 enum class ArrayUse : uint8_t {
   kWholeValue,
   kElementsAndSubscripts,
   kElements,
   kClientResult,  // As kWholeValue, for a result column of the outermost query.
-  // An operand of COALESCE in a kClientResult. For pgcli, a cast to regtype[] gets lower bound 1.
+  // An operand of COALESCE in a kClientResult. For pgcli, a cast to regtype[] keeps lower bound 0.
   kCoalescedClientResult,
 };
 

@@ -94,6 +94,8 @@ Result<Expression*> GuardRecordComparison(StatementBuilder& builder, Expression*
 }
 
 Status CheckKeysComparable(std::span<Expression* const> values) {
+  for (const Expression* key : values)
+    RETURN_IF_ERROR(TypeCoercer::CheckHasNoZeroLowerBoundTag(*key));
   for (const Expression* value : values) {
     if (IsComparableType(GetElementType(value->type.id))) continue;
     return MakeError(StatusCode::kUndefinedFunction,

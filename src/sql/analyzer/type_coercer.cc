@@ -26,6 +26,11 @@ Status EvaluateLiteralCheck(const Expression& check) {
   return evaluator.Evaluate(check, result);
 }
 
+Status CallAddZeroLowerBoundTag(EvaluationContext& context, Arguments arguments, Value& result) {
+  result = AddZeroLowerBoundTag(arguments[0], *context.arena);
+  return {};
+}
+
 }  // namespace
 
 Result<Expression*> TypeCoercer::MakeParameter(int number) {
@@ -86,6 +91,25 @@ Expression* TypeCoercer::ConvertVectorToArray(Expression* value) {
   if (GetLowerBound(value->type.id) != 0) return value;
   return builder_.MakeCast(value, MakeArrayType(GetElementType(value->type)),
                            CastContext::kExplicit);
+}
+
+Expression* TypeCoercer::ConvertVectorKeepingLowerBound(Expression* value, const Type& target) {
+  return builder_.Add({.kind = ExpressionKind::kCall,
+                       .type = target,
+                       .function = CallAddZeroLowerBoundTag,
+                       .arguments = {builder_.MakeCast(value, target, CastContext::kExplicit)},
+                       .name = "keep_lower_bound"});
+}
+
+Status TypeCoercer::CheckHasNoZeroLowerBoundTag(const Expression& value) {
+  if (value.function == CallAddZeroLowerBoundTag)
+    return MakeUnsupportedError("sorting or grouping by an array with lower bound 0");
+  if (IsArrayType(value.type.id) &&
+      (value.kind == ExpressionKind::kCast || value.kind == ExpressionKind::kCoalesce)) {
+    for (const Expression* argument : value.arguments)
+      RETURN_IF_ERROR(CheckHasNoZeroLowerBoundTag(*argument));
+  }
+  return {};
 }
 
 Result<Expression*> TypeCoercer::CoerceParameter(const Expression& parameter, const Type& target) {

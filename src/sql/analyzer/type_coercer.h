@@ -59,6 +59,10 @@ class TypeCoercer {
   Result<Expression*> ResolveUnknown(Expression* value);
   // The same for a field of a row constructor. InferFieldParameters can replace the type.
   Result<Expression*> ResolveUnknownField(Expression* field);
+  // Converts an oidvector to the array type `target`, with kZeroLowerBoundTag.
+  Expression* ConvertVectorKeepingLowerBound(Expression* value, const Type& target);
+  // Fails with 0A000 if `value` can return a result of ConvertVectorKeepingLowerBound.
+  static Status CheckHasNoZeroLowerBoundTag(const Expression& value);
   // Converts an int2vector or oidvector to an array with lower bound 1, where PostgreSQL keeps 0.
   // Returns any other `value` unchanged.
   Expression* ConvertVectorToArray(Expression* value);

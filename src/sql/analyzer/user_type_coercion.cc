@@ -363,8 +363,9 @@ Type FindCommonElementDomain(const ResolvedFunction& function, const ExpressionL
   for (const size_t index : function.polymorphic_argument_indexes) {
     has_array |= IsArrayType(function.argument_types[index]);
     if (arguments[index]->type.id == TypeId::kUnknown) continue;
-    const Type domain = FindModifiedDomain(*arguments[index]);
-    if (domain.id == TypeId::kUnknown || (common.id != TypeId::kUnknown && common != domain))
+    const Type domain = GetElementType(arguments[index]->type);
+    if (!IsDomainType(domain) || !IsUserDefinedType(domain) ||
+        (common.id != TypeId::kUnknown && common != domain))
       return {};
     common = domain;
   }

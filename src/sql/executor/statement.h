@@ -43,6 +43,9 @@ Result<std::shared_ptr<const CompiledStatement>> CompileStatement(
 
 // Returns false if the compilation could fail with constants in place of `parameters`.
 bool CanFoldParameters(const CompiledStatement& statement, std::span<const Value> parameters);
+// Checks the literals whose domain constraints need a session, as an execution does at its start.
+Status RunLiteralChecks(const CompiledStatement& statement, const EvaluationContext& context);
+bool HasLiteralChecks(const CompiledStatement& statement);
 // Returns true for an INSERT that neither scans nor updates a table.
 bool IsInsertWithoutReads(const CompiledStatement& statement);
 

@@ -5,6 +5,7 @@
 #include "sql/analyzer/query_analyzer.h"
 #include "sql/analyzer/recorded_variables.h"
 #include "sql/analyzer/write_rules.h"
+#include "sql/evaluator/evaluator.h"
 #include "sql/executor/statement.h"
 #include "sql/parser/offloading.h"
 #include "sql/parser/option_list.h"
@@ -149,6 +150,19 @@ Result<std::shared_ptr<StatementPlan>> BuildPlan(const StatementSource& source,
 
 bool CanFoldParameters(const CompiledStatement& statement, std::span<const Value> parameters) {
   return CanFoldOperations(statement.plan->parameter_operations, parameters);
+}
+
+bool HasLiteralChecks(const CompiledStatement& statement) {
+  return !statement.plan->statement.literal_checks.empty();
+}
+
+Status RunLiteralChecks(const CompiledStatement& statement, const EvaluationContext& context) {
+  Arena arena;
+  EvaluationContext check_context = context;
+  check_context.arena = &arena;
+  Evaluator evaluator;
+  evaluator.Begin(check_context, /*parameters=*/{});
+  return evaluator.RunChecks(statement.plan->statement.literal_checks);
 }
 
 bool IsInsertWithoutReads(const CompiledStatement& statement) {

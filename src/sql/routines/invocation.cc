@@ -226,7 +226,8 @@ Status RunInlineBlock(RoutineHost& host, const PgQuery__DoStmt& statement,
 Status ValidateRoutine(RoutineHost& host, const Routine& routine) {
   const std::shared_ptr<const Catalog>& catalog = host.GetCatalog();
   const RoutineCall call = MakeExampleCall(routine);
-  if (routine.language == RoutineLanguage::kSql) return ValidateSqlRoutine(call, catalog);
+  if (routine.language == RoutineLanguage::kSql)
+    return ValidateSqlRoutine(call, catalog, host.GetEnvironment().evaluation);
   return host.GetPlpgsqlCompiler()(*catalog, routine, call.parameter_types).GetStatus();
 }
 

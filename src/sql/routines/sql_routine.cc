@@ -72,7 +72,8 @@ class SqlRoutine final : public CompiledRoutine {
     return {};
   }
 
-  Status CheckQueries(const Type& result_type, const std::shared_ptr<const Catalog>& catalog) {
+  Status CheckQueries(const Type& result_type, const std::shared_ptr<const Catalog>& catalog,
+                      const EvaluationContext* context) {
     const VariableTable& variables = GetVariables();
     const auto get_type = [&](VariableIndex index) -> const Type& {
       return variables.GetVariable(index).type;
@@ -85,6 +86,7 @@ class SqlRoutine final : public CompiledRoutine {
                                                   /*should_plan=*/false));
       if (plan->statement->command == CommandKind::kCall && plan->statement->returns_rows)
         return MakeUnsupportedError("calling a procedure with output arguments in a SQL routine");
+      if (context != nullptr) RETURN_IF_ERROR(RunLiteralChecks(*plan->statement, *context));
     }
     if (result_type.id == TypeId::kVoid) return {};
     const bool returns_rows = plan && plan->statement->returns_rows;
@@ -216,11 +218,12 @@ std::shared_ptr<CompiledRoutine> FindInlinableRoutine(const RoutineCall& call) {
   return SqlRoutine::FindInlinable(call, {});
 }
 
-Status ValidateSqlRoutine(const RoutineCall& call, const std::shared_ptr<const Catalog>& catalog) {
+Status ValidateSqlRoutine(const RoutineCall& call, const std::shared_ptr<const Catalog>& catalog,
+                          const EvaluationContext* context) {
   SqlRoutine compiled(*call.routine);
   RETURN_IF_ERROR(compiled.Parse(*call.routine, call.parameter_types));
   return call.routine->IsPolymorphic() ? Status()
-                                       : compiled.CheckQueries(call.result_type, catalog);
+                                       : compiled.CheckQueries(call.result_type, catalog, context);
 }
 
 }  // namespace tallydb::sql

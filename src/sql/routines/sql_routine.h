@@ -14,7 +14,9 @@ Result<std::shared_ptr<CompiledRoutine>> CompileSqlRoutine(const Routine& routin
                                                            std::span<const Type> parameter_types);
 
 // Checks the syntax of the body and, unless the routine is polymorphic, its queries and result.
-Status ValidateSqlRoutine(const RoutineCall& call, const std::shared_ptr<const Catalog>& catalog);
+// With a `context`, also calls RunLiteralChecks.
+Status ValidateSqlRoutine(const RoutineCall& call, const std::shared_ptr<const Catalog>& catalog,
+                          const EvaluationContext* context = nullptr);
 
 // Returns the body of `call` in call.catalog if it is one SQL expression that reads no table and
 // calls only such functions, without SECURITY DEFINER or SET. Otherwise returns null.

@@ -155,6 +155,8 @@ Result<std::string> StoreQueryResult(SessionContext& context, PortalTable& porta
       return MakeError(StatusCode::kUndefinedParameter, "there is no parameter ${}",
                        plan->parameter_types.size());
   }
+  if (statement.into->skip_data)
+    RETURN_IF_ERROR(RunLiteralChecks(*plan, context.GetEvaluationContext()));
   ASSIGN_OR_RETURN(std::vector<Column> columns, ListResultColumns(*plan));
   QueryTarget target{std::move(columns)};
   ASSIGN_OR_RETURN(std::string tag, RunSchemaCommand(context, portals, node, &target));

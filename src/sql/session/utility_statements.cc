@@ -156,6 +156,16 @@ Result<std::string> StatementRunner::Prepare(const ParsedStatement& parsed) {
   }
   RETURN_IF_ERROR(AddStatement(statement.name, parsed.GetInnerQuery(*statement.query, types)));
   named_statements_.at(statement.name)->MarkAsFromSql();
+  if (const auto plan = named_statements_.at(statement.name)->GetPlan();
+      plan && HasLiteralChecks(*plan)) {
+    ScopedStatement execution(context_);
+    Status status = execution.Begin();
+    if (status.IsOk()) status = RunLiteralChecks(*plan, context_.GetEvaluationContext());
+    if (!status.IsOk()) {
+      RemoveStatement(statement.name);
+      return status;
+    }
+  }
   return "PREPARE";
 }
 

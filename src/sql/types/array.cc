@@ -45,6 +45,12 @@ Value MakeArray(TypeId type, std::span<const Value> elements, Arena& arena) {
   return Value::MakeBytes(type, arena.CopyBytes(bytes));
 }
 
+Value AddZeroLowerBoundTag(const Value& array, Arena& arena) {
+  if (array.GetBytes().empty()) return array;
+  return Value::MakeBytes(array.GetType(),
+                          arena.CopyBytes(kZeroLowerBoundTag + std::string(array.GetBytes())));
+}
+
 std::vector<Value> GetElements(const Value& array) {
   std::vector<Value> elements;
   Value element;

@@ -17,11 +17,22 @@ Value MakeArray(TypeId type, std::span<const Value> elements, Arena& arena);
 // Each level can double the size of the text form, and adds a recursive call to every operation.
 Status CheckElementLimits(std::span<const Value> elements);
 
+// Precedes the elements of an ordinary array whose lower bound is 0, and is not the tag of a value.
+// Such an array is only a result column: analysis lets it be cast and sent, but not compared or
+// stored.
+inline constexpr char kZeroLowerBoundTag = 0x7D;
+inline bool HasZeroLowerBoundTag(const Value& array) {
+  return array.GetBytes().starts_with(kZeroLowerBoundTag);
+}
+// Returns `array` with the lower bound 0. An empty array has no bounds.
+Value AddZeroLowerBoundTag(const Value& array, Arena& arena);
+
 // Iterates over the elements of an array or record that is not NULL. They are views into it.
 // Usage: Value element; for (ElementReader reader(array); reader.ReadNext(element);) {...}
 class ElementReader {
  public:
-  explicit ElementReader(const Value& array) : remaining_(array.GetBytes()) {}
+  explicit ElementReader(const Value& array)
+      : remaining_(array.GetBytes().substr(HasZeroLowerBoundTag(array) ? 1 : 0)) {}
   bool ReadNext(Value& element) { return ReadRowValue(remaining_, element); }
 
  private:

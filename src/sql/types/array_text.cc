@@ -173,6 +173,8 @@ Status ParseRecordText(EvaluationContext& context, const Type& type, std::string
 
 void AppendArrayText(const EvaluationContext& context, const Value& array, std::string& output) {
   if (GetLowerBound(array.GetType()) != 0) {
+    if (HasZeroLowerBoundTag(array))
+      output += fmt::format("[0:{}]=", GetElements(array).size() - 1);
     return AppendElements(context, array, /*is_record=*/false, output);
   }
   const size_t offset = output.size();

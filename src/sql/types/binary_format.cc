@@ -156,7 +156,7 @@ void AppendArray(const Type& type, const Value& array, std::string& output) {
   AppendBigEndian(output, GetTypeOid(GetElementType(type)));
   if (elements.empty()) return;
   AppendBigEndian(output, static_cast<int32_t>(elements.size()));
-  AppendBigEndian<int32_t>(output, GetLowerBound(type.id));
+  AppendBigEndian<int32_t>(output, HasZeroLowerBoundTag(array) ? 0 : GetLowerBound(type.id));
   for (const Value& element : elements) AppendWithLength(GetElementType(type), element, output);
 }
 

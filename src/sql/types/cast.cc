@@ -264,6 +264,7 @@ Status CastValue(EvaluationContext& context, const Value& value, const Type& tar
   } else if (has_modifier || converted.GetType() != target.id) {
     const Type element_type = GetElementType(target);
     std::string bytes;
+    if (HasZeroLowerBoundTag(converted)) bytes += kZeroLowerBoundTag;
     Value element;
     for (ElementReader reader(converted); reader.ReadNext(element);) {
       const Arena::Mark mark = context.arena->GetMark();

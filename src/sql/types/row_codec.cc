@@ -9,7 +9,7 @@
 namespace tallydb::sql {
 namespace {
 
-// The first byte of a value is its TypeId or one of these.
+// The first byte of a value is its TypeId or one of these. See also kZeroLowerBoundTag.
 constexpr uint8_t kNullTag = 0x7F;
 constexpr uint8_t kLargeNumericTag = 0x7E;
 
