@@ -59,6 +59,12 @@ Status PrepareTables(const BenchmarkOptions& options, GroupMonitor& monitor, con
         LoadTables(monitor, *primary, schema, options.account_count.value_or(kDefaultAccountCount));
   }
   RETURN_IF_ERROR(status);
+  if (schema.has_random_keys &&
+      primary->RunQuery("SELECT created_at FROM ledger_postings LIMIT 0").GetCode() ==
+          StatusCode::kUndefinedColumn) {
+    return {StatusCode::kInvalidParameterValue,
+            "the ledger tables belong to another workload; --reload replaces them"};
+  }
   return monitor.StartHeartbeats(*primary);
 }
 

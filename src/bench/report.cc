@@ -22,6 +22,7 @@ std::string FormatJson(const BenchmarkOptions& options, const BenchmarkReport& r
                {"rate_per_second", options.rate_per_second},
                {"commit_count", report.total.commit_latency.GetCount()},
                {"read_count", report.total.read_latency.GetCount()},
+               {"read_p50_ms", GetQuantileMilliseconds(report.measured.read_latency, 0.5)},
                {"read_p99_ms", GetQuantileMilliseconds(report.measured.read_latency, 0.99)},
                {"decline_count", report.total.decline_count},
                {"duplicate_count", report.total.duplicate_count},

@@ -77,6 +77,60 @@ BEGIN
 END
 $$;)";
 
+// Equal to workloads/ledger_uuid.sql.
+constexpr std::string_view kCreateUuidLedgerSql = R"(
+CREATE TABLE ledger_accounts (
+    id bigint PRIMARY KEY,
+    currency text NOT NULL,
+    balance numeric(20, 2) NOT NULL CHECK (balance >= 0),
+    version bigint NOT NULL,
+    updated_at timestamptz NOT NULL DEFAULT now()
+);
+CREATE TABLE ledger_transfers (
+    id uuid PRIMARY KEY DEFAULT gen_random_uuid(),
+    idempotency_key uuid NOT NULL UNIQUE,
+    amount numeric NOT NULL CHECK (amount > 0),
+    created_at timestamptz NOT NULL DEFAULT now()
+);
+CREATE TABLE ledger_postings (
+    account_id bigint NOT NULL REFERENCES ledger_accounts,
+    account_version bigint NOT NULL,
+    transfer_id uuid NOT NULL REFERENCES ledger_transfers,
+    amount numeric(20, 2) NOT NULL,
+    balance_after numeric(20, 2) NOT NULL,
+    created_at timestamptz NOT NULL DEFAULT now(),
+    PRIMARY KEY (transfer_id, account_id)
+);
+CREATE INDEX ledger_postings_by_account ON ledger_postings (account_id, created_at);
+
+CREATE FUNCTION post_transfer(request_key uuid, debit_id bigint, credit_id bigint, transfer_amount numeric)
+RETURNS bigint LANGUAGE plpgsql AS $$
+DECLARE
+    debit ledger_accounts;
+    credit ledger_accounts;
+    new_id uuid;
+BEGIN
+    INSERT INTO ledger_transfers (idempotency_key, amount) VALUES (request_key, transfer_amount)
+        ON CONFLICT (idempotency_key) DO NOTHING RETURNING id INTO new_id;
+    IF NOT FOUND THEN
+        RETURN 0;
+    END IF;
+    SELECT * INTO STRICT debit FROM ledger_accounts WHERE id = debit_id FOR UPDATE;
+    SELECT * INTO STRICT credit FROM ledger_accounts WHERE id = credit_id FOR UPDATE;
+    IF debit.currency <> credit.currency THEN
+        RAISE EXCEPTION 'currency % differs from %', debit.currency, credit.currency;
+    END IF;
+    UPDATE ledger_accounts SET balance = debit.balance - transfer_amount, version = debit.version + 1, updated_at = now()
+        WHERE id = debit_id RETURNING * INTO debit;
+    UPDATE ledger_accounts SET balance = credit.balance + transfer_amount, version = credit.version + 1, updated_at = now()
+        WHERE id = credit_id RETURNING * INTO credit;
+    INSERT INTO ledger_postings VALUES
+        (debit_id, debit.version, new_id, -transfer_amount, debit.balance),
+        (credit_id, credit.version, new_id, transfer_amount, credit.balance);
+    RETURN 1;
+END
+$$;)";
+
 // Multiplication by an odd constant permutes the 64-bit integers.
 uint64_t ScrambleKey(uint64_t key) { return key * 0x9e3779b97f4a7c15; }
 
@@ -97,6 +151,13 @@ constinit const Schema kWalletSchema{"", "bigint", "bigint", FormatInteger, Form
 constinit const Schema kTypedSchema{"typed_", "uuid", "numeric(20, 2)", FormatUuid, FormatCents};
 constinit const Schema kLedgerSchema{"ledger_",     "bigint",    "numeric(20, 2)",
                                      FormatInteger, FormatCents, /*is_double_entry=*/true};
+constinit const Schema kUuidLedgerSchema{"ledger_",
+                                         "bigint",
+                                         "numeric(20, 2)",
+                                         FormatInteger,
+                                         FormatCents,
+                                         /*is_double_entry=*/true,
+                                         /*has_random_keys=*/true};
 
 std::string Schema::ExpandSql(std::string_view sql) const {
   return fmt::format(fmt::runtime(sql),
@@ -122,6 +183,7 @@ Status DropTables(client::Connection& connection, const Schema& schema) {
 }
 
 Status CreateTables(client::Connection& connection, const Schema& schema) {
+  if (schema.has_random_keys) return connection.RunQuery(kCreateUuidLedgerSql);
   if (schema.is_double_entry) return connection.RunQuery(kCreateLedgerSql);
   return connection.RunQuery(schema.ExpandSql(kCreateTablesSql));
 }

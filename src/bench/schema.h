@@ -20,6 +20,7 @@ struct Schema {
   std::string (*format_amount)(int64_t amount);
   // Has the tables of workloads/ledger_schema.sql, and the function post_transfer.
   bool is_double_entry = false;
+  bool has_random_keys = false;  // Has those of workloads/ledger_uuid.sql instead.
 
   // Replaces {accounts}, {transfers}, {key} and {amount} in `sql` by table and type names.
   std::string ExpandSql(std::string_view sql) const;
@@ -28,6 +29,7 @@ struct Schema {
 extern const Schema kWalletSchema;  // That of workloads/schema.sql.
 extern const Schema kTypedSchema;   // With uuid keys and numeric amounts in cents.
 extern const Schema kLedgerSchema;  // The double-entry ledger.
+extern const Schema kUuidLedgerSchema;
 
 std::string FormatUuid(int64_t key);
 

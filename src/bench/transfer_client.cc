@@ -1,5 +1,8 @@
 #include "bench/transfer_client.h"
 
+#include <set>
+#include <span>
+
 namespace tallydb::bench {
 namespace {
 
@@ -48,6 +51,21 @@ Result<std::optional<TransferResult>> InterpretAttempt(const Transfer& transfer,
                    status.ToString());
 }
 
+// Each posting must be a different debit of `wallet`. Their times need not follow their versions.
+Status CheckHistoryPage(std::span<const client::Row> rows, int64_t wallet) {
+  std::set<std::optional<std::string>> versions;
+  for (const client::Row& row : rows) {
+    ASSIGN_OR_RETURN(const int64_t account, ParseAmount(row.at(0)));
+    ASSIGN_OR_RETURN(const int64_t amount, ParseAmount(row.at(3)));
+    if (account == wallet && amount < 0 && versions.insert(row.at(1)).second) continue;
+    return MakeError(
+        StatusCode::kDataException,
+        "the history of wallet {} has an unexpected or repeated posting: account {}, amount {}",
+        wallet, account, amount);
+  }
+  return MakeOkStatus();
+}
+
 }  // namespace
 
 Status TransferClient::EnsureConnected() {
@@ -70,7 +88,7 @@ Status TransferClient::Connect(size_t node_index) {
   RETURN_IF_ERROR(connection_->Open());
   std::vector<const Statement*> statements = context_.workload.statements;
   statements.insert(statements.end(), {&kBegin, &kCommit});
-  if (context_.workload.mix.balance_read > 0) statements.push_back(&kReadBalance);
+  if (context_.workload.mix.wallet_read > 0) statements.push_back(context_.workload.read_statement);
   for (const Statement* statement : statements) {
     connection_->QueuePrepare(statement->name, context_.workload.schema->ExpandSql(statement->sql));
   }
@@ -98,9 +116,9 @@ Result<TransferReport> TransferClient::RunTransfer(const Transfer& transfer) {
   return report;
 }
 
-Result<bool> TransferClient::ReadBalance(int64_t account) {
+Result<bool> TransferClient::ReadWallet(int64_t account) {
   RETURN_IF_ERROR(EnsureConnected());
-  Status status = RunStatement(kReadBalance, {.debit_account = account});
+  Status status = RunStatement(*context_.workload.read_statement, {.debit_account = account});
   if (status.IsOk() || IsTransient(status)) return status.IsOk();
   return status;
 }
@@ -167,6 +185,8 @@ Status TransferClient::RunStatement(const Statement& statement, const Transfer& 
   QueueStatement(statement, transfer);
   if (context_.workload.is_pipelined && &statement != &kCommit) return MakeOkStatus();
   RETURN_IF_ERROR(connection_->Sync());
+  if (&statement == &kReadHistory)
+    return CheckHistoryPage(connection_->GetRows(), transfer.debit_account);
   const std::string_view tag = connection_->GetCommandTag();
   if (tag == statement.expected_tag) return SaveResult(statement, transfer);
   // ON CONFLICT DO NOTHING reports a duplicate through its row count.

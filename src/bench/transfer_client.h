@@ -32,7 +32,7 @@ class TransferClient {
   Status EnsureConnected();
   Result<TransferReport> RunTransfer(const Transfer& transfer);
   // Returns false after a transient error.
-  Result<bool> ReadBalance(int64_t account);
+  Result<bool> ReadWallet(int64_t account);
 
   // Fails the current request if the run is aborted or another node has become primary.
   void InterruptIfObsolete();

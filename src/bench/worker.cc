@@ -64,9 +64,9 @@ Status Worker::RunConnection(TransferClient& client) {
     RecordTransfer(transfer, report, scheduled_time);
     if (report.result == TransferResult::kCommitted) committed_transfer_id = transfer.id;
 
-    if (!context_.is_stopping && generator_.DrawBernoulli(context_.workload.mix.balance_read)) {
+    if (!context_.is_stopping && generator_.DrawBernoulli(context_.workload.mix.wallet_read)) {
       const MonotonicTime start_time = GetSystemMonotonicTime();
-      ASSIGN_OR_RETURN(const bool is_read, client.ReadBalance(generator_.DrawWallet()));
+      ASSIGN_OR_RETURN(const bool is_read, client.ReadWallet(generator_.DrawWallet()));
       const std::lock_guard lock(statistics_mutex_);
       if (is_read) statistics_.read_latency.Record(GetSystemMonotonicTime() - start_time);
     }

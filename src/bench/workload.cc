@@ -79,6 +79,11 @@ constinit const Statement kCommit{"commit", "COMMIT", Parameters::kNone, "COMMIT
 constinit const Statement kReadBalance{"read_balance",
                                        "SELECT balance FROM {accounts} WHERE id = $1",
                                        Parameters::kDebitAccount, "SELECT 1"};
+constinit const Statement kReadHistory{
+    "read_history",
+    "SELECT account_id, account_version, transfer_id, amount, balance_after, created_at "
+    "FROM ledger_postings WHERE account_id = $1 ORDER BY created_at DESC LIMIT 20",
+    Parameters::kDebitAccount, /*expected_tag=*/""};
 
 const std::vector<Workload>& GetWorkloads() {
   static const std::vector<const Statement*> transfer = {&kDebit, &kInsert, &kCredit};
@@ -96,7 +101,7 @@ const std::vector<Workload>& GetWorkloads() {
       {.name = "transfer_credit_first", .statements = {&kCredit, &kDebit, &kInsert}},
       {.name = "mix",
        .statements = transfer,
-       .mix = {.two_phase = 0.05, .decline = 0.01, .duplicate = 0.01, .balance_read = 0.25}},
+       .mix = {.two_phase = 0.05, .decline = 0.01, .duplicate = 0.01, .wallet_read = 0.25}},
       {.name = "read_back", .statements = {&kDebit, &kReadBalance, &kInsert, &kCredit}},
       {.name = "for_update", .statements = {&kLockDebitAccount, &kDebit, &kInsert, &kCredit}},
       {.name = "for_update_both",
@@ -114,6 +119,12 @@ const std::vector<Workload>& GetWorkloads() {
        .statements = {&kInsertRequest, &kLockDebitState, &kLockCreditState, &kSetDebitState,
                       &kSetCreditState, &kInsertPostings},
        .schema = &kLedgerSchema},
+      {.name = "ledger_uuid",
+       .statements = {&kPostTransfer},
+       .is_autocommit = true,
+       .schema = &kUuidLedgerSchema,
+       .read_statement = &kReadHistory,
+       .mix = {.wallet_read = 0.02}},
   };
   return workloads;
 }

@@ -36,6 +36,7 @@ struct Statement {
 extern const Statement kBegin;
 extern const Statement kCommit;
 extern const Statement kReadBalance;
+extern const Statement kReadHistory;
 
 // The probabilities of the cases that differ from an ordinary transfer.
 struct Mix {
@@ -43,7 +44,7 @@ struct Mix {
   double decline = 0;
   double duplicate = 0;
   double between_merchants = 0;  // Locks two busy accounts in random order.
-  double balance_read = 0;       // In addition to the transfer.
+  double wallet_read = 0;        // Of Workload::read_statement, in addition to the transfer.
 };
 
 // Each committed transfer adds one ledger row and increments the versions of two accounts.
@@ -55,6 +56,7 @@ struct Workload {
   bool is_pipelined = false;
   bool is_autocommit = false;  // One statement, without BEGIN and COMMIT.
   const Schema* schema = &kWalletSchema;
+  const Statement* read_statement = &kReadBalance;
   Mix mix;
 };
 

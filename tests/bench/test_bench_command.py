@@ -28,6 +28,7 @@ WORKLOADS = [
     "deadlocks",
     "ledger_function",
     "ledger_interactive",
+    "ledger_uuid",
 ]
 SMALL_RUN = {"accounts": 500, "connections": 8, "threads": 2, "warmup": 0, "reload": True}
 
@@ -68,6 +69,23 @@ def test_ledger_check_detects_a_foreign_change(postgresql, statement, expected_m
         benchmark.wait_for_commits()
         assert connection.execute(statement).rowcount == 1
         with pytest.raises(AssertionError, match=expected_message):
+            benchmark.finish()
+
+
+def test_history_check_detects_a_foreign_posting(postgresql):
+    with BenchmarkProcess(postgresql, workload="ledger_uuid", **SMALL_RUN) as benchmark:
+        benchmark.wait_for_commits()
+        benchmark.finish()
+    with postgresql.connect() as connection:
+        connection.execute(
+            "WITH transfer AS (INSERT INTO ledger_transfers (idempotency_key, amount) "
+            "VALUES (gen_random_uuid(), 1) RETURNING id) "
+            "INSERT INTO ledger_postings SELECT a.id, 0, transfer.id, 1, 0, 'infinity' "
+            "FROM ledger_accounts a, transfer"
+        )
+    with BenchmarkProcess(postgresql, workload="ledger_uuid", connections=8, warmup=0) as benchmark:
+        benchmark._process.wait(timeout=60)
+        with pytest.raises(AssertionError, match="unexpected or repeated posting"):
             benchmark.finish()
 
 
