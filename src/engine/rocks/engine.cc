@@ -78,8 +78,8 @@ class RocksDbEngine final : public Engine {
       : directory_(directory),
         base_file_system_(base_file_system),
         space_guard_(std::make_shared<CompactionSpaceGuard>(directory, options, base_file_system)),
-        environment_(rocksdb::NewCompositeEnv(space_guard_->WrapFileSystem(
-            CreateGuardedFileSystem(base_file_system, latch_, damage_, memory_size_bytes)))),
+        environment_(rocksdb::NewCompositeEnv(space_guard_->WrapFileSystem(CreateTablePathRecorder(
+            CreateGuardedFileSystem(base_file_system, latch_, damage_, memory_size_bytes))))),
         options_(AddEnvironment(std::move(options))),
         staging_(JoinPath(directory, kStagingDirectoryName), options_, *latch_) {}
 

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 #include <liburing.h>
+#include <rocksdb/perf_context.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -22,6 +23,7 @@
 #include "engine/rocks/engine.h"
 #include "engine/rocks/guarded_file_system.h"
 #include "engine/rocks/options.h"
+#include "engine/rocks/table_factory.h"
 #include "engine/testing/engine_test_support.h"
 
 namespace tallydb::rocks {
@@ -248,6 +250,7 @@ class RocksFaultTest : public ::testing::Test {
       ASSERT_OK(engine_->Write(LogIndex{1}, rows.GetMutations()));
     }
     ASSERT_OK(engine_->Sync());
+    if (options_.disable_auto_compactions) return;
     ASSERT_TRUE(WaitUntil([&] { return engine_->GetStatistics().level0_file_count == 0; }));
   }
 
@@ -665,6 +668,23 @@ TEST_F(RocksFaultTest, FiltersFitIntoALoweredMemoryBudget) {
   EXPECT_LT(engine_->GetStatistics().block_cache_bytes, kLoweredBudgetBytes);
   EXPECT_EQ(GetValueOrAbort(ScanRows(*engine_->TakeSnapshot())).size(), kRowCount);
   EXPECT_OK(engine_->GetBackgroundError());
+}
+
+TEST_F(RocksFaultTest, LookupsBeyondThePinningLimitReadOnlyPartitionedFilters) {
+  for (const bool is_partitioned : {false, true}) {
+    options_ = MakeOptions({.memory_budget_bytes = size_t{256} << 20});
+    options_.disable_auto_compactions = true;  // A file of level 0 is not rewritten.
+    if (is_partitioned) InstallTableFactory(options_, /*cache_size_bytes=*/0, 0);
+    ASSERT_OK(Open());
+    WriteSmallRows(50'000);
+    InstallTableFactory(options_, /*cache_size_bytes=*/0, 0);
+    ASSERT_OK(Open());
+
+    rocksdb::get_perf_context()->Reset();
+    ASSERT_OK(ReadRow(*engine_->TakeSnapshot(), MakeKey(kTable, "00000100 absent")).GetStatus());
+
+    EXPECT_EQ(rocksdb::get_perf_context()->filter_block_read_count, is_partitioned ? 1 : 0);
+  }
 }
 
 TEST_F(RocksFaultTest, RefusesUnknownFormatVersion) {

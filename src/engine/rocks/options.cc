@@ -21,6 +21,8 @@ namespace tallydb::rocks {
 namespace {
 
 constexpr uint64_t kMebibyte = 1 << 20;
+// A compaction holds buffers and the hashes of its output file's keys outside the cache.
+constexpr uint64_t kBudgetBytesPerCompaction = 16 * kMebibyte;
 
 class ErrorLogger final : public rocksdb::Logger {
  public:
@@ -83,11 +85,15 @@ rocksdb::Options MakeOptions(const RocksDbOptions& settings) {
   options.bytes_per_sync = kMebibyte / 4;
   options.writable_file_max_buffer_size = options.bytes_per_sync;
   options.strict_bytes_per_sync = true;
-  options.compaction_readahead_size = kMebibyte;
+  // A compaction has one such buffer for each of up to 64 files of level 0.
+  options.compaction_readahead_size =
+      std::clamp<size_t>(settings.memory_budget_bytes / 512, 128 << 10, kMebibyte);
   options.listeners = {std::make_shared<CompactionPriorityListener>(),
                        std::make_shared<CompactionSchedulingListener>()};
   options.max_background_flushes = 1;
-  options.max_background_compactions = std::max(1, settings.background_thread_count - 1);
+  options.max_background_compactions = std::clamp(
+      settings.background_thread_count - 1, 1,
+      std::max(2, static_cast<int>(settings.memory_budget_bytes / kBudgetBytesPerCompaction)));
 
   options.memtable_factory = CreateTreeMemtableFactory();
   options.max_write_buffer_number = 3;

@@ -2,10 +2,12 @@
 
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/listener.h>
+#include <rocksdb/sst_file_reader.h>
 #include <rocksdb/table.h>
 
 #include <algorithm>
 #include <atomic>
+#include <bit>
 
 #include "engine/rocks/compatibility.h"
 
@@ -16,6 +18,9 @@ using rocksdb::BlockBasedTableOptions;
 
 // Whole filters and indexes take about a fortieth of a file, and can have a third of the cache.
 constexpr uint64_t kMaximumPinnedDataToCacheRatio = 16;
+// A shard drops a block that exceeds its unpinned capacity at once, such as a whole index.
+constexpr size_t kMinimumCacheShardBytes = 4 << 20;
+constexpr size_t kMaximumCacheShardCount = 64;
 
 thread_local bool is_writing_flush_output = false;
 // The size of all table files, while the thread compacts into the last level; otherwise 0.
@@ -36,8 +41,24 @@ class FilePurposeListener final : public rocksdb::EventListener {
   }
 };
 
-std::unique_ptr<rocksdb::TableFactory> CreateBlockBasedFactory(
-    std::shared_ptr<rocksdb::Cache> cache, bool is_partitioned) {
+// Neither is the type that tells NewTableReader the path of its file.
+thread_local std::string last_opened_table_path;
+
+class TablePathRecorder final : public rocksdb::FileSystemWrapper {
+ public:
+  using FileSystemWrapper::FileSystemWrapper;
+  const char* Name() const override { return "TablePathRecorder"; }
+  rocksdb::IOStatus NewRandomAccessFile(const std::string& path,
+                                        const rocksdb::FileOptions& options,
+                                        std::unique_ptr<rocksdb::FSRandomAccessFile>* file,
+                                        rocksdb::IODebugContext* debug) override {
+    last_opened_table_path = path;
+    return target()->NewRandomAccessFile(path, options, file, debug);
+  }
+};
+
+BlockBasedTableOptions MakeTableOptions(std::shared_ptr<rocksdb::Cache> cache,
+                                        bool is_partitioned) {
   BlockBasedTableOptions table;
   table.block_cache = std::move(cache);
   // A block that is pinned in the cache would stay there after the deletion of its file.
@@ -60,7 +81,13 @@ std::unique_ptr<rocksdb::TableFactory> CreateBlockBasedFactory(
   table.enable_index_compression = false;
   table.checksum = rocksdb::kXXH3;
   table.format_version = 5;
-  return std::unique_ptr<rocksdb::TableFactory>(rocksdb::NewBlockBasedTableFactory(table));
+  return table;
+}
+
+BlockBasedTableOptions MakeUnfilteredTableOptions(std::shared_ptr<rocksdb::Cache> cache) {
+  BlockBasedTableOptions table = MakeTableOptions(std::move(cache), /*is_partitioned=*/true);
+  table.filter_policy = nullptr;
+  return table;
 }
 
 class AdaptiveTableFactory final : public rocksdb::TableFactory {
@@ -69,8 +96,11 @@ class AdaptiveTableFactory final : public rocksdb::TableFactory {
       : cache_(std::move(cache)),
         cache_size_bytes_(cache_->GetCapacity()),
         unread_filter_limit_bytes_(unread_filter_limit_bytes),
-        whole_factory_(CreateBlockBasedFactory(cache_, /*is_partitioned=*/false)),
-        partitioned_factory_(CreateBlockBasedFactory(cache_, /*is_partitioned=*/true)) {}
+        whole_factory_(
+            NewBlockBasedTableFactory(MakeTableOptions(cache_, /*is_partitioned=*/false))),
+        partitioned_factory_(
+            NewBlockBasedTableFactory(MakeTableOptions(cache_, /*is_partitioned=*/true))),
+        unfiltered_factory_(NewBlockBasedTableFactory(MakeUnfilteredTableOptions(cache_))) {}
 
   const char* Name() const override { return "AdaptiveTableFactory"; }
   const Customizable* Inner() const override { return partitioned_factory_.get(); }
@@ -98,8 +128,7 @@ class AdaptiveTableFactory final : public rocksdb::TableFactory {
         });
   }
 
-  // A file describes its own layout, so either factory reads both kinds. They differ in who owns a
-  // whole filter. Partitions are not prefetched, because a replica might never read them.
+  // Partitions are not prefetched, because a replica might never read them.
   using TableFactory::NewTableReader;
   rocksdb::Status NewTableReader(const rocksdb::ReadOptions& read_options,
                                  const rocksdb::TableReaderOptions& reader_options,
@@ -107,11 +136,9 @@ class AdaptiveTableFactory final : public rocksdb::TableFactory {
                                  uint64_t file_size_bytes,
                                  std::unique_ptr<rocksdb::TableReader>* reader,
                                  bool /*prefetches_metadata*/) const override {
-    const bool can_pin = cache_->GetPinnedUsage() < cache_size_bytes_ / 3 * 2;
-    if (!can_pin) has_reached_pinning_limit_ = true;
-    return (can_pin ? whole_factory_ : partitioned_factory_)
-        ->NewTableReader(read_options, reader_options, std::move(file), file_size_bytes, reader,
-                         /*prefetch_index_and_filter_in_cache=*/false);
+    return ChooseReaderFactory().NewTableReader(read_options, reader_options, std::move(file),
+                                                file_size_bytes, reader,
+                                                /*prefetch_index_and_filter_in_cache=*/false);
   }
 
   rocksdb::TableBuilder* NewTableBuilder(const rocksdb::TableBuilderOptions& options,
@@ -121,6 +148,23 @@ class AdaptiveTableFactory final : public rocksdb::TableFactory {
   }
 
  private:
+  // A file describes its own layout, so each factory reads both kinds. A whole filter is pinned or
+  // ignored. If it were evictable, each concurrent lookup could read its own copy of megabytes.
+  const TableFactory& ChooseReaderFactory() const {
+    thread_local bool is_reading_properties = false;
+    if (is_reading_properties) return *unfiltered_factory_;
+    if (cache_->GetPinnedUsage() < cache_size_bytes_ / 3 * 2) return *whole_factory_;
+    has_reached_pinning_limit_ = true;
+    rocksdb::Options options;
+    options.table_factory = {std::shared_ptr<void>(), const_cast<AdaptiveTableFactory*>(this)};
+    rocksdb::SstFileReader reader(options);
+    is_reading_properties = true;
+    const bool is_partitioned = reader.Open(last_opened_table_path).ok() &&
+                                reader.GetTableProperties()->index_partitions > 0;
+    is_reading_properties = false;
+    return is_partitioned ? *partitioned_factory_ : *unfiltered_factory_;
+  }
+
   size_t GetWholeFilterLimitBytes() const {
     // Every lookup probes every file of level 0, and RocksDB always prefetches their partitions.
     if (is_writing_flush_output) return cache_size_bytes_ / 2;
@@ -137,6 +181,7 @@ class AdaptiveTableFactory final : public rocksdb::TableFactory {
   const size_t unread_filter_limit_bytes_;
   const std::unique_ptr<rocksdb::TableFactory> whole_factory_;
   const std::unique_ptr<rocksdb::TableFactory> partitioned_factory_;
+  const std::unique_ptr<rocksdb::TableFactory> unfiltered_factory_;
   std::shared_ptr<const ReaderRegistry> readers_;
   mutable std::atomic<bool> has_reached_pinning_limit_ = false;
 };
@@ -145,9 +190,17 @@ class AdaptiveTableFactory final : public rocksdb::TableFactory {
 
 void InstallTableFactory(rocksdb::Options& options, size_t cache_size_bytes,
                          size_t unread_filter_limit_bytes) {
+  const size_t shard_count =
+      std::clamp<size_t>(cache_size_bytes / kMinimumCacheShardBytes, 1, kMaximumCacheShardCount);
   options.table_factory = std::make_shared<AdaptiveTableFactory>(
-      rocksdb::NewLRUCache(cache_size_bytes), unread_filter_limit_bytes);
+      rocksdb::NewLRUCache(cache_size_bytes, static_cast<int>(std::bit_width(shard_count)) - 1),
+      unread_filter_limit_bytes);
   options.listeners.push_back(std::make_shared<FilePurposeListener>());
+}
+
+std::shared_ptr<rocksdb::FileSystem> CreateTablePathRecorder(
+    const std::shared_ptr<rocksdb::FileSystem>& base) {
+  return std::make_shared<TablePathRecorder>(base);
 }
 
 void ObservePointReads(const rocksdb::Options& options,

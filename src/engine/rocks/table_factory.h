@@ -1,5 +1,6 @@
 #pragma once
 
+#include <rocksdb/file_system.h>
 #include <rocksdb/options.h>
 
 #include <cstddef>
@@ -16,6 +17,11 @@ namespace tallydb::rocks {
 // deleted, or partitioned ones, which are read on demand. README.md has the rules for the choice.
 void InstallTableFactory(rocksdb::Options& options, size_t cache_size_bytes,
                          size_t unread_filter_limit_bytes);
+
+// The factory needs this in the database's environment. Otherwise it ignores the filter of every
+// file that is opened beyond the pinning limit.
+std::shared_ptr<rocksdb::FileSystem> CreateTablePathRecorder(
+    const std::shared_ptr<rocksdb::FileSystem>& base);
 
 // The following functions require `options` from InstallTableFactory.
 
