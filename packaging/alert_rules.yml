@@ -14,6 +14,11 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.member }} does not answer; see runbooks.md#replace-a-node"}
+      - alert: TallyDbZoneLossNotTolerated
+        expr: tallydb_critical_zones > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.group }} would not survive the loss of a zone; see zones.md#status"}
       - alert: TallyDbDiskError
         expr: tallydb_stopped_by_error == 1 or increase(tallydb_reopens_total[10m]) > 0
         labels: {severity: page}

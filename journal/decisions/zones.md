@@ -1,6 +1,19 @@
 # Zones
 
-Four voters in three zones put two in one, and its loss stops all commits.
+Four voters in three zones put two in one, and its loss stops all commits. Nothing told the operator so.
+
+## Zones as labels
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where a zone is stored | In the membership. The setting `zone` only applies when a node joins | A setting that each node publishes: a layout would change node by node, with no command to refuse it |
+| A voter without a zone | It fails with every zone | A zone of its own, which overstates the tolerance |
+| What a change is checked against | Healthy voters, after the announced promotions | The current state, in which a restart could refuse a repair |
+| A refused join | The node becomes a non-voter; the successor of an erased voter is exempt | No admission, which `status` could not show |
+| The arithmetic | `Quorum` is asked for every set of failures, outside the Raft lock | A formula, which would repeat the rules for joint memberships and unconfirmed voters |
+| Primaries of a fleet | A default `preferred_primaries`, in the order of the file | The order of the names, in which a new group moves other primaries |
+
+None of these options was measured. Only one rebuilding voter counts, because the apply throttle exempts only one.
 
 ## The model of log-only voters
 

@@ -9,6 +9,8 @@
 #include <variant>
 #include <vector>
 
+#include "base/status.h"
+
 namespace tallydb {
 
 inline constexpr int64_t kLargestSettingValue = 1'000'000'000;
@@ -25,6 +27,7 @@ struct BooleanField {
 struct TextField {
   std::string* value;
   std::vector<std::string> choices;  // Empty allows any text.
+  Status (*check_value)(std::string_view) = nullptr;
 };
 struct AddressField {
   std::string* value;

@@ -16,6 +16,7 @@
 #include "cli/status_output.h"
 #include "cli/systemd_units.h"
 #include "cli/topology.h"
+#include "cli/zone_commands.h"
 #include "server/node_directory.h"
 
 namespace tallydb::cli {
@@ -339,6 +340,8 @@ void RegisterFleetCommand(CLI::App& app) {
   CLI::App& reload =
       *fleet.add_subcommand("reload", "Apply the topology's settings to the nodes of this machine");
   AddMachineOptions(reload, BindFleetCommand(reload, ReloadFleet));
+
+  RegisterFleetSetZonesCommand(fleet);
 
   CLI::App& status = *fleet.add_subcommand("status", "Print the state of every group");
   status.footer("The exit code is 1 if a group has no primary, or lists a node of another group.");

@@ -18,6 +18,7 @@ struct NodeSpec {
   std::string name;
   std::string data_directory;  // Empty if the node is on another machine.
   SettingTexts addresses;      // A result of MakeAddressSettings.
+  std::string zone;            // Empty if unknown.
 
   const std::string& GetPeerAddress() const { return addresses.at("peer_address"); }
   const std::string& GetSqlAddress() const { return addresses.at("sql_address"); }

@@ -8,6 +8,7 @@
 #include "cli/ownership.h"
 #include "cli/repository_creation.h"
 #include "cli/settings_inheritance.h"
+#include "cli/zone_commands.h"
 #include "server/node_directory.h"
 
 namespace tallydb::cli {
@@ -22,6 +23,8 @@ struct InitOptions {
   std::string credentials_path;
   std::string password_path;
   bool is_non_voter = false;
+  std::string zone;
+  bool accepts_reduced_tolerance = false;
   std::vector<std::string> assignments;
   bool allows_local_repository = false;
 };
@@ -52,6 +55,7 @@ Status FoundNewGroup(const InitOptions& options, SettingTexts settings) {
     settings["join_addresses"] = fmt::to_string(fmt::join(options.initial_peer_addresses, ","));
   } else {
     bootstrap.membership.members = {self};
+    if (settings.contains("zone")) bootstrap.membership.members[0].zone = settings.at("zone");
   }
   RETURN_IF_ERROR(CreateNodeDirectory(options.data_directory, settings, credentials, bootstrap));
   RETURN_IF_ERROR(CreateNodeArchive(options.data_directory, options.allows_local_repository));
@@ -71,6 +75,9 @@ Status FoundNewGroup(const InitOptions& options, SettingTexts settings) {
 Status InitializeNode(const InitOptions& options) {
   ASSIGN_OR_RETURN(SettingTexts settings, ParseSettingAssignments(options.assignments));
   settings.merge(MakeAddressSettings(options.host, options.sql_port));
+  RETURN_IF_ERROR(CheckZoneName(options.zone));
+  if (!options.zone.empty()) settings["zone"] = options.zone;
+  if (options.accepts_reduced_tolerance) settings["accept_reduced_tolerance"] = "true";
   if (options.join_addresses.empty()) return FoundNewGroup(options, settings);
 
   settings["join_addresses"] = fmt::to_string(fmt::join(options.join_addresses, ","));
@@ -122,6 +129,9 @@ void RegisterInitCommand(CLI::App& app) {
   AddPathOption(command, "--password-file", options.password_path,
                 "Holds the administrator's password for a new group; default: a random one")
       ->excludes(join);
+  command.add_option("--zone", options.zone, "The availability zone of this machine");
+  AddReducedToleranceFlag(command, options.accepts_reduced_tolerance);
+  join->excludes("--accept-reduced-tolerance");
   AddLocalRepositoryFlag(command, options.allows_local_repository);
   AddSettingOption(command, options.assignments);
 }

@@ -44,6 +44,7 @@ SettingTexts MakeNodeSettings(const GroupSpec& group, const NodeSpec& node) {
     if (&other != &node) join_addresses.push_back(other.GetPeerAddress());
   }
   SettingTexts settings = node.addresses;
+  if (!node.zone.empty()) settings["zone"] = node.zone;
   settings["join_addresses"] = fmt::to_string(fmt::join(join_addresses, ","));
   for (const auto& [name, value] : group.settings) settings[name] = value;
   return settings;
@@ -261,8 +262,10 @@ Status FoundLocalNodes(const GroupSpec& group, BootstrapMode mode, const Foundin
   const bool needs_handshake = mode == BootstrapMode::kHandshake && group.nodes.size() > 1;
   if (!needs_handshake) {
     for (const NodeSpec& node : group.nodes) {
-      bootstrap.membership.members.push_back(
-          {GenerateNodeId(), node.GetPeerAddress(), node.GetSqlAddress()});
+      bootstrap.membership.members.push_back({.id = GenerateNodeId(),
+                                              .peer_address = node.GetPeerAddress(),
+                                              .sql_address = node.GetSqlAddress(),
+                                              .zone = node.zone});
     }
   }
   for (const NodeSpec& node : group.nodes) {

@@ -4,6 +4,7 @@
 #include "cli/member_confirm_command.h"
 #include "cli/progress.h"
 #include "cli/status_output.h"
+#include "cli/zone_commands.h"
 #include "replication/membership/membership.h"
 
 namespace tallydb::cli {
@@ -16,6 +17,7 @@ struct MemberOptions {
   std::string member_name;
   bool is_non_voter = false;
   bool are_only_voter_copies_deleted = false;
+  bool accepts_reduced_tolerance = false;
   int timeout_seconds = 60;
   bool prints_json = false;
 };
@@ -112,7 +114,8 @@ Status AddMember(const MemberOptions& options) {
                         .peer_address = node.peer_address,
                         .sql_address = node.sql_address,
                         .is_voter = !options.is_non_voter,
-                        .are_only_voter_copies_deleted = options.are_only_voter_copies_deleted};
+                        .are_only_voter_copies_deleted = options.are_only_voter_copies_deleted,
+                        .accepts_reduced_tolerance = options.accepts_reduced_tolerance};
   bool has_predecessor_address = false;
   if (!options.member_name.empty()) {
     // A primary of release 0.1.0 would ignore predecessor_id, and add a voter.
@@ -154,14 +157,16 @@ Status RemoveMember(const MemberOptions& options) {
   ASSIGN_OR_RETURN(const auto primary,
                    target.client.WaitForPrimary(target.group_addresses, timeout));
   ASSIGN_OR_RETURN(const MemberReport member, SelectMember(target, primary, options.member_name));
-  RETURN_IF_ERROR(
-      ChangeMembership(target, primary, kRemoveMemberMethod, {member.node_id}, timeout));
+  const MemberRequest request{.node_id = member.node_id,
+                              .accepts_reduced_tolerance = options.accepts_reduced_tolerance};
+  RETURN_IF_ERROR(ChangeMembership(target, primary, kRemoveMemberMethod, request, timeout));
   return PrintMember(options, member, "no longer a member");
 }
 
 MemberOptions& BindMemberCommand(CLI::App& command, Status (*run)(const MemberOptions&)) {
   MemberOptions& options = BindCommand(command, run);
   AddTargetOptions(command, options.target);
+  AddReducedToleranceFlag(command, options.accepts_reduced_tolerance);
   AddTimeoutOption(command, options.timeout_seconds);
   AddJsonFlag(command, options.prints_json);
   return options;
@@ -195,6 +200,7 @@ void RegisterMemberCommand(CLI::App& app) {
                     "The id or address of the member; default: the target node");
 
   RegisterMemberConfirmCommand(member);
+  RegisterMemberSetZonesCommand(member);
 }
 
 }  // namespace tallydb::cli

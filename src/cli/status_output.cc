@@ -32,7 +32,43 @@ std::string DescribeCondition(const NodeReport& report) {
                                                                                     : "";
 }
 
+// Adds the column ZONE before the last one, if a member has a zone.
+void InsertZoneColumn(const std::vector<Result<NodeReport>>& reports, std::vector<TableRow>& rows) {
+  const NodeReport* newest = FindNewestReport(reports);
+  const auto has_zone = [](const MemberReport& member) { return !member.zone.empty(); };
+  if (newest == nullptr || std::ranges::none_of(newest->members, has_zone)) return;
+  rows[0].insert(rows[0].end() - 1, "ZONE");
+  for (size_t index = 0; index < reports.size(); ++index) {
+    TableRow& row = rows[index + 1];
+    const auto member = std::ranges::find_if(newest->members, [&](const MemberReport& other) {
+      return reports[index].IsOk() ? other.node_id == reports[index]->node_id
+                                   : other.peer_address == row[0];
+    });
+    row.insert(row.end() - 1,
+               member != newest->members.end() && has_zone(*member) ? member->zone : "-");
+  }
+}
+
+void PrintFailureTolerance(const NodeReport& primary) {
+  const int machine_count = primary.tolerated_machine_count;
+  if (machine_count == 0) {
+    fmt::print("The failure of one more machine can stop commits.\n");
+  } else if (machine_count > 0) {
+    fmt::print("The group survives the failure of any {}.\n",
+               machine_count == 1 ? "one machine" : fmt::format("{} machines", machine_count));
+  }
+  if (!primary.tolerated_zones.empty())
+    fmt::print("The group survives the loss of zone {}.\n",
+               fmt::join(primary.tolerated_zones, " or "));
+  if (!primary.critical_zones.empty())
+    fmt::print("The loss of zone {} can stop commits.\n",
+               fmt::join(primary.critical_zones, " or "));
+  if (!primary.reduced_tolerance_causes.empty())
+    fmt::print("Not counted in full: {}.\n", fmt::join(primary.reduced_tolerance_causes, "; "));
+}
+
 void PrintTolerance(const NodeReport& primary) {
+  PrintFailureTolerance(primary);
   if (primary.tolerates_old_disk) {
     fmt::print("The group tolerates one old disk.\n");
   } else if (!primary.old_disk_risk.empty()) {
@@ -100,6 +136,7 @@ void PrintGroupStatus(const std::vector<std::string>& names,
                     std::to_string(report->open_prepare_count), FormatOldestPrepare(*report),
                     DescribeCondition(*report)});
   }
+  InsertZoneColumn(reports, rows);
   PrintTable(rows);
   if (const NodeReport* primary = FindPrimary(reports)) PrintTolerance(*primary);
 }

@@ -1,11 +1,13 @@
 #include "cli/topology.h"
 
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 #include <filesystem>
 #include <set>
 
 #include "base/file_system.h"
-#include "replication/membership/membership.h"
+#include "replication/membership/failure_tolerance.h"
 #include "server/toml_file.h"
 
 namespace tallydb::cli {
@@ -23,6 +25,21 @@ Status CheckName(const toml::node& node, std::string_view name) {
                        fmt::format("invalid name \"{}\": use letters, digits, - _ and .", name));
 }
 
+Status CheckGroupLayout(const toml::node& node, const GroupSpec& group) {
+  const auto setting = group.settings.find("accept_reduced_tolerance");
+  bool is_accepted = false;
+  if (setting != group.settings.end() && absl::SimpleAtob(setting->second, &is_accepted) &&
+      is_accepted)
+    return MakeOkStatus();
+  Membership membership;
+  for (const NodeSpec& spec : group.nodes)
+    membership.members.push_back({.id = NodeId{membership.members.size() + 1}, .zone = spec.zone});
+  const Status status = CheckZoneLayout(membership);
+  if (status.IsOk()) return MakeOkStatus();
+  return MakeTomlError(node, fmt::format("{}: {}", group.name, status.GetMessage()))
+      .WithHint("To use this layout, add accept_reduced_tolerance = true to the group's settings.");
+}
+
 class TopologyParser {
  public:
   TopologyParser(const toml::table& root, const std::string& machine_name)
@@ -30,7 +47,7 @@ class TopologyParser {
 
   Result<Topology> Parse(const std::filesystem::path& base_directory) {
     RETURN_IF_ERROR(CheckTomlKeys(
-        root_, {"data_directory", "secrets_directory", "settings", "machines", "groups"}));
+        root_, {"data_directory", "secrets_directory", "settings", "machines", "zones", "groups"}));
     ASSIGN_OR_RETURN(const std::string data_directory, GetTomlString(root_, "data_directory"));
     ASSIGN_OR_RETURN(const std::string secrets_directory,
                      GetTomlString(root_, "secrets_directory"));
@@ -46,11 +63,58 @@ class TopologyParser {
       return MakeTomlError(*machines_, fmt::format("no machine is named \"{}\"", machine_name_))
           .WithHint("Pass this machine's name with --machine.");
     }
+    if (const toml::node* zones = root_.get("zones")) RETURN_IF_ERROR(ParseZones(*zones));
     for (const auto& [name, node] : *groups) RETURN_IF_ERROR(AddGroup(std::string(name), node));
+    if (topology_.has_zones) AssignPreferredPrimaries(*groups);
     return std::move(topology_);
   }
 
  private:
+  Status ParseZones(const toml::node& zones) {
+    if (!zones.is_table()) return MakeTomlError(zones, "[zones] must be a table");
+    topology_.has_zones = true;
+    for (const auto& [zone, machines] : *zones.as_table()) {
+      if (const Status status = CheckZoneName(zone.str()); !status.IsOk())
+        return MakeTomlError(machines, status.GetMessage());
+      if (zone.str().empty() || !machines.is_array())
+        return MakeTomlError(machines, "a zone needs a name and a list of machines");
+      for (const toml::node& machine : *machines.as_array()) {
+        ASSIGN_OR_RETURN(const std::string name, ParseMachineName(machine));
+        if (!zones_by_machine_.emplace(name, zone.str()).second)
+          return MakeTomlError(machine, fmt::format("machine \"{}\" is in [zones] twice", name));
+      }
+    }
+    return MakeOkStatus();
+  }
+
+  // Gives each group without preferred_primaries the zone, and in it the machine, with the fewest
+  // primaries. The order is that of the file, so an appended group moves no other primary.
+  void AssignPreferredPrimaries(const toml::table& group_tables) {
+    std::map<toml::source_position, GroupSpec*> groups;
+    for (GroupSpec& group : topology_.groups)
+      groups[group_tables.get(group.name)->source().begin] = &group;
+    std::map<std::string, int> zone_counts;
+    std::map<std::string, int> machine_counts;
+    const auto get_counts = [&](const NodeSpec& node) {
+      return std::tie(zone_counts[node.zone],
+                      machine_counts[node.name.substr(node.name.find('@'))]);
+    };
+    for (const auto& [position, group] : groups) {
+      const NodeSpec& node = *std::ranges::min_element(group->nodes, {}, get_counts);
+      if (!group->settings.emplace("preferred_primaries", node.GetPeerAddress()).second) continue;
+      const auto [zone_count, machine_count] = get_counts(node);
+      ++zone_count;
+      ++machine_count;
+    }
+  }
+
+  Result<std::string> ParseMachineName(const toml::node& machine) const {
+    std::string name = machine.value_or("");
+    RETURN_IF_ERROR(CheckName(machine, name));
+    if (machines_->contains(name)) return name;
+    return MakeTomlError(machine, fmt::format("machine \"{}\" is not in [machines]", name));
+  }
+
   Status AddGroup(const std::string& name, const toml::node& node) {
     RETURN_IF_ERROR(CheckName(node, name));
     const toml::table* table = node.as_table();
@@ -67,19 +131,22 @@ class TopologyParser {
     ASSIGN_OR_RETURN(group.settings, GetTomlSettings(*table));
     group.settings.insert(shared_settings_.begin(), shared_settings_.end());
     for (const toml::node& machine : *machines) RETURN_IF_ERROR(AddNode(machine, port, group));
+    if (group.settings.contains("zone"))
+      return MakeTomlError(node, "the setting zone differs between nodes: use the table [zones]");
+    RETURN_IF_ERROR(CheckGroupLayout(node, group));
     topology_.groups.push_back(std::move(group));
     return MakeOkStatus();
   }
 
   Status AddNode(const toml::node& machine, int port, GroupSpec& group) {
-    const std::string name = machine.value_or("");
-    RETURN_IF_ERROR(CheckName(machine, name));
-    if (!machines_->contains(name)) {
-      return MakeTomlError(machine, fmt::format("machine \"{}\" is not in [machines]", name));
+    ASSIGN_OR_RETURN(const std::string name, ParseMachineName(machine));
+    if (topology_.has_zones && !zones_by_machine_.contains(name)) {
+      return MakeTomlError(machine, fmt::format("machine \"{}\" is not in [zones]", name));
     }
     ASSIGN_OR_RETURN(const std::string host, GetTomlString(*machines_, name));
     NodeSpec node{.name = fmt::format("{}@{}", group.name, name),
                   .addresses = MakeAddressSettings(host, port)};
+    if (topology_.has_zones) node.zone = zones_by_machine_.at(name);
     for (const auto& [setting, address] : node.addresses) {
       if (used_addresses_.insert(address).second) continue;
       return MakeTomlError(
@@ -96,6 +163,7 @@ class TopologyParser {
   std::string data_directory_;
   SettingTexts shared_settings_;
   std::set<std::string> used_addresses_;
+  std::map<std::string, std::string> zones_by_machine_;
   Topology topology_;
 };
 

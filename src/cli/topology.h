@@ -13,6 +13,7 @@ namespace tallydb::cli {
 struct Topology {
   std::string secrets_directory;
   std::vector<GroupSpec> groups;
+  bool has_zones = false;  // Then every node has a zone.
 };
 
 // The nodes of `machine_name` are local; if it is empty, none is. Relative paths in `text` start at

@@ -45,5 +45,29 @@ TEST(TopologyTest, RejectsUnknownMachinesKeysAndUnsafeNames) {
   EXPECT_THAT(GetParseError("'../g' = { port = 1, machines = ['a'] }"), HasSubstr("invalid name"));
 }
 
+TEST(TopologyTest, ChecksZones) {
+  const std::string group = "g = { port = 1, machines = ['a', 'b'] }\n[zones]\n";
+  EXPECT_THAT(GetParseError(group + "x = ['a']"), HasSubstr("\"b\" is not in [zones]"));
+  EXPECT_THAT(GetParseError(group + "x = ['a']\ny = ['a']"), HasSubstr("twice"));
+  EXPECT_THAT(GetParseError(group + "X = ['a']"), HasSubstr("invalid zone"));
+  EXPECT_THAT(GetParseError(group + "x = ['a']\ny = ['b']"), HasSubstr("loss of zone \"x\""));
+}
+
+TEST(TopologyTest, SpreadsPrimariesInTheOrderOfTheFile) {
+  std::string text = R"(data_directory = "/data"
+secrets_directory = "secrets"
+machines = { a = "a", b = "b", c = "c", d = "d", e = "e" }
+zones = { x = ["a", "b"], y = ["c", "d"], z = ["e"] }
+[groups]
+)";
+  for (const int index : {4, 3, 2, 1})
+    text += fmt::format("g{0} = {{ port = {0}00, machines = ['a', 'b', 'c', 'd', 'e'] }}\n", index);
+  const Topology topology = GetValueOrAbort(ParseTopology(text, "/etc/f.toml", ""));
+  std::string addresses;
+  for (const GroupSpec& group : topology.groups)
+    addresses += group.settings.at("preferred_primaries") + " ";
+  EXPECT_EQ(addresses, "b:110 e:210 c:310 a:410 ");
+}
+
 }  // namespace
 }  // namespace tallydb::cli

@@ -153,9 +153,9 @@ ReplicationDriver::Condition MakeHandover(NodeContext& context, Epoch epoch,
 }
 
 ReplicationDriver::Condition MakeMemberUpdate(NodeContext& context, const Member& member,
-                                              Duration timeout) {
+                                              ToleranceCheck check, Duration timeout) {
   return MakeMembershipChange(
-      context, timeout, [member](Raft& raft) { return raft.SetMember(member); },
+      context, timeout, [member, check](Raft& raft) { return raft.SetMember(member, check); },
       [member](const Membership& membership) {
         const Member* found = membership.FindMember(member.id);
         // A new voter is committed as kJoiningVoter first.
@@ -169,10 +169,22 @@ ReplicationDriver::Condition MakeMemberUpdate(NodeContext& context, const Member
       });
 }
 
-ReplicationDriver::Condition MakeMemberRemoval(NodeContext& context, NodeId id, Duration timeout) {
+ReplicationDriver::Condition MakeMemberRemoval(NodeContext& context, NodeId id,
+                                               ToleranceCheck check, Duration timeout) {
   return MakeMembershipChange(
-      context, timeout, [id](Raft& raft) { return raft.RemoveMember(id); },
+      context, timeout, [id, check](Raft& raft) { return raft.RemoveMember(id, check); },
       [id](const Membership& membership) { return membership.FindMember(id) == nullptr; });
+}
+
+ReplicationDriver::Condition MakeZoneChange(NodeContext& context, const ZoneAssignments& zones,
+                                            ToleranceCheck check, Duration timeout) {
+  return MakeMembershipChange(
+      context, timeout, [zones, check](Raft& raft) { return raft.SetZones(zones, check); },
+      [zones](const Membership& membership) {
+        return std::ranges::all_of(membership.members, [&](const Member& member) {
+          return !zones.contains(member.id) || zones.at(member.id) == member.zone;
+        });
+      });
 }
 
 ReplicationDriver::Condition MakeGroupFormatChange(NodeContext& context, GroupFormat format,

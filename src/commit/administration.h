@@ -14,8 +14,11 @@ ReplicationDriver::Condition MakeSwitchover(NodeContext& context, NodeId success
 ReplicationDriver::Condition MakeHandover(NodeContext& context, Epoch epoch,
                                           const Handover& handover);
 ReplicationDriver::Condition MakeMemberUpdate(NodeContext& context, const Member& member,
-                                              Duration timeout);
-ReplicationDriver::Condition MakeMemberRemoval(NodeContext& context, NodeId id, Duration timeout);
+                                              ToleranceCheck check, Duration timeout);
+ReplicationDriver::Condition MakeMemberRemoval(NodeContext& context, NodeId id,
+                                               ToleranceCheck check, Duration timeout);
+ReplicationDriver::Condition MakeZoneChange(NodeContext& context, const ZoneAssignments& zones,
+                                            ToleranceCheck check, Duration timeout);
 ReplicationDriver::Condition MakeGroupFormatChange(NodeContext& context, GroupFormat format,
                                                    Duration timeout);
 

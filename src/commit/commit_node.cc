@@ -119,12 +119,19 @@ class RecoveringNode final : public CommitNode {
     RunRequest(MakeSwitchover(context_, successor_id, timeout), std::move(callback));
   }
 
-  void SetMember(const Member& member, Duration timeout, StatusCallback callback) override {
-    RunRequest(MakeMemberUpdate(context_, member, timeout), std::move(callback));
+  void SetMember(const Member& member, Duration timeout, StatusCallback callback,
+                 ToleranceCheck check) override {
+    RunRequest(MakeMemberUpdate(context_, member, check, timeout), std::move(callback));
   }
 
-  void RemoveMember(NodeId id, Duration timeout, StatusCallback callback) override {
-    RunRequest(MakeMemberRemoval(context_, id, timeout), std::move(callback));
+  void RemoveMember(NodeId id, Duration timeout, StatusCallback callback,
+                    ToleranceCheck check) override {
+    RunRequest(MakeMemberRemoval(context_, id, check, timeout), std::move(callback));
+  }
+
+  void SetZones(const ZoneAssignments& zones, Duration timeout, StatusCallback callback,
+                ToleranceCheck check) override {
+    RunRequest(MakeZoneChange(context_, zones, check, timeout), std::move(callback));
   }
 
   void RaiseGroupFormat(GroupFormat format, Duration timeout, StatusCallback callback) override {

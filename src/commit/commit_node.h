@@ -45,9 +45,13 @@ class CommitNode : public CommitService {
   // once the successor is the primary. If the successor does not hold the whole log within
   // `timeout`, this node stays the primary and the call fails.
   virtual void TransferPrimary(NodeId successor_id, Duration timeout, StatusCallback callback) = 0;
-  // Both succeed when the change is committed, and wait for other changes until `timeout`.
-  virtual void SetMember(const Member& member, Duration timeout, StatusCallback callback) = 0;
-  virtual void RemoveMember(NodeId id, Duration timeout, StatusCallback callback) = 0;
+  // Each succeeds when the change is committed, and waits for other changes until `timeout`.
+  virtual void SetMember(const Member& member, Duration timeout, StatusCallback callback,
+                         ToleranceCheck check = ToleranceCheck::kRequired) = 0;
+  virtual void RemoveMember(NodeId id, Duration timeout, StatusCallback callback,
+                            ToleranceCheck check = ToleranceCheck::kRequired) = 0;
+  virtual void SetZones(const ZoneAssignments& zones, Duration timeout, StatusCallback callback,
+                        ToleranceCheck check) = 0;
   // As above: raises the group to at least `format`, after which older releases refuse its data.
   virtual void RaiseGroupFormat(GroupFormat format, Duration timeout, StatusCallback callback) = 0;
   void FinalizeUpgrade(Duration timeout, StatusCallback callback) {

@@ -28,6 +28,8 @@ struct CommitOptions {
   // The role that this node requests when it joins, and the peers that it asks for admission.
   MemberRole member_role = MemberRole::kVoter;
   std::vector<std::string> join_addresses;
+  std::string zone;  // The zone with which this node founds or joins a group.
+  ToleranceCheck founding_check = ToleranceCheck::kRequired;
 
   uint64_t log_segment_size_bytes = uint64_t{64} << 20;
   // A segment that the engine no longer needs is purged when it is older than `log_retention`, or

@@ -9,6 +9,8 @@ SettingDeclarations DeclareSettings(CommitSettings& settings) {
               "other nodes cannot reach a wildcard; set peer_listen_address to it instead"),
       SETTING(join_addresses, AddressListField),
       SETTING(is_voter, BooleanField),
+      SETTING(zone, TextField, {}, CheckZoneName),
+      SETTING(accept_reduced_tolerance, BooleanField),
       SETTING(log_segment_size_mb, IntegerField, 1, 4096),
       SETTING(log_retention_seconds, IntegerField, 0),
       SETTING(log_retention_size_mb, IntegerField, 0),
@@ -33,6 +35,8 @@ CommitOptions MakeCommitOptions(const CommitSettings& settings) {
   options.sql_address = settings.sql_address;
   options.member_role = settings.is_voter ? MemberRole::kVoter : MemberRole::kNonVoter;
   options.join_addresses = settings.join_addresses;
+  options.zone = settings.zone;
+  if (settings.accept_reduced_tolerance) options.founding_check = ToleranceCheck::kSkipped;
   options.log_segment_size_bytes = ConvertMebibytes(settings.log_segment_size_mb);
   options.retains_log_for_absent_members = settings.log_retention_seconds < 0;
   if (settings.log_retention_seconds >= 0)

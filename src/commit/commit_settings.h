@@ -11,6 +11,8 @@ struct CommitSettings {
   std::string peer_address = "127.0.0.1:15442";
   std::vector<std::string> join_addresses;
   bool is_voter = true;
+  std::string zone;
+  bool accept_reduced_tolerance = false;
 
   int64_t log_segment_size_mb = 64;
   int64_t log_retention_seconds = -1;  // Not set: 300, and longer for an absent member.

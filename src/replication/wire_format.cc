@@ -16,6 +16,7 @@ void EncodeMember(const Member& member, wire::Member& output) {
   output.set_only_voter_end_index(ToInteger(member.only_voter_end_index));
   output.set_are_only_voter_copies_deleted(member.are_only_voter_copies_deleted);
   output.set_is_address_reassigned(member.is_address_reassigned);
+  output.set_zone(member.zone);
 }
 
 Result<Member> DecodeMember(const wire::Member& member) {
@@ -32,7 +33,8 @@ Result<Member> DecodeMember(const wire::Member& member) {
                 .predecessor_id = NodeId{member.predecessor_id()},
                 .only_voter_end_index = LogIndex{member.only_voter_end_index()},
                 .are_only_voter_copies_deleted = member.are_only_voter_copies_deleted(),
-                .is_address_reassigned = member.is_address_reassigned()};
+                .is_address_reassigned = member.is_address_reassigned(),
+                .zone = member.zone()};
 }
 
 std::string EncodeMembership(const Membership& membership) {

@@ -47,10 +47,20 @@ struct MemberRequest {
   bool is_voter = true;
   uint64_t predecessor_id = 0;
   bool are_only_voter_copies_deleted = false;
+  bool accepts_reduced_tolerance = false;  // Also for kRemoveMemberMethod.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberRequest, node_id, timeout_ms, peer_address,
                                                 sql_address, is_voter, predecessor_id,
-                                                are_only_voter_copies_deleted)
+                                                are_only_voter_copies_deleted,
+                                                accepts_reduced_tolerance)
+
+struct ZonesRequest {
+  std::map<uint64_t, std::string> zones;  // By node id.
+  bool accepts_reduced_tolerance = false;
+  int64_t timeout_ms = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ZonesRequest, zones, accepts_reduced_tolerance,
+                                                timeout_ms)
 
 struct IndexMessage {
   uint64_t index = 0;
@@ -149,6 +159,7 @@ inline constexpr AdminMethod<PasswordRequest, EmptyMessage> kResetPasswordMethod
 inline constexpr AdminMethod<MemberRequest, EmptyMessage> kPromoteMethod{"promote"};
 inline constexpr AdminMethod<MemberRequest, EmptyMessage> kSetMemberMethod{"set_member"};
 inline constexpr AdminMethod<MemberRequest, EmptyMessage> kRemoveMemberMethod{"remove_member"};
+inline constexpr AdminMethod<ZonesRequest, EmptyMessage> kSetZonesMethod{"set_zones"};
 inline constexpr AdminMethod<MemberRequest, EmptyMessage> kFinalizeUpgradeMethod{
     "finalize_upgrade"};
 inline constexpr AdminMethod<BackupRequest, EmptyMessage> kRegisterBackupMethod{"register_backup"};

@@ -12,13 +12,32 @@
 namespace tallydb {
 namespace {
 
-using MemberOperation = void (CommitNode::*)(NodeId, Duration, StatusCallback);
+ToleranceCheck GetToleranceCheck(const auto& request) {
+  return request.accepts_reduced_tolerance ? ToleranceCheck::kSkipped : ToleranceCheck::kRequired;
+}
 
-Result<EmptyMessage> RunMemberOperation(CommitNode& node, MemberOperation operation,
-                                        const MemberRequest& request) {
+Result<EmptyMessage> TransferPrimary(CommitNode& node, const MemberRequest& request) {
   RETURN_IF_ERROR(WaitForCallback<Status>([&](StatusCallback callback) {
-    (node.*operation)(NodeId{request.node_id}, std::chrono::milliseconds(request.timeout_ms),
-                      std::move(callback));
+    node.TransferPrimary(NodeId{request.node_id}, std::chrono::milliseconds(request.timeout_ms),
+                         std::move(callback));
+  }));
+  return EmptyMessage{};
+}
+
+Result<EmptyMessage> RemoveMember(CommitNode& node, const MemberRequest& request) {
+  RETURN_IF_ERROR(WaitForCallback<Status>([&](StatusCallback callback) {
+    node.RemoveMember(NodeId{request.node_id}, std::chrono::milliseconds(request.timeout_ms),
+                      std::move(callback), GetToleranceCheck(request));
+  }));
+  return EmptyMessage{};
+}
+
+Result<EmptyMessage> SetZones(CommitNode& node, const ZonesRequest& request) {
+  ZoneAssignments zones;
+  for (const auto& [id, zone] : request.zones) zones[NodeId{id}] = zone;
+  RETURN_IF_ERROR(WaitForCallback<Status>([&](StatusCallback callback) {
+    node.SetZones(zones, std::chrono::milliseconds(request.timeout_ms), std::move(callback),
+                  GetToleranceCheck(request));
   }));
   return EmptyMessage{};
 }
@@ -29,7 +48,8 @@ Result<EmptyMessage> SetMember(CommitNode& node, const MemberRequest& request) {
                 NodeId{request.predecessor_id}};
   member.are_only_voter_copies_deleted = request.are_only_voter_copies_deleted;
   RETURN_IF_ERROR(WaitForCallback<Status>([&](StatusCallback callback) {
-    node.SetMember(member, std::chrono::milliseconds(request.timeout_ms), std::move(callback));
+    node.SetMember(member, std::chrono::milliseconds(request.timeout_ms), std::move(callback),
+                   GetToleranceCheck(request));
   }));
   return EmptyMessage{};
 }
@@ -135,7 +155,7 @@ AdminService::AdminService(Transport& transport, const NodeComponents& node,
            [this](EmptyMessage) { return CollectNodeReport(node_); });
   Register(kPromoteMethod, *membership_executor_, [&commit_node](const MemberRequest& request) {
     spdlog::info("an administrator requests a switchover to node {}", request.node_id);
-    return RunMemberOperation(commit_node, &CommitNode::TransferPrimary, request);
+    return TransferPrimary(commit_node, request);
   });
   Register(kSetMemberMethod, *membership_executor_, [&commit_node](const MemberRequest& request) {
     spdlog::info("an administrator adds node {}: is_voter={}, predecessor_id={}", request.node_id,
@@ -145,8 +165,12 @@ AdminService::AdminService(Transport& transport, const NodeComponents& node,
   Register(kRemoveMemberMethod, *membership_executor_,
            [&commit_node](const MemberRequest& request) {
              spdlog::info("an administrator removes node {}", request.node_id);
-             return RunMemberOperation(commit_node, &CommitNode::RemoveMember, request);
+             return RemoveMember(commit_node, request);
            });
+  Register(kSetZonesMethod, *membership_executor_, [&commit_node](const ZonesRequest& request) {
+    spdlog::info("an administrator sets the zones of {} members", request.zones.size());
+    return SetZones(commit_node, request);
+  });
   Register(kFinalizeUpgradeMethod, *membership_executor_,
            [this, &commit_node](const MemberRequest& request) -> Result<EmptyMessage> {
              spdlog::info("an administrator finalizes the upgrade");

@@ -100,8 +100,13 @@ void AddReplicationMetrics(const NodeReport& report, MetricList& metrics) {
   metrics.Add("tolerates_old_disk",
               "1 if no commit is lost should one disk return to an older state.",
               report.tolerates_old_disk);
+  metrics.Add("tolerated_machine_failures", "Commits continue if any this many more voters fail.",
+              report.tolerated_machine_count);
+  metrics.Add("critical_zones", "Zones whose loss would stop commits now.",
+              report.critical_zones.size());
   for (const MemberReport& member : report.members) {
-    const Labels labels = {{"member", member.peer_address}, {"member_role", member.role}};
+    Labels labels = {{"member", member.peer_address}, {"member_role", member.role}};
+    if (!member.zone.empty()) labels.push_back({"member_zone", member.zone});
     metrics.Add("member_active", "1 if the member answers the primary.", member.is_active, labels);
     metrics.Add("member_lag_entries", "Committed entries that the member has not applied.",
                 report.commit_index - std::min(member.applied_index, report.commit_index), labels);

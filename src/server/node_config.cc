@@ -74,6 +74,7 @@ Result<std::string> AssignField(const TextField& field, const std::string& text)
   if (!field.choices.empty() && std::ranges::count(field.choices, value) == 0) {
     return MakeConfigError("expected one of: {}", absl::StrJoin(field.choices, ", "));
   }
+  if (field.check_value != nullptr) RETURN_IF_ERROR(field.check_value(value));
   return FormatToml(toml::value(value));
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "replication/membership/failure_tolerance.h"
 #include "server/node_components.h"
 #include "server/node_directory.h"
 
@@ -34,12 +35,29 @@ void AddSeedProgress(const SeedProgress& progress, NodeReport& report) {
       download.bytes_per_second;
 }
 
+void AddFailureTolerance(const CommitNodeStatus& status, NodeReport& report) {
+  std::vector<ReplicaStatus> members = status.replicas;
+  if (const Member* self = status.membership.FindMember(status.node_id)) {
+    members.push_back({.member = *self,
+                       .apply_progress = {.is_rebuilding = status.is_rebuilding},
+                       .is_active = true,
+                       .has_caught_up = true,
+                       .is_confirmed = status.is_confirmed});
+  }
+  FailureTolerance tolerance = ComputeFailureTolerance(status.membership, members);
+  report.tolerated_machine_count = static_cast<int>(tolerance.machine_count);
+  report.tolerated_zones = std::move(tolerance.tolerated_zones);
+  report.critical_zones = std::move(tolerance.critical_zones);
+  report.reduced_tolerance_causes = std::move(tolerance.causes);
+}
+
 }  // namespace
 
 MemberReport MakeMemberReport(const Member& member, const CommitNodeStatus& status) {
   MemberReport report{ToInteger(member.id), member.peer_address, member.sql_address,
                       std::string(GetMemberRoleName(member.role))};
   report.is_address_reassigned = member.is_address_reassigned;
+  report.zone = member.zone;
   if (member.id == status.node_id) {
     report.is_active = true;
     report.durable_index = ToInteger(status.last_log_index);
@@ -105,6 +123,7 @@ NodeReport CollectNodeReport(const NodeComponents& node) {
     report.members.push_back(MakeMemberReport(member, status));
   }
   if (status.role == NodeRole::kPrimary && status.primary_id == status.node_id) {
+    AddFailureTolerance(status, report);
     report.tolerates_old_disk = status.old_disk_tolerance.IsOk();
     report.old_disk_risk = status.old_disk_tolerance.GetMessage();
     report.is_membership_changing = status.old_disk_tolerance.GetCode() == StatusCode::kObjectInUse;

@@ -29,10 +29,11 @@ struct MemberReport {
   uint64_t applied_index = 0;
 
   bool is_address_reassigned = false;  // Another member has moved to peer_address.
+  std::string zone;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberReport, node_id, peer_address, sql_address,
                                                 role, is_active, durable_index, applied_index,
-                                                is_address_reassigned)
+                                                is_address_reassigned, zone)
 
 struct NodeReport {
   std::string version;
@@ -59,6 +60,11 @@ struct NodeReport {
   bool is_membership_changing = false;
   // old_disk_risk is only a copy of a former only voter, or an unknown history of the voters.
   bool has_only_voter_copy_risk = false;
+  // Only the primary knows its FailureTolerance. Elsewhere, the count is -1.
+  int tolerated_machine_count = -1;
+  std::vector<std::string> tolerated_zones;
+  std::vector<std::string> critical_zones;
+  std::vector<std::string> reduced_tolerance_causes;
 
   uint64_t first_log_index = 0;
   uint64_t last_log_index = 0;
@@ -96,7 +102,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     is_disk_space_low, seed_received_bytes, seed_total_bytes, seed_remaining_seconds, seed_donor,
     is_rebuilding, damage, recovery_committed_count, recovery_rolled_back_count,
     recovery_in_doubt_count, error, log_loss, catalog_format, upgrade_error, is_confirmed,
-    needs_confirmation)
+    needs_confirmation, tolerated_machine_count, tolerated_zones, critical_zones,
+    reduced_tolerance_causes)
 
 MemberReport MakeMemberReport(const Member& member, const CommitNodeStatus& status);
 

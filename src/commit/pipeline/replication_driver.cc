@@ -21,15 +21,19 @@ ReplicationDriver::ReplicationDriver(NodeContext& context, Dependencies dependen
 
 void ReplicationDriver::Start(RaftInitialState initial_state, uint64_t random_seed) {
   const CommitOptions& options = context_.options;
-  RaftOptions raft_options{
-      .self = {context_.node_id, options.peer_address, options.sql_address, options.member_role},
-      .join_addresses = options.join_addresses,
-      .random_seed = random_seed,
-      .first_round = context_.next_round,
-      .election_timeout = options.election_timeout,
-      .uses_lease = options.read_lease,
-      .maximum_primary_delay = options.maximum_primary_delay,
-      .entry_cache_size_bytes = options.log_cache_size_bytes};
+  RaftOptions raft_options{.self = {.id = context_.node_id,
+                                    .peer_address = options.peer_address,
+                                    .sql_address = options.sql_address,
+                                    .role = options.member_role,
+                                    .zone = options.zone},
+                           .join_addresses = options.join_addresses,
+                           .founding_check = options.founding_check,
+                           .random_seed = random_seed,
+                           .first_round = context_.next_round,
+                           .election_timeout = options.election_timeout,
+                           .uses_lease = options.read_lease,
+                           .maximum_primary_delay = options.maximum_primary_delay,
+                           .entry_cache_size_bytes = options.log_cache_size_bytes};
   context_.publisher.Start();
   {
     const std::lock_guard lock(mutex_);

@@ -26,6 +26,7 @@ struct Member {
   bool are_only_voter_copies_deleted = false;  // The operator has asserted it.
   // Another member has moved to peer_address. That node is no successor of this one.
   bool is_address_reassigned = false;
+  std::string zone;  // Empty if unknown. From GroupFormat::kVersion4. Never affects a quorum.
 
   bool IsVoter() const { return role == MemberRole::kVoter; }
   bool CanHaveOnlyVoterCopy() const {

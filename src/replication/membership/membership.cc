@@ -1,5 +1,7 @@
 #include "replication/membership/membership.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 
 namespace tallydb {
@@ -34,6 +36,19 @@ std::vector<std::string> Membership::ListOnlyVoterCopyAddresses() const {
   }
   for (const Member& member : history.removed_only_voters) addresses.push_back(member.peer_address);
   return addresses;
+}
+
+Status CheckZoneName(std::string_view zone) {
+  constexpr size_t kMaximumLength = 63;
+  // With upper case, two spellings of one zone would count as two zones.
+  const auto is_allowed = [](char byte) {
+    return absl::ascii_islower(byte) || absl::ascii_isdigit(byte) || byte == '-' || byte == '_' ||
+           byte == '.';
+  };
+  if (zone.size() <= kMaximumLength && std::ranges::all_of(zone, is_allowed)) return MakeOkStatus();
+  return MakeError(StatusCode::kInvalidParameterValue,
+                   "invalid zone \"{}\": use at most {} lowercase letters, digits, - _ and .", zone,
+                   kMaximumLength);
 }
 
 std::string_view GetMemberRoleName(MemberRole role) {

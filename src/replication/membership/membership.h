@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -48,6 +49,14 @@ struct MembershipRecord {
   LogIndex index{};
   Membership membership;
 };
+
+using ZoneAssignments = std::map<NodeId, std::string>;
+
+// Whether a change must pass CheckZoneLayoutChange.
+enum class ToleranceCheck : uint8_t { kRequired, kSkipped };
+
+// Accepts the empty name, which means no zone.
+Status CheckZoneName(std::string_view zone);
 
 // The payload of a membership log entry.
 std::string EncodeMembership(const Membership& membership);

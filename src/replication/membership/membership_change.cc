@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "replication/membership/failure_tolerance.h"
+
 namespace tallydb {
 namespace {
 
@@ -163,6 +165,7 @@ Member InheritMemberRole(const Membership& membership, Member requested) {
     requested.role = is_voter ? MemberRole::kVoter : MemberRole::kNonVoter;
     const NodeId voter_id = member.IsVoter() ? member.id : member.predecessor_id;
     requested.predecessor_id = membership.IsVoter(voter_id) ? voter_id : NodeId{};
+    if (requested.zone.empty()) requested.zone = member.zone;
     if (member.IsVoter()) break;
   }
   return requested;
@@ -174,6 +177,9 @@ Result<Membership> MakeMembershipWith(Membership membership, Member member, Node
                      "a member needs a node id and a peer address: id={}, peer_address=\"{}\"",
                      member.id, member.peer_address);
   }
+  RETURN_IF_ERROR(CheckZoneName(member.zone));
+  // A primary of release 0.3.0 would drop the zone.
+  if (membership.group_format < GroupFormat::kVersion4) member.zone.clear();
   if (member.role != MemberRole::kNonVoter) {
     member.role = membership.IsVoter(member.id) ? MemberRole::kVoter : MemberRole::kJoiningVoter;
   } else if (member.id == primary_id) {
@@ -194,6 +200,7 @@ Result<Membership> MakeMembershipWith(Membership membership, Member member, Node
   const auto existing = std::ranges::find(membership.members, member.id, &Member::id);
   if (existing != membership.members.end()) {
     member.InheritOnlyVoterRecord(*existing);
+    if (!existing->zone.empty()) member.zone = existing->zone;
     *existing = std::move(member);
     return membership;
   }
@@ -213,6 +220,19 @@ Result<Membership> MakeMembershipWith(Membership membership, Member member, Node
   return membership;
 }
 
+Result<Membership> MakeMembershipForJoin(const Membership& membership, Member requested,
+                                         NodeId primary_id) {
+  Member member = InheritMemberRole(membership, std::move(requested));
+  ASSIGN_OR_RETURN(Membership target, MakeMembershipWith(membership, member, primary_id));
+  // The successor of an erased voter restores a failed machine, in whichever zone.
+  const bool is_successor = std::ranges::any_of(membership.members, [&](const Member& other) {
+    return other.peer_address == member.peer_address && !other.is_address_reassigned;
+  });
+  if (is_successor || CheckZoneLayoutChange(membership, target).IsOk()) return target;
+  member.role = MemberRole::kNonVoter;
+  return MakeMembershipWith(membership, std::move(member), primary_id);
+}
+
 Result<Membership> MakeMembershipWithout(Membership membership, NodeId id, NodeId primary_id) {
   if (id == primary_id) return MakePrimaryChangeError(primary_id);
   const Member* member = membership.FindMember(id);
@@ -228,6 +248,18 @@ Result<Membership> MakeMembershipWithout(Membership membership, NodeId id, NodeI
   if (!member->IsVoter() || std::ranges::none_of(membership.members, is_successor))
     membership.history.RecordRemoval(*member);
   EraseMember(membership, id);
+  return membership;
+}
+
+Result<Membership> MakeMembershipWithZones(Membership membership, const ZoneAssignments& zones) {
+  RETURN_IF_ERROR(RequireGroupFormat(membership.group_format, GroupFormat::kVersion4, "a zone"));
+  for (const auto& [id, zone] : zones) {
+    RETURN_IF_ERROR(CheckZoneName(zone));
+    const auto member = std::ranges::find(membership.members, id, &Member::id);
+    if (member == membership.members.end())
+      return MakeError(StatusCode::kUndefinedObject, "node {} is not a member", id);
+    member->zone = zone;
+  }
   return membership;
 }
 

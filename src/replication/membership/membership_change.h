@@ -13,13 +13,21 @@
 namespace tallydb {
 
 // Returns the member to add for a join request. A node at the peer address of a member has lost
-// that member's disk, so it gets that member's role instead of the requested one.
+// that member's disk, so it gets that member's role instead of the requested one, and its zone
+// unless it names one.
 Member InheritMemberRole(const Membership& membership, Member requested);
 
 // Adds or updates `member`. A node that is not a voter yet becomes at most kJoiningVoter.
 Result<Membership> MakeMembershipWith(Membership membership, Member member, NodeId primary_id);
 
+// Admits the sender of a join request. An additional voter that CheckZoneLayoutChange refuses
+// becomes a non-voter.
+Result<Membership> MakeMembershipForJoin(const Membership& membership, Member requested,
+                                         NodeId primary_id);
+
 Result<Membership> MakeMembershipWithout(Membership membership, NodeId id, NodeId primary_id);
+
+Result<Membership> MakeMembershipWithZones(Membership membership, const ZoneAssignments& zones);
 
 Membership MakeMembershipWithAddresses(Membership membership, const Member& moved);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "replication/membership/failure_tolerance.h"
 #include "replication/membership/membership_change.h"
 #include "replication/raft/raft_bootstrap.h"
 #include "replication/raft/raft_context.h"
@@ -148,7 +149,9 @@ Status Raft::HandleJoinRequest(const wire::Message& message) {
           MakeMembershipWithAddresses(membership, member));
     }
   } else if (!membership.history.IsRemoved(member.id)) {
-    status = ProposeMember(InheritMemberRole(membership, std::move(member)));
+    ASSIGN_OR_RETURN(Membership target,
+                     MakeMembershipForJoin(membership, std::move(member), context_->GetSelfId()));
+    status = primary_->GetProposer().ProposeMembership(std::move(target));
   }
   // The node repeats its request.
   return status.GetCode() == StatusCode::kObjectInUse ? MakeOkStatus() : status;
@@ -333,22 +336,33 @@ void Raft::ResignAsPrimary(NodeId successor_id, MonotonicTime now) {
   election_->HandleOwnResignation();
 }
 
-Status Raft::SetMember(Member member) {
+Status Raft::SetMember(Member member, ToleranceCheck check) {
   if (primary_ == nullptr) return MakeNotPrimaryError(context_->GetSelfId());
-  return ProposeMember(std::move(member));
-}
-
-Status Raft::ProposeMember(Member member) {
   ASSIGN_OR_RETURN(Membership membership,
                    MakeMembershipWith(GetMembership(), std::move(member), context_->GetSelfId()));
-  return primary_->GetProposer().ProposeMembership(std::move(membership));
+  return ProposeRequestedMembership(std::move(membership), check);
 }
 
-Status Raft::RemoveMember(NodeId id) {
+Status Raft::RemoveMember(NodeId id, ToleranceCheck check) {
   if (primary_ == nullptr) return MakeNotPrimaryError(context_->GetSelfId());
   ASSIGN_OR_RETURN(Membership membership,
                    MakeMembershipWithout(GetMembership(), id, context_->GetSelfId()));
-  return primary_->GetProposer().ProposeMembership(std::move(membership));
+  return ProposeRequestedMembership(std::move(membership), check);
+}
+
+Status Raft::SetZones(const ZoneAssignments& zones, ToleranceCheck check) {
+  if (primary_ == nullptr) return MakeNotPrimaryError(context_->GetSelfId());
+  ASSIGN_OR_RETURN(Membership membership, MakeMembershipWithZones(GetMembership(), zones));
+  return ProposeRequestedMembership(std::move(membership), check);
+}
+
+Status Raft::ProposeRequestedMembership(Membership target, ToleranceCheck check) {
+  MembershipProposer& proposer = primary_->GetProposer();
+  if (check == ToleranceCheck::kRequired && !proposer.IsMembershipChanging()) {
+    if (Status status = CheckZoneLayoutChange(GetMembership(), target); !status.IsOk())
+      return std::move(status).WithHint("To make this change, add --accept-reduced-tolerance.");
+  }
+  return proposer.ProposeMembership(std::move(target));
 }
 
 Status Raft::RaiseGroupFormat(GroupFormat format) {
@@ -416,6 +430,7 @@ std::string Raft::DescribeLogLoss() const {
         "of epoch {}. Keep a copy of its data directory, then replace the node",
         position->index, position->epoch);
   }
+  if (std::string refusal = bootstrap_->DescribeRefusal(); !refusal.empty()) return refusal;
   if (NeedsConfirmation()) return DescribeNeededConfirmation(*context_);
   if (!HasLostEntries() && GetPrimaryId() == NodeId{} &&
       context_->log.HasMoved(context_->GetSelfId(), context_->options.self.peer_address)) {

@@ -78,12 +78,13 @@ class Raft {
   // sequencing and wait until the successor's durable_index is the last index. Does nothing in
   // another role.
   void ResignAsPrimary(NodeId successor_id, MonotonicTime now);
-  // Both start a change that is complete when GetCommittedMembership shows it. kObjectInUse means
+  // Each starts a change that is complete when GetCommittedMembership shows it. kObjectInUse means
   // that another change is in progress: retry. SetMember adds a member or changes its addresses or
   // role. A new voter is kJoiningVoter until it has caught up; it then replaces its predecessor, or
   // an inactive member with its peer address. The primary cannot remove, replace or demote itself.
-  Status SetMember(Member member);
-  Status RemoveMember(NodeId id);
+  Status SetMember(Member member, ToleranceCheck check = ToleranceCheck::kRequired);
+  Status RemoveMember(NodeId id, ToleranceCheck check = ToleranceCheck::kRequired);
+  Status SetZones(const ZoneAssignments& zones, ToleranceCheck check);
   // Starts a change, as above, to at least `format`. Every responding member must support it.
   Status RaiseGroupFormat(GroupFormat format);
 
@@ -154,7 +155,7 @@ class Raft {
   void HandleGrowthNotice(const wire::GrowthNotice& notice);
   Status HandleAppendResponse(const wire::Message& message);
   Status HandleJoinRequest(const wire::Message& message);
-  Status ProposeMember(Member member);
+  Status ProposeRequestedMembership(Membership target, ToleranceCheck check);
   void AdvanceTime(MonotonicTime now);
   void AdoptEpoch(Epoch epoch);
   void BecomePrimaryIfElected();

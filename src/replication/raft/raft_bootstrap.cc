@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "replication/membership/failure_tolerance.h"
+
 namespace tallydb {
 
 void RaftBootstrap::HandleTimer() {
@@ -44,6 +46,14 @@ Status RaftBootstrap::HandleResponse(const wire::Message& message) {
     }
     // A non-voter joins later: as the only holder of the entry, it would block a second attempt.
     if (node->second.IsVoter()) membership.members.push_back(node->second);
+  }
+  if (const Status status = CheckZoneLayout(membership);
+      !status.IsOk() && context_.options.founding_check == ToleranceCheck::kRequired) {
+    refusal_ = fmt::format(
+        "cannot found the group: {}. Change the zones, or set accept_reduced_tolerance on this "
+        "node",
+        status.GetMessage());
+    return {status.GetCode(), refusal_};
   }
   // The epoch exceeds that of every response, so the position differs from that of an entry which
   // an earlier founder at this address has sent.

@@ -19,6 +19,8 @@ class RaftBootstrap {
   // Every node answers this, not only a founder.
   void HandleRequest(const wire::Message& message);
   Status HandleResponse(const wire::Message& message);
+  // Why the zones of the voters prevent the founding, or empty.
+  std::string DescribeRefusal() const { return IsBootstrapping() ? refusal_ : ""; }
 
  private:
   bool HasEmptyLog() const { return context_.log.GetLastIndex() == LogIndex{}; }
@@ -27,6 +29,7 @@ class RaftBootstrap {
   RaftContext& context_;
   MonotonicTime request_time_;
   std::map<std::string, Member> empty_nodes_;  // By join address.
+  std::string refusal_;
 };
 
 }  // namespace tallydb

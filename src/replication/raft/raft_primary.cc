@@ -240,7 +240,10 @@ std::vector<ReplicaStatus> RaftPrimary::GetReplicaStatuses() const {
                         .has_acceptable_delay = policy.HasAcceptableDelay(replica, replicas_),
                         .has_lost_entries = replica.has_lost_entries,
                         .fitness = replica.fitness,
-                        .supported_group_format = replica.supported_group_format});
+                        .supported_group_format = replica.supported_group_format,
+                        .has_caught_up = replica.HasCaughtUp(),
+                        .is_confirmed = replica.IsConfirmed(),
+                        .has_moved = replica.has_moved});
   }
   return statuses;
 }

@@ -27,6 +27,7 @@ struct RaftOptions {
   Member self;
   // Peer addresses that this node asks for admission until it has become a member.
   std::vector<std::string> join_addresses;
+  ToleranceCheck founding_check = ToleranceCheck::kRequired;  // For a group that this node founds.
   // Seeds the election timers and the boot nonce. Must differ for each Raft object of a node.
   uint64_t random_seed = 0;
   uint64_t first_round = 1;  // Lets round numbers ascend over all Raft objects of a process.
@@ -213,6 +214,9 @@ struct ReplicaStatus {
   bool has_lost_entries = false;
   NodeFitness fitness = NodeFitness::kUnknown;
   GroupFormat supported_group_format = GroupFormat::kVersion1;
+  bool has_caught_up = false;
+  bool is_confirmed = false;  // See quorum.h.
+  bool has_moved = false;     // As RaftLog::HasMoved.
 };
 
 }  // namespace tallydb

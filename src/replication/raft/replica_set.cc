@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "replication/membership/failure_tolerance.h"
+
 namespace tallydb {
 namespace {
 
@@ -125,7 +127,8 @@ ApplyProgress ReplicaSet::GetMajorityApplyProgress() const {
   const auto rebuilding_voter =
       std::ranges::find_if(replicas_, [&](const ReplicaProgress& replica) {
         return replica.apply_progress.is_rebuilding && replica.member.IsVoter() &&
-               IsActive(replica) && context_.log.GetMembership().GetVoterCount() >= 4;
+               IsActive(replica) &&
+               context_.log.GetMembership().GetVoterCount() >= kMinimumVoterCountForRebuildingVoter;
       });
   const NodeId exempt_id =
       rebuilding_voter == replicas_.end() ? NodeId{} : rebuilding_voter->member.id;

@@ -1,0 +1,159 @@
+#include "replication/membership/failure_tolerance.h"
+
+#include <algorithm>
+#include <bit>
+#include <set>
+
+#include "replication/membership/quorum.h"
+
+namespace tallydb {
+namespace {
+
+using VoterMask = uint32_t;  // One bit for each index of the list of voters.
+
+// Returns an empty text if the log of `voter` counts for a commit.
+std::string_view DescribeUnavailability(const ReplicaStatus& voter) {
+  if (!voter.is_active) return "does not respond";
+  if (voter.has_lost_entries || voter.needs_seed || !voter.has_caught_up)
+    return "has not caught up";
+  return voter.has_moved ? "runs at another address" : "";
+}
+
+bool CanCommitWithout(VoterMask failed_mask, const Membership& membership, const Quorum& quorum,
+                      std::span<const ReplicaStatus> voters) {
+  const auto find_survivor = [&](NodeId id) -> const ReplicaStatus* {
+    for (size_t index = 0; index < voters.size(); ++index) {
+      if (voters[index].member.id == id && (failed_mask >> index & 1) == 0 &&
+          DescribeUnavailability(voters[index]).empty())
+        return &voters[index];
+    }
+    return nullptr;
+  };
+  // ReplicaSet::GetMajorityApplyProgress exempts one rebuilding voter.
+  NodeId exempt_id{};
+  for (const ReplicaStatus& voter : voters) {
+    if (voter.apply_progress.is_rebuilding && voter.member.IsVoter() &&
+        find_survivor(voter.member.id) != nullptr &&
+        membership.GetVoterCount() >= kMinimumVoterCountForRebuildingVoter)
+      exempt_id = voter.member.id;
+  }
+  const auto is_confirmed = [&](NodeId id) {
+    const ReplicaStatus* voter = find_survivor(id);
+    return voter != nullptr && voter->is_confirmed;
+  };
+  const auto applies_entries = [&](NodeId id) {
+    const ReplicaStatus* voter = find_survivor(id);
+    return voter != nullptr && (!voter->apply_progress.is_rebuilding || id == exempt_id);
+  };
+  return quorum.HasQuorum([&](NodeId id) { return find_survivor(id) != nullptr; }, is_confirmed) &&
+         quorum.HasMajority(applies_entries);
+}
+
+// Returns the voters after the promotions that `membership` announces.
+Membership MakePlannedLayout(const Membership& membership) {
+  Membership layout;
+  std::ranges::copy_if(membership.members, std::back_inserter(layout.members), &Member::IsVoter);
+  for (const Member& member : membership.members) {
+    if (member.role != MemberRole::kJoiningVoter) continue;
+    std::erase_if(layout.members, [&](const Member& voter) {
+      return voter.id == member.predecessor_id || voter.peer_address == member.peer_address ||
+             (member.predecessor_id != NodeId{} && voter.predecessor_id == member.predecessor_id);
+    });
+    layout.members.emplace_back(member).role = MemberRole::kVoter;
+  }
+  return layout;
+}
+
+const Member* FindVoterWithoutZone(const Membership& layout) {
+  const auto voter = std::ranges::find(layout.members, std::string(), &Member::zone);
+  return voter == layout.members.end() ? nullptr : &*voter;
+}
+
+FailureTolerance ComputeLayoutTolerance(const Membership& layout) {
+  std::vector<ReplicaStatus> voters;
+  voters.reserve(layout.members.size());
+  for (const Member& member : layout.members) {
+    voters.push_back(
+        {.member = member, .is_active = true, .has_caught_up = true, .is_confirmed = true});
+  }
+  return ComputeFailureTolerance(layout, voters);
+}
+
+Status MakeCriticalZoneError(const Membership& layout, const std::string& zone) {
+  return MakeError(StatusCode::kCheckViolation,
+                   "the group would not survive the loss of zone \"{}\", which has {} of the {} "
+                   "voters: a commit needs {}",
+                   zone, std::ranges::count(layout.members, zone, &Member::zone),
+                   layout.members.size(), Quorum::GetMajoritySize(layout.members.size()));
+}
+
+}  // namespace
+
+FailureTolerance ComputeFailureTolerance(const Membership& membership,
+                                         std::span<const ReplicaStatus> members) {
+  const Quorum quorum(membership);
+  std::vector<ReplicaStatus> voters;
+  std::set<std::string> zones;
+  for (const ReplicaStatus& status : members) {
+    if (!quorum.IsVoter(status.member.id)) continue;
+    voters.push_back(status);
+    if (!status.member.zone.empty()) zones.insert(status.member.zone);
+  }
+  int stopping_count = std::max(static_cast<int>(voters.size()), 1);
+  for (VoterMask mask = 1; mask < VoterMask{1} << voters.size(); ++mask) {
+    if (std::popcount(mask) < stopping_count && !CanCommitWithout(mask, membership, quorum, voters))
+      stopping_count = std::popcount(mask);
+  }
+  FailureTolerance tolerance{.machine_count = static_cast<size_t>(stopping_count - 1)};
+  for (const std::string& zone : zones) {
+    VoterMask mask = 0;
+    for (size_t index = 0; index < voters.size(); ++index) {
+      const std::string& voter_zone = voters[index].member.zone;
+      if (voter_zone == zone || voter_zone.empty()) mask |= VoterMask{1} << index;
+    }
+    const bool is_tolerated = CanCommitWithout(mask, membership, quorum, voters);
+    (is_tolerated ? tolerance.tolerated_zones : tolerance.critical_zones).push_back(zone);
+  }
+  for (const ReplicaStatus& voter : voters) {
+    std::string_view cause = DescribeUnavailability(voter);
+    if (cause.empty() && voter.apply_progress.is_rebuilding) cause = "is rebuilding its engine";
+    if (cause.empty() && !voter.is_confirmed && quorum.DependsOnConfirmation())
+      cause = "is unconfirmed";
+    if (cause.empty() && voter.member.zone.empty() && !zones.empty()) cause = "has no zone";
+    if (cause.empty()) continue;
+    tolerance.causes.push_back(fmt::format("the voter at {} {}", voter.member.peer_address, cause));
+  }
+  return tolerance;
+}
+
+Status CheckZoneLayout(const Membership& membership) {
+  const Membership layout = MakePlannedLayout(membership);
+  if (FindVoterWithoutZone(layout) != nullptr) return MakeOkStatus();
+  const FailureTolerance tolerance = ComputeLayoutTolerance(layout);
+  if (tolerance.critical_zones.empty()) return MakeOkStatus();
+  return MakeCriticalZoneError(layout, tolerance.critical_zones.front());
+}
+
+Status CheckZoneLayoutChange(const Membership& current, const Membership& target) {
+  const Membership old_layout = MakePlannedLayout(current);
+  if (FindVoterWithoutZone(old_layout) != nullptr) return CheckZoneLayout(target);
+  const Membership new_layout = MakePlannedLayout(target);
+  if (const Member* voter = FindVoterWithoutZone(new_layout)) {
+    return MakeError(StatusCode::kCheckViolation,
+                     "the voter at {} would have no zone, although every voter has one now",
+                     voter->peer_address);
+  }
+  const FailureTolerance old_tolerance = ComputeLayoutTolerance(old_layout);
+  const FailureTolerance new_tolerance = ComputeLayoutTolerance(new_layout);
+  for (const std::string& zone : new_tolerance.critical_zones) {
+    if (old_tolerance.critical_zones.empty() ||
+        std::ranges::count(old_tolerance.tolerated_zones, zone) > 0)
+      return MakeCriticalZoneError(new_layout, zone);
+  }
+  if (new_tolerance.machine_count >= old_tolerance.machine_count) return MakeOkStatus();
+  return MakeError(StatusCode::kCheckViolation,
+                   "the number of machines that can fail would fall from {} to {}",
+                   old_tolerance.machine_count, new_tolerance.machine_count);
+}
+
+}  // namespace tallydb

@@ -1,0 +1,38 @@
+#pragma once
+
+// Which failures of machines and zones a group survives. No quorum depends on these results.
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "replication/raft/raft_types.h"
+
+namespace tallydb {
+
+// From this count on, a majority has two engines even if one of its voters has none.
+inline constexpr size_t kMinimumVoterCountForRebuildingVoter = 4;
+
+struct FailureTolerance {
+  size_t machine_count = 0;  // Commits continue if any this many voters fail.
+  // The zones of the voters, ascending, by whether commits continue without that zone. A voter
+  // without a zone can be in any, so it fails with each.
+  std::vector<std::string> tolerated_zones;
+  std::vector<std::string> critical_zones;
+  std::vector<std::string> causes;  // For each voter that does not count fully, the reason.
+};
+
+// Returns the tolerance now. `members` has the state of every voter, the primary included.
+FailureTolerance ComputeFailureTolerance(const Membership& membership,
+                                         std::span<const ReplicaStatus> members);
+
+// The next two assume that all voters are healthy, and that the joining ones have been promoted. A
+// layout is zoned if every voter has a zone.
+
+// Fails if the layout is zoned and does not survive the loss of each zone.
+Status CheckZoneLayout(const Membership& membership);
+// As CheckZoneLayout for `target` if `current` is not zoned. Otherwise fails if `target` is not
+// zoned, or tolerates fewer machines or zones than `current`.
+Status CheckZoneLayoutChange(const Membership& current, const Membership& target);
+
+}  // namespace tallydb

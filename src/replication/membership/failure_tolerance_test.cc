@@ -1,0 +1,114 @@
+#include "replication/membership/failure_tolerance.h"
+
+#include <gmock/gmock.h>
+
+#include "base/testing/status_assertions.h"
+#include "replication/membership/membership_change.h"
+
+namespace tallydb {
+namespace {
+
+// '-' means no zone.
+Member MakeZonedVoter(size_t id, char zone) {
+  return {.id = NodeId{id},
+          .peer_address = std::to_string(id),
+          .zone = std::string(zone == '-' ? 0 : 1, zone)};
+}
+
+Membership MakeZonedMembership(std::string_view zones) {
+  Membership membership;
+  for (const char zone : zones)
+    membership.members.push_back(MakeZonedVoter(membership.members.size() + 1, zone));
+  return membership;
+}
+
+// `states` has one letter for each voter: healthy, down, lost entries, unconfirmed or rebuilding.
+// Returns the machine count and the tolerated zones.
+std::string DescribeTolerance(const Membership& membership, std::string_view states) {
+  std::vector<ReplicaStatus> voters;
+  for (const char state : states) {
+    voters.push_back({.member = membership.members[voters.size()],
+                      .apply_progress = {.is_rebuilding = state == 'r'},
+                      .is_active = state != 'd',
+                      .has_lost_entries = state == 'l',
+                      .has_caught_up = true,
+                      .is_confirmed = state != 'u'});
+  }
+  const FailureTolerance tolerance = ComputeFailureTolerance(membership, voters);
+  return fmt::format("{}:{}", tolerance.machine_count, fmt::join(tolerance.tolerated_zones, ""));
+}
+
+std::string GetLayoutChangeError(std::string_view current, std::string_view target) {
+  return std::string(
+      CheckZoneLayoutChange(MakeZonedMembership(current), MakeZonedMembership(target))
+          .GetMessage());
+}
+
+TEST(FailureToleranceTest, CountsMachinesAndZones) {
+  for (const auto& [zones, states, expected] : {std::tuple{"a", "h", "0:"},
+                                                {"----", "hhhh", "1:"},
+                                                {"abca", "hhhh", "1:bc"},
+                                                {"abcabc", "hhhhhh", "2:abc"},
+                                                {"abcab-", "hhhhhh", "2:c"},
+                                                {"abcabc", "hdhhhh", "1:b"},
+                                                {"abcabc", "hlhhhh", "1:b"},
+                                                {"abcabc", "hddhhh", "0:"},
+                                                {"abcabc", "uuuuuu", "2:abc"},
+                                                {"abc", "hhh", "1:abc"},
+                                                {"abc", "hhu", "0:c"},
+                                                {"abcab", "hhhhu", "1:bc"},
+                                                {"abc", "hhr", "0:c"},
+                                                {"abcabc", "hrhhhh", "2:abc"},
+                                                {"abcabc", "hrrhhh", "1:bc"}}) {
+    EXPECT_EQ(DescribeTolerance(MakeZonedMembership(zones), states), expected)
+        << zones << " " << states;
+  }
+}
+
+TEST(FailureToleranceTest, JointMembershipNeedsBothSets) {
+  Membership membership = MakeZonedMembership("abcab");
+  membership.former_voter_ids = MakeZonedMembership("abca").ListVoterIds();
+  EXPECT_EQ(DescribeTolerance(membership, "hhhhh"), "1:bc");
+}
+
+TEST(FailureToleranceTest, RefusesOnlyChangesThatLoseTolerance) {
+  using ::testing::HasSubstr;
+  EXPECT_EQ(GetLayoutChangeError("-----", "----"), "");
+  EXPECT_EQ(GetLayoutChangeError("------", "abcabc"), "");
+  EXPECT_EQ(GetLayoutChangeError("abcabc", "abcab"), "");
+  EXPECT_EQ(GetLayoutChangeError("abca", "abca"), "");
+  EXPECT_EQ(GetLayoutChangeError("a", "ab"), "");
+  EXPECT_THAT(GetLayoutChangeError("----", "abca"), HasSubstr("\"a\", which has 2 of the 4"));
+  EXPECT_THAT(GetLayoutChangeError("abca", "abcb"), HasSubstr("\"b\""));
+  EXPECT_THAT(GetLayoutChangeError("abc", "ddd"), HasSubstr("\"d\""));
+  EXPECT_THAT(GetLayoutChangeError("abcde", "abcd"), HasSubstr("from 2 to 1"));
+  EXPECT_THAT(GetLayoutChangeError("abcd", "abcd-"), HasSubstr("no zone"));
+}
+
+TEST(FailureToleranceTest, CountsReplacementInPlaceOfItsPredecessor) {
+  const Membership current = MakeZonedMembership("abcabc");
+  for (const char zone : {'a', 'c'}) {
+    Member successor = MakeZonedVoter(7, zone);
+    successor.predecessor_id = NodeId{6};
+    const Membership target = GetValueOrAbort(MakeMembershipWith(current, successor, NodeId{1}));
+    EXPECT_EQ(CheckZoneLayoutChange(current, target).IsOk(), zone == 'c');
+  }
+}
+
+TEST(FailureToleranceTest, JoinKeepsTheTolerance) {
+  Membership current = MakeZonedMembership("abc");
+  const auto admit_member = [&](const Member& member) {
+    return GetValueOrAbort(MakeMembershipForJoin(current, member, NodeId{1})).members.back();
+  };
+  EXPECT_EQ(admit_member(MakeZonedVoter(4, 'a')).role, MemberRole::kNonVoter);
+  EXPECT_EQ(admit_member(MakeZonedVoter(4, 'd')).role, MemberRole::kJoiningVoter);
+  EXPECT_EQ(admit_member({.id = NodeId{4}, .peer_address = "3"}).zone, "c");
+  EXPECT_EQ(admit_member({.id = NodeId{4}, .peer_address = "3", .zone = "a"}).role,
+            MemberRole::kJoiningVoter);
+  current = MakeZonedMembership("---");
+  current.group_format = GroupFormat::kVersion3;
+  EXPECT_EQ(admit_member(MakeZonedVoter(4, 'a')).zone, "");
+}
+
+}  // namespace
+}  // namespace tallydb
