@@ -18,6 +18,10 @@ constexpr uint8_t kCounterFormatVersion = 1;
 constexpr uint64_t kMinimumRangeSize = 32;
 constexpr uint64_t kMaximumRangeSize = 1 << 16;
 constexpr Duration kRangeGrowthInterval = std::chrono::seconds(1);
+// A range of at least this size is extended when 1/kExtensionDivisor of it remains. Otherwise all
+// users of the sequence would wait for the commit, and then for its lock in turn.
+constexpr uint64_t kMinimumExtendedRangeSize = 8192;
+constexpr uint64_t kExtensionDivisor = 8;
 // A range has at most this fraction of the remaining values.
 constexpr uint64_t kRemainingValueDivisor = 256;
 constexpr Duration kInterruptPollInterval = std::chrono::milliseconds(250);
@@ -92,10 +96,13 @@ Result<int64_t> SequenceAllocator::AllocateValue(TransactionConnection& caller,
                                                  const Sequence& sequence,
                                                  StatementWaiter* waiter) {
   const Epoch epoch = caller.GetEpoch();
-  std::optional<int64_t> value = TakeValue(sequence, epoch);
+  bool should_extend = false;
+  std::optional<int64_t> value = TakeValue(sequence, epoch, should_extend);
+  if (should_extend) RETURN_IF_ERROR(ExtendRange(caller, sequence, waiter));
   if (value) return *value;
   const auto reserve_range = [&](StatementScope& statement, Position stored_position) -> Status {
-    value = TakeValue(sequence, epoch);  // Another connection can have reserved a range by now.
+    // Another connection can have reserved a range by now.
+    value = TakeValue(sequence, epoch, should_extend);
     if (value) return MakeOkStatus();
     ASSIGN_OR_RETURN(Range range, PlanRange(sequence, stored_position, epoch));
     value = range.next_value;
@@ -109,6 +116,34 @@ Result<int64_t> SequenceAllocator::AllocateValue(TransactionConnection& caller,
   RETURN_IF_ERROR(
       RunCounterTransaction(caller, sequence, /*is_write=*/true, reserve_range, waiter));
   return *value;
+}
+
+Status SequenceAllocator::ExtendRange(TransactionConnection& caller, const Sequence& sequence,
+                                      StatementWaiter* waiter) {
+  const Epoch epoch = caller.GetEpoch();
+  const auto extend_range = [&](StatementScope& statement, Position stored_position) -> Status {
+    const Result<Range> extension = PlanRange(sequence, stored_position, epoch);
+    if (!extension.IsOk()) return {};  // Only the call that passes the sequence's limit fails.
+    {
+      // setval can have discarded the range, and a cyclic sequence can start again.
+      const std::lock_guard lock(mutex_);
+      const Range* range = FindRange(sequence.counter_id, epoch);
+      if (range == nullptr || AddSteps(range->next_value, range->remaining_count,
+                                       sequence.increment) != extension->next_value)
+        return {};
+    }
+    const int64_t last_value =
+        AddSteps(extension->next_value, extension->remaining_count, sequence.increment);
+    RETURN_IF_ERROR(CommitPosition(statement, sequence, {last_value, true}, waiter));
+    const std::lock_guard lock(mutex_);
+    Range& range = ranges_[sequence.counter_id];
+    if (range.epoch != epoch) return {};  // The counter's lock does not exclude a later epoch.
+    range.remaining_count += extension->remaining_count + 1;
+    range.reserved_count = extension->reserved_count;
+    range.reservation_time = extension->reservation_time;
+    return {};
+  };
+  return RunCounterTransaction(caller, sequence, /*is_write=*/true, extend_range, waiter);
 }
 
 Result<Position> SequenceAllocator::GetPosition(TransactionConnection& caller,
@@ -145,11 +180,14 @@ SequenceAllocator::Range* SequenceAllocator::FindRange(ObjectId counter_id, Epoc
   return range.epoch == epoch && range.remaining_count > 0 ? &range : nullptr;
 }
 
-std::optional<int64_t> SequenceAllocator::TakeValue(const Sequence& sequence, Epoch epoch) {
+std::optional<int64_t> SequenceAllocator::TakeValue(const Sequence& sequence, Epoch epoch,
+                                                    bool& should_extend) {
   const std::lock_guard lock(mutex_);
   Range* range = FindRange(sequence.counter_id, epoch);
   if (range == nullptr) return std::nullopt;
   --range->remaining_count;
+  should_extend = range->reserved_count >= kMinimumExtendedRangeSize &&
+                  range->remaining_count == range->reserved_count / kExtensionDivisor;
   return std::exchange(range->next_value, AddSteps(range->next_value, 1, sequence.increment));
 }
 

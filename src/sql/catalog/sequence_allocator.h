@@ -48,7 +48,11 @@ class SequenceAllocator {
 
   // Returns nullptr unless the counter has unused values of `epoch`. Requires `mutex_`.
   Range* FindRange(ObjectId counter_id, Epoch epoch);
-  std::optional<int64_t> TakeValue(const Sequence& sequence, Epoch epoch);
+  // Sets `should_extend` for one value near the end of a large range.
+  std::optional<int64_t> TakeValue(const Sequence& sequence, Epoch epoch, bool& should_extend);
+  // Appends the next range to the current one, whose values other callers can take meanwhile.
+  Status ExtendRange(TransactionConnection& caller, const Sequence& sequence,
+                     StatementWaiter* waiter);
   // Runs `function` in a new transaction, which excludes every other one for this counter until
   // the function has returned. Unless `is_write`, it takes no row lock, which a prepared ALTER
   // SEQUENCE can hold.
