@@ -57,8 +57,10 @@ RowCache::~RowCache() {
 }
 
 RowEntry* RowCache::FindEntry(std::string_view key, uint64_t hash) const {
-  const size_t index =
-      table_.FindSlot(hash, [&](const RowEntry& entry) { return entry.GetKey() == key; });
+  const size_t index = table_.FindSlot(hash, [&](const RowEntry& entry) {
+    PrefetchLines(&entry, 3);  // The key and the value follow the header.
+    return entry.GetKey() == key;
+  });
   return index == RowEntryTable::kNoSlot ? nullptr : table_.GetEntry(index);
 }
 
@@ -85,6 +87,8 @@ RowEntry& RowCache::SetValue(RowEntry& entry, std::string_view value) {
 }
 
 void RowCache::RetireEntry(RowEntry& entry, LogIndex published_index, size_t capacity_bytes) {
+  constexpr size_t kErasureBatchSizeBytes = 3072;
+  retired_size_bytes_ += GetEntrySize(entry);
   if (IsTransient(entry)) {
     if (IsErasable(entry, published_index)) {
       EraseEntry(FindSlot(entry));
@@ -92,7 +96,8 @@ void RowCache::RetireEntry(RowEntry& entry, LogIndex published_index, size_t cap
       transient_entries_.push_back({HashRowKey(entry.GetKey()), entry.version.dependency_index});
     }
   }
-  EraseTransientEntries(published_index);
+  if (retired_size_bytes_ >= std::min(kErasureBatchSizeBytes, capacity_bytes / 64))
+    EraseTransientEntries(published_index);
   if (GetSizeBytes() > capacity_bytes) EvictEntries(published_index, capacity_bytes);
 }
 
@@ -162,19 +167,29 @@ void RowCache::EraseEntry(size_t slot_index) {
   write_bounds_[index] = std::max(write_bounds_[index], entry->version.write_index);
   key_write_bounds_[index] = std::max(key_write_bounds_[index], entry->version.key_write_index);
   size_bytes_ -= GetEntrySize(*entry);
-  ::operator delete(entry);
+  std::allocator<char>().deallocate(reinterpret_cast<char*>(entry), GetEntrySize(*entry));
 }
 
+// Each entry needs two dependent cache misses. The separate loops overlap those of a batch.
 void RowCache::EraseTransientEntries(LogIndex published_index) {
-  while (!transient_entries_.empty() &&
-         transient_entries_.front().dependency_index <= published_index) {
-    const size_t index =
-        table_.FindSlot(transient_entries_.front().hash, [&](const RowEntry& entry) {
-          return IsTransient(entry) && IsErasable(entry, published_index);
-        });
-    transient_entries_.pop_front();
+  retired_size_bytes_ = 0;
+  const auto begin = transient_entries_.begin();
+  auto end = begin;
+  for (; end != transient_entries_.end() && end->dependency_index <= published_index; ++end)
+    table_.GetSlotLocator().PrefetchSlot(end->hash);
+  for (auto transient = begin; transient != end; ++transient) {
+    table_.FindSlot(transient->hash, [](const RowEntry& entry) {
+      PrefetchLines(&entry, 2);
+      return true;
+    });
+  }
+  for (auto transient = begin; transient != end; ++transient) {
+    const size_t index = table_.FindSlot(transient->hash, [&](const RowEntry& entry) {
+      return IsTransient(entry) && IsErasable(entry, published_index);
+    });
     if (index != RowEntryTable::kNoSlot) EraseEntry(index);
   }
+  transient_entries_.erase(begin, end);
 }
 
 void RowCache::EvictEntries(LogIndex published_index, size_t capacity_bytes) {

@@ -50,7 +50,7 @@ struct RowEntry {
   uint32_t value_size = 0;
   uint32_t value_capacity = 0;
   // False for a key that was absent at its first lookup and has not been used since, such as a new
-  // ledger row. Such an entry is erased as soon as it is published.
+  // ledger row. Such an entry is erased soon after it is published.
   bool is_worth_caching = false;
   bool is_recently_used = false;
   bool has_reservations = false;
@@ -80,6 +80,7 @@ class RowCache {
   void RetireEntry(RowEntry& entry, LogIndex published_index, size_t capacity_bytes);
   // Advances the clock by at most kEvictionSlotCount slots.
   void EvictEntries(LogIndex published_index, size_t capacity_bytes);
+  RowEntryTable::SlotLocator GetSlotLocator() const { return table_.GetSlotLocator(); }
   size_t GetSlotCount() const { return table_.GetSlotCount(); }
 
   // Records that the entry at `index` wrote the keys of `compact_lock` without installing versions.
@@ -110,6 +111,7 @@ class RowCache {
   RowEntryTable table_;
   size_t size_bytes_ = 0;
   size_t clock_slot_index_ = 0;
+  size_t retired_size_bytes_ = 0;  // Since the last EraseTransientEntries.
   std::deque<TransientEntry> transient_entries_;
   // By keyspace: no key without an entry was written after this index.
   std::array<LogIndex, kBoundCount> write_bounds_{};

@@ -40,5 +40,17 @@ TEST(RowCacheTest, KeepsPendingVersionsAndEvictsPublishedOnes) {
   EXPECT_EQ(cache.GetSizeBytes(), cache.GetSlotCount() * sizeof(uint64_t));
 }
 
+TEST(RowCacheTest, ErasesPublishedTransientEntriesBelowItsCapacity) {
+  RowCache cache;
+  for (uint64_t number = 1; number < 10'000; ++number) {
+    const std::string key = MakeKey(kFirstUserKeyspace) + std::to_string(number);
+    RowEntry& entry = cache.AddEntry(key, HashRowKey(key));
+    entry.version.AddDependency(LogIndex{number});
+    cache.RetireEntry(entry, LogIndex{number - 1}, /*capacity_bytes=*/1 << 20);
+    ASSERT_NE(cache.FindEntry(key, HashRowKey(key)), nullptr);
+    ASSERT_LE(cache.GetSizeBytes(), 4096);
+  }
+}
+
 }  // namespace
 }  // namespace tallydb

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <vector>
+
+#include "base/prefetch_list.h"
 
 namespace tallydb {
 
@@ -16,6 +19,23 @@ class RowEntryTable {
  public:
   static constexpr size_t kNoSlot = SIZE_MAX;
 
+  // The address and size of the slot array in one word. It stays safe to use after a resize.
+  struct SlotLocator {
+    bool operator==(const SlotLocator&) const = default;
+    void PrefetchSlot(uint64_t hash) const {
+      const uint64_t index = GetTag(hash) << index_bit_count >> kTagBitCount;
+      // NOLINTNEXTLINE(performance-no-int-to-ptr)
+      PrefetchLines(reinterpret_cast<const void*>(uintptr_t{address} + index * sizeof(Slot)), 1);
+    }
+
+    uint64_t address : 56;
+    uint64_t index_bit_count : 8;
+  };
+
+  SlotLocator GetSlotLocator() const {
+    return {reinterpret_cast<uintptr_t>(slots_.data()),
+            static_cast<uint64_t>(std::countr_zero(slots_.size()))};
+  }
   size_t GetSlotCount() const { return slots_.size(); }  // A power of two.
   size_t GetSizeBytes() const { return slots_.size() * sizeof(Slot); }
 

@@ -49,7 +49,8 @@ void PreferWaitersForRow(RowLock& lock) {
 
 RowTable::RowTable(const PublicationQueue& publications, const Clock& clock, size_t capacity_bytes)
     : shard_bit_count_(std::clamp(static_cast<int>(std::bit_width(capacity_bytes >> 20)), 6, 12)),
-      shards_(size_t{1} << shard_bit_count_) {
+      shards_(size_t{1} << shard_bit_count_),
+      slot_locators_(shards_.size()) {
   for (RowShard& shard : shards_) {
     shard.publications = &publications;
     shard.clock = &clock;
@@ -66,8 +67,14 @@ RowShard& RowTable::GetShard(uint64_t hash) { return shards_[hash >> (64 - shard
 RowTable::Outcome RowTable::Acquire(RowLockAttempt& attempt) {
   const uint64_t hash = HashRowKey(attempt.key);
   RowShard& shard = GetShard(hash);
+  auto& shared_locator = slot_locators_[&shard - shards_.data()];
+  const RowEntryTable::SlotLocator locator = shared_locator.load(std::memory_order_relaxed);
+  locator.PrefetchSlot(hash);
+  PrefetchLines(&shard, sizeof(shard) / kPrefetchLineSizeBytes);
   const ShardGuard guard(shard);
   RowLock& lock = shard.FindOrAddLock(attempt.key, hash);
+  if (shard.cache.GetSlotLocator() != locator)
+    shared_locator.store(shard.cache.GetSlotLocator(), std::memory_order_relaxed);
   const RowEntry* entry = lock.entry;
   attempt.lock = &lock;
   ReadVersion(*entry, attempt);

@@ -211,6 +211,8 @@ class RowTable {
 
   const int shard_bit_count_;
   std::vector<RowShard> shards_;
+  // By shard. Read without its mutex, so that the cache misses of a shard and a slot overlap.
+  std::vector<std::atomic<RowEntryTable::SlotLocator>> slot_locators_;
 };
 
 }  // namespace tallydb
