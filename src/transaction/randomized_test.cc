@@ -39,6 +39,8 @@ TEST_P(RandomizedTest, WritesSavepointsAndScansMatchModel) {
         if (value == "absent") rows.erase(name);
       } else if (action < 92) {
         ASSERT_EQ(ReadRow(*transaction, name), expected_value);
+        ASSERT_EQ(LockRow(*transaction, name, {RowLockMode::kKeyShare}), expected_value);
+        ASSERT_TRUE(expected_value == "absent" || IsLocked(name, RowLockMode::kUpdate));
         ASSERT_EQ(LockRow(*transaction, name), expected_value);
       } else if (action < 95) {
         ASSERT_EQ(ScanRows(*transaction, static_cast<ScanDirection>(random() % 2)), rows);

@@ -62,6 +62,13 @@ Result<bool> CheckAgainstSnapshot(const Transaction& transaction, std::string_vi
   return MakeConcurrentUpdateError(transaction, is_present);
 }
 
+LockedRowState GetOwnRowState(const StatementScope& statement, const Write& write) {
+  const bool is_put = write.mutation.type != MutationType::kDelete;
+  if (write.number >= statement.GetVisibleWriteCount())
+    return is_put ? LockedRowState::kWrittenByStatement : LockedRowState::kDeletedByStatement;
+  return is_put ? LockedRowState::kPresent : LockedRowState::kAbsent;
+}
+
 Status MakeUnknownRowError() {
   return MakeError(StatusCode::kSerializationFailure,
                    "could not serialize access due to concurrent update of primary keys")
@@ -94,6 +101,18 @@ Result<LockedRowState> StatementRowLocker::AcquireAndReadRow(Transaction& transa
     read_write_set->reads.AddKey(key);
   } else if (LockedReads* locked_reads = transaction.GetLockedReads()) {
     locked_reads->AddKey(key);
+  }
+
+  // The lock of an own write covers KEY SHARE, and no rollback can undo it without that write.
+  if (request.mode == RowLockMode::kKeyShare && !read.is_probe && !owner.has_unlocked_writes) {
+    ASSIGN_OR_RETURN(const auto write,
+                     transaction.GetWriteSet().FindWrite(key, WriteSet::kAllWrites));
+    if (write && write->mutation.type == MutationType::kPut) {
+      owner.transitions.EndTentativeLock();
+      read.is_own_write = true;
+      value.assign(write->mutation.value);
+      return GetOwnRowState(statement_, *write);
+    }
   }
 
   const size_t lock_count = owner.row_locks.size();
@@ -172,11 +191,7 @@ Result<LockedRowState> StatementRowLocker::AcquireAndReadRow(Transaction& transa
       } else {
         value.assign(write->mutation.value);
       }
-      const bool is_put = write->mutation.type != MutationType::kDelete;
-      if (write->number >= statement_.GetVisibleWriteCount()) {
-        return is_put ? LockedRowState::kWrittenByStatement : LockedRowState::kDeletedByStatement;
-      }
-      return is_put ? LockedRowState::kPresent : LockedRowState::kAbsent;
+      return GetOwnRowState(statement_, *write);
     }
   }
 
