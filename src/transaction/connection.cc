@@ -13,13 +13,12 @@ TransactionConnection::TransactionConnection(TransactionManager& manager,
     : manager_(manager),
       node_(manager.GetNodeContext()),
       shared_(std::make_shared<SharedConnection>(connection_id)),
-      memory_account_(node_.options.memory_governor),
-      buffers_(std::make_unique<TransactionBuffers>(node_.options, manager.GetWorkMemoryBudget())) {
+      memory_account_(node_.options.memory_governor) {
   node_.connections.AddConnection(shared_);
 }
 
 TransactionConnection::~TransactionConnection() {
-  transaction_.reset();
+  EndTransaction();
   locks_.reset();
   node_.connections.RemoveConnection(*shared_);
 }
@@ -60,8 +59,17 @@ Status TransactionConnection::BeginTransaction(IsolationLevel isolation_level) {
   if (locks_)
     locks_->GetOwner().start_time.store(node_.clock.GetMonotonicTime(), std::memory_order_relaxed);
   ++transaction_count_;
+  buffers_ = node_.buffer_pool.TakeBuffers();
+  if (!buffers_)
+    buffers_ = std::make_unique<TransactionBuffers>(node_.options, manager_.GetWorkMemoryBudget());
   transaction_.emplace(*this, *buffers_, isolation_level);
   return {};
+}
+
+void TransactionConnection::EndTransaction() {
+  if (!transaction_) return;
+  transaction_.reset();
+  node_.buffer_pool.AddBuffers(std::move(buffers_));
 }
 
 Transaction& TransactionConnection::GetTransaction() {
@@ -72,7 +80,7 @@ Transaction& TransactionConnection::GetTransaction() {
 Status TransactionConnection::Commit(const StatementOptions& options,
                                      const std::function<void()>* sequenced_callback) {
   if (!transaction_) return {};
-  const absl::Cleanup end_transaction = [&] { transaction_.reset(); };
+  const absl::Cleanup end_transaction = [&] { EndTransaction(); };
   RETURN_IF_ERROR(CheckUsable());
   return transaction_->HasWrites() ? CommitWrites(*transaction_, options, sequenced_callback)
                                    : Status();
@@ -173,11 +181,6 @@ void TransactionConnection::ListHotMemory(PrefetchList& list) const {
   list.AddObject(&owner);
   list.AddBuffer(owner.row_locks);
   list.AddBuffer(owner.reservations);
-  list.AddObject(buffers_.get());
-  buffers_->write_set.ListHotMemory(list);
-  list.AddBuffer(buffers_->row_value);
-  list.AddBuffer(buffers_->staged_writes.mutation_list);
-  list.AddBuffer(buffers_->staged_writes.mutations);
 }
 
 }  // namespace tallydb

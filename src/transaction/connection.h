@@ -55,7 +55,7 @@ class TransactionConnection {
   Status Commit(const StatementOptions& options = {},
                 const std::function<void()>* sequenced_callback = nullptr);
   // Does nothing without a transaction. Does not suspend.
-  void Rollback() { transaction_.reset(); }
+  void Rollback() { EndTransaction(); }
 
   // ---- The newest published state ----
 
@@ -123,14 +123,16 @@ class TransactionConnection {
   void ListHotMemory(PrefetchList& list) const;
 
  private:
+  void EndTransaction();
+
   TransactionManager& manager_;
   TransactionNodeContext& node_;
   const std::shared_ptr<SharedConnection> shared_;
   std::shared_ptr<PrimaryState> primary_;  // Never replaced.
   ReplyBarrier reply_barrier_;
   MemoryAccount memory_account_;
-  std::unique_ptr<ConnectionLocks> locks_;  // Set with primary_.
-  const std::unique_ptr<TransactionBuffers> buffers_;
+  std::unique_ptr<ConnectionLocks> locks_;       // Set with primary_.
+  std::unique_ptr<TransactionBuffers> buffers_;  // Set with transaction_.
   std::optional<Transaction> transaction_;
   uint64_t transaction_count_ = 0;
   LogIndex last_commit_index_{};

@@ -11,6 +11,7 @@
 #include "transaction/exported_snapshots.h"
 #include "transaction/locks/contention_tracker.h"
 #include "transaction/transaction_manager.h"
+#include "transaction/writes/transaction_buffer_pool.h"
 
 namespace tallydb {
 
@@ -44,6 +45,7 @@ struct TransactionNodeContext {
   // ReadView::catalog_index of the newest published state.
   alignas(64) std::atomic<LogIndex> catalog_version{};
   std::array<TransactionCounters, 64> counter_stripes;
+  TransactionBufferPool buffer_pool;
 };
 
 }  // namespace tallydb

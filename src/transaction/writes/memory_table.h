@@ -54,7 +54,7 @@ class MemoryTable {
   Write CopyWrite(const Write& write);
   void MoveToTree(std::deque<Write>& writes);
 
-  alignas(16) char initial_buffer_[1024];
+  alignas(16) char initial_buffer_[3072];
   std::pmr::monotonic_buffer_resource arena_{initial_buffer_, sizeof(initial_buffer_)};
   std::pmr::set<Write>* tree_ = nullptr;  // In the arena, so Clear does not visit its nodes.
   std::map<KeyspaceId, Lists> lists_;

@@ -18,7 +18,7 @@ struct StagedWrites {
   std::string change_list;  // As in TransactionRecord.
 };
 
-// The memory that a connection lends to each of its transactions, so that they allocate none.
+// The memory that a node lends to each of its transactions, so that they allocate none.
 struct TransactionBuffers {
   TransactionBuffers(const TransactionManagerOptions& options, MemoryBudget& budget)
       : write_set(options, budget) {}

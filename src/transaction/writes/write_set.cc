@@ -249,6 +249,4 @@ Result<const Mutation*> WriteCursor::ReadPreviousMutation() {
   }
 }
 
-void WriteSet::ListHotMemory(PrefetchList& list) const { list.AddObject(memory_table_.get()); }
-
 }  // namespace tallydb

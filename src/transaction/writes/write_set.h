@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "base/memory_budget.h"
-#include "base/prefetch_list.h"
 #include "transaction/writes/write_merger.h"
 
 namespace tallydb {
@@ -56,8 +55,6 @@ class WriteSet {
   // Discards the writes whose number is at least `write_count`.
   void DiscardWrites(uint64_t write_count);
   void Clear();
-
-  void ListHotMemory(PrefetchList& list) const;
 
  private:
   friend class WriteCursor;
