@@ -127,6 +127,8 @@ Result<std::shared_ptr<const CatalogCache::Entry>> CatalogCache::LoadEntry(RowCu
   // After every removal, because objects can have exchanged names.
   for (CatalogObject& object : changed_objects) entry->catalog.Put(std::move(object));
   entry->catalog.TakeReplacedObjects();
+  for (const auto& [id, object] : entry->catalog.GetObjects())
+    entry->stored_size_bytes += GetUnencodedSizeBytes(*object);
   return entry;
 }
 

@@ -38,9 +38,28 @@ void from_json(const nlohmann::json& input, Type& type) {
 #define DEFINE_STORED_FIELDS NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT
 
 DEFINE_STORED_FIELDS(AccessControl, owner_id, grants)
-DEFINE_STORED_FIELDS(Column, name, type, is_not_null, is_dropped, default_expression, identity,
-                     missing_value_row, comment, has_c_collation, is_generated, statistics_target,
-                     grants, conversion_rules)
+
+// Columns are most of a catalog, and a commit has several copies of each changed definition. So a
+// column omits each optional field that has its default value.
+#define OPTIONAL_COLUMN_FIELDS                                                       \
+  is_not_null, is_dropped, default_expression, identity, missing_value_row, comment, \
+      has_c_collation, is_generated, statistics_target, grants, conversion_rules
+#define STORE_UNLESS_DEFAULT(field) \
+  if (column.field != kDefaultColumn.field) output[#field] = column.field;
+#define LOAD_IF_STORED(field) \
+  if (const auto entry = input.find(#field); entry != input.end()) entry->get_to(column.field);
+
+void to_json(nlohmann::json& output, const Column& column) {
+  static const Column kDefaultColumn;
+  output = {{"name", column.name}, {"type", column.type}};
+  NLOHMANN_JSON_PASTE(STORE_UNLESS_DEFAULT, OPTIONAL_COLUMN_FIELDS)
+}
+
+void from_json(const nlohmann::json& input, Column& column) {
+  column = {input.at("name"), input.at("type")};
+  NLOHMANN_JSON_PASTE(LOAD_IF_STORED, OPTIONAL_COLUMN_FIELDS)
+}
+
 DEFINE_STORED_FIELDS(IndexColumn, column_index, is_descending, is_nulls_first, expression,
                      expression_type, operator_class, extension_id, conversion_rules)
 DEFINE_STORED_FIELDS(NameReference, kind, schema_name, name, column_name, argument_count, object_id,
@@ -151,6 +170,12 @@ std::string EncodeCatalogObject(const CatalogObject& object) {
   if (std::holds_alternative<Table>(object)) fields[kPreservesKeyTextField] = true;
   nlohmann::json::to_cbor(fields, bytes);
   return bytes;
+}
+
+size_t GetUnencodedSizeBytes(const CatalogObject& object) {
+  constexpr size_t kOmittedColumnFieldSizeBytes = 140;  // A decoded column has them nevertheless.
+  const Table* table = std::get_if<Table>(&object);
+  return table != nullptr ? table->columns.size() * kOmittedColumnFieldSizeBytes : 0;
 }
 
 Result<bool> PreservesKeyText(std::string_view bytes) {

@@ -18,6 +18,8 @@ std::string MakeTableHistoryKey(LogIndex last_index, ObjectId table_id);
 
 // A format version byte, the variant index, and the object's fields as a CBOR map.
 std::string EncodeCatalogObject(const CatalogObject& object);
+// Returns the bytes that `object` adds to the catalog's size in addition to its encoding.
+size_t GetUnencodedSizeBytes(const CatalogObject& object);
 // Fails with kDataCorrupted, or kFeatureNotSupported for an unknown format version.
 // See DatabaseDefinition::has_version1_origin.
 Result<CatalogObject> DecodeCatalogObject(std::string_view bytes, bool has_version1_origin = false);

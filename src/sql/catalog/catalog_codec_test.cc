@@ -38,6 +38,18 @@ TEST(CatalogCodecTest, TableRoundTripsWithBinaryData) {
   EXPECT_EQ(table.access.grants, kTable.access.grants);
 }
 
+TEST(CatalogCodecTest, ColumnOmitsDefaultValues) {
+  const std::string bytes = EncodeCatalogObject(kTable);
+  EXPECT_EQ(bytes.find("statistics_target"), std::string::npos);
+  // The default values are therefore part of the stored format.
+  const Column column = std::get<Table>(GetValueOrAbort(DecodeCatalogObject(bytes))).columns[0];
+  EXPECT_FALSE(column.is_not_null || column.is_dropped || column.has_c_collation ||
+               column.is_generated);
+  EXPECT_EQ(column.identity, IdentityKind::kNone);
+  EXPECT_EQ(column.statistics_target, -1);
+  EXPECT_EQ(column.conversion_rules, ConversionRules::kVersion2);
+}
+
 TEST(CatalogCodecTest, RefusesTruncatedRowAndUnknownVersion) {
   std::string bytes = EncodeCatalogObject(kTable);
   EXPECT_EQ(DecodeCatalogObject(bytes.substr(0, bytes.size() - 1)).GetStatus().GetCode(),

@@ -279,10 +279,14 @@ Status TransactionCatalog::CheckStoredSize(size_t limit_bytes, bool is_superuser
   // A full catalog must not prevent changes such as a new password, role or index.
   constexpr int64_t kExemptGrowthBytes = 4 << 10;
   struct StoredSize {
+    static int64_t GetObjectBytes(const CatalogObject& object) {
+      return static_cast<int64_t>(EncodeCatalogObject(object).size() +
+                                  GetUnencodedSizeBytes(object));
+    }
     void AddObject(const Catalog& catalog, const CatalogObject* object) {
       if (object == nullptr) return;
       (IsTemporaryObject(catalog, *object) ? temporary_bytes : permanent_bytes) +=
-          std::ssize(EncodeCatalogObject(*object));
+          GetObjectBytes(*object);
     }
     int64_t GetTotalBytes() const { return permanent_bytes + temporary_bytes; }
 
@@ -308,7 +312,7 @@ Status TransactionCatalog::CheckStoredSize(size_t limit_bytes, bool is_superuser
   int64_t temporary_bytes = 0;
   for (const auto& [id, object] : catalog_->GetObjects()) {
     if (IsTemporaryObject(*catalog_, *object))
-      temporary_bytes += std::ssize(EncodeCatalogObject(*object));
+      temporary_bytes += StoredSize::GetObjectBytes(*object);
   }
   if (added.temporary_bytes > removed.temporary_bytes)
     RETURN_IF_ERROR(check_size("temporary", temporary_bytes, temporary_limit_bytes));
