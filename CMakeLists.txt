@@ -9,7 +9,7 @@ include(cmake/dependencies.cmake)
 include(cmake/components.cmake)
 
 # A component depends only on components that precede it in this list.
-foreach(component base engine log replication commit backup transaction sql pgwire server client proxy bench cli)
+foreach(component base engine log replication commit backup transaction client sql pgwire server proxy bench cli)
   if(EXISTS ${PROJECT_SOURCE_DIR}/src/${component}/CMakeLists.txt)
     add_subdirectory(src/${component})
   endif()

@@ -17,6 +17,7 @@ constexpr uint32_t kNullLength = UINT32_MAX;
 constexpr size_t kHeaderSizeBytes = 5;
 constexpr size_t kMaximumMessageSizeBytes = 1 << 30;
 constexpr size_t kInitialInputSizeBytes = 1024;
+constexpr size_t kCopyInputSizeBytes = 256 << 10;
 
 template <typename Integer>
 void AppendInteger(std::string& output, Integer value) {
@@ -76,7 +77,7 @@ std::optional<Row> ParseDataRow(std::string_view body) {
 
 Connection::Connection(HostAndPort endpoint, const ConnectionOptions& options)
     : options_(options),
-      socket_(std::move(endpoint), options.response_timeout),
+      socket_(std::move(endpoint), options.response_timeout, options.stop_token),
       input_(kInitialInputSizeBytes) {}
 
 Status Connection::Open() {
@@ -85,6 +86,10 @@ Status Connection::Open() {
   length_offset_ = 0;  // The startup message has no type byte.
   AppendInteger<uint32_t>(output_, 0);
   AppendInteger(output_, kProtocolVersion);
+  for (const auto& [name, value] : options_.startup_parameters) {
+    AppendCString(output_, name);
+    AppendCString(output_, value);
+  }
   for (const std::string_view text : std::initializer_list<std::string_view>{
            "user", options_.user, "database", options_.database, ""}) {
     AppendCString(output_, text);
@@ -163,6 +168,24 @@ Status Connection::RunCopy(std::string_view sql,
   return ReadResults();
 }
 
+Result<std::string_view> Connection::ReadCopyData() {
+  while (true) {
+    ASSIGN_OR_RETURN(const Message message, ReadMessage());
+    if (message.type == 'd' && !message.body.empty()) return message.body;
+    if (message.type == 'E') return CloseWithError(ParseErrorResponse(message.body).status);
+    // At a shutdown, PostgreSQL ends a replication stream with only CommandComplete.
+    if (message.type == 'c' || message.type == 'C') {
+      RETURN_IF_ERROR(ReadResults());
+      return std::string_view();
+    }
+  }
+}
+
+Status Connection::SendCopyData(std::string_view body) {
+  QueueMessage('d', body);
+  return Flush();
+}
+
 void Connection::QueuePrepare(std::string_view name, std::string_view sql) {
   BeginMessage('P');
   AppendCString(output_, name);
@@ -219,27 +242,44 @@ Status Connection::Flush() {
   return status.IsOk() ? MakeOkStatus() : CloseWithError(std::move(status));
 }
 
+Result<size_t> Connection::FindBufferedMessage() {
+  const std::string_view unread(input_.data() + input_begin_, input_end_ - input_begin_);
+  size_t message_size = kHeaderSizeBytes;
+  if (unread.size() >= kHeaderSizeBytes) {
+    message_size = size_t{1} + LoadUint32(&unread[1]);
+    if (message_size < kHeaderSizeBytes || message_size > kMaximumMessageSizeBytes)
+      return CloseWithError(
+          socket_.MakeFailure(fmt::format("invalid message size {}", message_size)));
+    if (unread.size() >= message_size) return message_size;
+  }
+  if (input_begin_ != 0) std::memmove(input_.data(), unread.data(), unread.size());
+  input_begin_ = 0;
+  input_end_ = unread.size();
+  if (input_.size() < message_size) input_.resize(message_size);
+  return size_t{0};
+}
+
 Result<Connection::Message> Connection::ReadMessage() {
   while (true) {
-    const std::string_view unread(input_.data() + input_begin_, input_end_ - input_begin_);
-    size_t message_size = kHeaderSizeBytes;
-    if (unread.size() >= kHeaderSizeBytes) {
-      message_size = size_t{1} + LoadUint32(&unread[1]);
-      if (message_size < kHeaderSizeBytes || message_size > kMaximumMessageSizeBytes) {
-        return CloseWithError(
-            socket_.MakeFailure(fmt::format("invalid message size {}", message_size)));
-      }
-      if (unread.size() >= message_size) {
-        input_begin_ += message_size;
-        return Message{unread[0], unread.substr(kHeaderSizeBytes, message_size - kHeaderSizeBytes)};
-      }
+    ASSIGN_OR_RETURN(const size_t message_size, FindBufferedMessage());
+    if (message_size != 0) {
+      const std::string_view message(input_.data() + input_begin_, message_size);
+      input_begin_ += message_size;
+      return Message{message[0], message.substr(kHeaderSizeBytes)};
     }
-    std::memmove(input_.data(), unread.data(), unread.size());
-    input_begin_ = 0;
-    input_end_ = unread.size();
-    if (input_.size() < message_size) input_.resize(message_size);
     Result<size_t> size = socket_.ReceiveBytes(std::span(input_).subspan(input_end_));
     if (!size.IsOk()) return CloseWithError(std::move(size).GetStatus());
+    input_end_ += *size;
+  }
+}
+
+Result<bool> Connection::PollMessage(Duration timeout) {
+  for (;; timeout = {}) {
+    ASSIGN_OR_RETURN(const size_t message_size, FindBufferedMessage());
+    if (message_size != 0) return true;
+    Result<size_t> size = socket_.PollBytes(std::span(input_).subspan(input_end_), timeout);
+    if (!size.IsOk()) return CloseWithError(std::move(size).GetStatus());
+    if (*size == 0) return false;
     input_end_ += *size;
   }
 }
@@ -266,6 +306,10 @@ Status Connection::ReadResults() {
         if (first_error.IsOk()) first_error = std::move(error.status);
         break;
       }
+      case 'H':
+      case 'W':
+        input_.resize(std::max(input_.size(), kCopyInputSizeBytes));
+        return first_error;
       case 'G':
         return first_error;
       case 'Z':

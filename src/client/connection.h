@@ -39,6 +39,13 @@ class Connection {
   // argument; the data ends when it appends nothing.
   Status RunCopy(std::string_view sql, absl::FunctionRef<void(std::string&)> append_data);
 
+  // After RunQuery of COPY TO STDOUT or START_REPLICATION: returns the next CopyData body, which is
+  // valid until the next read. Returns an empty view at the end of the data.
+  Result<std::string_view> ReadCopyData();
+  // Outside a fiber: returns whether a whole message has arrived. Waits at most for `timeout`.
+  Result<bool> PollMessage(Duration timeout);
+  Status SendCopyData(std::string_view body);
+
   // The extended protocol: Sync sends the queued messages in one write, and returns the first
   // error.
   void QueuePrepare(std::string_view name, std::string_view sql);
@@ -63,7 +70,10 @@ class Connection {
   void QueueMessage(char type, std::string_view body);
   Status Flush();
   Result<Message> ReadMessage();
-  // Reads until ReadyForQuery or CopyInResponse.
+  // Returns the size of the next message if it is buffered. Otherwise makes room for it and returns
+  // 0.
+  Result<size_t> FindBufferedMessage();
+  // Reads until ReadyForQuery or the start of a copy.
   Status ReadResults();
   Status CloseWithError(Status error);
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <stop_token>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -22,6 +23,10 @@ struct ConnectionOptions {
   std::string root_certificate_path;  // Required by kVerifyCa and kVerifyFull.
   // Limits each wait for the server. The connection is unusable after a timeout.
   Duration response_timeout = std::chrono::seconds(60);
+  // Further pairs of the startup message, such as application_name.
+  std::vector<std::pair<std::string, std::string>> startup_parameters;
+  // Outside a fiber, a stop request fails the current and all later waits.
+  std::stop_token stop_token;
 };
 
 // Parses comma-separated lists as in PGHOST and PGPORT. A single port applies to every host.

@@ -144,6 +144,21 @@ Result<size_t> Socket::ReceiveBytes(std::span<char> buffer) {
   }
 }
 
+Result<size_t> Socket::PollBytes(std::span<char> buffer, Duration timeout) {
+  if (is_drained_ && !PollEvent(POLLIN, timeout)) return size_t{0};
+  const Result<size_t> size = stream_->Read(buffer);
+  RETURN_IF_ERROR(AddEndpoint(size.GetStatus()));
+  is_drained_ = *size < buffer.size();
+  return *size;
+}
+
+bool Socket::PollEvent(short poll_event, Duration timeout) {
+  const std::stop_callback interrupt_wait(stop_token_, [this] { Interrupt(); });
+  const auto timeout_ms = std::chrono::ceil<std::chrono::milliseconds>(timeout);
+  pollfd request{.fd = stream_->GetDescriptor(), .events = poll_event};
+  return TEMP_FAILURE_RETRY(poll(&request, 1, static_cast<int>(timeout_ms.count()))) > 0;
+}
+
 void Socket::Interrupt() {
   if (stream_) shutdown(stream_->GetDescriptor(), SHUT_RDWR);
 }
@@ -174,8 +189,8 @@ Status Socket::WaitForEvent(short poll_event) {
   const milliseconds timeout_ms = std::chrono::ceil<milliseconds>(timeout_);
   bool is_ready = true;
   if (loop_ == nullptr) {
-    pollfd request{.fd = stream_->GetDescriptor(), .events = poll_event};
-    is_ready = TEMP_FAILURE_RETRY(poll(&request, 1, static_cast<int>(timeout_ms.count()))) > 0;
+    is_ready = PollEvent(poll_event, timeout_);
+    if (stop_token_.stop_requested()) return MakeFailure("the operation was canceled");
   } else {
     const auto has_event = [&] { return (pending_events_ & (poll_event | kClosedEvents)) != 0; };
     deadline_ = GetSystemMonotonicTime() + timeout_;

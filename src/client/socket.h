@@ -17,8 +17,8 @@ namespace tallydb::client {
 // thread-safe.
 class Socket final : private IoHandler {
  public:
-  Socket(HostAndPort endpoint, Duration timeout)
-      : endpoint_(std::move(endpoint)), timeout_(timeout) {}
+  Socket(HostAndPort endpoint, Duration timeout, std::stop_token stop_token = {})
+      : endpoint_(std::move(endpoint)), timeout_(timeout), stop_token_(std::move(stop_token)) {}
   Socket(const Socket&) = delete;
   Socket& operator=(const Socket&) = delete;
   ~Socket() override;
@@ -37,6 +37,8 @@ class Socket final : private IoHandler {
   Status SendBytes(std::string_view bytes);
   // Returns the number of bytes stored in `buffer`, at least one.
   Result<size_t> ReceiveBytes(std::span<char> buffer);
+  // Outside a fiber: as ReceiveBytes, but returns 0 if nothing arrives within `timeout`.
+  Result<size_t> PollBytes(std::span<char> buffer, Duration timeout);
   // Fails the current and all later calls. Another fiber of the same loop can call this.
   void Interrupt();
 
@@ -47,6 +49,7 @@ class Socket final : private IoHandler {
   Status ConnectTo(const SocketAddress& address);
   Status StartTls(const ConnectionOptions& options);
   Status WaitForEvent(short poll_event);
+  bool PollEvent(short poll_event, Duration timeout);
   void ArmTimer();
   void DetachFromLoop();
   // Adds the endpoint to the message of an error.
@@ -54,6 +57,7 @@ class Socket final : private IoHandler {
 
   const HostAndPort endpoint_;
   Duration timeout_;
+  const std::stop_token stop_token_;
   std::optional<SocketStream> stream_;
   EventLoop* loop_ = nullptr;  // Null outside a fiber.
   Waiter waiter_;

@@ -118,7 +118,8 @@ Status Transaction::AddWrite(const Mutation& mutation, bool is_limited) {
   has_catalog_writes_ |= GetKeyspace(mutation.key) == kCatalogKeyspace;
   if (read_write_set_) read_write_set_->writes.AddKey(mutation.key);
   connection_.GetMemoryAccount().RecordRowSize(mutation.value.size());
-  return GetWriteSet().AddWrite(mutation, is_limited && !IsKeyPrivate(mutation.key));
+  return GetWriteSet().AddWrite(mutation,
+                                is_limited && has_size_limit_ && !IsKeyPrivate(mutation.key));
 }
 
 Status Transaction::MarkKeyAsReused(std::string_view key) {

@@ -66,6 +66,9 @@ class Transaction {
     snapshot_ = std::move(view);
   }
 
+  // Exempts the later writes from maximum_transaction_size_bytes.
+  void RemoveSizeLimit() { has_size_limit_ = false; }
+
   // Requires GroupFormat::kVersion4.
   ChangeList& GetChangeList();
   // Null before the first GetChangeList.
@@ -117,6 +120,7 @@ class Transaction {
   std::optional<uint64_t> id_;
   bool has_statement_ = false;
   bool has_catalog_writes_ = false;
+  bool has_size_limit_ = true;
   uint64_t operation_number_ = 1;
   std::shared_ptr<const ReadView> snapshot_;
   std::unique_ptr<ReadWriteSet> read_write_set_;

@@ -196,7 +196,7 @@ def test_invalid_replication_commands_are_refused(group):
         ('CREATE_REPLICATION_SLOT "S" LOGICAL pgoutput', "42602"),
         ('CREATE_REPLICATION_SLOT "t', "42601"),
         ("CREATE_REPLICATION_SLOT t LOGICAL test_decoding", "0A000"),
-        ("CREATE_REPLICATION_SLOT t TEMPORARY LOGICAL pgoutput", "0A000"),
+        ("CREATE_REPLICATION_SLOT t TEMPORARY PHYSICAL", "0A000"),
         ("CREATE_REPLICATION_SLOT t LOGICAL pgoutput (TWO_PHASE)", "0A000"),
         ("DROP_REPLICATION_SLOT t", "42704"),
         ("START_REPLICATION 0/0", "0A000"),

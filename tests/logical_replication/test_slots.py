@@ -1,12 +1,13 @@
 """A slot delivers every change once, or fails."""
 
 import shutil
+import time
 
 import psycopg
 import psycopg2
 import pytest
 
-from logical_replication.pgoutput_consumer import Consumer
+from logical_replication.pgoutput_consumer import Consumer, open_replication_cursor
 from logical_replication.transfer_load import TABLE_NAMES, TransferLoad
 from support.http_endpoints import fetch_metrics
 from support.replica_group import query_value
@@ -169,3 +170,21 @@ def test_restore_invalidates_slots(start_archiving_group, repository):
     group.stop()
     with restore_and_connect(group, repository) as connection:
         assert query_value(connection, "SELECT wal_status FROM pg_replication_slots") == "lost"
+
+
+def test_temporary_slot_lasts_as_long_as_its_session(group):
+    lease_seconds, replica = 5, group.get_replicas()[0]
+    query = "SELECT array_agg(slot_name::text) FROM pg_replication_slots WHERE temporary AND active"
+    with group.connect() as connection:
+        cursor = open_replication_cursor(group, replica)
+        cursor.execute("CREATE_REPLICATION_SLOT on_replica TEMPORARY LOGICAL pgoutput")
+        with group.connect() as owner:
+            owner.execute("SELECT pg_create_logical_replication_slot('on_primary', 'pgoutput', true)")
+            with pytest.raises(psycopg.errors.ObjectInUse):
+                connection.execute("SELECT pg_drop_replication_slot('on_primary')")
+            time.sleep(lease_seconds + 1)
+            owner.execute("SELECT pg_replication_slot_advance('on_primary', pg_current_wal_lsn())")
+            assert query_value(connection, query) == ["on_primary", "on_replica"]
+        wait_until(lambda: query_value(connection, query) == ["on_replica"], "the closed session has no slot")
+        replica.kill()
+        wait_until(lambda: not connection.execute("TABLE pg_replication_slots").rowcount, "the slot expires")

@@ -82,6 +82,11 @@ Status EmptyMaterializedView(SchemaEditor& editor, const PgQuery__RefreshMatView
 }
 
 Status TruncateTables(SchemaEditor& editor, const PgQuery__TruncateStmt& statement) {
+  return RunTruncation(editor, statement, /*fires_triggers=*/true);
+}
+
+Status RunTruncation(SchemaEditor& editor, const PgQuery__TruncateStmt& statement,
+                     bool fires_triggers) {
   std::vector<ObjectId> table_ids;
   const auto add_table = [&](QualifiedName name) -> Status {
     ASSIGN_OR_RETURN(const Relation relation,
@@ -121,6 +126,7 @@ Status TruncateTables(SchemaEditor& editor, const PgQuery__TruncateStmt& stateme
     }
   }
   const auto fire_triggers = [&](bool is_before) -> Status {
+    if (!fires_triggers) return {};
     for (const ObjectId id : table_ids) {
       RETURN_IF_ERROR(FireTruncateTriggers(*editor.GetCatalog().FindTable(id), is_before,
                                            editor.GetEvaluationContext()));

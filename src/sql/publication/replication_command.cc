@@ -97,7 +97,7 @@ Result<bool> ParseBooleanOption(std::string_view name, std::string_view text) {
 Status ParseCreateSlot(TokenReader& reader, ReplicationCommand& command) {
   using enum ReplicationCommand::SnapshotAction;
   ASSIGN_OR_RETURN(command.slot_name, reader.ReadIdentifier());
-  if (reader.ConsumeToken("temporary")) return MakeUnsupportedError("a temporary replication slot");
+  command.is_temporary = reader.ConsumeToken("temporary");
   if (reader.ConsumeToken("physical")) return MakeUnsupportedError("physical replication");
   if (!reader.ConsumeToken("logical")) return reader.MakeSyntaxError();
   ASSIGN_OR_RETURN(command.plugin_name, reader.ReadIdentifier());

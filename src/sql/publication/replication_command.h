@@ -16,6 +16,7 @@ struct ReplicationCommand {
   std::string slot_name;
   std::string plugin_name;
   SnapshotAction snapshot_action = SnapshotAction::kExport;
+  bool is_temporary = false;
   bool should_wait = false;
   Lsn start_lsn = 0;
   PgoutputOptions options;

@@ -33,7 +33,7 @@ std::string EncodeRequest(const SlotRequest& request) {
 Result<SlotRequest> DecodeRequest(std::string_view bytes) {
   ByteReader reader(bytes);
   SlotRequest request{SlotOperation{reader.ReadBigEndian<uint8_t>()}};
-  if (request.operation < SlotOperation::kCreate || request.operation > SlotOperation::kDrop)
+  if (request.operation < SlotOperation::kCreate || request.operation > SlotOperation::kRenew)
     return MakeUnsupportedError(fmt::format("slot operation {}", ToInteger(request.operation)));
   ASSIGN_OR_RETURN(request.slot, DecodeSlot(reader.GetRemaining()));
   return request;
@@ -113,25 +113,60 @@ class ReplicationSlots::SlotTransaction {
   StatementScope statement_{connection_};
 };
 
-Result<ReplicationSlot> ReplicationSlots::ChangeSlot(const SlotRequest& request,
-                                                     StatementScope& caller) {
+Result<ReplicationSlot> ReplicationSlots::ChangeSlot(SlotRequest request, StatementScope& caller) {
   if (group_ == nullptr) return MakeUnsupportedError("a replication slot without a log");
   RETURN_IF_ERROR(
       RequireGroupFormat(manager_.GetGroupFormat(), GroupFormat::kVersion4, "a replication slot"));
   RETURN_IF_ERROR(CheckSlotName(request.slot.name));
-  SlotResponse response;
-  if (caller.GetConnection().TryAttachToPrimary()) {
-    ASSIGN_OR_RETURN(response, ExecuteRequest(request, caller));
-  } else {
+  const std::shared_ptr<SharedConnection>& connection = caller.GetConnection().GetShared();
+  const bool is_creation = request.operation == SlotOperation::kCreate;
+  for (const auto& [token, slot] : CopyTemporarySlots()) {
+    if (!is_creation && slot.name == request.slot.name && slot.connection.lock() == connection)
+      request.slot.session_token = token;
+  }
+  ASSIGN_OR_RETURN(const SlotResponse response, SendRequest(request, caller));
+  if (is_creation && request.slot.session_token != 0) {
+    const std::lock_guard lock(mutex_);
+    temporary_slots_[request.slot.session_token] = {request.slot.name, connection};
+  }
+  RETURN_IF_ERROR(caller.GetWaiter().WaitForIndex(response.commit_index));
+  return response.slot;
+}
+
+Result<SlotResponse> ReplicationSlots::SendRequest(const SlotRequest& request,
+                                                   StatementScope& caller) {
+  const auto forward_request = [&]() -> Result<SlotResponse> {
     ASSIGN_OR_RETURN(const std::string bytes,
                      group_->ForwardSlotRequest(EncodeRequest(request),
                                                 request.operation == SlotOperation::kCreate));
     ByteReader reader(bytes);
-    response.commit_index = LogIndex{reader.ReadVarint()};
+    SlotResponse response{.commit_index = LogIndex{reader.ReadVarint()}};
     ASSIGN_OR_RETURN(response.slot, DecodeSlot(reader.GetRemaining()));
+    return response;
+  };
+  Result<SlotResponse> response = caller.GetConnection().TryAttachToPrimary()
+                                      ? ExecuteRequest(request, caller)
+                                      : forward_request();
+  if (response.IsOk() ? request.operation == SlotOperation::kDrop
+                      : response.GetStatus().GetCode() == StatusCode::kUndefinedObject) {
+    const std::lock_guard lock(mutex_);
+    temporary_slots_.erase(request.slot.session_token);
   }
-  RETURN_IF_ERROR(caller.GetWaiter().WaitForIndex(response.commit_index));
-  return response.slot;
+  return response;
+}
+
+std::map<uint64_t, ReplicationSlots::TemporarySlot> ReplicationSlots::CopyTemporarySlots() {
+  const std::lock_guard lock(mutex_);
+  return temporary_slots_;
+}
+
+void ReplicationSlots::DropTemporarySlots(TransactionConnection& connection) {
+  StatementScope statement(connection);
+  for (const auto& [token, slot] : CopyTemporarySlots()) {
+    if (slot.connection.lock() != connection.GetShared()) continue;
+    std::ignore =
+        SendRequest({SlotOperation::kDrop, {.name = slot.name, .session_token = token}}, statement);
+  }
 }
 
 Result<std::string> ReplicationSlots::ServeRequest(std::string_view bytes) {
@@ -157,13 +192,10 @@ Result<SlotResponse> ReplicationSlots::ExecuteRequest(const SlotRequest& request
   }
   ASSIGN_OR_RETURN(const auto view, transaction.LockSlot(request.slot.name));
   ASSIGN_OR_RETURN(const ReplicationSlot slot, ComputeNewSlot(request, *view));
+  if (slot.session_token != 0) RenewLease(slot.session_token);
+  if (request.operation == SlotOperation::kRenew) return SlotResponse{slot};
   RETURN_IF_ERROR(transaction.WriteSlot(slot, request.operation == SlotOperation::kDrop));
-  if (slot.owner_process_id != 0) {
-    const MonotonicTime now = GetSystemMonotonicTime();
-    const std::lock_guard lock(mutex_);
-    std::erase_if(lease_ends_, [&](const auto& entry) { return entry.second < now; });
-    lease_ends_[slot.owner_token] = now + kLeaseDuration;
-  }
+  if (slot.owner_process_id != 0) RenewLease(slot.owner_token);
   ASSIGN_OR_RETURN(const LogIndex commit_index, transaction.CommitWrites());
   return SlotResponse{slot, commit_index};
 }
@@ -181,9 +213,19 @@ Result<ReplicationSlot> ReplicationSlots::ComputeNewSlot(const SlotRequest& requ
       return MakeError(StatusCode::kProgramLimitExceeded, "all {} replication slots are in use",
                        kMaximumSlotCount);
     }
-    return ReplicationSlot{name, GetHistoryId(), end_lsn, end_lsn, request.slot.owner_token};
+    ReplicationSlot slot{name, GetHistoryId(), end_lsn, end_lsn, request.slot.owner_token};
+    slot.session_token = request.slot.session_token;
+    return slot;
   }
   ASSIGN_OR_RETURN(ReplicationSlot slot, ReadSlot(*view.snapshot, GetHistoryId(), name));
+  if (slot.session_token != request.slot.session_token) {
+    if (request.slot.session_token != 0)
+      return MakeError(StatusCode::kUndefinedObject,
+                       "temporary replication slot \"{}\" has expired", name);
+    return MakeError(StatusCode::kObjectInUse,
+                     "replication slot \"{}\" is a temporary slot of another session", name);
+  }
+  if (request.operation == SlotOperation::kRenew) return slot;
   if (slot.is_lost && request.operation != SlotOperation::kDrop) return MakeLostSlotError(name);
   if (request.operation == SlotOperation::kUpdate) {
     if (slot.owner_token != request.slot.owner_token) {
@@ -211,14 +253,33 @@ Result<ReplicationSlot> ReplicationSlots::ComputeNewSlot(const SlotRequest& requ
   return slot;
 }
 
-bool ReplicationSlots::HasLease(const ReplicationSlot& slot) {
+void ReplicationSlots::RenewLease(uint64_t token) {
+  const MonotonicTime now = GetSystemMonotonicTime();
   const std::lock_guard lock(mutex_);
-  const auto lease = lease_ends_.find(slot.owner_token);
-  return slot.owner_process_id != 0 && lease != lease_ends_.end() &&
-         lease->second >= GetSystemMonotonicTime();
+  std::erase_if(lease_ends_, [&](const auto& entry) { return entry.second < now; });
+  lease_ends_[token] = now + kLeaseDuration;
+}
+
+bool ReplicationSlots::IsLeaseValid(uint64_t token) {
+  const std::lock_guard lock(mutex_);
+  const auto lease = lease_ends_.find(token);
+  return lease != lease_ends_.end() && lease->second >= GetSystemMonotonicTime();
+}
+
+bool ReplicationSlots::HasLease(const ReplicationSlot& slot) {
+  return slot.owner_process_id != 0 && IsLeaseValid(slot.owner_token);
 }
 
 Status ReplicationSlots::RunMaintenance() {
+  for (const auto& [token, slot] : CopyTemporarySlots()) {
+    TransactionConnection connection(manager_, manager_.AllocateConnectionId());
+    StatementScope statement(connection);
+    // After an error, the next call tries again.
+    std::ignore =
+        SendRequest({slot.connection.expired() ? SlotOperation::kDrop : SlotOperation::kRenew,
+                     {.name = slot.name, .session_token = token}},
+                    statement);
+  }
   if (manager_.GetRole() != NodeRole::kPrimary) return {};
   ASSIGN_OR_RETURN(const auto view, manager_.GetPublishedView());
   ASSIGN_OR_RETURN(const auto slots, ListSlots(*view->snapshot, GetHistoryId()));
@@ -239,6 +300,14 @@ Status ReplicationSlots::RunMaintenance() {
 
 Status ReplicationSlots::MaintainSlot(const ReplicationSlot& old_slot,
                                       LogIndex first_retained_index) {
+  if (old_slot.session_token != 0 && !IsLeaseValid(old_slot.session_token)) {
+    SlotTransaction transaction(manager_);
+    ASSIGN_OR_RETURN(const auto view, transaction.LockSlot(old_slot.name));
+    ASSIGN_OR_RETURN(const auto slot, ReadSlot(*view->snapshot, GetHistoryId(), old_slot.name));
+    if (slot.session_token == 0 || IsLeaseValid(slot.session_token)) return {};
+    RETURN_IF_ERROR(transaction.WriteSlot(slot, /*is_dropped=*/true));
+    return transaction.CommitWrites().GetStatus();
+  }
   // A slot of another history still has its retention hold.
   if (old_slot.is_lost && old_slot.history_id == GetHistoryId()) return {};
   const LogIndex index = GetLogIndex(old_slot.confirmed_lsn);

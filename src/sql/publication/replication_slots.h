@@ -18,6 +18,7 @@ enum class SlotOperation : uint8_t {
   kUpdate = 3,   // By the owner: raises both positions, and renews or ends its lease.
   kAdvance = 4,
   kDrop = 5,
+  kRenew = 6,  // Extends the life of a temporary slot.
 };
 
 struct SlotRequest {
@@ -42,16 +43,27 @@ class ReplicationSlots {
 
   // On any node. Returns after this node has published the change. The waits end with those of
   // `caller`.
-  Result<ReplicationSlot> ChangeSlot(const SlotRequest& request, StatementScope& caller);
+  Result<ReplicationSlot> ChangeSlot(SlotRequest request, StatementScope& caller);
+  // Call at the end of a session. A slot that this cannot drop expires.
+  void DropTemporarySlots(TransactionConnection& connection);
   // Runs a request that a replica has forwarded. Blocks.
   Result<std::string> ServeRequest(std::string_view bytes);
-  // Call periodically. On the primary, ends expired leases, invalidates the slots that exceed the
-  // retention limits, and deletes the history rows and segments that no slot needs. Blocks.
+  // Call periodically. Renews the temporary slots of this node's sessions. On the primary, ends
+  // expired leases and temporary slots, invalidates the slots that exceed the retention limits, and
+  // deletes the history rows and segments that no slot needs. Blocks.
   Status RunMaintenance();
 
  private:
   class SlotTransaction;
+  struct TemporarySlot {
+    std::string name;
+    std::weak_ptr<SharedConnection> connection;
+  };
 
+  Result<SlotResponse> SendRequest(const SlotRequest& request, StatementScope& caller);
+  std::map<uint64_t, TemporarySlot> CopyTemporarySlots();
+  void RenewLease(uint64_t token);
+  bool IsLeaseValid(uint64_t token);
   Result<SlotResponse> ExecuteRequest(const SlotRequest& request, StatementScope& caller);
   Result<ReplicationSlot> ComputeNewSlot(const SlotRequest& request, const ReadView& view);
   bool HasLease(const ReplicationSlot& slot);
@@ -61,7 +73,8 @@ class ReplicationSlots {
   TransactionManager& manager_;
   GroupAccess* const group_;
   std::mutex mutex_;
-  std::map<uint64_t, MonotonicTime> lease_ends_;  // By owner token.
+  std::map<uint64_t, MonotonicTime> lease_ends_;       // By owner token or session token.
+  std::map<uint64_t, TemporarySlot> temporary_slots_;  // Of this node, by session token.
 };
 
 }  // namespace tallydb::sql

@@ -37,7 +37,8 @@ Status CheckReplicationPrivilege(const Catalog& catalog, ObjectId role_id) {
 
 Result<std::shared_ptr<const ReadView>> CreateSlot(ReplicationSlots& slots,
                                                    StatementScope& statement, std::string_view name,
-                                                   std::string_view plugin_name) {
+                                                   std::string_view plugin_name,
+                                                   bool is_temporary) {
   if (plugin_name != "pgoutput") {
     return MakeUnsupportedError(fmt::format("output plugin \"{}\"", plugin_name))
         .WithHint("Use pgoutput.");
@@ -51,7 +52,9 @@ Result<std::shared_ptr<const ReadView>> CreateSlot(ReplicationSlots& slots,
   ASSIGN_OR_RETURN(
       ReplicationSlot slot,
       slots.ChangeSlot({SlotOperation::kCreate,
-                        {.name = std::string(name), .owner_token = GenerateOwnerToken()}},
+                        {.name = std::string(name),
+                         .owner_token = GenerateOwnerToken(),
+                         .session_token = is_temporary ? GenerateOwnerToken() | 1 : 0}},
                        statement));
   ASSIGN_OR_RETURN(auto view, connection.WaitForDependencies());
   slot.confirmed_lsn = GetEndLsn(view->applied_index);

@@ -12,7 +12,7 @@ Status CheckReplicationPrivilege(const Catalog& catalog, ObjectId role_id);
 // Returns the state after which the slot's stream begins.
 Result<std::shared_ptr<const ReadView>> CreateSlot(ReplicationSlots& slots,
                                                    StatementScope& statement, std::string_view name,
-                                                   std::string_view plugin_name);
+                                                   std::string_view plugin_name, bool is_temporary);
 Result<ReplicationSlot> AcquireSlot(ReplicationSlots& slots, StatementScope& statement,
                                     std::string_view name, int32_t process_id);
 // With `should_wait`, waits while the slot is active.

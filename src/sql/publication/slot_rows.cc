@@ -24,8 +24,9 @@ std::string MakeSlotKey(std::string_view name) {
 void AppendSlot(std::string& output, const ReplicationSlot& slot) {
   output.push_back(kSlotFormatVersion);
   AppendLengthPrefixed(output, slot.name);
-  for (const uint64_t field : {slot.history_id, slot.confirmed_lsn, slot.sent_limit_lsn,
-                               slot.owner_token, slot.owner_process_id, uint64_t{slot.is_lost}})
+  for (const uint64_t field :
+       {slot.history_id, slot.confirmed_lsn, slot.sent_limit_lsn, slot.owner_token,
+        slot.owner_process_id, slot.session_token, uint64_t{slot.is_lost}})
     AppendVarint(output, field);
 }
 
@@ -35,7 +36,7 @@ Result<ReplicationSlot> DecodeSlot(std::string_view bytes) {
       CheckFormatVersion("replication slot", reader.ReadBigEndian<uint8_t>(), kSlotFormatVersion));
   ReplicationSlot slot{std::string(reader.ReadLengthPrefixed())};
   for (uint64_t* field : {&slot.history_id, &slot.confirmed_lsn, &slot.sent_limit_lsn,
-                          &slot.owner_token, &slot.owner_process_id})
+                          &slot.owner_token, &slot.owner_process_id, &slot.session_token})
     *field = reader.ReadVarint();
   slot.is_lost = reader.ReadVarint() != 0;
   if (!reader.HasFailed() && reader.IsAtEnd()) return slot;

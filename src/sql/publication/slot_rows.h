@@ -25,6 +25,7 @@ struct ReplicationSlot {
   uint64_t owner_token = 0;       // Identifies the session that acquired the slot last.
   uint64_t owner_process_id = 0;  // Zero if the slot is inactive.
   bool is_lost = false;           // Changes that the consumer needs can have been deleted.
+  uint64_t session_token = 0;     // Not zero if the slot is temporary. Identifies its session.
 };
 
 std::string MakeSlotKey(std::string_view name);

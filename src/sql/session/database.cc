@@ -216,6 +216,7 @@ class NodeDatabase final : public Database {
   }
 
   ReplicationSlots* FindReplicationSlots() override { return &node_.replication_slots; }
+  NodeState* FindNodeState() override { return &node_; }
 
   Result<std::unique_ptr<Session>> OpenSession(const SessionOptions& options,
                                                ClientConnection& connection) override {

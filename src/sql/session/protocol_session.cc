@@ -151,6 +151,7 @@ class ProtocolSession final : public Session, private InterruptSource {
   }
 
   void DropTemporaryObjects() override {
+    context_->GetNode().replication_slots.DropTemporarySlots(context_->GetTransactionConnection());
     if (!context_->GetTransactionCatalog().GetTemporarySchema().is_committed) return;
     RollbackTransaction(*context_, runner_.GetPortals());
     DropOwnTemporaryObjects(*context_);

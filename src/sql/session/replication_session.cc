@@ -107,8 +107,9 @@ Status ReplicationSession::RunCreateSlot(const ReplicationCommand& command,
     }
     RETURN_IF_ERROR(connection.GetTransaction().CheckCanImportSnapshot());
   }
-  ASSIGN_OR_RETURN(const auto view, CreateSlot(context_.GetNode().replication_slots, statement,
-                                               command.slot_name, command.plugin_name));
+  ASSIGN_OR_RETURN(const auto view,
+                   CreateSlot(context_.GetNode().replication_slots, statement, command.slot_name,
+                              command.plugin_name, command.is_temporary));
   if (command.snapshot_action == kUse) connection.GetTransaction().ImportSnapshot(view);
   if (command.snapshot_action == kExport)
     exported_snapshot_ = connection.GetNode().exported_snapshots.AddSnapshot(connection, view);

@@ -25,6 +25,10 @@ std::string FormatQueryText(const ParsedStatement& statement) {
         kind == PG_QUERY__NODE__NODE_ALTER_ROLE_STMT) {
       return "<role statement>";  // It can contain a password.
     }
+    if (kind == PG_QUERY__NODE__NODE_CREATE_SUBSCRIPTION_STMT ||
+        kind == PG_QUERY__NODE__NODE_ALTER_SUBSCRIPTION_STMT) {
+      return "<subscription statement>";
+    }
   }
   return std::string(GetBytePrefix(tree.GetText(), kMaximumReportedQuerySizeBytes));
 }

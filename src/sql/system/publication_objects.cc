@@ -107,7 +107,8 @@ void ProduceSlots(RowWriter& writer) {
   for (const ReplicationSlot& slot : *slots) {
     const bool is_active = slot.owner_process_id != 0;
     const Value lsn = MakeLsnValue(slot.confirmed_lsn, writer.GetArena());
-    writer.AddRow({slot.name, kDatabaseOid, writer.GetCatalog().GetDatabase().name, is_active,
+    writer.AddRow({slot.name, kDatabaseOid, writer.GetCatalog().GetDatabase().name,
+                   slot.session_token != 0, is_active || slot.session_token != 0,
                    is_active ? Cell(slot.owner_process_id) : std::nullopt,
                    slot.is_lost ? Value() : lsn, lsn, slot.is_lost ? "lost" : "reserved",
                    MakeNullIfEmpty(slot.is_lost ? "wal_removed" : "")});
@@ -129,10 +130,11 @@ GeneratorResult MakeSlotPositionRow(Context& context, const Value& name, Lsn lsn
 
 GeneratorResult RunCreateSlot(Context& context, Arguments arguments) {
   ASSIGN_OR_RETURN(ReplicationSlots* const slots, GetAuthorizedSlots(context));
-  if (std::ranges::any_of(arguments.subspan(2), &Value::GetBool))
-    return MakeUnsupportedError("a temporary or two-phase replication slot");
+  if (arguments.size() > 3 && arguments[3].GetBool())
+    return MakeUnsupportedError("a two-phase replication slot");
   ASSIGN_OR_RETURN(const auto view, CreateSlot(*slots, GetStatement(context),
-                                               arguments[0].GetBytes(), arguments[1].GetBytes()));
+                                               arguments[0].GetBytes(), arguments[1].GetBytes(),
+                                               arguments.size() > 2 && arguments[2].GetBool()));
   return MakeSlotPositionRow(context, arguments[0], GetEndLsn(view->applied_index));
 }
 
@@ -209,7 +211,7 @@ void AddPublishedTablesView(TableBuilder& builder) {
 void AddReplicationSlotsView(TableBuilder& builder) {
   builder.AddTable("pg_replication_slots", 0,
                    "slot_name:name plugin:name=pgoutput slot_type:text=logical datoid:oid "
-                   "database:name temporary:bool=f active:bool active_pid:int4 xmin:xid=null "
+                   "database:name temporary:bool active:bool active_pid:int4 xmin:xid=null "
                    "catalog_xmin:xid=null restart_lsn:pg_lsn confirmed_flush_lsn:pg_lsn "
                    "wal_status:text safe_wal_size:int8=null two_phase:bool=f "
                    "invalidation_reason:text failover:bool=t",
