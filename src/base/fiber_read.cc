@@ -68,6 +68,7 @@ class ReadRing final : private IoHandler {
 bool TryReadInFiber(int descriptor, uint64_t offset, std::span<char> buffer) {
   EventLoop* const loop = EventLoop::GetCurrent();
   if (loop == nullptr || !IsInFiber()) return false;
+  ++fiber_read_count;
   thread_local ReadRing ring(*loop);
   const WaitEventScope wait_event(WaitEvent::kDataFileRead);
   return ring.TryRead(descriptor, offset, buffer);

@@ -11,4 +11,8 @@ namespace tallydb {
 // with many reads pending, or where the kernel refuses io_uring.
 bool TryReadInFiber(int descriptor, uint64_t offset, std::span<char> buffer);
 
+// The calls of TryReadInFiber in this thread's fibers. It changes during a lookup only if that
+// suspends.
+inline constinit thread_local uint64_t fiber_read_count = 0;
+
 }  // namespace tallydb

@@ -3,13 +3,102 @@
 #include <atomic>
 #include <thread>
 
+#include "base/event_loop.h"
 #include "base/fiber.h"
+#include "base/fiber_read.h"
 #include "transaction/engine_reads.h"
 
 namespace tallydb {
 namespace {
 
 std::atomic<unsigned> running_read_count = 0;
+
+// Threads share the CPU time of the lookups, and fibers of the caller's loop overlap their disk
+// reads.
+class ParallelRead : public std::enable_shared_from_this<ParallelRead> {
+ public:
+  ParallelRead(const EngineSnapshot& snapshot, std::span<PrefetchedRow* const> rows)
+      : snapshot_(snapshot), rows_(rows) {}
+
+  void Run() {
+    constexpr size_t kMaximumThreadCount = 5;
+    constexpr size_t kMinimumRowsPerThread = 24;  // They take longer than its wakeup.
+    const size_t thread_count = std::min(kMaximumThreadCount, rows_.size() / kMinimumRowsPerThread);
+    for (size_t count = 1; count < thread_count && IsInFiber() && HasIdleReadThread(); ++count) {
+      ++running_count_;
+      if (!TryStartRead([this] { ReadAndSignal(); })) --running_count_;
+    }
+    ReadRows();
+    if (--running_count_ != 0) completion_.Wait();
+  }
+
+ private:
+  static constexpr size_t kMaximumSizeBytes = 512 << 10;
+  // Each fiber can exceed kMaximumSizeBytes by one row.
+  static constexpr int kMaximumFibersPerRead = 24;
+  static constexpr int kMaximumFibersPerThread = 48;
+
+  bool HasUnreadRow() const {
+    return next_index_ < rows_.size() && size_bytes_ < kMaximumSizeBytes;
+  }
+
+  void ReadRows() {
+    const size_t rows_per_step = IsInFiber() ? 1 : 8;
+    while (HasUnreadRow()) {
+      const size_t first_index = next_index_.fetch_add(rows_per_step);
+      if (IsInFiber()) PostFiberStart();
+      const size_t end_index = std::min(first_index + rows_per_step, rows_.size());
+      for (size_t index = first_index; index < end_index && size_bytes_ < kMaximumSizeBytes;
+           ++index) {
+        PrefetchedRow& row = *rows_[index];
+        const Result<bool> is_found = ReadEngineRow(snapshot_, row.key, row.value);
+        row.is_found = is_found.IsOk() && *is_found;
+        size_bytes_ += row.value.size();
+      }
+      YieldIfTimeSliceExpired();
+    }
+  }
+
+  void ReadAndSignal() {
+    ReadRows();
+    if (--running_count_ == 0) completion_.Signal();
+  }
+
+  // The task runs only after the current fiber has suspended, so cached rows start no fiber. It can
+  // run after Run has returned, when HasUnreadRow is false.
+  void PostFiberStart() {
+    if (!HasUnreadRow() || fiber_count_ == kMaximumFibersPerRead ||
+        std::exchange(is_start_posted_, true))
+      return;
+    EventLoop::GetCurrent()->Post([read = shared_from_this()] { read->StartFiberIfNeeded(); });
+  }
+
+  void StartFiberIfNeeded() {
+    static thread_local int thread_fiber_count = 0;
+    is_start_posted_ = false;
+    if (!HasUnreadRow() || thread_fiber_count == kMaximumFibersPerThread ||
+        fiber_read_count == initial_disk_read_count_)
+      return;
+    std::ignore = TryStartFiber([this] {
+      ++running_count_;
+      ++fiber_count_;
+      ++thread_fiber_count;
+      ReadAndSignal();
+      --thread_fiber_count;
+    });
+  }
+
+  const EngineSnapshot& snapshot_;
+  const std::span<PrefetchedRow* const> rows_;
+  std::atomic<size_t> next_index_ = 0;
+  std::atomic<size_t> size_bytes_ = 0;
+  std::atomic<size_t> running_count_ = 1;
+  Waiter completion_;
+  // Only the caller's thread uses these.
+  const uint64_t initial_disk_read_count_ = fiber_read_count;
+  int fiber_count_ = 0;
+  bool is_start_posted_ = false;
+};
 
 }  // namespace
 
@@ -35,38 +124,7 @@ bool PrefetchPermit::TryAcquire() {
 }
 
 void ReadRowsInParallel(const EngineSnapshot& snapshot, std::span<PrefetchedRow* const> rows) {
-  constexpr size_t kMaximumThreadCount = 5;
-  constexpr size_t kMinimumRowsPerThread = 24;  // They take longer than its wakeup.
-  constexpr size_t kMaximumSizeBytes = 512 << 10;
-  std::atomic<size_t> next_index = 0;
-  std::atomic<size_t> running_count = 1;
-  Waiter completion;
-  // Returns true in the thread that finishes last.
-  const auto read_rows = [&] {
-    constexpr size_t kRowsPerStep = 8;
-    for (size_t size_bytes = 0, index = 0; size_bytes < kMaximumSizeBytes / kMaximumThreadCount;
-         ++index) {
-      if (index % kRowsPerStep == 0) {
-        YieldIfTimeSliceExpired();
-        index = next_index.fetch_add(kRowsPerStep);
-      }
-      if (index >= rows.size()) break;
-      PrefetchedRow& row = *rows[index];
-      const Result<bool> is_found = ReadEngineRow(snapshot, row.key, row.value);
-      row.is_found = is_found.IsOk() && *is_found;
-      size_bytes += row.value.size();
-    }
-    return --running_count == 0;
-  };
-  const auto read_and_signal = [&] {
-    if (read_rows()) completion.Signal();
-  };
-  const size_t thread_count = std::min(kMaximumThreadCount, rows.size() / kMinimumRowsPerThread);
-  for (size_t count = 1; count < thread_count && IsInFiber() && HasIdleReadThread(); ++count) {
-    ++running_count;
-    if (!TryStartRead(read_and_signal)) --running_count;
-  }
-  if (!read_rows()) completion.Wait();
+  if (!rows.empty()) std::make_shared<ParallelRead>(snapshot, rows)->Run();
 }
 
 }  // namespace tallydb

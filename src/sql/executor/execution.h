@@ -27,6 +27,8 @@ class Operator {
   virtual Result<bool> Next() = 0;
   // Ends the execution: releases cursors, stored rows and large buffers. Inputs are not affected.
   virtual void Close() {}
+  // After Open: the consumer will probably stop after `row_count` rows. It affects only speed.
+  virtual void SetExpectedRowCount(uint64_t /*row_count*/) {}
   // True if reopening this operator reads a spill file, which is fast only in key order.
   virtual bool HasSpilledLookup() const { return false; }
 };

@@ -61,6 +61,8 @@ class Filter final : public BasicOperator<FilterPlan> {
  public:
   using BasicOperator::BasicOperator;
 
+  void SetExpectedRowCount(uint64_t row_count) override { input_->SetExpectedRowCount(row_count); }
+
   Result<bool> Next() override {
     while (true) {
       ASSIGN_OR_RETURN(const bool has_row, input_->Next());
@@ -77,6 +79,8 @@ class Filter final : public BasicOperator<FilterPlan> {
 class Project final : public BasicOperator<ProjectPlan> {
  public:
   using BasicOperator::BasicOperator;
+
+  void SetExpectedRowCount(uint64_t row_count) override { input_->SetExpectedRowCount(row_count); }
 
   Result<bool> Next() override {
     ASSIGN_OR_RETURN(const bool has_row, input_->Next());
@@ -129,7 +133,11 @@ class Limit final : public BasicOperator<LimitPlan> {
   Status Open() override {
     evaluator_.ResetArena(arena_);
     ASSIGN_OR_RETURN(remaining_, EvaluateRowLimits(node_, evaluator_));
-    return remaining_.limit == 0 ? MakeOkStatus() : input_->Open();
+    if (remaining_.limit == 0) return {};
+    RETURN_IF_ERROR(input_->Open());
+    if (remaining_.limit <= INT64_MAX)
+      input_->SetExpectedRowCount(remaining_.limit + remaining_.offset);
+    return {};
   }
 
   Result<bool> Next() override {

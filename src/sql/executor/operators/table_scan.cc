@@ -1,3 +1,4 @@
+#include "base/fiber_read.h"
 #include "sql/catalog/relation_usage.h"
 #include "sql/executor/key_ranges.h"
 #include "sql/executor/operators/operators.h"
@@ -24,6 +25,8 @@ class TableScan final : public BasicOperator<TableScanPlan> {
     usage_->Add(UsageCounter::kScans);
     has_open_range_ = false;
     batch_size_ = next_batch_index_ = 0;
+    has_read_disk_ = false;
+    expected_lookup_count_ = 0;
     reversed_entries_.clear();
     if (!std::exchange(has_ended_, false))
       row_lookup_count_ = batched_lookup_count_ = 0;  // A LIMIT would waste the batches.
@@ -40,6 +43,10 @@ class TableScan final : public BasicOperator<TableScanPlan> {
                              statement.GetIsolationLevel() != IsolationLevel::kSerializable;
     evaluator_.ResetArena(arena_);
     return ranges_.Evaluate(evaluator_);
+  }
+
+  void SetExpectedRowCount(uint64_t row_count) override {
+    expected_lookup_count_ = row_lookup_count_ + row_count;
   }
 
   Result<bool> Next() override {
@@ -80,6 +87,8 @@ class TableScan final : public BasicOperator<TableScanPlan> {
   }
 
  private:
+  static constexpr size_t kUnbatchedLookupCount = 96;
+
   const LatestState* FindLatestState() const { return latest_state_ ? &*latest_state_ : nullptr; }
 
   void SetBytesSlot(SlotIndex slot, std::string_view bytes) {
@@ -126,19 +135,24 @@ class TableScan final : public BasicOperator<TableScanPlan> {
     return access_.is_point && !sees_reused_keys_ ? ReadNextPoint() : ReadNextInRange();
   }
 
-  // True once the scan of a secondary index has looked up many scattered rows.
+  // True once the scan of a secondary index has looked up many scattered rows, or one on disk.
   bool ShouldFetchBatch() const {
-    constexpr size_t kUnbatchedLookupCount = 96;
     // The single lookups between batches let row_reader_ notice adjacent rows.
     constexpr size_t kLookupsBetweenBatches = 2;
-    return row_lookup_count_ >=
-               std::max(kUnbatchedLookupCount, batched_lookup_count_ + kLookupsBetweenBatches) &&
+    return (has_read_disk_ ||
+            row_lookup_count_ >=
+                std::max(kUnbatchedLookupCount, batched_lookup_count_ + kLookupsBetweenBatches)) &&
            can_read_sequentially_ && row_reader_.IsDeclining();
   }
 
   Status FetchBatch() {
     constexpr size_t kMaximumBatchSize = 1024;
-    batch_.resize(std::min(row_lookup_count_, kMaximumBatchSize));
+    constexpr size_t kMinimumBatchSize = 8;
+    has_read_disk_ = false;
+    batch_.resize(std::min(expected_lookup_count_ > row_lookup_count_
+                               ? expected_lookup_count_ - row_lookup_count_
+                               : std::max(row_lookup_count_, kMinimumBatchSize),
+                           kMaximumBatchSize));
     for (batch_size_ = next_batch_index_ = 0; batch_size_ < batch_.size(); ++batch_size_) {
       ASSIGN_OR_RETURN(const bool has_entry, ReadNextEntry());
       if (!has_entry) break;
@@ -255,12 +269,17 @@ class TableScan final : public BasicOperator<TableScanPlan> {
     }
     ASSIGN_OR_RETURN(const bool is_superseded, IsSuperseded(row_key_));
     ++row_lookup_count_;
+    const uint64_t initial_disk_read_count = fiber_read_count;
     std::string_view value;
     ASSIGN_OR_RETURN(
         const bool is_found,
         ReadValue(row_reader_, row_key_, is_superseded ? ReadScope::kSnapshotOnly : scope_,
                   row_value_, value));
     if (!is_found) return MakeDanglingEntryError(table_, index);
+    constexpr size_t kMaximumOverlappedRowSizeBytes = 16 << 10;
+    has_read_disk_ = fiber_read_count != initial_disk_read_count &&
+                     row_lookup_count_ < kUnbatchedLookupCount &&
+                     value.size() <= kMaximumOverlappedRowSizeBytes;
     RETURN_IF_ERROR(ProduceRow(row_key_, value, is_superseded));
     return true;
   }
@@ -291,8 +310,10 @@ class TableScan final : public BasicOperator<TableScanPlan> {
   std::string point_value_;
   std::string row_key_;
   std::string row_value_;
-  size_t row_lookup_count_ = 0;      // Since the last run that has stopped early.
-  size_t batched_lookup_count_ = 0;  // Its value after the last batch.
+  size_t row_lookup_count_ = 0;       // Since the last run that has stopped early.
+  size_t batched_lookup_count_ = 0;   // Its value after the last batch.
+  size_t expected_lookup_count_ = 0;  // Its value at a LIMIT, or 0.
+  bool has_read_disk_ = false;        // In the last single lookup.
   bool has_ended_ = false;
   std::vector<PrefetchedRow> batch_;  // Starts with the rows of the last `batch_size_` entries.
   PrefetchPermit batch_permit_;
