@@ -138,6 +138,12 @@ Result<LogIndex> TransactionConnection::GetPublishedIndex() const {
   return view->applied_index;
 }
 
+void TransactionConnection::RegisterRandomUuid(
+    std::span<char, GeneratedUuids::kUuidSizeBytes> uuid) {
+  if (IsOnPrimary() && IsInTransaction())
+    generated_uuids_.Add(uuid, transaction_count_, primary_->publications.GetPublishedIndex());
+}
+
 LogIndex TransactionConnection::GetLatestCatalogVersion() const {
   // A view is available before the node's version follows it.
   return std::max(node_.catalog_version.load(), observed_catalog_version_);

@@ -8,6 +8,7 @@
 #include "base/memory_account.h"
 #include "base/prefetch_list.h"
 #include "transaction/barrier/reply_barrier.h"
+#include "transaction/generated_uuids.h"
 #include "transaction/transaction.h"
 
 namespace tallydb {
@@ -87,6 +88,15 @@ class TransactionConnection {
   // Returns a positive 63-bit value that is never returned again in this replica group and that
   // increases on each connection.
   Result<uint64_t> GenerateUniqueId();
+  // Call before anything else sees `uuid`, whose bits come from a cryptographic generator. Changes
+  // some of them.
+  void RegisterRandomUuid(std::span<char, GeneratedUuids::kUuidSizeBytes> uuid);
+  // Returns true if `key`, which no entry after `write_bound` has written, contains a UUID that is
+  // newer than that.
+  bool IsKeyUnwritten(std::string_view key, LogIndex write_bound) const {
+    return generated_uuids_.IsKeyNewerThan(key, transaction_count_,
+                                           std::max(write_bound, GetLatestCatalogVersion()));
+  }
 
   // ---- For the transaction layer ----
 
@@ -141,6 +151,7 @@ class TransactionConnection {
   LogIndex observed_catalog_version_{};  // Of the newest snapshot on a primary.
   uint64_t next_unique_id_ = 0;
   uint64_t unique_id_end_ = 0;
+  GeneratedUuids generated_uuids_;
 };
 
 }  // namespace tallydb

@@ -201,6 +201,10 @@ Result<LockedRowState> StatementRowLocker::AcquireAndReadRow(Transaction& transa
     if (request.snapshot_value && snapshot && version.write_index <= snapshot->applied_index) {
       value.assign(*request.snapshot_value);
       is_present = true;
+    } else if (attempt->is_insertion && connection_.IsKeyUnwritten(key, version.write_index)) {
+      if (attempt->lock)
+        connection_.GetPrimary().rows.FillVersion(*attempt->lock, version.write_index,
+                                                  std::nullopt);
     } else {
       const PublicationQueue& publications = connection_.GetPrimary().publications;
       CHECK(version.write_index <= publications.GetPublishedIndex() || publications.IsStopped(),

@@ -12,6 +12,7 @@
 #include "sql/types/binary_format.h"
 #include "sql/types/bytea.h"
 #include "sql/types/character_encoding.h"
+#include "sql/types/session_services.h"
 #include "sql/types/strings.h"
 #include "sql/types/text_format.h"
 #include "sql/types/text_hash.h"
@@ -80,17 +81,18 @@ void SetUuidVersion(char* bytes, int version) {
   bytes[8] = static_cast<char>((bytes[8] & 0x3F) | 0x80);  // The variant of RFC 4122.
 }
 
-Text GenerateUuid(Arena& arena) {
+Text GenerateUuid(EvaluationContext& context) {
   // One call of the random generator costs about as much for 32 identifiers as for one.
   constexpr size_t kBatchCount = 32;
   thread_local std::string random_bytes;
   const size_t size_bytes = GetTypeSizeBytes(kUuid);
   if (random_bytes.empty()) random_bytes = GenerateRandomBytes(kBatchCount * size_bytes);
-  char* bytes = arena.AllocateBytes(size_bytes);
+  char* bytes = context.arena->AllocateBytes(size_bytes);
   random_bytes.copy(bytes, size_bytes, random_bytes.size() - size_bytes);
   random_bytes.resize(random_bytes.size() - size_bytes);
   SetUuidVersion(bytes, 4);
-
+  if (context.session != nullptr)
+    context.session->RegisterRandomUuid(std::span<char, 16>(bytes, size_bytes));
   return {bytes, size_bytes};
 }
 
@@ -262,7 +264,7 @@ void RegisterBinaryFunctions(FunctionRegistry& registry) {
   });
   registry
       .Add<kUuid>("gen_random_uuid", {},
-                  [](EvaluationContext& context) { return GenerateUuid(*context.arena); })
+                  [](EvaluationContext& context) { return GenerateUuid(context); })
       .MarkVolatile();
 }
 

@@ -145,6 +145,9 @@ class SessionContext final : public SessionServices {
     return {channels.begin(), channels.end()};
   }
   bool IsInRecovery() override;
+  void RegisterRandomUuid(std::span<char, 16> uuid) override {
+    transactions_.RegisterRandomUuid(uuid);
+  }
   Result<std::optional<uint64_t>> GetTransactionId(bool should_assign) override;
   Result<std::optional<std::string_view>> GetTransactionStatus(uint64_t transaction_id) override;
   LogIndex GetLastCommitIndex() override { return transactions_.GetLastCommitIndex(); }

@@ -86,6 +86,9 @@ class SessionServices {
   virtual Status AddNotification(std::string_view channel, std::string_view payload) = 0;
   virtual std::vector<std::string> ListChannels() = 0;
 
+  // See TransactionConnection::RegisterRandomUuid.
+  virtual void RegisterRandomUuid(std::span<char, 16> uuid) = 0;
+
   virtual bool IsInRecovery() = 0;
   // Returns nullopt if the transaction has no id and `should_assign` is false.
   virtual Result<std::optional<uint64_t>> GetTransactionId(bool should_assign) = 0;

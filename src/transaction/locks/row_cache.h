@@ -115,6 +115,10 @@ class RowCache {
   std::deque<TransientEntry> transient_entries_;
   // By keyspace: no key without an entry was written after this index.
   std::array<LogIndex, kBoundCount> write_bounds_{};
+  // The same by the hash of the key, for erased entries. It stays low for longer in a busy
+  // keyspace.
+  std::array<LogIndex, 256> hashed_write_bounds_{};
+  LogIndex raised_write_bound_{};  // Of RaiseWriteBounds, which omits hashed_write_bounds_.
   decltype(write_bounds_) key_write_bounds_{};  // The same for RowVersion::key_write_index.
 };
 
