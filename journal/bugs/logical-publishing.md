@@ -17,4 +17,21 @@ Its second run failed by its own error: a rewrite after the snapshot correctly f
 
 Also without a find: privileges, cached plans and running routines during `CREATE PUBLICATION`, a seeded and promoted sender, a switchover with
 stalled consumers, write conflicts in imported snapshots, malformed commands, and rows of 60 MB.
-Not tested: network partitions, power loss, a full disk, and Debezium.
+
+## Second search
+
+An independent model tester (audit) compared the messages with those of a running PostgreSQL 15, and ran a PostgreSQL 18 subscriber through faults.
+
+| Check | Result |
+|---|---|
+| `tests/audit/test_published_messages.py`: 13 scripts of writes, DDL, types, identities, filters and partitions | One difference, fixed: an array of a domain had a type modifier |
+| `tests/audit/test_published_faults.py`: 24 rounds of a 30 MB transaction and a power loss, partition or erased disk, beside 121,571 transfers | The subscriber had only whole transactions, matched every old row, and ended equal |
+| The same with 500 MB | Incomplete. The subscriber received two such transactions, through a power loss of two nodes and of all four. The run was ended after 900 s, before its final checks. The second upsert took about 9 minutes, probably because of the simulated disk: on tmpfs, one node needs 42 s, or 36 s without a publication |
+| A publication and a slot that are created during a REPEATABLE READ transaction, a lock wait, a cascade or a routine | No gap |
+
+An escrow update is sent as if it were its transaction's last statement. So it is omitted if the same transaction then detaches its partition and writes another
+published row. It has no key if the transaction instead removes the replica identity. PostgreSQL sends it in both cases. Neither is fixed.
+
+The creation of a slot ends at `lock_timeout`, 30 s by default. Beside prepares that stay open for hours, a consumer must set it to zero.
+
+Not tested: a full disk, and Debezium.
