@@ -39,3 +39,21 @@ The first rule concerns the server already: `DiscardCoordinator::AnswerRequest` 
 
 Commit 9e838834 has zones of full voters, in the membership, the commands, `status`, the metrics and the fleet's topology, with its choices in this file.
 None of its tests has run, so the next commit withdraws it.
+
+## Log-only voters in the server
+
+The commit "Add log-only voters, which store the log and have no engine" has them, with `cluster start --zones 3`, `init --log-only`, the topology key
+`log_only_machines`, the purge, election, handover and throttle rules, and a replacement that votes during its seed. The next commit withdraws it:
+
+- Of 375 simulator seeds with two or three log-only voters, seed 1416 fails: a seventh node that is no member never rejoins. The cause is not established.
+- No bug is planted for its rules, and it has no manual. `init --log-only`, the topology key, backups and the conversion of four voters have not run.
+
+Its three tests on real servers pass: the primary's zone is killed or paused under 1,000 requests/s, and a second zone fails while the first is seeded.
+
+| Question | Chosen | Reason |
+|---|---|---|
+| Which groups get the new rules | Only those with a log-only voter | A group of four keeps its purge limit, and so has no early vote |
+| The apply throttle | Two responding engines | With all but one, two engines of a returning zone would stop the writers. Not measured |
+| The archive | Only full nodes write it | Its registry is in the engine |
+| A log behind the purge point | It restarts at the durable point of a sender with an engine | That point is committed, and has a membership |
+| A replaced voter that is down | It leaves at the promotion | Keeping it as a non-voter until the seed ends is not built |
