@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "base/prefetch_list.h"
 #include "sql/catalog/schema_objects.h"
 #include "sql/types/session_services.h"
 #include "transaction/types.h"
@@ -24,6 +25,9 @@ class SessionSequences {
   Result<int64_t> GetCurrentValue(std::optional<Oid> sequence_id);
   Status SetValue(Oid sequence_id, int64_t value, bool is_called);
   void DiscardValues();
+  void ListHotMemory(PrefetchList& list) const {
+    if (!current_values_.empty()) list.AddObject(&*current_values_.begin());
+  }
 
  private:
   // Locks the sequence against DDL. The role needs one of `privileges`, if there are any.

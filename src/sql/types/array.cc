@@ -40,9 +40,7 @@ Status CheckLowerBoundIsKept(TypeId source, TypeId target) {
 }
 
 Value MakeArray(TypeId type, std::span<const Value> elements, Arena& arena) {
-  std::string bytes;
-  AppendRow(bytes, elements);
-  return Value::MakeBytes(type, arena.CopyBytes(bytes));
+  return Value::MakeBytes(type, EncodeRow(elements, arena));
 }
 
 Value AddZeroLowerBoundTag(const Value& array, Arena& arena) {

@@ -1,5 +1,7 @@
 #include "sql/types/row_codec.h"
 
+#include <absl/container/fixed_array.h>
+
 #include <array>
 #include <cstring>
 
@@ -90,6 +92,19 @@ char* WriteValue(char* output, const Value& value) {
   }
 }
 
+size_t GetMaximumRowSize(std::span<const Value> values) {
+  size_t size_bytes = values.size() * kMaximumFixedSizeBytes;
+  for (const Value& value : values) {
+    if (value.HasBytes()) size_bytes += value.GetBytes().size();
+  }
+  return size_bytes;
+}
+
+char* WriteValues(char* output, std::span<const Value> values) {
+  for (const Value& value : values) output = WriteValue(output, value);
+  return output;
+}
+
 [[gnu::cold, gnu::noinline]] Status MakeCorruptRowError(size_t row_size_bytes) {
   return MakeError(StatusCode::kDataCorrupted, "malformed row of {} bytes", row_size_bytes);
 }
@@ -103,15 +118,14 @@ Status TryAppendRow(std::string& row, std::span<const Value> values) {
 }
 
 void AppendRow(std::string& row, std::span<const Value> values) {
-  size_t maximum_size_bytes = values.size() * kMaximumFixedSizeBytes;
-  for (const Value& value : values) {
-    if (value.HasBytes()) maximum_size_bytes += value.GetBytes().size();
-  }
   const size_t offset = row.size();
-  row.resize(offset + maximum_size_bytes);
-  char* output = row.data() + offset;
-  for (const Value& value : values) output = WriteValue(output, value);
-  row.erase(output - row.data());
+  row.resize(offset + GetMaximumRowSize(values));
+  row.erase(WriteValues(row.data() + offset, values) - row.data());
+}
+
+std::string_view EncodeRow(std::span<const Value> values, Arena& arena) {
+  absl::FixedArray<char, 2048> buffer(GetMaximumRowSize(values));
+  return arena.CopyBytes({buffer.data(), WriteValues(buffer.data(), values)});
 }
 
 // A call that is not inlined would keep the reader in memory.

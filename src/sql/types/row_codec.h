@@ -14,6 +14,8 @@ namespace tallydb::sql {
 
 // Appends the encoding of `values` to `row`.
 void AppendRow(std::string& row, std::span<const Value> values);
+// As AppendRow, with the result in `arena`.
+std::string_view EncodeRow(std::span<const Value> values, Arena& arena);
 // As AppendRow, for a row whose values can share their bytes, so that it can be far larger than the
 // memory in use. Fails with 53200 or 54000.
 Status TryAppendRow(std::string& row, std::span<const Value> values);

@@ -115,12 +115,12 @@ RowModeSet RowShard::GetOtherModes(const RowLock& lock, const LockOwner& owner) 
   return modes;
 }
 
-RowLock& RowShard::FindOrAddLock(std::string_view key, uint64_t hash) {
+RowLock& RowShard::FindOrAddLock(std::string_view key, uint64_t hash, size_t value_capacity) {
   RowEntry* entry = cache.FindEntry(key, hash);
   if (entry) {
     entry->is_worth_caching = entry->is_recently_used = true;
   } else {
-    entry = &cache.AddEntry(key, hash);
+    entry = &cache.AddEntry(key, hash, value_capacity);
   }
   if (!entry->lock) entry->lock = new RowLock{.hash = hash, .entry = entry};
   return *entry->lock;

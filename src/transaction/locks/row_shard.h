@@ -127,7 +127,9 @@ class alignas(64) RowShard {
   RowModeSet GetOtherModes(const RowLock& lock, const LockOwner& owner) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
 
-  RowLock& FindOrAddLock(std::string_view key, uint64_t hash) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
+  // A new entry gets at least `value_capacity`.
+  RowLock& FindOrAddLock(std::string_view key, uint64_t hash, size_t value_capacity = 0)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
   void DeleteLockIfUnused(RowLock& lock) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
   void InstallVersion(RowLock& lock, std::optional<std::string_view> value, LogIndex index)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);

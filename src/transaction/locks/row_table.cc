@@ -72,7 +72,10 @@ RowTable::Outcome RowTable::Acquire(RowLockAttempt& attempt) {
   locator.PrefetchSlot(hash);
   PrefetchLines(&shard, sizeof(shard) / kPrefetchLineSizeBytes);
   const ShardGuard guard(shard);
-  RowLock& lock = shard.FindOrAddLock(attempt.key, hash);
+  // The commit of a short row or of an index entry then needs no second allocation.
+  constexpr size_t kInsertedValueCapacity = 48;
+  RowLock& lock =
+      shard.FindOrAddLock(attempt.key, hash, attempt.is_insertion ? kInsertedValueCapacity : 0);
   if (shard.cache.GetSlotLocator() != locator)
     shared_locator.store(shard.cache.GetSlotLocator(), std::memory_order_relaxed);
   const RowEntry* entry = lock.entry;

@@ -126,16 +126,19 @@ Status TriggerQueue::RunKeyCheck(ObjectId index_id, std::string_view key) {
 
 Status TriggerQueue::AppendEvent(Record event) {
   if (pending_events_ == nullptr) {
-    pending_events_ = std::make_unique<RecordStore>(execution_.GetEnvironment());
+    pending_events_ = spare_events_ ? std::move(spare_events_)
+                                    : std::make_unique<RecordStore>(execution_.GetEnvironment());
   }
   return pending_events_->Append(event);
 }
 
 Status TriggerQueue::RunPendingEvents() {
-  while (const std::unique_ptr<RecordStore> events = std::move(pending_events_)) {
+  while (std::unique_ptr<RecordStore> events = std::move(pending_events_)) {
     if (execution_.GetUserTriggers().SelectDeferredTriggers())
       RETURN_IF_ERROR(RunEvents(*events, UserTriggers::Pass::kDefer));
     RETURN_IF_ERROR(RunEvents(*events, UserTriggers::Pass::kFire));
+    events->Clear();
+    spare_events_ = std::move(events);
     for (const Binding& binding : bindings_) {
       if (binding.replacement && binding.queue != nullptr) RETURN_IF_ERROR(binding.queue->RunAll());
     }

@@ -98,6 +98,7 @@ class TriggerQueue {
   // The indexes after those of the foreign keys name the trigger groups, and the next one is that
   // of AddKeyCheck.
   std::unique_ptr<RecordStore> pending_events_;
+  std::unique_ptr<RecordStore> spare_events_;  // Empty; becomes the next pending_events_.
   std::string payload_;
   std::vector<Binding> bindings_;  // By ReferentialTrigger::index, or empty.
   std::string child_bytes_;
