@@ -58,6 +58,7 @@ An entry describes the source as it was then, so its file names can be outdated.
 ### Queries
 
 - [One path for a statement](decisions/statement-path.md)
+- [The CPU time of point statements](decisions/point-statements.md)
 - [Statements without the parser](decisions/statement-cache.md)
 - [The memory of cached plans](decisions/statement-cache-memory.md)
 - [The access to a dropped object on a replica](decisions/dropped-object-access.md)
