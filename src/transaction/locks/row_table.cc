@@ -70,7 +70,9 @@ RowTable::Outcome RowTable::Acquire(RowLockAttempt& attempt) {
   auto& shared_locator = slot_locators_[&shard - shards_.data()];
   const RowEntryTable::SlotLocator locator = shared_locator.load(std::memory_order_relaxed);
   locator.PrefetchSlot(hash);
-  PrefetchLines(&shard, sizeof(shard) / kPrefetchLineSizeBytes);
+  // Omits the hashed write bounds of the cache, of which a request reads one.
+  PrefetchLines(&shard, 5);
+  PrefetchLines(&shard.locks_with_waiters, 2);
   const ShardGuard guard(shard);
   // The commit of a short row or of an index entry then needs no second allocation.
   constexpr size_t kInsertedValueCapacity = 48;
