@@ -17,8 +17,7 @@ namespace {
 constexpr uint8_t kUptimeFormatVersion = 1;
 constexpr uint8_t kExpiryRecordFormatVersion = 1;
 constexpr size_t kExpiryRecordSizeBytes = 18;
-constexpr uint8_t kUnindexedRecordFormatVersion = 1;
-// 40,000 outcomes a second.
+// 40,000 outcomes a second: seven days of 2,000 decisions a second take nine hours to sweep.
 constexpr size_t kSweepBatchRowCount = 2000;
 constexpr Duration kSweepBatchInterval = std::chrono::milliseconds(50);
 // Every commit can store one of these.
@@ -26,8 +25,7 @@ constexpr Duration kCommitOutcomeBatchInterval = std::chrono::milliseconds(5);
 
 // In the order of a sweep.
 constexpr std::array kExpiringKeyspaces = {kGroupStateKeyspace, kTransactionRangeKeyspace,
-                                           kCommitOutcomeKeyspace, kOutcomeExpiryKeyspace,
-                                           kOutcomeKeyspace};
+                                           kCommitOutcomeKeyspace, kOutcomeKeyspace};
 
 KeyRange MakeExpiringRange(KeyspaceId keyspace) {
   return keyspace == kGroupStateKeyspace ? MakeSyncPointRange() : MakeKeyspaceRange(keyspace);
@@ -55,27 +53,6 @@ Result<GroupUptime> ReadStoredUptime(const EngineSnapshot& snapshot) {
   return GroupUptime(reader.ReadVarint());
 }
 
-// Outcomes from before group format 4 have no row in kOutcomeExpiryKeyspace, so only a scan of
-// kOutcomeKeyspace finds them.
-struct UnindexedOutcomes {
-  bool can_exist = true;
-  std::optional<GroupUptime> end_uptime;  // The first stored uptime of group format 4.
-};
-
-std::string MakeUnindexedRecordKey() { return MakeKey(kGroupStateKeyspace, "unindexed_outcomes"); }
-
-Result<UnindexedOutcomes> ReadUnindexedOutcomes(const EngineSnapshot& snapshot) {
-  std::string value;
-  ASSIGN_OR_RETURN(const bool is_stored, ReadEngineRow(snapshot, MakeUnindexedRecordKey(), value));
-  if (!is_stored) return UnindexedOutcomes();
-  ByteReader reader(value);
-  RETURN_IF_ERROR(CheckFormatVersion("record of unindexed outcomes",
-                                     reader.ReadBigEndian<uint8_t>(),
-                                     kUnindexedRecordFormatVersion));
-  if (reader.IsAtEnd()) return UnindexedOutcomes{.can_exist = false};
-  return UnindexedOutcomes{.end_uptime = GroupUptime(reader.ReadVarint())};
-}
-
 Status StoreGroupStateRow(PrimaryState& primary, std::string_view key, std::string_view value) {
   std::string mutation_list;
   AppendMutation(mutation_list, {MutationType::kPut, key, value});
@@ -97,25 +74,12 @@ Status StoreUptime(PrimaryState& primary, GroupUptime uptime) {
   ASSIGN_OR_RETURN(const bool has_uptime, ReadEngineRow(*view->snapshot, MakeUptimeKey(), value));
   if (!has_uptime && view->group_format >= GroupFormat::kVersion3)
     RETURN_IF_ERROR(StoreGroupStateRow(primary, MakeExpiryRecordKey(), MakeEmptyExpiryRecord()));
-  ASSIGN_OR_RETURN(const UnindexedOutcomes unindexed, ReadUnindexedOutcomes(*view->snapshot));
-  if (view->group_format >= GroupFormat::kVersion4 && unindexed.can_exist &&
-      !unindexed.end_uptime) {
-    value = {kUnindexedRecordFormatVersion};
-    AppendVarint(value, uptime.count());
-    RETURN_IF_ERROR(StoreGroupStateRow(primary, MakeUnindexedRecordKey(), value));
-  }
   value = {kUptimeFormatVersion};
   AppendVarint(value, uptime.count());
   return StoreGroupStateRow(primary, MakeUptimeKey(), value);
 }
 
 }  // namespace
-
-std::string MakeOutcomeExpiryKey(std::string_view outcome_key, GroupUptime uptime) {
-  std::string key = MakeKey(kOutcomeExpiryKeyspace);
-  AppendBigEndian<int64_t>(key, uptime.count());
-  return key.append(outcome_key.substr(kKeyspacePrefixSizeBytes));
-}
 
 Result<bool> HasEveryCommitOutcome(const EngineSnapshot& snapshot) {
   std::string value;
@@ -160,10 +124,8 @@ Duration OutcomeExpiry::RunStep(PrimaryState* primary) {
   if (!status.IsOk()) spdlog::warn("cannot expire outcomes: {}", status.ToString());
   const bool is_sweeping = primary != nullptr && status.IsOk() && !next_key_.empty();
   if (!is_sweeping) return GetStoreInterval();
-  const KeyspaceId keyspace = GetKeyspace(next_key_);
-  return keyspace == kOutcomeKeyspace || keyspace == kOutcomeExpiryKeyspace
-             ? kSweepBatchInterval
-             : kCommitOutcomeBatchInterval;
+  return GetKeyspace(next_key_) == kOutcomeKeyspace ? kSweepBatchInterval
+                                                    : kCommitOutcomeBatchInterval;
 }
 
 Status OutcomeExpiry::RunPrimaryStep(PrimaryState& primary) {
@@ -191,9 +153,6 @@ Status OutcomeExpiry::DeleteExpiredOutcomes(PrimaryState& primary) {
   const KeyspaceId keyspace = GetKeyspace(next_key_);
   KeyRange range = MakeExpiringRange(keyspace);
   range.begin = std::exchange(next_key_, {});
-  ASSIGN_OR_RETURN(const UnindexedOutcomes unindexed, ReadUnindexedOutcomes(*view->snapshot));
-  if (keyspace == kOutcomeKeyspace && (!unindexed.can_exist || sweep_uptime_ <= retention_))
-    return {};
   const auto cursor = view->snapshot->OpenCursor(std::move(range), ScanDirection::kForward);
   std::string deletions;
   bool deletes_gid_commit = false;
@@ -204,29 +163,15 @@ Status OutcomeExpiry::DeleteExpiredOutcomes(PrimaryState& primary) {
     if (row_count == kSweepBatchRowCount) {
       next_key_ = cursor->GetKey();
     } else if (sweep_uptime_ - outcome.uptime > retention_) {
-      const std::string_view key = cursor->GetKey();
-      AppendMutation(deletions, {MutationType::kDelete, key});
-      if (keyspace != kOutcomeKeyspace && keyspace != kOutcomeExpiryKeyspace) continue;
-      deletes_gid_commit |= outcome.decision == Decision::kCommit;
-      // A remaining expiry row would delete the next outcome of its gid.
-      const std::string paired_key =
-          keyspace == kOutcomeKeyspace
-              ? MakeOutcomeExpiryKey(key, outcome.uptime)
-              : MakeKey(kOutcomeKeyspace, key.substr(kKeyspacePrefixSizeBytes + sizeof(int64_t)));
-      AppendMutation(deletions, {MutationType::kDelete, paired_key});
-    } else if (keyspace == kCommitOutcomeKeyspace || keyspace == kOutcomeExpiryKeyspace) {
-      break;  // These keys ascend with time, so the later rows can wait for another sweep.
+      deletes_gid_commit |= keyspace == kOutcomeKeyspace && outcome.decision == Decision::kCommit;
+      AppendMutation(deletions, {MutationType::kDelete, cursor->GetKey()});
+    } else if (keyspace == kCommitOutcomeKeyspace) {
+      break;  // Ids ascend with time, so the later rows can wait for another sweep.
     }
   }
   if (next_key_.empty() && keyspace != kExpiringKeyspaces.back()) {
     next_key_ =
         MakeExpiringRange(*std::next(std::ranges::find(kExpiringKeyspaces, keyspace))).begin;
-  }
-  // The margin covers a failover that has set the uptime back before the finalization.
-  if (next_key_.empty() && unindexed.end_uptime &&
-      sweep_uptime_ - *unindexed.end_uptime - 2 * GetSweepInterval() > retention_) {
-    AppendMutation(deletions, {MutationType::kPut, MakeUnindexedRecordKey(),
-                               std::string{kUnindexedRecordFormatVersion}});
   }
   if (deletions.empty()) return {};
   if (deletes_gid_commit) AppendMutation(deletions, {MutationType::kDelete, MakeExpiryRecordKey()});

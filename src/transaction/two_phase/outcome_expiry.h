@@ -36,9 +36,6 @@ class GroupUptimeClock {
 // deletions of release 0.1.0, which left no trace.
 Result<bool> HasEveryCommitOutcome(const EngineSnapshot& snapshot);
 
-// Returns the key in kOutcomeExpiryKeyspace that is written and deleted with `outcome_key`.
-std::string MakeOutcomeExpiryKey(std::string_view outcome_key, GroupUptime uptime);
-
 // Stores the uptime and deletes expired outcomes, in small steps. Not thread-safe.
 class OutcomeExpiry {
  public:

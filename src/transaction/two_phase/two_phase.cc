@@ -111,15 +111,10 @@ Result<LogIndex> SequencePrepare(TransactionConnection& connection, StatementWai
 
 void AppendOutcome(const TransactionConnection& connection, std::string_view key, Decision decision,
                    std::string_view owner, std::string& mutation_list) {
-  PrimaryState& primary = connection.GetPrimary();
-  const std::optional<GroupUptime> uptime = primary.ReadUptime();
-  AppendMutation(
-      mutation_list,
-      {MutationType::kPut, key,
-       EncodeOutcomeValue(decision, connection.GetNode().clock.GetWallTime(), uptime, owner)});
-  if (!uptime || primary.commit_service.GetGroupFormat() < GroupFormat::kVersion4) return;
-  AppendMutation(mutation_list, {MutationType::kPut, MakeOutcomeExpiryKey(key, *uptime),
-                                 EncodeOutcomeValue(decision, WallTime(), uptime)});
+  AppendMutation(mutation_list,
+                 {MutationType::kPut, key,
+                  EncodeOutcomeValue(decision, connection.GetNode().clock.GetWallTime(),
+                                     connection.GetPrimary().ReadUptime(), owner)});
 }
 
 Result<LogIndex> SequenceDecision(TransactionConnection& connection,
