@@ -108,7 +108,6 @@ An entry describes the source as it was then, so its file names can be outdated.
 ### Build and tests
 
 - [Build time](decisions/build-time.md)
-- [Release build and proxy batching: unfinished](decisions/release-build.md)
 - [Layers of the SQL component](decisions/sql-layers.md)
 - [Deterministic simulator](decisions/simulator.md)
 - [Simulating the transaction layer](decisions/transaction-simulator.md)
