@@ -1,25 +1,0 @@
-# Logical subscribing
-
-**Problem.** A database could not move into TallyDB, or between groups, without stopping its writers.
-
-## Resuming a copy
-
-| Option | Result |
-|---|---|
-| One transaction for each table, as in PostgreSQL | Kept for tables without a key or with other rows. An interruption repeats the table |
-| Apply the stream only to finished key ranges | Rejected. Both servers must order keys alike, which excludes most text keys |
-| Keep the local rows a current subset of the source | Chosen. Only the source evaluates ranges, and a range can commit in parts |
-
-An update of a missing row inserts it. If it changes the key and omits a TOAST value, the new key becomes a range of its own.
-A local writer during the copy is not refused. After an interruption, its row can be overwritten instead of being reported as a conflict.
-
-## Detecting a restored source
-
-A volume snapshot keeps PostgreSQL's system identifier and timeline. So each stream starts at the last applied commit, which must arrive
-again with the same LSN and time unless the slot has confirmed it. Nothing is confirmed before that.
-
-## Not built
-
-No rate has been measured. Rows are not prefetched, and the copy takes row locks. There are no metrics; `subscription_status.h` has their values.
-For `tallydb migrate`, `pause_lsn` and `SourceServer::TakeSnapshot` give equal snapshots of both sides. A statement trigger that raises an error
-could stop the source's writers: its creation waits for writers and prepares, and a subscription in reverse does not fire it.
