@@ -116,3 +116,5 @@ An entry describes the source as it was then, so its file names can be outdated.
 - [Testing frameworks](decisions/client-sessions.md)
 - [Running the long tests as a whole](decisions/long-tests.md)
 - [The benchmark's client](decisions/benchmark-client.md)
+
+[Unfinished changes](decisions/unfinished-changes.md) lists reverted work that is worth finishing.
