@@ -26,3 +26,23 @@ Each shard now also has 256 bounds by key hash. That change was not measured by 
 
 After a row of an index scan has needed the disk, the scan reads the next rows as a batch, up to its `LIMIT`. Each suspended lookup starts another fiber on the
 same event loop, so cached rows start none. The uniqueness and foreign key checks of one statement are still serial.
+
+## Measurements
+
+One node with 12 million transfers (3 GB) in 400 MiB, started with an empty page cache, on a shared disk. The first four rows are three alternating pairs on six cores, which the client shares.
+
+| Change and measure | Before | After |
+|---|---|---|
+| Overlap: median page of 20 rows on an idle node, ms | 3.39, 3.16, 3.42 | 2.17, 1.64, 2.39 |
+| UUIDs: CPU per commit of `ledger_uuid` at an offered 16,000/s, µs | 404, 455, 368 | 270, 287, 258 |
+| Its commits/s | 9,530, 9,795, 12,846 | 13,146, 16,610, 16,637 |
+| Its p99, with the backlog of the start, ms | 7,012, 6,292, 3,981 | 1,802, 1,581, 336 |
+| UUIDs: one statement of 200,000 transfers without its commit, single runs, s | 21.6 | 7.0 |
+
+The runs of `ledger_uuid` took 8 s after a warm-up of 6 s. Their steal was 7.6, 4.1 and 0.4% before, and 4.7, 0.4 and 0.4% after. 40,000/s was not measured.
+A statement of 1,500,000 transfers did not end in 75 s, in which it took 86 s of CPU and read 1.5 GB. It was not profiled.
+
+## Planted bugs
+
+If an erasure omits the hashed bound, the transaction simulator, `GeneratedUuidTest` and `test_lookups_on_disk.py` fail. The last two also fail if a write without
+row locks omits `raised_write_bound_`. The simulators and the power loss tests have no case for `GeneratedUuids` itself.

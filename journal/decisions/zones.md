@@ -33,7 +33,6 @@ A wrong guess: that a gap follows if only log-only voters purge without regard t
 
 The extensions are checked one at a time. The model has no epochs or messages: a read is a property of quorums, and permissions and confirmations are atomic.
 
-The first rule concerns the server already: `DiscardCoordinator::AnswerRequest` does not compare its engine's durable index with the other logs' starts. `tests/bugs/replication/outdated_engine_permits_discard.py` shows the discard.
 
 ## Zones as labels
 
