@@ -13,11 +13,12 @@ using Position = SequenceAllocator::Position;
 
 constexpr uint8_t kCounterFormatVersion = 1;
 
-// The size of a range grows while ranges last less than kRangeGrowthInterval, so that a busy
-// sequence seldom waits for a commit and an idle one leaves a small gap.
+// A range has the size that would last kRangeTargetDuration at the previous range's rate, so that a
+// busy sequence seldom waits for a commit and an idle one leaves a small gap.
 constexpr uint64_t kMinimumRangeSize = 32;
 constexpr uint64_t kMaximumRangeSize = 1 << 16;
-constexpr Duration kRangeGrowthInterval = std::chrono::seconds(1);
+constexpr Duration kRangeTargetDuration = std::chrono::seconds(1);
+constexpr uint64_t kMaximumRangeGrowthFactor = 4;
 // A range of at least this size is extended when 1/kExtensionDivisor of it remains. Otherwise all
 // users of the sequence would wait for the commit, and then for its lock in turn.
 constexpr uint64_t kMinimumExtendedRangeSize = 8192;
@@ -125,11 +126,13 @@ Status SequenceAllocator::ExtendRange(TransactionConnection& caller, const Seque
     const Result<Range> extension = PlanRange(sequence, stored_position, epoch);
     if (!extension.IsOk()) return {};  // Only the call that passes the sequence's limit fails.
     {
-      // setval can have discarded the range, and a cyclic sequence can start again.
+      // During the wait for the lock, setval can have discarded the range, or another caller can
+      // have replaced it. A cyclic sequence can start again.
       const std::lock_guard lock(mutex_);
       const Range* range = FindRange(sequence.counter_id, epoch);
-      if (range == nullptr || AddSteps(range->next_value, range->remaining_count,
-                                       sequence.increment) != extension->next_value)
+      if (range == nullptr || range->remaining_count > range->reserved_count / kExtensionDivisor ||
+          AddSteps(range->next_value, range->remaining_count, sequence.increment) !=
+              extension->next_value)
         return {};
     }
     const int64_t last_value =
@@ -229,14 +232,15 @@ Result<SequenceAllocator::Range> SequenceAllocator::PlanRange(const Sequence& se
   }
   Range range{.epoch = epoch,
               .next_value = static_cast<int64_t>(first_value),
-              .reserved_count = kMinimumRangeSize,
               .reservation_time = GetSystemMonotonicTime()};
   const std::lock_guard lock(mutex_);
   const Range& previous = ranges_[sequence.counter_id];
-  if (range.reservation_time - previous.reservation_time < kRangeGrowthInterval) {
-    range.reserved_count =
-        std::clamp(previous.reserved_count * 4, kMinimumRangeSize, kMaximumRangeSize);
-  }
+  const Duration previous_duration =
+      std::max(range.reservation_time - previous.reservation_time,
+               Duration(kRangeTargetDuration.count() / kMaximumRangeGrowthFactor));
+  range.reserved_count =
+      std::clamp<uint64_t>(previous.reserved_count * kRangeTargetDuration / previous_duration,
+                           kMinimumRangeSize, kMaximumRangeSize);
   const auto step_count = static_cast<uint64_t>((limit - first_value) / sequence.increment);
   range.remaining_count = std::min(range.reserved_count - 1, step_count / kRemainingValueDivisor);
   return range;

@@ -1,3 +1,4 @@
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -44,6 +45,22 @@ TEST(SequenceTest, BusySequenceReservesTheNextRangeEarly) {
       "10911");
   node.GetStorage().ChangeRole(NodeRole::kPrimary);
   EXPECT_GT(std::stoll(TestClient(node).Query("SELECT nextval('s')").lines.at(0)), 10'913);
+}
+
+TEST(SequenceTest, LargeRangeShrinksWithTheRateInsteadOfToTheMinimum) {
+  TestNode node;
+  ASSERT_TRUE(TestClient(node).Query("CREATE SEQUENCE s").error.IsOk());
+  const auto take_values = [&](int value_count) {
+    const std::string query =
+        fmt::format("SELECT max(nextval('s')) FROM generate_series(1, {})", value_count);
+    return std::stoll(TestClient(node).Query(query).lines.at(0));
+  };
+  // The sixth range has 32,768 values and ends at 43,680. Its extension starts at 39,584.
+  take_values(30'000);
+  std::this_thread::sleep_for(std::chrono::milliseconds(1100));
+  ASSERT_EQ(take_values(10'000), 40'000);
+  node.GetStorage().ChangeRole(NodeRole::kPrimary);
+  EXPECT_THAT(take_values(1), testing::AllOf(testing::Gt(44'000), testing::Lt(43'680 + 32'768)));
 }
 
 }  // namespace
