@@ -29,8 +29,10 @@ An independent model tester (audit) compared the messages with those of a runnin
 | The same with 500 MB | Incomplete. The subscriber received two such transactions, through a power loss of two nodes and of all four. The run was ended after 900 s, before its final checks. The second upsert took about 9 minutes, probably because of the simulated disk: on tmpfs, one node needs 42 s, or 36 s without a publication |
 | A publication and a slot that are created during a REPEATABLE READ transaction, a lock wait, a cascade or a routine | No gap |
 
-An escrow update is sent as if it were its transaction's last statement. So it is omitted if the same transaction then detaches its partition and writes another
-published row. It has no key if the transaction instead removes the replica identity. PostgreSQL sends it in both cases. Neither is fixed.
+An escrow update was sent as if it were its transaction's last statement. So it was omitted if the same transaction then detached its partition and wrote another
+published row, and it had no key if the transaction removed the replica identity. A rename, a new column, a change of the publication and `DROP TABLE` had the same cause.
+DDL now first converts the transaction's reservations to exclusive writes (`test_reservation_uses_definitions_of_its_statement`).
+Encoding the reservation with its earlier definitions was rejected: a reservation is cumulative, so it would include later deltas that are not published.
 
 The creation of a slot ends at `lock_timeout`, 30 s by default. Beside prepares that stay open for hours, a consumer must set it to zero.
 

@@ -106,6 +106,51 @@ def test_reservation_is_listed_once(group, connection, statement, expected_chang
         "U t 1,70 1,90", "U t 1,90 1,100", "U t 1,100 1,105", *expected_changes]
 
 
+@pytest.mark.parametrize("statements, expected_changes", [
+    ("ALTER TABLE t DETACH PARTITION p", []),
+    ("ALTER TABLE t DETACH PARTITION p; UPDATE p SET balance = balance + 1", []),
+    ("ALTER TABLE t DETACH PARTITION p; DELETE FROM p", []),
+    ("ALTER TABLE p REPLICA IDENTITY NOTHING", []),
+    ("ALTER TABLE p RENAME TO renamed", []),
+    ("ALTER TABLE t ADD extra int DEFAULT 7", []),
+    ("ALTER PUBLICATION capture DROP TABLE t", []),
+    ("ALTER PUBLICATION capture SET (publish = 'insert')", []),
+    ("DROP TABLE t", []),
+    ("GRANT SELECT ON t TO PUBLIC; UPDATE t SET balance = balance + 1", ["U p 1,75 1,76"]),
+    ("SAVEPOINT a; DROP TABLE t; ROLLBACK TO a; DELETE FROM t", ["D p 1,75"]),
+])
+@pytest.mark.parametrize("commit", ["COMMIT", "PREPARE TRANSACTION 'a'"])
+def test_reservation_uses_definitions_of_its_statement(
+        group, connection, statements, expected_changes, commit):
+    connection.execute("""CREATE TABLE t (id int PRIMARY KEY, balance int) PARTITION BY RANGE (id);
+        CREATE TABLE p PARTITION OF t DEFAULT WITH (row_locking = escrow);
+        ALTER TABLE p REPLICA IDENTITY FULL; CREATE TABLE other (id int);
+        CREATE PUBLICATION capture FOR TABLE t, other; INSERT INTO t VALUES (1, 70)""")
+    consumer = Consumer(group, table_names=["p"])
+    connection.execute(f"""BEGIN; UPDATE t SET balance = balance + 5 WHERE id = 1; {statements};
+                           INSERT INTO other VALUES (2); {commit}""")
+    if commit != "COMMIT":
+        connection.execute("COMMIT PREPARED 'a'")
+    consumer.read_changes()
+    assert format_changes(consumer) == ["U p 1,70 1,75", *expected_changes, "I other 2"]
+
+
+def test_only_ddl_on_existing_permanent_objects_waits_for_other_reservations(group, connection):
+    connection.execute("""CREATE TABLE t (id int PRIMARY KEY, balance int) WITH (row_locking = escrow);
+        ALTER TABLE t REPLICA IDENTITY FULL; CREATE PUBLICATION capture FOR TABLE t;
+        INSERT INTO t VALUES (1, 70)""")
+    consumer = Consumer(group, table_names=["t"])
+    connection.execute("BEGIN; UPDATE t SET balance = balance + 10; PREPARE TRANSACTION 'a'")
+    connection.execute("SET lock_timeout = '50ms'")
+    update = "BEGIN; UPDATE t SET balance = balance + 5"
+    assert get_sqlstate(connection, f"{update}; ALTER PUBLICATION capture DROP TABLE t") == "55P03"
+    connection.execute(f"""{update}; DROP TABLE IF EXISTS scratch; CREATE TEMPORARY TABLE scratch (id int);
+        ALTER TABLE scratch ADD name text; TRUNCATE scratch; DROP TABLE scratch; COMMIT""")
+    connection.execute("COMMIT PREPARED 'a'")
+    consumer.read_changes()
+    assert format_changes(consumer) == ["U t 1,70 1,75", "U t 1,75 1,85"]
+
+
 def test_slot_waits_for_writer_that_predates_publication(group, connection):
     connection.execute("CREATE TABLE t (id int PRIMARY KEY)")
     connection.execute("BEGIN; INSERT INTO t VALUES (1); PREPARE TRANSACTION 'early'")

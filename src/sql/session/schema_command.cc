@@ -7,8 +7,10 @@
 #include "sql/analyzer/scope.h"
 #include "sql/ddl/schema_statements.h"
 #include "sql/ddl/unbound_indexes.h"
+#include "sql/executor/writes/change_recorder.h"
 #include "sql/session/restricted_operation.h"
 #include "sql/session/transaction_statements.h"
+#include "transaction/locks/connection_locks.h"
 
 namespace tallydb::sql {
 namespace {
@@ -172,6 +174,41 @@ bool CallsOnlyIndexFunctions(const ParseNode& node) {
          node.node_case == PG_QUERY__NODE__NODE_CREATE_FUNCTION_STMT;
 }
 
+// False only if the command leaves the published form of every existing permanent table unchanged.
+bool CanChangePublishedRows(SessionContext& context, const ParseNode& node,
+                            const SchemaCommand& command) {
+  const Catalog& catalog = context.GetCatalog();
+  if (node.node_case == PG_QUERY__NODE__NODE_CREATE_PUBLICATION_STMT) return true;
+  if (catalog.GetPublications().empty() || !command.is_write ||
+      std::string_view(command.tag).starts_with("CREATE") ||
+      node.node_case == PG_QUERY__NODE__NODE_TRUNCATE_STMT)
+    return false;
+  const auto is_permanent = [&](const QualifiedName& name) {
+    const auto table = ResolveTable(catalog, name);
+    return table.IsOk() && !IsTemporaryObject(catalog, *catalog.FindObject((*table)->id));
+  };
+  if (node.node_case == PG_QUERY__NODE__NODE_ALTER_TABLE_STMT &&
+      node.alter_table_stmt->objtype == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE)
+    return is_permanent(QualifiedName::FromRangeVariable(*node.alter_table_stmt->relation));
+  if (node.node_case != PG_QUERY__NODE__NODE_DROP_STMT ||
+      node.drop_stmt->remove_type != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE)
+    return true;
+  return std::ranges::any_of(
+      std::span(node.drop_stmt->objects, node.drop_stmt->n_objects), [&](const ParseNode* name) {
+        return is_permanent(QualifiedName::FromParts({name->list->items, name->list->n_items}));
+      });
+}
+
+Status PublishReservationsBeforeCommand(SessionContext& context, const ParseNode& node,
+                                        const SchemaCommand& command) {
+  TransactionConnection& connection = context.GetTransactionConnection();
+  if (!connection.IsOnPrimary() || connection.GetLocks().GetOwner().reservations.empty()) return {};
+  ScopedStatement statement(context);
+  RETURN_IF_ERROR(statement.Begin());
+  if (!CanChangePublishedRows(context, node, command)) return {};
+  return ConvertReservationsToWrites(statement.GetEnvironment());
+}
+
 // Has the restrictions of REINDEX.
 Status RebindIndexes(SessionContext& context, PortalTable& portals, SchemaEditor& editor,
                      std::span<const ObjectId> replaced_routine_ids) {
@@ -239,6 +276,7 @@ Result<std::string> RunSchemaCommand(SessionContext& context, PortalTable& porta
                   "LOCK TABLE can only be used in transaction blocks");
   }
   if (CanInvalidateExecution(node)) RETURN_IF_ERROR(CompleteUncontendedKeyChecks(context));
+  RETURN_IF_ERROR(PublishReservationsBeforeCommand(context, node, command));
   const OpenTableGuard guard(context, portals, node);
   ScopedStatement statement(context);
   std::optional<RestrictedOperation> index_build;

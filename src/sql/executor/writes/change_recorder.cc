@@ -54,6 +54,14 @@ Status CheckReplicaIdentity(const Catalog& catalog, const Table& table, ChangeTy
   return {};
 }
 
+std::set<std::string> ListReservedKeys(const StatementScope& statement, const Table& table) {
+  std::set<std::string> keys;
+  for (const HeldReservation& held : statement.GetConnection().GetLocks().GetOwner().reservations) {
+    if (GetKeyspace(held.key) == table.keyspace) keys.insert(held.key);
+  }
+  return keys;
+}
+
 // Lists the own reservation of `key`, if it is the newest write of that exclusively locked row.
 Status RecordAbsorbedReservation(StatementScope& statement, ObjectId table_id,
                                  std::string_view key) {
@@ -106,14 +114,27 @@ Status ChangeRecorder::AddReservation() {
   return BeginChange(ChangeType::kUpdate);
 }
 
+Status ConvertReservationsToWrites(const ExecutionEnvironment& environment) {
+  StatementScope& statement = *environment.statement;
+  const std::shared_ptr<const Catalog> catalog = environment.catalog->Get();
+  std::string row;
+  for (const auto& [id, table] : catalog->GetTables()) {
+    for (const std::string& key : ListReservedKeys(statement, *table)) {
+      ASSIGN_OR_RETURN(const LockedRowState state,
+                       statement.GetRowLocker().LockRow(key, {.expects_row = true}, row));
+      if (!HasValue(state)) continue;  // The transaction has deleted it.
+      if (IsPublished(*catalog, *table))
+        RETURN_IF_ERROR(RecordAbsorbedReservation(statement, id, key));
+      RETURN_IF_ERROR(statement.Put(key, row));
+    }
+  }
+  return {};
+}
+
 Status RecordOwnReservations(const ExecutionEnvironment& environment, const Table& table) {
   if (!IsPublished(*environment.catalog->Get(), table)) return {};
   StatementScope& statement = *environment.statement;
-  std::set<std::string> keys;
-  for (const HeldReservation& held : statement.GetConnection().GetLocks().GetOwner().reservations) {
-    if (GetKeyspace(held.key) == table.keyspace) keys.insert(held.key);
-  }
-  for (const std::string& key : keys)
+  for (const std::string& key : ListReservedKeys(statement, table))
     RETURN_IF_ERROR(RecordAbsorbedReservation(statement, table.id, key));
   return {};
 }

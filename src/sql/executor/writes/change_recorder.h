@@ -30,6 +30,9 @@ class ChangeRecorder {
   ChangeType checked_type_ = ChangeType::kInsert;  // The replica identity suffices for it.
 };
 
+// The commit would list a reservation after every other change, and so with later definitions.
+// This replaces each one by a write under an exclusive row lock, which is listed at once.
+Status ConvertReservationsToWrites(const ExecutionEnvironment& environment);
 // Lists the transaction's reservations in `table` as updates. Call before its keyspace is replaced.
 Status RecordOwnReservations(const ExecutionEnvironment& environment, const Table& table);
 // Call before the tables are truncated.
