@@ -45,4 +45,17 @@ A statement of 1,500,000 transfers did not end in 75 s, in which it took 86 s of
 ## Planted bugs
 
 If an erasure omits the hashed bound, the transaction simulator, `GeneratedUuidTest` and `test_lookups_on_disk.py` fail. The last two also fail if a write without
-row locks omits `raised_write_bound_`. The simulators and the power loss tests have no case for `GeneratedUuids` itself.
+row locks omits `raised_write_bound_`. The simulator's UUID scenario detects `generated_uuid_ignores_later_write` at seed 0, and its random clients detect
+`own_reservation_is_row_of_key_share` at seed 3.
+
+## Review
+
+An independent reader found no defect in the skipped lookup, or in `KEY SHARE` from the write set.
+
+| Precondition | What ensures it | Test |
+|---|---|---|
+| A later write of the key raises its `write_index` | An installed version, the hashed bound at an erasure, or `RaiseWriteBounds` after compact locks | The UUID scenario |
+| A new primary knows the writes of earlier epochs | Its bounds start at the published index, a connection stays with one epoch, and restored prepares hold their locks | A failover, a power cut and a seed, each with an open prepare |
+| A write without a row lock cannot reach a known key | Its keyspace becomes reachable only by a catalog change, or its key is a row id | Index builds |
+| An own write is found first | `was_held` includes compact locks | `GeneratedUuidTest` |
+| An own put implies a lock that excludes `FOR UPDATE` | Reservations and unlocked writes take the general path; a savepoint that undoes the lock also undoes the put | The planted bug; `RandomizedTest` |

@@ -1,10 +1,14 @@
 """Lookups that miss every cache, which overlap or are skipped."""
 
 import os
+import random
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
+
+from faults.fault_group import RAPID_PURGE_SETTINGS
+from support.waiting import wait_until
 
 ROW_COUNT = 60_000
 ACCOUNT_COUNT = 200
@@ -66,3 +70,51 @@ def test_generated_uuid_is_duplicate_after_another_write_and_after_restart(start
     group.start()
     with group.connect() as connection, pytest.raises(psycopg.errors.UniqueViolation):
         connection.execute(f"INSERT INTO payments VALUES (gen_random_uuid()), ('{payment_id}')")
+
+
+def fail_over(group):
+    old_primary = group.wait_for_primary()
+    group.kill_nodes([old_primary])
+    group.wait_for_primary(excluded_nodes=[old_primary])
+
+
+def cut_power(group):
+    group.cut_power(group.nodes, random.Random(1))
+    group.start()
+
+
+def promote_seeded_node(group):
+    with group.connect() as connection:
+        connection.execute("CREATE TABLE filler (content bytea)")
+        for _ in range(6):
+            connection.execute("INSERT INTO filler VALUES (%s)", (os.urandom(500_000),))
+    wait_until(lambda: all(report["first_log_index"] > 2 for report in group.get_status()["nodes"]),
+               "a new node needs a seed")
+    node = group.get_replicas()[0]
+    group.erase_disk(node)
+    group.start()
+    group.wait_for_voters()
+    group.promote_node(node)
+
+
+@pytest.mark.parametrize("replace_primary", [fail_over, cut_power, promote_seeded_node])
+def test_generated_uuid_is_duplicate_on_next_primary(start_fault_group, replace_primary):
+    group = start_fault_group(node_count=3, **RAPID_PURGE_SETTINGS)
+    insertion = "INSERT INTO payments VALUES (gen_random_uuid()) RETURNING id"
+    with group.connect() as connection:
+        connection.execute("CREATE TABLE payments (id uuid PRIMARY KEY)")
+        [(committed_id,)] = connection.execute(insertion)
+        connection.execute("BEGIN")
+        [(prepared_id,)] = connection.execute(insertion)
+        connection.execute("PREPARE TRANSACTION 'p'")
+    replace_primary(group)
+    with group.connect() as generator, group.connect() as writer:
+        generator.execute("BEGIN")
+        [(new_id,)] = generator.execute("SELECT gen_random_uuid()")
+        writer.execute("COMMIT PREPARED 'p'")
+        writer.execute(f"INSERT INTO payments VALUES ('{new_id}')")
+        for _ in range(20):  # Evicts the keys from the row cache.
+            writer.execute("INSERT INTO payments SELECT gen_random_uuid() FROM generate_series(1, 200)")
+        for payment_id in committed_id, prepared_id, new_id:
+            with pytest.raises(psycopg.errors.UniqueViolation), generator.transaction():
+                generator.execute(f"INSERT INTO payments VALUES ('{payment_id}')")

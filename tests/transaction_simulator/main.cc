@@ -46,7 +46,8 @@ void RunScenarios(uint64_t seed) {
   Managers managers = StartManagers(context, group, codec);
   group.DelayPublicationReports();
   std::deque<SimulatedLoop> loops;
-  for (const Scenario& scenario : {MakeVisibilityScenario(), MakeIdentityScenario()})
+  for (const Scenario& scenario :
+       {MakeVisibilityScenario(), MakeIdentityScenario(), MakeUuidScenario()})
     RunScenario(context, managers, loops, scenario);
   StopGroup(context, group);
 }

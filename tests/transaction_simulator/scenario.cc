@@ -2,6 +2,7 @@
 
 #include "base/fiber.h"
 #include "transaction/testing/text_column_codec.h"
+#include "transaction/two_phase/two_phase.h"
 
 namespace tallydb::transaction_simulator {
 
@@ -61,6 +62,19 @@ Result<ReserveOutcome> ScenarioSession::ReserveRow(std::string_view name, int de
         test_row(DecodeRow(value));
         return true;
       });
+}
+
+Status ScenarioSession::MaybeWriteLargeValue() {
+  if (!random.DrawPercent(15)) return {};
+  return statement.Put(MakeKey(kMarkerKeyspace), std::string(kLargeValueSizeBytes, 'x'));
+}
+
+Status ScenarioSession::EndTransaction(const std::string& gid, bool commits) {
+  if (!random.DrawPercent(25)) return commits ? connection.Commit() : Status();
+  RETURN_IF_ERROR(PrepareTransaction(connection, {gid, "user", "database"}));
+  const DecisionRequest request{gid, commits ? Decision::kCommit : Decision::kRollback, "user"};
+  while (!DecidePreparedTransaction(connection, request).IsOk()) Pause();
+  return {};
 }
 
 void RunScenario(SimulationContext& context, Managers& managers, std::deque<SimulatedLoop>& loops,

@@ -30,6 +30,10 @@ class ScenarioSession {
   // Adds `delta` to a balance that must not become negative. Calls `test_row` as its constraint.
   Result<ReserveOutcome> ReserveRow(std::string_view name, int delta, RemovalPosition position,
                                     absl::FunctionRef<void(Row)> test_row);
+  // Makes some transactions large writes.
+  Status MaybeWriteLargeValue();
+  // Prepares some transactions as `gid` first.
+  Status EndTransaction(const std::string& gid, bool commits);
 
   TransactionConnection connection;
   StatementScope statement{connection};
@@ -47,6 +51,8 @@ struct Scenario {
 Scenario MakeVisibilityScenario();
 // A reservation must reach the row of its snapshot, and release nothing else.
 Scenario MakeIdentityScenario();
+// A key with a generated UUID must be inserted at most once.
+Scenario MakeUuidScenario();
 
 // Waits until one of `managers` is the primary. Adds a loop for each session.
 void RunScenario(SimulationContext& context, Managers& managers, std::deque<SimulatedLoop>& loops,

@@ -2,7 +2,6 @@
 // for the last time, and inserts order N + 1. Readers learn a generation from the header.
 
 #include "scenario.h"
-#include "transaction/two_phase/two_phase.h"
 
 namespace tallydb::transaction_simulator {
 namespace {
@@ -42,17 +41,7 @@ Status WriteGeneration(ScenarioSession& session, WriterProgress& progress) {
       RETURN_IF_ERROR(session.InsertRow(MakeOrderName(generation + 1), {}));
     }
   }
-  if (!session.random.DrawPercent(15)) return {};
-  return session.statement.Put(MakeKey(kMarkerKeyspace), std::string(kLargeValueSizeBytes, 'x'));
-}
-
-Status EndGeneration(ScenarioSession& session, const std::string& gid, bool commits) {
-  TransactionConnection& connection = session.connection;
-  if (!session.random.DrawPercent(25)) return commits ? connection.Commit() : Status();
-  RETURN_IF_ERROR(PrepareTransaction(connection, {gid, "user", "database"}));
-  const DecisionRequest request{gid, commits ? Decision::kCommit : Decision::kRollback, "user"};
-  while (!DecidePreparedTransaction(connection, request).IsOk()) session.Pause();
-  return {};
+  return session.MaybeWriteLargeValue();
 }
 
 void RunWriter(ScenarioSession& session, WriterProgress& progress) {
@@ -66,7 +55,7 @@ void RunWriter(ScenarioSession& session, WriterProgress& progress) {
     session.Pause();
     if (!commits && session.random.DrawPercent(40))
       session.connection.GetTransaction().RollbackToSavepoint(savepoint);
-    return EndGeneration(session, std::to_string(progress.transaction_count), commits);
+    return session.EndTransaction(std::to_string(progress.transaction_count), commits);
   });
   if (commits && has_succeeded) ++progress.generation;
 }
