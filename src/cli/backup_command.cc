@@ -218,6 +218,7 @@ Result<std::vector<MemberRepositoryReport>> FetchMemberReports(const AdminTarget
   ASSIGN_OR_RETURN(const NodeReport node, target.client.GetReport(peer_address, kPrimaryTimeout));
   std::vector<MemberRepositoryReport> reports;
   for (const MemberReport& member : node.members) {
+    if (member.is_log_only) continue;
     reports.push_back({.node_id = NodeId{member.node_id},
                        .is_voter = member.role != GetMemberRoleName(MemberRole::kNonVoter),
                        .is_backup_source = member.node_id == node.node_id});

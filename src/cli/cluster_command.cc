@@ -20,6 +20,7 @@ namespace {
 struct ClusterOptions {
   std::string directory;
   std::optional<int> node_count;
+  std::optional<int> zone_count;
   std::optional<int> base_port;
   std::vector<std::string> assignments;
   bool allows_local_repository = false;
@@ -75,6 +76,14 @@ Result<ClusterConfig> PrepareCluster(const ClusterOptions& options, const Settin
   if (stored.GetStatus().GetCode() != StatusCode::kUndefinedFile)
     RETURN_IF_ERROR(stored.GetStatus());
   ClusterConfig config = stored.IsOk() ? *stored : ClusterConfig();
+  if (options.zone_count && config.zone_count == 0) {
+    if (stored.IsOk()) {
+      return MakeError(StatusCode::kInvalidParameterValue,
+                       "the group in \"{}\" was created without --zones", options.directory);
+    }
+    config.zone_count = *options.zone_count;
+    config.node_count = 2 * config.zone_count;
+  }
   config.node_count = options.node_count.value_or(config.node_count);
   config.base_port = options.base_port.value_or(config.base_port);
   for (const auto& [name, value] : settings) config.settings[name] = value;
@@ -155,6 +164,11 @@ void RegisterClusterCommand(CLI::App& app) {
   ClusterOptions& options = BindClusterCommand(start, StartCluster);
   start.add_option("--nodes", options.node_count, "The number of nodes; 4 for a new group")
       ->check(CLI::Range(1, kMaximumClusterNodeCount));
+  start
+      .add_option("--zones", options.zone_count,
+                  "Create four full and two log-only voters in this many zones")
+      ->check(CLI::IsMember({kClusterZoneCount}))
+      ->excludes("--nodes");
   start
       .add_option("--base-port", options.base_port,
                   fmt::format("The first of 30 ports; {} for a new group", kDefaultBasePort))

@@ -11,10 +11,13 @@ namespace tallydb::cli {
 
 // The SQL, peer and HTTP ports of the nodes must not overlap.
 inline constexpr int kMaximumClusterNodeCount = kPeerPortOffset;
+// With zones, a new cluster has two nodes in each, and its last two nodes are log-only.
+inline constexpr int kClusterZoneCount = 3;
 
 // The content of cluster.toml. The file exists once the group has been founded.
 struct ClusterConfig {
   int node_count = 4;
+  int zone_count = 0;  // Zero or kClusterZoneCount.
   int base_port = kDefaultBasePort;
   SettingTexts settings;  // For a node that is created again after the loss of its disk.
 };

@@ -50,7 +50,7 @@ Status RunCompare(const CompareOptions& options) {
                    client.Call(primary.peer_address, kLogComparisonPointMethod, {}, timeout));
   std::map<std::string, std::future<Result<Summaries>>> replicas;
   for (const MemberReport& member : primary.members) {
-    if (member.node_id == primary.node_id) continue;
+    if (member.node_id == primary.node_id || member.is_log_only) continue;
     replicas[member.peer_address] = std::async(std::launch::async, SummarizeNode, std::cref(client),
                                                member.peer_address, point, timeout);
   }

@@ -48,7 +48,9 @@ Status CreateGroupSecrets(const GroupSpec& group) {
 Status WriteGroupEnvironment(const GroupSpec& group, const std::string& path) {
   std::vector<std::string> sql_addresses;
   sql_addresses.reserve(group.nodes.size());
-  for (const NodeSpec& node : group.nodes) sql_addresses.push_back(node.GetSqlAddress());
+  for (const NodeSpec& node : group.nodes) {
+    if (!node.is_log_only) sql_addresses.push_back(node.GetSqlAddress());
+  }
   ASSIGN_OR_RETURN(const std::string password, ReadPasswordFile(group.password_path));
   return WriteClientEnvironment(path, sql_addresses, password);
 }

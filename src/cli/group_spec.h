@@ -19,6 +19,7 @@ struct NodeSpec {
   std::string data_directory;  // Empty if the node is on another machine.
   SettingTexts addresses;      // A result of MakeAddressSettings.
   std::string zone;            // Empty if unknown.
+  bool is_log_only = false;
 
   const std::string& GetPeerAddress() const { return addresses.at("peer_address"); }
   const std::string& GetSqlAddress() const { return addresses.at("sql_address"); }

@@ -24,6 +24,7 @@ struct InitOptions {
   std::string password_path;
   bool is_non_voter = false;
   std::string zone;
+  bool is_log_only = false;
   bool accepts_reduced_tolerance = false;
   std::vector<std::string> assignments;
   bool allows_local_repository = false;
@@ -76,6 +77,7 @@ Status InitializeNode(const InitOptions& options) {
   ASSIGN_OR_RETURN(SettingTexts settings, ParseSettingAssignments(options.assignments));
   settings.merge(MakeAddressSettings(options.host, options.sql_port));
   RETURN_IF_ERROR(CheckZoneName(options.zone));
+  if (options.is_log_only) settings["is_log_only"] = "true";
   if (!options.zone.empty()) settings["zone"] = options.zone;
   if (options.accepts_reduced_tolerance) settings["accept_reduced_tolerance"] = "true";
   if (options.join_addresses.empty()) return FoundNewGroup(options, settings);
@@ -129,6 +131,7 @@ void RegisterInitCommand(CLI::App& app) {
   AddPathOption(command, "--password-file", options.password_path,
                 "Holds the administrator's password for a new group; default: a random one")
       ->excludes(join);
+  command.add_flag("--log-only", options.is_log_only, "Store the log and vote, but keep no tables");
   command.add_option("--zone", options.zone, "The availability zone of this machine");
   AddReducedToleranceFlag(command, options.accepts_reduced_tolerance);
   join->excludes("--accept-reduced-tolerance");

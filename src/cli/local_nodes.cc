@@ -45,6 +45,7 @@ SettingTexts MakeNodeSettings(const GroupSpec& group, const NodeSpec& node) {
   }
   SettingTexts settings = node.addresses;
   if (!node.zone.empty()) settings["zone"] = node.zone;
+  if (node.is_log_only) settings["is_log_only"] = "true";
   settings["join_addresses"] = fmt::to_string(fmt::join(join_addresses, ","));
   for (const auto& [name, value] : group.settings) settings[name] = value;
   return settings;
@@ -265,7 +266,8 @@ Status FoundLocalNodes(const GroupSpec& group, BootstrapMode mode, const Foundin
       bootstrap.membership.members.push_back({.id = GenerateNodeId(),
                                               .peer_address = node.GetPeerAddress(),
                                               .sql_address = node.GetSqlAddress(),
-                                              .zone = node.zone});
+                                              .zone = node.zone,
+                                              .is_log_only = node.is_log_only});
     }
   }
   for (const NodeSpec& node : group.nodes) {

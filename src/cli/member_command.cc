@@ -115,7 +115,8 @@ Status AddMember(const MemberOptions& options) {
                         .sql_address = node.sql_address,
                         .is_voter = !options.is_non_voter,
                         .are_only_voter_copies_deleted = options.are_only_voter_copies_deleted,
-                        .accepts_reduced_tolerance = options.accepts_reduced_tolerance};
+                        .accepts_reduced_tolerance = options.accepts_reduced_tolerance,
+                        .is_log_only = node.is_log_only};
   bool has_predecessor_address = false;
   if (!options.member_name.empty()) {
     // A primary of release 0.1.0 would ignore predecessor_id, and add a voter.

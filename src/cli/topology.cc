@@ -33,7 +33,9 @@ Status CheckGroupLayout(const toml::node& node, const GroupSpec& group) {
     return MakeOkStatus();
   Membership membership;
   for (const NodeSpec& spec : group.nodes)
-    membership.members.push_back({.id = NodeId{membership.members.size() + 1}, .zone = spec.zone});
+    membership.members.push_back({.id = NodeId{membership.members.size() + 1},
+                                  .zone = spec.zone,
+                                  .is_log_only = spec.is_log_only});
   const Status status = CheckZoneLayout(membership);
   if (status.IsOk()) return MakeOkStatus();
   return MakeTomlError(node, fmt::format("{}: {}", group.name, status.GetMessage()))
@@ -96,13 +98,13 @@ class TopologyParser {
     std::map<std::string, int> zone_counts;
     std::map<std::string, int> machine_counts;
     const auto get_counts = [&](const NodeSpec& node) {
-      return std::tie(zone_counts[node.zone],
+      return std::tie(node.is_log_only, zone_counts[node.zone],
                       machine_counts[node.name.substr(node.name.find('@'))]);
     };
     for (const auto& [position, group] : groups) {
       const NodeSpec& node = *std::ranges::min_element(group->nodes, {}, get_counts);
       if (!group->settings.emplace("preferred_primaries", node.GetPeerAddress()).second) continue;
-      const auto [zone_count, machine_count] = get_counts(node);
+      const auto [is_log_only, zone_count, machine_count] = get_counts(node);
       ++zone_count;
       ++machine_count;
     }
@@ -123,7 +125,7 @@ class TopologyParser {
       return MakeTomlError(node, fmt::format("group \"{}\" needs a list of 1 to {} machines", name,
                                              kMaximumMemberCount));
     }
-    RETURN_IF_ERROR(CheckTomlKeys(*table, {"machines", "port", "settings"}));
+    RETURN_IF_ERROR(CheckTomlKeys(*table, {"machines", "log_only_machines", "port", "settings"}));
     ASSIGN_OR_RETURN(const int port, GetTomlInteger(*table, "port", 1, kMaximumBasePort));
     GroupSpec group{.name = name,
                     .credentials_path = JoinPath(topology_.secrets_directory, name + ".pem"),
@@ -131,6 +133,21 @@ class TopologyParser {
     ASSIGN_OR_RETURN(group.settings, GetTomlSettings(*table));
     group.settings.insert(shared_settings_.begin(), shared_settings_.end());
     for (const toml::node& machine : *machines) RETURN_IF_ERROR(AddNode(machine, port, group));
+    if (const toml::node* list = table->get("log_only_machines")) {
+      if (!list->is_array() || machines->size() < kMinimumFullVoterCount ||
+          machines->size() + list->as_array()->size() > kMaximumMemberCount) {
+        return MakeTomlError(*list, fmt::format("log_only_machines must be a list beside at least "
+                                                "{} machines, and at most {} in all",
+                                                kMinimumFullVoterCount, kMaximumMemberCount));
+      }
+      for (const toml::node& machine : *list->as_array()) {
+        RETURN_IF_ERROR(AddNode(machine, port, group));
+        group.nodes.back().is_log_only = true;
+      }
+    }
+    if (group.settings.contains("is_log_only"))
+      return MakeTomlError(node,
+                           "the setting is_log_only differs between nodes: use log_only_machines");
     if (group.settings.contains("zone"))
       return MakeTomlError(node, "the setting zone differs between nodes: use the table [zones]");
     RETURN_IF_ERROR(CheckGroupLayout(node, group));

@@ -70,6 +70,11 @@ class Switchover {
   }
 
   Result<ReplicaStatus> FindSuccessor(const Raft& raft, MonotonicTime now) const {
+    if (const Member* member = raft.GetMembership().FindMember(successor_id_);
+        member != nullptr && member->is_log_only) {
+      return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                       "switchover refused: node {} is log-only", successor_id_);
+    }
     std::vector<ReplicaStatus> replicas = raft.GetReplicaStatuses();
     std::erase_if(replicas, [this](const ReplicaStatus& replica) {
       return !replica.member.IsVoter() || !replica.is_active || replica.has_lost_entries ||
@@ -138,7 +143,53 @@ ReplicationDriver::Condition MakeMembershipChange(
   };
 }
 
+// Returns zero if a primary without an engine must keep its role for now.
+NodeId FindSuccessorWithData(const Raft& raft) {
+  std::vector<ReplicaStatus> voters = raft.GetReplicaStatuses();
+  std::erase_if(voters, [](const ReplicaStatus& replica) {
+    return !replica.member.IsVoter() || !replica.is_active;
+  });
+  const bool has_log_only_voter = raft.GetMembership().HasLogOnlyVoter();
+  // A commit can need a log-only voter whose new log only a primary with an engine starts.
+  const auto holds_log = [&](const ReplicaStatus& voter) {
+    return raft.GetLastPosition() == LogPosition{raft.GetEpoch(), voter.durable_index} &&
+           (has_log_only_voter ? !voter.has_lost_entries
+                               : raft.GetCommitIndex() == voter.durable_index);
+  };
+  for (const ReplicaStatus& voter : voters) {
+    if (!voter.apply_progress.is_rebuilding && holds_log(voter)) return voter.member.id;
+  }
+  const auto will_hold_log = [](const ReplicaStatus& voter) {
+    return !voter.apply_progress.is_rebuilding && !voter.needs_seed;
+  };
+  const auto has_engine = [](const ReplicaStatus& voter) {
+    return voter.engine_durable_index.has_value();
+  };
+  if (!has_log_only_voter || std::ranges::any_of(voters, will_hold_log) ||
+      std::ranges::none_of(voters, has_engine))
+    return NodeId{};
+  // Each engine applies the backlog of a seed, or needs a log that starts earlier than this one.
+  NodeId successor_id{};
+  LogIndex earliest_start_index = raft.GetLogStartIndex();
+  for (const ReplicaStatus& voter : voters) {
+    if (!holds_log(voter)) continue;
+    if (has_engine(voter)) return voter.member.id;
+    if (voter.log_start_index >= earliest_start_index) continue;
+    earliest_start_index = voter.log_start_index;
+    successor_id = voter.member.id;
+  }
+  return successor_id;
+}
+
 }  // namespace
+
+ReplicationDriver::Condition MakeHandoverToEngine() {
+  return [](Raft& raft, MonotonicTime now) -> std::optional<Status> {
+    if (const NodeId id = FindSuccessorWithData(raft); id != NodeId{})
+      raft.ResignAsPrimary(id, now);
+    return std::nullopt;
+  };
+}
 
 ReplicationDriver::Condition MakeSwitchover(NodeContext& context, NodeId successor_id,
                                             Duration timeout) {

@@ -22,4 +22,8 @@ ReplicationDriver::Condition MakeZoneChange(NodeContext& context, const ZoneAssi
 ReplicationDriver::Condition MakeGroupFormatChange(NodeContext& context, GroupFormat format,
                                                    Duration timeout);
 
+// A node without an engine cannot serve, but it can have the only log that wins an election. It
+// then stays the primary until another voter holds that log. Never completes.
+ReplicationDriver::Condition MakeHandoverToEngine();
+
 }  // namespace tallydb

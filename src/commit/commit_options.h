@@ -29,6 +29,9 @@ struct CommitOptions {
   MemberRole member_role = MemberRole::kVoter;
   std::vector<std::string> join_addresses;
   std::string zone;  // The zone with which this node founds or joins a group.
+  // Such a node has no engine, counts as rebuilding for ever, and applies an entry by reading its
+  // membership. Must equal DataDirectory::IsLogOnly.
+  bool is_log_only = false;
   ToleranceCheck founding_check = ToleranceCheck::kRequired;
 
   uint64_t log_segment_size_bytes = uint64_t{64} << 20;

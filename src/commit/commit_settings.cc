@@ -9,6 +9,7 @@ SettingDeclarations DeclareSettings(CommitSettings& settings) {
               "other nodes cannot reach a wildcard; set peer_listen_address to it instead"),
       SETTING(join_addresses, AddressListField),
       SETTING(is_voter, BooleanField),
+      SETTING(is_log_only, BooleanField),
       SETTING(zone, TextField, {}, CheckZoneName),
       SETTING(accept_reduced_tolerance, BooleanField),
       SETTING(log_segment_size_mb, IntegerField, 1, 4096),
@@ -35,6 +36,7 @@ CommitOptions MakeCommitOptions(const CommitSettings& settings) {
   options.sql_address = settings.sql_address;
   options.member_role = settings.is_voter ? MemberRole::kVoter : MemberRole::kNonVoter;
   options.join_addresses = settings.join_addresses;
+  options.is_log_only = settings.is_log_only;
   options.zone = settings.zone;
   if (settings.accept_reduced_tolerance) options.founding_check = ToleranceCheck::kSkipped;
   options.log_segment_size_bytes = ConvertMebibytes(settings.log_segment_size_mb);

@@ -11,6 +11,7 @@ struct CommitSettings {
   std::string peer_address = "127.0.0.1:15442";
   std::vector<std::string> join_addresses;
   bool is_voter = true;
+  bool is_log_only = false;
   std::string zone;
   bool accept_reduced_tolerance = false;
 

@@ -85,6 +85,7 @@ struct CommitNodeStatus {
   Membership membership;
   std::vector<ReplicaStatus> replicas;  // Empty unless this node is the primary.
   bool is_member = false;
+  bool is_log_only = false;         // `role` is then always kUnavailable.
   bool is_confirmed = false;        // As Raft::IsConfirmed.
   bool needs_confirmation = false;  // As Raft::NeedsConfirmation.
   bool was_primary_before_start = false;

@@ -8,6 +8,9 @@ namespace {
 // After this many election timeouts without a donor, a damaged engine is better than none.
 constexpr int kDonorSearchTimeoutFactor = 10;
 
+// The request is empty, and the response an encoded DurablePoint.
+constexpr std::string_view kGetLogStartMethod = "get_log_start";
+
 Status KeepStorage(Pipeline& /*pipeline*/) { return MakeOkStatus(); }
 
 // Fails unless `pipeline` needs a checkpoint at `position`, and its log can follow it.
@@ -60,12 +63,25 @@ PipelineSupervisor::PipelineSupervisor(NodeContext& context)
       seeder_(context, executor_, *this) {}
 
 PipelineSupervisor::~PipelineSupervisor() {
+  context_.environment.transport.SetRpcHandler(kGetLogStartMethod, nullptr);
   executor_->Stop();
   if (const std::shared_ptr<Pipeline> pipeline = StopPipeline()) pipeline->CloseStorage();
 }
 
 Status PipelineSupervisor::Start() {
   ASSIGN_OR_RETURN(context_.node_id, context_.directory.ReadNodeId());
+  ASSIGN_OR_RETURN(const bool is_log_only, context_.directory.IsLogOnly());
+  if (is_log_only != context_.options.is_log_only) {
+    return MakeError(
+        StatusCode::kConfigFileError,
+        "the node in \"{}\" was created with is_log_only={}; replace it to change that",
+        context_.directory.GetPath(), is_log_only);
+  }
+  context_.environment.transport.SetRpcHandler(
+      kGetLogStartMethod, [this](const std::string&, RpcCallback respond) {
+        executor_->Post(
+            [this, respond = std::move(respond)]() mutable { respond(AnswerLogStartRequest()); });
+      });
   if (Status status = OpenPipeline(); !status.IsOk()) {
     if (!needed_permission_) return status;
     ScheduleReopen(status);
@@ -94,7 +110,8 @@ std::shared_ptr<Pipeline> PipelineSupervisor::GetPipeline() const {
 }
 
 void PipelineSupervisor::FillStatus(CommitNodeStatus& status) const {
-  status.is_rebuilding = context_.is_rebuilding;
+  status.is_log_only = context_.options.is_log_only;
+  status.is_rebuilding = context_.is_rebuilding && !context_.options.is_log_only;
   status.seed_progress = seeder_.GetProgress();
   status.damage = context_.damage.GetStatus();
   status.statistics.reopen_count = reopen_count_;
@@ -263,6 +280,7 @@ Status PipelineSupervisor::UpdateConfirmation(Pipeline& pipeline) {
 }
 
 Status PipelineSupervisor::RepairEngine(Pipeline& pipeline) {
+  if (context_.options.is_log_only) return MakeOkStatus();
   pipeline.CollectDamage();
   const bool is_damaged = context_.damage.HasEngineDamage();
   const std::optional<SeedProgress> progress = seeder_.GetProgress();
@@ -380,6 +398,7 @@ void PipelineSupervisor::RemoveDiscardedEngine() {
 }
 
 void PipelineSupervisor::RequestSeed(Pipeline& pipeline, const std::string& source_address) {
+  if (context_.options.is_log_only) return RequestLogStart(source_address);
   SeedRequest request{.source_address = source_address,
                       .is_behind_purge_point = !source_address.empty()};
   const bool is_running = pipeline.GetDriver().HandleInput([&](Raft& raft, MonotonicTime) {
@@ -394,6 +413,40 @@ void PipelineSupervisor::RequestSeed(Pipeline& pipeline, const std::string& sour
       request.source_address.empty() &&
       context_.GetTime() - open_time_ < 2 * context_.options.election_timeout;
   if (is_running && !expects_primary) seeder_.RequestSeed(std::move(request));
+}
+
+void PipelineSupervisor::RequestLogStart(const std::string& source_address) {
+  if (std::exchange(is_log_start_requested_, true)) return;
+  // The transport can call back after this object is destroyed.
+  context_.environment.transport.Call(
+      source_address, kGetLogStartMethod, "", 2 * context_.options.election_timeout,
+      [this, executor = executor_](const Result<std::string>& response) {
+        executor->Post([this, response] {
+          is_log_start_requested_ = false;
+          if (const Status status = RestartLog(response); !status.IsOk())
+            spdlog::warn("cannot start a new log yet: {}", status.GetMessage());
+        });
+      });
+}
+
+Result<std::string> PipelineSupervisor::AnswerLogStartRequest() const {
+  const std::shared_ptr<Pipeline> pipeline = GetPipeline();
+  if (!pipeline || !pipeline->HasEngine()) return MakeUnavailableError();
+  ASSIGN_OR_RETURN(const DurablePoint point, context_.directory.ReadDurablePoint());
+  return EncodeDurablePoint(point);
+}
+
+Status PipelineSupervisor::RestartLog(const Result<std::string>& response) {
+  RETURN_IF_ERROR(response.GetStatus());
+  ASSIGN_OR_RETURN(const DurablePoint point, DecodeDurablePoint(*response));
+  return RestartPipeline([&](Pipeline& stopped) {
+    // If another primary has sent the entries meanwhile, the log can hold later acknowledged ones.
+    if (stopped.HoldsPosition(point.position)) return MakeOkStatus();
+    spdlog::info("the log is behind the purge point; a new one starts after entry {}",
+                 point.position.index);
+    stopped.CloseStorage();
+    return context_.directory.StartEmptyLogAt(point);
+  });
 }
 
 Status PipelineSupervisor::PrepareForSeed(const ExportedCheckpoint& checkpoint,

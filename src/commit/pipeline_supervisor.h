@@ -59,6 +59,10 @@ class PipelineSupervisor final : private SeedReceiver {
   void RemoveDiscardedEngine();
   // `source_address` is set if that node has purged entries that the log lacks.
   void RequestSeed(Pipeline& pipeline, const std::string& source_address);
+  // A log-only node needs no seed, but a committed point after which its new log starts.
+  void RequestLogStart(const std::string& source_address);
+  Result<std::string> AnswerLogStartRequest() const;
+  Status RestartLog(const Result<std::string>& response);
 
   Status PrepareForSeed(const ExportedCheckpoint& checkpoint, bool is_behind_purge_point) override;
   bool IsMissingEntries(LogPosition position, LogIndex last_index) const override;
@@ -77,6 +81,7 @@ class PipelineSupervisor final : private SeedReceiver {
   // Used only on the executor.
   bool accepts_damaged_engine_ = false;  // No peer has offered a seed.
   bool is_damage_stored_ = false;
+  bool is_log_start_requested_ = false;
   bool is_directory_copy_ = false;
   bool was_only_voter_ = false;  // At the last periodic check.
   LogPosition origin_position_;  // The end of the log at that check.

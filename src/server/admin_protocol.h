@@ -48,11 +48,12 @@ struct MemberRequest {
   uint64_t predecessor_id = 0;
   bool are_only_voter_copies_deleted = false;
   bool accepts_reduced_tolerance = false;  // Also for kRemoveMemberMethod.
+  bool is_log_only = false;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberRequest, node_id, timeout_ms, peer_address,
                                                 sql_address, is_voter, predecessor_id,
                                                 are_only_voter_copies_deleted,
-                                                accepts_reduced_tolerance)
+                                                accepts_reduced_tolerance, is_log_only)
 
 struct ZonesRequest {
   std::map<uint64_t, std::string> zones;  // By node id.

@@ -46,6 +46,7 @@ Result<EmptyMessage> SetMember(CommitNode& node, const MemberRequest& request) {
   Member member{NodeId{request.node_id}, request.peer_address, request.sql_address,
                 request.is_voter ? MemberRole::kVoter : MemberRole::kNonVoter,
                 NodeId{request.predecessor_id}};
+  member.is_log_only = request.is_log_only;
   member.are_only_voter_copies_deleted = request.are_only_voter_copies_deleted;
   RETURN_IF_ERROR(WaitForCallback<Status>([&](StatusCallback callback) {
     node.SetMember(member, std::chrono::milliseconds(request.timeout_ms), std::move(callback),

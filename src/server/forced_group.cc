@@ -30,6 +30,12 @@ Result<RaftPersistentState> ReadRaftStateIfIntact(const DataDirectory& directory
 
 Status CheckLogCoversEngine(const DataDirectory& directory, const DurablePoint& point,
                             const Log& log) {
+  ASSIGN_OR_RETURN(const bool is_log_only, directory.IsLogOnly());
+  if (is_log_only) {
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "a log-only node cannot found a group")
+        .WithHint(std::string(kAppendLogHint));
+  }
   ASSIGN_OR_RETURN(const bool is_waiting_for_seed, directory.IsWaitingForSeed());
   if (is_waiting_for_seed) {
     return MakeError(StatusCode::kObjectNotInPrerequisiteState,

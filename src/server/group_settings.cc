@@ -27,7 +27,7 @@ Result<GroupSettings> CollectGroupSettings(const NodeComponents& node, const std
   ASSIGN_OR_RETURN(group.settings, LoadSettingTexts(directory));
   std::erase_if(group.settings, [](const auto& setting) {
     return setting.first.find("_address") != std::string::npos || setting.first == "is_voter" ||
-           setting.first == "zone";
+           setting.first == "zone" || setting.first == "is_log_only";
   });
   const auto tls_context = node.wire_server.GetTlsContext();
   if (!tls_context || !IsValidForHost(tls_context->GetCertificate(), host)) return group;

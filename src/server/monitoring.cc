@@ -67,7 +67,8 @@ class MetricList {
 };
 
 void AddRoleMetrics(std::string_view own_role, MetricList& metrics) {
-  for (const std::string_view role : {kPrimaryRoleName, kReplicaRoleName, kUnavailableRoleName}) {
+  for (const std::string_view role :
+       {kPrimaryRoleName, kReplicaRoleName, kLogOnlyRoleName, kUnavailableRoleName}) {
     metrics.Add("role", "1 for the node's role.", own_role == role, {{"role", std::string(role)}});
   }
 }
@@ -300,7 +301,9 @@ HttpResponse HandleMonitoringRequest(const NodeComponents& node, std::string_vie
   const bool is_current_replica = role == kReplicaRoleName && status.is_apply_lag_known &&
                                   !status.is_service_blocked &&
                                   status.apply_lag <= kMaximumHealthyApplyLag;
-  if (path == "/health") return respond(is_primary || is_current_replica);
+  if (path == "/health")
+    return respond(is_primary || is_current_replica ||
+                   (role == kLogOnlyRoleName && status.apply_lag <= kMaximumHealthyApplyLag));
   if (path == "/primary") return respond(is_primary);
   if (path == "/replica") return respond(is_current_replica);
   return {404, "The paths are /metrics, /health, /primary and /replica.\n"};

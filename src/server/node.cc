@@ -58,8 +58,8 @@ std::vector<sql::SystemState::GroupMember> ListGroupMembers(const CommitNodeStat
     for (const ReplicaStatus& replica : status.replicas) {
       if (replica.member.id != member.id) continue;
       rows.back().is_streaming = replica.is_active;
-      rows.back().is_catching_up =
-          replica.needs_seed || replica.has_lost_entries || replica.apply_progress.is_rebuilding;
+      rows.back().is_catching_up = replica.needs_seed || replica.has_lost_entries ||
+                                   (replica.apply_progress.is_rebuilding && !member.is_log_only);
       rows.back().apply_lag = timeline.GetLag(replica.apply_progress.applied_index);
     }
   }
@@ -247,7 +247,9 @@ class ServerNode final : public Node {
         return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                          "\"{}\" holds no data, and join_addresses is empty", data_directory_);
       }
-      RETURN_IF_ERROR(directory.Initialize(*engine_factory_, GenerateNodeId(), Membership{}));
+      RETURN_IF_ERROR(config_.is_log_only
+                          ? directory.InitializeLogOnly(GenerateNodeId(), Membership{})
+                          : directory.Initialize(*engine_factory_, GenerateNodeId(), Membership{}));
     }
     const CommitEnvironment environment{
         GetPosixFileSystem(),  *engine_factory_,
@@ -258,7 +260,9 @@ class ServerNode final : public Node {
     commit_timeline_.emplace(*commit_node_);
     log_service_.emplace(*transport_, *commit_node_);
     read_index_service_.emplace(*transport_, *commit_node_);
-    if (!config_.log_archive_directory.empty()) {
+    if (config_.is_log_only) {
+      commit_node_->SetPurgeLimit(LogIndex{UINT64_MAX});  // Only full nodes archive.
+    } else if (!config_.log_archive_directory.empty()) {
       ASSIGN_OR_RETURN(const auto key,
                        backup::RepositoryKey::Load(config_.GetRepositoryKeyPath(data_directory_)));
       log_archiver_.emplace(

@@ -26,12 +26,18 @@ Status FoundGroup(const DataDirectory& directory, const NodeConfig& config,
   const auto self = std::ranges::find(members, config.peer_address, &Member::peer_address);
   CHECK(self != members.end() || members.empty(), "peer_address={} is not a founding member",
         config.peer_address);
+  const NodeId node_id = members.empty() ? GenerateNodeId() : self->id;
+  if (config.is_log_only) {
+    if (!bootstrap.is_bootstrap_node && (members.empty() || self->is_log_only))
+      return directory.InitializeLogOnly(node_id, bootstrap.membership);
+    return MakeError(StatusCode::kInvalidParameterValue,
+                     "a node with is_log_only=true cannot found a group");
+  }
   RETURN_IF_ERROR(ReplaceFileAtomically(GetPosixFileSystem(),
                                         JoinPath(directory.GetPath(), kBootstrapFileName),
                                         bootstrap.administrator_verifier));
-  RETURN_IF_ERROR(directory.Initialize(*CreateRocksDbEngineFactory({}),
-                                       members.empty() ? GenerateNodeId() : self->id,
-                                       bootstrap.membership));
+  RETURN_IF_ERROR(
+      directory.Initialize(*CreateRocksDbEngineFactory({}), node_id, bootstrap.membership));
   return bootstrap.is_bootstrap_node ? directory.MarkBootstrapNode() : MakeOkStatus();
 }
 

@@ -42,7 +42,9 @@ void AddFailureTolerance(const CommitNodeStatus& status, NodeReport& report) {
                        .apply_progress = {.is_rebuilding = status.is_rebuilding},
                        .is_active = true,
                        .has_caught_up = true,
-                       .is_confirmed = status.is_confirmed});
+                       .is_confirmed = status.is_confirmed,
+                       .engine_durable_index = status.engine_durable_index,
+                       .log_start_index = status.first_log_index - 1});
   }
   FailureTolerance tolerance = ComputeFailureTolerance(status.membership, members);
   report.tolerated_machine_count = static_cast<int>(tolerance.machine_count);
@@ -58,6 +60,7 @@ MemberReport MakeMemberReport(const Member& member, const CommitNodeStatus& stat
                       std::string(GetMemberRoleName(member.role))};
   report.is_address_reassigned = member.is_address_reassigned;
   report.zone = member.zone;
+  report.is_log_only = member.is_log_only;
   if (member.id == status.node_id) {
     report.is_active = true;
     report.durable_index = ToInteger(status.last_log_index);
@@ -73,6 +76,12 @@ MemberReport MakeMemberReport(const Member& member, const CommitNodeStatus& stat
 }
 
 std::string_view GetServingRoleName(const NodeComponents& node) {
+  if (node.config.is_log_only) {
+    const CommitNodeStatus status = node.commit_node.GetStatus();
+    return status.is_member && status.is_apply_lag_known && status.log_loss.empty()
+               ? kLogOnlyRoleName
+               : kUnavailableRoleName;
+  }
   const NodeRole role = node.transaction_manager.GetRole();
   if (role == NodeRole::kUnavailable ||
       !node.database.FindPasswordVerifier(kAdministratorName).IsOk()) {
@@ -99,6 +108,7 @@ NodeReport CollectNodeReport(const NodeComponents& node) {
       .epoch = ToInteger(status.epoch),
       .primary_id = ToInteger(status.primary_id),
       .is_member = status.is_member,
+      .is_log_only = status.is_log_only,
       .is_confirmed = status.is_confirmed,
       .needs_confirmation = status.needs_confirmation,
       .first_log_index = ToInteger(status.first_log_index),
@@ -108,7 +118,8 @@ NodeReport CollectNodeReport(const NodeComponents& node) {
       .engine_durable_index = ToInteger(status.engine_durable_index),
       .log_size_bytes = status.log_size_bytes,
       .apply_lag_seconds = FloatSeconds(status.apply_lag).count(),
-      .is_apply_lag_known = status.is_apply_lag_known && status.role != NodeRole::kUnavailable,
+      .is_apply_lag_known = status.is_apply_lag_known &&
+                            (status.role != NodeRole::kUnavailable || status.is_log_only),
       .session_count = node.wire_server.GetStatistics().session_count,
       .is_disk_space_low = status.is_disk_space_low,
       .recovery_committed_count = status.recovery.committed_count,

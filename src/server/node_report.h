@@ -16,6 +16,7 @@ struct NodeComponents;
 
 inline constexpr std::string_view kPrimaryRoleName = "primary";
 inline constexpr std::string_view kReplicaRoleName = "replica";
+inline constexpr std::string_view kLogOnlyRoleName = "log-only";
 inline constexpr std::string_view kUnavailableRoleName = "unavailable";
 
 struct MemberReport {
@@ -30,10 +31,11 @@ struct MemberReport {
 
   bool is_address_reassigned = false;  // Another member has moved to peer_address.
   std::string zone;
+  bool is_log_only = false;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberReport, node_id, peer_address, sql_address,
                                                 role, is_active, durable_index, applied_index,
-                                                is_address_reassigned, zone)
+                                                is_address_reassigned, zone, is_log_only)
 
 struct NodeReport {
   std::string version;
@@ -50,6 +52,7 @@ struct NodeReport {
   uint64_t primary_id = 0;
   std::vector<MemberReport> members;
   bool is_member = true;
+  bool is_log_only = false;
   bool is_confirmed = false;        // Its disk is known not to be an older copy.
   bool needs_confirmation = false;  // The group waits for a missing voter or `member confirm`.
   // Only the primary knows these: whether the group survives one disk that returns to an older
@@ -103,7 +106,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     is_rebuilding, damage, recovery_committed_count, recovery_rolled_back_count,
     recovery_in_doubt_count, error, log_loss, catalog_format, upgrade_error, is_confirmed,
     needs_confirmation, tolerated_machine_count, tolerated_zones, critical_zones,
-    reduced_tolerance_causes)
+    reduced_tolerance_causes, is_log_only)
 
 MemberReport MakeMemberReport(const Member& member, const CommitNodeStatus& status);
 

@@ -407,7 +407,7 @@ size_t FaultSchedule::CountVoters() const {
 
 // True if `machine` serves reads and has applied a membership of exactly the present identities.
 bool FaultSchedule::HasRecovered(Machine& machine) const {
-  if (machine.GetRole() == NodeRole::kUnavailable) return false;
+  if (!machine.HasCaughtUp()) return false;
   const CommitNodeStatus status = machine.GetNode()->GetStatus();
   return status.applied_index == status.last_log_index &&
          (status.is_confirmed || CountVoters() % 2 == 0) &&

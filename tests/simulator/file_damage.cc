@@ -48,8 +48,8 @@ void FaultSchedule::DamageEngineDuringChange() {
 }
 
 void FaultSchedule::DamageFileOfOneMachine(const std::string& name) {
-  const bool has_intact_engines = std::ranges::all_of(
-      machines_, [](Machine& machine) { return machine.GetRole() != NodeRole::kUnavailable; });
+  const bool has_intact_engines =
+      std::ranges::all_of(machines_, [](Machine& machine) { return machine.HasCaughtUp(); });
   if (CountVoters() < 2 || !has_intact_engines || !CanLoseDisk()) return;
   recovering_machine_ = &DrawMachine();
   recovering_machine_->Crash(CrashKind::kPowerLoss, DrawFaultDuration());

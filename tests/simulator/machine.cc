@@ -57,7 +57,11 @@ Machine::Machine(SimulationContext& context, CommitOptions options)
 Machine::~Machine() { DestroyProcess(); }
 
 Member Machine::GetMember() const {
-  return {node_id_, options_.peer_address, options_.sql_address, options_.member_role};
+  return {.id = node_id_,
+          .peer_address = options_.peer_address,
+          .sql_address = options_.sql_address,
+          .role = options_.member_role,
+          .is_log_only = options_.is_log_only};
 }
 
 void Machine::EraseDisk() {
@@ -73,10 +77,19 @@ void Machine::EraseDisk() {
 void Machine::InitializeDirectory(const Membership& initial_membership) {
   Status status = CreateDurableDirectory(*disk_, options_.data_directory);
   if (status.IsOk()) {
-    status = DataDirectory(*disk_, options_.data_directory)
-                 .Initialize(*CreateMemoryEngineFactory(*disk_), node_id_, initial_membership);
+    const DataDirectory directory(*disk_, options_.data_directory);
+    status = options_.is_log_only ? directory.InitializeLogOnly(node_id_, initial_membership)
+                                  : directory.Initialize(*CreateMemoryEngineFactory(*disk_),
+                                                         node_id_, initial_membership);
   }
   CHECK(status.IsOk(), "cannot initialize {}: {}", GetName(), status.ToString());
+}
+
+bool Machine::HasCaughtUp() {
+  if (!options_.is_log_only || !IsRunning()) return GetRole() != NodeRole::kUnavailable;
+  const CommitNodeStatus status = GetNode()->GetStatus();
+  return status.is_member && status.is_confirmed && status.is_apply_lag_known &&
+         status.log_loss.empty();
 }
 
 void Machine::InitializeForHandshake() {

@@ -32,6 +32,7 @@ class Machine {
   const Client* GetClient() const { return IsRunning() ? process_->client.get() : nullptr; }
   SimulatedProcess* GetProcess() { return IsRunning() ? &process_->threads : nullptr; }
   NodeRole GetRole() const { return IsRunning() ? GetClient()->GetRole() : NodeRole::kUnavailable; }
+  bool HasCaughtUp();
 
   // These four require that the process is down.
   // Installs an empty disk and draws a new identity.

@@ -57,9 +57,17 @@ class Simulation {
  public:
   explicit Simulation(uint64_t seed) : context_(seed) {}
 
-  Coverage Run() {
-    CreateGroup();
+  // Six voters, of which two or three are log-only. Machine `i` is in zone `i % 3`.
+  void RunWithLogOnlyVoters() {
+    CreateGroup(/*log_only_count=*/2 + context_.random.DrawBelow(2));
     FaultSchedule faults(context_, machines_, kElectionTimeout);
+    RunFaultPhase(faults);
+    RequireProgressWithoutTwoMachines();
+    for (Machine& machine : machines_) machine.Crash(CrashKind::kPowerLoss, 1h);
+    for (Machine& machine : machines_) machine.VerifyDirectory();
+  }
+
+  void RunFaultPhase(FaultSchedule& faults) {
     const Duration fault_interval =
         context_.random.DrawDuration(kElectionTimeout, 6 * kElectionTimeout);
     const double transition_percent = 25.0 * static_cast<double>(context_.random.DrawBelow(4));
@@ -73,6 +81,12 @@ class Simulation {
     // Pauses, stalls and downtimes end by themselves.
     context_.scheduler.RunFor(4 * kElectionTimeout);
     RequireRecovery();
+  }
+
+  Coverage Run() {
+    CreateGroup(/*log_only_count=*/0);
+    FaultSchedule faults(context_, machines_, kElectionTimeout);
+    RunFaultPhase(faults);
     if (FindPrimary(machines_)->GetNode()->GetStatus().membership.GetVoterCount() >= 3 &&
         context_.random.DrawPercent(30)) {
       RequireProgressDuringMinorityFault(faults);
@@ -96,10 +110,11 @@ class Simulation {
   }
 
  private:
-  void CreateGroup() {
+  void CreateGroup(size_t log_only_count) {
     SeededRandom& random = context_.random;
     constexpr size_t kVoterCounts[] = {1, 2, 3, 3, 4, 4, 4, 4, 4, 4, 4, 5};
-    const size_t voter_count = kVoterCounts[random.DrawBelow(std::size(kVoterCounts))];
+    const size_t voter_count =
+        log_only_count > 0 ? 6 : kVoterCounts[random.DrawBelow(std::size(kVoterCounts))];
     const size_t machine_count = voter_count + (random.DrawPercent(35) ? 1 : 0);
     context_.client_interval = random.DrawDuration(2ms, 25ms);
     CommitOptions options = DrawOptions(random);
@@ -111,6 +126,7 @@ class Simulation {
     for (size_t index = 0; index < machine_count; ++index) {
       options.peer_address = options.join_addresses[index];
       options.member_role = index < voter_count ? MemberRole::kVoter : MemberRole::kNonVoter;
+      options.is_log_only = index < voter_count && index >= voter_count - log_only_count;
       membership.members.push_back(machines_.emplace_back(context_, options).GetMember());
     }
     const bool uses_handshake = machine_count > 1 && random.DrawPercent(25);
@@ -153,6 +169,20 @@ class Simulation {
     while (context_.scheduler.GetElapsedTime() < fault_start + 2 * kMaximumOutage) {
       RequireCommit("with one faulty machine", kMaximumOutage);
     }
+  }
+
+  void RequireProgressWithoutTwoMachines() {
+    if (FindPrimary(machines_)->GetNode()->GetStatus().membership.GetVoterCount() != 6) return;
+    StartLoadOnEqualMachines();
+    RequireCommit("before two machines fail", kMaximumOutage);
+    Machine* primary = FindPrimary(machines_);
+    if (primary == nullptr) return RequireRecovery();
+    Machine& other = machines_[context_.random.DrawBelow(machines_.size())];
+    for (Machine* machine : {primary, &other})
+      machine->Crash(CrashKind::kPowerLoss, 2 * kMaximumOutage);
+    RequireCommit("without two machines", kMaximumOutage);
+    context_.scheduler.RunFor(2 * kMaximumOutage);
+    RequireRecovery();
   }
 
   // A process that has drawn slow threads is itself a degraded primary.
@@ -387,9 +417,10 @@ class Simulation {
     const LogIndex last_index = primary.GetNode()->GetStatus().last_log_index;
     return primary.GetClient()->IsIdlePrimary() &&
            std::ranges::all_of(machines_, [&](Machine& machine) {
-             if (machine.GetRole() == NodeRole::kUnavailable) return false;
+             if (!machine.HasCaughtUp()) return false;
              const std::shared_ptr<const ReadView> view = machine.GetNode()->GetReadView();
              const CommitNodeStatus status = machine.GetNode()->GetStatus();
+             if (status.is_log_only) return status.applied_index == last_index;
              return view != nullptr && view->applied_index == last_index &&
                     status.last_log_index == last_index && status.recovery.in_doubt_count == 0;
            });
@@ -398,7 +429,8 @@ class Simulation {
   // A node deletes obsolete chunks after it publishes a view, so only a later view shows that.
   bool AreChunksDeleted() {
     if (std::ranges::none_of(machines_, [](Machine& machine) {
-          return HasChunkRows(*machine.GetNode()->GetReadView());
+          return !machine.GetMember().is_log_only &&
+                 HasChunkRows(*machine.GetNode()->GetReadView());
         }))
       return true;
     static_cast<void>(FindPrimary(machines_)->GetNode()->LogComparisonPoint());
@@ -438,6 +470,9 @@ class Simulation {
 
 }  // namespace
 
-Coverage RunSimulation(uint64_t seed) { return Simulation(seed).Run(); }
+Coverage RunSimulation(uint64_t seed) {
+  if (seed % 4 == 0) Simulation(seed).RunWithLogOnlyVoters();
+  return Simulation(seed).Run();
+}
 
 }  // namespace tallydb

@@ -150,7 +150,8 @@ def terminate_nodes(nodes, signal_number):
 class ReplicaGroup:
     """A group in `directory`. `settings` become `--set KEY=VALUE` arguments. Call `start`, then `close`."""
 
-    def __init__(self, directory, node_count=4, executable=TALLYDB_EXECUTABLE, **settings):
+    def __init__(self, directory, node_count=4, executable=TALLYDB_EXECUTABLE, zone_count=None, **settings):
+        self.zone_count = zone_count
         self.executable = executable
         self.directory = Path(directory).resolve()
         self.settings = {**DEFAULT_SETTINGS, **settings}
@@ -160,7 +161,8 @@ class ReplicaGroup:
 
     def start(self, **options):
         """Runs `cluster start`: creates the group if necessary and starts each node that is down."""
-        arguments = ["--dir", self.directory, "--nodes", len(self.nodes), "--base-port", self.base_port]
+        layout = ["--zones", self.zone_count] if self.zone_count else ["--nodes", len(self.nodes)]
+        arguments = ["--dir", self.directory, *layout, "--base-port", self.base_port]
         for key, value in self.settings.items():
             arguments += ["--set", f"{key}={str(value).lower() if isinstance(value, bool) else value}"]
         return run_command(self.executable, "cluster", "start", *arguments, **options)

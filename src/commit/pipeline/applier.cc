@@ -282,6 +282,7 @@ void Applier::FinishBatch(Status status) {
   if (!status.IsOk()) return handle_failure_(std::move(status));
   std::unique_lock lock(mutex_);
   finished_position_ = batch_end_;
+  if (context_.options.is_log_only) applied_index_ = batch_end_.index;
   ScheduleBatch(lock);
 }
 

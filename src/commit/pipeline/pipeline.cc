@@ -3,26 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include "base/serial_commit_polling.h"
+#include "commit/administration.h"
 #include "commit/seeding/seed_donors.h"
 
 namespace tallydb {
-namespace {
-
-// A node without an engine cannot serve, but it can have the only log that wins an election. It
-// then stays the primary until another voter holds that log. Never completes.
-std::optional<Status> HandOverPrimaryRole(Raft& raft, MonotonicTime now) {
-  for (const ReplicaStatus& replica : raft.GetReplicaStatuses()) {
-    if (replica.member.IsVoter() && replica.is_active && !replica.apply_progress.is_rebuilding &&
-        raft.GetLastPosition() == LogPosition{raft.GetEpoch(), replica.durable_index} &&
-        raft.GetCommitIndex() == replica.durable_index) {
-      raft.ResignAsPrimary(replica.member.id, now);
-      break;
-    }
-  }
-  return std::nullopt;
-}
-
-}  // namespace
 
 Pipeline::Pipeline(NodeContext& context, RecoveredState state, FailureHandler report_failure,
                    std::function<void(const std::string&)> request_seed)
@@ -92,7 +76,7 @@ void Pipeline::Start(uint64_t random_seed) {
   maintenance_.Start();
   scrubber_.Start();
   if (!HasEngine()) {
-    driver_.WaitForCondition(HandOverPrimaryRole, [](const Status&) {});
+    driver_.WaitForCondition(MakeHandoverToEngine(), [](const Status&) {});
   }
 }
 

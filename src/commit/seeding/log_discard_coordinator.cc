@@ -151,7 +151,15 @@ bool LogDiscardCoordinator::HasIntactLog() const {
 
 bool LogDiscardCoordinator::HasCompleteLog() const {
   // Until it has caught up with a primary, the node cannot know whether its disk is an older copy.
-  return context_.publisher.GetRoleAndEpoch().first != NodeRole::kUnavailable && HasIntactLog();
+  bool has_caught_up = context_.publisher.GetRoleAndEpoch().first != NodeRole::kUnavailable;
+  if (const std::shared_ptr<Pipeline> pipeline = get_pipeline_();
+      pipeline && context_.options.is_log_only) {
+    pipeline->GetDriver().HandleInput([&](Raft& raft, MonotonicTime) {
+      has_caught_up = raft.IsMember() && raft.GetCommitIndex() >=
+                                             raft.GetCatchUpIndex().value_or(LogIndex{UINT64_MAX});
+    });
+  }
+  return has_caught_up && HasIntactLog();
 }
 
 }  // namespace tallydb

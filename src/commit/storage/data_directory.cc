@@ -11,6 +11,7 @@ namespace tallydb {
 namespace {
 
 constexpr uint32_t kFormatVersion = 1;
+constexpr char kLogOnlyTag = 1;  // Follows the node id in the identity file.
 constexpr std::string_view kIdentityFile = "identity";
 constexpr std::string_view kRaftStateFile = "raft_state";
 constexpr std::string_view kDurablePointFile = "durable_point";
@@ -73,6 +74,28 @@ Status DataDirectory::Initialize(EngineFactory& engine_factory, NodeId node_id,
     return MakeError(StatusCode::kDataCorrupted, "directory {} holds data but no {} file", path_,
                      kIdentityFile);
   }
+  return WriteInitialState(engine.get(), node_id, initial_membership, base_position);
+}
+
+Status DataDirectory::InitializeLogOnly(NodeId node_id,
+                                        const Membership& initial_membership) const {
+  ASSIGN_OR_RETURN(const bool is_initialized, IsInitialized());
+  ASSIGN_OR_RETURN(const bool has_engine, file_system_.HasPath(GetEnginePath()));
+  const std::optional<LogEndMarker> marker = Log::ReadEndMarker(file_system_, GetLogPath());
+  if (is_initialized || has_engine || (marker && marker->last_position.index > LogIndex{1}))
+    return MakeError(StatusCode::kDuplicateFile, "directory {} already holds data of a node",
+                     path_);
+  return WriteInitialState(nullptr, node_id, initial_membership, {});
+}
+
+Result<bool> DataDirectory::IsLogOnly() const {
+  ASSIGN_OR_RETURN(const std::string identity, identity_file_.ReadPayload());
+  return identity.size() > sizeof(NodeId) && identity[sizeof(NodeId)] == kLogOnlyTag;
+}
+
+Status DataDirectory::WriteInitialState(Engine* engine, NodeId node_id,
+                                        const Membership& initial_membership,
+                                        LogPosition base_position) const {
   ASSIGN_OR_RETURN(const std::unique_ptr<Log> log, ReplaceLog(base_position));
   DurablePoint point{.position = base_position};
   if (!initial_membership.members.empty()) {
@@ -82,13 +105,16 @@ Status DataDirectory::Initialize(EngineFactory& engine_factory, NodeId node_id,
     const LogEntry entry = LogEntry::Create(point.position, EntryType::kMembership, WallTime(),
                                             EncodeMembership(initial_membership));
     RETURN_IF_ERROR(log->Append({&entry, 1}));
-    RETURN_IF_ERROR(engine->Write(point.position.index, {}));
-    RETURN_IF_ERROR(engine->Sync());
+    if (engine != nullptr) {
+      RETURN_IF_ERROR(engine->Write(point.position.index, {}));
+      RETURN_IF_ERROR(engine->Sync());
+    }
   }
   RETURN_IF_ERROR(WriteDurablePoint(point));
   RETURN_IF_ERROR(WriteRaftState({}));
   std::string identity;
   AppendBigEndian(identity, ToInteger(node_id));
+  if (engine == nullptr) identity += kLogOnlyTag;
   return identity_file_.WritePayload(identity);
 }
 
@@ -166,6 +192,10 @@ Status DataDirectory::DiscardEngine() const {
 
 Status DataDirectory::RestartLogAt(const DurablePoint& point) const {
   RETURN_IF_ERROR(DiscardEngine());
+  return StartEmptyLogAt(point);
+}
+
+Status DataDirectory::StartEmptyLogAt(const DurablePoint& point) const {
   RETURN_IF_ERROR(WriteStateFile(file_system_, JoinPath(path_, kLogStartPointFile), kFormatVersion,
                                  EncodeDurablePoint(point)));
   return FinishLogReplacement(kLogStartPointFile);

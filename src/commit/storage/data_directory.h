@@ -54,6 +54,10 @@ class DataDirectory {
   Status Initialize(EngineFactory& engine_factory, NodeId node_id,
                     const Membership& initial_membership, LogPosition base_position = {}) const;
 
+  // As Initialize, for a node that never has an engine.
+  Status InitializeLogOnly(NodeId node_id, const Membership& initial_membership) const;
+  Result<bool> IsLogOnly() const;
+
   // Makes a node that was initialized to join found the group instead, if every node at its join
   // addresses is empty too.
   Status MarkBootstrapNode() const { return WriteRaftState({.is_bootstrap_node = true}); }
@@ -84,6 +88,7 @@ class DataDirectory {
   Status DiscardEngine() const;
   // Discards the engine, and replaces the log by an empty one that starts at `point`.
   Status RestartLogAt(const DurablePoint& point) const;
+  Status StartEmptyLogAt(const DurablePoint& point) const;  // The same for a log-only node.
   // Replaces the engine by the checkpoint of `point` at GetSeedPath and, unless `keeps_log`, the
   // log by an empty one that starts there.
   Status InstallSeed(const DurablePoint& point, bool keeps_log) const;
@@ -95,6 +100,9 @@ class DataDirectory {
 
  private:
   std::string GetAdvisoryPath(AdvisoryFile file) const;
+  // `engine` is null for a log-only node.
+  Status WriteInitialState(Engine* engine, NodeId node_id, const Membership& initial_membership,
+                           LogPosition base_position) const;
   Status MoveSeedToEngine() const;
   Status FinishLogReplacement(std::string_view intent_name) const;
 

@@ -52,7 +52,7 @@ void Maintenance::RunPeriodically() {
 Status Maintenance::RunOnce() {
   RETURN_IF_ERROR(engine_.GetBackgroundError());
   RETURN_IF_ERROR(CheckFreeSpace());
-  RETURN_IF_ERROR(StoreDurablePoint());
+  RETURN_IF_ERROR(StoreDurablePoint(engine_.GetDurableIndex()));
   const LogIndex purge_index = FindPurgeIndex();
   if (NeedsEngineSync(purge_index)) RETURN_IF_ERROR(SyncEngine());
   PurgeLog(purge_index);
@@ -104,7 +104,8 @@ bool Maintenance::NeedsEngineSync(LogIndex purge_index) const {
 
 Status Maintenance::SyncEngine() {
   RETURN_IF_ERROR(context_.engine_sync_timer.MeasureStep([this] { return engine_.Sync(); }));
-  return StoreDurablePoint();
+  return StoreDurablePoint(context_.options.is_log_only ? applier_.GetAppliedIndex()
+                                                        : engine_.GetDurableIndex());
 }
 
 // Each sync flushes what was written during the previous one, so their durations shrink.
@@ -120,9 +121,9 @@ void Maintenance::DrainMemtable(Task on_drained) {
   });
 }
 
-Status Maintenance::StoreDurablePoint() {
+Status Maintenance::StoreDurablePoint(LogIndex synced_index) {
   const LogIndex applied_index = applier_.GetAppliedIndex();
-  const LogIndex index = std::min(engine_.GetDurableIndex(), applied_index);
+  const LogIndex index = std::min(synced_index, applied_index);
   if (index > durable_index_ || applied_index == durable_index_) {
     durable_time_ = context_.GetTime();
     durable_logged_bytes_ = context_.logged_bytes;
@@ -181,7 +182,7 @@ LogIndex Maintenance::GetRetainedIndex() {
     const Result<LogIndex> unheld_index = FindLastUnheldIndex(*view->snapshot);
     if (unheld_index.IsOk()) last_unheld_index_ = *unheld_index;
   }
-  LogIndex index = last_unheld_index_;
+  LogIndex index = context_.options.is_log_only ? LogIndex{UINT64_MAX} : last_unheld_index_;
   driver_.HandleInput([&](Raft& raft, MonotonicTime) {
     if (context_.options.retains_log_for_absent_members)
       index = std::min(index, raft.GetRetainedIndex());
@@ -217,8 +218,14 @@ Duration Maintenance::GetSegmentAge(const SegmentSummary& segment) const {
 // Returns the end of the last segment that can be purged once the engine is synced.
 LogIndex Maintenance::FindPurgeIndex() {
   const std::vector<SegmentSummary> segments = log_.ListSegments();
-  const LogIndex required_index = std::min(applier_.GetAppliedIndex(), context_.purge_limit.load());
-  const LogIndex retained_index = GetRetainedIndex();
+  EngineIndexes engine_indexes;
+  driver_.HandleInput([&](Raft& raft, MonotonicTime) {
+    raft.SetEngineDurableIndex(durable_index_);
+    engine_indexes = raft.GetEngineIndexes();
+  });
+  const LogIndex required_index = std::min(
+      {applier_.GetAppliedIndex(), context_.purge_limit.load(), engine_indexes.second_highest});
+  const LogIndex retained_index = std::min(GetRetainedIndex(), engine_indexes.lowest);
   UpdateSegmentTimes(segments);
   const uint64_t size_limit_bytes = context_.options.log_retention_size_bytes != 0
                                         ? context_.options.log_retention_size_bytes

@@ -56,7 +56,7 @@ class Maintenance {
   Status RunOnce();
   Status CheckFreeSpace();
   bool NeedsEngineSync(LogIndex purge_index) const;
-  Status StoreDurablePoint();
+  Status StoreDurablePoint(LogIndex synced_index);
   LogIndex GetRetainedIndex();
   void UpdateSegmentTimes(const std::vector<SegmentSummary>& segments);
   Duration GetSegmentAge(const SegmentSummary& segment) const;

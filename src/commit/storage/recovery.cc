@@ -154,7 +154,7 @@ Status OpenEngineUnlessDamaged(NodeContext& context, bool accepts_damaged_engine
   const bool has_peers =
       !ListPeerAddresses(context, state.durable_point.membership.membership).empty();
   ASSIGN_OR_RETURN(const bool is_waiting_for_seed, directory.IsWaitingForSeed());
-  if (!is_waiting_for_seed &&
+  if (!is_waiting_for_seed && !context.options.is_log_only &&
       (!has_peers || accepts_damaged_engine || !context.damage.HasEngineDamage())) {
     const auto check_report = [](const Status&) { return MakeOkStatus(); };  // It removes no file.
     Status status = RepeatAfterReadErrors(context, check_report, [&]() -> Status {
@@ -354,6 +354,9 @@ Result<RecoveredState> RecoverNode(NodeContext& context, bool accepts_damaged_en
   RETURN_IF_ERROR(OpenEngineUnlessDamaged(context, accepts_damaged_engine, state));
   RETURN_IF_ERROR(OpenOrRepairLog(context, excludes_old_disks, check_discard, state));
   DescribeLog(state);
+  state.raft_state.is_log_only = context.options.is_log_only;
+  if (state.storage.has_engine)
+    state.raft_state.engine_durable_index = state.durable_point.position.index;
   RETURN_IF_ERROR(CheckPreparedBranches(state));
   ASSIGN_OR_RETURN(state.staged_ids, state.storage.engine->ListStaged());
   if (excludes_old_disks) RETURN_IF_ERROR(ConsumeOperatorAssertion(context, state));

@@ -13,6 +13,7 @@
 #include "commit/storage/data_directory.h"
 #include "commit/storage/offline_log.h"
 #include "engine/checkpoint.h"
+#include "engine/null_engine.h"
 
 namespace tallydb {
 namespace {
@@ -250,8 +251,11 @@ Result<VerificationReport> VerifyDataDirectory(
   RETURN_IF_ERROR(directory.VerifyStateFiles());
   RETURN_IF_ERROR(directory.ReadRaftState().GetStatus());
   ASSIGN_OR_RETURN(const DurablePoint point, directory.ReadDurablePoint());
+  ASSIGN_OR_RETURN(const bool is_log_only, directory.IsLogOnly());
   ASSIGN_OR_RETURN(const std::unique_ptr<Engine> engine,
-                   engine_factory.OpenEngine(directory.GetEnginePath(), EngineOpenMode::kReadOnly));
+                   is_log_only ? CreateNullEngine()
+                               : engine_factory.OpenEngine(directory.GetEnginePath(),
+                                                           EngineOpenMode::kReadOnly));
   RETURN_IF_ERROR(engine->VerifyChecksums());
 
   VerificationReport report{
@@ -271,6 +275,7 @@ Result<VerificationReport> VerifyDataDirectory(
       VisitEntries(*log, report.first_log_index, report.last_log_index, [&](const LogEntry& entry) {
         return MeasureEntry(entry, report.record_count, model_size_bytes);
       }));
+  if (is_log_only) return report;
 
   RETURN_IF_ERROR(CheckEngineHoldsPoint(*engine, point));
   const LogIndex held_index =

@@ -12,10 +12,19 @@ namespace {
 using VoterMask = uint32_t;  // One bit for each index of the list of voters.
 
 // Returns an empty text if the log of `voter` counts for a commit.
-std::string_view DescribeUnavailability(const ReplicaStatus& voter) {
+std::string_view DescribeUnavailability(const ReplicaStatus& voter, const Membership& membership,
+                                        std::span<const ReplicaStatus> voters) {
   if (!voter.is_active) return "does not respond";
   if (voter.has_lost_entries || voter.needs_seed || !voter.has_caught_up)
     return "has not caught up";
+  if (!voter.member.is_log_only && membership.HasLogOnlyVoter()) {
+    // Such a voter counts for a commit, but cannot restore the data with the other logs.
+    if (voter.apply_progress.is_rebuilding) return "is rebuilding its engine";
+    if (voter.engine_durable_index && std::ranges::any_of(voters, [&](const ReplicaStatus& other) {
+          return other.log_start_index > *voter.engine_durable_index;
+        }))
+      return "has an engine behind the start of another voter's log";
+  }
   return voter.has_moved ? "runs at another address" : "";
 }
 
@@ -24,7 +33,7 @@ bool CanCommitWithout(VoterMask failed_mask, const Membership& membership, const
   const auto find_survivor = [&](NodeId id) -> const ReplicaStatus* {
     for (size_t index = 0; index < voters.size(); ++index) {
       if (voters[index].member.id == id && (failed_mask >> index & 1) == 0 &&
-          DescribeUnavailability(voters[index]).empty())
+          DescribeUnavailability(voters[index], membership, voters).empty())
         return &voters[index];
     }
     return nullptr;
@@ -45,8 +54,12 @@ bool CanCommitWithout(VoterMask failed_mask, const Membership& membership, const
     const ReplicaStatus* voter = find_survivor(id);
     return voter != nullptr && (!voter->apply_progress.is_rebuilding || id == exempt_id);
   };
+  const auto has_engine = [&](const ReplicaStatus& voter) {
+    return voter.member.IsFullVoter() && find_survivor(voter.member.id) != nullptr;
+  };
   return quorum.HasQuorum([&](NodeId id) { return find_survivor(id) != nullptr; }, is_confirmed) &&
-         quorum.HasMajority(applies_entries);
+         (membership.HasLogOnlyVoter() ? std::ranges::any_of(voters, has_engine)
+                                       : quorum.HasMajority(applies_entries));
 }
 
 // Returns the voters after the promotions that `membership` announces.
@@ -115,7 +128,7 @@ FailureTolerance ComputeFailureTolerance(const Membership& membership,
     (is_tolerated ? tolerance.tolerated_zones : tolerance.critical_zones).push_back(zone);
   }
   for (const ReplicaStatus& voter : voters) {
-    std::string_view cause = DescribeUnavailability(voter);
+    std::string_view cause = DescribeUnavailability(voter, membership, voters);
     if (cause.empty() && voter.apply_progress.is_rebuilding) cause = "is rebuilding its engine";
     if (cause.empty() && !voter.is_confirmed && quorum.DependsOnConfirmation())
       cause = "is unconfirmed";

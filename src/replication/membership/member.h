@@ -27,8 +27,10 @@ struct Member {
   // Another member has moved to peer_address. That node is no successor of this one.
   bool is_address_reassigned = false;
   std::string zone;  // Empty if unknown. From GroupFormat::kVersion4. Never affects a quorum.
+  bool is_log_only = false;  // The node never has an engine. From GroupFormat::kVersion4.
 
   bool IsVoter() const { return role == MemberRole::kVoter; }
+  bool IsFullVoter() const { return IsVoter() && !is_log_only; }
   bool CanHaveOnlyVoterCopy() const {
     return only_voter_end_index != LogIndex{} && !are_only_voter_copies_deleted;
   }

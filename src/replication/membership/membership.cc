@@ -38,6 +38,20 @@ std::vector<std::string> Membership::ListOnlyVoterCopyAddresses() const {
   return addresses;
 }
 
+bool Membership::HasLogOnlyVoter() const {
+  return std::ranges::any_of(
+      members, [](const Member& member) { return member.is_log_only && member.IsVoter(); });
+}
+
+Status CheckFullVoterCount(const Membership& membership) {
+  const size_t full_voter_count = std::ranges::count_if(membership.members, &Member::IsFullVoter);
+  if (!membership.HasLogOnlyVoter() || full_voter_count >= kMinimumFullVoterCount)
+    return MakeOkStatus();
+  return MakeError(StatusCode::kCheckViolation,
+                   "a group with a log-only voter needs {} full voters, but would have {}",
+                   kMinimumFullVoterCount, full_voter_count);
+}
+
 Status CheckZoneName(std::string_view zone) {
   constexpr size_t kMaximumLength = 63;
   // With upper case, two spellings of one zone would count as two zones.

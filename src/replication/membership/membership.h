@@ -17,6 +17,7 @@ namespace tallydb {
 inline constexpr size_t kMaximumMemberCount = 15;
 // From this count on, all voters but one share two voters with every majority.
 inline constexpr size_t kMinimumVoterCountForExemption = 4;
+inline constexpr size_t kMinimumFullVoterCount = 3;  // In a group with log-only voters.
 
 struct Membership {
   std::vector<Member> members;
@@ -37,6 +38,7 @@ struct Membership {
   const Member* FindMember(NodeId id) const;
   bool IsVoter(NodeId id) const;
   size_t GetVoterCount() const;
+  bool HasLogOnlyVoter() const;
   std::vector<NodeId> ListVoterIds() const;  // Ascending.
   // The peer addresses of the former only voters whose copies from that time can still exist.
   std::vector<std::string> ListOnlyVoterCopyAddresses() const;
@@ -54,6 +56,9 @@ using ZoneAssignments = std::map<NodeId, std::string>;
 
 // Whether a change must pass CheckZoneLayoutChange.
 enum class ToleranceCheck : uint8_t { kRequired, kSkipped };
+
+// Fails if `membership` has a log-only voter and too few full voters.
+Status CheckFullVoterCount(const Membership& membership);
 
 // Accepts the empty name, which means no zone.
 Status CheckZoneName(std::string_view zone);

@@ -68,10 +68,22 @@ bool CanFormerVoterCountOldDisk(const RaftContext& context,
          });
 }
 
-bool IsReadyForPromotion(const RaftContext& context, const ReplicaProgress& replica,
-                         LogIndex recent_commit_index) {
+// True if `successor` can vote before its seed ends, because it replaces no usable engine.
+bool CanVoteDuringSeed(const RaftContext& context, std::span<const ReplicaProgress> replicas,
+                       const Member& successor) {
+  return context.log.GetMembership().HasLogOnlyVoter() &&
+         std::ranges::any_of(replicas, [&](const ReplicaProgress& replica) {
+           return replica.member.id == successor.predecessor_id && replica.member.IsVoter() &&
+                  (replica.ReportsNoEngine() ||
+                   context.now > replica.last_response_time + context.options.election_timeout);
+         });
+}
+
+bool IsReadyForPromotion(const RaftContext& context, std::span<const ReplicaProgress> replicas,
+                         const ReplicaProgress& replica, LogIndex recent_commit_index) {
   return replica.member.role == MemberRole::kJoiningVoter && replica.HasCaughtUp() &&
-         !replica.apply_progress.is_rebuilding &&
+         (!replica.apply_progress.is_rebuilding || replica.member.is_log_only ||
+          CanVoteDuringSeed(context, replicas, replica.member)) &&
          replica.durable_position.index >= recent_commit_index &&
          context.now < replica.last_response_time + 2 * context.GetHeartbeatInterval();
 }
@@ -178,6 +190,10 @@ Result<Membership> MakeMembershipWith(Membership membership, Member member, Node
                      member.id, member.peer_address);
   }
   RETURN_IF_ERROR(CheckZoneName(member.zone));
+  if (member.is_log_only) {
+    RETURN_IF_ERROR(
+        RequireGroupFormat(membership.group_format, GroupFormat::kVersion4, "a log-only member"));
+  }
   // A primary of release 0.3.0 would drop the zone.
   if (membership.group_format < GroupFormat::kVersion4) member.zone.clear();
   if (member.role != MemberRole::kNonVoter) {
@@ -200,6 +216,7 @@ Result<Membership> MakeMembershipWith(Membership membership, Member member, Node
   const auto existing = std::ranges::find(membership.members, member.id, &Member::id);
   if (existing != membership.members.end()) {
     member.InheritOnlyVoterRecord(*existing);
+    member.is_log_only |= existing->is_log_only;
     if (!existing->zone.empty()) member.zone = existing->zone;
     *existing = std::move(member);
     return membership;
@@ -287,7 +304,7 @@ std::optional<Membership> FindAutomaticMembershipChange(const RaftContext& conte
   }
   if (current.has_address_change) return current;  // MakeNextMembership clears the flag.
   for (const ReplicaProgress& replica : replicas) {
-    if (IsReadyForPromotion(context, replica, recent_commit_index)) {
+    if (IsReadyForPromotion(context, replicas, replica, recent_commit_index)) {
       if (auto membership = MakePromotion(context, replicas, replica)) return membership;
     }
   }
@@ -302,6 +319,7 @@ std::optional<Membership> FindAutomaticMembershipChange(const RaftContext& conte
 
 Result<Membership> MakeNextMembership(const Membership& current, Membership target,
                                       LogIndex next_index) {
+  RETURN_IF_ERROR(CheckFullVoterCount(target));
   target.has_address_change = false;
   for (const Member& member : current.members) {
     if (const auto next = std::ranges::find(target.members, member.id, &Member::id);

@@ -114,6 +114,12 @@ void EntrySender::SendHeartbeat(ReplicaProgress& replica, bool requests_response
   FillRequest(replica, *message.mutable_append_request());
   message.mutable_append_request()->set_requests_response(requests_response);
   message.mutable_append_request()->set_requests_commit_delay(requests_commit_delay);
+  if (context_.log.GetMembership().HasLogOnlyVoter()) {
+    const EngineIndexes indexes = replicas_.GetEngineIndexes();
+    message.mutable_append_request()->set_lowest_engine_index(ToInteger(indexes.lowest));
+    message.mutable_append_request()->set_second_highest_engine_index(
+        ToInteger(indexes.second_highest));
+  }
   context_.SendMessage(replica.member.id, replica.member.peer_address, message);
 }
 

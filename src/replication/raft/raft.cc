@@ -253,6 +253,11 @@ Status Raft::DispatchMessage(const wire::Message& message, std::vector<LogEntry>
     election_->HandlePrimaryContact(/*grants_lease=*/!message.append_request().waives_lease());
     repair_->Cancel();
     received_retained_index_ = LogIndex{message.append_request().retained_index()};
+    if (const wire::AppendRequest& request = message.append_request();
+        request.has_lowest_engine_index()) {
+      received_engine_indexes_ = {LogIndex{request.lowest_engine_index()},
+                                  LogIndex{request.second_highest_engine_index()}};
+    }
     return replica_->HandleAppendRequest(message, std::move(entries));
   } else if (message.has_repair_offer() && replica_->GetPrimaryId() == NodeId{}) {
     repair_->HandleOffer(message);
@@ -297,6 +302,10 @@ void Raft::HandleLogRead(const LogRead& read, std::vector<LogEntry> entries, Mon
 void Raft::HandleLogPurged(LogIndex index) { context_->log.HandlePurge(index); }
 
 void Raft::SetApplyProgress(ApplyProgress progress) { context_->apply_progress = progress; }
+
+void Raft::SetEngineDurableIndex(LogIndex index) {
+  if (context_->engine_durable_index) context_->engine_durable_index = index;
+}
 
 void Raft::SetEligible(bool is_eligible) { election_->SetEligible(is_eligible); }
 
@@ -447,6 +456,8 @@ NodeId Raft::GetPrimaryId() const {
 
 LogPosition Raft::GetLastPosition() const { return context_->log.GetLastPosition(); }
 
+LogIndex Raft::GetLogStartIndex() const { return context_->log.GetBasePosition().index; }
+
 uint64_t Raft::FindChecksum(LogIndex index) const { return context_->log.FindChecksum(index); }
 
 LogIndex Raft::GetCommitIndex() const {
@@ -504,6 +515,12 @@ std::vector<ReplicaStatus> Raft::GetReplicaStatuses() const {
 LogIndex Raft::GetRetainedIndex() const {
   return primary_ != nullptr ? primary_->GetReplicas().GetRetainedIndex()
                              : received_retained_index_;
+}
+
+EngineIndexes Raft::GetEngineIndexes() const {
+  if (!GetMembership().HasLogOnlyVoter()) return {LogIndex{UINT64_MAX}, LogIndex{UINT64_MAX}};
+  return primary_ != nullptr ? primary_->GetReplicas().GetEngineIndexes()
+                             : received_engine_indexes_;
 }
 
 ApplyProgress Raft::GetMajorityApplyProgress() const {

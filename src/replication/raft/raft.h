@@ -54,6 +54,7 @@ class Raft {
   // The entries up to `index`, which is committed and durable, are or will be purged.
   void HandleLogPurged(LogIndex index);
   void SetApplyProgress(ApplyProgress progress);
+  void SetEngineDurableIndex(LogIndex index);  // Does nothing on a node without an engine.
   // An ineligible node (hung disk, seeding, shutdown) votes but does not campaign.
   void SetEligible(bool is_eligible);
   void SetFitness(NodeFitness fitness);
@@ -105,6 +106,7 @@ class Raft {
   // Why this node's vote does not count, and what the operator can do; empty if it counts.
   std::string DescribeLogLoss() const;
   LogPosition GetLastPosition() const;
+  LogIndex GetLogStartIndex() const;            // The log holds the entries after it.
   uint64_t FindChecksum(LogIndex index) const;  // As in RaftLog.
   // Entries up to this index are committed, and durable in the local log. Never decreases.
   LogIndex GetCommitIndex() const;
@@ -143,8 +145,12 @@ class Raft {
   // The highest index that no member needs, whether it responds or not. A replica returns the last
   // value of a primary, and zero before the first.
   LogIndex GetRetainedIndex() const;
+  // The limits of a purge. A replica returns the last values of a primary, and zero before the
+  // first. Unlimited in a group without log-only voters.
+  EngineIndexes GetEngineIndexes() const;
   // For each field, the highest value that a majority of the voters has reached, with the value of
-  // SetApplyProgress for this node. Zero unless kPrimary.
+  // SetApplyProgress for this node. With log-only voters, two responding engines replace the
+  // majority. Zero unless kPrimary.
   ApplyProgress GetMajorityApplyProgress() const;
   // The most severe level of the replicas that a majority of responding voters needs. kSufficient
   // unless kPrimary.
@@ -168,6 +174,7 @@ class Raft {
   std::unique_ptr<RaftPrimary> primary_;  // Not null in kPrimary.
   MonotonicTime grace_end_;               // No election or step-down starts before this time.
   LogIndex received_retained_index_{};
+  EngineIndexes received_engine_indexes_;
 };
 
 }  // namespace tallydb

@@ -47,6 +47,10 @@ Status RaftBootstrap::HandleResponse(const wire::Message& message) {
     // A non-voter joins later: as the only holder of the entry, it would block a second attempt.
     if (node->second.IsVoter()) membership.members.push_back(node->second);
   }
+  if (Status status = CheckFullVoterCount(membership); !status.IsOk()) {
+    refusal_ = fmt::format("cannot found the group: {}", status.GetMessage());
+    return status;
+  }
   if (const Status status = CheckZoneLayout(membership);
       !status.IsOk() && context_.options.founding_check == ToleranceCheck::kRequired) {
     refusal_ = fmt::format(

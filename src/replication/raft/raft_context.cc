@@ -17,13 +17,19 @@ std::string DescribeReusedPosition(LogPosition position) {
                      position.index, position.epoch);
 }
 
+RaftOptions ApplyStoredOptions(RaftOptions options, const RaftInitialState& initial_state) {
+  options.self.is_log_only = initial_state.is_log_only;
+  return options;
+}
+
 }  // namespace
 
 RaftContext::RaftContext(RaftOptions raft_options, RaftInitialState& initial_state,
                          MonotonicTime start_time)
-    : options(std::move(raft_options)),
+    : options(ApplyStoredOptions(std::move(raft_options), initial_state)),
       now(start_time),
       log(initial_state),
+      engine_durable_index(initial_state.engine_durable_index),
       random_(options.random_seed),
       state_(initial_state.persistent_state) {
   boot_nonce = random_() | 1;

@@ -102,6 +102,7 @@ class RaftContext {
   uint64_t last_round = options.first_round - 1;  // Started by this node as a primary.
   LogPosition last_own_position;  // This node has created no later entry in that epoch.
   ApplyProgress apply_progress;
+  std::optional<LogIndex> engine_durable_index;  // Unset without an engine.
   std::optional<LogIndex> catch_up_index;
   // Set once this process is confirmed (quorum.h). It has forgotten no vote that can count, and no
   // commit after this position.

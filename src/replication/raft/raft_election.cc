@@ -55,7 +55,7 @@ void RaftElection::HandleTimer() {
   if (context_.now < deadline_) return;
   const bool yields_to_fit_nodes =
       context_.health.fitness != NodeFitness::kFit &&
-      context_.now < suspension_end_ + context_.options.election_timeout;
+      context_.now < std::min(yield_end_, suspension_end_ + context_.options.election_timeout);
   if (CanCampaign() && !IsVotePending() && !yields_to_fit_nodes) {
     StartRound(RaftRole::kPreCandidate);
   } else if (is_eligible_ && context_.log.HasPendingWrites()) {
@@ -70,6 +70,7 @@ void RaftElection::HandlePrimaryContact(bool grants_lease) {
   blocked_round_time_ = MonotonicTime::min();
   failed_election_count_ = 0;
   late_vote_duration_ = {};
+  yield_end_ = kNoDeadline;
   silence_detector_.RecordContact(context_.GetEpoch(), context_.now);
   if (grants_lease) lease_end_ = context_.now + context_.options.election_timeout;
   suspension_end_ = std::max(lease_end_, context_.now + silence_detector_.GetTimeout());
@@ -137,6 +138,11 @@ void RaftElection::HandleVoteRequest(const wire::Message& message,
              DecodePosition(request.last_position()) < context_.log.GetLastPosition()) {
     // The sender can have ignored this node's request under its suspension, which has now ended.
     deadline_ = context_.now;
+  }
+  if (context_.options.self.is_log_only && yield_end_ == kNoDeadline &&
+      DecodePosition(request.last_position()) < context_.log.GetLastPosition()) {
+    yield_end_ = context_.now + context_.GetHeartbeatInterval();
+    if (role_ == RaftRole::kReplica) deadline_ = yield_end_;
   }
   // A voter that grants each pre-vote starts no round of its own.
   if (request.lacks_confirmed_voters() &&

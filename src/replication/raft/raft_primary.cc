@@ -78,6 +78,10 @@ void RaftPrimary::RecordResponse(ReplicaProgress& replica, const wire::Message& 
     replica.reports_confirmation = response.is_confirmed();
     replica.has_lost_vote = response.has_lost_vote();
     replica.apply_progress.is_rebuilding = response.is_rebuilding();
+    replica.engine_durable_index.reset();
+    if (response.has_engine_durable_index())
+      replica.engine_durable_index = LogIndex{response.engine_durable_index()};
+    replica.log_start_index = LogIndex{response.log_start_index()};
     replica.fitness = static_cast<NodeFitness>(response.fitness());
     replica.disk_space_level = static_cast<DiskSpaceLevel>(response.disk_space_level());
     replica.commit_delay = Duration(response.commit_delay_nanoseconds());
@@ -243,7 +247,9 @@ std::vector<ReplicaStatus> RaftPrimary::GetReplicaStatuses() const {
                         .supported_group_format = replica.supported_group_format,
                         .has_caught_up = replica.HasCaughtUp(),
                         .is_confirmed = replica.IsConfirmed(),
-                        .has_moved = replica.has_moved});
+                        .has_moved = replica.has_moved,
+                        .engine_durable_index = replica.engine_durable_index,
+                        .log_start_index = replica.log_start_index});
   }
   return statuses;
 }

@@ -100,6 +100,8 @@ struct RaftInitialState {
   std::optional<Confirmation> confirmation;
   // The data directory is a copy. An only voter then waits for Raft::ConfirmDisk.
   bool is_directory_copy = false;
+  bool is_log_only = false;                      // Replaces that of RaftOptions::self.
+  std::optional<LogIndex> engine_durable_index;  // Unset without an engine.
 };
 
 enum class RaftRole : uint8_t { kReplica, kPreCandidate, kCandidate, kPrimary };
@@ -134,6 +136,12 @@ struct ApplyProgress {
   LogIndex staged_index{};  // Progress of the engine prepare of large writes.
   // The node stores the log, but has no engine or is still applying the backlog of its seed.
   bool is_rebuilding = false;
+};
+
+// Of the durable indexes of the full voters' engines. An unknown index counts as zero.
+struct EngineIndexes {
+  LogIndex lowest{};
+  LogIndex second_highest{};
 };
 
 // The group had committed no entry after `commit_index` at `time`, on this node's clock.
@@ -215,8 +223,10 @@ struct ReplicaStatus {
   NodeFitness fitness = NodeFitness::kUnknown;
   GroupFormat supported_group_format = GroupFormat::kVersion1;
   bool has_caught_up = false;
-  bool is_confirmed = false;  // See quorum.h.
-  bool has_moved = false;     // As RaftLog::HasMoved.
+  bool is_confirmed = false;                     // See quorum.h.
+  bool has_moved = false;                        // As RaftLog::HasMoved.
+  std::optional<LogIndex> engine_durable_index;  // As in wire::AppendResponse.
+  LogIndex log_start_index{};
 };
 
 }  // namespace tallydb

@@ -32,6 +32,7 @@ struct ReplicaProgress {
   LogIndex GetCountedIndex() const {
     return has_lost_entries ? LogIndex{} : durable_position.index;
   }
+  bool ReportsNoEngine() const { return boot_nonce != 0 && !engine_durable_index; }
   bool HasCaughtUp() const {
     return catch_up_index != LogIndex{} && GetCountedIndex() >= catch_up_index;
   }
@@ -59,6 +60,8 @@ struct ReplicaProgress {
   LogIndex received_index{};
   LogPosition durable_position;
   ApplyProgress apply_progress;
+  std::optional<LogIndex> engine_durable_index;
+  LogIndex log_start_index{};
   uint64_t confirmed_round = 0;
   MonotonicTime lease_expiry = MonotonicTime::min();
   // Of its newest response. The time is on its own clock.

@@ -122,7 +122,39 @@ LogIndex ReplicaSet::GetRetainedIndex() const {
   return index;
 }
 
+EngineIndexes ReplicaSet::GetEngineIndexes() const {
+  absl::InlinedVector<LogIndex, kMaximumMemberCount> indexes;
+  if (context_.engine_durable_index && context_.log.GetMembership().IsVoter(context_.GetSelfId()))
+    indexes.push_back(*context_.engine_durable_index);
+  for (const ReplicaProgress& replica : replicas_) {
+    if (replica.member.IsFullVoter() && !replica.ReportsNoEngine())
+      indexes.push_back(replica.engine_durable_index.value_or(LogIndex{}));
+  }
+  if (indexes.size() < 2) return {};
+  std::ranges::sort(indexes, std::greater());
+  return {.lowest = indexes.back(), .second_highest = indexes[1]};
+}
+
+// Returns the index that two responding engines have reached, or the only one. Waiting for a third
+// would stop the writers while two engines of a returning zone apply their backlog.
+LogIndex ReplicaSet::GetRespondingEnginesIndex(LogIndex ApplyProgress::*field) const {
+  // The engines of a lost zone must stop counting before their lag throttles the writers.
+  const MonotonicTime response_limit = context_.now - 4 * context_.GetHeartbeatInterval();
+  absl::InlinedVector<LogIndex, kMaximumMemberCount> indexes = {context_.apply_progress.*field};
+  for (const ReplicaProgress& replica : replicas_) {
+    if (replica.member.IsFullVoter() && !replica.apply_progress.is_rebuilding &&
+        !replica.needs_seed && replica.HasRespondedSince(response_limit))
+      indexes.push_back(replica.apply_progress.*field);
+  }
+  std::ranges::sort(indexes, std::greater());
+  return indexes[indexes.size() > 1 ? 1 : 0];
+}
+
 ApplyProgress ReplicaSet::GetMajorityApplyProgress() const {
+  if (context_.log.GetMembership().HasLogOnlyVoter()) {
+    return {.applied_index = GetRespondingEnginesIndex(&ApplyProgress::applied_index),
+            .staged_index = GetRespondingEnginesIndex(&ApplyProgress::staged_index)};
+  }
   // The log of one rebuilding voter counts as applied, if a majority still has two engines.
   const auto rebuilding_voter =
       std::ranges::find_if(replicas_, [&](const ReplicaProgress& replica) {

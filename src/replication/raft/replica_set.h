@@ -64,6 +64,7 @@ class ReplicaSet {
   // As in Raft.
   ReadWitnesses ListReadWitnesses() const;
   LogIndex GetRetainedIndex() const;
+  EngineIndexes GetEngineIndexes() const;
   ApplyProgress GetMajorityApplyProgress() const;
   DiskSpaceLevel GetReplicaDiskSpaceLevel() const;
 
@@ -76,6 +77,7 @@ class ReplicaSet {
     return nullptr;
   }
   bool IsConfirmed(NodeId id) const;
+  LogIndex GetRespondingEnginesIndex(LogIndex ApplyProgress::*field) const;
   NodeId FindVoterWithLostEntries() const;  // Zero if there is none.
 
   const RaftContext& context_;
