@@ -139,6 +139,10 @@ FailureTolerance ComputeFailureTolerance(const Membership& membership,
   return tolerance;
 }
 
+Status CheckPlannedFullVoterCount(const Membership& membership) {
+  return CheckFullVoterCount(MakePlannedLayout(membership));
+}
+
 Status CheckZoneLayout(const Membership& membership) {
   const Membership layout = MakePlannedLayout(membership);
   if (FindVoterWithoutZone(layout) != nullptr) return MakeOkStatus();
@@ -149,8 +153,14 @@ Status CheckZoneLayout(const Membership& membership) {
 
 Status CheckZoneLayoutChange(const Membership& current, const Membership& target) {
   const Membership old_layout = MakePlannedLayout(current);
-  if (FindVoterWithoutZone(old_layout) != nullptr) return CheckZoneLayout(target);
   const Membership new_layout = MakePlannedLayout(target);
+  if (new_layout.HasLogOnlyVoter() &&
+      new_layout.GetFullVoterCount() < old_layout.GetFullVoterCount()) {
+    return MakeError(StatusCode::kCheckViolation,
+                     "the number of voters with a copy of the tables would fall from {} to {}",
+                     old_layout.GetFullVoterCount(), new_layout.GetFullVoterCount());
+  }
+  if (FindVoterWithoutZone(old_layout) != nullptr) return CheckZoneLayout(target);
   if (const Member* voter = FindVoterWithoutZone(new_layout)) {
     return MakeError(StatusCode::kCheckViolation,
                      "the voter at {} would have no zone, although every voter has one now",

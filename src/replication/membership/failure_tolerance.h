@@ -26,13 +26,16 @@ struct FailureTolerance {
 FailureTolerance ComputeFailureTolerance(const Membership& membership,
                                          std::span<const ReplicaStatus> members);
 
-// The next two assume that all voters are healthy, and that the joining ones have been promoted. A
-// layout is zoned if every voter has a zone.
+// The next three assume that all voters are healthy, and that the joining ones have been promoted.
+// A layout is zoned if every voter has a zone.
 
+// As CheckFullVoterCount. No flag overrides it, because a promotion would be refused for ever.
+Status CheckPlannedFullVoterCount(const Membership& membership);
 // Fails if the layout is zoned and does not survive the loss of each zone.
 Status CheckZoneLayout(const Membership& membership);
 // As CheckZoneLayout for `target` if `current` is not zoned. Otherwise fails if `target` is not
-// zoned, or tolerates fewer machines or zones than `current`.
+// zoned, or tolerates fewer machines or zones than `current`. In either case, fails if
+// `target` has log-only voters and fewer full ones than `current`.
 Status CheckZoneLayoutChange(const Membership& current, const Membership& target);
 
 }  // namespace tallydb

@@ -8,11 +8,12 @@
 namespace tallydb {
 namespace {
 
-// '-' means no zone.
+// '-' means no zone, and upper case a log-only voter.
 Member MakeZonedVoter(size_t id, char zone) {
   return {.id = NodeId{id},
           .peer_address = std::to_string(id),
-          .zone = std::string(zone == '-' ? 0 : 1, zone)};
+          .zone = std::string(zone == '-' ? 0 : 1, static_cast<char>(std::tolower(zone))),
+          .is_log_only = std::isupper(zone) != 0};
 }
 
 Membership MakeZonedMembership(std::string_view zones) {
@@ -54,6 +55,8 @@ TEST(FailureToleranceTest, CountsMachinesAndZones) {
                                                 {"abcabc", "hlhhhh", "1:b"},
                                                 {"abcabc", "hddhhh", "0:"},
                                                 {"abcabc", "uuuuuu", "2:abc"},
+                                                {"abcaBC", "hhhhrr", "2:abc"},
+                                                {"abcaBC", "hrhhrr", "1:b"},
                                                 {"abc", "hhh", "1:abc"},
                                                 {"abc", "hhu", "0:c"},
                                                 {"abcab", "hhhhu", "1:bc"},
@@ -92,6 +95,25 @@ TEST(FailureToleranceTest, CountsReplacementInPlaceOfItsPredecessor) {
     successor.predecessor_id = NodeId{6};
     const Membership target = GetValueOrAbort(MakeMembershipWith(current, successor, NodeId{1}));
     EXPECT_EQ(CheckZoneLayoutChange(current, target).IsOk(), zone == 'c');
+  }
+}
+
+TEST(FailureToleranceTest, LogOnlyNodeDoesNotReplaceFullVoter) {
+  EXPECT_EQ(GetLayoutChangeError("abca", "abcaB"), "");
+  EXPECT_THAT(GetLayoutChangeError("abcaBC", "abcABC"), ::testing::HasSubstr("from 4 to 3"));
+  Member successor = MakeZonedVoter(7, 'C');
+  successor.predecessor_id = NodeId{3};
+  for (const auto& [zones, is_possible] : {std::pair{"abcaBC", true}, {"abcABC", false}}) {
+    const Membership current = MakeZonedMembership(zones);
+    const Membership target = GetValueOrAbort(MakeMembershipWith(current, successor, NodeId{1}));
+    EXPECT_EQ(CheckPlannedFullVoterCount(target).IsOk(), is_possible);
+    for (const auto& [address, role] :
+         {std::pair{"3", MemberRole::kNonVoter}, {"6", MemberRole::kJoiningVoter}}) {
+      const Member erased{.id = NodeId{7}, .peer_address = address, .is_log_only = true};
+      EXPECT_EQ(
+          GetValueOrAbort(MakeMembershipForJoin(current, erased, NodeId{1})).members.back().role,
+          role);
+    }
   }
 }
 

@@ -38,13 +38,17 @@ std::vector<std::string> Membership::ListOnlyVoterCopyAddresses() const {
   return addresses;
 }
 
+size_t Membership::GetFullVoterCount() const {
+  return std::ranges::count_if(members, &Member::IsFullVoter);
+}
+
 bool Membership::HasLogOnlyVoter() const {
   return std::ranges::any_of(
       members, [](const Member& member) { return member.is_log_only && member.IsVoter(); });
 }
 
 Status CheckFullVoterCount(const Membership& membership) {
-  const size_t full_voter_count = std::ranges::count_if(membership.members, &Member::IsFullVoter);
+  const size_t full_voter_count = membership.GetFullVoterCount();
   if (!membership.HasLogOnlyVoter() || full_voter_count >= kMinimumFullVoterCount)
     return MakeOkStatus();
   return MakeError(StatusCode::kCheckViolation,

@@ -38,6 +38,7 @@ struct Membership {
   const Member* FindMember(NodeId id) const;
   bool IsVoter(NodeId id) const;
   size_t GetVoterCount() const;
+  size_t GetFullVoterCount() const;
   bool HasLogOnlyVoter() const;
   std::vector<NodeId> ListVoterIds() const;  // Ascending.
   // The peer addresses of the former only voters whose copies from that time can still exist.

@@ -243,10 +243,13 @@ Result<Membership> MakeMembershipForJoin(const Membership& membership, Member re
   ASSIGN_OR_RETURN(Membership target, MakeMembershipWith(membership, member, primary_id));
   // The successor of an erased voter restores a failed machine, in whichever zone.
   const bool is_successor = std::ranges::any_of(membership.members, [&](const Member& other) {
-    return other.peer_address == member.peer_address && !other.is_address_reassigned;
+    return other.peer_address == member.peer_address && !other.is_address_reassigned &&
+           (other.is_log_only || !member.is_log_only);
   });
-  if (is_successor || CheckZoneLayoutChange(membership, target).IsOk()) return target;
-  member.role = MemberRole::kNonVoter;
+  if (CheckPlannedFullVoterCount(target).IsOk() &&
+      (is_successor || CheckZoneLayoutChange(membership, target).IsOk()))
+    return target;
+  CancelPromotion(member);
   return MakeMembershipWith(membership, std::move(member), primary_id);
 }
 
@@ -304,9 +307,18 @@ std::optional<Membership> FindAutomaticMembershipChange(const RaftContext& conte
   }
   if (current.has_address_change) return current;  // MakeNextMembership clears the flag.
   for (const ReplicaProgress& replica : replicas) {
-    if (IsReadyForPromotion(context, replicas, replica, recent_commit_index)) {
-      if (auto membership = MakePromotion(context, replicas, replica)) return membership;
+    if (!IsReadyForPromotion(context, replicas, replica, recent_commit_index)) continue;
+    // A log-only node can have to wait for the promotion of a full one.
+    std::optional<Membership> membership = MakePromotion(context, replicas, replica);
+    if (membership && CheckFullVoterCount(*membership).IsOk()) return membership;
+  }
+  if (!CheckPlannedFullVoterCount(current).IsOk()) {
+    // That promotion has been canceled.
+    Membership membership = current;
+    for (Member& member : membership.members) {
+      if (member.is_log_only && member.role == MemberRole::kJoiningVoter) CancelPromotion(member);
     }
+    if (membership != current) return membership;
   }
   for (const ReplicaProgress& replica : replicas) {
     if (!IsObsolete(context, replicas, replica)) continue;

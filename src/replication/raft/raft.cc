@@ -367,6 +367,7 @@ Status Raft::SetZones(const ZoneAssignments& zones, ToleranceCheck check) {
 
 Status Raft::ProposeRequestedMembership(Membership target, ToleranceCheck check) {
   MembershipProposer& proposer = primary_->GetProposer();
+  if (!proposer.IsMembershipChanging()) RETURN_IF_ERROR(CheckPlannedFullVoterCount(target));
   if (check == ToleranceCheck::kRequired && !proposer.IsMembershipChanging()) {
     if (Status status = CheckZoneLayoutChange(GetMembership(), target); !status.IsOk())
       return std::move(status).WithHint("To make this change, add --accept-reduced-tolerance.");
