@@ -55,7 +55,8 @@ def test_replacements_vote_before_a_seed_ends(start_group):
         connection.execute("CREATE TABLE blobs (id int PRIMARY KEY, body bytea)")
         for row_id in range(30):
             connection.execute("INSERT INTO blobs VALUES (%s, %s)", [row_id, os.urandom(400_000)])
-    wait_until(lambda: all(node["first_log_index"] > 10 for node in group.get_status()["nodes"]), "each log is purged")
+    wait_until(lambda: all(node["first_log_index"] > 10 for node in group.get_status()["nodes"]),
+               "each log is purged")
     with BenchmarkProcess(group, workload="mix", accounts=2000, connections=16, rate=1000) as benchmark:
         benchmark.wait_for_commits()
         for node in group.nodes[1::3]:

@@ -53,9 +53,17 @@ Status Maintenance::RunOnce() {
   RETURN_IF_ERROR(engine_.GetBackgroundError());
   RETURN_IF_ERROR(CheckFreeSpace());
   RETURN_IF_ERROR(StoreDurablePoint(engine_.GetDurableIndex()));
-  const LogIndex purge_index = FindPurgeIndex();
-  if (NeedsEngineSync(purge_index)) RETURN_IF_ERROR(SyncEngine());
-  PurgeLog(purge_index);
+  // The engine indexes advance only by these syncs, so they must not prevent one.
+  const LogIndex retained_index = GetRetainedIndex();
+  if (NeedsEngineSync(FindPurgeIndex(retained_index, LogIndex{UINT64_MAX})))
+    RETURN_IF_ERROR(SyncEngine());
+  EngineIndexes engine_indexes;
+  driver_.HandleInput([&](Raft& raft, MonotonicTime) {
+    raft.SetEngineDurableIndex(durable_index_);
+    engine_indexes = raft.GetEngineIndexes();
+  });
+  PurgeLog(FindPurgeIndex(std::min(retained_index, engine_indexes.lowest),
+                          std::min(durable_index_.load(), engine_indexes.second_highest)));
   CloseIdleLog();
   return MakeOkStatus();
 }
@@ -215,17 +223,13 @@ Duration Maintenance::GetSegmentAge(const SegmentSummary& segment) const {
   return known == segment_times_.end() ? Duration() : context_.GetTime() - known->second;
 }
 
-// Returns the end of the last segment that can be purged once the engine is synced.
-LogIndex Maintenance::FindPurgeIndex() {
+// Returns the end of the last segment that can be purged once the engine is synced. It passes
+// `retained_index` only if the size limit, low space or damage forces that, and never
+// `limit_index`.
+LogIndex Maintenance::FindPurgeIndex(LogIndex retained_index, LogIndex limit_index) {
   const std::vector<SegmentSummary> segments = log_.ListSegments();
-  EngineIndexes engine_indexes;
-  driver_.HandleInput([&](Raft& raft, MonotonicTime) {
-    raft.SetEngineDurableIndex(durable_index_);
-    engine_indexes = raft.GetEngineIndexes();
-  });
-  const LogIndex required_index = std::min(
-      {applier_.GetAppliedIndex(), context_.purge_limit.load(), engine_indexes.second_highest});
-  const LogIndex retained_index = std::min(GetRetainedIndex(), engine_indexes.lowest);
+  const LogIndex required_index =
+      std::min({applier_.GetAppliedIndex(), context_.purge_limit.load(), limit_index});
   UpdateSegmentTimes(segments);
   const uint64_t size_limit_bytes = context_.options.log_retention_size_bytes != 0
                                         ? context_.options.log_retention_size_bytes
@@ -247,7 +251,7 @@ LogIndex Maintenance::FindPurgeIndex() {
 }
 
 void Maintenance::PurgeLog(LogIndex purge_index) {
-  if (purge_index <= purged_index_ || purge_index > durable_index_) return;
+  if (purge_index <= purged_index_) return;
   purged_index_ = purge_index;
   driver_.HandleInput([&](Raft& raft, MonotonicTime) { raft.HandleLogPurged(purge_index); });
   log_writer_.EnqueueOperation([this, purge_index] {

@@ -60,7 +60,7 @@ class Maintenance {
   LogIndex GetRetainedIndex();
   void UpdateSegmentTimes(const std::vector<SegmentSummary>& segments);
   Duration GetSegmentAge(const SegmentSummary& segment) const;
-  LogIndex FindPurgeIndex();
+  LogIndex FindPurgeIndex(LogIndex retained_index, LogIndex limit_index);
   void PurgeLog(LogIndex purge_index);
   void CloseIdleLog();
 
