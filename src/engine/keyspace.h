@@ -30,6 +30,8 @@ inline constexpr KeyspaceId kChunkKeyspace{6};
 inline constexpr KeyspaceId kTableHistoryKeyspace{7};
 // The clock by which outcomes age, and the record of backups.
 inline constexpr KeyspaceId kGroupStateKeyspace{8};
+// Uptime and gid -> outcome: the rows of kOutcomeKeyspace in the order of their expiry.
+inline constexpr KeyspaceId kOutcomeExpiryKeyspace{9};
 // Transaction id -> the outcome of a transaction that had requested an id and has committed.
 inline constexpr KeyspaceId kCommitOutcomeKeyspace{10};
 // The ranges of transaction ids whose outcomes are all retained.

@@ -70,6 +70,7 @@ struct OutcomeInfo {
   // Empty if every role shares the outcome: that of an administrator's rollback of an unknown gid,
   // or one from before format version 2.
   std::string owner;
+  bool is_indexed = false;  // It has a row in kOutcomeExpiryKeyspace.
 };
 
 // The holder of a lock: a connection or, if connection_id is 0, the prepared transaction `gid`.

@@ -2,6 +2,7 @@
 
 #include "../simulator/seed_runner.h"
 #include "client.h"
+#include "outcome_simulation.h"
 #include "scenario.h"
 #include "transaction/testing/text_column_codec.h"
 
@@ -54,6 +55,7 @@ void RunScenarios(uint64_t seed) {
 
 std::vector<uint64_t> RunSeed(uint64_t seed) {
   RunScenarios(seed);
+  SimulateOutcomeExpiry(seed);
   SimulationContext context(seed);
   SeededRandom& random = context.GetRandom();
   Model model;

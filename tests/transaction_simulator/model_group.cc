@@ -12,6 +12,8 @@ ModelNode::ModelNode(SimulationContext& context, ModelGroup& group)
       group_(group),
       view_(std::make_shared<ReadView>(ReadView{rows_->TakeSnapshot()})) {}
 
+GroupFormat ModelNode::GetGroupFormat() const { return group_.format_; }
+
 void ModelNode::SetListener(CommitListener* listener) {
   listener_ = listener;
   if (listener_) listener_->HandleRoleChange(role_, epoch_);

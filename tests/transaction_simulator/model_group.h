@@ -29,7 +29,7 @@ class ModelNode final : public CommitService {
 
   void SetListener(CommitListener* listener) override;
   std::shared_ptr<const ReadView> GetReadView() const override { return view_; }
-  GroupFormat GetGroupFormat() const override { return kLatestGroupFormat; }
+  GroupFormat GetGroupFormat() const override;
   Result<LogIndex> Sequence(Epoch epoch, const TransactionRecord& record) override;
   bool IsThrottled() const override { return context_.GetRandom().DrawPercent(1); }
   void NotifyWhenUnthrottled(Epoch epoch, StatusCallback callback) override;
@@ -86,6 +86,7 @@ class ModelGroup {
   // Makes each new view available some time before the listener learns of it. No failover may
   // follow.
   void DelayPublicationReports() { delays_publication_reports_ = true; }
+  void SetFormat(GroupFormat format) { format_ = format; }
   // Ends the last epoch.
   void Stop();
 
@@ -102,6 +103,7 @@ class ModelGroup {
   const Duration step_interval_;
   std::deque<ModelNode> nodes_;
   ModelNode* primary_ = nullptr;
+  GroupFormat format_ = kLatestGroupFormat;
   Epoch epoch_{};
   std::vector<LogEntry> committed_entries_;
   std::map<LargeWriteId, std::string> staged_writes_;

@@ -17,7 +17,8 @@ namespace {
 constexpr uint8_t kUptimeFormatVersion = 1;
 constexpr uint8_t kExpiryRecordFormatVersion = 1;
 constexpr size_t kExpiryRecordSizeBytes = 18;
-// 40,000 outcomes a second: seven days of 2,000 decisions a second take nine hours to sweep.
+constexpr uint8_t kIndexedRecordFormatVersion = 1;
+// 40,000 outcomes a second.
 constexpr size_t kSweepBatchRowCount = 2000;
 constexpr Duration kSweepBatchInterval = std::chrono::milliseconds(50);
 // Every commit can store one of these.
@@ -25,15 +26,23 @@ constexpr Duration kCommitOutcomeBatchInterval = std::chrono::milliseconds(5);
 
 // In the order of a sweep.
 constexpr std::array kExpiringKeyspaces = {kGroupStateKeyspace, kTransactionRangeKeyspace,
-                                           kCommitOutcomeKeyspace, kOutcomeKeyspace};
+                                           kCommitOutcomeKeyspace, kOutcomeExpiryKeyspace,
+                                           kOutcomeKeyspace};
 
 KeyRange MakeExpiringRange(KeyspaceId keyspace) {
   return keyspace == kGroupStateKeyspace ? MakeSyncPointRange() : MakeKeyspaceRange(keyspace);
 }
 
+bool HoldsGidOutcomes(KeyspaceId keyspace) {
+  return keyspace == kOutcomeKeyspace || keyspace == kOutcomeExpiryKeyspace;
+}
+
 std::string MakeUptimeKey() { return MakeKey(kGroupStateKeyspace, "uptime"); }
 
 std::string MakeExpiryRecordKey() { return MakeKey(kGroupStateKeyspace, "outcome_expiry"); }
+
+// This row exists once every outcome of kOutcomeKeyspace has a row in kOutcomeExpiryKeyspace.
+std::string MakeIndexedRecordKey() { return MakeKey(kGroupStateKeyspace, "outcomes_indexed"); }
 
 // A group stores this value before its first uptime, and deletes the row with its first expired
 // commit. Release 0.3.0 replaces the zeros by times instead, and release 0.2.0 has no such row.
@@ -124,8 +133,8 @@ Duration OutcomeExpiry::RunStep(PrimaryState* primary) {
   if (!status.IsOk()) spdlog::warn("cannot expire outcomes: {}", status.ToString());
   const bool is_sweeping = primary != nullptr && status.IsOk() && !next_key_.empty();
   if (!is_sweeping) return GetStoreInterval();
-  return GetKeyspace(next_key_) == kOutcomeKeyspace ? kSweepBatchInterval
-                                                    : kCommitOutcomeBatchInterval;
+  return HoldsGidOutcomes(GetKeyspace(next_key_)) ? kSweepBatchInterval
+                                                  : kCommitOutcomeBatchInterval;
 }
 
 Status OutcomeExpiry::RunPrimaryStep(PrimaryState& primary) {
@@ -136,10 +145,14 @@ Status OutcomeExpiry::RunPrimaryStep(PrimaryState& primary) {
     store_time_ = now + GetStoreInterval();
     RETURN_IF_ERROR(StoreUptime(primary, *uptime));
   }
+  const GroupFormat previous_format =
+      std::exchange(format_, primary.commit_service.GetGroupFormat());
   if (next_key_.empty() && now < sweep_time_) return {};
   if (std::exchange(sweep_epoch_, primary.epoch) != primary.epoch || next_key_.empty()) {
     next_key_ = MakeExpiringRange(kExpiringKeyspaces.front()).begin;
     sweep_uptime_ = *uptime;
+    // A decision that has read the former format can be sequenced after the finalization.
+    may_have_unindexed_outcome_ = previous_format < GroupFormat::kVersion4;
   }
   sweep_time_ = now + GetSweepInterval();
   Status status = DeleteExpiredOutcomes(primary);
@@ -153,31 +166,50 @@ Status OutcomeExpiry::DeleteExpiredOutcomes(PrimaryState& primary) {
   const KeyspaceId keyspace = GetKeyspace(next_key_);
   KeyRange range = MakeExpiringRange(keyspace);
   range.begin = std::exchange(next_key_, {});
+  if (keyspace == kOutcomeKeyspace) {
+    std::string value;
+    ASSIGN_OR_RETURN(const bool are_all_indexed,
+                     ReadEngineRow(*view->snapshot, MakeIndexedRecordKey(), value));
+    if (are_all_indexed) return {};
+  }
   const auto cursor = view->snapshot->OpenCursor(std::move(range), ScanDirection::kForward);
-  std::string deletions;
+  std::string mutation_list;
   bool deletes_gid_commit = false;
-  for (size_t row_count = 0; next_key_.empty(); ++row_count) {
+  size_t row_count = 0;
+  for (; next_key_.empty(); ++row_count) {
     ASSIGN_OR_RETURN(const bool has_row, AdvanceEngineCursor(*cursor));
     if (!has_row) break;
     ASSIGN_OR_RETURN(const auto outcome, DecodeOutcomeRow(cursor->GetKey(), cursor->GetValue()));
     if (row_count == kSweepBatchRowCount) {
       next_key_ = cursor->GetKey();
+    } else if (outcome.is_indexed) {
+      continue;  // It is deleted with its row of kOutcomeExpiryKeyspace.
     } else if (sweep_uptime_ - outcome.uptime > retention_) {
-      deletes_gid_commit |= keyspace == kOutcomeKeyspace && outcome.decision == Decision::kCommit;
-      AppendMutation(deletions, {MutationType::kDelete, cursor->GetKey()});
-    } else if (keyspace == kCommitOutcomeKeyspace) {
-      break;  // Ids ascend with time, so the later rows can wait for another sweep.
+      deletes_gid_commit |= HoldsGidOutcomes(keyspace) && outcome.decision == Decision::kCommit;
+      AppendMutation(mutation_list, {MutationType::kDelete, cursor->GetKey()});
+      if (keyspace == kOutcomeExpiryKeyspace)
+        AppendMutation(mutation_list,
+                       {MutationType::kDelete, MakeExpiringOutcomeKey(cursor->GetKey())});
+    } else if (keyspace == kCommitOutcomeKeyspace || keyspace == kOutcomeExpiryKeyspace) {
+      break;  // These keys ascend with time, so the later rows can wait for another sweep.
+    } else if (keyspace == kOutcomeKeyspace) {
+      may_have_unindexed_outcome_ = true;
     }
   }
   if (next_key_.empty() && keyspace != kExpiringKeyspaces.back()) {
     next_key_ =
         MakeExpiringRange(*std::next(std::ranges::find(kExpiringKeyspaces, keyspace))).begin;
   }
-  if (deletions.empty()) return {};
-  if (deletes_gid_commit) AppendMutation(deletions, {MutationType::kDelete, MakeExpiryRecordKey()});
+  if (next_key_.empty() && row_count > 0 && !may_have_unindexed_outcome_) {
+    AppendMutation(mutation_list, {MutationType::kPut, MakeIndexedRecordKey(),
+                                   std::string{kIndexedRecordFormatVersion}});
+  }
+  if (mutation_list.empty()) return {};
+  if (deletes_gid_commit)
+    AppendMutation(mutation_list, {MutationType::kDelete, MakeExpiryRecordKey()});
   // Nothing rewrites an outcome while it exists, so the deletion needs no lock, provided that the
   // next batch sees it.
-  ASSIGN_OR_RETURN(const LogIndex index, primary.Sequence({.mutation_list = deletions}));
+  ASSIGN_OR_RETURN(const LogIndex index, primary.Sequence({.mutation_list = mutation_list}));
   return primary.WaitForPublication(index);
 }
 

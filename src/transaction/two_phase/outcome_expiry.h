@@ -58,7 +58,9 @@ class OutcomeExpiry {
   // outcomes, and a range of transaction ids before the outcomes in it.
   GroupUptime sweep_uptime_{};
   Epoch sweep_epoch_{};
-  std::string next_key_;  // Empty between sweeps.
+  std::string next_key_;                         // Empty between sweeps.
+  bool may_have_unindexed_outcome_ = true;       // By the rows that the sweep has passed.
+  GroupFormat format_ = GroupFormat::kVersion1;  // At the last step as a primary.
 };
 
 }  // namespace tallydb

@@ -111,10 +111,17 @@ Result<LogIndex> SequencePrepare(TransactionConnection& connection, StatementWai
 
 void AppendOutcome(const TransactionConnection& connection, std::string_view key, Decision decision,
                    std::string_view owner, std::string& mutation_list) {
+  PrimaryState& primary = connection.GetPrimary();
+  const std::optional<GroupUptime> uptime = primary.ReadUptime();
+  const bool is_indexed =
+      uptime && primary.commit_service.GetGroupFormat() >= GroupFormat::kVersion4;
   AppendMutation(mutation_list,
                  {MutationType::kPut, key,
-                  EncodeOutcomeValue(decision, connection.GetNode().clock.GetWallTime(),
-                                     connection.GetPrimary().ReadUptime(), owner)});
+                  EncodeOutcomeValue(decision, connection.GetNode().clock.GetWallTime(), uptime,
+                                     owner, is_indexed)});
+  if (!is_indexed) return;
+  AppendMutation(mutation_list, {MutationType::kPut, MakeOutcomeExpiryKey(key, *uptime),
+                                 EncodeOutcomeValue(decision, WallTime(), uptime)});
 }
 
 Result<LogIndex> SequenceDecision(TransactionConnection& connection,

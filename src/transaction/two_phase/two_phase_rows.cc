@@ -9,6 +9,7 @@ namespace {
 
 constexpr uint8_t kFormatVersion = 1;
 constexpr uint8_t kOutcomeWithUptimeVersion = 2;
+constexpr uint8_t kIndexedOutcomeVersion = 3;
 
 void AppendTime(std::string& output, WallTime time) {
   AppendBigEndian<int64_t>(output, time.time_since_epoch().count());
@@ -75,6 +76,16 @@ Result<PrepareSlot> DecodePrepareSlot(std::string_view key) {
 
 std::string MakeRoleOutcomeKey(std::string_view gid, std::string_view role) {
   return MakeKey(kOutcomeKeyspace, gid).append(1, '\0').append(role);
+}
+
+std::string MakeOutcomeExpiryKey(std::string_view outcome_key, std::chrono::milliseconds uptime) {
+  std::string key = MakeKey(kOutcomeExpiryKeyspace);
+  AppendBigEndian<int64_t>(key, uptime.count());
+  return key.append(outcome_key.substr(kKeyspacePrefixSizeBytes));
+}
+
+std::string MakeExpiringOutcomeKey(std::string_view expiry_key) {
+  return MakeKey(kOutcomeKeyspace, expiry_key.substr(kKeyspacePrefixSizeBytes + sizeof(int64_t)));
 }
 
 std::string EncodePrepareRecord(const PrepareRecord& record) {
@@ -178,9 +189,11 @@ Result<PrepareRecord> DecodePrepareRecord(std::string_view value) {
 
 std::string EncodeOutcomeValue(Decision decision, WallTime decided_at,
                                std::optional<std::chrono::milliseconds> uptime,
-                               std::string_view owner) {
-  std::string output{static_cast<char>(uptime ? kOutcomeWithUptimeVersion : 1),
-                     static_cast<char>(decision)};
+                               std::string_view owner, bool is_indexed) {
+  const uint8_t version = is_indexed ? kIndexedOutcomeVersion
+                          : uptime   ? kOutcomeWithUptimeVersion
+                                     : 1;
+  std::string output{static_cast<char>(version), static_cast<char>(decision)};
   AppendTime(output, decided_at);
   if (!uptime) return output;
   AppendVarint(output, uptime->count());
@@ -191,7 +204,7 @@ std::string EncodeOutcomeValue(Decision decision, WallTime decided_at,
 Result<OutcomeInfo> DecodeOutcomeRow(std::string_view key, std::string_view value) {
   ByteReader reader(value);
   const auto version = reader.ReadBigEndian<uint8_t>();
-  RETURN_IF_ERROR(CheckFormatVersion("gid outcome", version, kOutcomeWithUptimeVersion));
+  RETURN_IF_ERROR(CheckFormatVersion("gid outcome", version, kIndexedOutcomeVersion));
   key.remove_prefix(kKeyspacePrefixSizeBytes);
   OutcomeInfo outcome{std::string(key.substr(0, key.find('\0'))),
                       ReadEnumeration(reader, Decision::kRollback), ReadTime(reader)};
@@ -199,6 +212,7 @@ Result<OutcomeInfo> DecodeOutcomeRow(std::string_view key, std::string_view valu
     outcome.uptime = std::chrono::milliseconds(reader.ReadVarint());
     outcome.owner = reader.ReadLengthPrefixed();
   }
+  outcome.is_indexed = version >= kIndexedOutcomeVersion;
   if (reader.HasFailed() || !reader.IsAtEnd() || outcome.decision < Decision::kCommit) {
     return MakeError(StatusCode::kDataCorrupted, "outcome of gid \"{}\" is malformed", outcome.gid);
   }

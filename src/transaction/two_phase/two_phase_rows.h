@@ -41,12 +41,17 @@ Result<PrepareSlot> DecodePrepareSlot(std::string_view key);
 // role could make the future prepares of another fail. It directly follows the key of the gid.
 std::string MakeRoleOutcomeKey(std::string_view gid, std::string_view role);
 
+// The key in kOutcomeExpiryKeyspace that is written and deleted with `outcome_key`, and the
+// reverse.
+std::string MakeOutcomeExpiryKey(std::string_view outcome_key, std::chrono::milliseconds uptime);
+std::string MakeExpiringOutcomeKey(std::string_view expiry_key);
+
 std::string EncodePrepareRecord(const PrepareRecord& record);
 Result<PrepareRecord> DecodePrepareRecord(std::string_view value);
 
 std::string EncodeOutcomeValue(Decision decision, WallTime decided_at,
                                std::optional<std::chrono::milliseconds> uptime,
-                               std::string_view owner = {});
+                               std::string_view owner = {}, bool is_indexed = false);
 Result<OutcomeInfo> DecodeOutcomeRow(std::string_view key, std::string_view value);
 
 }  // namespace tallydb

@@ -242,5 +242,17 @@ TEST_F(OutcomeExpiryTest, ExpiresOutcomeButNeverOpenPrepare) {
   EXPECT_EQ(DecidePrepared("open", Decision::kCommit), "0");
 }
 
+TEST_F(OutcomeExpiryTest, RetainsEachOutcomeOfAReusedGid) {
+  for (int round = 0; round < 5; ++round) {
+    ASSERT_OK(PrepareRows("reused", {{"a", "10"}}));
+    const MonotonicTime start_time = GetSystemMonotonicTime();
+    EXPECT_EQ(DecidePrepared("reused", Decision::kCommit), "0");
+    EXPECT_EQ(DecidePrepared("unknown", Decision::kRollback), "2");
+    WaitUntil([&] { return ListOutcomeOwners("reused").empty(); });
+    EXPECT_GE(GetSystemMonotonicTime() - start_time, std::chrono::milliseconds(100));
+    WaitUntil([&] { return ListOutcomeOwners("unknown").empty(); });
+  }
+}
+
 }  // namespace
 }  // namespace tallydb
