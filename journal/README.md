@@ -17,6 +17,7 @@ An entry describes the source as it was then, so its file names can be outdated.
 - [How the log writes and recovers](decisions/log-writes.md)
 - [Large transactions in the commit pipeline](decisions/large-transactions.md)
 - [Logical publishing](decisions/logical-publishing.md)
+- [Logical subscribing](decisions/logical-subscribing.md)
 - [The reply barrier and the lifetimes of a transaction](decisions/reply-barrier.md)
 - [The outcome of a commit whose reply was lost](decisions/transaction-ids.md)
 

@@ -1,5 +1,6 @@
 """A private PostgreSQL server, the reference for differential and client tests."""
 
+import contextlib
 import os
 import shutil
 import tempfile
@@ -37,6 +38,13 @@ class PostgresqlServer:
         self._run_program("pg_ctl", "start", "--wait", "--log", self.directory / "server.log", "-o",
                           f"-p {self.port} -h 127.0.0.1 -k '' -c fsync=off -c timezone=UTC "
                           f"-c max_prepared_transactions=100 -c deadlock_timeout=50ms {extra_options}")
+
+    @contextlib.contextmanager
+    def stop_temporarily(self):
+        """Yields the data directory of the stopped server."""
+        self._run_program("pg_ctl", "stop", "--mode", "fast")
+        yield self._data_directory
+        self._run_program("pg_ctl", "restart", "--wait", "--log", self.directory / "server.log")
 
     def close(self):
         self._run_program("pg_ctl", "stop", "--mode", "immediate", check=False)

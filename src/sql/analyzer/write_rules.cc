@@ -406,6 +406,21 @@ Result<Query*> MakeUnlockedParentLookup(StatementBuilder& builder,
   return query;
 }
 
+Status CheckTableIsNotBeingCopied(const Catalog& catalog, const Table& table, ObjectId writer_id) {
+  const auto check_table = [&](const Table& copied) -> Status {
+    const ObjectId id = copied.copying_subscription_id;
+    if (id == kNoObjectId || id == writer_id) return {};
+    return MakeError(StatusCode::kObjectInUse, "cannot write table \"{}\" during its initial copy",
+                     copied.name)
+        .WithHint("Wait until the subscription has copied the table, or drop the subscription.");
+  };
+  if (table.IsPartition())
+    RETURN_IF_ERROR(check_table(*catalog.FindTable(table.partition_bound.parent_id)));
+  for (const Table* partition : catalog.GetPartitions(table.id).ListAll())
+    RETURN_IF_ERROR(check_table(*partition));
+  return check_table(table);
+}
+
 Status CheckPrimaryKeyIsUsable(const Catalog& catalog, const Table& table) {
   for (const Table* partition : catalog.GetPartitions(table.id).ListAll())
     RETURN_IF_ERROR(CheckPrimaryKeyIsUsable(catalog, *partition));
@@ -436,6 +451,8 @@ Status AttachWriteRules(StatementBuilder& builder, Query& query,
   const CommandKind command = modification.command;
   const Table& table = *modification.target->table;
   RETURN_IF_ERROR(CheckPrimaryKeyIsUsable(builder.GetCatalog(), table));
+  if (!builder.IsCheckingDefinition())
+    RETURN_IF_ERROR(CheckTableIsNotBeingCopied(builder.GetCatalog(), table));
   ASSIGN_OR_RETURN(modification.rules, GetWriteRules(builder, table));
   for (const Table* partition : builder.GetCatalog().GetPartitions(table.id).ListAll()) {
     if (HasOwnExpressions(*partition))

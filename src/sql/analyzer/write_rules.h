@@ -31,6 +31,11 @@ Result<IndexExpressions> AnalyzeAndFoldIndexExpressions(StatementBuilder& builde
 // Returns NULL for a generated column.
 Result<Expression*> MakeDefaultValue(StatementBuilder& builder, const Column& column);
 
+// Fails with kObjectInUse while a subscription other than `writer_id` copies rows into `table`, its
+// partitioned table or one of its partitions.
+Status CheckTableIsNotBeingCopied(const Catalog& catalog, const Table& table,
+                                  ObjectId writer_id = kNoObjectId);
+
 Result<const WriteRules*> GetWriteRules(StatementBuilder& builder, const Table& table);
 // Returns the trigger that checks a new row of `child_table` against `foreign_key`.
 Result<const ReferentialTrigger*> GetChildTrigger(StatementBuilder& builder,

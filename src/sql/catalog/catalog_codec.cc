@@ -104,7 +104,7 @@ DEFINE_STORED_FIELDS(Table, commit_action, is_populated, has_row_security, force
                      partition_bound, id, name, keyspace, columns, primary_key, indexes, checks,
                      foreign_keys, access, comment, schema_id, kind, row_locking,
                      storage_parameters, view_query, view_sources, schema_name, is_unlogged,
-                     triggers, conversion_rules)
+                     triggers, conversion_rules, copying_subscription_id)
 DEFINE_STORED_FIELDS(Sequence, id, name, type, counter_id, first_value, start_value, increment,
                      minimum_value, maximum_value, cache_size, is_cyclic, owner_table_id,
                      owner_column_index, access, comment, schema_id)

@@ -416,7 +416,8 @@ struct Table {
   Type row_type;             // Not stored: Catalog::Put derives it.
   std::string schema_name;   // Empty for "public". It makes a definition in the log self-contained.
   bool is_unlogged = false;  // Only reported: every table is logged.
-  char replica_identity = 'd';  // pg_class.relreplident.
+  char replica_identity = 'd';                     // pg_class.relreplident.
+  ObjectId copying_subscription_id = kNoObjectId;  // If set, nothing else may write the table.
 
   // Set in a partitioned table, whose keyspaces stay empty, and in its partitions, which have its
   // columns at the same indexes.

@@ -26,9 +26,9 @@ Result<ObjectId> ResolveEventTriggerFunction(const Catalog& catalog, const Quali
 
 bool FiresEventTriggers(std::string_view command_tag) {
   constexpr std::string_view kObjectKinds[] = {
-      "AGGREGATE", "DOMAIN",    "EXTENSION", "FUNCTION",   "INDEX",    "MATERIALIZED VIEW",
-      "POLICY",    "PROCEDURE", "ROUTINE",   "SCHEMA",     "SEQUENCE", "TABLE",
-      "TRIGGER",   "TYPE",      "VIEW",      "PUBLICATION"};
+      "AGGREGATE", "DOMAIN",    "EXTENSION", "FUNCTION",    "INDEX",       "MATERIALIZED VIEW",
+      "POLICY",    "PROCEDURE", "ROUTINE",   "SCHEMA",      "SEQUENCE",    "TABLE",
+      "TRIGGER",   "TYPE",      "VIEW",      "PUBLICATION", "SUBSCRIPTION"};
   constexpr std::string_view kOtherTags[] = {
       "ALTER DEFAULT PRIVILEGES",  "COMMENT", "CREATE TABLE AS", "GRANT",
       "REFRESH MATERIALIZED VIEW", "REVOKE",  "SELECT INTO"};

@@ -18,6 +18,7 @@
 #include "sql/ddl/role_statements.h"
 #include "sql/ddl/routine_statements.h"
 #include "sql/ddl/sequence_statements.h"
+#include "sql/ddl/subscription_statements.h"
 #include "sql/ddl/table_statements.h"
 #include "sql/ddl/trigger_statements.h"
 #include "sql/ddl/view_statement.h"
@@ -71,6 +72,7 @@ Result<SchemaCommand> ClassifyAlterTable(const PgQuery__AlterTableStmt& statemen
 }  // namespace
 
 Result<SchemaCommand> ClassifySchemaStatement(const ParseNode& statement) {
+  if (auto command = ClassifySubscriptionStatement(statement)) return *std::move(command);
   switch (statement.node_case) {
     case PG_QUERY__NODE__NODE_CREATE_STMT:
       return SchemaCommand{"CREATE TABLE", Execute<CreateTable, &ParseNode::create_stmt>};

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "sql/analyzer/write_rules.h"
 #include "sql/ddl/drop_statement.h"
 #include "sql/ddl/partition_statements.h"
 #include "sql/ddl/sequence_statements.h"
@@ -82,11 +83,11 @@ Status EmptyMaterializedView(SchemaEditor& editor, const PgQuery__RefreshMatView
 }
 
 Status TruncateTables(SchemaEditor& editor, const PgQuery__TruncateStmt& statement) {
-  return RunTruncation(editor, statement, /*fires_triggers=*/true);
+  return RunTruncation(editor, statement, /*subscription_id=*/kNoObjectId);
 }
 
 Status RunTruncation(SchemaEditor& editor, const PgQuery__TruncateStmt& statement,
-                     bool fires_triggers) {
+                     ObjectId subscription_id) {
   std::vector<ObjectId> table_ids;
   const auto add_table = [&](QualifiedName name) -> Status {
     ASSIGN_OR_RETURN(const Relation relation,
@@ -125,8 +126,12 @@ Status RunTruncation(SchemaEditor& editor, const PgQuery__TruncateStmt& statemen
       }
     }
   }
+  for (const ObjectId id : table_ids) {
+    RETURN_IF_ERROR(CheckTableIsNotBeingCopied(
+        editor.GetCatalog(), *editor.GetCatalog().FindTable(id), subscription_id));
+  }
   const auto fire_triggers = [&](bool is_before) -> Status {
-    if (!fires_triggers) return {};
+    if (subscription_id != kNoObjectId) return {};
     for (const ObjectId id : table_ids) {
       RETURN_IF_ERROR(FireTruncateTriggers(*editor.GetCatalog().FindTable(id), is_before,
                                            editor.GetEvaluationContext()));

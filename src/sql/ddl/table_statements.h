@@ -13,7 +13,7 @@ Status EmptyMaterializedView(SchemaEditor& editor, const PgQuery__RefreshMatView
 Status CreateCompositeType(SchemaEditor& editor, const PgQuery__CompositeTypeStmt& statement);
 Status TruncateTables(SchemaEditor& editor, const PgQuery__TruncateStmt& statement);
 Status RunTruncation(SchemaEditor& editor, const PgQuery__TruncateStmt& statement,
-                     bool fires_triggers);
+                     ObjectId subscription_id);
 Status LockListedTables(SchemaEditor& editor, const PgQuery__LockStmt& statement);
 // VACUUM and ANALYZE only check their arguments: compaction reclaims space, and the planner uses no
 // statistics.

@@ -9,6 +9,7 @@
 #include "sql/executor/writes/amounts.h"
 #include "sql/migration/group_conversion.h"
 #include "sql/publication/slot_commands.h"
+#include "sql/session/apply/subscription_service.h"
 #include "sql/session/catalog_migration.h"
 #include "sql/session/migration_session.h"
 #include "sql/session/node_state.h"
@@ -216,7 +217,6 @@ class NodeDatabase final : public Database {
   }
 
   ReplicationSlots* FindReplicationSlots() override { return &node_.replication_slots; }
-  NodeState* FindNodeState() override { return &node_; }
 
   Result<std::unique_ptr<Session>> OpenSession(const SessionOptions& options,
                                                ClientConnection& connection) override {
@@ -277,6 +277,8 @@ class NodeDatabase final : public Database {
   }
 
   NodeState node_;
+  std::jthread subscription_thread_ =
+      node_.options.group_access != nullptr ? StartSubscriptionService(node_) : std::jthread();
 };
 
 }  // namespace

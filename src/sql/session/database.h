@@ -21,7 +21,6 @@ class TransactionManager;
 namespace tallydb::sql {
 
 class GroupAccess;
-struct NodeState;
 
 using SettingList = std::vector<std::pair<std::string, std::string>>;
 
@@ -90,8 +89,6 @@ class Database {
 
   // Returns null if the database has no replication slots.
   virtual ReplicationSlots* FindReplicationSlots() { return nullptr; }
-  // For the sessions of subscriptions. Returns null if the database has no such state.
-  virtual NodeState* FindNodeState() { return nullptr; }
 
   // Call after authentication. `connection` must outlive the session.
   virtual Result<std::unique_ptr<Session>> OpenSession(const SessionOptions& options,

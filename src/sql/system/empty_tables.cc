@@ -39,10 +39,7 @@ void AddEmptyTables(TableBuilder& builder) {
   builder.AddTable("pg_statistic_ext", 3381,
                    "oid:oid stxrelid:oid stxname:name stxnamespace:oid stxowner:oid "
                    "stxstattarget:int4 stxkeys:int2vector stxkind:_char stxexprs:text");
-  builder.AddTable("pg_subscription", 6100,
-                   "oid:oid subdbid:oid subskiplsn:text subname:name subowner:oid subenabled:bool "
-                   "subbinary:bool substream:bool subtwophasestate:char subdisableonerr:bool "
-                   "subconninfo:text subslotname:name subsynccommit:text subpublications:_text");
+  AddSubscriptionTable(builder);
   AddPublishedTablesView(builder);
   builder.AddTable("pg_seclabel", 3596,
                    "objoid:oid classoid:oid objsubid:int4 provider:text label:text");

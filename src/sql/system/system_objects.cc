@@ -22,6 +22,7 @@ std::vector<SystemTable> CreateSystemTables() {
   AddRoutineTables(catalog_builder, information_schema_builder);
   AddStatisticsViews(catalog_builder);
   AddReplicationSlotsView(catalog_builder);
+  AddSubscriptionViews(catalog_builder);
   return tables;
 }
 

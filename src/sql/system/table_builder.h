@@ -102,6 +102,8 @@ void AddOperatorClassTable(TableBuilder& builder);
 void AddPublicationTables(TableBuilder& builder);
 void AddPublishedTablesView(TableBuilder& builder);
 void AddReplicationSlotsView(TableBuilder& builder);
+void AddSubscriptionTable(TableBuilder& builder);
+void AddSubscriptionViews(TableBuilder& builder);
 void AddTypeTables(TableBuilder& builder);
 void AddRelationTables(TableBuilder& builder);
 void AddMonitoringViews(TableBuilder& builder);

@@ -1,0 +1,156 @@
+#include "sql/session/apply/apply_session.h"
+
+#include <absl/strings/str_join.h>
+
+#include "sql/ddl/table_statements.h"
+#include "sql/session/restricted_operation.h"
+#include "sql/session/transaction_statements.h"
+
+namespace tallydb::sql {
+namespace {
+
+constexpr size_t kMaximumUnpublishedCommitCount = 3;
+
+Status MakeWorkerStoppedError() { return {StatusCode::kAdminShutdown, "the worker was stopped"}; }
+
+}  // namespace
+
+Result<std::unique_ptr<ApplySession>> ApplySession::Open(NodeState& node,
+                                                         const Subscription& subscription,
+                                                         const std::stop_token& stop_token) {
+  ASSIGN_OR_RETURN(const auto catalog, node.ReadLatestCatalog());
+  const auto settings = std::make_shared<SettingValues>(SettingValues::MakeDefaults());
+  RETURN_IF_ERROR(settings->Set("application_name", "subscription " + subscription.name));
+  settings->statement_timeout = settings->lock_timeout = Duration::zero();
+  return std::make_unique<ApplySession>(node, *catalog, settings, subscription, stop_token);
+}
+
+ApplySession::ApplySession(NodeState& node, const Catalog& catalog,
+                           const SessionSettings::ValuesPointer& settings,
+                           const Subscription& subscription, const std::stop_token& stop_token)
+    : subscription_(subscription),
+      stop_token_(stop_token),
+      context_(node, connection_,
+               {.terminate = [this](const std::string&) { InterruptStatement(); }},
+               *catalog.FindRole(kBootstrapRoleId), catalog.GetDatabase().name, settings),
+      stop_callback_(stop_token, [this] { InterruptStatement(); }) {}
+
+ApplySession::~ApplySession() {
+  statement_.End();
+  RollbackTransaction(context_, runner_.GetPortals());
+}
+
+void ApplySession::InterruptStatement() {
+  context_.GetTransactionConnection().Interrupt(MakeWorkerStoppedError());
+}
+
+Status ApplySession::CheckNotStopped() {
+  if (stop_token_.stop_requested()) return MakeWorkerStoppedError();
+  return GetStatement().GetWaiter().CheckInterruptsNow();
+}
+
+Status ApplySession::BeginTransaction() {
+  if (IsInTransaction()) return {};
+  RETURN_IF_ERROR(CheckNotStopped());
+  context_.BeginMessage();
+  RETURN_IF_ERROR(context_.GetTransactionCatalog().RefreshCatalog());
+  RETURN_IF_ERROR(statement_.Begin());
+  TransactionConnection& connection = context_.GetTransactionConnection();
+  connection.GetTransaction().RemoveSizeLimit();
+  catalog_ = context_.GetTransactionCatalog().Get();
+  ++transaction_number_;
+  return connection.CheckWritable();
+}
+
+Result<SubscriptionProgress> ApplySession::LockProgress(std::optional<Lsn> expected_lsn,
+                                                        RowLockMode mode) {
+  RETURN_IF_ERROR(BeginTransaction());
+  Subscription current{subscription_.id};
+  RETURN_IF_ERROR(LockSubscriptionRow(GetStatement(), current, RowLockMode::kShare));
+  if (current.revision != subscription_.revision) return MakeWorkerStoppedError();
+  SubscriptionProgress progress{subscription_.id};
+  RETURN_IF_ERROR(LockSubscriptionRow(GetStatement(), progress, mode));
+  if (expected_lsn && progress.applied_lsn != *expected_lsn) {
+    return MakeError(StatusCode::kSerializationFailure, "the stored position is {}: expected {}",
+                     FormatLsn(progress.applied_lsn), FormatLsn(*expected_lsn));
+  }
+  has_locked_progress_ = true;
+  return progress;
+}
+
+Status ApplySession::Commit(Lsn lsn) {
+  CHECK(std::exchange(has_locked_progress_, false), "a commit requires LockProgress");
+  statement_.End();
+  RETURN_IF_ERROR(CommitTransaction(context_, runner_.GetPortals()));
+  // The dependency also covers a position that this transaction has only read.
+  unpublished_commits_.emplace_back(
+      context_.GetTransactionConnection().GetReplyBarrier().GetDependencyIndex(), lsn);
+  if (unpublished_commits_.size() > kMaximumUnpublishedCommitCount)
+    RETURN_IF_ERROR(GetStatement().GetWaiter().WaitForIndex(unpublished_commits_.front().first));
+  return GetPublishedLsn().GetStatus();
+}
+
+Result<Lsn> ApplySession::GetPublishedLsn() {
+  const TransactionConnection& connection = context_.GetTransactionConnection();
+  ASSIGN_OR_RETURN(const LogIndex published_index, connection.GetPublishedIndex());
+  RETURN_IF_ERROR(connection.CheckWritable());  // Another primary can reuse an index.
+  for (; !unpublished_commits_.empty() && unpublished_commits_.front().first <= published_index;
+       unpublished_commits_.pop_front())
+    published_lsn_ = unpublished_commits_.front().second;
+  return published_lsn_;
+}
+
+Result<bool> ApplySession::LockTable(ObjectId table_id, TableLockMode mode) {
+  RETURN_IF_ERROR(GetStatement().LockTable(table_id, mode));
+  TransactionCatalog& catalog = context_.GetTransactionCatalog();
+  RETURN_IF_ERROR(catalog.RefreshCatalog());
+  return std::exchange(catalog_, catalog.Get()) == catalog.Get();
+}
+
+Result<const Table*> ApplySession::GetTable(ObjectId table_id) const {
+  if (const Table* table = catalog_->FindTable(table_id); table != nullptr && table->IsStored())
+    return table;
+  return MakeError(StatusCode::kUndefinedTable, "the subscribed table with OID {} was dropped",
+                   table_id)
+      .WithHint("Run ALTER SUBSCRIPTION ... REFRESH PUBLICATION.");
+}
+
+Status ApplySession::TruncateTables(std::span<const ObjectId> table_ids, bool restarts_identity) {
+  std::vector<std::string> names;
+  for (const ObjectId id : table_ids) {
+    RETURN_IF_ERROR(LockTable(id, TableLockMode::kAccessExclusive).GetStatus());
+    ASSIGN_OR_RETURN(const Table* table, GetTable(id));
+    names.push_back(FormatQualifiedName(*catalog_, table->schema_id, table->name));
+  }
+  ASSIGN_OR_RETURN(const auto tree, ParseTree::Parse(fmt::format(
+                                        "TRUNCATE {} {} IDENTITY", absl::StrJoin(names, ", "),
+                                        restarts_identity ? "RESTART" : "CONTINUE")));
+  return EditSchema([&](SchemaEditor& editor) {
+    return RunTruncation(editor, *tree->GetStatement(0).truncate_stmt, subscription_.id);
+  });
+}
+
+Status ApplySession::EditSchema(absl::FunctionRef<Status(SchemaEditor&)> edit) {
+  const auto discard_notice = [](const Status&) {};
+  const auto refuse_restart = [](bool) {
+    return Status(StatusCode::kInternalError,
+                  "DDL of a subscription has restarted its transaction");
+  };
+  SchemaEditor editor({statement_.GetEnvironment(), context_.GetTransactionCatalog(),
+                       context_.GetNode().sequence_allocator, kBootstrapRoleId, discard_notice,
+                       refuse_restart, &context_.GetRoutineHost()});
+  RETURN_IF_ERROR(edit(editor));
+  RETURN_IF_ERROR(editor.FinishStatement());
+  catalog_ = context_.GetTransactionCatalog().Get();
+  return {};
+}
+
+Status ApplySession::RunAsOwner(const Table& table, absl::FunctionRef<Status()> action) {
+  const RestrictedOperation restrictions(context_, runner_.GetPortals());
+  const ScopedValue<std::optional<ObjectId>> altered_table(context_.GetAlteredTableId(),
+                                                           kNoObjectId);  // Refuses DDL.
+  RETURN_IF_ERROR(context_.GetRoutineCaller().RunAsRole(table.access.owner_id, action));
+  return restrictions.Finish();
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <deque>
+#include <stop_token>
+
+#include "base/interrupt_scope.h"
+#include "sql/analyzer/scope.h"
+#include "sql/ddl/schema_editor.h"
+#include "sql/session/null_connection.h"
+#include "sql/session/statement_runner.h"
+#include "sql/subscription/subscription_rows.h"
+
+namespace tallydb::sql {
+
+// A session without a client, whose transactions write for one revision of a subscription. Each
+// transaction is one statement. The session belongs to the thread that opened it, and blocks it.
+class ApplySession final : private InterruptSource {
+ public:
+  // `subscription` must outlive the session. `stop_token` interrupts it.
+  static Result<std::unique_ptr<ApplySession>> Open(NodeState& node,
+                                                    const Subscription& subscription,
+                                                    const std::stop_token& stop_token);
+  ApplySession(NodeState& node, const Catalog& catalog,
+               const SessionSettings::ValuesPointer& settings, const Subscription& subscription,
+               const std::stop_token& stop_token);
+  ~ApplySession();
+
+  const Subscription& GetSubscription() const { return subscription_; }
+  const std::stop_token& GetStopToken() const { return stop_token_; }
+  SessionContext& GetContext() { return context_; }
+  StatementScope& GetStatement() { return statement_.GetScope(); }
+  const std::shared_ptr<const Catalog>& GetCatalog() const { return catalog_; }
+  uint64_t GetTransactionNumber() const { return transaction_number_; }
+  bool IsInTransaction() const { return statement_.HasBegun(); }
+  Status CheckNotStopped();
+
+  // Does nothing in a transaction. The transaction has no size limit.
+  Status BeginTransaction();
+  // Must precede the lock of any other row of the subscription, and each commit. Fails unless the
+  // revision is unchanged and the stored position is `expected_lsn`.
+  Result<SubscriptionProgress> LockProgress(std::optional<Lsn> expected_lsn, RowLockMode mode);
+  // Waits only until few commits are unpublished. `lsn` is the stored position afterwards.
+  Status Commit(Lsn lsn);
+  // Returns the `lsn` of the last published commit, or 0.
+  Result<Lsn> GetPublishedLsn();
+
+  // Returns false if GetCatalog has changed.
+  Result<bool> LockTable(ObjectId table_id, TableLockMode mode);
+  // Both can change GetCatalog in place, so DiscardCompiledTable must precede them.
+  Status EditSchema(absl::FunctionRef<Status(SchemaEditor&)> edit);
+  Status TruncateTables(std::span<const ObjectId> table_ids, bool restarts_identity);
+  // For expressions that call functions, which must not get the privileges of the session.
+  Status RunAsOwner(const Table& table, absl::FunctionRef<Status()> action);
+  // Fails if the table has been dropped.
+  Result<const Table*> GetTable(ObjectId table_id) const;
+
+ private:
+  Status PollInterrupts() override { return GetStatement().GetWaiter().PollInterrupts(); }
+  void InterruptStatement();
+
+  const Subscription& subscription_;
+  const std::stop_token stop_token_;
+  NullConnection connection_;
+  SessionContext context_;
+  StatementRunner runner_{context_};
+  ScopedStatement statement_{context_};
+  const std::stop_callback<std::function<void()>> stop_callback_;
+  const ScopedValue<InterruptSource*> interrupt_source_{fiber_interrupt_state.source, this};
+  std::shared_ptr<const Catalog> catalog_;
+  uint64_t transaction_number_ = 0;
+  bool has_locked_progress_ = false;
+  std::deque<std::pair<LogIndex, Lsn>> unpublished_commits_;
+  Lsn published_lsn_ = 0;
+};
+
+}  // namespace tallydb::sql

@@ -1,0 +1,331 @@
+#include "sql/session/apply/stream_applier.h"
+
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_replace.h>
+
+#include "sql/names/name_resolver.h"
+#include "sql/session/apply/pgoutput_decoder.h"
+#include "sql/session/apply/stream_receiver.h"
+#include "sql/session/apply/table_applier.h"
+#include "sql/types/time_zone.h"
+
+namespace tallydb::sql {
+namespace {
+
+// A batch within these limits is an ordinary small transaction.
+constexpr size_t kBatchSizeBytes = 512 << 10;
+constexpr Duration kBatchDuration = std::chrono::milliseconds(10);
+// A position that no change accompanies is stored less often.
+constexpr Duration kPositionCommitInterval = std::chrono::milliseconds(100);
+constexpr size_t kMaximumUnfinishedRangeCount = 1000;
+
+Status MakeDivergenceError(std::string_view cause) {
+  return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                   "the subscription cannot resume without a gap: {}", cause)
+      .WithHint("If either side was restored, subscribe again with empty tables.");
+}
+
+class PgoutputApplier final : public StreamApplier {
+ public:
+  PgoutputApplier(ApplySession& session, Lsn& failed_lsn)
+      : session_(session), subscription_(session.GetSubscription()), failed_lsn_(failed_lsn) {}
+
+  Status OpenStream(SourceServer& source) {
+    ASSIGN_OR_RETURN(stored_progress_, session_.LockProgress(std::nullopt, RowLockMode::kShare));
+    progress_ = stored_progress_;
+    RETURN_IF_ERROR(session_.Commit(progress_.applied_lsn));
+    RETURN_IF_ERROR(StartReceiver(source));
+    return CommitBatch();
+  }
+
+  Lsn GetAppliedLsn() const override { return progress_.applied_lsn; }
+
+  Status ApplyUntil(Lsn limit_lsn) override {
+    limit_lsn_ = limit_lsn;
+    if (IsFinished()) return {};
+    ASSIGN_OR_RETURN(const auto tables, ReadSubscribedTables(session_));
+    for (const SubscribedTable& table : tables) relations_[table.source_oid].table = table;
+    while (!IsFinished()) {
+      RETURN_IF_ERROR(session_.CheckNotStopped());
+      if (unread_messages_.empty()) {
+        ASSIGN_OR_RETURN(messages_,
+                         receiver_->TakeMessages(session_.IsInTransaction() && !open_commit_
+                                                     ? std::chrono::milliseconds(1)
+                                                     : kBatchDuration));
+        unread_messages_ = messages_;
+      }
+      now_ = GetSystemMonotonicTime();
+      for (ByteReader reader(unread_messages_); !reader.IsAtEnd() && !IsFinished();) {
+        RETURN_IF_ERROR(HandleMessage(reader.ReadLengthPrefixed()));
+        // The next call begins a transaction that is at or after the limit.
+        if (message_.kind != StreamMessage::Kind::kBegin || open_commit_)
+          unread_messages_ = reader.GetRemaining();
+      }
+      if (!is_history_verified_) continue;
+      if (!open_commit_ &&
+          (session_.IsInTransaction() ? messages_.empty() || IsBatchFull()
+                                      : now_ >= commit_time_ + kPositionCommitInterval))
+        RETURN_IF_ERROR(CommitBatch());
+      ASSIGN_OR_RETURN(const Lsn published_lsn, session_.GetPublishedLsn());
+      receiver_->ConfirmPosition(published_lsn);
+    }
+    return CommitBatch();
+  }
+
+ private:
+  struct SourceRelation {
+    SubscribedTable table;
+    std::optional<TableApplier> applier;  // From the first Relation message.
+  };
+  struct OpenCommit {
+    Lsn lsn = 0;
+    bool is_skipped = false;
+  };
+
+  bool IsFinished() const { return progress_.applied_lsn >= limit_lsn_; }
+  bool IsBatchFull() const {
+    return batch_size_bytes_ >= kBatchSizeBytes || now_ >= commit_time_ + kBatchDuration;
+  }
+
+  Status CheckSourceIdentity(client::Connection& connection) {
+    ASSIGN_OR_RETURN(const SourceIdentity identity, IdentifySource(connection));
+    if (!progress_.system_id.empty() && identity.system_id != progress_.system_id) {
+      return MakeDivergenceError(fmt::format("the source has system identifier {}, expected {}",
+                                             identity.system_id, progress_.system_id));
+    }
+    if (progress_.timeline != 0 && identity.timeline != progress_.timeline) {
+      ASSIGN_OR_RETURN(const Lsn end_lsn,
+                       FetchTimelineEnd(connection, identity.timeline, progress_.timeline));
+      if (end_lsn < progress_.applied_lsn) {
+        return MakeDivergenceError(
+            fmt::format("timeline {} of the source lacks position {} of timeline {}",
+                        identity.timeline, FormatLsn(progress_.applied_lsn), progress_.timeline));
+      }
+    }
+    if (identity.end_lsn < progress_.applied_lsn) {  // A replica can still catch up.
+      return MakeError(StatusCode::kCannotConnectNow,
+                       "the source ends at {}, before the applied position {}",
+                       FormatLsn(identity.end_lsn), FormatLsn(progress_.applied_lsn));
+    }
+    progress_.system_id = identity.system_id;
+    progress_.timeline = identity.timeline;
+    return {};
+  }
+
+  Status StartReceiver(SourceServer& source) {
+    ASSIGN_OR_RETURN(SourceConnection stream, source.OpenConnection(/*is_replication=*/true));
+    RETURN_IF_ERROR(CheckSourceIdentity(*stream));
+    const std::string names = absl::StrJoin(
+        subscription_.publication_names, ",", [](std::string* output, const std::string& name) {
+          *output += absl::StrReplaceAll(QuoteRemoteName(name), {{"'", "''"}});
+        });
+    RETURN_IF_ERROR(RunSlotCommand(
+        *stream,
+        fmt::format(
+            "START_REPLICATION SLOT {} LOGICAL {} (proto_version '1', publication_names '{}')",
+            QuoteRemoteName(subscription_.slot_name), FormatLsn(progress_.anchor_lsn), names)));
+    // A source silently starts at this position if it is higher. Now only `stream` can change it.
+    ASSIGN_OR_RETURN(SourceConnection control, source.OpenConnection());
+    ASSIGN_OR_RETURN(const Lsn confirmed_lsn, FetchConfirmedLsn(*control, subscription_.slot_name));
+    if (progress_.applied_lsn == 0) progress_.applied_lsn = progress_.anchor_lsn = confirmed_lsn;
+    if (confirmed_lsn > progress_.applied_lsn) {
+      return MakeDivergenceError(fmt::format(
+          "replication slot \"{}\" is at {}, after the applied position {}",
+          subscription_.slot_name, FormatLsn(confirmed_lsn), FormatLsn(progress_.applied_lsn)));
+    }
+    expects_anchor_ = progress_.anchor_timestamp != 0 && confirmed_lsn <= progress_.anchor_lsn;
+    progress_.process_id = session_.GetContext().GetProcessId();
+    progress_.error_code = progress_.error_message = "";
+    receiver_.emplace(std::move(stream), std::move(control));
+    return {};
+  }
+
+  Status HandleMessage(std::string_view bytes) {
+    using enum StreamMessage::Kind;
+    RETURN_IF_ERROR(DecodeStreamMessage(bytes, message_));
+    if (message_.kind == kOther) return {};
+    if (message_.kind == kKeepalive)
+      return open_commit_ ? Status() : AdvancePosition(message_.end_lsn);
+    if ((message_.kind == kBegin) == open_commit_.has_value() ||
+        (message_.kind == kCommit &&
+         (message_.commit_lsn != open_commit_->lsn || message_.end_lsn <= message_.commit_lsn)))
+      return {StatusCode::kProtocolViolation, "the source has sent a message out of order"};
+    if (message_.kind == kBegin) return HandleBegin();
+    if (message_.kind == kCommit) return HandleCommit();
+    if (open_commit_->is_skipped && message_.kind != kRelation) return {};
+    batch_size_bytes_ += bytes.size();
+    Status status = session_.BeginTransaction();
+    if (status.IsOk())
+      status = message_.kind == kRowChange  ? HandleRowChange()
+               : message_.kind == kRelation ? HandleRelation()
+                                            : HandleTruncation();
+    if (status.IsOk()) return {};
+    if (progress_.anchor_lsn != stored_progress_.anchor_lsn ||
+        progress_.transaction_count != stored_progress_.transaction_count)
+      failed_lsn_ = open_commit_->lsn;
+    status.GetMutableFields().context =
+        fmt::format("The source transaction has LSN {}.", FormatLsn(open_commit_->lsn));
+    return status;
+  }
+
+  // Call when every commit before `lsn` has been received.
+  Status AdvancePosition(Lsn lsn) {
+    if (expects_anchor_ && lsn > progress_.anchor_lsn)
+      return MakeDivergenceError(fmt::format("the source lacks the applied commit at {}",
+                                             FormatLsn(progress_.anchor_lsn)));
+    if (lsn < progress_.applied_lsn) return {};
+    is_history_verified_ = true;
+    progress_.applied_lsn = std::min(lsn, limit_lsn_);
+    return {};
+  }
+
+  Status HandleBegin() {
+    const Lsn lsn = message_.commit_lsn;
+    if (expects_anchor_ && lsn == progress_.anchor_lsn &&
+        message_.commit_timestamp == progress_.anchor_timestamp) {
+      expects_anchor_ = false;
+      open_commit_ = {lsn, /*is_skipped=*/true};
+      return {};
+    }
+    if (lsn < progress_.applied_lsn) {
+      return MakeDivergenceError(
+          fmt::format("the source has a new commit at {}, before the applied position {}",
+                      FormatLsn(lsn), FormatLsn(progress_.applied_lsn)));
+    }
+    RETURN_IF_ERROR(AdvancePosition(lsn));
+    if (!IsFinished()) open_commit_ = {lsn, lsn == subscription_.skip_lsn};
+    return {};
+  }
+
+  Status HandleCommit() {
+    progress_.transaction_count += open_commit_->is_skipped ? 0 : 1;
+    open_commit_.reset();
+    progress_.anchor_lsn = message_.commit_lsn;
+    progress_.anchor_timestamp = message_.commit_timestamp;
+    RETURN_IF_ERROR(AdvancePosition(message_.end_lsn));
+    return IsBatchFull() ? CommitBatch() : Status();
+  }
+
+  Status HandleRelation() {
+    if (const auto entry = relations_.find(message_.relation_oid); entry != relations_.end()) {
+      entry->second.applier.emplace(session_, entry->second.table.table_id, message_.columns);
+      return {};
+    }
+    // As in PostgreSQL, a table that was published later is ignored until the next refresh.
+    const QualifiedName name{message_.schema_name, message_.table_name};
+    ASSIGN_OR_RETURN(const Table* table, ResolveTable(*session_.GetCatalog(), name));
+    if (std::ranges::none_of(relations_, [&](const auto& entry) {
+          return entry.second.table.table_id == table->id &&
+                 entry.second.table.state != CopyState::kInitial;
+        }))
+      return {};
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "the source has replaced table \"{}\"", name.Format())
+        .WithHint("Empty the local table, and run ALTER SUBSCRIPTION ... REFRESH PUBLICATION.");
+  }
+
+  Status HandleRowChange() {
+    const auto entry = relations_.find(message_.relation_oid);
+    if (entry == relations_.end() || entry->second.table.state == CopyState::kInitial) return {};
+    auto& [table, applier] = entry->second;
+    if (!applier)
+      return MakeError(StatusCode::kProtocolViolation, "the source has not described table {}",
+                       entry->first);
+    ASSIGN_OR_RETURN(const bool is_applied,
+                     applier->ApplyChange(message_.change, table.state == CopyState::kReady
+                                                               ? ApplyMode::kExact
+                                                               : ApplyMode::kPartial));
+    return is_applied ? Status() : ScheduleRowCopy(entry->second);
+  }
+
+  // The new row of the current change can be in a finished range.
+  Status ScheduleRowCopy(SourceRelation& relation) {
+    std::vector<CopyRange>& ranges = relation.table.unfinished_ranges;
+    const std::vector<SourceColumn>& columns = relation.applier->GetColumns();
+    const size_t index =
+        std::ranges::find(columns, relation.table.range_column_name, &SourceColumn::name) -
+        columns.begin();
+    if (ranges.size() >= kMaximumUnfinishedRangeCount || index == columns.size() ||
+        message_.change.new_row[index].is_omitted) {
+      ranges = {CopyRange()};
+    } else if (std::ranges::count(ranges, CopyRange()) == 0) {
+      const std::string value(message_.change.new_row[index].text);
+      if (std::ranges::count(ranges, CopyRange{value, value}) == 0)
+        ranges.push_back({value, value});
+    }
+    RETURN_IF_ERROR(
+        session_.LockProgress(stored_progress_.applied_lsn, RowLockMode::kUpdate).GetStatus());
+    return WriteSubscriptionRow(session_.GetStatement(), relation.table);
+  }
+
+  Status HandleTruncation() {
+    std::vector<ObjectId> table_ids;
+    for (auto& [oid, relation] : relations_) {
+      if (relation.applier) relation.applier->DiscardCompiledTable();
+      if (std::ranges::count(message_.truncated_oids, oid) > 0 &&
+          relation.table.state != CopyState::kInitial)
+        table_ids.push_back(relation.table.table_id);
+    }
+    return table_ids.empty() ? Status()
+                             : session_.TruncateTables(table_ids, message_.restarts_identity);
+  }
+
+  Status CommitBatch() {
+    CHECK(!open_commit_, "a batch must end with a commit of the source");
+    progress_.synchronized_timestamp =
+        std::max({progress_.synchronized_timestamp,
+                  receiver_->FindSynchronizedTimestamp(progress_.applied_lsn),
+                  std::min(progress_.anchor_timestamp, ConvertToTimestamp(GetSystemWallTime()))});
+    if (!session_.IsInTransaction() && progress_ == stored_progress_) return {};
+    RETURN_IF_ERROR(
+        session_.LockProgress(stored_progress_.applied_lsn, RowLockMode::kUpdate).GetStatus());
+    RETURN_IF_ERROR(WriteSubscriptionRow(session_.GetStatement(), progress_));
+    RETURN_IF_ERROR(session_.Commit(progress_.applied_lsn));
+    stored_progress_ = progress_;
+    batch_size_bytes_ = 0;
+    commit_time_ = now_ = GetSystemMonotonicTime();
+    return {};
+  }
+
+  ApplySession& session_;
+  const Subscription& subscription_;
+  Lsn limit_lsn_ = 0;
+  Lsn& failed_lsn_;
+  std::map<Oid, SourceRelation> relations_;
+  SubscriptionProgress stored_progress_;
+  SubscriptionProgress progress_;  // With the complete transactions of the open batch.
+  // The stream repeats what the source has not confirmed, from the anchor. Until that has matched
+  // the progress row, a confirmation would destroy the evidence of a divergence.
+  bool expects_anchor_ = false;
+  bool is_history_verified_ = false;
+  std::optional<OpenCommit> open_commit_;  // From a Begin message until its Commit message.
+  std::string messages_;
+  std::string_view unread_messages_;  // The end of messages_.
+  StreamMessage message_;
+  size_t batch_size_bytes_ = 0;
+  MonotonicTime now_;
+  MonotonicTime commit_time_;
+  std::optional<StreamReceiver> receiver_;
+};
+
+}  // namespace
+
+Result<std::vector<SubscribedTable>> ReadSubscribedTables(ApplySession& session) {
+  ASSIGN_OR_RETURN(const auto progress, session.LockProgress(std::nullopt, RowLockMode::kUpdate));
+  ASSIGN_OR_RETURN(auto tables,
+                   ListSubscriptionRows<SubscribedTable>(session.GetStatement(), progress.id));
+  // The last commit of a copy worker can be unpublished.
+  for (SubscribedTable& table : tables)
+    RETURN_IF_ERROR(LockSubscriptionRow(session.GetStatement(), table));
+  RETURN_IF_ERROR(session.Commit(progress.applied_lsn));
+  return tables;
+}
+
+Result<std::unique_ptr<StreamApplier>> StreamApplier::Start(ApplySession& session,
+                                                            SourceServer& source, Lsn& failed_lsn) {
+  auto applier = std::make_unique<PgoutputApplier>(session, failed_lsn);
+  RETURN_IF_ERROR(applier->OpenStream(source));
+  return std::unique_ptr<StreamApplier>(std::move(applier));
+}
+
+}  // namespace tallydb::sql

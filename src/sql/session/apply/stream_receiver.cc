@@ -1,0 +1,114 @@
+#include "sql/session/apply/stream_receiver.h"
+
+#include "sql/types/time_zone.h"
+
+namespace tallydb::sql {
+namespace {
+
+constexpr size_t kMessageChunkSizeBytes = 64 << 10;
+constexpr size_t kMaximumQueuedSizeBytes = 4 << 20;
+constexpr Duration kReceiveInterval = std::chrono::milliseconds(20);
+constexpr Duration kSampleInterval = std::chrono::milliseconds(250);
+constexpr Duration kControlTimeout = std::chrono::seconds(10);
+// While PostgreSQL decodes a transaction that it does not publish, it can answer no request.
+constexpr auto kStreamTimeout = std::chrono::seconds(300);
+
+}  // namespace
+
+StreamReceiver::StreamReceiver(SourceConnection stream, SourceConnection control)
+    : stream_(std::move(stream)),
+      control_(std::move(control)),
+      thread_([this](const std::stop_token& stop_token) {
+        SetThreadName("apply-receiver");
+        Status status = ReceiveMessages(stop_token);
+        const std::lock_guard lock(mutex_);
+        error_ = std::move(status);
+        condition_.notify_all();
+      }) {}
+
+StreamReceiver::~StreamReceiver() {
+  stream_->Interrupt();
+  control_->Interrupt();
+}
+
+Result<std::string> StreamReceiver::TakeMessages(Duration timeout) {
+  std::unique_lock lock(mutex_);
+  condition_.wait_for(lock, timeout, [&] { return !chunks_.empty() || !error_.IsOk(); });
+  if (chunks_.empty()) {
+    RETURN_IF_ERROR(error_);
+    return std::string();
+  }
+  std::string chunk = std::move(chunks_.front());
+  chunks_.pop_front();
+  queued_size_bytes_ -= chunk.size();
+  condition_.notify_all();
+  return chunk;
+}
+
+int64_t StreamReceiver::FindSynchronizedTimestamp(Lsn lsn) {
+  const std::lock_guard lock(mutex_);
+  for (; !end_positions_.empty() && end_positions_.front().first <= lsn; end_positions_.pop_front())
+    synchronized_timestamp_ = end_positions_.front().second;
+  return synchronized_timestamp_;
+}
+
+Status StreamReceiver::ReceiveMessages(const std::stop_token& stop_token) {
+  control_->SetResponseTimeout(kControlTimeout);
+  MonotonicTime next_sample_time = GetSystemMonotonicTime();
+  MonotonicTime receive_time = next_sample_time;
+  while (!stop_token.stop_requested()) {
+    const MonotonicTime now = GetSystemMonotonicTime();
+    const bool is_sample_due = now >= next_sample_time;
+    if (is_sample_due) {
+      RETURN_IF_ERROR(SampleEndPosition());
+      next_sample_time = GetSystemMonotonicTime() + kSampleInterval;
+    }
+    if (is_sample_due || confirmed_lsn_ != reported_lsn_)
+      RETURN_IF_ERROR(SendFeedback(is_sample_due));
+    if (std::unique_lock lock(mutex_); !condition_.wait_for(
+            lock, kReceiveInterval, [&] { return queued_size_bytes_ < kMaximumQueuedSizeBytes; })) {
+      receive_time = now;
+      continue;
+    }
+    std::string chunk;
+    while (chunk.size() < kMessageChunkSizeBytes) {
+      ASSIGN_OR_RETURN(const bool has_message,
+                       stream_->PollMessage(chunk.empty() ? kReceiveInterval : Duration()));
+      if (!has_message) break;
+      ASSIGN_OR_RETURN(const std::string_view body, stream_->ReadCopyData());
+      if (body.empty()) return {StatusCode::kConnectionFailure, "the source has ended the stream"};
+      AppendLengthPrefixed(chunk, body);
+    }
+    if (chunk.empty()) {
+      if (now < receive_time + kStreamTimeout) continue;
+      return MakeError(StatusCode::kConnectionFailure, "the source has sent nothing for {} s",
+                       kStreamTimeout.count());
+    }
+    receive_time = now;
+    const std::lock_guard lock(mutex_);
+    queued_size_bytes_ += chunk.size();
+    chunks_.push_back(std::move(chunk));
+    condition_.notify_all();
+  }
+  return {};
+}
+
+Status StreamReceiver::SampleEndPosition() {
+  const int64_t timestamp = ConvertToTimestamp(GetSystemWallTime());
+  ASSIGN_OR_RETURN(const Lsn end_lsn, FetchEndLsn(*control_));
+  const std::lock_guard lock(mutex_);
+  end_positions_.emplace_back(end_lsn, timestamp);
+  return {};
+}
+
+Status StreamReceiver::SendFeedback(bool requests_reply) {
+  reported_lsn_ = confirmed_lsn_;
+  std::string message = "r";
+  for (int index = 0; index < 3; ++index)
+    AppendBigEndian(message, reported_lsn_);  // Written, flushed and applied.
+  AppendBigEndian(message, ConvertToTimestamp(GetSystemWallTime()));
+  message += static_cast<char>(requests_reply);
+  return stream_->SendCopyData(message);
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+
+#include "sql/subscription/source_server.h"
+
+namespace tallydb::sql {
+
+// Reads a replication stream on its own thread, which also sends feedback while the applier waits.
+// Thread-safe.
+class StreamReceiver {
+ public:
+  // `stream` has run START_REPLICATION. `control` is an ordinary connection to the same node.
+  StreamReceiver(SourceConnection stream, SourceConnection control);
+  ~StreamReceiver();
+
+  // Returns CopyData bodies, each with a varint length, or none after `timeout`. The error of the
+  // stream follows its last message.
+  Result<std::string> TakeMessages(Duration timeout);
+  // Lets the source discard the commits before `lsn`.
+  void ConfirmPosition(Lsn lsn) { confirmed_lsn_ = lsn; }
+  // Returns the last local time at which the source had no commit after `lsn`, or 0. `lsn` must
+  // not decrease.
+  int64_t FindSynchronizedTimestamp(Lsn lsn);
+
+ private:
+  Status ReceiveMessages(const std::stop_token& stop_token);
+  Status SampleEndPosition();
+  Status SendFeedback(bool requests_reply);
+
+  const SourceConnection stream_;
+  const SourceConnection control_;
+  std::atomic<Lsn> confirmed_lsn_ = 0;
+  Lsn reported_lsn_ = 0;  // Owned by thread_.
+
+  std::mutex mutex_;
+  std::condition_variable condition_;
+  std::deque<std::string> chunks_;
+  size_t queued_size_bytes_ = 0;
+  Status error_;
+  std::deque<std::pair<Lsn, int64_t>> end_positions_;  // With the time before each query.
+  int64_t synchronized_timestamp_ = 0;
+
+  std::jthread thread_;  // Last, so that it stops first.
+};
+
+}  // namespace tallydb::sql

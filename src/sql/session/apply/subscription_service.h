@@ -1,0 +1,13 @@
+#pragma once
+
+#include <thread>
+
+namespace tallydb::sql {
+
+struct NodeState;
+
+// While the node is the primary, runs a worker for each enabled subscription. `node` must outlive
+// the thread.
+std::jthread StartSubscriptionService(NodeState& node);
+
+}  // namespace tallydb::sql

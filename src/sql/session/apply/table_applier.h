@@ -1,0 +1,39 @@
+#pragma once
+
+#include "sql/session/apply/apply_session.h"
+#include "sql/session/apply/source_change.h"
+
+namespace tallydb::sql {
+
+enum class ApplyMode : uint8_t {
+  kExact,        // A duplicate key or a missing row is a conflict.
+  kPartial,      // For CopyState::kPartial: an update of a missing row inserts it.
+  kResumedCopy,  // An insert of an equal row does nothing.
+};
+
+// Applies the changes of one source table to a local table, without foreign keys and triggers.
+class TableApplier {
+ public:
+  TableApplier(ApplySession& session, ObjectId table_id, std::vector<SourceColumn> columns);
+  ~TableApplier();
+
+  const std::vector<SourceColumn>& GetColumns() const { return columns_; }
+
+  // Requires a transaction, which must not commit after an error. Replaces the omitted fields that
+  // the old row has. In kPartial, returns false if a missing row has got a new identity, and
+  // change.new_row is too incomplete to insert it.
+  Result<bool> ApplyChange(SourceChange& change, ApplyMode mode);
+
+  void DiscardCompiledTable();
+
+ private:
+  class CompiledTable;
+
+  ApplySession& session_;
+  const ObjectId table_id_;
+  const std::vector<SourceColumn> columns_;
+  uint64_t locked_transaction_number_ = 0;
+  std::unique_ptr<CompiledTable> compiled_table_;
+};
+
+}  // namespace tallydb::sql

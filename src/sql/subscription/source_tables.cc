@@ -1,0 +1,187 @@
+#include "sql/subscription/source_tables.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
+
+#include "sql/types/text_format.h"
+
+namespace tallydb::sql {
+namespace {
+
+using SourceTableMap = std::map<std::string, SourceTable>;  // By the text of the OID.
+
+// Omits the children of a table with inheritance, which are published by themselves.
+std::string FormatRangeSource(const SourceTable& table, std::string_view column_name,
+                              const CopyRange& range) {
+  std::string text =
+      fmt::format("{}{} WHERE true", table.is_partitioned ? "" : "ONLY ", table.FormatName());
+  const auto add_bound = [&](std::string_view comparison, const std::optional<std::string>& bound) {
+    if (bound)
+      text += fmt::format(" AND {} {} {}", QuoteRemoteName(column_name), comparison,
+                          QuoteLiteral(*bound));
+  };
+  add_bound(range.IsSingleValue() ? ">=" : ">", range.lower_bound);
+  add_bound("<=", range.upper_bound);
+  return text;
+}
+
+Result<SourceTableMap> FetchPublication(const SourceServer& server, client::Connection& connection,
+                                        std::string_view name) {
+  ASSIGN_OR_RETURN(const auto publications,
+                   QueryTextRows(connection,
+                                 "SELECT pubinsert AND pubupdate AND pubdelete AND pubtruncate "
+                                 "FROM pg_publication WHERE pubname = " +
+                                     QuoteLiteral(name),
+                                 1));
+  if (publications.empty())
+    return MakeError(StatusCode::kUndefinedObject,
+                     "publication \"{}\" does not exist on the source", name);
+  // Before version 18, `attnames` can list generated columns, which are never sent.
+  ASSIGN_OR_RETURN(
+      const auto rows,
+      QueryTextRows(
+          connection,
+          fmt::format(
+              "SELECT c.oid, t.schemaname, t.tablename, c.relkind, t.rowfilter, a.attname "
+              "FROM pg_publication_tables t JOIN pg_namespace n ON n.nspname = t.schemaname "
+              "JOIN pg_class c ON c.relnamespace = n.oid AND c.relname = t.tablename "
+              "LEFT JOIN pg_attribute a ON a.attrelid = c.oid AND a.attname = ANY (t.attnames) "
+              "AND NOT a.attisdropped AND ({} OR a.attgenerated = '') WHERE t.pubname = {} ORDER "
+              "BY a.attnum",
+              server.GetMajorVersion() >= 18, QuoteLiteral(name)),
+          6));
+  SourceTableMap tables;
+  for (const std::vector<std::string>& row : rows) {
+    SourceTable& table =
+        tables
+            .try_emplace(row[0], SourceTable{.schema_name = row[1],
+                                             .name = row[2],
+                                             .is_partitioned = row[3] == "p",
+                                             .row_filter = row[4],
+                                             .publishes_all_changes = publications[0][0] == "t"})
+            .first->second;
+    if (!absl::SimpleAtoi(row[0], &table.oid))
+      return MakeError(StatusCode::kProtocolViolation, "invalid table OID \"{}\"", row[0]);
+    if (!row[5].empty()) table.column_names.push_back(row[5]);
+  }
+  return tables;
+}
+
+}  // namespace
+
+std::string SourceTable::FormatName() const {
+  return QuoteRemoteName(schema_name) + '.' + QuoteRemoteName(name);
+}
+
+std::string SourceTable::FormatCopyCommand(std::string_view column_name,
+                                           const CopyRange& range) const {
+  const auto append_name = [](std::string* output, const std::string& text) {
+    *output += QuoteRemoteName(text);
+  };
+  return fmt::format(
+      "COPY (SELECT {} FROM {} AND ({})) TO STDOUT", absl::StrJoin(column_names, ", ", append_name),
+      FormatRangeSource(*this, column_name, range), row_filter.empty() ? "true" : row_filter);
+}
+
+Result<std::vector<SourceTable>> FetchSourceTables(const SourceServer& server,
+                                                   client::Connection& connection,
+                                                   std::span<const std::string> publication_names) {
+  SourceTableMap tables;
+  for (const std::string& name : publication_names) {
+    ASSIGN_OR_RETURN(SourceTableMap members, FetchPublication(server, connection, name));
+    tables.merge(members);
+    for (const auto& [oid, member] : members) {  // Those that an earlier publication also has.
+      SourceTable& table = tables[oid];
+      if (table.column_names != member.column_names) {
+        return MakeError(StatusCode::kFeatureNotSupported,
+                         "cannot use different column lists for table {} in different publications",
+                         table.FormatName());
+      }
+      table.publishes_all_changes &= member.publishes_all_changes;
+      table.row_filter = table.row_filter.empty() || member.row_filter.empty()
+                             ? ""
+                             : fmt::format("({}) OR ({})", table.row_filter, member.row_filter);
+    }
+  }
+  ASSIGN_OR_RETURN(const auto partitions,
+                   QueryTextRows(connection,
+                                 "SELECT inhrelid, inhparent FROM pg_inherits JOIN pg_class ON oid "
+                                 "= inhrelid WHERE relispartition",
+                                 2));
+  std::map<std::string, std::string> parent_oids;
+  for (const std::vector<std::string>& row : partitions) parent_oids[row[0]] = row[1];
+  std::vector<SourceTable> result;
+  for (const auto& [oid, table] : tables) {
+    // The changes of a partition are sent as those of its highest published ancestor.
+    auto parent = parent_oids.find(oid);
+    while (parent != parent_oids.end() && !tables.contains(parent->second))
+      parent = parent_oids.find(parent->second);
+    if (parent == parent_oids.end()) result.push_back(table);
+  }
+  return result;
+}
+
+Result<SourceKey> FetchSourceKey(client::Connection& connection, const SourceTable& table) {
+  ASSIGN_OR_RETURN(
+      const auto rows,
+      QueryTextRows(
+          connection,
+          fmt::format("SELECT a.attname, a.attnum, a.atttypid, a.attcollation FROM pg_class c "
+                      "JOIN pg_index i ON i.indrelid = c.oid JOIN generate_series(0, 31) k ON k < "
+                      "i.indnkeyatts "
+                      "JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum = i.indkey[k] "
+                      "WHERE c.oid = {} AND i.indimmediate AND c.relreplident <> 'n' "
+                      "AND CASE c.relreplident WHEN 'i' THEN i.indisreplident ELSE i.indisprimary "
+                      "END ORDER BY k",
+                      table.oid),
+          4));
+  SourceKey key;
+  for (const std::vector<std::string>& row : rows) {
+    if (std::ranges::count(table.column_names, row[0]) == 0) return SourceKey();
+    key.column_names.push_back(row[0]);
+  }
+  if (!rows.empty()) key.ordering = absl::StrJoin(rows.front(), " ");
+  return key;
+}
+
+Result<std::optional<std::string>> FetchRangeEnd(client::Connection& connection,
+                                                 const SourceTable& table,
+                                                 std::string_view column_name,
+                                                 const std::optional<std::string>& lower_bound,
+                                                 uint64_t row_count) {
+  ASSIGN_OR_RETURN(const auto rows,
+                   QueryTextRows(connection,
+                                 fmt::format("SELECT {} FROM {} ORDER BY 1 OFFSET {} LIMIT 1",
+                                             QuoteRemoteName(column_name),
+                                             FormatRangeSource(table, column_name, {lower_bound}),
+                                             row_count - 1),
+                                 1));
+  return rows.empty() ? std::nullopt : std::optional(rows[0][0]);
+}
+
+Status LockSourceTable(const SourceServer& server, client::TargetConnection& connection,
+                       const SourceTable& table) {
+  // Unlike LOCK TABLE, a query needs only the privilege on a column.
+  RETURN_IF_ERROR(connection.RunQuery(
+      fmt::format("SELECT 1 FROM {} LIMIT 1", FormatRangeSource(table, "", {}))));
+  std::string query =
+      fmt::format("SELECT {}::regclass::oid = {}", QuoteLiteral(table.FormatName()), table.oid);
+  // The tables have the state of the snapshot, and the functions the current one. TallyDB fails
+  // such a read itself.
+  if (!server.IsTallyDb()) {
+    query = fmt::format(
+        "WITH RECURSIVE tree (oid) AS (SELECT {1}::oid UNION SELECT inhrelid FROM pg_inherits, "
+        "tree WHERE inhparent = oid AND {2}) "
+        "{0} AND ARRAY(SELECT relfilenode FROM tree JOIN pg_class USING (oid) ORDER BY oid) = "
+        "ARRAY(SELECT coalesce(pg_relation_filenode(oid), 0) FROM "
+        "(SELECT {1}::oid UNION SELECT relid::oid FROM pg_partition_tree({1}::oid)) t (oid) ORDER "
+        "BY oid)",
+        query, table.oid, table.is_partitioned);
+  }
+  ASSIGN_OR_RETURN(const std::string is_unchanged, connection.QueryValue(query));
+  if (is_unchanged == "t") return {};
+  return MakeError(StatusCode::kSerializationFailure,
+                   "source table {} was rewritten after the snapshot", table.FormatName());
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,50 @@
+#pragma once
+
+// What the publications of a source contain, and the queries that read it.
+
+#include <span>
+
+#include "sql/subscription/source_server.h"
+#include "sql/subscription/subscription_rows.h"
+
+namespace tallydb::sql {
+
+struct SourceTable {
+  std::string FormatName() const;
+  // Returns a COPY TO STDOUT of the published rows in `range` of the column `column_name`.
+  std::string FormatCopyCommand(std::string_view column_name, const CopyRange& range) const;
+
+  Oid oid = 0;
+  std::string schema_name;
+  std::string name;
+  bool is_partitioned = false;
+  std::vector<std::string> column_names;  // The published ones.
+  std::string row_filter;                 // Empty for every row.
+  bool publishes_all_changes = true;
+};
+
+Result<std::vector<SourceTable>> FetchSourceTables(const SourceServer& server,
+                                                   client::Connection& connection,
+                                                   std::span<const std::string> publication_names);
+
+// A unique key without NULLs, which the stream has for each old row.
+struct SourceKey {
+  std::vector<std::string> column_names;  // Empty if the table has none.
+  std::string ordering;  // Identifies the first column, its type and its collation.
+};
+Result<SourceKey> FetchSourceKey(client::Connection& connection, const SourceTable& table);
+
+// Returns the upper bound of a range of about `row_count` rows after `lower_bound`, or nullopt if
+// there are fewer.
+Result<std::optional<std::string>> FetchRangeEnd(client::Connection& connection,
+                                                 const SourceTable& table,
+                                                 std::string_view column_name,
+                                                 const std::optional<std::string>& lower_bound,
+                                                 uint64_t row_count);
+
+// In PostgreSQL, a table that was truncated, rewritten or replaced after a snapshot reads as empty.
+// This fails with kSerializationFailure in that case, and prevents it until the transaction ends.
+Status LockSourceTable(const SourceServer& server, client::TargetConnection& connection,
+                       const SourceTable& table);
+
+}  // namespace tallydb::sql

@@ -1,0 +1,237 @@
+"""A subscriber equals its source, or stops with an error."""
+
+import contextlib
+import hashlib
+import shutil
+
+import psycopg
+import pytest
+from psycopg.conninfo import make_conninfo
+
+from logical_replication.transfer_load import SCHEMA, TransferLoad
+from support.commands import run_command
+from support.postgresql_server import PostgresqlServer
+from support.replica_group import query_value
+from support.waiting import wait_until
+
+TABLE = "CREATE TABLE t (id int PRIMARY KEY, body text)"
+PUBLICATION = "CREATE PUBLICATION capture FOR ALL TABLES"
+
+
+def execute_sql(server, statement, **options):
+    with server.connect(**options) as connection:
+        cursor = connection.execute(statement)
+        return cursor.fetchall() if cursor.description else None
+
+
+def create_subscription(target, source, **options):
+    connection_string = make_conninfo(**source.get_connection_options())
+    execute_sql(target, f"CREATE SUBSCRIPTION s CONNECTION $${connection_string}$$ PUBLICATION capture",
+                **options)
+
+
+def wait_for_state(target, state):
+    """Returns the error code and the message."""
+    query = f"SELECT error_code, error_message FROM tallydb_subscriptions WHERE state = '{state}'"
+    return wait_until(lambda: execute_sql(target, query), f"state={state}", timeout_seconds=30)[0]
+
+
+def assert_tables_become_equal(target, source, *table_names):
+    [(lsn,)] = execute_sql(source, "SELECT pg_current_wal_flush_lsn()::text")
+    query = f"""SELECT error_message FROM tallydb_subscriptions
+                WHERE state = 'failed' OR state = 'streaming' AND applied_lsn >= '{lsn}'"""
+    assert wait_until(lambda: execute_sql(target, query), f"lsn={lsn}", timeout_seconds=30) == [(None,)]
+    for name in table_names:
+        query = f"SELECT r::text FROM {name} r ORDER BY 1"
+        assert execute_sql(target, query) == execute_sql(source, query)
+
+
+@contextlib.contextmanager
+def block_copy_at_row(target, row_id):
+    """A worker that writes this row of `t` waits until the exit."""
+    execute_sql(target, f"""CREATE FUNCTION wait_for_lock() RETURNS bool LANGUAGE plpgsql
+            AS 'BEGIN PERFORM pg_advisory_xact_lock_shared(1); RETURN true; END';
+        ALTER TABLE t ADD CHECK (CASE id WHEN {row_id} THEN wait_for_lock() END)""")
+    with contextlib.closing(target.connect()) as blocker:
+        blocker.execute("SELECT pg_advisory_lock(1)")
+        yield
+
+
+@pytest.fixture
+def source():
+    server = PostgresqlServer()
+    server.start()
+    execute_sql(server, "ALTER SYSTEM SET wal_level = logical")
+    with server.stop_temporarily():
+        pass
+    yield server
+    server.close()
+
+
+@pytest.fixture
+def target(start_group, source):
+    group = start_group(1)
+    execute_sql(group, TABLE)
+    execute_sql(source, f"{TABLE}; ALTER TABLE t ALTER body SET STORAGE EXTERNAL; {PUBLICATION}")
+    return group
+
+
+def test_subscriber_applies_each_kind_of_change(source, target):
+    for server in (source, target):
+        execute_sql(server, """CREATE TABLE keyless (a numeric, b jsonb);
+            CREATE TABLE p (id int PRIMARY KEY, twice int GENERATED ALWAYS AS (2 * id) STORED);
+            CREATE TABLE u (id int NOT NULL UNIQUE, code int UNIQUE)""")
+    execute_sql(target, """DROP TABLE p;
+        CREATE TABLE p (id int PRIMARY KEY, twice int GENERATED ALWAYS AS (2 * id) STORED)
+        PARTITION BY LIST (id);
+        CREATE TABLE p1 PARTITION OF p FOR VALUES IN (1); CREATE TABLE p2 PARTITION OF p DEFAULT""")
+    execute_sql(source, r"""ALTER TABLE keyless REPLICA IDENTITY FULL;
+        ALTER TABLE u REPLICA IDENTITY USING INDEX u_id_key; INSERT INTO u VALUES (1, 1), (2, 2);
+        INSERT INTO t VALUES (1, repeat('x', 9000)), (2, E'\t\\N\n'), (3, NULL); INSERT INTO p VALUES (1);
+        INSERT INTO keyless VALUES (1.0, NULL), (1.00, NULL), (1.00, NULL), (2, '{}')""")
+    create_subscription(target, source)
+    assert_tables_become_equal(target, source, "t", "keyless", "p", "u")
+    execute_sql(source, """UPDATE t SET id = -id; DELETE FROM keyless WHERE ctid = '(0,2)';
+        UPDATE u SET code = -code; UPDATE u SET code = 3 + code, id = id + 5; INSERT INTO p VALUES (5);
+        TRUNCATE p; INSERT INTO p VALUES (1); TRUNCATE p; INSERT INTO p VALUES (1); UPDATE p SET id = 7""")
+    assert_tables_become_equal(target, source, "t", "keyless", "p", "u")
+
+
+@pytest.mark.parametrize("local_statement, statement, expected_code", [
+    ("INSERT INTO t VALUES (2, 'local')", "INSERT INTO t VALUES (2)", "23505"),
+    ("DELETE FROM t", "UPDATE t SET body = 'new'", "P0002")])
+def test_conflict_stops_before_its_transaction(source, target, local_statement, statement, expected_code):
+    execute_sql(source, "INSERT INTO t VALUES (1)")
+    create_subscription(target, source)
+    wait_for_state(target, "streaming")
+    execute_sql(target, f"ALTER SUBSCRIPTION s DISABLE; {local_statement}")
+    for row_id, suffix in [(10, ""), (11, statement), (12, "")]:
+        execute_sql(source, f"INSERT INTO t VALUES ({row_id}); {suffix}")
+    execute_sql(target, "ALTER SUBSCRIPTION s ENABLE")
+    code, message = wait_for_state(target, "failed")
+    query = "SELECT id FROM t WHERE id >= 10 ORDER BY id"
+    assert (code, execute_sql(target, query)) == (expected_code, [(10,)])
+    lsn = message.split("LSN ")[1].rstrip(".")
+    execute_sql(target, f"ALTER SUBSCRIPTION s SKIP (lsn = '{lsn}'); ALTER SUBSCRIPTION s ENABLE")
+    assert_tables_become_equal(target, source)
+    assert execute_sql(target, query) == [(10,), (12,)]
+
+
+def test_interrupted_copy_follows_keys_beside_omitted_values(source, target):
+    execute_sql(source, """INSERT INTO t SELECT n, CASE WHEN n % 500 = 0 THEN repeat(md5(n::text), 300)
+                           ELSE n::text END FROM generate_series(1, 30000) n""")
+    execute_sql(target, "CREATE UNIQUE INDEX ON t (md5(body))")
+    with block_copy_at_row(target, 15001):
+        create_subscription(target, source)
+        query = "SELECT copied_row_count FROM tallydb_subscriptions"
+        wait_until(lambda: execute_sql(target, query) == [(15000,)], "only the second range is unfinished")
+        execute_sql(source, """UPDATE t SET id = -id WHERE id % 1000 = 0; DELETE FROM t WHERE id % 7 = 3;
+            UPDATE t SET id = id WHERE id % 250 = 0; UPDATE t SET id = 20002 WHERE id = 1500""")
+        target.kill()
+    target.start()
+    assert_tables_become_equal(target, source, "t")
+    assert execute_sql(target, query)[0][0] < 31000, "a finished range was copied again"
+    assert execute_sql(target, "SELECT body FROM t WHERE id = -20000") == [
+        (hashlib.md5(b"20000").hexdigest() * 300,)]
+
+
+@pytest.mark.parametrize("drops_subscription", [False, True])
+def test_table_refuses_local_writes_during_its_copy(source, target, drops_subscription):
+    execute_sql(source, "INSERT INTO t SELECT generate_series(1, 20000)")
+    execute_sql(target, """DROP TABLE t; CREATE TABLE parent (id int PRIMARY KEY);
+        CREATE TABLE t (id int PRIMARY KEY, body text, parent_id int REFERENCES parent ON DELETE CASCADE)
+            PARTITION BY RANGE (id);
+        CREATE TABLE part PARTITION OF t DEFAULT""")
+    with target.connect(prepare_threshold=0) as writer, block_copy_at_row(target, 15001):
+        writer.execute("DELETE FROM t")  # Caches the plan.
+        create_subscription(target, source)
+        query = "SELECT copied_row_count FROM tallydb_subscriptions"
+        wait_until(lambda: execute_sql(target, query) == [(10000,)], "the first range is finished")
+        for statement in ["DELETE FROM t", "INSERT INTO part VALUES (0)", "UPDATE t SET body = ''",
+                          "DELETE FROM parent", "COPY t FROM STDIN"]:
+            with pytest.raises(psycopg.errors.ObjectInUse, match="during its initial copy"):
+                writer.execute(statement)
+        if drops_subscription:
+            writer.execute("DROP SUBSCRIPTION s")
+    if not drops_subscription:
+        assert_tables_become_equal(target, source, "(SELECT id, body FROM t)")
+    execute_sql(target, "INSERT INTO t VALUES (0)")
+
+
+@pytest.mark.long
+def test_ready_table_is_applied_during_the_copy_of_another(source, target):
+    create_subscription(target, source)
+    wait_for_state(target, "streaming")
+    execute_sql(source, "CREATE TABLE slow AS SELECT generate_series(1, 1000000) id; "
+                        "ALTER TABLE slow ADD PRIMARY KEY (id)")
+    execute_sql(target, """CREATE TABLE slow (id int PRIMARY KEY,
+        CHECK (CASE WHEN id % 1000 = 0 THEN pg_sleep(0.1)::text = '' END));
+        ALTER SUBSCRIPTION s SET (copy_workers = 1); ALTER SUBSCRIPTION s REFRESH PUBLICATION""")
+    wait_until(lambda: execute_sql(target, "TABLE slow LIMIT 1"), "the copy has begun")
+    execute_sql(source, "INSERT INTO t VALUES (1)")
+    wait_until(lambda: execute_sql(target, "TABLE t"), "the insert is applied", timeout_seconds=30)
+    assert execute_sql(target, "SELECT state FROM tallydb_subscriptions") == [("copying",)]
+    with pytest.raises(psycopg.errors.ObjectInUse):
+        execute_sql(target, "TRUNCATE slow")
+
+
+@pytest.mark.parametrize("is_tallydb", [False, True])
+def test_canceled_creation_leaves_no_slot(source, target, start_group, is_tallydb):
+    if is_tallydb:
+        source = start_group(1)
+        execute_sql(source, f"{TABLE}; {PUBLICATION}")
+    execute_sql(source, "BEGIN; INSERT INTO t VALUES (1); PREPARE TRANSACTION 'open'")
+    creator_query = "SELECT pid FROM pg_stat_activity WHERE application_name = 's' AND state = 'active'"
+    with pytest.raises(psycopg.errors.QueryCanceled):
+        create_subscription(target, source, options="-c statement_timeout=1s")
+    assert execute_sql(source, creator_query) == execute_sql(source, "TABLE pg_replication_slots") == []
+    execute_sql(source, "COMMIT PREPARED 'open'")
+    create_subscription(target, source)
+    assert_tables_become_equal(target, source, "t")
+
+
+def test_transfers_arrive_once_through_failovers_of_both_groups(start_group):
+    source, target = start_group(), start_group()
+    execute_sql(target, SCHEMA)
+    with TransferLoad(source) as load:
+        create_subscription(target, source)
+        for group in (target, source, target):
+            wait_for_state(target, "streaming")
+            load.wait_for_commits()
+            group.wait_for_primary().kill()
+            group.wait_for_primary()
+            group.start()
+            assert execute_sql(target, "SELECT sum(balance) FROM accounts") == [(200_000_000,)]
+    assert_tables_become_equal(target, source, "accounts", "transfers")
+
+
+def test_restored_source_stops_subscription(source, target):
+    create_subscription(target, source)
+    wait_for_state(target, "streaming")
+    with source.stop_temporarily() as data_directory:
+        saved_directory = data_directory.with_name("saved")
+        run_command("cp", "-a", data_directory, saved_directory)
+    execute_sql(source, "INSERT INTO t VALUES (0)")
+    assert_tables_become_equal(target, source, "t")
+    execute_sql(target, "ALTER SUBSCRIPTION s DISABLE")
+    with source.stop_temporarily():
+        shutil.rmtree(data_directory)
+        saved_directory.rename(data_directory)
+    execute_sql(source, "INSERT INTO t SELECT generate_series(1, 10000)")
+    execute_sql(target, "ALTER SUBSCRIPTION s ENABLE")
+    assert "lacks the applied commit" in wait_for_state(target, "failed")[1]
+
+
+def test_advanced_slot_stops_subscription(source, target):
+    create_subscription(target, source)
+    execute_sql(target, "ALTER SUBSCRIPTION s DISABLE")
+    execute_sql(source, "INSERT INTO t VALUES (1)")
+    wait_until(lambda: execute_sql(source, "SELECT pg_replication_slot_advance('s', pg_current_wal_lsn())"),
+               "the slot is inactive", ignored_errors=psycopg.errors.ObjectInUse)
+    execute_sql(target, "ALTER SUBSCRIPTION s ENABLE")
+    assert "after the applied position" in wait_for_state(target, "failed")[1]
+    with target.connect() as connection:
+        connection.execute("CREATE ROLE reader; SET ROLE reader")
+        assert query_value(connection, "SELECT subconninfo FROM pg_subscription") is None
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            connection.execute("DROP SUBSCRIPTION s")
