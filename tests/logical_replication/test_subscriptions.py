@@ -97,6 +97,18 @@ def test_subscriber_applies_each_kind_of_change(source, target):
     assert_tables_become_equal(target, source, "t", "keyless", "p", "u")
 
 
+def test_partitions_of_the_source_need_no_local_tables(source, target):
+    execute_sql(source, f"""DROP TABLE t; {TABLE} PARTITION BY HASH (id);
+        CREATE TABLE leaf PARTITION OF t FOR VALUES WITH (MODULUS 1, REMAINDER 0);
+        ALTER PUBLICATION capture SET (publish_via_partition_root)""")
+    create_subscription(target, source)
+    wait_for_state(target, "streaming")
+    execute_sql(source, "INSERT INTO t VALUES (1)")
+    assert_tables_become_equal(target, source, "t")
+    execute_sql(source, f"DROP TABLE t; {TABLE}; INSERT INTO t VALUES (2)")
+    assert "has replaced table" in wait_for_state(target, "failed")[1]
+
+
 @pytest.mark.parametrize("local_statement, statement, expected_code", [
     ("INSERT INTO t VALUES (2, 'local')", "INSERT INTO t VALUES (2)", "23505"),
     ("DELETE FROM t", "UPDATE t SET body = 'new'", "P0002")])

@@ -209,10 +209,18 @@ class PgoutputApplier final : public StreamApplier {
   Status HandleRelation() {
     if (const auto entry = relations_.find(message_.relation_oid); entry != relations_.end()) {
       entry->second.applier.emplace(session_, entry->second.table.table_id, message_.columns);
-      return {};
+    } else {  // PostgreSQL also describes a partition whose changes it sends as those of its root.
+      unchecked_names_[message_.relation_oid] = {std::string(message_.schema_name),
+                                                 std::string(message_.table_name)};
     }
-    // As in PostgreSQL, a table that was published later is ignored until the next refresh.
-    const QualifiedName name{message_.schema_name, message_.table_name};
+    return {};
+  }
+
+  // As in PostgreSQL, a table that was published later is ignored until the next refresh.
+  Status CheckTableCanBeIgnored(Oid oid) {
+    const auto unchecked = unchecked_names_.extract(oid);
+    if (!unchecked) return {};
+    const QualifiedName name{unchecked.mapped().first, unchecked.mapped().second};
     ASSIGN_OR_RETURN(const Table* table, ResolveTable(*session_.GetCatalog(), name));
     if (std::ranges::none_of(relations_, [&](const auto& entry) {
           return entry.second.table.table_id == table->id &&
@@ -226,7 +234,8 @@ class PgoutputApplier final : public StreamApplier {
 
   Status HandleRowChange() {
     const auto entry = relations_.find(message_.relation_oid);
-    if (entry == relations_.end() || entry->second.table.state == CopyState::kInitial) return {};
+    if (entry == relations_.end()) return CheckTableCanBeIgnored(message_.relation_oid);
+    if (entry->second.table.state == CopyState::kInitial) return {};
     auto& [table, applier] = entry->second;
     if (!applier)
       return MakeError(StatusCode::kProtocolViolation, "the source has not described table {}",
@@ -259,6 +268,7 @@ class PgoutputApplier final : public StreamApplier {
   }
 
   Status HandleTruncation() {
+    for (const Oid oid : message_.truncated_oids) RETURN_IF_ERROR(CheckTableCanBeIgnored(oid));
     std::vector<ObjectId> table_ids;
     for (auto& [oid, relation] : relations_) {
       if (relation.applier) relation.applier->DiscardCompiledTable();
@@ -292,6 +302,7 @@ class PgoutputApplier final : public StreamApplier {
   Lsn limit_lsn_ = 0;
   Lsn& failed_lsn_;
   std::map<Oid, SourceRelation> relations_;
+  std::map<Oid, std::pair<std::string, std::string>> unchecked_names_;  // Of the other tables.
   SubscriptionProgress stored_progress_;
   SubscriptionProgress progress_;  // With the complete transactions of the open batch.
   // The stream repeats what the source has not confirmed, from the anchor. Until that has matched
