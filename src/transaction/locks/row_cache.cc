@@ -67,8 +67,7 @@ RowEntry* RowCache::FindEntry(std::string_view key, uint64_t hash) const {
 RowEntry& RowCache::AddEntry(std::string_view key, uint64_t hash, size_t value_capacity) {
   RowEntry& entry = *AllocateEntry({}, key, value_capacity);
   entry.version.deletion_index = entry.version.write_index = std::min(
-      GetWriteBound(key),
-      std::max(raised_write_bound_, hashed_write_bounds_[hash % hashed_write_bounds_.size()]));
+      GetWriteBound(key), std::max(raised_write_bound_, erased_writes_->GetWriteBound(hash)));
   entry.version.key_write_index = key_write_bounds_[GetBoundIndex(key)];
   table_.Insert(hash, entry);
   size_bytes_ += GetEntrySize(entry);
@@ -168,9 +167,7 @@ void RowCache::EraseEntry(size_t slot_index) {
   table_.Erase(slot_index);
   const size_t index = GetBoundIndex(entry->GetKey());
   write_bounds_[index] = std::max(write_bounds_[index], entry->version.write_index);
-  LogIndex& hashed_bound =
-      hashed_write_bounds_[HashRowKey(entry->GetKey()) % hashed_write_bounds_.size()];
-  hashed_bound = std::max(hashed_bound, entry->version.write_index);
+  erased_writes_->AddWrite(HashRowKey(entry->GetKey()), entry->version.write_index);
   key_write_bounds_[index] = std::max(key_write_bounds_[index], entry->version.key_write_index);
   size_bytes_ -= GetEntrySize(*entry);
   std::allocator<char>().deallocate(reinterpret_cast<char*>(entry), GetEntrySize(*entry));

@@ -5,10 +5,12 @@
 #include <bitset>
 #include <cstdint>
 #include <deque>
+#include <memory>
 #include <string_view>
 #include <vector>
 
 #include "base/ids.h"
+#include "transaction/locks/erased_writes.h"
 #include "transaction/locks/row_entry_table.h"
 
 namespace tallydb {
@@ -115,11 +117,10 @@ class RowCache {
   std::deque<TransientEntry> transient_entries_;
   // By keyspace: no key without an entry was written after this index.
   std::array<LogIndex, kBoundCount> write_bounds_{};
-  // The same by the hash of the key, for erased entries. It stays low for longer in a busy
-  // keyspace.
-  std::array<LogIndex, 256> hashed_write_bounds_{};
-  LogIndex raised_write_bound_{};  // Of RaiseWriteBounds, which omits hashed_write_bounds_.
   decltype(write_bounds_) key_write_bounds_{};  // The same for RowVersion::key_write_index.
+  LogIndex raised_write_bound_{};               // Of RaiseWriteBounds, which omits erased_writes_.
+  // Gives lower bounds than write_bounds_ in a busy keyspace.
+  const std::unique_ptr<ErasedWrites> erased_writes_ = std::make_unique<ErasedWrites>();
 };
 
 }  // namespace tallydb

@@ -52,5 +52,23 @@ TEST(RowCacheTest, ErasesPublishedTransientEntriesBelowItsCapacity) {
   }
 }
 
+TEST(ErasedWritesTest, BoundsEveryWriteButExcludesUnwrittenKeysFromRecentOnes) {
+  for (const uint64_t first_index : {uint64_t{1}, uint64_t{1} << 60}) {
+    ErasedWrites writes;
+    std::map<uint64_t, LogIndex> last_indexes;
+    std::mt19937_64 random(1);
+    constexpr uint64_t kWriteCount = 5000;
+    for (uint64_t number = 0; number < kWriteCount; ++number) {
+      const uint64_t hash = HashRowKey(std::to_string(random() % 1000));
+      const LogIndex index{first_index + number + random() % 20};
+      writes.AddWrite(hash, index);
+      last_indexes[hash] = std::max(last_indexes[hash], index);
+    }
+    for (const auto& [hash, index] : last_indexes) ASSERT_GE(writes.GetWriteBound(hash), index);
+    for (int count = 0; first_index == 1 && count < 1000; ++count)
+      ASSERT_LT(writes.GetWriteBound(random()), LogIndex{kWriteCount - 100});
+  }
+}
+
 }  // namespace
 }  // namespace tallydb
