@@ -76,6 +76,7 @@ class RocksDbEngine final : public Engine {
                 const std::shared_ptr<rocksdb::FileSystem>& base_file_system,
                 uint64_t memory_size_bytes)
       : directory_(directory),
+        preloader_(std::make_shared<MetadataPreloader>(memory_size_bytes)),
         base_file_system_(base_file_system),
         space_guard_(std::make_shared<CompactionSpaceGuard>(directory, options, base_file_system)),
         environment_(rocksdb::NewCompositeEnv(space_guard_->WrapFileSystem(CreateTablePathRecorder(
@@ -309,6 +310,7 @@ class RocksDbEngine final : public Engine {
     options.listeners.insert(options.listeners.begin(), space_guard_);
     options.listeners.push_back(tracker_);
     options.listeners.push_back(CreateIteratorReleaseListener(readers_));
+    options.listeners.push_back(preloader_);
     ObservePointReads(options, readers_);
     return options;
   }
@@ -385,7 +387,7 @@ class RocksDbEngine final : public Engine {
       prepared_[*id].transaction.reset(transaction);
     }
     reclaimer_.emplace(*database_->GetRootDB(), *latch_, [this] { return Sync(); });
-    table_opener_.emplace(*database_, *readers_, *latch_);
+    table_opener_.emplace(*database_, *readers_, *latch_, *preloader_);
     compaction_retry_thread_ = space_guard_->StartRetryThread(*database_, *latch_);
     RETURN_IF_ERROR(latch_->GetStatus());
     return is_new ? WriteFormatFile(directory_) : MakeOkStatus();
@@ -505,6 +507,7 @@ class RocksDbEngine final : public Engine {
   const std::shared_ptr<DurabilityTracker> tracker_ = std::make_shared<DurabilityTracker>(latch_);
   const std::shared_ptr<ReaderRegistry> readers_ = std::make_shared<ReaderRegistry>();
   const std::shared_ptr<EmptyRangeCache> empty_ranges_ = std::make_shared<EmptyRangeCache>();
+  const std::shared_ptr<MetadataPreloader> preloader_;
   const std::shared_ptr<rocksdb::FileSystem> base_file_system_;
   const std::shared_ptr<CompactionSpaceGuard> space_guard_;
   const std::unique_ptr<rocksdb::Env> environment_;

@@ -57,6 +57,40 @@ class TablePathRecorder final : public rocksdb::FileSystemWrapper {
   }
 };
 
+// A lookup of an absent key probes a dozen files above the last level, which have a ninth of the
+// keys. Their filters therefore have 0.1% false positives instead of 1%.
+class LevelFilterPolicy final : public rocksdb::FilterPolicy {
+ public:
+  // A Ribbon filter has the same false positives in 30% less memory, and is slower to build.
+  explicit LevelFilterPolicy(bool is_partitioned)
+      : last_level_policy_(is_partitioned ? rocksdb::NewRibbonFilterPolicy(10, -1)
+                                          : rocksdb::NewBloomFilterPolicy(10)) {}
+
+  // Each built-in policy reads the filters of the others.
+  const char* Name() const override { return upper_level_policy_->Name(); }
+  const char* CompatibilityName() const override {
+    return upper_level_policy_->CompatibilityName();
+  }
+  rocksdb::FilterBitsReader* GetFilterBitsReader(const rocksdb::Slice& filter) const override {
+    return upper_level_policy_->GetFilterBitsReader(filter);
+  }
+
+  // The level of a staged file is unknown, and negative.
+  rocksdb::FilterBitsBuilder* GetBuilderWithContext(
+      const rocksdb::FilterBuildingContext& context) const override {
+    if (context.level_at_creation < 0) return staged_policy_->GetBuilderWithContext(context);
+    const bool is_last_level = context.level_at_creation + 1 == context.num_levels;
+    return (is_last_level ? last_level_policy_ : upper_level_policy_)
+        ->GetBuilderWithContext(context);
+  }
+
+ private:
+  using Policy = std::unique_ptr<const rocksdb::FilterPolicy>;
+  const Policy upper_level_policy_{rocksdb::NewBloomFilterPolicy(16)};
+  const Policy staged_policy_{rocksdb::NewBloomFilterPolicy(10)};
+  const Policy last_level_policy_;
+};
+
 BlockBasedTableOptions MakeTableOptions(std::shared_ptr<rocksdb::Cache> cache,
                                         bool is_partitioned) {
   BlockBasedTableOptions table;
@@ -71,11 +105,7 @@ BlockBasedTableOptions MakeTableOptions(std::shared_ptr<rocksdb::Cache> cache,
   table.index_type = is_partitioned ? BlockBasedTableOptions::kTwoLevelIndexSearch
                                     : BlockBasedTableOptions::kBinarySearch;
   table.partition_filters = is_partitioned;
-  // A Ribbon filter has the same false positives in 30% less memory, and is slower to build.
-  const int last_level = rocksdb::AdvancedColumnFamilyOptions().num_levels - 1;
-  table.filter_policy.reset(
-      is_partitioned ? rocksdb::NewRibbonFilterPolicy(10, /*bloom_before_level=*/last_level)
-                     : rocksdb::NewBloomFilterPolicy(10));
+  table.filter_policy = std::make_shared<LevelFilterPolicy>(is_partitioned);
   // With its trailer, a partition then fits the allocator's size class of 4 KiB.
   table.metadata_block_size = 4000;
   table.enable_index_compression = false;

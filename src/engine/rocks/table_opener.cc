@@ -53,8 +53,9 @@ void DeferTableOpening(rocksdb::Options& options) {
 #endif
 }
 
-TableOpener::TableOpener(rocksdb::DB& database, ReaderRegistry& readers, ErrorLatch& latch)
-    : database_(database), readers_(readers), latch_(latch) {
+TableOpener::TableOpener(rocksdb::DB& database, ReaderRegistry& readers, ErrorLatch& latch,
+                         const MetadataPreloader& preloader)
+    : database_(database), readers_(readers), latch_(latch), preloader_(preloader) {
   // From here on no live file is closed, and a new file is opened before it becomes visible.
   std::ignore = latch_.Update(ConvertStatus(database_.SetDBOptions({{"max_open_files", "-1"}})));
   std::ignore = ReserveDescriptors(0);
@@ -97,6 +98,7 @@ void TableOpener::Run(const std::stop_token& stop_token) {
   SetThreadName("table-opener");
   if (readers_.HasUnopenedTables()) OpenAllFiles(stop_token);
   files_ = std::vector<rocksdb::LiveFileMetaData>();
+  if (!readers_.HasUnopenedTables()) preloader_.PreloadLiveFiles(database_, stop_token);
   if (HasReachedPinningLimit(database_.GetOptions())) {
     std::ignore = latch_.Update(RewriteUnpartitionedFiles(stop_token));
   }
