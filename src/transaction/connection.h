@@ -9,6 +9,7 @@
 #include "base/prefetch_list.h"
 #include "transaction/barrier/reply_barrier.h"
 #include "transaction/generated_uuids.h"
+#include "transaction/key_prefetcher.h"
 #include "transaction/transaction.h"
 
 namespace tallydb {
@@ -100,6 +101,7 @@ class TransactionConnection {
 
   // ---- For the transaction layer ----
 
+  DependentKeyPrefetcher& GetDependentKeyPrefetcher() { return dependent_key_prefetcher_; }
   TransactionNodeContext& GetNode() const { return node_; }
   const std::shared_ptr<SharedConnection>& GetShared() const { return shared_; }
   // GetPrimary and GetLocks require IsOnPrimary.
@@ -152,6 +154,7 @@ class TransactionConnection {
   uint64_t next_unique_id_ = 0;
   uint64_t unique_id_end_ = 0;
   GeneratedUuids generated_uuids_;
+  DependentKeyPrefetcher dependent_key_prefetcher_;
 };
 
 }  // namespace tallydb

@@ -51,8 +51,10 @@ class ParallelRead : public std::enable_shared_from_this<ParallelRead> {
       for (size_t index = first_index; index < end_index && size_bytes_ < kMaximumSizeBytes;
            ++index) {
         PrefetchedRow& row = *rows_[index];
+        const uint64_t initial_read_count = fiber_read_count;
         const Result<bool> is_found = ReadEngineRow(snapshot_, row.key, row.value);
         row.is_found = is_found.IsOk() && *is_found;
+        row.has_read_disk = fiber_read_count != initial_read_count;
         size_bytes_ += row.value.size();
       }
       YieldIfTimeSliceExpired();

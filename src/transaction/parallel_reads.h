@@ -42,6 +42,7 @@ struct PrefetchedRow {
   std::string key;
   std::string value;
   bool is_found = false;  // Otherwise the row is absent or unread, or its read has failed.
+  bool has_read_disk = false;
 };
 
 // Reads the `rows` that are not yet found, until their values reach a size limit. Can suspend.

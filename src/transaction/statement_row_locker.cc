@@ -115,6 +115,8 @@ Result<LockedRowState> StatementRowLocker::AcquireAndReadRow(Transaction& transa
     }
   }
 
+  if (request.mode != RowLockMode::kKeyShare && !read.is_probe)
+    connection_.GetDependentKeyPrefetcher().PrefetchDependentKeys(connection_, key);
   const size_t lock_count = owner.row_locks.size();
   std::optional<RowLockAttempt> attempt;
   // If the key has changed since the snapshot, the result does not depend on its current holder.
@@ -209,7 +211,10 @@ Result<LockedRowState> StatementRowLocker::AcquireAndReadRow(Transaction& transa
       const PublicationQueue& publications = connection_.GetPrimary().publications;
       CHECK(version.write_index <= publications.GetPublishedIndex() || publications.IsStopped(),
             "the pending version at index {} is not cached", version.write_index);
+      const uint64_t initial_read_count = fiber_read_count;
       ASSIGN_OR_RETURN(is_present, ReadPublishedRow(connection_, key, value, attempt->lock));
+      if (fiber_read_count != initial_read_count && attempt->is_insertion)
+        DependentKeyPrefetcher::RecordDiskRead(connection_, key);
       if (read.is_probe) {  // It excludes no writer, so the row can be newer than `version`.
         ASSIGN_OR_RETURN(version.write_index, connection_.GetPublishedIndex());
       }

@@ -29,6 +29,13 @@ class FakeCommitService final : public CommitService {
     view.applied_epoch = Epoch{ToInteger(epoch_) + 1};
     view_ = std::make_shared<ReadView>(std::move(view));
   }
+  // Lasts until the next publication.
+  void ReplaceSnapshot(std::shared_ptr<const EngineSnapshot> snapshot) {
+    const std::lock_guard lock(mutex_);
+    ReadView view = *view_;
+    view.snapshot = std::move(snapshot);
+    view_ = std::make_shared<ReadView>(std::move(view));
+  }
   // Makes Sequence fail with `status`, unless it is OK.
   void SetSequenceError(Status status);
   // Clearing it runs the callbacks of NotifyWhenUnthrottled.
