@@ -8,6 +8,7 @@ import argparse
 import contextlib
 import functools
 import json
+import math
 import os
 import shlex
 import subprocess
@@ -27,9 +28,14 @@ from support.waiting import wait_until
 HTTP_PORT_OFFSET = 20
 SAMPLE_INTERVAL_SECONDS = 0.05
 # The schema file, the workload and the prefix of the table names.
-SCHEMAS = {"uuid": ("ledger_uuid.sql", "ledger_function", "ledger_"),
+SCHEMAS = {"uuid": ("ledger_uuid.sql", "ledger_uuid", "ledger_"),
            "transfer": ("schema.sql", "transfer", "")}
 COUNTER_NAMES = ["engine_flushed_bytes_total", "engine_compacted_bytes_total"]
+
+
+def read_device_read_count(path: Path) -> int:
+    device = path.stat().st_dev
+    return int(Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat").read_text().split()[0])
 
 
 class LimitedGroup:
@@ -61,11 +67,17 @@ class LimitedGroup:
             self.compare_nodes()  # Waits for the replicas.
         finally:
             run_command(arguments.servers[0], "cluster", "stop", "--dir", self.directory)
-        for directory in self.node_directories:
-            run_command(arguments.tallydb.with_name("ledger_history_benchmark"),
-                        "--engine-directory", directory / "engine",
-                        "--transfers", arguments.transfers, "--accounts", arguments.accounts)
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(lambda directory: run_command(
+                arguments.tallydb.with_name("ledger_history_benchmark"),
+                "--engine-directory", directory / "engine",
+                "--transfers", arguments.transfers, "--accounts", arguments.accounts), self.node_directories))
         self.record_commits(arguments.transfers)
+
+    def set_id_default(self) -> None:
+        """The server cannot know that a hash is new, as for an id that a client has generated."""
+        default = "md5(gen_random_uuid()::text)::uuid" if self.arguments.client_ids else "gen_random_uuid()"
+        self.run_sql(f"ALTER TABLE ledger_transfers ALTER id SET DEFAULT {default}")
 
     def compare_nodes(self) -> None:
         if self.arguments.nodes > 1:
@@ -100,6 +112,7 @@ class LimitedGroup:
         metrics = read_metrics(f"{HOST}:{self.arguments.port + HTTP_PORT_OFFSET + node_index}")
         return {"cpu_us": 1e6 * tick_count / os.sysconf("SC_CLK_TCK"),
                 "read_bytes": int(io_counters["read_bytes"]),
+                "device_reads": read_device_read_count(self.directory),
                 "engine_written_bytes": sum(metrics[name] for name in COUNTER_NAMES)}
 
     def measure_load(self) -> Result:
@@ -107,6 +120,8 @@ class LimitedGroup:
         primary_index = int(self.run_sql(r"\echo :PORT")) - arguments.port
         initial_counters, steal_seconds = self.read_counters(primary_index), read_steal_seconds()
         peak_bytes = 0
+        kill_time = time.monotonic() + (arguments.kill_after or math.inf)
+        processes = list(self.processes)
         with ThreadPoolExecutor() as executor:
             output = executor.submit(
                 run_command, arguments.tallydb, "bench", "--json", "--no-check", "--progress-interval=1",
@@ -117,14 +132,17 @@ class LimitedGroup:
             while not output.done():
                 peak_bytes = max(peak_bytes, *(cgroup.get_anonymous_bytes() for cgroup in self.cgroups))
                 time.sleep(SAMPLE_INTERVAL_SECONDS)
-        for process in self.processes:
+                if time.monotonic() > kill_time and len(processes) == arguments.nodes:
+                    processes.pop(primary_index).kill()
+        for process in processes:
             check_equal(f"the exit code of a node with up to {peak_bytes >> 20} MiB", process.poll(), None)
         report = json.loads(output.result())
         self.record_commits(report["commit_count"])
         result = {name: round(value, 1) for name, value in report.items()
                   if name.endswith(("p50_ms", "p99_ms", "maximum_ms", "per_second"))}
-        for name, value in self.read_counters(primary_index).items():
-            result[f"{name}_per_commit"] = round((value - initial_counters[name]) / report["commit_count"])
+        for name, value in ({} if arguments.kill_after else self.read_counters(primary_index)).items():
+            result[f"{name}_per_commit"] = round(
+                (value - initial_counters[name]) / report["commit_count"], 2)
         for name in "commits_per_second", "p99_ms":
             result[f"interval_{name}"] = [round(interval[name]) for interval in report["intervals"]]
         cpu_seconds = (arguments.warmup + arguments.seconds) * (os.cpu_count() or 1)
@@ -158,6 +176,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--schema", choices=SCHEMAS, default="uuid", help="of the ledger")
     parser.add_argument("--workload", help="of `tallydb bench`, if not that of the schema")
     parser.add_argument("--set", type=parse_assignment, action="append", default=[], metavar="KEY=VALUE")
+    parser.add_argument("--client-ids", action="store_true", help="transfer ids as if from the client")
+    parser.add_argument("--kill-after", type=int, metavar="SECONDS", help="kills the primary during each run")
     parser.add_argument("--check-only-accounts", action="store_true", help="omit the final history scans")
     for name, default, text in [
         ("transfers", 12_000_000, "loaded rows; a million take 250 MB with the schema uuid"),
@@ -179,5 +199,7 @@ def main() -> None:
     executables = arguments.servers * arguments.runs
     for run_number, executable in enumerate(executables, start=1):
         with group.run_nodes(executable):
+            if arguments.schema == "uuid":
+                group.set_id_default()
             print(json.dumps({"server": str(executable), **group.measure_load()}), flush=True)
             group.check_ledger(run_number == len(executables) and not arguments.check_only_accounts)
