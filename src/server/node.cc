@@ -229,6 +229,8 @@ class ServerNode final : public Node {
 
   Status OpenCommitNode(const ComponentOptions& options, GroupCredentials credentials,
                         const std::string& listen_address) {
+    // The primary is expected to have as many event loops as this node.
+    constexpr size_t kSqlThreadCountPerResponder = 8;
     ASSIGN_OR_RETURN(group_id_, GetGroupId(credentials));
     ASSIGN_OR_RETURN(
         transport_,
@@ -238,7 +240,9 @@ class ServerNode final : public Node {
              .serial_polling = serial_polling_.get(),
              .authorize_call = std::bind_front(AuthorizeCall, std::cref(config_reloader_)),
              .reader_memory_limit_bytes = std::max<size_t>(kMinimumReaderMemoryLimitBytes,
-                                                           options.governor_budget_bytes / 8)}));
+                                                           options.governor_budget_bytes / 8),
+             .loop_call_thread_count =
+                 options.wire.event_loop_count / kSqlThreadCountPerResponder}));
     engine_factory_ = CreateRocksDbEngineFactory(options.engine);
     const DataDirectory directory(GetPosixFileSystem(), data_directory_);
     ASSIGN_OR_RETURN(const bool is_initialized, directory.IsInitialized());

@@ -68,9 +68,9 @@ void Pipeline::Start(uint64_t random_seed) {
   transport.SetRpcHandler(kListSeedDonorsMethod, [this](const std::string&, RpcCallback respond) {
     respond(ListSeedDonors());
   });
-  transport.SetRpcHandler(kProbeLastEntryMethod, [this](const std::string&, RpcCallback respond) {
-    respond(context_.epoch_prober->MakeResponse());
+  transport.SetLoopCallHandler(kProbeLastEntryMethod, [this] {
     if (auto* polling = context_.environment.serial_polling) polling->RecordControlMessage();
+    return context_.epoch_prober->MakeResponse();
   });
   driver_.Start(std::move(state_.raft_state), random_seed);
   maintenance_.Start();
@@ -86,7 +86,7 @@ void Pipeline::Stop() {
   context_.environment.transport.SetUnreachableHandler(nullptr);
   context_.environment.transport.SetRpcHandler(kExportCheckpointMethod, nullptr);
   context_.environment.transport.SetRpcHandler(kListSeedDonorsMethod, nullptr);
-  context_.environment.transport.SetRpcHandler(kProbeLastEntryMethod, nullptr);
+  context_.environment.transport.SetLoopCallHandler(kProbeLastEntryMethod, nullptr);
   driver_.Stop();
   large_commit_queue_.Stop();
   scrubber_.Stop();

@@ -53,6 +53,7 @@ void LoopCaller::Call(std::string_view method, RpcCallback callback) {
   wire::RpcHeader header;
   header.set_call_id(++last_call_id_);
   header.set_method(std::string(method));
+  header.set_is_loop_call(true);
   if (!connection_ || callbacks_.size() >= kMaximumPendingCallCount ||
       !connection_->SendFrame(FrameKind::kRpcRequest, header.SerializeAsString(), {})) {
     return callback(MakeError(StatusCode::kConnectionFailure, "{} is unreachable", peer_address_));

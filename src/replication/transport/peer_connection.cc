@@ -11,6 +11,7 @@
 namespace tallydb {
 namespace {
 
+constexpr uint32_t kPeerEpollEvents = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET;
 constexpr Duration kHandshakeTimeout = std::chrono::seconds(5);
 // With several addresses, each gets a short attempt before one gets kHandshakeTimeout.
 constexpr Duration kShortHandshakeTimeout = std::chrono::milliseconds(250);
@@ -48,8 +49,8 @@ Status ConfigureFailureDetection(int descriptor) {
 
 PeerConnection::PeerConnection(EventLoop& loop, Observer& observer, std::string peer_address,
                                TlsRole role, std::shared_ptr<ReaderMemoryBudget> reader_budget)
-    : loop_(loop),
-      observer_(observer),
+    : loop_(&loop),
+      observer_(&observer),
       peer_address_(std::move(peer_address)),
       role_(role),
       reader_budget_(std::move(reader_budget)) {}
@@ -81,12 +82,12 @@ void PeerConnection::Start(UniqueDescriptor descriptor, const TlsContext& tls_co
   const Duration timeout = remaining_attempt_count_ >= std::max<size_t>(addresses_.size(), 1)
                                ? kShortHandshakeTimeout
                                : kHandshakeTimeout;
-  handshake_timer_ = loop_.AddTimer(GetSystemMonotonicTime() + timeout, [this] {
+  handshake_timer_ = loop_->AddTimer(GetSystemMonotonicTime() + timeout, [this] {
     HandleFailure(MakeError(StatusCode::kConnectionFailure, "the connection setup timed out"));
   });
   Status status = ConfigureFailureDetection(socket);
   if (status.IsOk()) status = stream_->StartTls(tls_context, role_);
-  if (status.IsOk()) status = loop_.Watch(socket, EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, *this);
+  if (status.IsOk()) status = loop_->Watch(socket, kPeerEpollEvents, *this);
   if (!status.IsOk()) HandleFailure(status);
 }
 
@@ -99,8 +100,8 @@ void PeerConnection::HandleFailure(const Status& cause) {
 }
 
 void PeerConnection::ReleaseSocket() {
-  if (handshake_timer_) loop_.CancelTimer(*handshake_timer_);
-  if (stream_) loop_.Unwatch(stream_->GetDescriptor(), *this);
+  if (handshake_timer_) loop_->CancelTimer(*handshake_timer_);
+  if (stream_) loop_->Unwatch(stream_->GetDescriptor(), *this);
   has_hangup_ = false;
   const std::lock_guard lock(mutex_);
   stream_.reset();
@@ -116,7 +117,23 @@ void PeerConnection::Close(const Status& cause) {
     queued_charges_.clear();
   }
   ReleaseSocket();
-  observer_.HandleClose(*this, cause);
+  observer_->HandleClose(*this, cause);
+}
+
+bool PeerConnection::MoveToLoop(EventLoop& loop, Observer& observer, Task on_arrival) {
+  const std::lock_guard lock(mutex_);
+  if (is_io_scheduled_) return false;
+  loop_->Unwatch(stream_->GetDescriptor(), *this);
+  loop_ = &loop;
+  observer_ = &observer;
+  // The first event on the new loop reports the input that has arrived meanwhile.
+  loop.Post([self = shared_from_this(), on_arrival = std::move(on_arrival)]() mutable {
+    on_arrival();
+    const Status status =
+        self->loop_->Watch(self->stream_->GetDescriptor(), kPeerEpollEvents, *self);
+    if (!status.IsOk()) self->Close(status);
+  });
+  return true;
 }
 
 bool PeerConnection::SendFrame(FrameKind kind, std::string_view header,
@@ -173,7 +190,7 @@ Status PeerConnection::ContinueHandshake() {
   if (*is_complete) {
     if (const CertificateSummary* reader = stream_->FindIssuedPeerCertificate()) reader_ = *reader;
     if (reader_) input_charge_ = ReaderMemoryCharge(reader_budget_);
-    loop_.CancelTimer(*handshake_timer_);
+    loop_->CancelTimer(*handshake_timer_);
     const std::lock_guard lock(mutex_);
     is_authenticated_ = true;
   }
@@ -189,7 +206,7 @@ Status PeerConnection::ReadFrames() {
     if (size_bytes == buffer.size() || (has_hangup_ && size_bytes > 0)) ScheduleIo();
   }
   RETURN_IF_ERROR(decoder_.ConsumeBytes({buffer.data(), size_bytes}, [this](Frame frame) {
-    return observer_.HandleFrame(*this, std::move(frame));
+    return observer_->HandleFrame(*this, std::move(frame));
   }));
   return input_charge_.SetSize(kConnectionChargeBytes + decoder_.GetBufferSizeBytes());
 }
@@ -236,10 +253,10 @@ void PeerConnection::ScheduleIo() {
     }
     self->HandleIoEvents(0);
   };
-  if (EventLoop::GetCurrent() == &loop_) {
-    loop_.PostAfterPoll(std::move(continue_io));
+  if (EventLoop::GetCurrent() == loop_) {
+    loop_->PostAfterPoll(std::move(continue_io));
   } else {
-    loop_.Post(std::move(continue_io));
+    loop_->Post(std::move(continue_io));
   }
 }
 

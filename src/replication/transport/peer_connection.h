@@ -48,6 +48,10 @@ class PeerConnection final : public IoHandler, public std::enable_shared_from_th
   // Does nothing the second time.
   void Close(const Status& cause);
 
+  // Continues on `loop`, which runs `on_arrival` first. Requires an open, authenticated connection
+  // that is not handling events. Returns false, without an effect, if a task for it is pending.
+  bool MoveToLoop(EventLoop& loop, Observer& observer, Task on_arrival);
+
   // Queues a frame, also before Start. Returns false if the connection is closed or its queue is
   // full.
   bool SendFrame(FrameKind kind, std::string_view header,
@@ -66,8 +70,8 @@ class PeerConnection final : public IoHandler, public std::enable_shared_from_th
   Result<bool> WriteFirstBuffer();
   void ScheduleIo();
 
-  EventLoop& loop_;
-  Observer& observer_;
+  EventLoop* loop_;  // MoveToLoop writes these two, with mutex_.
+  Observer* observer_;
   const std::string peer_address_;
   const TlsRole role_;
   const std::shared_ptr<ReaderMemoryBudget> reader_budget_;

@@ -6,6 +6,7 @@
 #include <sys/epoll.h>
 
 #include <array>
+#include <deque>
 #include <future>
 #include <mutex>
 #include <utility>
@@ -16,6 +17,7 @@
 #include "replication/replication.pb.h"
 #include "replication/transport/address_resolver.h"
 #include "replication/transport/handler_registry.h"
+#include "replication/transport/loop_call_responder.h"
 #include "replication/transport/loop_caller.h"
 #include "replication/transport/peer_connection.h"
 
@@ -52,24 +54,6 @@ bool IsLinkOutdated(const std::vector<SocketAddress>& addresses, const Link& lin
                             format_address) == 0;
 }
 
-void SendResponse(PeerConnection& connection, uint64_t call_id, Result<std::string> result) {
-  if (result.IsOk() && result->size() > kMaximumFrameBodySizeBytes) {
-    result = MakeError(StatusCode::kProgramLimitExceeded, "response of {} bytes exceeds {} bytes",
-                       result->size(), kMaximumFrameBodySizeBytes);
-  }
-  wire::RpcHeader header;
-  header.set_call_id(call_id);
-  if (!result.IsOk()) {
-    const ErrorFields& fields = result.GetStatus().GetFields();
-    header.set_error_code(ToInteger(fields.code));
-    header.set_error_message(fields.message);
-    header.set_error_detail(fields.detail);
-    header.set_error_hint(fields.hint);
-  }
-  const std::string_view body = result.IsOk() ? std::string_view(*result) : std::string_view();
-  connection.SendFrame(FrameKind::kRpcResponse, header.SerializeAsString(), {&body, 1});
-}
-
 class TcpTransport final : public HandlerRegistry,
                            private PeerConnection::Observer,
                            private IoHandler {
@@ -82,6 +66,8 @@ class TcpTransport final : public HandlerRegistry,
         listener_(std::move(listener)),
         loop_("peer-transport", {}, {.polling = options.serial_polling, .serves_peers = true}) {
     resolver_.emplace(loop_, options.lookup_addresses);
+    while (responders_.size() < options.loop_call_thread_count)
+      responders_.emplace_back(*this, options.serial_polling);
   }
 
   ~TcpTransport() override {
@@ -299,6 +285,7 @@ class TcpTransport final : public HandlerRegistry,
         SendResponse(connection, header.call_id(), std::move(status));
         return MakeOkStatus();
       }
+      if (header.is_loop_call() && reader == nullptr) ScheduleMoveToResponder(connection);
       ReaderMemoryCharge charge(reader != nullptr ? reader_budget_ : nullptr);
       RETURN_IF_ERROR(charge.SetSize(kRequestChargeBytes + frame.body.capacity()));
       DispatchRequest(header.method(), std::move(frame.body),
@@ -314,6 +301,19 @@ class TcpTransport final : public HandlerRegistry,
                                        .WithHint(header.error_hint()));
     }
     return MakeOkStatus();
+  }
+
+  void ScheduleMoveToResponder(PeerConnection& connection) {
+    if (responders_.empty()) return;
+    loop_.Post([this, connection = connection.shared_from_this()] {
+      // An earlier task can have moved or closed it.
+      const auto position = std::ranges::find(accepted_connections_, connection);
+      if (position == accepted_connections_.end() ||
+          !responders_[moved_connection_count_ % responders_.size()].TryAdoptConnection(connection))
+        return;
+      accepted_connections_.erase(position);
+      ++moved_connection_count_;
+    });
   }
 
   void HandleClose(PeerConnection& connection, const Status& cause) override {
@@ -404,6 +404,8 @@ class TcpTransport final : public HandlerRegistry,
   std::vector<std::shared_ptr<PeerConnection>> accepted_connections_;  // Oldest first.
   absl::flat_hash_map<uint64_t, PendingCall> pending_calls_;
   uint64_t last_call_id_ = 0;
+  std::deque<LoopCallResponder> responders_;
+  size_t moved_connection_count_ = 0;
   bool is_name_check_scheduled_ = false;
   absl::flat_hash_map<StatusCode, MonotonicTime> next_warning_times_;
 

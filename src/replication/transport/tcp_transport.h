@@ -35,6 +35,8 @@ struct TcpTransportOptions {
   // For the connections, requests and queued responses of all readers. A connection that would
   // exceed it is closed.
   size_t reader_memory_limit_bytes = kMinimumReaderMemoryLimitBytes;
+  // Further threads, which answer CallFromLoop. With none, the transport's thread does.
+  size_t loop_call_thread_count = 0;
 };
 
 // Returns a transport over TLS 1.3 with mutual authentication, with one thread of its own. Send

@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <future>
+#include <set>
 
 #include "base/event_loop.h"
 #include "base/socket.h"
@@ -113,6 +114,58 @@ TEST_F(TcpTransportTest, LoopReceivesItsOwnResponsesAndReconnects) {
     EXPECT_EQ(call_from_loop("missing"), StatusCode::kCannotConnectNow);
     StartServer();
   }
+}
+
+TEST_F(TcpTransportTest, RespondersAnswerEveryLoopCallWhileTransportThreadIsBlocked) {
+  constexpr size_t kResponderCount = 2;
+  constexpr int kOverlappedCallCount = 50;
+  server_.reset();
+  server_ = *CreateTcpTransport({.listen_address = address_,
+                                 .credentials = credentials_,
+                                 .loop_call_thread_count = kResponderCount});
+  server_->SetLoopCallHandler("loop",
+                              [] { return fmt::to_string(fmt::ptr(EventLoop::GetCurrent())); });
+  ASSERT_OK(CallServer("loop").GetStatus());
+  client_->Send({address_, PeerChannel::kControl, {"resolves the address"}});
+  // Returns the last response, or an empty string if any call has failed.
+  const auto send_calls = [&](EventLoop& loop) {
+    std::promise<std::string> last_response;
+    loop.Post([&] {
+      const auto results = std::make_shared<std::vector<std::string>>();
+      for (int index = 0; index < kOverlappedCallCount; ++index) {
+        client_->CallFromLoop(address_, "loop", [&, results](const Result<std::string>& response) {
+          results->push_back(response.IsOk() ? *response : "");
+          if (results->size() == kOverlappedCallCount)
+            last_response.set_value(std::ranges::count(*results, "") == 0 ? results->back() : "");
+        });
+      }
+    });
+    return last_response.get_future().get();
+  };
+  EventLoop first_loop("first");
+  EventLoop second_loop("second");
+  const MonotonicTime deadline = GetSystemMonotonicTime() + kTimeout;
+  for (EventLoop* loop : {&first_loop, &second_loop}) {
+    for (std::string response; response.empty() || response == *CallServer("loop");) {
+      ASSERT_LT(GetSystemMonotonicTime(), deadline);
+      response = send_calls(*loop);
+    }
+  }
+
+  std::promise<void> is_blocked;
+  std::promise<void> can_continue;
+  server_->SetRpcHandler("block", [&](const std::string&, RpcCallback) {
+    is_blocked.set_value();
+    can_continue.get_future().wait();
+  });
+  client_->Call(address_, "block", "", kTimeout, [](const Result<std::string>&) {});
+  is_blocked.get_future().wait();
+  const std::set<std::string> responses = {"", send_calls(first_loop), send_calls(second_loop)};
+  EXPECT_EQ(responses.size(), 1 + kResponderCount);
+  can_continue.set_value();
+  server_->SetLoopCallHandler("loop", nullptr);
+  EXPECT_EQ(send_calls(first_loop), "");
+  server_.reset();
 }
 
 TEST_F(TcpTransportTest, ReconnectsAfterServerRestart) {

@@ -16,6 +16,8 @@ namespace tallydb {
 using RpcCallback = absl::AnyInvocable<void(Result<std::string>)>;
 // Passes the response or an error to `respond`, at any later time and on any thread.
 using RpcHandler = std::function<void(std::string request, RpcCallback respond)>;
+// Returns the response. Runs on any thread.
+using LoopCallHandler = std::function<std::string()>;
 using MessageHandler = std::function<void(PeerMessage message)>;
 using UnreachableHandler = std::function<void(const std::string& peer_address)>;
 
@@ -31,6 +33,8 @@ class Transport {
   // or while holding a mutex that a handler locks.
   virtual void SetMessageHandler(MessageHandler handler) = 0;
   virtual void SetRpcHandler(std::string_view method, RpcHandler handler) = 0;
+  // For the methods of CallFromLoop. `handler` can run beside the other handlers.
+  virtual void SetLoopCallHandler(std::string_view method, LoopCallHandler handler) = 0;
   // `handler` runs when a connection for Send cannot be opened, as after the end of the peer's
   // process.
   virtual void SetUnreachableHandler(UnreachableHandler handler) = 0;
