@@ -114,3 +114,16 @@ The opposite is wrong too: with 16 loops on 32 cores, one replica for all gave 5
 Two of four voters confirm a read only if neither has forgotten anything. A restarted replica was excluded by its boot nonce, but a primary that returns to a memory
 snapshot keeps its nonce, and a lagging witness then confirmed a stale read. A read now needs a majority, whose probes are sent in parallel, so five and six voters use probes too.
 That also removed the rule that a replica confirms reads only after a round that follows its start. See [restarted-voters.md](restarted-voters.md).
+
+## The cost of the second probe
+
+With the majority, 16 connections fell to 0.79 of release 0.3.0's reads, and the closed loop of `mix` to 0.94.
+
+**Reads.** One thread of a replica answers 50,000 to 60,000 probes a second. Release 0.3.0 sent half of 105,000 probes to its busiest replica, and the
+majority sent three quarters of 83,000 to one, so both rates were that limit. A replica now moves the connections of the primary's loops to one
+`LoopCallResponder` thread for every eight of its own event loops.
+
+**`mix`.** Each of 16 loops has a read every 800 µs, so almost no reads share a probe, and the two probes add half a round trip to each commit's 5.3.
+A read outside a transaction that has waited for 2 ms, with at least eight connections still queued, now waits for the acknowledgements of the next log entry
+instead. The rule cannot lower the rate, because it applies only while the loop has a backlog. Such a read also waits while the log stalls.
+Under that backlog, with two loops, the primary's CPU time per commit is 0.95 (0.83 to 0.99) of that with probes, and a replica's 0.88.

@@ -14,6 +14,9 @@ namespace {
 
 constexpr int kMessageCountPerYieldCheck = 64;
 constexpr auto kQueuedRetryDelay = std::chrono::milliseconds(10);
+// About one commit latency, which a read then trades for the CPU time of its probes.
+constexpr auto kMinimumBacklogDelay = std::chrono::milliseconds(2);
+constexpr size_t kMinimumBacklogConnectionCount = 8;
 constexpr auto kBackgroundFlushDelay = std::chrono::milliseconds(2);
 
 }  // namespace
@@ -93,7 +96,11 @@ void Connection::HandleNotifications() {
 void Connection::ScheduleActivation() {
   if (processor_.IsInTransactionBlock() || has_priority_) return ActivateFiber();
   state_ = State::kQueued;
-  loop_.PostLowPriority([this] {
+  thread_local size_t queued_connection_count = 0;
+  ++queued_connection_count;
+  loop_.PostLowPriority([this, queue_time = GetSystemMonotonicTime()] {
+    has_waited_in_backlog_ = --queued_connection_count >= kMinimumBacklogConnectionCount &&
+                             GetSystemMonotonicTime() - queue_time >= kMinimumBacklogDelay;
     ActivateFiber();
     if (processor_.IsInTransactionBlock()) loop_.EndLowPriorityBatch();
   });
@@ -215,9 +222,12 @@ Status Connection::OpenAuthenticatedSession(const WireOptions& options,
 Status Connection::ProcessAvailableInput() {
   for (int message_count = 1;; ++message_count) {
     RETURN_IF_ERROR(stream_.GetInterruptReason());
-    if (processor_.NeedsFlush() && !stream_.HasBufferedInput() &&
-        processor_.GetSession()->IsReplyBarrierPassed()) {
-      RETURN_IF_ERROR(processor_.FlushOutput());
+    if (processor_.NeedsFlush() && !stream_.HasBufferedInput()) {
+      sql::Session& session = *processor_.GetSession();
+      // A wait inside a transaction would prolong its locks.
+      session.SetPrefersEntryConfirmation(std::exchange(has_waited_in_backlog_, false) &&
+                                          !session.HasOpenTransaction());
+      if (session.IsReplyBarrierPassed()) RETURN_IF_ERROR(processor_.FlushOutput());
     }
     ASSIGN_OR_RETURN(const bool has_input, stream_.PollInput());
     if (!has_input) {

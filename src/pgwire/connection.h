@@ -85,6 +85,7 @@ class Connection final : public IoHandler {
   bool has_notifications_ = false;
   bool has_priority_ = false;
   bool is_multiplexed_ = false;
+  bool has_waited_in_backlog_ = false;  // Before the current request.
   PrefetchList hot_memory_;
   MessageStream stream_;
   CommandProcessor processor_;

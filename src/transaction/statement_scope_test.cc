@@ -130,6 +130,29 @@ TEST_F(StatementScopeTest, StatementThatReadsNoRowStillConfirmsTheEpoch) {
   EXPECT_EQ(connection->GetReplyBarrier().Wait().GetCode(), StatusCode::kConnectionFailure);
 }
 
+// The fake service confirms no round with an entry, so the read must request one afterwards.
+TEST_F(StatementScopeTest, ReadThatPrefersAnEntryRequestsNoConfirmationWhileOneIsPending) {
+  GetService().SetHasLease(false);
+  GetService().SetPaused(true);
+  const auto writer = Begin();
+  ASSERT_OK(WriteRow(*writer, "a", "10"));
+  ASSERT_OK(writer->Commit());
+  const auto reader = Begin();
+  ReplyBarrier& barrier = reader->GetReplyBarrier();
+  barrier.BeginRequest();
+  ASSERT_OK(reader->Begin({}));
+  EXPECT_EQ(GetRow(*reader, "b"), "2");
+  reader->End();
+  const size_t confirmation_count = GetService().GetConfirmationCount();
+
+  barrier.SetPrefersEntryConfirmation(true);
+  EXPECT_FALSE(barrier.IsPassed());
+  EXPECT_EQ(GetService().GetConfirmationCount(), confirmation_count);
+  GetService().SetPaused(false);
+  EXPECT_OK(barrier.Wait());
+  EXPECT_EQ(GetService().GetConfirmationCount(), confirmation_count + 1);
+}
+
 TEST_F(StatementScopeTest, WaitForIndexFailsIfTheTransactionSnapshotLacksIt) {
   const auto reader = Begin(IsolationLevel::kRepeatableRead);
   const LogIndex snapshot_index = GetValueOrAbort(reader->GetReader().GetSnapshotIndex());

@@ -61,6 +61,7 @@ void Client::Pause(Duration typical_delay) { SleepFor(DrawDelay(random_, typical
 
 Status Client::WaitForReplyBarrier() {
   ReplyBarrier& barrier = connection_->GetReplyBarrier();
+  barrier.SetPrefersEntryConfirmation(random_.DrawPercent(30));
   if (!workload_.shares_confirmations || !connection_->IsOnPrimary()) return barrier.Wait();
   return AwaitCallback([&](StatusCallback callback) {
     reply_loop_.Post([&barrier, callback = std::move(callback)]() mutable {

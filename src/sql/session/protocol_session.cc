@@ -227,6 +227,10 @@ class ProtocolSession final : public Session, private InterruptSource {
     return {StatusCode::kIdleSessionTimeout, "terminating connection due to idle-session timeout"};
   }
 
+  void SetPrefersEntryConfirmation(bool prefers_entry) override {
+    GetReplyBarrier().SetPrefersEntryConfirmation(prefers_entry);
+  }
+
   int32_t GetProcessId() const override { return context_->GetProcessId(); }
   void Cancel() override { context_->Cancel(); }
   void DiscardCancellation() override { context_->GetTransactionConnection().ClearInterrupt(); }

@@ -77,6 +77,8 @@ class Session {
   // then the session must be neither used nor destroyed.
   virtual bool IsReplyBarrierPassed() = 0;
   virtual void NotifyAtReplyBarrier(absl::AnyInvocable<void(Status)> callback) = 0;
+  // As ReplyBarrier::SetPrefersEntryConfirmation.
+  virtual void SetPrefersEntryConfirmation(bool /*prefers_entry*/) {}
 
   // Adds the private memory that a short transaction of this session accesses.
   virtual void ListHotMemory(PrefetchList& /*list*/) const {}

@@ -36,10 +36,16 @@ void ReplyBarrier::RequestConfirmation(bool is_published) {
   const CommitService& service = primary_->commit_service;
   if (!service.HasLease(primary_->epoch) &&
       !service.IsRoundConfirmed(primary_->epoch, unrequested_round_)) {
-    // The acknowledgements of an entry that follows the request will confirm its round.
-    if (!is_published && required_index_ > read_sequenced_index_ &&
-        unrequested_round_ != kFreshRound)
-      return;
+    if (unrequested_round_ != kFreshRound) {
+      // The acknowledgements of an entry that follows the request will confirm its round.
+      confirming_index_ = required_index_;
+      if (!is_published && required_index_ > read_sequenced_index_) return;
+      confirming_index_ = std::min(read_sequenced_index_ + 1,
+                                   primary_->last_sequenced_index.load(std::memory_order_relaxed));
+      if (prefers_entry_confirmation_ &&
+          confirming_index_ > primary_->publications.GetPublishedIndex())
+        return;
+    }
     if (!confirmations_) confirmations_ = primary_->confirmation_queues.GetCurrentQueue();
     confirmation_number_ = confirmations_->RequestConfirmation();
   }
@@ -55,7 +61,7 @@ bool ReplyBarrier::IsPassed() {
     if (!confirmations_->IsConfirmed(confirmation_number_)) return false;
     confirmation_number_ = 0;
   }
-  return is_published;
+  return is_published && unrequested_round_ == 0;
 }
 
 Status ReplyBarrier::Wait() {
@@ -80,7 +86,8 @@ void ReplyBarrier::Notify(StatusCallback callback) {
   if (confirmation_number_ != 0) {
     confirmations_->NotifyAtConfirmation(confirmation_number_, std::move(callback));
   } else {
-    publications.NotifyAtIndex(*publication_shard_, required_index_, std::move(callback));
+    const LogIndex index = unrequested_round_ != 0 ? confirming_index_ : required_index_;
+    publications.NotifyAtIndex(*publication_shard_, index, std::move(callback));
   }
 }
 

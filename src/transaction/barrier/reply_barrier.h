@@ -29,6 +29,11 @@ class ReplyBarrier {
   // arrival confirms them. Other statements need a round that starts when their reply is ready.
   void BeginRequest();
   void EndRequest() { request_round_ = kFreshRound; }
+  // While set, a confirmation uses the acknowledgements of pending entries instead of a probe. That
+  // saves CPU time and takes up to two commit latencies, so it suits a saturated node.
+  void SetPrefersEntryConfirmation(bool prefers_entry) {
+    prefers_entry_confirmation_ = prefers_entry;
+  }
   // No buffered reply may be written to the socket while this returns false.
   bool IsPassed();
   // An error means that the outcome is unknown: discard the buffered replies and close the
@@ -83,9 +88,11 @@ class ReplyBarrier {
   uint64_t read_round_ = 0;  // Confirms the reads since the last Raise; zero if there was none.
   Ticket current_ticket_ = 1;
   uint32_t registered_statement_count_ = 0;  // The statements that hold current_ticket_.
+  bool prefers_entry_confirmation_ = false;
 
   // What the buffered replies wait for.
   LogIndex required_index_{};
+  LogIndex confirming_index_{};  // Its publication is the next time to test unrequested_round_.
   uint64_t unrequested_round_ = 0;
   uint64_t confirmation_number_ = 0;  // Of the ConfirmationQueue; zero for none.
 };
