@@ -141,6 +141,7 @@ TEMPLATES = {
                "string_to_array(<text>, <','|''|NULL>)", "regexp_match(<text>, <REGEX>)"],
 }
 
+HIDDEN_BRACKETS = str.maketrans("<>", "\1\2")
 PLACEHOLDER = re.compile(r"<([\w\[\]]+|[^<>]*\|[^<>]*)>")
 
 
@@ -155,6 +156,23 @@ def expand_template(random, template, generate_operand, choices=CHOICES):
         return generate_operand(name)
 
     return PLACEHOLDER.sub(replace, template)
+
+
+def expand_nested_template(random, template, choices):
+    """As expand_template, for alternatives that contain a named choice, and choices that contain < or >."""
+    def expand_innermost(match):
+        name = match.group(1)
+        choice = random.choice(choices[name] if name in choices else name.split("|"))
+        return hide_operators(choice) if name in choices else choice
+
+    def hide_operators(text):
+        return re.sub(r"(?<![^ ])(<>|[<>]=?)(?![^ ])",
+                      lambda match: match.group(1).translate(HIDDEN_BRACKETS), text)
+
+    template, count = hide_operators(template), 1
+    while count:
+        template, count = PLACEHOLDER.subn(expand_innermost, template)
+    return template.translate({hidden: bracket for bracket, hidden in HIDDEN_BRACKETS.items()})
 
 
 class ExpressionGenerator:

@@ -69,6 +69,43 @@ bool CanDistinguishEqualValues(const Query& query, const Expression& condition, 
   return is_found;
 }
 
+// Returns true if `condition` is a combination of comparisons of columns with other values.
+bool OnlyComparesColumns(const Expression& condition, SlotRange columns) {
+  const ExpressionKind kind = condition.kind;
+  const bool is_logical =
+      kind == ExpressionKind::kAnd || kind == ExpressionKind::kOr || kind == ExpressionKind::kNot;
+  if (!is_logical && kind != ExpressionKind::kIsNull && condition.comparison == Comparison::kNone)
+    return false;
+  return kind != ExpressionKind::kExtremum &&
+         std::ranges::all_of(condition.arguments, [&](const Expression* argument) {
+           if (is_logical) return OnlyComparesColumns(*argument, columns);
+           return argument->kind == ExpressionKind::kSlot || !ReadsSlotIn(*argument, columns);
+         });
+}
+
+// Returns true if `condition` has one result for all rows of a window partition of `query`, and for
+// all rows of a group of its DISTINCT ON.
+bool AcceptsWholePartitions(const Query& query, const Expression& condition, SlotRange columns) {
+  if (query.has_side_effects || (CanDistinguishEqualValues(query, condition, columns) &&
+                                 !OnlyComparesColumns(condition, columns)))
+    return false;
+  bool reads_only_keys = true;
+  VisitSlots(condition, [&](SlotIndex slot) {
+    const int index = slot - columns.begin;
+    if (!columns.Contains(slot) || index >= std::ssize(query.outputs)) return;
+    const auto has_output = [&](std::span<const SortKey> keys) {
+      return std::ranges::any_of(keys, [&](const SortKey& key) {
+        return AreExpressionsEqual(*key.value, *query.outputs[index]);
+      });
+    };
+    reads_only_keys &=
+        std::ranges::all_of(query.window_calls, has_output, &WindowCall::partition_keys) &&
+        (!query.is_distinct_on ||
+         has_output(std::span(query.sort_keys).first(query.distinct_key_count)));
+  });
+  return reads_only_keys;
+}
+
 }  // namespace
 
 bool IsImmutable(const Expression* expression) {
@@ -166,7 +203,9 @@ bool CanCompareEncodedKeys(const Expression* condition) {
 }
 
 bool CanPushCondition(const Query& query, const Expression* condition, SlotRange columns) {
-  if (!CanRepeat(condition) || !query.CommutesWithFilter()) return false;
+  if (!CanRepeat(condition) || !query.CommutesWithPartitionFilter()) return false;
+  if (!query.CommutesWithFilter() && !AcceptsWholePartitions(query, *condition, columns))
+    return false;
   if (query.is_security_barrier && CanFailAfterPush(query, *condition, columns)) return false;
   // A condition on other slots would repeat the side effects for each of their values.
   if (query.has_side_effects && !ReadsOnlySlotsIn(*condition, columns)) return false;

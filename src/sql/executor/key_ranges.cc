@@ -5,6 +5,7 @@
 #include "sql/executor/records/memory_reservation.h"
 #include "sql/executor/table_layout.h"
 #include "sql/types/array.h"
+#include "sql/types/comparison.h"
 #include "sql/types/datetime.h"
 
 namespace tallydb::sql {
@@ -60,6 +61,11 @@ Result<bool> KeyRanges::EvaluateEqualities(Evaluator& evaluator) {
       RETURN_IF_ERROR(evaluator.Evaluate(*equality.value, value));
       if (value.IsNull()) return false;
     }
+    if (equality.other_value != nullptr) {
+      Value other_value;
+      RETURN_IF_ERROR(evaluator.Evaluate(*equality.other_value, other_value));
+      if (other_value.IsNull() || CompareValues(value, other_value) != 0) return false;
+    }
     if (equality.kind != KeyEquality::Kind::kAnyElement) {
       AppendKeyValue(has_array_ ? suffix_ : prefix_, value, order);
       continue;
@@ -78,11 +84,26 @@ Result<bool> KeyRanges::EvaluateEqualities(Evaluator& evaluator) {
 }
 
 void KeyRanges::ApplyBound(const Value& value, bool is_lower, bool is_inclusive) {
-  if (bounds_.begin.empty()) bounds_ = MakeNonNullRange();  // No comparison is true for NULL.
-  const KeyOrder order = GetKeyOrder(path_.key_columns[path_.equalities.size()]);
   std::string key;
-  AppendKeyValue(key, value, order);
-  const bool is_begin = is_lower != order.is_descending;
+  AppendKeyValue(key, value, GetKeyOrder(path_.key_columns[path_.equalities.size()]));
+  ApplyKeyBound(std::move(key), is_lower, is_inclusive);
+}
+
+Status KeyRanges::ApplyRowBound(const RowBound& bound, Evaluator& evaluator) {
+  std::string key;
+  Value value;
+  for (size_t position = path_.equalities.size(); const Expression* expression : bound.values) {
+    RETURN_IF_ERROR(evaluator.Evaluate(*expression, value));
+    if (value.IsNull()) break;  // No row that equals the earlier values can match.
+    AppendKeyValue(key, value, GetKeyOrder(path_.key_columns[position++]));
+  }
+  if (!key.empty()) ApplyKeyBound(std::move(key), bound.is_lower, /*is_inclusive=*/!value.IsNull());
+  return {};
+}
+
+void KeyRanges::ApplyKeyBound(std::string key, bool is_lower, bool is_inclusive) {
+  if (bounds_.begin.empty()) bounds_ = MakeNonNullRange();  // No comparison is true for NULL.
+  const bool is_begin = is_lower != path_.key_columns[path_.equalities.size()].is_descending;
   if (is_begin != is_inclusive) key = MakePrefixRange(key).end;
   if (is_begin) {
     bounds_.begin = std::max(bounds_.begin, key);
@@ -108,6 +129,7 @@ Result<bool> KeyRanges::EvaluateBounds(Evaluator& evaluator) {
     }
     ApplyBound(value, is_lower, bound->is_inclusive);
   }
+  for (const RowBound& bound : path_.row_bounds) RETURN_IF_ERROR(ApplyRowBound(bound, evaluator));
   if (path_.like_pattern != nullptr) {
     RETURN_IF_ERROR(evaluator.Evaluate(*path_.like_pattern, value));
     if (value.IsNull()) return false;

@@ -36,6 +36,8 @@ class KeyRanges {
   Result<bool> EvaluateEqualities(Evaluator& evaluator);
   Result<bool> EvaluateBounds(Evaluator& evaluator);
   void ApplyBound(const Value& value, bool is_lower, bool is_inclusive);
+  Status ApplyRowBound(const RowBound& bound, Evaluator& evaluator);
+  void ApplyKeyBound(std::string key, bool is_lower, bool is_inclusive);
 
   const AccessPath& path_;
   const Table& table_;

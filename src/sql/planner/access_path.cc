@@ -14,6 +14,7 @@ constexpr double kFirstEqualityRowCount = 100;
 constexpr double kAssumedArraySize = 5;
 constexpr double kClosedRangeSelectivity = 0.001;
 constexpr double kOpenRangeSelectivity = 0.1;
+constexpr double kRowBoundSelectivity = 0.9;
 constexpr double kPartialIndexSelectivity = 0.01;
 constexpr double kSecondaryIndexCostFactor = 2;
 constexpr double kSortCostFactor = 3;
@@ -99,7 +100,7 @@ class IndexMatcher {
     const size_t column_count = is_unique ? index_->columns.size() : path_.key_columns.size();
     while (path_.equalities.size() < column_count && MatchEquality()) {
     }
-    if (path_.equalities.size() < column_count) MatchBounds();
+    if (path_.equalities.size() < column_count) MatchBounds(column_count);
     path_.is_point =
         is_unique && path_.equalities.size() == column_count && !Has(KeyEquality::Kind::kNull);
     MatchOrder(order);
@@ -139,14 +140,28 @@ class IndexMatcher {
     return std::nullopt;
   }
 
+  // Returns a value, known before the execution, that a residual condition equates with the next
+  // key column. A view and its reader can each have such a condition.
+  Expression* FindConstantEquality() {
+    for (Expression* condition : choice_.residual_conditions) {
+      const auto equality = MatchEqualityKind(*condition, KeyEquality::Kind::kValue);
+      if (equality && CanEvaluateBeforeExecution(equality->value) &&
+          !CanRevealEvaluation(equality->value))
+        return equality->value;
+    }
+    return nullptr;
+  }
+
   bool MatchEquality() {
     ExpressionList& conditions = choice_.residual_conditions;
     for (const auto kind :
          {KeyEquality::Kind::kValue, KeyEquality::Kind::kAnyElement, KeyEquality::Kind::kNull}) {
       for (auto condition = conditions.begin(); condition != conditions.end(); ++condition) {
         if (const std::optional<KeyEquality> equality = MatchEqualityKind(**condition, kind)) {
-          path_.equalities.push_back(*equality);
           conditions.erase(condition);
+          Expression* other_value =
+              kind == KeyEquality::Kind::kValue ? FindConstantEquality() : nullptr;
+          path_.equalities.push_back({kind, equality->value, other_value});
           return true;
         }
       }
@@ -189,12 +204,76 @@ class IndexMatcher {
     }
   }
 
-  void MatchBounds() {
+  // If `condition` limits the key column `position` from below or from above, according to
+  // `is_lower`, returns the limit.
+  Expression* MatchLimit(Expression& condition, size_t position, bool is_lower,
+                         Comparison& comparison) const {
+    Expression* value =
+        MatchComparison(condition, GetKeyColumn(position), source_.columns, comparison);
+    const bool is_limit =
+        value != nullptr && CanRepeat(value) && !SatisfiesComparison(comparison, is_lower ? -1 : 1);
+    return is_limit ? value : nullptr;
+  }
+
+  // `conjuncts` limit the key column `position` by values.back(). Appends the limits of the next
+  // columns for the rows at that limit. `(a, b) > (x, y)` is `a >= x AND (a > x OR b > y)`.
+  void AppendNextLimits(const ExpressionList& conjuncts, size_t position, size_t column_count,
+                        bool is_lower, ExpressionList& values) const {
+    if (position + 1 == column_count) return;
+    const bool is_next_lower = is_lower == (path_.key_columns[position].is_descending ==
+                                            path_.key_columns[position + 1].is_descending);
+    for (const Expression* disjunction : conjuncts) {
+      if (disjunction->kind != ExpressionKind::kOr) continue;
+      // The operands that a row at the limit can pass.
+      ExpressionList operands = disjunction->arguments;
+      std::erase_if(operands, [&](Expression* operand) {
+        Comparison comparison = Comparison::kNone;
+        const Expression* limit = MatchLimit(*operand, position, is_lower, comparison);
+        return limit != nullptr && !SatisfiesComparison(comparison, 0) &&
+               AreExpressionsEqual(*limit, *values.back());
+      });
+      if (operands.size() != 1) continue;
+      ExpressionList next_conjuncts;
+      AppendConjuncts(operands[0], next_conjuncts);
+      for (Expression* condition : next_conjuncts) {
+        // A comparison with NULL has been folded.
+        if (condition->IsConstant() && condition->constant.IsNull())
+          return values.push_back(condition);
+        Comparison comparison = Comparison::kNone;
+        Expression* limit = MatchLimit(*condition, position + 1, is_next_lower, comparison);
+        if (limit == nullptr) continue;
+        values.push_back(limit);
+        return AppendNextLimits(next_conjuncts, position + 1, column_count, is_next_lower, values);
+      }
+    }
+  }
+
+  // Adds the limits that lower_bound and upper_bound cannot express.
+  void MatchRowBounds(size_t column_count) {
+    constexpr size_t kMaximumRowBoundCount = 8;
+    const ExpressionList& conditions = choice_.residual_conditions;
+    const size_t position = path_.equalities.size();
+    for (Expression* condition : conditions) {
+      for (const bool is_lower : {true, false}) {
+        const KeyBound& bound = is_lower ? path_.lower_bound : path_.upper_bound;
+        Comparison comparison = Comparison::kNone;
+        ExpressionList values = {MatchLimit(*condition, position, is_lower, comparison)};
+        if (values[0] == nullptr || bound.value == nullptr) continue;
+        AppendNextLimits(conditions, position, column_count, is_lower, values);
+        if (values.size() > 1 || values[0] != bound.value)
+          path_.row_bounds.push_back({std::move(values), is_lower});
+        if (path_.row_bounds.size() == kMaximumRowBoundCount) return;
+      }
+    }
+  }
+
+  void MatchBounds(size_t column_count) {
     const KeyColumn column = GetKeyColumn(path_.equalities.size());
     ExpressionList remaining;
     for (Expression* condition : choice_.residual_conditions) {
       if (!MatchBound(*condition, column)) remaining.push_back(condition);
     }
+    MatchRowBounds(column_count);
     for (const Expression* condition : remaining) MatchConvertedBound(*condition, column);
     const auto is_not_null_test = [&](const Expression* condition) {
       return condition->kind == ExpressionKind::kNot &&
@@ -283,6 +362,8 @@ class IndexMatcher {
     } else if (path_.like_pattern != nullptr) {
       row_count *= kOpenRangeSelectivity;
     }
+    // Of two indexes that start with one column, a row comparison narrows the right one further.
+    if (!path_.row_bounds.empty()) row_count *= kRowBoundSelectivity;
     if (index_ != nullptr && !index_->predicate.empty()) {
       row_count *= path_.equalities.empty() ? kPartialIndexSelectivity : 0.5;
     }

@@ -77,6 +77,9 @@ AccessPath Estimator::KeepKnownValues(const AccessPath& path) {
     if (*value != nullptr && (!has_all_equalities || !CanEvaluateBeforeExecution(*value)))
       *value = nullptr;
   }
+  std::erase_if(known.row_bounds, [&](const RowBound& bound) {
+    return !has_all_equalities || !std::ranges::all_of(bound.values, CanEvaluateBeforeExecution);
+  });
   return known;
 }
 

@@ -154,6 +154,13 @@ class PlanPrinter {
     if (const KeyBound& bound = access.upper_bound; bound.value != nullptr) {
       add(position, bound.is_inclusive ? "<=" : "<", bound.value);
     }
+    for (const RowBound& bound : access.row_bounds) {
+      std::vector<std::string> values;
+      for (const Expression* value : bound.values) values.push_back(Format(*value));
+      add(position,
+          fmt::format("{} ({})", bound.is_lower ? "FROM" : "TO", absl::StrJoin(values, ", ")),
+          nullptr);
+    }
     if (access.like_pattern != nullptr) add(position, "LIKE", access.like_pattern);
     if (access.excludes_nulls) add(position, "IS NOT NULL", nullptr);
     constexpr std::string_view kTokenOperators[] = {"@>", "&&", "?&", "?|", "LIKE", "="};
@@ -190,6 +197,7 @@ class PlanPrinter {
 
   std::string DescribeAggregate(const AggregatePlan& node) {
     std::string text = node.aggregates.empty() ? "Distinct" : "Aggregate";
+    if (node.is_streamed) text = "Streamed " + text;
     if (node.is_input_sorted) text = "Sorted " + text;
     std::string_view separator = ": ";
     for (const AggregateCall& call : node.aggregates) {

@@ -42,7 +42,8 @@ void AssignDrivingTables(StatementPlan& plan) {
   for (const PlanNode* node = &plan.GetPlan(*plan.statement.root); !node->inputs.empty();
        node = node->inputs[0]) {
     if (node->Is<LimitPlan>()) is_read_to_end = false;
-    if (node->Is<AggregatePlan>() || node->Is<SortPlan>()) is_read_to_end = true;
+    if (node->Is<SortPlan>()) is_read_to_end = true;
+    if (node->Is<AggregatePlan>() && !node->As<AggregatePlan>().is_streamed) is_read_to_end = true;
     if (is_read_to_end && IsFullTableScan(*node->inputs[0])) {
       AssignDrivingTable(FindRepeatedPlan(plan, *node),
                          *node->inputs[0]->As<TableScanPlan>().source->table);

@@ -22,6 +22,7 @@ struct KeyEquality {
   enum class Kind : uint8_t { kValue, kAnyElement, kNull };
   Kind kind = Kind::kValue;
   Expression* value = nullptr;
+  Expression* other_value = nullptr;  // Of a second kValue condition, which a filter repeats.
 };
 
 struct KeyBound {
@@ -30,6 +31,12 @@ struct KeyBound {
   // The comparison converts the date or timestamp column to the type of `value`. The key range is
   // then slightly too wide, and a filter repeats the comparison.
   bool needs_conversion = false;
+};
+
+// An inclusive bound on consecutive key columns. A filter repeats its conditions.
+struct RowBound {
+  ExpressionList values;
+  bool is_lower = false;  // For the first column. The others limit the same end of the key range.
 };
 
 // A condition on one column of an inverted index. A filter repeats it.
@@ -47,6 +54,7 @@ struct AccessPath {
   std::vector<KeyEquality> equalities;  // On the leading key columns.
   KeyBound lower_bound;                 // The bounds and like_pattern: on the next key column.
   KeyBound upper_bound;
+  std::vector<RowBound> row_bounds;  // Each narrows the one of those two on its side.
   Expression* like_pattern = nullptr;
   bool excludes_nulls = false;                   // Of the next key column, which then has no bound.
   std::vector<TokenCondition> token_conditions;  // The only conditions of an inverted index.
@@ -225,7 +233,10 @@ struct FullJoinPlan {
 struct AggregatePlan {
   std::vector<GroupKey> group_keys;
   std::vector<AggregateCall> aggregates;
-  bool is_input_sorted = false;        // By `group_keys`, each of which is a slot of the input.
+  bool is_input_sorted = false;  // By `group_keys`, each of which is a slot of the input.
+  // Only without aggregates. Returns each group at its first row, and after a spill the remaining
+  // ones in the order of `group_keys`. So it keeps an order of the input by leading keys.
+  bool is_streamed = false;
   std::vector<int> empty_set_indexes;  // As in Query.
   std::vector<SlotIndex> stored_slots;
 };

@@ -45,6 +45,9 @@ class PlanBuilder {
 
   // `pushed_conditions` are added to the WHERE clause; see CanPushCondition.
   Result<PlanNode*> PlanQuery(Query& query, ExpressionList pushed_conditions = {});
+  // Also requests `order` from the FROM clause, if it has keys. The query must keep that order.
+  Result<PlannedSource> PlanOrderedQuery(Query& query, ExpressionList pushed_conditions,
+                                         RequestedOrder order);
 
   // join_planner.cc
 
@@ -69,7 +72,7 @@ class PlanBuilder {
   // scan_choice.cc
 
   // The scans whose concatenation reads a table: one, or one for each operand of an OR.
-  std::vector<ScanChoice> ChooseScans(const Source& source, const ExpressionList& conditions,
+  std::vector<ScanChoice> ChooseScans(const Source& source, ExpressionList conditions,
                                       RequestedOrder order);
   ScanChoice ChooseAccessPath(const Source& source, const ExpressionList& conditions,
                               RequestedOrder order);
@@ -84,8 +87,10 @@ class PlanBuilder {
                           RequestedOrder order);
   // Filters `rows`, which are those of `source`, and stores them if they must be computed once.
   PlanNode* FilterSourceRows(const Source& source, PlanNode* rows, ExpressionList conditions);
-  Estimate EstimateSubquery(const Source& source, size_t index, const ExpressionList& conditions);
-  Result<PlanNode*> PlanSubqueries(const Source& source, const ExpressionList& conditions);
+  Estimate EstimateSubquery(const Source& source, size_t index, const ExpressionList& conditions,
+                            RequestedOrder order);
+  Result<PlannedSource> PlanSubqueries(const Source& source, const ExpressionList& conditions,
+                                       RequestedOrder order);
 
   StatementBuilder& builder_;
   StatementPlan& plan_;

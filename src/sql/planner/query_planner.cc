@@ -1,6 +1,7 @@
 // Plans one query level: FROM and WHERE, then the operators above them.
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/fiber.h"
 #include "sql/analyzer/constant_folding.h"
@@ -39,7 +40,8 @@ class QueryPlanner {
   QueryPlanner(PlanBuilder& planner, Query& query)
       : planner_(planner), builder_(planner.GetStatementBuilder()), query_(query) {}
 
-  Result<PlanNode*> Plan(const ExpressionList& pushed_conditions) {
+  Result<PlannedSource> Plan(const ExpressionList& pushed_conditions, RequestedOrder pushed_order) {
+    pushed_order_ = pushed_order;
     AppendConjuncts(query_.where, conditions_);
     for (Expression* condition : pushed_conditions) {
       AppendConjuncts(condition, conditions_);
@@ -66,7 +68,8 @@ class QueryPlanner {
         query_.invocation_slot >= 0)
       RefreshStoredValues(*node_);
     if (query_.counts_invocations) AddNode(InvocationPlan{&query_});
-    return node_;
+    if (pushed_order.keys.empty()) return PlannedSource{node_};
+    return PlannedSource{node_, is_ordered_, presorted_key_count_};
   }
 
  private:
@@ -159,8 +162,8 @@ class QueryPlanner {
   ExpressionList ListExtremumConditions(const std::vector<Source*>& sources, const SortKey& order) {
     Expression* column = StripOrderPreservingCasts(order.value);
     const auto has_null_entries = [&](const Source* source) {
-      if (source->kind != SourceKind::kTable || !source->columns.Contains(column->index))
-        return false;
+      if (source->IsJoin() || !source->columns.Contains(column->index)) return false;
+      if (source->kind != SourceKind::kTable) return source->kind == SourceKind::kSubqueries;
       const int column_index = column->index - source->columns.begin;
       return !source->table->columns[column_index].is_not_null &&
              std::ranges::any_of(source->table->indexes, [&](const Index& index) {
@@ -259,15 +262,26 @@ class QueryPlanner {
     return input.node;
   }
 
+  // Returns true for a DISTINCT whose LIMIT can stop its input, if that has the order of the query.
+  bool CanStreamDistinct() const {
+    return query_.is_distinct && !query_.is_distinct_on && query_.limit != nullptr &&
+           !query_.has_side_effects && !query_.is_grouped && query_.set_calls.empty() &&
+           query_.window_calls.empty() && !query_.outputs.empty() &&
+           std::ranges::all_of(query_.sort_keys,
+                               [](const SortKey& key) { return key.referenced_index.has_value(); });
+  }
+
   Result<PlanNode*> PlanUngroupedRows(const std::vector<Source*>& sources) {
-    RequestedOrder order;
-    if (KeepsOrderAfterGrouping()) {
-      order = {query_.sort_keys, query_.limit != nullptr, query_.limit != nullptr && CanBoundSort(),
+    const bool keeps_order = KeepsOrderAfterGrouping() || CanStreamDistinct();
+    RequestedOrder order = pushed_order_;
+    if (keeps_order && order.keys.empty()) {
+      order = {query_.sort_keys, query_.limit != nullptr,
+               query_.limit != nullptr && CanBoundSort() && !CanStreamDistinct(),
                EstimateRowLimit()};
     }
     ASSIGN_OR_RETURN(const PlannedSource input,
                      planner_.PlanJoin(sources, conditions_, order, outer_slots_));
-    if (KeepsOrderAfterGrouping()) {
+    if (keeps_order) {
       is_ordered_ = input.is_ordered;
       presorted_key_count_ = input.presorted_key_count;
     }
@@ -430,11 +444,22 @@ class QueryPlanner {
            std::ranges::count(query_.sort_keys, output_index, &SortKey::referenced_index) > 0;
   }
 
-  void AddDistinctAndSort() {
-    if (query_.is_distinct && !query_.is_distinct_on) {
-      AddOutputs([](size_t) { return true; });
-      node_ = planner_.MakeDistinct(node_, query_.output_slots);
+  void AddDistinct() {
+    AddOutputs([](size_t) { return true; });
+    node_ = planner_.MakeDistinct(node_, query_.output_slots);
+    if (!CanStreamDistinct() || (!is_ordered_ && !query_.sort_keys.empty())) return;
+    AggregatePlan& distinct = node_->As<AggregatePlan>();
+    distinct.is_streamed = true;
+    for (const SortKey& key : query_.sort_keys | std::views::reverse) {
+      const auto group_key =
+          std::ranges::find(distinct.group_keys, ReuseOutput(key)->index, &GroupKey::slot);
+      group_key->order = key.order;
+      std::rotate(distinct.group_keys.begin(), group_key, group_key + 1);
     }
+  }
+
+  void AddDistinctAndSort() {
+    if (query_.is_distinct && !query_.is_distinct_on) AddDistinct();
     std::vector<SortKey> keys = query_.sort_keys;
     if (!is_ordered_ || query_.is_distinct_on) {
       AddOutputs([&](size_t index) { return IsNeededForSort(index); });
@@ -553,6 +578,7 @@ class QueryPlanner {
   Query& query_;
   ExpressionList conditions_;
   std::vector<SlotIndex> outer_slots_ = query_.outer_slots;  // With those of pushed conditions.
+  RequestedOrder pushed_order_;
   PlanNode* node_ = nullptr;
   bool is_ordered_ = false;
   bool has_sort_ = false;  // Of the query's sort keys.
@@ -564,6 +590,13 @@ class QueryPlanner {
 }  // namespace
 
 Result<PlanNode*> PlanBuilder::PlanQuery(Query& query, ExpressionList pushed_conditions) {
+  ASSIGN_OR_RETURN(const PlannedSource rows,
+                   PlanOrderedQuery(query, std::move(pushed_conditions), {}));
+  return rows.node;
+}
+
+Result<PlannedSource> PlanBuilder::PlanOrderedQuery(Query& query, ExpressionList pushed_conditions,
+                                                    RequestedOrder order) {
   RETURN_IF_ERROR(CheckStackAndInterrupts());
   RETURN_IF_ERROR(builder_.CheckTreeDepth());
   YieldIfTimeSliceExpired();
@@ -579,12 +612,13 @@ Result<PlanNode*> PlanBuilder::PlanQuery(Query& query, ExpressionList pushed_con
     ASSIGN_OR_RETURN(condition, FoldConstants(builder_, condition));
   }
   plan_.has_modification |= query.modification.has_value();
-  ASSIGN_OR_RETURN(PlanNode* const node, QueryPlanner(*this, query).Plan(pushed_conditions));
-  if (node->depth > kMaximumPlanDepth) {
+  ASSIGN_OR_RETURN(const PlannedSource rows,
+                   QueryPlanner(*this, query).Plan(pushed_conditions, order));
+  if (rows.node->depth > kMaximumPlanDepth) {
     return MakeError(StatusCode::kStatementTooComplex, "plan has more than {} levels of operators",
                      kMaximumPlanDepth);
   }
-  return node;
+  return rows;
 }
 
 }  // namespace tallydb::sql

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/analyzer/expression_rewriter.h"
 #include "sql/analyzer/properties.h"
 #include "sql/planner/plan_builder.h"
 
@@ -28,6 +29,38 @@ bool HasKeyCondition(const ScanChoice& choice) {
 
 bool IsPartialIndexScan(const ScanChoice& choice) {
   return choice.path.index != nullptr && !choice.path.index->predicate.empty();
+}
+
+// IN and BETWEEN bind a long operand with kLet. Repeats one that is the key of an index instead.
+ExpressionList ExpandIndexedOperands(StatementBuilder& builder, const ExpressionList& conditions,
+                                     std::span<const IndexExpressions> indexes) {
+  ExpressionList expanded;
+  for (Expression* condition : conditions) {
+    const auto has_operand = [&](const IndexExpressions& index) {
+      return std::ranges::any_of(index.keys, [&](Expression* key) {
+        return AreExpressionsEqual(*StripOrderPreservingCasts(key),
+                                   *StripOrderPreservingCasts(condition->arguments[0]));
+      });
+    };
+    Expression* body = nullptr;
+    // The conjuncts of a policy would lose its security level.
+    if (condition->kind == ExpressionKind::kLet && condition->security_level == 0 &&
+        condition->guarded_slot < 0 && CanRepeatCheaply(condition) &&
+        std::ranges::any_of(indexes, has_operand)) {
+      bool has_inner_operand = false;
+      body = RewriteExpression(builder, condition->arguments[1], [&](Expression* node) {
+        has_inner_operand |= node->kind == ExpressionKind::kLet;
+        return node->kind == ExpressionKind::kOperand ? condition->arguments[0] : nullptr;
+      });
+      if (has_inner_operand) body = nullptr;
+    }
+    if (body != nullptr) {
+      AppendConjuncts(body, expanded);
+    } else {
+      expanded.push_back(condition);
+    }
+  }
+  return expanded;
 }
 
 }  // namespace
@@ -127,9 +160,9 @@ ScanChoice PlanBuilder::ChooseAccessPath(const Source& source, const ExpressionL
   return std::move(*best);
 }
 
-std::vector<ScanChoice> PlanBuilder::ChooseScans(const Source& source,
-                                                 const ExpressionList& conditions,
+std::vector<ScanChoice> PlanBuilder::ChooseScans(const Source& source, ExpressionList conditions,
                                                  RequestedOrder order) {
+  conditions = ExpandIndexedOperands(builder_, conditions, index_expressions_.at(&source));
   std::vector<ScanChoice> best = {ChooseAccessPath(source, conditions, order)};
   if (chooses_by_cost_ ? best[0].path.is_point : !best[0].path.equalities.empty()) return best;
   for (Expression* condition : conditions) {

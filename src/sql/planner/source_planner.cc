@@ -18,12 +18,25 @@ namespace {
 
 constexpr double kAssumedSubqueryRowCount = 200;
 
+// Returns true if `expression` has a subquery other than an uncorrelated one that yields a value.
+bool HasImmovableSubquery(const Expression& expression) {
+  if (!ContainsSubquery(expression)) return false;
+  if (expression.subquery != nullptr) {
+    return !expression.subquery->outer_slots.empty() ||
+           (expression.kind != ExpressionKind::kScalarSubquery &&
+            expression.kind != ExpressionKind::kArraySubquery);
+  }
+  return std::ranges::any_of(expression.arguments, [](const Expression* argument) {
+    return HasImmovableSubquery(*argument);
+  });
+}
+
 // Returns `expression` with each slot substituted by `replace`, or null if `replace` returns null
 // or a subquery would have to be changed.
 Expression* ReplaceSlots(StatementBuilder& builder, Expression* expression,
                          absl::FunctionRef<Expression*(Expression*)> replace) {
   constexpr size_t kMaximumNodeCount = 10'000;
-  if (expression == nullptr || ContainsSubquery(*expression)) return nullptr;
+  if (expression == nullptr || HasImmovableSubquery(*expression)) return nullptr;
   // Substitution adds up the depths of trees that were each checked alone.
   constexpr int kMaximumDepth = 400;
   bool is_complete = true;
@@ -63,6 +76,25 @@ Expression* PushCondition(StatementBuilder& builder, const Source& source, size_
     return is_aggregate ? nullptr : slot;
   });
   return condition != nullptr && CanRepeat(condition) ? condition : nullptr;
+}
+
+// Returns `order` for the input of the only subquery of `source`, with its keys in `keys`. The
+// result has no keys unless the rows of `source` are in the order of that input.
+RequestedOrder PushOrder(StatementBuilder& builder, const Source& source, RequestedOrder order,
+                         std::vector<SortKey>& keys) {
+  const Query& query = *source.subqueries[0];
+  if (order.keys.empty() || source.subqueries.size() != 1 || source.is_distinct ||
+      MustRunOnce(source) || query.from == nullptr || !query.CommutesWithFilter() ||
+      query.is_grouped || query.is_distinct || !query.sort_keys.empty() || query.has_side_effects)
+    return {};
+  for (const SortKey& key : order.keys) {
+    Expression* value = ReplaceSlotRange(builder, key.value, source.columns, source.rows[0]);
+    value = ReplaceSlotRange(builder, value, query.output_slots, query.outputs);
+    if (value == nullptr) return {};
+    keys.push_back({value, key.order});
+  }
+  order.keys = keys;
+  return order;
 }
 
 }  // namespace
@@ -130,8 +162,12 @@ PlanNode* PlanBuilder::FilterSourceRows(const Source& source, PlanNode* rows,
   return MakeFilter(rows, std::move(conditions));
 }
 
-Result<PlanNode*> PlanBuilder::PlanSubqueries(const Source& source,
-                                              const ExpressionList& conditions) {
+Result<PlannedSource> PlanBuilder::PlanSubqueries(const Source& source,
+                                                  const ExpressionList& conditions,
+                                                  RequestedOrder order) {
+  std::vector<SortKey> keys;
+  order = PushOrder(builder_, source, order, keys);
+  PlannedSource result;
   std::vector<PlanNode*> inputs;
   for (size_t index = 0; index < source.subqueries.size(); ++index) {
     ExpressionList pushed;
@@ -144,31 +180,28 @@ Result<PlanNode*> PlanBuilder::PlanSubqueries(const Source& source,
         remaining.push_back(condition);
       }
     }
-    ASSIGN_OR_RETURN(PlanNode* const input, PlanQuery(*source.subqueries[index], pushed));
-    PlanNode* rows = MakeProject(input, source.rows[index], ListSlots(source.columns));
+    ASSIGN_OR_RETURN(result, PlanOrderedQuery(*source.subqueries[index], pushed, order));
+    PlanNode* rows = MakeProject(result.node, source.rows[index], ListSlots(source.columns));
     if (source.is_distinct && source.recursive_table == nullptr)
       rows = MakeDistinct(rows, source.columns);
     inputs.push_back(FilterSourceRows(source, rows, std::move(remaining)));
   }
   if (source.recursive_table != nullptr) {
-    return MakeNode(RecursiveUnionPlan{&source}, std::move(inputs));
+    return PlannedSource{MakeNode(RecursiveUnionPlan{&source}, std::move(inputs))};
   }
   if (source.branch_slot) AddBranchNumbers(*this, source, inputs);
-  if (inputs.size() == 1) return inputs[0];
-  return MakeNode(AppendPlan{}, std::move(inputs));
+  result.node = inputs.size() == 1 ? inputs[0] : MakeNode(AppendPlan{}, std::move(inputs));
+  return result;
 }
 
 Result<PlannedSource> PlanBuilder::PlanLeaf(Source& source, const ExpressionList& conditions,
                                             RequestedOrder order) {
   if (source.kind == SourceKind::kTable) return PlanTable(source, conditions, order);
   if (source.recursive_table != nullptr) {  // A row that fails a condition is still iterated on.
-    ASSIGN_OR_RETURN(PlanNode* const node, PlanSubqueries(source, {}));
-    return PlannedSource{MakeFilter(node, conditions)};
+    ASSIGN_OR_RETURN(const PlannedSource rows, PlanSubqueries(source, {}, {}));
+    return PlannedSource{MakeFilter(rows.node, conditions)};
   }
-  if (source.kind == SourceKind::kSubqueries) {
-    ASSIGN_OR_RETURN(PlanNode* const node, PlanSubqueries(source, conditions));
-    return PlannedSource{node};
-  }
+  if (source.kind == SourceKind::kSubqueries) return PlanSubqueries(source, conditions, order);
   PlanPayload scan = StoredRowScanPlan{&source};
   if (source.kind == SourceKind::kValues) {
     scan = ValuesPlan{&source};
@@ -183,7 +216,7 @@ Result<PlannedSource> PlanBuilder::PlanLeaf(Source& source, const ExpressionList
 }
 
 Estimate PlanBuilder::EstimateSubquery(const Source& source, size_t index,
-                                       const ExpressionList& conditions) {
+                                       const ExpressionList& conditions, RequestedOrder order) {
   const Query& query = *source.subqueries[index];
   if (query.from == nullptr) return {};
   if ((!query.CommutesWithFilter() && !chooses_by_cost_) || !CanInline(query) ||
@@ -198,7 +231,9 @@ Estimate PlanBuilder::EstimateSubquery(const Source& source, size_t index,
     AppendConjuncts(pushed, input_conditions);
     if (pushed == nullptr) output_conditions.push_back(condition);
   }
-  Estimate estimate = EstimateSource(*query.from, input_conditions);
+  std::vector<SortKey> keys;
+  Estimate estimate =
+      EstimateSource(*query.from, input_conditions, PushOrder(builder_, source, order, keys));
   if (!chooses_by_cost_) return estimate;
   double& row_count = estimate.row_count;
   if (query.is_grouped || source.is_distinct) estimate.cost += row_count * kHashProbeCost;
@@ -227,7 +262,7 @@ Estimate PlanBuilder::EstimateLeaf(Source& source, const ExpressionList& conditi
   if (source.kind == SourceKind::kSubqueries && source.recursive_table == nullptr) {
     Estimate total{0, 0};
     for (size_t index = 0; index < source.subqueries.size(); ++index) {
-      total += EstimateSubquery(source, index, conditions);
+      total += EstimateSubquery(source, index, conditions, order);
     }
     return total;
   }

@@ -96,6 +96,7 @@ struct GroupKey {
   bool is_dependent = false;  // Determined by a grouped primary key, so it is not compared.
   size_t item_index = 0;      // Of the item of GROUP BY that contains the key.
   bool names_output = false;  // GROUP BY has the position or name of an output.
+  KeyOrder order;             // Of the groups after a spill.
 };
 
 // A call of a function or procedure of the catalog, with its polymorphic types resolved.
@@ -395,9 +396,12 @@ struct Query {
 
   // Returns true if no result row depends on input rows outside its own group.
   bool CommutesWithFilter() const {
-    return limit == nullptr && offset == nullptr && !modification && !is_distinct_on &&
-           !has_grouping_sets && set_calls.empty() && window_calls.empty() &&
-           (!is_grouped || !group_keys.empty());
+    return window_calls.empty() && !is_distinct_on && CommutesWithPartitionFilter();
+  }
+  // The same for a filter that accepts whole window partitions and groups of DISTINCT ON.
+  bool CommutesWithPartitionFilter() const {
+    return limit == nullptr && offset == nullptr && !modification && !has_grouping_sets &&
+           set_calls.empty() && (!is_grouped || !group_keys.empty());
   }
 };
 

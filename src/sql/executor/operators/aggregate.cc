@@ -31,6 +31,8 @@ class Aggregate final : public BasicOperator<AggregatePlan> {
     RETURN_IF_ERROR(input_->Open());
     has_overflow_row_ = false;
     is_table_full_ = has_ordered_call_;
+    is_streaming_ = node_.is_streamed;
+    if (is_streaming_) return {};
     if (node_.is_input_sorted) return ReadSortedRow();
     if (node_.group_keys.empty()) {
       RETURN_IF_ERROR(AddGroup().GetStatus());
@@ -40,9 +42,7 @@ class Aggregate final : public BasicOperator<AggregatePlan> {
       });
     }
     RETURN_IF_ERROR(VisitRows(*input_, [this] { return AddRow(); }));
-    RETURN_IF_ERROR(overflow_rows_.Finish());
-
-    ASSIGN_OR_RETURN(has_overflow_row_, overflow_rows_.ReadNext(overflow_row_));
+    RETURN_IF_ERROR(StartOverflowRows());
     if (has_overflow_row_ || !group_key_rows_.empty()) return {};
     for (const int set_index : node_.empty_set_indexes) {
       for (const SlotIndex slot : key_slots_) evaluator_.GetSlot(slot) = {};
@@ -60,6 +60,13 @@ class Aggregate final : public BasicOperator<AggregatePlan> {
 
   Result<bool> Next() override {
     RETURN_IF_ERROR(CheckInterrupts());
+    while (is_streaming_) {
+      ASSIGN_OR_RETURN(is_streaming_, input_->Next());
+      RETURN_IF_ERROR(is_streaming_ ? AddRow() : StartOverflowRows());
+      if (next_group_index_ == group_key_rows_.size()) continue;
+      ++next_group_index_;
+      return true;
+    }
     if (node_.is_input_sorted) {
       if (!has_sorted_row_) return false;
       RETURN_IF_ERROR(AccumulateSortedGroup());
@@ -119,7 +126,7 @@ class Aggregate final : public BasicOperator<AggregatePlan> {
     for (const GroupKey& key : node_.group_keys) {
       Value& value = evaluator_.GetSlot(key.slot);
       RETURN_IF_ERROR(evaluator_.Evaluate(*key.value, value));
-      if (!key.is_dependent) AppendKeyValue(key_, value);
+      if (!key.is_dependent) AppendKeyValue(key_, value, key.order);
       RETURN_IF_ERROR(CheckRecordPartSize(key_.size()));
     }
     return {};
@@ -156,6 +163,12 @@ class Aggregate final : public BasicOperator<AggregatePlan> {
     if (!is_table_full_) return {};
     excess_size_bytes_ += step_bytes;
     return excess_charge_.GrowTo(excess_size_bytes_);
+  }
+
+  Status StartOverflowRows() {
+    RETURN_IF_ERROR(overflow_rows_.Finish());
+    ASSIGN_OR_RETURN(has_overflow_row_, overflow_rows_.ReadNext(overflow_row_));
+    return {};
   }
 
   Status AccumulateOverflowGroup() {
@@ -288,6 +301,7 @@ class Aggregate final : public BasicOperator<AggregatePlan> {
   Record overflow_row_;
   bool has_overflow_row_ = false;
 
+  bool is_streaming_ = false;    // AggregatePlan::is_streamed, until the input has ended.
   bool has_sorted_row_ = false;  // The input is at the first row of the next group.
   std::vector<Value> sorted_row_keys_;
   std::string sorted_group_key_;
