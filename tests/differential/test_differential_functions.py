@@ -2,6 +2,7 @@
 
 import itertools
 import re
+from random import Random
 
 import pytest
 
@@ -226,3 +227,21 @@ def test_unaccent_and_trigrams(servers):
             WITH names (x) AS (VALUES (''), ('-'), ('a'), ('Müller GmbH'), ('MÜLLER, A.'), ('Mueller & Co 2'))
             SELECT a.x, b.x, similarity(a.x, b.x), a.x <-> b.x, a.x % b.x FROM names a, names b""")
     servers.assert_no_differences(minimum_success_count=12)
+
+
+NUMBER_PATTERNS = ["9", "9", "99", "0", "999", ".", "D", "G", ",", "L", "S", "MI", "mi", "PL", "SG", "PR",
+                   "FM", " ", "$", "€"]
+NUMBER_PARTS = ["1", "20", "345", "0", ".", ".", ",", "-", "-", "+", " ", "<", ">", "$", "€", "CR"]
+BANK_FORMATS = ["9G999D99MI", "S999D99", "999D99S", "L999G999.99", "999D99PR", "SG999", "L 999D99 MI",
+                "PL99.9"]
+
+
+def test_to_number_with_signs_and_currencies(servers, seed):
+    random = Random(seed)
+    for _ in range(2000):
+        text = "".join(random.choices(NUMBER_PARTS, k=random.randint(1, 6)))
+        patterns = "".join(random.choices(NUMBER_PATTERNS, k=random.randint(1, 7)))
+        patterns = patterns.replace("SPR", "S PR")  # That would be the pattern SP and a letter.
+        servers.compare(f"SELECT to_number('{text}', "
+                        f"'{random.choice([patterns, random.choice(BANK_FORMATS)])}')")
+    servers.assert_no_differences(minimum_success_count=400)

@@ -7,6 +7,7 @@
 #include <cmath>
 #include <optional>
 
+#include "sql/functions/number_parser.h"
 #include "sql/functions/registry.h"
 #include "sql/types/datetime.h"
 #include "sql/types/numeric.h"
@@ -312,45 +313,6 @@ Result<std::string> FormatFloat(double number, Text format, Arena& arena) {
         .WithHint("Cast the value to numeric.");
   }
   return FormatNumber(rounded, format, arena);
-}
-
-// As in PostgreSQL, each pattern consumes one character, and ignores it unless it fits there.
-Result<Value> ParseFormattedNumber(Text text, Text format, Arena& arena) {
-  static const RE2 kFormat("(?i)(FM)?[90][90,G]*([.D][90]*)?");
-  if (format.empty()) return Value();
-  if (!RE2::FullMatch({format.data(), format.size()}, kFormat) ||
-      std::ranges::count_if(text, absl::ascii_isascii) != std::ssize(text))
-    return Status(StatusCode::kFeatureNotSupported,
-                  "to_number supports only ASCII text and the patterns FM 9 0 , G . D");
-  const bool has_fill_mode = !ConsumeWhile(format, "FMfm").empty();
-  const int scale = CountFractionPatterns(format);
-  std::string digits;
-  std::optional<int> fraction_digit_count;
-  for (const char pattern : format) {
-    if (IsOneOf(pattern, ",Gg")) {
-      if (!has_fill_mode) ConsumeCharacter(text, ',');
-      continue;
-    }
-    ConsumeCharacter(text, ' ');
-    if ((digits.empty() || digits == ".") && !text.empty() && IsOneOf(text[0], "+-"))
-      digits.insert(0, ConsumeSign(text) ? "-" : "+");
-    if (text.empty()) break;
-    if (absl::ascii_isdigit(text[0]) &&
-        (!fraction_digit_count || (*fraction_digit_count)++ < scale)) {
-      digits += text[0];
-    } else if (text[0] == '.' && !fraction_digit_count &&
-               (scale > 0 || IsOneOf(format.back(), ".Dd"))) {
-      digits += '.';
-      fraction_digit_count = 0;
-    }
-    text.remove_prefix(1);
-  }
-  Value number;
-  RETURN_IF_ERROR(ParseNumeric(digits, arena, number));
-  if (GetNumericDigits(number).GetIntegerDigitCount() >
-      std::ranges::count_if(format, absl::ascii_isdigit) - scale)
-    return MakeOutOfRangeError(kNumeric);
-  return number;
 }
 
 Result<std::optional<std::string>> FormatDuration(const Interval& interval,
