@@ -47,6 +47,8 @@ constexpr Duration kTimeSlice = std::chrono::microseconds(200);
 // A pool shrinks to this many stacks when it has been idle for kPoolTrimDelay.
 constexpr size_t kIdleFiberCount = 2;
 constexpr Duration kPoolTrimDelay = std::chrono::seconds(5);
+// Each munmap waits for an interrupt on every core that runs this process.
+constexpr Duration kStackReleaseInterval = std::chrono::milliseconds(20);
 
 // The resident deep parts of all stacks. Above the limit, a suspended fiber releases its own.
 std::atomic<int64_t> total_deep_stack_bytes = 0;
@@ -213,14 +215,22 @@ class FiberPool {
   void ScheduleTrim() {
     if (std::exchange(is_trim_scheduled_, true)) return;
     unused_count_ = idle_fibers_.size();
-    current_scheduler->AddTimer(current_scheduler->GetMonotonicTime() + kPoolTrimDelay, [this] {
-      // Each munmap interrupts every core that runs this process, so free a part of the stacks.
-      const size_t trim_count =
-          std::min(unused_count_, std::clamp<size_t>(unused_count_ / 4, 32, 512));
-      idle_fibers_.erase(idle_fibers_.begin(), idle_fibers_.begin() + trim_count);
-      is_trim_scheduled_ = false;
-      if (idle_fibers_.size() > kIdleFiberCount) ScheduleTrim();
-    });
+    ScheduleStackRelease(kPoolTrimDelay);
+  }
+
+  void ScheduleStackRelease(Duration delay) {
+    current_scheduler->AddTimer(current_scheduler->GetMonotonicTime() + delay,
+                                [this] { ReleaseUnusedStack(); });
+  }
+
+  void ReleaseUnusedStack() {
+    if (unused_count_ > 0) {
+      --unused_count_;
+      idle_fibers_.erase(idle_fibers_.begin());
+      return ScheduleStackRelease(kStackReleaseInterval);
+    }
+    is_trim_scheduled_ = false;
+    if (idle_fibers_.size() > kIdleFiberCount) ScheduleTrim();
   }
 
   std::vector<std::unique_ptr<Fiber>> idle_fibers_;

@@ -91,6 +91,7 @@ struct NodeContext {
 
   StageTimer prepare_timer{environment.clock};
   StageTimer log_timer{environment.clock};
+  StageTimer end_marker_timer{environment.clock};
   StageTimer apply_timer{environment.clock};
   StageTimer engine_sync_timer{environment.clock};
   std::atomic<uint64_t> logged_bytes = 0;

@@ -78,8 +78,24 @@ class Log::Implementation {
   // No retry after an error: a failed sync can mark unwritten pages clean, so a second one can
   // succeed although the data is not on the disk.
   Status RunWrite(absl::FunctionRef<Status()> operation) {
-    if (write_error_.IsOk()) write_error_ = operation();
+    std::unique_lock lock(mutex_);
+    RETURN_IF_ERROR(write_error_);
+    lock.unlock();
+    Status status = operation();
+    lock.lock();
+    if (write_error_.IsOk()) write_error_ = std::move(status);
     return write_error_;
+  }
+
+  Status SyncEndMarker() {
+    const std::lock_guard file_lock(end_marker_file_mutex_);
+    return RunWrite([this] {
+      std::unique_lock lock(mutex_);
+      if (std::exchange(is_end_marker_current_, true)) return MakeOkStatus();
+      const StoredEndMarker marker = end_marker_;
+      lock.unlock();
+      return WriteEndMarkerFile(*end_marker_file_, marker);
+    });
   }
 
   Status Append(std::span<const LogEntry> entries) {
@@ -216,13 +232,13 @@ class Log::Implementation {
                      file_system_.HasPath(GetEndMarkerPath(options_.directory)));
     if (!has_end_marker) RETURN_IF_ERROR(RewriteManifest());
     RETURN_IF_ERROR(writer_->AppendBatch(entries));
+    is_tail_confirmed_ = false;
+    const std::lock_guard lock(mutex_);
     for (LogEndMarker& end = end_marker_.end; const LogEntry& entry : entries) {
       if (entry.GetEpoch() != end.last_position.epoch) end.epoch_start_index = entry.GetIndex();
       end.last_position = entry.GetPosition();
     }
-    RETURN_IF_ERROR(WriteEndMarkerFile(*end_marker_file_, end_marker_));
-    is_tail_confirmed_ = false;
-    const std::lock_guard lock(mutex_);
+    is_end_marker_current_ = false;
     for (const LogEntry& entry : entries) manifest_.AddEntry(entry.GetPosition(), entry.GetTime());
     manifest_.segments.back().size_bytes = writer_->GetCursor().offset;
     AddSeekPoint(manifest_.segments.back().number, writer_->GetCursor());
@@ -238,6 +254,13 @@ class Log::Implementation {
   // Installs `manifest` with a new empty segment at its end. No byte of a segment is ever written
   // with two different batches, so discarded entries cannot reappear.
   Status StartSegment(LogManifest manifest) {
+    const std::lock_guard file_lock(end_marker_file_mutex_);
+    // A write of the marker can have failed during the wait for that mutex.
+    return RunWrite([&] { return CreateSegment(std::move(manifest)); });
+  }
+
+  // Requires end_marker_file_mutex_.
+  Status CreateSegment(LogManifest manifest) {
     if (writer_) next_salt_seed_ = writer_->GetCursor().chain_checksum;
     Segment segment{.number = next_segment_number_++,
                     .first_index = manifest.GetLastIndex() + 1,
@@ -251,7 +274,7 @@ class Log::Implementation {
     ASSIGN_OR_RETURN(writer_,
                      SegmentWriter::Create(std::move(file), segment.salt, GetSegmentStart(segment),
                                            options_.segment_size_bytes));
-    is_tail_confirmed_ = true;
+    is_tail_confirmed_ = is_end_marker_current_ = true;
     const LogPosition epoch_start =
         manifest.epoch_starts.empty() ? manifest.start : manifest.epoch_starts.back();
     end_marker_ = {
@@ -354,14 +377,18 @@ class Log::Implementation {
   // Used by the writing methods only.
   SegmentDirectory directory_;
   std::unique_ptr<SegmentWriter> writer_;
-  std::unique_ptr<File> end_marker_file_;
-  StoredEndMarker end_marker_;
   uint64_t next_segment_number_ = 1;
   uint64_t next_salt_seed_ = 0;
   bool is_tail_confirmed_ = true;
-  Status write_error_;
+
+  std::mutex end_marker_file_mutex_;  // Held during the file's I/O. Precedes mutex_.
+  std::unique_ptr<File> end_marker_file_;
 
   mutable std::mutex mutex_;
+  Status write_error_;
+  // SyncEndMarker holds both mutexes for these two, and the other writing methods one of them.
+  StoredEndMarker end_marker_;
+  bool is_end_marker_current_ = true;
   LogManifest manifest_;  // Only the writing methods change it, so they read it without mutex_.
   // (segment number, next index) -> cursor. Reads fill in the segments that Open did not write.
   absl::btree_map<std::pair<uint64_t, LogIndex>, BatchCursor> seek_points_;
@@ -400,6 +427,13 @@ Log::Log(std::unique_ptr<Implementation> implementation)
 Log::~Log() = default;
 
 Status Log::Append(std::span<const LogEntry> entries) {
+  RETURN_IF_ERROR(AppendWithoutEndMarker(entries));
+  return SyncEndMarker();
+}
+
+Status Log::SyncEndMarker() { return implementation_->SyncEndMarker(); }
+
+Status Log::AppendWithoutEndMarker(std::span<const LogEntry> entries) {
   return implementation_->RunWrite([&] { return implementation_->Append(entries); });
 }
 

@@ -49,7 +49,7 @@ struct LogRecoveryReport {
 
 // What a log has recorded about its end, outside its segments.
 struct LogEndMarker {
-  // This entry was synced, and no Append of a later one has returned.
+  // This entry was synced, and no later one was acknowledged.
   LogPosition last_position;
   // The retained entries from this index on have last_position.epoch.
   LogIndex epoch_start_index{};
@@ -82,6 +82,12 @@ class Log {
   // Commit stage 3: syncs the batch, and then the end marker. `entries` must continue
   // GetLastPosition. After an error or a crash, Open finds all of them or none.
   Status Append(std::span<const LogEntry> entries);
+  // The first half of Append. The entries must not be acknowledged until a later call of
+  // SyncEndMarker has returned.
+  Status AppendWithoutEndMarker(std::span<const LogEntry> entries);
+  // The second half, for all earlier batches. Can overlap with every other method, and does no I/O
+  // if the marker is current.
+  Status SyncEndMarker();
   // Records the last entry in the manifest too, in case the end marker is lost. Call it when idle
   // and at shutdown; it does nothing without a new Append.
   Status ConfirmTail();

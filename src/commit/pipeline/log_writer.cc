@@ -23,7 +23,14 @@ LogWriter::LogWriter(NodeContext& context, Log& log, std::function<void(uint64_t
       log_(log),
       handle_written_(std::move(handle_written)),
       handle_failure_(std::move(handle_failure)),
-      executor_(context.environment.executor_factory.CreateStageExecutor("log-write")) {}
+      executor_(context.environment.executor_factory.CreateStageExecutor("log-write")),
+      end_marker_executor_(context.environment.executor_factory.CreateStageExecutor("end-marker")) {
+}
+
+void LogWriter::Stop() {
+  executor_.Stop();
+  end_marker_executor_.Stop();
+}
 
 void LogWriter::EnqueueWrites(std::vector<LogWrite> writes) {
   std::unique_lock lock(mutex_);
@@ -31,25 +38,47 @@ void LogWriter::EnqueueWrites(std::vector<LogWrite> writes) {
   std::ranges::move(writes, std::back_inserter(queued_writes_));
   lock.unlock();
   if (is_scheduled || writes.empty()) return;
-  EnqueueOperation([this] { return WriteQueuedEntries(); },
-                   [this] { handle_written_(last_write_id_); });
+  executor_.Post([this] {
+    if (RunOperation(context_.log_timer, [this] { return WriteQueuedEntries(); }))
+      ScheduleAcknowledgement();
+  });
 }
 
 void LogWriter::EnqueueOperation(absl::AnyInvocable<Status()> operation, Task on_success) {
   executor_.Post(
       [this, operation = std::move(operation), on_success = std::move(on_success)]() mutable {
-        RunOperation(operation, on_success);
+        const bool has_succeeded = RunOperation(context_.log_timer, [&] {
+          // The other executor then has nothing to write while `operation` runs.
+          RETURN_IF_ERROR(log_.SyncEndMarker());
+          return operation();
+        });
+        if (has_succeeded && on_success) on_success();
       });
 }
 
-void LogWriter::RunOperation(absl::AnyInvocable<Status()>& operation, Task& on_success) {
-  if (has_failed_) return;
-  Status status = context_.log_timer.MeasureStep([&] { return operation(); });
-  if (!status.IsOk()) {
-    has_failed_ = true;
-    return handle_failure_(std::move(status));
-  }
-  if (on_success) on_success();
+bool LogWriter::RunOperation(StageTimer& timer, absl::FunctionRef<Status()> operation) {
+  if (has_failed_) return false;
+  Status status = timer.MeasureStep(operation);
+  if (status.IsOk()) return true;
+  has_failed_ = true;
+  handle_failure_(std::move(status));
+  return false;
+}
+
+void LogWriter::ScheduleAcknowledgement() {
+  std::unique_lock lock(mutex_);
+  if (std::exchange(synced_write_id_, last_write_id_)) return;
+  lock.unlock();
+  end_marker_executor_.Post([this] { AcknowledgeSyncedWrites(); });
+}
+
+void LogWriter::AcknowledgeSyncedWrites() {
+  // The marker need not cover a batch that is synced after this point.
+  std::unique_lock lock(mutex_);
+  const std::optional<uint64_t> write_id = std::exchange(synced_write_id_, std::nullopt);
+  lock.unlock();
+  if (RunOperation(context_.end_marker_timer, [this] { return log_.SyncEndMarker(); }))
+    handle_written_(*write_id);
 }
 
 Status LogWriter::WriteQueuedEntries() {
@@ -71,7 +100,7 @@ Status LogWriter::WriteQueuedEntries() {
 
 Status LogWriter::AppendCollectedEntries() {
   if (collected_entries_.empty()) return MakeOkStatus();
-  RETURN_IF_ERROR(log_.Append(collected_entries_));
+  RETURN_IF_ERROR(log_.AppendWithoutEndMarker(collected_entries_));
   size_t size_bytes = 0;
   for (const LogEntry& entry : collected_entries_) size_bytes += entry.GetEncoded().size();
   context_.logged_bytes += size_bytes;

@@ -1,7 +1,11 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
+#include <atomic>
 #include <functional>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -12,20 +16,24 @@
 namespace tallydb {
 
 // Commit stage 3: the only writer of the log and of the Raft state file. The writes that are queued
-// during one sync share the next. After an error it writes nothing more. Thread-safe.
+// during one sync share the next. The end marker of one batch is synced while the next batch is.
+// After an error it writes nothing more. Thread-safe.
 class LogWriter {
  public:
-  // `handle_written` receives the id of the last durable LogWrite.
+  // `handle_written` receives the id of the last LogWrite that the synced end marker covers.
   LogWriter(NodeContext& context, Log& log, std::function<void(uint64_t)> handle_written,
             FailureHandler handle_failure);
 
   void EnqueueWrites(std::vector<LogWrite> writes);
   // Runs another writing `operation` between two appends, then `on_success` if it is set.
   void EnqueueOperation(absl::AnyInvocable<Status()> operation, Task on_success = nullptr);
-  void Stop() { executor_.Stop(); }
+  void Stop();
 
  private:
-  void RunOperation(absl::AnyInvocable<Status()>& operation, Task& on_success);
+  // Returns whether `operation` has run and succeeded.
+  bool RunOperation(StageTimer& timer, absl::FunctionRef<Status()> operation);
+  void ScheduleAcknowledgement();
+  void AcknowledgeSyncedWrites();
   Status WriteQueuedEntries();
   Status AppendCollectedEntries();
 
@@ -36,13 +44,15 @@ class LogWriter {
 
   std::mutex mutex_;
   std::vector<LogWrite> queued_writes_;
+  std::optional<uint64_t> synced_write_id_;  // Set while an acknowledgement is scheduled.
+  std::atomic<bool> has_failed_ = false;
 
-  // Used only on the executor.
-  bool has_failed_ = false;
+  // Used only on executor_.
   uint64_t last_write_id_ = 0;
   std::vector<LogWrite> current_writes_;
   std::vector<LogEntry> collected_entries_;
   StoppableExecutor executor_;
+  StoppableExecutor end_marker_executor_;
 };
 
 }  // namespace tallydb

@@ -155,7 +155,7 @@ TEST_F(PipelineTest, StopsAfterASyncFailureAndRecoversByItself) {
 }
 
 TEST_F(PipelineTest, StepsDownWhileItsDiskHangs) {
-  for (const char* executor_name : {"prepare", "log-write", "apply"}) {
+  for (const char* executor_name : {"prepare", "log-write", "end-marker", "apply"}) {
     const size_t old_primary = machines_.empty() ? StartGroup(4) : WaitForPrimary();
     machines_[old_primary].process->StallExecutor(executor_name, 20s);
     ASSERT_TRUE(Sequence(old_primary, {.mutation_list = MakePut("a", "1")}).IsOk());
@@ -168,6 +168,27 @@ TEST_F(PipelineTest, StepsDownWhileItsDiskHangs) {
     ASSERT_TRUE(WaitUntilConverged());
     scheduler_.RunFor(20s);
   }
+}
+
+TEST_F(PipelineTest, PublishesOnlyWhatTheDurableEndMarkerCovers) {
+  const size_t primary = StartGroup(1);
+  const LogIndex initial_index = GetStatus(primary).last_log_index;
+  machines_[primary].process->StallExecutor("end-marker", 1s);
+  for (const char* key : {"a", "b"}) {
+    ASSERT_TRUE(Sequence(primary, {.mutation_list = MakePut(key, "1")}).IsOk());
+    scheduler_.RunFor(100ms);
+  }
+  ASSERT_TRUE(Sequence(primary, {.mutation_list = MakePut("c", "1")}).IsOk());
+  scheduler_.RunFor(100ms);
+  EXPECT_EQ(GetStatus(primary).last_log_index, initial_index + 2);
+  EXPECT_EQ(GetStatus(primary).commit_index, initial_index);
+
+  ASSERT_OK(CommitPut(primary, "d", "1"));
+  ASSERT_OK(CommitPut(primary, "e", "1"));
+  const auto disk = GetFileSystem(primary).Clone();
+  disk->LosePower(PowerLossMode::kDropUnsynced);
+  const auto marker = Log::ReadEndMarker(*disk, JoinPath(options_.data_directory, "log"));
+  EXPECT_EQ(marker.value().last_position.index, GetStatus(primary).commit_index);
 }
 
 TEST_F(PipelineTest, RefusesCommitsButNotDecisionsWhileSpaceIsLow) {

@@ -294,6 +294,7 @@ void ReplicationDriver::CheckDiskTimeout(MonotonicTime now) {
       is_writing_state_ ? limit - context_.options.disk_timeout / 2 : limit;
   const bool is_disk_hung = context_.prepare_timer.IsRunningSince(limit) ||
                             context_.log_timer.IsRunningSince(log_limit) ||
+                            context_.end_marker_timer.IsRunningSince(limit) ||
                             context_.apply_timer.IsRunningSince(limit);
   const bool is_stalled = is_disk_hung || IsPipelineStalled(now);
   is_disk_timeout_deferred_ = is_stalled && now < disk_grace_end_;
@@ -315,8 +316,9 @@ void ReplicationDriver::CheckDiskTimeout(MonotonicTime now) {
 bool ReplicationDriver::IsPipelineStalled(MonotonicTime now) const {
   // On slow disks that still respond, an entry can need two writes: the Raft state, then the log.
   const Duration timeout = context_.options.disk_timeout;
-  const MonotonicTime limit =
-      now - timeout - 2 * std::min(context_.log_timer.GetLastDuration(), timeout);
+  const Duration write_duration =
+      context_.log_timer.GetLastDuration() + context_.end_marker_timer.GetLastDuration();
+  const MonotonicTime limit = now - timeout - 2 * std::min(write_duration, timeout);
   return context_.sequencer.HasEntryAdmittedBefore(limit);
 }
 
