@@ -183,6 +183,7 @@ void Machine::Crash(CrashKind kind, Duration downtime) {
     context_.coverage.AddCount(Counter::kPowerLosses);
     disk_->LosePower(kind == CrashKind::kPowerLoss ? PowerLossMode::kKeepRandomSubset
                                                    : PowerLossMode::kDropUnsynced);
+    CheckEndMarker();
   }
   StartAfter(downtime);
 }
@@ -281,6 +282,25 @@ void Machine::CheckAcknowledgedEntries() {
           GetName(), last_index, acknowledged_index);
   }
   is_inspecting_disk_ = false;
+}
+
+// A marker that lags matters only if the last batch is damaged too.
+void Machine::CheckEndMarker() {
+  is_inspecting_disk_ = true;
+  const auto marker = Log::ReadEndMarker(*disk_, JoinPath(options_.data_directory, "log"));
+  const auto state = DataDirectory(*disk_, options_.data_directory).ReadRaftState();
+  // The next start completes the replacement of the log by a seed.
+  const bool is_replacing_log =
+      std::ranges::any_of(std::array{"seed_point", "log_start_point"}, [&](const char* name) {
+        const Result<bool> has_path = disk_->HasPath(JoinPath(options_.data_directory, name));
+        return has_path.IsOk() && *has_path;
+      });
+  is_inspecting_disk_ = false;
+  if (is_replacing_log || !marker || !state.IsOk() || state->has_lost_entries) return;
+  const LogIndex acknowledged_index = context_.monitor.GetAcknowledgedIndex(node_id_);
+  CHECK(marker->last_position.index >= acknowledged_index,
+        "P1: the end marker of {} has index={} after a power loss, but acknowledged_index={}",
+        GetName(), marker->last_position.index, acknowledged_index);
 }
 
 // Recovery takes an engine that ends before the durable point for damaged, and a seed hides that.

@@ -101,6 +101,7 @@ class Machine {
   void ScheduleUnlessRestarted(Duration delay, Task task);
   int InjectDiskFault(const std::string& path);
   void CheckAcknowledgedEntries();
+  void CheckEndMarker();
   void CheckEngineHoldsDurablePoint(const Engine& engine);
   void CheckCatchUpBeforeVote(bool is_vote);
 
