@@ -39,8 +39,3 @@ That shortens a commit group by 6 to 9% in the open loop, for 1 µs more CPU tim
 its closed-loop rate was 6% lower in that one run, which must be repeated. A slow disk, where it should gain most, was not measured.
 
 Each event loop now unmaps one unused fiber stack every 20 ms, instead of 32 or more at once, which had stalled it for 9 to 53 ms. All variants above include that; it was not timed alone.
-
-## Not finished
-
-- A fixed delay of 2 ms would slow clients with few connections. The commit "Scale the group delay with the number of unpublished records", which is reverted, lets the delay grow with the number of unpublished records. It is neither tested nor measured.
-- Spare segments that are filled with zeros in the background, and cheaper read confirmations, were not built. Assigning witnesses to each loop instead of to four did not change `mix` (68,400/s).

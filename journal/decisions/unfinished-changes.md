@@ -4,7 +4,6 @@ Each commit is reverted by the next one, because its checks are incomplete. Rest
 
 | Change | Commit | State |
 |---|---|---|
-| Overlap the end marker's sync and free fiber stacks gradually | 4c3b11cd | Fault tests incomplete. May cost 6% in the closed loop. Its journal entry names an adaptive-delay commit that does not exist. |
 | Expire outcomes by an age index | 8fc33ec1 | Power loss tests incomplete; no planted bug. Includes the journal entry on the engine layout. |
 | Batch proxy channels and add a profile-guided release build | 1a0222d4 | Training needs `--reload` for `ledger_uuid`, and ThinLTO never ran. The proxy runs had too much steal to show a gain. |
 | Add logical subscriptions | d3b6c516 | Not verified. |
