@@ -108,3 +108,12 @@ groups:
         expr: tallydb_lost_slots > 0
         labels: {severity: page}
         annotations: {summary: "A replication slot of {{ $labels.instance }} is invalidated; its consumer must copy the tables again"}
+      - alert: TallyDbSubscriptionLag
+        expr: tallydb_maximum_subscription_lag_seconds > 60
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "A subscription of {{ $labels.instance }} lags or is disabled"}
+      - alert: TallyDbSubscriptionFailed
+        expr: tallydb_failed_subscriptions > 0
+        labels: {severity: page}
+        annotations: {summary: "An error has disabled a subscription of {{ $labels.instance }}"}

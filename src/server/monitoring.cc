@@ -13,6 +13,7 @@
 #include "server/node_report.h"
 #include "server/server_log.h"
 #include "sql/publication/slot_rows.h"
+#include "sql/subscription/subscription_status.h"
 
 namespace tallydb {
 namespace {
@@ -189,6 +190,29 @@ void AddSlotMetrics(const ReadView& view, uint64_t history_id, MetricList& metri
   metrics.Add("maximum_slot_lag_entries", "The highest lag of a valid slot, or 0.", maximum_lag);
 }
 
+void AddSubscriptionMetrics(const ReadView& view, uint64_t history_id, MetricList& metrics) {
+  const auto statuses = sql::ListSubscriptionStatuses(*view.snapshot, history_id);
+  if (!statuses.IsOk()) return;
+  size_t failed_count = 0;
+  double maximum_lag_seconds = 0;
+  for (const sql::SubscriptionStatus& status : *statuses) {
+    failed_count += status.HasFailed() ? 1 : 0;
+    maximum_lag_seconds = std::max(maximum_lag_seconds, status.GetLagSeconds());
+  }
+  metrics.Add("failed_subscriptions", "Subscriptions that an error has disabled.", failed_count);
+  metrics.Add("maximum_subscription_lag_seconds", "The highest lag of a subscription, or 0.",
+              maximum_lag_seconds);
+  for (const sql::SubscriptionStatus& status : *statuses) {
+    metrics.Add("subscription_lag_seconds",
+                "The age of the last state of the source that is applied.", status.GetLagSeconds(),
+                {{"subscription", status.subscription.name}});
+  }
+  for (const sql::SubscriptionStatus& status : *statuses) {
+    metrics.Add("subscription_transactions_total", "Applied transactions of the source.",
+                status.progress.transaction_count, {{"subscription", status.subscription.name}});
+  }
+}
+
 void AddTransactionMetrics(const TransactionManager& manager, const NodeReport& report,
                            MetricList& metrics) {
   const TransactionStatistics statistics = manager.GetStatistics();
@@ -272,8 +296,11 @@ std::string CollectMetrics(const NodeComponents& node) {
     metrics.Add("log_archive_gap_entries", "The first gap in the archive after the newest backup.",
                 node.log_archiver->GetGapEntryCount());
   }
-  if (const auto view = node.commit_node.GetReadView())
-    AddSlotMetrics(*view, node.transaction_manager.GetOptions().history_id, metrics);
+  if (const auto view = node.commit_node.GetReadView()) {
+    const uint64_t history_id = node.transaction_manager.GetOptions().history_id;
+    AddSlotMetrics(*view, history_id, metrics);
+    AddSubscriptionMetrics(*view, history_id, metrics);
+  }
   AddTransactionMetrics(node.transaction_manager, report, metrics);
   AddConnectionMetrics(node, metrics);
   AddConfigurationMetrics(node, metrics);

@@ -6,44 +6,18 @@ import shutil
 
 import psycopg
 import pytest
-from psycopg.conninfo import make_conninfo
 
+from logical_replication.subscriptions import (assert_tables_become_equal, create_subscription, execute_sql,
+                                               wait_for_state)
 from logical_replication.transfer_load import SCHEMA, TransferLoad
 from support.commands import run_command
+from support.http_endpoints import fetch_metrics
 from support.postgresql_server import PostgresqlServer
 from support.replica_group import query_value
 from support.waiting import wait_until
 
 TABLE = "CREATE TABLE t (id int PRIMARY KEY, body text)"
 PUBLICATION = "CREATE PUBLICATION capture FOR ALL TABLES"
-
-
-def execute_sql(server, statement, **options):
-    with server.connect(**options) as connection:
-        cursor = connection.execute(statement)
-        return cursor.fetchall() if cursor.description else None
-
-
-def create_subscription(target, source, **options):
-    connection_string = make_conninfo(**source.get_connection_options())
-    execute_sql(target, f"CREATE SUBSCRIPTION s CONNECTION $${connection_string}$$ PUBLICATION capture",
-                **options)
-
-
-def wait_for_state(target, state):
-    """Returns the error code and the message."""
-    query = f"SELECT error_code, error_message FROM tallydb_subscriptions WHERE state = '{state}'"
-    return wait_until(lambda: execute_sql(target, query), f"state={state}", timeout_seconds=30)[0]
-
-
-def assert_tables_become_equal(target, source, *table_names):
-    [(lsn,)] = execute_sql(source, "SELECT pg_current_wal_flush_lsn()::text")
-    query = f"""SELECT error_message FROM tallydb_subscriptions
-                WHERE state = 'failed' OR state = 'streaming' AND applied_lsn >= '{lsn}'"""
-    assert wait_until(lambda: execute_sql(target, query), f"lsn={lsn}", timeout_seconds=30) == [(None,)]
-    for name in table_names:
-        query = f"SELECT r::text FROM {name} r ORDER BY 1"
-        assert execute_sql(target, query) == execute_sql(source, query)
 
 
 @contextlib.contextmanager
@@ -123,6 +97,10 @@ def test_conflict_stops_before_its_transaction(source, target, local_statement, 
     code, message = wait_for_state(target, "failed")
     query = "SELECT id FROM t WHERE id >= 10 ORDER BY id"
     assert (code, execute_sql(target, query)) == (expected_code, [(10,)])
+    metrics = fetch_metrics(target.nodes[0])
+    assert metrics["tallydb_failed_subscriptions"] == 1
+    assert metrics['tallydb_subscription_transactions_total{subscription="s"}'] == 1
+    assert 0 < metrics["tallydb_maximum_subscription_lag_seconds"] < 60
     lsn = message.split("LSN ")[1].rstrip(".")
     execute_sql(target, f"ALTER SUBSCRIPTION s SKIP (lsn = '{lsn}'); ALTER SUBSCRIPTION s ENABLE")
     assert_tables_become_equal(target, source)

@@ -1,5 +1,6 @@
 """Transfers with escrow updates, savepoints and prepares, which continue through a failover."""
 
+import contextlib
 import itertools
 import random
 import threading
@@ -24,13 +25,15 @@ def read_ledger(server):
 class TransferLoad:
     """A context manager that creates and publishes the tables, and runs transfers."""
 
-    def __init__(self, group):
+    def __init__(self, group, uses_escrow=True, resolves_prepares=False):
+        """With `resolves_prepares`, a client commits its last prepare after it has reconnected."""
+        self.resolves_prepares = resolves_prepares
         self.group, self.acknowledged_ids, self.errors = group, set(), []
         self.transfer_ids, self.stop_event = itertools.count(1), threading.Event()
         self.threads = [threading.Thread(target=self._run_client) for _ in range(4)]
         with group.connect() as connection:
             connection.execute(f"""{SCHEMA};
-                ALTER TABLE accounts SET (row_locking = escrow), REPLICA IDENTITY FULL;
+                ALTER TABLE accounts {"SET (row_locking = escrow)," if uses_escrow else ""} REPLICA IDENTITY FULL;
                 INSERT INTO accounts SELECT id, {OPENING_BALANCE} FROM generate_series(1, {ACCOUNT_COUNT}) id;
                 CREATE PUBLICATION capture FOR ALL TABLES""")
 
@@ -54,11 +57,15 @@ class TransferLoad:
         wait_until(lambda: len(self.acknowledged_ids) >= expected_count, f"{expected_count} commits")
 
     def _run_client(self):
+        transfer_id = None
         while not self.stop_event.wait(0.05):
             try:
                 with self.group.connect(connect_timeout=2) as connection:
+                    if self.resolves_prepares:
+                        with contextlib.suppress(psycopg.errors.UndefinedObject):
+                            connection.execute(f"COMMIT PREPARED '{transfer_id}'")
                     while not self.stop_event.is_set():
-                        self._run_transfer(connection, next(self.transfer_ids))
+                        self._run_transfer(connection, transfer_id := next(self.transfer_ids))
             except (psycopg.OperationalError, psycopg.errors.ReadOnlySqlTransaction):
                 pass  # A failover.
             except psycopg.Error as error:

@@ -24,6 +24,7 @@ class PlantedBug:
     path: str
     original: str
     replacement: str
+    test: str | None = None  # A pytest selection that replaces the simulator.
 
     def modify_source(self, source: str) -> str:
         """Replaces the only occurrence of `original`, ignoring differences in white space."""
@@ -52,8 +53,23 @@ def copy_repository(directory: Path) -> None:
                     ignore=shutil.ignore_patterns(".git", "build", "build-*"))
 
 
-def find_violation(directory: Path, arguments: argparse.Namespace) -> str | None:
+def find_test_failure(directory: Path, test: str, job_count: int) -> str | None:
+    """Builds the server and runs `test`; returns the first line of its error."""
+    run_build_command(directory, "ninja", "-C", "build", f"-j{job_count}", "tallydb",
+                      "power_loss_file_system")
+    result = subprocess.run([sys.executable, "-m", "pytest", "--tb=short", "-m", "long", test],
+                            cwd=directory, capture_output=True, text=True)
+    if result.returncode == 0:
+        return None
+    if result.returncode != 1:
+        sys.exit(f"pytest could not run {test}:\n{result.stdout[-3000:]}{result.stderr[-3000:]}")
+    return next(line for line in result.stdout.splitlines() if line.startswith("E "))[:300]
+
+
+def find_violation(directory: Path, arguments: argparse.Namespace, test: str | None) -> str | None:
     """Builds and runs the simulator; returns the lowest failing seed and one violation."""
+    if test:
+        return find_test_failure(directory, test, arguments.job_count)
     run_build_command(directory, "ninja", "-C", "build", f"-j{arguments.job_count}", arguments.simulator)
     result = subprocess.run(
         [directory / "build" / arguments.simulator, f"--seed-count={arguments.seed_count}",
@@ -68,7 +84,8 @@ def find_violation(directory: Path, arguments: argparse.Namespace) -> str | None
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="bugs to check (default: all)")
-    parser.add_argument("--simulator", choices=["simulator", "transaction_simulator"], default="simulator")
+    parser.add_argument("--simulator", default="simulator",
+                        choices=["simulator", "transaction_simulator", "logical_replication"])
     parser.add_argument("--seed-count", type=int, default=20_000)
     parser.add_argument("--job-count", type=int, default=os.cpu_count())
     parser.add_argument("--check-only", action="store_true", help="only check that each pattern matches")
@@ -84,13 +101,14 @@ def main() -> int:
         directory = Path(directory_name)
         copy_repository(directory)
         run_build_command(directory, "cmake", "-B", "build", "-GNinja", "-DTALLYDB_BUILD_TESTS=ON")
-        if violation := find_violation(directory, arguments):
-            sys.exit(f"the unmodified code fails {violation}")
+        for test in {bug.test for bug in bugs}:
+            if violation := find_violation(directory, arguments, test):
+                sys.exit(f"the unmodified code fails {violation}")
         for bug in bugs:
             path = directory / bug.path
             source = path.read_text()
             path.write_text(bug.modify_source(source))
-            violation = find_violation(directory, arguments)
+            violation = find_violation(directory, arguments, bug.test)
             path.write_text(source)
             missed_count += violation is None
             print(f"{bug.name}: {violation or 'NOT DETECTED'}", flush=True)

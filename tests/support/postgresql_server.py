@@ -40,9 +40,9 @@ class PostgresqlServer:
                           f"-c max_prepared_transactions=100 -c deadlock_timeout=50ms {extra_options}")
 
     @contextlib.contextmanager
-    def stop_temporarily(self):
+    def stop_temporarily(self, mode="fast"):
         """Yields the data directory of the stopped server."""
-        self._run_program("pg_ctl", "stop", "--mode", "fast")
+        self._run_program("pg_ctl", "stop", "--mode", mode)
         yield self._data_directory
         self._run_program("pg_ctl", "restart", "--wait", "--log", self.directory / "server.log")
 

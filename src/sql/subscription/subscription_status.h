@@ -8,6 +8,7 @@ namespace tallydb::sql {
 struct SubscriptionStatus {
   // Returns "disabled", "failed", "retrying", "copying", "paused" or "streaming".
   std::string_view GetStateName() const;
+  bool HasFailed() const { return !is_enabled && !progress.error_code.empty(); }
   double GetLagSeconds() const;
 
   Subscription subscription;
