@@ -32,8 +32,22 @@ PostgreSQL completes `CREATE_REPLICATION_SLOT` after its client has gone. So a s
 A volume snapshot keeps PostgreSQL's system identifier and timeline. So each stream starts at the last applied commit, which must arrive
 again with the same LSN and time unless the slot has confirmed it. Nothing is confirmed before that.
 
-## Not built
+## Stopping the writers for a cutover
 
-No rate has been measured. Rows are not prefetched, and the copy takes row locks. There are no metrics; `subscription_status.h` has their values.
-For `tallydb migrate`, `pause_lsn` and `SourceServer::TakeSnapshot` give equal snapshots of both sides. A statement trigger that raises an error
-could stop the source's writers: its creation waits for writers and prepares, and a subscription in reverse does not fire it.
+| Option | Result |
+|---|---|
+| Trust the operator | Rejected. One forgotten writer loses its writes |
+| `default_transaction_read_only`, or revoked privileges | Rejected. Open sessions, owners and superusers escape them |
+| A table lock held by the command | Rejected. It ends with the command |
+| Triggers that raise an error | Chosen. They are durable, their creation waits for writers and prepares, and a subscription does not fire them |
+
+Row triggers everywhere were the first version. A partition cannot have its own, and they prevent escrow updates, so only a split has them.
+Each side stores its state in the transaction that changes its triggers. Inferring it from the subscriptions could not tell a finished
+cutover from a subscription that someone had dropped.
+
+No marker row is needed: `pg_stat_subscription.latest_end_lsn` has the same meaning on both servers.
+
+## Comparing online
+
+A TallyDB subscriber pauses at the position of a source snapshot. PostgreSQL cannot, so its publisher's tables are locked until it has caught up.
+The command hashes `COPY` output itself, so the result depends on no hash function or encoding of a server. That reads both databases over the network.

@@ -54,6 +54,7 @@ void RegisterMemberCommand(CLI::App& app);
 void RegisterUpgradeCommand(CLI::App& app);
 void RegisterForceNewGroupCommand(CLI::App& app);
 void RegisterCompareCommand(CLI::App& app);
+void RegisterMigrateCommand(CLI::App& app);
 void RegisterBenchCommand(CLI::App& app);
 void RegisterProxyCommand(CLI::App& app);
 void RegisterLogCommand(CLI::App& app);

@@ -31,6 +31,7 @@ int main(int argument_count, char** arguments) {
   RegisterUpgradeCommand(app);
   RegisterForceNewGroupCommand(app);
   RegisterCompareCommand(app);
+  RegisterMigrateCommand(app);
   RegisterBenchCommand(app);
   RegisterProxyCommand(app);
   RegisterLogCommand(app);

@@ -31,9 +31,10 @@ class TransferLoad:
         self.group, self.acknowledged_ids, self.errors = group, set(), []
         self.transfer_ids, self.stop_event = itertools.count(1), threading.Event()
         self.threads = [threading.Thread(target=self._run_client) for _ in range(4)]
+        locking_clause = "SET (row_locking = escrow)," if uses_escrow else ""
         with group.connect() as connection:
             connection.execute(f"""{SCHEMA};
-                ALTER TABLE accounts {"SET (row_locking = escrow)," if uses_escrow else ""} REPLICA IDENTITY FULL;
+                ALTER TABLE accounts {locking_clause} REPLICA IDENTITY FULL;
                 INSERT INTO accounts SELECT id, {OPENING_BALANCE} FROM generate_series(1, {ACCOUNT_COUNT}) id;
                 CREATE PUBLICATION capture FOR ALL TABLES""")
 

@@ -206,6 +206,7 @@ class ChangeSender {
         return MakeUndefinedPublicationError(name);
     }
     catalog_ = catalog;
+    has_unflushed_data_ = true;  // A cutover waits for the keepalive after its DDL.
     return {};
   }
 

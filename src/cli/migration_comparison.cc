@@ -1,0 +1,194 @@
+#include <future>
+
+#include "cli/migration_steps.h"
+#include "sql/types/text_format.h"
+
+namespace tallydb::cli {
+namespace {
+
+constexpr uint64_t kRangeRowCount = 250'000;
+constexpr size_t kMaximumPrintedDifferenceCount = 20;
+
+using Connections = std::vector<sql::SourceConnection>;
+
+// Both lists have the same commits of the publisher.
+struct SnapshotPair {
+  Connections publisher;
+  Connections subscriber;
+};
+
+Result<Connections> OpenSnapshot(MigrationSide& side, int connection_count) {
+  Connections connections;
+  std::string statement = "SELECT pg_export_snapshot()";
+  while (std::ssize(connections) < connection_count) {
+    ASSIGN_OR_RETURN(connections.emplace_back(), side.GetServer().OpenConnection());
+    client::Connection& connection = *connections.back();
+    RETURN_IF_ERROR(
+        connection.RunQuery("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY;" + statement));
+    if (connections.size() == 1)
+      statement = "SET TRANSACTION SNAPSHOT " +
+                  sql::QuoteLiteral(connection.GetRows().at(0).at(0).value_or(""));
+    connection.SetResponseTimeout(sql::kUnlimitedResponseTimeout);
+  }
+  return connections;
+}
+
+// Stops the subscription at the position of a snapshot. The publisher's writers continue.
+Result<SnapshotPair> TakeSnapshotsWhilePaused(MigrationSide& publisher, MigrationSide& subscriber,
+                                              int job_count) {
+  const auto set_pause = [&](std::string_view lsn) {
+    return subscriber.RunQuery(fmt::format(R"(ALTER SUBSCRIPTION "{}" SET (pause_lsn = '{}'))",
+                                           subscriber.GetName(), lsn));
+  };
+  SnapshotPair pair;
+  const Status status = [&]() -> Status {
+    RETURN_IF_ERROR(set_pause("0/1"));
+    ASSIGN_OR_RETURN(auto snapshot, publisher.GetServer().TakeSnapshot(job_count));
+    pair.publisher = std::move(snapshot.connections);
+    const std::string lsn = sql::FormatLsn(snapshot.lsn);
+    RETURN_IF_ERROR(set_pause(lsn));
+    RETURN_IF_ERROR(subscriber.WaitForPosition(lsn, std::chrono::seconds(60)));
+    ASSIGN_OR_RETURN(pair.subscriber, OpenSnapshot(subscriber, job_count));
+    ASSIGN_OR_RETURN(
+        const bool is_at_snapshot,
+        subscriber.HasRow(fmt::format(
+            "SELECT FROM tallydb_subscriptions WHERE name = '{}' AND applied_lsn = '{}'",
+            subscriber.GetName(), lsn)));
+    if (is_at_snapshot) return {};
+    return MakeError(
+        StatusCode::kQueryCanceled,
+        "the pause of the subscription has expired; end the long transactions of the {}",
+        publisher.GetLabel());
+  }();
+  const Status resume_status = set_pause("none");
+  RETURN_IF_ERROR(status);
+  RETURN_IF_ERROR(resume_status);
+  return pair;
+}
+
+// PostgreSQL cannot stop at a position, so the publisher's writers wait until it has caught up.
+Result<SnapshotPair> TakeSnapshotsWhileLocked(MigrationSide& publisher, MigrationSide& subscriber,
+                                              const MigratedTables& migrated, int job_count) {
+  std::string script =
+      fmt::format("BEGIN; SET LOCAL lock_timeout = {};", kFenceLockTimeout.count());
+  for (const sql::SourceTable& table : migrated.tables)
+    script += fmt::format("LOCK TABLE {} IN SHARE MODE;", table.FormatName());
+  RETURN_IF_ERROR(publisher.RunQuery(script));
+  SnapshotPair pair;
+  ASSIGN_OR_RETURN(pair.publisher, OpenSnapshot(publisher, job_count));
+  RETURN_IF_ERROR(subscriber.WaitForCommits(publisher, 2 * kFenceLockTimeout));
+  ASSIGN_OR_RETURN(pair.subscriber, OpenSnapshot(subscriber, job_count));
+  RETURN_IF_ERROR(publisher.RunQuery("ROLLBACK"));
+  return pair;
+}
+
+// Independent of the order of the rows.
+struct RowDigest {
+  bool operator==(const RowDigest&) const = default;
+
+  uint64_t row_count = 0;
+  uint64_t hash_sum = 0;
+};
+
+Result<RowDigest> ReadDigest(client::Connection& connection, std::string_view copy_command) {
+  RETURN_IF_ERROR(connection.RunQuery(copy_command));
+  for (RowDigest digest;; ++digest.row_count) {
+    ASSIGN_OR_RETURN(const std::string_view row, connection.ReadCopyData());
+    if (row.empty()) return digest;
+    digest.hash_sum += std::hash<std::string_view>()(row);
+  }
+}
+
+// Returns the first key column if its type has one order on every server, or an empty string.
+Result<std::string> FindRangeColumn(client::Connection& connection, const sql::SourceTable& table) {
+  ASSIGN_OR_RETURN(const sql::SourceKey key, sql::FetchSourceKey(connection, table));
+  if (key.column_names.empty()) return std::string();
+  RETURN_IF_ERROR(connection.RunQuery(
+      fmt::format("SELECT FROM pg_attribute JOIN pg_type t ON t.oid = atttypid WHERE attrelid = {} "
+                  "AND attname = {} AND typname IN ('int2', 'int4', 'int8', 'numeric', 'uuid', "
+                  "'date', 'timestamp', 'timestamptz', 'bytea')",
+                  table.oid, sql::QuoteLiteral(key.column_names.front()))));
+  return connection.GetRows().empty() ? std::string() : key.column_names.front();
+}
+
+// Each worker compares one range at a time.
+class RangeComparison {
+ public:
+  explicit RangeComparison(const MigratedTables& migrated) : tables_(migrated.tables) {}
+
+  Status CompareTables(const SnapshotPair& pair) {
+    std::vector<std::future<Status>> workers;
+    workers.reserve(pair.publisher.size());
+    for (size_t index = 0; index < pair.publisher.size(); ++index) {
+      workers.push_back(std::async(std::launch::async, [&, index] {
+        Status status = RunWorker(*pair.publisher[index], *pair.subscriber[index]);
+        if (const std::lock_guard lock(mutex_); !status.IsOk()) table_index_ = tables_.size();
+        return status;
+      }));
+    }
+    for (std::future<Status>& worker : workers) {
+      while (worker.wait_for(std::chrono::seconds(1)) != std::future_status::ready) {
+        const std::lock_guard lock(mutex_);
+        fmt::print(stderr, "comparing: {} of {} tables, {} rows\n", table_index_, tables_.size(),
+                   row_count_);
+      }
+      RETURN_IF_ERROR(worker.get());
+    }
+    if (difference_count_ > 0)
+      return MakeError(StatusCode::kDataCorrupted, "the sides differ: range_count={}",
+                       difference_count_);
+    fmt::print("{} rows of {} tables are equal.\n", row_count_, tables_.size());
+    return {};
+  }
+
+ private:
+  Status RunWorker(client::Connection& publisher, client::Connection& subscriber) {
+    for (std::unique_lock lock(mutex_); table_index_ < tables_.size();) {
+      const sql::SourceTable& table = tables_[table_index_];
+      sql::CopyRange range{.lower_bound = next_lower_bound_};
+      if (!range.lower_bound) {
+        ASSIGN_OR_RETURN(column_name_, FindRangeColumn(publisher, table));
+      }
+      if (!column_name_.empty()) {
+        ASSIGN_OR_RETURN(range.upper_bound, sql::FetchRangeEnd(publisher, table, column_name_,
+                                                               range.lower_bound, kRangeRowCount));
+      }
+      next_lower_bound_ = range.upper_bound;
+      if (!range.upper_bound) ++table_index_;
+      const std::string command = table.FormatCopyCommand(column_name_, range);
+      lock.unlock();
+      ASSIGN_OR_RETURN(const RowDigest expected, ReadDigest(publisher, command));
+      ASSIGN_OR_RETURN(const RowDigest actual, ReadDigest(subscriber, command));
+      lock.lock();
+      row_count_ += expected.row_count;
+      if (actual == expected || ++difference_count_ > kMaximumPrintedDifferenceCount) continue;
+      fmt::print("The publisher has {} rows and the subscriber {}, which differ, in: {}\n",
+                 expected.row_count, actual.row_count, command);
+    }
+    return {};
+  }
+
+  const std::vector<sql::SourceTable>& tables_;
+  std::mutex mutex_;
+  size_t table_index_ = 0;  // Of the next range, as are the two members below.
+  std::string column_name_;
+  std::optional<std::string> next_lower_bound_;
+  uint64_t row_count_ = 0;
+  size_t difference_count_ = 0;
+};
+
+}  // namespace
+
+Status CompareSides(MigrationSide& publisher, MigrationSide& subscriber, int job_count,
+                    Duration timeout) {
+  ASSIGN_OR_RETURN(const MigratedTables migrated, publisher.FetchTables());
+  RETURN_IF_ERROR(CheckTablesAreCopied(subscriber, migrated));
+  RETURN_IF_ERROR(subscriber.WaitForCommits(publisher, timeout));
+  ASSIGN_OR_RETURN(const SnapshotPair pair,
+                   subscriber.GetServer().IsTallyDb()
+                       ? TakeSnapshotsWhilePaused(publisher, subscriber, job_count)
+                       : TakeSnapshotsWhileLocked(publisher, subscriber, migrated, job_count));
+  return RangeComparison(migrated).CompareTables(pair);
+}
+
+}  // namespace tallydb::cli
