@@ -68,7 +68,8 @@ class Engine {
 
   // Commit stage 2. `id` must not be prepared already. Not durable before SyncPrepared.
   virtual Status Prepare(BranchId id, std::span<const Mutation> mutations) = 0;
-  // Makes every earlier Prepare and decision durable.
+  // Makes every earlier Prepare and decision durable, until 16 MiB of later writes follow. A crash
+  // can then lose a Prepare together with its decision.
   virtual Status SyncPrepared() = 0;
   // Commit stage 5: atomically writes the branch together with its log index. Unsynced.
   virtual Status Commit(BranchId id) = 0;

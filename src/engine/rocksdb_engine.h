@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <memory>
 
@@ -9,7 +10,14 @@ namespace tallydb {
 
 class MemoryGovernor;
 
+// The fixed reserves and rates of the engine suit a memtable of up to this size.
+inline constexpr size_t kSmallMemtableBytes = size_t{64} << 20;
+
 struct RocksDbOptions {
+  size_t GetMemtableSizeBytes() const {
+    return std::clamp<size_t>(memory_budget_bytes / 8, 64 << 10, maximum_memtable_bytes);
+  }
+
   // Covers the memtables and the block cache, filters and indexes included.
   size_t memory_budget_bytes = size_t{64} << 20;
   // Upper limit of the concurrent flushes and compactions; at least 2.
@@ -19,6 +27,7 @@ struct RocksDbOptions {
   size_t unread_filter_limit_bytes = size_t{32} << 20;
   // If the table files far exceed this size, cold point reads bypass the page cache. 0: never.
   uint64_t machine_memory_bytes = 0;
+  size_t maximum_memtable_bytes = kSmallMemtableBytes;
   // Can shrink the block cache. If not null, it must outlive the engines.
   MemoryGovernor* memory_governor = nullptr;
 };

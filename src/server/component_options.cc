@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "backup/encryption.h"
+#include "base/file_system.h"
 
 namespace tallydb {
 namespace {
@@ -17,6 +18,14 @@ constexpr int kWorkMemoryPercent = 12;
 uint64_t GetMemoryBudget(const NodeConfig& config, const MachineResources& machine) {
   if (config.memory_budget_mb != 0) return ConvertMebibytes(config.memory_budget_mb);
   return std::max(machine.memory_size_bytes / 8, ConvertMebibytes(128));
+}
+
+// A compaction of level 0 needs free space for up to 16 memtables, here 3% of the volume. The upper
+// limit bounds the replay after a crash; see journal/decisions/engine-layout.md.
+size_t GetMaximumMemtableBytes(const std::string& data_directory) {
+  const Result<DiskSpace> space = GetPosixFileSystem().GetDiskSpace(data_directory);
+  return std::clamp<size_t>(space.IsOk() ? space->total_bytes / 512 : 0, kSmallMemtableBytes,
+                            ConvertMebibytes(512));
 }
 
 }  // namespace
@@ -46,9 +55,13 @@ Result<ComponentOptions> MakeComponentOptions(const NodeConfig& config,
   options.database.maximum_catalog_size_bytes = options.governor_budget_bytes / 8;
   options.engine.memory_budget_bytes = budget_bytes / 100 * kEnginePercent;
   options.engine.machine_memory_bytes = machine.memory_size_bytes;
-  // An eighth of a memtable.
+  // At most an eighth of a memtable.
   options.commit.maximum_ingestion_batch_bytes =
       std::min<uint64_t>(options.engine.memory_budget_bytes / 64, ConvertMebibytes(8));
+  options.engine.maximum_memtable_bytes = GetMaximumMemtableBytes(data_directory);
+  // An earlier sync would flush a memtable that is not full.
+  options.commit.engine_sync_size_bytes = std::max<uint64_t>(options.commit.engine_sync_size_bytes,
+                                                             options.engine.GetMemtableSizeBytes());
   options.engine.background_thread_count =
       std::clamp(static_cast<int>(machine.core_count / 2), 2, 16);
   if (!config.log_archive_directory.empty()) options.commit.initial_purge_limit = LogIndex{};

@@ -7,7 +7,7 @@ constexpr Duration kAdmissionPollInterval = std::chrono::milliseconds(2);
 // Compactions of level 0 start at 8 files, and all writers are throttled at 32.
 constexpr uint64_t kAdmissionLevel0FileCount = 12;
 constexpr Duration kCompactionWaitTimeout = std::chrono::seconds(30);
-constexpr Duration kFlushTimeout = std::chrono::seconds(2);
+constexpr Duration kFlushTimeout = std::chrono::seconds(8);
 // An admitted transaction can fail before it is sequenced.
 constexpr Duration kIngestionTimeout = std::chrono::seconds(1);
 constexpr Duration kMaximumAdmissionPause = std::chrono::milliseconds(100);

@@ -17,7 +17,11 @@ constexpr Duration kMinimumRotationAge = std::chrono::minutes(1);
 constexpr uint64_t kLogShareDivisor = 10;
 constexpr uint64_t kLowSpaceLevel0FileCount = 24;
 constexpr uint64_t kLowSpaceSyncSizeBytes = 1 << 20;
-constexpr int kMaximumDrainSyncCount = 3;
+constexpr int kMaximumDrainSyncCount = 5;
+// Linux writes a file back in one burst after 30 s. A sync deletes the write-ahead file before
+// that.
+constexpr Duration kLargeWriteAheadFileAge = std::chrono::seconds(22);
+constexpr uint64_t kLargeWriteAheadFileBytes = 32 << 20;
 constexpr Duration kShortSyncDuration = std::chrono::milliseconds(20);
 constexpr Duration kMaximumApplyWait = std::chrono::minutes(1);
 
@@ -104,7 +108,9 @@ bool Maintenance::NeedsEngineSync(LogIndex purge_index) const {
   const bool releases_space =
       is_space_low_ && (undurable_bytes >= kLowSpaceSyncSizeBytes ||
                         engine_.GetStatistics().level0_file_count < kLowSpaceLevel0FileCount);
-  return purge_index > durable_index_ || releases_space ||
+  const bool avoids_writeback = undurable_bytes >= kLargeWriteAheadFileBytes &&
+                                context_.GetTime() - durable_time_ >= kLargeWriteAheadFileAge;
+  return purge_index > durable_index_ || releases_space || avoids_writeback ||
          applier_.GetMembershipAt(applied_index).index > durable_index_ ||
          context_.GetTime() - durable_time_ >= options.engine_sync_interval ||
          undurable_bytes >= options.engine_sync_size_bytes;

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "engine/rocksdb_engine.h"
 
 namespace tallydb::rocks {
 namespace {
@@ -54,7 +55,9 @@ class CompactionBacklogListener final : public rocksdb::EventListener {
  public:
   explicit CompactionBacklogListener(const rocksdb::Options& options)
       : limiter_(options.rate_limiter),
-        level0_trigger_count_(options.level0_file_num_compaction_trigger) {}
+        level0_trigger_count_(options.level0_file_num_compaction_trigger),
+        memtable_bytes_(
+            std::clamp(options.write_buffer_size, kSmallMemtableBytes, 4 * kSmallMemtableBytes)) {}
 
   void OnFlushCompleted(rocksdb::DB* database, const rocksdb::FlushJobInfo& /*flush*/) override {
     UpdateRate(*database);
@@ -71,6 +74,8 @@ class CompactionBacklogListener final : public rocksdb::EventListener {
     std::string level0_file_count;
     if (database.GetIntProperty(Properties::kEstimatePendingCompactionBytes, &pending_bytes) &&
         database.GetProperty(Properties::kNumFilesAtLevelPrefix + "0", &level0_file_count)) {
+      // The usual backlog grows with the memtable, and so does the time until the next one.
+      pending_bytes = pending_bytes / (memtable_bytes_ >> 20) * (kSmallMemtableBytes >> 20);
       limiter_->SetBytesPerSecond(static_cast<int64_t>(ComputeCompactionRate(
           pending_bytes, std::stoll(level0_file_count) - level0_trigger_count_)));
     }
@@ -78,6 +83,8 @@ class CompactionBacklogListener final : public rocksdb::EventListener {
 
   const std::shared_ptr<rocksdb::RateLimiter> limiter_;
   const int level0_trigger_count_;
+  // Limited, so that the rate is 800 MB/s before a backlog of 64 GB throttles the writers.
+  const size_t memtable_bytes_;
 };
 
 }  // namespace

@@ -11,6 +11,7 @@
 #include "engine/rocks/conversions.h"
 #include "engine/rocks/properties.h"
 #include "engine/rocks/stoppable_sleep.h"
+#include "engine/rocksdb_engine.h"
 
 namespace tallydb::rocks {
 namespace {
@@ -99,7 +100,12 @@ uint64_t CompactionSpaceGuard::EstimateRequiredSpace(rocksdb::DB& database) cons
   // Larger levels consist of ingested files, which move without being rewritten.
   const uint64_t output_bytes =
       std::min(GetLevel0InputBytes(database), 2 * options_.max_bytes_for_level_base);
-  return output_bytes - std::min(output_bytes, running_output_bytes_.load()) +
+  const uint64_t unflushed_bytes =
+      GetNumericProperty(database, DatabaseProperties::kCurSizeAllMemTables);
+  // minimum_free_space_mb covers the flushes of three small memtables.
+  const uint64_t flush_bytes =
+      unflushed_bytes > 3 * kSmallMemtableBytes ? unflushed_bytes + kSmallMemtableBytes : 0;
+  return flush_bytes + output_bytes - std::min(output_bytes, running_output_bytes_.load()) +
          ComputeReserve(output_bytes) +
          std::min(output_bytes, 2 * options_.target_file_size_base / kConstrainedFileSizeDivisor);
 }

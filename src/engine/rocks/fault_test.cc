@@ -319,6 +319,30 @@ TEST_F(RocksFaultTest, OpensWithAHoleAnywhereInTheWriteAheadLog) {
   EXPECT_GE(hole_count, 20);
 }
 
+TEST_F(RocksFaultTest, RecoversOnlyTheEndOfALargeWriteAheadFile) {
+  options_ = MakeOptions({.memory_budget_bytes = 1 << 30, .maximum_memtable_bytes = 128 << 20});
+  const auto large_branch = MutationBuffer().Put(MakeKey(kTable), std::string(1'000'000, 'x'));
+  const BranchId open_id{{Epoch{2}, LogIndex{71}}};
+  const BranchId early_id{{Epoch{3}, LogIndex{1}}};
+  ASSERT_OK(Open());
+  ASSERT_OK(engine_->Prepare(early_id, large_branch.GetMutations()));
+  ASSERT_OK(Open());
+  ASSERT_OK(engine_->Rollback(early_id));
+  for (uint64_t index = 1; index <= 70; ++index) {
+    ASSERT_OK(CommitEntry(index));
+    ASSERT_OK(engine_->Prepare({{Epoch{2}, LogIndex{index}}}, large_branch.GetMutations()));
+    ASSERT_OK(engine_->Rollback({{Epoch{2}, LogIndex{index}}}));
+  }
+  ASSERT_OK(engine_->Prepare(open_id, large_branch.GetMutations()));
+
+  ASSERT_OK(Open());
+
+  EXPECT_THAT(engine_->ListPrepared(), ::testing::ElementsAre(open_id));
+  EXPECT_EQ(engine_->GetHighestWrittenIndex(), LogIndex{70});
+  EXPECT_EQ(engine_->GetDurableIndex(), LogIndex{});
+  ExpectRecoveryByReplay(LogIndex{}, 70);
+}
+
 TEST_F(RocksFaultTest, DiscardsATornManifestRecordButRefusesDamageToASyncedOne) {
   ASSERT_OK(Open());
   CommitEntries(20);

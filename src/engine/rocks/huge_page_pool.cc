@@ -10,7 +10,7 @@ namespace tallydb::rocks {
 namespace {
 
 constexpr size_t kMinimumFreePageCount = 2;
-constexpr size_t kMaximumFreePageCount = 64;
+constexpr size_t kMaximumFreePageCount = 288;  // More than those of the largest memtable.
 
 char* MapHugePage() {
   char* const region = MapMemory(2 * kHugePageSizeBytes);

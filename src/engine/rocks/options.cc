@@ -97,8 +97,7 @@ rocksdb::Options MakeOptions(const RocksDbOptions& settings) {
 
   options.memtable_factory = CreateTreeMemtableFactory();
   options.max_write_buffer_number = 3;
-  options.write_buffer_size =
-      std::clamp<size_t>(settings.memory_budget_bytes / 8, 64 << 10, 64 * kMebibyte);
+  options.write_buffer_size = settings.GetMemtableSizeBytes();
   options.max_total_wal_size = 8 * options.write_buffer_size;
   InstallTableFactory(
       options,
@@ -111,8 +110,10 @@ rocksdb::Options MakeOptions(const RocksDbOptions& settings) {
   options.level0_slowdown_writes_trigger = 32;
   options.level0_stop_writes_trigger = 64;
   options.max_bytes_for_level_base = 8 * options.write_buffer_size;
-  options.max_bytes_for_level_multiplier = 8;
-  options.target_file_size_base = std::max<uint64_t>(options.write_buffer_size, 4 * kMebibyte);
+  // A lower ratio writes less. Above a small base level, it would add too many levels for reads.
+  options.max_bytes_for_level_multiplier = options.write_buffer_size >= 256 * kMebibyte ? 4 : 8;
+  options.target_file_size_base =
+      std::clamp<uint64_t>(options.write_buffer_size, 4 * kMebibyte, 64 * kMebibyte);
   // Level 0 and the first two levels in use: most writes, but a small part of a large database.
   options.compression_per_level = {rocksdb::kNoCompression, rocksdb::kNoCompression,
                                    rocksdb::kNoCompression, rocksdb::kLZ4Compression};

@@ -6,6 +6,7 @@
 
 #include <bit>
 #include <boost/endian/conversion.hpp>
+#include <filesystem>
 #include <string>
 
 #include "base/coding.h"
@@ -21,6 +22,9 @@ constexpr size_t kFragmentBlockSizeBytes = 32 << 10;
 constexpr size_t kFragmentSizeOffset = 4;
 constexpr size_t kFragmentTypeOffset = 6;
 constexpr size_t kFragmentHeaderSizeBytes = 7;
+
+constexpr uint64_t kMaximumWholeWriteAheadBytes = 64 << 20;
+constexpr uint64_t kWriteAheadTailBytes = 16 << 20;
 
 uint32_t ComputeMaskedCrc(std::string_view bytes) {
   const auto generator =
@@ -93,10 +97,33 @@ class ValidPrefixReader final : public rocksdb::FSSequentialFile {
   bool is_at_end_ = false;
 };
 
+// Only a prefix of all write-ahead files is skipped, so no branch loses just its decision.
+uint64_t CountSkippedBytes(const std::filesystem::path& path) {
+  std::error_code error;
+  const auto get_size = [&](const std::filesystem::path& file) -> uint64_t {
+    const uint64_t size_bytes = std::filesystem::file_size(file, error);
+    return error ? 0 : size_bytes;
+  };
+  const auto get_number = [](const std::filesystem::path& file) {
+    return std::strtoull(file.filename().c_str(), nullptr, 10);
+  };
+  const uint64_t size_bytes = get_size(path);
+  for (std::filesystem::directory_iterator entry(path.parent_path(), error), end; entry != end;
+       entry.increment(error)) {
+    if (entry->path().extension() == ".log" && get_number(*entry) > get_number(path) &&
+        get_size(*entry) > kMaximumWholeWriteAheadBytes)
+      return size_bytes;
+  }
+  if (size_bytes <= kMaximumWholeWriteAheadBytes) return 0;
+  return (size_bytes - kWriteAheadTailBytes) / kFragmentBlockSizeBytes * kFragmentBlockSizeBytes;
+}
+
 }  // namespace
 
 std::unique_ptr<rocksdb::FSSequentialFile> CreateValidPrefixReader(
     std::unique_ptr<rocksdb::FSSequentialFile> file, std::string path, uint64_t synced_size_bytes) {
+  if (const uint64_t skipped_bytes = path.ends_with(".log") ? CountSkippedBytes(path) : 0)
+    std::ignore = file->Skip(skipped_bytes);
   return std::make_unique<ValidPrefixReader>(std::move(file), std::move(path), synced_size_bytes);
 }
 

@@ -12,6 +12,10 @@ namespace tallydb::rocks {
 // is before `synced_size_bytes`, the read fails instead. A read error ends only a file of which
 // nothing is synced.
 //
+// Of a write-ahead file above 64 MiB, only the last 16 MiB are read, for their open branches, and
+// no earlier file is. The replay of the replication log repeats the other writes anyway, and is
+// faster.
+//
 // RocksDB 7.8 does not accept every result of a power loss. It refuses a MANIFEST whose last record
 // has lost a sector. kPointInTimeRecovery fails if a table file is newer than a torn write-ahead
 // file. kSkipAnyCorruptedRecords does not reset its running hash when it drops the start of a

@@ -48,7 +48,8 @@ class LedgerModel {
       : settings_(settings), tables_(catalog) {
     CheckStatus(rocksdb::GetOptionsFromString(
         rocks::MakeOptions({.memory_budget_bytes = settings.engine_budget_mb << 20,
-                            .unread_filter_limit_bytes = 0}),
+                            .unread_filter_limit_bytes = 0,
+                            .maximum_memtable_bytes = 512 << 20}),
         settings.overrides, &options_));
     rocks::ObservePointReads(options_, std::make_shared<rocks::ReaderRegistry>());
     options_.env = environment_.get();
