@@ -1,6 +1,6 @@
 # Memory, bytes written and outcome expiry with large data
 
-All figures are single runs on a shared 32-core machine, which had up to 49% CPU steal.
+Unless stated, the figures are single runs on a shared 32-core machine, which had up to 49% CPU steal.
 
 ## A node that was killed at twice its budget
 
@@ -36,15 +36,23 @@ memtables of 64 MiB. Rows with an asterisk have `target_file_size_base=256M`, wi
 
 One tree therefore reaches the targets of 4,500 and 3,500, without a second column family.
 
-## The larger memtable is not the default yet
-
-The commit "Let the memtable follow the memory budget up to 512 MiB" has the ratio of 4, and is reverted: its commit latency is not measured, and no power loss
-test has a write-ahead file above 64 MiB. It also changes what a larger memtable affects:
+## What a larger memtable affects
 
 - `engine_sync_size_bytes` would flush it early. The compaction rate, the free space reserve and the flush before an ingestion assume 64 MiB.
 - Linux would write the write-ahead file back after 30 s.
 - A restart after `kill -9` took 2.0, 6.3 and 10.8 s with 72, 240 and 490 MiB of memtables. Two thirds were RocksDB's recovery, which the log replay repeats.
   Reading only the last 16 MiB cut that part from 7.4 to 0.9 s for 290 MB of write-ahead files, and the restart took 4.6 s.
+
+Four nodes on one quiet 32-core machine and one disk, `memory_budget_mb=8000`, `ledger_uuid` at 30,000 commits/s from 1,000 connections. Three alternating runs of
+60 s, each on the data of the previous one, with under 0.2% steal:
+
+| Memtable | p99, ms | Seconds with a p99 above 20 ms | Compacted MB | CPU of the whole run, s |
+|---|---|---|---|---|
+| 64 MiB | 7.0, 7.4, 7.6 | 1, 1, 2 | 1,232, 629, 3,121 | 811, 965, 1,152 |
+| Up to 492 MiB, flushed every 22 s | 7.1, 7.7, 12.8 | 0, 1, 6 | 0, 639, 1,664 | 773, 924, 1,023 |
+
+The worst seconds, with a p99 of 39 to 66 ms, were in the run in which all four nodes compacted level 0. At this rate the limit of 22 s flushes 250 MB, not a full memtable,
+so the model's row for 512 MiB applies from about 60,000 commits/s. The price is the replay of up to 22 s of the log after a crash.
 
 ## Outcome expiry
 
