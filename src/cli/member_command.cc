@@ -36,8 +36,9 @@ Result<MemberReport> WaitForMember(const AdminTarget& target, MemberRole role, D
     Result<MemberReport> member = SelectMember(target, primary, std::to_string(node->node_id));
     const bool has_predecessor =
         std::ranges::any_of(primary.members, [&](const MemberReport& other) {
-          return other.node_id != node->node_id && other.peer_address == node->peer_address &&
-                 !other.is_address_reassigned;
+          return other.successor_id == node->node_id ||
+                 (other.node_id != node->node_id && other.peer_address == node->peer_address &&
+                  !other.is_address_reassigned);
         });
     if (member.IsOk() && !has_predecessor && !primary.is_membership_changing &&
         member->role == GetMemberRoleName(role) && node->role != kUnavailableRoleName) {

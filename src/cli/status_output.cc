@@ -27,6 +27,7 @@ std::string DescribeCondition(const NodeReport& report) {
   if (report.is_rebuilding) return "rebuilding";
   if (report.is_disk_space_low) return "disk space is low";
   if (self == report.members.end() || !report.is_member) return "not a member";
+  if (self->successor_id != 0) return "replaced; leaves after the seed of its successor";
   if (self->role != GetMemberRoleName(MemberRole::kVoter)) return self->role;
   return !report.is_confirmed && Quorum::DependsOnConfirmation(CountVoters(report)) ? "unconfirmed"
                                                                                     : "";

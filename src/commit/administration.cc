@@ -149,12 +149,12 @@ NodeId FindSuccessorWithData(const Raft& raft) {
   std::erase_if(voters, [](const ReplicaStatus& replica) {
     return !replica.member.IsVoter() || !replica.is_active;
   });
-  const bool has_log_only_voter = raft.GetMembership().HasLogOnlyVoter();
+  // Release 0.3.0 reports neither the index of its engine nor the start of its log.
+  const bool has_reports = raft.GetMembership().group_format >= GroupFormat::kVersion4;
   // A commit can need a log-only voter whose new log only a primary with an engine starts.
   const auto holds_log = [&](const ReplicaStatus& voter) {
     return raft.GetLastPosition() == LogPosition{raft.GetEpoch(), voter.durable_index} &&
-           (has_log_only_voter ? !voter.has_lost_entries
-                               : raft.GetCommitIndex() == voter.durable_index);
+           (has_reports ? !voter.has_lost_entries : raft.GetCommitIndex() == voter.durable_index);
   };
   for (const ReplicaStatus& voter : voters) {
     if (!voter.apply_progress.is_rebuilding && holds_log(voter)) return voter.member.id;
@@ -165,7 +165,7 @@ NodeId FindSuccessorWithData(const Raft& raft) {
   const auto has_engine = [](const ReplicaStatus& voter) {
     return voter.engine_durable_index.has_value();
   };
-  if (!has_log_only_voter || std::ranges::any_of(voters, will_hold_log) ||
+  if (!has_reports || std::ranges::any_of(voters, will_hold_log) ||
       std::ranges::none_of(voters, has_engine))
     return NodeId{};
   // Each engine applies the backlog of a seed, or needs a log that starts earlier than this one.

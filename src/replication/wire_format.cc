@@ -12,6 +12,7 @@ void EncodeMember(const Member& member, wire::Member& output) {
   output.set_peer_address(member.peer_address);
   output.set_sql_address(member.sql_address);
   output.set_is_log_only(member.is_log_only);
+  output.set_successor_id(ToInteger(member.successor_id));
   output.set_role(ToInteger(member.role));
   output.set_predecessor_id(ToInteger(member.predecessor_id));
   output.set_only_voter_end_index(ToInteger(member.only_voter_end_index));
@@ -36,7 +37,8 @@ Result<Member> DecodeMember(const wire::Member& member) {
                 .are_only_voter_copies_deleted = member.are_only_voter_copies_deleted(),
                 .is_address_reassigned = member.is_address_reassigned(),
                 .zone = member.zone(),
-                .is_log_only = member.is_log_only()};
+                .is_log_only = member.is_log_only(),
+                .successor_id = NodeId{member.successor_id()}};
 }
 
 std::string EncodeMembership(const Membership& membership) {

@@ -61,6 +61,7 @@ MemberReport MakeMemberReport(const Member& member, const CommitNodeStatus& stat
   report.is_address_reassigned = member.is_address_reassigned;
   report.zone = member.zone;
   report.is_log_only = member.is_log_only;
+  report.successor_id = ToInteger(member.successor_id);
   if (member.id == status.node_id) {
     report.is_active = true;
     report.durable_index = ToInteger(status.last_log_index);

@@ -32,10 +32,12 @@ struct MemberReport {
   bool is_address_reassigned = false;  // Another member has moved to peer_address.
   std::string zone;
   bool is_log_only = false;
+  uint64_t successor_id = 0;  // As in Member.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberReport, node_id, peer_address, sql_address,
                                                 role, is_active, durable_index, applied_index,
-                                                is_address_reassigned, zone, is_log_only)
+                                                is_address_reassigned, zone, is_log_only,
+                                                successor_id)
 
 struct NodeReport {
   std::string version;

@@ -46,6 +46,10 @@ enum class Counter : uint8_t {
   kMembershipChanges,
   kFaultsInJointMemberships,
   kRepeatedCampaigns,
+  kFaultsDuringVotingSeeds,
+  kDoubleFailures,
+  kFailoversWithLaggingVoters,
+  kLimitedPurges,
   kCount,
 };
 
@@ -85,7 +89,11 @@ inline constexpr std::array<std::string_view, ToInteger(Counter::kCount)> kCount
     "handovers",
     "membership_changes",
     "faults_in_joint_memberships",
-    "repeated_campaigns"};
+    "repeated_campaigns",
+    "faults_during_voting_seeds",
+    "double_failures",
+    "failovers_with_lagging_voters",
+    "limited_purges"};
 
 struct Coverage {
   void AddCount(Counter counter, uint64_t count = 1) { counts[ToInteger(counter)] += count; }

@@ -20,6 +20,7 @@ std::string_view DescribeUnavailability(const ReplicaStatus& voter, const Member
   if (!voter.member.is_log_only && membership.HasLogOnlyVoter()) {
     // Such a voter counts for a commit, but cannot restore the data with the other logs.
     if (voter.apply_progress.is_rebuilding) return "is rebuilding its engine";
+    if (voter.has_apply_backlog) return "is applying a backlog";
     if (voter.engine_durable_index && std::ranges::any_of(voters, [&](const ReplicaStatus& other) {
           return other.log_start_index > *voter.engine_durable_index;
         }))
@@ -38,7 +39,7 @@ bool CanCommitWithout(VoterMask failed_mask, const Membership& membership, const
     }
     return nullptr;
   };
-  // ReplicaSet::GetMajorityApplyProgress exempts one rebuilding voter.
+  // Raft::GetMajorityApplyProgress exempts one rebuilding voter.
   NodeId exempt_id{};
   for (const ReplicaStatus& voter : voters) {
     if (voter.apply_progress.is_rebuilding && voter.member.IsVoter() &&

@@ -28,6 +28,9 @@ struct Member {
   bool is_address_reassigned = false;
   std::string zone;  // Empty if unknown. From GroupFormat::kVersion4. Never affects a quorum.
   bool is_log_only = false;  // The node never has an engine. From GroupFormat::kVersion4.
+  // kNonVoter: the voter that has replaced this node during its seed, or zero. This node leaves
+  // once that one has an engine. From GroupFormat::kVersion4.
+  NodeId successor_id{};
 
   bool IsVoter() const { return role == MemberRole::kVoter; }
   bool IsFullVoter() const { return IsVoter() && !is_log_only; }

@@ -71,8 +71,18 @@ bool CanFormerVoterCountOldDisk(const RaftContext& context,
 // True if `successor` can vote before its seed ends, because it replaces no usable engine.
 bool CanVoteDuringSeed(const RaftContext& context, std::span<const ReplicaProgress> replicas,
                        const Member& successor) {
-  return context.log.GetMembership().HasLogOnlyVoter() &&
-         std::ranges::any_of(replicas, [&](const ReplicaProgress& replica) {
+  const Membership& membership = context.log.GetMembership();
+  const auto is_other_rebuilding_voter = [&](const ReplicaProgress& replica) {
+    return replica.member.IsVoter() && replica.member.id != successor.predecessor_id &&
+           replica.apply_progress.is_rebuilding;
+  };
+  // Without log-only voters, the writers can proceed beside only one rebuilding voter.
+  const bool is_vote_useful = membership.HasLogOnlyVoter() ||
+                              (membership.group_format >= GroupFormat::kVersion4 &&
+                               membership.GetVoterCount() >= kMinimumVoterCountForRebuildingVoter &&
+                               !context.apply_progress.is_rebuilding &&
+                               std::ranges::none_of(replicas, is_other_rebuilding_voter));
+  return is_vote_useful && std::ranges::any_of(replicas, [&](const ReplicaProgress& replica) {
            return replica.member.id == successor.predecessor_id && replica.member.IsVoter() &&
                   (replica.ReportsNoEngine() ||
                    context.now > replica.last_response_time + context.options.election_timeout);
@@ -119,6 +129,10 @@ std::optional<Membership> MakePromotion(const RaftContext& context,
   }
   const Member* predecessor = membership.FindMember(predecessor_id);
   const std::string predecessor_address = predecessor != nullptr ? predecessor->peer_address : "";
+  // Its engine can return, and is then one more copy of the data.
+  const bool keeps_predecessor = predecessor != nullptr && predecessor_address != address &&
+                                 !predecessor->is_log_only && !successor.member.is_log_only &&
+                                 successor.apply_progress.is_rebuilding;
   if (predecessor_address == address) {
     const bool is_replaced = std::ranges::any_of(replicas, [&](const ReplicaProgress& replica) {
       return replica.member.id == predecessor_id &&
@@ -126,7 +140,7 @@ std::optional<Membership> MakePromotion(const RaftContext& context,
                           GetLastRunningTime(context, successor));
     });
     if (!is_replaced) return std::nullopt;
-  } else if (predecessor != nullptr) {
+  } else if (predecessor != nullptr && !keeps_predecessor) {
     membership.history.RecordRemoval(*predecessor);
   }
   // Another successor of the same voter would become an additional voter, unless it has `address`.
@@ -136,12 +150,28 @@ std::optional<Membership> MakePromotion(const RaftContext& context,
         (other.predecessor_id == predecessor_id || other.peer_address == predecessor_address)) {
       CancelPromotion(other);
     }
+    if (predecessor_id != NodeId{} && other.successor_id == predecessor_id)
+      other.successor_id = successor.member.id;
+    if (keeps_predecessor && other.id == predecessor_id) {
+      other.role = MemberRole::kNonVoter;
+      other.successor_id = successor.member.id;
+    }
   }
   Member& member = *std::ranges::find(membership.members, successor.member.id, &Member::id);
   member.role = MemberRole::kVoter;
   member.predecessor_id = NodeId{};
-  EraseMember(membership, predecessor_id);
+  if (!keeps_predecessor) EraseMember(membership, predecessor_id);
   return membership;
+}
+
+// True if the voter that has replaced `member` during its seed has finished that seed.
+bool HasRebuiltSuccessor(const RaftContext& context, std::span<const ReplicaProgress> replicas,
+                         const Member& member) {
+  if (member.successor_id == context.GetSelfId()) return !context.apply_progress.is_rebuilding;
+  return std::ranges::any_of(replicas, [&](const ReplicaProgress& replica) {
+    return replica.member.id == member.successor_id && replica.member.IsVoter() &&
+           replica.HasCaughtUp() && !replica.apply_progress.is_rebuilding;
+  });
 }
 
 // True if `replica` does not vote, and another member has joined at its address.
@@ -319,6 +349,11 @@ std::optional<Membership> FindAutomaticMembershipChange(const RaftContext& conte
       if (member.is_log_only && member.role == MemberRole::kJoiningVoter) CancelPromotion(member);
     }
     if (membership != current) return membership;
+  }
+  for (const Member& member : current.members) {
+    if (!HasRebuiltSuccessor(context, replicas, member)) continue;
+    Result<Membership> membership = MakeMembershipWithout(current, member.id, context.GetSelfId());
+    if (membership.IsOk()) return *std::move(membership);
   }
   for (const ReplicaProgress& replica : replicas) {
     if (!IsObsolete(context, replicas, replica)) continue;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "replication/raft/engine_progress.h"
+
 namespace tallydb {
 namespace {
 
@@ -114,12 +116,6 @@ void EntrySender::SendHeartbeat(ReplicaProgress& replica, bool requests_response
   FillRequest(replica, *message.mutable_append_request());
   message.mutable_append_request()->set_requests_response(requests_response);
   message.mutable_append_request()->set_requests_commit_delay(requests_commit_delay);
-  if (context_.log.GetMembership().HasLogOnlyVoter()) {
-    const EngineIndexes indexes = replicas_.GetEngineIndexes();
-    message.mutable_append_request()->set_lowest_engine_index(ToInteger(indexes.lowest));
-    message.mutable_append_request()->set_second_highest_engine_index(
-        ToInteger(indexes.second_highest));
-  }
   context_.SendMessage(replica.member.id, replica.member.peer_address, message);
 }
 
@@ -156,6 +152,10 @@ void EntrySender::FillRequest(ReplicaProgress& replica, wire::AppendRequest& req
   request.set_waives_lease(!context_.options.uses_lease);
   request.set_send_time_nanoseconds(context_.now.time_since_epoch().count());
   request.set_retained_index(ToInteger(replicas_.GetRetainedIndex()));
+  if (const std::optional<EngineIndexes> indexes = ComputeEngineIndexes(context_, replicas_)) {
+    request.set_lowest_engine_index(ToInteger(indexes->lowest));
+    request.set_second_highest_engine_index(ToInteger(indexes->second_highest));
+  }
   request.set_catch_up_index(ToInteger(replica.catch_up_index));
   request.set_confirms_recipient(replica.is_confirmation_granted);
   request.set_recipient_boot_nonce(replica.boot_nonce);

@@ -43,14 +43,6 @@ void MembershipProposer::HandleCommit() {
   if (context_.log.GetMembership().has_address_change) AppendAutomaticMembership();
 }
 
-void MembershipProposer::HandleHeartbeat() {
-  AppendAutomaticMembership();
-  recent_commit_indexes_.push_back(context_.log.GetCommitIndex());
-  if (std::ssize(recent_commit_indexes_) >
-      context_.options.election_timeout / context_.GetHeartbeatInterval())
-    recent_commit_indexes_.pop_front();
-}
-
 bool MembershipProposer::IsMembershipChanging() const {
   return !CanAppendMembership() || context_.log.GetMembership().IsJoint();
 }
@@ -63,7 +55,7 @@ bool MembershipProposer::CanAppendMembership() const {
 void MembershipProposer::AppendAutomaticMembership() {
   if (!CanAppendMembership()) return;
   std::optional<Membership> membership =
-      FindAutomaticMembershipChange(context_, replicas_, recent_commit_indexes_.front());
+      FindAutomaticMembershipChange(context_, replicas_, replicas_.GetCommitIndexBeforeTimeout());
   // A refused change is found again at a later heartbeat.
   if (membership) static_cast<void>(AppendNextMembership(*std::move(membership)));
 }

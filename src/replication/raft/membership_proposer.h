@@ -1,7 +1,5 @@
 #pragma once
 
-#include <deque>
-
 #include "replication/raft/replica_set.h"
 
 namespace tallydb {
@@ -18,7 +16,7 @@ class MembershipProposer {
   void HandleMembershipAppended();
   // Call when the commit index has advanced while a membership was uncommitted.
   void HandleCommit();
-  void HandleHeartbeat();
+  void HandleHeartbeat() { AppendAutomaticMembership(); }
   bool IsMembershipChanging() const;
 
  private:
@@ -28,8 +26,6 @@ class MembershipProposer {
 
   RaftContext& context_;
   ReplicaSet& replicas_;
-  // The commit indexes at the heartbeats of the last election timeout, oldest first.
-  std::deque<LogIndex> recent_commit_indexes_{LogIndex{}};
   bool has_unappended_membership_ = false;
 };
 

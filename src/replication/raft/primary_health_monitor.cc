@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "replication/raft/engine_progress.h"
+
 namespace tallydb {
 
 void PrimaryHealthMonitor::HandleResponse() {
@@ -24,7 +26,8 @@ void PrimaryHealthMonitor::HandleHeartbeat(MonotonicTime due_time) {
   if (requests_commit_delays_) context_.ProbeIdleDisk();
   if (!replicas_.HasCommittedOwnEntry()) return;
   context_.output.handover = handover_policy_.FindHandover(
-      replicas_, previous_commit_index, replicas_.GetMajorityApplyProgress().applied_index);
+      replicas_, previous_commit_index,
+      ComputeRequiredApplyProgress(context_, replicas_).applied_index);
 }
 
 }  // namespace tallydb

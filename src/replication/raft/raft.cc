@@ -5,6 +5,7 @@
 
 #include "replication/membership/failure_tolerance.h"
 #include "replication/membership/membership_change.h"
+#include "replication/raft/engine_progress.h"
 #include "replication/raft/raft_bootstrap.h"
 #include "replication/raft/raft_context.h"
 #include "replication/raft/raft_election.h"
@@ -253,6 +254,7 @@ Status Raft::DispatchMessage(const wire::Message& message, std::vector<LogEntry>
     election_->HandlePrimaryContact(/*grants_lease=*/!message.append_request().waives_lease());
     repair_->Cancel();
     received_retained_index_ = LogIndex{message.append_request().retained_index()};
+    received_engine_indexes_.reset();
     if (const wire::AppendRequest& request = message.append_request();
         request.has_lowest_engine_index()) {
       received_engine_indexes_ = {LogIndex{request.lowest_engine_index()},
@@ -519,13 +521,15 @@ LogIndex Raft::GetRetainedIndex() const {
 }
 
 EngineIndexes Raft::GetEngineIndexes() const {
-  if (!GetMembership().HasLogOnlyVoter()) return {LogIndex{UINT64_MAX}, LogIndex{UINT64_MAX}};
-  return primary_ != nullptr ? primary_->GetReplicas().GetEngineIndexes()
-                             : received_engine_indexes_;
+  const LogIndex default_index{GetMembership().HasLogOnlyVoter() ? 0 : UINT64_MAX};
+  return (primary_ != nullptr ? ComputeEngineIndexes(*context_, primary_->GetReplicas())
+                              : received_engine_indexes_)
+      .value_or(EngineIndexes{default_index, default_index});
 }
 
 ApplyProgress Raft::GetMajorityApplyProgress() const {
-  return primary_ != nullptr ? primary_->GetReplicas().GetMajorityApplyProgress() : ApplyProgress();
+  return primary_ != nullptr ? ComputeRequiredApplyProgress(*context_, primary_->GetReplicas())
+                             : ApplyProgress();
 }
 
 DiskSpaceLevel Raft::GetReplicaDiskSpaceLevel() const {

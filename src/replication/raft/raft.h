@@ -145,12 +145,12 @@ class Raft {
   // The highest index that no member needs, whether it responds or not. A replica returns the last
   // value of a primary, and zero before the first.
   LogIndex GetRetainedIndex() const;
-  // The limits of a purge. A replica returns the last values of a primary, and zero before the
-  // first. Unlimited in a group without log-only voters.
+  // The limits of a purge. Unlimited while every voter has an engine. A replica returns the last
+  // values of a primary; before the first, zero if the group has a log-only voter.
   EngineIndexes GetEngineIndexes() const;
   // For each field, the highest value that a majority of the voters has reached, with the value of
-  // SetApplyProgress for this node. With log-only voters, two responding engines replace the
-  // majority. Zero unless kPrimary.
+  // SetApplyProgress for this node. With log-only voters, all active engines but one replace the
+  // majority (engine_progress.h). Zero unless kPrimary.
   ApplyProgress GetMajorityApplyProgress() const;
   // The most severe level of the replicas that a majority of responding voters needs. kSufficient
   // unless kPrimary.
@@ -174,7 +174,7 @@ class Raft {
   std::unique_ptr<RaftPrimary> primary_;  // Not null in kPrimary.
   MonotonicTime grace_end_;               // No election or step-down starts before this time.
   LogIndex received_retained_index_{};
-  EngineIndexes received_engine_indexes_;
+  std::optional<EngineIndexes> received_engine_indexes_;
 };
 
 }  // namespace tallydb

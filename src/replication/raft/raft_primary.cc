@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "replication/membership/old_disk_tolerance.h"
+#include "replication/raft/engine_progress.h"
 
 namespace tallydb {
 namespace {
@@ -91,8 +92,10 @@ void RaftPrimary::RecordResponse(ReplicaProgress& replica, const wire::Message& 
   replica.durable_position =
       std::max(replica.durable_position, DecodePosition(response.durable_position()));
   ApplyProgress& apply = replica.apply_progress;
+  const bool has_advanced = LogIndex{response.applied_index()} > apply.applied_index;
   apply.applied_index = std::max(apply.applied_index, LogIndex{response.applied_index()});
   apply.staged_index = std::max(apply.staged_index, LogIndex{response.staged_index()});
+  UpdateEngineActivity(context_, replicas_, replica, has_advanced);
   replica.confirmed_round = std::max(replica.confirmed_round, response.round());
   if (replica.timed_round != 0 && response.round() >= replica.timed_round) {
     replica.timed_round = 0;
@@ -111,6 +114,7 @@ void RaftPrimary::HandleReplicaRestart(ReplicaProgress& replica, uint64_t boot_n
   replica.received_index = LogIndex{};
   replica.durable_position = {};
   replica.apply_progress = {};
+  replica.engine_activity_time = MonotonicTime::min();
   replica.response_time_nanoseconds = INT64_MIN;
   replica.catch_up_index = LogIndex{};
   replica.is_confirmation_granted = false;
@@ -163,6 +167,7 @@ void RaftPrimary::HandleTimer() {
       context_.ObserveCommitIndex(context_.log.GetCommitIndex(), GetQuorumContactTime());
     }
     proposer_.HandleHeartbeat();
+    replicas_.RecordHeartbeat();
   }
   if (context_.now >= commit_notice_time_) {
     commit_notice_time_ = kNoDeadline;
@@ -249,7 +254,9 @@ std::vector<ReplicaStatus> RaftPrimary::GetReplicaStatuses() const {
                         .is_confirmed = replica.IsConfirmed(),
                         .has_moved = replica.has_moved,
                         .engine_durable_index = replica.engine_durable_index,
-                        .log_start_index = replica.log_start_index});
+                        .log_start_index = replica.log_start_index,
+                        .has_apply_backlog = replica.apply_progress.applied_index <
+                                             replicas_.GetCommitIndexBeforeTimeout()});
   }
   return statuses;
 }

@@ -227,6 +227,7 @@ struct ReplicaStatus {
   bool has_moved = false;                        // As RaftLog::HasMoved.
   std::optional<LogIndex> engine_durable_index;  // As in wire::AppendResponse.
   LogIndex log_start_index{};
+  bool has_apply_backlog = false;  // Its engine lags by more than one election timeout.
 };
 
 }  // namespace tallydb

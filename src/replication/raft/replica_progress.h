@@ -62,6 +62,11 @@ struct ReplicaProgress {
   ApplyProgress apply_progress;
   std::optional<LogIndex> engine_durable_index;
   LogIndex log_start_index{};
+  // The last response at which its log was current, and its engine was current or had advanced.
+  MonotonicTime engine_activity_time = MonotonicTime::min();
+  // The backlog with which its engine became active, less what it has gained since. Writers wait
+  // only for the rest of its lag.
+  uint64_t exempt_entry_count = 0;
   uint64_t confirmed_round = 0;
   MonotonicTime lease_expiry = MonotonicTime::min();
   // Of its newest response. The time is on its own clock.

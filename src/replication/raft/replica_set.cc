@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "replication/membership/failure_tolerance.h"
-
 namespace tallydb {
 namespace {
 
@@ -122,57 +120,17 @@ LogIndex ReplicaSet::GetRetainedIndex() const {
   return index;
 }
 
-EngineIndexes ReplicaSet::GetEngineIndexes() const {
-  absl::InlinedVector<LogIndex, kMaximumMemberCount> indexes;
-  if (context_.engine_durable_index && context_.log.GetMembership().IsVoter(context_.GetSelfId()))
-    indexes.push_back(*context_.engine_durable_index);
-  for (const ReplicaProgress& replica : replicas_) {
-    if (replica.member.IsFullVoter() && !replica.ReportsNoEngine())
-      indexes.push_back(replica.engine_durable_index.value_or(LogIndex{}));
-  }
-  if (indexes.size() < 2) return {};
-  std::ranges::sort(indexes, std::greater());
-  return {.lowest = indexes.back(), .second_highest = indexes[1]};
+void ReplicaSet::RecordHeartbeat() {
+  recent_commit_indexes_.push_back(context_.log.GetCommitIndex());
+  if (std::ssize(recent_commit_indexes_) >
+      context_.options.election_timeout / context_.GetHeartbeatInterval())
+    recent_commit_indexes_.pop_front();
 }
 
-// Returns the index that two responding engines have reached, or the only one. Waiting for a third
-// would stop the writers while two engines of a returning zone apply their backlog.
-LogIndex ReplicaSet::GetRespondingEnginesIndex(LogIndex ApplyProgress::*field) const {
-  // The engines of a lost zone must stop counting before their lag throttles the writers.
-  const MonotonicTime response_limit = context_.now - 4 * context_.GetHeartbeatInterval();
-  absl::InlinedVector<LogIndex, kMaximumMemberCount> indexes = {context_.apply_progress.*field};
-  for (const ReplicaProgress& replica : replicas_) {
-    if (replica.member.IsFullVoter() && !replica.apply_progress.is_rebuilding &&
-        !replica.needs_seed && replica.HasRespondedSince(response_limit))
-      indexes.push_back(replica.apply_progress.*field);
-  }
-  std::ranges::sort(indexes, std::greater());
-  return indexes[indexes.size() > 1 ? 1 : 0];
-}
-
-ApplyProgress ReplicaSet::GetMajorityApplyProgress() const {
-  if (context_.log.GetMembership().HasLogOnlyVoter()) {
-    return {.applied_index = GetRespondingEnginesIndex(&ApplyProgress::applied_index),
-            .staged_index = GetRespondingEnginesIndex(&ApplyProgress::staged_index)};
-  }
-  // The log of one rebuilding voter counts as applied, if a majority still has two engines.
-  const auto rebuilding_voter =
-      std::ranges::find_if(replicas_, [&](const ReplicaProgress& replica) {
-        return replica.apply_progress.is_rebuilding && replica.member.IsVoter() &&
-               IsActive(replica) &&
-               context_.log.GetMembership().GetVoterCount() >= kMinimumVoterCountForRebuildingVoter;
-      });
-  const NodeId exempt_id =
-      rebuilding_voter == replicas_.end() ? NodeId{} : rebuilding_voter->member.id;
-  const auto get_majority_index = [&](LogIndex ApplyProgress::*field) {
-    return context_.log.GetQuorum().GetMajorityValue(MakeVoterGetter(
-        context_.apply_progress.*field, [field, exempt_id](const ReplicaProgress& replica) {
-          return replica.member.id == exempt_id ? replica.durable_position.index
-                                                : replica.apply_progress.*field;
-        }));
-  };
-  return {.applied_index = get_majority_index(&ApplyProgress::applied_index),
-          .staged_index = get_majority_index(&ApplyProgress::staged_index)};
+LogIndex ReplicaSet::GetCommitIndexBeforeHeartbeatInterval() const {
+  const size_t count = recent_commit_indexes_.size();
+  return std::max(recent_commit_indexes_[count - std::min<size_t>(count, 2)],
+                  epoch_start_index_ - 1);
 }
 
 DiskSpaceLevel ReplicaSet::GetReplicaDiskSpaceLevel() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <vector>
 
@@ -64,9 +65,13 @@ class ReplicaSet {
   // As in Raft.
   ReadWitnesses ListReadWitnesses() const;
   LogIndex GetRetainedIndex() const;
-  EngineIndexes GetEngineIndexes() const;
-  ApplyProgress GetMajorityApplyProgress() const;
   DiskSpaceLevel GetReplicaDiskSpaceLevel() const;
+
+  void RecordHeartbeat();
+  // The commit index of about one election timeout ago; zero during the first one of the epoch.
+  LogIndex GetCommitIndexBeforeTimeout() const { return recent_commit_indexes_.front(); }
+  // That of one to two heartbeat intervals ago, or the last index of the earlier epochs.
+  LogIndex GetCommitIndexBeforeHeartbeatInterval() const;
 
  private:
   template <typename Replicas>
@@ -77,12 +82,13 @@ class ReplicaSet {
     return nullptr;
   }
   bool IsConfirmed(NodeId id) const;
-  LogIndex GetRespondingEnginesIndex(LogIndex ApplyProgress::*field) const;
   NodeId FindVoterWithLostEntries() const;  // Zero if there is none.
 
   const RaftContext& context_;
   const LogIndex epoch_start_index_ = context_.log.GetLastIndex() + 1;
   std::vector<ReplicaProgress> replicas_;
+  // The commit indexes at the heartbeats of the last election timeout, oldest first.
+  std::deque<LogIndex> recent_commit_indexes_{LogIndex{}};
   bool has_moved_ = false;  // RaftLog::HasMoved for this node.
 };
 

@@ -1,0 +1,23 @@
+#pragma once
+
+// What the primary derives from the engines of the voters: the limits of a purge, and the progress
+// for which writers wait. journal/decisions/zones.md compares the alternatives.
+
+#include <optional>
+
+#include "replication/raft/replica_set.h"
+
+namespace tallydb {
+
+// Returns nullopt if no purge needs a limit, because every voter has an engine.
+std::optional<EngineIndexes> ComputeEngineIndexes(const RaftContext& context,
+                                                  const ReplicaSet& replicas);
+
+// Call after each response of `replica`, in which its applied index has or has not advanced.
+void UpdateEngineActivity(const RaftContext& context, const ReplicaSet& replicas,
+                          ReplicaProgress& replica, bool has_advanced);
+
+// As Raft::GetMajorityApplyProgress.
+ApplyProgress ComputeRequiredApplyProgress(const RaftContext& context, const ReplicaSet& replicas);
+
+}  // namespace tallydb

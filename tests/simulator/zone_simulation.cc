@@ -1,0 +1,234 @@
+#include "zone_simulation.h"
+
+#include <algorithm>
+
+#include "group_simulation.h"
+#include "replication/membership/failure_tolerance.h"
+
+namespace tallydb {
+namespace {
+
+LogIndex GetLogStartIndex(Machine& machine) {
+  return machine.GetNode()->GetStatus().first_log_index - 1;
+}
+
+LogIndex GetEngineIndex(Machine& machine) {
+  return machine.GetNode()->GetStatus().engine_durable_index;
+}
+
+class ZoneSimulation : GroupSimulation {
+ public:
+  explicit ZoneSimulation(uint64_t seed) : GroupSimulation(seed) {}
+
+  Coverage Run() {
+    SeededRandom& random = context_.random;
+    CreateGroup(/*log_only_count=*/2 + random.DrawBelow(2));
+    FaultSchedule faults(context_, machines_, kElectionTimeout);
+    RunFaultPhase(faults);
+    using Self = ZoneSimulation;
+    constexpr void (Self::*kScenarios[])() = {&Self::RequireProgressWithoutTwoMachines,
+                                              &Self::RequireProgressWithoutTwoMachines,
+                                              &Self::RequireProgressBesideHungEngines,
+                                              &Self::RequireElectionOfLogOnlyVoter,
+                                              &Self::RequireHandoverWithoutCommit,
+                                              &Self::RequireHandoverToEarlierLog,
+                                              &Self::RequireLimitedPurge,
+                                              &Self::RequireReportOfOutdatedEngine,
+                                              &Self::RequireCommittedLogStart};
+    for (int count = 0; count < 2 && HasConfiguredVoters() && !faults.HasLatentCorruption();
+         ++count) {
+      StartLoadOnEqualMachines();
+      RequireCommit("before a scenario", kMaximumOutage);
+      primary_ = FindPrimary(machines_);
+      full_ = DrawReplicas(/*is_log_only=*/false);
+      log_only_ = DrawReplicas(/*is_log_only=*/true);
+      const size_t index = random.DrawBelow(std::size(kScenarios));
+      context_.TraceEvent("scenario {} starts", index);
+      (this->*kScenarios[index])();
+      faults.HealFaults();
+      for (Machine& machine : machines_) {
+        SetDiskFull(machine, false);
+        machine.StartAfter(Duration::zero());
+      }
+      RequireRecovery();
+    }
+    if (random.DrawPercent(30)) RequireSafetyWithDamageAndOldDisk();
+    if (random.DrawPercent(30) && !faults.HasLatentCorruption())
+      RequireProgressDuringSeedOfReplacement();
+    return FinishRun();
+  }
+
+ private:
+  void RequireProgressWithoutTwoMachines() {
+    const uint64_t choice = context_.random.DrawBelow(4);
+    for (int count = 0; count < 2; ++count) {
+      Machine& machine = count == 0 && context_.random.DrawPercent(50)
+                             ? *primary_
+                             : machines_[context_.random.DrawBelow(6)];
+      if (machine.GetProcess() == nullptr) continue;
+      context_.TraceEvent("{} has a lasting fault: choice={}", machine.GetName(), choice);
+      if (choice == 0) machine.Crash(CrashKind::kPowerLoss, 1h);
+      if (choice == 1) machine.GetProcess()->Pause(2 * kMaximumOutage);
+      if (choice == 2) Isolate(machine);
+      if (choice == 3) {
+        for (const char* name : {"log-write", "prepare", "apply", "maintenance"})
+          machine.GetProcess()->StallExecutor(name, 2 * kMaximumOutage);
+      }
+    }
+    RequireSteadyCommits("without two machines");
+    context_.coverage.AddCount(Counter::kDoubleFailures);
+  }
+
+  void RequireProgressBesideHungEngines() {
+    if (full_.size() < 3) return;
+    for (Machine* machine : {full_[0], full_[1]})
+      machine->GetProcess()->StallExecutor("apply", 2 * kMaximumOutage);
+    RequireSteadyCommits("beside two hung engines");
+  }
+
+  // Only the primary, one full voter and the log-only voters hold the last commits.
+  void RequireElectionOfLogOnlyVoter() {
+    Isolate(*full_[0]);
+    Isolate(*full_[1]);
+    RequireCommit("on the log-only voters", kMaximumOutage);
+    RequireCommit("on the log-only voters", kMaximumOutage);
+    FailOver(full_.size() == 3 ? *full_[2] : *log_only_[0]);
+  }
+
+  // One log-only voter has the newest log, and a commit needs another one that is behind its start.
+  void RequireHandoverWithoutCommit() {
+    if (full_.size() < 3) return;
+    Isolate(*log_only_[1]);
+    SetDiskFull(*log_only_[0], true);
+    if (!WaitForPurge(*log_only_[0], log_only_[1]->GetNode()->GetStatus().last_log_index + 2))
+      return;
+    SetDiskFull(*log_only_[0], false);
+    RequireCommit("with a purged log", kMaximumOutage);
+    if (IsolateAndWaitForEntry({full_[0], full_[1]})) FailOver(*full_[2]);
+  }
+
+  // The log-only voter with the newest log has purged entries that both remaining engines need.
+  void RequireHandoverToEarlierLog() {
+    if (full_.size() < 3 || options_.log_retention_size_bytes != kUnlimitedLogSizeBytes) return;
+    Isolate(*full_[0]);
+    Isolate(*full_[1]);
+    SetDiskFull(*log_only_[0], true);
+    if (!WaitForPurge(*log_only_[0], GetPrimaryStatus().last_log_index + 2)) return;
+    SetDiskFull(*log_only_[0], false);
+    RequireCommit("with a purged log", kMaximumOutage);
+    if (IsolateAndWaitForEntry({log_only_[1]})) FailOver(*full_[2]);
+  }
+
+  // Some engines stop syncing, and their nodes stop or keep running.
+  void RequireLimitedPurge() {
+    SeededRandom& random = context_.random;
+    const size_t stopped_count = random.DrawPercent(50) ? 1 : full_.size();
+    for (Machine* machine : std::span(full_).first(stopped_count))
+      machine->GetProcess()->StallExecutor("maintenance", 2 * kMaximumOutage);
+    if (random.DrawPercent(50)) Isolate(*full_[0]);
+    Machine& full_disk_machine = random.DrawPercent(50) ? *log_only_[0] : *full_.back();
+    SetDiskFull(full_disk_machine, random.DrawPercent(50));
+    std::vector<LogIndex> former_start_indexes;
+    for (Machine& machine : machines_) former_start_indexes.push_back(GetLogStartIndex(machine));
+    context_.scheduler.RunFor(kMaximumOutage);
+
+    std::vector<LogIndex> engine_indexes = {GetEngineIndex(*primary_)};
+    for (Machine* machine : full_) engine_indexes.push_back(GetEngineIndex(*machine));
+    std::ranges::sort(engine_indexes, std::greater());
+    for (size_t index = 0; index < 6; ++index) {
+      Machine& machine = machines_[index];
+      const bool can_be_forced = &machine == &full_disk_machine ||
+                                 options_.log_retention_size_bytes != kUnlimitedLogSizeBytes;
+      const LogIndex limit = std::max(former_start_indexes[index],
+                                      can_be_forced ? engine_indexes[1] : engine_indexes.back());
+      // A node that was behind a purge point has started a new log instead.
+      CHECK(GetLogStartIndex(machine) <= limit ||
+                machine.GetNode()->GetStatus().statistics.purged_segment_count == 0,
+            "{} has purged entry {}, but engine_indexes={}", machine.GetName(),
+            GetLogStartIndex(machine), fmt::join(engine_indexes, ","));
+    }
+    context_.coverage.AddCount(Counter::kLimitedPurges);
+  }
+
+  void RequireReportOfOutdatedEngine() {
+    full_[0]->GetProcess()->StallExecutor("maintenance", 3 * kMaximumOutage);
+    SetDiskFull(*log_only_[0], true);
+    if (!WaitForPurge(*log_only_[0], GetEngineIndex(*full_[0]) + 1)) return;
+    context_.scheduler.RunFor(kElectionTimeout / 2);
+    CommitNodeStatus status = GetPrimaryStatus();
+    status.replicas.push_back({.member = *status.membership.FindMember(status.node_id),
+                               .is_active = true,
+                               .has_caught_up = true,
+                               .is_confirmed = true});
+    CHECK(ComputeFailureTolerance(status.membership, status.replicas).machine_count < 2,
+          "the group reports full tolerance, but the engine of {} is behind the log of {}",
+          full_[0]->GetName(), log_only_[0]->GetName());
+  }
+
+  // A log-only voter starts a new log beside a primary whose last entries are replaced afterwards.
+  void RequireCommittedLogStart() {
+    Machine& lagging = *log_only_[0];
+    Isolate(lagging);
+    if (!WaitForPurge(*primary_, lagging.GetNode()->GetStatus().last_log_index + 2)) return;
+    std::vector<Machine*> others(log_only_.begin() + 1, log_only_.end());
+    std::ranges::copy(full_, std::back_inserter(others));
+    if (!IsolateAndWaitForEntry(others)) return;
+    context_.network.HealLinks();
+    for (Machine* machine : others) Isolate(*machine);
+    context_.scheduler.RunFor(kElectionTimeout / 2);
+    const CommitNodeStatus status = primary_->GetNode()->GetStatus();
+    CHECK(GetLogStartIndex(lagging) <= status.commit_index,
+          "the log of {} starts after entry {}, but commit_index={}", lagging.GetName(),
+          GetLogStartIndex(lagging), status.commit_index);
+    FailOver(lagging);
+  }
+
+  void Isolate(Machine& machine) {
+    context_.TraceEvent("{} is isolated", machine.GetName());
+    context_.network.IsolateAddress(machine.GetName());
+  }
+
+  static void SetDiskFull(Machine& machine, bool is_full) {
+    machine.GetDisk().SetAvailableBytes(is_full ? 0 : uint64_t{1} << 40);
+  }
+
+  // Returns false if the load does not fill a segment in time, or the primary changes.
+  bool WaitForPurge(Machine& machine, LogIndex index) {
+    for (Duration elapsed{}; elapsed < 2 * kMaximumOutage; elapsed += kPollInterval) {
+      if (FindPrimary(machines_) != primary_) return false;
+      if (GetLogStartIndex(machine) >= index) return true;
+      context_.scheduler.RunFor(kPollInterval);
+    }
+    return false;
+  }
+
+  // Returns true once the connected voters hold an entry that `machines` lack.
+  bool IsolateAndWaitForEntry(const std::vector<Machine*>& machines) {
+    for (Machine* machine : machines) Isolate(*machine);
+    context_.scheduler.RunFor(kElectionTimeout / 5);
+    return FindPrimary(machines_) == primary_ &&
+           std::ranges::all_of(machines, [&](Machine* machine) {
+             return machine->GetNode()->GetStatus().last_log_index <
+                    GetPrimaryStatus().last_log_index;
+           });
+  }
+
+  // The four other voters must resume the commits, without waiting for a seed.
+  void FailOver(Machine& second_machine) {
+    for (Machine* machine : {primary_, &second_machine}) machine->Crash(CrashKind::kPowerLoss, 1h);
+    context_.network.HealLinks();
+    RequireCommit("after the loss of the primary and another voter", 2 * kMaximumOutage);
+    context_.coverage.AddCount(Counter::kFailoversWithLaggingVoters);
+  }
+
+  // The roles at the start of a scenario.
+  Machine* primary_ = nullptr;
+  std::vector<Machine*> full_;
+  std::vector<Machine*> log_only_;
+};
+
+}  // namespace
+
+Coverage RunZoneSimulation(uint64_t seed) { return ZoneSimulation(seed).Run(); }
+
+}  // namespace tallydb
