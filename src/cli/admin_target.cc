@@ -89,6 +89,20 @@ Result<MemberReport> SelectMember(const AdminTarget& target, const NodeReport& p
       .WithHint("`tallydb status` lists the members.");
 }
 
+Result<AdminTarget> ResolveTargetWithTables(const TargetOptions& options) {
+  ASSIGN_OR_RETURN(AdminTarget target, ResolveTarget(options));
+  if (target.node_address.empty()) return target;
+  const Result<NodeReport> report = target.client.GetReport(target.node_address);
+  if (report.IsOk() && report->is_log_only) return MakeLogOnlyNodeError();
+  return target;
+}
+
+Status MakeLogOnlyNodeError() {
+  return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                   "the node is log-only, and has no tables")
+      .WithHint("Run this command on a full node.");
+}
+
 Status CheckTargetIsNode(const AdminTarget& target) {
   if (!target.node_address.empty()) return MakeOkStatus();
   return MakeError(StatusCode::kInvalidParameterValue, "--dir needs --node for this command");

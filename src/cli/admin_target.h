@@ -44,4 +44,8 @@ Result<MemberReport> SelectMember(const AdminTarget& target, const NodeReport& p
 
 Status CheckTargetIsNode(const AdminTarget& target);
 
+// As ResolveTarget, but fails if the named node reports that it is log-only.
+Result<AdminTarget> ResolveTargetWithTables(const TargetOptions& options);
+Status MakeLogOnlyNodeError();
+
 }  // namespace tallydb::cli

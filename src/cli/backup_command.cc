@@ -327,7 +327,7 @@ Status TakeBackup(const BackupCommandOptions& options, const AdminTarget& target
 }
 
 Status RunBackup(const BackupCommandOptions& options) {
-  ASSIGN_OR_RETURN(const AdminTarget target, ResolveTarget(options.target));
+  ASSIGN_OR_RETURN(const AdminTarget target, ResolveTargetWithTables(options.target));
   ASSIGN_OR_RETURN(const auto key, backup::RepositoryKey::Load(options.key_path));
   return RunAsOwner(options.repository_path, [&] { return TakeBackup(options, target, key); },
                     /*modified_names=*/{"backups"});

@@ -31,6 +31,8 @@ Status WriteOutput(std::string_view text) {
 
 Result<std::unique_ptr<Engine>> OpenEngineReadOnly(EngineFactory& factory,
                                                    const std::string& path) {
+  const Result<bool> is_log_only = DataDirectory(GetPosixFileSystem(), path).IsLogOnly();
+  if (is_log_only.IsOk() && *is_log_only) return MakeLogOnlyNodeError();
   for (int attempt = 1;; ++attempt) {
     auto engine = factory.OpenEngine(DataDirectory(GetPosixFileSystem(), path).GetEnginePath(),
                                      EngineOpenMode::kReadOnly);
@@ -152,14 +154,14 @@ Status DumpRepository(const DumpOptions& options) {
   const TargetOptions& names = options.target;
   if (names.data_directory.empty() && names.cluster_directory.empty() && names.peer_address.empty())
     return DumpArchive(archive, nullptr, format, WriteOutput);
-  ASSIGN_OR_RETURN(const AdminTarget target, ResolveTarget(names));
+  ASSIGN_OR_RETURN(const AdminTarget target, ResolveTargetWithTables(names));
   return DumpArchive(archive, &target, format, WriteOutput);
 }
 
 Status RunDump(const DumpOptions& options) {
   if (!options.archive.source.repository_path.empty()) return DumpRepository(options);
   if (!options.follows) return DumpFiles(options);
-  ASSIGN_OR_RETURN(const AdminTarget target, ResolveTarget(options.target));
+  ASSIGN_OR_RETURN(const AdminTarget target, ResolveTargetWithTables(options.target));
   return FollowChanges(target, options, WriteOutput);
 }
 

@@ -290,6 +290,7 @@ class ServerNode final : public Node {
     transaction_options.history_id = ComputeChecksum(group_id_);
     transaction_manager_ = std::make_unique<TransactionManager>(*commit_node_, transaction_options);
     sql::DatabaseOptions database_options = options.database;
+    database_options.is_log_only = config_.is_log_only;
     database_options.maximum_session_count = options.wire.maximum_session_count;
     database_options.list_group_members = [this] {
       return ListGroupMembers(commit_node_->GetStatus(), *commit_timeline_);

@@ -1,6 +1,7 @@
 #include "zone_simulation.h"
 
 #include <algorithm>
+#include <map>
 
 #include "group_simulation.h"
 #include "replication/membership/failure_tolerance.h"
@@ -217,7 +218,24 @@ class ZoneSimulation : GroupSimulation {
   void FailOver(Machine& second_machine) {
     for (Machine* machine : {primary_, &second_machine}) machine->Crash(CrashKind::kPowerLoss, 1h);
     context_.network.HealLinks();
-    RequireCommit("after the loss of the primary and another voter", 2 * kMaximumOutage);
+    const TransactionNumber first_new_number = context_.history.GetNextNumber();
+    std::map<Epoch, Duration> election_times;
+    RequireCondition("commit after the loss of the primary and another voter", 2 * kMaximumOutage,
+                     [&] {
+                       const Duration now = context_.scheduler.GetElapsedTime();
+                       for (Machine* machine : log_only_) {
+                         if (machine->GetNode() == nullptr) continue;
+                         // The disk timeout also ends its epoch, but takes five election timeouts
+                         // by default.
+                         const CommitNodeStatus status = machine->GetNode()->GetStatus();
+                         CHECK(status.primary_id != status.node_id ||
+                                   now < election_times.emplace(status.epoch, now).first->second +
+                                             kElectionTimeout,
+                               "the log-only primary {} does not hand over:{}", machine->GetName(),
+                               DescribeMachines());
+                       }
+                       return context_.history.GetLastAcknowledged() >= first_new_number;
+                     });
     context_.coverage.AddCount(Counter::kFailoversWithLaggingVoters);
   }
 

@@ -130,7 +130,8 @@ FailureTolerance ComputeFailureTolerance(const Membership& membership,
   }
   for (const ReplicaStatus& voter : voters) {
     std::string_view cause = DescribeUnavailability(voter, membership, voters);
-    if (cause.empty() && voter.apply_progress.is_rebuilding) cause = "is rebuilding its engine";
+    if (cause.empty() && voter.apply_progress.is_rebuilding && !voter.member.is_log_only)
+      cause = "is rebuilding its engine";
     if (cause.empty() && !voter.is_confirmed && quorum.DependsOnConfirmation())
       cause = "is unconfirmed";
     if (cause.empty() && voter.member.zone.empty() && !zones.empty()) cause = "has no zone";

@@ -85,7 +85,7 @@ void RaftElection::HandlePrimaryUnreachable() {
 }
 
 void RaftElection::HandleDeposedPrimaryContact(Epoch epoch) {
-  if (!HasPrimaryResigned(epoch)) silence_detector_.RecordFalseSuspicion();
+  if (!HasPrimaryResigned(epoch)) silence_detector_.RecordFalseSuspicion(epoch, context_.now);
 }
 
 void RaftElection::HandleResignation(Epoch epoch, NodeId successor_id) {

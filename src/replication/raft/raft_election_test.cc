@@ -193,6 +193,24 @@ TEST_P(RaftElectionTest, StallsThatGrowGraduallyCauseNoElection) {
   EXPECT_EQ(GetRaft(0).GetEpoch(), epoch);
 }
 
+TEST_P(RaftElectionTest, OnlyAShortSilenceOfAPrimaryDelaysTheNextFailover) {
+  base_options_.uses_lease = false;
+  StartGroup(4);
+  for (const auto& [silence, is_replaced] :
+       {std::pair{3000ms, true}, {3000ms, true}, {3000ms, true}, {700ms, true}, {700ms, false}}) {
+    scheduler_.RunFor(3s);
+    const size_t primary = FindPrimary().value();
+    // The primary resumes before it can learn of the election.
+    for (size_t index = 0; index < 4; ++index)
+      network_.BlockLink(GetAddress(index), GetAddress(primary));
+    GetNode(primary).GetProcess().Pause(silence);
+    scheduler_.RunFor(650ms);
+    EXPECT_EQ(FindPrimary() != primary, is_replaced) << "silence_ms=" << silence.count();
+    scheduler_.RunFor(silence - 600ms);
+    network_.HealLinks();
+  }
+}
+
 TEST_P(RaftElectionTest, ConfirmationNeedsTwoOfFourVotersAfterRequest) {
   StartGroup(4);
   uint64_t round = GetRaft(0).GetNextRound();

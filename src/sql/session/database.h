@@ -29,6 +29,7 @@ struct DatabaseOptions {
   SettingList default_settings;
   size_t maximum_session_count = 100;            // Only reported, as max_connections.
   size_t maximum_catalog_size_bytes = SIZE_MAX;  // Of its stored rows.
+  bool is_log_only = false;                      // The node never has tables.
   // Supplies the rows of the replication view. Can be empty.
   std::function<std::vector<SystemState::GroupMember>()> list_group_members;
   // Returns an index that includes every acknowledged commit; a replica asks the primary. Can

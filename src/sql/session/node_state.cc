@@ -3,6 +3,8 @@
 namespace tallydb::sql {
 
 Result<std::shared_ptr<const Catalog>> NodeState::ReadLatestCatalog() {
+  if (options.is_log_only)
+    return Status(StatusCode::kCannotConnectNow, "the node is log-only, and serves no SQL");
   if (transaction_manager.GetRole() == NodeRole::kUnavailable)
     return Status(StatusCode::kCannotConnectNow, "the node is recovering or catching up");
   TransactionConnection connection(transaction_manager, transaction_manager.AllocateConnectionId());
