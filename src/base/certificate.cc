@@ -5,7 +5,7 @@
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
-#include <array>
+#include <algorithm>
 #include <memory>
 
 namespace tallydb {
@@ -33,6 +33,25 @@ std::string GetText(const BioPointer& buffer) {
 std::unique_ptr<X509, decltype(&X509_free)> ParseDerCertificate(std::string_view certificate_der) {
   const auto* bytes = reinterpret_cast<const unsigned char*>(certificate_der.data());
   return {d2i_X509(nullptr, &bytes, static_cast<long>(certificate_der.size())), X509_free};
+}
+
+// Copies and frees a result of OpenSSL, which can be null.
+std::string TakeOpenSslText(char* text) {
+  std::string copy = text != nullptr ? text : "";
+  OPENSSL_free(text);
+  return copy;
+}
+
+// Keeps NUL bytes, so that such a name equals no role's.
+std::string ReadCommonName(const X509_NAME* name) {
+  const int index = X509_NAME_get_index_by_NID(name, NID_commonName, -1);
+  if (index < 0) return "";
+  unsigned char* bytes = nullptr;
+  const int size_bytes =
+      ASN1_STRING_to_UTF8(&bytes, X509_NAME_ENTRY_get_data(X509_NAME_get_entry(name, index)));
+  std::string text(bytes, bytes + std::max(size_bytes, 0));
+  OPENSSL_free(bytes);
+  return text;
 }
 
 // Without an `issuer`, the certificate is self-signed.
@@ -97,10 +116,19 @@ CertificateSummary SummarizeCertificate(std::string_view certificate_der) {
   std::tm expiry{};
   if (!certificate || ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &expiry) != 1)
     return {};
-  std::array<char, 256> name{};
-  X509_NAME_get_text_by_NID(X509_get_subject_name(certificate.get()), NID_commonName, name.data(),
-                            name.size());
-  return {name.data(), std::chrono::sys_seconds(std::chrono::seconds(timegm(&expiry)))};
+  return {ReadCommonName(X509_get_subject_name(certificate.get())),
+          std::chrono::sys_seconds(std::chrono::seconds(timegm(&expiry)))};
+}
+
+CertificateIdentity ReadCertificateIdentity(std::string_view certificate_der) {
+  const auto certificate = ParseDerCertificate(certificate_der);
+  if (!certificate) return {};
+  const X509_NAME* subject = X509_get_subject_name(certificate.get());
+  const std::unique_ptr<BIGNUM, decltype(&BN_free)> serial_number(
+      ASN1_INTEGER_to_BN(X509_get0_serialNumber(certificate.get()), nullptr), BN_free);
+  return {ReadCommonName(subject), TakeOpenSslText(X509_NAME_oneline(subject, nullptr, 0)),
+          TakeOpenSslText(X509_NAME_oneline(X509_get_issuer_name(certificate.get()), nullptr, 0)),
+          TakeOpenSslText(serial_number ? BN_bn2dec(serial_number.get()) : nullptr)};
 }
 
 bool IsSignedBy(std::string_view certificate_der, std::string_view issuer_der) {

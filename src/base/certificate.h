@@ -28,7 +28,16 @@ struct CertificateSummary {
   std::chrono::sys_seconds expiry;
 };
 
+// The names are in the format of pg_stat_ssl, such as "/O=Bank/CN=payments".
+struct CertificateIdentity {
+  std::string common_name;
+  std::string subject_name;
+  std::string issuer_name;
+  std::string serial_number;  // Decimal.
+};
+
 // These take certificates in DER format.
+CertificateIdentity ReadCertificateIdentity(std::string_view certificate_der);
 CertificateSummary SummarizeCertificate(std::string_view certificate_der);
 bool IsSignedBy(std::string_view certificate_der, std::string_view issuer_der);
 bool IsValidForHost(std::string_view certificate_der, const std::string& host);

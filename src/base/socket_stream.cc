@@ -53,6 +53,8 @@ void SocketStream::SetReceivedTlsInput(std::string_view bytes) {
   tls_session_->SetReceivedInput(bytes);
 }
 
+TlsDetails SocketStream::GetTlsDetails() const { return tls_session_->GetDetails(); }
+
 bool SocketStream::HasNegotiatedPostgresql() const {
   return tls_session_->HasNegotiatedPostgresql();
 }

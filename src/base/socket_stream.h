@@ -13,6 +13,7 @@
 namespace tallydb {
 
 struct CertificateSummary;
+struct TlsDetails;
 class TlsSession;
 
 // A non-blocking byte stream over a connected socket, in plaintext or TLS. Watch the descriptor
@@ -41,6 +42,9 @@ class SocketStream {
   bool HasRejectedPeerCertificate() const;
   // Returns nullptr unless that rule has accepted a certificate other than the group's own.
   const CertificateSummary* FindIssuedPeerCertificate() const;
+
+  // Requires a complete handshake.
+  TlsDetails GetTlsDetails() const;
 
   // Returns the number of bytes read, or 0 if the call would block. A count below buffer.size()
   // means that the next bytes raise a new edge-triggered event. The end of the stream can hide

@@ -98,16 +98,31 @@ Result<std::shared_ptr<TlsContext>> TlsContext::CreateForClient(
       root_certificate_path.empty() ? PeerVerification::kNone : PeerVerification::kTrustedChain));
   ASSIGN_OR_RETURN(const std::string priority_text, MakePriorityText(kDefaultTlsGroups));
   RETURN_IF_ERROR(context->SetAlgorithms(priority_text));
-  if (root_certificate_path.empty()) return context;
-  ASSIGN_OR_RETURN(const std::string text, ReadPemFile(root_certificate_path, "root certificate"));
-  const gnutls_datum_t roots = MakeDatum(text);
-  if (gnutls_certificate_set_x509_trust_mem(context->credentials_, &roots, GNUTLS_X509_FMT_PEM) <=
-      0) {
-    return MakeError(StatusCode::kConfigFileError,
-                     "root certificate file \"{}\" has no certificate in PEM format",
-                     root_certificate_path);
-  }
+  if (!root_certificate_path.empty())
+    RETURN_IF_ERROR(context->LoadRootCertificates(root_certificate_path));
   return context;
+}
+
+Status TlsContext::LoadRootCertificates(const std::string& path) {
+  ASSIGN_OR_RETURN(const std::string text, ReadPemFile(path, "root certificate"));
+  const gnutls_datum_t roots = MakeDatum(text);
+  if (gnutls_certificate_set_x509_trust_mem(credentials_, &roots, GNUTLS_X509_FMT_PEM) > 0)
+    return MakeOkStatus();
+  return MakeError(StatusCode::kConfigFileError,
+                   "root certificate file \"{}\" has no certificate in PEM format", path);
+}
+
+Status TlsContext::VerifyClientCertificates(const std::string& root_certificate_path,
+                                            const std::string& revocation_list_path) {
+  verification_ = PeerVerification::kOptionalClientChain;
+  RETURN_IF_ERROR(LoadRootCertificates(root_certificate_path));
+  if (revocation_list_path.empty()) return MakeOkStatus();
+  ASSIGN_OR_RETURN(const std::string text, ReadPemFile(revocation_list_path, "revocation list"));
+  const gnutls_datum_t lists = MakeDatum(text);
+  if (gnutls_certificate_set_x509_crl_mem(credentials_, &lists, GNUTLS_X509_FMT_PEM) > 0)
+    return MakeOkStatus();
+  return MakeError(StatusCode::kConfigFileError,
+                   "revocation list file \"{}\" has no list in PEM format", revocation_list_path);
 }
 
 Result<std::shared_ptr<TlsContext>> TlsContext::CreateForPeers(std::string_view pem_text) {

@@ -37,6 +37,12 @@ class TlsContext : public std::enable_shared_from_this<TlsContext> {
   TlsContext(const TlsContext&) = delete;
   ~TlsContext();
 
+  // Makes a server request a certificate, and refuse one that does not chain to a root in the first
+  // PEM file, or that the second one revokes. A client can still send none. `revocation_list_path`
+  // can be empty. Call before the first session.
+  Status VerifyClientCertificates(const std::string& root_certificate_path,
+                                  const std::string& revocation_list_path);
+
   // Returns the own certificate in DER format; empty for a client or beyond its chain.
   std::string_view GetCertificate(unsigned chain_index = 0) const;
   // Returns a server's tls-server-end-point channel binding data (RFC 5929); empty if the
@@ -45,14 +51,20 @@ class TlsContext : public std::enable_shared_from_this<TlsContext> {
 
  private:
   friend class TlsSession;
-  enum class PeerVerification : uint8_t { kNone, kTrustedChain, kSameCertificate };
+  enum class PeerVerification : uint8_t {
+    kNone,
+    kTrustedChain,
+    kOptionalClientChain,
+    kSameCertificate
+  };
 
   explicit TlsContext(PeerVerification verification);
   Status SetAlgorithms(const std::string& priority_text);
+  Status LoadRootCertificates(const std::string& path);
   Status SetIdentity(std::string_view certificate_pem, std::string_view key_pem,
                      std::string_view description);
 
-  const PeerVerification verification_;
+  PeerVerification verification_;
   gnutls_certificate_credentials_st* credentials_ = nullptr;
   gnutls_priority_st* priorities_ = nullptr;
   std::string certificate_hash_;

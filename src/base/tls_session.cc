@@ -77,6 +77,13 @@ void TlsSession::RequirePeerVerification(TlsRole role) {
                                       expected_host_.empty() ? 1 : 2, 0);
       break;
     }
+    case TlsContext::PeerVerification::kOptionalClientChain:
+      gnutls_certificate_server_set_request(session_, GNUTLS_CERT_REQUEST);
+      gnutls_session_set_verify_function(session_, [](gnutls_session_t session) {
+        auto& self = *static_cast<TlsSession*>(gnutls_transport_get_ptr(session));
+        return self.VerifyOptionalClientChain() ? 0 : GNUTLS_E_CERTIFICATE_ERROR;
+      });
+      break;
     case TlsContext::PeerVerification::kSameCertificate:
       if (role == TlsRole::kServer) {
         gnutls_certificate_server_set_request(session_, GNUTLS_CERT_REQUIRE);
@@ -91,12 +98,39 @@ void TlsSession::RequirePeerVerification(TlsRole role) {
   }
 }
 
-// The handshake proves possession of the key, so no host name is checked.
-bool TlsSession::VerifyGroupPeer() {
+std::string_view TlsSession::GetPeerCertificate() const {
   unsigned certificate_count = 0;
   const gnutls_datum_t* chain = gnutls_certificate_get_peers(session_, &certificate_count);
-  if (chain == nullptr || certificate_count == 0) return false;
-  const std::string_view certificate(reinterpret_cast<const char*>(chain->data), chain->size);
+  if (chain == nullptr || certificate_count == 0) return {};
+  return {reinterpret_cast<const char*>(chain->data), chain->size};
+}
+
+bool TlsSession::VerifyOptionalClientChain() {
+  if (GetPeerCertificate().empty()) return true;
+  static unsigned char client_purpose[] = GNUTLS_KP_TLS_WWW_CLIENT;
+  gnutls_typed_vdata_st requirement{GNUTLS_DT_KEY_PURPOSE_OID, client_purpose};
+  unsigned error_flags = 0;
+  has_verified_client_certificate_ =
+      gnutls_certificate_verify_peers(session_, &requirement, 1, &error_flags) == 0 &&
+      error_flags == 0;
+  return has_verified_client_certificate_;
+}
+
+TlsDetails TlsSession::GetDetails() const {
+  TlsDetails details{
+      .version = gnutls_protocol_get_version(session_) == GNUTLS_TLS1_3 ? "TLSv1.3" : "TLSv1.2",
+      .cipher = gnutls_ciphersuite_get(session_),
+      .key_bit_count =
+          static_cast<int>(8 * gnutls_cipher_get_key_size(gnutls_cipher_get(session_)))};
+  if (has_verified_client_certificate_)
+    details.client_certificate = ReadCertificateIdentity(GetPeerCertificate());
+  return details;
+}
+
+// The handshake proves possession of the key, so no host name is checked.
+bool TlsSession::VerifyGroupPeer() {
+  const std::string_view certificate = GetPeerCertificate();
+  if (certificate.empty()) return false;
   if (certificate == context_->group_certificate_) return true;
   if (!accepts_issued_certificate_ || !IsSignedBy(certificate, context_->group_certificate_))
     return false;

@@ -8,7 +8,7 @@
 #include <string>
 #include <string_view>
 
-#include "base/certificate.h"
+#include "base/client_transport.h"
 #include "base/prefetch_list.h"
 #include "base/status.h"
 #include "base/tls_context.h"
@@ -43,12 +43,17 @@ class TlsSession {
     return issued_peer_certificate_.get();
   }
 
+  TlsDetails GetDetails() const;
+
   void ListHotMemory(PrefetchList& list) const;
 
  private:
   TlsSession(int descriptor, const TlsContext& context, std::string_view expected_host);
 
   void RequirePeerVerification(TlsRole role);
+  // Returns the first certificate of the peer in DER format; empty if it has sent none.
+  std::string_view GetPeerCertificate() const;
+  bool VerifyOptionalClientChain();
   bool VerifyGroupPeer();
   // The transport functions of GnuTLS. They report no failure of the socket to it, because it
   // would then refuse to write to a peer that has closed only its own direction.
@@ -64,6 +69,7 @@ class TlsSession {
   bool is_established_ = false;
   bool accepts_issued_certificate_ = false;
   bool has_rejected_peer_certificate_ = false;
+  bool has_verified_client_certificate_ = false;
   bool is_input_retained_ = false;
   bool has_short_read_ = false;  // In the current call.
   bool is_input_exhausted_ = false;

@@ -7,18 +7,34 @@
 #include <span>
 #include <string_view>
 
+#include "base/client_transport.h"
 #include "base/event_loop.h"
 #include "base/multiplexer.h"
 #include "base/socket_stream.h"
 
 namespace tallydb::pgwire {
 
+inline ClientTransport DescribeSocketTransport(const SocketStream& socket,
+                                               const HostAndPort& peer_address) {
+  const Result<SocketAddress> local_address = GetLocalAddress(socket.GetDescriptor());
+  return {peer_address, local_address.IsOk() ? local_address->ToHostAndPort() : HostAndPort(),
+          socket.IsEncrypted() ? std::optional(socket.GetTlsDetails()) : std::nullopt};
+}
+
 // The bytes of one client: a socket, or a channel of a proxy's multiplexed connection.
 class ClientStream {
  public:
   explicit ClientStream(UniqueDescriptor descriptor) : socket_(std::move(descriptor)) {}
-  explicit ClientStream(std::unique_ptr<Multiplexer::Channel> channel)
-      : socket_(UniqueDescriptor()), channel_(std::move(channel)) {}
+  ClientStream(std::unique_ptr<Multiplexer::Channel> channel,
+               std::shared_ptr<const ClientTransport> proxy_transport)
+      : socket_(UniqueDescriptor()),
+        channel_(std::move(channel)),
+        proxy_transport_(std::move(proxy_transport)) {}
+
+  // Call after the TLS negotiation.
+  ClientTransport DescribeTransport(const HostAndPort& peer_address) const {
+    return channel_ ? *proxy_transport_ : DescribeSocketTransport(socket_, peer_address);
+  }
 
   bool IsChannel() const { return channel_ != nullptr; }
   bool IsEncrypted() const { return socket_.IsEncrypted(); }
@@ -54,6 +70,7 @@ class ClientStream {
  private:
   SocketStream socket_;
   std::unique_ptr<Multiplexer::Channel> channel_;
+  std::shared_ptr<const ClientTransport> proxy_transport_;
 };
 
 }  // namespace tallydb::pgwire

@@ -178,8 +178,9 @@ Status Connection::LogIn() {
       if (const auto self = weak_self.lock()) (*self)->HandleNotifications();
     });
   };
-  const sql::SessionOptions session_options{std::get<sql::SettingList>(std::move(request)),
-                                            peer_address_.host, terminate, wake};
+  const sql::SessionOptions session_options{
+      std::get<sql::SettingList>(std::move(request)),
+      stream_.GetClientStream().DescribeTransport(peer_address_), terminate, wake};
   const Status status = OpenAuthenticatedSession(options, session_options);
   AuditLogin(session_options.startup_parameters, status);
   return status.IsOk() ? processor_.FlushOutput() : status;
@@ -202,8 +203,7 @@ void Connection::AuditLogin(const sql::SettingList& parameters, const Status& ou
 Status Connection::OpenAuthenticatedSession(const WireOptions& options,
                                             const sql::SessionOptions& session_options) {
   RETURN_IF_ERROR(CheckTlsRequirement(stream_, options.tls_requirement, is_loopback_));
-  RETURN_IF_ERROR(
-      AuthenticateClient(stream_, options, session_options.startup_parameters, context_.database));
+  RETURN_IF_ERROR(AuthenticateClient(stream_, options, session_options, context_.database));
   stream_.SetDeadline(kNoDeadline);
 
   const auto cancel_key = LoadBigEndian<uint32_t>(GenerateRandomBytes(sizeof(uint32_t)).data());

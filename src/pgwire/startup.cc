@@ -76,6 +76,37 @@ Result<sql::SettingList> ParseStartupMessage(uint32_t version, ByteReader& reade
   return parameters;
 }
 
+Status RunScramExchange(MessageStream& stream, const WireOptions& options,
+                        std::string_view user_name, sql::Database& database) {
+  ASSIGN_OR_RETURN(const std::string verifier_text, database.FindPasswordVerifier(user_name));
+  const std::string certificate_hash =
+      stream.IsEncrypted() ? options.tls_context->GetCertificateHash() : "";
+
+  std::string mechanisms;
+  if (!certificate_hash.empty()) AppendString(mechanisms, kScramPlusMechanism);
+  AppendString(mechanisms, kScramMechanism);
+  mechanisms.push_back('\0');
+  ASSIGN_OR_RETURN(const std::string_view initial_response,
+                   ExchangeSaslStep(stream, AuthenticationStep::kSasl, mechanisms));
+  ByteReader reader(initial_response);
+  const std::string_view mechanism = reader.ReadNulTerminated();
+  const std::string_view client_first = reader.ReadBytes(reader.ReadBigEndian<uint32_t>());
+  std::optional<ScramVerifier> verifier = SelectScramVerifier(verifier_text, client_first);
+  if (!verifier) verifier = MakeMockScramVerifier(options.mock_salt_secret, user_name);
+  ScramServer scram(*std::move(verifier), certificate_hash);
+  ASSIGN_OR_RETURN(const auto server_first, scram.HandleClientFirst(mechanism, client_first));
+  ASSIGN_OR_RETURN(const std::string_view client_final,
+                   ExchangeSaslStep(stream, AuthenticationStep::kSaslContinue, server_first));
+  const Result<std::string> server_final = scram.HandleClientFinal(client_final);
+  if (server_final.GetStatus().GetCode() == StatusCode::kInvalidPassword) {
+    return MakeError(StatusCode::kInvalidPassword, "password authentication failed for user \"{}\"",
+                     user_name);
+  }
+  RETURN_IF_ERROR(server_final.GetStatus());
+  AppendAuthenticationStep(stream.GetOutput(), AuthenticationStep::kSaslFinal, *server_final);
+  return MakeOkStatus();
+}
+
 }  // namespace
 
 Status CheckTlsRequirement(const MessageStream& stream, TlsRequirement requirement,
@@ -132,39 +163,24 @@ Result<StartupRequest> ReadStartupRequest(MessageStream& stream, const WireOptio
 }
 
 Status AuthenticateClient(MessageStream& stream, const WireOptions& options,
-                          const sql::SettingList& parameters, sql::Database& database) {
-  const auto user = std::ranges::find(parameters, "user", &sql::SettingList::value_type::first);
-  if (user == parameters.end() || user->second.empty()) {
+                          const sql::SessionOptions& session_options, sql::Database& database) {
+  const std::string_view user_name = session_options.GetUserName();
+  if (user_name.empty()) {
     return MakeError(StatusCode::kInvalidAuthorizationSpecification,
                      "no user name specified in the startup packet");
   }
-  const std::string& user_name = user->second;
-  ASSIGN_OR_RETURN(const std::string verifier_text, database.FindPasswordVerifier(user_name));
-  const std::string certificate_hash =
-      stream.IsEncrypted() ? options.tls_context->GetCertificateHash() : "";
-
-  std::string mechanisms;
-  if (!certificate_hash.empty()) AppendString(mechanisms, kScramPlusMechanism);
-  AppendString(mechanisms, kScramMechanism);
-  mechanisms.push_back('\0');
-  ASSIGN_OR_RETURN(const std::string_view initial_response,
-                   ExchangeSaslStep(stream, AuthenticationStep::kSasl, mechanisms));
-  ByteReader reader(initial_response);
-  const std::string_view mechanism = reader.ReadNulTerminated();
-  const std::string_view client_first = reader.ReadBytes(reader.ReadBigEndian<uint32_t>());
-  std::optional<ScramVerifier> verifier = SelectScramVerifier(verifier_text, client_first);
-  if (!verifier) verifier = MakeMockScramVerifier(options.mock_salt_secret, user_name);
-  ScramServer scram(*std::move(verifier), certificate_hash);
-  ASSIGN_OR_RETURN(const auto server_first, scram.HandleClientFirst(mechanism, client_first));
-  ASSIGN_OR_RETURN(const std::string_view client_final,
-                   ExchangeSaslStep(stream, AuthenticationStep::kSaslContinue, server_first));
-  const Result<std::string> server_final = scram.HandleClientFinal(client_final);
-  if (server_final.GetStatus().GetCode() == StatusCode::kInvalidPassword) {
-    return MakeError(StatusCode::kInvalidPassword, "password authentication failed for user \"{}\"",
-                     user_name);
+  AuthenticationMethod method = AuthenticationMethod::kScram;
+  if (!options.access_rules.empty()) {
+    const auto is_member_of_role = [&](std::string_view role_name) {
+      return database.IsMemberOfRole(user_name, role_name);
+    };
+    ASSIGN_OR_RETURN(
+        method, SelectAuthenticationMethod(options.access_rules,
+                                           {session_options.transport, user_name,
+                                            session_options.GetDatabaseName(), is_member_of_role}));
   }
-  RETURN_IF_ERROR(server_final.GetStatus());
-  AppendAuthenticationStep(stream.GetOutput(), AuthenticationStep::kSaslFinal, *server_final);
+  if (method != AuthenticationMethod::kTrust)
+    RETURN_IF_ERROR(RunScramExchange(stream, options, user_name, database));
   AppendAuthenticationStep(stream.GetOutput(), AuthenticationStep::kOk, "");
   return MakeOkStatus();
 }

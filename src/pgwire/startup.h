@@ -34,8 +34,8 @@ Status CheckTlsRequirement(const MessageStream& stream, TlsRequirement requireme
 Result<StartupRequest> ReadStartupRequest(MessageStream& stream, const WireOptions& options,
                                           bool is_loopback);
 
-// Runs a SCRAM exchange for the parameter "user", and buffers AuthenticationOk.
+// Applies the access rules and their method to the parameter "user", and buffers AuthenticationOk.
 Status AuthenticateClient(MessageStream& stream, const WireOptions& options,
-                          const sql::SettingList& parameters, sql::Database& database);
+                          const sql::SessionOptions& session_options, sql::Database& database);
 
 }  // namespace tallydb::pgwire

@@ -5,10 +5,12 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/clock.h"
 #include "base/serial_commit_polling.h"
 #include "base/tls_context.h"
+#include "pgwire/access_rules.h"
 
 namespace tallydb::pgwire {
 
@@ -36,6 +38,7 @@ struct WireOptions {
   std::string mock_salt_secret;
   std::shared_ptr<TlsContext> tls_context;  // nullptr declines every SSLRequest.
   TlsRequirement tls_requirement = TlsRequirement::kOffLoopback;
+  std::vector<AccessRule> access_rules;  // If empty, every role can log in with its password.
   // An event loop that uses this much CPU time without running a posted task counts as blocked.
   Duration maximum_spin_duration = std::chrono::seconds(10);
   // A terminated connection whose statement has not ended by then is closed without a reply.

@@ -258,8 +258,13 @@ void WireServer::StartConnection(Shard& shard, ClientStream client,
 
 void WireServer::StartMultiplexer(Shard& shard, SocketStream socket,
                                   const SocketAddress& peer_address) {
-  auto on_open = [this, &shard, peer_address](std::unique_ptr<Multiplexer::Channel> channel) {
-    ClientStream client(std::move(channel));
+  const auto transport = std::make_shared<ClientTransport>(
+      DescribeSocketTransport(socket, peer_address.ToHostAndPort()));
+  // A certificate of the proxy would not identify its clients.
+  if (transport->tls) transport->tls->client_certificate.reset();
+  auto on_open = [this, &shard, peer_address,
+                  transport](std::unique_ptr<Multiplexer::Channel> channel) {
+    ClientStream client(std::move(channel), transport);
     if (AdmitClient(client)) StartConnection(shard, std::move(client), peer_address);
   };
   // The multiplexer closes its own descriptor before it calls `on_closed`.

@@ -34,8 +34,8 @@ class WireServer final : private IoHandler {
   // Thread-safe.
   WireStatistics GetStatistics() const;
   std::shared_ptr<const TlsContext> GetTlsContext() const;
-  // Later logins use the TLS options, the authentication timeout and the session limit of
-  // `options`.
+  // Later logins use the TLS options, the access rules, the authentication timeout and the session
+  // limit of `options`.
   void ReplaceLoginOptions(WireOptions options);
   // When the node stops being the primary, ends every session with 08006, so that no pool keeps
   // sending writes to it. Thread-safe.

@@ -12,6 +12,9 @@ struct WireSettings {
   std::string tls_certificate_file;
   std::string tls_key_file;
   std::string tls_groups{kDefaultTlsGroups};
+  std::string tls_client_ca_file;
+  std::string tls_client_crl_file;
+  std::string hba_file;
 
   int64_t authentication_timeout_seconds = 30;
   int64_t client_timeout_seconds = 60;
@@ -25,7 +28,7 @@ struct WireSettings {
 };
 
 SettingDeclarations DeclareSettings(WireSettings& settings);
-// The caller adds the TLS context.
+// The caller adds the TLS context and the access rules.
 WireOptions MakeWireOptions(const WireSettings& settings, size_t core_count,
                             uint64_t descriptor_limit, uint64_t memory_budget_bytes);
 

@@ -30,9 +30,12 @@ Result<GroupSettings> CollectGroupSettings(const NodeComponents& node, const std
            setting.first == "zone" || setting.first == "is_log_only";
   });
   const auto tls_context = node.wire_server.GetTlsContext();
-  if (!tls_context || !IsValidForHost(tls_context->GetCertificate(), host)) return group;
   const auto config = node.config_reloader.GetConfig();
-  for (const std::string& name : {config->tls_certificate_file, config->tls_key_file}) {
+  std::vector<std::string> file_names = {config->hba_file, config->tls_client_ca_file,
+                                         config->tls_client_crl_file};
+  if (tls_context && IsValidForHost(tls_context->GetCertificate(), host))
+    file_names.insert(file_names.end(), {config->tls_certificate_file, config->tls_key_file});
+  for (const std::string& name : file_names) {
     if (!IsPlainFileName(name)) continue;
     ASSIGN_OR_RETURN(group.files[name],
                      ReadWholeFile(GetPosixFileSystem(), JoinPath(directory, name)));

@@ -22,7 +22,7 @@
 #include "server/admin_service.h"
 #include "server/archive_registry_client.h"
 #include "server/call_authorization.h"
-#include "server/client_tls.h"
+#include "server/client_access.h"
 #include "server/commit_timeline.h"
 #include "server/component_options.h"
 #include "server/http_server.h"
@@ -119,8 +119,8 @@ class ServerNode final : public Node {
     ASSIGN_OR_RETURN(const auto http_listen_address, choose_address(config_.http_address));
     ASSIGN_OR_RETURN(const auto sql_address, ResolveListenAddress(sql_listen_address));
     listens_on_loopback_ = sql_address.IsLoopback();
-    ASSIGN_OR_RETURN(options.wire.tls_context,
-                     LoadClientTlsContext(config_, data_directory_, listens_on_loopback_));
+    RETURN_IF_ERROR(
+        LoadClientAccessFiles(config_, data_directory_, listens_on_loopback_, options.wire));
     ASSIGN_OR_RETURN(GroupCredentials credentials,
                      LoadGroupCredentials(JoinPath(data_directory_, kCredentialsFileName)));
     options.wire.mock_salt_secret = credentials.pem_text;
@@ -202,8 +202,8 @@ class ServerNode final : public Node {
                      MakeComponentOptions(config, data_directory_, DetectMachineResources()));
     RETURN_IF_ERROR(
         ValidateChangedArchiveKey(*config_reloader_.GetConfig(), config, data_directory_));
-    ASSIGN_OR_RETURN(options.wire.tls_context,
-                     LoadClientTlsContext(config, data_directory_, listens_on_loopback_));
+    RETURN_IF_ERROR(
+        LoadClientAccessFiles(config, data_directory_, listens_on_loopback_, options.wire));
     RETURN_IF_ERROR(
         database_->ReplaceSettings({.default_settings = options.database.default_settings,
                                     .maximum_session_count = options.wire.maximum_session_count}));

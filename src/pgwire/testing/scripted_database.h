@@ -32,6 +32,9 @@ class ScriptedDatabase final : public sql::Database {
   Result<GroupFormat> GetCatalogFormat() override { return kLatestGroupFormat; }
   Status ReplaceSettings(const sql::DatabaseOptions&) override { return MakeOkStatus(); }
   Result<std::string> FindPasswordVerifier(std::string_view user_name) override;
+  Result<bool> IsMemberOfRole(std::string_view user_name, std::string_view role_name) override {
+    return user_name == role_name;
+  }
   Result<std::unique_ptr<sql::Session>> OpenSession(const sql::SessionOptions& options,
                                                     sql::ClientConnection& connection) override;
 

@@ -216,19 +216,22 @@ class NodeDatabase final : public Database {
     return HasExpiredPassword(*role) ? "" : role->password_verifier;
   }
 
+  Result<bool> IsMemberOfRole(std::string_view user_name, std::string_view role_name) override {
+    ASSIGN_OR_RETURN(const auto catalog, ReadCatalogForLogin());
+    const Role* user = catalog->FindRole(user_name);
+    const Role* role = catalog->FindRole(role_name);
+    return user != nullptr && role != nullptr && catalog->InheritsRole(user->id, role->id);
+  }
+
   ReplicationSlots* FindReplicationSlots() override { return &node_.replication_slots; }
 
   Result<std::unique_ptr<Session>> OpenSession(const SessionOptions& options,
                                                ClientConnection& connection) override {
-    std::string_view user_name;
-    std::string_view database_name;
+    const std::string_view user_name = options.GetUserName();
+    const std::string_view database_name = options.GetDatabaseName();
     bool is_replication = false;
     for (const auto& [name, value] : options.startup_parameters) {
-      if (name == "user") {
-        user_name = value;
-      } else if (name == "database") {
-        database_name = value;
-      } else if (name == "replication") {
+      if (name == "replication") {
         is_replication = value == "database";
         ASSIGN_OR_RETURN(const bool is_physical,
                          is_replication ? false : ParseBooleanSetting(name, value));
@@ -241,7 +244,6 @@ class NodeDatabase final : public Database {
       return MakeError(StatusCode::kInvalidAuthorizationSpecification,
                        "role \"{}\" is not permitted to log in", user_name);
     }
-    if (database_name.empty()) database_name = user_name;
     const std::string& expected_name = catalog->GetDatabase().name;
     if (database_name != expected_name) {
       return MakeError(StatusCode::kInvalidCatalogName, "database \"{}\" does not exist",
@@ -282,6 +284,11 @@ class NodeDatabase final : public Database {
 };
 
 }  // namespace
+
+std::string_view SessionOptions::GetParameter(std::string_view name) const {
+  const auto entry = std::ranges::find(startup_parameters, name, &SettingList::value_type::first);
+  return entry != startup_parameters.end() ? entry->second : std::string_view();
+}
 
 Status ValidateDefaultSettings(const DatabaseOptions& options) {
   return MakeDefaultSettings(options.default_settings).GetStatus();

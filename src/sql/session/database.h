@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/client_transport.h"
 #include "base/group_format.h"
 #include "base/status.h"
 #include "sql/session/client_connection.h"
@@ -44,12 +45,19 @@ struct DatabaseOptions {
 struct SessionOptions {
   // Every pair of the StartupMessage: user, database, options, application_name and so on.
   SettingList startup_parameters;
-  std::string client_address;
+  ClientTransport transport;
   // Makes the caller close the connection with kAdminShutdown, for pg_terminate_backend. Runs on
   // any thread while the session exists, and must not block. Can be empty.
   std::function<void(std::string message)> terminate;
   // Makes the caller call Session::SendNotifications soon, under the same conditions.
   std::function<void()> wake;
+
+  // Returns an empty string for a missing startup parameter.
+  std::string_view GetParameter(std::string_view name) const;
+  std::string_view GetUserName() const { return GetParameter("user"); }
+  std::string_view GetDatabaseName() const {
+    return GetParameter("database").empty() ? GetUserName() : GetParameter("database");
+  }
 };
 
 // The SQL state that the sessions of one node share: catalog and plan caches, sequence ranges and
@@ -87,6 +95,8 @@ class Database {
   // Returns the SCRAM verifier of `user_name`, or an empty string if that role does not exist, has
   // no password or cannot log in. kCannotConnectNow before Bootstrap or while the node recovers.
   virtual Result<std::string> FindPasswordVerifier(std::string_view user_name) = 0;
+  // True for the role itself, and for its direct and indirect members. Fails as the above does.
+  virtual Result<bool> IsMemberOfRole(std::string_view user_name, std::string_view role_name) = 0;
 
   // Returns null if the database has no replication slots.
   virtual ReplicationSlots* FindReplicationSlots() { return nullptr; }

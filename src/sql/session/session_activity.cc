@@ -75,7 +75,7 @@ SystemState::Connection SessionActivity::DescribeConnection(bool should_include_
   SystemState::Connection connection{.process_id = context_.GetProcessId(),
                                      .user_name = std::string(context_.GetSessionUserName()),
                                      .application_name = application_name_,
-                                     .client_address = context_.GetClientAddress(),
+                                     .transport = context_.GetTransport(),
                                      .state = is_active ? "active" : FormatIdleState(block_state),
                                      .connect_time = connect_time_,
                                      .wait_event = is_active ? wait_event : WaitEvent::kClientRead};

@@ -58,7 +58,7 @@ class SessionContext final : public SessionServices {
   void SetDefinerRoleId(ObjectId role_id) { definer_role_id_ = role_id; }
   NameTrust& GetNameTrust() { return name_trust_; }
   ObjectId GetSessionRoleId() const { return role_id_; }
-  const std::string& GetClientAddress() const { return client_address_; }
+  const std::shared_ptr<const ClientTransport>& GetTransport() const { return transport_; }
   // Set while DDL runs. Functions that it calls must not use this table.
   std::optional<ObjectId>& GetAlteredTableId() { return altered_table_id_; }
   RoutineHost& GetRoutineHost() { return *routine_host_; }
@@ -169,7 +169,7 @@ class SessionContext final : public SessionServices {
   const ObjectId role_id_;
   const std::string user_name_;
   const std::string database_name_;
-  const std::string client_address_;
+  const std::shared_ptr<const ClientTransport> transport_;
   const std::function<void(std::string)> terminate_;
   const std::function<void()> wake_;
 

@@ -36,7 +36,7 @@ Status CatchUpWithPrimary(StatementWaiter& waiter, const DatabaseOptions& option
 
 }  // namespace
 
-std::string_view SessionSystemState::GetClientHost() { return context_.GetClientAddress(); }
+const ClientTransport& SessionSystemState::GetTransport() { return *context_.GetTransport(); }
 
 std::vector<SystemState::Connection> SessionSystemState::ListConnections() {
   const bool reads_all =

@@ -26,7 +26,7 @@ class SessionSystemState final : public SystemState {
                              absl::FunctionRef<Status(const GidOutcome&)> visit) override;
   std::vector<Connection> ListConnections() override;
   Result<int64_t> EstimateSizeBytes(std::span<const KeyspaceId> keyspaces) override;
-  std::string_view GetClientHost() override;
+  const ClientTransport& GetTransport() override;
   std::vector<LockInfo> ListLocks() override;
   std::vector<LockWait> ListLockWaits() override;
   std::vector<LockWait> ListLockBlockers(int32_t process_id) override;

@@ -72,10 +72,12 @@ void ProduceActivity(RowWriter& writer) {
                                    : kWaitEventNames[ToInteger(connection.wait_event)];
     writer.AddRow({kDatabaseOid, writer.GetContext().session->GetDatabaseName(),
                    connection.process_id, connection.user_name, connection.application_name,
-                   MakeNullIfEmpty(connection.client_address), connection.connect_time,
-                   connection.transaction_start_time, connection.query_start_time,
-                   MakeNullIfEmpty(wait.type), MakeNullIfEmpty(wait.event),
-                   MakeNullIfEmpty(connection.state), connection.query, "client backend"});
+                   connection.transport ? MakeNullIfEmpty(connection.transport->client_address.host)
+                                        : std::nullopt,
+                   connection.connect_time, connection.transaction_start_time,
+                   connection.query_start_time, MakeNullIfEmpty(wait.type),
+                   MakeNullIfEmpty(wait.event), MakeNullIfEmpty(connection.state), connection.query,
+                   "client backend"});
   }
 }
 

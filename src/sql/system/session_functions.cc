@@ -272,9 +272,10 @@ void RegisterSessionFunctions(FunctionRegistry& registry) {
                   [](EvaluationContext& context) {
                     // A connection over a Unix socket has no address.
                     Value address;
-                    return ParseNetworkText(kInet,
-                                            context.session->GetSystemState().GetClientHost(),
-                                            *context.arena, address)
+                    return ParseNetworkText(
+                               kInet,
+                               context.session->GetSystemState().GetTransport().client_address.host,
+                               *context.arena, address)
                                    .IsOk()
                                ? address
                                : Value();

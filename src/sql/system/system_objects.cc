@@ -23,6 +23,7 @@ std::vector<SystemTable> CreateSystemTables() {
   AddStatisticsViews(catalog_builder);
   AddReplicationSlotsView(catalog_builder);
   AddSubscriptionViews(catalog_builder);
+  AddConnectionViews(catalog_builder);
   return tables;
 }
 

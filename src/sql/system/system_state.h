@@ -4,11 +4,13 @@
 
 #include <cstdint>
 #include <limits>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "base/client_transport.h"
 #include "base/clock.h"
 #include "base/ids.h"
 #include "base/status.h"
@@ -44,7 +46,7 @@ class SystemState {
     int32_t process_id = 0;
     std::string user_name;
     std::string application_name;
-    std::string client_address;
+    std::shared_ptr<const ClientTransport> transport;  // Null without the privilege.
     std::string state;  // "active", "idle", "idle in transaction" or "... (aborted)".
     std::string query;
     std::optional<WallTime> connect_time;
@@ -128,7 +130,7 @@ class SystemState {
   virtual std::vector<LockWait> ListLockBlockers(int32_t process_id) = 0;
   virtual std::vector<LockContentionInfo> ListLockContention() = 0;
   virtual Result<int64_t> EstimateSizeBytes(std::span<const KeyspaceId> keyspaces) = 0;
-  virtual std::string_view GetClientHost() = 0;
+  virtual const ClientTransport& GetTransport() = 0;
 
   virtual std::vector<StatementSummary> ListStatementSummaries() = 0;
   enum class NodeCommand : uint8_t {

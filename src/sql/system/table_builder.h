@@ -96,6 +96,7 @@ class TableBuilder {
 // One for each file of tables.
 void AddBuiltinObjectTables(TableBuilder& builder);
 void AddCatalogTables(TableBuilder& builder);
+void AddConnectionViews(TableBuilder& builder);
 void AddDependencyTables(TableBuilder& builder);
 void AddEmptyTables(TableBuilder& builder);
 void AddOperatorClassTable(TableBuilder& builder);

@@ -1,4 +1,4 @@
-#include "server/client_tls.h"
+#include "server/client_access.h"
 
 #include <boost/asio/ip/address.hpp>
 #include <filesystem>
@@ -25,15 +25,14 @@ Status GenerateCertificateFiles(const NodeConfig& config, const std::string& cer
   return ReplaceFileAtomically(GetPosixFileSystem(), certificate_path, generated.certificate_pem);
 }
 
-}  // namespace
-
+// Returns nullptr if `config` offers no TLS on the SQL port.
 Result<std::shared_ptr<TlsContext>> LoadClientTlsContext(const NodeConfig& config,
                                                          const std::string& data_directory,
                                                          bool listens_on_loopback) {
   const std::filesystem::path directory = data_directory;
   const bool has_certificate = !config.tls_certificate_file.empty();
-  if (config.tls_mode == "off" ||
-      (config.tls_mode == "auto" && listens_on_loopback && !has_certificate)) {
+  if (config.tls_mode == "off" || (config.tls_mode == "auto" && listens_on_loopback &&
+                                   !has_certificate && config.tls_client_ca_file.empty())) {
     return nullptr;
   }
   if (has_certificate) {
@@ -50,6 +49,34 @@ Result<std::shared_ptr<TlsContext>> LoadClientTlsContext(const NodeConfig& confi
   ASSIGN_OR_RETURN(const bool exists, GetPosixFileSystem().HasPath(certificate_path));
   if (!exists) RETURN_IF_ERROR(GenerateCertificateFiles(config, certificate_path, key_path));
   return TlsContext::CreateForServer(certificate_path, key_path, config.tls_groups);
+}
+
+}  // namespace
+
+Status LoadClientAccessFiles(const NodeConfig& config, const std::string& data_directory,
+                             bool listens_on_loopback, pgwire::WireOptions& options) {
+  const auto resolve_path = [&](const std::string& name) {
+    return name.empty() ? name : (std::filesystem::path(data_directory) / name).string();
+  };
+  if (!config.tls_client_crl_file.empty() && config.tls_client_ca_file.empty())
+    return MakeError(StatusCode::kConfigFileError, "tls_client_crl_file needs tls_client_ca_file");
+  ASSIGN_OR_RETURN(options.tls_context,
+                   LoadClientTlsContext(config, data_directory, listens_on_loopback));
+  const bool verifies_certificates = options.tls_context && !config.tls_client_ca_file.empty();
+  if (verifies_certificates) {
+    RETURN_IF_ERROR(options.tls_context->VerifyClientCertificates(
+        resolve_path(config.tls_client_ca_file), resolve_path(config.tls_client_crl_file)));
+  }
+  if (config.hba_file.empty()) return MakeOkStatus();
+  const std::string path = resolve_path(config.hba_file);
+  const Result<std::string> text = ReadWholeFile(GetPosixFileSystem(), path);
+  if (!text.IsOk()) {
+    return MakeError(StatusCode::kConfigFileError, "cannot load hba_file: {}",
+                     text.GetStatus().GetMessage());
+  }
+  ASSIGN_OR_RETURN(options.access_rules,
+                   pgwire::ParseAccessRules(*text, path, verifies_certificates));
+  return MakeOkStatus();
 }
 
 }  // namespace tallydb
