@@ -1,5 +1,6 @@
 #include "base/certificate.h"
 
+#include <absl/strings/escaping.h>
 #include <openssl/err.h>
 #include <openssl/evp.h>
 #include <openssl/pem.h>
@@ -33,6 +34,15 @@ std::string GetText(const BioPointer& buffer) {
 std::unique_ptr<X509, decltype(&X509_free)> ParseDerCertificate(std::string_view certificate_der) {
   const auto* bytes = reinterpret_cast<const unsigned char*>(certificate_der.data());
   return {d2i_X509(nullptr, &bytes, static_cast<long>(certificate_der.size())), X509_free};
+}
+
+BioPointer OpenText(std::string_view text) {
+  return {BIO_new_mem_buf(text.data(), static_cast<int>(text.size())), BIO_free};
+}
+
+// Without this callback, an encrypted key makes OpenSSL prompt on the terminal.
+int RefusePassword(char* /*buffer*/, int /*size_bytes*/, int /*is_writing*/, void* /*context*/) {
+  return -1;
 }
 
 // Copies and frees a result of OpenSSL, which can be null.
@@ -94,14 +104,11 @@ Result<GeneratedCertificate> GenerateSelfSignedCertificate(const std::string& co
 
 Result<GeneratedCertificate> IssueCertificate(const std::string& common_name, WallTime expiry,
                                               std::string_view issuer_pem) {
-  const auto open_text = [&] {
-    return BioPointer(BIO_new_mem_buf(issuer_pem.data(), static_cast<int>(issuer_pem.size())),
-                      BIO_free);
-  };
   const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(
-      PEM_read_bio_PrivateKey(open_text().get(), nullptr, nullptr, nullptr), EVP_PKEY_free);
+      PEM_read_bio_PrivateKey(OpenText(issuer_pem).get(), nullptr, nullptr, nullptr),
+      EVP_PKEY_free);
   const std::unique_ptr<X509, decltype(&X509_free)> issuer(
-      PEM_read_bio_X509(open_text().get(), nullptr, nullptr, nullptr), X509_free);
+      PEM_read_bio_X509(OpenText(issuer_pem).get(), nullptr, nullptr, nullptr), X509_free);
   if (!key || !issuer || X509_verify(issuer.get(), key.get()) != 1) {
     ERR_clear_error();
     return MakeError(StatusCode::kInsufficientPrivilege,
@@ -109,6 +116,53 @@ Result<GeneratedCertificate> IssueCertificate(const std::string& common_name, Wa
   }
   return GenerateCertificate(common_name, "", expiry.time_since_epoch() / std::chrono::seconds(1),
                              issuer.get(), key.get());
+}
+
+Result<PemIdentity> ParsePemIdentity(std::string_view pem_text, std::string_view description) {
+  const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(
+      PEM_read_bio_PrivateKey(OpenText(pem_text).get(), nullptr, RefusePassword, nullptr),
+      EVP_PKEY_free);
+  const BioPointer input = OpenText(pem_text);
+  PemIdentity identity;
+  while (const std::unique_ptr<X509, decltype(&X509_free)> certificate{
+      PEM_read_bio_X509(input.get(), nullptr, RefusePassword, nullptr), X509_free}) {
+    const BioPointer output(BIO_new(BIO_s_mem()), BIO_free);
+    if (!key || !output || i2d_X509_bio(output.get(), certificate.get()) != 1) break;
+    if (identity.certificate.empty()) {
+      if (X509_check_private_key(certificate.get(), key.get()) != 1) break;
+      identity.certificate = GetText(output);
+    }
+    if (IsSignedBy(GetText(output), GetText(output)))
+      identity.root_certificates.push_back(GetText(output));
+  }
+  const BioPointer key_text(BIO_new(BIO_s_mem()), BIO_free);
+  if (identity.root_certificates.empty() || !key_text ||
+      PEM_write_bio_PrivateKey(key_text.get(), key.get(), nullptr, nullptr, 0, nullptr, nullptr) !=
+          1) {
+    return MakeOpenSslError(
+        StatusCode::kConfigFileError,
+        fmt::format("read a private key and its certificate from {}", description));
+  }
+  ERR_clear_error();
+  identity.key_pem = GetText(key_text);
+  return identity;
+}
+
+std::string EncodePemCertificate(std::string_view certificate_der) {
+  const auto certificate = ParseDerCertificate(certificate_der);
+  const BioPointer text(BIO_new(BIO_s_mem()), BIO_free);
+  CHECK(certificate && text && PEM_write_bio_X509(text.get(), certificate.get()) == 1,
+        "cannot encode a certificate of {} bytes", certificate_der.size());
+  return GetText(text);
+}
+
+std::string ComputePublicKeyFingerprint(std::string_view certificate_der) {
+  const auto certificate = ParseDerCertificate(certificate_der);
+  unsigned char hash[EVP_MAX_MD_SIZE];
+  unsigned size_bytes = 0;
+  CHECK(certificate && X509_pubkey_digest(certificate.get(), EVP_sha256(), hash, &size_bytes) == 1,
+        "cannot hash the key of a certificate of {} bytes", certificate_der.size());
+  return absl::BytesToHexString({reinterpret_cast<const char*>(hash), size_bytes});
 }
 
 CertificateSummary SummarizeCertificate(std::string_view certificate_der) {

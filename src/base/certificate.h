@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/clock.h"
 #include "base/status.h"
@@ -23,6 +24,16 @@ Result<GeneratedCertificate> GenerateSelfSignedCertificate(const std::string& co
 Result<GeneratedCertificate> IssueCertificate(const std::string& common_name, WallTime expiry,
                                               std::string_view issuer_pem);
 
+// A private key with its certificate, and the certificates that its holder trusts.
+struct PemIdentity {
+  std::string key_pem;
+  std::string certificate;                     // The first of the text, in DER format.
+  std::vector<std::string> root_certificates;  // The self-signed ones, in DER format. Not empty.
+};
+
+// Fails with kConfigFileError, and then names the text by `description`.
+Result<PemIdentity> ParsePemIdentity(std::string_view pem_text, std::string_view description);
+
 struct CertificateSummary {
   std::string common_name;
   std::chrono::sys_seconds expiry;
@@ -39,6 +50,9 @@ struct CertificateIdentity {
 // These take certificates in DER format.
 CertificateIdentity ReadCertificateIdentity(std::string_view certificate_der);
 CertificateSummary SummarizeCertificate(std::string_view certificate_der);
+std::string EncodePemCertificate(std::string_view certificate_der);
+// Returns the SHA-256 hash of the public key, in hexadecimal digits.
+std::string ComputePublicKeyFingerprint(std::string_view certificate_der);
 bool IsSignedBy(std::string_view certificate_der, std::string_view issuer_der);
 bool IsValidForHost(std::string_view certificate_der, const std::string& host);
 

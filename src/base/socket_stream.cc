@@ -55,6 +55,10 @@ void SocketStream::SetReceivedTlsInput(std::string_view bytes) {
 
 TlsDetails SocketStream::GetTlsDetails() const { return tls_session_->GetDetails(); }
 
+std::string_view SocketStream::GetPeerCertificate() const {
+  return tls_session_->GetPeerCertificate();
+}
+
 bool SocketStream::HasNegotiatedPostgresql() const {
   return tls_session_->HasNegotiatedPostgresql();
 }

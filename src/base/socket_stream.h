@@ -45,6 +45,8 @@ class SocketStream {
 
   // Requires a complete handshake.
   TlsDetails GetTlsDetails() const;
+  // Returns the first certificate of the peer in DER format; empty if it has sent none.
+  std::string_view GetPeerCertificate() const;
 
   // Returns the number of bytes read, or 0 if the call would block. A count below buffer.size()
   // means that the next bytes raise a new edge-triggered event. The end of the stream can hide

@@ -129,16 +129,22 @@ Result<std::shared_ptr<TlsContext>> TlsContext::CreateForPeers(std::string_view 
   std::shared_ptr<TlsContext> context(new TlsContext(PeerVerification::kSameCertificate));
   ASSIGN_OR_RETURN(const std::string priority_text, MakePriorityText(kDefaultTlsGroups));
   RETURN_IF_ERROR(context->SetAlgorithms(priority_text + ":-VERS-TLS1.2:-CIPHER-ALL:+AES-128-GCM"));
-  RETURN_IF_ERROR(context->SetIdentity(pem_text, pem_text, "the group credentials"));
-  const size_t last_offset = std::min(pem_text.rfind("-----BEGIN CERTIFICATE"), pem_text.size());
-  const gnutls_datum_t last_pem = MakeDatum(pem_text.substr(last_offset));
-  gnutls_datum_t der{};
-  if (gnutls_pem_base64_decode2("CERTIFICATE", &last_pem, &der) != 0)
-    return MakeError(StatusCode::kConfigFileError,
-                     "the group credentials have a malformed certificate");
-  context->group_certificate_.assign(der.data, der.data + der.size);
-  gnutls_free(der.data);
+  constexpr std::string_view kDescription = "the group credentials";
+  ASSIGN_OR_RETURN(PemIdentity identity, ParsePemIdentity(pem_text, kDescription));
+  RETURN_IF_ERROR(context->SetIdentity(EncodePemCertificate(identity.certificate), identity.key_pem,
+                                       kDescription));
+  context->group_certificates_ = std::move(identity.root_certificates);
   return context;
+}
+
+bool TlsContext::IsGroupCertificate(std::string_view certificate) const {
+  return std::ranges::count(group_certificates_, certificate) > 0;
+}
+
+bool TlsContext::IsIssuedByGroup(std::string_view certificate) const {
+  return std::ranges::any_of(group_certificates_, [&](const std::string& issuer) {
+    return IsSignedBy(certificate, issuer);
+  });
 }
 
 std::string_view TlsContext::GetCertificate(unsigned chain_index) const {

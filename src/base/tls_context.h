@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/status.h"
 
@@ -29,9 +30,9 @@ class TlsContext : public std::enable_shared_from_this<TlsContext> {
   // With an empty `root_certificate_path`, sessions do not verify the server.
   static Result<std::shared_ptr<TlsContext>> CreateForClient(
       const std::string& root_certificate_path);
-  // For both roles, with TLS 1.3 only. Presents the certificate in `pem_text`, which also holds the
-  // private key, and requires the same certificate from the peer. A client can instead have a
-  // certificate that this one has issued; its `pem_text` then holds both.
+  // For both roles, with TLS 1.3 only. Presents the first certificate in `pem_text`, which also
+  // holds the private key, and requires one of its self-signed certificates from the peer. A client
+  // can instead have a certificate that one of those has issued.
   static Result<std::shared_ptr<TlsContext>> CreateForPeers(std::string_view pem_text);
 
   TlsContext(const TlsContext&) = delete;
@@ -42,6 +43,10 @@ class TlsContext : public std::enable_shared_from_this<TlsContext> {
   // can be empty. Call before the first session.
   Status VerifyClientCertificates(const std::string& root_certificate_path,
                                   const std::string& revocation_list_path);
+
+  // For a context of CreateForPeers, and a certificate in DER format.
+  bool IsGroupCertificate(std::string_view certificate) const;
+  bool IsIssuedByGroup(std::string_view certificate) const;
 
   // Returns the own certificate in DER format; empty for a client or beyond its chain.
   std::string_view GetCertificate(unsigned chain_index = 0) const;
@@ -68,7 +73,7 @@ class TlsContext : public std::enable_shared_from_this<TlsContext> {
   gnutls_certificate_credentials_st* credentials_ = nullptr;
   gnutls_priority_st* priorities_ = nullptr;
   std::string certificate_hash_;
-  std::string group_certificate_;  // Of CreateForPeers, in DER format.
+  std::vector<std::string> group_certificates_;  // Of CreateForPeers, in DER format.
 };
 
 }  // namespace tallydb

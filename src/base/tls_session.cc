@@ -131,9 +131,8 @@ TlsDetails TlsSession::GetDetails() const {
 bool TlsSession::VerifyGroupPeer() {
   const std::string_view certificate = GetPeerCertificate();
   if (certificate.empty()) return false;
-  if (certificate == context_->group_certificate_) return true;
-  if (!accepts_issued_certificate_ || !IsSignedBy(certificate, context_->group_certificate_))
-    return false;
+  if (context_->IsGroupCertificate(certificate)) return true;
+  if (!accepts_issued_certificate_ || !context_->IsIssuedByGroup(certificate)) return false;
   issued_peer_certificate_ =
       std::make_unique<CertificateSummary>(SummarizeCertificate(certificate));
   return true;

@@ -44,6 +44,7 @@ class TlsSession {
   }
 
   TlsDetails GetDetails() const;
+  std::string_view GetPeerCertificate() const;
 
   void ListHotMemory(PrefetchList& list) const;
 
@@ -51,8 +52,6 @@ class TlsSession {
   TlsSession(int descriptor, const TlsContext& context, std::string_view expected_host);
 
   void RequirePeerVerification(TlsRole role);
-  // Returns the first certificate of the peer in DER format; empty if it has sent none.
-  std::string_view GetPeerCertificate() const;
   bool VerifyOptionalClientChain();
   bool VerifyGroupPeer();
   // The transport functions of GnuTLS. They report no failure of the socket to it, because it

@@ -13,7 +13,8 @@ Result<AdminTarget> MakeTarget(const std::string& credentials_path, std::string 
   ASSIGN_OR_RETURN(const GroupCredentials credentials, LoadGroupCredentials(credentials_path));
   ASSIGN_OR_RETURN(AdminClient client, AdminClient::Create(credentials));
   if (!node_address.empty()) group_addresses.insert(group_addresses.begin(), node_address);
-  return AdminTarget{std::move(client), std::move(node_address), std::move(group_addresses)};
+  return AdminTarget{std::move(client), std::move(node_address), std::move(group_addresses),
+                     credentials_path};
 }
 
 }  // namespace

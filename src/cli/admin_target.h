@@ -33,6 +33,7 @@ struct AdminTarget {
   std::string node_address;
   // Peer addresses from which to search for the primary.
   std::vector<std::string> group_addresses;
+  std::string credentials_path;
 };
 
 Result<AdminTarget> ResolveTarget(const TargetOptions& options);

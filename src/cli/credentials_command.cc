@@ -5,6 +5,7 @@
 #include "cli/client_environment.h"
 #include "cli/cluster_directory.h"
 #include "cli/command.h"
+#include "cli/key_rotation.h"
 #include "cli/ownership.h"
 #include "server/node_directory.h"
 
@@ -77,7 +78,7 @@ Status ResetPassword(const CredentialsOptions& options) {
 }  // namespace
 
 void RegisterCredentialsCommand(CLI::App& app) {
-  CLI::App& credentials = *app.add_subcommand("credentials", "Issue or reset credentials");
+  CLI::App& credentials = *app.add_subcommand("credentials", "Issue, reset or rotate credentials");
   credentials.require_subcommand(1);
 
   CLI::App& issue = *credentials.add_subcommand(
@@ -100,6 +101,8 @@ void RegisterCredentialsCommand(CLI::App& app) {
                 "Holds the new password; if it is missing, receives a random one")
       ->required();
   AddTimeoutOption(reset, password.timeout_seconds);
+
+  RegisterRotateKeyCommand(credentials);
 }
 
 }  // namespace tallydb::cli

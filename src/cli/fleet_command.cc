@@ -11,6 +11,7 @@
 #include "cli/fleet_reconciliation.h"
 #include "cli/fleet_restore_point.h"
 #include "cli/founding_record.h"
+#include "cli/key_rotation.h"
 #include "cli/local_nodes.h"
 #include "cli/repository_creation.h"
 #include "cli/status_output.h"
@@ -342,6 +343,7 @@ void RegisterFleetCommand(CLI::App& app) {
   AddMachineOptions(reload, BindFleetCommand(reload, ReloadFleet));
 
   RegisterFleetSetZonesCommand(fleet);
+  RegisterFleetRotateKeyCommand(fleet);
 
   CLI::App& status = *fleet.add_subcommand("status", "Print the state of every group");
   status.footer("The exit code is 1 if a group has no primary, or lists a node of another group.");

@@ -139,6 +139,12 @@ struct PasswordRequest {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PasswordRequest, role, password_verifier)
 
+struct KeyRotationRequest {
+  uint32_t step = 0;    // A RotationStep.
+  std::string new_key;  // GroupCredentials::pem_text.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(KeyRotationRequest, step, new_key)
+
 struct HostMessage {
   std::string host;
 };
@@ -155,6 +161,7 @@ inline constexpr AdminMethod<HostMessage, GroupSettings> kGetGroupSettingsMethod
 // ConfigReloader::Reload.
 inline constexpr AdminMethod<EmptyMessage, std::vector<std::string>> kReloadMethod{"reload"};
 inline constexpr AdminMethod<EmptyMessage, NodeReport> kGetStatusMethod{"get_status"};
+inline constexpr AdminMethod<KeyRotationRequest, EmptyMessage> kRotateKeyMethod{"rotate_key"};
 // These need the primary.
 inline constexpr AdminMethod<PasswordRequest, EmptyMessage> kResetPasswordMethod{"reset_password"};
 inline constexpr AdminMethod<MemberRequest, EmptyMessage> kPromoteMethod{"promote"};

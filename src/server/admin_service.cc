@@ -7,6 +7,7 @@
 #include "commit/storage/verification.h"
 #include "server/admin_protocol.h"
 #include "server/group_settings.h"
+#include "server/key_rotation.h"
 #include "server/restore_point_steps.h"
 
 namespace tallydb {
@@ -150,6 +151,12 @@ AdminService::AdminService(Transport& transport, const NodeComponents& node,
   Register(kResetPasswordMethod, *backup_executor_,
            [this](const PasswordRequest& request) -> Result<EmptyMessage> {
              RETURN_IF_ERROR(node_.database.ResetPassword(request.role, request.password_verifier));
+             return EmptyMessage{};
+           });
+  Register(kRotateKeyMethod, *backup_executor_,
+           [this](const KeyRotationRequest& request) -> Result<EmptyMessage> {
+             RETURN_IF_ERROR(
+                 RotateNodeKey(node_.config_reloader.GetDataDirectory(), transport_, request));
              return EmptyMessage{};
            });
   Register(kGetStatusMethod, *status_executor_,

@@ -25,7 +25,8 @@ constexpr std::string_view kAuditedMethods[] = {
     kPromoteMethod.name,         kSetMemberMethod.name,          kRemoveMemberMethod.name,
     kFinalizeUpgradeMethod.name, kRegisterBackupMethod.name,     kRestorePointMethod.name,
     kSyncPointMethod.name,       kLogComparisonPointMethod.name, kReloadMethod.name,
-    kResetPasswordMethod.name,   kGetGroupSettingsMethod.name,   kExportCheckpointMethod};
+    kResetPasswordMethod.name,   kRotateKeyMethod.name,          kGetGroupSettingsMethod.name,
+    kExportCheckpointMethod};
 
 // A stream polls the log, so its reads have one record per interval.
 bool IsLogReadRecordDue(const std::string& reader_name) {
@@ -72,6 +73,7 @@ std::string FormatArgumentsWithoutSecrets(std::string_view request) {
   nlohmann::json arguments = nlohmann::json::parse(request, nullptr, /*allow_exceptions=*/false);
   if (!arguments.is_object()) return "";
   arguments.erase("password_verifier");
+  arguments.erase("new_key");
   return FormatJson(arguments);
 }
 

@@ -1,86 +1,123 @@
 #include "replication/transport/group_credentials.h"
 
-#include <absl/strings/escaping.h>
-#include <openssl/err.h>
-#include <openssl/evp.h>
-#include <openssl/pem.h>
-#include <openssl/x509.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
-#include <array>
-#include <memory>
+#include <algorithm>
 
 #include "base/certificate.h"
 
 namespace tallydb {
 namespace {
 
-using BioPointer = std::unique_ptr<BIO, decltype(&BIO_free)>;
-using CertificatePointer = std::unique_ptr<X509, decltype(&X509_free)>;
-using KeyPointer = std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)>;
-
 constexpr const char* kGroupCommonName = "TallyDB replica group";
 constexpr const char* kForkCommonName = "TallyDB forked replica group";
+// The name of a later key continues with the group id, a space and the generation.
+constexpr std::string_view kRotatedNamePrefix = "TallyDB group key ";
+constexpr size_t kGroupIdLength = 16;
 
-struct ParsedCredentials {
-  KeyPointer key{nullptr, EVP_PKEY_free};
-  CertificatePointer certificate{nullptr, X509_free};  // Of the group, also for a reader.
+struct GroupKeyName {
+  std::string group_id;
+  uint32_t generation = 1;
 };
 
-Result<ParsedCredentials> ParseCredentials(const GroupCredentials& credentials) {
-  const auto open_text = [&] {
-    return BioPointer(
-        BIO_new_mem_buf(credentials.pem_text.data(), static_cast<int>(credentials.pem_text.size())),
-        BIO_free);
-  };
-  // Without this callback, an encrypted key makes OpenSSL prompt on the terminal.
-  pem_password_cb* const refuse_password = [](char*, int, int, void*) { return -1; };
-  ParsedCredentials parsed;
-  parsed.key.reset(PEM_read_bio_PrivateKey(open_text().get(), nullptr, refuse_password, nullptr));
-  const BioPointer certificates = open_text();
-  parsed.certificate.reset(
-      PEM_read_bio_X509(certificates.get(), nullptr, refuse_password, nullptr));
-  if (parsed.key == nullptr || parsed.certificate == nullptr ||
-      X509_check_private_key(parsed.certificate.get(), parsed.key.get()) != 1) {
-    return MakeOpenSslError(StatusCode::kConfigFileError,
-                            "read a private key and its certificate from the group credentials");
+GroupKeyName ReadGroupKeyName(const std::string& certificate_der) {
+  const std::string name = SummarizeCertificate(certificate_der).common_name;
+  if (name.starts_with(kRotatedNamePrefix)) {
+    const std::pair<std::string, std::string> parts =
+        absl::StrSplit(name.substr(kRotatedNamePrefix.size()), ' ');
+    GroupKeyName key_name{parts.first};
+    if (absl::SimpleAtoi(parts.second, &key_name.generation)) return key_name;
   }
-  if (X509* issuer = PEM_read_bio_X509(certificates.get(), nullptr, refuse_password, nullptr))
-    parsed.certificate.reset(issuer);
-  ERR_clear_error();
-  return parsed;
+  return {ComputePublicKeyFingerprint(certificate_der).substr(0, kGroupIdLength)};
+}
+
+Result<PemIdentity> ParseCredentials(const GroupCredentials& credentials) {
+  return ParsePemIdentity(credentials.pem_text, "the group credentials");
+}
+
+Result<PemIdentity> ParseFullCredentials(const GroupCredentials& credentials) {
+  ASSIGN_OR_RETURN(PemIdentity identity, ParseCredentials(credentials));
+  if (identity.root_certificates.front() == identity.certificate) return identity;
+  return Status(StatusCode::kInsufficientPrivilege, "reader credentials cannot rotate the key");
+}
+
+GroupCredentials EncodeCredentials(const PemIdentity& identity) {
+  std::string text = identity.key_pem + EncodePemCertificate(identity.certificate);
+  for (const std::string& root : identity.root_certificates) {
+    if (root != identity.certificate) text += EncodePemCertificate(root);
+  }
+  return {text};
+}
+
+Result<GroupCredentials> GenerateNamedKey(const std::string& common_name) {
+  ASSIGN_OR_RETURN(const GeneratedCertificate generated,
+                   GenerateSelfSignedCertificate(common_name, /*alternative_names=*/""));
+  return GroupCredentials{generated.key_pem + generated.certificate_pem};
 }
 
 }  // namespace
 
 Result<GroupCredentials> GenerateGroupCredentials(GroupOrigin origin) {
-  ASSIGN_OR_RETURN(const GeneratedCertificate generated,
-                   GenerateSelfSignedCertificate(
-                       origin == GroupOrigin::kFork ? kForkCommonName : kGroupCommonName,
-                       /*alternative_names=*/""));
-  return GroupCredentials{generated.key_pem + generated.certificate_pem};
+  return GenerateNamedKey(origin == GroupOrigin::kFork ? kForkCommonName : kGroupCommonName);
 }
 
 Result<GroupCredentials> IssueReaderCredentials(const GroupCredentials& credentials,
                                                 const std::string& name, WallTime expiry) {
-  ASSIGN_OR_RETURN(const ParsedCredentials parsed, ParseCredentials(credentials));
+  ASSIGN_OR_RETURN(const PemIdentity issuer, ParseCredentials(credentials));
   ASSIGN_OR_RETURN(const GeneratedCertificate issued,
                    IssueCertificate(name, expiry, credentials.pem_text));
-  const BioPointer issuer(BIO_new(BIO_s_mem()), BIO_free);
-  if (!issuer || PEM_write_bio_X509(issuer.get(), parsed.certificate.get()) != 1)
-    return MakeOpenSslError(StatusCode::kInternalError, "encode the group's certificate");
-  char* issuer_pem = nullptr;
-  const auto size_bytes = static_cast<size_t>(BIO_get_mem_data(issuer.get(), &issuer_pem));
   return GroupCredentials{issued.key_pem + issued.certificate_pem +
-                          std::string(issuer_pem, size_bytes)};
+                          EncodePemCertificate(issuer.certificate)};
 }
 
 Result<std::string> GetGroupId(const GroupCredentials& credentials) {
-  ASSIGN_OR_RETURN(const ParsedCredentials parsed, ParseCredentials(credentials));
-  std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
-  if (X509_pubkey_digest(parsed.certificate.get(), EVP_sha256(), digest.data(), nullptr) != 1) {
-    return MakeOpenSslError(StatusCode::kInternalError, "hash the group's public key");
+  ASSIGN_OR_RETURN(const PemIdentity identity, ParseCredentials(credentials));
+  return ReadGroupKeyName(identity.root_certificates.front()).group_id;
+}
+
+Result<GroupCredentials> GenerateNextGroupKey(const GroupCredentials& credentials) {
+  ASSIGN_OR_RETURN(const PemIdentity identity, ParseFullCredentials(credentials));
+  GroupKeyName name = ReadGroupKeyName(identity.certificate);
+  for (const std::string& root : identity.root_certificates)
+    name.generation = std::max(name.generation, ReadGroupKeyName(root).generation);
+  return GenerateNamedKey(
+      fmt::format("{}{} {}", kRotatedNamePrefix, name.group_id, name.generation + 1));
+}
+
+Result<GroupCredentials> ApplyRotationStep(const GroupCredentials& credentials,
+                                           const GroupCredentials& new_key, RotationStep step) {
+  ASSIGN_OR_RETURN(PemIdentity identity, ParseFullCredentials(credentials));
+  ASSIGN_OR_RETURN(const PemIdentity new_identity, ParseFullCredentials(new_key));
+  const GroupKeyName name = ReadGroupKeyName(identity.certificate);
+  const GroupKeyName new_name = ReadGroupKeyName(new_identity.certificate);
+  if (new_name.group_id != name.group_id) {
+    return MakeError(StatusCode::kInvalidParameterValue,
+                     "the new key belongs to group {}, not to group {}", new_name.group_id,
+                     name.group_id);
   }
-  return absl::BytesToHexString({reinterpret_cast<const char*>(digest.data()), 8});
+  const bool presents_new_key = identity.certificate == new_identity.certificate;
+  if (!presents_new_key && new_name.generation <= name.generation) {
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "another rotation has installed generation {} of the key; the new key has "
+                     "generation {}",
+                     name.generation, new_name.generation);
+  }
+  std::vector<std::string>& roots = identity.root_certificates;
+  if (std::ranges::count(roots, new_identity.certificate) == 0)
+    roots.push_back(new_identity.certificate);
+  if (step >= RotationStep::kPresentNewKey) {
+    identity.key_pem = new_identity.key_pem;
+    identity.certificate = new_identity.certificate;
+  }
+  if (step == RotationStep::kDistrustOldKeys) {
+    // A concurrent rotation to a higher generation can already present its key elsewhere.
+    std::erase_if(roots, [&](const std::string& root) {
+      return root != identity.certificate &&
+             ReadGroupKeyName(root).generation <= new_name.generation;
+    });
+  }
+  return EncodeCredentials(identity);
 }
 
 }  // namespace tallydb

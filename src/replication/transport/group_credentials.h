@@ -8,8 +8,9 @@
 namespace tallydb {
 
 // The secret of one replica group: a private key and its self-signed certificate, as PEM text.
-// Every node and administrator of the group holds the same one, and trusts only that certificate.
-// Store it in a file with mode 0600.
+// Every node and administrator of the group holds the same one, and trusts only the self-signed
+// certificates of this text. There are several only during a rotation. Store it in a file with
+// mode 0600.
 struct GroupCredentials {
   std::string pem_text;
 };
@@ -25,8 +26,19 @@ Result<GroupCredentials> GenerateGroupCredentials(GroupOrigin origin = GroupOrig
 Result<GroupCredentials> IssueReaderCredentials(const GroupCredentials& credentials,
                                                 const std::string& name, WallTime expiry);
 
-// Returns a public fingerprint of the group (16 hexadecimal digits), or kConfigFileError if
-// `credentials` is malformed.
+// Returns a public fingerprint of the group's first key (16 hexadecimal digits), or
+// kConfigFileError if `credentials` is malformed.
 Result<std::string> GetGroupId(const GroupCredentials& credentials);
+
+// Every holder of the credentials completes a step before any begins the next one. So any two of
+// them can connect at all times; see journal/decisions/key-rotation.md.
+enum class RotationStep : uint8_t { kTrustNewKey, kPresentNewKey, kDistrustOldKeys };
+
+// Returns a key for the same group, with a higher generation than any in `credentials`.
+Result<GroupCredentials> GenerateNextGroupKey(const GroupCredentials& credentials);
+// Returns `credentials` after `step`, or unchanged if they have passed it. Fails if they present a
+// different key of the same or a higher generation.
+Result<GroupCredentials> ApplyRotationStep(const GroupCredentials& credentials,
+                                           const GroupCredentials& new_key, RotationStep step);
 
 }  // namespace tallydb

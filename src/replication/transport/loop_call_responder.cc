@@ -41,6 +41,13 @@ bool LoopCallResponder::TryAdoptConnection(const std::shared_ptr<PeerConnection>
                                 [this, connection] { connections_.insert(connection); });
 }
 
+void LoopCallResponder::CloseDistrustedConnections() {
+  loop_.Post([this] {
+    for (const auto connections = connections_; const auto& connection : connections)
+      connection->CloseIfDistrusted();
+  });
+}
+
 Status LoopCallResponder::HandleFrame(PeerConnection& connection, Frame frame) {
   wire::RpcHeader header;
   if (frame.kind != FrameKind::kRpcRequest || !header.ParseFromString(frame.header)) {

@@ -23,6 +23,8 @@ class LoopCallResponder final : private PeerConnection::Observer {
 
   // Call on the loop of `connection`, as PeerConnection::MoveToLoop.
   bool TryAdoptConnection(const std::shared_ptr<PeerConnection>& connection);
+  // Calls PeerConnection::CloseIfDistrusted, soon, for each connection that has been adopted.
+  void CloseDistrustedConnections();
 
  private:
   Status HandleFrame(PeerConnection& connection, Frame frame) override;

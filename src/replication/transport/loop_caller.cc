@@ -22,13 +22,13 @@ std::atomic<int> loop_connection_count = 0;
 
 }  // namespace
 
-LoopCaller& LoopCaller::GetCurrent(const std::shared_ptr<TlsContext>& tls_context,
+LoopCaller& LoopCaller::GetCurrent(const std::shared_ptr<const PeerTls>& tls,
                                    std::string_view peer_address) {
   thread_local std::list<LoopCaller> callers;
   for (LoopCaller& caller : callers) {
-    if (caller.tls_context_ == tls_context && caller.peer_address_ == peer_address) return caller;
+    if (caller.tls_ == tls && caller.peer_address_ == peer_address) return caller;
   }
-  return callers.emplace_back(tls_context, peer_address);
+  return callers.emplace_back(tls, peer_address);
 }
 
 LoopCaller::~LoopCaller() {
@@ -44,12 +44,14 @@ void LoopCaller::Connect(const std::vector<SocketAddress>& addresses) {
   }
   Observer& observer = *this;
   const auto connection = std::make_shared<PeerConnection>(*EventLoop::GetCurrent(), observer,
-                                                           peer_address_, TlsRole::kClient);
+                                                           *tls_, peer_address_, TlsRole::kClient);
   connection_ = connection;
-  connection->Connect(addresses, *tls_context_);
+  connection->Connect(addresses);
 }
 
 void LoopCaller::Call(std::string_view method, RpcCallback callback) {
+  if (const std::shared_ptr<PeerConnection> connection = connection_)
+    connection->CloseIfDistrusted();
   wire::RpcHeader header;
   header.set_call_id(++last_call_id_);
   header.set_method(std::string(method));

@@ -16,11 +16,11 @@ namespace tallydb {
 class LoopCaller final : private PeerConnection::Observer {
  public:
   // Returns the caller of the current event loop, which lives until that loop's thread ends.
-  static LoopCaller& GetCurrent(const std::shared_ptr<TlsContext>& tls_context,
+  static LoopCaller& GetCurrent(const std::shared_ptr<const PeerTls>& tls,
                                 std::string_view peer_address);
 
-  LoopCaller(std::shared_ptr<TlsContext> tls_context, std::string_view peer_address)
-      : tls_context_(std::move(tls_context)), peer_address_(peer_address) {}
+  LoopCaller(std::shared_ptr<const PeerTls> tls, std::string_view peer_address)
+      : tls_(std::move(tls)), peer_address_(peer_address) {}
   LoopCaller(const LoopCaller&) = delete;
   ~LoopCaller() override;
 
@@ -35,7 +35,7 @@ class LoopCaller final : private PeerConnection::Observer {
   Status HandleFrame(PeerConnection& connection, Frame frame) override;
   void HandleClose(PeerConnection& connection, const Status& cause) override;
 
-  const std::shared_ptr<TlsContext> tls_context_;
+  const std::shared_ptr<const PeerTls> tls_;
   const std::string peer_address_;
   std::shared_ptr<PeerConnection> connection_;
   MonotonicTime reconnect_time_;

@@ -47,18 +47,18 @@ Status ConfigureFailureDetection(int descriptor) {
 
 }  // namespace
 
-PeerConnection::PeerConnection(EventLoop& loop, Observer& observer, std::string peer_address,
-                               TlsRole role, std::shared_ptr<ReaderMemoryBudget> reader_budget)
+PeerConnection::PeerConnection(EventLoop& loop, Observer& observer, const PeerTls& tls,
+                               std::string peer_address, TlsRole role,
+                               std::shared_ptr<ReaderMemoryBudget> reader_budget)
     : loop_(&loop),
       observer_(&observer),
+      tls_(tls),
       peer_address_(std::move(peer_address)),
       role_(role),
       reader_budget_(std::move(reader_budget)) {}
 
-void PeerConnection::Connect(const std::vector<SocketAddress>& addresses,
-                             const TlsContext& tls_context) {
+void PeerConnection::Connect(const std::vector<SocketAddress>& addresses) {
   if (is_closed_) return;
-  tls_context_ = &tls_context;
   addresses_ = addresses;
   remaining_attempt_count_ = addresses.size() == 1 ? 1 : 2 * addresses.size();
   ConnectToNextAddress();
@@ -69,10 +69,10 @@ void PeerConnection::ConnectToNextAddress() {
   Result<UniqueDescriptor> descriptor = StartConnect(addresses_.front());
   std::ranges::rotate(addresses_, addresses_.begin() + 1);
   if (!descriptor.IsOk()) return HandleFailure(descriptor.GetStatus());
-  Start(*std::move(descriptor), *tls_context_);
+  Start(*std::move(descriptor));
 }
 
-void PeerConnection::Start(UniqueDescriptor descriptor, const TlsContext& tls_context) {
+void PeerConnection::Start(UniqueDescriptor descriptor) {
   if (is_closed_) return;
   const int socket = descriptor.Get();
   {
@@ -86,7 +86,8 @@ void PeerConnection::Start(UniqueDescriptor descriptor, const TlsContext& tls_co
     HandleFailure(MakeError(StatusCode::kConnectionFailure, "the connection setup timed out"));
   });
   Status status = ConfigureFailureDetection(socket);
-  if (status.IsOk()) status = stream_->StartTls(tls_context, role_);
+  verified_tls_version_ = tls_.GetVersion();
+  if (status.IsOk()) status = stream_->StartTls(*tls_.GetContext(), role_);
   if (status.IsOk()) status = loop_->Watch(socket, kPeerEpollEvents, *this);
   if (!status.IsOk()) HandleFailure(status);
 }
@@ -182,19 +183,36 @@ Status PeerConnection::ContinueHandshake() {
   RETURN_IF_ERROR(GetConnectStatus(stream_->GetDescriptor()));
   const Result<bool> is_complete = stream_->ContinueHandshake();
   if (stream_->HasRejectedPeerCertificate()) {
-    return MakeError(StatusCode::kInvalidAuthorizationSpecification,
-                     "the peer belongs to another replica group: its certificate differs from the "
-                     "group credentials");
+    return MakeError(
+        StatusCode::kInvalidAuthorizationSpecification,
+        "the peer belongs to another replica group, or one of the two keys has been replaced: "
+        "its certificate differs from the group credentials");
   }
   RETURN_IF_ERROR(is_complete.GetStatus());
   if (*is_complete) {
     if (const CertificateSummary* reader = stream_->FindIssuedPeerCertificate()) reader_ = *reader;
+    RETURN_IF_ERROR(CheckPeerIsTrusted());
     if (reader_) input_charge_ = ReaderMemoryCharge(reader_budget_);
     loop_->CancelTimer(*handshake_timer_);
     const std::lock_guard lock(mutex_);
     is_authenticated_ = true;
   }
   return MakeOkStatus();
+}
+
+Status PeerConnection::CheckPeerIsTrusted() {
+  const uint64_t version = tls_.GetVersion();
+  if (version == std::exchange(verified_tls_version_, version)) return MakeOkStatus();
+  const std::shared_ptr<const TlsContext> context = tls_.GetContext();
+  const std::string_view certificate = stream_->GetPeerCertificate();
+  if (reader_ ? context->IsIssuedByGroup(certificate) : context->IsGroupCertificate(certificate))
+    return MakeOkStatus();
+  return {StatusCode::kConnectionFailure, "the key of this connection has been replaced"};
+}
+
+void PeerConnection::CloseIfDistrusted() {
+  if (!is_authenticated_ || is_closed_) return;
+  if (const Status status = CheckPeerIsTrusted(); !status.IsOk()) Close(status);
 }
 
 Status PeerConnection::ReadFrames() {

@@ -12,6 +12,7 @@
 #include "base/event_loop.h"
 #include "base/socket_stream.h"
 #include "replication/transport/frame.h"
+#include "replication/transport/peer_tls.h"
 #include "replication/transport/reader_memory.h"
 
 namespace tallydb {
@@ -28,10 +29,10 @@ class PeerConnection final : public IoHandler, public std::enable_shared_from_th
     virtual void HandleClose(PeerConnection& connection, const Status& cause) = 0;
   };
 
-  // `loop` and `observer` must live until Close. The buffers count against `reader_budget` if
-  // the peer is a reader.
-  PeerConnection(EventLoop& loop, Observer& observer, std::string peer_address, TlsRole role,
-                 std::shared_ptr<ReaderMemoryBudget> reader_budget = nullptr);
+  // `loop`, `observer` and `tls` must live until Close. The buffers count against `reader_budget`
+  // if the peer is a reader.
+  PeerConnection(EventLoop& loop, Observer& observer, const PeerTls& tls, std::string peer_address,
+                 TlsRole role, std::shared_ptr<ReaderMemoryBudget> reader_budget = nullptr);
 
   const std::string& GetPeerAddress() const { return peer_address_; }
   // Requires a connection that Connect has authenticated.
@@ -42,11 +43,14 @@ class PeerConnection final : public IoHandler, public std::enable_shared_from_th
   const CertificateSummary* FindReader() const { return reader_ ? &*reader_ : nullptr; }
 
   // Connect and Start do nothing after Close. Connect tries each address until one authenticates.
-  void Connect(const std::vector<SocketAddress>& addresses, const TlsContext& tls_context);
+  void Connect(const std::vector<SocketAddress>& addresses);
   // Takes an accepted or connecting socket.
-  void Start(UniqueDescriptor descriptor, const TlsContext& tls_context);
+  void Start(UniqueDescriptor descriptor);
   // Does nothing the second time.
   void Close(const Status& cause);
+
+  // Closes an authenticated connection if a key rotation has ended the trust in its peer.
+  void CloseIfDistrusted();
 
   // Continues on `loop`, which runs `on_arrival` first. Requires an open, authenticated connection
   // that is not handling events. Returns false, without an effect, if a task for it is pending.
@@ -63,6 +67,7 @@ class PeerConnection final : public IoHandler, public std::enable_shared_from_th
   void HandleFailure(const Status& cause);
   void ReleaseSocket();
   Status ContinueHandshake();
+  Status CheckPeerIsTrusted();
   Status ReadFrames();
   Status WriteQueuedBytes();
   // ChargeQueuedBuffer, WriteFirstBuffer and ScheduleIo require mutex_.
@@ -72,6 +77,7 @@ class PeerConnection final : public IoHandler, public std::enable_shared_from_th
 
   EventLoop* loop_;  // MoveToLoop writes these two, with mutex_.
   Observer* observer_;
+  const PeerTls& tls_;
   const std::string peer_address_;
   const TlsRole role_;
   const std::shared_ptr<ReaderMemoryBudget> reader_budget_;
@@ -80,7 +86,7 @@ class PeerConnection final : public IoHandler, public std::enable_shared_from_th
   std::optional<EventLoop::TimerId> handshake_timer_;
   bool has_hangup_ = false;
   std::optional<CertificateSummary> reader_;
-  const TlsContext* tls_context_ = nullptr;
+  uint64_t verified_tls_version_ = 0;
   std::vector<SocketAddress> addresses_;
   size_t remaining_attempt_count_ = 0;
 

@@ -60,7 +60,7 @@ class TcpTransport final : public HandlerRegistry,
  public:
   TcpTransport(std::shared_ptr<TlsContext> tls_context, UniqueDescriptor listener,
                const TcpTransportOptions& options)
-      : tls_context_(std::move(tls_context)),
+      : tls_(std::make_shared<PeerTls>(std::move(tls_context))),
         authorize_call_(options.authorize_call),
         reader_budget_(new ReaderMemoryBudget{options.reader_memory_limit_bytes}),
         listener_(std::move(listener)),
@@ -83,6 +83,16 @@ class TcpTransport final : public HandlerRegistry,
     if (!HasNumericHost(peer_address)) resolver_->ResolveAddress(peer_address, [](const auto&) {});
   }
 
+  Status ReplaceCredentials(const GroupCredentials& credentials) override {
+    ASSIGN_OR_RETURN(auto context, TlsContext::CreateForPeers(credentials.pem_text));
+    tls_->ReplaceContext(std::move(context));
+    return RunOnLoop([this] {
+      for (const auto& connection : ListConnections()) connection->CloseIfDistrusted();
+      for (LoopCallResponder& responder : responders_) responder.CloseDistrustedConnections();
+      return MakeOkStatus();
+    });
+  }
+
   void Send(OutgoingMessage outgoing) override {
     const std::shared_ptr<PeerConnection> connection =
         GetConnection(outgoing.peer_address, ToInteger(outgoing.channel));
@@ -102,7 +112,7 @@ class TcpTransport final : public HandlerRegistry,
 
   void CallFromLoop(std::string_view peer_address, std::string_view method,
                     RpcCallback callback) override {
-    LoopCaller& caller = LoopCaller::GetCurrent(tls_context_, peer_address);
+    LoopCaller& caller = LoopCaller::GetCurrent(tls_, peer_address);
     if (caller.ShouldConnect()) {
       std::unique_lock lock(links_mutex_);
       const std::vector<SocketAddress> addresses =
@@ -143,7 +153,7 @@ class TcpTransport final : public HandlerRegistry,
               const std::lock_guard links_lock(links_mutex_);
               links_[connection->GetPeerAddress()][link_index].addresses = *addresses;
             }
-            connection->Connect(*addresses, *tls_context_);
+            connection->Connect(*addresses);
             if (!HasNumericHost(connection->GetPeerAddress())) ScheduleNameCheck();
           });
     }
@@ -152,7 +162,7 @@ class TcpTransport final : public HandlerRegistry,
 
   std::shared_ptr<PeerConnection> CreateConnection(std::string address, TlsRole role) {
     Observer& observer = *this;
-    return std::make_shared<PeerConnection>(loop_, observer, std::move(address), role,
+    return std::make_shared<PeerConnection>(loop_, observer, *tls_, std::move(address), role,
                                             role == TlsRole::kServer ? reader_budget_ : nullptr);
   }
 
@@ -219,7 +229,7 @@ class TcpTransport final : public HandlerRegistry,
       const auto connection =
           CreateConnection(address.ToHostAndPort().ToString(), TlsRole::kServer);
       accepted_connections_.push_back(connection);
-      connection->Start(*std::move(descriptor), *tls_context_);
+      connection->Start(*std::move(descriptor));
     }
   }
 
@@ -369,28 +379,33 @@ class TcpTransport final : public HandlerRegistry,
     spdlog::warn("peer connection with {} failed: {}", address, cause.GetMessage());
   }
 
+  std::vector<std::shared_ptr<PeerConnection>> ListConnections() {
+    std::vector<std::shared_ptr<PeerConnection>> connections = accepted_connections_;
+    const std::lock_guard lock(links_mutex_);
+    for (const auto& [address, links] : links_) {
+      for (const Link& link : links) {
+        if (link.connection != nullptr) connections.push_back(link.connection);
+      }
+    }
+    return connections;
+  }
+
   Status CloseEverything() {
     for (const auto& [call_id, call] : pending_calls_) loop_.CancelTimer(call.timer);
     pending_calls_.clear();
     if (listener_.IsOpen()) loop_.Unwatch(listener_.Get(), *this);
     listener_ = UniqueDescriptor();
-    std::vector<std::shared_ptr<PeerConnection>> connections = accepted_connections_;
     {
       const std::lock_guard lock(links_mutex_);
       is_stopped_ = true;
-      for (const auto& [address, links] : links_) {
-        for (const Link& link : links) {
-          if (link.connection != nullptr) connections.push_back(link.connection);
-        }
-      }
     }
-    for (const auto& connection : connections) {
+    for (const auto& connection : ListConnections()) {
       connection->Close(MakeError(StatusCode::kAdminShutdown, "the transport is stopping"));
     }
     return MakeOkStatus();
   }
 
-  const std::shared_ptr<TlsContext> tls_context_;
+  const std::shared_ptr<PeerTls> tls_;
   const CallAuthorizer authorize_call_;
   const std::shared_ptr<ReaderMemoryBudget> reader_budget_;
 

@@ -9,6 +9,7 @@
 #include "base/clock.h"
 #include "base/status.h"
 #include "replication/peer_message.h"
+#include "replication/transport/group_credentials.h"
 
 namespace tallydb {
 
@@ -41,6 +42,12 @@ class Transport {
 
   // Resolves `peer_address` in the background, so that a later connection does not depend on DNS.
   virtual void PrefetchAddress(const std::string& /*peer_address*/) {}
+
+  // Later connections use `credentials`. Closes those whose peer they do not trust, and waits for
+  // that: do not call it from a handler.
+  virtual Status ReplaceCredentials(const GroupCredentials& /*credentials*/) {
+    return {StatusCode::kFeatureNotSupported, "this transport has no credentials"};
+  }
 
   // A message can be lost, delayed, reordered or duplicated, but not altered.
   virtual void Send(OutgoingMessage message) = 0;
