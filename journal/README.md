@@ -107,6 +107,11 @@ An entry describes the source as it was then, so its file names can be outdated.
 - [Statistics within 2% of the main job](decisions/diagnosis.md)
 - [Audit records that survive a crash](decisions/audit-spool.md)
 
+### Security
+
+- [Rotation of the group key](decisions/key-rotation.md)
+- [Access rules, delegated roles and the audit of data access](decisions/access-control.md)
+
 ### Build and tests
 
 - [Build time](decisions/build-time.md)

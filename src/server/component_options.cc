@@ -73,6 +73,11 @@ Result<ComponentOptions> MakeComponentOptions(const NodeConfig& config,
   options.transaction.work_memory_size_bytes = budget_bytes / 100 * kWorkMemoryPercent;
   options.transaction.prepare_memory_size_bytes = options.governor_budget_bytes / 2;
   options.database.default_settings = sql::ListDefaultSettings(config);
+  options.database.access_audit = {config.audit_role, config.audit_superusers};
+  if (options.database.access_audit.IsEnabled() && config.audit_log != "all") {
+    return MakeError(StatusCode::kConfigFileError,
+                     "audit_role and audit_superusers need audit_log = \"all\"");
+  }
   return options;
 }
 

@@ -206,6 +206,7 @@ class ServerNode final : public Node {
         LoadClientAccessFiles(config, data_directory_, listens_on_loopback_, options.wire));
     RETURN_IF_ERROR(
         database_->ReplaceSettings({.default_settings = options.database.default_settings,
+                                    .access_audit = options.database.access_audit,
                                     .maximum_session_count = options.wire.maximum_session_count}));
     SetLogLevels(config);
     const std::lock_guard lock(wire_server_mutex_);

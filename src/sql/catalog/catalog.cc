@@ -279,20 +279,6 @@ bool Catalog::HasPrivilegesOfRole(ObjectId role_id, ObjectId other_role_id) cons
   return role_id == other_role_id || IsSuperuser(role_id) || InheritsRole(role_id, other_role_id);
 }
 
-bool Catalog::InheritsRole(ObjectId role_id, ObjectId other_role_id) const {
-  absl::flat_hash_set<ObjectId> visited_ids;
-  std::vector<ObjectId> pending_ids = {role_id};
-  while (!pending_ids.empty()) {
-    const Role* role = FindRole(pending_ids.back());
-    pending_ids.pop_back();
-    if (role == nullptr || !visited_ids.insert(role->id).second) continue;
-    if (role->id == other_role_id) return true;
-    pending_ids.insert(pending_ids.end(), role->granted_role_ids.begin(),
-                       role->granted_role_ids.end());
-  }
-  return false;
-}
-
 bool Catalog::AppliesPolicies(ObjectId role_id, const Table& table) const {
   return table.has_row_security && !IsSuperuser(role_id) &&
          (table.forces_row_security || !InheritsRole(role_id, table.access.owner_id));
@@ -306,6 +292,8 @@ PrivilegeSet Catalog::GetPrivileges(ObjectId role_id, const AccessControl& acces
       privileges |= granted_privileges;
     }
   }
+  if ((privileges & kPrivilegeSelect) == 0 && InheritsRole(role_id, kReadAllDataRoleId))
+    privileges |= kPrivilegeSelect;
   return privileges;
 }
 
@@ -419,6 +407,7 @@ void Catalog::PutPredefinedRoles() {
            .granted_role_ids = {kReadAllSettingsRoleId, kReadAllStatisticsRoleId}});
   Put(Role{.id = kReadAllSettingsRoleId, .name = "pg_read_all_settings"});
   Put(Role{.id = kReadAllStatisticsRoleId, .name = "pg_read_all_stats"});
+  Put(Role{.id = kReadAllDataRoleId, .name = "pg_read_all_data"});
   Put(Role{.id = kSignalBackendRoleId, .name = "pg_signal_backend"});
 }
 

@@ -105,6 +105,8 @@ struct SearchPath {
   auto operator<=>(const SearchPath&) const = default;
 };
 
+enum class MembershipKind : uint8_t { kInherited, kAny };
+
 struct ReferencingKey {
   const Table* child_table = nullptr;
   const ForeignKey* foreign_key = nullptr;
@@ -181,6 +183,12 @@ class Catalog {
   bool InheritsRole(ObjectId role_id, ObjectId other_role_id) const;
   // Like InheritsRole, but a superuser has the privileges of every role.
   bool HasPrivilegesOfRole(ObjectId role_id, ObjectId other_role_id) const;
+  // Like InheritsRole, but also follows the memberships that give no privileges.
+  bool IsMemberOfRole(ObjectId role_id, ObjectId other_role_id) const;
+  // Returns the role through which `role_id` has the ADMIN OPTION on the other, or kNoObjectId.
+  ObjectId FindAdministrator(ObjectId role_id, ObjectId other_role_id, MembershipKind kind) const;
+  bool CanCreateRoles(ObjectId role_id) const;
+  bool CanUseSchema(ObjectId role_id, const Schema& schema) const;
   bool AppliesPolicies(ObjectId role_id, const Table& table) const;
   PrivilegeSet GetPrivileges(ObjectId role_id, const AccessControl& access) const;
   // Omits the privileges on the whole table.

@@ -108,9 +108,10 @@ DEFINE_STORED_FIELDS(Table, commit_action, is_populated, has_row_security, force
 DEFINE_STORED_FIELDS(Sequence, id, name, type, counter_id, first_value, start_value, increment,
                      minimum_value, maximum_value, cache_size, is_cyclic, owner_table_id,
                      owner_column_index, access, comment, schema_id)
+DEFINE_STORED_FIELDS(RoleMembership, role_id, grantor_id, has_admin_option, is_inherited)
 DEFINE_STORED_FIELDS(Role, id, name, is_superuser, can_login, password_verifier, granted_role_ids,
                      connection_limit, settings, has_password_expiry, password_expiry_timestamp,
-                     can_replicate)
+                     can_replicate, can_create_roles, extended_memberships)
 DEFINE_STORED_FIELDS(DatabaseDefinition, name, schema_access, schema_comment, has_public_schema,
                      comment, access, settings, has_version1_origin, catalog_format)
 DEFINE_STORED_FIELDS(PublicationTable, id, table_id, row_filter, column_indexes)

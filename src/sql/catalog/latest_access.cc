@@ -85,7 +85,7 @@ std::vector<uint32_t> ListAccessInputs(const LatestAccess& access, const Object&
       catalog.GetPrivileges(role_id, object.access) & (kPrivilegeSelect | kPrivilegeExecute);
   std::vector<uint32_t> inputs = {privileges, catalog.IsSuperuser(role_id)};
   if (const Schema* schema = std::get_if<Schema>(access.FindLastDefinition(object.schema_id)))
-    inputs.push_back(catalog.GetPrivileges(role_id, schema->access) & kPrivilegeUsage);
+    inputs.push_back(catalog.CanUseSchema(role_id, *schema));
   if constexpr (std::is_same_v<Object, Routine>) {
     inputs.push_back(object.access.owner_id);
     inputs.push_back(new_object->is_security_definer);
@@ -181,7 +181,7 @@ std::shared_ptr<const Catalog> ApplyLatestAccess(std::shared_ptr<const Catalog> 
   for (const auto& [id, role] : latest.catalog->GetRoles()) {
     const Role* old_role = snapshot->FindRole(id);
     if (old_role == nullptr || old_role->is_superuser != role->is_superuser ||
-        old_role->granted_role_ids != role->granted_role_ids)
+        old_role->ListMemberships() != role->ListMemberships())
       replacements.emplace_back(*role);
   }
   for (const auto& [id, role] : snapshot->GetRoles()) {

@@ -28,8 +28,9 @@ inline constexpr ObjectId kMonitorRoleId = 3373;
 inline constexpr ObjectId kReadAllSettingsRoleId = 3374;
 inline constexpr ObjectId kReadAllStatisticsRoleId = 3375;
 inline constexpr ObjectId kSignalBackendRoleId = 4200;
+inline constexpr ObjectId kReadAllDataRoleId = 6181;
 constexpr bool IsPredefinedRole(ObjectId role_id) {
-  return role_id >= kMonitorRoleId && role_id <= kSignalBackendRoleId;
+  return role_id >= kMonitorRoleId && role_id <= kReadAllDataRoleId;
 }
 inline constexpr ObjectId kDatabaseObjectId = 1;
 inline constexpr ObjectId kCatalogSchemaOid = 11;
@@ -487,6 +488,17 @@ struct Sequence {
   ObjectId schema_id = kPublicSchemaOid;
 };
 
+struct RoleMembership {
+  ObjectId role_id = kNoObjectId;
+  ObjectId grantor_id = kBootstrapRoleId;  // Stands for every superuser.
+  bool has_admin_option = false;
+  // False for the membership that a role's creator gets, which also permits no SET ROLE.
+  bool is_inherited = true;
+
+  bool IsPlain() const { return *this == RoleMembership{role_id}; }
+  bool operator==(const RoleMembership&) const = default;
+};
+
 struct Role {
   ObjectId id = kNoObjectId;
   std::string name;
@@ -494,12 +506,17 @@ struct Role {
   bool can_login = false;
   // PostgreSQL's format: SCRAM-SHA-256$<iterations>:<salt>$<StoredKey>:<ServerKey>. Can be empty.
   std::string password_verifier;
-  std::vector<ObjectId> granted_role_ids;       // The roles whose privileges this role inherits.
+  std::vector<ObjectId> granted_role_ids;       // Its plain memberships.
   int connection_limit = -1;                    // On each node. Negative for no limit.
   std::map<std::string, std::string> settings;  // The defaults of its sessions.
   bool has_password_expiry = false;             // VALID UNTIL
   int64_t password_expiry_timestamp = 0;
   bool can_replicate = false;
+  bool can_create_roles = false;
+  std::vector<RoleMembership> extended_memberships;  // The others. They need group format 4.
+
+  std::vector<RoleMembership> ListMemberships() const;
+  void SetMemberships(const std::vector<RoleMembership>& memberships);
 };
 
 struct Schema {

@@ -39,7 +39,7 @@ SearchPath ResolveSearchPath(const Catalog& catalog, std::string_view setting, O
     path.temporary_schema_id = temporary_schema_id;
   if (catalog.HasRowSecurity()) path.policy_role_id = role_id;
   for (const auto& [id, schema] : catalog.GetSchemas()) {
-    if ((catalog.GetPrivileges(role_id, schema->access) & kPrivilegeUsage) == 0) {
+    if (!catalog.CanUseSchema(role_id, *schema)) {
       path.denied_schema_ids.push_back(id);
     }
   }

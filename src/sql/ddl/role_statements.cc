@@ -5,6 +5,7 @@
 
 #include "base/fiber.h"
 #include "base/scram.h"
+#include "sql/ddl/role_memberships.h"
 #include "sql/ddl/sequence_statements.h"
 #include "sql/parser/option_list.h"
 #include "sql/routines/routine_host.h"
@@ -14,20 +15,27 @@
 namespace tallydb::sql {
 namespace {
 
-// Whoever changes memberships or drops a role locks this identifier, which no object has, so that
-// concurrent grants cannot form a cycle. Each role is also changed under its own lock.
-constexpr ObjectId kMembershipLockId = 2;
-
-Status CheckCanManageRoles(const SchemaEditor& editor) {
-  if (editor.GetCatalog().IsSuperuser(editor.GetRoleId())) return MakeOkStatus();
-  return {StatusCode::kInsufficientPrivilege, "must be superuser to manage roles"};
+// The permission is checked before a lock too, so that an ordinary role cannot block others.
+Status CheckCanManageRole(const SchemaEditor& editor, ObjectId role_id) {
+  const Catalog& catalog = editor.GetCatalog();
+  if (catalog.IsSuperuser(editor.GetRoleId())) return MakeOkStatus();
+  if (catalog.CanCreateRoles(editor.GetRoleId()) && !catalog.IsSuperuser(role_id) &&
+      catalog.FindAdministrator(editor.GetRoleId(), role_id, MembershipKind::kAny) != kNoObjectId) {
+    return MakeOkStatus();
+  }
+  return Status(StatusCode::kInsufficientPrivilege, "permission denied to change the role")
+      .WithDetail(catalog.IsSuperuser(role_id)
+                      ? "Only a superuser can change a superuser."
+                      : "That needs the CREATEROLE attribute, and the ADMIN OPTION on the role.");
 }
 
-// The permission is checked before the lock too, so that an ordinary role cannot block others.
-Status BeginMembershipChange(SchemaEditor& editor) {
-  RETURN_IF_ERROR(CheckCanManageRoles(editor));
-  RETURN_IF_ERROR(editor.LockObject(kMembershipLockId, TableLockMode::kAccessExclusive));
-  return CheckCanManageRoles(editor);
+// A role can pass on only the attributes that it has. To create a role without them needs none.
+Status CheckCanChangeAttribute(const SchemaEditor& editor, bool Role::*attribute,
+                               std::string_view name) {
+  const Role* role = editor.GetCatalog().FindRole(editor.GetRoleId());
+  if (role != nullptr && (role->is_superuser || role->*attribute)) return MakeOkStatus();
+  return MakeError(StatusCode::kInsufficientPrivilege,
+                   "permission denied: only a role with the {} attribute can change it", name);
 }
 
 Result<Role> CopyRole(SchemaEditor& editor, const PgQuery__RoleSpec& specification,
@@ -35,6 +43,20 @@ Result<Role> CopyRole(SchemaEditor& editor, const PgQuery__RoleSpec& specificati
   ASSIGN_OR_RETURN(const ObjectId id, editor.ResolveRole(specification, mode));
   if (const Role* role = editor.GetCatalog().FindRole(id)) return *role;
   return Status(StatusCode::kUndefinedObject, "role \"public\" does not exist");
+}
+
+Result<Role> CopyRoleForChange(SchemaEditor& editor, const PgQuery__RoleSpec& specification,
+                               bool permits_own_role,
+                               TableLockMode mode = TableLockMode::kShareUpdateExclusive) {
+  const auto check_permission = [&](ObjectId id) {
+    return permits_own_role && id == editor.GetRoleId() ? MakeOkStatus()
+                                                        : CheckCanManageRole(editor, id);
+  };
+  ASSIGN_OR_RETURN(const ObjectId id, editor.ResolveRole(specification));
+  RETURN_IF_ERROR(check_permission(id));
+  ASSIGN_OR_RETURN(Role role, CopyRole(editor, specification, mode));
+  RETURN_IF_ERROR(check_permission(role.id));
+  return role;
 }
 
 Status SetPassword(Role& role, const PgQuery__DefElem& option) {
@@ -55,6 +77,7 @@ Status SetPassword(Role& role, const PgQuery__DefElem& option) {
 
 Status ApplyRoleOptions(SchemaEditor& editor, Role& role, ParseNodeList options) {
   RETURN_IF_ERROR(CheckOptionsAreDistinct(options));
+  const bool is_new = role.id == kNoObjectId;
   for (const ParseNode* node : options) {
     const PgQuery__DefElem& option = *node->def_elem;
     const std::string_view name = option.defname;
@@ -63,7 +86,15 @@ Status ApplyRoleOptions(SchemaEditor& editor, Role& role, ParseNodeList options)
     if (name == "password") {
       RETURN_IF_ERROR(SetPassword(role, option));
     } else if (name == "superuser") {
+      if (is_set || !is_new)
+        RETURN_IF_ERROR(CheckCanChangeAttribute(editor, &Role::is_superuser, "SUPERUSER"));
       role.is_superuser = is_set;
+    } else if (name == "createrole") {
+      if (is_set) {
+        RETURN_IF_ERROR(RequireGroupFormat(editor.GetGroupFormat(), GroupFormat::kVersion4,
+                                           "the role attribute CREATEROLE"));
+      }
+      role.can_create_roles = is_set;
     } else if (name == "canlogin") {
       role.can_login = is_set;
     } else if (name == "isreplication") {
@@ -71,6 +102,8 @@ Status ApplyRoleOptions(SchemaEditor& editor, Role& role, ParseNodeList options)
         RETURN_IF_ERROR(RequireGroupFormat(editor.GetGroupFormat(), GroupFormat::kVersion4,
                                            "the role attribute REPLICATION"));
       }
+      if (is_set || !is_new)
+        RETURN_IF_ERROR(CheckCanChangeAttribute(editor, &Role::can_replicate, "REPLICATION"));
       role.can_replicate = is_set;
     } else if (name == "connectionlimit") {
       ASSIGN_OR_RETURN(role.connection_limit, GetOptionInteger(option));
@@ -83,11 +116,8 @@ Status ApplyRoleOptions(SchemaEditor& editor, Role& role, ParseNodeList options)
                                     GetStringValue(*option.arg), expiry));
       role.has_password_expiry = true;
       role.password_expiry_timestamp = expiry.GetInteger();
-    } else if (name == "addroleto") {
-      for (const ParseNode* item : PARSE_LIST(*option.arg->list, items)) {
-        ASSIGN_OR_RETURN(const Role granted_role, CopyRole(editor, *item->role_spec));
-        role.granted_role_ids.push_back(granted_role.id);
-      }
+    } else if (is_new && (name == "addroleto" || name == "rolemembers" || name == "adminmembers")) {
+      continue;                                                 // See GrantInitialMemberships.
     } else if (!is_boolean || is_set != (name == "inherit")) {  // Defaults such as NOCREATEDB pass.
       return MakeUnsupportedError(fmt::format("role option \"{}\"", name));
     }
@@ -155,10 +185,45 @@ std::optional<ObjectAddress> FindDependentObject(const Catalog& catalog, ObjectI
   return std::nullopt;
 }
 
+Status MakeCreationDeniedError() {
+  return Status(StatusCode::kInsufficientPrivilege, "permission denied to create role")
+      .WithDetail("That needs the CREATEROLE attribute.");
+}
+
+// Applies IN ROLE, ROLE and ADMIN, and lets a creator that is not a superuser manage its role.
+Status GrantInitialMemberships(SchemaEditor& editor, ObjectId role_id, ParseNodeList options) {
+  if (!editor.GetCatalog().IsSuperuser(editor.GetRoleId())) {
+    RETURN_IF_ERROR(LockMemberships(editor));
+    if (!editor.GetCatalog().CanCreateRoles(editor.GetRoleId())) return MakeCreationDeniedError();
+    RETURN_IF_ERROR(
+        GrantMembership(editor, editor.GetRoleId(),
+                        {.role_id = role_id, .has_admin_option = true, .is_inherited = false}));
+  }
+  for (const ParseNode* node : options) {
+    const std::string_view name = node->def_elem->defname;
+    const bool adds_member = name == "rolemembers" || name == "adminmembers";
+    if (!adds_member && name != "addroleto") continue;
+    // A superuser's IN ROLE changes only the new role, which cannot be part of a cycle yet.
+    if (adds_member) RETURN_IF_ERROR(LockMemberships(editor));
+    for (const ParseNode* item : PARSE_LIST(*node->def_elem->arg->list, items)) {
+      ASSIGN_OR_RETURN(const Role other_role,
+                       CopyRole(editor, *item->role_spec,
+                                adds_member ? TableLockMode::kShareUpdateExclusive
+                                            : TableLockMode::kAccessShare));
+      const Role& granted_role = adds_member ? *editor.GetCatalog().FindRole(role_id) : other_role;
+      RoleMembership membership{.role_id = granted_role.id,
+                                .has_admin_option = name == "adminmembers"};
+      ASSIGN_OR_RETURN(membership.grantor_id, SelectGrantor(editor, granted_role));
+      RETURN_IF_ERROR(GrantMembership(editor, adds_member ? other_role.id : role_id, membership));
+    }
+  }
+  return MakeOkStatus();
+}
+
 }  // namespace
 
 Status CreateRole(SchemaEditor& editor, const PgQuery__CreateRoleStmt& statement) {
-  RETURN_IF_ERROR(CheckCanManageRoles(editor));
+  if (!editor.GetCatalog().CanCreateRoles(editor.GetRoleId())) return MakeCreationDeniedError();
   RETURN_IF_ERROR(editor.LockName(kBootstrapRoleId, statement.role));
   Role role{.name = statement.role,
             .can_login = statement.stmt_type == PG_QUERY__ROLE_STMT_TYPE__ROLESTMT_USER};
@@ -171,18 +236,15 @@ Status CreateRole(SchemaEditor& editor, const PgQuery__CreateRoleStmt& statement
   RETURN_IF_ERROR(ApplyRoleOptions(editor, role, PARSE_LIST(statement, options)));
   RETURN_IF_ERROR(CheckHasNoPreparedTransaction(editor, role));
   ASSIGN_OR_RETURN(role.id, editor.AllocateId());
-  editor.Put(std::move(role));
-  return MakeOkStatus();
+  editor.Put(role);
+  return GrantInitialMemberships(editor, role.id, PARSE_LIST(statement, options));
 }
 
 Status AlterRole(SchemaEditor& editor, const PgQuery__AlterRoleStmt& statement) {
-  ASSIGN_OR_RETURN(const ObjectId id, editor.ResolveRole(*statement.role));
-  const bool changes_own_password =
-      id == editor.GetRoleId() && statement.n_options == 1 &&
+  const bool changes_only_password =
+      statement.n_options == 1 &&
       std::string_view(statement.options[0]->def_elem->defname) == "password";
-  if (!changes_own_password) RETURN_IF_ERROR(CheckCanManageRoles(editor));
-  ASSIGN_OR_RETURN(Role role,
-                   CopyRole(editor, *statement.role, TableLockMode::kShareUpdateExclusive));
+  ASSIGN_OR_RETURN(Role role, CopyRoleForChange(editor, *statement.role, changes_only_password));
   RETURN_IF_ERROR(ApplyRoleOptions(editor, role, PARSE_LIST(statement, options)));
   if (role.id == kBootstrapRoleId && !role.is_superuser) {
     return {StatusCode::kInsufficientPrivilege, "the first administrator must stay a superuser"};
@@ -192,9 +254,12 @@ Status AlterRole(SchemaEditor& editor, const PgQuery__AlterRoleStmt& statement) 
 }
 
 Status DropRoles(SchemaEditor& editor, const PgQuery__DropRoleStmt& statement) {
-  RETURN_IF_ERROR(BeginMembershipChange(editor));
+  if (!editor.GetCatalog().CanCreateRoles(editor.GetRoleId()))
+    return {StatusCode::kInsufficientPrivilege, "permission denied to drop role"};
+  RETURN_IF_ERROR(LockMemberships(editor));
   for (const ParseNode* node : PARSE_LIST(statement, roles)) {
-    Result<Role> result = CopyRole(editor, *node->role_spec, TableLockMode::kAccessExclusive);
+    Result<Role> result = CopyRoleForChange(editor, *node->role_spec, /*permits_own_role=*/false,
+                                            TableLockMode::kAccessExclusive);
     if (result.GetStatus().GetCode() == StatusCode::kUndefinedObject && statement.missing_ok) {
       editor.SendNotice(fmt::format("{}, skipping", result.GetStatus().GetMessage()));
       continue;
@@ -212,38 +277,8 @@ Status DropRoles(SchemaEditor& editor, const PgQuery__DropRoleStmt& statement) {
           .WithDetail(
               fmt::format("It owns or has privileges on {}.", DescribeAddress(catalog, *object)));
     }
-    for (const auto roles = catalog.GetRoles(); const auto& [id, other_role] : roles) {
-      if (std::ranges::count(other_role->granted_role_ids, role.id) == 0) continue;
-      RETURN_IF_ERROR(editor.LockObject(id, TableLockMode::kShareUpdateExclusive));
-      Role member = *editor.GetCatalog().FindRole(id);
-      std::erase(member.granted_role_ids, role.id);
-      editor.Put(std::move(member));
-    }
+    RETURN_IF_ERROR(RemoveRoleFromMemberships(editor, role.id));
     editor.Remove(role.id);
-  }
-  return MakeOkStatus();
-}
-
-Status ChangeMemberships(SchemaEditor& editor, const PgQuery__GrantRoleStmt& statement) {
-  if (statement.admin_opt || statement.grantor != nullptr) {
-    return MakeUnsupportedError("ADMIN OPTION or GRANTED BY");
-  }
-  RETURN_IF_ERROR(BeginMembershipChange(editor));
-  for (const ParseNode* grantee : PARSE_LIST(statement, grantee_roles)) {
-    ASSIGN_OR_RETURN(Role member,
-                     CopyRole(editor, *grantee->role_spec, TableLockMode::kShareUpdateExclusive));
-    for (const ParseNode* node : PARSE_LIST(statement, granted_roles)) {
-      ASSIGN_OR_RETURN(const Role* role,
-                       editor.GetCatalog().ResolveRole(node->access_priv->priv_name));
-      std::erase(member.granted_role_ids, role->id);
-      if (!statement.is_grant) continue;
-      if (editor.GetCatalog().InheritsRole(role->id, member.id)) {
-        return MakeError(StatusCode::kInvalidGrantOperation,
-                         "role \"{}\" is a member of role \"{}\"", role->name, member.name);
-      }
-      member.granted_role_ids.push_back(role->id);
-    }
-    editor.Put(std::move(member));
   }
   return MakeOkStatus();
 }
@@ -253,10 +288,8 @@ Status ChangeRoleSetting(SchemaEditor& editor, const PgQuery__AlterRoleSetStmt& 
   // There is one database, so IN DATABASE selects the same settings as its absence.
   if (*statement.database != '\0')
     RETURN_IF_ERROR(CheckDatabaseName(editor.GetCatalog(), statement.database));
-  ASSIGN_OR_RETURN(const ObjectId id, editor.ResolveRole(*statement.role));
-  if (id != editor.GetRoleId()) RETURN_IF_ERROR(CheckCanManageRoles(editor));
   ASSIGN_OR_RETURN(Role role,
-                   CopyRole(editor, *statement.role, TableLockMode::kShareUpdateExclusive));
+                   CopyRoleForChange(editor, *statement.role, /*permits_own_role=*/true));
   RETURN_IF_ERROR(ChangeSetting(editor, *statement.setstmt, role.settings));
   editor.Put(std::move(role));
   return MakeOkStatus();

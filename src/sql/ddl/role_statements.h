@@ -8,7 +8,6 @@ namespace tallydb::sql {
 Status CreateRole(SchemaEditor& editor, const PgQuery__CreateRoleStmt& statement);
 Status AlterRole(SchemaEditor& editor, const PgQuery__AlterRoleStmt& statement);
 Status DropRoles(SchemaEditor& editor, const PgQuery__DropRoleStmt& statement);
-Status ChangeMemberships(SchemaEditor& editor, const PgQuery__GrantRoleStmt& statement);
 
 // ALTER ROLE ... SET and ALTER DATABASE ... SET, with their RESET forms.
 Status ChangeRoleSetting(SchemaEditor& editor, const PgQuery__AlterRoleSetStmt& statement);

@@ -384,6 +384,8 @@ Result<ObjectId> SchemaEditor::ResolveRole(const PgQuery__RoleSpec& role, TableL
       // A stronger lock precedes a change of the role.
       if (IsPredefinedRole(resolved_role->id) && mode != TableLockMode::kAccessShare)
         return MakeError(StatusCode::kReservedName, "role name \"{}\" is reserved", name);
+      if (resolved_role->id == kReadAllDataRoleId)
+        RETURN_IF_ERROR(RequireGroupFormat(GetGroupFormat(), GroupFormat::kVersion4, name));
       return resolved_role->id;
     }
     if (GetCatalog().FindRole(GetRoleId()) != nullptr) return GetRoleId();

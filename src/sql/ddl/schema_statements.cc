@@ -15,6 +15,7 @@
 #include "sql/ddl/policy_statements.h"
 #include "sql/ddl/privilege_statements.h"
 #include "sql/ddl/publication_statements.h"
+#include "sql/ddl/role_memberships.h"
 #include "sql/ddl/role_statements.h"
 #include "sql/ddl/routine_statements.h"
 #include "sql/ddl/sequence_statements.h"

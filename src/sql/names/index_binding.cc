@@ -98,7 +98,7 @@ void AddDynamicTargets(const Catalog& catalog, const IndexBinding& binding, Obje
     return !catalog.IsTemporarySchema(schema_id) &&
            (IsOwnedByAnyRole(catalog, id, binding.owner_ids) ||
             (schema != nullptr && IsObjectVisible(catalog, {}, id) &&
-             (catalog.GetPrivileges(role_id, schema->access) & kPrivilegeUsage) != 0));
+             catalog.CanUseSchema(role_id, *schema)));
   };
   for (const auto& [id, object] : catalog.GetObjects()) {
     if (!CanDefineResult(*object)) continue;

@@ -247,6 +247,7 @@ Result<uint64_t> CopyFromClient(SessionContext& context, ActiveStatement& copy,
                                           context.GetEnvironment()));
     ASSIGN_OR_RETURN(const bool is_current, LockTables(context, catalog, inserter->GetTables()));
     if (!is_current) continue;
+    context.GetAudit().RecordAccess(inserter->GetTables());
     copy.SetUsedTables(inserter->GetTables());
     RETURN_IF_ERROR(context.GetConnection().BeginCopyIn(target.column_indexes.size(),
                                                         options.format.is_binary));

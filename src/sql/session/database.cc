@@ -205,6 +205,7 @@ class NodeDatabase final : public Database {
   Status ReplaceSettings(const DatabaseOptions& options) override {
     ASSIGN_OR_RETURN(node_.default_settings, MakeDefaultSettings(options.default_settings));
     node_.maximum_session_count = options.maximum_session_count;
+    node_.access_audit = std::make_shared<const AccessAuditOptions>(options.access_audit);
     ++node_.default_settings_version;
     return MakeOkStatus();
   }
@@ -220,7 +221,7 @@ class NodeDatabase final : public Database {
     ASSIGN_OR_RETURN(const auto catalog, ReadCatalogForLogin());
     const Role* user = catalog->FindRole(user_name);
     const Role* role = catalog->FindRole(role_name);
-    return user != nullptr && role != nullptr && catalog->InheritsRole(user->id, role->id);
+    return user != nullptr && role != nullptr && catalog->IsMemberOfRole(user->id, role->id);
   }
 
   ReplicationSlots* FindReplicationSlots() override { return &node_.replication_slots; }

@@ -25,9 +25,17 @@ class GroupAccess;
 
 using SettingList = std::vector<std::pair<std::string, std::string>>;
 
+struct AccessAuditOptions {
+  std::string role_name;  // The tables on which this role has a privilege are audited.
+  bool includes_superusers = false;
+
+  bool IsEnabled() const { return !role_name.empty() || includes_superusers; }
+};
+
 struct DatabaseOptions {
   // Defaults of session settings, such as {"lock_timeout", "10s"}.
   SettingList default_settings;
+  AccessAuditOptions access_audit;
   size_t maximum_session_count = 100;            // Only reported, as max_connections.
   size_t maximum_catalog_size_bytes = SIZE_MAX;  // Of its stored rows.
   bool is_log_only = false;                      // The node never has tables.
@@ -88,8 +96,8 @@ class Database {
   virtual Status MigrateCatalog(const std::stop_token& stop_token) = 0;
   // Returns the replicated DatabaseDefinition::catalog_format. Fails as FindPasswordVerifier does.
   virtual Result<GroupFormat> GetCatalogFormat() = 0;
-  // Takes the session limit and the default settings of `options`. Open sessions get them before
-  // their next transaction.
+  // Takes the session limit, the audit options and the default settings of `options`. Open sessions
+  // get them before their next transaction.
   virtual Status ReplaceSettings(const DatabaseOptions& options) = 0;
 
   // Returns the SCRAM verifier of `user_name`, or an empty string if that role does not exist, has

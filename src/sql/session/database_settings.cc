@@ -9,6 +9,8 @@ SettingDeclarations DeclareSettings(DatabaseSettings& settings) {
       RELOADABLE_SETTING(idle_in_transaction_session_timeout, TextField),
       RELOADABLE_SETTING(idle_session_timeout, TextField),
       RELOADABLE_SETTING(log_min_duration_statement, TextField),
+      RELOADABLE_SETTING(audit_role, TextField),
+      RELOADABLE_SETTING(audit_superusers, BooleanField),
   };
 }
 

@@ -12,6 +12,10 @@ struct DatabaseSettings {
   std::string idle_in_transaction_session_timeout;
   std::string idle_session_timeout;
   std::string log_min_duration_statement;
+
+  // See AccessAuditOptions.
+  std::string audit_role;
+  bool audit_superusers = false;
 };
 
 SettingDeclarations DeclareSettings(DatabaseSettings& settings);

@@ -28,7 +28,9 @@ struct NodeState {
   TransactionManager& transaction_manager;
   const DatabaseOptions options;
   std::atomic<std::shared_ptr<const SettingValues>> default_settings;
-  std::atomic<uint64_t> default_settings_version = 0;  // Increases after each replacement.
+  std::atomic<std::shared_ptr<const AccessAuditOptions>> access_audit =
+      std::make_shared<const AccessAuditOptions>(options.access_audit);
+  std::atomic<uint64_t> default_settings_version = 0;  // Increases after a replacement of either.
   std::atomic<size_t> maximum_session_count = options.maximum_session_count;
   StatementStatistics statement_statistics;
   std::atomic<uint64_t> definition_count = 0;

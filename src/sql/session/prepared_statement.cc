@@ -199,6 +199,7 @@ Status PreparedStatement::LockAndAuthorize(SessionContext& context) {
                      LockPlanTables(context, *plan_, authorized_role_id_ == context.GetRoleId()));
     authorized_role_id_ = context.GetRoleId();
   }
+  context.GetAudit().RecordAccess(plan_->tables);
   return context.GetBlock().CheckSuspendedWrites(*plan_);
 }
 

@@ -427,6 +427,7 @@ class ProtocolSession final : public Session, private InterruptSource {
     // Only a portal that the preceding Bind has started is executing without being a cursor.
     if (parsed && (portal.is_cursor || !portal.query.IsExecuting()))
       context_->GetActivity().ReportActive(parsed);
+    if (parsed) context_->GetAudit().RecordStatement(*parsed);
     return portal.Run([&]() -> Status {
       const bool is_first_execution = portal.state == Portal::State::kReady;
       RETURN_IF_ERROR(runner_.Start(portal));

@@ -100,6 +100,7 @@ void SessionActivity::ReportCompletion(uint64_t row_count) {
 
 void SessionActivity::ReportFailure(const Status& error) {
   const MonotonicTime start_time = std::exchange(statement_start_time_, kNoDeadline);
+  context_.GetAudit().RecordDenial(error);
   if (start_time == kNoDeadline) return;
   LogIfSlow(GetSystemMonotonicTime() - start_time,
             fmt::format("error {} in statement", FormatSqlState(error.GetCode())));

@@ -24,6 +24,29 @@ bool ChangesRolesOrPrivileges(const ParseNode& statement) {
   }
 }
 
+bool HasDirectGrant(const Table& table, ObjectId role_id) {
+  return table.access.grants.contains(role_id) ||
+         std::ranges::any_of(table.columns,
+                             [&](const Column& column) { return column.grants.contains(role_id); });
+}
+
+bool HasGrantOnPartition(const Catalog& catalog, const Table& table, ObjectId role_id) {
+  return std::ranges::any_of(catalog.GetPartitions(table.id).ListAll(),
+                             [&](const Table* partition) {
+                               return HasDirectGrant(*partition, role_id) ||
+                                      HasGrantOnPartition(catalog, *partition, role_id);
+                             });
+}
+
+// The rows of a partition are also rows of its partitioned table.
+bool IsTableAudited(const Catalog& catalog, const Table& table, ObjectId role_id) {
+  for (const Table* ancestor = &table; ancestor != nullptr;
+       ancestor = catalog.FindTable(ancestor->partition_bound.parent_id)) {
+    if (HasDirectGrant(*ancestor, role_id)) return true;
+  }
+  return table.IsPartitioned() && HasGrantOnPartition(catalog, table, role_id);
+}
+
 }  // namespace
 
 Status SessionAudit::RecordDefinition(const ParsedStatement& statement, const Status& outcome) {
@@ -65,12 +88,57 @@ void SessionAudit::RecordSavepointRollback(uint64_t savepoint_statement_count) {
     WriteRecord("savepoint_rollback", {{"statement_count", std::to_string(undone_count)}});
 }
 
-void SessionAudit::WriteRecord(std::string_view event, AuditFields fields) {
+void SessionAudit::WriteRecord(std::string_view event, AuditFields fields, AuditLevel level) {
   fields.insert(fields.begin(), {{"user", std::string(context_.GetSessionUserName())},
                                  {"role", std::string(context_.GetUserName())},
                                  {"client", context_.GetTransport()->client_address.host},
                                  {"pid", std::to_string(context_.GetProcessId())}});
-  WriteAuditRecord(AuditLevel::kChanges, event, fields);
+  WriteAuditRecord(level, event, fields);
+}
+
+void SessionAudit::ReloadAccessOptions() {
+  access_options_ = context_.GetNode().access_audit;
+  if (!access_options_->IsEnabled()) access_options_.reset();
+}
+
+std::string SessionAudit::DescribeClientStatement() const {
+  const ParsedStatement* statement = context_.GetActivity().FindStatement();
+  return statement != nullptr ? statement->GetIdentity()->text : "";
+}
+
+void SessionAudit::WriteSuperuserStatement(const ParsedStatement& statement) {
+  const Catalog& catalog = context_.GetCatalog();
+  if (access_options_->includes_superusers && (catalog.IsSuperuser(context_.GetSessionRoleId()) ||
+                                               catalog.IsSuperuser(context_.GetRoleId()))) {
+    WriteRecord("superuser", {{"statement", statement.GetNormalizedText()}}, AuditLevel::kAll);
+  }
+}
+
+void SessionAudit::WriteTableAccess(std::span<const TableUse> tables) {
+  if (access_options_->role_name.empty()) return;
+  const Catalog& catalog = context_.GetCatalog();
+  const Role* role = catalog.FindRole(access_options_->role_name);
+  if (role == nullptr) return;
+  for (const TableUse& use : tables) {
+    // The check of a foreign key shows no row, and its action has its own record.
+    if (use.is_implicit || !IsTableAudited(catalog, *use.table, role->id)) continue;
+    const Schema* schema = catalog.FindSchema(use.table->schema_id);
+    WriteRecord(use.is_written ? "write" : "read",
+                {{"schema", schema != nullptr ? schema->name : ""},
+                 {"table", use.table->name},
+                 {"statement", DescribeClientStatement()}},
+                AuditLevel::kAll);
+  }
+}
+
+void SessionAudit::RecordReferentialAction(ObjectId table_id) {
+  const Table* table = access_options_ ? context_.GetCatalog().FindTable(table_id) : nullptr;
+  if (table != nullptr) WriteTableAccess({{TableUse{.table = table, .is_written = true}}});
+}
+
+void SessionAudit::RecordDenial(const Status& error) {
+  if (error.GetCode() == StatusCode::kInsufficientPrivilege)
+    WriteRecord("denied", {{"statement", DescribeClientStatement()}}, AuditLevel::kAll);
 }
 
 }  // namespace tallydb::sql

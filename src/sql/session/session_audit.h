@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
+#include <span>
 #include <string_view>
 #include <utility>
 
@@ -10,6 +12,7 @@
 namespace tallydb::sql {
 
 class SessionContext;
+struct AccessAuditOptions;
 
 // Writes the audit records of one session.
 class SessionAudit {
@@ -28,14 +31,35 @@ class SessionAudit {
       WriteTransactionEnd(outcome, gid);
   }
   // Adds the identity of the session to `fields`.
-  void WriteRecord(std::string_view event, AuditFields fields);
+  void WriteRecord(std::string_view event, AuditFields fields,
+                   AuditLevel level = AuditLevel::kChanges);
+
+  void ReloadAccessOptions();
+  // Call before a statement of the client runs.
+  void RecordStatement(const ParsedStatement& statement) {
+    if (access_options_) [[unlikely]]
+      WriteSuperuserStatement(statement);
+  }
+  // Call when a plan is authorized, before it reads or writes `tables`.
+  void RecordAccess(std::span<const TableUse> tables) {
+    if (access_options_) [[unlikely]]
+      WriteTableAccess(tables);
+  }
+  void RecordReferentialAction(ObjectId table_id);
+  // Audits `error` if it is a missing privilege.
+  void RecordDenial(const Status& error);
 
  private:
+  void WriteSuperuserStatement(const ParsedStatement& statement);
+  void WriteTableAccess(std::span<const TableUse> tables);
+  // Returns the client's current statement without its constants.
+  std::string DescribeClientStatement() const;
   void WriteTransactionEnd(std::string_view outcome, std::string_view gid);
   // Returns once a crash of the process cannot lose the earlier records. Does not wait for stderr.
   Status WaitForSpool();
 
   SessionContext& context_;
+  std::shared_ptr<const AccessAuditOptions> access_options_;  // Null unless they are enabled.
   bool has_audited_statement_ = false;
   uint64_t audited_statement_count_ = 0;
 };

@@ -47,6 +47,7 @@ SessionContext::SessionContext(NodeState& node, ClientConnection& connection,
                    .spill_directory = node.transaction_manager.GetOptions().temporary_directory},
       block_(*this) {
   ApplyChangedSettings();
+  audit_.ReloadAccessOptions();
   environment_.catalog = &catalog_;
 
   environment_.deferred_checks = &block_.GetDeferredChecks();
@@ -69,6 +70,7 @@ void SessionContext::BeginMessage() {
     if (default_settings_version_ != node_.default_settings_version) [[unlikely]] {
       default_settings_version_ = node_.default_settings_version;
       settings_.ReplaceDefaults(*node_.default_settings.load());
+      audit_.ReloadAccessOptions();
     }
   }
   // A timeout that has expired between two messages has no effect.

@@ -148,8 +148,13 @@ Result<bool> SessionRoutineHost::LockAndAuthorize(const CompiledStatement& plan,
   }
   if (shares_client_snapshot_.value_or(false))
     RETURN_IF_ERROR(context_.GetBlock().CheckSuspendedWrites(plan));
-  ASSIGN_OR_RETURN(const bool is_current, LockPlanTables(context_, plan, is_authorized));
-  if (is_current) context_.GetCurrentStatement()->SetUsedTables(plan.tables);
+  Result<bool> is_current = LockPlanTables(context_, plan, is_authorized);
+  if (!is_current.IsOk()) {
+    context_.GetAudit().RecordDenial(is_current.GetStatus());  // The routine can catch the error.
+  } else if (*is_current) {
+    context_.GetAudit().RecordAccess(plan.tables);
+    context_.GetCurrentStatement()->SetUsedTables(plan.tables);
+  }
   return is_current;
 }
 

@@ -75,7 +75,7 @@ Cell GetPasswordExpiry(const Role& role) {
 
 void ProduceRoles(RowWriter& writer) {
   for (const auto& [id, role] : writer.GetCatalog().GetRoles()) {
-    writer.AddRow({role->name, role->is_superuser, role->can_login,
+    writer.AddRow({role->name, role->is_superuser, role->can_create_roles, role->can_login,
                    id == kBootstrapRoleId || role->can_replicate, role->connection_limit,
                    GetPasswordExpiry(*role), MakeSettingList(writer, role->settings), id});
   }
@@ -90,7 +90,7 @@ void CheckCanReadPasswords(RowWriter& writer) {
 void ProduceAuthorizations(RowWriter& writer) {
   CheckCanReadPasswords(writer);
   for (const auto& [id, role] : writer.GetCatalog().GetRoles()) {
-    writer.AddRow({id, role->name, role->is_superuser, role->can_login,
+    writer.AddRow({id, role->name, role->is_superuser, role->can_create_roles, role->can_login,
                    id == kBootstrapRoleId || role->can_replicate, role->connection_limit,
                    MakeNullIfEmpty(role->password_verifier), GetPasswordExpiry(*role)});
   }
@@ -119,8 +119,9 @@ void ProduceRoleSettings(RowWriter& writer) {
 
 void ProduceRoleMembers(RowWriter& writer) {
   for (const auto& [id, role] : writer.GetCatalog().GetRoles()) {
-    for (const ObjectId granted_role_id : role->granted_role_ids)
-      writer.AddRow({granted_role_id, id});
+    for (const RoleMembership& membership : role->ListMemberships())
+      writer.AddRow({membership.role_id, id, membership.grantor_id, membership.has_admin_option,
+                     membership.is_inherited, membership.is_inherited});
   }
 }
 
@@ -171,13 +172,13 @@ void AddCatalogTables(TableBuilder& builder) {
                    "oid:oid defaclrole:oid defaclnamespace:oid defaclobjtype:char defaclacl:_text",
                    ProduceDefaultPrivileges);
   builder.AddTable("pg_roles", 0,
-                   "rolname:name rolsuper:bool rolinherit:bool=t rolcreaterole:bool=f "
+                   "rolname:name rolsuper:bool rolinherit:bool=t rolcreaterole:bool "
                    "rolcreatedb:bool=f rolcanlogin:bool rolreplication:bool rolconnlimit:int4 "
                    "rolpassword:text=******** rolvaliduntil:timestamptz rolbypassrls:bool=f "
                    "rolconfig:_text oid:oid",
                    ProduceRoles);
   builder.AddTable("pg_authid", 1260,
-                   "oid:oid rolname:name rolsuper:bool rolinherit:bool=t rolcreaterole:bool=f "
+                   "oid:oid rolname:name rolsuper:bool rolinherit:bool=t rolcreaterole:bool "
                    "rolcreatedb:bool=f rolcanlogin:bool rolreplication:bool rolbypassrls:bool=f "
                    "rolconnlimit:int4 rolpassword:text rolvaliduntil:timestamptz",
                    ProduceAuthorizations);
@@ -191,8 +192,10 @@ void AddCatalogTables(TableBuilder& builder) {
                    ProduceUsers<true>);
   builder.AddTable("pg_db_role_setting", 2964, "setdatabase:oid setrole:oid setconfig:_text",
                    ProduceRoleSettings);
-  builder.AddTable("pg_auth_members", 1261,
-                   "roleid:oid member:oid grantor:oid=10 admin_option:bool=f", ProduceRoleMembers);
+  builder.AddTable(
+      "pg_auth_members", 1261,
+      "roleid:oid member:oid grantor:oid admin_option:bool inherit_option:bool set_option:bool",
+      ProduceRoleMembers);
   builder.AddTable("pg_am", 2601, "oid:oid amname:name amhandler:regproc=0 amtype:char",
                    ProduceAccessMethods);
   builder.AddTable("pg_collation", 3456,

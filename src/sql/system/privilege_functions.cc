@@ -88,9 +88,12 @@ Status TestPrivilege(EvaluationContext& context, Arguments arguments, Value& res
   ASSIGN_OR_RETURN(const PrivilegeSet privileges,
                    ParsePrivilegeList(arguments.back().GetBytes(), kClass.all_privileges));
   const AccessControl* access = FindAccess(catalog, kAliasType, oid);
-  result = access == nullptr
-               ? Value()
-               : Value::MakeBool((catalog.GetPrivileges(role_id, *access) & privileges) != 0);
+  result = Value();
+  if (access == nullptr) return MakeOkStatus();
+  PrivilegeSet held_privileges = catalog.GetPrivileges(role_id, *access);
+  if (kAliasType == kRegnamespace && catalog.CanUseSchema(role_id, *catalog.FindSchema(oid)))
+    held_privileges |= kPrivilegeUsage;
+  result = Value::MakeBool((held_privileges & privileges) != 0);
   return MakeOkStatus();
 }
 
@@ -143,15 +146,23 @@ Status TestColumnPrivilege(EvaluationContext& context, Arguments arguments, Valu
   return TestTableOrColumns(context, table_arguments, columns, result);
 }
 
-// MEMBER and USAGE are equivalent, because every member inherits the privileges of its roles.
 Status TestMembership(EvaluationContext& context, Arguments arguments, Value& result) {
   const Catalog& catalog = context.session->GetCatalog();
   ASSIGN_OR_RETURN(const ObjectId member_id, GetTestedRole(context, arguments));
   ASSIGN_OR_RETURN(const ObjectId role_id, ResolveRoleArgument(catalog, arguments.end()[-2]));
   const std::string privilege = ConvertToLowercase(TrimWhitespace(arguments.back().GetBytes()));
-  if (privilege != "member" && privilege != "usage")
+  bool has_privilege = catalog.IsSuperuser(member_id);
+  if (privilege == "usage") {
+    has_privilege = catalog.HasPrivilegesOfRole(member_id, role_id);
+  } else if (privilege == "member") {
+    has_privilege |= member_id == role_id || catalog.IsMemberOfRole(member_id, role_id);
+  } else if (privilege == "member with admin option" || privilege == "usage with admin option") {
+    has_privilege |=
+        catalog.FindAdministrator(member_id, role_id, MembershipKind::kAny) != kNoObjectId;
+  } else {
     return MakeUnsupportedError("pg_has_role with a privilege other than MEMBER or USAGE");
-  result = Value::MakeBool(catalog.HasPrivilegesOfRole(member_id, role_id));
+  }
+  result = Value::MakeBool(has_privilege);
   return MakeOkStatus();
 }
 

@@ -89,6 +89,9 @@ class SessionServices {
   // See TransactionConnection::RegisterRandomUuid.
   virtual void RegisterRandomUuid(std::span<char, 16> uuid) = 0;
 
+  // Audits the action of a foreign key, which writes a table that no statement names.
+  virtual void RecordReferentialAction(Oid table_id) = 0;
+
   virtual bool IsInRecovery() = 0;
   // Returns nullopt if the transaction has no id and `should_assign` is false.
   virtual Result<std::optional<uint64_t>> GetTransactionId(bool should_assign) = 0;

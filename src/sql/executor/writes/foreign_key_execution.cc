@@ -3,6 +3,7 @@
 #include "sql/analyzer/write_rules.h"
 #include "sql/catalog/transaction_catalog.h"
 #include "sql/planner/planner.h"
+#include "sql/types/session_services.h"
 
 namespace tallydb::sql {
 
@@ -14,6 +15,7 @@ Status LockOtherTable(const ExecutionEnvironment& environment, const Referential
                                                     ? TableLockMode::kRowExclusive
                                                     : TableLockMode::kRowShare));
   RETURN_IF_ERROR(environment.catalog->RefreshCatalog());
+  if (trigger.action != nullptr) environment.evaluation->session->RecordReferentialAction(table_id);
   if (statement.GetIsolationLevel() == IsolationLevel::kReadCommitted) return {};
   return environment.catalog->CheckSnapshotCoversTable(statement, table_id);
 }
