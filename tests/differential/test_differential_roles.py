@@ -10,16 +10,29 @@ from support.postgresql_server import PostgresqlServer
 
 ROLE_COUNT = 6
 STATEMENT_COUNT = 400
-ATTRIBUTES = ["CREATEROLE", "CREATEROLE", "NOCREATEROLE", "LOGIN", "NOSUPERUSER", "REPLICATION", "NOREPLICATION",
-              "CONNECTION LIMIT 3", "PASSWORD NULL"]
+ATTRIBUTES = [
+    "CREATEROLE",
+    "CREATEROLE",
+    "NOCREATEROLE",
+    "LOGIN",
+    "NOSUPERUSER",
+    "REPLICATION",
+    "NOREPLICATION",
+    "CONNECTION LIMIT 3",
+    "PASSWORD NULL",
+]
 STATE_QUERIES = [
-    "SELECT rolname, rolsuper, rolcreaterole, rolcanlogin, rolreplication, rolconnlimit, rolconfig FROM pg_roles "
+    "SELECT rolname, rolsuper, rolcreaterole, rolcanlogin, rolreplication, rolconnlimit, rolconfig "
+    "FROM pg_roles "
     "WHERE rolname LIKE %s",
-    "SELECT roleid::regrole::text, member::regrole::text, nullif(grantor, 10)::regrole::text, admin_option, "
+    "SELECT roleid::regrole::text, member::regrole::text, nullif(grantor, 10)::regrole::text, "
+    "admin_option, "
     "inherit_option, set_option FROM pg_auth_members WHERE member::regrole::text LIKE %s",
     "SELECT a.rolname, b.rolname, pg_has_role(a.oid, b.oid, 'USAGE'), pg_has_role(a.oid, b.oid, 'MEMBER'), "
     "pg_has_role(a.oid, b.oid, 'MEMBER WITH ADMIN OPTION') FROM pg_roles a, pg_roles b "
-    "WHERE a.rolname LIKE %s AND b.rolname !~ '^pg_' AND b.oid <> 10 AND split_part(a.rolname, '_', 1) = split_part(b.rolname, '_', 1)"]
+    "WHERE a.rolname LIKE %s AND b.rolname !~ '^pg_' AND b.oid <> 10 "
+    "AND split_part(a.rolname, '_', 1) = split_part(b.rolname, '_', 1)",
+]
 
 
 @pytest.fixture(scope="module")
@@ -37,11 +50,18 @@ def generate_statement(generator, names):
     attribute = generator.choice(ATTRIBUTES + ["SUPERUSER"] * (generator.random() < 0.3))
     clause = generator.choice(["", "", "", f"IN ROLE {other}", f"ROLE {other}", f"ADMIN {other}"])
     behavior = generator.choice(["", "CASCADE"])
-    return generator.choice([
-        *[f"CREATE ROLE {role} {attribute} {clause}"] * 3, f"ALTER ROLE {role} {attribute}", f"DROP ROLE {role}",
-        f"ALTER ROLE {role} SET work_mem = '8MB'", f"GRANT {role} TO {other}",
-        *[f"GRANT {role} TO {other} WITH ADMIN OPTION"] * 2, f"REVOKE {role} FROM {other} {behavior}",
-        f"REVOKE ADMIN OPTION FOR {role} FROM {other} {behavior}"])
+    return generator.choice(
+        [
+            *[f"CREATE ROLE {role} {attribute} {clause}"] * 3,
+            f"ALTER ROLE {role} {attribute}",
+            f"DROP ROLE {role}",
+            f"ALTER ROLE {role} SET work_mem = '8MB'",
+            f"GRANT {role} TO {other}",
+            *[f"GRANT {role} TO {other} WITH ADMIN OPTION"] * 2,
+            f"REVOKE {role} FROM {other} {behavior}",
+            f"REVOKE ADMIN OPTION FOR {role} FROM {other} {behavior}",
+        ]
+    )
 
 
 def get_sqlstate(connection, role, statement):
@@ -54,7 +74,10 @@ def get_sqlstate(connection, role, statement):
 
 
 def read_state(connection, prefix):
-    return [sorted(connection.execute(query, [prefix.replace("_", r"\_") + "%"]).fetchall(), key=repr) for query in STATE_QUERIES]
+    return [
+        sorted(connection.execute(query, [prefix.replace("_", r"\_") + "%"]).fetchall(), key=repr)
+        for query in STATE_QUERIES
+    ]
 
 
 def test_random_role_statements(single_node_group, postgresql_18, seed):
@@ -72,7 +95,12 @@ def test_random_role_statements(single_node_group, postgresql_18, seed):
                 continue
             expected_sqlstate = get_sqlstate(expected, name, statement)
             sqlstate = get_sqlstate(actual, name, statement)
-            assert (sqlstate is None) == (expected_sqlstate is None), (name, statement, sqlstate, expected_sqlstate)
+            assert (sqlstate is None) == (expected_sqlstate is None), (
+                name,
+                statement,
+                sqlstate,
+                expected_sqlstate,
+            )
             assert read_state(actual, prefix) == read_state(expected, prefix), (name, statement)
             delegated_count += sqlstate is None and not is_superuser
     assert delegated_count > 0

@@ -18,7 +18,8 @@ CREATE TABLE charges (card bigint REFERENCES cards); CREATE TABLE keys (secret t
 CREATE TABLE tokens (id int) PARTITION BY RANGE (id);
 CREATE TABLE first_tokens PARTITION OF tokens FOR VALUES FROM (0) TO (10);
 CREATE VIEW card_numbers AS SELECT number FROM cards;
-CREATE FUNCTION count_cards() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM cards); END';
+CREATE FUNCTION count_cards() RETURNS bigint LANGUAGE plpgsql
+    AS 'BEGIN RETURN (SELECT count(*) FROM cards); END';
 CREATE FUNCTION list_cards() RETURNS SETOF cards STABLE LANGUAGE sql AS 'TABLE cards';
 GRANT ALL ON owners, cards, charges, tokens, first_tokens, card_numbers TO teller;
 GRANT SELECT (number) ON cards TO auditor; GRANT SELECT ON tokens TO auditor"""
@@ -38,30 +39,46 @@ def list_events(node, connection):
         connection.execute("DROP TABLE marker")
 
     def read_events():
-        records = [record for record in read_audit_records(node) if record.get("pid") == str(connection.info.backend_pid)]
-        return records if any(record["event"] == "ddl" and "marker" in record["statement"] for record in records) else None
+        records = [
+            record
+            for record in read_audit_records(node)
+            if record.get("pid") == str(connection.info.backend_pid)
+        ]
+        return (
+            records
+            if any(record["event"] == "ddl" and "marker" in record["statement"] for record in records)
+            else None
+        )
 
-    return [(record["event"], record.get("table") or record["statement"])
-            for record in wait_until(read_events, "the marker is in the log")
-            if record["event"] in ("read", "write", "denied", "superuser") and "marker" not in record["statement"]]
+    return [
+        (record["event"], record.get("table") or record["statement"])
+        for record in wait_until(read_events, "the marker is in the log")
+        if record["event"] in ("read", "write", "denied", "superuser") and "marker" not in record["statement"]
+    ]
 
 
-@pytest.mark.parametrize("statement, expected_events", [
-    (f"SELECT * FROM cards WHERE number = {CARD_NUMBER}", {("read", "cards")}),
-    (f"INSERT INTO cards VALUES ('{CARD_NUMBER}')", {("write", "cards")}),
-    ("TABLE card_numbers", {("read", "cards")}),
-    ("SELECT count_cards()", {("read", "cards")}),
-    ("SELECT * FROM list_cards()", {("read", "cards")}),
-    ("DO $$ BEGIN EXECUTE 'TABLE cards'; END $$", {("read", "cards")}),
-    ("PREPARE query AS TABLE cards; EXECUTE query", {("read", "cards")}),
-    ("DECLARE numbers CURSOR WITH HOLD FOR TABLE cards", {("read", "cards")}),
-    ("CREATE TEMPORARY TABLE numbers AS TABLE cards", {("read", "cards")}),
-    ("INSERT INTO owners VALUES (1); DELETE FROM owners", {("write", "cards")}),
-    ("TABLE first_tokens", {("read", "first_tokens")}),
-    ("INSERT INTO charges VALUES (NULL); TABLE owners", set()),
-    (f"SELECT * FROM keys WHERE secret = '{CARD_NUMBER}'", {("denied", "SELECT * FROM keys WHERE secret = $1")}),
-    ("DO $$ BEGIN PERFORM FROM keys; EXCEPTION WHEN OTHERS THEN END $$", {("denied", "DO $1")}),
-])
+@pytest.mark.parametrize(
+    "statement, expected_events",
+    [
+        (f"SELECT * FROM cards WHERE number = {CARD_NUMBER}", {("read", "cards")}),
+        (f"INSERT INTO cards VALUES ('{CARD_NUMBER}')", {("write", "cards")}),
+        ("TABLE card_numbers", {("read", "cards")}),
+        ("SELECT count_cards()", {("read", "cards")}),
+        ("SELECT * FROM list_cards()", {("read", "cards")}),
+        ("DO $$ BEGIN EXECUTE 'TABLE cards'; END $$", {("read", "cards")}),
+        ("PREPARE query AS TABLE cards; EXECUTE query", {("read", "cards")}),
+        ("DECLARE numbers CURSOR WITH HOLD FOR TABLE cards", {("read", "cards")}),
+        ("CREATE TEMPORARY TABLE numbers AS TABLE cards", {("read", "cards")}),
+        ("INSERT INTO owners VALUES (1); DELETE FROM owners", {("write", "cards")}),
+        ("TABLE first_tokens", {("read", "first_tokens")}),
+        ("INSERT INTO charges VALUES (NULL); TABLE owners", set()),
+        (
+            f"SELECT * FROM keys WHERE secret = '{CARD_NUMBER}'",
+            {("denied", "SELECT * FROM keys WHERE secret = $1")},
+        ),
+        ("DO $$ BEGIN PERFORM FROM keys; EXCEPTION WHEN OTHERS THEN END $$", {("denied", "DO $1")}),
+    ],
+)
 def test_statement_is_audited_without_its_values(node, statement, expected_events):
     with node.connect(user="teller", password="teller") as connection:
         with contextlib.suppress(psycopg.errors.InsufficientPrivilege):
@@ -78,7 +95,10 @@ def test_each_execution_and_copy_has_a_record(node):
             copy.write_row([1])
         with cursor.copy("COPY cards TO STDOUT") as copy:
             list(copy)
-        assert list_events(node, connection) == [("read", "cards")] * 3 + [("write", "cards"), ("read", "cards")]
+        assert list_events(node, connection) == [("read", "cards")] * 3 + [
+            ("write", "cards"),
+            ("read", "cards"),
+        ]
 
 
 def test_reload_audits_the_open_session_of_a_superuser(start_group):
@@ -89,8 +109,10 @@ def test_reload_audits_the_open_session_of_a_superuser(start_group):
         reload_node(node)
         connection.execute("UPDATE accounts SET balance = %s", [CARD_NUMBER], prepare=True)
         connection.execute(f"SET ROLE teller; SELECT {CARD_NUMBER}")
-        assert list_events(node, connection) == [("superuser", statement) for statement in (
-            "UPDATE accounts SET balance = $1", "SET ROLE teller", "SELECT $1")]
+        assert list_events(node, connection) == [
+            ("superuser", statement)
+            for statement in ("UPDATE accounts SET balance = $1", "SET ROLE teller", "SELECT $1")
+        ]
     assert str(CARD_NUMBER) not in read_log(node)
     change_settings(node, audit_log="changes")
     assert "need audit_log" in reload_node(node, check=False).stderr

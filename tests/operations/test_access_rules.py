@@ -15,11 +15,37 @@ REJECTION = "pg_hba.conf rejects connection"
 def create_certificate(directory, name, common_name, issuer_name=None, purpose="clientAuth"):
     """Returns the libpq options that present the certificate."""
     key_path, certificate_path = directory / f"{name}.key", directory / f"{name}.crt"
-    issuer_options = [] if issuer_name is None else [
-        "-CA", directory / f"{issuer_name}.crt", "-CAkey", directory / f"{issuer_name}.key",
-        "-addext", "basicConstraints=CA:FALSE", "-addext", f"extendedKeyUsage={purpose}"]
-    run_command("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes",
-                "-subj", f"/O=Bank/CN={common_name}", "-keyout", key_path, "-out", certificate_path, *issuer_options)
+    issuer_options = (
+        []
+        if issuer_name is None
+        else [
+            "-CA",
+            directory / f"{issuer_name}.crt",
+            "-CAkey",
+            directory / f"{issuer_name}.key",
+            "-addext",
+            "basicConstraints=CA:FALSE",
+            "-addext",
+            f"extendedKeyUsage={purpose}",
+        ]
+    )
+    run_command(
+        "openssl",
+        "req",
+        "-x509",
+        "-newkey",
+        "ec",
+        "-pkeyopt",
+        "ec_paramgen_curve:P-256",
+        "-nodes",
+        "-subj",
+        f"/O=Bank/CN={common_name}",
+        "-keyout",
+        key_path,
+        "-out",
+        certificate_path,
+        *issuer_options,
+    )
     return {"sslcert": str(certificate_path), "sslkey": str(key_path), "sslmode": "require"}
 
 
@@ -27,9 +53,11 @@ def create_certificate(directory, name, common_name, issuer_name=None, purpose="
 def node(start_module_group):
     group = start_module_group(node_count=1, tls_mode="optional")
     with group.connect() as connection:
-        connection.execute("""CREATE ROLE staff; CREATE ROLE analysts IN ROLE staff; CREATE ROLE locked;
+        connection.execute(
+            """CREATE ROLE staff; CREATE ROLE analysts IN ROLE staff; CREATE ROLE locked;
             CREATE USER reports PASSWORD 'secret' IN ROLE analysts; CREATE USER payments PASSWORD 'secret';
-            CREATE USER "all" PASSWORD 'secret'; CREATE USER "a ""b"", #c" PASSWORD 'secret'""")
+            CREATE USER "all" PASSWORD 'secret'; CREATE USER "a ""b"", #c" PASSWORD 'secret'"""
+        )
     create_certificate(group.nodes[0].data_directory, "root", "root")
     change_settings(group.nodes[0], hba_file="pg_hba.conf", tls_client_ca_file="root.crt")
     return group.nodes[0]
@@ -48,31 +76,34 @@ def get_login_error(server, user, **options):
     return None
 
 
-@pytest.mark.parametrize("rules, user, sslmode, expected_error", [
-    ("host all reports 127.0.0.2/32 scram-sha-256", "reports", "disable", NO_ENTRY),
-    ("host all reports 127.0.0.0/31 scram-sha-256", "reports", "disable", None),
-    ("host all reports 127.0.0.2/31 scram-sha-256", "reports", "disable", NO_ENTRY),
-    ("host all reports 127.9.0.0 255.0.0.0 md5", "reports", "disable", None),
-    ("host all reports 127.9.0.0 255.255.0.0 md5", "reports", "disable", NO_ENTRY),
-    ("host all reports ::/0 md5", "reports", "disable", NO_ENTRY),
-    ("host all reports 0.0.0.0/0 reject\nhost all all all md5", "reports", "disable", REJECTION),
-    ("host all reports 0.0.0.0/0 reject\nhost all all all md5", "payments", "disable", None),
-    ("hostssl all all all md5", "reports", "disable", NO_ENTRY),
-    ("hostssl all all all md5", "reports", "require", None),
-    ("hostnossl all all all md5", "reports", "require", NO_ENTRY),
-    ("local all all peer\nhostgssenc all all all gss", "reports", "disable", NO_ENTRY),
-    ("host other,replication,sameuser,samerole all all md5", "reports", "disable", NO_ENTRY),
-    ("host other, tallydb all all md5", "reports", "disable", None),
-    ("host all +staff all md5", "reports", "disable", None),
-    ("host all +staff all md5", "payments", "disable", NO_ENTRY),
-    ("host all +staff all md5", "tallydb", "disable", NO_ENTRY),
-    ('host all "all" all md5', "reports", "disable", NO_ENTRY),
-    ('host all "all" all md5', "all", "disable", None),
-    ('host all "a ""b"", #c" all md5 # comment', 'a "b", #c', "disable", None),
-    ("\ufeff# comment\r\n\r\nhost\tall \\\r\n reports all md5\r\n", "reports", "disable", None),
-    ("host all all all trust", "locked", "disable", "not permitted to log in"),
-    ("host all all all trust", "missing", "disable", "not permitted to log in"),
-])
+@pytest.mark.parametrize(
+    "rules, user, sslmode, expected_error",
+    [
+        ("host all reports 127.0.0.2/32 scram-sha-256", "reports", "disable", NO_ENTRY),
+        ("host all reports 127.0.0.0/31 scram-sha-256", "reports", "disable", None),
+        ("host all reports 127.0.0.2/31 scram-sha-256", "reports", "disable", NO_ENTRY),
+        ("host all reports 127.9.0.0 255.0.0.0 md5", "reports", "disable", None),
+        ("host all reports 127.9.0.0 255.255.0.0 md5", "reports", "disable", NO_ENTRY),
+        ("host all reports ::/0 md5", "reports", "disable", NO_ENTRY),
+        ("host all reports 0.0.0.0/0 reject\nhost all all all md5", "reports", "disable", REJECTION),
+        ("host all reports 0.0.0.0/0 reject\nhost all all all md5", "payments", "disable", None),
+        ("hostssl all all all md5", "reports", "disable", NO_ENTRY),
+        ("hostssl all all all md5", "reports", "require", None),
+        ("hostnossl all all all md5", "reports", "require", NO_ENTRY),
+        ("local all all peer\nhostgssenc all all all gss", "reports", "disable", NO_ENTRY),
+        ("host other,replication,sameuser,samerole all all md5", "reports", "disable", NO_ENTRY),
+        ("host other, tallydb all all md5", "reports", "disable", None),
+        ("host all +staff all md5", "reports", "disable", None),
+        ("host all +staff all md5", "payments", "disable", NO_ENTRY),
+        ("host all +staff all md5", "tallydb", "disable", NO_ENTRY),
+        ('host all "all" all md5', "reports", "disable", NO_ENTRY),
+        ('host all "all" all md5', "all", "disable", None),
+        ('host all "a ""b"", #c" all md5 # comment', 'a "b", #c', "disable", None),
+        ("\ufeff# comment\r\n\r\nhost\tall \\\r\n reports all md5\r\n", "reports", "disable", None),
+        ("host all all all trust", "locked", "disable", "not permitted to log in"),
+        ("host all all all trust", "missing", "disable", "not permitted to log in"),
+    ],
+)
 def test_first_matching_rule_decides(node, rules, user, sslmode, expected_error):
     load_rules(node, rules)
     error = get_login_error(node, user, sslmode=sslmode)
@@ -85,19 +116,22 @@ def test_only_trust_omits_the_password(node):
     assert "password authentication failed" in get_login_error(node, "payments", password="wrong")
 
 
-@pytest.mark.parametrize("line, expected_text", [
-    ("host all all 10.0.0.0/33 md5", "CIDR mask"),
-    ("host all all 10.0.0.1 md5", "invalid mask"),
-    ("host all all db.example.com md5", "unsupported address"),
-    ("host all all all", "ends before the authentication method"),
-    ("host all all all ldap", "unsupported authentication method"),
-    ("host all all all cert", "needs the type hostssl"),
-    ("hostssl all all all cert map=staff", "unsupported option"),
-    ("host all @staff all reject", "file reference"),
-    ("host all /^app all reject", "regular expression"),
-    ('host all "reports all reject', "quotation mark"),
-    ("include other.conf", "unsupported connection type"),
-])
+@pytest.mark.parametrize(
+    "line, expected_text",
+    [
+        ("host all all 10.0.0.0/33 md5", "CIDR mask"),
+        ("host all all 10.0.0.1 md5", "invalid mask"),
+        ("host all all db.example.com md5", "unsupported address"),
+        ("host all all all", "ends before the authentication method"),
+        ("host all all all ldap", "unsupported authentication method"),
+        ("host all all all cert", "needs the type hostssl"),
+        ("hostssl all all all cert map=staff", "unsupported option"),
+        ("host all @staff all reject", "file reference"),
+        ("host all /^app all reject", "regular expression"),
+        ('host all "reports all reject', "quotation mark"),
+        ("include other.conf", "unsupported connection type"),
+    ],
+)
 def test_invalid_file_names_its_line_and_changes_nothing(node, line, expected_text):
     load_rules(node, "host all reports all md5")
     result = load_rules(node, f"# comment\nhost all all all trust\n{line}\n", check=False)
@@ -110,8 +144,14 @@ def test_node_does_not_start_without_its_rules(start_group):
     group = start_group(node_count=1)
     group.stop()
     change_settings(group.nodes[0], hba_file="missing.conf")
-    result = run_command(group.executable, "server", "--data-dir", group.nodes[0].data_directory, check=False,
-                         timeout_seconds=30)
+    result = run_command(
+        group.executable,
+        "server",
+        "--data-dir",
+        group.nodes[0].data_directory,
+        check=False,
+        timeout_seconds=30,
+    )
     assert result.returncode != 0 and "cannot load hba_file" in result.stderr
 
 
@@ -125,15 +165,19 @@ def test_client_certificate_must_have_the_root_and_the_name(node, maximum_versio
     def get_error(user, options):
         return get_login_error(node, user, **options, ssl_max_protocol_version=maximum_version)
 
-    with node.connect(user="payments", password="", ssl_max_protocol_version=maximum_version,
-                      **valid_options) as connection:
-        assert connection.execute("SELECT ssl, version, client_dn, issuer_dn, client_serial > 0 FROM pg_stat_ssl "
-                                  "WHERE pid = pg_backend_pid()").fetchall() == [
-            (True, maximum_version, "/O=Bank/CN=payments", "/O=Bank/CN=root", True)]
+    with node.connect(
+        user="payments", password="", ssl_max_protocol_version=maximum_version, **valid_options
+    ) as connection:
+        assert connection.execute(
+            "SELECT ssl, version, client_dn, issuer_dn, client_serial > 0 FROM pg_stat_ssl "
+            "WHERE pid = pg_backend_pid()"
+        ).fetchall() == [(True, maximum_version, "/O=Bank/CN=payments", "/O=Bank/CN=root", True)]
     assert get_error("reports", valid_options) is None
     assert "password authentication failed" in get_error("reports", {**valid_options, "password": "wrong"})
     assert "requires a valid client certificate" in get_error("payments", {"sslmode": "require"})
-    assert "common name differs" in get_error("payments", create_certificate(directory, "other", "other", "root"))
+    assert "common name differs" in get_error(
+        "payments", create_certificate(directory, "other", "other", "root")
+    )
     assert get_error("payments", create_certificate(directory, "forged", "payments", "impostor"))
     assert get_error("payments", create_certificate(directory, "self_signed", "payments"))
     assert get_error("payments", create_certificate(directory, "web", "payments", "root", "serverAuth"))
@@ -144,7 +188,9 @@ def test_revoked_certificate_is_refused(node):
     revoked_options = create_certificate(directory, "revoked", "payments", "root")
     valid_options = create_certificate(directory, "valid", "payments", "root")
     (directory / "index.txt").write_text("")
-    (directory / "ca.cnf").write_text("[ca]\ndefault_ca=root\n[root]\ndatabase=index.txt\ndefault_md=sha256\n")
+    (directory / "ca.cnf").write_text(
+        "[ca]\ndefault_ca=root\n[root]\ndatabase=index.txt\ndefault_md=sha256\n"
+    )
     command = ["openssl", "ca", "-config", "ca.cnf", "-cert", "root.crt", "-keyfile", "root.key"]
     run_command(*command, "-revoke", "revoked.crt", cwd=directory)
     run_command(*command, "-gencrl", "-crldays", 1, "-out", "root.crl", cwd=directory)
@@ -166,6 +212,8 @@ def test_rules_apply_to_the_connection_of_a_proxy(node, proxy_sslmode, is_accept
 
 def test_tls_details_of_other_roles_are_hidden(node):
     load_rules(node, "host all all all md5")
-    with node.connect(sslmode="require") as administrator, node.connect(user="reports", password="secret") as reader:
+    with node.connect(sslmode="require") as administrator, node.connect(
+        user="reports", password="secret"
+    ) as reader:
         statement = f"SELECT count(*) FROM pg_stat_ssl WHERE pid = {administrator.info.backend_pid} AND ssl"
         assert (query_value(administrator, statement), query_value(reader, statement)) == (1, 0)

@@ -35,11 +35,18 @@ def check_rotation_is_complete(group, old_key_path):
     assert not key_path.with_suffix(".pem.new").exists()
     # A client that trusts the new key, so that the node's own check refuses it.
     mixed_key_path = old_key_path.with_suffix(".mixed")
-    mixed_key_path.write_text(old_key_path.read_text() + "-----BEGIN CERTIFICATE"
-                              + key_path.read_text().partition("-----BEGIN CERTIFICATE")[2])
+    mixed_key_path.write_text(
+        old_key_path.read_text()
+        + "-----BEGIN CERTIFICATE"
+        + key_path.read_text().partition("-----BEGIN CERTIFICATE")[2]
+    )
     for node in group.nodes:
         assert (node.data_directory / "group.pem").read_text() == key_path.read_text()
-        assert [is_key_accepted(node, path) for path in (key_path, old_key_path, mixed_key_path)] == [True, False, False]
+        assert [is_key_accepted(node, path) for path in (key_path, old_key_path, mixed_key_path)] == [
+            True,
+            False,
+            False,
+        ]
 
 
 @pytest.fixture
@@ -54,7 +61,11 @@ def test_rotations_under_load_fail_no_commit(group, old_key_path):
             rotate_key(group)
             benchmark.wait_for_commits()
         report = benchmark.finish()
-    assert (report["unknown_outcome_count"], report["retry_count"], report["verified_node_count"]) == (0, 0, 4)
+    assert (report["unknown_outcome_count"], report["retry_count"], report["verified_node_count"]) == (
+        0,
+        0,
+        4,
+    )
     check_rotation_is_complete(group, old_key_path)
     assert "PRIVATE KEY" not in (group.directory / "node0.log").read_text()
     group.kill()
@@ -64,15 +75,35 @@ def test_rotations_under_load_fail_no_commit(group, old_key_path):
 
 def test_rotation_ends_the_connections_of_old_keys(group, old_key_path, tmp_path):
     reader_path = tmp_path / "reader.pem"
-    run_tallydb("credentials", "issue-reader", "--dir", group.directory, "--name", "stream", "--output", reader_path)
+    run_tallydb(
+        "credentials", "issue-reader", "--dir", group.directory, "--name", "stream", "--output", reader_path
+    )
     primary = group.wait_for_primary()
-    assert "cannot rotate" in run_tallydb("credentials", "rotate-key", *get_peer_options(primary, reader_path),
-                                          check=False).stderr
+    assert (
+        "cannot rotate"
+        in run_tallydb(
+            "credentials", "rotate-key", *get_peer_options(primary, reader_path), check=False
+        ).stderr
+    )
     with group.connect() as connection:
-        connection.execute("CREATE TABLE events (name text PRIMARY KEY); INSERT INTO events VALUES ('before')")
-        followers = [subprocess.Popen([TALLYDB_EXECUTABLE, "log", "dump", "--follow", "--from-index=1",
-                                       *get_peer_options(primary, path)], stdout=subprocess.PIPE, text=True)
-                     for path in (old_key_path, reader_path)]
+        connection.execute(
+            "CREATE TABLE events (name text PRIMARY KEY); INSERT INTO events VALUES ('before')"
+        )
+        followers = [
+            subprocess.Popen(
+                [
+                    TALLYDB_EXECUTABLE,
+                    "log",
+                    "dump",
+                    "--follow",
+                    "--from-index=1",
+                    *get_peer_options(primary, path),
+                ],
+                stdout=subprocess.PIPE,
+                text=True,
+            )
+            for path in (old_key_path, reader_path)
+        ]
         try:
             for follower in followers:
                 assert any("before" in line for line in follower.stdout)
@@ -84,7 +115,9 @@ def test_rotation_ends_the_connections_of_old_keys(group, old_key_path, tmp_path
                 follower.kill()
         assert ["after" in follower.communicate()[0] for follower in followers] == [False, False]
     reader_path.unlink()
-    run_tallydb("credentials", "issue-reader", "--dir", group.directory, "--name", "stream", "--output", reader_path)
+    run_tallydb(
+        "credentials", "issue-reader", "--dir", group.directory, "--name", "stream", "--output", reader_path
+    )
     run_tallydb("status", *get_peer_options(primary, reader_path))
 
 
@@ -129,7 +162,9 @@ def test_rotation_survives_a_kill_after_each_step_of_a_node(group, tmp_path, kil
             old_key_path = shutil.copyfile(group.directory / "group.pem", tmp_path / "old.pem")
             node = generator.choice(group.nodes)
             key_path, versions = node.data_directory / "group.pem", [old_key_path.read_text()]
-            with subprocess.Popen([TALLYDB_EXECUTABLE, "credentials", "rotate-key", "--dir", group.directory]) as command:
+            with subprocess.Popen(
+                [TALLYDB_EXECUTABLE, "credentials", "rotate-key", "--dir", group.directory]
+            ) as command:
                 while len(set(versions)) <= step_count and command.poll() is None:
                     versions.append(key_path.read_text())
                 command.kill()
