@@ -46,13 +46,14 @@ def find_owner_index(local_port, remote_port, pid_paths):
         text=True,
         check=True,
     ).stdout
-    targets = {f"socket:[{inode}]" for inode in re.findall(r"ino:(\d+)", listing)}
-    for index, pid_path in enumerate(pid_paths):
+    inode = re.search(r"ino:(\d+)", listing)
+    for index, pid_path in enumerate(pid_paths if inode else []):
+        # `find` reads the links, because a readlink call in this process waits for the interpreter lock.
         with contextlib.suppress(OSError):
-            for descriptor in os.scandir(f"/proc/{Path(pid_path).read_text().strip()}/fd"):
-                with contextlib.suppress(OSError):
-                    if os.readlink(descriptor) in targets:
-                        return index
+            directory = f"/proc/{Path(pid_path).read_text().strip()}/fd"
+            command = ["find", directory, "-lname", rf"socket:\[{inode[1]}\]", "-print", "-quit"]
+            if subprocess.run(command, capture_output=True).stdout:
+                return index
     return None
 
 
