@@ -11,7 +11,8 @@ from faults.peer_proxy import PeerProxy
 from support.power_loss_disk import PowerLossDisk
 from support.replica_group import HOST, ReplicaGroup, signal_nodes, wait_for_exit
 
-FIRST_PEER_LISTEN_PORT_OFFSET = 25
+# The ports of a PortBlock that six nodes do not use for SQL, peers or HTTP.
+PEER_LISTEN_PORT_OFFSETS = [26, 27, 28, 29, 30, 19]
 RAPID_PURGE_SETTINGS = {"log_segment_size_mb": 1, "log_retention_seconds": 1, "engine_sync_interval_ms": 500}
 CONFIGURATION_FILES = ["tallydb.toml", "group.pem"]
 LOG_FILES = "log/*"
@@ -123,7 +124,7 @@ class FaultGroup(ReplicaGroup):
         for node in self.nodes:
             path = node.data_directory / "tallydb.toml"
             advertised_port = int(tomllib.loads(path.read_text())["peer_address"].rpartition(":")[2])
-            listen_port = self.base_port + FIRST_PEER_LISTEN_PORT_OFFSET + node.index
+            listen_port = self.base_port + PEER_LISTEN_PORT_OFFSETS[node.index]
             with path.open("a") as file:
                 print(f'peer_listen_address = "{HOST}:{listen_port}"', file=file)
             sync_tree(node.data_directory)
