@@ -242,7 +242,8 @@ def audit_local_group(arguments, fault_counts):
             backup = None
             if not backup_indexes or generator.random() < 0.2:
                 command = ["backup", "--dir", group.directory, "--repository", repository]
-                backup = run_tallydb(*command, "--node", generator.randrange(len(group.nodes)), check=False)
+                node_index = generator.randrange(len(group.full_nodes))
+                backup = run_tallydb(*command, "--node", node_index, check=False)
                 # The node can be repairing a file of an earlier round.
                 assert backup.returncode == 0 or damages, backup.stderr
             damaged_paths, start_time = [], time.monotonic()
@@ -273,8 +274,9 @@ def audit_local_group(arguments, fault_counts):
             inject_faults(wait_for_group)
 
     with contextlib.ExitStack() as resources:
+        layout = {"node_count": 6, "zone_count": 3} if arguments.log_only_voters else {}
         group = resources.enter_context(
-            contextlib.closing(FaultGroup(arguments.directory / "group", **settings))
+            contextlib.closing(FaultGroup(arguments.directory / "group", **layout, **settings))
         )
         if arguments.extended:
             group.clock_offsets = ClockOffsets(arguments.directory, offset_count=61)
@@ -317,6 +319,7 @@ def parse_arguments(argument_list=None):
     parser.add_argument("--row-locking", choices=["exclusive", "escrow"], default="exclusive")
     parser.add_argument("--process-count", type=int, default=3)
     parser.add_argument("--client-proxy", action="store_true", help="connect through `tallydb proxy`")
+    parser.add_argument("--log-only-voters", action="store_true", help="add two, and use three zones")
     parser.add_argument("--extended", action="store_true",
                         help="add client TLS, clock steps, damaged files and faults of 12 s")
     parser.add_argument("--transfer-connection-count", type=int, default=0,

@@ -50,7 +50,7 @@ class ClientThread(threading.Thread):
         self.step_count = 0
         self.failure = None
         self._unsent_decision = None  # (decision, gid)
-        self._nodes = group.nodes
+        self._nodes = group.full_nodes
         self._target_session_attrs = target_session_attrs
         self._stop_event = threading.Event()
 

@@ -49,7 +49,7 @@ class ListAppendWorkload:
 
     def check(self, group):
         node_lists = []
-        for node in group.nodes:
+        for node in group.full_nodes:
             with node.connect() as connection:
                 rows = connection.execute("SELECT id, elements FROM lists").fetchall()
             node_lists.append({key: parse_elements(text) for key, text in rows})

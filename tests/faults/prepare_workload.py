@@ -169,7 +169,7 @@ class PrepareWorkload:
                 coordinator.finish_decision(primary)
                 assert coordinator.open_holds
                 group.wait_for_replicas()
-                for node in group.nodes:
+                for node in group.full_nodes:
                     with node.connect() as connection:
                         coordinator.check_listing(connection)
                 for hold in coordinator.open_holds:

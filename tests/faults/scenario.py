@@ -84,17 +84,17 @@ class Scenario:
         self._raise_client_failures()
         self.group.wait_for_replicas()
         report = self._benchmark.finish()
-        assert report["verified_node_count"] == len(self.group.nodes)
+        assert report["verified_node_count"] == len(self.group.full_nodes)
 
         transfers = read_committed_transfers(self._history_path)
-        check_tables(self.group.nodes, transfers)
+        check_tables(self.group.full_nodes, transfers)
         for workload in self._workloads:
             workload.check(self.group)
         self.group.wait_for_replicas()
         run_tallydb("compare", "--dir", self.group.directory)
         self.group.stop()
         self.group.verify_nodes(self.group.nodes)
-        check_logs(self.group.nodes, transfers)
+        check_logs(self.group.full_nodes, transfers)
         return report
 
     def _raise_client_failures(self):

@@ -12,6 +12,7 @@ VARIANTS = {
     "proxy": ["--client-proxy"],
     "read_lease": ["--set", "read_lease=true"],
     "3000_connections": ["--transfer-connection-count", 3000, "--set", "memory_budget_mb=2000"],
+    "log_only_voters": ["--log-only-voters"],
 }
 
 

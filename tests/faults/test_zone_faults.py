@@ -9,6 +9,7 @@ Z3  During the outage, an earlier prepare is listed, locked and decidable, and a
 Z4  The primary reports the layout's tolerance before the outage, and none of a machine during it.
 Z5  A large transaction is atomic on every node, and survives the loss of a zone once it is acknowledged.
 Z6  Members keep their zones through restarts and failovers, and an erased voter's replacement inherits one.
+Z7  A commit that only two full voters and the log-only ones hold survives the loss of those two.
 """
 
 import contextlib
@@ -31,7 +32,7 @@ from support.replica_group import HOST
 from support.waiting import wait_until
 
 # The zone of each node, and the number of machines whose failure the layout tolerates.
-LAYOUTS = {"2+2+2": ("abcabc", 2), "2+2+1": ("abcab", 2), "1+1+1+1": ("abcd", 1)}
+LAYOUTS = {"log_only": ("abcabc", 2), "2+2+2": ("abcabc", 2), "2+2+1": ("abcab", 2), "1+1+1+1": ("abcd", 1)}
 LARGE_TRANSACTION_TIMEOUT_SECONDS = 300
 # Longer than the election timeout, after which a primary without a majority resigns.
 MINORITY_WAIT_SECONDS = 3
@@ -51,7 +52,8 @@ def cut_power(scenario, nodes):
 
 def is_paused(node):
     """Threads keep running for a moment after SIGSTOP is sent."""
-    return all("(stopped)" in path.read_text() for path in Path(f"/proc/{node.get_pid()}").glob("task/*/status"))
+    paths = Path(f"/proc/{node.get_pid()}").glob("task/*/status")
+    return all("(stopped)" in path.read_text() for path in paths)
 
 
 @contextlib.contextmanager
@@ -208,6 +210,23 @@ class ZoneTest:
         self.wait_for_recovery()
         self.check_and_decide_hold(hold)
 
+    def lose_only_current_full_voters(self, fault):
+        """Z7. Two full voters miss commits, and return only once the other two have failed."""
+        primary = self.group.wait_for_primary()
+        stale_nodes = self.scenario.generator.sample(self.group.get_replicas(), 2)
+        current_nodes = [node for node in self.group.full_nodes if node not in stale_nodes]
+        print(f"{time.strftime('%T')} primary={primary} {fault.__name__} {stale_nodes}: stale", flush=True)
+        with fault(self.scenario, stale_nodes):
+            self.scenario.wait_for_commits()
+            time.sleep(4)  # Longer than the retention of RAPID_PURGE_SETTINGS.
+            hold = self.prepare_hold(stale_nodes)
+            self.group.cut_power(current_nodes, self.scenario.generator)
+        processes = [self.group.launch_node(node) for node in stale_nodes if not node.get_pid()]
+        self.check_and_decide_hold(hold, current_nodes)
+        self.scenario.wait_for_commits()
+        self.wait_for_recovery()
+        assert all(process.poll() is None for process in processes)
+
     def replace_voter_of_lost_zone(self):
         """A zone loses power, and one of its machines returns with an empty disk."""
         nodes = self.list_zone(has_primary=True)
@@ -237,7 +256,7 @@ class ZoneTest:
 
         self.group.wait_for_replicas(LARGE_TRANSACTION_TIMEOUT_SECONDS)
         with ThreadPoolExecutor() as executor:
-            generations = set(executor.map(read_node_generation, self.group.nodes))
+            generations = set(executor.map(read_node_generation, self.group.full_nodes))
         print(f"generation={self.generation} outcome={outcome} visible={generations}", flush=True)
         assert len(generations) == 1, f"Z5: the nodes show generations={generations}"
         assert outcome in (None, generations == {self.generation}), f"Z5: outcome={outcome}"
@@ -288,7 +307,8 @@ class ZoneTest:
 @pytest.fixture
 def start_zone_test(start_fault_group, start_scenario):
     def start(layout, seed, settings, **load):
-        group = start_fault_group(len(LAYOUTS[layout][0]), **settings)
+        group = start_fault_group(len(LAYOUTS[layout][0]), zone_count=3 if layout == "log_only" else None,
+                                  **settings)
         group.insert_proxy()
         create_tables(group)
         return ZoneTest(start_scenario(group, seed, **load), layout)
@@ -306,6 +326,8 @@ def test_zones_and_machines_fail_under_load(start_zone_test, layout, seed):
     for fault in FAULTS:
         test.run_tolerated_outages(fault)
         test.run_outage_without_majority(fault)
+        if layout == "log_only":
+            test.lose_only_current_full_voters(fault)
     test.replace_voter_of_lost_zone()
     report = test.scenario.finish()
     print(f"result: commit_count={report['commit_count']}")
@@ -313,7 +335,7 @@ def test_zones_and_machines_fail_under_load(start_zone_test, layout, seed):
 
 LARGE_STEPS = {
     "primary_zone_cut": lambda test, size_mb: test.fail_zone_in_large_commit(size_mb, cut_power, True),
-    "primary_zone_isolated": lambda test, size_mb: test.fail_zone_in_large_commit(size_mb, isolate_nodes, True),
+    "primary_isolated": lambda test, size_mb: test.fail_zone_in_large_commit(size_mb, isolate_nodes, True),
     "replica_zone_cut": lambda test, size_mb: test.fail_zone_in_large_commit(size_mb, cut_power, False),
     "replica_zone_paused": lambda test, size_mb: test.fail_zone_in_large_commit(size_mb, pause_nodes, False),
     "acknowledged": ZoneTest.cut_zone_after_large_commit,
@@ -327,7 +349,7 @@ LARGE_STEPS = {
 def test_zone_fails_in_a_large_transaction(start_zone_test, size_mb, step):
     """Each step has its own group, because the disks are in memory."""
     settings = {"log_retention_size_mb": max(2 * size_mb, 256)}
-    test = start_zone_test("2+2+2", size_mb, settings, minimum_pause_seconds=0.02)
+    test = start_zone_test("log_only", size_mb, settings, minimum_pause_seconds=0.02)
     test.scenario.add_client(GenerationReader(test.group, size_mb))
     LARGE_STEPS[step](test, size_mb)
     test.scenario.finish()

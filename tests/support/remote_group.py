@@ -43,6 +43,10 @@ class RemoteGroup:
         addresses = zip(self._variables["PGHOST"].split(","), self._variables["PGPORT"].split(","))
         return [RemoteNode(self, host, port) for host, port in addresses]
 
+    @property
+    def full_nodes(self):
+        return self.nodes
+
     def get_environment(self):
         return {**os.environ, **self._variables}
 

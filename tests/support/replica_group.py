@@ -159,6 +159,11 @@ class ReplicaGroup:
         self.base_port = self._ports.base_port
         self.nodes = [Node(self, index) for index in range(node_count)]
 
+    @property
+    def full_nodes(self):
+        """The nodes that have tables. `cluster start --zones` makes nodes 4 and 5 log-only."""
+        return self.nodes[:4] if self.zone_count else self.nodes
+
     def start(self, **options):
         """Runs `cluster start`: creates the group if necessary and starts each node that is down."""
         layout = ["--zones", self.zone_count] if self.zone_count else ["--nodes", len(self.nodes)]
@@ -226,13 +231,13 @@ class ReplicaGroup:
 
     def wait_for_primary(self, excluded_nodes=()):
         """Returns the primary among the nodes that are not in `excluded_nodes`."""
-        candidates = [node for node in self.nodes if node not in excluded_nodes]
+        candidates = [node for node in self.full_nodes if node not in excluded_nodes]
         return wait_until(lambda: next((node for node in candidates if node.is_primary()), None),
                           f"one of {candidates} is the primary")
 
     def get_replicas(self):
         primary = self.wait_for_primary()
-        return [node for node in self.nodes if node is not primary]
+        return [node for node in self.full_nodes if node is not primary]
 
     def wait_for_replicas(self, timeout_seconds=DEFAULT_TIMEOUT_SECONDS):
         """Waits until every node has applied what the primary has applied at the time of the call."""
@@ -242,6 +247,6 @@ class ReplicaGroup:
 
         primary_index = wait_until(lambda: get_applied_index(self.wait_for_primary()), "the primary answers",
                                    ignored_errors=psycopg.OperationalError)
-        for node in self.nodes:
+        for node in self.full_nodes:
             wait_until(lambda: get_applied_index(node) >= primary_index,
                        f"{node} has applied index {primary_index}", timeout_seconds, psycopg.OperationalError)
