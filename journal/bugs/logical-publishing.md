@@ -34,6 +34,6 @@ published row, and it had no key if the transaction removed the replica identity
 DDL now first converts the transaction's reservations to exclusive writes (`test_reservation_uses_definitions_of_its_statement`).
 Encoding the reservation with its earlier definitions was rejected: a reservation is cumulative, so it would include later deltas that are not published.
 
-The creation of a slot ends at `lock_timeout`, 30 s by default. Beside prepares that stay open for hours, a consumer must set it to zero.
+The creation of a slot ended at `lock_timeout`, 30 s by default, beside any open prepare. Fixed: a prepare stores the tables whose changes it has listed completely.
 
 Not tested: a full disk, and Debezium.

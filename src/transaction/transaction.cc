@@ -11,7 +11,10 @@ namespace tallydb {
 
 Transaction::Transaction(TransactionConnection& connection, TransactionBuffers& buffers,
                          IsolationLevel isolation_level)
-    : connection_(connection), buffers_(buffers), isolation_level_(isolation_level) {}
+    : connection_(connection),
+      buffers_(buffers),
+      isolation_level_(isolation_level),
+      initial_catalog_version_(connection.GetLatestCatalogVersion()) {}
 
 Transaction::~Transaction() {
   if (connection_.IsOnPrimary()) connection_.GetLocks().ReleaseTransactionLocks();

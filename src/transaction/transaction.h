@@ -69,6 +69,8 @@ class Transaction {
   // Exempts the later writes from maximum_transaction_size_bytes.
   void RemoveSizeLimit() { has_size_limit_ = false; }
 
+  // No statement of the transaction has used an older catalog.
+  LogIndex GetInitialCatalogVersion() const { return initial_catalog_version_; }
   // Requires GroupFormat::kVersion4.
   ChangeList& GetChangeList();
   // Null before the first GetChangeList.
@@ -117,6 +119,7 @@ class Transaction {
   TransactionConnection& connection_;
   TransactionBuffers& buffers_;
   IsolationLevel isolation_level_;
+  const LogIndex initial_catalog_version_;
   std::optional<uint64_t> id_;
   bool has_statement_ = false;
   bool has_catalog_writes_ = false;

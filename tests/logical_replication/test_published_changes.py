@@ -151,13 +151,37 @@ def test_only_ddl_on_existing_permanent_objects_waits_for_other_reservations(gro
     assert format_changes(consumer) == ["U t 1,70 1,75", "U t 1,75 1,85"]
 
 
-def test_slot_waits_for_writer_that_predates_publication(group, connection):
+def test_slot_does_not_wait_for_listed_prepares(group, connection):
+    connection.execute("""CREATE TABLE t (id int PRIMARY KEY) PARTITION BY RANGE (id);
+        CREATE TABLE p PARTITION OF t DEFAULT; CREATE PUBLICATION capture FOR TABLE t""")
+    for gid, row_ids in [("small", "0"), ("large", "generate_series(1, 50000)")]:
+        connection.execute(f"BEGIN; INSERT INTO t SELECT {row_ids}; PREPARE TRANSACTION '{gid}'")
+    connection.execute("CREATE TABLE later ()")
+    group.kill()
+    group.start()
+    consumer = Consumer(group, table_names=["p"])
+    with group.connect() as connection:
+        connection.execute("COMMIT PREPARED 'large'")
+        connection.execute("COMMIT PREPARED 'small'")
+        consumer.read_changes()
+        consumer.assert_table_is_equal(connection, "p")
+    assert len(consumer.changes) == 50001
+
+
+@pytest.mark.parametrize("is_prepared_first", [True, False])
+def test_slot_waits_for_writer_that_predates_publication(group, connection, is_prepared_first):
     connection.execute("CREATE TABLE t (id int PRIMARY KEY)")
-    connection.execute("BEGIN; INSERT INTO t VALUES (1); PREPARE TRANSACTION 'early'")
-    connection.execute("CREATE PUBLICATION capture FOR TABLE t")
+    with group.connect() as writer:
+        writer.execute("BEGIN; INSERT INTO t VALUES (1)")
+        if not is_prepared_first:
+            connection.execute("CREATE PUBLICATION capture FOR TABLE t")
+        writer.execute("INSERT INTO t VALUES (3); PREPARE TRANSACTION 'early'")
+    if is_prepared_first:
+        connection.execute("CREATE PUBLICATION capture FOR TABLE t")
     with concurrent.futures.ThreadPoolExecutor() as executor:
         creation = executor.submit(Consumer, group, table_names=["t"])
         wait_until(lambda: query_value(connection, "SELECT count(*) FROM tallydb_lock_waits"), "a lock wait")
+        concurrent.futures.wait([creation], timeout=0.5)  # An exemption takes 0.2 s.
         connection.execute("COMMIT PREPARED 'early'")
     connection.execute("INSERT INTO t VALUES (2)")
     creation.result().read_changes()

@@ -14,6 +14,7 @@ from support.commands import run_command
 from support.http_endpoints import fetch_metrics
 from support.postgresql_server import PostgresqlServer
 from support.replica_group import query_value
+from support.repository import create_backup, restore_and_connect
 from support.waiting import wait_until
 
 TABLE = "CREATE TABLE t (id int PRIMARY KEY, body text)"
@@ -169,8 +170,10 @@ def test_ready_table_is_applied_during_the_copy_of_another(source, target):
 def test_canceled_creation_leaves_no_slot(source, target, start_group, is_tallydb):
     if is_tallydb:
         source = start_group(1)
-        execute_sql(source, f"{TABLE}; {PUBLICATION}")
+        execute_sql(source, TABLE)
     execute_sql(source, "BEGIN; INSERT INTO t VALUES (1); PREPARE TRANSACTION 'open'")
+    if is_tallydb:
+        execute_sql(source, PUBLICATION)
     creator_query = "SELECT pid FROM pg_stat_activity WHERE application_name = 's' AND state = 'active'"
     with pytest.raises(psycopg.errors.QueryCanceled):
         create_subscription(target, source, options="-c statement_timeout=1s")
@@ -210,6 +213,20 @@ def test_restored_source_stops_subscription(source, target):
     execute_sql(source, "INSERT INTO t SELECT generate_series(1, 10000)")
     execute_sql(target, "ALTER SUBSCRIPTION s ENABLE")
     assert "lacks the applied commit" in wait_for_state(target, "failed")[1]
+
+
+def test_restored_subscriber_leaves_the_slot_to_its_original(source, start_archiving_group, repository):
+    target = start_archiving_group()
+    execute_sql(target, TABLE)
+    execute_sql(source, f"{TABLE}; {PUBLICATION}")
+    create_subscription(target, source)
+    wait_for_state(target, "streaming")
+    create_backup(target.nodes[0], repository)
+    target.stop()
+    with restore_and_connect(target, repository) as connection:
+        assert query_value(connection, "SELECT state FROM tallydb_subscriptions") == "disabled"
+        connection.execute("DROP SUBSCRIPTION s")
+    assert execute_sql(source, "SELECT slot_name FROM pg_replication_slots") == [("s",)]
 
 
 def test_advanced_slot_stops_subscription(source, target):

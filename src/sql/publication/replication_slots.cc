@@ -7,6 +7,8 @@
 #include "sql/catalog/sequence_allocator.h"
 #include "sql/parser/parser.h"
 #include "sql/publication/change_history.h"
+#include "transaction/locks/connection_locks.h"
+#include "transaction/two_phase/prepared_writes.h"
 
 namespace tallydb::sql {
 namespace {
@@ -58,17 +60,39 @@ Status WaitForPublishedWriters(const TransactionManager& manager, StatementScope
   ASSIGN_OR_RETURN(const auto catalog, LoadNewestCatalog(statement.GetConnection()));
   for (const auto& [id, table] : catalog->GetTables()) {
     if (!IsPublished(*catalog, *table)) continue;
-    // A running statement on the partitioned table can lock the partition later.
-    for (const ObjectId locked_id : {table->partition_bound.parent_id, id}) {
-      if (locked_id == kNoObjectId) continue;
+    // A running statement on the partitioned table can lock the partition later. A prepare has
+    // none.
+    if (table->IsPartition()) {
       RETURN_IF_ERROR(
-          statement.WaitForEarlierHolders(locked_id, TableLockMode::kShare, RefuseExemption));
+          statement.WaitForEarlierHolders(table->partition_bound.parent_id, TableLockMode::kShare,
+                                          [](std::string_view) -> Result<bool> { return true; }));
     }
+    RETURN_IF_ERROR(statement.WaitForEarlierHolders(
+        id, TableLockMode::kShare, [&, table_id = id](std::string_view gid) {
+          return HasPreparedCompleteChanges(statement, gid, table_id);
+        }));
   }
   return {};
 }
 
 }  // namespace
+
+Status MarkCompleteTables(TransactionCatalog& catalog, TransactionConnection& connection) {
+  if (!connection.IsOnPrimary() || catalog.Get()->GetPublications().empty()) return {};
+  RETURN_IF_ERROR(catalog.RefreshCatalog());
+  Transaction& transaction = connection.GetTransaction();
+  // Otherwise a statement can have run while its table was not published.
+  if (connection.GetLatestCatalogVersion() != transaction.GetInitialCatalogVersion() ||
+      !catalog.GetChanges().objects.empty())
+    return {};
+  for (const HeldTableLock& lock : connection.GetLocks().GetOwner().table_locks) {
+    const Table* table = catalog.Get()->FindTable(lock.table_id);
+    if (lock.mode >= TableLockMode::kRowExclusive && table != nullptr &&
+        IsPublished(*catalog.Get(), *table))
+      transaction.GetChangeList().MarkTableAsComplete(table->id);
+  }
+  return {};
+}
 
 class ReplicationSlots::SlotTransaction {
  public:

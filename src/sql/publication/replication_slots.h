@@ -3,6 +3,7 @@
 #include <map>
 #include <mutex>
 
+#include "sql/catalog/transaction_catalog.h"
 #include "sql/publication/group_access.h"
 #include "sql/publication/slot_rows.h"
 #include "transaction/statement_scope.h"
@@ -76,5 +77,8 @@ class ReplicationSlots {
   std::map<uint64_t, MonotonicTime> lease_ends_;       // By owner token or session token.
   std::map<uint64_t, TemporarySlot> temporary_slots_;  // Of this node, by session token.
 };
+
+// Call before PREPARE TRANSACTION. A new slot need not wait for the writes of the marked tables.
+Status MarkCompleteTables(TransactionCatalog& catalog, TransactionConnection& connection);
 
 }  // namespace tallydb::sql

@@ -1,5 +1,6 @@
 #include "sql/session/transaction_statements.h"
 
+#include "sql/publication/replication_slots.h"
 #include "sql/session/schema_command.h"
 #include "sql/session/setting_statements.h"
 #include "transaction/two_phase/two_phase.h"
@@ -148,6 +149,9 @@ class TransactionStatement {
     Status status = FirePendingTriggers(block_);
     if (status.IsOk()) status = FinishSchemaChanges(context_, portals_);
     if (status.IsOk()) status = CheckRoleExists();
+    if (status.IsOk())
+      status =
+          MarkCompleteTables(context_.GetTransactionCatalog(), context_.GetTransactionConnection());
     if (status.IsOk() && portals_.HasUncommittedHoldablePortal()) {
       status = MakeUnsupportedError("PREPARE TRANSACTION after DECLARE CURSOR WITH HOLD");
     }

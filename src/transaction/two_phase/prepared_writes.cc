@@ -73,6 +73,16 @@ Status WaitForPreparedSerializableReads(StatementScope& statement, const KeyRang
   return {};
 }
 
+Result<bool> HasPreparedCompleteChanges(StatementScope& statement, std::string_view gid,
+                                        uint32_t table_id) {
+  TransactionConnection& connection = statement.GetConnection();
+  RETURN_IF_ERROR(connection.CheckWritable());
+  GidLock gid_lock(connection);
+  RETURN_IF_ERROR(gid_lock.Acquire(statement.GetWaiter(), gid));
+  const PreparedTransaction* transaction = connection.GetPrimary().prepared.FindTransaction(gid);
+  return transaction == nullptr || IsTableComplete(transaction->record.change_list, table_id);
+}
+
 Result<bool> AmendPreparedTransaction(StatementScope& statement, std::string_view gid,
                                       AmendmentFunction compute_amendment) {
   TransactionConnection& connection = statement.GetConnection();

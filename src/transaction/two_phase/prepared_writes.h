@@ -24,6 +24,10 @@ Result<bool> HasPreparedSerializableRead(StatementScope& statement, std::string_
 // Waits until no open prepare has a serializable read in `range`. The lock timeout applies.
 Status WaitForPreparedSerializableReads(StatementScope& statement, const KeyRange& range);
 
+// Returns false if `gid` is open and its change list can lack a change of the table.
+Result<bool> HasPreparedCompleteChanges(StatementScope& statement, std::string_view gid,
+                                        uint32_t table_id);
+
 // The writes that replace those of a prepared transaction in one keyspace.
 struct PrepareAmendment {
   KeyspaceId keyspace{};

@@ -12,6 +12,8 @@ namespace {
 // Also bounds the inline changes of a record, on which kLsnOffsetBitCount depends.
 constexpr size_t kSegmentSizeBytes = 128 << 10;
 constexpr uint8_t kChangeListVersion = 1;
+// Among the reserved tables, it marks a complete one. No table has this keyspace.
+constexpr KeyspaceId kCompleteTableKeyspace{0};
 
 void AppendChange(std::string& output, const Change& change) {
   output.push_back(static_cast<char>(change.type));
@@ -38,6 +40,15 @@ Result<ChangeSegments> ReadHeader(ByteReader& reader) {
   }
   if (reader.HasFailed()) return Status(StatusCode::kDataCorrupted, "change list is truncated");
   return segments;
+}
+
+// Returns the pairs of a keyspace and a table id.
+ByteReader ReadReservedTables(std::string_view staged_list) {
+  ByteReader reader(staged_list);
+  reader.ReadLengthPrefixed();  // The history row.
+  CHECK(ReadHeader(reader).IsOk(), "a staged change list of {} bytes has no header",
+        staged_list.size());
+  return ByteReader(reader.ReadLengthPrefixed());
 }
 
 }  // namespace
@@ -74,16 +85,21 @@ Result<ChangeHistory> DecodeChangeHistory(std::string_view value) {
 
 void AppendReservedUpdate(std::string& staged_list, KeyspaceId keyspace, std::string_view old_row,
                           std::string_view new_row) {
-  ByteReader reader(staged_list);
-  reader.ReadLengthPrefixed();  // The history row.
-  CHECK(ReadHeader(reader).IsOk(), "a staged change list of {} bytes has no header",
-        staged_list.size());
-  for (ByteReader tables(reader.ReadLengthPrefixed()); !tables.IsAtEnd();) {
+  for (ByteReader tables = ReadReservedTables(staged_list); !tables.IsAtEnd();) {
     const bool is_match = tables.ReadVarint() == ToInteger(keyspace);
     const auto table_id = static_cast<uint32_t>(tables.ReadVarint());
     if (is_match)
       return AppendChange(staged_list, {ChangeType::kUpdate, table_id, old_row, new_row});
   }
+}
+
+bool IsTableComplete(std::string_view staged_list, uint32_t table_id) {
+  if (staged_list.empty()) return false;
+  for (ByteReader tables = ReadReservedTables(staged_list); !tables.IsAtEnd();) {
+    const bool is_mark = tables.ReadVarint() == ToInteger(kCompleteTableKeyspace);
+    if (tables.ReadVarint() == table_id && is_mark) return true;
+  }
+  return false;
 }
 
 ChangeList::ChangeList(WriteSet& write_set) : write_set_(write_set) {}
@@ -109,6 +125,10 @@ Status ChangeList::CloseSegment() {
 void ChangeList::AddReservedTable(KeyspaceId keyspace, uint32_t table_id) {
   if (std::ranges::count(reserved_tables_, std::pair(keyspace, table_id)) == 0)
     reserved_tables_.emplace_back(keyspace, table_id);
+}
+
+void ChangeList::MarkTableAsComplete(uint32_t table_id) {
+  AddReservedTable(kCompleteTableKeyspace, table_id);
 }
 
 void ChangeList::RollbackToPosition(Position position) {

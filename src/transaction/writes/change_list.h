@@ -64,6 +64,9 @@ Result<ChangeHistory> DecodeChangeHistory(std::string_view value);
 void AppendReservedUpdate(std::string& staged_list, KeyspaceId keyspace, std::string_view old_row,
                           std::string_view new_row);
 
+// Tests a result of ChangeList::Stage, which can be empty, for MarkTableAsComplete.
+bool IsTableComplete(std::string_view staged_list, uint32_t table_id);
+
 class ChangeList {
  public:
   struct Position {
@@ -78,6 +81,8 @@ class ChangeList {
   Status AddChange(const Change& change);
   // Has the commit list the reservations in `keyspace`.
   void AddReservedTable(KeyspaceId keyspace, uint32_t table_id);
+  // Declares that the list has every change that the transaction has made to the table.
+  void MarkTableAsComplete(uint32_t table_id);
   void SetCatalogUndo(std::string mutation_list) { catalog_undo_ = std::move(mutation_list); }
 
   Position GetPosition() const { return position_; }
