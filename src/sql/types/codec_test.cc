@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "base/coding.h"
 #include "sql/types/binary_format.h"
 #include "sql/types/comparison.h"
 #include "sql/types/key_codec.h"
@@ -150,6 +151,30 @@ TEST_F(CodecTest, RowsAndBinaryValuesRoundTrip) {
       Value parsed;
       ASSERT_OK(ParseBinary(context_, {sample.type}, bytes, parsed));
       EXPECT_EQ(FormatValue(parsed), sample.texts[index]);
+    }
+  }
+}
+
+TEST_F(CodecTest, IntegersOfEveryWidthAreStoredAsZigzagVarints) {
+  std::mt19937_64 random(1);
+  for (int width = 0; width < 64; ++width) {
+    const uint64_t top_bit = uint64_t{1} << width;
+    for (const uint64_t zigzag : {top_bit - 1, top_bit, top_bit + random() % top_bit}) {
+      const auto integer = static_cast<int64_t>(zigzag >> 1 ^ -(zigzag & 1));
+      std::string expected_row(1, static_cast<char>(kInt8));
+      AppendVarint(expected_row, zigzag);
+      std::string row;
+      AppendRowValue(row, Value::MakeInt8(integer));
+      ASSERT_EQ(row, expected_row) << "integer=" << integer;
+      for (const std::string& suffix :
+           {std::string(), std::string(8, '\xFF'), std::string(8, '\x7F')}) {
+        const std::string bytes = row + suffix;
+        std::string_view remaining = bytes;
+        Value value;
+        ASSERT_TRUE(ReadRowValue(remaining, value));
+        EXPECT_EQ(value.GetInteger(), integer);
+        EXPECT_EQ(remaining, suffix);
+      }
     }
   }
 }

@@ -3,6 +3,7 @@
 #include <absl/container/fixed_array.h>
 
 #include <array>
+#include <boost/endian/conversion.hpp>
 #include <cstring>
 
 #include "base/coding.h"
@@ -15,7 +16,7 @@ namespace {
 constexpr uint8_t kNullTag = 0x7F;
 constexpr uint8_t kLargeNumericTag = 0x7E;
 
-// A tag, and two varints or a float.
+// A tag, and two varints or a float. It includes the surplus bytes of WriteWordVarint.
 constexpr size_t kMaximumFixedSizeBytes = 16;
 
 enum class Payload : uint8_t { kInvalid, kNone, kInteger, kFloat, kNumeric, kBytes };
@@ -37,6 +38,41 @@ const std::array<Payload, 256> kPayloadByTag = [] {
 uint64_t EncodeZigzag(int64_t value) { return static_cast<uint64_t>(value) << 1 ^ (value >> 63); }
 int64_t DecodeZigzag(uint64_t value) { return static_cast<int64_t>(value >> 1 ^ -(value & 1)); }
 
+// Amounts, keys and timestamps need several bytes. The next two functions convert up to eight at
+// once, because the loops of WriteVarint and ReadVarint mispredict their last iteration.
+constexpr uint64_t kContinuationBits = 0x8080'8080'8080'8080;
+
+// As WriteVarint, but can overwrite eight bytes.
+char* WriteWordVarint(char* output, uint64_t value) {
+  if (value < 0x80 || value >> 56 != 0) return WriteVarint(output, value);
+  uint64_t word = (value & 0x0FFF'FFFF) | (value >> 28 << 32);
+  word = (word & 0x0000'3FFF'0000'3FFF) | (word & 0x0FFF'C000'0FFF'C000) << 2;
+  word = (word & 0x007F'007F'007F'007F) | (word & 0x3F80'3F80'3F80'3F80) << 1;
+  const auto last_index = static_cast<unsigned>(std::bit_width(word) - 1) / 8;
+  word |= kContinuationBits & ((uint64_t{1} << 8 * last_index) - 1);
+  boost::endian::store_little_u64(reinterpret_cast<unsigned char*>(output), word);
+  return output + last_index + 1;
+}
+
+[[gnu::always_inline]] inline uint64_t ReadWordVarint(ByteReader& reader) {
+  const std::string_view bytes = reader.GetRemaining();
+  if (bytes.size() < sizeof(uint64_t) || static_cast<uint8_t>(bytes[0]) < 0x80)
+    return reader.ReadVarint();
+  uint64_t word =
+      boost::endian::load_little_u64(reinterpret_cast<const unsigned char*>(bytes.data()));
+  const uint64_t end_bits = ~word & kContinuationBits;
+  if (end_bits == 0) return reader.ReadVarint();
+  reader.ReadBytes(std::countr_zero(end_bits) / 8 + 1);
+  word &= end_bits ^ (end_bits - 1);
+  word = (word & 0x007F'007F'007F'007F) | (word & 0x7F00'7F00'7F00'7F00) >> 1;
+  word = (word & 0x0000'3FFF'0000'3FFF) | (word & 0x3FFF'0000'3FFF'0000) >> 2;
+  return (word & 0x0FFF'FFFF) | (word >> 32 << 28);
+}
+
+[[noreturn, gnu::cold, gnu::noinline]] void AbortOnInvalidTag(uint8_t tag) {
+  AbortOnFailedCheck(__FILE__, __LINE__, "IsValidType", fmt::format("tag={}", tag));
+}
+
 char* WriteValue(char* output, const Value& value) {
   auto tag = static_cast<uint8_t>(value.GetType());
   if (value.IsNull()) tag = kNullTag;
@@ -44,13 +80,13 @@ char* WriteValue(char* output, const Value& value) {
   *output++ = static_cast<char>(tag);
   switch (kPayloadByTag[tag]) {
     case Payload::kInteger:
-      return WriteVarint(output, EncodeZigzag(value.GetInteger()));
+      return WriteWordVarint(output, EncodeZigzag(value.GetInteger()));
     case Payload::kFloat:
       StoreBigEndian(output, std::bit_cast<uint64_t>(value.GetFloat()));
       return output + sizeof(double);
     case Payload::kNumeric:
-      return WriteVarint(WriteVarint(output, value.GetInlineScale()),
-                         EncodeZigzag(value.GetInteger()));
+      return WriteWordVarint(WriteVarint(output, value.GetInlineScale()),
+                             EncodeZigzag(value.GetInteger()));
     case Payload::kBytes: {
       const std::string_view bytes = value.GetBytes();
       output = WriteVarint(output, bytes.size());
@@ -61,7 +97,7 @@ char* WriteValue(char* output, const Value& value) {
     case Payload::kInvalid:
       break;
   }
-  AbortOnFailedCheck(__FILE__, __LINE__, "IsValidType", fmt::format("tag={}", tag));
+  AbortOnInvalidTag(tag);
 }
 
 [[gnu::always_inline]] inline void ReadValue(ByteReader& reader, Value& value) {
@@ -69,14 +105,14 @@ char* WriteValue(char* output, const Value& value) {
   const TypeId type{tag};
   switch (kPayloadByTag[tag]) {
     case Payload::kInteger:
-      value = Value::MakeInteger(type, DecodeZigzag(reader.ReadVarint()));
+      value = Value::MakeInteger(type, DecodeZigzag(ReadWordVarint(reader)));
       break;
     case Payload::kFloat:
       value = Value::MakeFloat(type, std::bit_cast<double>(reader.ReadBigEndian<uint64_t>()));
       break;
     case Payload::kNumeric: {
       const auto scale = static_cast<uint16_t>(reader.ReadVarint());
-      value = Value::MakeNumeric(DecodeZigzag(reader.ReadVarint()), scale);
+      value = Value::MakeNumeric(DecodeZigzag(ReadWordVarint(reader)), scale);
       break;
     }
     case Payload::kBytes:
@@ -100,7 +136,7 @@ size_t GetMaximumRowSize(std::span<const Value> values) {
   return size_bytes;
 }
 
-char* WriteValues(char* output, std::span<const Value> values) {
+[[gnu::flatten]] char* WriteValues(char* output, std::span<const Value> values) {
   for (const Value& value : values) output = WriteValue(output, value);
   return output;
 }
@@ -118,8 +154,13 @@ Status TryAppendRow(std::string& row, std::span<const Value> values) {
 }
 
 void AppendRow(std::string& row, std::span<const Value> values) {
+  const size_t maximum_size_bytes = GetMaximumRowSize(values);
+  if (char buffer[1024]; maximum_size_bytes <= sizeof(buffer)) {
+    row.append(buffer, WriteValues(buffer, values) - buffer);
+    return;
+  }
   const size_t offset = row.size();
-  row.resize(offset + GetMaximumRowSize(values));
+  row.resize(offset + maximum_size_bytes);
   row.erase(WriteValues(row.data() + offset, values) - row.data());
 }
 
@@ -152,7 +193,7 @@ Result<std::vector<Value>> DecodeEntireRow(std::string_view row) {
   return values;
 }
 
-bool ReadRowValue(std::string_view& row, Value& value) {
+[[gnu::flatten]] bool ReadRowValue(std::string_view& row, Value& value) {
   if (row.empty()) return false;
   ByteReader reader(row);
   ReadValue(reader, value);
