@@ -12,8 +12,11 @@ namespace tallydb {
 namespace {
 
 constexpr size_t kTlsReceiveSizeBytes = 32 << 10;
-// Of the opaque session of GnuTLS 3.7.9. Only for prefetching.
-constexpr size_t kTlsSessionSizeBytes = 7304;
+// Only for prefetching: the offsets and sizes, in bytes, that a record accesses in the opaque
+// session of GnuTLS 3.7.9, which has 7,304, and the size of the state of one direction.
+constexpr std::pair<size_t, size_t> kTlsSessionHotRanges[] = {
+    {0, 448}, {704, 64}, {1152, 1024}, {3968, 64}, {4416, 64}};
+constexpr size_t kTlsRecordStateSizeBytes = 352;
 
 }  // namespace
 
@@ -290,7 +293,13 @@ Status TlsSession::FailSession(int return_code) {
 
 void TlsSession::ListHotMemory(PrefetchList& list) const {
   list.AddObject(this);
-  list.AddRange(session_, kTlsSessionSizeBytes);
+  for (const auto& [offset, size_bytes] : kTlsSessionHotRanges)
+    list.AddRange(reinterpret_cast<const char*>(session_) + offset, size_bytes);
+  for (const unsigned is_read : {0U, 1U}) {
+    gnutls_datum_t first_key;
+    if (gnutls_record_get_state(session_, is_read, &first_key, nullptr, nullptr, nullptr) == 0)
+      list.AddRange(first_key.data, kTlsRecordStateSizeBytes);
+  }
 }
 
 }  // namespace tallydb

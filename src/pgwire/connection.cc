@@ -107,11 +107,17 @@ void Connection::ScheduleActivation() {
 }
 
 void Connection::PrefetchState() {
-  hot_memory_.Prefetch([&](PrefetchList& list) {
-    list.AddObject(this);
+  const bool has_request = state_ != State::kWaitingForBarrier;
+  if (has_request)
+    PrefetchLines(&request_memory_, sizeof(PrefetchList) / kPrefetchLineSizeBytes + 1);
+  reply_memory_.Prefetch([&](PrefetchList& list) {
+    list.AddRange(this, sizeof(*this) - sizeof(request_memory_));
     stream_.GetClientStream().ListHotMemory(list);
-    processor_.GetSession()->ListHotMemory(list);
+    processor_.GetSession()->ListReplyMemory(list);
   });
+  if (!has_request) return;
+  request_memory_.Prefetch(
+      [&](PrefetchList& list) { processor_.GetSession()->ListHotMemory(list); });
 }
 
 void Connection::ActivateFiber() {

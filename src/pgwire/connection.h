@@ -86,7 +86,7 @@ class Connection final : public IoHandler {
   bool has_priority_ = false;
   bool is_multiplexed_ = false;
   bool has_waited_in_backlog_ = false;  // Before the current request.
-  PrefetchList hot_memory_;
+  PrefetchList reply_memory_;
   MessageStream stream_;
   CommandProcessor processor_;
   MonotonicTime idle_deadline_ = kNoDeadline;
@@ -103,6 +103,7 @@ class Connection final : public IoHandler {
   const HostAndPort peer_address_;
   const bool is_loopback_;
   absl::AnyInvocable<void(Connection&)> on_closed_;
+  PrefetchList request_memory_;  // Last, because reply_memory_ omits it.
 };
 
 }  // namespace tallydb::pgwire

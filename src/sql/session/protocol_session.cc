@@ -190,8 +190,15 @@ class ProtocolSession final : public Session, private InterruptSource {
     return context_->GetEvaluationContext().client_encoding;
   }
 
-  void ListHotMemory(PrefetchList& list) const override {
+  void ListReplyMemory(PrefetchList& list) const override {
     list.AddObject(this);
+    list.AddObject(&context_->GetTransactionConnection());
+    list.AddObject(&context_->GetActivity());
+    list.AddObject(&context_->GetSettings());
+    list.AddObject(&context_->GetBlock());
+    list.AddObject(context_->GetSettings().Get().get());
+  }
+  void ListHotMemory(PrefetchList& list) const override {
     list.AddObject(context_.get());
     list.AddRange(context_->GetOpenStatements().data(), sizeof(void*));
     context_->GetTransactionConnection().ListHotMemory(list);

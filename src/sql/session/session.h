@@ -80,7 +80,9 @@ class Session {
   // As ReplyBarrier::SetPrefersEntryConfirmation.
   virtual void SetPrefersEntryConfirmation(bool /*prefers_entry*/) {}
 
-  // Adds the private memory that a short transaction of this session accesses.
+  // These add the private memory that the release of a reply accesses, and the further memory of a
+  // short transaction.
+  virtual void ListReplyMemory(PrefetchList& /*list*/) const {}
   virtual void ListHotMemory(PrefetchList& /*list*/) const {}
 
   // True while other transactions are queued behind a row lock of this one.

@@ -243,7 +243,6 @@ void StatementRunner::AbortTransaction() {
 
 void StatementRunner::ListHotMemory(PrefetchList& list) const {
   portals_.ListHotMemory(list);
-  list.AddObject(context_.GetSettings().Get().get());
   context_.GetSequences().ListHotMemory(list);
   // One transaction would use only a small share of more statements.
   constexpr size_t kMaximumPrefetchedStatementCount = 10;
