@@ -1,5 +1,6 @@
 #include "engine/rocks/entry_tree.h"
 
+#include <algorithm>
 #include <new>
 #include <thread>
 
@@ -25,9 +26,15 @@ class SharedField {
 };
 
 KeyPrefix MakeKeyPrefix(std::string_view user_key) {
-  char padded[sizeof(KeyPrefix)] = {};
+  constexpr size_t kWordSizeBytes = sizeof(uint64_t);
+  if (user_key.size() > kWordSizeBytes) {  // A load from a padded copy would stall.
+    const size_t offset = std::min(user_key.size() - kWordSizeBytes, kWordSizeBytes);
+    return KeyPrefix{LoadBigEndian<uint64_t>(user_key.data())} << 64 |
+           LoadBigEndian<uint64_t>(user_key.data() + offset) << 8 * (kWordSizeBytes - offset);
+  }
+  char padded[kWordSizeBytes] = {};
   user_key.copy(padded, sizeof(padded));
-  return KeyPrefix{LoadBigEndian<uint64_t>(padded)} << 64 | LoadBigEndian<uint64_t>(padded + 8);
+  return KeyPrefix{LoadBigEndian<uint64_t>(padded)} << 64;
 }
 
 // Copies of a slot are not atomic, but `entry` always points to some entry.
@@ -58,10 +65,8 @@ struct EntryTree::SearchKey {
         prefix(MakeKeyPrefix(user_key)) {}
 
   bool IsAfter(const Slot& slot) const {
-    const KeyPrefix slot_prefix = slot.LoadPrefix();
-    if (slot_prefix != prefix) [[likely]] {
+    if (const KeyPrefix slot_prefix = slot.LoadPrefix(); slot_prefix != prefix)
       return prefix > slot_prefix;
-    }
     const std::string_view slot_key = GetInternalKey(slot.entry.Load());
     const int order = user_key.compare(GetUserKey(slot_key));
     return order != 0 ? order > 0 : trailer < GetTrailer(slot_key);
@@ -81,6 +86,7 @@ struct alignas(kCacheLineSizeBytes) EntryTree::Node {
 
   // The cache misses of all lines overlap, whereas those of a binary search do not.
   void Prefetch() const {
+#pragma GCC unroll 16
     for (size_t offset = 0; offset < sizeof(Node); offset += kCacheLineSizeBytes) {
       __builtin_prefetch(reinterpret_cast<const char*>(this) + offset);
     }
@@ -103,12 +109,28 @@ struct alignas(kCacheLineSizeBytes) EntryTree::Node {
     version.store(version.load(std::memory_order_relaxed) + 1, std::memory_order_release);
   }
 
-  template <typename Key>
-  int CountSlotsBefore(const Key& key) const {
-    int begin = 0;
-    int size = slot_count.Load();
-    for (; size > 1; size -= size / 2) begin += key.IsAfter(slots[begin + size / 2]) * (size / 2);
-    return begin + (size == 1 && key.IsAfter(slots[begin]));
+  // Among the first `count` slots. It has no branch that depends on a key.
+  int CountLowerPrefixes(KeyPrefix prefix, int count) const {
+    static_assert(kNodeCapacity == 31);
+    int index = 0;
+#pragma GCC unroll 5
+    for (int step = 16; step > 0; step /= 2) {
+      const int last_index = index + step - 1;
+      index += step & -(int{last_index < count} & int{slots[last_index].LoadPrefix() < prefix});
+    }
+    return index;
+  }
+
+  int CountSlotsBefore(const SearchKey& key) const {
+    const int count = slot_count.Load();
+    const int index = CountLowerPrefixes(key.prefix, count);
+    if (index == count || slots[index].LoadPrefix() != key.prefix || !key.IsAfter(slots[index]))
+      return index;
+    // Not std::partition_point, whose precondition a concurrent writer can violate.
+    int begin = index;
+    for (int size = count - index; size > 1; size -= size / 2)
+      begin += key.IsAfter(slots[begin + size / 2]) * (size / 2);
+    return begin + 1;
   }
 
   // Requires the lock and a free slot.
@@ -211,8 +233,6 @@ void EntryTree::Insert(const char* entry) {
 
 void EntryTree::PrefetchPaths(std::span<const KeyPrefix> prefixes) const {
   struct Path {
-    bool IsAfter(const Slot& slot) const { return prefix > slot.LoadPrefix(); }
-
     KeyPrefix prefix;
     Node* node;
   };
@@ -224,20 +244,20 @@ void EntryTree::PrefetchPaths(std::span<const KeyPrefix> prefixes) const {
   for (bool is_at_leaves = paths.empty(); !is_at_leaves;) {
     is_at_leaves = paths.front().node->is_leaf;
     for (Path& path : paths) {
-      const int index = path.node->CountSlotsBefore(path);
+      const int index = path.node->CountLowerPrefixes(path.prefix, path.node->slot_count.Load());
       // A search reads the entry of a slot with an equal prefix.
       if (index < kNodeCapacity && path.node->slots[index].LoadPrefix() == path.prefix) {
         __builtin_prefetch(path.node->slots[index].entry.Load());
       }
       if (is_at_leaves) continue;
       path.node = path.node->GetChildren()[index].Load();
-      path.node->Prefetch();
+      if (&path == paths.data() || path.node != (&path - 1)->node) path.node->Prefetch();
     }
   }
 }
 
-template <typename IndexSelector>
-int EntryTree::DescendToLeaf(const IndexSelector& select_index, LeafCopy& copy) const {
+template <typename IndexSelector, typename LeafReader>
+int EntryTree::DescendToLeaf(const IndexSelector& select_index, const LeafReader& read_leaf) const {
   while (true) {
     Node* node = root_.load(std::memory_order_acquire);
     uint64_t version = node->WaitUntilUnlocked();
@@ -245,7 +265,7 @@ int EntryTree::DescendToLeaf(const IndexSelector& select_index, LeafCopy& copy) 
     while (true) {
       const int index = select_index(*node);
       if (node->is_leaf) {
-        node->CopyTo(copy);
+        read_leaf(*node, index);
         if (node->HasVersion(version)) return index;
         break;
       }
@@ -261,7 +281,21 @@ int EntryTree::DescendToLeaf(const IndexSelector& select_index, LeafCopy& copy) 
 
 int EntryTree::FindLeaf(std::string_view internal_key, LeafCopy& copy) const {
   const SearchKey key(internal_key);
-  return DescendToLeaf([&key](const Node& node) { return node.CountSlotsBefore(key); }, copy);
+  return DescendToLeaf([&key](const Node& node) { return node.CountSlotsBefore(key); },
+                       [&copy](const Node& leaf, int /*index*/) { leaf.CopyTo(copy); });
+}
+
+int EntryTree::FindLeafOfUserKey(std::string_view internal_key, LeafCopy& copy) const {
+  const SearchKey key(internal_key);
+  const auto read_leaf = [&](const Node& leaf, int index) {
+    if (index >= leaf.slot_count.Load() || leaf.slots[index].LoadPrefix() == key.prefix)
+      return leaf.CopyTo(copy);
+    copy.entry_count = 0;
+    copy.next_leaf = nullptr;
+  };
+  const int index =
+      DescendToLeaf([&key](const Node& node) { return node.CountSlotsBefore(key); }, read_leaf);
+  return std::min(index, copy.entry_count);
 }
 
 double EntryTree::EstimateRank(std::string_view internal_key) const {
@@ -270,7 +304,6 @@ double EntryTree::EstimateRank(std::string_view internal_key) const {
   const SearchKey key(internal_key);
   double preceding_fraction = 0;
   double subtree_fraction = 1;
-  LeafCopy leaf;
   DescendToLeaf(
       [&](const Node& node) {
         if (&node == root_) {  // The descent has started again.
@@ -282,16 +315,18 @@ double EntryTree::EstimateRank(std::string_view internal_key) const {
         preceding_fraction += subtree_fraction * index;
         return index;
       },
-      leaf);
+      [](const Node& /*leaf*/, int /*index*/) {});
   return preceding_fraction * static_cast<double>(leaf_count_) * kMeanLeafEntryCount;
 }
 
 void EntryTree::CopyFirstLeaf(LeafCopy& copy) const {
-  DescendToLeaf([](const Node& /*node*/) { return 0; }, copy);
+  DescendToLeaf([](const Node& /*node*/) { return 0; },
+                [&copy](const Node& leaf, int /*index*/) { leaf.CopyTo(copy); });
 }
 
 void EntryTree::CopyLastLeaf(LeafCopy& copy) const {
-  DescendToLeaf([](const Node& node) { return node.slot_count.Load(); }, copy);
+  DescendToLeaf([](const Node& node) { return node.slot_count.Load(); },
+                [&copy](const Node& leaf, int /*index*/) { leaf.CopyTo(copy); });
 }
 
 void EntryTree::CopyNextLeaf(LeafCopy& copy) {

@@ -57,6 +57,9 @@ class EntryTree {
   // Copies the leaf that has the last entry before `internal_key`, or else the first leaf, and
   // returns how many of its entries are before `internal_key`.
   int FindLeaf(std::string_view internal_key, LeafCopy& copy) const;
+  // The same, but the copy can be empty, without a next leaf, if no entry from `internal_key` on
+  // has its user key. That saves the cache miss on the next entry.
+  int FindLeafOfUserKey(std::string_view internal_key, LeafCopy& copy) const;
   void CopyFirstLeaf(LeafCopy& copy) const;
   void CopyLastLeaf(LeafCopy& copy) const;
   // Replaces `copy` with copy.next_leaf, which must not be null. Can skip the entries that were
@@ -74,8 +77,9 @@ class EntryTree {
   Node* CreateNode(bool is_leaf);
   bool TryInsert(const SearchKey& key, const char* entry);
   void SplitNode(Node* parent, int child_index, Node& node);
-  template <typename IndexSelector>
-  int DescendToLeaf(const IndexSelector& select_index, LeafCopy& copy) const;
+  // Calls `read_leaf(leaf, index)` until the leaf has not changed during that call.
+  template <typename IndexSelector, typename LeafReader>
+  int DescendToLeaf(const IndexSelector& select_index, const LeafReader& read_leaf) const;
 
   BumpAllocator allocator_;
   std::atomic<Node*> root_;

@@ -37,10 +37,46 @@ std::vector<const char*> ListEntries(const EntryTree& tree) {
 
 const char* FindEntry(const EntryTree& tree, const std::string& entry) {
   EntryTree::LeafCopy leaf;
-  const int index = tree.FindLeaf(GetInternalKey(entry.data()), leaf);
+  const int index = tree.FindLeafOfUserKey(GetInternalKey(entry.data()), leaf);
   if (index < leaf.entry_count) return leaf.entries[index];
+  if (leaf.next_leaf == nullptr) return nullptr;
   EntryTree::CopyNextLeaf(leaf);
   return leaf.entries[0];
+}
+
+TEST(EntryTreeTest, PrefixIsThePaddedKey) {
+  KeyPrefix expected_prefix = 0;
+  for (std::string key; key.size() < 20; key += static_cast<char>(0xF0 - key.size())) {
+    if (!key.empty() && key.size() <= sizeof(KeyPrefix))
+      expected_prefix |= KeyPrefix{static_cast<uint8_t>(key.back())} << 8 * (16 - key.size());
+    EXPECT_TRUE(MakeKeyPrefix(key) == expected_prefix) << "size=" << key.size();
+  }
+}
+
+TEST(EntryTreeTest, LookupFindsTheNextVersionOfItsKey) {
+  const std::vector<std::string> entries = MakeSortedEntries(6000);
+  std::vector<bool> is_inserted(entries.size());
+  std::mt19937 random(1);
+  EntryTree tree;
+  for (size_t index = 0; index < entries.size(); ++index) {
+    is_inserted[index] = random() % 2 == 0;
+    if (is_inserted[index]) tree.Insert(entries[index].data());
+  }
+  const auto get_user_key = [](const char* entry) { return GetUserKey(GetInternalKey(entry)); };
+  int shortcut_count = 0;
+  for (size_t index = 0; index < entries.size(); ++index) {
+    const size_t next_index =
+        std::find(is_inserted.begin() + static_cast<int>(index), is_inserted.end(), true) -
+        is_inserted.begin();
+    const char* const next_entry =
+        next_index < entries.size() ? entries[next_index].data() : nullptr;
+    const char* const found_entry = FindEntry(tree, entries[index]);
+    if (found_entry == next_entry) continue;
+    ASSERT_EQ(found_entry, nullptr) << "index=" << index;
+    ASSERT_NE(get_user_key(next_entry), get_user_key(entries[index].data())) << "index=" << index;
+    ++shortcut_count;
+  }
+  EXPECT_GT(shortcut_count, 0);
 }
 
 TEST(EntryTreeTest, ConcurrentInsertsAreSortedAndVisibleAtOnce) {

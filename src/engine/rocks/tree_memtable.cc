@@ -65,6 +65,13 @@ class TreeIterator : public rocksdb::MemTableRep::Iterator {
     index_ = leaf_.entry_count - 1;
   }
 
+ protected:
+  // As Seek, but can end the iteration if the next entry has another user key.
+  void SeekUserKey(std::string_view internal_key) {
+    index_ = tree_.FindLeafOfUserKey(internal_key, leaf_);
+    if (index_ == leaf_.entry_count) EnterNextLeaf();
+  }
+
  private:
   void AdvanceEntry() {
     if (++index_ < leaf_.entry_count || !EnterNextLeaf()) return;
@@ -122,6 +129,9 @@ class ArenaModeIterator final : public TreeIterator {
 class LookupIterator final : public TreeIterator {
  public:
   using TreeIterator::TreeIterator;
+  void Seek(const rocksdb::Slice& internal_key, const char* /*entry*/) override {
+    SeekUserKey(internal_key.ToStringView());
+  }
   static void* operator new(size_t /*size_bytes*/) {
     alignas(LookupIterator) thread_local char memory[sizeof(LookupIterator)];
     return memory;
