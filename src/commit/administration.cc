@@ -38,7 +38,8 @@ class Switchover {
     // The clients of the last entries learn their outcome before the role changes.
     if (now < deadline_ && successor.IsOk() &&
         (successor->durable_index < last_index ||
-         context_.publisher.GetDeliveredIndex() < last_index)) {
+         (context_.publisher.GetRoleAndEpoch().first == NodeRole::kPrimary &&
+          context_.publisher.GetDeliveredIndex() < last_index))) {
       return std::nullopt;
     }
     raft.ResignAsPrimary(successor_id_, now);

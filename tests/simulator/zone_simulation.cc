@@ -35,7 +35,8 @@ class ZoneSimulation : GroupSimulation {
                                               &Self::RequireHandoverToEarlierLog,
                                               &Self::RequireLimitedPurge,
                                               &Self::RequireReportOfOutdatedEngine,
-                                              &Self::RequireCommittedLogStart};
+                                              &Self::RequireCommittedLogStart,
+                                              &Self::RequireElectionOfCurrentEngine};
     for (int count = 0; count < 2 && HasConfiguredVoters() && !faults.HasLatentCorruption();
          ++count) {
       StartLoadOnEqualMachines();
@@ -96,6 +97,16 @@ class ZoneSimulation : GroupSimulation {
     FailOver(full_.size() == 3 ? *full_[2] : *log_only_[0]);
   }
 
+  // A full voter with a backlog must not keep the role, even if it has the newest log.
+  void RequireElectionOfCurrentEngine() {
+    full_[0]->GetProcess()->StallExecutor("apply", 3 * kMaximumOutage);
+    context_.scheduler.RunFor(4 * kElectionTimeout);
+    if (full_.size() < 3 ||
+        (context_.random.DrawPercent(50) && !IsolateAndWaitForEntry({full_[1], full_[2]})))
+      return;
+    FailOver(*log_only_[0], /*lagging_machine=*/full_[0]);
+  }
+
   // One log-only voter has the newest log, and a commit needs another one that is behind its start.
   void RequireHandoverWithoutCommit() {
     if (full_.size() < 3) return;
@@ -117,7 +128,14 @@ class ZoneSimulation : GroupSimulation {
     if (!WaitForPurge(*log_only_[0], GetPrimaryStatus().last_log_index + 2)) return;
     SetDiskFull(*log_only_[0], false);
     RequireCommit("with a purged log", kMaximumOutage);
-    if (IsolateAndWaitForEntry({log_only_[1]})) FailOver(*full_[2]);
+    if (!IsolateAndWaitForEntry({log_only_[1]})) return;
+    FailOver(*full_[2]);
+    // With log_retention, the next primary can have purged those entries by now.
+    CHECK(options_.log_retention < kMaximumOutage ||
+              std::ranges::none_of(
+                  std::span(full_).first(2),
+                  [](Machine* machine) { return machine->GetNode()->GetStatus().is_rebuilding; }),
+          "a voter has discarded an engine that another log continues:{}", DescribeMachines());
   }
 
   // Some engines stop syncing, and their nodes stop or keep running.
@@ -215,7 +233,7 @@ class ZoneSimulation : GroupSimulation {
   }
 
   // The four other voters must resume the commits, without waiting for a seed.
-  void FailOver(Machine& second_machine) {
+  void FailOver(Machine& second_machine, const Machine* lagging_machine = nullptr) {
     for (Machine* machine : {primary_, &second_machine}) machine->Crash(CrashKind::kPowerLoss, 1h);
     context_.network.HealLinks();
     const TransactionNumber first_new_number = context_.history.GetNextNumber();
@@ -223,16 +241,18 @@ class ZoneSimulation : GroupSimulation {
     RequireCondition("commit after the loss of the primary and another voter", 2 * kMaximumOutage,
                      [&] {
                        const Duration now = context_.scheduler.GetElapsedTime();
-                       for (Machine* machine : log_only_) {
-                         if (machine->GetNode() == nullptr) continue;
+                       for (Machine& machine : machines_) {
+                         if (machine.GetNode() == nullptr ||
+                             (!machine.GetMember().is_log_only && &machine != lagging_machine))
+                           continue;
                          // The disk timeout also ends its epoch, but takes five election timeouts
                          // by default.
-                         const CommitNodeStatus status = machine->GetNode()->GetStatus();
+                         const CommitNodeStatus status = machine.GetNode()->GetStatus();
                          CHECK(status.primary_id != status.node_id ||
                                    now < election_times.emplace(status.epoch, now).first->second +
                                              kElectionTimeout,
-                               "the log-only primary {} does not hand over:{}", machine->GetName(),
-                               DescribeMachines());
+                               "the primary {} cannot serve, and does not hand over:{}",
+                               machine.GetName(), DescribeMachines());
                        }
                        return context_.history.GetLastAcknowledged() >= first_new_number;
                      });

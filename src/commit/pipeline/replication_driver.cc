@@ -12,6 +12,8 @@ constexpr Duration kRequestPollInterval = std::chrono::milliseconds(20);
 // Multiples of CommitOptions::disk_timeout.
 constexpr int kStallPenaltyFactor = 5;
 constexpr int kOverloadTimeoutFactor = 6;
+// A multiple of CommitOptions::maximum_apply_lag, which the throttle keeps a majority within.
+constexpr int kBacklogFactor = 3;
 }  // namespace
 
 ReplicationDriver::ReplicationDriver(NodeContext& context, Dependencies dependencies)
@@ -25,7 +27,8 @@ void ReplicationDriver::Start(RaftInitialState initial_state, uint64_t random_se
                                     .peer_address = options.peer_address,
                                     .sql_address = options.sql_address,
                                     .role = options.member_role,
-                                    .zone = options.zone},
+                                    .zone = options.zone,
+                                    .is_log_only = options.is_log_only},
                            .join_addresses = options.join_addresses,
                            .founding_check = options.founding_check,
                            .random_seed = random_seed,
@@ -242,6 +245,9 @@ void ReplicationDriver::UpdateLag(MonotonicTime now) {
   }
   lag_tracker_.SetAppliedIndex(is_elected_ ? raft_->GetMajorityApplyProgress().applied_index
                                            : dependencies_.applier.GetAppliedIndex());
+  if (!is_elected_ &&
+      lag_tracker_.GetLag(now) > kBacklogFactor * context_.options.maximum_apply_lag)
+    backlog_end_index_ = commit_index_;
 }
 
 void ReplicationDriver::UpdateThrottle(MonotonicTime now) {
@@ -343,13 +349,16 @@ void ReplicationDriver::UpdateFitness(MonotonicTime now) {
   raft_->SetServiceBlocked(context_.is_service_blocked);
   const bool is_eligible = !is_disk_hung_ && !context_.is_shutting_down;
   raft_->SetEligible(is_eligible);
-  const bool is_preferred = is_eligible && !context_.is_rebuilding && now >= stall_penalty_end_;
+  // A primary serves only after its backlog.
+  const bool has_backlog = dependencies_.applier.GetAppliedIndex() < backlog_end_index_;
+  const bool is_preferred =
+      is_eligible && !context_.is_rebuilding && !has_backlog && now >= stall_penalty_end_;
   const NodeFitness disk_space_fitness = context_.disk_space_fitness;
   raft_->SetDiskSpaceLevel(context_.sequencer.GetDiskSpaceLevel());
   NodeFitness fitness =
       std::min(disk_space_fitness, is_preferred ? NodeFitness::kFit : NodeFitness::kMarginal);
   if (fitness == NodeFitness::kFit && now < recovery_end_) fitness = NodeFitness::kRecovering;
-  raft_->SetFitness(is_blocked ? NodeFitness::kUnfit : fitness);
+  raft_->SetFitness(is_blocked || (has_backlog && is_elected_) ? NodeFitness::kUnfit : fitness);
 }
 
 void ReplicationDriver::StartHandover(const Handover& handover) {

@@ -117,6 +117,7 @@ class ReplicationDriver {
   MonotonicTime timer_deadline_ = kNoDeadline;
   const MonotonicTime start_time_ = context_.GetTime();
   LagTracker lag_tracker_{start_time_};
+  LogIndex backlog_end_index_{};  // The commit index when this replica last lagged by far.
   std::deque<Confirmation> confirmations_;
   std::vector<Request> requests_;
   StoppableExecutor timer_executor_;

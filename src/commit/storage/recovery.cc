@@ -354,7 +354,6 @@ Result<RecoveredState> RecoverNode(NodeContext& context, bool accepts_damaged_en
   RETURN_IF_ERROR(OpenEngineUnlessDamaged(context, accepts_damaged_engine, state));
   RETURN_IF_ERROR(OpenOrRepairLog(context, excludes_old_disks, check_discard, state));
   DescribeLog(state);
-  state.raft_state.is_log_only = context.options.is_log_only;
   if (state.storage.has_engine)
     state.raft_state.engine_durable_index = state.durable_point.position.index;
   RETURN_IF_ERROR(CheckPreparedBranches(state));

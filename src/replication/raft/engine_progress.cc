@@ -69,6 +69,20 @@ std::optional<EngineIndexes> ComputeEngineIndexes(const RaftContext& context,
   return EngineIndexes{.lowest = indexes.back(), .second_highest = indexes[1]};
 }
 
+bool MustDeferSeeds(const RaftContext& context, const ReplicaSet& replicas) {
+  if (!context.apply_progress.is_rebuilding || context.engine_durable_index ||
+      context.log.GetMembership().group_format < GroupFormat::kVersion4)
+    return false;
+  return std::ranges::any_of(replicas, [&](const ReplicaProgress& replica) {
+    // Unlike IsActive, this includes a replica whose first response is not due yet.
+    if (!replica.member.IsVoter() || replica.has_lost_entries || replica.needs_seed ||
+        replica.last_response_time <= context.now - context.options.election_timeout)
+      return false;
+    return replica.engine_durable_index ||
+           replica.log_start_index < context.log.GetBasePosition().index;
+  });
+}
+
 void UpdateEngineActivity(const RaftContext& context, const ReplicaSet& replicas,
                           ReplicaProgress& replica, bool has_advanced) {
   const LogIndex recent_index = replicas.GetCommitIndexBeforeHeartbeatInterval();

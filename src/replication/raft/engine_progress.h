@@ -13,6 +13,10 @@ namespace tallydb {
 std::optional<EngineIndexes> ComputeEngineIndexes(const RaftContext& context,
                                                   const ReplicaSet& replicas);
 
+// True if this primary has no engine, and can still hand over to a voter with one or with an
+// earlier log. A seed would discard an engine that such a voter can continue.
+bool MustDeferSeeds(const RaftContext& context, const ReplicaSet& replicas);
+
 // Call after each response of `replica`, in which its applied index has or has not advanced.
 void UpdateEngineActivity(const RaftContext& context, const ReplicaSet& replicas,
                           ReplicaProgress& replica, bool has_advanced);

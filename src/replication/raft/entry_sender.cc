@@ -128,6 +128,8 @@ void EntrySender::SendEntries(ReplicaProgress& replica, std::vector<LogEntry> en
   request.set_previous_checksum(
       context_.log.FindChecksum(replica.next_index - 1, replica.last_sent_checksum));
   request.set_is_log_start(replica.needs_seed);
+  request.set_defers_seed(replica.needs_seed && !replica.ReportsNoEngine() &&
+                          MustDeferSeeds(context_, replicas_));
   request.set_stream_id(replica.stream_id);
   request.set_requests_response(entries.empty());
   if (!entries.empty()) {

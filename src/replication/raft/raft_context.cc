@@ -17,16 +17,11 @@ std::string DescribeReusedPosition(LogPosition position) {
                      position.index, position.epoch);
 }
 
-RaftOptions ApplyStoredOptions(RaftOptions options, const RaftInitialState& initial_state) {
-  options.self.is_log_only = initial_state.is_log_only;
-  return options;
-}
-
 }  // namespace
 
 RaftContext::RaftContext(RaftOptions raft_options, RaftInitialState& initial_state,
                          MonotonicTime start_time)
-    : options(ApplyStoredOptions(std::move(raft_options), initial_state)),
+    : options(std::move(raft_options)),
       now(start_time),
       log(initial_state),
       engine_durable_index(initial_state.engine_durable_index),

@@ -139,7 +139,8 @@ void RaftReplica::ObserveCommitIndex(const wire::AppendRequest& request) {
 }
 
 void RaftReplica::RejectRequest(const wire::AppendRequest& request, LogPosition bound) {
-  if (request.is_log_start()) context_.output.seed_source_address = primary_address_;
+  if (request.is_log_start() && !request.defers_seed())
+    context_.output.seed_source_address = primary_address_;
   const RaftLog& log = context_.log;
   const LogPosition hint = log.FindLastPossibleMatch(bound).value_or(log.GetBasePosition());
   wire::Message message;

@@ -100,7 +100,6 @@ struct RaftInitialState {
   std::optional<Confirmation> confirmation;
   // The data directory is a copy. An only voter then waits for Raft::ConfirmDisk.
   bool is_directory_copy = false;
-  bool is_log_only = false;                      // Replaces that of RaftOptions::self.
   std::optional<LogIndex> engine_durable_index;  // Unset without an engine.
 };
 

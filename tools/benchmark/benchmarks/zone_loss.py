@@ -205,8 +205,9 @@ def main() -> None:
             list(executor.map(lambda machine: fleet.start_machine(machine, "--create"), range(MACHINE_COUNT)))
             fleet.wait_for_tolerance()
             groups = [RemoteGroup(path) for path in arguments.directory.glob("secrets/*.env")]
-            list(executor.map(lambda group: run_benchmark(
-                group, arguments.tallydb, accounts=arguments.accounts, duration=0), groups))
+            for future in [executor.submit(run_benchmark, group, arguments.tallydb,
+                                           accounts=arguments.accounts, duration=0) for group in groups]:
+                future.result()
         for name in arguments.faults:
             for _ in range(arguments.runs):
                 print(json.dumps(measure_fault(fleet, groups, name)), flush=True)
