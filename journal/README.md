@@ -81,6 +81,7 @@ An entry describes the source as it was then, so its file names can be outdated.
 - [The text of stored expressions, and other catalog differences](decisions/expression-text.md)
 - [Schema features that public projects need](decisions/schema-features.md)
 - [Range partitioning and online index builds](decisions/partitioning.md)
+- [Schema changes that keep the rows, and page queries](decisions/online-changes.md)
 - [Index builds and bulk loads](decisions/index-builds.md)
 - [Binding the names in index functions](decisions/index-bindings.md)
 - [Stored definitions across releases and dumps](decisions/stored-definitions.md)

@@ -38,7 +38,7 @@ A restored view is a new definition, so the dump lost a view that reads the inpu
 |---|---|
 | Count the input of a plain key as grouped in any view | It was the first fix. It covers neither grouping sets, `GROUPING` nor the placeholder |
 | Print the rules as a view option, or as a comment in the query | Not built. A dump that release 0.3.0 has written has no such mark, and PostgreSQL refuses the option |
-| Analyze again with the earlier rules after 42803, or if only they keep the types of the replaced view (chosen) | Only statements that PostgreSQL rejects change |
+| Analyze again with the earlier rules after 42803, or if only they keep the types of the replaced view (chosen) | Only statements that PostgreSQL rejects change. The retry after 42803 needs `check_function_bodies = off`, which every dump sets |
 
 A view is also exempt from the 0A000 for redundant casts. It keeps the two keys distinct, as PostgreSQL's analysis does.
 `generated_grouping_views_keep_results` now creates each view that release 0.3.0 accepted again.

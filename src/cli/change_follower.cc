@@ -135,6 +135,7 @@ class ChangeFollower {
     }
 
     formatter_.emplace(LogFormat::kJson, /*is_resumed=*/requested_index_.has_value());
+    formatter_->RejectDroppedKeys();
     RETURN_IF_ERROR(formatter_->LoadCatalog(*state.snapshot, first_index));
     RETURN_IF_ERROR(formatter_->EnableChunkCheck(*state.snapshot, state.applied_index));
     if (options_.first_index.value_or(1) > 1) formatter_->MarkKeysUnknown();

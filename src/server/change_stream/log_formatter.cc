@@ -289,6 +289,13 @@ Status LogFormatter::CheckCommittedDefinitions(LogIndex index,
                                                const std::optional<LargeWrite>& write) const {
   const sql::DefinitionChanges& changes = records_.GetLastRecordSummary().changes;
   constexpr const char* kCopyHint = "Start a consumer from a new copy, with --follow --from-now.";
+  if (rejects_dropped_keys_ && !changes.table_with_dropped_key.empty()) {
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "at index {}, the primary key of table {} was dropped without a rewrite, so "
+                     "row_id identifies its rows from there on",
+                     index, changes.table_with_dropped_key)
+        .WithHint(kCopyHint);
+  }
   std::string_view table_name = changes.table_with_changed_printed_key;
   // AppendEntry erases the printed modifiers after finalized_index_.
   if (table_name.empty() && (has_unknown_keys_ || index > finalized_index_))

@@ -59,6 +59,9 @@ class LogFormatter {
   void AddUnknownKeyChange(LogIndex index, std::string table_name);
   // GetDefinitionStatus ignores a change of the key text in the entry at `index`.
   void AcceptKeyChange(LogIndex index) { accepted_key_change_index_ = index; }
+  // For a consumer with a copy of the tables: GetDefinitionStatus reports a primary key that is
+  // dropped without a rewrite.
+  void RejectDroppedKeys() { rejects_dropped_keys_ = true; }
   // No release before 0.3.0 has written an entry after `index`. Has no effect if `snapshot` has
   // prepared DDL, which can be from such a release and commit later.
   Status SetFinalizedIndex(const EngineSnapshot& snapshot, LogIndex index);
@@ -73,7 +76,7 @@ class LogFormatter {
   Status WriteEntry(const LogEntry& entry, OutputWriter write_output);
   // For an entry between the index of LoadCatalog and the first line: applies its schema changes.
   Status SkipEntry(const LogEntry& entry);
-  // The first error for an entry of an earlier release whose lines would corrupt a consumer's copy.
+  // The first error for an entry whose lines would corrupt a consumer's copy.
   const Status& GetDefinitionStatus() const { return definition_status_; }
 
  private:
@@ -101,6 +104,7 @@ class LogFormatter {
   std::optional<LogIndex> snapshot_index_;           // Set by EnableChunkCheck.
   std::set<LargeWriteId> open_snapshot_writes_;      // Set by EnableChunkCheck.
   bool has_unknown_keys_ = false;
+  bool rejects_dropped_keys_ = false;
   bool has_restored_empty_state_ = false;
   std::map<LogIndex, std::string> unknown_key_changes_;  // The table names.
   LogIndex accepted_key_change_index_{};

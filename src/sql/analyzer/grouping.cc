@@ -48,8 +48,9 @@ bool DependsOnGroupedKey(const Scope& scope, const Source& source, SlotIndex slo
       return IsGrouped(query, input) || DependsOnGroupedKey(scope, *query.from, input);
     });
   }
-  return source.extent.Contains(slot) && source.table != nullptr && source.table->primary_key &&
-         std::ranges::all_of(source.table->primary_key->columns, [&](const IndexColumn& column) {
+  const Index* primary_key = source.table != nullptr ? source.table->FindPrimaryKey() : nullptr;
+  return source.extent.Contains(slot) && primary_key != nullptr &&
+         std::ranges::all_of(primary_key->columns, [&](const IndexColumn& column) {
            return IsAlwaysGrouped(scope, source.columns.begin + column.column_index);
          });
 }

@@ -109,7 +109,8 @@ Result<Expression*> MakeRowId(Scope& scope) {
   if (source == nullptr || source->kind != SourceKind::kTable || source->table->primary_key ||
       source->table->IsPartitioned()) {
     return MakeUnsupportedError("this use of tallydb_row_id")
-        .WithHint("Select it from one table or partition that has no primary key.");
+        .WithHint(
+            "Select it from one table or partition whose rows are not stored by a primary key.");
   }
   source->reads_row_id = true;
   return scope.builder.Add({.kind = ExpressionKind::kCall,

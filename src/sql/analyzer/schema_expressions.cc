@@ -93,6 +93,10 @@ Result<ViewProperties> RetryWithVersion2Grouping(
   if (error.GetCode() != StatusCode::kGroupingError ||
       context.conversion_rules == ConversionRules::kVersion2)
     return error;
+  // Every script of pg_dump disables this setting.
+  const Result<std::string> setting =
+      context.evaluation.session->GetSetting("check_function_bodies");
+  if (!setting.IsOk() || *setting != "off") return error;
   context.conversion_rules = ConversionRules::kVersion2;
   Result<ViewProperties> properties = analyze(context);
   if (!properties.IsOk()) return error;
@@ -109,7 +113,7 @@ void CollectViewSources(const AnalyzedStatement& statement, ViewProperties& view
     }
     for (int index = 0; index < slots.GetSize(); ++index) {
       if (std::ranges::count(view.bindings.key_dependent_slots, slots.begin + index) != 0)
-        source->grouped_key_id = table->primary_key->id;
+        source->grouped_key_id = table->FindPrimaryKey()->id;
 
       if (statement.slots[slots.begin + index].is_used &&
           std::ranges::count(source->used_column_indexes, index) == 0) {

@@ -76,6 +76,18 @@ std::string_view GetTriggerEventName(TriggerEvent event) {
   return kNames[std::ranges::find(kTriggerEvents, event) - kTriggerEvents];
 }
 
+int RowLayout::GetPosition(int column_index) const {
+  if (column_index >= column_count)
+    return column_index - column_count + static_cast<int>(column_indexes.size());
+  return static_cast<int>(std::ranges::find(column_indexes, column_index) - column_indexes.begin());
+}
+
+const Index* Table::FindPrimaryKey() const {
+  if (primary_key) return &*primary_key;
+  const auto index = std::ranges::find_if(indexes, &Index::is_secondary_primary_key);
+  return index != indexes.end() ? &*index : nullptr;
+}
+
 const Index* Table::FindInheritedIndex(ObjectId parent_index_id) const {
   if (primary_key && primary_key->inherited_id == parent_index_id) return &*primary_key;
   const auto index = std::ranges::find(indexes, parent_index_id, &Index::inherited_id);

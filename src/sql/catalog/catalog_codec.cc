@@ -71,7 +71,7 @@ DEFINE_STORED_FIELDS(Index, id, is_deferrable, is_initially_deferred, method, is
                      name, keyspace, columns, is_unique, constraint_id, predicate, is_valid,
                      included_column_indexes, comment, storage_parameters, constraint_comment,
                      has_equal_nulls, inherited_id, is_unmaintained, has_version2_entries,
-                     conversion_rules, binding)
+                     conversion_rules, binding, is_secondary_primary_key)
 DEFINE_STORED_FIELDS(CheckConstraint, id, name, expression, is_validated, comment, inherited_id,
                      is_inheritable, conversion_rules)
 DEFINE_STORED_FIELDS(ForeignKey, id, name, column_indexes, parent_column_indexes, parent_table_id,
@@ -99,12 +99,14 @@ DEFINE_STORED_FIELDS(PartitionBound, parent_id, lower_key, upper_key, listed_key
 DEFINE_STORED_FIELDS(PolicyCondition, text, has_subquery, sources, conversion_rules)
 DEFINE_STORED_FIELDS(Policy, id, name, command, is_permissive, role_ids, using_condition,
                      check_condition, comment)
+DEFINE_STORED_FIELDS(RowLayout, column_indexes, column_count)
 DEFINE_STORED_FIELDS(Table, commit_action, is_populated, has_row_security, forces_row_security,
                      policies, replica_identity, partition_strategy, partition_column_index,
                      partition_bound, id, name, keyspace, columns, primary_key, indexes, checks,
                      foreign_keys, access, comment, schema_id, kind, row_locking,
                      storage_parameters, view_query, view_sources, schema_name, is_unlogged,
-                     triggers, conversion_rules, copying_subscription_id)
+                     triggers, conversion_rules, copying_subscription_id, has_former_key,
+                     has_widened_columns, row_layout)
 DEFINE_STORED_FIELDS(Sequence, id, name, type, counter_id, first_value, start_value, increment,
                      minimum_value, maximum_value, cache_size, is_cyclic, owner_table_id,
                      owner_column_index, access, comment, schema_id)

@@ -40,6 +40,7 @@ std::vector<KeyRange> ListBoundRanges(const PartitionBound& bound) {
 }
 
 void PartitionSet::Add(const Table& partition) {
+  by_keyspace_[partition.keyspace] = &partition;
   const PartitionBound& bound = partition.partition_bound;
   if (bound.IsDefault()) default_partition_ = &partition;
   if (bound.modulus != 0) by_modulus_[bound.modulus][bound.remainder] = &partition;
@@ -47,7 +48,13 @@ void PartitionSet::Add(const Table& partition) {
     by_upper_key_[keys.end] = {keys.begin, &partition};
 }
 
+const Table* PartitionSet::FindByKeyspace(KeyspaceId keyspace) const {
+  const auto entry = by_keyspace_.find(keyspace);
+  return entry != by_keyspace_.end() ? entry->second : nullptr;
+}
+
 void PartitionSet::Remove(const Table& partition) {
+  by_keyspace_.erase(partition.keyspace);
   const PartitionBound& bound = partition.partition_bound;
   if (bound.IsDefault()) default_partition_ = nullptr;
   if (bound.modulus != 0) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <string>
 #include <vector>
@@ -23,6 +24,8 @@ class PartitionSet {
   const Table* FindDefault() const { return default_partition_; }
   // Returns the partition of a row whose partition column has `value`, or null.
   const Table* FindByValue(const Value& value) const;
+  // Returns the partition whose rows are in `keyspace`, or null.
+  const Table* FindByKeyspace(KeyspaceId keyspace) const;
   // Appends the partitions with a bound that overlaps `keys`, in ascending order and once for each
   // listed value. An empty keys.end is unbounded. Returns false if a part of `keys` belongs to none
   // of them.
@@ -40,6 +43,7 @@ class PartitionSet {
 
   absl::btree_map<std::string, Range> by_upper_key_;
   absl::btree_map<int, absl::btree_map<int, const Table*>> by_modulus_;  // Then by remainder.
+  absl::flat_hash_map<KeyspaceId, const Table*> by_keyspace_;
   const Table* default_partition_ = nullptr;
 };
 

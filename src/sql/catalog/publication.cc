@@ -66,7 +66,7 @@ Status MakeUndefinedPublicationError(std::string_view name) {
 }
 
 const Index* FindReplicaIdentityIndex(const Table& table) {
-  if (table.replica_identity == 'd') return table.primary_key ? &*table.primary_key : nullptr;
+  if (table.replica_identity == 'd') return table.FindPrimaryKey();
   for (const Index* index : table.ListIndexes()) {
     if (index->is_replica_identity) return index;
   }

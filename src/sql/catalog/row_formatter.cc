@@ -110,10 +110,26 @@ void AddKeyIfDifferent(const Table& table, const Index& index, std::string_view 
     output.key_columns = std::move(deletion.columns);
 }
 
+// The stream numbers the columns by their position in the stored rows, which is constant.
+void OrderColumnsByPosition(Table& table) {
+  if (table.row_layout.IsIdentity()) return;
+  std::vector<Column> columns;
+  for (int position = 0; position < table.GetStoredValueCount(); ++position) {
+    const int index = table.row_layout.GetColumnIndex(position);
+    columns.push_back(index >= 0 ? table.columns[index] : Column{.is_dropped = true});
+  }
+  if (table.primary_key) {
+    for (IndexColumn& column : table.primary_key->columns)
+      column.column_index = table.row_layout.GetPosition(column.column_index);
+  }
+  table.columns = std::move(columns);
+  table.row_layout = {};
+}
+
 Status AddIfTable(std::string_view catalog_row, std::vector<Table>& tables) {
   ASSIGN_OR_RETURN(CatalogObject object, DecodeCatalogObject(catalog_row));
   if (Table* table = std::get_if<Table>(&object); table != nullptr && table->IsStored()) {
-    tables.push_back(std::move(*table));
+    OrderColumnsByPosition(tables.emplace_back(std::move(*table)));
   }
   return MakeOkStatus();
 }
@@ -139,7 +155,8 @@ Result<std::vector<Table>> ListWrittenTables(std::string_view mutation_list, Key
 }
 
 // A JSON array by column position, with null for a dropped column.
-std::string FormatLayout(const Table& table) {
+std::string FormatLayout(Table table) {
+  OrderColumnsByPosition(table);
   nlohmann::ordered_json layout = nlohmann::ordered_json::array();
   for (const Column& column : table.columns) {
     auto& fields = layout.emplace_back();
@@ -161,10 +178,13 @@ void AddDefinitionChanges(const Table& old_table, const Table& table, Definition
   if (table.IsTemporary()) return;
   bool is_renamed = old_table.FormatStreamName() != table.FormatStreamName();
   for (int i = 0; i < std::min(std::ssize(old_table.columns), std::ssize(table.columns)); ++i) {
-    is_renamed |= old_table.columns[i].name != table.columns[i].name;
+    is_renamed |= old_table.columns[i].name != table.columns[i].name &&
+                  !(old_table.columns[i].is_dropped && table.columns[i].is_dropped);
     if (!table.columns[i].is_dropped && ChangesStreamKey(old_table, i, table.columns[i].type))
       changes.table_with_changed_key = table.FormatStreamName();
   }
+  if (old_table.primary_key && !table.primary_key)
+    changes.table_with_dropped_key = table.FormatStreamName();
   if (is_renamed) changes.renamed_keyspaces.push_back(table.keyspace);
 }
 

@@ -40,6 +40,7 @@ struct DefinitionChanges {
   std::vector<KeyspaceId> renamed_keyspaces;   // The table or one of its columns has another name.
   std::string table_with_changed_key;          // Empty unless ChangesStreamKey holds for a table.
   std::string table_with_changed_printed_key;  // Its key has lost a modifier of KeyModifiers.
+  std::string table_with_dropped_key;          // A row_id replaces the key columns of its rows.
 };
 
 // The type modifiers that have determined the key text of a put, by keyspace and column index.

@@ -200,7 +200,7 @@ struct IndexBinding {
 struct Index {
   ObjectId id = kNoObjectId;
   std::string name;
-  KeyspaceId keyspace{};  // Table::keyspace for the primary key.
+  KeyspaceId keyspace{};  // Table::keyspace for Table::primary_key.
   std::vector<IndexColumn> columns;
   bool is_unique = false;
   // Not kNoObjectId if the index implements a PRIMARY KEY or UNIQUE constraint of the same name.
@@ -240,6 +240,9 @@ struct Index {
 
   // Set from GroupFormat::kVersion4 if the index calls a user-defined function.
   std::optional<IndexBinding> binding;
+
+  // A secondary index that implements the PRIMARY KEY. Requires GroupFormat::kVersion4.
+  bool is_secondary_primary_key = false;
 
   bool IsDeclaredUnique() const { return is_unique || is_deferrable; }
   bool IsInverted() const { return method == IndexMethod::kGin; }
@@ -395,12 +398,30 @@ struct PartitionBound {
   bool IsDefault() const { return upper_key.empty() && listed_keys.empty() && modulus == 0; }
 };
 
+// Maps the values of a stored row to the columns of its table, in ascending order. It is the
+// identity unless ATTACH PARTITION has renumbered the columns, which requires
+// GroupFormat::kVersion4.
+struct RowLayout {
+  std::vector<int> column_indexes;  // By position in the row; -1 for a value without a column.
+  int column_count = 0;             // Later positions belong to the columns from this index on.
+
+  bool IsIdentity() const { return column_count == 0; }
+  int GetColumnIndex(int position) const {
+    const int mapped_count = static_cast<int>(column_indexes.size());
+    return position < mapped_count ? column_indexes[position]
+                                   : position - mapped_count + column_count;
+  }
+  // Requires a column that is not dropped.
+  int GetPosition(int column_index) const;
+};
+
 struct Table {
   ObjectId id = kNoObjectId;  // Constant; names the table lock.
   std::string name;
   KeyspaceId keyspace{};  // Of the rows. TRUNCATE and a rewrite replace it.
   std::vector<Column> columns;
-  // Rows are stored by their primary key or, without one, by a generated row identifier.
+  // Rows are stored by this key or, without it, by a generated row identifier. The PRIMARY KEY
+  // constraint can also be a secondary index; see FindPrimaryKey.
   std::optional<Index> primary_key;
   std::vector<Index> indexes;            // The secondary indexes, in creation order.
   std::vector<CheckConstraint> checks;   // Sorted by name, which is their evaluation order.
@@ -434,6 +455,12 @@ struct Table {
   bool has_column_grants = false;  // Not stored: Catalog::Put derives it.
   ConversionRules conversion_rules = ConversionRules::kVersion2;  // Of `view_query`.
 
+  // These describe the rows in `keyspace` that DDL has not rewritten, and require
+  // GroupFormat::kVersion4.
+  bool has_former_key = false;       // A row can be stored by a dropped `primary_key`.
+  bool has_widened_columns = false;  // A value can have an earlier type of its column.
+  RowLayout row_layout;
+
   bool IsStored() const { return kind == TableKind::kTable; }
   bool IsMaterializedView() const { return IsStored() && !view_query.empty(); }
   // Requires IsStored.
@@ -444,6 +471,16 @@ struct Table {
 
   bool IsPartition() const { return partition_bound.parent_id != kNoObjectId; }
   bool IsPartitioned() const { return partition_column_index >= 0 && !IsPartition(); }
+  // Returns the index of the PRIMARY KEY constraint, or null.
+  const Index* FindPrimaryKey() const;
+  bool IsPrimaryKey(const Index& index) const {
+    return index.is_secondary_primary_key || (primary_key && primary_key->id == index.id);
+  }
+  // Returns the number of values in a new stored row.
+  int GetStoredValueCount() const {
+    return static_cast<int>(row_layout.column_indexes.size() + columns.size()) -
+           row_layout.column_count;
+  }
   // Returns the index that implements that of the partitioned table, or null.
   const Index* FindInheritedIndex(ObjectId parent_index_id) const;
   // Returns the name in the change stream, which has the schema unless that is "public".

@@ -22,6 +22,7 @@ std::set<KeyspaceId> ListKeyspaces(const Table* table, bool should_include_inval
 // Returns whether `new_table`, which can be null, names the stored rows of `old_table` as it does.
 bool DescribesOldRows(const Table& old_table, const Table* new_table) {
   return new_table != nullptr && new_table->FormatStreamName() == old_table.FormatStreamName() &&
+         new_table->has_former_key == old_table.has_former_key &&
          std::ranges::includes(ListKeyspaces(new_table, true), ListKeyspaces(&old_table, true)) &&
          std::ranges::equal(old_table.columns, new_table->columns, {}, &Column::name,
                             &Column::name);

@@ -10,9 +10,9 @@
 #include "sql/ddl/partition_statements.h"
 #include "sql/ddl/policy_statements.h"
 #include "sql/ddl/storage_parameters.h"
-#include "sql/ddl/table_rewriter.h"
 #include "sql/ddl/table_statements.h"
 #include "sql/ddl/trigger_statements.h"
+#include "sql/ddl/type_editor.h"
 
 namespace tallydb::sql {
 namespace {
@@ -155,6 +155,8 @@ Status ApplyCommand(SchemaEditor& editor, TableEditor& table, const PgQuery__Alt
       SetRowSecurity(editor, table.GetTable(), command.subtype);
       return {};
     case PG_QUERY__ALTER_TABLE_TYPE__AT_AddColumn:
+      if (table.GetTable().IsPartition())
+        return {StatusCode::kWrongObjectType, "cannot add column to a partition"};
       if (const char* name = command.def->column_def->colname;
           command.missing_ok && table.GetTable().FindColumn(name)) {
         editor.SendNotice(fmt::format("column \"{}\" of relation \"{}\" already exists, skipping",
@@ -248,6 +250,7 @@ TableLockMode GetCommandLockMode(const ParseNode* node) {
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ValidateConstraint:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetStatistics:
       return TableLockMode::kShareUpdateExclusive;
     case PG_QUERY__ALTER_TABLE_TYPE__AT_AddConstraint:
       if (command.def->constraint->contype != PG_QUERY__CONSTR_TYPE__CONSTR_FOREIGN) break;
@@ -259,7 +262,7 @@ TableLockMode GetCommandLockMode(const ParseNode* node) {
 }
 
 Status ApplyTypeChanges(TableEditor& table, ParseNodeList commands) {
-  std::map<int, const PgQuery__ColumnDef*> definitions_by_column;
+  TypeEditor::Definitions definitions_by_column;
   for (const ParseNode* node : commands) {
     const PgQuery__AlterTableCmd& command = *node->alter_table_cmd;
     if (command.subtype != PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType) continue;
@@ -268,7 +271,7 @@ Status ApplyTypeChanges(TableEditor& table, ParseNodeList commands) {
       return MakeUnsupportedError("changing the type of a column twice");
     }
   }
-  return TableRewriter(table).SetTypes(definitions_by_column);
+  return TypeEditor(table).SetTypes(definitions_by_column);
 }
 
 // ALTER TABLE accepts every kind of relation.

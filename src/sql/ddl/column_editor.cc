@@ -6,6 +6,7 @@
 #include "sql/analyzer/user_type_coercion.h"
 #include "sql/catalog/version1_expressions.h"
 #include "sql/ddl/drop_statement.h"
+#include "sql/ddl/possible_values.h"
 #include "sql/ddl/row_type_uses.h"
 #include "sql/ddl/sequence_statements.h"
 #include "sql/ddl/storage_parameters.h"
@@ -216,6 +217,8 @@ Status ColumnEditor::AddColumn(const PgQuery__ColumnDef& definition) {
                                                                      column.type, evaluation));
     if (!value.IsNull()) AppendRowValue(column.missing_value_row, value);
   }
+  if (has_rows && column.missing_value_row.empty())
+    editor_.RecordNullColumn(table_id_, column_index);
   if (has_rows && column.is_not_null && column.missing_value_row.empty()) {
     RETURN_IF_ERROR(ValidateNotNull(table, column_index, editor_.GetEnvironment()));
   }
@@ -277,16 +280,19 @@ Status ColumnEditor::SetNotNull(int column_index, bool is_not_null) {
   column.is_not_null = is_not_null;
   if (!is_not_null) {
     RETURN_IF_ERROR(CheckIsNotIdentity(column_index));
-    const auto is_replica_identity = [&](const Index& index) {
-      return index.is_replica_identity && index.HasColumn(column_index);
+    const auto needs_column = [&](const Index* index) {
+      return (table.IsPrimaryKey(*index) || index->is_replica_identity) &&
+             index->HasColumn(column_index);
     };
-    if ((table.primary_key && table.primary_key->HasColumn(column_index)) ||
-        std::ranges::any_of(table.indexes, is_replica_identity)) {
+    if (std::ranges::any_of(table.ListIndexes(), needs_column)) {
       return MakeError(StatusCode::kInvalidTableDefinition,
                        "column \"{}\" is in a primary key or replica identity", column.name);
     }
   } else if (!is_new_) {
-    RETURN_IF_ERROR(ValidateNotNull(table, column_index, editor_.GetEnvironment()));
+    ASSIGN_OR_RETURN(const PossibleValues values,
+                     DerivePossibleValues(editor_, GetTable(), column_index));
+    if (values.HasNull())
+      RETURN_IF_ERROR(ValidateNotNull(table, column_index, editor_.GetEnvironment()));
   }
   editor_.Put(std::move(table));
   return MakeOkStatus();

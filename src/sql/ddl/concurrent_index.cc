@@ -22,11 +22,14 @@ void SetIndexFlag(SchemaEditor& editor, ObjectId index_id, bool Index::*flag, bo
 // Each step is a transaction, which returns true if the next step can follow.
 class ConcurrentBuild {
  public:
-  ConcurrentBuild(SchemaEditor& editor, ObjectId table_id, ObjectId index_id)
+  ConcurrentBuild(SchemaEditor& editor, ObjectId table_id, ObjectId index_id,
+                  std::string_view command)
       : editor_(editor),
         table_id_(table_id),
         index_id_(index_id),
-        keyspace_(editor.GetCatalog().FindRelation(index_id).index->keyspace) {}
+        keyspace_(editor.GetCatalog().FindRelation(index_id).index->keyspace),
+        progress_(*editor.GetEvaluationContext().session,
+                  {command, table_id, index_id, "initializing"}) {}
 
   Status RunSteps() {
     for (const Step step : {&ConcurrentBuild::LoadEntries, &ConcurrentBuild::EnableMaintenance,
@@ -65,7 +68,7 @@ class ConcurrentBuild {
 
   Result<bool> LoadEntries(IndexBuilder& builder) {
     RETURN_IF_ERROR(StartDifference(changed_rows_, builder.GetTable().keyspace));
-    RETURN_IF_ERROR(builder.LoadEntries(ReadScope::kSnapshotOnly));
+    RETURN_IF_ERROR(builder.LoadEntries(ReadScope::kSnapshotOnly, progress_));
     return true;
   }
 
@@ -76,6 +79,7 @@ class ConcurrentBuild {
   }
 
   Result<bool> WaitForWriters(IndexBuilder& builder) {
+    progress_.BeginPhase("waiting for writers before validation");
     StatementScope& statement = editor_.GetStatement();
     RETURN_IF_ERROR(statement.WaitForEarlierHolders(
         table_id_, TableLockMode::kShare, [&](std::string_view gid) {
@@ -89,6 +93,7 @@ class ConcurrentBuild {
         }));
     RETURN_IF_ERROR(changed_rows_->TakeNewSnapshot());
     RETURN_IF_ERROR(changed_entries_->TakeNewSnapshot());
+    progress_.BeginPhase("index validation: scanning table");
     catch_up_.emplace(*changed_rows_, *changed_entries_);
     return true;
   }
@@ -99,6 +104,7 @@ class ConcurrentBuild {
   const ObjectId table_id_;
   const ObjectId index_id_;
   const KeyspaceId keyspace_;
+  CommandProgress progress_;
   std::optional<SnapshotDifference> changed_rows_;
   std::optional<SnapshotDifference> changed_entries_;
   std::optional<IndexCatchUp> catch_up_;
@@ -156,8 +162,9 @@ Result<Relation> LockIndex(SchemaEditor& editor, ObjectId table_id, ObjectId ind
   return MakeIndexDroppedError();
 }
 
-Status BuildIndexConcurrently(SchemaEditor& editor, ObjectId table_id, ObjectId index_id) {
-  ConcurrentBuild build(editor, table_id, index_id);
+Status BuildIndexConcurrently(SchemaEditor& editor, ObjectId table_id, ObjectId index_id,
+                              std::string_view command) {
+  ConcurrentBuild build(editor, table_id, index_id, command);
   RETURN_IF_ERROR(editor.RestartTransaction(/*should_commit=*/true));
   Status status = build.RunSteps();
   const auto drop_index = [&]() -> Status {

@@ -15,7 +15,8 @@ Result<Relation> LockIndex(SchemaEditor& editor, ObjectId table_id, ObjectId ind
 // Fills the invalid, unmaintained index that the open transaction has added, and locks its table
 // with kShareUpdateExclusive. The caller then makes it valid. After an error, tries to drop the
 // index.
-Status BuildIndexConcurrently(SchemaEditor& editor, ObjectId table_id, ObjectId index_id);
+Status BuildIndexConcurrently(SchemaEditor& editor, ObjectId table_id, ObjectId index_id,
+                              std::string_view command = "CREATE INDEX CONCURRENTLY");
 
 // Acts as a plain DROP INDEX if the index belongs to a foreign key or to a partitioned table.
 Status DropIndexConcurrently(SchemaEditor& editor, ObjectId table_id, ObjectId index_id);

@@ -79,7 +79,12 @@ Status MakeUnknownConstraintError(const Table& table, std::string_view name) {
                    "constraint \"{}\" of relation \"{}\" does not exist", name, table.name);
 }
 
-// Sets the parent columns and the parent index of `key`.
+Status CheckHasNoPrimaryKey(const Table& table) {
+  if (table.FindPrimaryKey() == nullptr) return {};
+  return MakeError(StatusCode::kInvalidTableDefinition,
+                   "multiple primary keys for table \"{}\" are not allowed", table.name);
+}
+
 Status CheckReferencesPrivilege(const SchemaEditor& editor, const Table& parent,
                                 const ForeignKey& key) {
   const Catalog& catalog = editor.GetCatalog();
@@ -94,11 +99,12 @@ Status CheckReferencesPrivilege(const SchemaEditor& editor, const Table& parent,
   return {};
 }
 
+// Sets the parent columns and the parent index of `key`.
 Status ResolveParentKey(const Table& parent, ParseNodeList column_names, ForeignKey& key) {
   if (!column_names.empty()) {
     ASSIGN_OR_RETURN(key.parent_column_indexes, ResolveColumns(parent, column_names));
-  } else if (parent.primary_key) {
-    key.parent_column_indexes = parent.primary_key->ListColumnIndexes();
+  } else if (const Index* primary_key = parent.FindPrimaryKey()) {
+    key.parent_column_indexes = primary_key->ListColumnIndexes();
   } else {
     return MakeError(StatusCode::kUndefinedObject,
                      "there is no primary key for referenced table \"{}\"", parent.name);
@@ -166,6 +172,8 @@ Status CheckForeignKeyTypes(const Table& child, const Table& parent, const Forei
 // PostgreSQL applies the forced policies of the parent's owner to this validation, although not to
 // later checks of `key`. They cannot affect an empty `table`.
 Status ValidateReferencingRows(SchemaEditor& editor, const Table& table, const ForeignKey& key) {
+  const auto is_null = [&](int index) { return editor.IsNullInEveryRow(table.id, index); };
+  if (std::ranges::any_of(key.column_indexes, is_null)) return {};
   const Catalog& catalog = editor.GetCatalog();
   const Table& parent = *catalog.FindTable(key.parent_table_id);
   if (!catalog.AppliesPolicies(editor.GetRoleId(), parent) ||
@@ -309,21 +317,29 @@ Status ConstraintEditor::AddKey(const PgQuery__Constraint& constraint, std::stri
 }
 
 Status ConstraintEditor::AddPrimaryKey(Index index) {
-  if (!GetTable().primary_key) RETURN_IF_ERROR(IndexEditor(*this).CompleteIndex(index, "", "pkey"));
-  return SetPrimaryKey(GetTable(), std::move(index));
-}
-
-Status ConstraintEditor::SetPrimaryKey(Table table, Index index) {
-  if (GetTable().primary_key) {
-    return MakeError(StatusCode::kInvalidTableDefinition,
-                     "multiple primary keys for table \"{}\" are not allowed", GetTable().name);
-  }
-
+  RETURN_IF_ERROR(CheckHasNoPrimaryKey(GetTable()));
+  RETURN_IF_ERROR(IndexEditor(*this).CompleteIndex(index, "", "pkey"));
+  Table table = GetTable();
   for (const IndexColumn& column : index.columns)
     table.columns[column.column_index].is_not_null = true;
   index.keyspace = table.keyspace;
   table.primary_key = std::move(index);
   if (!is_new_) return TableRewriter(*this).Rewrite(std::move(table));
+  editor_.Put(std::move(table));
+  return MakeOkStatus();
+}
+
+Status ConstraintEditor::AdoptPrimaryKey(const Index& index) {
+  if (index.has_equal_nulls)
+    return {StatusCode::kInvalidTableDefinition,
+            "primary keys cannot use NULLS NOT DISTINCT indexes"};
+  RETURN_IF_ERROR(CheckHasNoPrimaryKey(GetTable()));
+  for (const IndexColumn& column : index.columns)
+    RETURN_IF_ERROR(ColumnEditor(*this).SetNotNull(column.column_index, true));
+  Table table = GetTable();
+  table.GetMutableIndex(index.id).is_secondary_primary_key = true;
+  ASSIGN_OR_RETURN(const bool should_rewrite, TableRewriter(*this).ShouldRewriteForNewKey());
+  if (should_rewrite) return TableRewriter(*this).Rewrite(std::move(table));
   editor_.Put(std::move(table));
   return MakeOkStatus();
 }
@@ -363,16 +379,9 @@ Status ConstraintEditor::AdoptIndex(const PgQuery__Constraint& constraint) {
   if (name != index->name) RETURN_IF_ERROR(IndexEditor(*this).RenameIndex(index->id, name));
   Table table = GetTable();
   ASSIGN_OR_RETURN(table.GetMutableIndex(index->id).constraint_id, editor_.AllocateId());
-  if (constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY) {
-    if (index->has_equal_nulls)
-      return {StatusCode::kInvalidTableDefinition,
-              "primary keys cannot use NULLS NOT DISTINCT indexes"};
-    Index key = *table.FindIndex(index->id);
-    std::erase_if(table.indexes, [&](const Index& other) { return other.id == key.id; });
-    return SetPrimaryKey(std::move(table), std::move(key));
-  }
   editor_.Put(std::move(table));
-  return MakeOkStatus();
+  if (constraint.contype != PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY) return MakeOkStatus();
+  return AdoptPrimaryKey(*index);
 }
 
 Status ConstraintEditor::AddForeignKey(const PgQuery__Constraint& constraint,
@@ -412,9 +421,7 @@ Status ConstraintEditor::AddForeignKey(const PgQuery__Constraint& constraint,
   RETURN_IF_ERROR(CheckReferencesPrivilege(editor_, *parent.table, key));
   RETURN_IF_ERROR(CheckForeignKeyTypes(table, *parent.table, key));
   ASSIGN_OR_RETURN(key.id, editor_.AllocateId());
-  if (!is_new_ && key.is_validated) {
-    RETURN_IF_ERROR(ValidateReferencingRows(editor_, table, key));
-  }
+  if (!is_new_ && key.is_validated) RETURN_IF_ERROR(ValidateReferencingRows(editor_, table, key));
   table.foreign_keys.push_back(std::move(key));
   editor_.Put(std::move(table));
   return MakeOkStatus();
@@ -482,11 +489,12 @@ Status ConstraintEditor::ValidateConstraint(std::string_view name) {
 }
 
 Status ConstraintEditor::RevalidateReferencingKeys() {
-  return LockAndValidateKeys([&] { return editor_.GetCatalog().ListReferencingKeys(table_id_); });
+  return LockAndValidateKeys(/*reads_rows=*/true,
+                             [&] { return editor_.GetCatalog().ListReferencingKeys(table_id_); });
 }
 
-Status ConstraintEditor::RevalidateForeignKeys(int column_index) {
-  return LockAndValidateKeys([&] {
+Status ConstraintEditor::RevalidateForeignKeys(int column_index, bool has_new_values) {
+  return LockAndValidateKeys(has_new_values, [&] {
     std::vector<ReferencingKey> keys = editor_.GetCatalog().ListReferencingKeys(table_id_);
     std::erase_if(keys, [&](const ReferencingKey& key) {
       return std::ranges::count(key.foreign_key->parent_column_indexes, column_index) == 0;
@@ -500,7 +508,7 @@ Status ConstraintEditor::RevalidateForeignKeys(int column_index) {
 }
 
 Status ConstraintEditor::LockAndValidateKeys(
-    absl::FunctionRef<std::vector<ReferencingKey>()> list_keys) {
+    bool reads_rows, absl::FunctionRef<std::vector<ReferencingKey>()> list_keys) {
   for (const auto& [child, key] : list_keys()) {
     RETURN_IF_ERROR(LockAgainstWriters(editor_, child->id));
     RETURN_IF_ERROR(LockAgainstWriters(editor_, key->parent_table_id));
@@ -508,7 +516,7 @@ Status ConstraintEditor::LockAndValidateKeys(
   const Catalog& catalog = editor_.GetCatalog();
   for (const auto& [child, key] : list_keys()) {
     RETURN_IF_ERROR(CheckForeignKeyTypes(*child, *catalog.FindTable(key->parent_table_id), *key));
-    if (!key->is_validated) continue;
+    if (!key->is_validated || !reads_rows) continue;
     for (const Table* table :
          child->IsPartitioned() ? catalog.GetPartitions(child->id).ListAll() : std::vector{child})
       RETURN_IF_ERROR(ValidateReferencingRows(editor_, *table, *key));

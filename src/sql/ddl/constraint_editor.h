@@ -26,8 +26,9 @@ class ConstraintEditor final : public TableEditor {
   // ALTER CONSTRAINT: sets whether a foreign key is deferred.
   Status ChangeDeferral(const PgQuery__Constraint& constraint);
   Status RevalidateReferencingKeys();
-  // Checks the foreign keys, in both directions, that include the column.
-  Status RevalidateForeignKeys(int column_index);
+  // Checks the foreign keys, in both directions, that include the column: their types and, if
+  // `has_new_values`, their rows.
+  Status RevalidateForeignKeys(int column_index, bool has_new_values);
 
  private:
   Status AddCheck(const PgQuery__Constraint& constraint);
@@ -38,12 +39,13 @@ class ConstraintEditor final : public TableEditor {
   // `key` has its deferral fields set.
   Status AddForeignKey(const PgQuery__Constraint& constraint, std::string_view column_name,
                        ForeignKey key);
-  Status SetPrimaryKey(Table table, Index index);
+  Status AdoptPrimaryKey(const Index& index);
   // Returns `given_name` if it is not empty, and otherwise generates one.
   Result<std::string> ChooseConstraintName(std::string_view given_name,
                                            const std::vector<int>& column_indexes,
                                            std::string_view label) const;
-  Status LockAndValidateKeys(absl::FunctionRef<std::vector<ReferencingKey>()> list_keys);
+  Status LockAndValidateKeys(bool reads_rows,
+                             absl::FunctionRef<std::vector<ReferencingKey>()> list_keys);
 
   std::set<ObjectId> named_key_ids_;  // The new key constraints whose names are not generated.
 };

@@ -26,7 +26,10 @@ Result<ObjectId> IndexEditor::AddIndex(Index index, std::string_view name_label)
   if (!is_new_ && index.is_valid) {
     IndexBuilder builder(editor_.GetCatalog(), table, index);
     RETURN_IF_ERROR(builder.Start(editor_.GetEnvironment()));
-    RETURN_IF_ERROR(builder.LoadEntries(ReadScope::kLatest));
+    CommandProgress progress(*editor_.GetEvaluationContext().session,
+                             {name_label == kRebuiltIndexLabel ? "REINDEX" : "CREATE INDEX",
+                              table_id_, index.id, "initializing"});
+    RETURN_IF_ERROR(builder.LoadEntries(ReadScope::kLatest, progress));
     // A function of the index can have refreshed the catalog, with the index of another
     // transaction.
     table = GetTable();

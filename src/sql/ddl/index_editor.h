@@ -6,6 +6,9 @@
 
 namespace tallydb::sql {
 
+// Ends the name of the copy that REINDEX builds.
+inline constexpr std::string_view kRebuiltIndexLabel = "ccnew";
+
 // Adds, builds and renames the indexes of a table.
 class IndexEditor final : public TableEditor {
  public:

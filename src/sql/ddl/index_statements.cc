@@ -78,7 +78,7 @@ Result<Index> MakeIndex(const Table& table, const PgQuery__IndexStmt& statement,
   return index;
 }
 
-bool IsPrimaryKey(const Table& table, ObjectId index_id) {
+bool IsRowKey(const Table& table, ObjectId index_id) {
   return table.primary_key && table.primary_key->id == index_id;
 }
 
@@ -104,11 +104,11 @@ Status RebuildIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id, 
                              is_concurrent ? TableLockMode::kShareUpdateExclusive
                                            : TableLockMode::kAccessExclusive));
   // Between two transactions of a concurrent command, USING INDEX can adopt any valid index.
-  if (IsPrimaryKey(*relation.table, index_id)) return MakeOkStatus();
+  if (IsRowKey(*relation.table, index_id)) return MakeOkStatus();
   Index copy = *relation.index;
   copy.name.clear();
   copy.constraint_id = kNoObjectId;
-
+  copy.is_secondary_primary_key = false;
   copy.inherited_id = kNoObjectId;
   if (copy.binding && search_path)
     copy.binding = IndexBinding{JoinSearchPaths(*search_path, copy.binding->search_path),
@@ -116,8 +116,9 @@ Status RebuildIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id, 
   copy.is_valid = !is_concurrent;
   copy.is_unmaintained = is_concurrent;
   ASSIGN_OR_RETURN(const ObjectId copy_id,
-                   IndexEditor(editor, table_id).AddIndex(std::move(copy), "ccnew"));
-  if (is_concurrent) RETURN_IF_ERROR(BuildIndexConcurrently(editor, table_id, copy_id));
+                   IndexEditor(editor, table_id).AddIndex(std::move(copy), kRebuiltIndexLabel));
+  if (is_concurrent)
+    RETURN_IF_ERROR(BuildIndexConcurrently(editor, table_id, copy_id, "REINDEX CONCURRENTLY"));
   ASSIGN_OR_RETURN(const Relation locked,
                    LockIndex(editor, table_id, index_id, TableLockMode::kShareUpdateExclusive));
   Table table = *locked.table;
@@ -125,7 +126,7 @@ Status RebuildIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id, 
     return MakeError(StatusCode::kObjectInUse,
                      "index \"{}\" was made valid by another command during its build", built.name);
   }
-  if (!IsPrimaryKey(table, index_id)) SwapIndexEntries(table, index_id, copy_id);
+  if (!IsRowKey(table, index_id)) SwapIndexEntries(table, index_id, copy_id);
   if (!is_concurrent)
     std::erase_if(table.indexes, [&](const Index& other) { return other.id == copy_id; });
   editor.Put(std::move(table));

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <tuple>
 
-#include "sql/catalog/row_formatter.h"
 #include "sql/catalog/version1_expressions.h"
 #include "sql/ddl/column_editor.h"
 #include "sql/ddl/constraint_editor.h"
@@ -57,7 +56,7 @@ std::optional<TableLockMode> GetInheritanceLockMode(const Table& old_parent, con
                   }) ||
       std::ranges::any_of(old_parent.ListIndexes(), is_dropped) ||
       parent.triggers.size() < old_parent.triggers.size() ||
-      old_parent.primary_key.has_value() != parent.primary_key.has_value()) {
+      (old_parent.FindPrimaryKey() == nullptr) != (parent.FindPrimaryKey() == nullptr)) {
     return TableLockMode::kAccessExclusive;
   }
   if (!HaveEqualRowTriggers(old_parent, parent)) return TableLockMode::kShareRowExclusive;
@@ -89,8 +88,6 @@ Status CheckPartitionedTable(const Table* old_table, const Table& table) {
 }
 
 Status CheckPartition(const Table& parent, const Table* old_table, const Table& table) {
-  if (parent.columns.size() < table.columns.size())
-    return {StatusCode::kWrongObjectType, "cannot add column to a partition"};
   const auto has_check = [&](const CheckConstraint& check) {
     const CheckConstraint* own = FindByName(table.checks, check.name);
     return own != nullptr && own->inherited_id == check.id;
@@ -167,9 +164,9 @@ bool CanInheritColumn(const Column& parent_column, const Column& column) {
 bool CanInheritIndex(const Relation& parent, const Relation& child) {
   const auto get_fields = [](const Relation& relation) {
     const Index& index = *relation.index;
-    return std::tuple(index.keyspace == relation.table->keyspace, index.is_unique,
-                      index.has_equal_nulls, index.predicate, index.conversion_rules,
-                      index.included_column_indexes, index.inherited_id, index.method);
+    return std::tuple(relation.table->IsPrimaryKey(index), index.is_unique, index.has_equal_nulls,
+                      index.predicate, index.conversion_rules, index.included_column_indexes,
+                      index.inherited_id, index.method);
   };
   const auto get_column_fields = [](const IndexColumn& column) {
     return std::tie(column.column_index, column.expression, column.conversion_rules,
@@ -204,6 +201,25 @@ Status InheritanceEditor::CheckPartitioning() const {
                                                 old_table, table);
 }
 
+Status InheritanceEditor::MatchParentKeyStorage() {
+  const Index* key = GetTable().FindPrimaryKey();
+  if (key == nullptr || !key->is_secondary_primary_key || key->inherited_id == kNoObjectId)
+    return {};
+  const ObjectId parent_id = GetTable().partition_bound.parent_id;
+  if (!editor_.GetCatalog().FindTable(parent_id)->primary_key) return {};
+  // A running plan would expect every partition to store its rows by the key.
+  RETURN_IF_ERROR(editor_.LockObject(parent_id, TableLockMode::kAccessExclusive));
+  Table parent = *editor_.GetCatalog().FindTable(parent_id);
+  if (!parent.primary_key) return {};
+  Index& index = *parent.indexes.insert(parent.indexes.begin(), *parent.primary_key);
+  parent.primary_key.reset();
+  index.is_secondary_primary_key = true;
+  index.has_version2_entries = true;
+  ASSIGN_OR_RETURN(index.keyspace, editor_.AllocateKeyspace());
+  editor_.Put(std::move(parent));
+  return {};
+}
+
 Status InheritanceEditor::UpdatePartitions(bool has_only_keyword) {
   const Table* old_parent = editor_.FindOriginalTable(table_id_);
   if (old_parent == nullptr || !old_parent->IsPartitioned()) return MakeOkStatus();
@@ -227,7 +243,7 @@ Status InheritanceEditor::UpdatePartitions(bool has_only_keyword) {
       if (!comparable.columns[i].is_generated)
         comparable.columns[i].default_expression = parent.columns[i].default_expression;
     }
-    if (!comparable.primary_key) comparable.primary_key = parent.primary_key;
+    if (comparable.FindPrimaryKey() == nullptr) comparable.primary_key = parent.primary_key;
     for (const Index* index : new_indexes) {
       parent.GetMutableIndex(index->id).is_valid = false;
       if (index->keyspace != parent.keyspace) comparable.indexes.push_back(*index);
@@ -293,10 +309,6 @@ Status InheritanceEditor::InheritColumns(const Table& old_parent, const Table& p
   for (int i = 0; i < old_count; ++i) {
     const Column inherited = MakeInheritedColumn(parent.columns[i]);
     Column& column = table.columns[i];
-    // A partition can have a primary key that its parent lacks.
-    if (!rewrites_partition && !table.IsTemporary() && ChangesStreamKey(table, i, inherited.type))
-      return MakeUnsupportedError("a type change that rewrites partitions");
-    column.type = inherited.type;
     column.is_generated = inherited.is_generated;
     const Column old_inherited = MakeInheritedColumn(old_parent.columns[i]);
     if (inherited.default_expression != old_inherited.default_expression ||

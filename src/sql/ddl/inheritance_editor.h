@@ -18,6 +18,9 @@ class InheritanceEditor final : public TableEditor {
   Status UpdatePartitions(bool has_only_keyword);
   // After that: rejects a definition that partitioning does not allow.
   Status CheckPartitioning() const;
+  // If the primary key of a partition is a secondary index, makes that of its partitioned table
+  // one. Plans for such a table can read both kinds of partition.
+  Status MatchParentKeyStorage();
 
  private:
   Status RemoveDisinheritedParts(const Table& parent);

@@ -3,10 +3,12 @@
 #include <set>
 
 #include "sql/ddl/column_editor.h"
+#include "sql/ddl/column_renumbering.h"
 #include "sql/ddl/constraint_editor.h"
 #include "sql/ddl/index_editor.h"
 #include "sql/ddl/inheritance_editor.h"
 #include "sql/ddl/object_lookup.h"
+#include "sql/ddl/possible_values.h"
 #include "sql/ddl/table_rewriter.h"
 #include "sql/ddl/unbound_indexes.h"
 #include "sql/deparser/definitions.h"
@@ -110,10 +112,26 @@ Result<PartitionBound> MakeBound(const SchemaEditor& editor, const Table& parent
   return bound;
 }
 
-// Checks that every row of the locked partition belongs to it.
-Status ValidatePartitionRows(const SchemaEditor& editor, ObjectId partition_id) {
+// Returns values that include every one that `partition` must not have.
+PossibleValues ListForeignValues(const PartitionSet& partitions, const Table& partition) {
+  const PartitionBound& bound = partition.partition_bound;
+  if (bound.modulus == 1) return {};
+  if (!bound.IsDefault()) return PossibleValues(ListBoundRanges(bound)).Complement();
+  std::vector<KeyRange> ranges;
+  for (const Table* other : partitions.ListAll())
+    std::ranges::copy(ListBoundRanges(other->partition_bound), std::back_inserter(ranges));
+  return PossibleValues(std::move(ranges));
+}
+
+// Checks that every row of the locked partition belongs to it. Only a row with one of
+// `foreign_values` can fail, so it reads none if the constraints exclude those.
+Status ValidatePartitionRows(const SchemaEditor& editor, ObjectId partition_id,
+                             const PossibleValues& foreign_values) {
   const Table* partition = editor.GetCatalog().FindTable(partition_id);
   if (partition == nullptr) return MakeOkStatus();
+  ASSIGN_OR_RETURN(const PossibleValues values,
+                   DerivePossibleValues(editor, *partition, partition->partition_column_index));
+  if (values.Intersect(foreign_values).IsEmpty()) return MakeOkStatus();
   const PartitionSet& partitions =
       editor.GetCatalog().GetPartitions(partition->partition_bound.parent_id);
   return VisitTableRows(
@@ -134,13 +152,17 @@ Status AddPartition(SchemaEditor& editor, const Table& parent, Table table,
   table.partition_strategy = parent.partition_strategy;
   ASSIGN_OR_RETURN(table.partition_bound, MakeBound(editor, parent, specification));
   const Table* default_partition = editor.GetCatalog().GetPartitions(parent.id).FindDefault();
+  const PossibleValues bound_values(ListBoundRanges(table.partition_bound));
+  const PossibleValues foreign_values =
+      is_new ? PossibleValues()
+             : ListForeignValues(editor.GetCatalog().GetPartitions(parent.id), table);
   if (!is_new) RecordPartitionWrite(*editor.GetEnvironment().statement, table);
   editor.Put(std::move(table));
   if (default_partition != nullptr) {
     RETURN_IF_ERROR(editor.LockObject(default_partition->id, TableLockMode::kAccessExclusive));
-    RETURN_IF_ERROR(ValidatePartitionRows(editor, default_partition->id));
+    RETURN_IF_ERROR(ValidatePartitionRows(editor, default_partition->id, bound_values));
   }
-  if (!is_new) RETURN_IF_ERROR(ValidatePartitionRows(editor, id));
+  if (!is_new) RETURN_IF_ERROR(ValidatePartitionRows(editor, id, foreign_values));
   TableEditor partition(editor, id, is_new);
   for (const Index* index : parent.ListIndexes())
     RETURN_IF_ERROR(InheritanceEditor(partition).InheritIndex(parent, *index));
@@ -169,10 +191,7 @@ Status CheckHasDefinitionOf(const Catalog& catalog, const Table& parent, const T
     if (own == nullptr || !AreChecksEqual(catalog, parent, *own, check))
       return make_error("constraint", check.name);
   }
-  if (std::ranges::equal(parent.columns, table.columns, CanInheritColumn)) return MakeOkStatus();
-  return MakeUnsupportedError(
-             "a partition with another order of columns, or other dropped columns,")
-      .WithHint("Use CREATE TABLE ... PARTITION OF.");
+  return MakeOkStatus();
 }
 
 Status AttachTable(SchemaEditor& editor, const Table& parent, const Table& table,
@@ -183,9 +202,11 @@ Status AttachTable(SchemaEditor& editor, const Table& parent, const Table& table
   if (!editor.GetCatalog().ListReferencingKeys(table.id).empty())
     return MakeUnsupportedError("a foreign key that references a partition");
   RETURN_IF_ERROR(CheckHasDefinitionOf(editor.GetCatalog(), parent, table));
+  RETURN_IF_ERROR(RenumberColumns(editor, table.id, parent));
   TableEditor partition(editor, table.id);
-  // A locked row is decoded with the definition of the partitioned table.
-  if (!std::ranges::equal(parent.columns, table.columns, {}, &Column::missing_value_row,
+  // Release 0.3.0 decodes a locked row with the definition of the partitioned table.
+  if (editor.GetGroupFormat() < GroupFormat::kVersion4 &&
+      !std::ranges::equal(parent.columns, table.columns, {}, &Column::missing_value_row,
                           &Column::missing_value_row)) {
     ASSIGN_OR_RETURN(const bool has_short_row, HasShortRow(table, editor.GetEnvironment()));
     if (has_short_row) RETURN_IF_ERROR(TableRewriter(partition).Rewrite(table));

@@ -150,6 +150,12 @@ void SchemaEditor::Remove(ObjectId id) {
   Put(std::move(database));
 }
 
+bool SchemaEditor::IsNullInEveryRow(ObjectId table_id, int column_index) const {
+  const ObjectId parent_id = GetCatalog().FindTable(table_id)->partition_bound.parent_id;
+  return null_columns_.contains({table_id, column_index}) ||
+         null_columns_.contains({parent_id, column_index});
+}
+
 GroupFormat SchemaEditor::GetGroupFormat() const {
   return GetStatement().GetConnection().GetManager().GetGroupFormat();
 }
@@ -162,6 +168,10 @@ Status SchemaEditor::FinishStatement() {
   for (const auto& [id, old_object] : old_objects_) {
     if (GetCatalog().FindTable(id) != nullptr)
       RETURN_IF_ERROR(InheritanceEditor(*this, id).CheckPartitioning());
+  }
+  for (const auto& [id, old_object] : old_objects_) {
+    if (GetCatalog().FindTable(id) != nullptr)
+      RETURN_IF_ERROR(InheritanceEditor(*this, id).MatchParentKeyStorage());
   }
   RETURN_IF_ERROR(UpdatePublicationMembers(*this));
   for (const auto& [id, old_object] : std::exchange(old_objects_, {})) {

@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -92,10 +93,18 @@ class SchemaEditor {
   Status SkipErrorIf(bool should_skip, Status error);
 
   void Put(CatalogObject object);
+  // For an object that differs only in column indexes. FindOriginalTable and FinishStatement take
+  // it for the definition before the statement, which must not have changed it yet.
+  void PutRenumbered(CatalogObject object) { inputs_.catalog.Put(std::move(object)); }
   void Remove(ObjectId id);
   // The statement names its table with ONLY.
   void SetOnlyKeyword() { has_only_keyword_ = true; }
   bool HasOnlyKeyword() const { return has_only_keyword_; }
+  // The statement has added a column without a default, to the table and to its partitions.
+  void RecordNullColumn(ObjectId table_id, int column_index) {
+    null_columns_.emplace(table_id, column_index);
+  }
+  bool IsNullInEveryRow(ObjectId table_id, int column_index) const;
 
   // Call after the last change. Updates the partitions of a changed table, checks the changed
   // objects, and keeps other transactions from dropping what they now depend on.
@@ -175,6 +184,7 @@ class SchemaEditor {
   std::map<ObjectId, const Routine*> original_routines_;
   std::optional<IdentifierAllocator> identifier_allocator_;
 
+  std::set<std::pair<ObjectId, int>> null_columns_;
   bool has_only_keyword_ = false;
 };
 

@@ -64,8 +64,9 @@ Status TableCopier::AddIndexCopy(const Table& source, Index index) {
   if (is_key) {
     ASSIGN_OR_RETURN(index.constraint_id, editor_.AllocateId());
   }
-  if (index.keyspace == source.keyspace)
-    return ConstraintEditor(*this).AddPrimaryKey(std::move(index));
+  const bool is_primary_key = source.IsPrimaryKey(index);
+  index.is_secondary_primary_key = false;
+  if (is_primary_key) return ConstraintEditor(*this).AddPrimaryKey(std::move(index));
   return IndexEditor(*this).AddIndex(std::move(index), is_key ? "key" : "idx").GetStatus();
 }
 

@@ -8,6 +8,7 @@
 #include "sql/ddl/policy_statements.h"
 #include "sql/ddl/storage_parameters.h"
 #include "sql/ddl/table_rewriter.h"
+#include "transaction/transaction.h"
 
 namespace tallydb::sql {
 
@@ -22,7 +23,11 @@ Status TableEditor::RemovePart(ObjectPart part, uint32_t part_id) {
               .is_dropped = true};
   } else if (table.primary_key && table.primary_key->id == part_id) {
     table.primary_key.reset();
-    return TableRewriter(*this).Rewrite(std::move(table));
+    ASSIGN_OR_RETURN(const bool should_rewrite, TableRewriter(*this).ShouldRewriteForNewKey());
+    if (should_rewrite) return TableRewriter(*this).Rewrite(std::move(table));
+    table.has_former_key = true;
+    // New rows no longer conflict with a serializable read of a key, which can outlast its lock.
+    editor_.GetStatement().GetConnection().GetTransaction().RetireKeyspace(table.keyspace);
   } else {
     const auto has_id = [&](const auto& other) { return other.id == part_id; };
     std::erase_if(table.indexes, has_id);

@@ -83,7 +83,7 @@ std::string FormatForeignKey(const Catalog& catalog, const Table& table, const F
 void AppendConstraints(const Table& table, std::vector<Constraint>& constraints) {
   for (const Index* index : table.ListIndexes()) {
     if (index->constraint_id == kNoObjectId) continue;
-    const bool is_primary = table.primary_key && table.primary_key->id == index->id;
+    const bool is_primary = table.IsPrimaryKey(*index);
     constraints.push_back({index->constraint_id, index->name, is_primary ? 'p' : 'u', &table,
                            index->ListColumnIndexes(), true, index});
   }

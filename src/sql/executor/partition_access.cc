@@ -4,6 +4,7 @@
 
 #include "sql/analyzer/write_rules.h"
 #include "sql/catalog/transaction_catalog.h"
+#include "sql/executor/table_layout.h"
 #include "transaction/errors.h"
 
 namespace tallydb::sql {
@@ -110,10 +111,11 @@ Result<const Table*> LockPartition(Execution& execution, const Table& parent, Ob
   if (reads_snapshot) RETURN_IF_ERROR(catalog.CheckSnapshotCoversTable(statement, partition_id));
   const Table* partition = catalog.Get()->FindTable(partition_id);
   if (partition == nullptr || partition->partition_bound.parent_id != parent.id) return nullptr;
-  if (parent.primary_key && partition->FindInheritedIndex(parent.primary_key->id) == nullptr) {
+  if (const Index* key = parent.FindPrimaryKey();
+      key != nullptr && partition->FindInheritedIndex(key->id) == nullptr) {
     return MakeError(StatusCode::kFeatureNotSupported,
                      "cannot use partition \"{}\" before its primary key is attached to \"{}\"",
-                     partition->name, parent.primary_key->name);
+                     partition->name, key->name);
   }
   if (HasIndexWithNewerFunction(execution.GetPlan().statement, *catalog.Get(), *partition))
     return MakePartitionChangedError(*partition);
@@ -124,6 +126,15 @@ Status MakePartitionChangedError(const Table& partition) {
   return MakeError(StatusCode::kSerializationFailure,
                    "could not serialize access due to concurrent DDL on partition \"{}\"",
                    partition.name);
+}
+
+Status DecodeKeyedRow(Execution& execution, const Table& table, std::string_view key,
+                      std::string_view bytes, std::span<Value> row) {
+  if (!table.IsPartitioned()) return DecodeTableRow(table, bytes, row);
+  const Catalog& catalog = *execution.GetEnvironment().catalog->Get();
+  const Table* partition = catalog.GetPartitions(table.id).FindByKeyspace(GetKeyspace(key));
+  if (partition == nullptr) return MakePartitionChangedError(table);
+  return DecodeTableRow(*partition, bytes, row);
 }
 
 }  // namespace tallydb::sql

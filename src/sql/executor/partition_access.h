@@ -31,4 +31,8 @@ Result<const Table*> LockPartition(Execution& execution, const Table& parent, Ob
 
 Status MakePartitionChangedError(const Table& partition);
 
+// As DecodeTableRow. If `table` is partitioned, `key` selects the partition, which must be locked.
+Status DecodeKeyedRow(Execution& execution, const Table& table, std::string_view key,
+                      std::string_view bytes, std::span<Value> row);
+
 }  // namespace tallydb::sql

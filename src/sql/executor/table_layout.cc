@@ -4,6 +4,36 @@
 #include "sql/types/row_codec.h"
 
 namespace tallydb::sql {
+namespace {
+
+// As DecodeRow. A column without a position is dropped, and gets NULL.
+Result<size_t> DecodeMappedRow(const Table& table, std::string_view bytes, std::span<Value> row) {
+  size_t count = 0;
+  for (int position = 0; count < row.size() && !bytes.empty(); ++position) {
+    Value value;
+    if (!ReadRowValue(bytes, value))
+      return MakeError(StatusCode::kDataCorrupted, "table \"{}\" has a malformed row", table.name);
+    const int index = table.row_layout.GetColumnIndex(position);
+    if (index < 0) continue;
+    while (count < std::min<size_t>(index, row.size())) row[count++] = {};
+    if (count < row.size()) row[count++] = value;
+  }
+  return count;
+}
+
+void ApplyWidenedTypes(const Table& table, std::span<Value> row) {
+  for (size_t index = 0; index < row.size(); ++index) {
+    Value& value = row[index];
+    const TypeId type = table.columns[index].type.id;
+    if (value.GetType() == type || value.IsNull()) continue;
+    if (IsIntegerType(type) || type == TypeId::kTimestampTz)
+      value = Value::MakeInteger(type, value.GetInteger());
+    if (type == TypeId::kText || type == TypeId::kVarchar)
+      value = Value::MakeBytes(type, value.GetBytes());
+  }
+}
+
+}  // namespace
 
 bool EncodeIndexColumns(const Index& index, RowView row, std::string& key,
                         std::span<const Value> key_values) {
@@ -124,13 +154,35 @@ Status DecodeIndexColumns(const Table& table, const Index& index, std::string_vi
   return {};
 }
 
+void EncodeGeneratedKey(const Table& table, uint64_t row_id, std::string& key) {
+  // The first byte of a primary key is below 0x80.
+  constexpr char kAfterPrimaryKeysByte = '\x80';
+  key.clear();
+  AppendKeyspacePrefix(key, table.keyspace);
+  if (table.has_former_key) key += kAfterPrimaryKeysByte;
+  AppendKeyValue(key, Value::MakeInt8(static_cast<int64_t>(row_id)));
+}
+
+Status AppendTableRow(const Table& table, RowView row, std::string& bytes) {
+  if (table.row_layout.IsIdentity() || row.empty()) return TryAppendRow(bytes, row);
+  std::vector<Value> values(table.GetStoredValueCount());
+  for (int position = 0; position < std::ssize(values); ++position) {
+    if (const int index = table.row_layout.GetColumnIndex(position); index >= 0)
+      values[position] = row[index];
+  }
+  return TryAppendRow(bytes, values);
+}
+
 Status DecodeTableRow(const Table& table, std::string_view bytes, std::span<Value> row) {
-  ASSIGN_OR_RETURN(const size_t stored_count, DecodeRow(bytes, row));
+  ASSIGN_OR_RETURN(const size_t stored_count, table.row_layout.IsIdentity()
+                                                  ? DecodeRow(bytes, row)
+                                                  : DecodeMappedRow(table, bytes, row));
   for (size_t index = stored_count; index < row.size(); ++index) {
     row[index] = {};
     RETURN_IF_ERROR(
         DecodeRow(table.columns[index].missing_value_row, row.subspan(index, 1)).GetStatus());
   }
+  if (table.has_widened_columns) ApplyWidenedTypes(table, row);
   return {};
 }
 

@@ -67,8 +67,14 @@ Status MakeDanglingEntryError(const Table& table, const Index& index);
 Status DecodeIndexColumns(const Table& table, const Index& index, std::string_view key,
                           Arena& arena, std::span<Value> row);
 
+// Sets `key` to the key of the row with the generated `row_id`.
+void EncodeGeneratedKey(const Table& table, uint64_t row_id, std::string& key);
+
+// Appends the stored form of `row`, unless that is empty. Fails as TryAppendRow does.
+Status AppendTableRow(const Table& table, RowView row, std::string& bytes);
 // Decodes the first row.size() columns of a stored row, which can end before the columns that were
-// added after its last write. The values are views into `bytes` or into `table`.
+// added after its last write. The values are views into `bytes` or into `table`, which
+// must be the partition of the row, not its partitioned table.
 Status DecodeTableRow(const Table& table, std::string_view bytes, std::span<Value> row);
 
 }  // namespace tallydb::sql

@@ -198,10 +198,13 @@ std::shared_ptr<CommutingUpdate> MatchCommutingUpdate(const Query& query, const 
   }
   if (update->increments.empty()) return nullptr;
 
-  for (int index = 0; index < std::ssize(table.columns); ++index) {
+  for (int position = 0; position < table.GetStoredValueCount(); ++position) {
+    const int index = table.row_layout.GetColumnIndex(position);
+    if (index < 0 || table.columns[index].missing_value_row.empty())
+      AppendRowValue(update->default_row, Value());
+    if (index < 0) continue;
     const Column& column = table.columns[index];
     update->default_row += column.missing_value_row;
-    if (column.missing_value_row.empty()) AppendRowValue(update->default_row, Value());
     if (std::ranges::count(modification.assignments, index, &Assignment::column_index) > 0)
       continue;
     const bool is_read = ReadsColumn(query.outputs, row, index) ||

@@ -40,7 +40,7 @@ struct CommutingUpdate {
   std::vector<Assignment> assignments;   // Of values that do not depend on the row.
   std::vector<int> read_column_indexes;  // By other conditions, and by RETURNING.
   ExpressionList other_conditions;       // Those that are not bounds.
-  std::string default_row;               // Encoded: Column::missing_value_row of each column.
+  std::string default_row;               // Encoded: Column::missing_value_row by stored position.
   // False if the table is partitioned, and had no escrow partition at the time of the match.
   bool has_escrow_rows = true;
 };

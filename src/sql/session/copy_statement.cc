@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/command_progress.h"
 #include "sql/copy/binary_copy_reader.h"
 #include "sql/copy/copy_options.h"
 #include "sql/executor/index_builds/table_operations.h"
@@ -69,15 +70,24 @@ Result<CopyTarget> ResolveTarget(const Catalog& catalog, const PgQuery__CopyStmt
   return target;
 }
 
+auto MakeCopyDataSource(SessionContext& context, CommandProgress& progress) {
+  return [&context, &progress] {
+    Result<std::string_view> data = context.GetConnection().ReadCopyData();
+    if (data.IsOk()) progress.AddBytes(data->size());
+    return data;
+  };
+}
+
 class RowImporter {
  public:
   RowImporter(SessionContext& context, const CopyTarget& target, const CopyOptions& options,
-              BulkInserter& inserter)
+              BulkInserter& inserter, CommandProgress& progress)
       : context_(context),
         target_(target),
         options_(options),
         inserter_(inserter),
-        reader_(options.format, [&context] { return context.GetConnection().ReadCopyData(); }),
+        progress_(progress),
+        reader_(options.format, MakeCopyDataSource(context, progress)),
         evaluation_(context.GetEvaluationContext()),
         values_(target.column_indexes.size()) {
     evaluation_.arena = &arena_;
@@ -175,6 +185,7 @@ class RowImporter {
         return status;
       }
     }
+    progress_.AddRow();
     return inserter_.InsertRow(values_);
   }
 
@@ -182,6 +193,7 @@ class RowImporter {
   const CopyTarget& target_;
   const CopyOptions& options_;
   BulkInserter& inserter_;
+  CommandProgress& progress_;
   CopyReader reader_;
   Arena arena_;
   EvaluationContext evaluation_;
@@ -189,9 +201,9 @@ class RowImporter {
 };
 
 Result<uint64_t> ImportBinaryRows(SessionContext& context, const CopyTarget& target,
-                                  BulkInserter& inserter) {
+                                  BulkInserter& inserter, CommandProgress& progress) {
   std::vector<Value> values(target.column_indexes.size());
-  BinaryCopyReader reader(values.size(), [&] { return context.GetConnection().ReadCopyData(); });
+  BinaryCopyReader reader(values.size(), MakeCopyDataSource(context, progress));
   Arena arena;
   EvaluationContext evaluation = context.GetEvaluationContext();
   evaluation.arena = &arena;
@@ -206,6 +218,7 @@ Result<uint64_t> ImportBinaryRows(SessionContext& context, const CopyTarget& tar
       values[i] = Value();
       if (!field.is_null) RETURN_IF_ERROR(ParseBinary(evaluation, type, field.text, values[i]));
     }
+    progress.AddRow();
     RETURN_IF_ERROR(inserter.InsertRow(values));
     return true;
   };
@@ -252,10 +265,11 @@ Result<uint64_t> CopyFromClient(SessionContext& context, ActiveStatement& copy,
     RETURN_IF_ERROR(context.GetConnection().BeginCopyIn(target.column_indexes.size(),
                                                         options.format.is_binary));
     if (options.has_freeze) RETURN_IF_ERROR(CheckCanFreeze(context, *target.table));
+    CommandProgress progress(context, {"COPY FROM", target.table->id});
     ASSIGN_OR_RETURN(const uint64_t row_count,
                      options.format.is_binary
-                         ? ImportBinaryRows(context, target, *inserter)
-                         : RowImporter(context, target, options, *inserter).ImportRows());
+                         ? ImportBinaryRows(context, target, *inserter, progress)
+                         : RowImporter(context, target, options, *inserter, progress).ImportRows());
     RETURN_IF_ERROR(inserter->Finish());
     return row_count;
   }
@@ -351,6 +365,9 @@ Result<uint64_t> CopyToClient(SessionContext& context, ActiveStatement& copy,
   }
   const absl::Cleanup end_execution = [&] { copy.End(); };  // Before `query` is destroyed.
   copy.StartExecution(plan, {}, /*is_read_to_end=*/true);
+  const bool copies_table = parsed.GetNode().copy_stmt->query == nullptr && !plan.tables.empty();
+  CommandProgress progress(context,
+                           {"COPY TO", copies_table ? plan.tables[0].table->id : kNoObjectId});
   uint64_t row_count = 0;
   for (;; ++row_count) {
     ASSIGN_OR_RETURN(const bool has_row, copy.FetchRow());
@@ -359,6 +376,7 @@ Result<uint64_t> CopyToClient(SessionContext& context, ActiveStatement& copy,
         is_binary ? SendBinaryCopyRow(context, std::exchange(binary_prefix, {}),
                                       plan.result_columns, copy.GetRow())
                   : SendCopyRow(context, options, copy.GetRow(), /*is_header=*/false, text_buffer));
+    progress.AddRow();
   }
   if (is_binary)
     RETURN_IF_ERROR(

@@ -114,9 +114,13 @@ class OpenTableGuard {
       if (child == nullptr || CountPartitions(child->id) < pending.child_partition_count)
         return false;
     }
+    const auto get_stored_form = [](const Column& column) {
+      return std::pair(column.is_dropped, column.type.id);
+    };
     return table != nullptr && table->keyspace == pending.table->keyspace &&
-           std::ranges::equal(table->columns, pending.table->columns, {}, &Column::is_dropped,
-                              &Column::is_dropped) &&
+           table->has_former_key == pending.table->has_former_key &&
+           std::ranges::equal(table->columns, pending.table->columns, {}, get_stored_form,
+                              get_stored_form) &&
            CountPartitions(table->id) == pending.partition_count;
   }
 

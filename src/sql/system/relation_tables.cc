@@ -254,8 +254,8 @@ void ProduceIndexes(RowWriter& writer) {
       }
       writer.AddRow(
           {index->id, id, column_indexes.size(), options.size(), index->IsDeclaredUnique(),
-           index->has_equal_nulls, table->primary_key && table->primary_key->id == index->id,
-           !index->is_deferrable, index->is_valid,
+           index->has_equal_nulls, table->IsPrimaryKey(*index), !index->is_deferrable,
+           index->is_valid,
            HasOutdatedEntries(*index) || (index->binding && index->binding->has_stale_entries),
            index->is_replica_identity, MakeColumnNumbers(writer, column_indexes),
            writer.MakeIntegerArray(TypeId::kOidVector, collations),

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/socket.h"
+#include "sql/catalog/command_progress.h"
 #include "sql/catalog/relation_usage.h"
 #include "sql/system/system_state.h"
 #include "sql/system/table_builder.h"
@@ -74,6 +75,60 @@ void ProduceReplicaStatistics(RowWriter& writer) {
   }
 }
 
+// As in PostgreSQL, a role sees only the pid and the database of another role's command.
+template <bool kIsIndexBuild>
+void ProduceProgress(RowWriter& writer) {
+  const Catalog& catalog = writer.GetCurrentCatalog();
+  SessionServices& session = *writer.GetContext().session;
+  const Oid role_id = session.GetCurrentRoleId();
+  for (const CommandProgress::State& state : CommandProgress::ListCommands()) {
+    if ((state.index_id != kNoObjectId) != kIsIndexBuild) continue;
+    const bool is_visible = catalog.HasPrivilegesOfRole(role_id, kReadAllStatisticsRoleId) ||
+                            catalog.HasPrivilegesOfRole(role_id, state.role_id);
+    const auto show = [&](const Cell& cell) { return is_visible ? cell : std::nullopt; };
+    if constexpr (kIsIndexBuild) {
+      // A block is one row, so that the usual queries compute the fraction of the scan.
+      const uint64_t total_count = std::max(state.estimated_row_count, state.row_count);
+      writer.AddRow({state.process_id, kDatabaseOid, session.GetDatabaseName(),
+                     show(state.table_id), show(state.index_id), show(state.command),
+                     show(state.phase), show(total_count), show(state.row_count), show(total_count),
+                     show(state.row_count)});
+    } else {
+      writer.AddRow({state.process_id, kDatabaseOid, session.GetDatabaseName(),
+                     show(state.table_id), show(state.command), show(state.byte_count),
+                     show(state.row_count)});
+    }
+  }
+}
+
+void AddProgressViews(TableBuilder& builder) {
+  const auto add_view = [&](std::string_view name, std::string_view columns,
+                            TableBuilder::Produce produce = nullptr) {
+    builder.AddTable(fmt::format("pg_stat_progress_{}", name), 0,
+                     fmt::format("pid:int4 datid:oid datname:name relid:oid {}", columns), produce);
+  };
+  add_view("create_index",
+           "index_relid:oid command:text phase:text lockers_total:int8=0 lockers_done:int8=0 "
+           "current_locker_pid:int8=0 blocks_total:int8 blocks_done:int8 tuples_total:int8 "
+           "tuples_done:int8 partitions_total:int8=0 partitions_done:int8=0",
+           ProduceProgress<true>);
+  add_view("copy",
+           "command:text type:text=PIPE bytes_processed:int8 bytes_total:int8=0 "
+           "tuples_processed:int8 tuples_excluded:int8=0",
+           ProduceProgress<false>);
+  add_view("vacuum",
+           "phase:text heap_blks_total:int8 heap_blks_scanned:int8 heap_blks_vacuumed:int8 "
+           "index_vacuum_count:int8 max_dead_tuples:int8 num_dead_tuples:int8");
+  add_view("analyze",
+           "phase:text sample_blks_total:int8 sample_blks_scanned:int8 ext_stats_total:int8 "
+           "ext_stats_computed:int8 child_tables_total:int8 child_tables_done:int8 "
+           "current_child_table_relid:oid");
+  add_view("cluster",
+           "command:text phase:text cluster_index_relid:oid heap_tuples_scanned:int8 "
+           "heap_tuples_written:int8 heap_blks_total:int8 heap_blks_scanned:int8 "
+           "index_rebuild_count:int8");
+}
+
 }  // namespace
 
 void AddStatisticsViews(TableBuilder& builder) {
@@ -106,6 +161,7 @@ void AddStatisticsViews(TableBuilder& builder) {
       "sent_lsn:int8=null write_lsn:int8 flush_lsn:int8 replay_lsn:int8 write_lag:interval=null "
       "flush_lag:interval=null replay_lag:interval sync_priority:int4 sync_state:text",
       ProduceReplicaStatistics);
+  AddProgressViews(builder);
 }
 
 }  // namespace tallydb::sql

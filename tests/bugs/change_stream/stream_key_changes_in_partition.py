@@ -4,9 +4,9 @@ deleted row and has an updated row twice.
 
 Cause: TableEditor::SetTypes (src/sql/ddl/table_rewrite.cc) calls ChangesStreamKey only for the partitioned table,
 and InheritColumns (table_inheritance.cc) copies the new type to each partition.
-The statement must fail with 0A000. --control omits the ALTER TABLE.
+The statement must rewrite that partition. --control omits the ALTER TABLE.
 """
-from audit_support import check_equal, execute_sql, exit_with_result, open_group, try_sql, wait_for_stream
+from audit_support import check_equal, execute_sql, exit_with_result, open_group, wait_for_stream
 from backup_support import IS_CONTROL, read_tables, replay_lines, start_follower
 
 CASES = {"prices": ("numeric(10,2)", "numeric"), "codes": ("char(5)", "bpchar")}
@@ -18,7 +18,7 @@ with open_group(17400, 1) as group:
             CREATE TABLE {table}_1 PARTITION OF {table} (PRIMARY KEY (id)) FOR VALUES IN (1);
             INSERT INTO {table} VALUES (1, '1', 100), (1, '2', 100)""")
         if not IS_CONTROL:
-            check_equal("ALTER TABLE", try_sql(connection, f"ALTER TABLE {table} ALTER id TYPE {new_type}"), "0A000")
+            execute_sql(connection, f"ALTER TABLE {table} ALTER id TYPE {new_type}")
         execute_sql(connection, f"DELETE FROM {table} WHERE id = '1'; UPDATE {table} SET balance = 200")
     consumer_tables = replay_lines(wait_for_stream(connection, path)).get_tables()
     for table in CASES:

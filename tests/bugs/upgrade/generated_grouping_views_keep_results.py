@@ -44,6 +44,7 @@ with open_release_group(os.environ["TALLYDB_0_3_0"], 23000) as group:
     finalize_upgrade(group)
     check_views("finalized")
     new_connection = group.connect()
+    execute_sql(new_connection, "SET check_function_bodies = off")  # As in a dump.
     for index in expected_results:
         error = try_sql(new_connection, f"CREATE VIEW view_{index}_copy AS SELECT result::text AS row_text FROM ({queries[index]}) result")
         check_equal(f"created again: {queries[index]}: {error}", isinstance(read_view(new_connection, f"{index}_copy"), list), True)

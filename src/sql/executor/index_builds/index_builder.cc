@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "sql/analyzer/write_rules.h"
+#include "sql/catalog/transaction_catalog.h"
+#include "sql/executor/probed_statistics.h"
 #include "sql/executor/writes/constraint_checks.h"
 #include "transaction/engine_reads.h"
 
@@ -19,15 +21,19 @@ Status MakeDuplicatedKeyError(const Table& table, const Index& index, const Tabl
 
 }  // namespace
 
+Table CopyWithOnlyIndex(const Table& table, const Index& index) {
+  return {.name = table.name,
+          .keyspace = table.keyspace,
+          .columns = table.columns,
+          .indexes = {index},
+          .access = table.access,
+          .schema_name = table.schema_name,
+          .has_widened_columns = table.has_widened_columns,
+          .row_layout = table.row_layout};
+}
+
 IndexBuilder::IndexBuilder(const Catalog& catalog, const Table& table, const Index& index)
-    : statement_(catalog),
-      table_{.name = table.name,
-             .keyspace = table.keyspace,
-             .columns = table.columns,
-             .indexes = {index},
-             .access = table.access,
-             .schema_name = table.schema_name},
-      row_(table.columns.size()) {
+    : statement_(catalog), table_(CopyWithOnlyIndex(table, index)), row_(table.columns.size()) {
   table_.indexes[0].is_unmaintained = false;
 }
 
@@ -54,8 +60,13 @@ Status IndexBuilder::VisitEntries(std::string_view row_key, std::string_view sto
   return writer_->VisitEntries(GetIndex(), row_, row_key, visit);
 }
 
-Status IndexBuilder::LoadEntries(ReadScope scope) {
+Status IndexBuilder::LoadEntries(ReadScope scope, CommandProgress& progress) {
   StatementScope& statement = GetStatement();
+  ProbedStatistics statistics(statement, statement_.GetExecution().GetEnvironment().catalog->Get());
+  const double estimated_row_count =
+      statistics.MeasureScan(table_, {}, statement_.BeginRow()).entry_count;
+  RETURN_IF_ERROR(statistics.GetStatus());
+  progress.BeginPhase("building index: scanning table", static_cast<uint64_t>(estimated_row_count));
   SortedLoad load(statement, GetIndex().keyspace, GetIndex().is_unique,
                   *statement_.GetExecution().GetEnvironment().memory_budget);
   const auto add_entry = [&](const IndexEntry& entry) {
@@ -65,9 +76,12 @@ Status IndexBuilder::LoadEntries(ReadScope scope) {
                                                      ScanDirection::kForward, scope));
   while (true) {
     ASSIGN_OR_RETURN(const bool has_row, cursor->Advance());
-    if (!has_row) return FinishSortedLoad(load, table_, *writer_, statement, scope);
+    if (!has_row) break;
     RETURN_IF_ERROR(VisitEntries(cursor->GetKey(), cursor->GetValue(), add_entry));
+    progress.AddRow();
   }
+  progress.BeginPhase("building index: loading tuples in tree");
+  return FinishSortedLoad(load, table_, *writer_, statement, scope);
 }
 
 Result<std::vector<IndexEntry>> IndexBuilder::ListEntries(std::string_view row_key,

@@ -3,11 +3,15 @@
 #include <optional>
 #include <vector>
 
+#include "sql/catalog/command_progress.h"
 #include "sql/executor/internal_statement.h"
 #include "sql/executor/writes/table_writer.h"
 #include "transaction/writes/sorted_load.h"
 
 namespace tallydb::sql {
+
+// Returns what is needed to decode the rows of `table` and to compute their entries in `index`.
+Table CopyWithOnlyIndex(const Table& table, const Index& index);
 
 // Computes the entries of one secondary index from stored rows. The caller holds the table locks.
 class IndexBuilder {
@@ -25,7 +29,7 @@ class IndexBuilder {
 
   // Fills the empty keyspace of the index from the rows of `scope`. Fails with 23505 on a
   // duplicate.
-  Status LoadEntries(ReadScope scope);
+  Status LoadEntries(ReadScope scope, CommandProgress& progress);
   Result<std::vector<IndexEntry>> ListEntries(std::string_view row_key,
                                               std::string_view stored_row);
   // The same for the row of `snapshot`, which can be absent.

@@ -97,9 +97,12 @@ Status VisitKeyedRows(const Table& table, const ExecutionEnvironment& environmen
       environment.statement->Scan(MakeKeyspaceRange(table.keyspace), ScanDirection::kForward,
                                   ReadScope::kLatest, pinned_state));
   std::vector<Value> row(table.columns.size());
+  const std::shared_ptr<RelationUsage> usage = GetThreadRelationUsage(table.id);
+  usage->Add(UsageCounter::kScans);
   while (true) {
     ASSIGN_OR_RETURN(const bool has_row, cursor->Advance());
     if (!has_row) return {};
+    usage->Add(UsageCounter::kReadRows);
     RETURN_IF_ERROR(DecodeTableRow(table, cursor->GetValue(), row));
     RETURN_IF_ERROR(visit(cursor->GetKey(), row));
   }
@@ -131,6 +134,22 @@ Result<bool> HasShortRow(const Table& table, const ExecutionEnvironment& environ
     ASSIGN_OR_RETURN(const size_t stored_count, DecodeRow(cursor->GetValue(), row));
     if (stored_count < row.size()) return true;
   }
+}
+
+Result<bool> IsSmallTable(const Table& table, const ExecutionEnvironment& environment) {
+  constexpr size_t kMaximumRowCount = 1000;
+  constexpr size_t kMaximumSizeBytes = 1 << 20;
+  ASSIGN_OR_RETURN(const auto cursor,
+                   environment.statement->Scan(MakeKeyspaceRange(table.keyspace),
+                                               ScanDirection::kForward, ReadScope::kLatest));
+  size_t size_bytes = 0;
+  for (size_t row_count = 0; row_count <= kMaximumRowCount && size_bytes <= kMaximumSizeBytes;
+       ++row_count) {
+    ASSIGN_OR_RETURN(const bool has_row, cursor->Advance());
+    if (!has_row) return true;
+    size_bytes += cursor->GetValue().size();
+  }
+  return false;
 }
 
 Status ValidateNotNull(const Table& table, int column_index,

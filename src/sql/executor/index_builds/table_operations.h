@@ -63,6 +63,8 @@ Result<Value> EvaluateStandaloneExpression(const ParseNode& expression, Type typ
 
 // Returns whether a stored row of `table` ends before its last column.
 Result<bool> HasShortRow(const Table& table, const ExecutionEnvironment& environment);
+// Returns true if `table` has so few rows that a rewrite takes a few milliseconds.
+Result<bool> IsSmallTable(const Table& table, const ExecutionEnvironment& environment);
 
 // Deletes the rows and index entries one by one, without triggers or foreign key checks.
 Status DeleteAllRows(const Table& table, StatementScope& statement);

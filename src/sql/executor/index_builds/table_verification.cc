@@ -7,6 +7,7 @@
 #include "sql/catalog/bound_text.h"
 #include "sql/catalog/catalog_codec.h"
 #include "sql/evaluator/evaluator.h"
+#include "sql/executor/index_builds/index_builder.h"
 #include "sql/executor/table_layout.h"
 #include "sql/names/name_resolver.h"
 #include "transaction/engine_reads.h"
@@ -160,8 +161,7 @@ class TableVerifier {
 
 Result<bool> HasExpectedEntries(const ReadView& view, const Table& table, const Index& index) {
   ASSIGN_OR_RETURN(const Catalog catalog, ReadSnapshotCatalog(*view.snapshot, view.group_format));
-  Table definition{
-      .name = table.name, .keyspace = table.keyspace, .columns = table.columns, .indexes = {index}};
+  Table definition = CopyWithOnlyIndex(table, index);
   for (Column& column : definition.columns) column.is_not_null = false;
   std::set<std::string> mismatches;
   RETURN_IF_ERROR(TableVerifier(catalog, definition, mismatches)

@@ -121,8 +121,15 @@ class PartitionScan final : public BasicOperator<TableScanPlan> {
                                                            reads_snapshot_ && needs_current_rows));
     ASSIGN_OR_RETURN(const Catalog* old_catalog, FindSnapshotCatalog());
     if (old_catalog != nullptr && (partition != nullptr || !needs_current_rows) &&
-        old_catalog->FindTable(id) != nullptr)
-      return &old_catalog->GetTables().at(id);
+        old_catalog->FindTable(id) != nullptr) {
+      const std::shared_ptr<const Table>& old_partition = old_catalog->GetTables().at(id);
+      const auto get_type_id = [](const Column& column) {
+        return column.is_dropped ? TypeId::kUnknown : column.type.id;
+      };
+      if (std::ranges::equal(old_partition->columns, table_.columns, {}, get_type_id, get_type_id))
+        return &old_partition;
+      if (partition == nullptr) return MakePartitionChangedError(*old_partition);
+    }
     if (partition == nullptr && source_.lock && reads_snapshot_) {
       return MakeError(
           StatusCode::kSerializationFailure,
@@ -173,6 +180,9 @@ class PartitionScan final : public BasicOperator<TableScanPlan> {
         return MakePartitionChangedError(partition);
       ASSIGN_OR_RETURN(const bool has_outdated_keys, HasKeysOfReplacedFunction(partition, *index));
       if (has_outdated_keys) return MakePartitionChangedError(partition);
+      if (index->keyspace == partition.keyspace) index = nullptr;  // It stores its rows by the key.
+    } else if (table_.primary_key && !partition.primary_key) {
+      return MakePartitionChangedError(partition);
     }
     input->scan = CreateTableScan(input->plan, execution_);
     return input;

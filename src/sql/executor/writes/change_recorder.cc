@@ -4,7 +4,6 @@
 
 #include "sql/catalog/transaction_catalog.h"
 #include "sql/deparser/dependencies.h"
-#include "sql/types/row_codec.h"
 #include "transaction/locks/connection_locks.h"
 #include "transaction/writes/write_set.h"
 
@@ -101,9 +100,9 @@ Status ChangeRecorder::AddWrite(ChangeType type, std::string_view key, RowView o
   if (type != ChangeType::kInsert)
     RETURN_IF_ERROR(RecordAbsorbedReservation(statement, table_.id, key));
   std::string rows;
-  RETURN_IF_ERROR(TryAppendRow(rows, old_row));
+  RETURN_IF_ERROR(AppendTableRow(table_, old_row, rows));
   const size_t old_size_bytes = rows.size();
-  RETURN_IF_ERROR(TryAppendRow(rows, new_row));
+  RETURN_IF_ERROR(AppendTableRow(table_, new_row, rows));
   const std::string_view bytes = rows;
   return GetChangeList(statement).AddChange(
       {type, table_.id, bytes.substr(0, old_size_bytes), bytes.substr(old_size_bytes)});

@@ -24,6 +24,10 @@ AmountRange SolveComparison(Comparison comparison, const RoundedAmount& limit) {
   return {comparison == Comparison::kGreater ? limit.floor + 1 : limit.GetCeiling(), kUnlimited};
 }
 
+uint16_t GetPosition(const Table& table, int column_index) {
+  return static_cast<uint16_t>(table.row_layout.GetPosition(column_index));
+}
+
 }  // namespace
 
 EscrowWriter::EscrowWriter(const RowAccessPlan& plan, const WriteRules& rules,
@@ -57,7 +61,7 @@ bool EscrowWriter::AddIncrement(const IncrementedColumn& increment) {
   const Type& type = table_.columns[increment.column_index].type;
   ColumnReservation& column = request_.reservation.columns.emplace_back();
   AmountRange& matching_values = request_.matching_values.emplace_back();
-  column.column_index = static_cast<uint16_t>(increment.column_index);
+  column.column_index = GetPosition(table_, increment.column_index);
   column.uses = kColumnIncremented;
   column.scale = static_cast<uint8_t>(GetAmountScale(type));
   Value number;
@@ -114,12 +118,12 @@ bool EscrowWriter::BuildRequest() {
   for (const Assignment& assignment : update_->assignments) {
     Value value;
     if (!TryEvaluate(*assignment.value, value)) return false;
-    columns.push_back({static_cast<uint16_t>(assignment.column_index), kColumnAssigned});
+    columns.push_back({GetPosition(table_, assignment.column_index), kColumnAssigned});
     AppendRowValue(columns.back().assigned_value, value);
     assigned_size_bytes += columns.back().assigned_value.size();
   }
   for (const int column_index : update_->read_column_indexes) {
-    columns.push_back({static_cast<uint16_t>(column_index), kColumnRead});
+    columns.push_back({GetPosition(table_, column_index), kColumnRead});
   }
   request_.matching_values.resize(columns.size());
   return assigned_size_bytes <= kMaximumAssignedSizeBytes;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "sql/executor/partition_access.h"
 #include "sql/executor/table_layout.h"
 
 namespace tallydb::sql {
@@ -91,8 +92,7 @@ Result<bool> LockRows::FindCandidate() {
   // A write needs every column, and the scan decodes only those that expressions read.
   const Source& target = *sources_[0];
   if (const Value& row = evaluator_.GetSlot(target.row_slot); !row.IsNull()) {
-    RETURN_IF_ERROR(
-        DecodeTableRow(*target.table, row.GetBytes(), evaluator_.GetSlots(target.columns)));
+    RETURN_IF_ERROR(DecodeSourceRow(target, row.GetBytes(), evaluator_.GetSlots(target.columns)));
   } else if (!evaluator_.GetSlot(target.key_slot).IsNull()) {  // The deleted row of a reused key.
     return execution_.GetStatement().GetRowLocker().ReportConcurrentWrite(/*is_present=*/false);
   }
@@ -113,11 +113,17 @@ RowLockRequest LockRows::MakeRequest(const Source& source, RowLockMode minimum_m
           .is_precondition = source.reads_latest && !is_write};
 }
 
+Status LockRows::DecodeSourceRow(const Source& source, std::string_view bytes,
+                                 std::span<Value> row) {
+  return DecodeKeyedRow(execution_, *source.table, evaluator_.GetSlot(source.key_slot).GetBytes(),
+                        bytes, row);
+}
+
 Status LockRows::LoadRow(const Source& source, const LockedRow& row) {
   if (!row.moved_key.empty()) {
     evaluator_.GetSlot(source.key_slot) = Value::MakeBytes(TypeId::kBytea, row.moved_key);
   }
-  return DecodeTableRow(*source.table, row.value, evaluator_.GetSlots(source.columns));
+  return DecodeSourceRow(source, row.value, evaluator_.GetSlots(source.columns));
 }
 
 // A statement changes a row at most once, but its foreign key triggers see its changes.
@@ -202,7 +208,7 @@ Result<bool> LockRows::RecheckChangedRows(std::string_view original_key) {
 Result<bool> LockRows::MustReadBeforeWait(std::string_view recent_value) {
   if (node_.has_filter || !needs_read_ || recent_value.empty()) return true;
   const Source& source = *sources_[0];
-  RETURN_IF_ERROR(DecodeTableRow(*source.table, recent_value, evaluator_.GetSlots(source.columns)));
+  RETURN_IF_ERROR(DecodeSourceRow(source, recent_value, evaluator_.GetSlots(source.columns)));
   return needs_read_();
 }
 
@@ -339,8 +345,8 @@ Result<bool> LockRows::HasChangedKey(const Source& source, const LockedRow& row)
   const Table& table = *source.table;
   std::vector<Value> old_row(table.columns.size());
   std::vector<Value> new_row(table.columns.size());
-  RETURN_IF_ERROR(DecodeTableRow(table, evaluator_.GetSlot(source.row_slot).GetBytes(), old_row));
-  RETURN_IF_ERROR(DecodeTableRow(table, row.value, new_row));
+  RETURN_IF_ERROR(DecodeSourceRow(source, evaluator_.GetSlot(source.row_slot).GetBytes(), old_row));
+  RETURN_IF_ERROR(DecodeSourceRow(source, row.value, new_row));
   return !HaveIdenticalColumns(old_row, new_row, ListKeyColumns(table));
 }
 

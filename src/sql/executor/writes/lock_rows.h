@@ -57,6 +57,8 @@ class LockRows final : public BasicOperator<LockRowsPlan> {
   void AddOverwrittenSlots(SlotRange range);
   void AddOverwrittenSlots(const Recheck& recheck);
   void RestoreInputSlots();
+  // `bytes` is a version of the row whose key is in source.key_slot.
+  Status DecodeSourceRow(const Source& source, std::string_view bytes, std::span<Value> row);
   Status LoadRow(const Source& source, const LockedRow& row);
   Result<bool> IsUsable(const Source& source, LockedRowState state, const LockedRow& row);
   Result<bool> RunRecheck(const Recheck& recheck);

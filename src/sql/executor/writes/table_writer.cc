@@ -69,9 +69,7 @@ Status TableWriter::AssignKey(RowView row) {
     EncodeIndexColumns(*table_.primary_key, row, key_);
   } else {
     ASSIGN_OR_RETURN(const uint64_t row_id, execution_.GetStatement().GenerateUniqueId());
-    key_.clear();
-    AppendKeyspacePrefix(key_, table_.keyspace);
-    AppendKeyValue(key_, Value::MakeInt8(static_cast<int64_t>(row_id)));
+    EncodeGeneratedKey(table_, row_id, key_);
   }
   return {};
 }
@@ -105,7 +103,7 @@ Status TableWriter::Insert(RowView row) {
 Status TableWriter::InsertRowAndEntries(RowView row) {
   RecordPartitionWrite(execution_.GetStatement(), table_);
   value_.clear();
-  RETURN_IF_ERROR(TryAppendRow(value_, row));
+  RETURN_IF_ERROR(AppendTableRow(table_, row, value_));
   ASSIGN_OR_RETURN(const bool is_inserted, InsertRow());
   if (!is_inserted) {
     if (table_.primary_key) return MakeDuplicateError(*table_.primary_key, row);
@@ -148,7 +146,7 @@ Status TableWriter::Update(std::string_view key, RowView old_row, RowView new_ro
     RETURN_IF_ERROR(InsertRowEntry(*index, key, new_row));
   }
   value_.clear();
-  RETURN_IF_ERROR(TryAppendRow(value_, new_row));
+  RETURN_IF_ERROR(AppendTableRow(table_, new_row, value_));
   bool is_own_row = false;
   if (std::ranges::any_of(triggers_, &ReferentialTrigger::IsOnChild)) {
     ASSIGN_OR_RETURN(is_own_row, execution_.GetStatement().IsWrittenSince(key, 0));

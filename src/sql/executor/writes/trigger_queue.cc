@@ -12,6 +12,7 @@
 #include "sql/catalog/transaction_catalog.h"
 #include "sql/evaluator/routine_caller.h"
 #include "sql/executor/execution.h"
+#include "sql/executor/partition_access.h"
 #include "sql/executor/records/record_index.h"
 #include "sql/executor/writes/constraint_checks.h"
 #include "sql/executor/writes/deferrable_keys.h"
@@ -308,7 +309,7 @@ Result<bool> TriggerQueue::IsStillReferencing(const ReferentialTrigger& trigger,
                    execution_.GetStatement().Get(row_key, child_bytes_, ReadScope::kLatest));
   if (!has_row) return false;
   child_row_.resize(child.columns.size());
-  RETURN_IF_ERROR(DecodeTableRow(child, child_bytes_, child_row_));
+  RETURN_IF_ERROR(DecodeKeyedRow(execution_, child, row_key, child_bytes_, child_row_));
   return std::ranges::equal(
       trigger.foreign_key->column_indexes, execution_.GetEvaluator().GetSlots(trigger.key_slots),
       [&](int index, const Value& value) { return CompareValues(child_row_[index], value) == 0; });
