@@ -10,6 +10,7 @@ Z4  The primary reports the layout's tolerance before the outage, and none of a 
 Z5  A large transaction is atomic on every node, and survives the loss of a zone once it is acknowledged.
 Z6  Members keep their zones through restarts and failovers, and an erased voter's replacement inherits one.
 Z7  A commit that only two full voters and the log-only ones hold survives the loss of those two.
+Z8  A replacement votes before its seed ends, so commits continue without another zone.
 """
 
 import contextlib
@@ -34,6 +35,7 @@ from support.waiting import wait_until
 # The zone of each node, and the number of machines whose failure the layout tolerates.
 LAYOUTS = {"log_only": ("abcabc", 2), "2+2+2": ("abcabc", 2), "2+2+1": ("abcab", 2), "1+1+1+1": ("abcd", 1)}
 LARGE_TRANSACTION_TIMEOUT_SECONDS = 300
+SEEDED_SIZE_MB = 30
 # Longer than the election timeout, after which a primary without a majority resigns.
 MINORITY_WAIT_SECONDS = 3
 
@@ -74,6 +76,12 @@ def isolate_nodes(scenario, nodes):
 
 
 FAULTS = [kill_nodes, cut_power, pause_nodes, isolate_nodes]
+
+
+def is_serving(node):
+    with contextlib.suppress(psycopg.OperationalError), node.connect():
+        return True
+    return False
 
 
 def assert_commit_is_not_acknowledged(connection):
@@ -126,6 +134,7 @@ class ZoneTest:
         self.group.start()
         self.wait_for_tolerance(
             self.tolerated_machine_count, timeout_seconds=LARGE_TRANSACTION_TIMEOUT_SECONDS)
+        self.group.wait_for_replicas(LARGE_TRANSACTION_TIMEOUT_SECONDS)
         self.scenario.wait_for_clients(LARGE_TRANSACTION_TIMEOUT_SECONDS)
         self.group.wait_for_voters()
         reports = self.group.get_status()["nodes"]
@@ -233,6 +242,25 @@ class ZoneTest:
         with self.run_outage(cut_power, nodes):
             self.group.erase_disk(self.scenario.generator.choice(nodes))
 
+    def fail_zone_during_seed(self, fault):
+        """Z8. Requires a seed that outlasts the failover."""
+        replacement = self.scenario.generator.choice(self.group.get_replicas())
+        self.group.erase_disk(replacement)
+        self.group.launch_node(replacement)
+        self.group.wait_for_voters()
+        hold = self.prepare_hold()
+        nodes = self.list_zone(has_primary=True)
+        if replacement in nodes:
+            nodes = self.list_zone(has_primary=False)
+        print(f"{time.strftime('%T')} {fault.__name__} {nodes}: {replacement} is seeded", flush=True)
+        with fault(self.scenario, nodes):
+            hold_to_keep = self.prepare_hold(nodes)
+            assert not is_serving(replacement), "Z8: the first commit came after the seed"
+            self.check_and_decide_hold(hold, nodes)
+            self.scenario.wait_for_commits()
+        self.wait_for_recovery()
+        self.check_and_decide_hold(hold_to_keep)
+
     def write_large_transaction(self, size_mb, ending, failed_nodes=()):
         """Writes the next generation. Returns True, False, or None if the outcome is unknown."""
         self.generation += 1
@@ -331,6 +359,20 @@ def test_zones_and_machines_fail_under_load(start_zone_test, layout, seed):
     test.replace_voter_of_lost_zone()
     report = test.scenario.finish()
     print(f"result: commit_count={report['commit_count']}")
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("layout", ["log_only", "1+1+1+1"])
+def test_zone_fails_during_a_seed(start_zone_test, layout):
+    settings = {**RAPID_PURGE_SETTINGS, "seed_rate_mb_per_second": 1}
+    test = start_zone_test(layout, 3, settings, minimum_pause_seconds=0.02)
+    assert test.write_large_transaction(SEEDED_SIZE_MB, "COMMIT")
+    for fault in FAULTS:
+        wait_until(lambda: all(report["first_log_index"] > 10 for report in test.group.get_status()["nodes"]),
+                   "each log is purged")
+        test.fail_zone_during_seed(fault)
+    test.check_generation(SEEDED_SIZE_MB, True)
+    test.scenario.finish()
 
 
 LARGE_STEPS = {
