@@ -7,14 +7,14 @@ import org.postgresql.PGConnection;
 import org.postgresql.replication.LogSequenceNumber;
 import org.postgresql.replication.PGReplicationStream;
 
-/** Prints each message of the slot "capture" in Base64. Resumes after the last commit when disconnected. */
+/** Prints each message of a slot in Base64. Resumes after the last commit when disconnected. */
 public class StreamPrinter {
   public static void main(String[] arguments) throws InterruptedException {
     LogSequenceNumber endLsn = LogSequenceNumber.INVALID_LSN;
     while (true) {
       try (Connection connection = DriverManager.getConnection(arguments[0], arguments[1], arguments[2])) {
         PGReplicationStream stream = connection.unwrap(PGConnection.class).getReplicationAPI()
-            .replicationStream().logical().withSlotName("capture").withStartPosition(endLsn)
+            .replicationStream().logical().withSlotName(arguments[3]).withStartPosition(endLsn)
             .withSlotOption("proto_version", 1).withSlotOption("publication_names", "capture")
             .withSlotOption("messages", true).start();
         for (ByteBuffer buffer; (buffer = stream.read()) != null; ) {

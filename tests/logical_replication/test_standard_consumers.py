@@ -2,15 +2,13 @@
 
 import base64
 import contextlib
-import os
-import subprocess
-from pathlib import Path
 
 import psycopg2
 import pytest
 from psycopg.conninfo import make_conninfo
 
-from logical_replication.pgoutput_consumer import Consumer, MessageReader, open_replication_cursor
+from logical_replication.pgoutput_consumer import Consumer, open_replication_cursor
+from logical_replication.standard_consumers import apply_received_file, run_pg_recvlogical, run_pgjdbc
 from logical_replication.transfer_load import OPENING_BALANCE, SCHEMA, TABLE_NAMES, TransferLoad, read_ledger
 from support.commands import run_command
 from support.paths import POSTGRESQL_BIN_DIRECTORY
@@ -35,15 +33,6 @@ def wait_for_confirmation(group):
         connection.execute("UPDATE accounts SET balance = balance + 0 WHERE id = 1")
         query = f"SELECT bool_and(confirmed_flush_lsn > '{lsn}') FROM pg_replication_slots"
         wait_until(lambda: query_value(connection, query), f"the consumer confirms lsn={lsn}")
-
-
-@contextlib.contextmanager
-def run_process(*arguments, **options):
-    with subprocess.Popen(arguments, **options) as process:
-        try:
-            yield
-        finally:
-            process.kill()
 
 
 @pytest.fixture
@@ -92,17 +81,11 @@ def test_postgresql_subscriber_follows_failover(group, postgresql, target, sessi
 
 
 def test_pgjdbc_follows_failover(group, tmp_path):
-    options, output_path = group.get_connection_options(), tmp_path / "messages"
-    addresses = ",".join(f"127.0.0.1:{node.sql_port}" for node in group.nodes)
-    url = (f"jdbc:postgresql://{addresses}/{options['dbname']}?replication=database&preferQueryMode=simple"
-           "&assumeMinServerVersion=9.4&targetServerType=primary&hostRecheckSeconds=0")
+    output_path = tmp_path / "messages"
     with contextlib.ExitStack() as stack:
         with TransferLoad(group) as load:
             consumer = Consumer(group, table_names=TABLE_NAMES)
-            stack.enter_context(run_process(
-                "java", "-cp", os.environ.get("JDBC_JAR", "/usr/share/java/postgresql.jar"),
-                Path(__file__).with_name("StreamPrinter.java"), url, options["user"], options["password"],
-                stdout=stack.enter_context(output_path.open("wb"))))
+            stack.enter_context(run_pgjdbc(group, "capture", output_path))
             wait_for_confirmation(group)
             fail_over(group, load)
         wait_for_confirmation(group)
@@ -113,38 +96,15 @@ def test_pgjdbc_follows_failover(group, tmp_path):
             consumer.assert_table_is_equal(connection, name)
 
 
-def split_messages(output):
-    """Yields the messages of a file of pg_recvlogical, which ends each with a newline."""
-    reader = MessageReader(output)
-    while kind := reader.read(1):
-        offset = reader.tell() - 1
-        reader.read({b"B": 20, b"C": 25}.get(kind, 4))
-        if kind == b"R":
-            reader.read_string(), reader.read_string(), reader.read(1)
-            for _ in range(reader.read_integer("H")):
-                reader.read(1), reader.read_string(), reader.read(8)
-        while reader.read(1) != b"\n":
-            for _ in range(reader.read_integer("H")):
-                if reader.read(1) == b"t":
-                    reader.read(reader.read_integer("I"))
-        yield output[offset:reader.tell() - 1]
-
-
 def test_pg_recvlogical_follows_failover(group, tmp_path):
     with contextlib.ExitStack() as stack:
         with TransferLoad(group) as load:
             consumer = Consumer(group, table_names=TABLE_NAMES)
-            stack.enter_context(run_process(
-                POSTGRESQL_BIN_DIRECTORY / "pg_recvlogical", "-d", format_connection_string(group), "--start",
-                "--slot=capture", "-oproto_version=1", "-opublication_names=capture", "--fsync-interval=1",
-                "--status-interval=1", "-f", tmp_path / "messages"))
+            stack.enter_context(run_pg_recvlogical(group, "capture", tmp_path / "messages"))
             wait_for_confirmation(group)
             fail_over(group, load)
         wait_for_confirmation(group)
-    for message in split_messages((tmp_path / "messages").read_bytes()):
-        # pg_recvlogical resumes at its last fsync, so it repeats transactions.
-        if message[:1] != b"C" or int.from_bytes(message[10:18], "big") > consumer.end_lsn:
-            consumer.apply_message(message)
+    apply_received_file(consumer, tmp_path / "messages")
     with group.connect() as connection:
         for name in TABLE_NAMES:
             consumer.assert_table_is_equal(connection, name)
