@@ -118,6 +118,10 @@ Status AddMember(const MemberOptions& options) {
                         .are_only_voter_copies_deleted = options.are_only_voter_copies_deleted,
                         .accepts_reduced_tolerance = options.accepts_reduced_tolerance,
                         .is_log_only = node.is_log_only};
+  if (node.is_log_only) {
+    RETURN_IF_ERROR(RequireGroupFormat(GroupFormat{primary.group_format}, GroupFormat::kVersion4,
+                                       "a log-only member"));
+  }
   bool has_predecessor_address = false;
   if (!options.member_name.empty()) {
     // A primary of release 0.1.0 would ignore predecessor_id, and add a voter.

@@ -423,7 +423,8 @@ void PipelineSupervisor::RequestLogStart(const std::string& source_address) {
       [this, executor = executor_](const Result<std::string>& response) {
         executor->Post([this, response] {
           is_log_start_requested_ = false;
-          if (const Status status = RestartLog(response); !status.IsOk())
+          const Status status = RestartLog(response);
+          if (!std::exchange(has_log_start_failed_, !status.IsOk()) && !status.IsOk())
             spdlog::warn("cannot start a new log yet: {}", status.GetMessage());
         });
       });

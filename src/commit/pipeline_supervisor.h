@@ -82,6 +82,7 @@ class PipelineSupervisor final : private SeedReceiver {
   bool accepts_damaged_engine_ = false;  // No peer has offered a seed.
   bool is_damage_stored_ = false;
   bool is_log_start_requested_ = false;
+  bool has_log_start_failed_ = false;
   bool is_directory_copy_ = false;
   bool was_only_voter_ = false;  // At the last periodic check.
   LogPosition origin_position_;  // The end of the log at that check.

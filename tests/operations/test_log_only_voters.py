@@ -10,8 +10,11 @@ import pytest
 
 from operations.node_service import start_server
 from operations.test_zones import ALL_ZONES_TEXT, OVERRIDE_FLAG, wait_for_status
+from operations.upgrades import finalize_upgrade, restart_nodes
 from support.benchmark_process import BenchmarkProcess
 from support.commands import run_tallydb
+from support.paths import TALLYDB_EXECUTABLE
+from support.releases import get_release_executable
 from support.replica_group import signal_nodes
 from support.waiting import wait_until
 
@@ -152,6 +155,17 @@ def test_group_of_four_converts_under_load(start_group, work_directory, base_por
     assert "would fall from 4 to 3" in run_tallydb(*removal, 3, check=False).stderr
     run_tallydb(*removal, 3, OVERRIDE_FLAG)
     assert "needs 3 full voters" in run_tallydb(*removal, 0, OVERRIDE_FLAG, check=False).stderr
+
+
+def test_log_only_node_joins_only_after_the_upgrade(start_group, work_directory, base_port):
+    group = start_group(4, executable=get_release_executable("0.3.0"))
+    directory = work_directory / "log_only"
+    join_node(group, directory, base_port, "--log-only")
+    assert "upgrade finalize" in run_tallydb("member", "add", "--data-dir", directory, check=False).stderr
+    restart_nodes(group, group.nodes, TALLYDB_EXECUTABLE)
+    assert len(get_member_roles(group)) == 4
+    finalize_upgrade(group)
+    wait_until(lambda: get_member_roles(group).get(f"127.0.0.1:{base_port}") == "voter", "the node votes")
 
 
 def test_fleet_has_log_only_machines(work_directory, base_port):

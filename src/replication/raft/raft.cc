@@ -139,7 +139,10 @@ Status Raft::HandleJoinRequest(const wire::Message& message) {
     replica_->ForwardJoinRequest(message.join_request());
     return MakeOkStatus();
   }
-  ASSIGN_OR_RETURN(Member member, DecodeMember(message.join_request().member()));
+  const wire::JoinRequest& request = message.join_request();
+  ASSIGN_OR_RETURN(
+      Member member,
+      DecodeMember(request.has_log_only_member() ? request.log_only_member() : request.member()));
   const Membership& membership = GetMembership();
   Status status;
   if (const Member* known = membership.FindMember(member.id)) {

@@ -210,7 +210,10 @@ void RaftReplica::SendJoinRequests() {
 
 void RaftReplica::SendJoinRequest(std::string_view peer_address) {
   wire::Message message;
-  EncodeMember(context_.options.self, *message.mutable_join_request()->mutable_member());
+  const Member& self = context_.options.self;
+  wire::JoinRequest& request = *message.mutable_join_request();
+  EncodeMember(self,
+               self.is_log_only ? *request.mutable_log_only_member() : *request.mutable_member());
   context_.SendMessage(NodeId{}, peer_address, message);
 }
 
