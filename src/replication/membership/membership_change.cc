@@ -150,7 +150,8 @@ std::optional<Membership> MakePromotion(const RaftContext& context,
         (other.predecessor_id == predecessor_id || other.peer_address == predecessor_address)) {
       CancelPromotion(other);
     }
-    if (predecessor_id != NodeId{} && other.successor_id == predecessor_id)
+    if (predecessor_id != NodeId{} && other.successor_id == predecessor_id &&
+        !successor.member.is_log_only)
       other.successor_id = successor.member.id;
     if (keeps_predecessor && other.id == predecessor_id) {
       other.role = MemberRole::kNonVoter;
