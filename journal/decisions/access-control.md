@@ -29,3 +29,10 @@ Any privilege audits every access, unlike in pgaudit, where a grant of the wrong
 avoid the statement's completion. The first version missed cascaded deletions, whose tables no plan marks as written.
 
 Without either setting, a statement pays two tests of a pointer. That was not measured.
+
+## New columns of system tables
+
+A view stores its text, so a new column of `pg_stat_activity` changed the `*` of a view that release 0.3.0 had stored: later columns shifted, and analysis read past the view's column list.
+Storing the columns in each new view would not help the old ones. So stored definitions see only the columns that 0.3.0 had.
+
+`pg_stat_replication` first got the type `pg_lsn`, as postgres_exporter expects. A stored `flush_lsn - replay_lsn` then silently grew by a factor of 1,048,576. The columns keep their type, and `pg_wal_lsn_diff` has an overload.

@@ -79,6 +79,10 @@ class LogArchiver::Worker {
       const bool is_stopping = stop_token.stop_requested();
       const Status status = RunRound(is_stopping);
       if (const std::lock_guard node_lock(node_mutex_); node_ == nullptr) return;
+      if (!status.IsOk()) {
+        last_failure_time = GetSystemWallTime();
+        ++failure_count;
+      }
       if (!status.IsOk() && status.GetMessage() != previous_error) {
         spdlog::error("cannot archive the log after index {}, so it is not purged: {}",
                       archived_index.load(), status.GetMessage());
@@ -136,6 +140,9 @@ class LogArchiver::Worker {
   const TimedTaskRunner read_task_runner{};
   std::atomic<LogIndex> archived_index{};
   std::atomic<uint64_t> gap_entry_count = 0;
+  std::atomic<WallTime> last_advance_time{};
+  std::atomic<WallTime> last_failure_time{};
+  std::atomic<uint64_t> failure_count = 0;
 
  private:
   template <typename Value>
@@ -439,7 +446,7 @@ class LogArchiver::Worker {
 
   // The node keeps that entry, to compare it with the archive after a restart.
   void SetArchivedEntry(LogIndex index, EntryChecksum checksum) {
-    archived_index = index;
+    if (archived_index.exchange(index) < index) last_advance_time = GetSystemWallTime();
     archived_checksum_ = checksum;
     diverged_index_ = LogIndex{};
     UpdatePurgeLimit();
@@ -648,5 +655,9 @@ ArchiveState LogArchiver::ReadArchiveState(uint64_t probe_id) const {
 }
 
 uint64_t LogArchiver::GetGapEntryCount() const { return worker_->gap_entry_count; }
+
+ArchiveActivity LogArchiver::GetActivity() const {
+  return {worker_->last_advance_time, worker_->last_failure_time, worker_->failure_count};
+}
 
 }  // namespace tallydb::backup

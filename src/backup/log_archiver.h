@@ -33,6 +33,13 @@ struct ArchiveState {
   std::optional<bool> has_probe;  // Unset if the repository is not available.
 };
 
+// Since the start of the process. A time is zero if there was no such event.
+struct ArchiveActivity {
+  WallTime last_advance_time;
+  WallTime last_failure_time;
+  uint64_t failure_count = 0;
+};
+
 // Copies committed entries to a repository on its own thread, and lets `node` purge only what the
 // repository holds. The primary copies at each interval. A replica copies only entries that stay
 // missing, so nodes can share one repository or have one each. Thread-safe.
@@ -51,6 +58,7 @@ class LogArchiver {
   ArchiveState ReadArchiveState(uint64_t probe_id) const;
   // The size of the first gap after the newest backup that this archive continues, or 0.
   uint64_t GetGapEntryCount() const;
+  ArchiveActivity GetActivity() const;
 
  private:
   class Worker;

@@ -9,6 +9,8 @@
 #include <atomic>
 #include <cerrno>
 #include <cstdlib>
+#include <mutex>
+#include <set>
 
 #include "base/fiber.h"
 #include "base/file_reclaimer.h"
@@ -24,6 +26,8 @@ SpillFile::Limits spill_limits;
 std::atomic<uint64_t> spill_file_count = 0;
 std::atomic<uint64_t> spill_total_bytes = 0;
 std::atomic<uint64_t> unchecked_spill_bytes = 0;
+std::mutex open_spill_files_mutex;
+std::set<const SpillFile*> open_spill_files;
 
 // Repeats `transfer`, a pread or pwrite that starts at the given count of completed bytes, until
 // `size_bytes` are transferred. Returns 0 or an errno.
@@ -49,6 +53,13 @@ void SpillFile::SetLimits(const Limits& limits) { spill_limits = limits; }
 
 uint64_t SpillFile::GetTotalSizeBytes() { return spill_total_bytes; }
 
+std::map<int, uint64_t> SpillFile::ListSizesByDescriptor() {
+  std::map<int, uint64_t> sizes;
+  const std::lock_guard lock(open_spill_files_mutex);
+  for (const SpillFile* file : open_spill_files) sizes[file->descriptor_] = file->size_bytes_;
+  return sizes;
+}
+
 Result<std::unique_ptr<SpillFile>> SpillFile::Create(const std::string& directory) {
   if (++spill_file_count > spill_limits.maximum_file_count) {
     --spill_file_count;
@@ -73,11 +84,18 @@ Result<std::unique_ptr<SpillFile>> SpillFile::Create(const std::string& director
 }
 
 SpillFile::SpillFile(int descriptor, std::string directory)
-    : descriptor_(descriptor), directory_(std::move(directory)) {}
+    : descriptor_(descriptor), directory_(std::move(directory)) {
+  const std::lock_guard lock(open_spill_files_mutex);
+  open_spill_files.insert(this);
+}
 
 // The last close frees the file's pages and extents, which can take long, and a destructor must not
 // suspend.
 SpillFile::~SpillFile() {
+  {
+    const std::lock_guard lock(open_spill_files_mutex);
+    open_spill_files.erase(this);
+  }
   ReclaimFileGradually(descriptor_, size_bytes_);
   spill_total_bytes -= size_bytes_;
   --spill_file_count;

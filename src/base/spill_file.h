@@ -1,6 +1,8 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -32,6 +34,7 @@ class SpillFile {
   // Call before the first Create. Past a limit, Create or AppendBlock fails with class 53.
   static void SetLimits(const Limits& limits);
   static uint64_t GetTotalSizeBytes();
+  static std::map<int, uint64_t> ListSizesByDescriptor();
 
   static Result<std::unique_ptr<SpillFile>> Create(const std::string& directory);
   SpillFile(const SpillFile&) = delete;
@@ -50,7 +53,7 @@ class SpillFile {
 
   const int descriptor_;
   const std::string directory_;
-  uint64_t size_bytes_ = 0;
+  std::atomic<uint64_t> size_bytes_ = 0;  // Only ListSizesByDescriptor reads it on other threads.
   uint64_t written_back_bytes_ = 0;
 };
 

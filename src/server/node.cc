@@ -66,6 +66,24 @@ std::vector<sql::SystemState::GroupMember> ListGroupMembers(const CommitNodeStat
   return rows;
 }
 
+sql::SystemState::LogState DescribeLogState(const CommitNodeStatus& status,
+                                            const std::optional<backup::LogArchiver>& archiver) {
+  sql::SystemState::LogState state;
+  if (status.role != NodeRole::kPrimary) {
+    state.is_receiving = status.is_apply_lag_known;
+    state.replay_time =
+        std::chrono::time_point_cast<WallTime::duration>(GetSystemWallTime() - status.apply_lag);
+  }
+  if (!archiver) return state;
+  const backup::ArchiveActivity activity = archiver->GetActivity();
+  state.archived_index = archiver->GetArchivedIndex();
+  if (activity.last_advance_time != WallTime())
+    state.last_archive_time = activity.last_advance_time;
+  state.archive_failure_count = activity.failure_count;
+  if (activity.failure_count > 0) state.last_archive_failure_time = activity.last_failure_time;
+  return state;
+}
+
 int64_t MeasureBudgetedMemoryBytes(int64_t budget_bytes) {
   if (!HasJemalloc()) return 0;  // A sanitizer's memory has no relation to the budget.
   // A value of max_message_size_mb must be usable with any budget, and its commit copies it.
@@ -296,6 +314,10 @@ class ServerNode final : public Node {
     database_options.list_group_members = [this] {
       return ListGroupMembers(commit_node_->GetStatus(), *commit_timeline_);
     };
+    database_options.get_log_state = [this] {
+      return DescribeLogState(commit_node_->GetStatus(), log_archiver_);
+    };
+    database_options.data_directory = data_directory_;
     database_options.fetch_read_index = [this] { return read_index_service_->FetchReadIndex(); };
     database_options.reload_configuration = [this] {
       Status status;

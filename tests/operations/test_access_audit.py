@@ -22,6 +22,7 @@ CREATE FUNCTION count_cards() RETURNS bigint LANGUAGE plpgsql
     AS 'BEGIN RETURN (SELECT count(*) FROM cards); END';
 CREATE FUNCTION list_cards() RETURNS SETOF cards STABLE LANGUAGE sql AS 'TABLE cards';
 GRANT ALL ON owners, cards, charges, tokens, first_tokens, card_numbers TO teller;
+GRANT CREATE ON SCHEMA public TO teller;
 GRANT SELECT (number) ON cards TO auditor; GRANT SELECT ON tokens TO auditor"""
 
 
@@ -70,6 +71,7 @@ def list_events(node, connection):
         ("DECLARE numbers CURSOR WITH HOLD FOR TABLE cards", {("read", "cards")}),
         ("CREATE TEMPORARY TABLE numbers AS TABLE cards", {("read", "cards")}),
         ("INSERT INTO owners VALUES (1); DELETE FROM owners", {("write", "cards")}),
+        ("CREATE MATERIALIZED VIEW card_copies AS TABLE cards", {("read", "cards")}),
         ("TABLE first_tokens", {("read", "first_tokens")}),
         ("INSERT INTO charges VALUES (NULL); TABLE owners", set()),
         (

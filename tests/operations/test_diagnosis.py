@@ -129,6 +129,7 @@ def test_slow_statements_are_logged_without_their_constants(start_group):
         with pytest.raises(psycopg.errors.QueryCanceled):
             connection.execute("SET statement_timeout = 400; SELECT pg_sleep(60)")
         replica.pause()
+        wait_until(replica.is_paused, "every thread of the replica has stopped")
         result = executor.submit(connection.execute, "INSERT INTO t VALUES (1)")
         with pytest.raises(TimeoutError):
             result.result(timeout=1)

@@ -86,6 +86,11 @@ class Node:
     def pause(self):
         self.send_signal(signal.SIGSTOP)
 
+    def is_paused(self):
+        """`pause` returns before the threads have stopped."""
+        paths = Path(f"/proc/{self.get_pid()}/task").glob("*/stat")
+        return all(path.read_text().rpartition(")")[2].split()[0] == "T" for path in paths)
+
     def resume(self):
         self.send_signal(signal.SIGCONT)
 

@@ -151,7 +151,12 @@ class FromAnalyzer {
     }
     Source* source = MakeLeaf(SourceKind::kVirtualTable, GetRelationAlias(node), columns);
     source->virtual_table = &table;
-    RETURN_IF_ERROR(AddSource(source, columns, node.alias));
+    ScopeRelation relation = MakeRelation(source->alias, columns, source->columns);
+    relation.source = source;
+    if (relation.columns.size() > table.stable_column_count &&
+        (builder_.GetStoredDefinition() != nullptr || builder_.IsCheckingDefinition()))
+      relation.columns.resize(table.stable_column_count);
+    RETURN_IF_ERROR(scope_.AddRelation(std::move(relation), node.alias));
     if (node.alias == nullptr) scope_.relations.back().schema_id = table.schema_oid;
     return {};
   }

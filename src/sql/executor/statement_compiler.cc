@@ -38,8 +38,10 @@ Status ApplyExplainOptions(const PgQuery__ExplainStmt& node, StatementPlan& plan
     const PgQuery__DefElem& option = *item->def_elem;
     const std::string_view name = option.defname;
     if (name == "format") {
-      if (option.arg != nullptr && GetStringValue(*option.arg) == "text") continue;
-      return MakeUnsupportedError("an EXPLAIN format other than text");
+      const std::string_view format = option.arg != nullptr ? GetStringValue(*option.arg) : "";
+      plan.explains_as_json = format == "json";
+      if (format == "text" || format == "json") continue;
+      return MakeUnsupportedError("an EXPLAIN format other than text and JSON");
     }
     ASSIGN_OR_RETURN(const bool is_enabled, GetOptionBoolean(option));
     if (name == "analyze") {
@@ -137,7 +139,8 @@ Result<std::shared_ptr<StatementPlan>> BuildPlan(const StatementSource& source,
     description.command = CommandKind::kExplain;
     description.returns_rows = true;
     description.prefers_constants = true;
-    description.result_columns = {{"QUERY PLAN", {TypeId::kText}}};
+    description.result_columns = {
+        {"QUERY PLAN", {plan->explains_as_json ? TypeId::kJson : TypeId::kText}}};
     if (!plan->is_explain_analyze) {
       description.write_command_name.clear();
       for (TableUse& table : description.tables) table.is_written = table.has_row_locks = false;

@@ -7,7 +7,7 @@
 #include "sql/executor/partition_access.h"
 #include "sql/executor/replanner.h"
 #include "sql/executor/statement.h"
-#include "sql/planner/explain.h"
+#include "sql/planner/explain_format.h"
 #include "sql/types/row_codec.h"
 #include "sql/types/session_services.h"
 
@@ -197,19 +197,19 @@ class StatementExecution::State {
   }
 
   Status Explain() {
-    std::vector<std::string> lines;
+    std::optional<NodeProfile> totals;
     if (plan_.is_explain_analyze) {
       const auto start_time = std::chrono::steady_clock::now();
       RETURN_IF_ERROR(RunToEnd(/*should_store_rows=*/false));
-      const std::chrono::duration<double, std::milli> duration =
-          std::chrono::steady_clock::now() - start_time;
-      lines.push_back(fmt::format("Rows: {}", row_count_));
-      lines.push_back(fmt::format("Execution Time: {:.3f} ms", duration.count()));
+      totals = {.run_count = 1,
+                .row_count = row_count_,
+                .duration = std::chrono::steady_clock::now() - start_time};
     }
-    const std::vector<std::string> node_lines = DescribePlan(plan_, execution_.GetProfile());
-    lines.insert(lines.begin(), node_lines.begin(), node_lines.end());
+    const std::vector<std::string> lines =
+        FormatExplanation(plan_, execution_.GetProfile(), totals);
     for (const std::string& line : lines) {
-      plan_line_ = Value::MakeText(line);
+      plan_line_ =
+          Value::MakeText(line).WithType(plan_.explains_as_json ? TypeId::kJson : TypeId::kText);
       RETURN_IF_ERROR(StoreRow());
     }
     row_count_ = lines.size();

@@ -49,9 +49,17 @@ void AddTypeFunctions(std::vector<BuiltinFunction>& functions) {
 
 // Later functions follow these, whose OIDs an earlier release can have stored.
 bool ExistsInVersion3(const BuiltinFunction& function) {
-  constexpr std::string_view kLaterNames[] = {
-      "pg_drop_replication_slot", "pg_export_snapshot", "pg_get_publication_tables",
-      "pg_get_replica_identity_index", "pg_create_logical_replication_slot"};
+  constexpr std::string_view kLaterNames[] = {"inet_client_port",
+                                              "inet_server_addr",
+                                              "inet_server_port",
+                                              "pg_last_xact_replay_timestamp",
+                                              "pg_ls_tmpdir",
+                                              "pg_show_all_settings",
+                                              "pg_drop_replication_slot",
+                                              "pg_export_snapshot",
+                                              "pg_get_publication_tables",
+                                              "pg_get_replica_identity_index",
+                                              "pg_create_logical_replication_slot"};
   const Oid lsn_oid = GetTypeOid(TypeId::kLsn);
   return function.result_type_oid != lsn_oid &&
          std::ranges::count(function.parameter_type_oids, lsn_oid) == 0 &&

@@ -26,6 +26,9 @@ inline constexpr BuiltinObject kTableAccessMethod = {2, "heap"};
 struct SystemTable : VirtualTable {
   Oid oid = 0;
   Oid schema_oid = 0;
+  // A view or policy sees at most this many columns. Its text is analyzed again at each use, so a
+  // column of a later release would change the meaning of its `*`, names and natural joins.
+  size_t stable_column_count = SIZE_MAX;
 };
 
 // The tables are defined in system/, because their rows need the layers between. Call before any

@@ -17,18 +17,19 @@ class PlanPrinter {
   PlanPrinter(const StatementPlan& plan, const PlanProfile& profile)
       : plan_(plan), profile_(profile) {}
 
-  std::vector<std::string> Print() && {
-    PrintNode(plan_.GetPlan(*plan_.statement.root), 0);
+  // Returns the main plan, and then the common tables and subqueries.
+  std::vector<ExplainedNode> ExplainPlans() && {
+    std::vector<ExplainedNode> roots = {ExplainNode(plan_.GetPlan(*plan_.statement.root))};
     for (const CommonTable& table : plan_.statement.common_tables) {
       if (plan_.query_plans[table.query->index] == nullptr) continue;
-      lines_.push_back("CTE " + table.name);
-      PrintNode(plan_.GetPlan(*table.query), 1);
+      roots.emplace_back(ExplainNode(plan_.GetPlan(*table.query))).subplan_name =
+          "CTE " + table.name;
     }
     for (size_t index = 0; index < subqueries_.size(); ++index) {
-      lines_.push_back(fmt::format("SubPlan {}", index + 1));
-      PrintNode(plan_.GetPlan(*subqueries_[index]), 1);
+      roots.emplace_back(ExplainNode(plan_.GetPlan(*subqueries_[index]))).subplan_name =
+          fmt::format("SubPlan {}", index + 1);
     }
-    return std::move(lines_);
+    return roots;
   }
 
  private:
@@ -285,52 +286,37 @@ class PlanPrinter {
         [&](const ModifyPlan&) { return DescribeModification(node); });
   }
 
-  // As in PostgreSQL, the row counts are those of one run.
-  std::string DescribeCounts(const PlanNode& node) const {
-    std::string text;
-    if (plan_.explains_estimates && plan_.has_estimates) {
-      text = fmt::format(" (estimated rows={:.0f})", std::max(1.0, node.estimated_row_count));
-    }
-    const auto entry = profile_.find(&node);
-    if (entry == profile_.end()) return text;
-    const NodeProfile& profile = entry->second;
-    if (profile.run_count == 0) return text + " (never executed)";
-    text +=
-        fmt::format(" (actual rows={:.0f} loops={}",
-                    static_cast<double>(profile.row_count) / static_cast<double>(profile.run_count),
-                    profile.run_count);
-    if (plan_.explains_times)
-      text += fmt::format(" total time={:.3f} ms", profile.duration.count());
-    return text + ")";
-  }
-
-  void PrintNode(const PlanNode& node, size_t depth) {
+  ExplainedNode ExplainNode(const PlanNode& node) {
     const auto is_slot = [](const Expression* value) {
       return value->kind == ExpressionKind::kSlot;
     };
     if (node.Is<InvocationPlan>() || node.Is<RowNumberPlan>() ||
         (node.Is<ProjectPlan>() && std::ranges::all_of(node.As<ProjectPlan>().values, is_slot))) {
-      return PrintNode(*node.inputs[0], depth);
+      return ExplainNode(*node.inputs[0]);
     }
-    const std::string indent = depth == 0 ? "" : std::string(4 * depth - 3, ' ') + "-> ";
-    lines_.push_back(indent + DescribeNode(node) + DescribeCounts(node));
+    ExplainedNode result{.description = DescribeNode(node)};
+    if (plan_.explains_estimates && plan_.has_estimates)
+      result.estimated_row_count = std::max(1.0, node.estimated_row_count);
+    if (const auto entry = profile_.find(&node); entry != profile_.end())
+      result.profile = entry->second;
+    if (node.Is<TableScanPlan>()) result.table_name = node.As<TableScanPlan>().source->table->name;
     // Registers the subqueries of the expressions that the line omits.
     VisitNodeExpressions(node, [&](const Expression& expression) {
       if (ContainsSubquery(expression)) Format(expression);
     });
-    for (const PlanNode* input : node.inputs) PrintNode(*input, depth + 1);
+    for (const PlanNode* input : node.inputs) result.inputs.push_back(ExplainNode(*input));
+    return result;
   }
 
   const StatementPlan& plan_;
   const PlanProfile& profile_;
-  std::vector<std::string> lines_;
   std::vector<const Query*> subqueries_;
 };
 
 }  // namespace
 
-std::vector<std::string> DescribePlan(const StatementPlan& plan, const PlanProfile& profile) {
-  return PlanPrinter(plan, profile).Print();
+std::vector<ExplainedNode> ExplainPlan(const StatementPlan& plan, const PlanProfile& profile) {
+  return PlanPrinter(plan, profile).ExplainPlans();
 }
 
 }  // namespace tallydb::sql

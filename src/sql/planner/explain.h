@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <optional>
 #include <string>
 #include <unordered_map>
 #include <vector>
@@ -17,7 +18,16 @@ struct NodeProfile {
 };
 using PlanProfile = std::unordered_map<const PlanNode*, NodeProfile>;
 
-// Returns the lines that EXPLAIN prints for `plan`.
-std::vector<std::string> DescribePlan(const StatementPlan& plan, const PlanProfile& profile);
+struct ExplainedNode {
+  std::string description;
+  std::string subplan_name;  // Of each root but the first.
+  std::string table_name;    // Of a scan.
+  std::optional<double> estimated_row_count;
+  std::optional<NodeProfile> profile;
+  std::vector<ExplainedNode> inputs;
+};
+
+// Returns the root of the main plan, and then those of its common tables and subqueries.
+std::vector<ExplainedNode> ExplainPlan(const StatementPlan& plan, const PlanProfile& profile);
 
 }  // namespace tallydb::sql

@@ -366,6 +366,7 @@ struct StatementPlan : std::enable_shared_from_this<StatementPlan> {
   bool is_explain_analyze = false;
   bool explains_estimates = false;
   bool explains_times = false;
+  bool explains_as_json = false;
 
   bool has_estimates = false;
   bool has_range_scan = false;  // Otherwise every table is read by complete unique keys.

@@ -13,7 +13,6 @@
 namespace tallydb::sql {
 namespace {
 
-constexpr size_t kMaximumSlotCount = 100;
 constexpr size_t kMaximumSlotNameSizeBytes = 63;
 constexpr Duration kLeaseDuration = std::chrono::seconds(5);
 constexpr Duration kForwardedWaitTimeout = std::chrono::seconds(10);

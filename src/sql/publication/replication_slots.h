@@ -11,6 +11,8 @@
 
 namespace tallydb::sql {
 
+inline constexpr size_t kMaximumSlotCount = 100;
+
 // The values are sent to peers.
 enum class SlotOperation : uint8_t {
   // Waits for the open writers of published tables, which can predate the publication.

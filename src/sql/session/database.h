@@ -41,6 +41,8 @@ struct DatabaseOptions {
   bool is_log_only = false;                      // The node never has tables.
   // Supplies the rows of the replication view. Can be empty.
   std::function<std::vector<SystemState::GroupMember>()> list_group_members;
+  std::function<SystemState::LogState()> get_log_state = [] { return SystemState::LogState(); };
+  std::string data_directory;  // Only reported.
   // Returns an index that includes every acknowledged commit; a replica asks the primary. Can
   // suspend. If it is empty, a replica lists its prepared transactions without catching up.
   std::function<Result<LogIndex>()> fetch_read_index;

@@ -44,6 +44,9 @@ struct NodeState {
 
   std::mutex sessions_mutex;
   absl::btree_map<int32_t, SessionContext*> sessions;  // By process id.
+  // With sessions_mutex. A reset subtracts the totals of the open sessions from the first.
+  SystemState::SessionTotals closed_session_totals;
+  WallTime statistics_reset_time = GetSystemWallTime();
   // With sessions_mutex: those that a session of this node uses or is dropping.
   std::set<ObjectId> temporary_schema_ids;
 };

@@ -65,6 +65,7 @@ SystemState::Connection SessionActivity::DescribeConnection(bool should_include_
   const std::lock_guard lock(mutex_);
   if (!should_include_activity) {
     return {.process_id = context_.GetProcessId(),
+            .role_id = context_.GetSessionRoleId(),
             .user_name = std::string(context_.GetSessionUserName()),
             .application_name = application_name_,
             .query = "<insufficient privilege>"};
@@ -73,12 +74,18 @@ SystemState::Connection SessionActivity::DescribeConnection(bool should_include_
   const bool is_active = is_active_ || wait_event == WaitEvent::kReplication;
   const BlockState block_state = block_state_;
   SystemState::Connection connection{.process_id = context_.GetProcessId(),
+                                     .role_id = context_.GetSessionRoleId(),
                                      .user_name = std::string(context_.GetSessionUserName()),
                                      .application_name = application_name_,
                                      .transport = context_.GetTransport(),
                                      .state = is_active ? "active" : FormatIdleState(block_state),
                                      .connect_time = connect_time_,
                                      .wait_event = is_active ? wait_event : WaitEvent::kClientRead};
+  connection.state_change_time =
+      is_active
+          ? ConvertToWallTime(statement_timestamp_)
+          : std::chrono::time_point_cast<WallTime::duration>(
+                GetSystemWallTime() - (GetSystemMonotonicTime() - statement_end_time_.load()));
   connection.query = statement_ ? FormatQueryText(*statement_) : large_statement_text_;
   if (connection.query.empty()) return connection;
 
@@ -89,10 +96,19 @@ SystemState::Connection SessionActivity::DescribeConnection(bool should_include_
   return connection;
 }
 
+void SessionActivity::AddTotals(SystemState::SessionTotals& totals) const {
+  ++totals.session_count;
+  totals.commit_count += commit_count_;
+  totals.rollback_count += rollback_count_;
+  totals.deadlock_count += deadlock_count_;
+}
+
 void SessionActivity::ReportCompletion(uint64_t row_count) {
   const MonotonicTime start_time = std::exchange(statement_start_time_, kNoDeadline);
   if (start_time == kNoDeadline) return;
-  const Duration duration = GetSystemMonotonicTime() - start_time;
+  const MonotonicTime end_time = GetSystemMonotonicTime();
+  statement_end_time_.store(end_time, std::memory_order_relaxed);
+  const Duration duration = end_time - start_time;
   context_.GetNode().statement_statistics.RecordExecution(
       statement_->GetIdentity(), context_.GetRoleId(), duration, row_count);
   LogIfSlow(duration, "statement");
@@ -100,6 +116,8 @@ void SessionActivity::ReportCompletion(uint64_t row_count) {
 
 void SessionActivity::ReportFailure(const Status& error) {
   const MonotonicTime start_time = std::exchange(statement_start_time_, kNoDeadline);
+  statement_end_time_ = GetSystemMonotonicTime();
+  if (error.GetCode() == StatusCode::kDeadlockDetected) IncrementCount(deadlock_count_);
   context_.GetAudit().RecordDenial(error);
   if (start_time == kNoDeadline) return;
   LogIfSlow(GetSystemMonotonicTime() - start_time,

@@ -23,6 +23,9 @@ class SessionActivity {
   void ReportCompletion(uint64_t row_count);
   void ReportFailure(const Status& error);
   void ReportIdle();
+  void ReportTransactionEnd(bool is_committed) {
+    IncrementCount(is_committed ? commit_count_ : rollback_count_);
+  }
   void BeginReplicationWait();
   void EndReplicationWait();
   void SetApplicationName(std::string name) {
@@ -33,16 +36,26 @@ class SessionActivity {
   // Returns the statement of the last ReportActive, or null.
   const ParsedStatement* FindStatement() const { return statement_.get(); }
 
-  // The only method that another session's thread can call.
+  // The only methods that another session's thread can call.
+  void AddTotals(SystemState::SessionTotals& totals) const;
   SystemState::Connection DescribeConnection(bool should_include_activity);
 
  private:
+  // Only the session's own thread writes `count`.
+  static void IncrementCount(std::atomic<uint64_t>& count) {
+    count.store(count.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+  }
   void LogIfSlow(Duration duration, std::string_view subject);
 
   SessionContext& context_;
   const WallTime connect_time_ = GetSystemWallTime();
   MonotonicTime statement_start_time_ = kNoDeadline;  // Until the statement's end is reported.
   MonotonicTime replication_wait_start_time_ = kNoDeadline;
+  std::atomic<uint64_t> commit_count_ = 0;
+  std::atomic<uint64_t> rollback_count_ = 0;
+  std::atomic<uint64_t> deadlock_count_ = 0;
+  // The end of the last statement, or else the start of the session.
+  std::atomic<MonotonicTime> statement_end_time_ = GetSystemMonotonicTime();
   std::atomic<bool> is_active_ = false;
   std::atomic<WaitEvent> wait_event_ = WaitEvent::kNone;
   std::atomic<BlockState> block_state_ = BlockState::kIdle;

@@ -59,6 +59,7 @@ SessionContext::~SessionContext() {
   audit_.RecordTransactionEnd("rollback");
   const std::lock_guard lock(node_.sessions_mutex);
   node_.sessions.erase(process_id_);
+  activity_.AddTotals(node_.closed_session_totals);
   node_.temporary_schema_ids.erase(catalog_.GetTemporarySchema().id);
 }
 
@@ -227,6 +228,8 @@ std::vector<SystemState::Setting> SessionContext::ListComputedSettings() {
       {"is_superuser", FormatBoolean(GetCatalog().IsSuperuser(
                            selected_role != nullptr ? selected_role->id : role_id_))},
       {"max_connections", std::to_string(node_.maximum_session_count)},
+      {"max_replication_slots", std::to_string(kMaximumSlotCount)},
+      {"max_wal_senders", std::to_string(node_.maximum_session_count)},
       {"max_prepared_transactions",
        std::to_string(node_.transaction_manager.GetOptions().maximum_prepared_transaction_count)},
       {"role", selected_role != nullptr ? selected_role->name : "none"},
@@ -238,6 +241,12 @@ std::vector<SystemState::Setting> SessionContext::ListComputedSettings() {
 
 Result<std::string> SessionContext::GetSetting(std::string_view name) {
   const std::string canonical_name = GetCanonicalSettingName(name);
+  if (ConvertToLowercase(name) == "data_directory") {
+    if (GetCatalog().HasPrivilegesOfRole(GetRoleId(), kReadAllSettingsRoleId))
+      return node_.options.data_directory;
+    return Status(StatusCode::kInsufficientPrivilege,
+                  "permission denied to examine \"data_directory\"");
+  }
   for (SystemState::Setting& setting : ListComputedSettings()) {
     if (setting.name == canonical_name) return std::move(setting.value);
   }

@@ -137,6 +137,17 @@ void SessionSystemState::VisitCursors(NamedStatementVisitor visit) {
   }
 }
 
+SystemState::SessionTotals SessionSystemState::AddOpenSessionTotals(SessionTotals totals) const {
+  for (const auto& [process_id, session] : node_.sessions) session->GetActivity().AddTotals(totals);
+  return totals;
+}
+
+SystemState::DatabaseStatistics SessionSystemState::GetDatabaseStatistics() {
+  const std::lock_guard lock(node_.sessions_mutex);
+  return {AddOpenSessionTotals(node_.closed_session_totals), node_.statistics_reset_time,
+          node_.sessions.size()};
+}
+
 std::vector<SystemState::GroupMember> SessionSystemState::ListGroupMembers() {
   const auto& list_group_members = node_.options.list_group_members;
   return list_group_members ? list_group_members() : std::vector<GroupMember>();
@@ -160,6 +171,11 @@ Status SessionSystemState::RunNodeCommand(NodeCommand command) {
   if (command == NodeCommand::kReloadConfiguration) return node_.options.reload_configuration();
   if (command == NodeCommand::kResetRelationUsage) {
     ResetRelationUsage();
+    const std::lock_guard lock(node_.sessions_mutex);
+    const SessionTotals open = AddOpenSessionTotals({});
+    node_.closed_session_totals = {-open.session_count, -open.commit_count, -open.rollback_count,
+                                   -open.deadlock_count};
+    node_.statistics_reset_time = GetSystemWallTime();
   } else {
     node_.statement_statistics.Reset();
   }

@@ -35,6 +35,8 @@ class SessionSystemState final : public SystemState {
   }
   std::vector<StatementSummary> ListStatementSummaries() override;
   Status RunNodeCommand(NodeCommand command) override;
+  DatabaseStatistics GetDatabaseStatistics() override;
+  LogState GetLogState() override { return node_.options.get_log_state(); }
   std::vector<GroupMember> ListGroupMembers() override;
   std::vector<Setting> ListSettings() override;
   Result<std::vector<DefinitionCommand>> ListDefinitionCommands() override;
@@ -42,6 +44,8 @@ class SessionSystemState final : public SystemState {
   void VisitCursors(NamedStatementVisitor visit) override;
 
  private:
+  // Requires node_.sessions_mutex.
+  SessionTotals AddOpenSessionTotals(SessionTotals totals) const;
   LockWait DescribeLockWait(const LockWaitInfo& info);
 
   SessionContext& context_;

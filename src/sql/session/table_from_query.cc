@@ -53,6 +53,7 @@ Result<std::shared_ptr<const CompiledStatement>> CompileAndLockViewQuery(Session
         plan, CompileStatement(tree->GetStatement(0), tree, context.GetTransactionCatalog().Get()));
     ASSIGN_OR_RETURN(is_current, LockPlanTables(context, *plan));
   }
+  context.GetAudit().RecordAccess(plan->tables);
   return plan;
 }
 

@@ -132,6 +132,8 @@ void TransactionBlock::Rollback() { Finish(/*is_committed=*/false); }
 
 void TransactionBlock::Finish(bool is_committed) {
   context_.GetAudit().RecordTransactionEnd(is_committed ? "commit" : "rollback");
+  if (state_ == BlockState::kImplicit || state_ == BlockState::kExplicit || !savepoints_.empty())
+    context_.GetActivity().ReportTransactionEnd(is_committed);
   if (!is_committed) transactions_.Rollback();
   if (const ObjectId id = catalog_.GetTemporarySchema().id;
       id != kNoObjectId && is_committed && catalog_.GetChanges().objects.contains(id)) [[unlikely]]

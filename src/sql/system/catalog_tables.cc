@@ -194,7 +194,7 @@ void AddCatalogTables(TableBuilder& builder) {
                    ProduceRoleSettings);
   builder.AddTable(
       "pg_auth_members", 1261,
-      "roleid:oid member:oid grantor:oid admin_option:bool inherit_option:bool set_option:bool",
+      "roleid:oid member:oid grantor:oid admin_option:bool | inherit_option:bool set_option:bool",
       ProduceRoleMembers);
   builder.AddTable("pg_am", 2601, "oid:oid amname:name amhandler:regproc=0 amtype:char",
                    ProduceAccessMethods);

@@ -1,7 +1,6 @@
 // Views of connections, locks, external two-phase transactions and replication.
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/strings/numbers.h>
 
 #include "base/coding.h"
 #include "engine/keyspace.h"
@@ -9,7 +8,6 @@
 #include "sql/system/table_builder.h"
 #include "sql/types/interval.h"
 #include "sql/types/key_codec.h"
-#include "sql/types/strings.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {
@@ -70,14 +68,16 @@ void ProduceActivity(RowWriter& writer) {
     const WaitEventName wait = lock_wait != lock_waits.end()
                                    ? lock_wait->second
                                    : kWaitEventNames[ToInteger(connection.wait_event)];
-    writer.AddRow({kDatabaseOid, writer.GetContext().session->GetDatabaseName(),
-                   connection.process_id, connection.user_name, connection.application_name,
-                   connection.transport ? MakeNullIfEmpty(connection.transport->client_address.host)
-                                        : std::nullopt,
-                   connection.connect_time, connection.transaction_start_time,
-                   connection.query_start_time, MakeNullIfEmpty(wait.type),
-                   MakeNullIfEmpty(wait.event), MakeNullIfEmpty(connection.state), connection.query,
-                   "client backend"});
+    writer.AddRow(
+        {kDatabaseOid, writer.GetContext().session->GetDatabaseName(), connection.process_id,
+         connection.user_name, connection.application_name,
+         connection.transport ? MakeNullIfEmpty(connection.transport->client_address.host)
+                              : std::nullopt,
+         connection.connect_time, connection.transaction_start_time, connection.query_start_time,
+         MakeNullIfEmpty(wait.type), MakeNullIfEmpty(wait.event), MakeNullIfEmpty(connection.state),
+         connection.query, "client backend", connection.role_id,
+         connection.transport ? Cell(connection.transport->client_address.port) : std::nullopt,
+         connection.state_change_time});
   }
 }
 
@@ -210,35 +210,6 @@ void ProduceReplication(RowWriter& writer) {
   }
 }
 
-// Returns a duration or size such as "30s" as a number of its base unit, and that unit.
-std::pair<std::string, std::string_view> ConvertToBaseUnit(std::string_view name,
-                                                           std::string_view text) {
-  constexpr std::tuple<std::string_view, int64_t, std::string_view> kUnits[] = {
-      {"ms", 1, "ms"},         {"s", 1000, "ms"}, {"min", 60'000, "ms"}, {"h", 3'600'000, "ms"},
-      {"d", 86'400'000, "ms"}, {"kB", 1, "kB"},   {"MB", 1 << 10, "kB"}, {"GB", 1 << 20, "kB"}};
-  const bool is_duration = name.ends_with("_timeout") || name.starts_with("log_min_duration");
-  const std::string_view unit = is_duration ? "ms" : name.ends_with("work_mem") ? "kB" : "";
-  std::string_view suffix = text;
-  int32_t count = 0;
-  const bool has_count =
-      absl::SimpleAtoi(std::string(ConsumeWhile(suffix, kDigitCharacters)), &count);
-  for (const auto& [unit_name, size, base_unit] : kUnits) {
-    if (has_count && base_unit == unit && unit_name == TrimWhitespace(suffix))
-      return {std::to_string(count * size), unit};
-  }
-  return {std::string(text), unit};
-}
-
-void ProduceSettings(RowWriter& writer) {
-  for (const SystemState::Setting& setting : writer.GetSystemState().ListSettings()) {
-    const std::string default_text = setting.default_value.value_or(setting.value);
-    const auto [value, unit] = ConvertToBaseUnit(setting.name, setting.value);
-    writer.AddRow({setting.name, value, MakeNullIfEmpty(unit),
-                   setting.value == default_text ? "default" : "session",
-                   ConvertToBaseUnit(setting.name, default_text).first});
-  }
-}
-
 }  // namespace
 
 void AddMonitoringViews(TableBuilder& builder) {
@@ -254,7 +225,9 @@ void AddMonitoringViews(TableBuilder& builder) {
       "datid:oid datname:name pid:int4 usename:name application_name:text "
       "client_addr:text backend_start:timestamptz xact_start:timestamptz "
       "query_start:timestamptz wait_event_type:text wait_event:text state:text query:text "
-      "backend_type:text",
+      "backend_type:text | usesysid:oid client_port:int4 state_change:timestamptz "
+      "leader_pid:int4=null client_hostname:text=null backend_xid:xid=null backend_xmin:xid=null "
+      "query_id:int8=null",
       ProduceActivity);
   builder.AddTable("pg_locks", 0,
                    "locktype:text database:oid relation:oid page:int4=null tuple:int2=null "
@@ -283,10 +256,7 @@ void AddMonitoringViews(TableBuilder& builder) {
                    "name:text statement:text is_holdable:bool is_binary:bool=f "
                    "is_scrollable:bool=f creation_time:timestamptz",
                    ProduceCursors);
-  builder.AddTable("pg_settings", 0,
-                   "name:text setting:text unit:text source:text boot_val:text "
-                   "sourcefile:text=null sourceline:int4=null pending_restart:bool=f",
-                   ProduceSettings);
+  AddSettingsView(builder);
 }
 
 }  // namespace tallydb::sql

@@ -199,6 +199,29 @@ GeneratorResult CreateChannelRows(EvaluationContext& context, Arguments /*argume
   return std::make_unique<RowList>(std::move(rows));
 }
 
+// Both functions return NULL in a session without a socket.
+template <HostAndPort ClientTransport::*kAddress>
+void RegisterAddressFunctions(FunctionRegistry& registry, const std::string& prefix) {
+  registry
+      .Add<kInet>(prefix + "_addr", {},
+                  [](Context& context) {
+                    const std::string& host =
+                        (context.session->GetSystemState().GetTransport().*kAddress).host;
+                    Value address;
+                    return ParseNetworkText(kInet, host, *context.arena, address).IsOk() ? address
+                                                                                         : Value();
+                  })
+      .MarkStable();
+  registry
+      .Add<kInt4>(
+          prefix + "_port", {},
+          [](Context& context) {
+            const HostAndPort& address = context.session->GetSystemState().GetTransport().*kAddress;
+            return address.host.empty() ? std::nullopt : std::optional<int32_t>(address.port);
+          })
+      .MarkStable();
+}
+
 void RegisterConnectionFunctions(FunctionRegistry& registry) {
   registry
       .Add<kVoid>(
@@ -267,20 +290,8 @@ void RegisterSessionFunctions(FunctionRegistry& registry) {
     RETURN_IF_ERROR(context.session->GetSystemState().RunNodeCommand(kReloadConfiguration));
     return true;
   });
-  registry
-      .Add<kInet>("inet_client_addr", {},
-                  [](EvaluationContext& context) {
-                    // A connection over a Unix socket has no address.
-                    Value address;
-                    return ParseNetworkText(
-                               kInet,
-                               context.session->GetSystemState().GetTransport().client_address.host,
-                               *context.arena, address)
-                                   .IsOk()
-                               ? address
-                               : Value();
-                  })
-      .MarkStable();
+  RegisterAddressFunctions<&ClientTransport::client_address>(registry, "inet_client");
+  RegisterAddressFunctions<&ClientTransport::server_address>(registry, "inet_server");
   registry.Add<kRegtype>("pg_typeof", {kAny}, [](const Value& /*value*/, Oid oid) { return oid; })
       .AcceptNulls()
       .function.takes_type_oid = true;

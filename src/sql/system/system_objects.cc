@@ -24,6 +24,7 @@ std::vector<SystemTable> CreateSystemTables() {
   AddReplicationSlotsView(catalog_builder);
   AddSubscriptionViews(catalog_builder);
   AddConnectionViews(catalog_builder);
+  AddNodeStatisticsViews(catalog_builder);
   return tables;
 }
 
@@ -35,6 +36,8 @@ void RegisterSystemFunctions(FunctionRegistry& registry) {
   RegisterSessionFunctions(registry);
   RegisterObjectIdentityFunctions(registry);
   RegisterPublicationFunctions(registry);
+  RegisterNodeStatisticsFunctions(registry);
+  RegisterSettingListFunction(registry);
 }
 
 }  // namespace

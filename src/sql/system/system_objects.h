@@ -8,13 +8,15 @@ class FunctionRegistry;
 // Call once, before any such lookup.
 void InstallSystemObjects();
 
-// One for each *_functions.cc file.
+// One for each file with functions.
 void RegisterCatalogFunctions(FunctionRegistry& registry);
+void RegisterNodeStatisticsFunctions(FunctionRegistry& registry);
 void RegisterObjectIdentityFunctions(FunctionRegistry& registry);
 void RegisterPrivilegeFunctions(FunctionRegistry& registry);
 void RegisterPublicationFunctions(FunctionRegistry& registry);
 void RegisterRoutineFunctions(FunctionRegistry& registry);
 void RegisterSessionFunctions(FunctionRegistry& registry);
+void RegisterSettingListFunction(FunctionRegistry& registry);
 void RegisterSizeFunctions(FunctionRegistry& registry);
 
 }  // namespace tallydb::sql

@@ -44,6 +44,7 @@ class SystemState {
 
   struct Connection {
     int32_t process_id = 0;
+    uint32_t role_id = 0;
     std::string user_name;
     std::string application_name;
     std::shared_ptr<const ClientTransport> transport;  // Null without the privilege.
@@ -53,6 +54,30 @@ class SystemState {
     std::optional<WallTime> transaction_start_time;
     std::optional<WallTime> query_start_time;
     WaitEvent wait_event = WaitEvent::kNone;
+    std::optional<WallTime> state_change_time;
+  };
+
+  struct SessionTotals {
+    uint64_t session_count = 0;
+    uint64_t commit_count = 0;
+    uint64_t rollback_count = 0;
+    uint64_t deadlock_count = 0;
+  };
+
+  struct DatabaseStatistics {
+    SessionTotals totals;  // Since `reset_time`.
+    WallTime reset_time;
+    size_t open_session_count = 0;
+  };
+
+  struct LogState {
+    bool is_receiving = false;  // From a primary.
+    // On a replica: it has applied what the primary had committed at this time.
+    std::optional<WallTime> replay_time;
+    LogIndex archived_index{};
+    std::optional<WallTime> last_archive_time;
+    uint64_t archive_failure_count = 0;
+    std::optional<WallTime> last_archive_failure_time;
   };
 
   struct ExecutionTotals {
@@ -141,6 +166,8 @@ class SystemState {
   // For superusers only.
   virtual Status RunNodeCommand(NodeCommand command) = 0;
 
+  virtual DatabaseStatistics GetDatabaseStatistics() = 0;
+  virtual LogState GetLogState() = 0;
   virtual std::vector<GroupMember> ListGroupMembers() = 0;
   virtual std::vector<Setting> ListSettings() = 0;
 

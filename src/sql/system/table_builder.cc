@@ -59,7 +59,12 @@ SystemTable& TableBuilder::AddTable(std::string_view name, Oid oid, std::string_
                                     Produce produce) {
   VirtualTable table{.name = std::string(name)};
   std::vector<std::optional<std::string>> constants;
+  size_t stable_column_count = SIZE_MAX;
   for (const absl::string_view declaration : absl::StrSplit(std::string(columns), ' ')) {
+    if (declaration == "|") {
+      stable_column_count = table.columns.size();
+      continue;
+    }
     const std::vector<std::string> parts = absl::StrSplit(declaration, absl::ByAnyChar(":="));
     const Result<Type> type = ResolveTypeName(parts.at(1));
     CHECK(type.IsOk(), "{}.{}: {}", name, parts[0], type.GetStatus().ToString());
@@ -74,7 +79,7 @@ SystemTable& TableBuilder::AddTable(std::string_view name, Oid oid, std::string_
     return writer.GetStatus();
   };
   if (oid == 0) oid = kFirstViewOid + tables_.size();
-  return tables_.emplace_back(SystemTable{std::move(table), oid, schema_oid_});
+  return tables_.emplace_back(SystemTable{std::move(table), oid, schema_oid_, stable_column_count});
 }
 
 }  // namespace tallydb::sql

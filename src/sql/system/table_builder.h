@@ -85,6 +85,7 @@ class TableBuilder {
   // `columns` is a list such as "oid:oid relkind:char relpages:int4=0 relacl:_text=null": a name, a
   // catalog type name and, optionally, the constant of every row. A table without `produce`
   // describes a feature that TallyDB does not have, and is empty. `oid` is PostgreSQL's, or 0.
+  // The columns that a released table has gained follow "|"; see SystemTable::stable_column_count.
   SystemTable& AddTable(std::string_view name, Oid oid, std::string_view columns,
                         Produce produce = nullptr);
 
@@ -99,6 +100,8 @@ void AddCatalogTables(TableBuilder& builder);
 void AddConnectionViews(TableBuilder& builder);
 void AddDependencyTables(TableBuilder& builder);
 void AddEmptyTables(TableBuilder& builder);
+void AddNodeStatisticsViews(TableBuilder& builder);
+void AddSettingsView(TableBuilder& builder);
 void AddOperatorClassTable(TableBuilder& builder);
 void AddPublicationTables(TableBuilder& builder);
 void AddPublishedTablesView(TableBuilder& builder);

@@ -142,7 +142,7 @@ SELECT 1 EXCEPT ALL SELECT 2;
 > ERROR 0A000
 SELECT code COLLATE "en_US" FROM accounts;
 > ERROR 0A000
-EXPLAIN (FORMAT JSON) SELECT 1;
+EXPLAIN (FORMAT XML) SELECT 1;
 > ERROR 0A000
 CREATE TABLE jobs (id int PRIMARY KEY, is_done bool, priority int, due timestamp);
 CREATE INDEX by_priority ON jobs (is_done, priority DESC);
