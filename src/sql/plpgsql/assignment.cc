@@ -38,13 +38,14 @@ Result<Value> ReplaceElement(const TypedValue& container, size_t index, const Va
   RETURN_IF_ERROR(CheckElementLimits({&element, 1}));
   const std::string_view old_bytes = container.value.GetBytes();
   std::string_view suffix = old_bytes;
-  Value skipped;
-  size_t count = 0;
-  while (count < index && ReadRowValue(suffix, skipped)) ++count;
-  std::string bytes(old_bytes.substr(0, old_bytes.size() - suffix.size()));
+  size_t count = SkipRowValues(suffix, index);
+  constexpr size_t kTypicalGrowthBytes = 32;
+  std::string bytes;
+  bytes.reserve(old_bytes.size() + kTypicalGrowthBytes);
+  bytes = old_bytes.substr(0, old_bytes.size() - suffix.size());
   for (; count < index; ++count) AppendRowValue(bytes, Value());
   AppendRowValue(bytes, element);
-  if (ReadRowValue(suffix, skipped)) {
+  if (SkipRowValues(suffix, 1) == 1) {
     bytes += suffix;
   } else {
     while (++count < minimum_count) AppendRowValue(bytes, Value());

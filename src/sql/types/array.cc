@@ -69,12 +69,12 @@ Value SliceArray(const Value& array, int64_t first_subscript, int64_t last_subsc
 }
 
 Value GetElementAt(const Value& array, int64_t subscript) {
-  int64_t index = GetLowerBound(array.GetType());
+  const int lower_bound = GetLowerBound(array.GetType());
+  if (subscript < lower_bound) return {};
+  ElementReader reader(array);
+  reader.SkipElements(subscript - lower_bound);
   Value element;
-  for (ElementReader reader(array); reader.ReadNext(element); ++index) {
-    if (index == subscript) return element;
-  }
-  return {};
+  return reader.ReadNext(element) ? element : Value();
 }
 
 }  // namespace tallydb::sql

@@ -34,6 +34,7 @@ class ElementReader {
   explicit ElementReader(const Value& array)
       : remaining_(array.GetBytes().substr(HasZeroLowerBoundTag(array) ? 1 : 0)) {}
   bool ReadNext(Value& element) { return ReadRowValue(remaining_, element); }
+  void SkipElements(size_t count) { SkipRowValues(remaining_, count); }
 
  private:
   std::string_view remaining_;

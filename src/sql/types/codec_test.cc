@@ -179,6 +179,22 @@ TEST_F(CodecTest, IntegersOfEveryWidthAreStoredAsZigzagVarints) {
   }
 }
 
+TEST_F(CodecTest, SkippingValuesOfATruncatedRowEqualsReadingThem) {
+  std::string row;
+  for (const SortedSample& sample : kSortedSamples) AppendRow(row, ParseSample(sample));
+  for (size_t size_bytes = 0; size_bytes <= row.size(); ++size_bytes) {
+    for (const size_t count : {0, 1, 30, 1000}) {
+      std::string_view expected_suffix(row.data(), size_bytes);
+      std::string_view suffix = expected_suffix;
+      size_t expected_count = 0;
+      for (Value value; expected_count < count && ReadRowValue(expected_suffix, value);)
+        ++expected_count;
+      ASSERT_EQ(SkipRowValues(suffix, count), expected_count) << "size_bytes=" << size_bytes;
+      ASSERT_EQ(suffix, expected_suffix) << "size_bytes=" << size_bytes;
+    }
+  }
+}
+
 TEST_F(CodecTest, ShortRowLeavesLaterColumnsUnchanged) {
   std::string row;
   AppendRow(row, std::array{Value::MakeInt4(1), Value()});

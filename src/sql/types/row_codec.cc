@@ -201,4 +201,13 @@ Result<std::vector<Value>> DecodeEntireRow(std::string_view row) {
   return !reader.HasFailed();
 }
 
+[[gnu::flatten]] size_t SkipRowValues(std::string_view& row, size_t count) {
+  ByteReader reader(row);
+  size_t skipped_count = 0;
+  for (Value value; skipped_count < count && !reader.IsAtEnd(); ++skipped_count)
+    ReadValue(reader, value);
+  row = reader.GetRemaining();
+  return skipped_count - (reader.HasFailed() ? 1 : 0);
+}
+
 }  // namespace tallydb::sql

@@ -36,5 +36,8 @@ Result<std::vector<Value>> DecodeEntireRow(std::string_view row);
 // Decodes the first value of `row` and removes its bytes from `row`. Returns false if `row` is
 // empty or malformed.
 bool ReadRowValue(std::string_view& row, Value& value);
+// Removes at most `count` leading values from `row`, and returns how many. A malformed value is not
+// counted, and leaves `row` empty.
+size_t SkipRowValues(std::string_view& row, size_t count);
 
 }  // namespace tallydb::sql

@@ -53,8 +53,7 @@ class RowColumnCodec final : public ColumnCodec {
  public:
   std::string_view ReadColumn(std::string_view& row) const override {
     const std::string_view whole_row = row;
-    Value value;
-    if (!ReadRowValue(row, value)) return {};
+    if (SkipRowValues(row, 1) == 0) return {};
     return whole_row.substr(0, whole_row.size() - row.size());
   }
 

@@ -1,6 +1,7 @@
 #include "sql/executor/writes/user_triggers.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/fixed_array.h>
 
 #include "base/coding.h"
 #include "sql/catalog/transaction_catalog.h"
@@ -163,11 +164,12 @@ Result<Value> UserTriggers::Fire(const TriggerCall& call, Arena& arena) {
 
 Value UserTriggers::MakeRecord(const Table& table, RowView row, Arena& arena) {
   if (row.data() == nullptr) return {};
-  payload_.clear();
+  absl::FixedArray<Value, 64> fields(row.size());
+  size_t field_count = 0;
   for (size_t index = 0; index < row.size(); ++index) {
-    if (!table.columns[index].is_dropped) AppendRowValue(payload_, row[index]);
+    if (!table.columns[index].is_dropped) fields[field_count++] = row[index];
   }
-  return Value::MakeBytes(TypeId::kRecord, arena.CopyBytes(payload_));
+  return MakeArray(TypeId::kRecord, {fields.data(), field_count}, arena);
 }
 
 Status FireTruncateTriggers(const Table& table, bool is_before, const EvaluationContext& context) {
