@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <limits>
 #include <optional>
@@ -15,17 +16,26 @@ namespace {
 // Later literals stay in the text: the protocol's own limit on parameters.
 constexpr size_t kMaximumLiteralCount = 65535;
 
-bool IsWordStart(char character) {
-  return absl::ascii_isalpha(character) || character == '_' || (character & 0x80) != 0;
+constexpr bool IsWordStart(char character) {
+  const int lower_case = character | 0x20;
+  return (lower_case >= 'a' && lower_case <= 'z') || character == '_' || (character & 0x80) != 0;
 }
 
 bool IsWordPart(char character) {
-  return IsWordStart(character) || absl::ascii_isdigit(character) || character == '$';
+  static constexpr std::array<bool, 256> kIsWordPart = [] {
+    std::array<bool, 256> flags{};
+    for (int code = 0; code < 256; ++code)
+      flags[code] =
+          IsWordStart(static_cast<char>(code)) || (code >= '0' && code <= '9') || code == '$';
+    return flags;
+  }();
+  return kIsWordPart[static_cast<uint8_t>(character)];
 }
 
 // `keyword` is in lower case.
-bool IsKeyword(std::string_view word, std::string_view keyword) {
-  return std::ranges::equal(word, keyword, {}, absl::ascii_tolower);
+[[gnu::always_inline]] inline bool IsKeyword(std::string_view word, std::string_view keyword) {
+  return word.size() == keyword.size() && (word[0] | 0x20) == keyword[0] &&
+         std::ranges::equal(word, keyword, {}, absl::ascii_tolower);
 }
 
 class Extractor {
@@ -89,7 +99,9 @@ class Extractor {
 
   bool ScanWord() {
     const size_t begin_offset = offset_;
-    while (IsWordPart(Peek(0))) ++offset_;
+    offset_ = std::find_if_not(text_.begin() + offset_, text_.end(),
+                               [](char character) { return IsWordPart(character); }) -
+              text_.begin();
     const std::string_view word = text_.substr(begin_offset, offset_ - begin_offset);
     if (IsKeyword(word, "by") || IsKeyword(word, "distinct")) {
       if (column_number_depth_ == kNoDepth) column_number_depth_ = depth_;
@@ -131,10 +143,12 @@ class Extractor {
       return false;
     }
     // A cast binds more tightly than the sign, so that "-1::text" is not a negative literal.
-    const size_t next_offset = text_.find_first_not_of(" \t\r\n\f", offset_);
+    const size_t next_offset = literal.text.front() == '-'
+                                   ? text_.find_first_not_of(" \t\r\n\f", offset_)
+                                   : std::string_view::npos;
     const bool can_precede_cast = next_offset != std::string_view::npos &&
                                   std::string_view(":/-").find(text_[next_offset]) != text_.npos;
-    if (literal.text.front() != '-' || !can_precede_cast) AddLiteral(begin_offset, literal);
+    if (!can_precede_cast) AddLiteral(begin_offset, literal);
     return true;
   }
 
