@@ -24,18 +24,18 @@ RowFinder::RowFinder(const Table& table, std::vector<int> identity_indexes)
       has_primary_key_lookup_(index_ != nullptr && index_->keyspace == table.keyspace),
       row_(table.columns.size()) {}
 
-Result<bool> RowFinder::LockKey(StatementScope& statement, RowLockMode mode) {
-  ASSIGN_OR_RETURN(
-      const LockedRowState state,
-      statement.GetRowLocker().LockRow(key_, {.mode = mode, .check_snapshot = false}, value_));
+Result<bool> RowFinder::LockKey(StatementScope& statement, const RowLockRequest& request) {
+  ASSIGN_OR_RETURN(const LockedRowState state,
+                   statement.GetRowLocker().LockRow(key_, request, value_));
   if (HasValue(state)) RETURN_IF_ERROR(DecodeTableRow(table_, value_, row_));
   return HasValue(state);
 }
 
-Result<bool> RowFinder::LockRow(StatementScope& statement, RowView identity, RowLockMode mode) {
+Result<bool> RowFinder::LockRow(StatementScope& statement, RowView identity,
+                                const RowLockRequest& request) {
   const bool is_unique =
       index_ != nullptr && EncodeIndexColumns(*index_, identity, key_) && index_->is_unique;
-  if (has_primary_key_lookup_) return LockKey(statement, mode);
+  if (has_primary_key_lookup_) return LockKey(statement, request);
   ASSIGN_OR_RETURN(
       const auto cursor,
       statement.Scan(index_ != nullptr ? MakePrefixRange(key_) : MakeKeyspaceRange(table_.keyspace),
@@ -50,7 +50,7 @@ Result<bool> RowFinder::LockRow(StatementScope& statement, RowView identity, Row
       if (!HaveIdenticalColumns(row_, identity, identity_indexes_)) continue;
       key_ = cursor->GetKey();
     }
-    ASSIGN_OR_RETURN(const bool is_present, LockKey(statement, mode));
+    ASSIGN_OR_RETURN(const bool is_present, LockKey(statement, request));
     const std::vector<int> compared_indexes =
         is_unique ? index_->ListColumnIndexes() : identity_indexes_;
     if (is_present && HaveIdenticalColumns(row_, identity, compared_indexes)) return true;

@@ -16,13 +16,13 @@ class RowFinder {
 
   // Locks a row that equals `identity` in a unique index or else in every identity column. Returns
   // false if there is none.
-  Result<bool> LockRow(StatementScope& statement, RowView identity, RowLockMode mode);
+  Result<bool> LockRow(StatementScope& statement, RowView identity, const RowLockRequest& request);
   // Both are valid until the next LockRow.
   std::string_view GetKey() const { return key_; }
   RowView GetRow() const { return row_; }
 
  private:
-  Result<bool> LockKey(StatementScope& statement, RowLockMode mode);
+  Result<bool> LockKey(StatementScope& statement, const RowLockRequest& request);
 
   const Table& table_;
   const std::vector<int> identity_indexes_;

@@ -136,7 +136,7 @@ class PgoutputApplier final : public StreamApplier {
     expects_anchor_ = progress_.anchor_timestamp != 0 && confirmed_lsn <= progress_.anchor_lsn;
     progress_.process_id = session_.GetContext().GetProcessId();
     progress_.error_code = progress_.error_message = "";
-    receiver_.emplace(std::move(stream), std::move(control));
+    receiver_.emplace(std::move(stream), std::move(control), prefetcher_);
     return {};
   }
 
@@ -209,6 +209,7 @@ class PgoutputApplier final : public StreamApplier {
   Status HandleRelation() {
     if (const auto entry = relations_.find(message_.relation_oid); entry != relations_.end()) {
       entry->second.applier.emplace(session_, entry->second.table.table_id, message_.columns);
+      prefetcher_.SetRelation(entry->first, entry->second.table.table_id, message_.columns);
     } else {  // PostgreSQL also describes a partition whose changes it sends as those of its root.
       unchecked_names_[message_.relation_oid] = {std::string(message_.schema_name),
                                                  std::string(message_.table_name)};
@@ -292,6 +293,7 @@ class PgoutputApplier final : public StreamApplier {
     RETURN_IF_ERROR(WriteSubscriptionRow(session_.GetStatement(), progress_));
     RETURN_IF_ERROR(session_.Commit(progress_.applied_lsn));
     stored_progress_ = progress_;
+    prefetcher_.SetCatalog(session_.GetContext().GetTransactionCatalog().GetCommitted());
     batch_size_bytes_ = 0;
     commit_time_ = now_ = GetSystemMonotonicTime();
     return {};
@@ -316,6 +318,7 @@ class PgoutputApplier final : public StreamApplier {
   size_t batch_size_bytes_ = 0;
   MonotonicTime now_;
   MonotonicTime commit_time_;
+  RowPrefetcher prefetcher_{session_.GetContext().GetNode().transaction_manager};
   std::optional<StreamReceiver> receiver_;
 };
 

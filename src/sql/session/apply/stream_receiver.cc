@@ -15,9 +15,11 @@ constexpr auto kStreamTimeout = std::chrono::seconds(300);
 
 }  // namespace
 
-StreamReceiver::StreamReceiver(SourceConnection stream, SourceConnection control)
+StreamReceiver::StreamReceiver(SourceConnection stream, SourceConnection control,
+                               RowPrefetcher& prefetcher)
     : stream_(std::move(stream)),
       control_(std::move(control)),
+      prefetcher_(prefetcher),
       thread_([this](const std::stop_token& stop_token) {
         SetThreadName("apply-receiver");
         Status status = ReceiveMessages(stop_token);
@@ -41,6 +43,13 @@ Result<std::string> StreamReceiver::TakeMessages(Duration timeout) {
   std::string chunk = std::move(chunks_.front());
   chunks_.pop_front();
   queued_size_bytes_ -= chunk.size();
+  // The lead grows in steps, because the prefetcher learns the tables from the applier.
+  if (prefetched_count_ > 0) --prefetched_count_;
+  for (const size_t end = std::min(prefetched_count_ + 4, chunks_.size()); prefetched_count_ < end;
+       ++prefetched_count_) {
+    if (chunks_[prefetched_count_].size() < 2 * kMessageChunkSizeBytes)
+      prefetcher_.AddMessages(chunks_[prefetched_count_]);
+  }
   condition_.notify_all();
   return chunk;
 }

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <thread>
 
+#include "sql/session/apply/row_prefetcher.h"
 #include "sql/subscription/source_server.h"
 
 namespace tallydb::sql {
@@ -14,7 +15,8 @@ namespace tallydb::sql {
 class StreamReceiver {
  public:
   // `stream` has run START_REPLICATION. `control` is an ordinary connection to the same node.
-  StreamReceiver(SourceConnection stream, SourceConnection control);
+  // `prefetcher` gets the messages that queue behind others, and must outlive the receiver.
+  StreamReceiver(SourceConnection stream, SourceConnection control, RowPrefetcher& prefetcher);
   ~StreamReceiver();
 
   // Returns CopyData bodies, each with a varint length, or none after `timeout`. The error of the
@@ -33,12 +35,14 @@ class StreamReceiver {
 
   const SourceConnection stream_;
   const SourceConnection control_;
+  RowPrefetcher& prefetcher_;
   std::atomic<Lsn> confirmed_lsn_ = 0;
   Lsn reported_lsn_ = 0;  // Owned by thread_.
 
   std::mutex mutex_;
   std::condition_variable condition_;
   std::deque<std::string> chunks_;
+  size_t prefetched_count_ = 0;  // Of the first chunks_.
   size_t queued_size_bytes_ = 0;
   Status error_;
   std::deque<std::pair<Lsn, int64_t>> end_positions_;  // With the time before each query.

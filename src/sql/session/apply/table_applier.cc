@@ -157,7 +157,11 @@ class TableApplier::CompiledTable {
     const RowView identity = change.old_row.empty() ? new_row_ : old_row_;
     ASSIGN_OR_RETURN(
         ApplyTarget* const target,
-        LockOldRow(identity, is_delete ? RowLockMode::kUpdate : RowLockMode::kNoKeyUpdate));
+        LockOldRow(
+            identity,
+            {.mode = is_delete || is_insert ? RowLockMode::kUpdate : RowLockMode::kNoKeyUpdate,
+             .lock_absent_key = is_insert,  // The insert then needs no second lookup.
+             .check_snapshot = false}));
     if (!IsCurrent()) return Outcome::kCatalogChanged;
     if (target == nullptr) {
       if (mode == ApplyMode::kExact)
@@ -232,7 +236,7 @@ class TableApplier::CompiledTable {
   }
 
   // Returns null if there is no such row, or if the catalog has changed.
-  Result<ApplyTarget*> LockOldRow(RowView identity, RowLockMode mode) {
+  Result<ApplyTarget*> LockOldRow(RowView identity, const RowLockRequest& request) {
     if (identity_indexes_.empty()) {
       return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                        "the source of table \"{}\" has no replica identity", table_.name);
@@ -249,7 +253,7 @@ class TableApplier::CompiledTable {
       ASSIGN_OR_RETURN(ApplyTarget* const target, LockTarget(*table));
       if (target == nullptr) break;
       ASSIGN_OR_RETURN(const bool is_found,
-                       target->GetFinder().LockRow(session_.GetStatement(), identity, mode));
+                       target->GetFinder().LockRow(session_.GetStatement(), identity, request));
       if (is_found) return target;
     }
     return nullptr;
