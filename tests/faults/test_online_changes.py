@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import itertools
+import json
 import random
 import threading
 import time
@@ -52,7 +53,6 @@ LEDGER_QUERIES = ["SELECT id, balance FROM accounts ORDER BY id",
 
 
 def read_ledger(group):
-    """The binary format shows a value that has kept its old width."""
     with group.connect() as connection:
         return [connection.execute(query, binary=True).fetchall() for query in LEDGER_QUERIES]
 
@@ -145,6 +145,11 @@ def test_power_cut_in_each_step(start_fault_group, start_group, node_count, seed
         writers.wait_for_commits()
     writers.check_ledger()
     assert read_keyspaces(group) == keyspaces
+    with group.connect() as connection:
+        # A cast of a value that had kept its old type would skip the range check.
+        connection.execute("BEGIN; UPDATE accounts SET balance = balance + 3000000000 WHERE id = 1; COMMIT")
+        with pytest.raises(psycopg.errors.NumericValueOutOfRange):
+            connection.execute("SELECT balance::int FROM accounts WHERE id = 1")
     check_dump_and_restore(group, start_group(1))
     group.stop()
     group.verify_nodes(group.nodes)
@@ -197,6 +202,21 @@ def test_change_stream_keeps_column_positions_and_stops_at_a_dropped_key(start_g
     assert result.returncode != 0
 
 
+def test_change_stream_prints_old_values_with_the_widened_type(start_group):
+    group = start_group(1)
+    with group.connect() as connection:
+        connection.execute("""SET TimeZone = 'UTC';
+            CREATE TABLE t (id int PRIMARY KEY, balance int, opened timestamp) WITH (row_locking = 'escrow');
+            INSERT INTO t VALUES (1, 0, '2020-01-01'); ALTER TABLE t ADD seen timestamp DEFAULT
+                '2021-01-01'""")
+        connection.execute("ALTER TABLE t ALTER opened TYPE timestamptz, ALTER seen TYPE timestamptz")
+        connection.execute("BEGIN; UPDATE t SET balance = balance + 1 WHERE id = 1; COMMIT")
+    definition, update = [json.loads(line)["rows"][-1]["values"] for line in
+                          list(group.nodes[0].iterate_log_lines())[-2:]]
+    assert json.loads(definition["columns"])[-1]["initial_value"] == "2021-01-01 00:00:00+00"
+    assert (update["opened"], update["seen"]) == ("2020-01-01 00:00:00+00", "2021-01-01 00:00:00+00")
+
+
 def test_old_snapshot_reads_its_rows_with_the_new_definition(start_group):
     group = start_group(1)
     with group.connect() as reader, group.connect() as connection:
@@ -209,6 +229,16 @@ def test_old_snapshot_reads_its_rows_with_the_new_definition(start_group):
                               binary=True).fetchall() == [(-5, 5, 0, 5, "x", 1000000)]
         with pytest.raises(psycopg.errors.SerializationFailure):
             reader.execute("UPDATE entries SET amount = 2 WHERE reference = -5")
+
+
+def test_generated_key_differs_from_every_former_key(start_group):
+    with start_group(1).connect() as connection:
+        connection.execute("CREATE TABLE probe AS SELECT 1; CREATE TABLE items (id bigint PRIMARY KEY)")
+        # The first byte of an integer key is its length.
+        last_row_id = int(query_value(connection, "SELECT tallydb_row_id FROM probe")[2:], 16)
+        connection.execute(f"""INSERT INTO items SELECT {last_row_id} + generate_series(1, {ROW_COUNT});
+            ALTER TABLE items DROP CONSTRAINT items_pkey; INSERT INTO items SELECT generate_series(1, 50)""")
+        assert query_value(connection, "SELECT count(*) FROM items") == ROW_COUNT + 50
 
 
 def test_serializable_read_of_a_dropped_key_prevents_write_skew(start_group):

@@ -18,8 +18,10 @@ add_test(NAME simulator_planted_bugs COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run_pla
 set_tests_properties(simulator_long simulator_planted_bugs PROPERTIES
   LABELS long RUN_SERIAL ON TIMEOUT 43200)
 
-add_test(NAME logical_replication_bug_patterns
-  COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run_planted_bugs.py --simulator logical_replication --check-only)
-add_test(NAME logical_replication_planted_bugs
-  COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run_planted_bugs.py --simulator logical_replication)
-set_tests_properties(logical_replication_planted_bugs PROPERTIES LABELS long RUN_SERIAL ON TIMEOUT 43200)
+foreach(suite logical_replication faults)
+  add_test(NAME ${suite}_bug_patterns
+    COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run_planted_bugs.py --simulator ${suite} --check-only)
+  add_test(NAME ${suite}_planted_bugs
+    COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run_planted_bugs.py --simulator ${suite})
+  set_tests_properties(${suite}_planted_bugs PROPERTIES LABELS long RUN_SERIAL ON TIMEOUT 43200)
+endforeach()

@@ -85,7 +85,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="bugs to check (default: all)")
     parser.add_argument("--simulator", default="simulator",
-                        choices=["simulator", "transaction_simulator", "logical_replication"])
+                        choices=["simulator", "transaction_simulator", "logical_replication", "faults"])
     parser.add_argument("--seed-count", type=int, default=20_000)
     parser.add_argument("--job-count", type=int, default=os.cpu_count())
     parser.add_argument("--check-only", action="store_true", help="only check that each pattern matches")

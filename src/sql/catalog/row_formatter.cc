@@ -11,16 +11,18 @@
 #include "sql/types/modifier.h"
 #include "sql/types/row_codec.h"
 #include "sql/types/text_format.h"
+#include "sql/types/widened_type.h"
 
 namespace tallydb::sql {
 namespace {
 
 // `table` can be null.
-void AddColumn(const Table* table, size_t column_index, const Value& value,
-               FormattedMutation& output) {
+void AddColumn(const Table* table, size_t column_index, Value value, FormattedMutation& output) {
   const bool is_known = table != nullptr && column_index < table->columns.size();
   output.has_unknown_columns |= !is_known;
   if (is_known && table->columns[column_index].is_dropped) return;
+  if (is_known && table->has_widened_columns)
+    value = ApplyWidenedType(value, table->columns[column_index].type.id);
   output.columns.push_back(
       {is_known ? table->columns[column_index].name : fmt::format("column{}", column_index + 1),
        value.IsNull() ? std::nullopt : std::optional(FormatValue(value))});
@@ -162,10 +164,9 @@ std::string FormatLayout(Table table) {
     auto& fields = layout.emplace_back();
     if (column.is_dropped) continue;
     fields["name"] = column.name;
-    FormattedMutation row;
-    AddRowColumns(nullptr, column.missing_value_row, row);
-    if (!row.columns.empty() && row.columns[0].text)
-      fields["initial_value"] = row.columns[0].text.value_or("");
+    std::string_view missing_value_row = column.missing_value_row;
+    if (Value value; ReadRowValue(missing_value_row, value) && !value.IsNull())
+      fields["initial_value"] = FormatValue(ApplyWidenedType(value, column.type.id));
   }
   if (table.primary_key) {
     for (const IndexColumn& column : table.primary_key->columns)

@@ -2,6 +2,7 @@
 
 #include "base/coding.h"
 #include "sql/types/row_codec.h"
+#include "sql/types/widened_type.h"
 
 namespace tallydb::sql {
 namespace {
@@ -22,15 +23,8 @@ Result<size_t> DecodeMappedRow(const Table& table, std::string_view bytes, std::
 }
 
 void ApplyWidenedTypes(const Table& table, std::span<Value> row) {
-  for (size_t index = 0; index < row.size(); ++index) {
-    Value& value = row[index];
-    const TypeId type = table.columns[index].type.id;
-    if (value.GetType() == type || value.IsNull()) continue;
-    if (IsIntegerType(type) || type == TypeId::kTimestampTz)
-      value = Value::MakeInteger(type, value.GetInteger());
-    if (type == TypeId::kText || type == TypeId::kVarchar)
-      value = Value::MakeBytes(type, value.GetBytes());
-  }
+  for (size_t index = 0; index < row.size(); ++index)
+    row[index] = ApplyWidenedType(row[index], table.columns[index].type.id);
 }
 
 }  // namespace
