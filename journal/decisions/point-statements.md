@@ -69,6 +69,7 @@ instructions are those of the SQL thread under Callgrind, with 4 or 16 connectio
 | Search a memtable node without branches | `MemTable::Add`, %; every node runs it | 5.0 | 4.5 |
 | Encode a trigger's `OLD` and `NEW` in one call, and skip fields without decoding them | Instructions of `triggered_transfer` | 196,000 | 172,000 |
 | Scan the words of a simple query with a table | Instructions of a transfer in simple queries | 114,600 | 110,400 |
+| Skip the prefetch of a connection that was active within eight activations | Instructions of a point read with 4 connections; 0.3.0 has 15,300 | 15,900 | 14,900 |
 | [Confirm reads with log entries under a backlog](read-confirmation.md#the-cost-of-the-second-probe) | CPU time of `mix` | 1 | 0.95 (0.83 to 0.99) |
 
 To find the lines of GnuTLS, a test program protected its heap and logged each fault of one round trip: 18 lines of the session, and the state of each direction, which had not been prefetched.

@@ -107,7 +107,15 @@ void Connection::ScheduleActivation() {
 }
 
 void Connection::PrefetchState() {
+  // The memory of this many activations fits the second-level cache.
+  constexpr uint32_t kCachedActivationCount = 8;
+  thread_local uint32_t activation_count = 0;
+  const uint32_t activation_number = ++activation_count;
   const bool has_request = state_ != State::kWaitingForBarrier;
+  const bool is_cached =
+      activation_number - last_request_activation_number_ <= kCachedActivationCount;
+  if (has_request) last_request_activation_number_ = activation_number;
+  if (is_cached) return;
   if (has_request)
     PrefetchLines(&request_memory_, sizeof(PrefetchList) / kPrefetchLineSizeBytes + 1);
   reply_memory_.Prefetch([&](PrefetchList& list) {

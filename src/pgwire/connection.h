@@ -85,7 +85,8 @@ class Connection final : public IoHandler {
   bool has_notifications_ = false;
   bool has_priority_ = false;
   bool is_multiplexed_ = false;
-  bool has_waited_in_backlog_ = false;  // Before the current request.
+  bool has_waited_in_backlog_ = false;           // Before the current request.
+  uint32_t last_request_activation_number_ = 0;  // Counted on this loop.
   PrefetchList reply_memory_;
   MessageStream stream_;
   CommandProcessor processor_;
