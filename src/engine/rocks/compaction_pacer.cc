@@ -96,6 +96,14 @@ uint64_t ComputeCompactionRate(uint64_t pending_bytes, int64_t excess_level0_fil
   return static_cast<uint64_t>(rate * std::exp2(file_count / kLevel0FilesPerDoubling));
 }
 
+uint64_t ChooseSoftBacklogLimit(uint64_t pending_bytes, uint64_t current_limit_bytes,
+                                uint64_t configured_limit_bytes) {
+  if (pending_bytes >= configured_limit_bytes / 2) return configured_limit_bytes;
+  const bool is_moderate =
+      pending_bytes >= configured_limit_bytes / 64 && pending_bytes < configured_limit_bytes / 3;
+  return is_moderate ? 0 : current_limit_bytes;
+}
+
 void EnableCompactionPacing(rocksdb::Options& options) {
   options.rate_limiter = std::make_shared<CompactionRateLimiter>();
   options.listeners.push_back(std::make_shared<CompactionBacklogListener>(options));

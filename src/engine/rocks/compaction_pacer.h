@@ -13,4 +13,10 @@ uint64_t ComputeCompactionRate(uint64_t pending_bytes, int64_t excess_level0_fil
 // rate; see journal/decisions/large-data.md. Flushes are not paced.
 void EnableCompactionPacing(rocksdb::Options& options);
 
+// RocksDB runs one compaction until the backlog reaches a quarter of the soft limit, unless that
+// limit is 0. One cannot follow a busy ledger, so level 0 grows and each lookup becomes slower.
+// Returns the limit that replaces `current_limit_bytes`: 0 while the backlog is moderate.
+uint64_t ChooseSoftBacklogLimit(uint64_t pending_bytes, uint64_t current_limit_bytes,
+                                uint64_t configured_limit_bytes);
+
 }  // namespace tallydb::rocks

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/executor.h"
+#include "engine/rocks/compaction_pacer.h"
 #include "engine/rocks/conversions.h"
 #include "engine/rocks/properties.h"
 #include "engine/rocks/stoppable_sleep.h"
@@ -23,6 +24,7 @@ constexpr uint64_t kConstrainedFileSizeDivisor = 8;
 // With this many table files of free space, no compaction needs small ones.
 constexpr uint64_t kUnconstrainedFileCount = 64;
 constexpr Duration kConstraintPollInterval = std::chrono::milliseconds(200);
+constexpr Duration kBacklogPollInterval = std::chrono::seconds(1);
 constexpr Duration kMinimumRetryPause = std::chrono::seconds(1);
 constexpr Duration kMaximumRetryPause = std::chrono::seconds(30);
 
@@ -47,6 +49,16 @@ uint64_t GetLevel0InputBytes(rocksdb::DB& database) {
 Status SetCompactionsEnabled(rocksdb::DB& database, bool is_enabled) {
   return ConvertStatus(
       database.SetOptions({{"disable_auto_compactions", is_enabled ? "false" : "true"}}));
+}
+
+Status UpdateSoftBacklogLimit(rocksdb::DB& database, uint64_t configured_limit_bytes) {
+  const uint64_t current_limit_bytes = database.GetOptions().soft_pending_compaction_bytes_limit;
+  const uint64_t limit_bytes = ChooseSoftBacklogLimit(
+      GetNumericProperty(database, DatabaseProperties::kEstimatePendingCompactionBytes),
+      current_limit_bytes, configured_limit_bytes);
+  if (limit_bytes == current_limit_bytes) return MakeOkStatus();
+  return ConvertStatus(
+      database.SetOptions({{"soft_pending_compaction_bytes_limit", std::to_string(limit_bytes)}}));
 }
 
 }  // namespace
@@ -89,9 +101,15 @@ std::jthread CompactionSpaceGuard::StartRetryThread(rocksdb::DB& database, Error
     SetThreadName("compact-retry");
     while (!stop_token.stop_requested() && !latch.HasError()) {
       std::unique_lock lock(mutex_);
-      if (!pause_started_.wait(lock, stop_token, [this] { return is_paused_.load(); })) return;
+      const bool is_paused = pause_started_.wait_for(lock, stop_token, kBacklogPollInterval,
+                                                     [this] { return is_paused_.load(); });
       lock.unlock();
-      std::ignore = latch.Update(RetryCompactions(database, stop_token));
+      if (stop_token.stop_requested()) return;
+      // Both change the soft limit, so they share a thread.
+      std::ignore =
+          latch.Update(is_paused ? RetryCompactions(database, stop_token)
+                                 : UpdateSoftBacklogLimit(
+                                       database, options_.soft_pending_compaction_bytes_limit));
     }
   });
 }

@@ -34,5 +34,20 @@ TEST(CompactionPacerTest, TheRateGrowsWithEitherBacklog) {
   EXPECT_GT(ComputeCompactionRate(0, 16), 10 * minimum_rate);
 }
 
+TEST(CompactionPacerTest, TheSoftLimitIsLiftedOnlyFarBelowItself) {
+  constexpr uint64_t kLimitBytes = 6400;
+  uint64_t limit_bytes = kLimitBytes;
+  for (const auto& [pending_bytes, is_lifted] : {std::pair(0, false),
+                                                 {100, true},
+                                                 {0, true},
+                                                 {3000, true},
+                                                 {3200, false},
+                                                 {3000, false},
+                                                 {2000, true}}) {
+    limit_bytes = ChooseSoftBacklogLimit(pending_bytes, limit_bytes, kLimitBytes);
+    EXPECT_EQ(limit_bytes, is_lifted ? 0 : kLimitBytes) << pending_bytes;
+  }
+}
+
 }  // namespace
 }  // namespace tallydb::rocks
