@@ -10,7 +10,9 @@
 namespace tallydb {
 namespace {
 
-constexpr int kMaximumCachedPrefetchCount = 1000;
+// Each disk read permits this many prefetches, so they continue while a 16th of them need the disk.
+constexpr int kPrefetchCountPerDiskRead = 16;
+constexpr int kMaximumRemainingPrefetchCount = 1000;
 // A transaction with more locks would spend much time on prefetches that it does not need.
 constexpr size_t kMaximumPrefetchingLockCount = 16;
 
@@ -42,6 +44,11 @@ void KeyPrefetcher::PrefetchKeys(StatementScope& statement) {
   }
 }
 
+void DependentKeyPrefetcher::Dependency::RecordDiskRead() {
+  remaining_count =
+      std::min(remaining_count + kPrefetchCountPerDiskRead, kMaximumRemainingPrefetchCount);
+}
+
 DependentKeyPrefetcher::Dependency* DependentKeyPrefetcher::FindDependency(
     KeyspaceId locked_keyspace, KeyspaceId inserted_keyspace) {
   for (Dependency& dependency : std::span(dependencies_).first(dependency_count_)) {
@@ -71,8 +78,9 @@ void DependentKeyPrefetcher::RecordDiskRead(TransactionConnection& connection,
         --dependency_count_;
       }
       dependency = &dependencies_[dependency_count_++];
+      *dependency = {locked_keyspace, inserted_keyspace, 0};
     }
-    *dependency = {locked_keyspace, inserted_keyspace, kMaximumCachedPrefetchCount};
+    dependency->RecordDiskRead();
     return;
   }
 }
@@ -103,7 +111,7 @@ void DependentKeyPrefetcher::PrefetchFilters(TransactionConnection& connection,
     Dependency* const dependency = FindDependency(keyspace, candidate.inserted_keyspace);
     if (dependency == nullptr) continue;
     if (fiber_read_count != initial_read_count) {
-      dependency->remaining_count = kMaximumCachedPrefetchCount;
+      dependency->RecordDiskRead();
     } else if (--dependency->remaining_count == 0) {
       *dependency = dependencies_[--dependency_count_];
     }

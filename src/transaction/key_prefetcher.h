@@ -16,7 +16,8 @@ namespace tallydb {
 class StatementScope;
 class TransactionConnection;
 
-// Overlaps the lookups of one kind of check, while about an eighth of them or more need the disk.
+// Overlaps the lookups of one kind of check, while more than a quarter of them need the disk. At a
+// lower rate, the repeated lookups would cost more than they save.
 class KeyPrefetcher {
  public:
   static constexpr size_t kMaximumKeyCount = 32;
@@ -29,13 +30,13 @@ class KeyPrefetcher {
     return result;
   }
 
-  bool ExpectsDiskReads() const { return score_ > kDiskReadScore; }
+  bool ExpectsDiskReads() const { return score_ > 4 * kDiskReadScore; }
   void AddKey(std::string_view key) { rows_.push_back({std::string(key)}); }
   // Looks up and removes the added keys. Can suspend.
   void PrefetchKeys(StatementScope& statement);
 
  private:
-  static constexpr int kDiskReadScore = 8;
+  static constexpr int kDiskReadScore = 3;
 
   void RecordLookup(bool has_read_disk) {
     score_ = has_read_disk ? std::min(score_ + kDiskReadScore, 16 * kDiskReadScore)
@@ -61,6 +62,8 @@ class DependentKeyPrefetcher {
 
  private:
   struct Dependency {
+    void RecordDiskRead();
+
     KeyspaceId locked_keyspace;
     KeyspaceId inserted_keyspace;
     int remaining_count;  // Of prefetches without a disk read, until it is removed.

@@ -65,14 +65,14 @@ TEST_F(KeyPrefetcherTest, PrefetchesDependentKeysOnlyWhileTheyNeedDiskUnderConte
                           MakeKey(kPostingsKeyspace, "c/1")));
 
   snapshot_->is_on_disk = false;
-  for (int number = 0; number < 1000; ++number) RunTransfer(std::to_string(number), false);
+  for (int number = 0; number < 32; ++number) RunTransfer(std::to_string(number), false);
   EXPECT_EQ(RunTransfer("d", /*is_contended=*/true).size(), 2);
 }
 
 TEST_F(KeyPrefetcherTest, ReadsOnlyUnknownKeysAndStopsWithoutDiskReads) {
   KeyPrefetcher prefetcher;
   const auto transaction = Begin();
-  for (const char* name : {"own 1", "own 2"}) {
+  for (const char* name : {"own 1", "own 2", "own 3", "own 4", "own 5"}) {
     EXPECT_FALSE(prefetcher.ExpectsDiskReads());
     ASSERT_OK(prefetcher.RunCheck([&] { return WriteRow(*transaction, name, "1"); }));
   }
@@ -85,6 +85,25 @@ TEST_F(KeyPrefetcherTest, ReadsOnlyUnknownKeysAndStopsWithoutDiskReads) {
 
   for (int count = 0; count < 32; ++count) ASSERT_OK(prefetcher.RunCheck(MakeOkStatus));
   EXPECT_FALSE(prefetcher.ExpectsDiskReads());
+}
+
+using RowCacheAdmissionTest = TransactionFixture;
+
+TEST_F(RowCacheAdmissionTest, InsertedKeyStaysOutOfTheRowCacheAlthoughItIsLockedTwice) {
+  const auto count_misses = [&] {
+    return database_.GetManager().GetStatistics().row_cache_miss_count;
+  };
+  for (int number = 0; number < 20'000; ++number) {
+    const auto transaction = Begin();
+    const std::string key = MakeRowKey(std::to_string(number));
+    std::string value;
+    ASSERT_OK(transaction->GetRowLocker().LockKeyIfAbsent(key, {}, value).GetStatus());
+    ASSERT_TRUE(GetValueOrAbort(transaction->Insert(key, "1")));
+    ASSERT_OK(transaction->Commit());
+  }
+  const uint64_t miss_count = count_misses();
+  EXPECT_EQ(LockRow(*Begin(), "0"), "1");
+  EXPECT_EQ(count_misses(), miss_count + 1);
 }
 
 }  // namespace

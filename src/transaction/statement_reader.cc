@@ -289,7 +289,9 @@ Status StatementReader::PrefetchRows(std::span<PrefetchedRow> rows) {
   }
   ReadRowsInParallel(*view.snapshot, uncached_rows);
   for (const PrefetchedRow* row : uncached_rows) {
-    if (cache != nullptr && row->is_found) CacheCommittedRow(view, row->key, row->value);
+    // Most rows from the disk are not read again. The others are then in the block cache.
+    if (cache != nullptr && row->is_found && !row->has_read_disk)
+      CacheCommittedRow(view, row->key, row->value);
   }
   return {};
 }

@@ -117,10 +117,11 @@ RowModeSet RowShard::GetOtherModes(const RowLock& lock, const LockOwner& owner) 
 
 RowLock& RowShard::FindOrAddLock(std::string_view key, uint64_t hash, size_t value_capacity) {
   RowEntry* entry = cache.FindEntry(key, hash);
-  if (entry) {
-    entry->is_worth_caching = entry->is_recently_used = true;
-  } else {
+  if (entry == nullptr) {
     entry = &cache.AddEntry(key, hash, value_capacity);
+  } else if (entry->version.presence != RowPresence::kAbsent) {
+    // ON CONFLICT locks a new key twice, which is no sign of a later use.
+    entry->is_worth_caching = entry->is_recently_used = true;
   }
   if (!entry->lock) entry->lock = new RowLock{.hash = hash, .entry = entry};
   return *entry->lock;
