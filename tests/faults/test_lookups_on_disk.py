@@ -1,5 +1,6 @@
 """Lookups that miss every cache, which overlap or are skipped."""
 
+import hashlib
 import os
 import random
 from concurrent.futures import ThreadPoolExecutor
@@ -118,3 +119,39 @@ def test_generated_uuid_is_duplicate_on_next_primary(start_fault_group, replace_
         for payment_id in committed_id, prepared_id, new_id:
             with pytest.raises(psycopg.errors.UniqueViolation), generator.transaction():
                 generator.execute(f"INSERT INTO payments VALUES ('{payment_id}')")
+
+
+def test_uniqueness_and_foreign_key_checks_find_keys_that_are_on_disk(start_group):
+    group = start_group(1)
+    node = group.nodes[0]
+    with group.connect() as connection:
+        connection.execute(f"""
+            CREATE TABLE orders (id int PRIMARY KEY, code text UNIQUE, memo text);
+            CREATE TABLE items (order_id bigint REFERENCES orders, code text REFERENCES orders (code));
+            INSERT INTO orders SELECT 2 * n, md5((2 * n)::text), repeat(n::text, 100)
+                FROM generate_series(0, {ROW_COUNT - 1}) n""")
+    node.kill()
+    drop_table_files_from_page_cache(node)
+    group.start()
+
+    order_ids = random.Random(1).sample(range(2, 2 * ROW_COUNT, 2), 1100)
+    insert_items = "INSERT INTO items SELECT id, nullif(md5(id::text), %s) FROM unnest(%s::int[]) id"
+    with group.connect() as connection:
+        with pytest.raises(psycopg.errors.ForeignKeyViolation, match=r"\(order_id\)=\(7\)"):
+            connection.execute(insert_items, ("", order_ids[:150] + [7, 9] + order_ids[150:300]))
+        null_code = hashlib.md5(str(order_ids[310]).encode()).hexdigest()
+        assert connection.execute(insert_items, (null_code, order_ids[300:600])).rowcount == 300
+        new_ids = [order_id + index % 2 for index, order_id in enumerate(order_ids[600:900])]
+        inserted_rows = connection.execute("""
+            INSERT INTO orders SELECT id, md5(id::text) FROM unnest(%s::int[]) id
+            ON CONFLICT DO NOTHING RETURNING id""", (new_ids,)).fetchall()
+        assert inserted_rows == [(order_id,) for order_id in new_ids[1::2]]
+
+        # The first error is that of the first row, although later rows were computed.
+        insert_orders = """INSERT INTO orders SELECT nullif(id, -1), (100 / id)::text || '/' || id
+                           FROM unnest(%s::int[]) id ON CONFLICT (id) DO NOTHING"""
+        errors = psycopg.errors
+        for index, (last_ids, error) in enumerate([([-1, 0], errors.NotNullViolation),
+                                                   ([0, -1], errors.DivisionByZero)]):
+            with pytest.raises(error):
+                connection.execute(insert_orders, (order_ids[900 + 100 * index:][:100] + last_ids,))

@@ -4,6 +4,7 @@
 
 #include "sql/analyzer/properties.h"
 #include "sql/executor/partition_access.h"
+#include "sql/executor/writes/check_prefetch.h"
 #include "sql/executor/writes/conflict_finder.h"
 #include "sql/executor/writes/constraint_checks.h"
 #include "sql/executor/writes/lock_rows.h"
@@ -357,12 +358,20 @@ class Insert final : public Modify {
  public:
   using Modify::Modify;
 
+  Status Open() override {
+    batch_.reset();
+    return Modify::Open();
+  }
+
+  void Close() override {
+    batch_.reset();
+    Modify::Close();
+  }
+
   Result<bool> WriteNextRow() override {
     while (true) {
-      ASSIGN_OR_RETURN(const bool has_row, input_->Next());
+      ASSIGN_OR_RETURN(const bool has_row, ReadInsertedRow());
       if (!has_row) return false;
-      evaluator_.ResetArena(arena_);
-      RETURN_IF_ERROR(evaluator_.EvaluateAll(modification_.inserted_values, inserted_row_.data()));
       const TriggerGroup* group = modification_.insert_triggers;
       if (HasBeforeRowTriggers(group)) {
         // The trigger of a named partition can still bring the row within its bounds.
@@ -382,14 +391,13 @@ class Insert final : public Modify {
         ASSIGN_OR_RETURN(const bool is_reserved, TryReserve(*target));
         if (is_reserved) return true;
       }
-      bool has_conflict = false;
-      if (modification_.on_conflict) {
-        ASSIGN_OR_RETURN(has_conflict, target->conflicts.FindConflict(inserted_row_, row_));
+      if (key_prefetcher_.ExpectsDiskReads() && !batch_) [[unlikely]] {
+        AddUniqueKeys(*target->rules.table, inserted_row_, key_prefetcher_);
+        key_prefetcher_.PrefetchKeys(execution_.GetStatement());
       }
-      if (!has_conflict) {
-        RETURN_IF_ERROR(
-            triggers_.WriteAndQueueEvents(group, *target->rules.table, {}, inserted_row_,
-                                          [&] { return target->writer.Insert(inserted_row_); }));
+      ASSIGN_OR_RETURN(const bool is_inserted,
+                       key_prefetcher_.RunCheck([&] { return TryInsertRow(*target); }));
+      if (is_inserted) {
         std::ranges::copy(inserted_row_, row_.begin());
         SetXmax(/*is_inserted=*/true);
         return true;
@@ -401,6 +409,39 @@ class Insert final : public Modify {
   }
 
  private:
+  Result<bool> ComputeInsertedRow() {
+    ASSIGN_OR_RETURN(const bool has_row, input_->Next());
+    if (!has_row) return false;
+    evaluator_.ResetArena(arena_);
+    RETURN_IF_ERROR(evaluator_.EvaluateAll(modification_.inserted_values, inserted_row_.data()));
+    return true;
+  }
+
+  Result<bool> ReadInsertedRow() {
+    if (batch_ && batch_->IsExhausted()) batch_.reset();
+    if (!batch_) {
+      if (!key_prefetcher_.ExpectsDiskReads() || !can_compute_ahead_) [[likely]]
+        return ComputeInsertedRow();
+      batch_ = std::make_unique<InsertedRowBatch>(
+          table_, inserted_row_, [this] { return ComputeInsertedRow(); }, key_prefetcher_);
+      key_prefetcher_.PrefetchKeys(execution_.GetStatement());
+    }
+    evaluator_.ResetArena(arena_);
+    return batch_->ReadNextRow(inserted_row_);
+  }
+
+  // Returns false if ON CONFLICT has found a row.
+  Result<bool> TryInsertRow(WriteTarget& target) {
+    if (modification_.on_conflict) {
+      ASSIGN_OR_RETURN(const bool has_conflict, target.conflicts.FindConflict(inserted_row_, row_));
+      if (has_conflict) return false;
+    }
+    RETURN_IF_ERROR(triggers_.WriteAndQueueEvents(
+        modification_.insert_triggers, *target.rules.table, {}, inserted_row_,
+        [&] { return target.writer.Insert(inserted_row_); }));
+    return true;
+  }
+
   // Rows store no transaction identifier, so an updated row reports PostgreSQL's "frozen".
   void SetXmax(bool is_inserted) {
     if (modification_.xmax_slot)
@@ -452,6 +493,9 @@ class Insert final : public Modify {
   const std::span<Value> inserted_row_ = evaluator_.GetSlots(modification_.inserted_slots);
 
   std::string reserved_key_;
+  KeyPrefetcher key_prefetcher_;
+  const bool can_compute_ahead_ = CanComputeRowsAhead(execution_.GetPlan().statement, *node_.query);
+  std::unique_ptr<InsertedRowBatch> batch_;
 };
 
 }  // namespace

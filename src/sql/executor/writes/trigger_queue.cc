@@ -14,6 +14,7 @@
 #include "sql/executor/execution.h"
 #include "sql/executor/partition_access.h"
 #include "sql/executor/records/record_index.h"
+#include "sql/executor/writes/check_prefetch.h"
 #include "sql/executor/writes/constraint_checks.h"
 #include "sql/executor/writes/deferrable_keys.h"
 #include "sql/executor/writes/deferred_checks.h"
@@ -149,11 +150,17 @@ Status TriggerQueue::RunPendingEvents() {
 
 Status TriggerQueue::RunEvents(const RecordStore& events, UserTriggers::Pass pass) {
   RecordStore::Reader reader(events);
-  for (Record event;;) {
+  ParentKeyReader parent_keys(execution_.GetPlan().statement, events);
+  for (size_t event_index = 0;; ++event_index) {
     RETURN_IF_ERROR(execution_.GetStatement().CheckInterrupts());
+    Record event;
     ASSIGN_OR_RETURN(const bool has_event, reader.ReadNext(event));
     if (!has_event) return {};
-    RETURN_IF_ERROR(RunEvent(event, pass));
+    if (key_prefetcher_.ExpectsDiskReads() && pass == UserTriggers::Pass::kFire) [[unlikely]] {
+      RETURN_IF_ERROR(parent_keys.AddParentKeys(event_index, key_prefetcher_));
+      key_prefetcher_.PrefetchKeys(execution_.GetStatement());
+    }
+    RETURN_IF_ERROR(key_prefetcher_.RunCheck([&] { return RunEvent(event, pass); }));
   }
 }
 

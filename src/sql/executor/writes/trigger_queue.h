@@ -7,6 +7,7 @@
 #include "sql/executor/table_layout.h"
 #include "sql/executor/writes/user_triggers.h"
 #include "sql/tree/query.h"
+#include "transaction/key_prefetcher.h"
 #include "transaction/statement_scope.h"
 
 namespace tallydb::sql {
@@ -100,6 +101,7 @@ class TriggerQueue {
   std::unique_ptr<RecordStore> pending_events_;
   std::unique_ptr<RecordStore> spare_events_;  // Empty; becomes the next pending_events_.
   std::string payload_;
+  KeyPrefetcher key_prefetcher_;
   std::vector<Binding> bindings_;  // By ReferentialTrigger::index, or empty.
   std::string child_bytes_;
   std::vector<Value> child_row_;
