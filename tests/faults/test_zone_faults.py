@@ -18,7 +18,6 @@ import itertools
 import select
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import psycopg
 import pytest
@@ -52,17 +51,11 @@ def cut_power(scenario, nodes):
     yield
 
 
-def is_paused(node):
-    """Threads keep running for a moment after SIGSTOP is sent."""
-    paths = Path(f"/proc/{node.get_pid()}").glob("task/*/status")
-    return all("(stopped)" in path.read_text() for path in paths)
-
-
 @contextlib.contextmanager
 def pause_nodes(scenario, nodes):
     for node in nodes:
         node.pause()
-    wait_until(lambda: all(map(is_paused, nodes)), f"{nodes} are paused", ignored_errors=OSError)
+    wait_until(lambda: all(node.is_paused() for node in nodes), f"{nodes} are paused", ignored_errors=OSError)
     yield
     for node in nodes:
         node.resume()

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
+from faults.file_damage import FREQUENT_SCRUB_SETTINGS
 from operations.node_service import start_server
 from operations.test_zones import ALL_ZONES_TEXT, OVERRIDE_FLAG, wait_for_status
 from operations.upgrades import finalize_upgrade, restart_nodes
@@ -185,3 +186,25 @@ def test_fleet_has_log_only_machines(work_directory, base_port):
     assert "127.0.0.5" not in (work_directory / "secrets/g.env").read_text()
     run_tallydb("fleet", "restore-point", "--topology", path, "--name", "first")
     run_tallydb("fleet", "reconcile", "--topology", path, "--match", "gid")
+
+
+def test_scrub_repairs_the_files_of_a_log_only_voter(start_group):
+    group = start_group(6, zone_count=3, log_segment_size_mb=1, engine_sync_interval_ms=500,
+                        **FREQUENT_SCRUB_SETTINGS)
+    node = group.nodes[4]
+    with group.connect() as connection:
+        connection.execute("CREATE TABLE blobs (body bytea)")
+        for _ in range(10):
+            connection.execute("INSERT INTO blobs VALUES (%s)", [os.urandom(400_000)])
+    wait_until(lambda: len(list(node.data_directory.glob("log/*.log"))) > 3, "three segments are closed")
+    segment_path = sorted(node.data_directory.glob("log/*.log"))[2]
+    state_path = node.data_directory / "identity"
+    expected_state = state_path.read_bytes()
+    with segment_path.open("r+b") as file:
+        file.seek(5000)
+        file.write(bytes(1000))
+    state_path.write_bytes(bytes(len(expected_state)))
+
+    wait_until(lambda: not segment_path.exists(), "the damaged segment is purged")
+    wait_until(lambda: state_path.read_bytes() == expected_state, "the state file is repaired")
+    verify_copies(group)

@@ -112,7 +112,8 @@ Status Scrubber::RecheckDamageIfDue() {
 
 Result<Duration> Scrubber::SelectAndRunStep() {
   RETURN_IF_ERROR(RecheckDamageIfDue());
-  if (!storage_.has_engine) return context_.options.maintenance_interval;
+  if (!storage_.has_engine && !context_.options.is_log_only)
+    return context_.options.maintenance_interval;
   if (pending_files_.empty() || !pending_files_.front().is_suspect) EnqueueSuspectFiles();
   if (!pending_files_.empty()) return VerifyFileBlock();
   if (is_in_pass_) return next_log_index_ <= last_log_index_ ? VerifyLogEntries() : FinishPass();
