@@ -148,6 +148,7 @@ class ZoneSimulation : GroupSimulation {
     Machine& full_disk_machine = random.DrawPercent(50) ? *log_only_[0] : *full_.back();
     SetDiskFull(full_disk_machine, random.DrawPercent(50));
     std::vector<LogIndex> former_start_indexes;
+    former_start_indexes.reserve(machines_.size());
     for (Machine& machine : machines_) former_start_indexes.push_back(GetLogStartIndex(machine));
     context_.scheduler.RunFor(kMaximumOutage);
 
