@@ -52,11 +52,14 @@ Status WaitUntilWritersStop(MigrationSide& source, const MigratedTables& migrate
   std::string oids = "0";
   for (const sql::SourceTable& table : migrated.tables) oids += fmt::format(", {}", table.oid);
   const std::string query = fmt::format(
-      "SELECT 'the prepared transaction ' || quote_literal(gid) FROM pg_prepared_xacts WHERE "
-      "database = current_database() UNION ALL "
-      "SELECT 'a writer with process id ' || pid FROM pg_locks JOIN pg_database d ON d.oid = "
-      "database WHERE datname = current_database() "
-      "AND mode = 'RowExclusiveLock' AND pid IS NOT NULL AND relation IN ({}) LIMIT 1",
+      "SELECT 'the prepared transaction ' || quote_literal(gid) FROM pg_prepared_xacts "
+      "WHERE database = current_database() UNION ALL "
+      "SELECT 'the subscription ' || subname || ', which the fence cannot stop' "
+      "FROM pg_subscription s JOIN pg_subscription_rel ON srsubid = s.oid "
+      "WHERE subenabled AND srrelid IN ({0}) UNION ALL "
+      "SELECT 'a writer with process id ' || pid FROM pg_locks JOIN pg_database d "
+      "ON d.oid = database WHERE datname = current_database() AND mode = 'RowExclusiveLock' "
+      "AND pid IS NOT NULL AND relation IN ({0}) LIMIT 1",
       oids);
   const MonotonicTime start_time = GetSystemMonotonicTime();
   for (MonotonicTime write_time = start_time;

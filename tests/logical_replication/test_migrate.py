@@ -8,7 +8,7 @@ import psycopg
 import pytest
 from psycopg.conninfo import make_conninfo
 
-from logical_replication.subscriptions import execute_sql
+from logical_replication.subscriptions import create_subscription, execute_sql
 from logical_replication.transfer_load import SCHEMA, TransferLoad, read_ledger
 from support.commands import run_command
 from support.paths import POSTGRESQL_BIN_DIRECTORY, REPOSITORY_DIRECTORY, TALLYDB_EXECUTABLE
@@ -134,6 +134,15 @@ def test_differences_are_reported(start_server):
     run_migrate("cutover", source, target, expected_error="different tables or columns")
     execute_sql(source, "CREATE TABLE fees (id int PRIMARY KEY)")
     run_migrate("cutover", source, target, expected_error='has not copied table "public"."fees"')
+
+
+def test_subscription_of_the_source_is_a_writer(start_server):
+    origin, source, target = (start_server("tallydb") for _ in range(3))
+    execute_sql(origin, f"{SCHEMA}; CREATE PUBLICATION capture FOR ALL TABLES")
+    execute_sql(source, SCHEMA)
+    create_subscription(source, origin)
+    run_migrate("start", source, target)
+    run_migrate("cutover", source, target, "--timeout", "2", expected_error="still has the subscription s")
 
 
 def test_killed_cutover_can_be_repeated(start_server):
