@@ -19,6 +19,7 @@ None lost a commit or gave a wrong SQL result.
 | `log dump` without `--follow` stopped at a primary key that was dropped without a rewrite | Every reader of the log keeps a copy by key | Fixed |
 | After `timestamp` had been widened to `timestamptz`, `log dump` printed the rows of an escrow update without `+00` | A logged row has the types of its columns. An escrow commit copies the other columns' bytes | Fixed |
 | `REFRESH MATERIALIZED VIEW` read an audited table without a `read` record | Every plan is authorized through a prepared statement | Fixed |
+| Before `upgrade finalize`, a view can use a new system view or `to_number` pattern, and then fails under release 0.3.0. That was known for functions | Only columns and type names depend on the format | Open: `upgrade/new_builtin_blocks_return_to_previous_release` |
 
 Three finds had one cause: a log-only node reuses the state of a node that waits for its seed. Each test of `has_engine` and `is_rebuilding` outside `src/replication` was
 listed afterwards, without another find.
@@ -55,6 +56,7 @@ These checks used scripts that are not in the repository.
 | Constraints that must not replace a scan (NULL, casts that round or truncate, `NOT VALID`), and indexes whose values depend on a widened type | About 200 statements |
 | Row comparisons, conditions below windows and `DISTINCT ON`, and `DISTINCT ... LIMIT`, compared with PostgreSQL 18 | 22,569 queries |
 | Random role statements are allowed only if PostgreSQL 18 allows them | 18,245 statements |
+| The schema changes above before `upgrade finalize`, and a return to release 0.3.0; the OIDs and columns of its system objects after an upgrade | One run each |
 | `force-new-group --append-log` with the log of a log-only voter, with and without a gap; a damaged segment on the log-only voter that wins an election; the fleet commands | One run each |
 
 PostgreSQL is not always the right oracle. With an index on `(b, c DESC NULLS LAST)`, version 18 returned fewer rows for `(b, c) > (x, y)` than with
