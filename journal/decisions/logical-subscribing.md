@@ -51,3 +51,37 @@ No marker row is needed: `pg_stat_subscription.latest_end_lsn` has the same mean
 
 A TallyDB subscriber pauses at the position of a source snapshot. PostgreSQL cannot, so its publisher's tables are locked until it has caught up.
 The command hashes `COPY` output itself, so the result depends on no hash function or encoding of a server. That reads both databases over the network.
+
+## Prefetching
+
+The applier is one thread, so a ledger on disk limits it to one read at a time. Sixteen threads now read the rows of the queued messages.
+They only warm the engine's caches. Filling the row cache too would save at most the 12% that cached engine reads cost the applier.
+
+Uniform transfers over 10 million accounts, with the table files dropped from the page cache, on six cores that other processes saturated:
+
+| Version | Transactions/s, three alternating runs |
+|---|---|
+| No prefetch | 4,849, 4,646, 4,536 |
+| Prefetch when a chunk arrives (backlogs a third as long) | 9,065, 12,366, 8,593. The first 4 MiB arrive before any table is described |
+| Prefetch when the applier takes an earlier chunk | 15,395, 11,588, 14,882 |
+
+With cached rows, the applier's 14.8 µs per transfer on those cores were 30% locks and lookups, 17% the commit, and otherwise flat.
+The sender needed 2.6 µs.
+
+## The copy's limit
+
+In a resumed round, locks and duplicate lookups were 49% of a worker's time, and releasing the locks 11%. Each key was looked up twice, and now once;
+that gain was not measured by itself. Skipping the lookup was rejected: a local type can map two source keys to one, and a row would be lost without an error.
+
+## Planted bugs
+
+`tests/logical_replication/planted_bugs.toml` has three bugs of the subscriber and two of the sender. The fault tests detected all five at their first run.
+An independent model tester (audit) found one defect: PostgreSQL describes a partition that it publishes through its root, and the applier required that table.
+
+## Not built
+
+| Item | Reason |
+|---|---|
+| `pg_current_snapshot` | Debezium's read-only incremental snapshot compares it with the stream's 32-bit transaction ids. Those derive from the LSN and wrap every 4,096 entries, and differ from `pg_current_xact_id`. It needs a stored, dense commit counter. Without one, the function would give wrong windows, so it fails with 0A000 |
+| One decoder for the sender and `log dump` | They share the record reader and the row codec. Above that, `log dump` needs the mutations of every table, of prepares and of earlier releases, and the sender needs change lists |
+| Parallel apply | A mechanism for dependencies between transactions, while one thread is near the target with cached rows |
