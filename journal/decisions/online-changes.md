@@ -47,13 +47,37 @@ Row locks decoded a partition's row with the partitioned table's definition, so 
 usually rewrote it. They now find the partition by the row's keyspace.
 
 Wrong guesses: that `DecodeTableRow` always gets a whole definition (index builds and their verification copied single fields), and that the end of a statement
-could compare the old and the new definition by index (publications saw a type change).
+could compare the old and the new definition by index (publications saw a type change). `Catalog::GetTables` omits views, so at first they kept their old indexes
+and read other columns. The generator had missed that, because it shifted only the last columns; it now shifts all of them, under a view.
 
 ## Proofs from a CHECK
 
 The implication test of partial indexes assumes that its premise is true, but a `CHECK` also accepts NULL. `ConditionSolver` computes the key ranges for which
 a constraint is certainly false, so anything unknown only shrinks the proof. The generator fills each table with every value that its constraint accepts,
 changes the time zone, and requires PostgreSQL's outcome and no more rows read.
+
+## Results
+
+Four writers insert into and update the changed table, beside `tallydb bench` at 5,000 transfers/s on 300 connections. The server and the clients share six reserved
+cores (twelve for four nodes) of a machine whose disk has other users; steal was below 0.2%. Each cell has the statement's time and the longest gap between commits of
+the changed table, in ms. The first run's cores were not idle at its start.
+
+| Change | 50 million rows, one node | The same again | 10 million rows, four nodes |
+|---|---|---|---|
+| None (`SELECT 1`) | 20, 31 | 1, 14 | 1, 10 |
+| `SET NOT NULL` | 7, 18 | 9, 10 | 4, 8 |
+| Two columns to `bigint` | 13, 49 | 10, 17 | 18, 16 |
+| Replace the primary key | 18, 41 | 29, 33 | 12, 14 |
+| Create a partitioned table, and attach the table, which has a dropped column | 39, 40 | 41, 44 | 24, 28 |
+| A column of the partitioned table to `bigint` | 46, 30 | 18, 24 | 23, 23 |
+| Detach, and attach as the default partition | 30, 16 | 16, 28 | 18, 15 |
+| A new partition beside it | 28, 72 | 14, 42 | 20, 17 |
+
+The main job did not run at 40,000/s, and the cost of the second read of a secondary key was not measured.
+
+Reading the change again found that a serializable read of a key outlasts its table lock after `ROLLBACK TO`. The rewrite had invalidated such readers by dropping the keyspace;
+the drop of a key now does so itself. An independent model tester (schema changes) found that `log dump` printed an old `timestamp` tag after an escrow update, and stopped
+at a dropped key even without `--follow`. A planted bug showed that the binary protocol hides a wrong integer tag, so the fault test checks a narrowing cast.
 
 ## Page queries
 

@@ -1,5 +1,6 @@
 """Schema changes that neither rewrite nor read the rows, on tables above the size of a small table."""
 
+import re
 from random import Random
 
 import psycopg
@@ -21,7 +22,8 @@ CREATE TABLE source AS SELECT i, i + 7 AS new_id, 'j' AS junk, i % 20 AS day, i 
 CREATE TABLE entries ({COLUMNS}, CONSTRAINT entries_key PRIMARY KEY (id, day));
 CREATE TABLE ledger ({COLUMNS}, CONSTRAINT ledger_key PRIMARY KEY (id, day)) PARTITION BY RANGE (day);
 CREATE TABLE low PARTITION OF ledger FOR VALUES FROM (0) TO (10);
-CREATE TABLE high ({COLUMNS}, CONSTRAINT high_key PRIMARY KEY (id, day));
+CREATE TABLE high (unused int, {COLUMNS}, CONSTRAINT high_key PRIMARY KEY (id, day));
+ALTER TABLE high DROP unused;
 INSERT INTO entries TABLE source;
 INSERT INTO low SELECT * FROM source WHERE day < 10;
 INSERT INTO high SELECT * FROM source WHERE day >= 10;
@@ -33,6 +35,7 @@ CREATE TABLE notes (id int, day int, FOREIGN KEY (id, day) REFERENCES entries ON
     CASCADE);
 INSERT INTO notes SELECT i, day FROM source WHERE i < 30;
 """
+CREATE_VIEW = "CREATE OR REPLACE VIEW recent AS SELECT day, new_id FROM high WHERE day > 17"
 ALL_TABLES = ["entries", "ledger", "high"]
 
 
@@ -73,9 +76,8 @@ SCHEMA_CHANGES = [
     "ALTER TABLE ledger ADD fee int DEFAULT 1; ALTER TABLE high ADD IF NOT EXISTS fee int DEFAULT 2",
     "ALTER TABLE ledger ADD fee int DEFAULT 1",
     "ALTER TABLE ledger <DROP fee|ALTER fee TYPE bigint>",
-    *["ALTER TABLE ledger ATTACH PARTITION high FOR VALUES FROM (10) TO (20)"] * 8,
+    *[f"{CREATE_VIEW}; ALTER TABLE ledger ATTACH PARTITION high FOR VALUES FROM (10) TO (20)"] * 8,
     *["ALTER TABLE ledger DETACH PARTITION high"] * 2,
-    "CREATE VIEW recent AS SELECT day, new_id FROM high WHERE day > 17",
     "DROP VIEW recent",
 ]
 STATEMENTS = [
@@ -134,7 +136,7 @@ def compare_random_statements(servers, random):
         templates = [random.choice(SCHEMA_CHANGES), *random.choices(STATEMENTS, k=12)]
         if is_in_transaction:
             # A snapshot cannot read an index that is built for a partition afterwards; see partitioning.md.
-            keeps_snapshot = random.random() < 0.5 and "ATTACH" not in templates[0]
+            keeps_snapshot = random.random() < 0.5 and not re.search("ATTACH|REINDEX", templates[0])
             servers.execute("BEGIN ISOLATION LEVEL REPEATABLE READ" if keeps_snapshot else "BEGIN")
         for template in random.sample(templates, len(templates)):
             statement = expand_nested_template(random, template, CHOICES)
@@ -151,6 +153,72 @@ def compare_random_statements(servers, random):
     servers.assert_no_differences(minimum_success_count=400)
 
 
+DEPENDENT_STATEMENTS = """
+CREATE TABLE rates (day int PRIMARY KEY); INSERT INTO rates SELECT generate_series(0, 9)
+CREATE TABLE old (a int, b int, id serial PRIMARY KEY, c int, day int NOT NULL REFERENCES rates, amount int)
+ALTER TABLE old ADD fee int GENERATED ALWAYS AS (amount / 10) STORED, ADD note text DEFAULT 'old'
+INSERT INTO old (a, b, c, day, amount) SELECT 1, 2, 3, i % 10, i FROM generate_series(1, 1500) i
+ALTER TABLE old DROP a, DROP b, DROP c; CREATE INDEX covering ON old (amount) INCLUDE (note) WHERE day > 1
+CREATE UNIQUE INDEX spare ON old (id, day)
+ALTER TABLE old DROP CONSTRAINT old_pkey, ADD PRIMARY KEY USING INDEX spare
+CREATE VIEW large AS SELECT id, amount, note FROM old WHERE amount > 1497
+CREATE VIEW everything AS TABLE old
+CREATE MATERIALIZED VIEW totals AS SELECT y, sum(z) FROM old o (x, y, z) GROUP BY y
+CREATE POLICY recent ON old USING (day > 5); CREATE POLICY used ON rates USING (day IN (SELECT day FROM old))
+COMMENT ON COLUMN old.amount IS 'cents'; GRANT SELECT (amount) ON old TO PUBLIC
+CREATE TABLE parent (LIKE old INCLUDING GENERATED, PRIMARY KEY (id, day)) PARTITION BY LIST (day)
+PREPARE lookup AS SELECT * FROM old WHERE id = $1; EXECUTE lookup(5)
+ALTER TABLE parent ATTACH PARTITION old FOR VALUES IN (0, 1, 2, 3, 4, 5, 6, 7, 8, 9)
+CREATE TABLE fresh PARTITION OF parent DEFAULT
+EXECUTE lookup(5)
+TABLE large
+UPDATE everything SET amount = amount + 100 WHERE id = 7 RETURNING *
+INSERT INTO old (day, amount) VALUES (3, 30) RETURNING *
+INSERT INTO old (day, amount) VALUES (11, 30)
+DELETE FROM rates WHERE day = 3
+UPDATE parent SET day = 20 WHERE id = 9 RETURNING *
+MERGE INTO parent p USING (VALUES (9), (10)) v (id) ON p.id = v.id WHEN MATCHED THEN UPDATE SET amount = 990
+SELECT * FROM parent WHERE id IN (9, 10) AND day IN (0, 20) FOR UPDATE
+SELECT pg_get_serial_sequence('old', 'id'), pg_get_indexdef('covering'::regclass)
+SELECT attname, col_description(attrelid, attnum), attacl IS NULL FROM pg_attribute \
+    WHERE attrelid = 'old'::regclass AND attnum > 0 AND NOT attisdropped
+ALTER TABLE parent DROP note
+ALTER TABLE parent RENAME amount TO cents
+TABLE large
+REFRESH MATERIALIZED VIEW totals; TABLE totals
+REINDEX INDEX CONCURRENTLY spare
+CREATE TABLE copy (LIKE old INCLUDING ALL); INSERT INTO copy (id, day) VALUES (1, 1), (1, 1)
+CREATE TABLE refs (id int, day int, FOREIGN KEY (id, day) REFERENCES parent ON DELETE CASCADE)
+INSERT INTO refs VALUES (9, 20), (10, 0); DELETE FROM parent WHERE id IN (9, 10); TABLE refs
+ALTER TABLE parent ADD late int DEFAULT 8; UPDATE parent SET late = 9 WHERE id = 12
+SELECT * FROM parent WHERE id BETWEEN 11 AND 13 ORDER BY id, day
+ALTER TABLE parent ADD token float8 DEFAULT random() * 0; SELECT * FROM parent WHERE id = 12
+DROP TABLE refs; TRUNCATE old; INSERT INTO old (day) VALUES (1); TABLE parent
+DROP MATERIALIZED VIEW totals
+DROP VIEW large, everything; DROP POLICY used ON rates; ALTER TABLE parent DETACH PARTITION old
+ALTER TABLE old DROP id; SELECT to_regclass('old_id_seq')
+"""
+
+
+def test_dependents_of_a_renumbered_table(servers):
+    for statement in DEPENDENT_STATEMENTS.strip().splitlines():
+        servers.compare(statement)
+    servers.assert_no_differences(minimum_success_count=35)
+
+
+def test_view_that_predates_a_dropped_column_prevents_renumbering(servers, single_node_group):
+    view = "CREATE OR REPLACE VIEW amounts AS SELECT z FROM old o ({})"
+    attachment = "ALTER TABLE parent ATTACH PARTITION old DEFAULT"
+    with single_node_group.connect() as connection:
+        connection.execute(f"""CREATE TABLE old AS SELECT 1 junk, 2 AS day, 3 amount, 4 fee;
+            {view.format('x, y, z')}; ALTER TABLE old DROP junk;
+            CREATE TABLE parent (LIKE old) PARTITION BY LIST (day)""")
+        with pytest.raises(psycopg.errors.FeatureNotSupported):
+            connection.execute(attachment)
+        connection.execute(f"{view.format('y, z')}; {attachment}")
+        assert query_value(connection, "TABLE amounts") == 3
+
+
 def measure_cost(connection, statement):
     """Returns the tables whose rows `statement` has read or rewritten."""
     def get_table_states():
@@ -165,6 +233,7 @@ def measure_cost(connection, statement):
     ("CREATE UNIQUE INDEX spare ON entries (new_id)",
      "ALTER TABLE entries DROP CONSTRAINT entries_key CASCADE, ADD PRIMARY KEY USING INDEX spare", []),
     ("", "ALTER TABLE entries DROP id CASCADE", []),
+    ("", "ALTER TABLE ledger DROP CONSTRAINT ledger_key, ADD fee int DEFAULT 1", []),
     ("", "ALTER TABLE entries ALTER id TYPE bigint USING id::bigint, ALTER amount TYPE bigint", []),
     ("", "ALTER TABLE ledger ALTER id TYPE bigint, ALTER account TYPE int, ALTER note TYPE text", []),
     ("", "ALTER TABLE accounts ALTER id TYPE bigint", []),

@@ -164,6 +164,8 @@ Status ApplyCommand(SchemaEditor& editor, TableEditor& table, const PgQuery__Alt
                           StatusCode::kDuplicateColumn);
         return MakeOkStatus();
       }
+      // UpdatePartitions takes a new keyspace beside a new column for a rewrite of the partitions.
+      if (table.GetTable().IsPartitioned()) RETURN_IF_ERROR(editor.FinishStatement());
       RETURN_IF_ERROR(ColumnEditor(table).AddColumn(*command.def->column_def));
       RETURN_IF_ERROR(ConstraintEditor(table).AddConstraints(
           {&command.def, 1}, added_columns ? ConstraintEditor::ConstraintFilter::kIndependent

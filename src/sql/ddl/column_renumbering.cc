@@ -83,6 +83,21 @@ class ColumnRenumbering {
   std::vector<int> new_indexes_;  // By old index.
 };
 
+// Column aliases in a view apply by position, which a column keeps after its drop.
+Status CheckViewHasNoDroppedColumn(const Table& view, const Table& table) {
+  const auto source = std::ranges::find(view.view_sources, table.id, &ViewSource::table_id);
+  if (source == view.view_sources.end()) return {};
+  for (size_t index = 0; index < source->column_names.size(); ++index) {
+    if (source->column_names[index].empty() || !table.columns[index].is_dropped) continue;
+    return MakeUnsupportedError(
+               fmt::format("attaching a table with other dropped columns, while view \"{}\" "
+                           "predates the drop of its column \"{}\",",
+                           view.name, source->column_names[index]))
+        .WithHint("Create the view again, or replace it with the same query.");
+  }
+  return {};
+}
+
 // Calls `renumber`, which returns whether it has changed its argument, for each of `objects`.
 template <typename Object>
 Status RenumberObjects(SchemaEditor& editor, const auto& objects, TableLockMode mode,
@@ -115,7 +130,8 @@ Status RenumberColumns(SchemaEditor& editor, ObjectId table_id, const Table& par
   RETURN_IF_ERROR(CheckRowTypeIsUnused(editor.GetCatalog(), table));
   ASSIGN_OR_RETURN(std::vector<Sequence> sequences, LockOwnedSequences(editor, table_id));
   // The copies of the maps outlive the changes of the catalog.
-  const auto tables = editor.GetCatalog().GetTables();
+  const auto tables = editor.GetCatalog().GetTablesOfAllKinds();
+  for (const auto& [id, view] : tables) RETURN_IF_ERROR(CheckViewHasNoDroppedColumn(*view, table));
   RETURN_IF_ERROR(
       RenumberObjects<Table>(editor, tables, TableLockMode::kAccessExclusive,
                              [&](Table& reader) { return renumbering.RenumberReader(reader); }));

@@ -155,8 +155,6 @@ Status TypeEditor::SetTypes(const Definitions& definitions) {
   RETURN_IF_ERROR(SetOwnTypes(definitions, changes));
   for (const ObjectId id : partition_ids)
     RETURN_IF_ERROR(TypeEditor(editor_, id).SetOwnTypes(definitions, changes));
-  // UpdatePartitions would take a later ADD COLUMN for the cause of a rewrite.
-  if (!partition_ids.empty()) RETURN_IF_ERROR(editor_.FinishStatement());
   for (const auto& [column_index, has_new_values] : changes) {
     RETURN_IF_ERROR(ConstraintEditor(*this).RevalidateForeignKeys(column_index, has_new_values));
     for (const ObjectId id : partition_ids) {
