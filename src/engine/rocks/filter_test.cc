@@ -21,22 +21,19 @@ namespace {
 
 class TableFilterTest : public testing::Test {
  protected:
-  static constexpr int kRowCount = 50'000;
-
-  // Without a block cache, the file has partitioned filters, and each lookup reads its blocks.
-  TableFilterTest() {
-    ReopenEngine(/*memory_size_bytes=*/0);
-    MutationBuffer rows;
-    for (int number = 0; number < kRowCount; ++number)
-      rows.Put(MakeRowKey(2 * number), std::string(100, 'x'));
-    EXPECT_OK(engine_->Write(LogIndex{1}, rows.GetMutations()));
-    EXPECT_OK(engine_->Sync());
-  }
+  TableFilterTest() { ReopenEngine(/*memory_size_bytes=*/0); }
 
   static std::string MakeRowKey(int number) {
     return MakeKey(kFirstUserKeyspace, fmt::format("{:08}", number));
   }
 
+  static MutationBuffer MakeEvenRows(int row_count) {
+    MutationBuffer rows;
+    for (int number = 0; number < row_count; ++number) rows.Put(MakeRowKey(2 * number), "value");
+    return rows;
+  }
+
+  // Without a block cache, files have partitioned filters.
   void ReopenEngine(uint64_t memory_size_bytes) {
     engine_.reset();
     rocksdb::Options options = MakeOptions({});
@@ -51,6 +48,9 @@ class TableFilterTest : public testing::Test {
 };
 
 TEST_F(TableFilterTest, UpperLevelHasFewFalsePositives) {
+  constexpr int kRowCount = 50'000;
+  ASSERT_OK(engine_->Write(LogIndex{1}, MakeEvenRows(kRowCount).GetMutations()));
+  ASSERT_OK(engine_->Sync());
   const auto snapshot = engine_->TakeSnapshot();
   rocksdb::get_perf_context()->Reset();
   for (int number = 0; number < kRowCount; ++number)
@@ -59,6 +59,13 @@ TEST_F(TableFilterTest, UpperLevelHasFewFalsePositives) {
 }
 
 TEST_F(TableFilterTest, OpeningPreloadsPartitionsButNoRows) {
+  // RocksDB itself reads the partitions of level 0, and the last 512 KiB of each file.
+  constexpr int kRowCount = 800'000;
+  auto writer = GetValueOrAbort(engine_->CreateStagingWriter({}));
+  ASSERT_OK(writer->AppendMutations(MakeEvenRows(kRowCount).GetMutationList()));
+  ASSERT_OK(writer->Finish());
+  ASSERT_OK(engine_->Ingest(LogIndex{1}, {}, {}));
+  writer.reset();
   engine_.reset();
   std::string table_path;
   for (const auto& file : std::filesystem::directory_iterator(path_)) {
@@ -67,7 +74,6 @@ TEST_F(TableFilterTest, OpeningPreloadsPartitionsButNoRows) {
   rocksdb::SstFileReader reader{rocksdb::Options()};
   ASSERT_TRUE(reader.Open(table_path).ok());
   const uint64_t data_size_bytes = reader.GetTableProperties()->data_size;
-  const size_t size_bytes = std::filesystem::file_size(table_path);
   const UniqueDescriptor file(open(table_path.c_str(), O_RDONLY));
   const auto is_cached = [&](uint64_t offset) {
     void* const page = mmap(nullptr, 1, PROT_READ, MAP_SHARED, file.Get(),
@@ -78,12 +84,12 @@ TEST_F(TableFilterTest, OpeningPreloadsPartitionsButNoRows) {
     return (flags & 1) != 0;
   };
   posix_fadvise(file.Get(), 0, 0, POSIX_FADV_DONTNEED);
-  if (is_cached(size_bytes / 2)) GTEST_SKIP() << "the file system keeps its files in memory";
+  if (is_cached(data_size_bytes / 2)) GTEST_SKIP() << "the file system keeps its files in memory";
 
   ReopenEngine(/*memory_size_bytes=*/1 << 30);
 
   EXPECT_TRUE(WaitUntil([&] { return is_cached(data_size_bytes); }));
-  EXPECT_FALSE(is_cached(size_bytes / 2));
+  EXPECT_FALSE(is_cached(data_size_bytes / 2));
 }
 
 }  // namespace
