@@ -53,7 +53,8 @@ struct CommitOptions {
   size_t mutations_per_worker = 1024;
   // A busy replica applies at most one batch per interval, so that batches are large.
   Duration replica_apply_interval = std::chrono::milliseconds(10);
-  // While an earlier commit group is unpublished, a group collects records for this long.
+  // While an earlier commit group is unpublished, a group collects records for this long, and
+  // for up to three times as long while many connections together commit at a high rate.
   Duration group_delay = std::chrono::milliseconds(1);
 
   // Syncs each engine prepare before its log entry is written. Recovery replays the log over the

@@ -57,6 +57,8 @@ struct TransactionRecord {
   // Of a kCommit or kCommitPrepared, for logical replication: a length-prefixed value, which unless
   // empty is stored under MakeChangeHistoryKey, then GroupRecord::change_list. Can be empty.
   std::string_view change_list;
+  // The time since the previous commit of the same connection, or zero if unknown.
+  Duration commit_interval{};
 };
 
 enum class NodeRole : uint8_t {

@@ -93,6 +93,11 @@ void TransactionConnection::RecordDuplicateKey() {
     duplicate_key_index_ = std::max(*published_index, reply_barrier_.GetDependencyIndex());
 }
 
+Duration TransactionConnection::MeasureCommitInterval() {
+  const MonotonicTime now = node_.clock.GetMonotonicTime();
+  return now - std::exchange(last_commit_time_, now).value_or(now);
+}
+
 void TransactionConnection::RecordOwnEntry(LogIndex index) {
   reply_barrier_.RecordOwnEntry(index);
   last_commit_index_ = index;

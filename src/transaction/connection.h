@@ -127,6 +127,8 @@ class TransactionConnection {
   LogIndex GetLastPrefixIndex() const { return last_prefix_index_; }
   // Call when a commit, prepare or decision of this connection has been sequenced at `index`.
   void RecordOwnEntry(LogIndex index);
+  // Call once before each commit. Returns TransactionRecord::commit_interval.
+  Duration MeasureCommitInterval();
   // Call when a client learns of a commit that the published state at `index` includes.
   void RecordEarlierCommit(LogIndex index) {
     last_commit_index_ = std::max(last_commit_index_, index);
@@ -148,6 +150,7 @@ class TransactionConnection {
   std::optional<Transaction> transaction_;
   uint64_t transaction_count_ = 0;
   LogIndex last_commit_index_{};
+  std::optional<MonotonicTime> last_commit_time_;
   LogIndex duplicate_key_index_{};
   LogIndex last_prefix_index_{};
   LogIndex observed_catalog_version_{};  // Of the newest snapshot on a primary.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "commit/large_write/chunk_codec.h"
 
@@ -14,6 +15,11 @@ constexpr size_t kFullGroupSizeBytes = size_t{1} << 20;
 constexpr size_t kMaximumRecordSizeBytes = LogEntry::kMaximumPayloadSizeBytes / 2;
 // When a later stage is the bottleneck, this limit makes the groups grow instead of their number.
 constexpr size_t kMaximumInFlightEntryCount = 8;
+// A group with more commits stays open longer than CommitOptions::group_delay. Each group costs
+// every node two syncs and several wakeups (journal/decisions/latency-tail.md).
+constexpr double kCommitCountPerDelay = 13;
+constexpr double kMinimumIntervalToDelayRatio = 12;
+constexpr double kMaximumDelayFactor = 3;
 // With little free space, a record that drops keyspaces can also put users' rows, for a trigger's
 // audit table. These limit their size in one record, and in all records together.
 constexpr uint64_t kPutBytesPerDropRecord = 64 << 10;
@@ -158,7 +164,8 @@ Status Sequencer::ReserveDiskSpace(const GroupRecord& record) {
 }
 
 Result<LogIndex> Sequencer::SequenceRecord(Epoch epoch, const GroupRecord& record,
-                                           const std::function<void()>* sequenced_callback) {
+                                           const std::function<void()>* sequenced_callback,
+                                           Duration commit_interval) {
   const bool needs_own_entry =
       record.BypassesEnginePrepare() || record.type == GroupRecordType::kComparisonPoint;
   const MonotonicTime now = clock_.GetMonotonicTime();
@@ -175,6 +182,10 @@ Result<LogIndex> Sequencer::SequenceRecord(Epoch epoch, const GroupRecord& recor
   AppendSequencedRecord(group.buffer, record, group.index);
   group.accepts_records = !needs_own_entry && group.buffer.size() < kFullGroupSizeBytes;
   unpublished_size_bytes_ += group.buffer.size() - old_size_bytes;
+  if (commit_interval > Duration::zero()) {
+    ++group.commit_count;
+    group.commit_rate_sum += options_.group_delay / std::chrono::duration<double>(commit_interval);
+  }
   ++record_count_;
   if (sequenced_callback != nullptr) (*sequenced_callback)();
 
@@ -217,7 +228,20 @@ bool Sequencer::IsEntryReady(MonotonicTime now) const {
   const PendingEntry& entry = pending_entries_.front();
   return in_flight_entries_.empty() || !entry.accepts_records ||
          (entry.is_expedited && synced_index_ + 1 == entry.index) ||
-         now - entry.open_time >= options_.group_delay;
+         now - entry.open_time >= GetGroupDelay(entry);
+}
+
+Duration Sequencer::GetGroupDelay(const PendingEntry& entry) const {
+  if (entry.commit_rate_sum == 0) return options_.group_delay;
+  const auto commit_count = static_cast<double>(entry.commit_count);
+  // At r commits per group_delay, this factor is reached at r / kCommitCountPerDelay.
+  const double load_factor = std::sqrt(commit_count / kCommitCountPerDelay);
+  // A client that commits again soon would lose throughput. The mean is harmonic.
+  const double interval_factor =
+      commit_count / entry.commit_rate_sum / kMinimumIntervalToDelayRatio;
+  const double factor =
+      std::clamp(std::min(load_factor, interval_factor), 1.0, kMaximumDelayFactor);
+  return std::chrono::duration_cast<Duration>(options_.group_delay * factor);
 }
 
 void Sequencer::FinishUpdate(std::unique_lock<AdaptiveMutex>& lock, MonotonicTime now) {

@@ -21,8 +21,9 @@ namespace tallydb {
 // Commit stage 1: fixes the order of records, and forms the log entries of one epoch from them.
 //
 // An idle pipeline takes the open commit group at once. While earlier entries are unpublished, the
-// group stays open for CommitOptions::group_delay, so that its fixed costs are shared. An expedited
-// group stays open only while the local log is syncing. Thread-safe.
+// group stays open for CommitOptions::group_delay, or longer at a high rate of records, so that its
+// fixed costs are shared. An expedited group stays open only while the local log is syncing.
+// Thread-safe.
 class Sequencer {
  public:
   using WakeFunction = std::shared_ptr<const std::function<void()>>;
@@ -45,9 +46,10 @@ class Sequencer {
   void SetReplicaDiskSpaceLevel(DiskSpaceLevel level);
 
   // Returns the index of the entry that holds `record`. After an error nothing was sequenced.
-  // `sequenced_callback` is as in TransactionRecord.
+  // `sequenced_callback` and `commit_interval` are as in TransactionRecord.
   Result<LogIndex> SequenceRecord(Epoch epoch, const GroupRecord& record,
-                                  const std::function<void()>* sequenced_callback = nullptr);
+                                  const std::function<void()>* sequenced_callback = nullptr,
+                                  Duration commit_interval = {});
   void SequenceMembership(Epoch epoch, const Membership& membership);
   // As in CommitService.
   void ExpediteEntry(LogIndex index);
@@ -73,6 +75,9 @@ class Sequencer {
     EntryType type;
     std::string buffer;  // For LogEntry::CreateFromBuffer.
     MonotonicTime open_time;
+    // Of the records with a commit interval: their number, and the sum of group_delay / interval.
+    size_t commit_count = 0;
+    double commit_rate_sum = 0;
     bool accepts_records = false;
     bool is_expedited = false;
   };
@@ -88,6 +93,7 @@ class Sequencer {
   Status ReserveDiskSpace(const GroupRecord& record);
   PendingEntry& OpenEntry(EntryType type, MonotonicTime now);
   MonotonicTime GetAdmissionTime(const PendingEntry& entry) const;
+  Duration GetGroupDelay(const PendingEntry& entry) const;
   bool IsEntryReady(MonotonicTime now) const;
   // Updates the throttle, unlocks, and wakes the consumer if it has work.
   void FinishUpdate(std::unique_lock<AdaptiveMutex>& lock, MonotonicTime now);

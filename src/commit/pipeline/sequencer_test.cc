@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "replication/testing/simulated_scheduler.h"
+
 namespace tallydb {
 namespace {
 
@@ -46,6 +48,33 @@ TEST_F(SequencerTest, CallbackRunsOnlyForSequencedRecord) {
   EXPECT_EQ(call_count, 0);
   EXPECT_TRUE(sequencer_.SequenceRecord(Epoch{1}, {}, &count_call).IsOk());
   EXPECT_EQ(call_count, 1);
+}
+
+TEST(GroupDelayTest, GrowsWithTheRateOfCommitsUnlessClientsCommitAgainSoon) {
+  using namespace std::chrono_literals;
+  for (const auto& [record_interval, commit_interval, expected_delay] :
+       {std::tuple{100us, 100ms, 1000us},
+        {40us, 100ms, 1950us},
+        {5us, 100ms, 3000us},
+        {5us, 24ms, 2000us},
+        {5us, 5ms, 1000us},
+        {5us, 0ms, 1000us}}) {
+    SimulatedScheduler scheduler(/*seed=*/1);
+    const SimulatedProcess process(scheduler);
+    const CommitOptions options;
+    Publisher publisher(process);
+    Sequencer sequencer(options, process, publisher);
+    sequencer.StartEpoch({Epoch{1}, LogIndex{1}}, std::make_shared<std::function<void()>>([] {}));
+    ASSERT_TRUE(sequencer.TakeEntry());  // It stays unpublished.
+    const MonotonicTime start_time = process.GetMonotonicTime();
+    while (!sequencer.TakeEntry()) {
+      ASSERT_TRUE(sequencer.SequenceRecord(Epoch{1}, {}, nullptr, commit_interval).IsOk());
+      scheduler.RunFor(record_interval);
+    }
+    EXPECT_LE(std::chrono::abs(process.GetMonotonicTime() - start_time - expected_delay), 50us)
+        << "record_interval_us=" << record_interval.count()
+        << ", commit_interval_ms=" << commit_interval.count();
+  }
 }
 
 }  // namespace

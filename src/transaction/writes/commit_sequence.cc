@@ -110,11 +110,13 @@ Result<LogIndex> SequenceTransaction(Transaction& transaction, StatementWaiter& 
   if (staged.large_write_id) FlushBeforeLargeCommit(node.commit_service, *staged.large_write_id);
   TransactionConnection& connection = transaction.GetConnection();
   LockOwner& owner = connection.GetLocks().GetOwner();
+  const Duration commit_interval = connection.MeasureCommitInterval();
   const auto sequence = [&] {
     return primary.Sequence({.mutation_list = staged.mutation_list,
                              .large_write_id = staged.large_write_id,
                              .sequenced_callback = sequenced_callback,
-                             .change_list = staged.change_list},
+                             .change_list = staged.change_list,
+                             .commit_interval = commit_interval},
                             &owner.removals);
   };
   const ReadWriteSet* read_write_set = transaction.GetValidatedReadWriteSet();
