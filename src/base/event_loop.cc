@@ -7,8 +7,10 @@
 
 #include <array>
 #include <cerrno>
+#include <condition_variable>
 #include <deque>
 
+#include "base/event_batching.h"
 #include "base/serial_commit_polling.h"
 
 namespace tallydb {
@@ -33,12 +35,15 @@ constexpr Duration kMaximumPollingSuspension = std::chrono::seconds(1);
 }  // namespace
 
 struct EventLoop::State {
+  explicit State(Duration batch_interval) : batching(batch_interval) {}
+
   const int epoll_descriptor = epoll_create1(EPOLL_CLOEXEC);
   const int wakeup_descriptor = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
 
   // Shared with other threads.
   alignas(64) std::mutex mutex;
-  std::vector<Task> posted_tasks;  // Guarded by mutex.
+  std::vector<Task> posted_tasks;          // Guarded by mutex.
+  std::condition_variable post_condition;  // Ends a pause.
   std::atomic<bool> has_posted_tasks = false;
   std::atomic<bool> is_sleeping = false;
   // Post calls that have queued their task, which can cause the destruction of the loop, and have
@@ -61,6 +66,7 @@ struct EventLoop::State {
   bool has_worked = false;
   MonotonicTime polling_suspension_end;
   int poll_credit = 0;
+  EventBatching batching;
   EventSequence busy_periods{kMinimumSerialRequestCount, kMaximumSerialRequestInterval};
   MonotonicTime idle_start_time;
   MonotonicTime poll_end_time;
@@ -69,10 +75,10 @@ struct EventLoop::State {
 };
 
 EventLoop::EventLoop(std::string name, Duration busy_poll_duration,
-                     SerialPollingOptions serial_polling)
+                     SerialPollingOptions serial_polling, Duration batch_interval)
     : busy_poll_duration_(busy_poll_duration),
       serial_polling_(serial_polling),
-      state_(std::make_unique<State>()) {
+      state_(std::make_unique<State>(batch_interval)) {
   // Edge-triggered, so the counter is never read.
   epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.ptr = nullptr}};
   CHECK(epoll_ctl(state_->epoll_descriptor, EPOLL_CTL_ADD, state_->wakeup_descriptor, &event) == 0,
@@ -106,6 +112,7 @@ void EventLoop::Post(Task task) {
     state_->posted_tasks.push_back(std::move(task));
     // Sequentially consistent with the opposite order in PollAndDispatch.
     state_->has_posted_tasks.store(true);
+    state_->post_condition.notify_one();
     needs_wakeup = state_->is_sleeping.load() && state_->is_sleeping.exchange(false);
     if (needs_wakeup) state_->wakeup_writer_count.fetch_add(1);
   }
@@ -224,6 +231,8 @@ void EventLoop::RunDueTimers() {
 }
 
 void EventLoop::BeginPriority(IoHandler& handler, Duration duration) {
+  // A pause would delay the transactions that wait for the same lock, one after another.
+  state_->batching.Suspend();
   auto& handlers = state_->priority_handlers;
   if (handlers.size() == kMaximumPriorityHandlerCount) return;
   handlers.emplace_back(&handler, GetSystemMonotonicTime() + duration);
@@ -275,6 +284,12 @@ void EventLoop::YieldCore(MonotonicTime now) {
       end_time + std::min(kPollingSuspensionFactor * (end_time - now), kMaximumPollingSuspension);
 }
 
+// A posted task ends the pause, because it can be the handoff of a lock.
+void EventLoop::PauseUntil(MonotonicTime end_time) {
+  std::unique_lock lock(state_->mutex);
+  state_->post_condition.wait_until(lock, end_time, [&] { return !state_->posted_tasks.empty(); });
+}
+
 // Returns 0 if the loop must not sleep.
 int EventLoop::GetPollTimeoutMs() {
   State& state = *state_;
@@ -289,6 +304,10 @@ int EventLoop::GetPollTimeoutMs() {
     state.idle_start_time = now;
   }
   if (has_worked && state.priority_handlers.empty() && PollForSerialRequest(now)) return 0;
+  if (const std::optional<MonotonicTime> poll_time = state.batching.PlanNextPoll(now, has_worked)) {
+    if (*poll_time > now) PauseUntil(*poll_time);
+    return 0;
+  }
   const bool expects_work =
       !state.priority_handlers.empty() ||
       (state.poll_credit > 1 && now < state.idle_start_time + busy_poll_duration_);
@@ -320,6 +339,7 @@ void EventLoop::PollAndDispatch() {
   for (int index = 0; index < state.event_count; ++index) {
     RunUrgentWork();
     const epoll_event& event = state.events[index];
+    state.batching.RecordEvent(event.data.ptr);
     if (event.data.ptr) static_cast<IoHandler*>(event.data.ptr)->HandleIoEvents(event.events);
   }
   state.event_count = 0;

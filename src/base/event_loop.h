@@ -38,15 +38,16 @@ class EventLoop final : public FiberScheduler {
  public:
   // Starts the thread. Under load, the loop polls for `busy_poll_duration` before it sleeps,
   // because a wakeup costs more than a statement (journal/decisions/event-loop-polling.md).
+  // While many sockets are active, it polls once per `batch_interval` instead (EventBatching).
   explicit EventLoop(std::string name, Duration busy_poll_duration = {},
-                     SerialPollingOptions serial_polling = {});
+                     SerialPollingOptions serial_polling = {}, Duration batch_interval = {});
   // Runs the tasks already posted, then stops the thread. Every fiber must have returned.
   ~EventLoop() override;
 
   // Returns the loop of the calling thread, or nullptr.
   static EventLoop* GetCurrent();
 
-  // Thread-safe. Post makes a system call only if the loop is sleeping.
+  // Thread-safe. Post makes a system call only if the loop is sleeping or pausing.
   void Post(Task task) override;
   void PostAfter(Duration delay, Task task) override;
 
@@ -86,6 +87,7 @@ class EventLoop final : public FiberScheduler {
   void RunUrgentWork();
   bool PollForSerialRequest(MonotonicTime now);
   void YieldCore(MonotonicTime now);
+  void PauseUntil(MonotonicTime end_time);
   int GetPollTimeoutMs();
   void RunLowPriorityTasks();
   void RunDueTimers();

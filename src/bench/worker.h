@@ -55,7 +55,10 @@ class Worker {
   // On loopback, the server would pay for each wakeup of this thread
   // (journal/decisions/cache-misses.md).
   static constexpr Duration kBusyPollDuration = std::chrono::microseconds(100);
-  EventLoop loop_{"bench-worker", kBusyPollDuration};
+  EventLoop loop_{"bench-worker",
+                  kBusyPollDuration,
+                  {},
+                  std::chrono::microseconds(context_.options.event_batch_interval_us)};
 };
 
 }  // namespace tallydb::bench

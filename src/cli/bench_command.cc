@@ -78,6 +78,10 @@ void AddWorkloadOptions(CLI::App& command, bench::BenchmarkOptions& options) {
       ->check(CLI::Range(0, 1024));
   command.add_option("--rate", options.rate_per_second, "Transfers per second; 0: closed loop")
       ->check(CLI::Range(0.0, 1e9));
+  command
+      .add_option("--event-batch-interval", options.event_batch_interval_us,
+                  "Microseconds between a busy thread's polls. Not for workloads with lock waits")
+      ->check(CLI::Range(0, 2000));
   command.add_option("--warmup", options.warmup_seconds, "Seconds before the measurement")
       ->check(CLI::Range(0.0, kMaximumSeconds));
   command.add_option("--duration", options.duration_seconds, "Seconds; 0: only load and check")
