@@ -2,40 +2,83 @@
 
 ## Problem
 
-On the slower kind of host, `mix` at 40,000/s misses a p99 of 20 ms, and a few spinning processes make it much worse.
+On the slower kind of host, release 0.3.0 misses a p99 of 20 ms for `mix` at 40,000/s. A little CPU steal or a few spinning processes make it much worse.
 
 ## Method
 
-Four nodes and the client on a 32-core AMD EPYC virtual machine with Linux 6.18: TLS, 3,000 connections, 2,000,000 accounts, the log archive and purges.
-Each column is **one** run, in which a temporary switch changed the variant every 1.5 s. A latency is the median of four or five slices of 1 s. Every ledger check passed.
-
-| Variant | p99 ms (range); 4.0% steal | Mean ms of a commit group there | p99 beside 6 spinning processes; 1.7% | Closed loop, commits/s; 0.5% |
-|---|--:|--:|--:|--:|
-| Serial end marker | 31 (20 to 37) | 6.4 | 59 | 69,500 |
-| **The end marker overlaps the next batch** | 25 (23 to 35) | 5.8 | 64 | 65,500 |
-| Scheduler slices of 100 µs for the commit and transport threads | 24 (18 to 30) | 5.5 | 76 | 63,400 |
-| That, and 300 µs for the event loops | 23 (17 to 46) | 5.5 | 70 | 66,600 |
-| No polling in the event loops | 24 (17 to 57) | 6.4 | 72 | |
-| `group_delay` of 2 ms instead of 1 | 18 (12 to 27) | 6.3 | | 71,500 |
-| Eight new transaction blocks per poll instead of one | | | | 72,600 |
+Four nodes and the client on 32-core AMD EPYC virtual machines: TLS, 3,000 connections, 10,000,000 accounts. Hosts differ, so only figures of one table column compare.
+A temporary switch changed the variant every 2 s in random order, and the second of those seconds counts. A p99 is the median of three or four such seconds, with the worst
+in parentheses. Compactions fall into some seconds and not others, so differences under a third of a p99, or under 5% of a rate, are noise. The ledger was checked at the end of each run.
 
 ## Cause
 
-Threads wait for cores. At 40,000/s the machine uses about 21 cores, yet on average 1.7 event loops, 0.6 commit threads and 0.9 client threads are in a run queue.
-The commit threads wait almost as long as they run (0.7). Six spinning processes raise those figures to 3.5, 0.8 and 2.5, while a commit group still takes 6.4 ms.
-So the added latency arises in the loops and the client, at each of a transfer's five round trips.
+**Threads wait for cores while others are idle.** At 40,000/s the machine uses 22 cores, yet 1.5 event loops, 0.7 commit threads and 0.9 client threads are in a run queue.
+Six spinning processes raise that to 4.1, 0.9 and 3.0. A connection stays on its loop, and a loop is 70% busy, so a loop that shares its core is overloaded at once, and a sixteenth
+of the transfers queue behind it. That is far more than 1%.
 
-A commit costs the loops 278 µs at 40,000/s and 198 µs at saturation; polling explains only 8 µs of that. Each commit group wakes up to 16 loops and six threads on the replicas.
-With `group_delay` at 2 ms, the three queues fell to 0.9, 0.35 and 0.6, and the commit threads' CPU time from 18 to 15 µs per commit.
+**A stall costs more than its duration.** The backlog drains at the capacity minus the offered rate. At 40,000 of 60,000/s, a stall of 200 ms delays the arrivals of 600 ms, which is 1% of a minute.
+Steal is such a stall on one virtual CPU, and each commit group needs a chain of about eight threads on three nodes. Fewer wakeups and more capacity are the only remedies that were found.
 
-Of each node's time, extending a new segment took 1.3%, rotation 0.08% and purging 0.03%.
+**Groups were too small.** With a delay of 1 ms there were 525 groups a second. Each costs eight flushes of the one disk, and wakes up to 16 loops and the threads of three replicas.
 
-**Wrong guess:** short slices (`sched_setattr`) would let woken threads preempt spinning ones. They shortened a commit group, but not the p99.
+**The floor is two commits.** One transfer in 20 is a prepare and its decision, so the p99 lies among those. At 62,000/s a group spends 0.5 ms in the engine prepare, 1.0 ms in the log write,
+about as much in the end marker, and 1.5 ms in the engine commit. Two such groups with their delays and seven round trips give the 14 to 18 ms of the best seconds.
 
-## Decision
+## The group delay
 
-The end marker is a pipeline stage of its own. A write is still acknowledged only after a marker that covers it is synced.
-That shortens a commit group by 6 to 9% in the open loop, for 1 µs more CPU time per commit. Its effect on the p99 is within the noise, and
-its closed-loop rate was 6% lower in that one run, which must be repeated. A slow disk, where it should gain most, was not measured.
+| Fixed delay | p99 ms at 40,000/s; 3 to 5% steal | Beside six spinning processes | At 55,000/s | Closed loop, commits/s | Flushes/s at 40,000/s |
+|---|--:|--:|--:|--:|--:|
+| 1 ms | 30 (42) | 63 (92) | 69 (84) | 59,100 | 4,200 |
+| 2 ms | 24 (25) | 29 (90) | 46 (57) | 64,700 | 3,000 |
+| 3 ms; 4 ms for the closed loop | 16 (24) | | 23 (29) | 67,100 | 2,400 |
 
-Each event loop now unmaps one unused fiber stack every 20 ms, instead of 32 or more at once, which had stalled it for 9 to 53 ms. All variants above include that; it was not timed alone.
+The first adaptive rule grew with the rate alone, from 1 ms at 13,000 records/s to 4 ms. On another host it took the p99 from 34 to 18 ms, and from 51 to 29 ms beside spinning processes.
+
+**Wrong guess:** since the median did not rise in the open loop, I expected closed loops to lose nothing. Those that wait mostly for commits lost 13 to 21%:
+
+| Closed loop, commits/s | 1 ms | By the rate alone |
+|---|--:|--:|
+| `mix`, 64 connections | 18,600 | 16,200 |
+| 256 | 50,500 | 42,900 |
+| 768 | 65,900 | 67,300 |
+| 3,000 | 80,400 | 83,600 |
+| `transfer_pipelined`, 256 | 54,700 | 43,200 |
+| `ledger_function`, 1,000 | 90,100 | 76,100 |
+
+So each commit now carries the time since its connection's previous one. The delay is at most a twelfth of the harmonic mean of those times, which bounds the throughput that
+the group's clients can lose. The limit is 3 ms, because the p99 pays the delay twice. A pool that always reuses the same few connections looks like a closed loop, and keeps 1 ms.
+
+## The end marker
+
+The end marker is a pipeline stage of its own, so its sync overlaps the next batch's. A write is still acknowledged only after a marker that covers it is synced. The simulator checks the marker after each
+power loss, and finds the planted `acknowledgement_precedes_the_end_marker` at its first seed.
+
+The overlap shortens a group by 6 to 9% at a delay of 1 ms. One early run suggested that it costs 6% in the closed loop; two later ones did not (59,100 against 58,700, and 83,600 against 80,800).
+Its effect on the p99 is within the noise. A slow disk, where it should gain most, was not measured.
+
+## Polling at an interval
+
+A busy loop can pause on a timer instead of sleeping in `epoll_wait` (`EventBatching`). Senders then wake nobody, and the loop stays on its core.
+
+| Interval of 400 µs in | Cores of the loops, and of the client, at 40,000/s | p50 and p99 ms there; 4 to 8% steal | Beside six spinning processes | At 62,000/s |
+|---|--:|--:|--:|--:|
+| Neither | 11.4, 6.6 | 7.9, 18 | 8.3, 29 | 7.6, 18 |
+| The server | 10.6, 6.6 | 12.3, 31 | 11.9, 39 | 10.5, 30 |
+| Both | 9.6, 4.9 | 10.2, 20 | 10.0, 22 | 11.2, 22 |
+
+It saves CPU time in every run, but adds 2 ms or more to the median. With a fixed group delay of 2 ms it had seemed to halve the p99; after the adaptive delay that gain remains only beside spinning processes, and only
+with the client. So `event_batch_interval_us` and the client's `--event-batch-interval` are off by default.
+
+## Other options
+
+| Option | Result |
+|---|---|
+| Free one unused fiber stack every 20 ms, instead of 32 or more at once | Kept. Each loop had stalled for 9 to 53 ms. Not timed alone |
+| Pin each loop to a core | Closed loop 70,000 against 64,700 on one host, and 81,800 against 81,100 on another. The p99 was lower in six of six comparisons, mostly within the noise. Not built: nodes that share a machine would need disjoint cores |
+| Pin the client's threads too, and exclude other threads from the loops' cores | Closed loop 72,000, but a p99 of 160 ms at 55,000/s during compactions |
+| Nice -10 for the loops and commit threads | No effect. Each local node is a session, and Linux's autogroups compare nice values only within one |
+| Scheduler slices of 100 to 500 µs (`sched_setattr`) | 19 against 26 ms beside spinning processes in one run, 41 against 39 in another |
+| No polling in the loops; polling without `sched_yield` | 48 against 29 ms; 29 against 26, beside spinning processes |
+| A parallel engine commit from 200 or 300 mutations per worker | No lower p99, and 4% less in the closed loop |
+| Replicas apply every 40 ms instead of 10; eight new transactions per poll | No effect |
+| Fill spare segments in the background | Not built. Extending a new segment takes 1.3% of a node's time, and purged segments are recycled already |

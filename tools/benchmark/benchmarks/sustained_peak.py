@@ -2,6 +2,7 @@
 
 Prints the latency of each interval, and the CPU time per commit. Fails if the ledger check fails, or if a
 node has not purged its log. With --rate 0 the loop is closed. A missed latency limit is only reported.
+--event-batch-interval is that of `tallydb bench`.
 """
 
 import argparse
@@ -113,7 +114,7 @@ def print_report(report: Result, arguments: argparse.Namespace) -> None:
 
 def main() -> None:
     parser = create_parser(__doc__, accounts=10_000_000, connections=3000, rate=40_000, warmup=10,
-                           duration=1800, interval=60, spinning_processes=0)
+                           duration=1800, interval=60, spinning_processes=0, event_batch_interval=0)
     parser.add_argument("--workload", default="mix")
     parser.add_argument("--client", type=Path, help="the executable that runs `bench`; default: --tallydb")
     arguments = parser.parse_args()
@@ -131,6 +132,8 @@ def main() -> None:
         run_client(server, arguments, duration=0, no_check=True)
         initial_counts = count_purged_segments()
         options = {name: getattr(arguments, name) for name in ("connections", "rate", "warmup", "duration")}
+        if arguments.event_batch_interval:
+            options["event_batch_interval"] = arguments.event_batch_interval
         load = pool.submit(run_client, server, arguments, progress_interval=arguments.interval, **options)
         report = {**observe_load(server, arguments, repository), **load.result()}
         check_equal("the number of equal nodes", report["verified_node_count"], len(server.ports))
