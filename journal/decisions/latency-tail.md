@@ -47,6 +47,7 @@ The first adaptive rule grew with the rate alone, from 1 ms at 13,000 records/s 
 
 So each commit now carries the time since its connection's previous one. The delay is at most a twelfth of the harmonic mean of those times, which bounds the throughput that
 the group's clients can lose. The limit is 3 ms, because the p99 pays the delay twice. A pool that always reuses the same few connections looks like a closed loop, and keeps 1 ms.
+With that rule, the three largest losses above became 47,300 against 44,500, 62,200 against 60,700, and 94,400 against 94,100.
 
 ## The end marker
 
@@ -66,7 +67,9 @@ A busy loop can pause on a timer instead of sleeping in `epoll_wait` (`EventBatc
 | The server | 10.6, 6.6 | 12.3, 31 | 11.9, 39 | 10.5, 30 |
 | Both | 9.6, 4.9 | 10.2, 20 | 10.0, 22 | 11.2, 22 |
 
-It saves CPU time in every run, but adds 2 ms or more to the median. With a fixed group delay of 2 ms it had seemed to halve the p99; after the adaptive delay that gain remains only beside spinning processes, and only
+In the client alone, the interval took the p99 from 36 to 25 and from 30 to 26 ms beside spinning processes, and from 23 to 17 ms at 55,000/s. That is a gain of the client, not of the server.
+
+In the server it saves CPU time in every run, but adds 2 ms or more to the median. With a fixed group delay of 2 ms it had seemed to halve the p99; after the adaptive delay that gain remains only beside spinning processes, and only
 with the client. So `event_batch_interval_us` and the client's `--event-batch-interval` are off by default.
 
 ## Other options
@@ -77,6 +80,8 @@ with the client. So `event_batch_interval_us` and the client's `--event-batch-in
 | Pin each loop to a core | Closed loop 70,000 against 64,700 on one host, and 81,800 against 81,100 on another. The p99 was lower in six of six comparisons, mostly within the noise. Not built: nodes that share a machine would need disjoint cores |
 | Pin the client's threads too, and exclude other threads from the loops' cores | Closed loop 72,000, but a p99 of 160 ms at 55,000/s during compactions |
 | Nice -10 for the loops and commit threads | No effect. Each local node is a session, and Linux's autogroups compare nice values only within one |
+| `SCHED_IDLE` for flushes and compactions | The same median p99 in three runs (36, 28 and 26 against 36, 30 and 23 ms), and a lower worst second (54, 33 and 32 against 94, 65 and 68). Not built: another process could starve compaction, and an unprivileged thread cannot leave that policy |
+| All nodes in the client's session, so that nice values apply among them | 30 against 36 ms beside spinning processes, in separate runs |
 | Scheduler slices of 100 to 500 µs (`sched_setattr`) | 19 against 26 ms beside spinning processes in one run, 41 against 39 in another |
 | No polling in the loops; polling without `sched_yield` | 48 against 29 ms; 29 against 26, beside spinning processes |
 | A parallel engine commit from 200 or 300 mutations per worker | No lower p99, and 4% less in the closed loop |

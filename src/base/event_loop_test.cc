@@ -1,9 +1,15 @@
 #include "base/event_loop.h"
 
 #include <gtest/gtest.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
 
 #include <algorithm>
 #include <latch>
+#include <semaphore>
+
+#include "base/event_batching.h"
+#include "base/socket.h"
 
 namespace tallydb {
 namespace {
@@ -86,6 +92,29 @@ TEST(EventLoopTest, ConsecutiveHandoffsPrecedeOtherWorkWithoutStarvingIt) {
   });
   finished.wait();
   EXPECT_EQ(handoff_count, 66);  // The first task, one ordinary posted task, and the limit of 64.
+}
+
+TEST(EventLoopTest, PostedTaskEndsAPauseThatIoEventsDoNotEnd) {
+  struct Source : IoHandler {
+    void HandleIoEvents(uint32_t /*epoll_events*/) override {
+      std::this_thread::sleep_for(EventBatching::kWindowDuration / 50);
+      handled.release();
+    }
+    UniqueDescriptor descriptor{eventfd(1, EFD_CLOEXEC)};
+    std::counting_semaphore<> handled{0};
+  };
+  std::array<Source, 100> sources;
+  EventLoop loop("test", {}, {}, /*batch_interval=*/std::chrono::years(1));
+  loop.Post([&] {
+    for (Source& source : sources)
+      EXPECT_TRUE(loop.Watch(source.descriptor.Get(), EPOLLIN | EPOLLET, source).IsOk());
+  });
+  for (Source& source : sources) source.handled.acquire();
+
+  eventfd_write(sources[0].descriptor.Get(), 1);
+  ASSERT_FALSE(sources[0].handled.try_acquire_for(std::chrono::milliseconds(50)));
+  loop.Post([] {});
+  sources[0].handled.acquire();
 }
 
 }  // namespace
