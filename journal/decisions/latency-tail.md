@@ -70,7 +70,8 @@ A busy loop can pause on a timer instead of sleeping in `epoll_wait` (`EventBatc
 In the client alone, the interval took the p99 from 36 to 25 and from 30 to 26 ms beside spinning processes, and from 23 to 17 ms at 55,000/s. That is a gain of the client, not of the server.
 
 In the server it saves CPU time in every run, but adds 2 ms or more to the median. With a fixed group delay of 2 ms it had seemed to halve the p99; after the adaptive delay that gain remains only beside spinning processes, and only
-with the client. So `event_batch_interval_us` and the client's `--event-batch-interval` are off by default.
+with the client. So the server does not use it; the commit "Use the poll interval only in the benchmark's client" removed its setting.
+The client's `--event-batch-interval` is off by default, because it would delay the holder of a contended lock.
 
 ## Other options
 

@@ -18,19 +18,13 @@ void EventBatching::RecordEvent(const void* source) {
   source_hashes_.set(absl::HashOf(source) % source_hashes_.size());
 }
 
-void EventBatching::Suspend() {
-  is_suspended_ = true;
-  is_active_ = false;
-}
-
 void EventBatching::StartWindow(MonotonicTime now) {
   is_active_ =
-      !is_suspended_ && source_hashes_.count() >= kMinimumSourceCount &&
+      source_hashes_.count() >= kMinimumSourceCount &&
       event_count_ * interval_ >= kMinimumEventCountPerInterval * (now - window_start_time_);
   window_start_time_ = now;
   event_count_ = 0;
   source_hashes_.reset();
-  is_suspended_ = false;
 }
 
 std::optional<MonotonicTime> EventBatching::PlanNextPoll(MonotonicTime now, bool has_worked) {

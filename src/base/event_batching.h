@@ -22,8 +22,6 @@ class EventBatching {
 
   // `source` identifies the socket.
   void RecordEvent(const void* source);
-  // Prevents pauses in this window and the next one.
-  void Suspend();
   // Call when the loop is idle. Returns the time of its next poll, which can be `now`, or nullopt
   // if the loop must wait for an event.
   std::optional<MonotonicTime> PlanNextPoll(MonotonicTime now, bool has_worked);
@@ -35,7 +33,6 @@ class EventBatching {
   MonotonicTime window_start_time_;
   int64_t event_count_ = 0;
   std::bitset<256> source_hashes_;
-  bool is_suspended_ = false;
   bool is_active_ = false;
   int empty_poll_count_ = 0;
   MonotonicTime poll_time_;

@@ -49,13 +49,5 @@ TEST_F(EventBatchingTest, IdleLoopWaitsForAnEvent) {
   EXPECT_TRUE(batching_.PlanNextPoll(now_ + 2 * kInterval, true));
 }
 
-TEST_F(EventBatchingTest, SuspensionLastsUntilTheEndOfTheNextWindow) {
-  ASSERT_TRUE(RunWindow(1000, 100, batching_));
-  batching_.Suspend();
-  EXPECT_FALSE(batching_.PlanNextPoll(now_, true));
-  EXPECT_FALSE(RunWindow(1000, 100, batching_));
-  EXPECT_TRUE(RunWindow(1000, 100, batching_));
-}
-
 }  // namespace
 }  // namespace tallydb

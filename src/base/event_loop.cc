@@ -231,8 +231,6 @@ void EventLoop::RunDueTimers() {
 }
 
 void EventLoop::BeginPriority(IoHandler& handler, Duration duration) {
-  // A pause would delay the transactions that wait for the same lock, one after another.
-  state_->batching.Suspend();
   auto& handlers = state_->priority_handlers;
   if (handlers.size() == kMaximumPriorityHandlerCount) return;
   handlers.emplace_back(&handler, GetSystemMonotonicTime() + duration);
@@ -284,7 +282,7 @@ void EventLoop::YieldCore(MonotonicTime now) {
       end_time + std::min(kPollingSuspensionFactor * (end_time - now), kMaximumPollingSuspension);
 }
 
-// A posted task ends the pause, because it can be the handoff of a lock.
+// A posted task ends the pause.
 void EventLoop::PauseUntil(MonotonicTime end_time) {
   std::unique_lock lock(state_->mutex);
   state_->post_condition.wait_until(lock, end_time, [&] { return !state_->posted_tasks.empty(); });

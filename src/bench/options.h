@@ -26,8 +26,8 @@ struct BenchmarkOptions {
   int connection_count = 64;
   int thread_count = 0;        // 0: derived from the core count.
   double rate_per_second = 0;  // Of transfers, with Poisson arrivals. 0: closed loop.
-  // As the server's event_batch_interval_us. It saves the client a quarter of its CPU time, but
-  // would delay the holder of a contended lock. See journal/decisions/latency-tail.md.
+  // See EventBatching. 400 saves the client a fifth of its CPU time and lowers the measured p99,
+  // but would delay the holder of a contended lock. See journal/decisions/latency-tail.md.
   int event_batch_interval_us = 0;
   double warmup_seconds = 2;
   double duration_seconds = 10;

@@ -23,7 +23,6 @@ struct WireOptions {
   // See EventLoop's constructor and EventLoop::BeginPriority.
   Duration busy_poll_duration{};
   const SerialCommitPolling* serial_polling = nullptr;
-  Duration event_batch_interval{};
   Duration lock_holder_priority_duration{};
   size_t maximum_session_count = 100;
   size_t maximum_pending_login_count = 100;

@@ -33,8 +33,7 @@ constexpr auto kStaleRoutingPeriod = std::chrono::minutes(1);
 // One event loop and its connections.
 struct WireServer::Shard {
   Shard(size_t index, const WireOptions& options)
-      : loop(fmt::format("sql-{}", index), options.busy_poll_duration, {options.serial_polling},
-             options.event_batch_interval) {
+      : loop(fmt::format("sql-{}", index), options.busy_poll_duration, {options.serial_polling}) {
     // Registers the thread's CPU clock before a connection can block the thread.
     blocked_loop_detector.CountBlockedPolls(loop);
   }

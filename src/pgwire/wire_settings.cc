@@ -30,7 +30,6 @@ SettingDeclarations DeclareSettings(WireSettings& settings) {
       SETTING(max_message_size_mb, IntegerField, 1, 1024),
       SETTING(sql_thread_count, IntegerField, 0, 1024),
       SETTING(busy_poll_us, IntegerField, 0, 10'000),
-      SETTING(event_batch_interval_us, IntegerField, 0, 2000),
       SETTING(lock_holder_priority_us, IntegerField, 0, 100'000),
   };
 }
@@ -41,7 +40,6 @@ WireOptions MakeWireOptions(const WireSettings& settings, size_t core_count,
   options.event_loop_count =
       settings.sql_thread_count != 0 ? settings.sql_thread_count : (core_count + 1) / 2;
   options.busy_poll_duration = std::chrono::microseconds(settings.busy_poll_us);
-  options.event_batch_interval = std::chrono::microseconds(settings.event_batch_interval_us);
   options.lock_holder_priority_duration =
       std::chrono::microseconds(settings.lock_holder_priority_us);
   options.maximum_session_count = settings.max_connections;

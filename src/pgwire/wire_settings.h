@@ -24,9 +24,6 @@ struct WireSettings {
 
   int64_t sql_thread_count = 0;  // Zero selects a value from the core count.
   int64_t busy_poll_us = 100;
-  // 400 saves a tenth of the loops' CPU time under load, but adds about 2 ms to a transfer. Set it
-  // where cores are scarce. See journal/decisions/latency-tail.md.
-  int64_t event_batch_interval_us = 0;
   int64_t lock_holder_priority_us = 500;
 };
 
