@@ -15,6 +15,7 @@ An entry describes the source as it was then, so its file names can be outdated.
 - [The commit pipeline](decisions/commit-pipeline.md)
 - [Commits of a few connections](decisions/commit-latency.md)
 - [How the log writes and recovers](decisions/log-writes.md)
+- [The latency tail at 40,000 commits/s](decisions/latency-tail.md)
 - [Large transactions in the commit pipeline](decisions/large-transactions.md)
 - [Logical publishing](decisions/logical-publishing.md)
 - [Logical subscribing](decisions/logical-subscribing.md)
