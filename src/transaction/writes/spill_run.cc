@@ -14,17 +14,6 @@ constexpr size_t kMinimumRunBlockSizeBytes = 2 << 10;
 constexpr size_t kMaximumRunBlockSizeBytes = 32 << 10;
 constexpr size_t kWritesPerFilterWord = 5;
 
-// A key sets five bits of one word.
-uint64_t GetFilterMask(uint64_t hash) {
-  uint64_t mask = 0;
-  for (int shift = 34; shift < 64; shift += 6) mask |= uint64_t{1} << (hash >> shift & 63);
-  return mask;
-}
-
-size_t GetFilterWordIndex(uint64_t hash, size_t word_count) {
-  return (hash & 0xFFFFFFFF) * word_count >> 32;
-}
-
 }  // namespace
 
 class SpillRun::Iterator final : public WriteIterator {
@@ -43,6 +32,7 @@ class SpillRun::Iterator final : public WriteIterator {
     while (remaining_.empty()) {
       // A backward iterator wraps around below zero.
       if (block_index_ >= block_count_) return static_cast<const Write*>(nullptr);
+      block_.reset();  // Lets the run reuse its buffers.
       ASSIGN_OR_RETURN(block_, run_.LoadBlock(block_index_));
       block_index_ += is_forward_ ? 1 : -1;
       const auto& writes = block_->writes;
@@ -83,10 +73,12 @@ void SortWrites(std::vector<WriteReference>& writes) {
   if (!std::ranges::is_sorted(writes, is_less)) std::ranges::sort(writes, is_less);
 }
 
-SpillRun::SpillRun(std::shared_ptr<SpillFile> file, size_t write_count, bool has_filter)
+SpillRun::SpillRun(std::shared_ptr<SpillFile> file, size_t write_count, bool has_filter,
+                   size_t block_write_count)
     : file_(std::move(file)),
       block_size_bytes_(
           std::clamp(write_count, kMinimumRunBlockSizeBytes, kMaximumRunBlockSizeBytes)),
+      block_write_count_(block_write_count),
       filter_words_(has_filter ? write_count / kWritesPerFilterWord + 1 : 0) {}
 
 Status SpillRun::AddWrites(std::span<const WriteReference> writes) {
@@ -118,21 +110,24 @@ Status SpillRun::AddWrite(const Write& write) {
   // The index keeps one key of each block in memory, so long keys need larger blocks.
   constexpr size_t kBlockToKeyRatio = 16;
   const size_t size_limit_bytes = std::max(block_size_bytes_, kBlockToKeyRatio * last_key_.size());
-  return open_block_bytes_.size() >= size_limit_bytes ? Finish() : Status();
+  const bool is_full = ++open_block_write_count_ >= block_write_count_ ||
+                       open_block_bytes_.size() >= size_limit_bytes;
+  return is_full ? FinishBlock() : Status();
 }
 
 Status SpillRun::Finish() {
-  if (open_block_bytes_.empty()) return {};
-  ASSIGN_OR_RETURN(const auto handle, file_->AppendBlock(std::exchange(open_block_bytes_, {})));
-  block_index_.push_back({last_key_, handle});
-  return file_->WriteBack();
+  Status status = FinishBlock();
+  std::string().swap(open_block_bytes_);
+  return status;
 }
 
-bool SpillRun::MayContain(std::string_view key, uint64_t key_hash) const {
-  const uint64_t mask = GetFilterMask(key_hash);
-  return key >= first_key_ && key <= last_key_ &&
-         (!HasFilter() ||
-          (filter_words_[GetFilterWordIndex(key_hash, filter_words_.size())] & mask) == mask);
+Status SpillRun::FinishBlock() {
+  if (open_block_bytes_.empty()) return {};
+  ASSIGN_OR_RETURN(const auto handle, file_->AppendBlock(open_block_bytes_));
+  open_block_bytes_.clear();
+  open_block_write_count_ = 0;
+  block_index_.push_back({last_key_, handle});
+  return file_->WriteBack();
 }
 
 std::unique_ptr<WriteIterator> SpillRun::OpenIterator(std::string_view boundary_key,
@@ -141,9 +136,11 @@ std::unique_ptr<WriteIterator> SpillRun::OpenIterator(std::string_view boundary_
 }
 
 Result<std::shared_ptr<const SpillRun::Block>> SpillRun::LoadBlock(size_t block_index) const {
-  if (cached_block_ && cached_block_index_ == block_index) return cached_block_;
-  auto block = std::make_shared<Block>();
-  if (cached_block_) block->writes.reserve(cached_block_->writes.size() * 9 / 8);
+  if (cached_block_ && cached_block_index_ == block_index)
+    return std::shared_ptr<const Block>(cached_block_);
+  std::shared_ptr<Block> block = std::exchange(cached_block_, nullptr);
+  if (block.use_count() != 1) block = std::make_shared<Block>();
+  block->writes.clear();
   RETURN_IF_ERROR(file_->ReadBlock(block_index_[block_index].handle, block->bytes));
   for (ByteReader reader(block->bytes); !reader.IsAtEnd();) {
     const uint64_t number = reader.ReadVarint();
@@ -153,7 +150,8 @@ Result<std::shared_ptr<const SpillRun::Block>> SpillRun::LoadBlock(size_t block_
     if (number & 1) block->writes.back().mutation.type = kReservationWrite;
   }
   cached_block_index_ = block_index;
-  return cached_block_ = std::move(block);
+  cached_block_ = block;
+  return std::shared_ptr<const Block>(std::move(block));
 }
 
 }  // namespace tallydb

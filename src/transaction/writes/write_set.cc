@@ -66,23 +66,28 @@ void WriteSet::TrackKeyspaces() {
 void WriteSet::AddRun(std::unique_ptr<SpillRun> run) {
   TrackKeyspaces();
   RecordKey(run->GetLastKey());
-  keyspaces_[GetKeyspace(run->GetLastKey())].newest_run = nullptr;
+  KeyspaceState& keyspace = keyspaces_[GetKeyspace(run->GetLastKey())];
+  keyspace.newest_run = nullptr;
+  keyspace.runs.push_back(run.get());
   run->SetNumberOffset(write_count_++);
   runs_.push_back(std::move(run));
 }
 
 Result<std::optional<Write>> WriteSet::FindWrite(std::string_view key, uint64_t write_limit) {
   if (write_count_ == 0 || write_limit == 0) return std::optional<Write>();
+  const KeyspaceState* state = nullptr;
   if (!keyspaces_.empty()) {
     const auto keyspace = keyspaces_.find(GetKeyspace(key));
     if (keyspace == keyspaces_.end() || key > keyspace->second.last_key)
       return std::optional<Write>();
+    state = &keyspace->second;
   }
   if (const Write* write = memory_table_->FindWrite(
           key, write_limit, [this](uint64_t number) { return IsDiscarded(number); }))
     return std::optional(*write);
-  const uint64_t hash = runs_.empty() ? 0 : HashRowKey(key);
-  for (auto run = runs_.rbegin(); run != runs_.rend(); ++run) {
+  if (!state || state->runs.empty()) return std::optional<Write>();
+  const uint64_t hash = HashRowKey(key);
+  for (auto run = state->runs.rbegin(); run != state->runs.rend(); ++run) {
     if (!(*run)->MayContain(key, hash)) continue;
     const auto iterator = (*run)->OpenIterator(key, ScanDirection::kForward);
     while (true) {
@@ -189,9 +194,11 @@ Status WriteSet::SpillWrites(KeyspaceState& keyspace, std::vector<WriteReference
   }
   const bool has_ascended = std::ranges::is_sorted(
       writes, {}, [](const WriteReference& reference) { return reference.write->number; });
-  auto run = std::make_unique<SpillRun>(spill_file_, writes.size(), /*has_filter=*/!has_ascended);
+  auto run = std::make_unique<SpillRun>(spill_file_, writes.size(), /*has_filter=*/!has_ascended,
+                                        SpillRun::kLookupBlockWriteCount);
   RETURN_IF_ERROR(run->AddWrites(writes));
   keyspace.newest_run = runs_.emplace_back(std::move(run)).get();
+  keyspace.runs.push_back(keyspace.newest_run);
   return {};
 }
 

@@ -61,6 +61,7 @@ class WriteSet {
   struct KeyspaceState {
     std::string last_key;  // No write has a higher key.
     SpillRun* newest_run = nullptr;
+    std::vector<const SpillRun*> runs;  // Oldest first.
   };
   struct NumberRange {
     uint64_t begin;
