@@ -170,9 +170,13 @@ class EventRunner:
             time.sleep(arguments.warmup + 1)
             initial_bytes = peak_bytes = max(cgroup.get_anonymous_bytes() for cgroup in cgroups)
             start_time, steal_seconds = time.monotonic(), read_steal_seconds()
+            primary_index, cache_percent = self.find_node(is_primary=True), 100.0
             event = executor.submit(getattr(self, f"run_{name}"))
             while not event.done():
                 peak_bytes = max(peak_bytes, *(cgroup.get_anonymous_bytes() for cgroup in cgroups))
+                with contextlib.suppress(OSError):
+                    percent = self.read_metric(primary_index, "cache_capacity_percent")
+                    cache_percent = min(cache_percent, percent)
                 time.sleep(SAMPLE_INTERVAL_SECONDS)
             seconds = time.monotonic() - start_time
             steal_percent = compute_steal_percent(steal_seconds, seconds)
@@ -183,7 +187,7 @@ class EventRunner:
         if "size_mb" in result:
             result["mb_per_second"] = round(result["size_mb"] / seconds)
         return {"event": name, "seconds": round(seconds, 1), **result, "steal_percent": steal_percent,
-                "anonymous_mb": [initial_bytes >> 20, peak_bytes >> 20],
+                "anonymous_mb": [initial_bytes >> 20, peak_bytes >> 20], "cache_percent": cache_percent,
                 **{key: round(report[key], 1) for key in ("commits_per_second", "p99_ms", "maximum_ms")},
                 "interval_p99_ms": [round(interval["p99_ms"]) for interval in report["intervals"]]}
 
