@@ -15,9 +15,11 @@ namespace {
 
 constexpr uint64_t kTruncationStepBytes = 2 << 20;
 constexpr Duration kTruncationPause = std::chrono::milliseconds(8);
-// Above either limit, the backlog is freed without pauses.
-constexpr uint64_t kMaximumBacklogBytes = uint64_t{2} << 30;
-constexpr int kMaximumBacklogFileCount = 64;
+// Each multiple of either limit in the backlog adds a step between two pauses.
+constexpr uint64_t kBacklogBytesPerStep = uint64_t{2} << 30;
+constexpr int kBacklogFileCountPerStep = 64;
+// Above this count, the backlog is freed without pauses, because each file holds a descriptor.
+constexpr int kMaximumBacklogFileCount = 2 * kBacklogFileCountPerStep;
 
 std::atomic<uint64_t> backlog_bytes = 0;
 std::atomic<int> backlog_file_count = 0;
@@ -29,9 +31,11 @@ bool IsLastReference(int descriptor) {
 }
 
 void TruncateInSteps(int descriptor, uint64_t size_bytes) {
-  while (size_bytes > kTruncationStepBytes && backlog_bytes <= kMaximumBacklogBytes &&
-         backlog_file_count <= kMaximumBacklogFileCount) {
-    size_bytes -= kTruncationStepBytes;
+  while (backlog_file_count <= kMaximumBacklogFileCount) {
+    const uint64_t step_count =
+        1 + backlog_bytes / kBacklogBytesPerStep + backlog_file_count / kBacklogFileCountPerStep;
+    if (size_bytes <= step_count * kTruncationStepBytes) return;
+    size_bytes -= step_count * kTruncationStepBytes;
     if (ftruncate(descriptor, static_cast<off_t>(size_bytes)) != 0) return;
     std::this_thread::sleep_for(kTruncationPause);
   }
