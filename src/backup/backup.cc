@@ -194,6 +194,7 @@ class BackupRun {
         .peer_address = options_.peer_address,
         .manifest = manifest,
         .directory = engine_path,
+        .has_foreground_load = [this] { return options_.rate_limit_bytes_per_second != 0; },
         .rate_limit_bytes_per_second = options_.rate_limit_bytes_per_second};
     download_options.is_omitted_file = [&](const ExportedFile& file) {
       const FileFingerprint fingerprint{file.size_bytes, file.tail_checksum};

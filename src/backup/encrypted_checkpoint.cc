@@ -5,6 +5,7 @@
 #include <cerrno>
 #include <cstdlib>
 
+#include "backup/parallel_files.h"
 #include "base/file_set.h"
 
 namespace tallydb::backup {
@@ -35,6 +36,7 @@ Result<uint64_t> ExtractEngineFile(const BackupDirectory& backup, const std::str
   for (uint64_t offset = 0;; offset += buffer.size()) {
     ASSIGN_OR_RETURN(const size_t size_bytes, source->Read(offset, buffer));
     RETURN_IF_ERROR(target->Write(offset, {buffer.data(), size_bytes}));
+    RETURN_IF_ERROR(target->WriteBack());
     if (size_bytes == buffer.size()) continue;
     RETURN_IF_ERROR(target->Sync());
     return offset + size_bytes;
@@ -53,12 +55,12 @@ Status VerifyEncryptedCheckpoint(const BackupDirectory& backup,
                      directory, description.checkpoint_index)
         .WithHint("A node of release 0.1.0 cannot supply an encrypted backup.");
   }
-  for (const FileSetMember& member : set->members) {
+  return ProcessFilesInParallel(set->members.size(), [&](size_t index) -> Status {
+    const FileSetMember& member = set->members[index];
     RETURN_IF_ERROR(FileVerifier(file_system, directory, member).VerifyRemainingBlocks());
-    if (!member.checksum)
-      RETURN_IF_ERROR(VerifyWithoutFileChecksum(backup, member.name, engine_factory));
-  }
-  return MakeOkStatus();
+    return member.checksum ? MakeOkStatus()
+                           : VerifyWithoutFileChecksum(backup, member.name, engine_factory);
+  });
 }
 
 }  // namespace tallydb::backup

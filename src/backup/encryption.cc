@@ -123,6 +123,7 @@ class EncryptedFile final : public File {
   }
   Status Truncate(uint64_t /*size_bytes*/) override { return MakeAppendOnlyError(); }
   Status Sync() override { return file_->Sync(); }
+  Status WriteBack() override { return file_->WriteBack(); }
   Result<uint64_t> GetSizeBytes() override { return GetEndOffset(); }
 
  private:

@@ -3,8 +3,10 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <mutex>
 
 #include "backup/encrypted_checkpoint.h"
+#include "backup/parallel_files.h"
 #include "backup/restore_point.h"
 #include "commit/storage/data_directory.h"
 #include "commit/storage/offline_log.h"
@@ -37,13 +39,19 @@ Status CopyEngineFiles(const BackupDirectory& backup, const BackupDescription& d
                        const std::string& engine_path, const ProgressCallback& report_progress) {
   FileSystem& file_system = GetPosixFileSystem();
   RETURN_IF_ERROR(CreateDurableDirectory(file_system, engine_path));
+  const std::vector<std::pair<std::string, FileFingerprint>> files(description.engine_files.begin(),
+                                                                   description.engine_files.end());
+  std::mutex progress_mutex;
   double copied_count = 0;
-  for (const auto& [name, fingerprint] : description.engine_files) {
+  RETURN_IF_ERROR(ProcessFilesInParallel(files.size(), [&](size_t index) -> Status {
+    const auto& [name, fingerprint] = files[index];
     const std::string source_path = JoinPath(backup.GetEnginePath(), name);
     ASSIGN_OR_RETURN(const uint64_t size_bytes, ExtractEngineFile(backup, name, engine_path));
     RETURN_IF_ERROR(CheckEngineFileSize(source_path, size_bytes, fingerprint));
-    report_progress("copying", ++copied_count / description.engine_files.size());
-  }
+    const std::lock_guard lock(progress_mutex);
+    report_progress("copying", ++copied_count / files.size());
+    return MakeOkStatus();
+  }));
   return file_system.SyncDirectory(engine_path);
 }
 

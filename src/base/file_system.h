@@ -22,6 +22,9 @@ class File {
   // Makes the content and size durable, but not the name. After a failure the unsynced writes can
   // be lost although they are readable and a later Sync succeeds, so never retry.
   virtual Status Sync() = 0;
+  // For a long sequential write. Waits for the previous call's writeback, evicts those pages from
+  // the page cache, and starts the next writeback. It makes nothing durable, and fails like Sync.
+  virtual Status WriteBack() { return MakeOkStatus(); }
   virtual Result<uint64_t> GetSizeBytes() = 0;
 };
 

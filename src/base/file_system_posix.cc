@@ -57,6 +57,13 @@ class PosixFile final : public File {
 
   Status Sync() override { return CheckSystemCall(fdatasync(descriptor_), "sync", path_); }
 
+  Status WriteBack() override {
+    const int flags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE;
+    RETURN_IF_ERROR(CheckSystemCall(sync_file_range(descriptor_, 0, 0, flags), "sync", path_));
+    posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED);
+    return MakeOkStatus();
+  }
+
   Status SyncWithMetadata() { return CheckSystemCall(fsync(descriptor_), "sync", path_); }
 
   Result<uint64_t> GetSizeBytes() override {

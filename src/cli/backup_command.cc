@@ -19,7 +19,7 @@ struct BackupCommandOptions {
   TargetOptions target;
   std::string repository_path;
   std::string key_path;
-  uint32_t rate_mb_per_second = 200;
+  uint32_t rate_mb_per_second = 500;
   bool is_full = false;
   bool creates_repository = false;
   bool allows_local_repository = false;

@@ -28,7 +28,7 @@ struct CommitSettings {
   int64_t disk_timeout_ms = 5000;
   int64_t max_primary_delay_ms = 50;
   int64_t max_apply_lag_ms = 500;
-  int64_t seed_rate_mb_per_second = 200;
+  int64_t seed_rate_mb_per_second = 500;
   int64_t scrub_rate_mb_per_second = 8;
   int64_t scrub_interval_seconds = 86400;
 };

@@ -19,15 +19,15 @@ struct DownloadLimits {
   uint32_t chunk_size_bytes;
   size_t pending_chunk_count;
   // Bounds the dirty pages whose writeback could delay a log sync on the same disk.
-  uint64_t sync_interval_bytes;
+  uint64_t writeback_step_bytes;
 };
 
 namespace {
 
 constexpr DownloadLimits kIdleLimits{kFileChunkSizeBytes, 8, 4 << 20};
-// Under foreground load, a commit can wait behind one chunk and one sync.
+// Under foreground load, a commit can wait behind one chunk and one writeback step.
 constexpr uint32_t kSmallChunkSizeBytes = 128 << 10;
-constexpr uint64_t kSmallSyncIntervalBytes = 1 << 20;
+constexpr uint64_t kSmallWritebackStepBytes = 1 << 20;
 constexpr Duration kRequestTimeout = std::chrono::seconds(5);
 constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 // A file has this suffix until it is complete and synced.
@@ -139,7 +139,7 @@ class FileDownload::State : public std::enable_shared_from_this<State> {
   Status RequestChunks() {
     limits_ = options_.has_foreground_load && options_.has_foreground_load()
                   ? DownloadLimits{kSmallChunkSizeBytes, window_.GetRequestCount(),
-                                   kSmallSyncIntervalBytes}
+                                   kSmallWritebackStepBytes}
                   : kIdleLimits;
     while (pending_chunks_.size() < limits_.pending_chunk_count &&
            !unrequested_file_indexes_.empty()) {
@@ -231,14 +231,13 @@ class FileDownload::State : public std::enable_shared_from_this<State> {
     file_checksum_->AppendBytes(*chunk.bytes);
     RETURN_IF_ERROR(file_->Write(chunk.offset, *chunk.bytes));
     received_size_bytes_ += chunk.size_bytes;
-    unsynced_size_bytes_ += chunk.size_bytes;
+    dirty_size_bytes_ += chunk.size_bytes;
     const uint64_t end_offset = chunk.offset + chunk.size_bytes;
     const bool is_complete = end_offset == description.size_bytes();
-    if (is_complete || unsynced_size_bytes_ >= limits_.sync_interval_bytes) {
-      RETURN_IF_ERROR(file_->Sync());
-      unsynced_size_bytes_ = 0;
-    }
-    if (!is_complete) return MakeOkStatus();
+    if (!is_complete && dirty_size_bytes_ < limits_.writeback_step_bytes) return MakeOkStatus();
+    dirty_size_bytes_ = 0;
+    if (!is_complete) return file_->WriteBack();
+    RETURN_IF_ERROR(file_->Sync());
     file_.reset();
     Status status = VerifyCopy(description, partial_path);
     if (status.GetCode() == StatusCode::kDataCorrupted) damaged_file_index_ = chunk.file_index;
@@ -283,7 +282,7 @@ class FileDownload::State : public std::enable_shared_from_this<State> {
   std::unique_ptr<File> file_;
   std::optional<IncrementalChecksum> file_checksum_;
   std::optional<int> damaged_file_index_;
-  uint64_t unsynced_size_bytes_ = 0;
+  uint64_t dirty_size_bytes_ = 0;
   DownloadLimits limits_ = kIdleLimits;
   RequestWindow window_;
   MonotonicTime last_success_time_;

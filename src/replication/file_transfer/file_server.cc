@@ -34,10 +34,16 @@ struct FileServer::State {
     bool removes_copied_files = false;
     std::function<Status()> check_can_continue;
     uint32_t removed_file_count = 0;
+    // The last read, which serves the small requests that follow it.
+    DirectReader reader;
+    uint32_t read_file_index = 0;
+    uint64_t read_offset = 0;
+    std::string_view read_bytes;
   };
 
   Result<std::string> HandleRequest(std::string_view encoded_request);
-  Result<std::string> ReadChunk(const std::string& path, const wire::ReadFileRequest& request);
+  Result<std::string> ReadChunk(Export& exported, const std::string& name,
+                                const wire::ReadFileRequest& request);
   void ReportSuspectFile(const std::string& name) const {
     if (handle_suspect_file) handle_suspect_file(name);
   }
@@ -51,8 +57,7 @@ struct FileServer::State {
   const Clock& clock;
   const uint64_t server_id;
   const std::function<void(const std::string&)> handle_suspect_file;
-  DirectReader reader;  // Used on `executor`.
-  std::mutex mutex;     // Guards `exports`.
+  std::mutex mutex;  // Guards `exports`.
   absl::btree_map<uint64_t, std::unique_ptr<Export>> exports;
   const std::unique_ptr<Executor> executor;
 };
@@ -96,19 +101,31 @@ Result<std::string> FileServer::State::HandleRequest(std::string_view encoded_re
     std::ignore = file_system.RemoveGradually(
         JoinPath(exported->directory, exported->manifest.files(file_index).name()));
   }
-  Result<std::string> chunk = ReadChunk(JoinPath(exported->directory, name), request);
+  Result<std::string> chunk = ReadChunk(*exported, name, request);
   if (!chunk.IsOk() || chunk->size() != request.size_bytes()) ReportSuspectFile(name);
   return chunk;
 }
 
 // A copy through the page cache would evict every row that this node reads.
-Result<std::string> FileServer::State::ReadChunk(const std::string& path,
+Result<std::string> FileServer::State::ReadChunk(Export& exported, const std::string& name,
                                                  const wire::ReadFileRequest& request) {
-  ASSIGN_OR_RETURN(const std::unique_ptr<File> file,
-                   file_system.OpenFile(path, OpenMode::kDirectReadOnly));
-  ASSIGN_OR_RETURN(const std::string_view bytes,
-                   reader.ReadRange(*file, request.offset(), request.size_bytes()));
-  return std::string(bytes);
+  const bool is_buffered =
+      request.file_index() == exported.read_file_index &&
+      request.offset() >= exported.read_offset &&
+      request.offset() - exported.read_offset < exported.read_bytes.size() &&
+      request.offset() - exported.read_offset + request.size_bytes() <= exported.read_bytes.size();
+  if (!is_buffered) {
+    exported.read_bytes = {};
+    exported.read_file_index = request.file_index();
+    exported.read_offset = request.offset();
+    ASSIGN_OR_RETURN(
+        const std::unique_ptr<File> file,
+        file_system.OpenFile(JoinPath(exported.directory, name), OpenMode::kDirectReadOnly));
+    ASSIGN_OR_RETURN(exported.read_bytes,
+                     exported.reader.ReadRange(*file, request.offset(), kFileChunkSizeBytes));
+  }
+  return std::string(
+      exported.read_bytes.substr(request.offset() - exported.read_offset, request.size_bytes()));
 }
 
 void FileServer::State::ScheduleExpiry(uint64_t export_id, Duration delay) {
