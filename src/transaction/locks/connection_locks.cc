@@ -30,10 +30,13 @@ constexpr Duration kSharedLockPollInterval = milliseconds(50);
 // Every lock request tests each owner of compact locks, so short transactions never become one.
 constexpr size_t kMinimumCompactedLockCount = 1024;
 
-bool ShouldCompactLocks(size_t lock_count, const TransactionManagerOptions& options) {
+// After the first compaction, small batches keep the locks and their slots in the CPU's cache.
+bool ShouldCompactLocks(const LockOwner& owner, const TransactionManagerOptions& options) {
+  const size_t lock_count = owner.row_locks.size();
   return lock_count >= options.compact_lock_threshold ||
-         (lock_count >= kMinimumCompactedLockCount && options.memory_governor &&
-          options.memory_governor->ShouldSpill());
+         (lock_count >= kMinimumCompactedLockCount &&
+          (owner.compacted_lock_count > 0 ||
+           (options.memory_governor && options.memory_governor->ShouldSpill())));
 }
 
 uint64_t GetFilterBit(std::string_view key) { return uint64_t{1} << (HashRowKey(key) >> 58); }
@@ -295,7 +298,7 @@ Status ConnectionLocks::AdmitRowLock(StatementWaiter& waiter, std::string_view k
   if (key.size() > kMaximumKeySizeBytes) [[unlikely]] {
     return MakeKeySizeError(key);
   }
-  if (ShouldCompactLocks(owner_->row_locks.size(), node_.options)) {
+  if (ShouldCompactLocks(*owner_, node_.options)) {
     // At up to 20 bytes each, the locks count against the size limit too.
     if (owner_->compacted_lock_count > node_.options.maximum_transaction_size_bytes / 20) {
       return MakeError(StatusCode::kProgramLimitExceeded, "transaction locks more than {} rows",

@@ -79,10 +79,12 @@ Status ChunkUploader::AppendChunk(std::string mutation_list) {
     const Duration latency = window_->last_latency;
     lock.Unlock();
     RETURN_IF_ERROR(WaitForChunks(static_cast<size_t>(std::max(size - 1, 0.0))));
-    if (size < 1) SleepFor(std::min(std::chrono::duration_cast<Duration>(latency * (1 / size - 1)), kMaximumChunkPause));
+    if (size < 1)
+      SleepFor(std::min(std::chrono::duration_cast<Duration>(latency * (1 / size - 1)),
+                        kMaximumChunkPause));
   } else {
-  RETURN_IF_ERROR(WaitForChunks(is_idle ? kIdleInFlightChunkCount - 1 : 0));
-  if (!is_idle) YieldToOtherCommits();
+    RETURN_IF_ERROR(WaitForChunks(is_idle ? kIdleInFlightChunkCount - 1 : 0));
+    if (!is_idle) YieldToOtherCommits();
   }
   {
     const MutexLock lock(window_->mutex);
@@ -97,8 +99,10 @@ Status ChunkUploader::AppendChunk(std::string mutation_list) {
           --window->in_flight_count;
           window->last_latency = clock.GetMonotonicTime() - send_time;
           window->minimum_latency = std::min(window->minimum_latency, window->last_latency);
-          const bool is_slow = window->last_latency - window->minimum_latency > std::chrono::duration<double, std::milli>(kDelayMs);
-          window->size = std::clamp(is_slow ? window->size * 0.75 : window->size + 0.03, 0.1, kMaxWindow);
+          const bool is_slow = window->last_latency - window->minimum_latency >
+                               std::chrono::duration<double, std::milli>(kDelayMs);
+          window->size =
+              std::clamp(is_slow ? window->size * 0.75 : window->size + 0.03, 0.1, kMaxWindow);
           if (window->status.IsOk()) window->status = std::move(status);
         }
         window->completion.Signal();
