@@ -186,8 +186,7 @@ Status LargeWriteStager::ReconcileFiles(const ReadView& view,
 Status LargeWriteStager::PaceBuild(MonotonicTime& resume_time) {
   if (is_stopping_) return MakeError(StatusCode::kQueryCanceled, "staging was cancelled");
   const MonotonicTime now = clock_.GetMonotonicTime();
-  static const bool skips = getenv("K_NOBUILDPAUSE");
-  if (!skips && now - small_commit_time_.load() < kSmallCommitWindow) {
+  if (now - small_commit_time_.load() < kSmallCommitWindow) {
     std::this_thread::sleep_for(std::min(now - resume_time, kMaximumBuildPause));
   }
   resume_time = clock_.GetMonotonicTime();

@@ -15,10 +15,6 @@ constexpr int kChunkPauseFactor = 3;
 constexpr size_t kIdleInFlightChunkCount = 8;
 constexpr Duration kMinimumIdleDuration = std::chrono::milliseconds(20);
 
-double GetKnob(const char* name, double value) { return getenv(name) ? atof(getenv(name)) : value; }
-const double kDelayMs = GetKnob("K_DELAY", 0);
-const double kMaxWindow = GetKnob("K_WINDOW", 4);
-
 }  // namespace
 
 struct ChunkUploader::Window {
@@ -27,7 +23,6 @@ struct ChunkUploader::Window {
   Status status ABSL_GUARDED_BY(mutex);
   Duration last_latency ABSL_GUARDED_BY(mutex){};
   Duration minimum_latency ABSL_GUARDED_BY(mutex) = kMaximumChunkPause;
-  double size = 1;
   Waiter completion;
 };
 
@@ -73,19 +68,8 @@ Status ChunkUploader::AppendChunk(std::string mutation_list) {
   const LogIndex last_index = primary_.last_sequenced_index.load();
   if (std::exchange(observed_index_, last_index) != last_index) other_commit_time_ = now;
   const bool is_idle = now - other_commit_time_ >= kMinimumIdleDuration;
-  if (kDelayMs > 0 && !is_idle) {
-    MutexLock lock(window_->mutex);
-    const double size = window_->size;
-    const Duration latency = window_->last_latency;
-    lock.Unlock();
-    RETURN_IF_ERROR(WaitForChunks(static_cast<size_t>(std::max(size - 1, 0.0))));
-    if (size < 1)
-      SleepFor(std::min(std::chrono::duration_cast<Duration>(latency * (1 / size - 1)),
-                        kMaximumChunkPause));
-  } else {
-    RETURN_IF_ERROR(WaitForChunks(is_idle ? kIdleInFlightChunkCount - 1 : 0));
-    if (!is_idle) YieldToOtherCommits();
-  }
+  RETURN_IF_ERROR(WaitForChunks(is_idle ? kIdleInFlightChunkCount - 1 : 0));
+  if (!is_idle) YieldToOtherCommits();
   {
     const MutexLock lock(window_->mutex);
     ++window_->in_flight_count;
@@ -99,10 +83,6 @@ Status ChunkUploader::AppendChunk(std::string mutation_list) {
           --window->in_flight_count;
           window->last_latency = clock.GetMonotonicTime() - send_time;
           window->minimum_latency = std::min(window->minimum_latency, window->last_latency);
-          const bool is_slow = window->last_latency - window->minimum_latency >
-                               std::chrono::duration<double, std::milli>(kDelayMs);
-          window->size =
-              std::clamp(is_slow ? window->size * 0.75 : window->size + 0.03, 0.1, kMaxWindow);
           if (window->status.IsOk()) window->status = std::move(status);
         }
         window->completion.Signal();
