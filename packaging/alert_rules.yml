@@ -57,7 +57,7 @@ groups:
       - alert: TallyDbSlowLogSync
         expr: >-
           rate(tallydb_commit_stage_seconds_sum{stage="log_sync"}[5m])
-          / rate(tallydb_commit_stage_seconds_count{stage="log_sync"}[5m]) > 0.01
+          / rate(tallydb_commit_stage_seconds_count{stage="log_sync"}[5m]) > 0.005
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "A log sync of {{ $labels.instance }} takes {{ $value }} s"}

@@ -108,6 +108,7 @@ class RecoveringNode final : public CommitNode {
                          .confirmation_wait_count = context_.confirmation_wait_count,
                          .engine_prepare = context_.prepare_timer.GetTiming(),
                          .log_write = context_.log_timer.GetTiming(),
+                         .end_marker_sync = context_.end_marker_timer.GetTiming(),
                          .engine_commit = context_.apply_timer.GetTiming(),
                          .engine_sync = context_.engine_sync_timer.GetTiming()};
     context_.sequencer.FillStatistics(status.statistics);

@@ -55,10 +55,11 @@ struct CommitStatistics {
   uint64_t confirmation_wait_count = 0;
   uint64_t reopen_count = 0;
   uint64_t seed_count = 0;
-  StageTiming engine_prepare;  // Per commit group.
-  StageTiming log_write;       // Per sync.
-  StageTiming engine_commit;   // Per published batch.
-  StageTiming commit_group;    // From its first record to its publication.
+  StageTiming engine_prepare;   // Per commit group.
+  StageTiming log_write;        // Per sync.
+  StageTiming end_marker_sync;  // Per acknowledgement.
+  StageTiming engine_commit;    // Per published batch.
+  StageTiming commit_group;     // From its first record to its publication.
   StageTiming engine_sync;
 };
 

@@ -122,6 +122,7 @@ void AddCommitMetrics(const CommitNodeStatus& status, MetricList& metrics) {
   metrics.Add("commit_groups_total", "Commit groups sequenced.", statistics.commit_group_count);
   for (const auto& [stage, timing] : {std::pair{"engine_prepare", statistics.engine_prepare},
                                       {"log_sync", statistics.log_write},
+                                      {"end_marker_sync", statistics.end_marker_sync},
                                       {"engine_commit", statistics.engine_commit},
                                       {"whole_group", statistics.commit_group},
                                       {"engine_sync", statistics.engine_sync}}) {

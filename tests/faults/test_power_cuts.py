@@ -130,6 +130,18 @@ def test_cut_at_each_boundary(
 
 
 @pytest.mark.long
+@pytest.mark.parametrize("node_count, is_on_primary", [(1, True), (4, True), (4, False)])
+def test_cut_while_later_batches_overtake_the_end_marker(
+    start_fault_group, start_scenario, node_count, is_on_primary
+):
+    scenario = start_scenario(start_fault_group(node_count), seed=1, **COMMITTERS)
+    for action, operation in (("hang", "write"), ("hang", "sync"), ("hang_after", "sync")):
+        boundary = Boundary(is_on_primary, action, operation, "log/end_marker")
+        cut_and_restart(scenario, boundary, cuts_all_nodes=True, interrupts_recovery=False)
+    scenario.finish()
+
+
+@pytest.mark.long
 @pytest.mark.parametrize("seed", range(50))
 def test_twenty_random_cuts(start_fault_group, start_scenario, seed):
     """The 50 seeds make 1,000 cuts with 3,000 committers, not counting the cuts during recovery."""
