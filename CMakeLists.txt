@@ -5,6 +5,7 @@ option(TALLYDB_BUILD_TESTS "Build the tests and the test tools" OFF)
 set(TALLYDB_SANITIZER "" CACHE STRING "Empty, address (with undefined) or thread")
 
 include(cmake/compiler.cmake)
+include(cmake/release.cmake)
 include(cmake/dependencies.cmake)
 include(cmake/components.cmake)
 

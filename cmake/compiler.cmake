@@ -13,7 +13,7 @@ if(CCACHE_PROGRAM)
   set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE_PROGRAM})
 endif()
 find_program(MOLD_PROGRAM mold)
-if(MOLD_PROGRAM)
+if(MOLD_PROGRAM AND NOT TALLYDB_PROFILE)
   add_link_options(-fuse-ld=mold)
 endif()
 
@@ -21,6 +21,9 @@ endif()
 # reads in std::optional and absl::InlinedVector.
 add_compile_options(-O2 -g1 -fno-omit-frame-pointer -Wall -Wextra -Wno-missing-field-initializers
                     -Wno-restrict -Wno-maybe-uninitialized -Werror=return-type -Werror=unused-result -Werror=switch)
+if(CMAKE_CXX_COMPILER_ID STREQUAL "Clang")
+  add_compile_options(-Wno-unknown-warning-option)
+endif()
 # The output does not depend on the location of the checkout.
 add_compile_options(-ffile-prefix-map=${PROJECT_SOURCE_DIR}=.)
 # libpg_query exports its own xxHash symbols.

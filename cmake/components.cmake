@@ -58,6 +58,9 @@ endfunction()
 
 # Makes the build of `executable`, which links every layer, fail if one of them uses a higher one.
 function(tallydb_check_layers executable)
+  if(TALLYDB_PROFILE) # nm cannot read the objects of ThinLTO.
+    return()
+  endif()
   get_property(layers GLOBAL PROPERTY TALLYDB_LAYERS)
   add_custom_command(TARGET ${executable} PRE_LINK VERBATIM
                      COMMAND ${PROJECT_SOURCE_DIR}/scripts/check_layers.sh ${PROJECT_SOURCE_DIR}/src ${layers})

@@ -117,6 +117,7 @@ An entry describes the source as it was then, so its file names can be outdated.
 ### Build and tests
 
 - [Build time](decisions/build-time.md)
+- [Release build and batches of proxy channels](decisions/release-build.md)
 - [Layers of the SQL component](decisions/sql-layers.md)
 - [Deterministic simulator](decisions/simulator.md)
 - [Simulating the transaction layer](decisions/transaction-simulator.md)

@@ -20,6 +20,7 @@ thread_local EventLoop* current_loop = nullptr;
 
 constexpr int kMaximumEventCount = 128;
 constexpr int kLowPriorityTaskCountPerPoll = 8;
+constexpr int kMaximumBatchExtensionCount = 56;
 constexpr int kMaximumHandoffCountPerPoll = 64;
 constexpr int kMaximumSerialDescriptorCount = 20;
 constexpr int kMinimumSerialRequestCount = 16;
@@ -63,6 +64,7 @@ struct EventLoop::State {
   int handoff_count = 0;           // Since the last poll.
   bool has_yielded_fiber = false;  // Since the last poll.
   int remaining_low_priority_count = 0;
+  int batch_extension_count = 0;
   bool has_worked = false;
   MonotonicTime polling_suspension_end;
   int poll_credit = 0;
@@ -139,6 +141,11 @@ void EventLoop::EndLowPriorityBatch() {
   if (!state_->has_yielded_fiber) state_->remaining_low_priority_count = 0;
 }
 
+void EventLoop::ExtendLowPriorityBatch() {
+  if (++state_->batch_extension_count <= kMaximumBatchExtensionCount)
+    ++state_->remaining_low_priority_count;
+}
+
 void EventLoop::PostHandoff(Task task) {
   Post(std::move(task));
   state_->has_posted_handoff = true;
@@ -212,6 +219,7 @@ void EventLoop::RunPostedTasksAndHandoffs() {
 void EventLoop::RunLowPriorityTasks() {
   std::deque<Task>& tasks = state_->low_priority_tasks;
   state_->remaining_low_priority_count = kLowPriorityTaskCountPerPoll;
+  state_->batch_extension_count = 0;
   while (!tasks.empty() && state_->remaining_low_priority_count-- > 0) {
     RunUrgentWork();
     Task task = std::move(tasks.front());

@@ -65,6 +65,8 @@ class EventLoop final : public FiberScheduler {
   // For such a task that causes further I/O events: the next one runs only after a poll, unless a
   // long-running fiber would take a time slice first.
   void EndLowPriorityBatch();
+  // Makes the running low-priority task not count against the batch, up to a larger limit.
+  void ExtendLowPriorityBatch();
 
   // For `duration`, or until EndPriority, the loop does not sleep and offers EPOLLIN to `handler`
   // before every other piece of work. The handler must tolerate a socket without input.

@@ -102,7 +102,11 @@ void Connection::ScheduleActivation() {
     has_waited_in_backlog_ = --queued_connection_count >= kMinimumBacklogConnectionCount &&
                              GetSystemMonotonicTime() - queue_time >= kMinimumBacklogDelay;
     ActivateFiber();
-    if (processor_.IsInTransactionBlock()) loop_.EndLowPriorityBatch();
+    if (stream_.IsChannel()) {
+      loop_.ExtendLowPriorityBatch();  // The replies of all channels share one write.
+    } else if (processor_.IsInTransactionBlock()) {
+      loop_.EndLowPriorityBatch();
+    }
   });
 }
 

@@ -12,12 +12,12 @@ from support.waiting import wait_until
 class ProxyProcess:
     """A context manager with the client interface of `group`. `arguments` go to the proxy."""
 
-    def __init__(self, group, *arguments):
+    def __init__(self, group, *arguments, executable=TALLYDB_EXECUTABLE):
         self._group = group
         self._port_block = PortBlock()
         self.ports = [self._port_block.base_port + index for index in range(len(group.nodes))]
         self._port_list = ",".join(map(str, self.ports))
-        self._command = [TALLYDB_EXECUTABLE, "proxy", f"--listen-port={self.ports[0]}", *arguments]
+        self._command = [executable, "proxy", f"--listen-port={self.ports[0]}", *arguments]
 
     def __enter__(self):
         self.start()
@@ -31,6 +31,9 @@ class ProxyProcess:
         self._process = subprocess.Popen(self._command, env=self._group.get_environment())
         wait_until(lambda: socket.create_connection((HOST, self.ports[-1])), "the proxy listens",
                    ignored_errors=ConnectionRefusedError).close()
+
+    def get_pid(self):
+        return self._process.pid
 
     def kill(self):
         self._process.kill()

@@ -1,0 +1,32 @@
+# Release build and batches of proxy channels
+
+## Problem
+
+A commit's CPU time is spread over thousands of functions, and Debian's RocksDB is a shared library with assertions. No single function is worth tuning.
+Separately, an event loop opens one transaction per poll, so the replies to a proxy's channels no longer shared a write.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Make the optimized build the default | Rejected: it takes 104 CPU minutes and a training run |
+| Commit a profile | Rejected: it is outdated by each change, and is a generated file |
+| `make release`: instrument, train, rebuild with ThinLTO, including RocksDB from Debian's source package | Chosen. `make package` ships it, and `make test-release` tests it |
+
+The training has ten workloads of `tallydb bench`, four application suites in three protocol modes, and the reports, with a budget small enough for compactions and disk reads.
+It omits sysbench. The first training failed because the ledger workloads have conflicting tables; each now reloads them.
+
+A loop now opens up to 64 transactions of channels per poll. Direct sockets keep one, since a prototype cost them 19% more CPU time.
+
+## Measurements
+
+The primary's CPU time per commit in µs, in three alternating runs of 5 s with 1,000 TLS connections and two event loops (`run.py proxy_cost`). The twelve cores were shared
+with compilers, so only the order is reliable. The last two columns have the same source, which includes the batches.
+
+| Case | 0.3.0 | `make` | `make release` |
+|---|---|---|---|
+| `mix` | 373, 358, 313 | 433, 287, 338 | 291, 268, 259 |
+| `mix` through the proxy | 196, 154, 152 | 164, 160, 137 | 124, 122, 91 |
+| `ledger_function` | 228, 188, 136 | 198, 135, 142 | 138, 126, 113 |
+
+An earlier series with 7 to 28% steal showed no gain of the batches. The current figures are in docs/performance.md.
