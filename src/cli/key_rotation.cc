@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <set>
 
+#include "base/fiber.h"
 #include "base/file_system.h"
 #include "base/group_format.h"
 #include "base/socket.h"

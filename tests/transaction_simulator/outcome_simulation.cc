@@ -50,7 +50,7 @@ class OutcomeChecker {
 };
 
 void DecideRandomGid(TransactionManager& manager, SeededRandom& random) {
-  TransactionConnection connection(manager, /*id=*/1);
+  TransactionConnection connection(manager, /*connection_id=*/1);
   const std::string gid = std::to_string(random.DrawBelow(4));
   const std::string_view user = random.DrawPercent(50) ? "first" : "second";
   const bool is_prepared = random.DrawPercent(50) &&
