@@ -127,14 +127,25 @@ void AddRegisteredArchives(const RepositoryReport& report,
 struct RegistrationResult {
   std::string primary_address;
   bool has_archive_registry = false;  // False before group format 4.
+  Status repository_status;           // Of storing the group's archives in the backup.
 };
+
+Status StoreRegisteredArchives(const RepositoryReport& report, const backup::Repository& repository,
+                               const backup::BackupReport& backup) {
+  backup::BackupArchives archives = backup.description.archives;
+  ASSIGN_OR_RETURN(const std::string fingerprint, repository.ReadFingerprint());
+  AddRegisteredArchives(report, fingerprint, archives);
+  archives.is_registered = true;
+  archives.is_complete = report.lists_archives;
+  return backup.directory.WriteArchives(archives);
+}
 
 // Reads the archive registry after the registration. A node that registers an archive later
 // therefore finds this backup, and writes a successor file for it.
 Result<RegistrationResult> RegisterBackup(const AdminTarget& target, BackupRequest request,
                                           const backup::Repository& repository,
                                           const backup::BackupReport& backup) {
-  backup::BackupArchives archives = backup.description.archives;
+  const backup::BackupArchives& archives = backup.description.archives;
   request.lists_archives = true;
   for (const backup::MemberArchive& member : archives.members) {
     if (!member.archive.fingerprint.empty())
@@ -152,12 +163,8 @@ Result<RegistrationResult> RegisterBackup(const AdminTarget& target, BackupReque
                                                 request, kPrimaryTimeout));
     if (!HasOutdatedRegistration(archives, report) || GetSystemMonotonicTime() >= deadline) break;
   }
-  ASSIGN_OR_RETURN(const std::string fingerprint, repository.ReadFingerprint());
-  AddRegisteredArchives(report, fingerprint, archives);
-  archives.is_registered = true;
-  archives.is_complete = report.lists_archives;
-  RETURN_IF_ERROR(backup.directory.WriteArchives(archives));
-  return RegistrationResult{primary.peer_address, report.lists_archives};
+  return RegistrationResult{primary.peer_address, report.lists_archives,
+                            StoreRegisteredArchives(report, repository, backup)};
 }
 
 // Returns true if `member` writes no entry to its archive until another repository names it.
@@ -321,6 +328,10 @@ Status TakeBackup(const BackupCommandOptions& options, const AdminTarget& target
   }
   std::fflush(stdout);  // The report must precede an error of the following steps.
   if (options.abandons_other_repositories) RETURN_IF_ERROR(registration.GetStatus());
+  if (registration.IsOk() && !registration->repository_status.IsOk()) {
+    return Status(registration->repository_status)
+        .WithHint("Repeat the backup. A restore of this one needs --archive or a target.");
+  }
   if (!registration.IsOk() || !registration->has_archive_registry) return MakeOkStatus();
   return ResolveWaitingArchives(target, registration->primary_address, report.description.archives,
                                 options.abandons_other_repositories);
