@@ -73,7 +73,12 @@ the changed table, in ms. The first run's cores were not idle at its start.
 | Detach, and attach as the default partition | 30, 16 | 16, 28 | 18, 15 |
 | A new partition beside it | 28, 72 | 14, 42 | 20, 17 |
 
-The main job did not run at 40,000/s, and the cost of the second read of a secondary key was not measured.
+Two attempts at 40,000 transfers/s on 3,000 connections and 50 million rows say little, because other work saturated the cores. In the first, the main job reached 10,830/s,
+and the gaps were 144 to 289 ms, against 165 ms without a change. The second was cut off before its last step: 47 to 88 ms, and 164 ms for the partitioned table's column, against 61 ms.
+So the limit of 100 ms is not shown at that rate. The cost of the second read of a secondary key was not measured.
+
+`verify` passed on the 50 million rows, and their dump had the table's count and sums. A dump of the 10 million rows restored with equal content.
+The power cuts of `tests/faults/test_online_changes.py` use 3,000 rows.
 
 Reading the change again found that a serializable read of a key outlasts its table lock after `ROLLBACK TO`. The rewrite had invalidated such readers by dropping the keyspace;
 the drop of a key now does so itself. An independent model tester (schema changes) found that `log dump` printed an old `timestamp` tag after an escrow update, and stopped
