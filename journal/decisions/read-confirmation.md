@@ -123,6 +123,24 @@ With the majority, 16 connections fell to 0.79 of release 0.3.0's reads, and the
 majority sent three quarters of 83,000 to one, so both rates were that limit. A replica now moves the connections of the primary's loops to one
 `LoopCallResponder` thread for every eight of its own event loops.
 
+Thousands of reads/s of `pgbench -M prepared`, with four nodes on an idle 32-core machine and 200,000 accounts on tmpfs: median (range) of three runs of 1 or 2 s.
+The host withheld under 0.5% of the CPU time. Release 0.3.0 was not in these runs.
+
+| Responders; how they wait | Loops per witness | 1 connection | 16 | 64 | 256 |
+|---|--:|--:|--:|--:|--:|
+| None | 4 | 9.3 | 83 (77 to 83) | 112 (90 to 125) | 454 (417 to 473) |
+| None | 1 | 8.2 | 91 (85 to 92) | 139 (114 to 190) | 457 (435 to 471) |
+| One; as the transport's thread | 1 | 9.2 | 94 (94 to 97) | 185 (170 to 201) | 481 (476 to 500) |
+| **Two; the same** | **4** | 9.6 | 108 (105 to 116) | 211 (208 to 238) | 428 (399 to 452) |
+| Two; the same | 1 | 9.5 | 114 (109 to 115) | 238 (235 to 246) | 411 (410 to 440) |
+| Two; sleeping | 4 | 6.0 | 77 (77 to 81) | 212 (212 to 227) | 464 (450 to 482) |
+| Two; polling for 100 µs | 4 | 7.7 | 111 (109 to 112) | 237 (233 to 238) | 415 (412 to 419) |
+| Three; polling for 100 µs | 1 | 7.9 | 129 (121 to 133) | 232 (215 to 232) | 415 (398 to 427) |
+
+The polling costs 6% at 256 connections, where it takes cores from the primary and the client; replicas on their own machines would not. One loop per witness lost 13% on eight cores, above.
+In another series, on a disk and just after a load of 2,000,000 accounts, the gain was smaller: 80, 102 and 89 against 110, 106 and 105 for release 0.3.0 at 16 connections,
+and 309, 351 and 313 against 400, 379 and 397 at 256. That difference is not explained. Not built: sharing one probe among the loops, which would make a read wait for another loop.
+
 **`mix`.** Each of 16 loops has a read every 800 µs, so almost no reads share a probe, and the two probes add half a round trip to each commit's 5.3.
 A read outside a transaction that has waited for 2 ms, with at least eight connections still queued, now waits for the acknowledgements of the next log entry
 instead. The rule cannot lower the rate, because it applies only while the loop has a backlog. Such a read also waits while the log stalls.
