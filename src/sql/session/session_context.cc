@@ -1,6 +1,7 @@
 #include "sql/session/session_context.h"
 
 #include "sql/names/object_names.h"
+#include "sql/types/strings.h"
 #include "sql/types/time_zone.h"
 #include "transaction/primary_state.h"
 #include "transaction/two_phase/transaction_ids.h"
