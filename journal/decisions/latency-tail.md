@@ -18,6 +18,8 @@ of the transfers queue behind it. That is far more than 1%.
 
 **A stall costs more than its duration.** The backlog drains at the capacity minus the offered rate. At 40,000 of 60,000/s, a stall of 200 ms delays the arrivals of 600 ms, which is 1% of a minute.
 Steal is such a stall on one virtual CPU, and each commit group needs a chain of about eight threads on three nodes. Fewer wakeups and more capacity are the only remedies that were found.
+A test on 18 shared cores paused two replicas for 0.5 s at 22,000/s, three times. The backlog then drained at about the closed-loop rate, so the server has no slower mode after a stall.
+Release 0.3.0 needed 0.6 to 0.9 s, and this build 0.4 to 0.5 s; the two ran one after the other, once each, beside other load.
 
 **Groups were too small.** With a delay of 1 ms there were 525 groups a second. Each costs eight flushes of the one disk, and wakes up to 16 loops and the threads of three replicas.
 
