@@ -231,7 +231,12 @@ Status LargeWriteStager::VerifyFiles(LargeWriteId id) {
     FileVerifier verifier(file_system_, engine_path_, file);
     for (bool is_complete = false; !is_complete;) {
       const HangDetector::OperationScope operation(detector);
-      ASSIGN_OR_RETURN(is_complete, verifier.VerifyNextBlock(kVerificationReadSizeBytes));
+      // A log sync or a row's read can wait behind one read.
+      const bool has_small_commits =
+          clock_.GetMonotonicTime() - small_commit_time_.load() < kSmallCommitWindow;
+      ASSIGN_OR_RETURN(is_complete,
+                       verifier.VerifyNextBlock(has_small_commits ? FileVerifier::kBlockSizeBytes
+                                                                  : kVerificationReadSizeBytes));
     }
   }
   const std::lock_guard lock(mutex_);
