@@ -139,7 +139,7 @@ void RaftElection::HandleVoteRequest(const wire::Message& message,
     // The sender can have ignored this node's request under its suspension, which has now ended.
     deadline_ = context_.now;
   }
-  if (context_.options.self.is_log_only && yield_end_ == kNoDeadline &&
+  if (context_.apply_progress.is_rebuilding && yield_end_ == kNoDeadline &&
       DecodePosition(request.last_position()) < context_.log.GetLastPosition()) {
     yield_end_ = context_.now + context_.GetHeartbeatInterval();
     if (role_ == RaftRole::kReplica) deadline_ = yield_end_;

@@ -73,7 +73,8 @@ class RaftElection {
   MonotonicTime deadline_;
   MonotonicTime suspension_end_;
   MonotonicTime lease_end_;
-  // From this time on, a log-only voter that has refused an older log yields to no other node.
+  // From this time on, a voter without an engine that has refused an older log yields to no other
+  // node.
   MonotonicTime yield_end_ = kNoDeadline;
   SilenceDetector silence_detector_{context_.options.election_timeout};
   Epoch suspension_epoch_;  // The newest epoch whose lease the suspension can support.
