@@ -183,6 +183,18 @@ def test_canceled_creation_leaves_no_slot(source, target, start_group, is_tallyd
     assert_tables_become_equal(target, source, "t")
 
 
+@pytest.mark.long
+def test_copy_is_retried_after_its_snapshot_has_ended(source, target):
+    execute_sql(source, "INSERT INTO t VALUES (1)")
+    execute_sql(source, "SELECT pg_create_logical_replication_slot('s', 'pgoutput')")
+    query = "SELECT active_pid FROM pg_replication_slots WHERE temporary AND confirmed_flush_lsn IS NOT NULL"
+    with source.connect() as connection:
+        create_subscription(target, source, "WITH (create_slot = false, copy_workers = 32)")
+        [(process_id,)] = wait_until(lambda: connection.execute(query).fetchall(), "the snapshot is exported")
+        connection.execute(f"SELECT pg_terminate_backend({process_id})")  # While 32 connections import it.
+    assert_tables_become_equal(target, source, "t")
+
+
 def test_transfers_arrive_once_through_failovers_of_both_groups(start_group):
     source, target = start_group(), start_group()
     execute_sql(target, SCHEMA)

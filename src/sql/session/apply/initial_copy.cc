@@ -311,7 +311,13 @@ Status RunCopyRound(ApplySession& session, SourceServer& source, StreamApplier& 
     ASSIGN_OR_RETURN(const SourceConnection connection, source.OpenConnection());
     ASSIGN_OR_RETURN(end_lsn, FetchEndLsn(*connection));
   }
-  ASSIGN_OR_RETURN(SourceServer::Snapshot snapshot, pending_snapshot.get());
+  Result<SourceServer::Snapshot> result = pending_snapshot.get();
+  // These report that the temporary slot or its snapshot has ended early, so a retry can succeed.
+  if (const StatusCode code = result.GetStatus().GetCode();
+      code == StatusCode::kUndefinedObject || code == StatusCode::kInvalidParameterValue)
+    return MakeError(StatusCode::kSerializationFailure, "cannot take a snapshot of the source: {}",
+                     result.GetStatus().GetMessage());
+  ASSIGN_OR_RETURN(SourceServer::Snapshot snapshot, std::move(result));
   const Duration wait_duration = GetSystemMonotonicTime() - start_time;
   if (applier.GetAppliedLsn() > snapshot.lsn) return {};
   RETURN_IF_ERROR(applier.ApplyUntil(snapshot.lsn));
