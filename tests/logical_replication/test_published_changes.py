@@ -168,6 +168,24 @@ def test_slot_does_not_wait_for_listed_prepares(group, connection):
     assert len(consumer.changes) == 50001
 
 
+@pytest.mark.parametrize("statements, expected_sqlstate", [
+    ("DECLARE c CURSOR FOR SELECT * FROM t FOR UPDATE; SELECT run_ddl(); FETCH ALL c", "55006"),
+    ("SELECT id, run_ddl() FROM t FOR UPDATE", "55006"),
+    ("UPDATE t SET balance = balance * 2 + run_ddl()", "55006"),
+    ("DECLARE c CURSOR FOR SELECT * FROM other FOR UPDATE; SELECT run_ddl(); FETCH ALL c", None),
+    ("DECLARE c CURSOR FOR SELECT * FROM t FOR UPDATE; CLOSE c; SELECT run_ddl()", None),
+])
+def test_ddl_converts_no_reservation_under_an_open_execution(connection, statements, expected_sqlstate):
+    """A locking scan would skip the converted row as one that a later statement has updated."""
+    connection.execute("""CREATE TABLE t (id int PRIMARY KEY, balance int) WITH (row_locking = escrow);
+        CREATE TABLE other (id int PRIMARY KEY); CREATE PUBLICATION capture FOR TABLE other;
+        INSERT INTO t VALUES (1, 10), (2, 20);
+        CREATE FUNCTION run_ddl() RETURNS int LANGUAGE plpgsql
+            AS $$BEGIN GRANT SELECT ON other TO PUBLIC; RETURN 1; END$$""")
+    connection.execute("BEGIN; UPDATE t SET balance = balance + 5 WHERE id = 2")
+    assert get_sqlstate(connection, statements) == expected_sqlstate
+
+
 @pytest.mark.parametrize("is_prepared_first", [True, False])
 def test_slot_waits_for_writer_that_predates_publication(group, connection, is_prepared_first):
     connection.execute("CREATE TABLE t (id int PRIMARY KEY)")

@@ -203,14 +203,17 @@ bool CanChangePublishedRows(SessionContext& context, const ParseNode& node,
       });
 }
 
-Status PublishReservationsBeforeCommand(SessionContext& context, const ParseNode& node,
-                                        const SchemaCommand& command) {
+Status PublishReservationsBeforeCommand(SessionContext& context, const PortalTable& portals,
+                                        const ParseNode& node, const SchemaCommand& command) {
   TransactionConnection& connection = context.GetTransactionConnection();
   if (!connection.IsOnPrimary() || connection.GetLocks().GetOwner().reservations.empty()) return {};
+  const OpenTableGuard guard(context, portals, {.node_case = PG_QUERY__NODE__NODE_REINDEX_STMT});
   ScopedStatement statement(context);
   RETURN_IF_ERROR(statement.Begin());
   if (!CanChangePublishedRows(context, node, command)) return {};
-  return ConvertReservationsToWrites(statement.GetEnvironment());
+  return ConvertReservationsToWrites(statement.GetEnvironment(), [&](ObjectId table_id) {
+    return guard.CheckTableIsUnused(table_id, "run DDL after an escrow update of");
+  });
 }
 
 // Has the restrictions of REINDEX.
@@ -280,7 +283,7 @@ Result<std::string> RunSchemaCommand(SessionContext& context, PortalTable& porta
                   "LOCK TABLE can only be used in transaction blocks");
   }
   if (CanInvalidateExecution(node)) RETURN_IF_ERROR(CompleteUncontendedKeyChecks(context));
-  RETURN_IF_ERROR(PublishReservationsBeforeCommand(context, node, command));
+  RETURN_IF_ERROR(PublishReservationsBeforeCommand(context, portals, node, command));
   const OpenTableGuard guard(context, portals, node);
   ScopedStatement statement(context);
   std::optional<RestrictedOperation> index_build;

@@ -113,12 +113,14 @@ Status ChangeRecorder::AddReservation() {
   return BeginChange(ChangeType::kUpdate);
 }
 
-Status ConvertReservationsToWrites(const ExecutionEnvironment& environment) {
+Status ConvertReservationsToWrites(const ExecutionEnvironment& environment,
+                                   absl::FunctionRef<Status(ObjectId)> check_table_is_unused) {
   StatementScope& statement = *environment.statement;
   const std::shared_ptr<const Catalog> catalog = environment.catalog->Get();
   std::string row;
   for (const auto& [id, table] : catalog->GetTables()) {
     for (const std::string& key : ListReservedKeys(statement, *table)) {
+      RETURN_IF_ERROR(check_table_is_unused(id));
       ASSIGN_OR_RETURN(const LockedRowState state,
                        statement.GetRowLocker().LockRow(key, {.expects_row = true}, row));
       if (!HasValue(state)) continue;  // The transaction has deleted it.

@@ -32,7 +32,10 @@ class ChangeRecorder {
 
 // The commit would list a reservation after every other change, and so with later definitions.
 // This replaces each one by a write under an exclusive row lock, which is listed at once.
-Status ConvertReservationsToWrites(const ExecutionEnvironment& environment);
+// An open execution would regard that write as a later update of the row, so each table must first
+// pass `check_table_is_unused`.
+Status ConvertReservationsToWrites(const ExecutionEnvironment& environment,
+                                   absl::FunctionRef<Status(ObjectId)> check_table_is_unused);
 // Lists the transaction's reservations in `table` as updates. Call before its keyspace is replaced.
 Status RecordOwnReservations(const ExecutionEnvironment& environment, const Table& table);
 // Call before the tables are truncated.
