@@ -30,7 +30,7 @@ An entry describes the source as it was then, so its file names can be outdated.
 - [Membership changes and old disks](decisions/membership-changes.md)
 - [Old, empty and damaged disks](decisions/old-disks.md)
 - [Quorums with restarted voters](decisions/restarted-voters.md)
-- [Zones](decisions/zones.md)
+- [Zones and log-only voters](decisions/zones.md)
 - [A primary that is alive but useless](decisions/degraded-primary.md)
 - [Replica lag](decisions/replica-lag.md)
 - [Rebuilding a large node](decisions/seeding.md)

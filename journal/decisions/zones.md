@@ -91,3 +91,46 @@ and all 18 new ones are detected within 1,200 seeds.
 The second failover of a run took 1.04 s, the first 0.5 s. The resumed primary counted as a false suspicion, and each resumed replica counted its own pause as noise, so all waited a whole election timeout for up to two hours.
 A silence beyond that timeout now teaches nothing, because no permitted wait would have covered it. A limit of 0.8 timeouts was rejected: stalls of 850 ms on a noisy host must cause no election.
 A host with stalls between 0.3 and 1 s therefore still needs slightly more than 1 s.
+
+## Measurements
+
+[docs/zones.md](../../docs/zones.md#measurements) has the failovers, from `tools/benchmark/run.py zone_loss`. A closed loop reached 71,706 commits/s in its namespaces, so the offered rate was the full 40,000.
+
+Four against six voters, alternating, with all nodes and the client on the same cores. Commits are closed loops of 4 s from 3,000 connections, and reads 2 or 3 s of `pgbench -M prepared`.
+
+| Machine | Rate | Four voters | Six voters | Ratio of the medians |
+|---|---|---|---|--:|
+| 32 cores, about 12% steal | Commits/s | 81,655; 73,273; 91,333 | 74,033; 86,121; 22,223 | 0.91 |
+| | Reads/s, 16 connections | 55,896; 79,174; 81,769 | 28,068; 52,323; 45,025 | 0.57 |
+| | Reads/s, 256 connections | 345,416; 423,917; 411,198 | 113,672; 279,504; 157,839 | 0.38 |
+| 18 cores, data in memory, 1% steal | Commits/s | 70,336; 72,161; 53,694 | 64,162; 58,407; 55,976 | 0.83 |
+| | Reads/s, 16 connections | 100,010; 103,107; 47,730 | 81,127; 91,848; 80,998 | 0.81 |
+| | Reads/s, 256 connections | 311,862; 337,514; 312,941 | 307,160; 297,153; 319,459 | 0.98 |
+
+The target of 0.9 is not shown. The run with 22,223 is unexplained: steal is a candidate, and so is the stricter throttle. A probe waits for the slowest of three fixed witnesses, which would explain why steal hurts six voters more.
+Separate machines would tell how much of the rest is the log-only nodes' share of the cores and the disk.
+
+**A replacement.** Zone b was erased at 28,000 transfers/s on 18 cores, and zone a killed 10 s later, during a seed that was limited to 2 MB/s. Both new nodes voted after 1.2 to 1.3 s in six runs.
+The time without a commit was 794, 825 and 908 ms. The guess was that the seeding voter had the newest log and yielded for a whole timeout. It now yields as briefly as a log-only voter, but the times
+stayed at 617, 820 and 833 ms, so the cause of the difference from a plain kill is not established. At 8,000/s it was 230 ms. One run at 40,000/s, with 3,000,000 accounts and 12 MB/s, had not regained its full tolerance when its limit of 130 s ended it.
+The limited seed is the probable cause; no status was recorded.
+
+**60 groups** are 360 nodes on 32 cores, and 20 primaries fail at once. Every ledger check passed.
+
+| Offered to each group | Total commits/s | Longest time without a commit in any group, ms | Slowest transfer, ms |
+|---|--:|---|---|
+| 20/s, data in memory, a busy machine | 1,175 | Killed 654, 871; paused 856, 727; isolated 692 | 645 to 912 |
+| 200/s, on one disk, saturated | 3,260 to 3,730 of 12,000 | Killed 1,036, 1,046; paused 1,099; isolated 1,177 | About 20,000, from the backlog |
+
+Time limits ended both series before three runs of each fault. Simultaneous elections on separate machines and disks remain unmeasured.
+
+## Open
+
+The simulator passed seeds 10,000 to 21,999. At commit 41740806, two of the seeds 30,000 to 33,999 miss a liveness requirement. In each, a process has drawn threads that are ten times slower, under almost the highest client rate.
+
+| Seed | Failure | Probable cause |
+|---|---|---|
+| 30308 | A replacement is not promoted in time | It lags by 113 entries, and is rightly not promoted. The scenario should give the new process normal threads, as that of the consecutive erasures does |
+| 30745 | No commit with one hung machine in a joint membership | A second, slow voter has not reached the new epochs after 600 ms, so two machines are faulty |
+
+Neither scenario was changed, because nobody could review that in time.
