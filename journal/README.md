@@ -41,6 +41,7 @@ An entry describes the source as it was then, so its file names can be outdated.
 
 - [What the engine trusts after a crash](decisions/engine-recovery.md)
 - [Engine layout](decisions/engine-layout.md): memory after a lowered budget, bytes written per commit, outcome expiry
+- [Large transactions, seeds and backups beside a large ledger](decisions/bulk-work.md)
 - [Engine CPU per transfer](decisions/engine-cpu.md)
 - [Restart, memory and disk reads with large data](decisions/large-data.md)
 - [Lookups in data that exceeds memory](decisions/lookups-on-disk.md)

@@ -65,3 +65,4 @@ that from the uptime at the finalization. A failover sets the uptime back by any
 outcomes once.
 
 The transaction simulator detects three planted bugs, at seeds 0, 0 and 83.
+Neither the time of a sweep nor the cost of the additional row is measured.
