@@ -90,3 +90,18 @@ The client's `--event-batch-interval` is off by default, because it would delay 
 | A parallel engine commit from 200 or 300 mutations per worker | No lower p99, and 4% less in the closed loop |
 | Replicas apply every 40 ms instead of 10; eight new transactions per poll | No effect |
 | Fill spare segments in the background | Not built. Extending a new segment takes 1.3% of a node's time, and purged segments are recycled already |
+
+## Result
+
+Runs of 60 s on one host, alternating, one at each rate, with the client of release 0.3.0. The build is 5955e132 without profile guidance, and includes other work on CPU time and memtables.
+Release 0.3.0 makes 67,262 commits/s in a closed loop there. Every ledger check passed.
+
+| Offered transfers/s | 0.3.0: p99 and p99.9 ms | Steal | 5955e132: p99 and p99.9 ms | Steal |
+|--:|--:|--:|--:|--:|
+| 30,000 | 30.3, 165 | 0.2% | | |
+| 40,000 | 29.2, 60 | 4.3% | **15.9, 23** | 0.6% |
+| 45,000 | | | 44.3, 163 | 0.7% |
+| 50,000 | | | 29.6, 90 | 1.3% |
+
+The main number is thus 40,000/s, half of the target of 1.2 times that closed-loop rate. The runs at 30,000 and 45,000/s have low medians (4.4 and 6.6 ms) and little steal, so rare stalls
+set their p99. Their cause was not traced, and is the next thing to find. One run of `sustained_peak` for 48 s, with purges, the archive and a backup, had a p99 of 18.0 ms and a p99.9 of 27.6 ms.
