@@ -43,7 +43,7 @@ def sum_by_thread_group(before: ThreadTimes, after: ThreadTimes, time_index: int
 
 
 def measure_run(server: TallydbServer, run: Run, bench_options: list[str]) -> tuple[Result, str]:
-    """Returns the report of `tallydb bench` and the line to print."""
+    """Returns the report of `tallydb bench`, with the steal and CPU times, and the line to print."""
     _, primary_pid = find_primary(server.directory)
     node_pids = {int(path.read_text()) for path in server.directory.glob("node*/tallydb.pid")}
     with subprocess.Popen(
@@ -72,11 +72,19 @@ def measure_run(server: TallydbServer, run: Run, bench_options: list[str]) -> tu
         raise SystemExit(f"tallydb bench failed:\n{errors}")
     result = json.loads(output)
 
+    def compute_microseconds_per_commit(nanoseconds: int) -> float:
+        return float(nanoseconds / 1000 / sample_seconds / result["commits_per_second"])
+
     def format_per_commit(nanoseconds: int) -> str:
-        return f"{nanoseconds / 1000 / sample_seconds / result['commits_per_second']:.0f}"
+        return f"{compute_microseconds_per_commit(nanoseconds):.0f}"
 
     primary, replica, bench = (sum_by_thread_group(*sample, RUN_TIME_INDEX) for sample in samples)
     primary_wait, _, bench_wait = (sum_by_thread_group(*sample, WAIT_TIME_INDEX) for sample in samples)
+    result.update(
+        primary_cpu_us=compute_microseconds_per_commit(primary.total()),
+        replica_cpu_us=compute_microseconds_per_commit(replica.total()),
+        steal_percent=steal_percent,
+    )
     return result, (
         f"{result['commits_per_second']:.0f}/s"
         f" p50={result['p50_ms']:.1f} p99={result['p99_ms']:.1f} p99.9={result['p999_ms']:.0f}"
