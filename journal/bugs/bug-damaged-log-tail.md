@@ -33,7 +33,7 @@ everything that a truncation or a longer damage removed together with the marker
 Two syncs for each log write instead of one, and one more for each rotation. A commit's latency therefore grows by one sync. It was not measured on an idle machine; on a saturated one,
 three alternating runs gave 5,000 to 10,200 transfers per second, against 5,800 to 6,300 for release 0.2.0, which is only noise.
 
-All fixes together were measured against 0.2.0 in a closed loop ([figures](../../docs/performance.md#release-030)): no difference under escrow,
+All fixes together were measured against 0.2.0 in a closed loop ([figures](../measurements/performance-0.2.0.md#release-030)): no difference under escrow,
 and 10% fewer commits under exclusive locks. That measurement does not separate this sync from the changes to locking.
 
 ## Tests

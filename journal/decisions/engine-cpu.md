@@ -88,7 +88,7 @@ misses the row cache costs about as much as all four writes.
 
 ## Large data
 
-[docs/performance.md](../../docs/performance.md#data-larger-than-memory) has the results.
+[performance-0.2.0.md](../measurements/performance-0.2.0.md#data-larger-than-memory) has the results.
 
 - A load of random ids reached about 6 GB with one compaction thread (a quarter of 8 cores, less the flush thread), and had
   3.6 GB of pending compactions by then. The limit is now half of the cores. RocksDB still runs only one compaction until level 0

@@ -45,7 +45,7 @@ the gap in every run; its effect on the slowest transfer is within the noise.
 | Paced | 257, 243, 239; 239, 251, 390 | 5.8, 5.1, 5.1; 1.4, 1.1, 1.2 | 20 to 29% |
 | Not paced | 659, 454, 410; 499, 654, 417 | 9.9, 3.4, 3.0; 4.4, 0.8, 0.5 | 5 to 35% |
 
-[docs/performance.md](../../docs/performance.md#failover) has the paced runs with little steal.
+[performance-0.2.0.md](../measurements/performance-0.2.0.md#failover) has the paced runs with little steal.
 
 ## Wrong guesses
 

@@ -4,7 +4,7 @@
 
 A concurrent build of 2,000,000 rows took 17 s against PostgreSQL's 2 s, and waited for every open prepare. `COPY` and `ADD PRIMARY KEY`
 had to fit `max_transaction_size_mb`, so `pg_restore` could not load a large table. The figures are from `tools/benchmark/run.py
-bulk_operations`, with four nodes on one 8-core virtual machine; [the manual](../../docs/performance.md#bulk-operations) has the final ones.
+bulk_operations`, with four nodes on one 8-core virtual machine; [the manual](../measurements/performance-0.2.0.md#bulk-operations) has the final ones.
 
 ## Limits of each stage
 

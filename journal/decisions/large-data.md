@@ -1,6 +1,6 @@
 # Restart, memory and disk reads with large data
 
-All figures are from 8-core EPYC virtual machines on shared hosts. [docs/performance.md](../../docs/performance.md#data-larger-than-memory) has the final ones.
+All figures are from 8-core EPYC virtual machines on shared hosts. [performance-0.2.0.md](../measurements/performance-0.2.0.md#data-larger-than-memory) has the final ones.
 
 ## Restart
 

@@ -29,7 +29,7 @@ installation. The voter now catches up at the start of its seed.
 
 ## Yielding to commits
 
-[docs/performance.md](../../docs/performance.md#seeding) describes the machines. The donor now is a replica, and reads with `O_DIRECT`. Which of these changes removed the
+[performance-0.2.0.md](../measurements/performance-0.2.0.md#seeding) describes the machines. The donor now is a replica, and reads with `O_DIRECT`. Which of these changes removed the
 18 s was not isolated. Under load a request is 128 KiB, and the receiver syncs each MiB. The first two rows rebuilt a voter that kept its log, against 14 ms
 (19 ms with both limits) for four healthy voters.
 

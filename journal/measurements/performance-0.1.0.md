@@ -290,7 +290,7 @@ which used OpenSSL instead of GnuTLS. At 1.2 µs per kB, TLS costs a group of fo
 
 ## Large data
 
-The [method](../../docs/performance.md#data-larger-than-memory) is the current one, on 8-core machines whose speed varied by a factor of up to three. That release
+The [method](performance-0.2.0.md#data-larger-than-memory) is that of release 0.2.0, on 8-core machines whose speed varied by a factor of up to three. That release
 waited a whole election timeout before a failover. The deletion from 20 million rows is from a later build.
 
 ```sh
