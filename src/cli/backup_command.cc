@@ -124,6 +124,24 @@ void AddRegisteredArchives(const RepositoryReport& report,
   }
 }
 
+// Sends an idempotent request to `primary_address`, which it updates if the primary has changed.
+template <typename Request, typename Response>
+Result<Response> CallPrimary(const AdminTarget& target, std::string& primary_address,
+                             AdminMethod<Request, Response> method, const Request& request) {
+  const MonotonicTime deadline = GetSystemMonotonicTime() + kPrimaryTimeout;
+  for (;; SleepFor(kPollInterval)) {
+    Result<Response> response =
+        target.client.Call(primary_address, method, request, kPrimaryTimeout);
+    if (response.GetStatus().GetCode() != StatusCode::kConnectionFailure ||
+        GetSystemMonotonicTime() >= deadline) {
+      return response;
+    }
+    ASSIGN_OR_RETURN(const NodeReport primary,
+                     target.client.WaitForPrimary(target.group_addresses, kPrimaryTimeout));
+    primary_address = primary.peer_address;
+  }
+}
+
 struct RegistrationResult {
   std::string primary_address;
   bool has_archive_registry = false;  // False before group format 4.
@@ -151,11 +169,10 @@ Result<RegistrationResult> RegisterBackup(const AdminTarget& target, BackupReque
     if (!member.archive.fingerprint.empty())
       request.archive_fingerprints.push_back(backup::MakeListedFingerprint(member));
   }
-  ASSIGN_OR_RETURN(const NodeReport primary,
+  ASSIGN_OR_RETURN(NodeReport primary,
                    target.client.WaitForPrimary(target.group_addresses, kPrimaryTimeout));
   RETURN_IF_ERROR(
-      target.client.Call(primary.peer_address, kRegisterBackupMethod, request, kPrimaryTimeout)
-          .GetStatus());
+      CallPrimary(target, primary.peer_address, kRegisterBackupMethod, request).GetStatus());
   RepositoryReport report;
   const MonotonicTime deadline = GetSystemMonotonicTime() + kArchiveRegistrationTimeout;
   for (;; SleepFor(kArchiveRegistrationPollInterval)) {
@@ -168,12 +185,11 @@ Result<RegistrationResult> RegisterBackup(const AdminTarget& target, BackupReque
 }
 
 // Returns true if `member` writes no entry to its archive until another repository names it.
-Result<bool> IsArchiveWaiting(const AdminTarget& target, const std::string& primary_address,
+Result<bool> IsArchiveWaiting(const AdminTarget& target, std::string& primary_address,
                               const backup::MemberArchive& member) {
   // See ArchiveRegistration::IsQuery.
   const backup::ArchiveRegistration request{.node_id = member.node_id, .is_reachable = true};
-  const auto result =
-      target.client.Call(primary_address, kRegisterArchiveMethod, request, kPrimaryTimeout);
+  const auto result = CallPrimary(target, primary_address, kRegisterArchiveMethod, request);
   if (!result.IsOk()) {
     return MakeError(
                result.GetStatus().GetCode(),
@@ -187,7 +203,7 @@ Result<bool> IsArchiveWaiting(const AdminTarget& target, const std::string& prim
 
 // Fails if a member still waits for another repository, unless the operator abandons those.
 // `archives` are those of a registered backup.
-Status ResolveWaitingArchives(const AdminTarget& target, const std::string& primary_address,
+Status ResolveWaitingArchives(const AdminTarget& target, std::string primary_address,
                               const backup::BackupArchives& archives,
                               bool abandons_other_repositories) {
   const MonotonicTime deadline = GetSystemMonotonicTime() + kArchiveRegistrationTimeout;
@@ -199,8 +215,7 @@ Status ResolveWaitingArchives(const AdminTarget& target, const std::string& prim
         const backup::ArchiveRegistration request{member.node_id, member.archive,
                                                   /*is_reachable=*/true};
         RETURN_IF_ERROR(
-            target.client.Call(primary_address, kRegisterArchiveMethod, request, kPrimaryTimeout)
-                .GetStatus());
+            CallPrimary(target, primary_address, kRegisterArchiveMethod, request).GetStatus());
       } else if (GetSystemMonotonicTime() < deadline) {
         SleepFor(kArchiveRegistrationPollInterval);
       } else {

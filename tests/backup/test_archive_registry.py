@@ -211,6 +211,21 @@ def test_backup_fails_if_the_primary_stops_while_an_archive_waits(start_archivin
     assert not list_archive_files(archive)
 
 
+def test_backup_follows_the_primary_while_an_archive_waits(start_archiving_group, repository):
+    group, archive = start_archiving_group(3), repository.with_name("new-archive")
+    create_backup(group.nodes[0], repository)
+    group.stop()
+    repository.rename(repository.with_name("unmounted"))
+    start_with_archive(group, archive)
+    replica = group.get_replicas()[0]
+    with start_backup(replica, archive) as backup:
+        assert "Created and verified" in backup.stdout.readline()
+        with pause_process(backup):
+            group.promote_node(replica)
+        assert backup.wait() == 1
+        assert "--abandon-other-repositories" in backup.stderr.read()
+
+
 @pytest.mark.parametrize("is_abandoned", [False, True])
 def test_unavailable_repository_is_abandoned_only_by_an_option(
         start_archiving_group, repository, is_abandoned):
