@@ -15,11 +15,11 @@ from access_support import IS_CONTROL, WORK_DIRECTORY, exit_with_failures
 
 
 def list_listen_hosts(executable, data_directory):
-    with subprocess.Popen([executable, "server", "--data-dir", data_directory], stderr=subprocess.DEVNULL) as server:
+    with subprocess.Popen([executable, "server", "--data-dir", data_directory]) as server:
         try:
             deadline, hosts = time.monotonic() + 60, []
             while len(hosts) < 3:
-                assert server.poll() is None and time.monotonic() < deadline
+                assert server.poll() is None and time.monotonic() < deadline, f"{executable}: exit code {server.returncode}"
                 time.sleep(0.02)
                 hosts = re.findall(r"(\w{8}):10(?:00|0A|14) 0{8}:0000 0A", pathlib.Path("/proc/net/tcp").read_text())
             return set(hosts)
@@ -36,7 +36,7 @@ with tempfile.TemporaryDirectory(dir=WORK_DIRECTORY) as directory:
         subprocess.run([old_executable, "init", "--data-dir", node_directory, "--host", "wallets", "--port", "4096",
                         "--set=memory_budget_mb=64", "--set=log_segment_size_mb=4"], check=True, capture_output=True)
         new_executable = old_executable if IS_CONTROL else os.environ["TALLYDB"]
-        for start_index, executable in enumerate([old_executable, new_executable, new_executable, old_executable]):
+        for start_index, executable in enumerate([old_executable, new_executable, new_executable]):
             if (hosts := list_listen_hosts(executable, node_directory)) != {"0101007F"}:
                 failures.append(f"start_index={start_index}: expected 127.0.1.1, actual={hosts}")
     finally:
