@@ -53,6 +53,20 @@ VERSION_2_STATEMENTS = [
     """BEGIN; INSERT INTO books.documents SELECT id, repeat('x', 1000) FROM generate_series(1, 5000) id;
     PREPARE TRANSACTION 'spilled'""",
 ]
+VERSION_4_STATEMENTS = [
+    """CREATE TABLE payments (id int PRIMARY KEY, new_id bigint NOT NULL, amount int, reference text);
+    INSERT INTO payments SELECT id, -id, id, 'R' || id FROM generate_series(1, 2000) id;
+    CREATE FUNCTION fold_case(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower($1)';
+    CREATE UNIQUE INDEX ON payments (fold_case(reference));
+    CREATE UNIQUE INDEX payments_new_id ON payments (new_id);
+    CREATE ROLE tellers; CREATE ROLE manager CREATEROLE; GRANT tellers TO manager WITH ADMIN OPTION""",
+    "ALTER TABLE payments ALTER amount TYPE bigint",
+    "ALTER TABLE payments DROP CONSTRAINT payments_pkey, ADD PRIMARY KEY USING INDEX payments_new_id",
+    "CREATE PUBLICATION capture FOR TABLE payments WHERE (new_id > 0)",
+    "SELECT pg_create_logical_replication_slot('capture', 'pgoutput')",
+    "INSERT INTO payments VALUES (1, 1, 5000000000, 'wide')",
+    "BEGIN; INSERT INTO payments VALUES (2, 2, 7, 'prepared'); PREPARE TRANSACTION 'published'",
+]
 STATEMENT_AFTER_BACKUP = "INSERT INTO accounts (owner, balance) VALUES ('c', 5)"
 
 
@@ -74,7 +88,7 @@ def create_fixture(directory, archive_path):
     with StandaloneNode(directory / "node", PASSWORD) as node:
         initialize_node(node, f"--set=log_archive_directory={repository}")
         connection = node.start()
-        for statement in STATEMENTS_BEFORE_BACKUP + VERSION_2_STATEMENTS:
+        for statement in STATEMENTS_BEFORE_BACKUP + VERSION_2_STATEMENTS + VERSION_4_STATEMENTS:
             connection.execute(statement)
         run_tallydb("backup", "--data-dir", node.data_directory, "--repository", repository)
         connection.execute(STATEMENT_AFTER_BACKUP)

@@ -58,19 +58,25 @@ def test_opens_stored_data_directory(stored_directory, node):
     node.stop_and_verify()
 
 
-@pytest.mark.parametrize("fixture_name", ["version-2", "version-3", "release-0.3.0"])
-@pytest.mark.parametrize("is_restored", [False, True])
-@pytest.mark.parametrize("is_finalized", [False, True])
-def test_opens_the_objects_of_version_2(stored_directory, node, is_restored, is_finalized):
+def create_stored_node(stored_directory, node, is_restored):
     if is_restored:
         repository = stored_directory / "repository"
         node.create("restore", "--repository", repository, "--archive", repository)
     else:
         install_stored_data(stored_directory, node)
 
+
+@pytest.mark.parametrize("fixture_name", ["version-2", "version-3", "release-0.3.0", "version-4"])
+@pytest.mark.parametrize("is_restored", [False, True])
+@pytest.mark.parametrize("is_finalized", [False, True])
+def test_opens_the_objects_of_version_2(stored_directory, node, fixture_name, is_restored, is_finalized):
+    create_stored_node(stored_directory, node, is_restored)
+
     with node.start() as connection:
         if is_finalized:
             run_tallydb("upgrade", "finalize", "--data-dir", node.data_directory)
+        if fixture_name == "version-4":
+            connection.execute("COMMIT PREPARED 'published'")
         connection.execute("SET search_path = books, public")
         connection.execute("INSERT INTO entries VALUES (4, 'debit', 80, '{}')")  # Beside the reservation.
         connection.execute("COMMIT PREPARED 'reserved'")
@@ -84,6 +90,28 @@ def test_opens_the_objects_of_version_2(stored_directory, node, is_restored, is_
                    (SELECT amount FROM entries WHERE id = 2),
                    (SELECT pg_xact_status(id::xid8) FROM transaction_ids)
             """).fetchone() == (150, 5000, 100, 20, "committed")
+    node.stop_and_verify()
+
+
+@pytest.mark.parametrize("fixture_name", ["version-4"])
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_opens_the_objects_of_version_4(stored_directory, node, is_restored):
+    create_stored_node(stored_directory, node, is_restored)
+
+    with node.start() as connection:
+        connection.execute("COMMIT PREPARED 'published'")
+        for duplicate_row in ["(3, -1, 0, 'new')", "(3, 3, 0, 'r1')"]:
+            with pytest.raises(psycopg.errors.UniqueViolation):
+                connection.execute(f"INSERT INTO payments VALUES {duplicate_row}")
+        assert connection.execute("""
+            SELECT count(*), sum(amount), (SELECT amount FROM payments WHERE new_id = -2000),
+                   pg_has_role('manager', 'tellers', 'MEMBER WITH ADMIN OPTION')
+            FROM payments""").fetchone() == (2002, 5_002_001_007, 2000, True)
+        # The test's own key makes this another group, which invalidates the slot.
+        assert connection.execute("""
+            SELECT slot_name, wal_status, tablename, rowfilter
+            FROM pg_replication_slots, pg_publication_tables
+            """).fetchall() == [("capture", "lost", "payments", "(new_id > 0)")]
     node.stop_and_verify()
 
 
