@@ -15,8 +15,22 @@ select_files '^(tools|scripts)/.*\.py$' | xargs -r /usr/bin/python3 -m mypy --st
 # Clang's thread safety analysis, of the component that has annotations.
 select_files '^src/transaction/.*\.cc$' | xargs -r -n 1 -P "${LINT_JOB_COUNT:-$(nproc)}" clang++-16 -std=c++20 \
     -fsyntax-only -DXXH_INLINE_ALL -Isrc -Wno-everything -Werror=thread-safety
-# clang-tidy needs a compile command for each file, which the unity build in build/ does not have.
-cmake -S . -B build/lint -G Ninja -DTALLYDB_BUILD_TESTS=ON -DCMAKE_UNITY_BUILD=OFF >/dev/null
-select_files '\.cc$' | xargs -r -n 1 -P "${LINT_JOB_COUNT:-$(nproc)}" clang-tidy-16 -p build/lint --quiet \
-    --extra-arg="-isystem$PWD/build/src" \
-    --extra-arg=-Wno-unknown-warning-option --extra-arg=-w 2> >(grep -v 'warnings\? generated' >&2)
+
+# Usage: run_clang_tidy BUILD_DIRECTORY <FILE_LIST
+run_clang_tidy() {
+    xargs -r -n 1 -P "${LINT_JOB_COUNT:-$(nproc)}" clang-tidy-16 -p "$1" --config-file=.clang-tidy --quiet \
+        --extra-arg="-isystem$PWD/build/src" \
+        --extra-arg=-Wno-unknown-warning-option --extra-arg=-w 2> >(grep -v 'warnings\? generated' >&2)
+}
+
+if (($# > 0)); then
+    # Separate units also reveal a missing #include.
+    cmake -S . -B build/lint -G Ninja -DTALLYDB_BUILD_TESTS=ON -DCMAKE_UNITY_BUILD=OFF >/dev/null
+    select_files '\.cc$' | run_clang_tidy build/lint
+else
+    # Most of clang-tidy's time goes to the headers, which a unit of the unity build reads once for 12 files.
+    {
+        grep -oP '^\s*"file": "\K[^"]+(?<!\.pb\.cc)(?=")' build/compile_commands.json
+        echo tests/fuzz/libfuzzer_driver.cc # Only the libFuzzer build compiles it.
+    } | run_clang_tidy build
+fi

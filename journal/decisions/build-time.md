@@ -11,7 +11,7 @@ went to parsing headers and instantiating the same templates again.
 | Precompiled headers | not measured | They save parsing but not instantiation, and need special handling in ccache and clang-tidy |
 
 **Decision.** Unity build by default. It costs unique file-local names within a component (five collisions, one of them duplicated logic)
-and a slower rebuild after a change to one file. `-DCMAKE_UNITY_BUILD=OFF` restores separate units; `scripts/lint.sh` uses that, so a
+and a slower rebuild after a change to one file. `-DCMAKE_UNITY_BUILD=OFF` restores separate units; `scripts/lint.sh FILE` uses that, so a
 missing `#include` is still found.
 
 ## Incremental builds
@@ -28,3 +28,10 @@ precompiled header of the libraries:
 | Clang 16 `-O0` | 5.9 | 0.9 to 1.9 |
 
 The guess that the precompiled header would make separate files as cheap as a batch was wrong: the time is in template instantiation.
+
+## The linter
+
+`.ci/run` had grown to 54 minutes on a slow host. clang-tidy ran on 893 separate files, and spent its time in the headers: one test file took about 15 CPU-seconds of checks,
+and the unit that contains it and a second file 18 in all. `make lint` now checks the 170 units of the unity build; one of 12 files took 23 CPU-seconds. A planted `return 0` for a
+pointer in such a file is reported. Two checks read only a unit's main file (`misc-unused-using-decls`, `readability-duplicate-include`), so they now run only when
+`scripts/lint.sh` is given files. The sanitizer builds use `-O1`: at `-O2`, a unit with AddressSanitizer took over 100 CPU-seconds on a busy machine.
