@@ -150,6 +150,40 @@ TEST_P(RaftElectionTest, WithoutLeaseElectsSoonAfterSilenceAndAtOnceAfterRefusal
   EXPECT_TRUE(FindPrimary().has_value());
 }
 
+class RebuildingVoterElectionTest : public RaftElectionTest {
+ protected:
+  // Node 3 rebuilds its engine. Only `receivers` get the last entry of the primary, which crashes.
+  void CrashPrimaryAfterEntryFor(std::initializer_list<size_t> receivers) {
+    base_options_.uses_lease = false;
+    StartGroup(4);
+    GetRaft(3).SetApplyProgress({.is_rebuilding = true});
+    GetRaft(3).SetFitness(NodeFitness::kMarginal);
+    scheduler_.RunFor(2s);
+    for (const size_t index : {1, 2, 3}) {
+      if (std::ranges::count(receivers, index) == 0)
+        network_.BlockLink(GetAddress(0), GetAddress(index));
+    }
+    GetNode(0).AppendEntry("entry");
+    scheduler_.RunFor(10ms);
+    StopNodes({0});
+    network_.ReportUnreachable(GetAddress(0));
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RebuildingVoterElectionTest, testing::Range<uint64_t>(0, 20));
+
+TEST_P(RebuildingVoterElectionTest, WinsSoonWithTheOnlyNewestLog) {
+  CrashPrimaryAfterEntryFor({3});
+  scheduler_.RunFor(200ms);
+  EXPECT_EQ(FindPrimary(), 3);
+}
+
+TEST_P(RebuildingVoterElectionTest, YieldsToAVoterWithAnEngineAndTheSameLog) {
+  CrashPrimaryAfterEntryFor({2, 3});
+  scheduler_.RunFor(200ms);
+  EXPECT_EQ(FindPrimary(), 2);
+}
+
 TEST_F(RaftTestGroup, HourOfStallsAndFalseReportsCausesNoElection) {
   base_options_.uses_lease = false;
   StartGroup(4);
