@@ -9,6 +9,9 @@ namespace tallydb {
 namespace {
 
 constexpr int kMaximumFailedReadCount = 10;
+// A replica that lags by this many messages gets the next entries in one, so that its cost per
+// message cannot make it fall further behind. Exceeds the sequencer's limit of uncommitted entries.
+constexpr size_t kMaximumInFlightMessageCount = 32;
 
 }  // namespace
 
@@ -84,6 +87,7 @@ void EntrySender::FlushStream(ReplicaProgress& replica) {
   }
   const LogIndex first_cached_index = last_index + 1 - cache_.GetEntryCount();
   while (!replica.needs_seed && replica.next_index <= last_index &&
+         replica.in_flight_messages.size() < kMaximumInFlightMessageCount &&
          replica.in_flight_size_bytes < options.maximum_in_flight_size_bytes) {
     const LogIndex previous_index = replica.next_index - 1;
     const bool needs_previous_entry =

@@ -172,8 +172,9 @@ void RaftPrimary::HandleTimer() {
   if (context_.now >= commit_notice_time_) {
     commit_notice_time_ = kNoDeadline;
     for (ReplicaProgress& replica : replicas_) {
+      // A replica that waits for committed entries gets the commit index with them.
       if (replica.sent_commit_index < context_.log.GetCommitIndex() &&
-          replicas_.IsActive(replica)) {
+          replica.next_index > context_.log.GetCommitIndex() && replicas_.IsActive(replica)) {
         SendHeartbeat(replica, /*requests_response=*/false);
       }
     }

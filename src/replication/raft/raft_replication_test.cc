@@ -69,6 +69,21 @@ TEST_F(RaftReplicationTest, ConvergesOverLossyNetworkWithSmallWindows) {
   EXPECT_TRUE(HasPayload(3, "entry299"));
 }
 
+// The interval of 1 ms leaves no time for commit notices, and that of 6 ms adds one to each entry.
+TEST_F(RaftReplicationTest, ReplicaWithHighCostPerMessageKeepsUp) {
+  StartGroup(4);
+  GetNode(3).GetProcess().SetTaskDelay("transport", 8ms);
+  for (const Duration interval : {1ms, 6ms}) {
+    for (Duration elapsed{}; elapsed < 5s; elapsed += interval) {
+      GetNode(0).AppendEntry("entry");
+      scheduler_.RunFor(interval);
+    }
+    const LogIndex last_index = GetRaft(0).GetLastPosition().index;
+    EXPECT_TRUE(scheduler_.RunUntil([&] { return GetRaft(3).GetCommitIndex() == last_index; }, 1s))
+        << "interval_ns=" << interval.count();
+  }
+}
+
 TEST_F(RaftReplicationTest, ReplicaBehindPurgePointAsksForSeedAndContinuesAfterIt) {
   StartGroup(4);
   StopNodes({3});
