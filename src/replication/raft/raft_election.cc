@@ -53,9 +53,14 @@ bool RaftElection::IsUnconfirmedOnlyVoterCopy() const {
 
 void RaftElection::HandleTimer() {
   if (context_.now < deadline_) return;
+  const NodeFitness fitness = context_.health.fitness;
+  // A recovering node can serve, and one overload makes every replica recover at the same time.
+  const Duration yield_duration = fitness == NodeFitness::kRecovering
+                                      ? context_.GetHeartbeatInterval()
+                                      : context_.options.election_timeout;
   const bool yields_to_fit_nodes =
-      context_.health.fitness != NodeFitness::kFit &&
-      context_.now < std::min(yield_end_, suspension_end_ + context_.options.election_timeout);
+      fitness != NodeFitness::kFit &&
+      context_.now < std::min(yield_end_, suspension_end_ + yield_duration);
   if (CanCampaign() && !IsVotePending() && !yields_to_fit_nodes) {
     StartRound(RaftRole::kPreCandidate);
   } else if (is_eligible_ && context_.log.HasPendingWrites()) {

@@ -150,6 +150,21 @@ TEST_P(RaftElectionTest, WithoutLeaseElectsSoonAfterSilenceAndAtOnceAfterRefusal
   EXPECT_TRUE(FindPrimary().has_value());
 }
 
+TEST_P(RaftElectionTest, RecoveringVotersElectSoonButYieldToAFitOne) {
+  base_options_.uses_lease = false;
+  StartGroup(6);
+  scheduler_.RunFor(2s);
+  for (size_t index = 1; index < 5; ++index) GetRaft(index).SetFitness(NodeFitness::kRecovering);
+  StopNodes({0});
+  network_.ReportUnreachable(GetAddress(0));
+  scheduler_.RunFor(1s);
+  ASSERT_EQ(FindPrimary(), 5);
+  StopNodes({5});
+  network_.ReportUnreachable(GetAddress(5));
+  scheduler_.RunFor(350ms);
+  EXPECT_TRUE(FindPrimary().has_value());
+}
+
 class RebuildingVoterElectionTest : public RaftElectionTest {
  protected:
   // Node 3 rebuilds its engine. Only `receivers` get the last entry of the primary, which crashes.

@@ -111,8 +111,8 @@ enum class NodeFitness : uint8_t {
   kUnfit,     // As the primary, it hands over to a fit replica.
   kMarginal,  // It keeps the role, but is not chosen for it, and campaigns late.
   kFit,
-  // Would be kFit, but its service was blocked or its engine overloaded recently. Like kMarginal,
-  // except that it replaces a primary that is slow or low on disk space. Outside the order above.
+  // Would be kFit, but its service was blocked or its engine overloaded recently. Outside the order
+  // above: it campaigns just after kFit, and replaces only a slow or low-space primary.
   kRecovering,
 };
 
