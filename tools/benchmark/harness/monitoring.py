@@ -8,6 +8,7 @@ import urllib.request
 from pathlib import Path
 
 LOAD_RECORD_COUNT = 500  # Per second; more than any background activity.
+LOAD_TIMEOUT_SECONDS = 120
 
 Metrics = dict[str, float]
 ThreadTimes = dict[tuple[str, str], list[int]]
@@ -28,11 +29,12 @@ def find_primary(directory: Path) -> tuple[str, int]:
 
 
 def wait_for_load(address: str) -> None:
-    while True:
+    for _ in range(LOAD_TIMEOUT_SECONDS):
         record_count = read_metrics(address)["commit_records_total"]
         time.sleep(1)
         if read_metrics(address)["commit_records_total"] - record_count >= LOAD_RECORD_COUNT:
             return
+    raise SystemExit(f"{address} did not reach {LOAD_RECORD_COUNT} records/s within {LOAD_TIMEOUT_SECONDS} s")
 
 
 def read_thread_times(pid: int) -> ThreadTimes:
