@@ -105,6 +105,7 @@ class LargeTransactionTest:
         self.group.erase_disk(replica)
         self.group.start()
         self.group.wait_for_voters()
+        self.group.wait_for_replicas(TIMEOUT_SECONDS)  # A node votes before its seed is complete.
         self.group.promote_node(replica)
         self.check_generation({self.visible_generation})
         with self.group.connect() as connection:

@@ -61,6 +61,7 @@ def test_prepares_outlive_the_log(start_fault_group, start_scenario, segment_cou
         group.erase_disk(seeded_node)
         group.start()
         group.wait_for_voters()
+        group.wait_for_replicas()  # A node votes before its seed is complete.
         group.promote_node(seeded_node)
         scenario.wait_for_clients()
         cycle_count += 1

@@ -95,6 +95,7 @@ def promote_seeded_node(group):
     group.erase_disk(node)
     group.start()
     group.wait_for_voters()
+    group.wait_for_replicas()  # A node votes before its seed is complete.
     group.promote_node(node)
 
 

@@ -53,6 +53,7 @@ def test_prepared_reservations_survive_every_kind_of_recovery(start_fault_group,
     group.erase_disk(seeded_node, keeps_configuration=True)
     group.start()
     group.wait_for_voters()
+    group.wait_for_replicas()  # A node votes before its seed is complete.
     group.promote_node(seeded_node)
     create_backup(seeded_node, repository)
     with seeded_node.connect() as connection:
