@@ -93,6 +93,11 @@ class Switchover {
           return std::pair(replica.fitness == NodeFitness::kFit, replica.durable_index);
         });
     if (now < deadline_ || is_forced_) return successor;
+    if (successor.apply_progress.is_rebuilding) {
+      return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                       "switchover refused: node {} has not finished its seed",
+                       successor.member.id);
+    }
     return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                      "switchover refused: node {} has applied entry {} of {} at the timeout",
                      successor.member.id, successor.apply_progress.applied_index,

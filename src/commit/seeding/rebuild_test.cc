@@ -87,6 +87,22 @@ TEST_F(RebuildTest, StoresTheLogWhileItCopiesFromAReplica) {
   EXPECT_EQ(status.damage.damaged_file_count, 0);
 }
 
+TEST_F(RebuildTest, SwitchoverToAVoterDuringItsSeedNamesTheSeed) {
+  const size_t primary = StartGroupWithSlowSeeds(4);
+  const size_t receiver = (primary + 1) % 4;
+  KillNode(receiver);
+  PurgeThrough(primary, GetStatus(primary).last_log_index + 1);
+  ASSERT_OK(OpenNode(receiver));
+  ASSERT_TRUE(RunUntil([&] { return GetStatus(receiver).seed_progress.has_value(); }));
+  scheduler_.RunFor(1s);
+
+  const Status status = RunRequest([&](StatusCallback callback) {
+    GetNode(primary).TransferPrimary(GetStatus(receiver).node_id, 2s, std::move(callback));
+  });
+  EXPECT_THAT(status.GetMessage(), testing::HasSubstr("has not finished its seed"));
+  EXPECT_OK(CommitPut(primary, "a", "2"));
+}
+
 class SeedFormatTest : public RebuildTest, public testing::WithParamInterface<GroupFormat> {};
 
 INSTANTIATE_TEST_SUITE_P(Rebuild, SeedFormatTest,
