@@ -889,7 +889,7 @@ def check_history(history):
                 counts[f"stream rows of {re.sub('[0-9]+', 'N', name)}"] += 1
             elif operation == "drop":
                 keyless_rows[table].clear()
-                images.update({(table, key): None for key in model.rows[table] if not partition or key // 10 == int(partition)})
+                images.update({(table, key): None for key in model.rows[table] if not partition.isdigit() or key // 10 == int(partition)})  # A rewrite drops all hash partitions in one commit.
             elif row_id is not None:
                 keyless_tables.add(table)
                 keyless_rows[table].update({row_id: (key, (value, tag))}) if operation == "put" else keyless_rows[table].pop(row_id, None)
