@@ -177,6 +177,7 @@ def measure_fault(fleet: Fleet, groups: list[RemoteGroup], name: str) -> Result:
         for machine in range(MACHINE_COUNT):
             fleet.start_machine(machine)
         fleet.wait_for_tolerance()
+        results["seconds_until_tolerance"] = round(time.monotonic() - fault_time)
         with ThreadPoolExecutor(len(groups)) as executor:
             reports = list(executor.map(BenchmarkProcess.finish, benchmarks))
     gaps_ms = [report["longest_commit_gap_ms"] for report in reports]
