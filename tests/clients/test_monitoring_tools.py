@@ -1,8 +1,12 @@
 """postgres_exporter, pg_activity, pgAdmin's first queries, and the views that they read."""
 
+import contextlib
+import os
+import pty
 import re
 import shutil
 import subprocess
+import termios
 import urllib.request
 
 import psycopg
@@ -104,6 +108,49 @@ def test_pg_activity_shows_a_lock_wait(group):
         holder.execute("ROLLBACK")
         while waiter.pgconn.get_result():
             pass
+
+
+@pytest.mark.parametrize("options", [{}, MONITOR], ids=["superuser", "monitor"])
+def test_pg_activity_draws_each_screen_in_a_terminal(group, options):
+    terminal, program_terminal = pty.openpty()
+    termios.tcsetwinsize(terminal, (50, 250))
+    os.set_blocking(terminal, False)
+    output = bytearray()
+
+    def wait_for_screen(*expected_texts):
+        def has_texts():
+            with contextlib.suppress(BlockingIOError):
+                output.extend(os.read(terminal, 1 << 16))
+            assert program.poll() is None, output.decode()
+            return all(text in output for text in expected_texts)
+
+        output.clear()
+        wait_until(has_texts, f"pg_activity shows {expected_texts}")
+
+    with group.connect() as holder, group.connect() as waiter, subprocess.Popen(
+        [shutil.which("pg_activity"), make_connection_string(group.wait_for_primary(), **options)],
+        stdin=program_terminal,
+        stdout=program_terminal,
+        stderr=program_terminal,
+        env={"TERM": "xterm", "LANG": "C.UTF-8"},
+    ) as program:
+        try:
+            holder.execute("BEGIN; LOCK accounts")
+            waiter.pgconn.send_query(b"TABLE accounts")
+            wait_for_screen(b"RUNNING QUERIES", b"TABLE accounts")
+            os.write(terminal, b"2")
+            wait_for_screen(b"WAITING QUERIES", b"AccessShareLock")
+            os.write(terminal, b"3")
+            wait_for_screen(b"BLOCKING QUERIES", b"LOCK accounts")
+            os.write(terminal, b"q")
+            assert program.wait(timeout=30) == 0
+        finally:
+            program.kill()
+            os.close(terminal)
+            os.close(program_terminal)
+            holder.execute("ROLLBACK")
+            while waiter.pgconn.get_result():
+                pass
 
 
 def test_connection_queries_of_pgadmin(group):

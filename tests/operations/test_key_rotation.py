@@ -177,6 +177,27 @@ def test_rotation_survives_a_kill_after_each_step_of_a_node(group, tmp_path, kil
         assert benchmark.finish()["verified_node_count"] == 4
 
 
+@pytest.mark.long
+@pytest.mark.parametrize("step_count", [1, 2, 3])
+def test_rotation_continues_after_each_node_is_killed_in_a_step(group, tmp_path, step_count):
+    with BenchmarkProcess(group, workload="mix", accounts=1000, connections=8) as benchmark:
+        for node in group.nodes:
+            benchmark.wait_for_commits()
+            old_key_path = shutil.copyfile(group.directory / "group.pem", tmp_path / "old.pem")
+            versions = {old_key_path.read_text()}
+            with subprocess.Popen(
+                [TALLYDB_EXECUTABLE, "credentials", "rotate-key", "--dir", group.directory]
+            ) as command:
+                while len(versions) <= step_count and command.poll() is None:
+                    versions.add((node.data_directory / "group.pem").read_text())
+                node.kill()
+                benchmark.wait_for_commits()
+                group.start()
+                assert command.wait(timeout=120) == 0
+            check_rotation_is_complete(group, old_key_path)
+        assert benchmark.finish()["verified_node_count"] == 4
+
+
 def test_fleet_rotates_every_group(tmp_path):
     with Fleet(tmp_path, ["a"]) as fleet:
         fleet.run("init")
