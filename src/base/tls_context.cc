@@ -115,14 +115,9 @@ Status TlsContext::LoadRootCertificates(const std::string& path) {
 Status TlsContext::VerifyClientCertificates(const std::string& root_certificate_path,
                                             const std::string& revocation_list_path) {
   verification_ = PeerVerification::kOptionalClientChain;
+  // GnuTLS sends the names of these roots, by which a client selects its certificate.
   RETURN_IF_ERROR(LoadRootCertificates(root_certificate_path));
-  if (revocation_list_path.empty()) return MakeOkStatus();
-  ASSIGN_OR_RETURN(const std::string text, ReadPemFile(revocation_list_path, "revocation list"));
-  const gnutls_datum_t lists = MakeDatum(text);
-  if (gnutls_certificate_set_x509_crl_mem(credentials_, &lists, GNUTLS_X509_FMT_PEM) > 0)
-    return MakeOkStatus();
-  return MakeError(StatusCode::kConfigFileError,
-                   "revocation list file \"{}\" has no list in PEM format", revocation_list_path);
+  return client_chain_verifier_.emplace().LoadFiles(root_certificate_path, revocation_list_path);
 }
 
 Result<std::shared_ptr<TlsContext>> TlsContext::CreateForPeers(std::string_view pem_text) {

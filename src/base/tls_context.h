@@ -2,10 +2,12 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "base/client_chain_verifier.h"
 #include "base/status.h"
 
 struct gnutls_certificate_credentials_st;
@@ -73,7 +75,8 @@ class TlsContext : public std::enable_shared_from_this<TlsContext> {
   gnutls_certificate_credentials_st* credentials_ = nullptr;
   gnutls_priority_st* priorities_ = nullptr;
   std::string certificate_hash_;
-  std::vector<std::string> group_certificates_;  // Of CreateForPeers, in DER format.
+  std::optional<ClientChainVerifier> client_chain_verifier_;  // For kOptionalClientChain.
+  std::vector<std::string> group_certificates_;               // Of CreateForPeers, in DER format.
 };
 
 }  // namespace tallydb

@@ -110,12 +110,13 @@ std::string_view TlsSession::GetPeerCertificate() const {
 
 bool TlsSession::VerifyOptionalClientChain() {
   if (GetPeerCertificate().empty()) return true;
-  static unsigned char client_purpose[] = GNUTLS_KP_TLS_WWW_CLIENT;
-  gnutls_typed_vdata_st requirement{GNUTLS_DT_KEY_PURPOSE_OID, client_purpose};
-  unsigned error_flags = 0;
-  has_verified_client_certificate_ =
-      gnutls_certificate_verify_peers(session_, &requirement, 1, &error_flags) == 0 &&
-      error_flags == 0;
+  unsigned certificate_count = 0;
+  const gnutls_datum_t* certificates = gnutls_certificate_get_peers(session_, &certificate_count);
+  std::vector<std::string_view> chain;
+  for (const gnutls_datum_t& certificate : std::span(certificates, certificate_count))
+    chain.emplace_back(reinterpret_cast<const char*>(certificate.data), certificate.size);
+  input_status_ = context_->client_chain_verifier_->VerifyChain(chain);
+  has_verified_client_certificate_ = input_status_.IsOk();
   return has_verified_client_certificate_;
 }
 
@@ -286,8 +287,11 @@ Status TlsSession::FailSession(int return_code) {
   }
   gnutls_alert_send_appropriate(session_, return_code);
   input_ = {};
-  input_status_ = output_status_ =
+  output_status_ =
       MakeError(StatusCode::kConnectionFailure, "cannot continue the TLS session: {}", reason);
+  // Keeps the cause from VerifyOptionalClientChain.
+  if (input_status_.GetCode() != StatusCode::kInvalidAuthorizationSpecification)
+    input_status_ = output_status_;
   return input_status_;
 }
 

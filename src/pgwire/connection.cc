@@ -176,7 +176,10 @@ Status Connection::LogIn() {
   const std::shared_ptr<const WireOptions> login_options = context_.login_options;
   const WireOptions& options = *login_options;
   stream_.SetDeadline(GetSystemMonotonicTime() + options.authentication_timeout);
-  ASSIGN_OR_RETURN(StartupRequest request, ReadStartupRequest(stream_, options, is_loopback_));
+  Result<StartupRequest> result = ReadStartupRequest(stream_, options, is_loopback_);
+  if (result.GetStatus().GetCode() == StatusCode::kInvalidAuthorizationSpecification)
+    AuditLogin({}, result.GetStatus());
+  ASSIGN_OR_RETURN(StartupRequest request, std::move(result));
   if (const auto* cancel_request = std::get_if<CancelRequest>(&request)) {
     context_.sessions.CancelStatement(*cancel_request);
     return MakeNormalClosure();
@@ -215,6 +218,8 @@ void Connection::AuditLogin(const sql::SettingList& parameters, const Status& ou
   if (outcome.IsOk())
     fields.emplace_back("pid", std::to_string(processor_.GetSession()->GetProcessId()));
   fields.emplace_back("sqlstate", outcome.IsOk() ? "00000" : FormatSqlState(outcome.GetCode()));
+  // A client whose handshake fails gets only a TLS alert.
+  if (parameters.empty()) fields.emplace_back("error", outcome.GetMessage());
   WriteAuditRecord(AuditLevel::kAll, "login", fields);
 }
 

@@ -4,15 +4,17 @@ import psycopg
 import pytest
 
 from operations.node_settings import change_settings, reload_node
+from operations.test_diagnosis import read_audit_records
 from support.commands import run_command
 from support.proxy_process import ProxyProcess
 from support.replica_group import query_value
+from support.waiting import wait_until
 
 NO_ENTRY = "no pg_hba.conf entry"
 REJECTION = "pg_hba.conf rejects connection"
 
 
-def create_certificate(directory, name, common_name, issuer_name=None, purpose="clientAuth"):
+def create_certificate(directory, name, common_name, issuer_name=None, purpose="clientAuth", is_issuer=False):
     """Returns the libpq options that present the certificate."""
     key_path, certificate_path = directory / f"{name}.key", directory / f"{name}.crt"
     issuer_options = (
@@ -24,7 +26,7 @@ def create_certificate(directory, name, common_name, issuer_name=None, purpose="
             "-CAkey",
             directory / f"{issuer_name}.key",
             "-addext",
-            "basicConstraints=CA:FALSE",
+            f"basicConstraints=CA:{str(is_issuer).upper()}",
             "-addext",
             f"extendedKeyUsage={purpose}",
         ]
@@ -183,23 +185,62 @@ def test_client_certificate_must_have_the_root_and_the_name(node, maximum_versio
     assert get_error("payments", create_certificate(directory, "web", "payments", "root", "serverAuth"))
 
 
+def create_revocation_list(directory, issuer_name, revoked_names=(), expiry_options=("-crldays", 1)):
+    """Returns the list in PEM format."""
+    (directory / "index.txt").write_text("")
+    (directory / "ca.cnf").write_text("[ca]\ndefault_ca=ca\ndatabase=index.txt\ndefault_md=sha256\n")
+    command = f"openssl ca -config ca.cnf -cert {issuer_name}.crt -keyfile {issuer_name}.key".split()
+    for name in revoked_names:
+        run_command(*command, "-revoke", f"{name}.crt", cwd=directory)
+    return run_command(*command, "-gencrl", *expiry_options, cwd=directory).stdout
+
+
 def test_revoked_certificate_is_refused(node):
     directory = node.data_directory
     revoked_options = create_certificate(directory, "revoked", "payments", "root")
     valid_options = create_certificate(directory, "valid", "payments", "root")
-    (directory / "index.txt").write_text("")
-    (directory / "ca.cnf").write_text(
-        "[ca]\ndefault_ca=root\n[root]\ndatabase=index.txt\ndefault_md=sha256\n"
-    )
-    command = ["openssl", "ca", "-config", "ca.cnf", "-cert", "root.crt", "-keyfile", "root.key"]
-    run_command(*command, "-revoke", "revoked.crt", cwd=directory)
-    run_command(*command, "-gencrl", "-crldays", 1, "-out", "root.crl", cwd=directory)
+    (directory / "root.crl").write_text(create_revocation_list(directory, "root", ["revoked"]))
     load_rules(node, "hostssl all payments all cert")
     assert get_login_error(node, "payments", **revoked_options) is None
     change_settings(node, tls_client_crl_file="root.crl")
     reload_node(node)
     assert get_login_error(node, "payments", **revoked_options)
     assert get_login_error(node, "payments", **valid_options) is None
+    wait_until(
+        lambda: any(
+            record["event"] == "login" and "certificate revoked" in record.get("error", "")
+            for record in read_audit_records(node)
+        ),
+        "the refusal is audited",
+    )
+
+
+def test_each_issuer_needs_a_current_revocation_list(start_group):
+    node = start_group(1, tls_mode="optional").nodes[0]
+    directory = node.data_directory
+    create_certificate(directory, "root", "root")
+    create_certificate(directory, "branch", "branch", "root", is_issuer=True)
+    options = create_certificate(directory, "client", "tallydb", "branch")
+    (directory / "roots.crt").write_text(
+        (directory / "root.crt").read_text() + (directory / "branch.crt").read_text()
+    )
+    change_settings(
+        node, hba_file="pg_hba.conf", tls_client_ca_file="roots.crt", tls_client_crl_file="lists.crl"
+    )
+
+    def is_accepted(*revocation_lists):
+        (directory / "lists.crl").write_text("".join(revocation_lists))
+        load_rules(node, "hostssl all all all cert")
+        return get_login_error(node, "tallydb", **options) is None
+
+    root_list, branch_list = (create_revocation_list(directory, name) for name in ("root", "branch"))
+    past_dates = ["-crl_lastupdate", "20200101000000Z", "-crl_nextupdate", "20200102000000Z"]
+    assert {
+        "current": is_accepted(root_list, branch_list),
+        "missing": is_accepted(root_list),
+        "expired": is_accepted(root_list, create_revocation_list(directory, "branch", [], past_dates)),
+        "revoked issuer": is_accepted(create_revocation_list(directory, "root", ["branch"]), branch_list),
+    } == {"current": True, "missing": False, "expired": False, "revoked issuer": False}
 
 
 @pytest.mark.parametrize("proxy_sslmode, is_accepted", [("require", True), ("disable", False)])
