@@ -15,7 +15,8 @@ A superuser's plain grants stay in `granted_role_ids`, which a node of 0.3.0 rea
 A generator compares random statements of random roles with PostgreSQL 18. It corrected two guesses: a second `GRANT` by the same grantor does not make a membership inheritable,
 and among several possible grantors PostgreSQL takes the nearest with the lowest OID.
 
-The parser has PostgreSQL 15's grammar, which discards the `GRANTED BY` of a `REVOKE`. With the rule of 16, a superuser could then never remove a delegated grant. So it removes all of them.
+The parser has PostgreSQL 15's grammar, which discards the `GRANTED BY` of a `REVOKE`. With the rule of 16, a superuser could then never remove a delegated grant. So it removed all of them, and the clause was ignored.
+The parser now parses that clause again as part of a `REVOKE` of privileges, whose tree retains it. Without the clause, a superuser still removes every grant: an operator who revokes a role expects the access to end.
 
 ## Audited tables
 

@@ -50,16 +50,17 @@ def generate_statement(generator, names):
     attribute = generator.choice(ATTRIBUTES + ["SUPERUSER"] * (generator.random() < 0.3))
     clause = generator.choice(["", "", "", f"IN ROLE {other}", f"ROLE {other}", f"ADMIN {other}"])
     behavior = generator.choice(["", "CASCADE"])
+    grantor = generator.choice(["", "", f"GRANTED BY {generator.choice(names)}"])
     return generator.choice(
         [
             *[f"CREATE ROLE {role} {attribute} {clause}"] * 3,
             f"ALTER ROLE {role} {attribute}",
             f"DROP ROLE {role}",
             f"ALTER ROLE {role} SET work_mem = '8MB'",
-            f"GRANT {role} TO {other}",
-            *[f"GRANT {role} TO {other} WITH ADMIN OPTION"] * 2,
-            f"REVOKE {role} FROM {other} {behavior}",
-            f"REVOKE ADMIN OPTION FOR {role} FROM {other} {behavior}",
+            f"GRANT {role} TO {other} {grantor}",
+            *[f"GRANT {role} TO {other} WITH ADMIN OPTION {grantor}"] * 2,
+            f"REVOKE {role} FROM {other} {grantor} {behavior}",
+            f"REVOKE ADMIN OPTION FOR {role} FROM {other} {grantor} {behavior}",
         ]
     )
 
@@ -80,6 +81,13 @@ def read_state(connection, prefix):
     ]
 
 
+def differs_as_documented(statement, roles, memberships):
+    """A superuser revokes the grants of every grantor, and any superuser can be its named grantor."""
+    if "GRANTED BY" in statement:
+        return any(is_superuser and f"GRANTED BY {name}" in statement for name, is_superuser, *_ in roles)
+    return statement.startswith("REVOKE") and any(row[2] for row in memberships)
+
+
 def test_random_role_statements(single_node_group, postgresql_18, seed):
     generator = random.Random(seed)
     prefix = f"r{seed}_"
@@ -90,8 +98,7 @@ def test_random_role_statements(single_node_group, postgresql_18, seed):
             roles, memberships, _ = read_state(expected, prefix)
             name, is_superuser = generator.choice([("NONE", True), *(row[:2] for row in roles)])
             statement = generate_statement(generator, names)
-            # A superuser's REVOKE removes the grants of every grantor, as the manual says.
-            if is_superuser and statement.startswith("REVOKE") and any(row[2] for row in memberships):
+            if is_superuser and differs_as_documented(statement, roles, memberships):
                 continue
             expected_sqlstate = get_sqlstate(expected, name, statement)
             sqlstate = get_sqlstate(actual, name, statement)

@@ -71,27 +71,31 @@ Status CheckCanChangeMemberships(const SchemaEditor& editor) {
   return {StatusCode::kInsufficientPrivilege, "permission denied to manage roles"};
 }
 
-// pg_dumpall names the grantor, which must be one that the statement could have selected.
-Result<ObjectId> ResolveNamedGrantor(SchemaEditor& editor, const PgQuery__RoleSpec& specification,
+// A superuser without the ADMIN OPTION stands for the first one, because the pg_dumpall of
+// PostgreSQL 15 names any superuser as a grantor.
+Result<ObjectId> ResolveNamedGrantor(SchemaEditor& editor, const PgQuery__GrantRoleStmt& statement,
                                      ObjectId role_id) {
-  ASSIGN_OR_RETURN(const ObjectId grantor_id, editor.ResolveRole(specification));
+  ASSIGN_OR_RETURN(const ObjectId grantor_id, editor.ResolveRole(*statement.grantor));
+  if (grantor_id == kPublicRoleId)
+    return Status(StatusCode::kUndefinedObject, "role \"public\" does not exist");
   const Catalog& catalog = editor.GetCatalog();
   if (catalog.HasPrivilegesOfRole(editor.GetRoleId(), grantor_id)) {
+    if (catalog.FindAdministrator(grantor_id, role_id, MembershipKind::kInherited) == grantor_id)
+      return grantor_id;
     if (catalog.IsSuperuser(grantor_id) && catalog.IsSuperuser(editor.GetRoleId()))
       return kBootstrapRoleId;
-    if (catalog.FindAdministrator(grantor_id, role_id, MembershipKind::kInherited) == grantor_id &&
-        grantor_id != kNoObjectId)
-      return grantor_id;
+    if (!statement.is_grant && grantor_id != kBootstrapRoleId) return grantor_id;
   }
   return Status(StatusCode::kInsufficientPrivilege,
-                "permission denied to grant privileges as that role")
+                "permission denied to grant or revoke a role as that grantor")
       .WithDetail("The grantor must have the ADMIN OPTION, and the current role its privileges.");
 }
 
 Status RevokeMembership(SchemaEditor& editor, const PgQuery__GrantRoleStmt& statement,
                         ObjectId member_id, const RoleMembership& revoked) {
   const Catalog& catalog = editor.GetCatalog();
-  const bool revokes_all_grants = catalog.IsSuperuser(editor.GetRoleId());
+  const bool revokes_all_grants =
+      statement.grantor == nullptr && catalog.IsSuperuser(editor.GetRoleId());
   MembershipsByMember members;
   bool is_found = false;
   for (auto [id, membership] : ListRoleMembers(catalog, revoked.role_id)) {
@@ -203,7 +207,7 @@ Status ChangeMemberships(SchemaEditor& editor, const PgQuery__GrantRoleStmt& sta
       ASSIGN_OR_RETURN(membership.grantor_id, SelectGrantor(editor, *role));
       if (statement.grantor != nullptr) {
         ASSIGN_OR_RETURN(membership.grantor_id,
-                         ResolveNamedGrantor(editor, *statement.grantor, membership.role_id));
+                         ResolveNamedGrantor(editor, statement, membership.role_id));
       }
       RETURN_IF_ERROR(statement.is_grant
                           ? GrantMembership(editor, member_id, membership)

@@ -29,30 +29,60 @@ constexpr size_t kTokenSizeBytes = 300;
 // The scanner cannot be interrupted, and takes about 0.1 s for this much; see ScanCost.
 constexpr size_t kMaximumLookaheadBytes = 64 << 20;
 
+// Returns no tokens if `text` has a lexical error.
+std::span<PgQuery__ScanToken* const> ScanTokens(const std::string& text, Arena& arena) {
+  const PgQueryScanResult result = pg_query_scan(text.c_str());
+  const absl::Cleanup free_result = [&] { pg_query_free_scan_result(result); };
+  if (result.error != nullptr) return {};
+  ProtobufCAllocator allocator = MakeArenaAllocator(arena);
+  const PgQuery__ScanResult* scan = pg_query__scan_result__unpack(
+      &allocator, result.pbuf.len, reinterpret_cast<const uint8_t*>(result.pbuf.data));
+  if (scan == nullptr) return {};
+  return {scan->tokens, scan->n_tokens};
+}
+
+bool IsComment(const PgQuery__ScanToken& token) {
+  return token.token == PG_QUERY__TOKEN__C_COMMENT || token.token == PG_QUERY__TOKEN__SQL_COMMENT;
+}
+
 // The library's one-token lookahead after these keywords does not skip comments, so it rejects
 // NOT /* comment */ IN. Returns `text` with spaces for such comments.
 std::string BlankLookaheadComments(std::string text) {
   constexpr PgQuery__Token kLookaheadTokens[] = {PG_QUERY__TOKEN__NOT,    PG_QUERY__TOKEN__NULLS_P,
                                                  PG_QUERY__TOKEN__WITH,   PG_QUERY__TOKEN__UESCAPE,
                                                  PG_QUERY__TOKEN__UIDENT, PG_QUERY__TOKEN__USCONST};
-  const PgQueryScanResult result = pg_query_scan(text.c_str());
-  const absl::Cleanup free_result = [&] { pg_query_free_scan_result(result); };
-  if (result.error != nullptr) return text;
   Arena arena;
-  ProtobufCAllocator allocator = MakeArenaAllocator(arena);
-  const PgQuery__ScanResult* scan = pg_query__scan_result__unpack(
-      &allocator, result.pbuf.len, reinterpret_cast<const uint8_t*>(result.pbuf.data));
-  if (scan == nullptr) return text;
-  for (bool follows_keyword = false;
-       const PgQuery__ScanToken* token : std::span(scan->tokens, scan->n_tokens)) {
-    if (token->token != PG_QUERY__TOKEN__C_COMMENT &&
-        token->token != PG_QUERY__TOKEN__SQL_COMMENT) {
+  for (bool follows_keyword = false; const PgQuery__ScanToken* token : ScanTokens(text, arena)) {
+    if (!IsComment(*token)) {
       follows_keyword = std::ranges::count(kLookaheadTokens, token->token) > 0;
     } else if (follows_keyword) {
       std::fill(text.begin() + token->start, text.begin() + token->end, ' ');
     }
   }
   return text;
+}
+
+Result<PgQuery__ParseResult*> RunParser(const std::string& text, Arena& arena);
+
+// The library's grammar accepts GRANTED BY in a REVOKE of roles, but omits it from the tree. It
+// retains the same clause in a REVOKE of privileges.
+Status RestoreRevokeGrantor(PgQuery__GrantRoleStmt& statement, const std::string& text,
+                            Arena& arena) {
+  const PgQuery__ScanToken* previous_token = nullptr;
+  Arena token_arena;
+  for (const PgQuery__ScanToken* token : ScanTokens(text, token_arena)) {
+    if (IsComment(*token)) continue;
+    if (token->token == PG_QUERY__TOKEN__BY && previous_token != nullptr &&
+        previous_token->token == PG_QUERY__TOKEN__GRANTED) {
+      ASSIGN_OR_RETURN(
+          const PgQuery__ParseResult* tree,
+          RunParser("REVOKE ALL ON t FROM PUBLIC " + text.substr(previous_token->start), arena));
+      statement.grantor = tree->stmts[0]->stmt->grant_stmt->grantor;
+      break;
+    }
+    previous_token = token;
+  }
+  return MakeOkStatus();
 }
 
 Result<PgQuery__ParseResult*> RunParser(const std::string& text, Arena& arena) {
@@ -69,6 +99,14 @@ Result<PgQuery__ParseResult*> RunParser(const std::string& text, Arena& arena) {
   PgQuery__ParseResult* tree = pg_query__parse_result__unpack(
       &allocator, result.parse_tree.len, reinterpret_cast<const uint8_t*>(result.parse_tree.data));
   if (tree == nullptr) return MakeError(StatusCode::kInternalError, "cannot unpack the parse tree");
+  for (const PgQuery__RawStmt* statement : std::span(tree->stmts, tree->n_stmts)) {
+    const ParseNode& node = *statement->stmt;
+    if (node.node_case != PG_QUERY__NODE__NODE_GRANT_ROLE_STMT || node.grant_role_stmt->is_grant)
+      continue;
+    const size_t size_bytes = statement->stmt_len > 0 ? statement->stmt_len : text.size();
+    RETURN_IF_ERROR(RestoreRevokeGrantor(*node.grant_role_stmt,
+                                         text.substr(statement->stmt_location, size_bytes), arena));
+  }
   return tree;
 }
 
