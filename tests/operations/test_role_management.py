@@ -54,6 +54,36 @@ def test_superuser_revokes_the_grants_of_every_grantor(start_group):
         assert not query_value(connection, "SELECT pg_has_role('teller', 'payments', 'MEMBER')")
 
 
+def test_revoke_removes_only_the_grant_of_its_named_grantor(start_group):
+    with start_group(1).connect() as connection:
+        connection.execute(
+            """
+            CREATE ROLE payments; CREATE ROLE granted; CREATE ROLE "By"; CREATE ROLE teller;
+            GRANT payments TO granted, "By" WITH ADMIN OPTION; GRANT payments TO teller;
+            GRANT payments TO teller GRANTED BY granted; GRANT payments TO teller GRANTED BY "By" """
+        )
+        query = """SELECT array_agg(pg_get_userbyid(grantor)::text ORDER BY grantor) FROM pg_auth_members
+            WHERE member = 'teller'::regrole"""
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            connection.execute('SET LOCAL ROLE granted; REVOKE payments FROM teller GRANTED BY "By"')
+        connection.execute("REVOKE payments FROM granted GRANTED BY teller")
+        assert query_value(connection, query) == ["tallydb", "granted", "By"]
+        connection.execute("SELECT 'é'; REVOKE payments FROM teller granted /**/ by granted CASCADE; SELECT")
+        assert query_value(connection, query) == ["tallydb", "By"]
+        connection.execute("DO $$ BEGIN REVOKE payments FROM teller GRANTED BY CURRENT_USER; END $$")
+        assert query_value(connection, query) == ["By"]
+
+
+def test_privilege_functions_deny_the_password_tables(start_group):
+    with start_group(1).connect() as connection:
+        connection.execute("CREATE ROLE analyst IN ROLE pg_read_all_data")
+        query = """SELECT array[has_table_privilege(%(role)s, 'pg_authid', 'SELECT'),
+            has_column_privilege(%(role)s, 'pg_shadow', 'passwd', 'SELECT'),
+            has_table_privilege(%(role)s, 'pg_roles', 'SELECT')]"""
+        assert connection.execute(query, {"role": "analyst"}).fetchone()[0] == [False, False, True]
+        assert connection.execute(query, {"role": "tallydb"}).fetchone()[0] == [True, True, True]
+
+
 def test_read_all_data_reads_every_schema_and_writes_nothing(start_group):
     group = start_group(2)
     with group.connect() as administrator:

@@ -139,8 +139,7 @@ class FromAnalyzer {
   Status AddVirtualTable(const SystemTable& table, const PgQuery__RangeVar& node) {
     // The scan checks the current role.
     if (const Table* view = FindEnclosingView(builder_);
-        (table.name == "pg_authid" || table.name == "pg_shadow") && UsesOwnerPrivileges(view) &&
-        !builder_.IsCheckingDefinition() &&
+        table.HasPasswords() && UsesOwnerPrivileges(view) && !builder_.IsCheckingDefinition() &&
         !builder_.GetCatalog().IsSuperuser(view->access.owner_id))
       return MakeError(StatusCode::kInsufficientPrivilege, "permission denied for table {}",
                        table.name);

@@ -29,6 +29,9 @@ struct SystemTable : VirtualTable {
   // A view or policy sees at most this many columns. Its text is analyzed again at each use, so a
   // column of a later release would change the meaning of its `*`, names and natural joins.
   size_t stable_column_count = SIZE_MAX;
+
+  // Only a superuser can read such a table.
+  bool HasPasswords() const { return name == "pg_authid" || name == "pg_shadow"; }
 };
 
 // The tables are defined in system/, because their rows need the layers between. Call before any

@@ -93,6 +93,10 @@ Status TestPrivilege(EvaluationContext& context, Arguments arguments, Value& res
   PrivilegeSet held_privileges = catalog.GetPrivileges(role_id, *access);
   if (kAliasType == kRegnamespace && catalog.CanUseSchema(role_id, *catalog.FindSchema(oid)))
     held_privileges |= kPrivilegeUsage;
+  if (kAliasType == kRegclass && !catalog.IsSuperuser(role_id)) {
+    const SystemTable* table = FindVirtualTable(catalog.GetDatabase(), oid);
+    if (table != nullptr && table->HasPasswords()) held_privileges = 0;
+  }
   result = Value::MakeBool((held_privileges & privileges) != 0);
   return MakeOkStatus();
 }
