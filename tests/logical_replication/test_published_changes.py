@@ -253,6 +253,7 @@ def test_publication_statements_match_postgresql(group, connection, postgresql):
         ALTER PUBLICATION p ADD TABLE t; ALTER PUBLICATION p ADD TABLE v; ALTER PUBLICATION p DROP TABLE s.u;
         CREATE PUBLICATION q FOR TABLE t WHERE (random() > 0); CREATE PUBLICATION q FOR TABLE t (id, id);
         CREATE PUBLICATION q WITH (publish = 'merge'); CREATE PUBLICATION q FOR TABLES IN SCHEMA s;
+        ALTER PUBLICATION q SET (publish = update);
         ALTER PUBLICATION q SET (publish = 'insert, delete'); ALTER PUBLICATION q RENAME TO p;
         ALTER PUBLICATION q RENAME TO r; COMMENT ON PUBLICATION r IS 'note'; DROP TABLE keyless;
         CREATE PUBLICATION e FOR ALL TABLES; ALTER PUBLICATION e SET TABLE t; DROP PUBLICATION e;

@@ -58,9 +58,7 @@ constexpr std::string_view kUnsupportedStorageParameters[] = {"user_catalog_tabl
 
 Result<std::string> GetStorageParameterText(const PgQuery__DefElem& option) {
   if (option.arg == nullptr) return "true";
-  // The grammar reads a bare word as the name of a type.
-  if (option.arg->node_case != PG_QUERY__NODE__NODE_TYPE_NAME) return GetOptionText(option);
-  return QualifiedName::FromParts(PARSE_LIST(*option.arg->type_name, names)).Format();
+  return GetOptionText(option);
 }
 
 // Gives the parameters that have an effect one spelling.

@@ -1,6 +1,7 @@
 #include "sql/parser/option_list.h"
 
 #include <set>
+#include <vector>
 
 #include "sql/types/text_format.h"
 
@@ -32,8 +33,14 @@ Result<std::string> GetConstantText(const ParseNode& node) {
 }
 
 Result<std::string> GetOptionText(const PgQuery__DefElem& option) {
-  if (option.arg != nullptr) return GetConstantText(*option.arg);
-  return MakeError(StatusCode::kSyntaxError, "{} requires a parameter", option.defname);
+  if (option.arg == nullptr)
+    return MakeError(StatusCode::kSyntaxError, "{} requires a parameter", option.defname);
+  if (option.arg->node_case != PG_QUERY__NODE__NODE_TYPE_NAME) return GetConstantText(*option.arg);
+  // The grammar reads a bare word as the name of a type.
+  std::vector<std::string_view> parts;
+  for (const ParseNode* part : PARSE_LIST(*option.arg->type_name, names))
+    parts.push_back(GetStringValue(*part));
+  return fmt::to_string(fmt::join(parts, "."));
 }
 
 Result<int64_t> GetOptionInteger(const PgQuery__DefElem& option) {
