@@ -17,6 +17,7 @@ CREATE TABLE cards (number bigint PRIMARY KEY, owner_id int REFERENCES owners ON
 CREATE TABLE charges (card bigint REFERENCES cards); CREATE TABLE keys (secret text);
 CREATE TABLE tokens (id int) PARTITION BY RANGE (id);
 CREATE TABLE first_tokens PARTITION OF tokens FOR VALUES FROM (0) TO (10);
+CREATE SCHEMA vault; CREATE TABLE vault.keys (secret text);
 CREATE VIEW card_numbers AS SELECT number FROM cards;
 CREATE FUNCTION count_cards() RETURNS bigint LANGUAGE plpgsql
     AS 'BEGIN RETURN (SELECT count(*) FROM cards); END';
@@ -78,6 +79,11 @@ def list_events(node, connection):
             f"SELECT * FROM keys WHERE secret = '{CARD_NUMBER}'",
             {("denied", "SELECT * FROM keys WHERE secret = $1")},
         ),
+        ("TRUNCATE owners CASCADE", {("write", "cards")}),
+        ("TABLE vault.keys", {("denied", "TABLE vault.keys")}),
+        (f"SET session_replication_role = {CARD_NUMBER}", {("denied", "SET session_replication_role = $1")}),
+        pytest.param(f"/*{'x' * 20_000}*/ TABLE keys", {("denied", "TABLE keys")}, id="long comment"),
+        ("DO $$ BEGIN LOCK keys; EXCEPTION WHEN OTHERS THEN END $$", {("denied", "DO $1")}),
         ("DO $$ BEGIN PERFORM FROM keys; EXCEPTION WHEN OTHERS THEN END $$", {("denied", "DO $1")}),
     ],
 )
@@ -110,10 +116,16 @@ def test_reload_audits_the_open_session_of_a_superuser(start_group):
         change_settings(node, audit_superusers=True)
         reload_node(node)
         connection.execute("UPDATE accounts SET balance = %s", [CARD_NUMBER], prepare=True)
+        connection.execute(f"/*{'x' * 20_000}*/ DELETE FROM accounts")
         connection.execute(f"SET ROLE teller; SELECT {CARD_NUMBER}")
         assert list_events(node, connection) == [
             ("superuser", statement)
-            for statement in ("UPDATE accounts SET balance = $1", "SET ROLE teller", "SELECT $1")
+            for statement in (
+                "UPDATE accounts SET balance = $1",
+                "DELETE FROM accounts",
+                "SET ROLE teller",
+                "SELECT $1",
+            )
         ]
     assert str(CARD_NUMBER) not in read_log(node)
     change_settings(node, audit_log="changes")

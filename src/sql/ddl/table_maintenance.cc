@@ -129,6 +129,8 @@ Status RunTruncation(SchemaEditor& editor, const PgQuery__TruncateStmt& statemen
   for (const ObjectId id : table_ids) {
     RETURN_IF_ERROR(CheckTableIsNotBeingCopied(
         editor.GetCatalog(), *editor.GetCatalog().FindTable(id), subscription_id));
+    if (subscription_id == kNoObjectId)
+      editor.GetEvaluationContext().session->RecordUnplannedWrite(id);
   }
   const auto fire_triggers = [&](bool is_before) -> Status {
     if (subscription_id != kNoObjectId) return {};

@@ -103,7 +103,7 @@ void SessionAudit::ReloadAccessOptions() {
 
 std::string SessionAudit::DescribeClientStatement() const {
   const ParsedStatement* statement = context_.GetActivity().FindStatement();
-  return statement != nullptr ? statement->GetIdentity()->text : "";
+  return statement != nullptr ? statement->GetShortNormalizedText() : "";
 }
 
 void SessionAudit::WriteSuperuserStatement(const ParsedStatement& statement) {
@@ -131,7 +131,7 @@ void SessionAudit::WriteTableAccess(std::span<const TableUse> tables) {
   }
 }
 
-void SessionAudit::RecordReferentialAction(ObjectId table_id) {
+void SessionAudit::RecordUnplannedWrite(ObjectId table_id) {
   const Table* table = access_options_ ? context_.GetCatalog().FindTable(table_id) : nullptr;
   if (table != nullptr) WriteTableAccess({{TableUse{.table = table, .is_written = true}}});
 }

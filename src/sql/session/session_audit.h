@@ -45,7 +45,7 @@ class SessionAudit {
     if (access_options_) [[unlikely]]
       WriteTableAccess(tables);
   }
-  void RecordReferentialAction(ObjectId table_id);
+  void RecordUnplannedWrite(ObjectId table_id);
   // Audits `error` if it is a missing privilege.
   void RecordDenial(const Status& error);
 

@@ -144,7 +144,7 @@ class SessionContext final : public SessionServices {
     const auto& channels = block_.GetNotifications().GetChannels();
     return {channels.begin(), channels.end()};
   }
-  void RecordReferentialAction(Oid table_id) override { audit_.RecordReferentialAction(table_id); }
+  void RecordUnplannedWrite(Oid table_id) override { audit_.RecordUnplannedWrite(table_id); }
   bool IsInRecovery() override;
   void RegisterRandomUuid(std::span<char, 16> uuid) override {
     transactions_.RegisterRandomUuid(uuid);

@@ -185,7 +185,10 @@ Status SessionRoutineHost::RunUtility(const std::shared_ptr<const ParseTree>& tr
   portal->statement = std::make_shared<PreparedStatement>();
   portal->statement->Reset(std::make_shared<const ParsedStatement>(tree, node));
   return portal->Run([&]() -> Status {
-    RETURN_IF_ERROR(runner_.Start(*portal));
+    if (Status status = runner_.Start(*portal); !status.IsOk()) {
+      context_.GetAudit().RecordDenial(status);  // The routine can catch the error.
+      return status;
+    }
     PortalRows rows(*portal);
     return consume(rows);
   });

@@ -125,20 +125,29 @@ ParsedStatement::ParsedStatement(std::shared_ptr<const ParseTree> tree, const Pa
       text_(text.empty() ? std::string_view(tree_->GetText()) : text) {}
 
 std::string ParsedStatement::GetNormalizedText() const {
-  // Comments and constants must not displace the clauses of DDL from its audit record.
-  const bool should_compact = !is_query_ && text_.size() > kMaximumNormalizedSourceSizeBytes;
+  return NormalizeText(/*scans_whole_text=*/true);
+}
+
+std::string ParsedStatement::GetShortNormalizedText() const {
+  if (text_.size() <= kMaximumNormalizedSourceSizeBytes) return GetIdentity()->text;
+  return std::string(GetBytePrefix(GetNormalizedText(), kMaximumIdentityTextSizeBytes));
+}
+
+std::string ParsedStatement::NormalizeText(bool scans_whole_text) const {
+  const bool should_compact = scans_whole_text && text_.size() > kMaximumNormalizedSourceSizeBytes;
   const std::string compact_text =
       should_compact ? CompactStatementText(text_, kMaximumNormalizedSourceSizeBytes) : "";
   return NormalizeStatementText(
       should_compact ? std::string_view(compact_text) : std::string_view(text_),
       /*replaces_numbers=*/is_query_ || node_.node_case == PG_QUERY__NODE__NODE_EXECUTE_STMT ||
+          node_.node_case == PG_QUERY__NODE__NODE_VARIABLE_SET_STMT ||
           FindInnerQuery(node_) != nullptr);
 }
 
 const std::shared_ptr<const StatementIdentity>& ParsedStatement::GetIdentity() const {
   if (has_identity_.load(std::memory_order_acquire)) [[likely]]
     return identity_;
-  const std::string text = GetNormalizedText();
+  const std::string text = NormalizeText(/*scans_whole_text=*/!is_query_);
   const std::lock_guard lock(mutex_);
   if (!identity_) {
     identity_ = std::make_shared<const StatementIdentity>(StatementIdentity{

@@ -29,8 +29,10 @@ class ParsedStatement {
   bool IsQuery() const { return is_query_; }
   const std::vector<Type>& GetDeclaredTypes() const { return declared_types_; }
 
-  // Has no string constant, and so no password.
+  // For audit records. They have no string constant, and so no password, and no comment or constant
+  // displaces a clause.
   std::string GetNormalizedText() const;
+  std::string GetShortNormalizedText() const;
   const std::shared_ptr<const StatementIdentity>& GetIdentity() const;
 
   // Both require a transaction statement. The copy shares the parse tree.
@@ -55,6 +57,8 @@ class ParsedStatement {
   void MarkCached() const { is_cached_ = true; }
 
  private:
+  std::string NormalizeText(bool scans_whole_text) const;
+
   struct SizedPlan {
     std::shared_ptr<const CompiledStatement> plan;
     size_t size_bytes = 0;

@@ -89,8 +89,8 @@ class SessionServices {
   // See TransactionConnection::RegisterRandomUuid.
   virtual void RegisterRandomUuid(std::span<char, 16> uuid) = 0;
 
-  // Audits the action of a foreign key, which writes a table that no statement names.
-  virtual void RecordReferentialAction(Oid table_id) = 0;
+  // Audits a write that is in no plan's list of tables: the action of a foreign key, or TRUNCATE.
+  virtual void RecordUnplannedWrite(Oid table_id) = 0;
 
   virtual bool IsInRecovery() = 0;
   // Returns nullopt if the transaction has no id and `should_assign` is false.

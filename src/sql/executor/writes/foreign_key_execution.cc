@@ -15,7 +15,7 @@ Status LockOtherTable(const ExecutionEnvironment& environment, const Referential
                                                     ? TableLockMode::kRowExclusive
                                                     : TableLockMode::kRowShare));
   RETURN_IF_ERROR(environment.catalog->RefreshCatalog());
-  if (trigger.action != nullptr) environment.evaluation->session->RecordReferentialAction(table_id);
+  if (trigger.action != nullptr) environment.evaluation->session->RecordUnplannedWrite(table_id);
   if (statement.GetIsolationLevel() == IsolationLevel::kReadCommitted) return {};
   return environment.catalog->CheckSnapshotCoversTable(statement, table_id);
 }
