@@ -1,5 +1,6 @@
 """Concurrent transactions keep the invariants that their isolation level or their constraints promise."""
 
+import collections
 import concurrent.futures
 import functools
 import random
@@ -16,11 +17,31 @@ CLIENT_COUNT = 8
 TRANSACTION_COUNT = 120
 MAXIMUM_REPEATED_ROUND_COUNT = 10
 RETRYABLE_ERRORS = (psycopg.errors.SerializationFailure, psycopg.errors.DeadlockDetected)
+Attempt = collections.namedtuple("Attempt", "generator start_time end_time outcome is_prepared")
 
 
 @pytest.fixture(scope="module")
 def module_group(start_module_group):
     return start_module_group()
+
+
+def check_serialization_failures(attempts, generator):
+    """Each 40001 of the client with `generator` needs an overlapping commit that no earlier one has needed.
+
+    Only a prepared transaction can abort a client repeatedly. Otherwise one attempt in CLIENT_COUNT commits,
+    whatever the duration of a sync.
+    """
+    commits = sorted((attempt for attempt in attempts if not isinstance(attempt.outcome, psycopg.Error)),
+                     key=lambda commit: commit.end_time)
+    for attempt in attempts:
+        if attempt.generator is not generator or not isinstance(
+                attempt.outcome, psycopg.errors.SerializationFailure):
+            continue
+        causes = [commit for commit in commits
+                  if commit.start_time <= attempt.end_time and attempt.start_time <= commit.end_time]
+        assert causes, f"no further commit overlaps the attempt with {attempt.outcome!r}"
+        if not any(commit.is_prepared for commit in causes):
+            commits.remove(causes[0])
 
 
 def run_attempts(group, level, run_transaction, expected_errors, generators, round_count, is_synchronized):
@@ -33,25 +54,27 @@ def run_attempts(group, level, run_transaction, expected_errors, generators, rou
     attempts = []
 
     def run_attempt(connection, generator):
+        """Returns the result or the error, and whether the attempt has committed in two phases."""
         try:
             connection.execute(f"BEGIN ISOLATION LEVEL {level}")
             result = run_transaction(connection, generator)
-            if generator.random() < 0.25:
+            is_prepared = generator.random() < 0.25
+            if is_prepared:
                 gid = uuid.uuid4()
                 connection.execute(f"PREPARE TRANSACTION '{gid}'")
                 connection.execute(f"COMMIT PREPARED '{gid}'")
             else:
                 connection.execute("COMMIT")
-            return result
+            return result, is_prepared
         except RETRYABLE_ERRORS + expected_errors as error:
             connection.rollback()
-            return error
+            return error, False
 
     def record_attempt(connection, generator):
         barrier.wait()
         start_time = time.monotonic()
-        outcome = run_attempt(connection, generator)
-        attempts.append((start_time, time.monotonic(), outcome))
+        outcome, is_prepared = run_attempt(connection, generator)
+        attempts.append(Attempt(generator, start_time, time.monotonic(), outcome, is_prepared))
         return outcome
 
     def run_client(generator):
@@ -66,12 +89,8 @@ def run_attempts(group, level, run_transaction, expected_errors, generators, rou
 
     with concurrent.futures.ThreadPoolExecutor(CLIENT_COUNT) as executor:
         rounds = list(zip(*executor.map(run_client, generators)))
-    commit_intervals = [(start, end) for start, end, outcome in attempts
-                        if not isinstance(outcome, psycopg.Error)]
-    for start_time, end_time, outcome in attempts:
-        if isinstance(outcome, psycopg.errors.SerializationFailure):
-            assert any(start <= end_time and start_time <= end for start, end in commit_intervals), \
-                f"no committed transaction overlaps the attempt with {outcome=}"
+    for generator in generators:
+        check_serialization_failures(attempts, generator)
     return rounds
 
 
@@ -82,7 +101,7 @@ def list_committed_results(rounds):
 def run_clients(group, level, run_transaction, expected_errors=()):
     """Requires one commit in CLIENT_COUNT attempts. Returns the results of the committed transactions.
 
-    At SERIALIZABLE, a transaction can abort every conflicting attempt until its commit is acknowledged, so
+    At SERIALIZABLE, a prepared transaction can abort every conflicting attempt until its decision, so
     the share of immediate retries that commit depends on the duration of a sync. In synchronized rounds it
     does not: whatever the timing, conflicts alone must not abort all attempts of a round. The attempt that
     survives them can still violate a constraint, and then the round is repeated.

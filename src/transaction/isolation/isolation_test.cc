@@ -72,6 +72,28 @@ TEST_P(IsolationTest, OnlySerializableRejectsWriteSkewThroughPhantoms) {
   }
 }
 
+TEST_P(IsolationTest, FailedValidationWaitsForTheConflictingCommit) {
+  for (const bool is_prepare : {false, true}) {
+    const auto first = Begin(kSerializable);
+    const auto second = Begin(kSerializable);
+    EXPECT_EQ(ReadRow(*second, "a"), ReadRow(*first, "a"));
+    ASSERT_OK(WriteRow(*first, "a", "10"));
+    ASSERT_OK(WriteRow(*second, "b", "20"));
+    GetService().SetPaused(true);
+    ASSERT_OK(first->Commit());
+
+    EXPECT_EQ((is_prepare ? second->Prepare("gid") : second->Commit()).GetCode(),
+              StatusCode::kSerializationFailure);
+
+    EXPECT_EQ(second->GetReplyBarrier().GetDependencyIndex(),
+              first->GetReplyBarrier().GetDependencyIndex());
+    EXPECT_FALSE(second->GetReplyBarrier().IsPassed());
+    GetService().SetPaused(false);
+    ASSERT_OK(first->GetReplyBarrier().Wait());
+    EXPECT_OK(second->GetReplyBarrier().Wait());
+  }
+}
+
 TEST_P(IsolationTest, SerializableScanThatStopsEarlyIgnoresLaterKeys) {
   const auto reader = Begin(kSerializable);
   {

@@ -103,10 +103,9 @@ Result<LogIndex> SequencePrepare(TransactionConnection& connection, StatementWai
         {RecordType::kPrepare, record.info.gid, mutation_list, record.large_write_id});
   };
   if (!record.read_write_set) return sequence();
-  return CountSerializationFailure(
-      connection.GetNode(),
-      primary.validator.SequencePrepare(*record.read_write_set, open_transaction.GetSnapshotIndex(),
-                                        sequence));
+  return RecordSerializationFailure(
+      connection, primary.validator.SequencePrepare(*record.read_write_set,
+                                                    open_transaction.GetSnapshotIndex(), sequence));
 }
 
 void AppendOutcome(const TransactionConnection& connection, std::string_view key, Decision decision,

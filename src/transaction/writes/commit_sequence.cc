@@ -122,9 +122,9 @@ Result<LogIndex> SequenceTransaction(Transaction& transaction, StatementWaiter& 
   const ReadWriteSet* read_write_set = transaction.GetValidatedReadWriteSet();
   return SequenceWithReservations(connection, owner, staged.mutation_list, staged.change_list, [&] {
     if (!read_write_set || read_write_set->writes.IsEmpty()) return sequence();
-    return CountSerializationFailure(
-        node, primary.validator.SequenceCommit(*read_write_set, transaction.GetSnapshotIndex(),
-                                               sequence));
+    return RecordSerializationFailure(
+        connection, primary.validator.SequenceCommit(*read_write_set,
+                                                     transaction.GetSnapshotIndex(), sequence));
   });
 }
 
@@ -212,9 +212,12 @@ Status FinishCommit(TransactionConnection& connection, LockOwner& owner,
   return {};
 }
 
-Result<LogIndex> CountSerializationFailure(TransactionNodeContext& node, Result<LogIndex> result) {
+Result<LogIndex> RecordSerializationFailure(TransactionConnection& connection,
+                                            Result<LogIndex> result) {
   if (result.GetStatus().GetCode() == StatusCode::kSerializationFailure) {
-    ++node.GetCounters().serialization_failure_count;
+    ++connection.GetNode().GetCounters().serialization_failure_count;
+    // The conflicting commit can be unpublished, and would abort every retry until its publication.
+    connection.GetReplyBarrier().AddDependency(connection.GetPrimary().last_sequenced_index.load());
   }
   return result;
 }

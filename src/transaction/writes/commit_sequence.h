@@ -31,6 +31,8 @@ Result<LogIndex> SequenceWithReservations(TransactionConnection& connection, Loc
 // Releases the locks of `owner`, whose `mutations` (ordered by key) were sequenced at `index`.
 Status FinishCommit(TransactionConnection& connection, LockOwner& owner,
                     std::span<const Mutation> mutations, LogIndex index, bool has_schema_changes);
-Result<LogIndex> CountSerializationFailure(TransactionNodeContext& node, Result<LogIndex> result);
+// Returns `result`. After a failed validation, the next snapshot includes the conflicting commit.
+Result<LogIndex> RecordSerializationFailure(TransactionConnection& connection,
+                                            Result<LogIndex> result);
 
 }  // namespace tallydb
