@@ -5,6 +5,8 @@
 struct Options {
   RaftRules raft = {};
   bool has_memory_snapshot = false;
+  int required_witness_count = 2;  // For a read of the resumed primary.
+  bool probe_has_last_entry = true;
 };
 
 struct State : RaftGroup {
@@ -14,7 +16,22 @@ struct State : RaftGroup {
 struct Model : Options {
   static State MakeInitialState() { return {}; }
 
+  // Unlike in restarted_voters.cc, the resumed primary has written another entry at the same index.
+  void CheckRead(const State& state, StateSearch<State>& search) const {
+    if (state.old_disk_count == 0 || !state.HasInitialPrimary()) return;
+    const Log& log = state.nodes[0].log;
+    int witness_count = 0;
+    for (int id = 1; id < raft.GetNodeCount(); ++id) {
+      const Node& witness = state.nodes[id];
+      witness_count += witness.epoch == 1 && (!probe_has_last_entry || log.HasPrefix(witness.log));
+    }
+    if (witness_count < required_witness_count) return;
+    search.CheckProperty(log.HasPrefix(state.committed.GetPrefix(state.acknowledged_index)),
+                         "stale_read", "%d witnesses confirm a read of node 0", witness_count);
+  }
+
   void ExpandState(const State& state, StateSearch<State>& search) const {
+    CheckRead(state, search);
     raft.ExpandState(state, search);
     if (!has_memory_snapshot || state.old_disk_count > 0) return;
     State next = state;
@@ -45,6 +62,8 @@ int main(int argument_count, char** arguments) {
        make_copy(0b0111, 0b1011, kAddressChange, 0b1)},
       {"weakened/any_address_counts", "lost_commit", make_copy(0b0111, 0b1011, kAnyAddressCounts)},
       {"safe/memory_snapshot", kSafe, {{}, true}},
+      {"weakened/probe_without_last_entry", "stale_read", {{}, true, 2, false}},
+      {"weakened/one_witness_confirms_read", "stale_read", {{}, true, 1}},
       {"weakened/vote_without_checksum", "lost_commit", {{.vote_has_checksum = false}, true}},
       {"weakened/primary_replaces_own_entry",
        "conflicting_commits",
