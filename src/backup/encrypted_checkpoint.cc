@@ -5,8 +5,8 @@
 #include <cerrno>
 #include <cstdlib>
 
+#include "backup/parallel_files.h"
 #include "base/file_set.h"
-#include "base/parallel_files.h"
 
 namespace tallydb::backup {
 namespace {

@@ -6,8 +6,8 @@
 #include <mutex>
 
 #include "backup/encrypted_checkpoint.h"
+#include "backup/parallel_files.h"
 #include "backup/restore_point.h"
-#include "base/parallel_files.h"
 #include "commit/storage/data_directory.h"
 #include "commit/storage/offline_log.h"
 #include "commit/storage/verification.h"

@@ -1,7 +1,5 @@
 #include "engine/checkpoint.h"
 
-#include "base/parallel_files.h"
-
 namespace tallydb {
 namespace {
 
@@ -14,15 +12,11 @@ Result<LogIndex> CheckCheckpoint(FileSystem& file_system, EngineFactory& engine_
                      "checkpoint {} was created at entry {}, expected {}", directory,
                      set->position.index, index);
   }
-  if (set && reads_content) {
-    RETURN_IF_ERROR(ProcessFilesInParallel(set->members.size(), [&](size_t member_index) {
-      return VerifyEngineFile(file_system, engine_factory, directory, set->members[member_index]);
-    }));
-  } else if (set) {
-    for (const FileSetMember& member : set->members) {
-      RETURN_IF_ERROR(FileVerifier(file_system, directory, {member.name, member.size_bytes})
-                          .VerifyRemainingBlocks());
-    }
+  for (const FileSetMember& member : set ? std::span(set->members) : std::span<FileSetMember>()) {
+    RETURN_IF_ERROR(reads_content
+                        ? VerifyEngineFile(file_system, engine_factory, directory, member)
+                        : FileVerifier(file_system, directory, {member.name, member.size_bytes})
+                              .VerifyRemainingBlocks());
   }
   ASSIGN_OR_RETURN(const std::unique_ptr<Engine> engine,
                    engine_factory.OpenEngine(directory, EngineOpenMode::kReadOnly));

@@ -21,7 +21,6 @@ Status VerifyStagedSet(FileSystem& file_system, EngineFactory& engine_factory, E
 // and that it was created at `index` and holds that entry. Returns its highest written index. Call
 // it before the first writable OpenEngine, which removes the record of files. A checkpoint of
 // release 0.1.0 has no record, and is checked against the engine's own list of files.
-// Reads on several threads.
 Result<LogIndex> VerifyCheckpoint(FileSystem& file_system, EngineFactory& engine_factory,
                                   const std::string& directory, LogIndex index);
 

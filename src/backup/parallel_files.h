@@ -9,7 +9,7 @@
 
 #include "base/status.h"
 
-namespace tallydb {
+namespace tallydb::backup {
 
 // Calls `process_file` with each index below `file_count`, on several threads. No call starts after
 // a failure. Returns the error of the lowest index.
@@ -32,4 +32,4 @@ inline Status ProcessFilesInParallel(size_t file_count,
   return failure == statuses.end() ? MakeOkStatus() : std::move(*failure);
 }
 
-}  // namespace tallydb
+}  // namespace tallydb::backup
