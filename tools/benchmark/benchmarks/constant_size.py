@@ -100,7 +100,8 @@ class PartitionedLedger(LimitedGroup):
             schema = head + replacement.format(partition_seconds=arguments.partition_seconds) + tail
         run_command(arguments.tallydb, "cluster", "start", "--dir", self.directory,
                     "--nodes", arguments.nodes, "--base-port", arguments.port,
-                    "--set=log_retention_size_mb=256", "--set=memory_budget_mb=2000")
+                    "--set=log_retention_size_mb=256", "--set=memory_budget_mb=2000",
+                    *(f"--set={name}={value}" for name, value in arguments.set))
         try:
             self.run_sql(schema)
             self.run_sql(f"INSERT INTO ledger_accounts SELECT generate_series(1, {arguments.accounts}), "
