@@ -45,6 +45,7 @@ An entry describes the source as it was then, so its file names can be outdated.
 - [Engine CPU per transfer](decisions/engine-cpu.md)
 - [Restart, memory and disk reads with large data](decisions/large-data.md)
 - [Lookups in data that exceeds memory](decisions/lookups-on-disk.md)
+- [The large ledger against its targets](measurements/large-ledger.md)
 - [Damaged files](decisions/damaged-files.md)
 
 ### Transactions and locks

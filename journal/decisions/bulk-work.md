@@ -1,7 +1,7 @@
 # Large transactions, seeds and backups beside a ledger that exceeds the memory
 
 The targets were 30 s for 500 MB with random keys, a p99 of 50 ms beside a 500 MB `COPY`, and 300 MB/s with a p99 of 30 ms for seeds, backups and restores.
-Only the restore reached its rate. No hardware limit was shown for the others.
+Only the restore reached its rate. No hardware limit was shown for the others. [Later runs on a quiet machine](../measurements/large-ledger.md) supersede the figures of seeds and backups.
 
 All runs are `run.py ledger_events` on a shared 32-core machine with one shared disk (1.2 GB/s of direct writes, 1.0 GB/s of reads). Unless stated, four nodes of 400 MiB
 hold 4,000,000 transfers each, on 12 cores, beside 4,000 commits/s. Each run checked the balances and versions, but scanned no history. "Old" is release 0.3.0, so a
@@ -57,6 +57,31 @@ other processes, whose scheduling delays keep the window small. The times includ
 The backup became slower. In three alternating pairs of the new build, it ran at 96 to 111 MB/s with a p99 of 26 to 34 ms, and without the window at 196 to 212 MB/s with 39 to 60 ms.
 The window is the default, and `--rate-mb-per-second 0` turns it off. A target delay of 4 ms instead of 2 gave 169 MB/s for a backup and 150 for a seed in one run, but exceeds the queue
 that `RequestWindowTest` allows.
+
+### On a quiet machine
+
+**Wrong guess:** that the window had made the backup slower. The load average of 100 had. Without other processes, the same code is 1.5 times as fast as release 0.3.0.
+Four nodes with 2.0 to 2.4 GB, beside 6,000 commits/s; three alternating runs with at most 0.1% steal:
+
+| Backup | MB/s | p99, ms |
+|---|---|---|
+| Release 0.3.0 | 175, 167, 176 | 14, 20, 13 |
+| With the window. Kept | 286, 244, 253 | 11, 20, 18 |
+| Also verifying four files at a time | 290, 290, 229 | 243, 217, 328 |
+| Also a target delay of 4 ms | 261, 282, 260 | 317, 356, 258 |
+
+| Seed | MB/s | p99, ms |
+|---|---|---|
+| Release 0.3.0 | 189, 182, 187 | 14, 16, 13 |
+| With a target delay of 2 ms. Kept | 255, 291, 237 | 11, 15, 13 |
+| 4 ms | 262, 248, 286 | 13, 14, 14 |
+
+A larger window gains nothing, so it is not the limit. A backup reads, writes and reads each byte again, which is 730 to 860 MB/s on the one disk. Four verifying threads only
+moved that disk's queue in front of the log syncs; the commit "Verify the files of a backup four at a time" is reverted. An encrypted backup and a restore still
+use four threads, and were not measured here.
+
+The window takes scheduling delays for a full queue. At a load average of 400 and 48% steal, a backup of 961 MB took 220 s, while the commits got 14% of their offered rate.
+That is the intended order of priorities, so it has no floor.
 
 ## Deleting the inputs of a large compaction
 

@@ -65,7 +65,7 @@ included. If no partition stayed in memory, it would be about 2.2, which is the 
 | Each of up to 24 files had 1% false positives | 16 bits for each key above the last level | Not measured by itself; 0.1% by design, for about 9% more filter memory |
 | With a client's id, the postings' lookup reads a cold filter under the merchant's lock | `DependentKeyPrefetcher` looks up the prefix before the lock of the parent row | Not established: a burst of compactions ruined the run without it. With it, 4 to 5% of the lookups under a contended lock read the disk |
 | `ON CONFLICT` locks a new key twice, so each idempotency key entered the row cache. So did history rows | Neither is admitted | Before, the accounts' miss rate rose from 12 to 58% in 30 s. Not measured afterwards |
-| RocksDB ran one compaction until level 0 had 14 files. The backlog grew to 17 GB, and then 12 threads wrote 530 MB/s | The soft limit is 0 during a moderate backlog, which allows parallel compactions | See the final runs |
+| RocksDB ran one compaction until level 0 had 14 files. The backlog grew to 17 GB, and then 12 threads wrote 530 MB/s | The soft limit is 0 during a moderate backlog, which allows parallel compactions | Not measured, by itself or otherwise. [The later runs](../measurements/large-ledger.md) include it, but are too short to show a backlog |
 
 | Rejected | Reason |
 |---|---|
