@@ -23,6 +23,18 @@ Row locks are also compacted every 1,024 after the first 16,384, to keep their h
 In the last run the caches shrank to 5%. Its 6,000,000 compact locks take 9 to 20 bytes each, and cannot be spilled. With the table files in the page cache, the statement
 took 42 s on one busy core, with a flat profile. Reaching 30 s needs less work for each row, such as key range locks and one sorted pass for uniqueness and foreign keys.
 
+A later profile of 700,000 transfers on one node (`dcbeb1d4`, `memory_budget_mb=200`, 51 s of CPU time at about 50% steal) found nothing left to tune:
+
+| Share of the CPU time | Work |
+|--:|---|
+| 22% | Locks and uniqueness checks of the inserted keys. Half of that is `CompactLocks` |
+| 20% | Foreign key checks, mostly lookups in the spilled write set |
+| 12% | Sorting and spilling the write set, on other threads |
+| 12% | The kernel's rescheduling interrupts, which the overloaded machine inflates |
+| 9% | The largest two functions of the server together: the hash set of compact locks, and `CompactLockSet::GetModes` |
+
+The rows overlap. Removing the first two entirely would not bring 102 s to 30, so nothing was changed.
+
 Publishing added no timeout: with a publication the transaction took 55 s on one node, and `pg_recvlogical` received its 555 MB in 14 s, for 12 of which it was busy itself.
 
 ## Latency beside a COPY

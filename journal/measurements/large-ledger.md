@@ -11,6 +11,10 @@ run and the commands. The runs checked the balances and the versions of all acco
 | Page of 20 rows | 4 ms | Medians of 59 to 68 ms | 4.4, 7.5 and 5.9 ms | Missed |
 | Seed | 300 MB/s, p99 within 30 ms | 182 to 189 MB/s | 237 to 291 MB/s, 11 to 15 ms | Rate missed |
 | Backup | The same | 167 to 176 MB/s | 244 to 286 MB/s, 11 to 20 ms | Rate missed |
+| 500 MB transaction with random keys | 30 s | Did not end in 150 s | [102 s](../decisions/bulk-work.md#a-transaction-with-random-keys), in one earlier run on a busy machine | Missed; one event loop is the limit |
+| p99 beside a 500 MB `COPY` | 50 ms | 481 to 852 ms | [76 to 228 ms](../decisions/bulk-work.md#latency-beside-a-copy), in earlier runs on a busy machine | Missed; no limit shown |
+| Bytes written per commit at 2 TB | 4,500; 3,500 with partitions | 7,127 | [4,241 and 3,179](../decisions/engine-layout.md#bytes-written-per-commit) with full memtables of 512 MiB, which need about 60,000 commits/s | Met in the model only |
+| Failover with 4 GB of caches | p99 within 20 ms 3 s after the kill | | | Not measured |
 
 ## Limits of the misses
 
@@ -29,3 +33,7 @@ run and the commands. The runs checked the balances and the versions of all acco
 |---|---|---|
 | 29 GB in 2,048 MiB at 40,000/s, three runs of 75 s | 957 to 980 MiB | |
 | 3 GB in 400 MiB at an offered 40,000/s, one run of 10 minutes | 255 MiB | The history scans passed too. At 48% steal and a load average of 400 it did only 411 commits/s, so this is weak evidence |
+| 1 GB on four nodes of 180 MiB with `memory_budget_mb=90`, `constant_size` | 172 MiB | **The kernel killed the primary** after 3 minutes |
+
+**Wrong guess:** that the ratio of data to memory can be kept at any size. A budget below 128 MB counts as 128, so the caches of that node began to shrink only at 160 MiB, and its
+[bound](../../docs/limits.md#memory-disk-space-and-descriptors) was 224 MiB. The manual recommended half of the memory without saying so; it now states a minimum of 256 MiB.
