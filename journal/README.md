@@ -16,6 +16,7 @@ An entry describes the source as it was then, so its file names can be outdated.
 - [Commits of a few connections](decisions/commit-latency.md)
 - [How the log writes and recovers](decisions/log-writes.md)
 - [The latency tail at 40,000 commits/s](decisions/latency-tail.md)
+- [What makes a second slow at 40,000 to 50,000 commits/s](decisions/slow-seconds.md)
 - [Large transactions in the commit pipeline](decisions/large-transactions.md)
 - [Logical publishing](decisions/logical-publishing.md)
 - [Logical subscribing](decisions/logical-subscribing.md)

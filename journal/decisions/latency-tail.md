@@ -104,4 +104,4 @@ Release 0.3.0 makes 67,262 commits/s in a closed loop there. Every ledger check 
 | 50,000 | | | 29.6, 90 | 1.3% |
 
 The main number is thus 40,000/s, half of the target of 1.2 times that closed-loop rate. The runs at 30,000 and 45,000/s have low medians (4.4 and 6.6 ms) and little steal, so rare stalls
-set their p99. Their cause was not traced, and is the next thing to find. One run of `sustained_peak` for 48 s, with purges, the archive and a backup, had a p99 of 18.0 ms and a p99.9 of 27.6 ms.
+set their p99. They were not traced; [slow-seconds.md](slow-seconds.md) has later runs that were. One run of `sustained_peak` for 48 s, with purges, the archive and a backup, had a p99 of 18.0 ms and a p99.9 of 27.6 ms.
