@@ -22,7 +22,7 @@ The client reported a p99 for every 1 or 3 s. Each table row below is one run. R
 | B | 40,000 | 420 | 24.2, 48.9 | 0.4% | See cause 2 |
 | B | 50,000 | 50 | 19.2, 29.1 | 0.3% | |
 
-**The stalls of 100 ms did not recur.** In the 694 s of these open loops, the sequenced records never fell more than 15 ms behind the offered rate, and no thread of the commit path stood out as blocked. The two earlier runs were not traced,
+**The stalls of 100 ms did not recur.** In the 694 s of these open loops, the sequenced records never fell more than 15 ms behind 95% of their mean rate, and no thread of the commit path stood out as blocked. The two earlier runs were not traced,
 so their cause stays unknown. These causes were seen:
 
 1. **All four nodes compact at the same time.** They apply the same log, so they flush and compact together, with a core or more each. At 50,000/s on host B, the three slowest separate seconds had 28 to 30 ms, 3.7 to 5.6 cores in flushes and compactions,
