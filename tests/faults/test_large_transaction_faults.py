@@ -194,5 +194,6 @@ def test_cut_in_a_500_mb_transaction(start_test, step, cuts_all_nodes):
     """Each step has its own group, because the disks are in memory."""
     test = start_test(500, cuts_all_nodes)
     test.check_generation(test.run_transaction("COMMIT"))
+    assert test.visible_generation == 1, "the first transaction was aborted, although no fault was injected"
     STEPS[step](test)
     test.scenario.finish()
