@@ -70,7 +70,7 @@ def test_keys_of_generated_column(old_group):
     old_group.start()
     with old_group.connect() as connection:
         with pytest.raises(psycopg.errors.UniqueViolation):
-            connection.execute("ALTER TABLE users ALTER note TYPE text USING note")
+            connection.execute("ALTER TABLE users ALTER note TYPE text USING note || ''")  # A rewrite.
         connection.execute("ALTER TABLE users DROP CONSTRAINT users_pkey")
         assert connection.execute("SELECT key FROM users GROUP BY 1 HAVING count(*) > 1").fetchall() == [(1,)]
         connection.execute("DELETE FROM users WHERE number = 11; ALTER TABLE users ADD PRIMARY KEY (key)")
