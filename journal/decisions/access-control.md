@@ -29,7 +29,7 @@ The parser now parses that clause again as part of a `REVOKE` of privileges, who
 Any privilege audits every access, unlike in pgaudit, where a grant of the wrong privilege silently records nothing. A record precedes the execution, because a client can read rows and then
 avoid the statement's completion. The first version missed cascaded deletions, whose tables no plan marks as written.
 
-Without either setting, a statement pays two tests of a pointer. That was not measured.
+Without either setting, a statement pays two tests of a pointer. Under Callgrind, the audit's inlined tests took 23 instructions for each transfer (3,670 for 161), and no audit function ran for one.
 
 ## New columns of system tables
 
