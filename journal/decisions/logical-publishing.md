@@ -39,6 +39,9 @@ A `SHARE` lock in `CREATE PUBLICATION` would exclude them, but could deadlock wi
 creation waits for them instead. It waits for every prepare that has written a published table, because a prepare does not store whether
 its list is complete.
 
+The wait for each table first covered every transaction that had begun until then, so the waits of busy tables added up. On a starved machine, a long test with six tables reached the
+10 s limit of a creation through a replica. A transaction that begins after the catalog was read lists all its changes, so all tables now share that cutoff time.
+
 ## Wrong guesses
 
 - `WriteRules::is_published` was set only by the analyzer. The executor assembles the rules of a partition itself, so no partition was

@@ -206,6 +206,34 @@ def test_slot_waits_for_writer_that_predates_publication(group, connection, is_p
     creation.result().assert_table_is_equal(connection, "t")
 
 
+def test_slot_waits_only_for_transactions_that_precede_it(group, connection):
+    """Otherwise its waits for the writers of each busy table add up."""
+    connection.execute("""CREATE TABLE first (id int PRIMARY KEY); CREATE TABLE second (id int PRIMARY KEY);
+        CREATE TABLE third (id int PRIMARY KEY)""")
+
+    def wait_for_lock_wait(table_name):
+        query = "SELECT relation::text FROM tallydb_lock_waits"
+        wait_until(lambda: connection.execute(query).fetchall() == [(table_name,)], table_name)
+
+    with concurrent.futures.ThreadPoolExecutor() as executor, group.connect() as first_writer, \
+            group.connect() as later_writer, group.connect() as third_writer:
+        first_writer.execute("BEGIN; INSERT INTO first VALUES (1)")
+        third_writer.execute("BEGIN; INSERT INTO third VALUES (1)")
+        connection.execute("CREATE PUBLICATION capture FOR ALL TABLES")
+        creation = executor.submit(Consumer, group, table_names=["first", "second", "third"])
+        wait_for_lock_wait("first")
+        later_writer.execute("BEGIN; INSERT INTO second VALUES (1)")
+        first_writer.execute("COMMIT")
+        wait_for_lock_wait("third")
+        third_writer.execute("COMMIT")
+        consumer = creation.result()
+        later_writer.execute("COMMIT")
+    consumer.read_changes()
+    assert format_changes(consumer) == ["I second 1"]
+    for name in ("first", "second", "third"):
+        consumer.assert_table_is_equal(connection, name)
+
+
 def test_changes_use_catalog_of_their_time(group, connection):
     connection.execute("""CREATE TYPE state AS ENUM ('open'); CREATE TABLE t (id int PRIMARY KEY, old state);
                           CREATE PUBLICATION capture FOR TABLES IN SCHEMA public""")

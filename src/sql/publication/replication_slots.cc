@@ -57,19 +57,23 @@ Status WaitForPublishedWriters(const TransactionManager& manager, StatementScope
                                                     RefuseExemption));
   }
   ASSIGN_OR_RETURN(const auto catalog, LoadNewestCatalog(statement.GetConnection()));
+  // A later transaction has these publications, and so lists all its changes.
+  const MonotonicTime cutoff_time = manager.GetOptions().clock->GetMonotonicTime();
   for (const auto& [id, table] : catalog->GetTables()) {
     if (!IsPublished(*catalog, *table)) continue;
     // A running statement on the partitioned table can lock the partition later. A prepare has
     // none.
     if (table->IsPartition()) {
-      RETURN_IF_ERROR(
-          statement.WaitForEarlierHolders(table->partition_bound.parent_id, TableLockMode::kShare,
-                                          [](std::string_view) -> Result<bool> { return true; }));
+      RETURN_IF_ERROR(statement.WaitForEarlierHolders(
+          table->partition_bound.parent_id, TableLockMode::kShare,
+          [](std::string_view) -> Result<bool> { return true; }, cutoff_time));
     }
     RETURN_IF_ERROR(statement.WaitForEarlierHolders(
-        id, TableLockMode::kShare, [&, table_id = id](std::string_view gid) {
+        id, TableLockMode::kShare,
+        [&, table_id = id](std::string_view gid) {
           return HasPreparedCompleteChanges(statement, gid, table_id);
-        }));
+        },
+        cutoff_time));
   }
   return {};
 }

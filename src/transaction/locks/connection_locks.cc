@@ -358,7 +358,7 @@ Status ConnectionLocks::LockTable(StatementWaiter& waiter, HeldTableLock lock,
 
 Status ConnectionLocks::WaitForEarlierHolders(
     StatementWaiter& waiter, HeldTableLock lock,
-    absl::FunctionRef<Result<bool>(std::string_view)> try_exempt) {
+    absl::FunctionRef<Result<bool>(std::string_view)> try_exempt, MonotonicTime cutoff_time) {
   constexpr Duration kPollInterval = std::chrono::milliseconds(10);
   // Most prepares are decided before the first attempt. An attempt can fail because of another's
   // lock.
@@ -369,7 +369,7 @@ Status ConnectionLocks::WaitForEarlierHolders(
     return primary_.WaitForPublication(reply_barrier_.GetDependencyIndex());
   };
   RETURN_IF_ERROR(wait_for_publication());
-  const MonotonicTime time = node_.clock.GetMonotonicTime();
+  const MonotonicTime time = std::min(node_.clock.GetMonotonicTime(), cutoff_time);
   std::map<std::string, int> attempt_counts;
   std::set<std::string> exempt_gids;
   for (std::vector<LockHolderInfo> blockers;;) {
