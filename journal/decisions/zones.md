@@ -124,13 +124,58 @@ The limited seed is the probable cause; no status was recorded.
 
 Time limits ended both series before three runs of each fault. Simultaneous elections on separate machines and disks remain unmeasured.
 
+### A second series, on a machine that ran nothing else
+
+`voter_count` and `zone_loss` at commit 016a7b74, on 32 cores. [docs/zones.md](../../docs/zones.md#measurements) has the tables.
+
+| Load, with TLS | Four voters | Six voters | Cores of the primary, four and six | Steal, % |
+|---|---|---|---|---|
+| `mix`, commits/s | 68,087; 79,878; 79,358 | 73,287; 74,286; 74,471 | 14.8 to 15.9; 14.7 to 15.1 | 3 to 12 |
+| Reads/s, 16 connections | 44,808; 43,898; 53,638 | 39,273; 39,927; 43,168 | 10.2 to 11.6; 8.9 to 9.1 | 9 to 15 |
+| Reads/s, 256 connections | 240,207; 308,879; 322,019 | 202,967; 227,297; 280,944 | 11.4 to 13.3; 10.8 to 12.1 | 2 to 10 |
+
+- **Commits** reach 0.94. The primary needs 198 to 204 µs of CPU time per commit with six voters, and 193 to 217 with four. Its extra work is one send and one response per entry and voter, and an entry holds many commits.
+  In a profile of six voters on an overloaded machine, with few commits per entry, all Raft inputs together had 7% of the primary's samples. No waste was found there, so nothing was changed for speed.
+- **The run with 22,223** did not recur, and no run had an election or a throttled sample. The stricter throttle was a wrong guess: with four active engines both rules wait for the third most recent one,
+  and with three this one waits for the second. Steal, or a handover that it causes, remains the candidate. The benchmark now prints both.
+- **Reads** miss 0.9. The primary is not the limit: it uses fewer cores with six voters. Every replica that is a witness polls on two threads, so the replicas take 8.8 cores of the shared machine instead of 5.3,
+  and a read waits for the slowest of three. Not tried: only three of the five replicas as witnesses. It would save 3.5 cores, but a responder thread answers only about 55,000 probes a second.
+  A log-only voter therefore exceeds its target of one core under such reads.
+- **A replacement** at 40,000/s, with 1,000,000 accounts and a seed of 4 MB/s: the second zone's loss cost 145, 181 and 210 ms, as a plain kill does, and the full tolerance returned after 28 s.
+  The earlier 617 to 908 ms came from 18 busy cores.
+- **60 groups** at 40/s each, of a maximum of about 60: two of nine runs exceed 1 s, with 1,099 and 1,101 ms. At 200/s, five runs took 851, 855 and 1,065 ms (killed), 937 (paused) and 948 (isolated).
+  A kill is no faster than a pause here, although it skips 400 ms of silence. The probable cause is the one disk, on which an election and its first commit need about ten syncs in sequence; they were not timed.
+
+## A replica that falls behind by messages
+
+About one simulator seed in 8,000 missed a liveness limit. In seed 30308, a replacement lagged by 113 entries and was not promoted. In seed 30745, a voter was three epochs behind after 600 ms,
+so one hung machine stopped all commits. Each had drawn slow threads, 1.25 ms per task, under almost the highest client rate.
+
+The first guess was that the scenarios were too strict, because such a process is a second faulty machine. But its cost is per message, and the primary chose the number of messages: one for each entry and one commit notice after it,
+limited only by 4 MiB. Whenever that rate exceeded the replica's, its queue grew without limit, and votes and the next primary's requests waited behind it.
+
+| Change | `ReplicaWithHighCostPerMessageKeepsUp` without it |
+|---|---|
+| At most 32 messages with entries in flight; the next one carries all that have accumulated | Fails with entries 1 and 6 ms apart |
+| No commit notice to a replica that still waits for committed entries | Fails at 6 ms, where each commit has a notice |
+
+The sequencer permits 8 uncommitted entries, so the limit never delays a replica that keeps up with the commits. A distant non-voter can get an entry up to one round trip later. That was not measured.
+
+Both seeds pass now, which proves little, because any change gives a seed another run. A temporary variant with client intervals of 2 to 2.5 ms and 30% slow processes failed 2 of 600 seeds without the changes,
+both as 30308 did, and none with them. The failure of 30745 occurred in neither, so its cause rests on its trace. No scenario or limit was changed.
+
+## Who waits in an election
+
+A voter that is not fit yields for one election timeout. Two cases shorten that, and `raft_election_test.cc` fails without each:
+
+| Voter | Yields for | Reason |
+|---|---|---|
+| It has no engine, and has refused an older log | One heartbeat interval | Nobody else may be electable. Without any wait, it beat a voter with an engine and the same log in 10 of 20 seeds |
+| Its engine was overloaded in the last 25 s | One to three heartbeat intervals | Found by reading: the same load overloads every replica, so all yielded to nobody, for 1 s |
+
+Rejected: the short wait for every voter that has refused an older log. A primary that has just resigned with a stalled pipeline usually has the newest log, and could win again wherever a vote takes over 100 ms.
+So a voter with a backlog or little disk space that has the only newest log still delays an election by one timeout.
+
 ## Open
 
-The simulator passed seeds 10,000 to 21,999. At commit 41740806, two of the seeds 30,000 to 33,999 miss a liveness requirement. In each, a process has drawn threads that are ten times slower, under almost the highest client rate.
-
-| Seed | Failure | Probable cause |
-|---|---|---|
-| 30308 | A replacement is not promoted in time | It lags by 113 entries, and is rightly not promoted. The scenario should give the new process normal threads, as that of the consecutive erasures does |
-| 30745 | No commit with one hung machine in a joint membership | A second, slow voter has not reached the new epochs after 600 ms, so two machines are faulty |
-
-Neither scenario was changed, because nobody could review that in time.
+- Point reads with six voters, and 60 simultaneous elections, on separate machines. One machine cannot separate the protocol's cost from that of the shared cores and disk.
