@@ -118,6 +118,26 @@ def test_query_releases_the_catalog_versions_of_its_function(start_group):
         assert get_peak_memory_mb(group) - initial_peak_mb < 80
 
 
+def test_ddl_releases_the_plans_of_a_function(start_group):
+    group = start_group(node_count=1, sql_thread_count=1, memory_budget_mb=1024)
+    with group.connect() as connection:
+        connection.execute(f"""
+            CREATE TABLE wide ({WIDE_COLUMNS});
+            CREATE FUNCTION read_wide() RETURNS void LANGUAGE plpgsql AS $$
+            BEGIN {"PERFORM * FROM wide;" * 20} END $$;
+            CREATE FUNCTION do_nothing() RETURNS void LANGUAGE plpgsql AS 'BEGIN END'""")
+        peaks_mb = []
+        for number in range(8):
+            connection.execute(f"CREATE TABLE t{number} (id int)")
+            connection.execute("SELECT read_wide()")
+            peaks_mb.append(get_peak_memory_mb(group))
+        # The plans of one schema version take about 22 MB.
+        assert peaks_mb[-1] - peaks_mb[3] < 30, peaks_mb
+        connection.execute("SELECT do_nothing() FROM generate_series(1, 600)")
+        wait_until(lambda: group.nodes[0].get_memory_mb("RssAnon") < peaks_mb[0] + 10,
+                   "only the plans of the current schema version remain")
+
+
 def test_waiting_sessions_release_their_deep_stacks(start_group):
     session_count = 400
     group = start_group(node_count=1, sql_thread_count=1, memory_budget_mb=BUDGET_MB)

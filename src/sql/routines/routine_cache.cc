@@ -1,6 +1,7 @@
 #include "sql/routines/routine_cache.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <algorithm>
 
@@ -21,9 +22,15 @@ class RoutineCache {
 
   // The result is valid until the fiber suspends.
   Entry* Find(const Catalog& catalog, const RoutineVariant& variant) {
+    if (++use_count_ % kLookupsPerExpiry == 0) {
+      EraseVersions([&](const Version& version) {
+        return version.last_use_number + kLookupsPerExpiry < use_count_ &&
+               !version.catalog->HasSameObjects(catalog);
+      });
+    }
     const auto version = versions_.find(&catalog);
     if (version == versions_.end()) return nullptr;
-    version->second.last_use_number = ++use_count_;
+    version->second.last_use_number = use_count_;
     const auto entries = version->second.entries.find(MakeKey(variant));
     if (entries == version->second.entries.end()) return nullptr;
     for (Entry& entry : entries->second) {
@@ -40,6 +47,7 @@ class RoutineCache {
     constexpr size_t kEntryOverheadBytes = 64;
     // Each search path of each schema version is a catalog, which the cache keeps alive.
     constexpr size_t kMaximumCatalogCount = 16;
+    EraseReplacedVersions(*catalog);
     while (source_size_bytes_ > MemoryGovernor::ScaleThreadCacheSize(kMaximumSourceSizeBytes) ||
            versions_.size() > kMaximumCatalogCount) {
       const auto oldest = std::ranges::min_element(
@@ -49,7 +57,7 @@ class RoutineCache {
     }
     Version& version = versions_[catalog.get()];
     version.catalog = catalog;
-    version.last_use_number = ++use_count_;
+    version.last_use_number = use_count_;
     version.entries[MakeKey(variant)].push_back(std::move(entry));
     const size_t size_bytes = variant.routine.body.size() + kEntryOverheadBytes;
     version.source_size_bytes += size_bytes;
@@ -65,6 +73,31 @@ class RoutineCache {
     size_t source_size_bytes = 0;
     uint64_t last_use_number = 0;
   };
+
+  static constexpr uint64_t kLookupsPerExpiry = 256;
+
+  void EraseVersions(absl::FunctionRef<bool(const Version&)> is_erased) {
+    absl::erase_if(versions_, [&](const auto& version) {
+      if (!is_erased(version.second)) return false;
+      source_size_bytes_ -= version.second.source_size_bytes;
+      return true;
+    });
+  }
+
+  // Keeps one schema version besides that of `catalog`, because a statement that began before DDL,
+  // or a transaction with uncommitted DDL, alternates with the other sessions of the thread.
+  void EraseReplacedVersions(const Catalog& catalog) {
+    const Version* latest_other = nullptr;
+    for (const auto& [address, version] : versions_) {
+      if (!address->HasSameObjects(catalog) &&
+          (latest_other == nullptr || version.last_use_number > latest_other->last_use_number))
+        latest_other = &version;
+    }
+    if (latest_other == nullptr) return;
+    EraseVersions([&catalog, &other = *latest_other->catalog](const Version& version) {
+      return !version.catalog->HasSameObjects(catalog) && !version.catalog->HasSameObjects(other);
+    });
+  }
 
   static Key MakeKey(const RoutineVariant& variant) {
     return {variant.routine.id, variant.trigger_owner_id};
