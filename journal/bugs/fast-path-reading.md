@@ -44,3 +44,36 @@ Each group then stopped within 0.1 s.
 - No sanitizer ran. The code behind `IsRoundConfirmed`, the publication queue and RocksDB's callers of the memtable were not read.
 - Not read: the overlapped end marker, log-only voters, subscriptions, online schema changes, access rules, key rotation, the proxy's batches, the preload of filters,
   the overlapped writes of seeds and backups, and the compaction of row locks.
+
+## Second reading
+
+Another independent model tester (review) read the following, and found no loss or wrong answer. Its one find is [a needless serialization failure](test-changes-0.4.0.md).
+
+| Shortcut or retained state | Precondition | Why it holds |
+|---|---|---|
+| The end marker's sync overlaps the next batch | An acknowledgement covers only what the marker does | The write id is taken before the marker is copied |
+| | No marker is written while a segment is replaced, or after an error | Both hold `end_marker_file_mutex_`, and test the error after they have it |
+| An expiry row deletes its outcome unread | No outcome is rewritten while it exists | A prepare and a decision read it under the gid's lock, which lasts until publication |
+| Full scans of outcomes end | No unindexed outcome follows | A scan counts only from the step after the finalization. A later one would be kept, not lost |
+| Erased keys have fingerprints | No bound is too low | A displaced write raises its bucket's bound |
+| The prefetch of dependent keys suspends | The request holds no row state yet | It precedes the lock attempt |
+| The subscription's prefetcher parses keys without a session | Those types use none, and its catalog is immutable | Only OID aliases use one; the catalog is a committed one; the results are discarded |
+| A spill run reuses a block's buffer | No iterator holds it | `use_count` is tested, and a found write was already valid only until the next lookup |
+| `sync_file_range` paces a download | Its error is not lost | It is returned, and `fdatasync` still ends each file |
+| A proxy's channels extend a batch | The loop still polls | At most 56 extensions |
+| Staged files are verified in smaller reads | Every byte is still read | Only the size of a step changes |
+| A copy is retried after 42704 or 22023 | The round has written nothing | The snapshot precedes its first range |
+| DDL refuses to convert a reservation | The guard knows every open execution | It has cursors, outer statements and partitions; tested below |
+| `SetOptions` changes the backlog limit | A full disk does not fail it | `fail_if_options_file_error` is false in RocksDB 7.8 |
+| At most 32 messages are in flight to a replica | A quorum never waits for that, and a loss frees them | The sequencer allows 8 entries; a probe's rejection restarts the stream |
+| A recovering voter campaigns sooner | The lease is unaffected | `CanCampaign` still tests the suspension |
+
+The overlapped checks run only after disk reads, which few tests have. A temporary build therefore suspended 78% of its point lookups as if they had read the disk, and preferred the confirmation by an entry for every read outside a transaction.
+
+| Test against PostgreSQL 15 | Result |
+|---|---|
+| That build: 260 random multi-row `INSERT` statements with conflicts, late errors, foreign keys, a view and user-defined types | No difference |
+| That build: the first 82 short differential tests | Passed; the machine was too busy for the others |
+| The normal build: 23 kinds of execution around DDL after an escrow update, at two isolation levels | The same rows, or 55006 or 0A000 |
+
+The end marker, the responder threads, the outcome expiry, the proxy, the staged files and the subscription's code were only read here.
