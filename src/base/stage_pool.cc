@@ -8,7 +8,10 @@ namespace tallydb {
 
 class StagePool::Stage final : public Executor {
  public:
-  explicit Stage(StagePool& pool) : pool_(pool) {}
+  // Starts the timer's thread now, because the task limit can refuse it during a commit.
+  explicit Stage(StagePool& pool) : pool_(pool) {
+    timer_->Post([] {});
+  }
 
   ~Stage() override {
     std::unique_lock lock(pool_.mutex_);

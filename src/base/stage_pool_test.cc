@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <filesystem>
 #include <future>
 #include <latch>
 
@@ -24,6 +25,15 @@ TEST_F(StagePoolTest, IdleStageContinuesOnPostingThread) {
     });
   });
   EXPECT_TRUE(result_.get_future().get());
+}
+
+TEST_F(StagePoolTest, DelayedTaskStartsNoThread) {
+  const auto count_threads = [] {
+    return std::distance(std::filesystem::directory_iterator("/proc/self/task"), {});
+  };
+  const auto initial_count = count_threads();
+  first_->PostAfter(std::chrono::hours(1), [] {});
+  EXPECT_LE(count_threads(), initial_count);
 }
 
 TEST_F(StagePoolTest, BlockedSuccessorDoesNotBlockItsPredecessor) {
