@@ -544,9 +544,11 @@ Result<std::unique_ptr<Engine>> OpenEngine(
 #ifdef __SANITIZE_THREAD__
 // RocksDB is not instrumented, so its atomics are invisible. These functions initialize, free or
 // copy memory that one thread hands over to another through one. See
-// journal/decisions/long-tests.md.
+// journal/decisions/long-tests.md. The lock bit of libstdc++ 12's atomic shared pointer is
+// invisible too.
 extern "C" const char* __tsan_default_suppressions() {
-  return "race:rocksdb::WriteBatchInternal::Append\n"
+  return "race:std::_Sp_atomic\n"
+         "race:rocksdb::WriteBatchInternal::Append\n"
          "race:rocksdb::WriteThread::SetState\n"
          "race:rocksdb::FlushScheduler\n"
          "race:rocksdb::MemTable::MemTable\n"
