@@ -41,6 +41,7 @@ its list is complete.
 
 The wait for each table first covered every transaction that had begun until then, so the waits of busy tables added up. On a starved machine, a long test with six tables reached the
 10 s limit of a creation through a replica. A transaction that begins after the catalog was read lists all its changes, so all tables now share that cutoff time.
+That was not the whole cause: the test failed again, and there single transactions lasted over 5 s. A replica now repeats its request until its session's `lock_timeout`.
 
 ## Wrong guesses
 

@@ -1,5 +1,6 @@
 """A slot delivers every change once, or fails."""
 
+import concurrent.futures
 import shutil
 import time
 
@@ -65,6 +66,24 @@ def test_stream_resumes_after_each_message_on_another_node(group):
         messages = consumer.read_changes(group.nodes[attempt_index % 4], attempt_index % 5 + 1)
         assert set(messages) <= set(expected_messages)
     assert len(reference.changes) == 6 and consumer.changes == reference.changes
+
+
+@pytest.mark.long
+def test_creation_through_a_replica_waits_up_to_its_lock_timeout(start_group):
+    group = start_group(2)
+    execute_statement(group, "CREATE TABLE t (id int PRIMARY KEY)")
+    execute_statement(group, "BEGIN; INSERT INTO t VALUES (1); PREPARE TRANSACTION 'early'")
+    execute_statement(group, "CREATE PUBLICATION capture FOR TABLE t")
+    creation = "SELECT slot_name FROM pg_create_logical_replication_slot('capture', 'pgoutput')"
+    with concurrent.futures.ThreadPoolExecutor() as executor, group.get_replicas()[0].connect() as replica:
+        replica.execute("SET lock_timeout = '1s'")
+        with pytest.raises(psycopg.errors.LockNotAvailable):
+            replica.execute(creation)
+        replica.execute("SET lock_timeout = '60s'")
+        slot_name = executor.submit(query_value, replica, creation)
+        concurrent.futures.wait([slot_name], timeout=12)  # One forwarded request waits for 10 s.
+        execute_statement(group, "COMMIT PREPARED 'early'")
+        assert slot_name.result() == "capture"
 
 
 def test_slot_has_one_sender(group):

@@ -45,16 +45,31 @@ Result<std::shared_ptr<const Catalog>> LoadNewestCatalog(const TransactionConnec
   return LoadEarlierCatalog(*view->snapshot, view->applied_index + 1);
 }
 
+// The primary waits for writers for kForwardedWaitTimeout, and has then changed nothing.
+Result<std::string> ForwardRequest(GroupAccess& group, const SlotRequest& request,
+                                   StatementWaiter& waiter) {
+  const bool can_wait = request.operation == SlotOperation::kCreate;
+  const MonotonicTime timeout_time = GetLockTimeoutTime(waiter, GetSystemMonotonicTime());
+  while (true) {
+    Result<std::string> response = group.ForwardSlotRequest(EncodeRequest(request), can_wait);
+    if (!can_wait || response.GetStatus().GetCode() != StatusCode::kQueryCanceled) return response;
+    RETURN_IF_ERROR(waiter.CheckInterruptsNow());
+    if (GetSystemMonotonicTime() >= timeout_time)
+      return Status(StatusCode::kLockNotAvailable, "canceling statement due to lock timeout");
+  }
+}
+
 Result<bool> RefuseExemption(std::string_view /*gid*/) { return false; }
 
 Status WaitForPublishedWriters(const TransactionManager& manager, StatementScope& statement) {
   // The catalog lacks the tables that an open transaction has created or made publishable.
   std::vector<LockInfo> locks;
   RunBlocking([&] { locks = manager.ListLocks(); });
+  const MonotonicTime listing_time = manager.GetOptions().clock->GetMonotonicTime();
   for (const LockInfo& lock : locks) {
     if (lock.mode != TableLockMode::kAccessExclusive) continue;
     RETURN_IF_ERROR(statement.WaitForEarlierHolders(lock.table_id, TableLockMode::kAccessShare,
-                                                    RefuseExemption));
+                                                    RefuseExemption, listing_time));
   }
   ASSIGN_OR_RETURN(const auto catalog, LoadNewestCatalog(statement.GetConnection()));
   // A later transaction has these publications, and so lists all its changes.
@@ -163,9 +178,7 @@ Result<ReplicationSlot> ReplicationSlots::ChangeSlot(SlotRequest request, Statem
 Result<SlotResponse> ReplicationSlots::SendRequest(const SlotRequest& request,
                                                    StatementScope& caller) {
   const auto forward_request = [&]() -> Result<SlotResponse> {
-    ASSIGN_OR_RETURN(const std::string bytes,
-                     group_->ForwardSlotRequest(EncodeRequest(request),
-                                                request.operation == SlotOperation::kCreate));
+    ASSIGN_OR_RETURN(const std::string bytes, ForwardRequest(*group_, request, caller.GetWaiter()));
     ByteReader reader(bytes);
     SlotResponse response{.commit_index = LogIndex{reader.ReadVarint()}};
     ASSIGN_OR_RETURN(response.slot, DecodeSlot(reader.GetRemaining()));
