@@ -5,6 +5,7 @@
 
 #include "commit/storage/data_directory.h"
 #include "commit/storage/offline_log.h"
+#include "replication/membership/quorum.h"
 
 namespace tallydb {
 namespace {
@@ -211,12 +212,18 @@ void ConfirmDisksWhereNeeded(std::deque<Machine>& machines, const Machine* resto
     return machine.GetNode() == nullptr ||
            std::ranges::all_of(machine.GetNode()->GetStatus().membership.members, can_vote);
   };
+  const auto has_odd_voter_set = [](Machine& machine) {
+    return machine.GetNode() != nullptr &&
+           Quorum(machine.GetNode()->GetStatus().membership).DependsOnConfirmation();
+  };
   for (Machine& machine : machines) {
     if (machine.GetNode() == nullptr || &machine == restored) continue;
     const CommitNodeStatus status = machine.GetNode()->GetStatus();
     if (!status.needs_confirmation) continue;
     CHECK(!std::ranges::all_of(machines, has_intact_members),
           "{} needs a confirmation although every member is intact", machine.GetName());
+    CHECK(std::ranges::any_of(machines, has_odd_voter_set),
+          "{} needs a confirmation although no node has 3 or 5 voters", machine.GetName());
     machine.ConfirmDisk();
   }
 }

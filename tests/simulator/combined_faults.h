@@ -24,8 +24,9 @@ void RepeatCampaignOnOldDisk(SimulationContext& context, Machine& primary, Machi
 // Requires that no voter runs on an old disk.
 void AssertNoOldDiskWhereNeeded(SimulationContext& context, std::deque<Machine>& machines);
 
-// Confirms each node that asks for it. Fails unless a voter is down, erased or damaged, because the
-// group must not need the operator otherwise. Omits `restored`, which has an old disk, or is null.
+// Confirms each node that asks for it. Fails unless a voter is down, erased or damaged and the
+// voters are an odd number, because the group must not need the operator otherwise. Omits
+// `restored`, which has an old disk, or is null.
 void ConfirmDisksWhereNeeded(std::deque<Machine>& machines, const Machine* restored);
 
 // Requires that `machine` is the only voter. Starts it on an older file copy of its directory,
