@@ -17,7 +17,7 @@ both simulators. It compared limits, timing, workload, seeds, assertions and pro
 | `models/membership_change.cc` | Three variants discount an unconfirmed voter | Stricter: the old disk may return at any time, and three variants are new |
 | `models/raft_group.h`, `log_repair.cc` | A mark for an unconfirmed voter | Equal without that mark |
 | `simulator/simulation.cc` | Moved to `group_simulation.cc`; an operator confirms nodes after 5 s | Constants, probabilities and assertions are equal. The operator is the price of [the new quorum rule](../decisions/restarted-voters.md) for odd groups |
-| `simulator/combined_faults.cc`, `.h` | That operator | **Weaker**: it would have unblocked four voters too. It now requires an odd number |
+| `simulator/combined_faults.cc`, `.h` | That operator | **Weaker**: it would have unblocked four voters too. It now requires an odd number, which held in 2,500 seeds |
 | `simulator/fault_schedule.cc`, `.h`, `membership_faults.cc` | Old disks also in odd groups, and after every removal | Stricter |
 | `simulator/file_damage.cc`, `coverage.h`, `run_planted_bugs.py` | Log-only voters, more counters, planted bugs for Python tests | Equal or stricter |
 | `simulator/machine.cc` | A new check of the end marker after a power loss, except while a seed replaces the log | Stricter. The exemption is sound: the next start deletes that log, and `CheckAcknowledgedEntries` is unchanged |
@@ -30,10 +30,12 @@ both simulators. It compared limits, timing, workload, seeds, assertions and pro
 | `tallydb_session_differences.sql` | `USING v + 0` forces the rewrite that widening no longer needs | Equal. `test_old_snapshot_reads_its_rows_with_the_new_definition` covers the other case |
 | Four fault tests that promote a seeded node | They also wait until it has applied the log | Equal: in 0.3.0, being a voter implied that |
 | `bugs/access/upgrade_exposes_loopback_node.py` | No return to release 0.1.0 at the end | Accepted. The manual excludes that return, and both starts of the new release are still checked |
+| `faults/test_large_transaction_faults.py` | The first 500 MB transaction must commit | Stricter |
+| `operations/test_schema_repairs.py` | `USING note \|\| ''` forces a rewrite | Equal. No documented repair relies on the rewrite by `USING note` |
 | `bugs/checkers/check_history.py` | Accepts dropped hash partitions | Stricter: it had raised an error before its checks |
 
-A new random draw changes what each simulator seed does, so equal seed ranges are not equal runs. `prefix_ignores_omitted_records` is now detected first at seed 2067,
-so a run of the planted bugs needs its default of 20,000 seeds.
+A new random draw changes what each simulator seed does, so equal seed ranges are not equal runs. `prefix_ignores_omitted_records` and `prefix_includes_later_records` are now detected
+first at seeds 2067 and 3471, so a run of the planted bugs needs its default of 20,000 seeds.
 
 ## A commit aborted every retry until it was durable
 
