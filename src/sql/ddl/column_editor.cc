@@ -160,9 +160,14 @@ Result<Sequence> LockIdentitySequence(SchemaEditor& editor, ObjectId table_id, i
 }
 
 Status CheckNewColumnType(const Catalog& catalog, const Table& table, const Type& type) {
-  if (!ContainsType(type, GetTypeOid(table.row_type))) return CheckRowTypeIsUnused(catalog, table);
-  return MakeError(StatusCode::kInvalidTableDefinition,
-                   "composite type {} cannot be made a member of itself", table.name);
+  std::vector<const Table*> tables = catalog.GetPartitions(table.id).ListAll();
+  tables.push_back(&table);
+  for (const Table* owner : tables) {
+    if (!ContainsType(type, GetTypeOid(owner->row_type))) continue;
+    return MakeError(StatusCode::kInvalidTableDefinition,
+                     "composite type {} cannot be made a member of itself", owner->name);
+  }
+  return CheckRowTypeIsUnused(catalog, table);
 }
 
 Status ColumnEditor::AddColumn(const PgQuery__ColumnDef& definition) {

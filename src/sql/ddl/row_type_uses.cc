@@ -3,6 +3,8 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <array>
+#include <span>
 
 #include "sql/analyzer/view_access.h"
 #include "sql/catalog/bound_text.h"
@@ -14,10 +16,13 @@
 namespace tallydb::sql {
 namespace {
 
-// True if the referenced type, column or routine has values that contain a row of `table`.
-bool ExposesRowType(const Catalog& catalog, const Dependency& dependency, const Table& table) {
+// True if the referenced type, column or routine has values that contain a row of `tables`.
+bool ExposesRowType(const Catalog& catalog, const Dependency& dependency,
+                    std::span<const Table* const> tables) {
   const auto contains_row = [&](const Type& type) {
-    return ContainsType(type, table.id | kRowTypeOidFlag);
+    return type.descriptor && std::ranges::any_of(tables, [&](const Table* table) {
+             return ContainsType(type, table->id | kRowTypeOidFlag);
+           });
   };
   const ObjectAddress& referenced = dependency.referenced;
   if (const Routine* routine = catalog.FindRoutine(referenced.id)) {
@@ -72,9 +77,11 @@ Status MakeRowTypeUseError(const Catalog& catalog, const Table& table,
 }  // namespace
 
 Status CheckRowTypeIsUnused(const Catalog& catalog, const Table& table) {
+  std::vector<const Table*> tables = catalog.GetPartitions(table.id).ListAll();
+  tables.push_back(&table);
   for (const Dependency& dependency : ListAllDependencies(catalog)) {
     if (catalog.FindRoutine(dependency.dependent.id) == nullptr &&
-        ExposesRowType(catalog, dependency, table))
+        ExposesRowType(catalog, dependency, tables))
       return MakeRowTypeUseError(catalog, table, dependency.dependent);
   }
   return MakeOkStatus();
@@ -86,7 +93,7 @@ Status CheckFieldNameIsUnused(const Catalog& catalog, const Table& table, std::s
   ObjectId expanding_view_id = kNoObjectId;  // It can get the whole row from another view.
   bool has_whole_row_view = false;
   for (const Dependency& dependency : ListAllDependencies(catalog)) {
-    const bool has_row_value = ExposesRowType(catalog, dependency, table);
+    const bool has_row_value = ExposesRowType(catalog, dependency, std::array{&table});
     if (!has_row_value && dependency.referenced != ObjectAddress{table.id}) continue;
     const std::string text = JoinStoredExpressions(*catalog.FindObject(dependency.dependent.id));
     // A view records the names of the table's columns, but not of the fields of its whole row.

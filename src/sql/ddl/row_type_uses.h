@@ -9,7 +9,8 @@
 
 namespace tallydb::sql {
 
-// Fails with 0A000 if stored values or expressions depend on the fields of the table's row type.
+// Fails with 0A000 if stored values or expressions depend on the fields of the row type of the
+// table or of one of its partitions.
 Status CheckRowTypeIsUnused(const Catalog& catalog, const Table& table);
 
 // Fails with 0A000 if a stored expression can select the field `name` of the table's row type.

@@ -167,6 +167,16 @@ ALTER TABLE entries_1 ALTER amount DROP NOT NULL;
 > ERROR 42P16
 ALTER TABLE entries DROP day;
 > ERROR 42P16
+ALTER TABLE entries ADD extra entries_1;
+> ERROR 42P16
+ALTER TABLE entries ADD extra entries_1[];
+> ERROR 42P16
+ALTER TABLE entries ALTER remark TYPE entries_1 USING NULL;
+> ERROR 42P16
+CREATE TABLE saved_entries (entry entries_1);
+ALTER TABLE entries ADD extra int DEFAULT 1;
+> ERROR 0A000
+DROP TABLE saved_entries;
 ALTER TABLE ONLY entries ADD extra int;
 > ERROR 42P16
 DROP INDEX entries_1_account_day_idx;
