@@ -176,6 +176,18 @@ A voter that is not fit yields for one election timeout. Two cases shorten that,
 Rejected: the short wait for every voter that has refused an older log. A primary that has just resigned with a stalled pipeline usually has the newest log, and could win again wherever a vote takes over 100 ms.
 So a voter with a backlog or little disk space that has the only newest log still delays an election by one timeout.
 
+## Checks at commit 016a7b74
+
+The machine gave these jobs about two cores, so the long tests ran only in part.
+
+| Check | Result |
+|---|---|
+| The simulator, from seeds 0, 20,000 and 40,000 | 2,666 seeds passed, and none failed |
+| The 13 planted bugs for the design's rules with a counterexample, from `early_promotion_removes_live_engine` to `tolerance_ignores_log_start` except `replacement_votes_only_after_seed`, `replaced_voter_leaves_during_seed` and `throttle_waits_for_hung_engines` | Each detected within 200 seeds. The other planted bugs were not run |
+| The models `log_only_voters`, `membership_change`, `fast_failover` and `fleet_sync_point` | Every variant has its expected verdict |
+| The models `read_confirmation`, `restarted_voters`, `log_repair` and `fleet_restore_point` | Stopped before their end, without an unexpected verdict. `node_copies` was not run |
+
 ## Open
 
+- The 100,000 seeds of `simulator_long`. The seeds above are too few to exclude a failure of one in 8,000.
 - Point reads with six voters, and 60 simultaneous elections, on separate machines. One machine cannot separate the protocol's cost from that of the shared cores and disk.
