@@ -47,7 +47,7 @@ class FaultGroup(ReplicaGroup):
         super().start(**{"env": self.node_environment, **options})
         self._running_nodes = {node for node in self.nodes if node.get_pid()}
 
-    def launch_node(self, node):
+    def launch_node(self, node, **options):
         """Starts only `node`, and returns its process without waiting for it."""
         with self.get_output_path(node).open("a") as output:
             process = subprocess.Popen(
@@ -55,6 +55,7 @@ class FaultGroup(ReplicaGroup):
                 stdin=subprocess.DEVNULL,
                 stdout=output,
                 stderr=output,
+                **options,
             )
         node.last_pid = process.pid
         return process

@@ -27,12 +27,13 @@ class Scenario:
     """`benchmark_options` are options of `tallydb bench`. Call `finish`, and then `close`."""
 
     def __init__(
-        self, group, seed, isolation_level=SERIALIZABLE, minimum_pause_seconds=0, **benchmark_options
+        self, group, seed, isolation_level=SERIALIZABLE, minimum_pause_seconds=0, client_proxy=None,
+        **benchmark_options,
     ):
         print(f"seed={seed} directory={group.directory}")
         self.group = group
         self.generator = random.Random(seed)
-        self._history_path = group.directory / "history.csv"
+        self.history_path = group.directory / "history.csv"
         self._resources = contextlib.ExitStack()
         self._workloads = [
             ListAppendWorkload(group, self.generator, isolation_level),
@@ -44,7 +45,9 @@ class Scenario:
         self._clients = []
         self._benchmark = self._resources.enter_context(
             BenchmarkProcess(
-                group, history=self._history_path, **{**DEFAULT_BENCHMARK_OPTIONS, **benchmark_options}
+                client_proxy or group,
+                history=self.history_path,
+                **{**DEFAULT_BENCHMARK_OPTIONS, **benchmark_options},
             )
         )
         for workload in self._workloads:
@@ -72,8 +75,8 @@ class Scenario:
         for client in self._clients:
             client.wait_for_step(timeout_seconds)
 
-    def finish(self):
-        """Restarts the nodes that are down, checks every history, and returns the benchmark's report."""
+    def stop_clients(self):
+        """Restarts the nodes that are down, ends every client, and returns the benchmark's report."""
         self.group.start()
         self.wait_for_clients()
         for client in self._clients:
@@ -83,15 +86,22 @@ class Scenario:
             assert not client.is_alive(), f"{client} received no answer from a healthy group"
         self._raise_client_failures()
         self.group.wait_for_replicas()
-        report = self._benchmark.finish()
-        assert report["verified_node_count"] == len(self.group.full_nodes)
+        return self._benchmark.finish()
 
-        transfers = read_committed_transfers(self._history_path)
-        check_tables(self.group.full_nodes, transfers)
+    def check_workloads(self):
+        """Checks the histories of all clients but the benchmark, and compares the nodes."""
         for workload in self._workloads:
             workload.check(self.group)
         self.group.wait_for_replicas()
         run_tallydb("compare", "--dir", self.group.directory)
+
+    def finish(self):
+        """Stops the clients, checks every history, and returns the benchmark's report."""
+        report = self.stop_clients()
+        assert report["verified_node_count"] == len(self.group.full_nodes)
+        transfers = read_committed_transfers(self.history_path)
+        check_tables(self.group.full_nodes, transfers)
+        self.check_workloads()
         self.group.stop()
         self.group.verify_nodes(self.group.nodes)
         check_logs(self.group.full_nodes, transfers)

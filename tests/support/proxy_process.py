@@ -15,7 +15,7 @@ class ProxyProcess:
     def __init__(self, group, *arguments, executable=TALLYDB_EXECUTABLE):
         self._group = group
         self._port_block = PortBlock()
-        self.ports = [self._port_block.base_port + index for index in range(len(group.nodes))]
+        self.ports = [self._port_block.base_port + index for index in range(len(group.full_nodes))]
         self._port_list = ",".join(map(str, self.ports))
         self._command = [executable, "proxy", f"--listen-port={self.ports[0]}", *arguments]
 
