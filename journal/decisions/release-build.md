@@ -20,7 +20,7 @@ A loop now opens up to 64 transactions of channels per poll. Direct sockets keep
 
 ## Measurements
 
-The primary's CPU time per commit in µs, in three alternating runs of 5 s with 1,000 TLS connections and two event loops (`run.py proxy_cost`). The twelve cores were shared
+The primary's CPU time per commit in µs, in three alternating runs of 5 s with 1,000 TLS connections and two event loops (`run.py proxy_cost`, now `commit_cost`). The twelve cores were shared
 with compilers, so only the order is reliable. The last two columns have the same source, which includes the batches.
 
 | Case | 0.3.0 | `make` | `make release` |
@@ -30,3 +30,14 @@ with compilers, so only the order is reliable. The last two columns have the sam
 | `ledger_function` | 228, 188, 136 | 198, 135, 142 | 138, 126, 113 |
 
 An earlier series with 7 to 28% steal showed no gain of the batches. A run on quiet cores is still missing.
+
+## Tests of the executable
+
+`make test-release` has not run as a whole. On a host with 45 to 60% CPU steal it did 66 of 2,466 tests in five minutes, and was stopped. Of those, 42 passed, and 24 share one fixture in
+`tests/audit/test_checker.py`, which failed. In both logs that were read, the primary had handed over because a sync and a round trip took 340 to 450 ms.
+
+The tests in which a compiler matters most then ran on the executable of `dcbeb1d4`. All 508 of `tests/differential` passed. `test_debian_package_runs_the_demo` failed, and so did the
+demo when run by hand: the primary changed while `tallydb bench` loaded the accounts, and that load is not repeated. A fiber stays on its thread, so ThinLTO may keep the address of a `thread_local` across a switch.
+
+Callgrind counted the SQL thread's instructions for three application patterns, with GCC, against release 0.3.0: 0.99 for `card_authorization`, 0.95 for `optimistic_versions` and 0.91 for
+`duplicate_requests`. A first count over all threads showed 1.46, and was mostly a compaction.
