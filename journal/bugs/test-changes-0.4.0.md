@@ -31,11 +31,12 @@ both simulators. It compared limits, timing, workload, seeds, assertions and pro
 | Four fault tests that promote a seeded node | They also wait until it has applied the log | Equal: in 0.3.0, being a voter implied that |
 | `bugs/access/upgrade_exposes_loopback_node.py` | No return to release 0.1.0 at the end | Accepted. The manual excludes that return, and both starts of the new release are still checked |
 | `faults/test_large_transaction_faults.py` | The first 500 MB transaction must commit | Stricter |
+| `faults/scenario.py`, `fault_group.py`, `support/proxy_process.py` after dcbeb1d4 | `finish` is split for new tests; further options | Equal: `finish` runs every former check |
 | `operations/test_schema_repairs.py` | `USING note \|\| ''` forces a rewrite | Equal. No documented repair relies on the rewrite by `USING note` |
 | `bugs/checkers/check_history.py` | Accepts dropped hash partitions | Stricter: it had raised an error before its checks |
 
 A new random draw changes what each simulator seed does, so equal seed ranges are not equal runs. `prefix_ignores_omitted_records` and `prefix_includes_later_records` are now detected
-first at seeds 2067 and 3471, so a run of the planted bugs needs its default of 20,000 seeds.
+first at seeds 2067 and 3471, so a run of the planted bugs needs its default of 20,000 seeds. The first 1,000 also miss `prefix_prefers_published_record_to_view`, for which no further seed ran.
 
 ## A commit aborted every retry until it was durable
 
