@@ -29,7 +29,7 @@ with compilers, so only the order is reliable. The last two columns have the sam
 | `mix` through the proxy | 196, 154, 152 | 164, 160, 137 | 124, 122, 91 |
 | `ledger_function` | 228, 188, 136 | 198, 135, 142 | 138, 126, 113 |
 
-An earlier series with 7 to 28% steal showed no gain of the batches. A run on quiet cores is still missing.
+An earlier series with 7 to 28% steal showed no gain of the batches. [performance-0.4.0.md](../measurements/performance-0.4.0.md) has the runs on a quiet machine.
 
 ## Tests of the executable
 
