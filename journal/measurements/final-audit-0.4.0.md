@@ -29,6 +29,51 @@ P1 to P6 are those of [Guarantees](../../docs/guarantees.md).
 **Not in this record:** `tallydb migrate` (at most one side accepts writes; each step can be repeated), access rules, certificates and the audit log, PostgreSQL as the other side of a subscription,
 the replacement of a primary key, and fleets. Their own tests cover them. No test has 2 TB or 60 groups.
 
+## Results on the final source
+
+**No check found a lost commit or a wrong answer.** The server is 2088a566, built with `make`. All nodes, their [simulated disks](../../tests/power_loss/README.md) and the clients shared one 32-core AMD EPYC virtual machine.
+
+### Power cuts at peak load
+
+Four nodes, 1,000,000 accounts and 3,000 connections, which offer 41,000 transfers/s in an open loop. The table has the acknowledged commits in the last second before each cut, or before the hang that precedes it.
+Rates above the offered one are the backlog of the earlier outages. A disk keeps a random subset of its unsynced sectors or, one time in four, none.
+
+| Power cut of | While this hangs | `mix` over TLS | `transfer_pipelined` |
+|---|---|--:|--:|
+| The primary | | 40,199 | 40,225 |
+| All nodes | | 40,411 | 30,017 |
+| The primary | Its log write | 55,010 | 29,319 |
+| All nodes | The primary's log sync | 67,447 | 33,752 |
+| A replica | | 52,149 | 39,179 |
+| All nodes | The sync of the replicas' end markers | 70,542 | 53,246 |
+| The primary | The sync of its end marker | 67,041 | 78,947 |
+| All nodes | The return from the replicas' log sync | 72,989 | 103,414 |
+| The primary | | 65,510 | 81,375 |
+| All nodes | | 61,826 | 104,338 |
+| **Transfers checked** | | 2,648,355 | 3,322,651 |
+| Unknown outcomes | | 14,255 | 27,000 |
+| CPU steal | | 0.6% | 12%, beside other tests |
+
+### The other tests
+
+These ran beside each other.
+
+| Test | Faults | Transfers | Unknown outcomes |
+|---|---|--:|--:|
+| A replica applies 500 MB beside the pipelined peak load | Its power cut after the ingestion, at 41,234 commits/s | 2,237,849 | 0 |
+| Rolling upgrade from 0.3.0, seed 1 | Six changes of release, half of them by power cut; six more cuts, two of all nodes | 735,105, at 4,900/s | 1,004 |
+| Combined features, seeds 1 and 2 | Nine each; seven schema changes and two backups were interrupted and repeated | 231,122 and 211,054, at 1,960/s | 665 and 512 |
+| Reads on a deposed primary; key prefetches; outcome expiry | 6 partitions; 6 kills; 20 power cuts | | |
+
+The group delay adapts to the rate, and the end marker always overlaps, so the peak runs cover both. No key rotation had to be repeated: each command outlasted its fault.
+
+### Findings
+
+- **The time of `verify` grows with the square of the retained log.** Each pass models 48 MB of keys, and reads the whole log and engine again. For 3.3 million transfers it read over 45 GB from 1.2 GB of files, in over three minutes.
+  The default retention holds 12 million at peak. Not fixed; more memory for a pass, or an external sort, would.
+- **A backup that ends during a key rotation is not registered.** It exits with 0 and a warning, and `restore` without a target then needs `--archive`. Both seeds of the combined test first failed at that refusal, which the manual
+  had named only for a group without a primary. The test now restores the newest state with the option, and without it after another backup.
+
 ## Earlier runs, on an overloaded machine
 
 The host took 40 to 60% of the 32 cores, and the load average was 200 to 700. With default timeouts, the primary changed every 5 to 10 s, and a concurrent index build never ended. So the runs marked "reduced" had an
@@ -62,8 +107,8 @@ They probe the locks of one random prepare in each step, and of all at the end, 
 
 ## What the tester got wrong
 
-- **The file system was not what had limited earlier records to 2,000/s.** They had asked `tallydb bench` for that rate, on one thread. Its `--history` has every attempt at any rate, and one sync serves a whole
-  commit group. The checkers were the limit, since they keep each log in memory. `large_history_checker.py` streams the log, in one process for each node.
+- **The file system was not what had limited earlier records to 2,000/s.** They had run `tallydb bench` on one thread, mostly at a low fixed rate. Its `--history` has every attempt at any rate, and one sync serves a whole
+  commit group. The checkers would have been the next limit, since they keep each log in memory. `large_history_checker.py` streams the log, in one process for each node.
 - **No test on a simulated disk reaches a key prefetch.** A first version ran the double-entry workloads through read errors and power cuts, and passed. A print statement showed that no prefetch had run:
   they need reads that can fail with `EAGAIN`, which FUSE lacks. The test now uses the real file system and kills, and the print showed both kinds on three primaries. So prefetches have no test with power cuts or read errors.
 - A cut of a replica waited for a write of its engine's write-ahead log, which replicas do not write. It is now at a random moment.
