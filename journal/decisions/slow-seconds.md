@@ -23,7 +23,7 @@ The client reported a p99 for every 1 or 3 s. Each table row below is one run. R
 | B | 50,000 | 50 | 19.2, 29.1 | 0.3% | |
 
 **The stalls of 100 ms did not recur.** In the 694 s of these open loops, the sequenced records never fell more than 15 ms behind 95% of their mean rate, and no thread of the commit path stood out as blocked. The two earlier runs were not traced,
-so their cause stays unknown. These causes were seen:
+so their cause stays unknown, as does that of two later ones ([sustained-peak.md](../measurements/sustained-peak.md)). These causes were seen:
 
 1. **All four nodes compact at the same time.** They apply the same log, so they flush and compact together, with a core or more each. At 50,000/s on host B, the three slowest separate seconds had 28 to 30 ms, 3.7 to 5.6 cores in flushes and compactions,
    and 430 to 540 MiB/s of writes. The next ones had 17 to 18 ms and 0.8 to 1.7 cores. The event loops' time in run queues rose from 0.6-0.9 to 2.3-2.6 cores, although five cores were idle. A node with a machine of its own has a quarter of that work.
