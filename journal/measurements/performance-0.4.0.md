@@ -8,14 +8,14 @@ No run was repeated, and every ledger check passed.
 
 | Target | Measured | Verdict |
 |---|---|---|
-| 40,000/s for 30 minutes, each minute's p99 within 20 ms | 12 of 13 minutes; the other had 68.6 ms | Missed, and 30 minutes were not run |
+| 40,000/s for 30 minutes, each minute's p99 within 20 ms | [12 of 13 minutes](sustained-peak.md); the other had 68.6 ms | Missed, and 30 minutes were not run |
 | A p99 within 50 ms beside six spinning processes | 19.8 ms, in one run of 60 s | Met |
 | CPU time of `mix`: 0.7 of 0.3.0's | 0.74 | Missed |
 | Of `ledger_function`: 0.5 | 0.64 | Missed |
 | Of `mix` through the proxy: 0.35 | 0.35 of 0.3.0's direct connections; 0.64 of its proxied ones | Met only on the first basis, which the prototype used |
 | A main number of 1.2 times 0.3.0's closed loop, so 81,400/s | 60,000/s | Missed |
 | Three times TigerBeetle's rate | Not run | Unknown |
-| No application pattern over 5% slower | See [below](#application-patterns) | |
+| No application pattern over 5% slower | [0.97 to 1.14](#application-patterns), without profile guidance | Met at 64 connections |
 
 ## Limits of the misses
 
@@ -56,3 +56,26 @@ The proxy, that of release 0.3.0, took a further 71 to 83 µs per commit, which 
 
 The comparison of the release executable with 0.3.0 was lost. `run.py applications` prints its table at the end, and failed before that: the suite `wide_rows` creates a table `wallets`, which an earlier suite had created.
 Run that suite by itself.
+
+So this series has `4d50167c` from `make`, on another machine: scripts/s from 64 connections on 200,000 accounts, as the median (range) of three alternating runs of 1 s.
+The median steal was 0.1%, and the highest 5.3%. Each suite's checks passed.
+
+| Pattern | 0.4.0 | 0.3.0 | Ratio |
+|---|--:|--:|--:|
+| `card_authorization` | 7623 (7490 to 7691) | 7830 (7815 to 7974) | 0.97 |
+| `optimistic_versions` | 16349 (16243 to 16767) | 16669 (15291 to 16728) | 0.98 |
+| `duplicate_requests` | 16531 (15980 to 16885) | 16649 (15476 to 16900) | 0.99 |
+| `history_pages` | 24573 (21753 to 26732) | 25442 (25200 to 26923) | 0.97 |
+| `double_entry` | 16797 (15718 to 16976) | 15800 (15380 to 15920) | 1.06 |
+| `foreign_keys` | 19227 (18466 to 19243) | 17709 (16868 to 17798) | 1.09 |
+| `balances_first` | 17227 (16683 to 18149) | 15052 (14867 to 16834) | 1.14 |
+| `single_statement` | 19039 (19018 to 19974) | 18425 (18400 to 18956) | 1.03 |
+| `ordered_locks` | 15696 (15230 to 15961) | 16056 (15886 to 16471) | 0.98 |
+| `account_numbers` | 18038 (17830 to 18843) | 17544 (16906 to 18148) | 1.03 |
+| `batch_insert` | 11889 (11865 to 11980) | 10724 (10321 to 11581) | 1.11 |
+| `recent_postings` | 104360 (68908 to 113683) | 104567 (69376 to 113701) | 1.00 |
+| `hold_and_release` | 10203 (9989 to 10302) | 10055 (9880 to 10205) | 1.01 |
+| `outbox_queue` | 11937 (11870 to 12310) | 11687 (11570 to 12022) | 1.02 |
+| `repeatable_read` | 15848 (15337 to 15894) | 15662 (15106 to 16144) | 1.01 |
+| `serializable` | 15625 (15506 to 15718) | 15493 (15247 to 15797) | 1.01 |
+| `ledger_interactive` | 3524 (3153 to 3573) | 3335 (3252 to 3451) | 1.06 |
