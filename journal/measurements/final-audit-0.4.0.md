@@ -61,7 +61,8 @@ These ran beside each other.
 | Test | Faults | Transfers | Unknown outcomes |
 |---|---|--:|--:|
 | A replica applies 500 MB beside the pipelined peak load | Its power cut after the ingestion, at 41,234 commits/s | 2,237,849 | 0 |
-| Rolling upgrade from 0.3.0, seed 1 | Six changes of release, half of them by power cut; six more cuts, two of all nodes | 735,105, at 4,900/s | 1,004 |
+| The same, **not passed** | Its power cut at the sync of a staged table file. The rows of all nodes matched, but `verify` exceeded the test's 300 s (see below), so the logs were not checked | About 4.4 million | |
+| Rolling upgrade from 0.3.0, seeds 1 and 2 | Six changes of release, half of them by power cut; six more cuts, two of all nodes | 735,105 and 376,767, at 4,900/s | 1,004 and 252 |
 | Combined features, seeds 1 and 2 | Nine each; seven schema changes and two backups were interrupted and repeated | 231,122 and 211,054, at 1,960/s | 665 and 512 |
 | Reads on a deposed primary; key prefetches; outcome expiry | 6 partitions; 6 kills; 20 power cuts | | |
 
@@ -70,7 +71,7 @@ The group delay adapts to the rate, and the end marker always overlaps, so the p
 ### Findings
 
 - **The time of `verify` grows with the square of the retained log.** Each pass models 48 MB of keys, and reads the whole log and engine again. For 3.3 million transfers it read over 45 GB from 1.2 GB of files, in over three minutes.
-  The default retention holds 12 million at peak. Not fixed; more memory for a pass, or an external sort, would.
+  The default retention holds 12 million at peak. So `test_peak_load.py` can time out there. Not fixed; more memory for a pass, or an external sort, would.
 - **A backup that ends during a key rotation is not registered.** It exits with 0 and a warning, and `restore` without a target then needs `--archive`. Both seeds of the combined test first failed at that refusal, which the manual
   had named only for a group without a primary. The test now restores the newest state with the option, and without it after another backup.
 
