@@ -85,6 +85,31 @@ These failed and **were not rerun**:
 | `faults_planted_bugs` | 3 | 3 | |
 | `logical_replication_planted_bugs` | 0 | 5 | Stopped in the runs of the unmodified code |
 
+## After the steal had ended
+
+These ran once each on 2088a566, which has the source of the release, with 0 to 9% steal. No limit, seed or CPU weight was changed, and all passed.
+That supports starvation as the cause of the failures above.
+
+| Test | Extent |
+|---|---|
+| 500 MB, a replica's power cut | `later_update`, `table_file_written`, `prepared_commit`, each with its large commit required |
+| Zones | `500_mb-replica_zone_cut`; under load `log_only-2`, `2+2+2-1` and `1+1+1+1-1` |
+| Other jobs that had failed | The audit with log-only voters, `test_each_fault_alone`, `test_cut_with_nearly_every_committer_between_prepare_and_log`, `large_scale_increments_enlarge_reserved_rows` |
+| Simulator | 23,000 seeds from 50,000 |
+| The four planted bugs that 1,000 seeds had missed | Detected at the seeds 1037, 2067, 3471 and 5212. The first three ran on an earlier commit |
+
+Still not repeated: `later_update`, `prepared_commit` and `manifest_written` with a cut of all nodes, and `object_identifiers_run_out_permanently`.
+
+## Sanitizers
+
+The scenario was a group of four full and two log-only voters with a subscriber and a proxy: `mix` over TLS, a key rotation, a backup, a transaction of 3 MB,
+a concurrent index build, a widened column, a kill of the primary, and `ledger_uuid`. The election and disk timeouts were raised.
+
+| Build | Ran | Result |
+|---|---|---|
+| AddressSanitizer and UBSan, at 59aa7de8 | The 13 unit test executables and three fuzzers; the scenario with 30,533 transfers | No report |
+| ThreadSanitizer with Debian's RocksDB, at dcbeb1d4 | Only the scenario, on the starved machine: 2,527 transfers, none during the kill | One kind of report, in a key rotation: libstdc++ 12's `std::atomic<std::shared_ptr>`, whose lock bit has no annotation. With a suppression of it, none |
+
 ## Next
 
 Run the whole of `make test-long` on an idle machine, the 500 MB and zone jobs first.
