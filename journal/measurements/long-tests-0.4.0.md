@@ -108,7 +108,7 @@ a concurrent index build, a widened column, a kill of the primary, and `ledger_u
 | Build | Ran | Result |
 |---|---|---|
 | AddressSanitizer and UBSan, at 59aa7de8 | The 13 unit test executables and three fuzzers; the scenario with 30,533 transfers | No report |
-| ThreadSanitizer with Debian's RocksDB, at dcbeb1d4 | Only the scenario, on the starved machine: 2,527 transfers, none during the kill | One kind of report, in a key rotation: libstdc++ 12's `std::atomic<std::shared_ptr>`, whose lock bit has no annotation. With a suppression of it, none |
+| ThreadSanitizer with Debian's RocksDB, at 6acfc239 | Only the scenario, on the starved machine: 2,527 transfers, none during the kill | One kind of report, in a key rotation: libstdc++ 12's `std::atomic<std::shared_ptr>`, whose lock bit has no annotation. With a suppression of it, none |
 
 ## Next
 
