@@ -33,7 +33,10 @@ An earlier series with 7 to 28% steal showed no gain of the batches. [performanc
 
 ## Tests of the executable
 
-`make test-release` has not run as a whole. On a host with 45 to 60% CPU steal it did 66 of 2,466 tests in five minutes, and was stopped. Of those, 42 passed, and 24 share one fixture in
+On the source of release 0.4.0 and a quiet host, `make test-release` passed 2,443 tests, with 48 expected failures, and failed one: 900 `UNION ALL` exceed the stack depth limit.
+Inlining has probably enlarged the frames of that recursion; we have not measured them.
+
+An earlier attempt did not finish. On a host with 45 to 60% CPU steal it did 66 of 2,466 tests in five minutes, and was stopped. Of those, 42 passed, and 24 share one fixture in
 `tests/audit/test_checker.py`, which failed. In both logs that were read, the primary had handed over because a sync and a round trip took 340 to 450 ms.
 
 The tests in which a compiler matters most then ran on the executable of `dcbeb1d4`. All 508 of `tests/differential` passed. `test_debian_package_runs_the_demo` failed, and so did the

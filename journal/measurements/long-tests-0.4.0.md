@@ -98,7 +98,7 @@ That supports starvation as the cause of the failures above.
 | Simulator | 23,000 seeds from 50,000 |
 | The four planted bugs that 1,000 seeds had missed | Detected at the seeds 1037, 2067, 3471 and 5212. The first three ran on an earlier commit |
 
-Still not repeated: `later_update`, `prepared_commit` and `manifest_written` with a cut of all nodes, and `object_identifiers_run_out_permanently`.
+`later_update`, `prepared_commit` and `manifest_written` then passed with a cut of all nodes too. `object_identifiers_run_out_permanently` was not repeated.
 
 ## Sanitizers
 
