@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(tallydb VERSION 0.4.0 LANGUAGES C CXX)
+project(tallydb VERSION 0.5.0 LANGUAGES C CXX)
 
 option(TALLYDB_BUILD_TESTS "Build the tests and the test tools" OFF)
 set(TALLYDB_SANITIZER "" CACHE STRING "Empty, address (with undefined) or thread")

@@ -12,11 +12,12 @@ namespace tallydb {
 enum class GroupFormat : uint32_t {
   kVersion1 = 1,  // Release 0.1.0.
   kVersion2 = 2,  // Release 0.2.0.
-  kVersion3 = 3,  // Release 0.3.0, to which every node can still return.
-  kVersion4 = 4,
+  kVersion3 = 3,  // Release 0.3.0.
+  kVersion4 = 4,  // Release 0.4.0.
+  kVersion5 = 5,
 };
 
-inline constexpr GroupFormat kLatestGroupFormat = GroupFormat::kVersion4;
+inline constexpr GroupFormat kLatestGroupFormat = GroupFormat::kVersion5;
 // A peer must support this format. A primary raises an older group to it before it serves clients.
 inline constexpr GroupFormat kMinimumGroupFormat = GroupFormat::kVersion3;
 

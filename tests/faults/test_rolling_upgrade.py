@@ -102,7 +102,7 @@ def test_upgrade_with_power_cuts(tmp_path, start_scenario, seed):
             cut_power(group.nodes)
         finalize_upgrade(group)
         cut_power([group.wait_for_primary()])
-        assert get_formats(group) == {(4, 4)}
+        assert get_formats(group) == {(5, 5)}
         report = finish_scenario(scenario)
         print(f"result: commit_count={report['commit_count']} rate={report['commits_per_second']:.0f} "
               f"unknown_outcome_count={report['unknown_outcome_count']}")

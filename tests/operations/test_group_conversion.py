@@ -61,7 +61,7 @@ def test_killed_group_with_different_indexes_opens_whole(releases, repository):
             check_content(restored)
         start_nodes(group, TALLYDB_EXECUTABLE)
         assert {report["group_format"] for report in group.get_status()["nodes"]} == {3}
-        assert json.loads(finalize_upgrade(group).stdout) == {"group_format": 4}
+        assert json.loads(finalize_upgrade(group).stdout) == {"group_format": 5}
         group.promote_node(replicas[0])
         with group.connect() as connection:
             check_content(connection)

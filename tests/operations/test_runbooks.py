@@ -254,7 +254,7 @@ def test_rolling_upgrade(loaded_group):
         run_runbook(loaded_group, "Rolling upgrade", node.data_directory, PORT=node.sql_port)
         assert node.get_pid() not in (None, old_pid)
     assert "switchover before shutdown: OK" in (loaded_group.directory / f"{node}.log").read_text()
-    assert "format version 4" in run_runbook(loaded_group, "Rolling upgrade", node.data_directory, 1)
+    assert "format version 5" in run_runbook(loaded_group, "Rolling upgrade", node.data_directory, 1)
 
 
 def make_conninfo(server, **options):

@@ -82,7 +82,7 @@ def test_rolling_upgrade_downgrade_and_finalization_lose_nothing(previous_execut
             restart_nodes(group, group.nodes[:3], previous_executable)
             benchmark.wait_for_commits()
             restart_nodes(group, group.nodes, TALLYDB_EXECUTABLE)
-            assert json.loads(finalize_upgrade(group).stdout) == {"group_format": 4}
+            assert json.loads(finalize_upgrade(group).stdout) == {"group_format": 5}
             check_prepared_row_is_locked(group)
             benchmark.wait_for_commits()
             benchmark.finish()
@@ -93,7 +93,7 @@ def test_rolling_upgrade_downgrade_and_finalization_lose_nothing(previous_execut
         for arguments in (["server", "--data-dir", group.nodes[1].data_directory],
                           ["restore", "--repository", repository, "--data-dir", group.directory / "old"]):
             result = run_command(previous_executable, *arguments, check=False, timeout_seconds=60)
-            assert (result.returncode, "format version 4" in result.stderr) == (1, True)
+            assert (result.returncode, "format version 5" in result.stderr) == (1, True)
         group.start()
         with (group.connect() as upgraded,
               restore_and_connect(group, repository, "--archive", repository) as restored):
@@ -129,11 +129,11 @@ def test_catalog_migration_resumes_after_a_lock_conflict_and_a_failover(previous
         result = finalize_upgrade(group, "--timeout", 3, check=False)
         assert (result.returncode, "catalog is incomplete" in result.stderr) == (1, True)
         group.wait_for_primary().kill()
-        assert get_formats() == (4, 3)
+        assert get_formats() == (5, 3)
         with group.connect() as connection:
             commit_event(connection, 2)
             connection.execute("COMMIT PREPARED 'ddl'")
-            wait_until(lambda: get_formats() == (4, 4), "the migration ends beside the prepared payment")
+            wait_until(lambda: get_formats() == (5, 5), "the migration ends beside the prepared payment")
             check_prepared_row_is_locked(group)
             connection.execute("COMMIT PREPARED 'payment'")
             assert query_value(connection, "SELECT count(*) FROM all_events WHERE negate(number) = -1") == 1

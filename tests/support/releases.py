@@ -7,7 +7,7 @@ from pathlib import Path
 from support.commands import run_command
 from support.paths import BUILD_DIRECTORY, REPOSITORY_DIRECTORY
 
-RELEASE_COMMITS = {"0.1.0": "fe199cd", "0.2.0": "97dc159", "0.3.0": "37e24a99"}
+RELEASE_COMMITS = {"0.1.0": "fe199cd", "0.2.0": "97dc159", "0.3.0": "37e24a99", "0.4.0": "6fb52cb3"}
 
 
 def get_release_executable(version):
