@@ -114,6 +114,7 @@ enum class StatusCode : uint64_t {
   kInvalidRecursion = PackSqlState("42P19"),
   kWindowingError = PackSqlState("42P20"),
   kWithCheckOptionViolation = PackSqlState("44000"),
+  kInsufficientResources = PackSqlState("53000"),
   kDiskFull = PackSqlState("53100"),
   kOutOfMemory = PackSqlState("53200"),
   kTooManyConnections = PackSqlState("53300"),
