@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/fiber_read.h"
+#include "base/test_thresholds.h"
 #include "transaction/parallel_reads.h"
 
 namespace tallydb {
@@ -30,7 +31,7 @@ class KeyPrefetcher {
     return result;
   }
 
-  bool ExpectsDiskReads() const { return score_ > 4 * kDiskReadScore; }
+  bool ExpectsDiskReads() const { return score_ > 4 * kDiskReadScore || kUsesTestThresholds; }
   void AddKey(std::string_view key) { rows_.push_back({std::string(key)}); }
   // Looks up and removes the added keys. Can suspend.
   void PrefetchKeys(StatementScope& statement);

@@ -47,9 +47,9 @@ Result<std::string_view> GetBuiltinName(const Scope& scope, ParseNodeList names,
 
 Result<Expression*> AnalyzeOperator(Scope& scope, const PgQuery__AExpr& node);
 Result<Expression*> AnalyzeSubLink(Scope& scope, const PgQuery__SubLink& node);
-// Returns one column of a single-row subquery. Each such column runs its own copy of the subquery.
-Result<Expression*> AnalyzeSubqueryField(Scope& scope, const PgQuery__SubLink& node, size_t index,
-                                         size_t field_count);
+// Returns the columns of a single-row subquery, which share one run of it.
+Result<ExpressionList> AnalyzeRowSubquery(Scope& scope, const PgQuery__SubLink& node,
+                                          size_t field_count);
 
 // function_analyzer.cc
 

@@ -423,7 +423,17 @@ class ModificationAnalyzer {
     return node.source->row_expr->args[node.colno - 1];
   }
 
-  Result<Expression*> AnalyzeAssignedValue(const ParseNode* node, int column_index) {
+  // `fields` keeps the columns of the subquery for the later columns of its assignment.
+  Result<Expression*> AnalyzeSubqueryField(const PgQuery__MultiAssignRef& node,
+                                           ExpressionList& fields) {
+    if (node.colno == 1) {
+      ASSIGN_OR_RETURN(fields, AnalyzeRowSubquery(scope_, *node.source->sub_link, node.ncolumns));
+    }
+    return fields[node.colno - 1];
+  }
+
+  Result<Expression*> AnalyzeAssignedValue(const ParseNode* node, int column_index,
+                                           ExpressionList& subquery_fields) {
     const Column& column = table_->columns[column_index];
     if (node->node_case == PG_QUERY__NODE__NODE_MULTI_ASSIGN_REF &&
         node->multi_assign_ref->source->node_case != PG_QUERY__NODE__NODE_SUB_LINK) {
@@ -435,9 +445,7 @@ class ModificationAnalyzer {
     if (IsDefaultKeyword(*node)) return GetDefaultValue(column_index);
     ASSIGN_OR_RETURN(Expression* const value,
                      node->node_case == PG_QUERY__NODE__NODE_MULTI_ASSIGN_REF
-                         ? AnalyzeSubqueryField(scope_, *node->multi_assign_ref->source->sub_link,
-                                                node->multi_assign_ref->colno - 1,
-                                                node->multi_assign_ref->ncolumns)
+                         ? AnalyzeSubqueryField(*node->multi_assign_ref, subquery_fields)
                          : AnalyzeExpression(scope_, *node, {"UPDATE"}));
     if (column.identity == IdentityKind::kAlways || column.is_generated) {
       return MakeError(StatusCode::kGeneratedAlways, "column \"{}\" can only be updated to DEFAULT",
@@ -448,6 +456,7 @@ class ModificationAnalyzer {
 
   Status AnalyzeAssignments(ParseNodeList targets) {
     std::vector<Assignment>& assignments = modification_.assignments;
+    ExpressionList subquery_fields;
     for (const ParseNode* item : targets) {
       const PgQuery__ResTarget& target = *item->res_target;
       ASSIGN_OR_RETURN(const int index, ResolveTargetColumn(target));
@@ -455,7 +464,7 @@ class ModificationAnalyzer {
         return MakeError(StatusCode::kSyntaxError, "multiple assignments to same column \"{}\"",
                          target.name);
       }
-      ASSIGN_OR_RETURN(Expression* const value, AnalyzeAssignedValue(target.val, index));
+      ASSIGN_OR_RETURN(Expression* const value, AnalyzeAssignedValue(target.val, index, subquery_fields));
       assignments.push_back({index, value});
     }
     std::ranges::sort(assignments, {}, &Assignment::column_index);

@@ -524,11 +524,8 @@ Result<Expression*> AnalyzeOperatorAndOperands(Scope& scope, const PgQuery__AExp
   if (node.kind == PG_QUERY__A__EXPR__KIND__AEXPR_OP && IsRow(node.lexpr)) {
     if (node.rexpr->node_case == PG_QUERY__NODE__NODE_SUB_LINK) {
       ASSIGN_OR_RETURN(const ExpressionList left, AnalyzeRowFields(scope, *node.lexpr));
-      ExpressionList right(left.size());
-      for (size_t index = 0; index < left.size(); ++index) {
-        ASSIGN_OR_RETURN(right[index],
-                         AnalyzeSubqueryField(scope, *node.rexpr->sub_link, index, left.size()));
-      }
+      ASSIGN_OR_RETURN(const ExpressionList right,
+                       AnalyzeRowSubquery(scope, *node.rexpr->sub_link, left.size()));
       return CompareRows(builder, name, left, right);
     }
     if (IsRow(node.rexpr)) {
@@ -597,28 +594,28 @@ Result<Expression*> AnalyzeSubLink(Scope& scope, const PgQuery__SubLink& node) {
   return subquery;
 }
 
-Result<Expression*> AnalyzeSubqueryField(Scope& scope, const PgQuery__SubLink& node, size_t index,
-                                         size_t field_count) {
-  constexpr size_t kMaximumRepeatedQueryCount = 2000;
-  StatementBuilder& builder = scope.builder;
+Result<ExpressionList> AnalyzeRowSubquery(Scope& scope, const PgQuery__SubLink& node,
+                                          size_t field_count) {
   if (node.sub_link_type != PG_QUERY__SUB_LINK_TYPE__EXPR_SUBLINK ||
       !scope.clause.allows_subqueries)
     return MakeUnsupportedError("this subquery in place of a row");
-  if (builder.GetStatement().queries.size() > kMaximumRepeatedQueryCount)
-    return MakeError(StatusCode::kStatementTooComplex,
-                     "row subqueries expand to more than {} queries", kMaximumRepeatedQueryCount);
   const ScopedValue nesting(scope.nesting, Nesting::kSubLink);
   ASSIGN_OR_RETURN(Query* const query, AnalyzeAfterOuterAggregates(scope, *node.subselect));
   if (query->outputs.size() != field_count)
     return MakeError(StatusCode::kSyntaxError, "subquery must return {} columns", field_count);
   if (!CanInline(*query))
     return MakeUnsupportedError("a volatile or locking subquery in place of a row");
-  return builder.Add({.kind = ExpressionKind::kScalarSubquery,
-                      .volatility = Volatility::kStable,
-                      .collation = query->outputs[index]->collation,
-                      .type = query->outputs[index]->type,
-                      .index = static_cast<int>(index),
-                      .subquery = query});
+  query->is_row_subquery = true;
+  ExpressionList fields;
+  for (const Expression* output : query->outputs) {
+    fields.push_back(scope.builder.Add({.kind = ExpressionKind::kScalarSubquery,
+                                        .volatility = Volatility::kStable,
+                                        .collation = output->collation,
+                                        .type = output->type,
+                                        .index = static_cast<int>(fields.size()),
+                                        .subquery = query}));
+  }
+  return fields;
 }
 
 }  // namespace tallydb::sql

@@ -117,6 +117,14 @@ bool HasImmutableInput(const AggregateCall& call) {
          (call.filter == nullptr || IsImmutable(call.filter));
 }
 
+bool DependsOnInputOrder(const AggregateCall& call) {
+  if (call.steps || !HasImmutableInput(call)) return true;
+  const std::string_view name = call.name;
+  if (name == "sum" || name == "avg") return call.is_distinct || IsFloatType(call.result_type.id);
+  if (name == "min" || name == "max") return !IsKeyEncodingLossless(call.result_type.id);
+  return name != "count" && name != "bool_and" && name != "bool_or";
+}
+
 bool CanRepeat(const Expression* expression) {
   return expression->volatility != Volatility::kVolatile;
 }

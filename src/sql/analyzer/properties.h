@@ -12,6 +12,8 @@ namespace tallydb::sql {
 bool IsImmutable(const Expression* expression);
 // Returns true if that holds for the arguments and the filter of `call`.
 bool HasImmutableInput(const AggregateCall& call);
+// Returns true if another order of the input rows can change the result of `call`.
+bool DependsOnInputOrder(const AggregateCall& call);
 
 // Returns true if `node` is no subquery, and a setting can change its value.
 bool IsStableOperation(const Expression& node);

@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "base/test_thresholds.h"
 #include "sql/types/value.h"
 
 namespace tallydb::sql {
@@ -35,7 +36,7 @@ class DelayedRows {
   }
 
  private:
-  static constexpr size_t kMaximumSizeBytes = 128 << 10;
+  static inline const size_t kMaximumSizeBytes = SelectThreshold(128 << 10, 1 << 10);
   static constexpr size_t kMaximumRetainedValueCount = 256;
 
   std::vector<Value> values_;

@@ -60,16 +60,14 @@ class StackCheck final : public Operator {
   Operator* input_ = nullptr;
 };
 
-Status ReadSingleValue(Operator& rows, const Value& output, Arena& arena, Value& result) {
-  result = {};
+// Calls `visit`, which returns Status, unless `rows` is empty. Fails at a second row.
+template <typename Visitor>
+Status VisitSingleRow(Operator& rows, Visitor visit) {
   bool has_row = false;
   return VisitRows(rows, [&]() -> Status {
-    if (std::exchange(has_row, true)) {
-      return MakeError(StatusCode::kCardinalityViolation,
-                       "more than one row returned by a subquery used as an expression");
-    }
-    result = output.CopyTo(arena);
-    return {};
+    if (!std::exchange(has_row, true)) return visit();
+    return MakeError(StatusCode::kCardinalityViolation,
+                     "more than one row returned by a subquery used as an expression");
   });
 }
 
@@ -189,11 +187,15 @@ Status Execution::RunSubquery(const Expression& expression, Arena& arena, Value&
     return TestAnyRow(*rows, query.output_slots, *expression.arguments[0], evaluator_, arena,
                       result);
   }
-  const Value& output = evaluator_.GetSlot(query.output_slots.begin + expression.index);
+  const Value& output = evaluator_.GetSlot(query.output_slots.begin);
   if (expression.kind == ExpressionKind::kArraySubquery) {
     return ReadArray(*rows, output, expression.type.id, arena, result);
   }
-  return ReadSingleValue(*rows, output, arena, result);
+  result = {};
+  return VisitSingleRow(*rows, [&] {
+    result = output.CopyTo(arena);
+    return MakeOkStatus();
+  });
 }
 
 Status Execution::RunSubqueryOncePerInvocation(const Expression& expression, Value& result) {
@@ -208,7 +210,36 @@ Status Execution::RunSubqueryOncePerInvocation(const Expression& expression, Val
   return {};
 }
 
+// Leaves `encoded_row` empty if `query` has no row.
+Status Execution::RunRowSubquery(const Query& query, std::string& encoded_row) {
+  Arena& arena = *evaluator_.GetContext().arena;
+  const absl::Cleanup restore_arena = [&] { evaluator_.SetArena(arena); };
+  encoded_row.clear();
+  ASSIGN_OR_RETURN(Operator* const rows, OpenQuery(query));
+  return VisitSingleRow(
+      *rows, [&] { return TryAppendRow(encoded_row, evaluator_.GetSlots(query.output_slots)); });
+}
+
+// The second read of one field belongs to another outer row, even if that has equal values.
+Status Execution::ReadRowSubqueryField(const Expression& expression, Value& result) {
+  const Query& query = *expression.subquery;
+  QueryState& state = queries_[query.index];
+  if (RefreshSlotValues(query.outer_slots, state.outer_values) ||
+      (!query.outer_slots.empty() && state.is_field_read[expression.index])) {
+    std::optional<std::string> outer_values = std::exchange(state.outer_values, std::nullopt);
+    RETURN_IF_ERROR(RunRowSubquery(query, state.encoded_result));
+    state.outer_values = std::move(outer_values);
+    state.is_field_read.assign(query.output_slots.GetSize(), false);
+  }
+  state.is_field_read[expression.index] = true;
+  absl::FixedArray<Value, 16> fields(expression.index + 1);
+  RETURN_IF_ERROR(DecodeRow(state.encoded_result, {fields.data(), fields.size()}).GetStatus());
+  result = fields.back().CopyTo(*evaluator_.GetContext().arena);
+  return {};
+}
+
 Status Execution::EvaluateSubquery(const Expression& expression, Value& result) {
+  if (expression.subquery->is_row_subquery) return ReadRowSubqueryField(expression, result);
   if (expression.subquery->runs_once_per_invocation)
     return RunSubqueryOncePerInvocation(expression, result);
   std::optional<Value>& cached = queries_[expression.subquery->index].result;

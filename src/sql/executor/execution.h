@@ -121,9 +121,11 @@ class Execution final : private Evaluator::SubqueryRunner {
   struct QueryState {
     Operator* root = nullptr;
     std::optional<Value> result;  // Of a subquery that is not correlated.
-    // If the query runs_once_per_invocation: the encoded outer slots and result of its last run.
+    // If the query runs_once_per_invocation or is_row_subquery: the encoded outer slots and result
+    // of its last run.
     std::optional<std::string> outer_values;
     std::string encoded_result;
+    std::vector<bool> is_field_read;  // Since that run.
   };
   struct CommonTableState {
     std::unique_ptr<CommonTableRows> rows;
@@ -132,6 +134,8 @@ class Execution final : private Evaluator::SubqueryRunner {
 
   Status EvaluateSubquery(const Expression& expression, Value& result) override;
   Status RunSubqueryOncePerInvocation(const Expression& expression, Value& result);
+  Status RunRowSubquery(const Query& query, std::string& encoded_row);
+  Status ReadRowSubqueryField(const Expression& expression, Value& result);
   Status RunSubquery(const Expression& expression, Arena& arena, Value& result);
 
   const StatementPlan& plan_;

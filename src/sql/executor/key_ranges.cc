@@ -93,7 +93,13 @@ Status KeyRanges::ApplyRowBound(const RowBound& bound, Evaluator& evaluator) {
   std::string key;
   Value value;
   for (size_t position = path_.equalities.size(); const Expression* expression : bound.values) {
-    RETURN_IF_ERROR(evaluator.Evaluate(*expression, value));
+    // The filter reports the error of a value, if a row reaches it.
+    Value next_value;
+    ASSIGN_OR_RETURN(const bool is_computed, evaluator.RunSpeculatively([&] {
+      return evaluator.Evaluate(*expression, next_value);
+    }));
+    if (!is_computed) break;
+    value = next_value;
     if (value.IsNull()) break;  // No row that equals the earlier values can match.
     AppendKeyValue(key, value, GetKeyOrder(path_.key_columns[position++]));
   }

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "engine/key_distance.h"
+#include "base/test_thresholds.h"
 #include "sql/executor/key_ranges.h"
 #include "sql/executor/partition_access.h"
 #include "sql/executor/table_layout.h"
@@ -211,7 +212,7 @@ TableStatistics::ScanSize ProbedStatistics::MeasureScan(const Table& table, cons
 
 bool ProbedStatistics::IsSmall(const Table& table) {
   Evaluator evaluator;
-  return MeasureScan(table, {}, evaluator).entry_count < kProbeSize;
+  return MeasureScan(table, {}, evaluator).entry_count < kProbeSize && !kUsesTestThresholds;
 }
 
 void ProbedStatistics::MeasureGroups(KeyRange& range, ScanDirection direction, size_t column_count,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/test_thresholds.h"
 #include "sql/analyzer/properties.h"
 #include "sql/executor/probed_statistics.h"
 #include "sql/planner/estimator.h"
@@ -10,7 +11,7 @@ namespace tallydb::sql {
 namespace {
 
 // More than the cost of planning with statistics, and than that of 100 rows of a secondary index.
-constexpr uint64_t kUnplannedReadCost = 2400;
+const uint64_t kUnplannedReadCost = SelectThreshold(2400, 60);
 
 // After a restart, this many executions plan at once. That costs about as much as another restart.
 constexpr int64_t kPlanningCountAfterRestart = 16;
@@ -42,8 +43,9 @@ void AppendPlanShape(const PlanNode& node, PlanShape& shape) {
   shape.text += ')';
 }
 
+// It is an interrupt, so that no operator defers or discards it.
 Status MakeReplacementError() {
-  return {StatusCode::kInternalError, "the execution has been replaced by that of another plan"};
+  return {StatusCode::kQueryCanceled, "the execution has been replaced by that of another plan"};
 }
 
 PlanShape DescribePlanShape(const StatementPlan& plan) {
@@ -82,6 +84,7 @@ void Replanner::StartReplacement(const StatementPlan& cached_plan) {
 Status Replanner::Start(bool delays_rows) {
   const StatementPlan& plan = execution_.GetPlan();
   StartReplacement(plan);
+  if (!CanRestart()) return {};  // The check of a literal has called a volatile function.
   // Otherwise the first row or lock could come too early for a restart.
   const bool can_restart_late =
       delays_rows && CanInline(*plan.statement.root) && !plan.has_modification;
@@ -118,6 +121,11 @@ void Replanner::Finish() {
     execution_.GetPlan().unverified_read_budget -= static_cast<int64_t>(execution_.GetReadCost());
   if (std::exchange(can_plan_early_, false) && count > 0)
     execution_.GetPlan().early_planning_count = count;
+}
+
+std::shared_ptr<const StatementPlan> Replanner::TakeReplacement() {
+  std::shared_ptr<const StatementPlan> plan = std::move(replacement_);
+  return plan != nullptr && CanRestart() ? plan : nullptr;
 }
 
 Status Replanner::HandleReadCostLimit() {

@@ -27,7 +27,8 @@ class Replanner final : private Execution::ReadCostObserver {
   void PreventRestart() { has_returned_row_ = true; }
   // True if the execution has failed in favor of another plan.
   bool HasReplacement() const { return replacement_ != nullptr; }
-  std::shared_ptr<const StatementPlan> TakeReplacement() { return std::move(replacement_); }
+  // Returns null without such a plan, and unless CanRestart.
+  std::shared_ptr<const StatementPlan> TakeReplacement();
   // Call at the end of every execution that has called Start.
   void Finish();
 

@@ -483,7 +483,7 @@ PartitionSelection SelectPartitions(const Source& source, const ExpressionList& 
 
 bool IsCoveringPath(const Source& source, const AccessPath& path,
                     absl::FunctionRef<bool(SlotIndex)> is_read) {
-  if (path.index == nullptr || source.lock || source.reads_row_id || path.index->HasExpression() ||
+  if (path.index == nullptr || source.HasKeySlots() || path.index->HasExpression() ||
       path.index->IsInverted())
     return false;
   for (int index = 0; index < source.columns.GetSize(); ++index) {

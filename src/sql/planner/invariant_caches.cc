@@ -43,10 +43,9 @@ bool RepeatsIndexCondition(const Expression& condition, const PlanNode& input) {
 bool IsEvaluatedAtStart(const AnalyzedStatement& statement, const PlanNode& node,
                         const Expression& root) {
   if (node.Is<ProjectPlan>()) return node.As<ProjectPlan>().follows_sort;
-  if (!node.Is<FilterPlan>()) return false;
   // The condition of a policy is never a one-time filter.
-  return (root.guarded_slot < 0 && CanCacheForExecution(statement, &root)) ||
-         RepeatsIndexCondition(root, *node.inputs[0]);
+  if (!node.Is<FilterPlan>() || root.guarded_slot >= 0) return false;
+  return CanCacheForExecution(statement, &root) || RepeatsIndexCondition(root, *node.inputs[0]);
 }
 
 Expression* AddCaches(StatementBuilder& builder, StatementPlan& plan, Expression* root,

@@ -224,7 +224,8 @@ struct HashLookupPlan {
 // It then produces the stored rows that no row has matched.
 struct FullJoinPlan {
   std::vector<SortKey> keys;
-  SortPlan outer_sort;  // Applied if the stored rows have spilled.
+  SortPlan outer_sort;        // Applied if the stored rows have spilled.
+  bool always_sorts = false;  // Its rows have the order of a spill, however much memory is free.
   ExpressionList conditions;
   std::vector<SlotIndex> left_slots;
   std::vector<SlotIndex> stored_slots;

@@ -10,6 +10,7 @@
 #include "sql/planner/invariant_caches.h"
 #include "sql/planner/lookup_drivers.h"
 #include "sql/planner/plan_builder.h"
+#include "sql/planner/row_order.h"
 #include "sql/planner/slot_liveness.h"
 
 namespace tallydb::sql {
@@ -89,6 +90,7 @@ class StatementPlanner {
       plan_.has_range_scan |= !node.As<TableScanPlan>().access.is_point;
     }
     AssignStoredSlots(plan_);
+    StabilizeRowOrders(builder_, plan_);
     AssignDrivingTables(plan_);
     plan_.called_routines = ListCalledRoutines(plan_);
     plan_.has_stable_expression = std::ranges::any_of(statement.expressions, IsStableOperation);

@@ -97,6 +97,17 @@ RequestedOrder PushOrder(StatementBuilder& builder, const Source& source, Reques
   return order;
 }
 
+// The key ranges of `scan` keep the value that a setting had at its start. A cursor must not return
+// a row that a policy rejects after a change of that setting.
+void RepeatStablePolicies(const ExpressionList& conditions, ScanChoice& scan) {
+  if (scan.path.is_point && !scan.path.HasArray()) return;
+  for (Expression* condition : conditions) {
+    if (condition->guarded_slot >= 0 && !IsImmutable(condition) && CanRepeatCheaply(condition) &&
+        std::ranges::count(scan.residual_conditions, condition) == 0)
+      scan.residual_conditions.push_back(condition);
+  }
+}
+
 }  // namespace
 
 Status PlanBuilder::PrepareSource(Source& source) {
@@ -142,6 +153,7 @@ PlannedSource PlanBuilder::PlanTable(const Source& source, const ExpressionList&
                                                    !source.reads_latest && !scans[0].path.is_point;
   std::vector<PlanNode*> inputs;
   for (ScanChoice& scan : scans) {
+    if (!source.lock && !source.reads_latest) RepeatStablePolicies(conditions, scan);
     TableScanPlan table_scan{
         .source = &source,
         .partitions = SelectPartitions(source, conditions,

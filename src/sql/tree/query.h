@@ -168,9 +168,9 @@ struct Source {
   SlotRange extent;   // Every slot of the item, those of its subqueries and inputs included.
 
   const Table* table = nullptr;
-  SlotIndex key_slot = 0;  // The stored key and the encoded row, if `lock` is set.
+  SlotIndex key_slot = 0;  // The stored key and the encoded row, if HasKeySlots.
   SlotIndex row_slot = 0;
-  bool reads_row_id = false;  // A scan sets `key_slot` also without `lock`.
+  bool reads_row_id = false;
   std::optional<RowLock> lock;
   // Belongs to a foreign key query, which reads the newest rows and the statement's own writes.
   bool reads_latest = false;
@@ -209,6 +209,7 @@ struct Source {
   int depth = 1;  // Of the tree of joins.
 
   bool IsJoin() const { return left != nullptr; }
+  bool HasKeySlots() const { return lock || reads_row_id; }
 };
 
 // Work that a written row causes for one foreign key. It runs at the end of the statement.
@@ -358,6 +359,7 @@ struct Query {
   // A subquery with side effects that runs again only when its `outer_slots` have changed.
   bool runs_once_per_invocation = false;
   bool is_existence_test = false;  // The subquery of EXISTS.
+  bool is_row_subquery = false;    // One kScalarSubquery for each output reads its only row.
   bool has_with_clause = false;
   bool is_joinable = false;          // Set by MarkJoinableSubqueries.
   bool is_read_to_end = false;       // The subquery of ARRAY.

@@ -13,6 +13,7 @@ class FullJoin final : public BasicOperator<FullJoinPlan> {
   Status Open() override {
     Close();
     phase_ = Phase::kBeforeLeftRow;
+    if (node_.always_sorts) right_rows_.UseSortedStore();
     RETURN_IF_ERROR(right_input_.Open());
     RETURN_IF_ERROR(VisitRows(right_input_, [this] { return StoreRightRow(); }));
     RETURN_IF_ERROR(right_rows_.Finish());

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "base/test_thresholds.h"
 #include "sql/executor/operators/operators.h"
 #include "sql/executor/records/record_index.h"
 
@@ -81,7 +82,7 @@ class HashLookup final : public BasicOperator<HashLookupPlan> {
   // Shared by the rows that have a NULL in any key column.
   static constexpr std::string_view kNullKey{&kNullsLastKeyByte, 1};
   // Index lookups up to this cost never start a build.
-  static constexpr uint64_t kFreeIndexCost = 4096;
+  static inline const uint64_t kFreeIndexCost = SelectThreshold(4096, 40);
   // Bounds the wasted build if the first lookups cost more than the later ones.
   static constexpr uint64_t kMaximumProjectionFactor = 8;
 

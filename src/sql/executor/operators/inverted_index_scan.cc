@@ -128,7 +128,7 @@ class InvertedIndexScan final : public BasicOperator<TableScanPlan> {
     execution_.AddReadCost(kLookupCost);
     ASSIGN_OR_RETURN(const bool is_found, execution_.GetStatement().Get(row_key_, row_));
     if (!is_found) return MakeDanglingEntryError(table_, *node_.access.index);
-    if (source_.lock || source_.reads_row_id) {
+    if (source_.HasKeySlots()) {
       evaluator_.GetSlot(source_.key_slot) = Value::MakeBytes(TypeId::kBytea, row_key_);
       evaluator_.GetSlot(source_.row_slot) = Value::MakeBytes(TypeId::kBytea, row_);
     }

@@ -1,3 +1,4 @@
+#include "base/test_thresholds.h"
 #include "sql/executor/operators/operators.h"
 #include "sql/executor/operators/row_sorter.h"
 
@@ -37,7 +38,7 @@ class Join final : public BasicOperator<JoinPlan> {
 
  private:
   // A query with a small LIMIT ends before it would pay for the sort.
-  static constexpr uint64_t kUnsortedRowCount = 1000;
+  static inline const uint64_t kUnsortedRowCount = SelectThreshold(1000, 3);
 
   // In key order, lookups read each block of a spilled inner side once, as a merge join does.
   Result<bool> AdvanceOuter() {

@@ -236,7 +236,7 @@ class PartitionScan final : public BasicOperator<TableScanPlan> {
 
   std::vector<SlotIndex> ListWrittenSlots() const {
     std::vector<SlotIndex> slots;
-    if (source_.lock) slots = {source_.key_slot, source_.row_slot};
+    if (source_.HasKeySlots()) slots = {source_.key_slot, source_.row_slot};
     for (int i = 0; i < node_.decoded_column_count; ++i) slots.push_back(source_.columns.begin + i);
     return slots;
   }

@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "base/test_thresholds.h"
 #include "sql/executor/execution.h"
 
 namespace tallydb::sql {
@@ -38,7 +39,7 @@ class SequentialReader {
 
  private:
   // A short statement never opens the cursor.
-  static constexpr int kInitialDeclinedCount = 32;
+  static inline const int kInitialDeclinedCount = SelectThreshold(32, 5);
 
   Result<bool> SeekOrDecline(std::string_view key, int lookup_cost);
   // Without a cursor: returns true if one seems worth its seek.

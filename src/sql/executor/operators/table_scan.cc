@@ -1,4 +1,5 @@
 #include "base/fiber_read.h"
+#include "base/test_thresholds.h"
 #include "sql/catalog/relation_usage.h"
 #include "sql/executor/key_ranges.h"
 #include "sql/executor/operators/operators.h"
@@ -87,7 +88,7 @@ class TableScan final : public BasicOperator<TableScanPlan> {
   }
 
  private:
-  static constexpr size_t kUnbatchedLookupCount = 96;
+  static inline const size_t kUnbatchedLookupCount = SelectThreshold(96, 3);
 
   const LatestState* FindLatestState() const { return latest_state_ ? &*latest_state_ : nullptr; }
 
@@ -245,7 +246,7 @@ class TableScan final : public BasicOperator<TableScanPlan> {
   }
 
   Status ProduceRow(std::string_view key, std::string_view value, bool is_superseded) {
-    if (source_.lock || source_.reads_row_id) {
+    if (source_.HasKeySlots()) {
       SetBytesSlot(source_.key_slot, key);
       SetBytesSlot(source_.row_slot, value);
       if (is_superseded) evaluator_.GetSlot(source_.row_slot) = {};  // It cannot be locked.

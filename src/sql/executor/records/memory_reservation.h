@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/memory_budget.h"
+#include "base/test_thresholds.h"
 
 namespace tallydb::sql {
 
@@ -12,7 +13,7 @@ namespace tallydb::sql {
 class MemoryReservation {
  public:
   // Needs no reservation, so that small statements never touch the shared counter.
-  static constexpr size_t kUnreservedSizeBytes = 128 << 10;
+  static inline const size_t kUnreservedSizeBytes = SelectThreshold(128 << 10, 1 << 10);
 
   MemoryReservation() = default;
   MemoryReservation(const MemoryReservation&) = delete;
@@ -38,7 +39,7 @@ class MemoryReservation {
   }
 
  private:
-  static constexpr size_t kMaximumSizeBytes = 128 << 20;
+  static inline const size_t kMaximumSizeBytes = SelectThreshold(128 << 20, 24 << 10);
 
   MemoryBudget* budget_ = nullptr;
   size_t reserved_bytes_ = 0;

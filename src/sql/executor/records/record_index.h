@@ -17,6 +17,8 @@ class RecordIndex {
   explicit RecordIndex(const ExecutionEnvironment& environment)
       : environment_(environment), sorter_(environment) {}
 
+  // Makes an empty index use no hash table until Clear.
+  void UseSortedStore() { is_full_ = true; }
   Status Add(Record record);
   // Can return false for a spilled record.
   bool HasKey(std::string_view key) const { return table_.Find(key) != nullptr; }

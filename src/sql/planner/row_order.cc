@@ -1,0 +1,151 @@
+#include "sql/planner/row_order.h"
+
+#include <algorithm>
+
+#include "sql/analyzer/properties.h"
+
+namespace tallydb::sql {
+namespace {
+
+// How the operators above a node use it.
+struct RowOrderUse {
+  bool is_reopened = false;
+  bool needs_stable_order = false;  // Implies is_reopened.
+};
+
+// Returns true if the index scan of the adaptive `lookup` has the order of its hash table, which
+// keeps the rows of one key in the order of its other input.
+bool HasOneOrderInBothMethods(const PlanNode& lookup) {
+  const PlanNode& index_scan = *lookup.inputs[1]->SkipFilter();
+  if (!index_scan.Is<TableScanPlan>()) return false;
+  const AccessPath& path = index_scan.As<TableScanPlan>().access;
+  const AccessPath& build_path = lookup.inputs[0]->As<TableScanPlan>().access;
+  if (path.is_point && !path.HasArray()) return true;
+  const auto has_locator_order = [](const AccessPath& access) {
+    return !access.is_backward &&
+           (access.index == nullptr ||
+            (access.equalities.size() == access.index->columns.size() && !access.HasArray()));
+  };
+  return has_locator_order(path) && has_locator_order(build_path);
+}
+
+// Returns true if the index scan of the adaptive `lookup` can read most of its table for each key,
+// and if a hash table of all rows cannot fail for a row that no lookup reads.
+bool PrefersHashTable(const PlanNode& lookup) {
+  const PlanNode& index_scan = *lookup.inputs[1]->SkipFilter();
+  const HashLookupPlan& plan = lookup.As<HashLookupPlan>();
+  const auto can_fail = [&](const Expression* expression) {
+    return CanFailForSomeRow(expression, lookup.inputs[0]->As<TableScanPlan>().source->extent);
+  };
+  return index_scan.Is<TableScanPlan>() &&
+         index_scan.As<TableScanPlan>().access.equalities.empty() &&
+         std::ranges::none_of(plan.conditions, can_fail) &&
+         std::ranges::none_of(plan.keys, can_fail, &SortKey::value);
+}
+
+// Returns true for the input of a gate, which has at most one row.
+bool IsSingleEmptyRow(PlanNode& node) {
+  const PlanNode& input = *node.SkipFilter();
+  return input.Is<ValuesPlan>() && input.As<ValuesPlan>().source == nullptr;
+}
+
+RowOrderUse GetInputUse(PlanNode& node, size_t input_index, RowOrderUse use) {
+  const RowOrderUse observed{use.is_reopened, use.is_reopened};
+  const RowOrderUse reopened{true, use.needs_stable_order};
+  return VisitPayload(
+      node, [&](LimitPlan&) { return observed; }, [&](UniquePlan&) { return observed; },
+      [&](WindowPlan&) { return observed; },
+      [&](AggregatePlan& plan) {
+        if (std::ranges::any_of(plan.aggregates, DependsOnInputOrder)) return observed;
+        return RowOrderUse{use.is_reopened, use.needs_stable_order && !plan.group_keys.empty()};
+      },
+      [&](JoinPlan&) {
+        return input_index == 1 && !IsSingleEmptyRow(*node.inputs[0]) ? reopened : use;
+      },
+      [&](RecursiveUnionPlan&) { return input_index == 1 ? reopened : use; },
+      [&](HashLookupPlan& plan) {
+        const bool runs_once = plan.outer_slots.empty() && !plan.is_lazy && input_index == 0;
+        return runs_once ? RowOrderUse() : use;
+      },
+      [&](auto&) { return use; });
+}
+
+bool HasOwnSideEffects(const PlanNode& node) {
+  bool has_side_effects = VisitPayload(
+      node, [](const LockRowsPlan&) { return true; },
+      [](const StoredRowScanPlan& plan) { return HasSideEffects(*plan.source); },
+      [](const FunctionScanPlan& plan) { return !std::ranges::all_of(plan.calls, CanRepeatCall); },
+      [](const auto&) { return false; });
+  VisitNodeExpressions(
+      node, [&](const Expression& expression) { has_side_effects |= !CanRepeat(&expression); });
+  return has_side_effects;
+}
+
+class RowOrderStabilizer {
+ public:
+  RowOrderStabilizer(StatementBuilder& builder, StatementPlan& plan)
+      : builder_(builder), plan_(plan) {}
+
+  // Can replace `node`. Returns true if reading it has side effects.
+  bool VisitNode(PlanNode*& node, RowOrderUse use) {
+    bool has_side_effects = false;
+    for (size_t index = 0; index < node->inputs.size(); ++index) {
+      has_side_effects |= VisitNode(node->inputs[index], GetInputUse(*node, index, use));
+      if (index == 0 && has_side_effects && node->Is<JoinPlan>())
+        node->As<JoinPlan>().outer_sort.keys.clear();
+    }
+    has_side_effects |= HasOwnSideEffects(*node);
+    if (use.needs_stable_order) node = StabilizeOrder(*node);
+    return has_side_effects;
+  }
+
+ private:
+  [[gnu::noinline]] PlanNode* StabilizeOrder(PlanNode& node) {
+    if (node.Is<JoinPlan>()) node.As<JoinPlan>().outer_sort.keys.clear();
+    if (node.Is<FullJoinPlan>()) node.As<FullJoinPlan>().always_sorts = true;
+    if (node.Is<AggregatePlan>()) return SortGroups(node);
+    if (!node.Is<HashLookupPlan>() || node.inputs.size() == 1 || HasOneOrderInBothMethods(node))
+      return &node;
+    if (!PrefersHashTable(node)) return node.inputs[1];
+    node.inputs.pop_back();
+    return &node;
+  }
+
+  // The groups after a spill are in another order than those before it.
+  PlanNode* SortGroups(PlanNode& node) {
+    const AggregatePlan& grouping = node.As<AggregatePlan>();
+    if (grouping.group_keys.empty() || grouping.is_input_sorted || grouping.is_streamed)
+      return &node;
+    SortPlan sort;
+    for (const GroupKey& key : grouping.group_keys) {
+      if (!key.is_dependent) sort.keys.push_back({builder_.MakeSlot(key.slot)});
+      sort.stored_slots.push_back(key.slot);
+    }
+    for (const AggregateCall& call : grouping.aggregates)
+      sort.stored_slots.push_back(call.result_slot);
+    return &plan_.nodes.emplace_back(
+        PlanNode{std::move(sort), {&node}, node.depth + 1, node.estimated_row_count});
+  }
+
+  StatementBuilder& builder_;
+  StatementPlan& plan_;
+};
+
+}  // namespace
+
+void StabilizeRowOrders(StatementBuilder& builder, StatementPlan& plan) {
+  const AnalyzedStatement& statement = plan.statement;
+  for (const Query& query : statement.queries) {
+    PlanNode*& root = plan.query_plans[query.index];
+    if (root == nullptr) continue;
+    const bool is_reopened = !query.outer_slots.empty();
+    // A reader of a WITH query resumes by its position; see CommonTableRows::Reader.
+    const bool has_ordered_result =
+        query.is_read_to_end ||
+        std::ranges::count(statement.common_tables, &query, &CommonTable::query) > 0;
+    RowOrderStabilizer(builder, plan)
+        .VisitNode(root, {is_reopened, is_reopened && has_ordered_result});
+  }
+}
+
+}  // namespace tallydb::sql

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "sql/analyzer/statement_builder.h"
+#include "sql/planner/plan.h"
+
+namespace tallydb::sql {
+
+// Some operators change the order of their rows with their cost so far, or with the free memory.
+// This removes that freedom wherever a statement could observe it:
+// - A subplan that is reopened, and whose result depends on the order of its input, such as a
+//   window, LIMIT or array_agg, gets the same order in each run.
+// - A join does not sort outer rows that have side effects, which would run past a LIMIT.
+// Requires the `outer_slots` of AssignStoredSlots.
+void StabilizeRowOrders(StatementBuilder& builder, StatementPlan& plan);
+
+}  // namespace tallydb::sql
