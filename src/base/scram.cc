@@ -208,6 +208,13 @@ Result<std::string> ScramClient::HandleServerFirst(std::string_view message) {
       !absl::SimpleAtoi(GetAttribute(message, 2, 'i'), &iteration_count) || iteration_count < 1) {
     return MakeMalformedError("expected the client's nonce, a salt and an iteration count");
   }
+  // The derivation cannot be interrupted, and takes about a second with this count.
+  constexpr int kMaximumIterationCount = 2'000'000;
+  if (iteration_count > kMaximumIterationCount) {
+    return MakeError(StatusCode::kProgramLimitExceeded,
+                     "the server asks for {} SCRAM iterations: expected at most {}",
+                     iteration_count, kMaximumIterationCount);
+  }
   thread_local std::tuple<std::string, std::string, int> cached_inputs;
   thread_local DerivedKeys keys;
   if (cached_inputs != std::tie(password_, salt, iteration_count)) {

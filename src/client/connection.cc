@@ -1,5 +1,8 @@
 #include "client/connection.h"
 
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
 #include <boost/endian/conversion.hpp>
 #include <cstring>
 
@@ -45,12 +48,17 @@ struct ServerError {
   bool is_fatal = false;  // The server closes the connection.
 };
 
+bool IsErrorSqlState(std::string_view text) {
+  return text.size() == 5 && !text.starts_with("00") &&
+         std::ranges::all_of(text, absl::ascii_isalnum);
+}
+
 ServerError ParseErrorResponse(std::string_view body) {
   std::string_view sql_state = "XX000";
   std::string_view message;
   bool is_fatal = false;
   for (std::string_view field; !(field = ConsumeCString(body)).empty();) {
-    if (field[0] == 'C') sql_state = field.substr(1);
+    if (field[0] == 'C' && IsErrorSqlState(field.substr(1))) sql_state = field.substr(1);
     if (field[0] == 'M') message = field.substr(1);
     is_fatal |= field == "VFATAL" || field == "VPANIC";
   }
@@ -242,7 +250,15 @@ Status Connection::Flush() {
   return status.IsOk() ? MakeOkStatus() : CloseWithError(std::move(status));
 }
 
+void Connection::ReleaseLargeMessage() {
+  // The buffer has the size of such a message, so no other bytes follow it.
+  if (input_.size() <= kCopyInputSizeBytes || input_begin_ != input_.size()) return;
+  input_ = std::vector<char>(kCopyInputSizeBytes);
+  input_begin_ = input_end_ = 0;
+}
+
 Result<size_t> Connection::FindBufferedMessage() {
+  ReleaseLargeMessage();
   const std::string_view unread(input_.data() + input_begin_, input_end_ - input_begin_);
   size_t message_size = kHeaderSizeBytes;
   if (unread.size() >= kHeaderSizeBytes) {
@@ -255,7 +271,12 @@ Result<size_t> Connection::FindBufferedMessage() {
   if (input_begin_ != 0) std::memmove(input_.data(), unread.data(), unread.size());
   input_begin_ = 0;
   input_end_ = unread.size();
-  if (input_.size() < message_size) input_.resize(message_size);
+  if (input_.size() >= message_size) return size_t{0};
+  if (message_size > kCopyInputSizeBytes && large_message_handler_) {
+    if (Status status = large_message_handler_(message_size); !status.IsOk())
+      return CloseWithError(std::move(status));
+  }
+  input_.resize(message_size);
   return size_t{0};
 }
 

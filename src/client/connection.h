@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <functional>
 #include <initializer_list>
 #include <optional>
 #include <string>
@@ -30,6 +31,13 @@ class Connection {
   bool IsInTransactionBlock() const { return is_in_transaction_block_; }
   void SetResponseTimeout(Duration timeout) { socket_.SetTimeout(timeout); }
   void Interrupt() { socket_.Interrupt(); }
+  // `handler` gets the size of each message above 256 KiB before its memory is allocated. Its error
+  // closes the connection.
+  void SetLargeMessageHandler(std::function<Status(size_t)> handler) {
+    large_message_handler_ = std::move(handler);
+  }
+  // Frees the memory of such a message, if it was the last one. The next read also does so.
+  void ReleaseLargeMessage();
 
   // Runs `sql` with the simple protocol.
   Status RunQuery(std::string_view sql);
@@ -79,6 +87,7 @@ class Connection {
 
   const ConnectionOptions& options_;
   Socket socket_;
+  std::function<Status(size_t)> large_message_handler_;
   bool is_open_ = false;
   bool is_in_transaction_block_ = false;
   std::string output_;

@@ -85,6 +85,10 @@ Status ApplyKeyword(const std::string& name, const std::string& value, Connectio
   } else if (name == "dbname") {
     target.options.database = value;
   } else if (name == "sslrootcert") {
+    if (value == "system") {  // For libpq it is no path, and implies verify-full.
+      return Status(StatusCode::kFeatureNotSupported, "sslrootcert=system is not supported")
+          .WithHint("Give the path of the system's root certificates, and sslmode=verify-full.");
+    }
     target.options.root_certificate_path = value;
   } else if (name == "sslmode") {
     ASSIGN_OR_RETURN(target.options.tls_mode, ParseTlsMode(value));

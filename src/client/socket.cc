@@ -9,6 +9,7 @@
 #include <mutex>
 
 #include "base/coding.h"
+#include "base/file_system.h"
 
 namespace tallydb::client {
 namespace {
@@ -19,16 +20,25 @@ constexpr uint32_t kTlsRequestCode = 80877103;
 constexpr size_t kPrefetchedOwnerSizeBytes = 256;
 constexpr uint32_t kClosedEvents = EPOLLERR | EPOLLHUP | EPOLLRDHUP;
 
-// Returns the process-wide context that trusts `root_certificate_path`.
+// Returns the process-wide context that trusts the current contents of `root_certificate_path`.
 Result<std::shared_ptr<TlsContext>> GetTlsContext(const std::string& root_certificate_path) {
+  struct Entry {
+    std::string roots;
+    std::shared_ptr<TlsContext> context;
+  };
   static std::mutex mutex;
-  static auto& contexts = *new std::map<std::string, std::shared_ptr<TlsContext>>;
+  static auto& entries = *new std::map<std::string, Entry>;
+  const Result<std::string> roots =
+      root_certificate_path.empty() ? std::string()
+                                    : ReadWholeFile(GetPosixFileSystem(), root_certificate_path);
+  if (!roots.IsOk()) return TlsContext::CreateForClient(root_certificate_path);  // For its error.
   const std::lock_guard lock(mutex);
-  std::shared_ptr<TlsContext>& context = contexts[root_certificate_path];
-  if (context == nullptr) {
-    ASSIGN_OR_RETURN(context, TlsContext::CreateForClient(root_certificate_path));
+  Entry& entry = entries[root_certificate_path];
+  if (entry.context == nullptr || entry.roots != *roots) {
+    ASSIGN_OR_RETURN(entry.context, TlsContext::CreateForClient(root_certificate_path));
+    entry.roots = *roots;
   }
-  return context;
+  return entry.context;
 }
 
 }  // namespace
@@ -136,7 +146,8 @@ Status Socket::SendBytes(std::string_view bytes) {
 Result<size_t> Socket::ReceiveBytes(std::span<char> buffer) {
   receive_buffer_ = buffer.data();
   while (true) {
-    if (is_drained_) RETURN_IF_ERROR(WaitForEvent(POLLIN));
+    // The server can send so fast that no wait sees a stop request.
+    if (is_drained_ || stop_token_.stop_requested()) RETURN_IF_ERROR(WaitForEvent(POLLIN));
     const Result<size_t> size = stream_->Read(buffer);
     RETURN_IF_ERROR(AddEndpoint(size.GetStatus()));
     is_drained_ = *size < buffer.size();

@@ -562,25 +562,37 @@ Result<Query*> AnalyzeModification(Scope& parent, const ParseNode& node) {
   return scope.query;
 }
 
-Result<Query*> AnalyzeBulkInsert(StatementBuilder& builder, const Table& table,
-                                 std::span<const int> column_indexes) {
+Result<Query*> AnalyzeRowWrite(StatementBuilder& builder, CommandKind command, const Table& table,
+                               std::span<const int> column_indexes, ObjectId subscription_id) {
   Query* query = builder.BeginQuery();
   const absl::Cleanup end_query = [&] { builder.EndQuery(); };
-  builder.GetTableUses().RecordTableUse(table, kPrivilegeInsert, /*is_written=*/true);
+  const bool is_insert = command == CommandKind::kInsert;
+  const PrivilegeSet privilege = is_insert                         ? kPrivilegeInsert
+                                 : command == CommandKind::kUpdate ? kPrivilegeUpdate
+                                                                   : kPrivilegeDelete;
+  builder.GetTableUses().RecordTableUse(table, is_insert ? privilege : privilege | kPrivilegeSelect,
+                                        /*is_written=*/true);
   Modification& modification = query->modification.emplace();
+  modification.command = command;
   modification.target = builder.MakeTableSource(table, table.name);
-  modification.inserted_values.resize(table.columns.size());
+  if (is_insert) modification.inserted_values.resize(table.columns.size());
   int parameter_index = 0;
   for (const int index : column_indexes) {
-    builder.GetTableUses().RecordColumnUse(table, index, kPrivilegeInsert);
+    builder.GetTableUses().RecordColumnUse(table, index, privilege);
     const Type& type = table.columns[index].type;
     Expression* value =
         builder.Add({.kind = ExpressionKind::kParameter, .type = type, .index = parameter_index++});
-    ASSIGN_OR_RETURN(modification.inserted_values[index],
-                     CheckContainedDomains(builder, value, type));
+    ASSIGN_OR_RETURN(value, CheckContainedDomains(builder, value, type));
+    if (is_insert) {
+      modification.inserted_values[index] = value;
+    } else {
+      modification.assignments.push_back({index, value});
+    }
   }
-  RETURN_IF_ERROR(CompleteInsertedRow(builder, modification));
-  RETURN_IF_ERROR(AttachWriteRules(builder, *query));
+  std::ranges::sort(modification.assignments, {}, &Assignment::column_index);
+  if (is_insert) RETURN_IF_ERROR(CompleteInsertedRow(builder, modification));
+  RETURN_IF_ERROR(AttachWriteRules(builder, *query, {}, subscription_id));
+  query->locked_sources.clear();
   return query;
 }
 

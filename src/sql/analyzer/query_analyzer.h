@@ -51,9 +51,12 @@ Result<Expression*> AnalyzeGroupingCall(Scope& scope, const PgQuery__GroupingFun
 
 // Analyzes an INSERT, UPDATE, DELETE or MERGE.
 Result<Query*> AnalyzeModification(Scope& parent, const ParseNode& node);
-// Returns an INSERT of one row whose columns `column_indexes` are the parameters.
-Result<Query*> AnalyzeBulkInsert(StatementBuilder& builder, const Table& table,
-                                 std::span<const int> column_indexes);
+// Returns an INSERT, UPDATE or DELETE of one row whose new columns `column_indexes` are the
+// parameters. As for an action of MERGE, the caller locks an existing row, and sets the key and the
+// columns of the target. AttachWriteRules describes `subscription_id`.
+Result<Query*> AnalyzeRowWrite(StatementBuilder& builder, CommandKind command, const Table& table,
+                               std::span<const int> column_indexes,
+                               ObjectId subscription_id = kNoObjectId);
 
 // Returns the table and the trigger of the transition table `name`, or two null pointers.
 std::pair<const Table*, const Trigger*> FindTransitionTable(const Scope& scope,

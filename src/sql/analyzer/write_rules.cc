@@ -446,13 +446,13 @@ Result<std::vector<int>> ListUpdatedColumns(StatementBuilder& builder,
 }
 
 Status AttachWriteRules(StatementBuilder& builder, Query& query,
-                        std::span<const int> merge_column_indexes) {
+                        std::span<const int> merge_column_indexes, ObjectId subscription_id) {
   Modification& modification = *query.modification;
   const CommandKind command = modification.command;
   const Table& table = *modification.target->table;
   RETURN_IF_ERROR(CheckPrimaryKeyIsUsable(builder.GetCatalog(), table));
   if (!builder.IsCheckingDefinition())
-    RETURN_IF_ERROR(CheckTableIsNotBeingCopied(builder.GetCatalog(), table));
+    RETURN_IF_ERROR(CheckTableIsNotBeingCopied(builder.GetCatalog(), table, subscription_id));
   ASSIGN_OR_RETURN(modification.rules, GetWriteRules(builder, table));
   for (const Table* partition : builder.GetCatalog().GetPartitions(table.id).ListAll()) {
     if (HasOwnExpressions(*partition))
@@ -461,12 +461,18 @@ Status AttachWriteRules(StatementBuilder& builder, Query& query,
 
   AssignGeneratedColumns(builder, modification);
 
-  RETURN_IF_ERROR(AttachTriggerGroups(builder, modification, merge_column_indexes));
+  const std::vector<ReferencingKey> child_keys =
+      command == CommandKind::kDelete ? std::vector<ReferencingKey>()
+                                      : ListEnforcedForeignKeys(builder.GetCatalog(), table);
+  for (const ReferencingKey& key : child_keys)
+    modification.known_foreign_key_ids.push_back(key.foreign_key->id);
   // An update that changes a key raises its lock to kUpdate when it does so.
   modification.target->lock =
       RowLock{command == CommandKind::kDelete ? RowLockMode::kUpdate : RowLockMode::kNoKeyUpdate};
   if (command != CommandKind::kInsert) query.locked_sources = {modification.target};
+  if (subscription_id != kNoObjectId) return {};
 
+  RETURN_IF_ERROR(AttachTriggerGroups(builder, modification, merge_column_indexes));
   for (const ReferencingKey& key : builder.GetCatalog().ListReferencingKeys(table.id)) {
     const bool is_delete = command == CommandKind::kDelete;
     if (!is_delete && !AssignsAny(modification, key.foreign_key->parent_column_indexes)) continue;
@@ -475,10 +481,8 @@ Status AttachWriteRules(StatementBuilder& builder, Query& query,
         GetReferentialTrigger(builder, *key.child_table, *key.foreign_key,
                               is_delete ? CommandKind::kDelete : CommandKind::kUpdate));
   }
-  if (command == CommandKind::kDelete) return {};
   // An update checks even an unchanged key if the transaction has already written the row.
-  for (const auto& [child_table, key] : ListEnforcedForeignKeys(builder.GetCatalog(), table)) {
-    modification.known_foreign_key_ids.push_back(key->id);
+  for (const auto& [child_table, key] : child_keys) {
     ASSIGN_OR_RETURN(modification.triggers.emplace_back(),
                      GetChildTrigger(builder, *child_table, *key));
   }

@@ -53,9 +53,11 @@ Result<Query*> MakeUnlockedParentLookup(StatementBuilder& builder,
 
 // Completes `query`, whose modification has its command, target and values: sets its rules and
 // triggers, and the row lock of an UPDATE or DELETE. For an action of MERGE, `merge_column_indexes`
-// is the result of ListUpdatedColumns.
+// is the result of ListUpdatedColumns. With `subscription_id`, the write is that subscription's,
+// and gets no triggers and no foreign keys.
 Status AttachWriteRules(StatementBuilder& builder, Query& query,
-                        std::span<const int> merge_column_indexes = {});
+                        std::span<const int> merge_column_indexes = {},
+                        ObjectId subscription_id = kNoObjectId);
 // Returns the columns that any of `actions` updates, including the generated ones.
 Result<std::vector<int>> ListUpdatedColumns(StatementBuilder& builder,
                                             std::span<const MergeAction> actions);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "sql/types/large_values.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {
@@ -131,6 +132,10 @@ Result<bool> CopyReader::FillBuffer(size_t size_bytes) {
           .WithHint("Look for a quotation mark that is not closed.");
     }
     buffer_.erase(0, std::exchange(line_offset_, 0));
+    if (buffer_.empty() && buffer_.capacity() > kLargeValueSizeBytes) {  // The source can block.
+      std::string().swap(buffer_);
+      std::string().swap(unescaped_bytes_);
+    }
     ASSIGN_OR_RETURN(const std::string_view bytes, source_());
     is_source_exhausted_ = bytes.empty();
     buffer_.append(bytes);

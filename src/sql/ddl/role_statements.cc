@@ -7,6 +7,7 @@
 #include "base/scram.h"
 #include "sql/ddl/role_memberships.h"
 #include "sql/ddl/sequence_statements.h"
+#include "sql/ddl/subscription_statements.h"
 #include "sql/parser/option_list.h"
 #include "sql/routines/routine_host.h"
 #include "sql/system/system_state.h"
@@ -277,6 +278,7 @@ Status DropRoles(SchemaEditor& editor, const PgQuery__DropRoleStmt& statement) {
           .WithDetail(
               fmt::format("It owns or has privileges on {}.", DescribeAddress(catalog, *object)));
     }
+    RETURN_IF_ERROR(CheckRoleOwnsNoSubscription(editor, role));
     RETURN_IF_ERROR(RemoveRoleFromMemberships(editor, role.id));
     editor.Remove(role.id);
   }

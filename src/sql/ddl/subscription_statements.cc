@@ -1,7 +1,6 @@
 #include "sql/ddl/subscription_statements.h"
 
-#include <thread>
-
+#include "base/thread_start.h"
 #include "sql/analyzer/write_rules.h"
 #include "sql/ddl/partition_statements.h"
 #include "sql/parser/option_list.h"
@@ -122,7 +121,7 @@ Status RunOnSource(SchemaEditor& editor, const Subscription& subscription,
                    absl::FunctionRef<Status(SourceServer&, client::Connection&)> action) {
   Status result;
   std::atomic<bool> is_finished = false;
-  std::jthread thread([&](const std::stop_token& stop_token) {
+  const auto run_action = [&](const std::stop_token& stop_token) {
     result = [&]() -> Status {
       ASSIGN_OR_RETURN(auto server, SourceServer::Create(subscription.connection_string,
                                                          subscription.name, stop_token));
@@ -130,7 +129,8 @@ Status RunOnSource(SchemaEditor& editor, const Subscription& subscription,
       return action(server, *connection);
     }();
     is_finished = true;
-  });
+  };
+  ASSIGN_OR_RETURN(std::jthread thread, StartThread("source-request", run_action));
   Status interrupt;
   while (!is_finished) {
     SleepFor(std::chrono::milliseconds(2));
@@ -281,6 +281,23 @@ Status CreateSubscription(SchemaEditor& editor, const ParseNode& node) {
   return WriteSubscriptionRow(editor.GetStatement(), progress);
 }
 
+// A restored copy becomes the owner of the slot, which DROP SUBSCRIPTION drops, only if the
+// original group neither uses nor has advanced it.
+Status AdoptSourceSlot(SchemaEditor& editor, Subscription& subscription,
+                       const SubscriptionProgress& progress) {
+  const uint64_t history_id = GetGroupHistoryId(editor);
+  if (std::exchange(subscription.history_id, history_id) == history_id ||
+      subscription.slot_name.empty())
+    return {};
+  return RunOnSource(
+      editor, subscription, [&](const SourceServer&, client::Connection& connection) -> Status {
+        RETURN_IF_ERROR(CheckSlotIsInactive(connection, subscription.slot_name));
+        ASSIGN_OR_RETURN(const Lsn confirmed_lsn,
+                         FetchConfirmedLsn(connection, subscription.slot_name));
+        return CheckSlotHasNoGap(subscription.slot_name, confirmed_lsn, progress.applied_lsn);
+      });
+}
+
 Status ApplySubscriptionChange(SchemaEditor& editor,
                                const PgQuery__AlterSubscriptionStmt& statement,
                                Subscription& subscription, SubscriptionProgress& progress) {
@@ -296,7 +313,7 @@ Status ApplySubscriptionChange(SchemaEditor& editor,
     case PG_QUERY__ALTER_SUBSCRIPTION_TYPE__ALTER_SUBSCRIPTION_ENABLED:
       RETURN_IF_ERROR(apply_options(" enabled ").GetStatus());
       if (!subscription.is_enabled) return {};
-      subscription.history_id = GetGroupHistoryId(editor);
+      RETURN_IF_ERROR(AdoptSourceSlot(editor, subscription, progress));
       progress.error_code = progress.error_message = "";
       return {};
     case PG_QUERY__ALTER_SUBSCRIPTION_TYPE__ALTER_SUBSCRIPTION_SKIP:
@@ -309,18 +326,22 @@ Status ApplySubscriptionChange(SchemaEditor& editor,
       ASSIGN_OR_RETURN(const auto actions, apply_options(" copy_data "));
       return RefreshSubscribedTables(editor, subscription, actions.should_copy);
     }
-    case PG_QUERY__ALTER_SUBSCRIPTION_TYPE__ALTER_SUBSCRIPTION_SET_PUBLICATION:
-      subscription.publication_names.clear();
-      [[fallthrough]];
     default: {
+      // Other publications select other commits, so the anchor holds only for the current ones.
+      if (editor.GetGroupFormat() >= GroupFormat::kVersion5 &&
+          progress.anchor_lsn != progress.applied_lsn) {
+        progress.earlier_anchors.push_back({subscription.publication_names, progress.anchor_lsn,
+                                            progress.anchor_timestamp, progress.applied_lsn});
+      }
+      progress.anchor_lsn = progress.applied_lsn;
+      progress.anchor_timestamp = 0;
+      if (statement.kind == PG_QUERY__ALTER_SUBSCRIPTION_TYPE__ALTER_SUBSCRIPTION_SET_PUBLICATION)
+        subscription.publication_names.clear();
       ASSIGN_OR_RETURN(const auto actions, apply_options(" copy_data refresh "));
       RETURN_IF_ERROR(ChangePublicationNames(
           PARSE_LIST(statement, publication),
           statement.kind == PG_QUERY__ALTER_SUBSCRIPTION_TYPE__ALTER_SUBSCRIPTION_DROP_PUBLICATION,
           subscription));
-      // Other publications select other commits.
-      progress.anchor_lsn = progress.applied_lsn;
-      progress.anchor_timestamp = 0;
       return actions.should_refresh
                  ? RefreshSubscribedTables(editor, subscription, actions.should_copy)
                  : Status();
@@ -405,6 +426,16 @@ Status DropSubscription(SchemaEditor& editor, const ParseNode& node) {
 }
 
 }  // namespace
+
+Status CheckRoleOwnsNoSubscription(SchemaEditor& editor, const Role& role) {
+  ASSIGN_OR_RETURN(const auto subscriptions,
+                   ListSubscriptionRows<Subscription>(editor.GetStatement()));
+  const auto owned = std::ranges::find(subscriptions, role.id, &Subscription::owner_id);
+  if (owned == subscriptions.end()) return {};
+  return MakeError(StatusCode::kDependentObjectsStillExist,
+                   "role \"{}\" cannot be dropped because some objects depend on it", role.name)
+      .WithDetail(fmt::format("It owns subscription {}.", owned->name));
+}
 
 Status RefuseLocalWrites(SchemaEditor& editor, ObjectId table_id, ObjectId subscription_id) {
   constexpr TableLockMode kMode = TableLockMode::kShareRowExclusive;

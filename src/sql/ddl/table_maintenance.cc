@@ -109,7 +109,7 @@ Status RunTruncation(SchemaEditor& editor, const PgQuery__TruncateStmt& statemen
     for (const ObjectId partition_id : partition_ids) {
       if (std::ranges::count(table_ids, partition_id) == 0) table_ids.push_back(partition_id);
     }
-
+    if (subscription_id != kNoObjectId) continue;  // A subscription checks no foreign keys.
     for (const auto& [child, key] : editor.GetCatalog().ListReferencingKeys(id)) {
       if (std::ranges::count(table_ids, child->id) != 0) continue;
       if (!IsCascade(statement.behavior)) {

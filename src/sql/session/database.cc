@@ -115,6 +115,12 @@ class NodeDatabase final : public Database {
                std::shared_ptr<const SettingValues> default_settings)
       : node_{transaction_manager, std::move(options), std::move(default_settings)} {}
 
+  Status StartServices() {
+    if (node_.options.group_access == nullptr) return MakeOkStatus();
+    ASSIGN_OR_RETURN(subscription_thread_, StartSubscriptionService(node_));
+    return MakeOkStatus();
+  }
+
   Status Bootstrap(std::string_view database_name, std::string_view user_name,
                    std::string_view password_verifier) override {
     TransactionConnection connection(node_.transaction_manager,
@@ -192,8 +198,7 @@ class NodeDatabase final : public Database {
 
   Status MigrateCatalog(const std::stop_token& stop_token) override {
     ASSIGN_OR_RETURN(const auto catalog, node_.ReadLatestCatalog());
-    SettingValues settings = *node_.default_settings.load();
-    RETURN_IF_ERROR(ApplyInitialSettings(*catalog, Role(), {}, settings));
+    ASSIGN_OR_RETURN(const SettingValues settings, MakeInitialSettings(node_, *catalog, Role()));
     return sql::MigrateCatalog(node_, settings, stop_token);
   }
 
@@ -280,8 +285,7 @@ class NodeDatabase final : public Database {
   }
 
   NodeState node_;
-  std::jthread subscription_thread_ =
-      node_.options.group_access != nullptr ? StartSubscriptionService(node_) : std::jthread();
+  std::jthread subscription_thread_;
 };
 
 }  // namespace
@@ -289,6 +293,13 @@ class NodeDatabase final : public Database {
 std::string_view SessionOptions::GetParameter(std::string_view name) const {
   const auto entry = std::ranges::find(startup_parameters, name, &SettingList::value_type::first);
   return entry != startup_parameters.end() ? entry->second : std::string_view();
+}
+
+Result<SettingValues> MakeInitialSettings(const NodeState& node, const Catalog& catalog,
+                                          const Role& role) {
+  SettingValues settings = *node.default_settings.load();
+  RETURN_IF_ERROR(ApplyInitialSettings(catalog, role, {}, settings));
+  return settings;
 }
 
 Status ValidateDefaultSettings(const DatabaseOptions& options) {
@@ -299,8 +310,10 @@ Result<std::unique_ptr<Database>> Database::Create(TransactionManager& transacti
                                                    DatabaseOptions options) {
   ASSIGN_OR_RETURN(auto settings, MakeDefaultSettings(options.default_settings));
   transaction_manager.SetColumnCodec(GetColumnCodec());
-  return std::make_unique<NodeDatabase>(transaction_manager, std::move(options),
-                                        std::move(settings));
+  auto database =
+      std::make_unique<NodeDatabase>(transaction_manager, std::move(options), std::move(settings));
+  RETURN_IF_ERROR(database->StartServices());
+  return std::unique_ptr<Database>(std::move(database));
 }
 
 }  // namespace tallydb::sql

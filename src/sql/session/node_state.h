@@ -51,4 +51,8 @@ struct NodeState {
   std::set<ObjectId> temporary_schema_ids;
 };
 
+// Returns the settings with which a session of `role` starts if it has no client.
+Result<SettingValues> MakeInitialSettings(const NodeState& node, const Catalog& catalog,
+                                          const Role& role);
+
 }  // namespace tallydb::sql

@@ -8,6 +8,7 @@
 
 #include "base/fiber.h"
 #include "sql/parser/parser.h"
+#include "sql/types/large_values.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {
@@ -69,6 +70,7 @@ Result<SourceConnection> SourceServer::OpenConnection(bool is_replication) {
   client::ConnectionTarget target = target_;
   if (is_replication) target.options.startup_parameters.emplace_back("replication", "database");
   ASSIGN_OR_RETURN(SourceConnection connection, client::TargetConnection::Connect(target));
+  connection->SetLargeMessageHandler(CheckSourceMessageSize);
   target_.endpoints = {connection->GetEndpoint()};
   ASSIGN_OR_RETURN(const auto row, QueryTextRow(*connection, kSessionSetup, 2));
   is_tallydb_ = row[0].find("(TallyDB ") != std::string::npos;
@@ -142,11 +144,20 @@ Result<SourceServer::Snapshot> SourceServer::TakeSnapshot(int connection_count) 
     RETURN_IF_ERROR(connection->RunQuery(
         "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT " +
         QuoteLiteral(slot.snapshot_name)));
-    connection->SetResponseTimeout(kUnlimitedResponseTimeout);
     snapshot.connections.push_back(std::move(connection));
   }
   RETURN_IF_ERROR(DropSourceSlot(*exporter, slot_name));
   return snapshot;
+}
+
+Status CheckSourceMessageSize(size_t size_bytes) {
+  // The text of a bytea value has twice its size, and both must fit.
+  const size_t limit_bytes = GetLargeValueMemoryLimit() / 3 * 2;
+  if (size_bytes <= limit_bytes) return {};
+  return MakeError(StatusCode::kProgramLimitExceeded,
+                   "the source sends a row of {} bytes, which exceeds the limit of {}", size_bytes,
+                   limit_bytes)
+      .WithHint("Raise max_message_size_mb and memory_budget_mb.");
 }
 
 Result<SourceIdentity> IdentifySource(client::Connection& connection) {
@@ -197,6 +208,28 @@ Result<Lsn> FetchConfirmedLsn(client::Connection& connection, std::string_view s
                      "the source has no pgoutput replication slot \"{}\"", slot_name);
   if (rows[0][1] == "t") return MakeUnsupportedError("a two-phase replication slot");
   return ParseLsn(rows[0][0]);
+}
+
+Status CheckSlotIsInactive(client::Connection& connection, std::string_view slot_name) {
+  RETURN_IF_ERROR(
+      connection.RunQuery("SELECT 1 FROM pg_replication_slots WHERE active AND slot_name = " +
+                          QuoteLiteral(slot_name)));
+  if (connection.GetRows().empty()) return {};
+  return MakeError(StatusCode::kObjectInUse, "replication slot \"{}\" has another consumer",
+                   slot_name);
+}
+
+Status CheckSlotHasNoGap(std::string_view slot_name, Lsn confirmed_lsn, Lsn applied_lsn) {
+  if (applied_lsn == 0 || confirmed_lsn <= applied_lsn) return {};
+  return MakeDivergenceError(
+      fmt::format("replication slot \"{}\" is at {}, after the applied position {}", slot_name,
+                  FormatLsn(confirmed_lsn), FormatLsn(applied_lsn)));
+}
+
+Status MakeDivergenceError(std::string_view cause) {
+  return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                   "the subscription cannot resume without a gap: {}", cause)
+      .WithHint("If either side was restored, subscribe again with empty tables.");
 }
 
 Result<Lsn> FetchEndLsn(client::TargetConnection& connection) {

@@ -54,6 +54,10 @@ class SourceServer {
   int major_version_ = 0;
 };
 
+// Fails with kProgramLimitExceeded for a message that the node has no memory to apply. Each
+// connection calls it, unless it has got another handler of large messages.
+Status CheckSourceMessageSize(size_t size_bytes);
+
 // These need a replication connection.
 struct SourceIdentity {
   std::string system_id;
@@ -70,6 +74,12 @@ Status RunSlotCommand(client::Connection& connection, std::string_view command);
 Status DropSourceSlot(client::Connection& connection, std::string_view name);
 
 Result<Lsn> FetchConfirmedLsn(client::Connection& connection, std::string_view slot_name);
+// Fails with kObjectInUse if the slot has a consumer.
+Status CheckSlotIsInactive(client::Connection& connection, std::string_view slot_name);
+// Fails if the slot has discarded commits after `applied_lsn`, which is 0 before the first start.
+Status CheckSlotHasNoGap(std::string_view slot_name, Lsn confirmed_lsn, Lsn applied_lsn);
+// For a source that no longer has the history of the subscriber.
+Status MakeDivergenceError(std::string_view cause);
 // Returns a position after every durable commit.
 Result<Lsn> FetchEndLsn(client::TargetConnection& connection);
 

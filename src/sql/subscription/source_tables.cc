@@ -10,18 +10,35 @@ namespace {
 
 using SourceTableMap = std::map<std::string, SourceTable>;  // By the text of the OID.
 
+std::vector<std::string> QuoteKeyParts(std::string_view text,
+                                       std::string (*quote)(std::string_view)) {
+  std::vector<std::string> parts = SplitKeyParts(std::string(text));
+  for (std::string& part : parts) part = quote(part);
+  return parts;
+}
+
 // Omits the children of a table with inheritance, which are published by themselves.
-std::string FormatRangeSource(const SourceTable& table, std::string_view column_name,
+std::string FormatRangeSource(const SourceTable& table, std::string_view column_names,
                               const CopyRange& range) {
   std::string text =
       fmt::format("{}{} WHERE true", table.is_partitioned ? "" : "ONLY ", table.FormatName());
-  const auto add_bound = [&](std::string_view comparison, const std::optional<std::string>& bound) {
-    if (bound)
-      text += fmt::format(" AND {} {} {}", QuoteRemoteName(column_name), comparison,
-                          QuoteLiteral(*bound));
+  const auto quote_bound = [](const std::optional<std::string>& bound) {
+    return bound ? QuoteKeyParts(*bound, QuoteLiteral) : std::vector<std::string>();
   };
-  add_bound(range.IsSingleValue() ? ">=" : ">", range.lower_bound);
-  add_bound("<=", range.upper_bound);
+  const std::vector<std::string> names = QuoteKeyParts(column_names, QuoteRemoteName);
+  const std::vector<std::string> lower = quote_bound(range.lower_bound);
+  const std::vector<std::string> upper = quote_bound(range.upper_bound);
+  // An index scan can end only at the first column of a row comparison, so equal ones precede it.
+  size_t index = 0;
+  for (; index < std::min(lower.size(), upper.size()) && lower[index] == upper[index]; ++index)
+    text += fmt::format(" AND {} = {}", names[index], lower[index]);
+  const auto add_bound = [&](std::string_view comparison, std::span<const std::string> values) {
+    if (index >= values.size()) return;
+    text += fmt::format(" AND ({}) {} ({})", absl::StrJoin(std::span(names).subspan(index), ", "),
+                        comparison, absl::StrJoin(values.subspan(index), ", "));
+  };
+  add_bound(">", lower);
+  add_bound("<=", upper);
   return text;
 }
 
@@ -73,14 +90,14 @@ std::string SourceTable::FormatName() const {
   return QuoteRemoteName(schema_name) + '.' + QuoteRemoteName(name);
 }
 
-std::string SourceTable::FormatCopyCommand(std::string_view column_name,
+std::string SourceTable::FormatCopyCommand(std::string_view key_names,
                                            const CopyRange& range) const {
   const auto append_name = [](std::string* output, const std::string& text) {
     *output += QuoteRemoteName(text);
   };
   return fmt::format(
       "COPY (SELECT {} FROM {} AND ({})) TO STDOUT", absl::StrJoin(column_names, ", ", append_name),
-      FormatRangeSource(*this, column_name, range), row_filter.empty() ? "true" : row_filter);
+      FormatRangeSource(*this, key_names, range), row_filter.empty() ? "true" : row_filter);
 }
 
 Result<std::vector<SourceTable>> FetchSourceTables(const SourceServer& server,
@@ -114,8 +131,11 @@ Result<std::vector<SourceTable>> FetchSourceTables(const SourceServer& server,
   for (const auto& [oid, table] : tables) {
     // The changes of a partition are sent as those of its highest published ancestor.
     auto parent = parent_oids.find(oid);
-    while (parent != parent_oids.end() && !tables.contains(parent->second))
-      parent = parent_oids.find(parent->second);
+    for (size_t depth = 0; parent != parent_oids.end() && !tables.contains(parent->second);
+         parent = parent_oids.find(parent->second)) {
+      if (++depth > parent_oids.size())
+        return Status(StatusCode::kProtocolViolation, "the partitions of the source have a cycle");
+    }
     if (parent == parent_oids.end()) result.push_back(table);
   }
   return result;
@@ -139,24 +159,25 @@ Result<SourceKey> FetchSourceKey(client::Connection& connection, const SourceTab
   for (const std::vector<std::string>& row : rows) {
     if (std::ranges::count(table.column_names, row[0]) == 0) return SourceKey();
     key.column_names.push_back(row[0]);
+    key.ordering += (key.ordering.empty() ? "" : ", ") + absl::StrJoin(row, " ");
   }
-  if (!rows.empty()) key.ordering = absl::StrJoin(rows.front(), " ");
   return key;
 }
 
 Result<std::optional<std::string>> FetchRangeEnd(client::Connection& connection,
                                                  const SourceTable& table,
-                                                 std::string_view column_name,
+                                                 std::string_view key_names,
                                                  const std::optional<std::string>& lower_bound,
                                                  uint64_t row_count) {
-  ASSIGN_OR_RETURN(const auto rows,
-                   QueryTextRows(connection,
-                                 fmt::format("SELECT {} FROM {} ORDER BY 1 OFFSET {} LIMIT 1",
-                                             QuoteRemoteName(column_name),
-                                             FormatRangeSource(table, column_name, {lower_bound}),
-                                             row_count - 1),
-                                 1));
-  return rows.empty() ? std::nullopt : std::optional(rows[0][0]);
+  const std::vector<std::string> names = QuoteKeyParts(key_names, QuoteRemoteName);
+  ASSIGN_OR_RETURN(
+      const auto rows,
+      QueryTextRows(connection,
+                    fmt::format("SELECT {0} FROM {1} ORDER BY {0} OFFSET {2} LIMIT 1",
+                                absl::StrJoin(names, ", "),
+                                FormatRangeSource(table, key_names, {lower_bound}), row_count - 1),
+                    names.size()));
+  return rows.empty() ? std::nullopt : std::optional(JoinKeyParts(rows[0]));
 }
 
 Status LockSourceTable(const SourceServer& server, client::TargetConnection& connection,

@@ -11,8 +11,8 @@ namespace tallydb::sql {
 
 struct SourceTable {
   std::string FormatName() const;
-  // Returns a COPY TO STDOUT of the published rows in `range` of the column `column_name`.
-  std::string FormatCopyCommand(std::string_view column_name, const CopyRange& range) const;
+  // Returns a COPY TO STDOUT of the published rows in `range` of the columns `key_names`.
+  std::string FormatCopyCommand(std::string_view key_names, const CopyRange& range) const;
 
   Oid oid = 0;
   std::string schema_name;
@@ -30,7 +30,7 @@ Result<std::vector<SourceTable>> FetchSourceTables(const SourceServer& server,
 // A unique key without NULLs, which the stream has for each old row.
 struct SourceKey {
   std::vector<std::string> column_names;  // Empty if the table has none.
-  std::string ordering;  // Identifies the first column, its type and its collation.
+  std::string ordering;  // Identifies the columns, their types and their collations.
 };
 Result<SourceKey> FetchSourceKey(client::Connection& connection, const SourceTable& table);
 
@@ -38,7 +38,7 @@ Result<SourceKey> FetchSourceKey(client::Connection& connection, const SourceTab
 // there are fewer.
 Result<std::optional<std::string>> FetchRangeEnd(client::Connection& connection,
                                                  const SourceTable& table,
-                                                 std::string_view column_name,
+                                                 std::string_view key_names,
                                                  const std::optional<std::string>& lower_bound,
                                                  uint64_t row_count);
 

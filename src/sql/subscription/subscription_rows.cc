@@ -1,5 +1,8 @@
 #include "sql/subscription/subscription_rows.h"
 
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+
 #include <nlohmann/json.hpp>
 
 #include "base/format_version.h"
@@ -21,9 +24,12 @@ void from_json(const nlohmann::json& input, CopyRange& range) {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Subscription, id, revision, name, owner_id, connection_string,
                                    slot_name, publication_names, is_enabled, history_id,
                                    copy_worker_count, skip_lsn, pause_lsn, pause_end_timestamp)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubscriptionProgress, id, applied_lsn, anchor_lsn,
-                                   anchor_timestamp, system_id, timeline, transaction_count,
-                                   synchronized_timestamp, process_id, error_code, error_message)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EarlierAnchor, publication_names, anchor_lsn, anchor_timestamp,
+                                   applied_lsn)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SubscriptionProgress, id, applied_lsn, anchor_lsn,
+                                                anchor_timestamp, earlier_anchors, system_id,
+                                                timeline, transaction_count, synchronized_timestamp,
+                                                process_id, error_code, error_message)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubscribedTable, id, table_id, source_oid, state,
                                    copied_row_count, range_column_name, range_ordering,
                                    unfinished_ranges)
@@ -59,6 +65,14 @@ Result<Row> DecodeSubscriptionRow(std::string_view bytes) {
 }
 
 }  // namespace
+
+std::string JoinKeyParts(std::span<const std::string> parts) {
+  return absl::StrJoin(parts, std::string(1, kKeyPartSeparator));
+}
+
+std::vector<std::string> SplitKeyParts(const std::string& text) {
+  return absl::StrSplit(text, kKeyPartSeparator);
+}
 
 template <typename Row>
 Result<std::vector<Row>> ListSubscriptionRows(StatementScope& statement, ObjectId id) {
@@ -105,7 +119,11 @@ Status WriteSubscriptionRow(StatementScope& statement, const Row& row, bool is_d
   RETURN_IF_ERROR(LockSystemRow(statement, key, value).GetStatus());
   if (is_deleted) return statement.Delete(key);
   value.assign(1, kSubscriptionFormatVersion);
-  nlohmann::json::to_cbor(row, value);
+  nlohmann::json fields = row;
+  if constexpr (std::is_same_v<Row, SubscriptionProgress>) {
+    if (row.earlier_anchors.empty()) fields.erase("earlier_anchors");  // As in format 4.
+  }
+  nlohmann::json::to_cbor(fields, value);
   return statement.Put(key, value);
 }
 

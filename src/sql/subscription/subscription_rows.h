@@ -3,6 +3,7 @@
 // The stored state of subscriptions. Lock the rows of one in the order of these declarations.
 
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "sql/catalog/schema_objects.h"
@@ -24,7 +25,7 @@ struct Subscription {
   uint64_t revision =
       0;  // Increases with each DDL statement. No worker commits under an older one.
   std::string name;
-  ObjectId owner_id = kBootstrapRoleId;  // Only reported.
+  ObjectId owner_id = kBootstrapRoleId;  // No change is applied unless it is a superuser.
   std::string connection_string;
   std::string slot_name;  // Empty for NONE.
   std::vector<std::string> publication_names;
@@ -35,6 +36,16 @@ struct Subscription {
   // Until the timestamp, no commit at or after pause_lsn is applied.
   Lsn pause_lsn = 0;
   int64_t pause_end_timestamp = 0;
+};
+
+// An anchor of SubscriptionProgress, as it was when a statement replaced the publications.
+struct EarlierAnchor {
+  bool operator==(const EarlierAnchor&) const = default;
+
+  std::vector<std::string> publication_names;
+  Lsn anchor_lsn = 0;
+  int64_t anchor_timestamp = 0;
+  Lsn applied_lsn = 0;
 };
 
 struct SubscriptionProgress {
@@ -48,6 +59,8 @@ struct SubscriptionProgress {
   // anchor_timestamp. If that is zero, there is none.
   Lsn anchor_lsn = 0;
   int64_t anchor_timestamp = 0;
+  // Those since the last applied commit, in their order. Empty before GroupFormat::kVersion5.
+  std::vector<EarlierAnchor> earlier_anchors;
   std::string system_id;  // Of the source, as is `timeline`.
   uint32_t timeline = 0;
   uint64_t transaction_count = 0;
@@ -64,8 +77,13 @@ enum class CopyState : char {
   kReady = 'r',
 };
 
-// Values of the first key column, in the order and the text format of the source. Equal bounds
-// select one value. A missing bound is infinite.
+// No name or text value contains it.
+inline constexpr char kKeyPartSeparator = '\0';
+std::string JoinKeyParts(std::span<const std::string> parts);
+std::vector<std::string> SplitKeyParts(const std::string& text);
+
+// Keys in the order and the text format of the source, with kKeyPartSeparator between their
+// columns. Equal bounds select one key. A missing bound is infinite.
 struct CopyRange {
   bool IsSingleValue() const { return lower_bound && lower_bound == upper_bound; }
   bool operator==(const CopyRange&) const = default;
@@ -83,8 +101,8 @@ struct SubscribedTable {
   CopyState state = CopyState::kInitial;
   uint64_t copied_row_count = 0;  // Of the finished ranges.
   // These three are set in kPartial.
-  std::string range_column_name;
-  std::string range_ordering;  // SourceKey::ordering
+  std::string range_column_name;  // With kKeyPartSeparator between several.
+  std::string range_ordering;     // SourceKey::ordering. If that differs, the ranges are void.
   std::vector<CopyRange> unfinished_ranges;
 };
 

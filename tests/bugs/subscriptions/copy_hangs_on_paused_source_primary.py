@@ -1,4 +1,4 @@
-# flags: open
+# flags: long
 """If the source group's primary hangs during an initial copy, the subscription never follows the failover. It stays `copying`,
 without an error or progress, although the source has a new primary within a second. While streaming, it reconnects after 10 s.
 

@@ -1,4 +1,4 @@
-# flags: open postgresql18
+# flags: postgresql18
 """One large value on the source takes the subscriber's primary above its memory bound.
 
 The subscription does refuse the row with 54000, but only after it has buffered the message twice. Under a memory limit at

@@ -1,4 +1,4 @@
-# flags: open postgresql18
+# flags: postgresql18
 """A subscription keeps writing as the first administrator after its owner has lost SUPERUSER, or has been dropped.
 
 So the server that a former administrator has chosen can still change the tables, and pg_subscription then names `tallydb` as

@@ -1,4 +1,4 @@
-# flags: open postgresql18
+# flags: postgresql18
 """A subscription with `sslrootcert=system` connects to a source with any certificate, and also without TLS.
 
 For libpq 16 and later, which PostgreSQL 18's subscriptions use, that value selects the system's roots and sslmode=verify-full,

@@ -28,8 +28,8 @@ class PlannedBulkInserter final : public BulkInserter {
 
   Status Start(const Table& table, std::span<const int> column_indexes,
                const ExecutionEnvironment& environment) {
-    ASSIGN_OR_RETURN(analyzed_.root,
-                     AnalyzeBulkInsert(statement_.GetBuilder(), table, column_indexes));
+    ASSIGN_OR_RETURN(analyzed_.root, AnalyzeRowWrite(statement_.GetBuilder(), CommandKind::kInsert,
+                                                     table, column_indexes));
     StatementScope& statement = *environment.statement;
     const Catalog& catalog = statement_.GetBuilder().GetCatalog();
     for (const Table* target :

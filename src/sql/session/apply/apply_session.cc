@@ -3,13 +3,18 @@
 #include <absl/strings/str_join.h>
 
 #include "sql/ddl/table_statements.h"
-#include "sql/session/restricted_operation.h"
 #include "sql/session/transaction_statements.h"
 
 namespace tallydb::sql {
 namespace {
 
 constexpr size_t kMaximumUnpublishedCommitCount = 3;
+// They override the settings of the node, the database and the role.
+constexpr std::pair<std::string_view, std::string_view> kFixedSettings[] = {
+    {"statement_timeout", "0"},
+    {"lock_timeout", "0"},
+    {"default_transaction_isolation", "read committed"},
+    {"default_transaction_read_only", "off"}};
 
 Status MakeWorkerStoppedError() { return {StatusCode::kAdminShutdown, "the worker was stopped"}; }
 
@@ -19,20 +24,26 @@ Result<std::unique_ptr<ApplySession>> ApplySession::Open(NodeState& node,
                                                          const Subscription& subscription,
                                                          const std::stop_token& stop_token) {
   ASSIGN_OR_RETURN(const auto catalog, node.ReadLatestCatalog());
-  const auto settings = std::make_shared<SettingValues>(SettingValues::MakeDefaults());
-  RETURN_IF_ERROR(settings->Set("application_name", "subscription " + subscription.name));
-  settings->statement_timeout = settings->lock_timeout = Duration::zero();
-  return std::make_unique<ApplySession>(node, *catalog, settings, subscription, stop_token);
+  // Without an owner, the session can only store the error of CheckSubscriptionOwner.
+  const Role* owner = catalog->FindRole(subscription.owner_id);
+  const Role& role = owner != nullptr ? *owner : *catalog->FindRole(kBootstrapRoleId);
+  ASSIGN_OR_RETURN(SettingValues settings, MakeInitialSettings(node, *catalog, role));
+  for (const auto& [name, text] : kFixedSettings) RETURN_IF_ERROR(settings.Set(name, text));
+  RETURN_IF_ERROR(settings.Set("application_name", "subscription " + subscription.name));
+  settings.role_id = kNoObjectId;
+  return std::make_unique<ApplySession>(node, *catalog, role,
+                                        std::make_shared<const SettingValues>(std::move(settings)),
+                                        subscription, stop_token);
 }
 
-ApplySession::ApplySession(NodeState& node, const Catalog& catalog,
+ApplySession::ApplySession(NodeState& node, const Catalog& catalog, const Role& role,
                            const SessionSettings::ValuesPointer& settings,
                            const Subscription& subscription, const std::stop_token& stop_token)
     : subscription_(subscription),
       stop_token_(stop_token),
       context_(node, connection_,
-               {.terminate = [this](const std::string&) { InterruptStatement(); }},
-               *catalog.FindRole(kBootstrapRoleId), catalog.GetDatabase().name, settings),
+               {.terminate = [this](const std::string&) { InterruptStatement(); }}, role,
+               catalog.GetDatabase().name, settings),
       stop_callback_(stop_token, [this] { InterruptStatement(); }) {}
 
 ApplySession::~ApplySession() {
@@ -57,9 +68,38 @@ Status ApplySession::BeginTransaction() {
   RETURN_IF_ERROR(statement_.Begin());
   TransactionConnection& connection = context_.GetTransactionConnection();
   connection.GetTransaction().RemoveSizeLimit();
-  catalog_ = context_.GetTransactionCatalog().Get();
+  AdoptRefreshedCatalog();
   ++transaction_number_;
   return connection.CheckWritable();
+}
+
+Status ApplySession::BeginStatement() {
+  RETURN_IF_ERROR(statement_.Begin());
+  AdoptRefreshedCatalog();
+  return GetStatement().CheckInterrupts();
+}
+
+bool ApplySession::AdoptRefreshedCatalog() {
+  TransactionCatalog& catalog = context_.GetTransactionCatalog();
+  if (committed_catalog_ == catalog.GetCommitted()) return true;
+  committed_catalog_ = catalog.GetCommitted();
+  catalog_ = catalog.Get();
+  return false;
+}
+
+Status ApplySession::LimitLockWaits(std::chrono::milliseconds timeout) {
+  SessionSettings& settings = context_.GetSettings();
+  if (settings.Get()->lock_timeout == timeout) return {};
+  RETURN_IF_ERROR(settings.Set("lock_timeout", std::to_string(timeout.count()), /*is_local=*/true));
+  GetStatement().SetOptions(context_.MakeStatementOptions());
+  return {};
+}
+
+Status ApplySession::CheckSubscriptionOwner() const {
+  if (catalog_->IsSuperuser(subscription_.owner_id)) return {};
+  return MakeError(StatusCode::kInsufficientPrivilege,
+                   "the owner of subscription \"{}\" is not a superuser", subscription_.name)
+      .WithHint("Run ALTER SUBSCRIPTION ... OWNER TO, and then ENABLE.");
 }
 
 Result<SubscriptionProgress> ApplySession::LockProgress(std::optional<Lsn> expected_lsn,
@@ -85,8 +125,11 @@ Status ApplySession::Commit(Lsn lsn) {
   // The dependency also covers a position that this transaction has only read.
   unpublished_commits_.emplace_back(
       context_.GetTransactionConnection().GetReplyBarrier().GetDependencyIndex(), lsn);
-  if (unpublished_commits_.size() > kMaximumUnpublishedCommitCount)
+  if (std::exchange(has_large_row_, false)) {
+    RETURN_IF_ERROR(GetStatement().GetWaiter().WaitForIndex(unpublished_commits_.back().first));
+  } else if (unpublished_commits_.size() > kMaximumUnpublishedCommitCount) {
     RETURN_IF_ERROR(GetStatement().GetWaiter().WaitForIndex(unpublished_commits_.front().first));
+  }
   return GetPublishedLsn().GetStatus();
 }
 
@@ -102,9 +145,8 @@ Result<Lsn> ApplySession::GetPublishedLsn() {
 
 Result<bool> ApplySession::LockTable(ObjectId table_id, TableLockMode mode) {
   RETURN_IF_ERROR(GetStatement().LockTable(table_id, mode));
-  TransactionCatalog& catalog = context_.GetTransactionCatalog();
-  RETURN_IF_ERROR(catalog.RefreshCatalog());
-  return std::exchange(catalog_, catalog.Get()) == catalog.Get();
+  RETURN_IF_ERROR(context_.GetTransactionCatalog().RefreshCatalog());
+  return AdoptRefreshedCatalog();
 }
 
 Result<const Table*> ApplySession::GetTable(ObjectId table_id) const {
@@ -120,6 +162,10 @@ Status ApplySession::TruncateTables(std::span<const ObjectId> table_ids, bool re
   for (const ObjectId id : table_ids) {
     RETURN_IF_ERROR(LockTable(id, TableLockMode::kAccessExclusive).GetStatus());
     ASSIGN_OR_RETURN(const Table* table, GetTable(id));
+    RETURN_IF_ERROR(CheckSubscriptionOwner());
+    if ((catalog_->GetPrivileges(table->access.owner_id, table->access) & kPrivilegeTruncate) == 0)
+      return MakeError(StatusCode::kInsufficientPrivilege, "permission denied for table {}",
+                       table->name);
     names.push_back(FormatQualifiedName(*catalog_, table->schema_id, table->name));
   }
   ASSIGN_OR_RETURN(const auto tree, ParseTree::Parse(fmt::format(
@@ -142,15 +188,15 @@ Status ApplySession::EditSchema(absl::FunctionRef<Status(SchemaEditor&)> edit) {
   RETURN_IF_ERROR(edit(editor));
   RETURN_IF_ERROR(editor.FinishStatement());
   catalog_ = context_.GetTransactionCatalog().Get();
+  committed_catalog_ = context_.GetTransactionCatalog().GetCommitted();
   return {};
 }
 
 Status ApplySession::RunAsOwner(const Table& table, absl::FunctionRef<Status()> action) {
-  const RestrictedOperation restrictions(context_, runner_.GetPortals());
+  // As during DDL, RunAsRole is then a RestrictedOperation, which also refuses DDL.
   const ScopedValue<std::optional<ObjectId>> altered_table(context_.GetAlteredTableId(),
-                                                           kNoObjectId);  // Refuses DDL.
-  RETURN_IF_ERROR(context_.GetRoutineCaller().RunAsRole(table.access.owner_id, action));
-  return restrictions.Finish();
+                                                           kNoObjectId);
+  return context_.GetRoutineCaller().RunAsRole(table.access.owner_id, action);
 }
 
 }  // namespace tallydb::sql

@@ -12,15 +12,15 @@
 
 namespace tallydb::sql {
 
-// A session without a client, whose transactions write for one revision of a subscription. Each
-// transaction is one statement. The session belongs to the thread that opened it, and blocks it.
+// A session of the owner of a subscription, without a client, whose transactions write for one
+// revision of it. The session belongs to the thread that opened it, and blocks it.
 class ApplySession final : private InterruptSource {
  public:
   // `subscription` must outlive the session. `stop_token` interrupts it.
   static Result<std::unique_ptr<ApplySession>> Open(NodeState& node,
                                                     const Subscription& subscription,
                                                     const std::stop_token& stop_token);
-  ApplySession(NodeState& node, const Catalog& catalog,
+  ApplySession(NodeState& node, const Catalog& catalog, const Role& role,
                const SessionSettings::ValuesPointer& settings, const Subscription& subscription,
                const std::stop_token& stop_token);
   ~ApplySession();
@@ -36,6 +36,14 @@ class ApplySession final : private InterruptSource {
 
   // Does nothing in a transaction. The transaction has no size limit.
   Status BeginTransaction();
+  // Requires a transaction, whose earlier writes the new statement sees. Can change GetCatalog.
+  Status BeginStatement();
+  // Until the end of the transaction, a longer wait for a lock fails with kLockNotAvailable.
+  Status LimitLockWaits(std::chrono::milliseconds timeout);
+  // Fails with kInsufficientPrivilege unless the owner of the subscription is a superuser.
+  Status CheckSubscriptionOwner() const;
+  // Makes the next Commit wait for its publication, until which the node keeps copies of the row.
+  void RecordLargeRow() { has_large_row_ = true; }
   // Must precede the lock of any other row of the subscription, and each commit. Fails unless the
   // revision is unchanged and the stored position is `expected_lsn`.
   Result<SubscriptionProgress> LockProgress(std::optional<Lsn> expected_lsn, RowLockMode mode);
@@ -49,7 +57,7 @@ class ApplySession final : private InterruptSource {
   // Both can change GetCatalog in place, so DiscardCompiledTable must precede them.
   Status EditSchema(absl::FunctionRef<Status(SchemaEditor&)> edit);
   Status TruncateTables(std::span<const ObjectId> table_ids, bool restarts_identity);
-  // For expressions that call functions, which must not get the privileges of the session.
+  // Everything that the definition of `table` can execute must run in such an `action`.
   Status RunAsOwner(const Table& table, absl::FunctionRef<Status()> action);
   // Fails if the table has been dropped.
   Result<const Table*> GetTable(ObjectId table_id) const;
@@ -57,6 +65,8 @@ class ApplySession final : private InterruptSource {
  private:
   Status PollInterrupts() override { return GetStatement().GetWaiter().PollInterrupts(); }
   void InterruptStatement();
+  // Returns false if GetCatalog has changed.
+  bool AdoptRefreshedCatalog();
 
   const Subscription& subscription_;
   const std::stop_token stop_token_;
@@ -67,7 +77,9 @@ class ApplySession final : private InterruptSource {
   const std::stop_callback<std::function<void()>> stop_callback_;
   const ScopedValue<InterruptSource*> interrupt_source_{fiber_interrupt_state.source, this};
   std::shared_ptr<const Catalog> catalog_;
+  std::shared_ptr<const Catalog> committed_catalog_;  // The version that catalog_ is based on.
   uint64_t transaction_number_ = 0;
+  bool has_large_row_ = false;
   bool has_locked_progress_ = false;
   std::deque<std::pair<LogIndex, Lsn>> unpublished_commits_;
   Lsn published_lsn_ = 0;

@@ -4,13 +4,14 @@
 
 #include <condition_variable>
 #include <future>
-#include <thread>
 
+#include "base/thread_start.h"
 #include "sql/copy/copy_format.h"
 #include "sql/ddl/subscription_statements.h"
 #include "sql/session/apply/row_finder.h"
 #include "sql/session/apply/table_applier.h"
 #include "sql/subscription/source_tables.h"
+#include "sql/types/large_values.h"
 
 namespace tallydb::sql {
 namespace {
@@ -22,6 +23,10 @@ constexpr Duration kRoundDuration = std::chrono::seconds(5);
 constexpr Duration kSnapshotPollInterval = std::chrono::seconds(1);
 constexpr size_t kCopyBatchSizeBytes = 512 << 10;
 constexpr uint64_t kCopyBatchWriteCount = 8'000;
+// A round ends if the stream has failed, and no worker has received a row for this duration.
+constexpr Duration kStalledCopyTimeout = std::chrono::seconds(5);
+// The worker that has the admitted row can wait for a row lock of the worker that waits for it.
+constexpr Duration kLargeRowWaitTimeout = std::chrono::seconds(30);
 
 struct CopiedTable {
   SubscribedTable stored;  // Unless it is kPartial, one transaction copies the table.
@@ -65,12 +70,60 @@ Result<bool> CanCopyInRanges(ApplySession& session, const CopiedTable& copied) {
   return copied.is_resumed ? true : IsTableEmpty(session, *table);
 }
 
+// Limits the total size of the large rows that the workers of one round process at a time.
+class LargeRowGate {
+ public:
+  // The share of one worker.
+  class Admission {
+   public:
+    Admission(LargeRowGate& gate, const std::stop_token& stop_token)
+        : gate_(gate), stop_token_(stop_token) {}
+    Admission(const Admission&) = delete;
+    ~Admission() { ReleaseRow(); }
+
+    Status AdmitRow(size_t size_bytes) {
+      RETURN_IF_ERROR(CheckSourceMessageSize(size_bytes));
+      ReleaseRow();
+      std::unique_lock lock(gate_.mutex_);
+      gate_.condition_.wait_for(lock, stop_token_, kLargeRowWaitTimeout, [&] {
+        return gate_.size_bytes_ == 0 ||
+               gate_.size_bytes_ + size_bytes <= GetLargeValueMemoryLimit() / 4;
+      });
+      gate_.size_bytes_ += size_bytes_ = size_bytes;
+      return charge_.GrowTo(size_bytes);
+    }
+
+    void ReleaseRow() {
+      if (size_bytes_ == 0) return;
+      charge_ = {};
+      const std::lock_guard lock(gate_.mutex_);
+      gate_.size_bytes_ -= std::exchange(size_bytes_, 0);
+      gate_.condition_.notify_all();
+    }
+
+   private:
+    LargeRowGate& gate_;
+    const std::stop_token stop_token_;
+    size_t size_bytes_ = 0;
+    LargeValueCharge charge_;
+  };
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable_any condition_;
+  size_t size_bytes_ = 0;
+};
+
 // Has one thread for each connection of the snapshot, whose position must be the stored one.
 class CopyRound {
  public:
-  CopyRound(ApplySession& session, const SourceServer& source, SourceServer::Snapshot snapshot,
-            Duration duration)
-      : session_(session), source_(source), snapshot_(std::move(snapshot)), duration_(duration) {}
+  CopyRound(ApplySession& session, const SourceServer& source, StreamApplier& applier,
+            SourceServer::Snapshot snapshot, Duration duration)
+      : session_(session),
+        source_(source),
+        applier_(applier),
+        snapshot_(std::move(snapshot)),
+        duration_(duration) {}
 
   Status CopyTables() {
     ASSIGN_OR_RETURN(const auto source_tables,
@@ -134,7 +187,7 @@ class CopyRound {
       if (!is_still_empty) return edit_table(AllowLocalWrites);
     }
     table.stored.state = CopyState::kPartial;
-    table.stored.range_column_name = key.column_names.front();
+    table.stored.range_column_name = JoinKeyParts(key.column_names);
     table.stored.range_ordering = key.ordering;
     table.stored.unfinished_ranges = {CopyRange()};
     return {};
@@ -155,18 +208,36 @@ class CopyRound {
     const std::stop_callback forward_stop(session_.GetStopToken(),
                                           [&] { stop_source.request_stop(); });
     std::vector<std::jthread> threads;
+    std::unique_lock lock(mutex_);
     for (const SourceConnection& connection : snapshot_.connections) {
-      threads.emplace_back([&] {
-        SetThreadName("apply-copy");
+      auto thread = StartThread("apply-copy", [&](const std::stop_token&) {
         Status status = RunWorker(*connection, stop_source.get_token());
-        if (status.IsOk()) return;
-        if (const std::lock_guard lock(mutex_); error_.IsOk()) error_ = std::move(status);
-        stop_source.request_stop();
+        const std::lock_guard worker_lock(mutex_);
+        if (error_.IsOk()) error_ = std::move(status);
+        --running_worker_count_;
+        condition_.notify_all();
       });
+      if (!thread.IsOk() && threads.empty()) return thread.GetStatus();
+      if (!thread.IsOk()) break;  // Fewer workers suffice.
+      threads.push_back(*std::move(thread));
+      ++running_worker_count_;
       if (copies_single_values) break;
     }
+    WaitForWorkers(lock);
+    Status status = error_;
+    lock.unlock();
+    stop_source.request_stop();
     threads.clear();
-    return error_;
+    return status;
+  }
+
+  // Returns when all workers have ended, or when error_ is set. Their queries have no timeout, so
+  // only the stream detects a source that has stopped answering.
+  void WaitForWorkers(std::unique_lock<std::mutex>& lock) {
+    while (!condition_.wait_for(lock, kStalledCopyTimeout,
+                                [&] { return running_worker_count_ == 0 || !error_.IsOk(); })) {
+      if (!has_received_data_.exchange(false)) error_ = applier_.GetStreamError();
+    }
   }
 
   void AddTask(CopyTask task) {
@@ -181,6 +252,7 @@ class CopyRound {
   }
 
   Status RunWorker(client::TargetConnection& connection, const std::stop_token& stop_token) {
+    connection.SetResponseTimeout(kUnlimitedResponseTimeout);
     const std::stop_callback interrupt_connection(stop_token, [&] { connection.Interrupt(); });
     ASSIGN_OR_RETURN(const auto session,
                      ApplySession::Open(session_.GetContext().GetNode(), session_.GetSubscription(),
@@ -222,11 +294,19 @@ class CopyRound {
   Status CopyTaskRows(ApplySession& session, client::TargetConnection& connection,
                       const CopyTask& task) {
     const CopiedTable& table = *task.table;
+    LargeRowGate::Admission admission(large_row_gate_, session.GetStopToken());
+    connection.SetLargeMessageHandler(
+        [&](size_t size_bytes) { return admission.AdmitRow(size_bytes); });
+    const absl::Cleanup restore_handler = [&] {
+      connection.SetLargeMessageHandler(CheckSourceMessageSize);
+    };
     RETURN_IF_ERROR(connection.RunQuery(
         table.source.FormatCopyCommand(table.stored.range_column_name, task.range)));
     // The first line is empty, because the reader would skip a byte order mark at the start.
     CopyReader reader({}, [&, is_first = true]() mutable -> Result<std::string_view> {
       if (std::exchange(is_first, false)) return "\n";
+      admission.ReleaseRow();
+      if (!has_received_data_) has_received_data_ = true;
       return connection.ReadCopyData();
     });
     RETURN_IF_ERROR(reader.ReadRow().GetStatus());
@@ -279,14 +359,18 @@ class CopyRound {
 
   ApplySession& session_;
   const SourceServer& source_;
+  StreamApplier& applier_;
   const SourceServer::Snapshot snapshot_;
   const Duration duration_;
   MonotonicTime end_time_;
   std::deque<CopiedTable> tables_;  // Constant while workers run.
+  LargeRowGate large_row_gate_;
+  std::atomic<bool> has_received_data_ = false;  // Since WaitForWorkers has last looked.
 
   std::mutex mutex_;
   std::condition_variable_any condition_;
   std::deque<CopyTask> tasks_;
+  size_t running_worker_count_ = 0;
   size_t running_task_count_ = 0;
   size_t running_table_count_ = 0;  // The tasks that copy a table in one transaction.
   Status error_;                    // The first one.
@@ -294,15 +378,14 @@ class CopyRound {
 
 Status RunCopyRound(ApplySession& session, SourceServer& source, StreamApplier& applier) {
   const MonotonicTime start_time = GetSystemMonotonicTime();
-  std::stop_source stop_source;
-  const std::stop_callback forward_stop(session.GetStopToken(),
-                                        [&] { stop_source.request_stop(); });
-  auto pending_snapshot =
-      std::async(std::launch::async,
-                 [&, server = source.CopyWithStopToken(stop_source.get_token())]() mutable {
-                   return server.TakeSnapshot(session.GetSubscription().copy_worker_count);
-                 });
-  const absl::Cleanup stop_request = [&] { stop_source.request_stop(); };
+  std::promise<Result<SourceServer::Snapshot>> promise;
+  auto pending_snapshot = promise.get_future();
+  const auto take_snapshot = [&, server = source](const std::stop_token& stop_token) {
+    promise.set_value(server.CopyWithStopToken(stop_token)
+                          .TakeSnapshot(session.GetSubscription().copy_worker_count));
+  };
+  ASSIGN_OR_RETURN(std::jthread thread, StartThread("apply-snapshot", take_snapshot));
+  const std::stop_callback forward_stop(session.GetStopToken(), [&] { thread.request_stop(); });
   // The snapshot waits for the open transactions of the source. Meanwhile, apply stays one interval
   // behind the source, so that it rarely passes the position of the snapshot.
   for (Lsn end_lsn = 0;
@@ -321,7 +404,8 @@ Status RunCopyRound(ApplySession& session, SourceServer& source, StreamApplier& 
   const Duration wait_duration = GetSystemMonotonicTime() - start_time;
   if (applier.GetAppliedLsn() > snapshot.lsn) return {};
   RETURN_IF_ERROR(applier.ApplyUntil(snapshot.lsn));
-  return CopyRound(session, source, std::move(snapshot), std::max(kRoundDuration, wait_duration))
+  return CopyRound(session, source, applier, std::move(snapshot),
+                   std::max(kRoundDuration, wait_duration))
       .CopyTables();
 }
 

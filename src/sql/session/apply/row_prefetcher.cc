@@ -1,5 +1,6 @@
 #include "sql/session/apply/row_prefetcher.h"
 
+#include "base/fiber.h"
 #include "sql/executor/table_layout.h"
 #include "sql/session/apply/pgoutput_decoder.h"
 #include "sql/types/text_format.h"
@@ -45,9 +46,10 @@ bool EncodePrefetchedKey(const Catalog& catalog, const Table& table,
 
 }  // namespace
 
-RowPrefetcher::RowPrefetcher(const TransactionManager& manager) : manager_(manager) {
-  while (std::ssize(threads_) < kPrefetchThreadCount)
-    threads_.emplace_back(std::bind_front(&RowPrefetcher::RunWorker, this));
+RowPrefetcher::~RowPrefetcher() {
+  std::unique_lock lock(mutex_);
+  is_stopping_ = true;
+  condition_.wait(lock, [&] { return worker_count_ == 0; });
 }
 
 void RowPrefetcher::SetRelation(Oid source_oid, ObjectId table_id,
@@ -67,33 +69,33 @@ void RowPrefetcher::AddMessages(std::string messages) {
   if (queue_.size() == kMaximumPrefetchQueueLength)
     queue_.pop_front();  // The applier has passed it.
   queue_.push_back(std::move(messages));
-  condition_.notify_one();
+  if (worker_count_ < kPrefetchThreadCount && TryStartBlocking([this] { RunWorker(); }))
+    ++worker_count_;
 }
 
-void RowPrefetcher::RunWorker(const std::stop_token& stop_token) {
-  SetThreadName("apply-prefetch");
+void RowPrefetcher::RunWorker() {
   std::unique_lock lock(mutex_);
-  while (condition_.wait(lock, stop_token, [&] { return !queue_.empty(); }) &&
-         !stop_token.stop_requested()) {
+  while (!queue_.empty() && !is_stopping_) {
     const std::string messages = std::move(queue_.front());
     queue_.pop_front();
     const Definitions definitions = definitions_;
     lock.unlock();
-    std::ignore =
-        PrefetchRows(definitions, messages, stop_token);  // The applier meets the same error.
+    std::ignore = PrefetchRows(definitions, messages);  // The applier meets the same error.
     lock.lock();
   }
+  --worker_count_;
+  condition_.notify_all();
 }
 
-Status RowPrefetcher::PrefetchRows(const Definitions& definitions, std::string_view messages,
-                                   const std::stop_token& stop_token) const {
+Status RowPrefetcher::PrefetchRows(const Definitions& definitions,
+                                   std::string_view messages) const {
   ASSIGN_OR_RETURN(const auto view, manager_.GetPublishedView());
   Arena arena;
   EvaluationContext context{.arena = &arena};
   StreamMessage message;
   std::string key;
   std::string unused_value;
-  for (ByteReader reader(messages); !reader.IsAtEnd() && !stop_token.stop_requested();) {
+  for (ByteReader reader(messages); !reader.IsAtEnd() && !is_stopping_;) {
     RETURN_IF_ERROR(DecodeStreamMessage(reader.ReadLengthPrefixed(), message));
     if (message.kind != StreamMessage::Kind::kRowChange) continue;
     const auto relation = definitions.relations.find(message.relation_oid);

@@ -2,10 +2,10 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
-#include <thread>
 
 #include "sql/catalog/catalog.h"
 #include "sql/session/apply/source_change.h"
@@ -13,11 +13,12 @@
 
 namespace tallydb::sql {
 
-// Reads the rows of queued changes on its own threads, so that the applier finds their blocks in
-// the engine's caches. No result depends on it. Thread-safe.
+// Reads the rows of queued changes on the node's storage pool, so that the applier finds their
+// blocks in the engine's caches. No result depends on it. Thread-safe.
 class RowPrefetcher {
  public:
-  explicit RowPrefetcher(const TransactionManager& manager);
+  explicit RowPrefetcher(const TransactionManager& manager) : manager_(manager) {}
+  ~RowPrefetcher();
 
   // Changes of `source_oid` have `columns`, and belong to the local table `table_id`.
   void SetRelation(Oid source_oid, ObjectId table_id, std::vector<SourceColumn> columns);
@@ -36,16 +37,16 @@ class RowPrefetcher {
     absl::flat_hash_map<Oid, std::shared_ptr<const Relation>> relations;
   };
 
-  void RunWorker(const std::stop_token& stop_token);
-  Status PrefetchRows(const Definitions& definitions, std::string_view messages,
-                      const std::stop_token& stop_token) const;
+  void RunWorker();  // Until the queue is empty.
+  Status PrefetchRows(const Definitions& definitions, std::string_view messages) const;
 
   const TransactionManager& manager_;
   std::mutex mutex_;
-  std::condition_variable_any condition_;
+  std::condition_variable condition_;
   Definitions definitions_;
   std::deque<std::string> queue_;
-  std::vector<std::jthread> threads_;  // Last, so that they stop first.
+  int worker_count_ = 0;
+  std::atomic<bool> is_stopping_ = false;
 };
 
 }  // namespace tallydb::sql

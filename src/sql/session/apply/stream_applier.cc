@@ -3,6 +3,8 @@
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 
+#include <set>
+
 #include "sql/names/name_resolver.h"
 #include "sql/session/apply/pgoutput_decoder.h"
 #include "sql/session/apply/stream_receiver.h"
@@ -17,13 +19,9 @@ constexpr size_t kBatchSizeBytes = 512 << 10;
 constexpr Duration kBatchDuration = std::chrono::milliseconds(10);
 // A position that no change accompanies is stored less often.
 constexpr Duration kPositionCommitInterval = std::chrono::milliseconds(100);
+// How long the complete transactions of a batch keep their locks while a later one waits.
+constexpr auto kBatchLockTimeout = std::chrono::milliseconds(500);
 constexpr size_t kMaximumUnfinishedRangeCount = 1000;
-
-Status MakeDivergenceError(std::string_view cause) {
-  return MakeError(StatusCode::kObjectNotInPrerequisiteState,
-                   "the subscription cannot resume without a gap: {}", cause)
-      .WithHint("If either side was restored, subscribe again with empty tables.");
-}
 
 class PgoutputApplier final : public StreamApplier {
  public:
@@ -34,11 +32,38 @@ class PgoutputApplier final : public StreamApplier {
     ASSIGN_OR_RETURN(stored_progress_, session_.LockProgress(std::nullopt, RowLockMode::kShare));
     progress_ = stored_progress_;
     RETURN_IF_ERROR(session_.Commit(progress_.applied_lsn));
-    RETURN_IF_ERROR(StartReceiver(source));
+    for (const EarlierAnchor& anchor : progress_.earlier_anchors)
+      RETURN_IF_ERROR(
+          PgoutputApplier(session_, failed_lsn_).VerifyAnchor(source, progress_, anchor));
+    RETURN_IF_ERROR(StartReceiver(source, subscription_.publication_names));
     return CommitBatch();
   }
 
+  // Reads the stream of the publications of `anchor` up to its position, and applies nothing.
+  Status VerifyAnchor(SourceServer& source, const SubscriptionProgress& progress,
+                      const EarlierAnchor& anchor) {
+    ASSIGN_OR_RETURN(const SourceConnection control, source.OpenConnection());
+    ASSIGN_OR_RETURN(const Lsn confirmed_lsn, FetchConfirmedLsn(*control, subscription_.slot_name));
+    if (confirmed_lsn >= anchor.applied_lsn) return {};
+    progress_ = progress;
+    progress_.anchor_lsn = anchor.anchor_lsn;
+    progress_.anchor_timestamp = anchor.anchor_timestamp;
+    progress_.applied_lsn = limit_lsn_ = anchor.applied_lsn;
+    RETURN_IF_ERROR(StartReceiver(source, anchor.publication_names));
+    while (!is_history_verified_) {
+      RETURN_IF_ERROR(session_.CheckNotStopped());
+      const Result<std::string_view> messages = receiver_->TakeMessages(kBatchDuration);
+      // The stream ends where the source has dropped one of those publications.
+      if (messages.GetStatus().GetCode() == StatusCode::kUndefinedObject && !expects_anchor_) break;
+      RETURN_IF_ERROR(messages.GetStatus());
+      for (ByteReader reader(*messages); !reader.IsAtEnd() && !is_history_verified_;)
+        RETURN_IF_ERROR(HandleMessage(reader.ReadLengthPrefixed()));
+    }
+    return {};
+  }
+
   Lsn GetAppliedLsn() const override { return progress_.applied_lsn; }
+  Status GetStreamError() override { return receiver_->GetError(); }
 
   Status ApplyUntil(Lsn limit_lsn) override {
     limit_lsn_ = limit_lsn;
@@ -75,7 +100,14 @@ class PgoutputApplier final : public StreamApplier {
  private:
   struct SourceRelation {
     SubscribedTable table;
+    std::vector<SourceColumn> columns;  // Of the last Relation message.
+    // By the OID of each partition whose changes are sent as this table's: its identity columns.
+    std::map<Oid, std::set<std::string>> partition_identities;
     std::optional<TableApplier> applier;  // From the first Relation message.
+  };
+  struct DescribedRelation {
+    Oid oid = 0;
+    std::set<std::string> identity_names;
   };
   struct OpenCommit {
     Lsn lsn = 0;
@@ -112,11 +144,11 @@ class PgoutputApplier final : public StreamApplier {
     return {};
   }
 
-  Status StartReceiver(SourceServer& source) {
+  Status StartReceiver(SourceServer& source, std::span<const std::string> publication_names) {
     ASSIGN_OR_RETURN(SourceConnection stream, source.OpenConnection(/*is_replication=*/true));
     RETURN_IF_ERROR(CheckSourceIdentity(*stream));
-    const std::string names = absl::StrJoin(
-        subscription_.publication_names, ",", [](std::string* output, const std::string& name) {
+    const std::string names =
+        absl::StrJoin(publication_names, ",", [](std::string* output, const std::string& name) {
           *output += absl::StrReplaceAll(QuoteRemoteName(name), {{"'", "''"}});
         });
     RETURN_IF_ERROR(RunSlotCommand(
@@ -128,16 +160,12 @@ class PgoutputApplier final : public StreamApplier {
     ASSIGN_OR_RETURN(SourceConnection control, source.OpenConnection());
     ASSIGN_OR_RETURN(const Lsn confirmed_lsn, FetchConfirmedLsn(*control, subscription_.slot_name));
     if (progress_.applied_lsn == 0) progress_.applied_lsn = progress_.anchor_lsn = confirmed_lsn;
-    if (confirmed_lsn > progress_.applied_lsn) {
-      return MakeDivergenceError(fmt::format(
-          "replication slot \"{}\" is at {}, after the applied position {}",
-          subscription_.slot_name, FormatLsn(confirmed_lsn), FormatLsn(progress_.applied_lsn)));
-    }
+    RETURN_IF_ERROR(
+        CheckSlotHasNoGap(subscription_.slot_name, confirmed_lsn, progress_.applied_lsn));
     expects_anchor_ = progress_.anchor_timestamp != 0 && confirmed_lsn <= progress_.anchor_lsn;
     progress_.process_id = session_.GetContext().GetProcessId();
     progress_.error_code = progress_.error_message = "";
-    receiver_.emplace(std::move(stream), std::move(control), prefetcher_);
-    return {};
+    return receiver_.emplace(std::move(stream), std::move(control), prefetcher_).Start();
   }
 
   Status HandleMessage(std::string_view bytes) {
@@ -152,20 +180,29 @@ class PgoutputApplier final : public StreamApplier {
       return {StatusCode::kProtocolViolation, "the source has sent a message out of order"};
     if (message_.kind == kBegin) return HandleBegin();
     if (message_.kind == kCommit) return HandleCommit();
-    if (open_commit_->is_skipped && message_.kind != kRelation) return {};
+    if (message_.kind == kRelation) return HandleRelation();
+    if (!described_relations_.empty()) RecordPartitionIdentity();
+    if (open_commit_->is_skipped) return {};
     batch_size_bytes_ += bytes.size();
     Status status = session_.BeginTransaction();
+    if (status.IsOk() && HasCompleteTransaction())
+      status = session_.LimitLockWaits(kBatchLockTimeout);
     if (status.IsOk())
-      status = message_.kind == kRowChange  ? HandleRowChange()
-               : message_.kind == kRelation ? HandleRelation()
-                                            : HandleTruncation();
-    if (status.IsOk()) return {};
-    if (progress_.anchor_lsn != stored_progress_.anchor_lsn ||
-        progress_.transaction_count != stored_progress_.transaction_count)
+      status = message_.kind == kRowChange ? HandleRowChange() : HandleTruncation();
+    return status.IsOk() ? Status() : AttributeToOpenCommit(std::move(status));
+  }
+
+  // Concerns the open batch.
+  bool HasCompleteTransaction() const {
+    return progress_.transaction_count != stored_progress_.transaction_count;
+  }
+
+  Status AttributeToOpenCommit(Status error) {
+    if (HasCompleteTransaction() || progress_.anchor_lsn != stored_progress_.anchor_lsn)
       failed_lsn_ = open_commit_->lsn;
-    status.GetMutableFields().context =
+    error.GetMutableFields().context =
         fmt::format("The source transaction has LSN {}.", FormatLsn(open_commit_->lsn));
-    return status;
+    return error;
   }
 
   // Call when every commit before `lsn` has been received.
@@ -198,23 +235,56 @@ class PgoutputApplier final : public StreamApplier {
   }
 
   Status HandleCommit() {
+    if (Status status = session_.GetContext().GetBlock().RunDeferredChecks(/*is_commit=*/true);
+        !status.IsOk())
+      return AttributeToOpenCommit(std::move(status));
     progress_.transaction_count += open_commit_->is_skipped ? 0 : 1;
     open_commit_.reset();
     progress_.anchor_lsn = message_.commit_lsn;
     progress_.anchor_timestamp = message_.commit_timestamp;
+    progress_.earlier_anchors.clear();
     RETURN_IF_ERROR(AdvancePosition(message_.end_lsn));
-    return IsBatchFull() ? CommitBatch() : Status();
+    return session_.IsInTransaction() && IsBatchFull() ? CommitBatch() : Status();
   }
 
   Status HandleRelation() {
     if (const auto entry = relations_.find(message_.relation_oid); entry != relations_.end()) {
-      entry->second.applier.emplace(session_, entry->second.table.table_id, message_.columns);
+      entry->second.columns = message_.columns;
+      ReplaceApplier(entry->second);
       prefetcher_.SetRelation(entry->first, entry->second.table.table_id, message_.columns);
-    } else {  // PostgreSQL also describes a partition whose changes it sends as those of its root.
+    } else {
       unchecked_names_[message_.relation_oid] = {std::string(message_.schema_name),
                                                  std::string(message_.table_name)};
     }
+    if (described_relations_.size() == 2) described_relations_.pop_front();
+    DescribedRelation& described = described_relations_.emplace_back(message_.relation_oid);
+    for (const SourceColumn& column : message_.columns) {
+      if (column.is_identity) described.identity_names.insert(column.name);
+    }
     return {};
+  }
+
+  // Before the first change of a partition that it sends as one of its root, PostgreSQL describes
+  // the root and then the partition. An old row has only the identity of the partition, and NULL in
+  // the other columns. No later change names its partition.
+  void RecordPartitionIdentity() {
+    const auto described = std::exchange(described_relations_, {});
+    const auto root = relations_.find(message_.relation_oid);
+    if (message_.kind != StreamMessage::Kind::kRowChange || root == relations_.end() ||
+        described.front().oid != root->first || described.back().oid == root->first)
+      return;
+    root->second.partition_identities[described.back().oid] = described.back().identity_names;
+    ReplaceApplier(root->second);
+  }
+
+  void ReplaceApplier(SourceRelation& relation) {
+    std::vector<SourceColumn> columns = relation.columns;
+    for (const auto& [oid, names] : relation.partition_identities) {
+      if (names.empty()) continue;  // The source refuses its updates and deletes.
+      for (SourceColumn& column : columns) column.is_identity &= names.contains(column.name);
+    }
+    relation.applier.emplace(session_, relation.table.table_id, columns,
+                             /*needs_unique_key=*/columns != relation.columns);
   }
 
   // As in PostgreSQL, a table that was published later is ignored until the next refresh.
@@ -237,7 +307,8 @@ class PgoutputApplier final : public StreamApplier {
     const auto entry = relations_.find(message_.relation_oid);
     if (entry == relations_.end()) return CheckTableCanBeIgnored(message_.relation_oid);
     if (entry->second.table.state == CopyState::kInitial) return {};
-    auto& [table, applier] = entry->second;
+    const SubscribedTable& table = entry->second.table;
+    std::optional<TableApplier>& applier = entry->second.applier;
     if (!applier)
       return MakeError(StatusCode::kProtocolViolation, "the source has not described table {}",
                        entry->first);
@@ -251,17 +322,20 @@ class PgoutputApplier final : public StreamApplier {
   // The new row of the current change can be in a finished range.
   Status ScheduleRowCopy(SourceRelation& relation) {
     std::vector<CopyRange>& ranges = relation.table.unfinished_ranges;
-    const std::vector<SourceColumn>& columns = relation.applier->GetColumns();
-    const size_t index =
-        std::ranges::find(columns, relation.table.range_column_name, &SourceColumn::name) -
-        columns.begin();
-    if (ranges.size() >= kMaximumUnfinishedRangeCount || index == columns.size() ||
-        message_.change.new_row[index].is_omitted) {
+    const std::vector<SourceColumn>& columns = relation.columns;
+    std::vector<std::string> values;
+    bool has_key = true;
+    for (const std::string& name : SplitKeyParts(relation.table.range_column_name)) {
+      const size_t index = std::ranges::find(columns, name, &SourceColumn::name) - columns.begin();
+      has_key &= index < columns.size() && !message_.change.new_row[index].is_omitted;
+      if (has_key) values.emplace_back(message_.change.new_row[index].text);
+    }
+    const CopyRange range{JoinKeyParts(values), JoinKeyParts(values)};
+    if (ranges.size() >= kMaximumUnfinishedRangeCount || !has_key) {
       ranges = {CopyRange()};
-    } else if (std::ranges::count(ranges, CopyRange()) == 0) {
-      const std::string value(message_.change.new_row[index].text);
-      if (std::ranges::count(ranges, CopyRange{value, value}) == 0)
-        ranges.push_back({value, value});
+    } else if (std::ranges::count(ranges, CopyRange()) == 0 &&
+               std::ranges::count(ranges, range) == 0) {
+      ranges.push_back(range);
     }
     RETURN_IF_ERROR(
         session_.LockProgress(stored_progress_.applied_lsn, RowLockMode::kUpdate).GetStatus());
@@ -305,6 +379,7 @@ class PgoutputApplier final : public StreamApplier {
   Lsn& failed_lsn_;
   std::map<Oid, SourceRelation> relations_;
   std::map<Oid, std::pair<std::string, std::string>> unchecked_names_;  // Of the other tables.
+  std::deque<DescribedRelation> described_relations_;  // The last two since the last change.
   SubscriptionProgress stored_progress_;
   SubscriptionProgress progress_;  // With the complete transactions of the open batch.
   // The stream repeats what the source has not confirmed, from the anchor. Until that has matched
@@ -312,7 +387,7 @@ class PgoutputApplier final : public StreamApplier {
   bool expects_anchor_ = false;
   bool is_history_verified_ = false;
   std::optional<OpenCommit> open_commit_;  // From a Begin message until its Commit message.
-  std::string messages_;
+  std::string_view messages_;
   std::string_view unread_messages_;  // The end of messages_.
   StreamMessage message_;
   size_t batch_size_bytes_ = 0;

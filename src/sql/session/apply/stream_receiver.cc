@@ -1,5 +1,6 @@
 #include "sql/session/apply/stream_receiver.h"
 
+#include "base/thread_start.h"
 #include "sql/types/time_zone.h"
 
 namespace tallydb::sql {
@@ -17,41 +18,55 @@ constexpr auto kStreamTimeout = std::chrono::seconds(300);
 
 StreamReceiver::StreamReceiver(SourceConnection stream, SourceConnection control,
                                RowPrefetcher& prefetcher)
-    : stream_(std::move(stream)),
-      control_(std::move(control)),
-      prefetcher_(prefetcher),
-      thread_([this](const std::stop_token& stop_token) {
-        SetThreadName("apply-receiver");
-        Status status = ReceiveMessages(stop_token);
-        const std::lock_guard lock(mutex_);
-        error_ = std::move(status);
-        condition_.notify_all();
-      }) {}
+    : stream_(std::move(stream)), control_(std::move(control)), prefetcher_(prefetcher) {}
+
+Status StreamReceiver::Start() {
+  stream_->SetLargeMessageHandler([this](size_t size_bytes) {
+    RETURN_IF_ERROR(CheckSourceMessageSize(size_bytes));
+    return incoming_charge_.GrowTo(size_bytes);
+  });
+  const auto receive = [this](const std::stop_token& stop_token) {
+    Status status = ReceiveMessages(stop_token);
+    const std::lock_guard lock(mutex_);
+    error_ = std::move(status);
+    condition_.notify_all();
+  };
+  ASSIGN_OR_RETURN(thread_, StartThread("apply-receiver", receive));
+  return {};
+}
 
 StreamReceiver::~StreamReceiver() {
   stream_->Interrupt();
   control_->Interrupt();
 }
 
-Result<std::string> StreamReceiver::TakeMessages(Duration timeout) {
+Status StreamReceiver::GetError() {
+  const std::lock_guard lock(mutex_);
+  return error_;
+}
+
+Result<std::string_view> StreamReceiver::TakeMessages(Duration timeout) {
   std::unique_lock lock(mutex_);
+  if (taken_chunk_) {
+    queued_size_bytes_ -= taken_chunk_->bytes.size();
+    taken_chunk_.reset();
+    condition_.notify_all();
+  }
   condition_.wait_for(lock, timeout, [&] { return !chunks_.empty() || !error_.IsOk(); });
   if (chunks_.empty()) {
     RETURN_IF_ERROR(error_);
-    return std::string();
+    return std::string_view();
   }
-  std::string chunk = std::move(chunks_.front());
+  taken_chunk_ = std::move(chunks_.front());
   chunks_.pop_front();
-  queued_size_bytes_ -= chunk.size();
   // The lead grows in steps, because the prefetcher learns the tables from the applier.
   if (prefetched_count_ > 0) --prefetched_count_;
   for (const size_t end = std::min(prefetched_count_ + 4, chunks_.size()); prefetched_count_ < end;
        ++prefetched_count_) {
-    if (chunks_[prefetched_count_].size() < 2 * kMessageChunkSizeBytes)
-      prefetcher_.AddMessages(chunks_[prefetched_count_]);
+    const std::string& bytes = chunks_[prefetched_count_].bytes;
+    if (bytes.size() < 2 * kMessageChunkSizeBytes) prefetcher_.AddMessages(bytes);
   }
-  condition_.notify_all();
-  return chunk;
+  return std::string_view(taken_chunk_->bytes);
 }
 
 int64_t StreamReceiver::FindSynchronizedTimestamp(Lsn lsn) {
@@ -79,23 +94,25 @@ Status StreamReceiver::ReceiveMessages(const std::stop_token& stop_token) {
       receive_time = now;
       continue;
     }
-    std::string chunk;
-    while (chunk.size() < kMessageChunkSizeBytes) {
+    Chunk chunk;
+    while (chunk.bytes.size() < kMessageChunkSizeBytes) {
       ASSIGN_OR_RETURN(const bool has_message,
-                       stream_->PollMessage(chunk.empty() ? kReceiveInterval : Duration()));
+                       stream_->PollMessage(chunk.bytes.empty() ? kReceiveInterval : Duration()));
       if (!has_message) break;
       ASSIGN_OR_RETURN(const std::string_view body, stream_->ReadCopyData());
       if (body.empty()) return {StatusCode::kConnectionFailure, "the source has ended the stream"};
-      AppendLengthPrefixed(chunk, body);
+      AppendLengthPrefixed(chunk.bytes, body);
+      chunk.charge = std::exchange(incoming_charge_, {});  // A large message ends its chunk.
+      stream_->ReleaseLargeMessage();
     }
-    if (chunk.empty()) {
+    if (chunk.bytes.empty()) {
       if (now < receive_time + kStreamTimeout) continue;
       return MakeError(StatusCode::kConnectionFailure, "the source has sent nothing for {} s",
                        kStreamTimeout.count());
     }
     receive_time = now;
     const std::lock_guard lock(mutex_);
-    queued_size_bytes_ += chunk.size();
+    queued_size_bytes_ += chunk.bytes.size();
     chunks_.push_back(std::move(chunk));
     condition_.notify_all();
   }

@@ -7,6 +7,7 @@
 
 #include "sql/session/apply/row_prefetcher.h"
 #include "sql/subscription/source_server.h"
+#include "sql/types/large_values.h"
 
 namespace tallydb::sql {
 
@@ -19,9 +20,13 @@ class StreamReceiver {
   StreamReceiver(SourceConnection stream, SourceConnection control, RowPrefetcher& prefetcher);
   ~StreamReceiver();
 
+  // Starts the thread. Call it once, before any other method.
+  Status Start();
   // Returns CopyData bodies, each with a varint length, or none after `timeout`. The error of the
-  // stream follows its last message.
-  Result<std::string> TakeMessages(Duration timeout);
+  // stream follows its last message. The result is valid until the next call.
+  Result<std::string_view> TakeMessages(Duration timeout);
+  // Returns the error that has ended the stream, even if messages remain.
+  Status GetError();
   // Lets the source discard the commits before `lsn`.
   void ConfirmPosition(Lsn lsn) { confirmed_lsn_ = lsn; }
   // Returns the last local time at which the source had no commit after `lsn`, or 0. `lsn` must
@@ -29,6 +34,11 @@ class StreamReceiver {
   int64_t FindSynchronizedTimestamp(Lsn lsn);
 
  private:
+  struct Chunk {
+    std::string bytes;
+    LargeValueCharge charge;
+  };
+
   Status ReceiveMessages(const std::stop_token& stop_token);
   Status SampleEndPosition();
   Status SendFeedback(bool requests_reply);
@@ -37,13 +47,15 @@ class StreamReceiver {
   const SourceConnection control_;
   RowPrefetcher& prefetcher_;
   std::atomic<Lsn> confirmed_lsn_ = 0;
-  Lsn reported_lsn_ = 0;  // Owned by thread_.
+  Lsn reported_lsn_ = 0;              // Owned by thread_.
+  LargeValueCharge incoming_charge_;  // Owned by thread_. For the message that is arriving.
 
   std::mutex mutex_;
   std::condition_variable condition_;
-  std::deque<std::string> chunks_;
-  size_t prefetched_count_ = 0;  // Of the first chunks_.
-  size_t queued_size_bytes_ = 0;
+  std::deque<Chunk> chunks_;
+  std::optional<Chunk> taken_chunk_;
+  size_t prefetched_count_ = 0;   // Of the first chunks_.
+  size_t queued_size_bytes_ = 0;  // With taken_chunk_, so that large messages do not overlap.
   Status error_;
   std::deque<std::pair<Lsn, int64_t>> end_positions_;  // With the time before each query.
   int64_t synchronized_timestamp_ = 0;

@@ -3,8 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <condition_variable>
-#include <list>
+#include <map>
 
+#include "base/thread_start.h"
 #include "sql/session/apply/initial_copy.h"
 #include "sql/session/apply/stream_applier.h"
 #include "sql/types/strings.h"
@@ -51,15 +52,34 @@ std::string FormatWorkerError(const Status& error) {
 class SubscriptionWorker {
  public:
   SubscriptionWorker(NodeState& node, Subscription subscription)
-      : node_(node),
-        subscription_(std::move(subscription)),
-        thread_(std::bind_front(&SubscriptionWorker::RunAttempts, this)) {}
+      : node_(node), subscription_(std::move(subscription)) {}
 
   const Subscription& GetSubscription() const { return subscription_; }
 
+  // Does nothing if the thread has been started.
+  void TryStart() {
+    if (thread_.joinable()) return;
+    auto thread = StartThread("apply", [this](const std::stop_token& stop_token) {
+      RunAttempts(stop_token);
+      is_finished_ = true;
+    });
+    if (thread.IsOk()) {
+      thread_ = *std::move(thread);
+    } else if (!std::exchange(has_failed_to_start_, true)) {
+      spdlog::warn("subscription {:?} retries: {}", subscription_.name,
+                   thread.GetStatus().GetMessage());
+    }
+  }
+
+  bool IsStopping() const { return thread_.get_stop_token().stop_requested(); }
+  // Requests a stop, and returns true once the destructor need not wait.
+  bool TryStop() {
+    thread_.request_stop();
+    return !thread_.joinable() || is_finished_;
+  }
+
  private:
   void RunAttempts(const std::stop_token& stop_token) {
-    SetThreadName("apply");
     std::string logged_message;
     for (Duration delay{}; SleepUnlessStopped(delay, stop_token);) {
       const MonotonicTime start_time = GetSystemMonotonicTime();
@@ -124,6 +144,8 @@ class SubscriptionWorker {
   NodeState& node_;
   const Subscription subscription_;
   Lsn failed_lsn_ = 0;
+  bool has_failed_to_start_ = false;
+  std::atomic<bool> is_finished_ = false;
   std::jthread thread_;  // Last, so that it stops first.
 };
 
@@ -139,18 +161,21 @@ Result<std::vector<Subscription>> ListRunnableSubscriptions(const TransactionMan
 
 }  // namespace
 
-std::jthread StartSubscriptionService(NodeState& node) {
-  return std::jthread([&node](const std::stop_token& stop_token) {
-    SetThreadName("subscriptions");
-    std::list<SubscriptionWorker> workers;
+Result<std::jthread> StartSubscriptionService(NodeState& node) {
+  return StartThread("subscriptions", [&node](const std::stop_token& stop_token) {
+    std::map<ObjectId, SubscriptionWorker> workers;
     while (SleepUnlessStopped(kDefinitionPollInterval, stop_token)) {
-      auto subscriptions = ListRunnableSubscriptions(node.transaction_manager);
+      const auto subscriptions = ListRunnableSubscriptions(node.transaction_manager);
       if (!subscriptions.IsOk()) continue;  // The role has changed, or the views report the error.
-      workers.remove_if([&](const SubscriptionWorker& worker) {
-        return std::erase(*subscriptions, worker.GetSubscription()) == 0;
-      });
+      // A worker that is slow to stop delays only the next revision of its own subscription.
+      for (auto entry = workers.begin(); entry != workers.end();) {
+        SubscriptionWorker& worker = entry->second;
+        const bool is_obsolete = worker.IsStopping() ||
+                                 std::ranges::count(*subscriptions, worker.GetSubscription()) == 0;
+        entry = is_obsolete && worker.TryStop() ? workers.erase(entry) : std::next(entry);
+      }
       for (const Subscription& subscription : *subscriptions)
-        workers.emplace_back(node, subscription);
+        workers.try_emplace(subscription.id, node, subscription).first->second.TryStart();
     }
   });
 }

@@ -8,6 +8,6 @@ struct NodeState;
 
 // While the node is the primary, runs a worker for each enabled subscription. `node` must outlive
 // the thread.
-std::jthread StartSubscriptionService(NodeState& node);
+Result<std::jthread> StartSubscriptionService(NodeState& node);
 
 }  // namespace tallydb::sql

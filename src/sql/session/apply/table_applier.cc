@@ -1,97 +1,13 @@
 #include "sql/session/apply/table_applier.h"
 
-#include "sql/analyzer/write_rules.h"
-#include "sql/executor/internal_statement.h"
+#include <absl/container/node_hash_map.h>
+
 #include "sql/executor/writes/constraint_checks.h"
-#include "sql/executor/writes/table_writer.h"
-#include "sql/session/apply/row_finder.h"
+#include "sql/session/apply/row_writer.h"
+#include "sql/types/errors.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {
-
-// Writes one table that is not partitioned, or one partition.
-class ApplyTarget {
- public:
-  ApplyTarget(const Catalog& catalog, const Table& table, const std::vector<int>& identity_indexes)
-      : table_(table), statement_(catalog), finder_(table, identity_indexes) {}
-
-  Status CompileRules(std::span<const int> source_indexes,
-                      const ExecutionEnvironment& environment) {
-    StatementBuilder& builder = statement_.GetBuilder();
-    RETURN_IF_ERROR(CheckPrimaryKeyIsUsable(builder.GetCatalog(), table_));
-    std::vector<Assignment> assignments;
-    for (int index = 0; index < std::ssize(table_.columns); ++index) {
-      assignments.push_back({index});
-      if (std::ranges::count(source_indexes, index) > 0) continue;
-      ASSIGN_OR_RETURN(Expression* const value, MakeDefaultValue(builder, table_.columns[index]));
-      defaults_.push_back({index, value});
-    }
-    ASSIGN_OR_RETURN(rules_, GetWriteRules(builder, table_));
-    RETURN_IF_ERROR(statement_.Start(environment));
-    writer_.emplace(statement_.GetExecution(), *rules_,
-                    std::span<const ReferentialTrigger* const>(), assignments);
-    return {};
-  }
-
-  const Table& GetTable() const { return table_; }
-  RowFinder& GetFinder() { return finder_; }
-
-  // Returns false if the catalog has changed.
-  Result<bool> LockTable(ApplySession& session) {
-    if (std::exchange(transaction_number_, session.GetTransactionNumber()) ==
-        session.GetTransactionNumber())
-      return true;
-    statement_.GetExecution().End();
-    statement_.GetExecution().Begin(session.GetContext().GetEnvironment(), {});
-    return session.LockTable(table_.id, TableLockMode::kRowExclusive);
-  }
-
-  // A row that moves from another partition keeps the values of its local columns.
-  Status InsertRow(ApplySession& session, std::span<Value> row, bool is_moved = false) {
-    return RunWrite(session, [&](Evaluator& evaluator) -> Status {
-      for (const Assignment& assignment : defaults_) {
-        if (!is_moved)
-          RETURN_IF_ERROR(evaluator.Evaluate(*assignment.value, row[assignment.column_index]));
-      }
-      RETURN_IF_ERROR(CompleteAndCheckRow(*rules_, row, evaluator));
-      return writer_->Insert(row);
-    });
-  }
-
-  Status UpdateFoundRow(ApplySession& session, std::span<Value> row) {
-    return RunWrite(session, [&](Evaluator& evaluator) -> Status {
-      RETURN_IF_ERROR(CompleteAndCheckRow(*rules_, row, evaluator));
-      if (writer_->ChangesKey(finder_.GetRow(), row))
-        RETURN_IF_ERROR(writer_->LockForWrite(finder_.GetKey(), RowLockMode::kUpdate));
-      return writer_->Update(finder_.GetKey(), finder_.GetRow(), row);
-    });
-  }
-
-  Status DeleteFoundRow(ApplySession& session, const Table* destination = nullptr) {
-    return RunWrite(session, [&](Evaluator&) -> Status {
-      if (destination == nullptr) return writer_->Delete(finder_.GetKey(), finder_.GetRow());
-      RETURN_IF_ERROR(writer_->LockForWrite(finder_.GetKey(), RowLockMode::kUpdate));
-      return writer_->DeleteMovedRow(finder_.GetKey(), finder_.GetRow(), *destination);
-    });
-  }
-
- private:
-  template <typename Function>
-  Status RunWrite(ApplySession& session, const Function& write) {
-    if (statement_.GetBuilder().GetStatement().routine_calls.empty())
-      return write(statement_.BeginRow());
-    return session.RunAsOwner(table_, [&] { return write(statement_.BeginRow()); });
-  }
-
-  const Table& table_;
-  InternalStatement statement_;
-  RowFinder finder_;
-  const WriteRules* rules_ = nullptr;
-  std::vector<Assignment> defaults_;  // Of the columns that the source does not send.
-  std::optional<TableWriter> writer_;
-  uint64_t transaction_number_ = 0;  // Of the last table lock.
-};
-
 namespace {
 
 Status CheckTableHasNoReplicaTrigger(const Table& table) {
@@ -104,6 +20,17 @@ Status CheckTableHasNoReplicaTrigger(const Table& table) {
   return {};
 }
 
+Status CheckTableAcceptsChanges(const Catalog& catalog, const Table& table) {
+  for (const Table* partition : catalog.GetPartitions(table.id).ListAll())
+    RETURN_IF_ERROR(CheckTableHasNoReplicaTrigger(*partition));
+  RETURN_IF_ERROR(CheckTableHasNoReplicaTrigger(table));
+  if (!catalog.AppliesPolicies(table.access.owner_id, table)) return {};
+  return MakeUnsupportedError(
+             fmt::format("a subscription to table \"{}\" with forced row-level security",
+                         table.name))
+      .WithHint("Run ALTER TABLE ... NO FORCE ROW LEVEL SECURITY.");
+}
+
 }  // namespace
 
 // Valid for one catalog version.
@@ -111,17 +38,18 @@ class TableApplier::CompiledTable {
  public:
   enum class Outcome : uint8_t { kApplied, kIncomplete, kCatalogChanged };
 
-  CompiledTable(ApplySession& session, const Table& table)
+  CompiledTable(ApplySession& session, const Table& table, bool needs_unique_key)
       : session_(session),
         catalog_(session.GetCatalog()),
         table_(table),
-        evaluation_(session.GetContext().GetEvaluationContext()),
+        needs_unique_key_(needs_unique_key),
+        // The source sends the default styles and UTC, whatever the settings of this database.
+        evaluation_{.arena = &arena_, .session = &session.GetContext()},
         old_row_(table.columns.size()),
-        new_row_(table.columns.size()) {
-    evaluation_.arena = &arena_;
-  }
+        new_row_(table.columns.size()) {}
 
   bool IsCurrent() const { return catalog_ == session_.GetCatalog(); }
+  bool HasLargeRow() const { return has_large_row_; }
 
   Status MapColumns(std::span<const SourceColumn> columns) {
     for (const SourceColumn& column : columns) {
@@ -139,6 +67,18 @@ class TableApplier::CompiledTable {
 
   // Writes nothing unless it returns kApplied.
   Result<Outcome> ApplyChange(const SourceChange& change, ApplyMode mode) {
+    Outcome outcome = Outcome::kApplied;
+    used_writer_ = nullptr;
+    RETURN_IF_ERROR(session_.RunAsOwner(table_, [&]() -> Status {
+      ASSIGN_OR_RETURN(outcome, WriteChange(change, mode));
+      return {};
+    }));
+    if (used_writer_ != nullptr) RETURN_IF_ERROR(used_writer_->DeferKeyChecks());
+    return outcome;
+  }
+
+ private:
+  Result<Outcome> WriteChange(const SourceChange& change, ApplyMode mode) {
     arena_.Reset();
     RETURN_IF_ERROR(ParseRow(change.old_row, old_row_));
     RETURN_IF_ERROR(ParseRow(change.new_row, new_row_));
@@ -152,126 +92,126 @@ class TableApplier::CompiledTable {
               "A table with large values whose rows can enter a row filter needs REPLICA IDENTITY "
               "FULL.");
     }
-    if (is_insert && mode != ApplyMode::kResumedCopy) return WriteNewRow(nullptr);
+    if (is_insert && mode != ApplyMode::kResumedCopy) return InsertRow(change);
 
     const RowView identity = change.old_row.empty() ? new_row_ : old_row_;
-    ASSIGN_OR_RETURN(
-        ApplyTarget* const target,
-        LockOldRow(
-            identity,
-            {.mode = is_delete || is_insert ? RowLockMode::kUpdate : RowLockMode::kNoKeyUpdate,
-             .lock_absent_key = is_insert,  // The insert then needs no second lookup.
-             .check_snapshot = false}));
-    if (!IsCurrent()) return Outcome::kCatalogChanged;
-    if (target == nullptr) {
-      if (mode == ApplyMode::kExact)
-        return MakeConflictError(StatusCode::kNoDataFound,
-                                 is_delete ? "lacks the row to delete" : "lacks the row to update",
-                                 identity);
-      if (!is_delete && is_complete) return WriteNewRow(nullptr);
-      return is_delete || change.old_row.empty() ? Outcome::kApplied : Outcome::kIncomplete;
+    RowLockRequest request{
+        .mode = is_delete || is_insert ? RowLockMode::kUpdate : RowLockMode::kNoKeyUpdate,
+        .lock_absent_key = is_insert,  // The insert then needs no second lookup.
+        .check_snapshot = false};
+    for (;; request.mode = RowLockMode::kUpdate) {
+      ASSIGN_OR_RETURN(const RowFinder* const old_row, LockOldRow(identity, request));
+      if (!IsCurrent()) return Outcome::kCatalogChanged;
+      if (old_row == nullptr) break;
+      if (is_insert) {
+        if (HaveEqualText(old_row->GetRow(), new_row_, source_indexes_)) return Outcome::kApplied;
+        return MakeConflictError(StatusCode::kUniqueViolation,
+                                 "has another row with the key of a copied row", identity);
+      }
+      ASSIGN_OR_RETURN(
+          const bool is_written,
+          WriteRow(is_delete ? CommandKind::kDelete : CommandKind::kUpdate, old_row, change));
+      if (is_written) return Outcome::kApplied;
     }
-    const RowView local_row = target->GetFinder().GetRow();
-    if (is_insert) {
-      if (HaveIdenticalColumns(local_row, new_row_, source_indexes_)) return Outcome::kApplied;
-      return MakeConflictError(StatusCode::kUniqueViolation,
-                               "has another row with the key of a copied row", identity);
-    }
-    if (is_delete) {
-      RETURN_IF_ERROR(target->DeleteFoundRow(session_));
-      return Outcome::kApplied;
-    }
-    for (size_t index = 0; index < local_row.size(); ++index)
-      old_row_[index] = table_.columns[index].is_dropped ? Value() : local_row[index];
-    for (size_t index = 0; index < source_indexes_.size(); ++index) {
-      if (!change.new_row[index].is_omitted)
-        old_row_[source_indexes_[index]] = new_row_[source_indexes_[index]];
-    }
-    new_row_.swap(old_row_);
-    return WriteNewRow(target);
+    if (mode == ApplyMode::kExact)
+      return MakeConflictError(StatusCode::kNoDataFound,
+                               is_delete ? "lacks the row to delete" : "lacks the row to update",
+                               identity);
+    if (!is_delete && is_complete) return InsertRow(change);
+    return is_delete || change.old_row.empty() ? Outcome::kApplied : Outcome::kIncomplete;
   }
 
- private:
   Status ParseRow(std::span<const SourceField> fields, std::span<Value> row) {
+    size_t size_bytes = 0;
     for (size_t index = 0; index < fields.size(); ++index) {
       const Column& column = table_.columns[source_indexes_[index]];
       const SourceField& field = fields[index];
       Value& value = row[source_indexes_[index]] = Value();
       if (field.is_null || field.is_omitted) continue;
-      const auto parse_field = [&] {
-        RETURN_IF_ERROR(ValidateUtf8(field.text));
-        return ParseText(evaluation_, column.type, field.text, value);
-      };
-      // The check of a domain can call a function.
-      const bool can_have_domain =
-          column.type.descriptor && column.type.descriptor->kind != TypeKind::kEnum;
-      Status status = can_have_domain ? session_.RunAsOwner(table_, parse_field) : parse_field();
+      size_bytes += field.text.size();
+      Status status = ValidateUtf8(field.text);
+      if (status.IsOk()) status = ParseText(evaluation_, column.type, field.text, value);
       if (!status.IsOk())
         return std::move(status).WithDetail(fmt::format(
             "The value is for column \"{}\" of table \"{}\".", column.name, table_.name));
     }
+    has_large_row_ |= size_bytes >= kLargeValueSizeBytes;
     return {};
   }
 
-  // Returns null if the catalog has changed.
-  Result<ApplyTarget*> LockTarget(const Table& table) {
-    std::unique_ptr<ApplyTarget>& target = targets_[table.id];
-    if (!target) {
-      RETURN_IF_ERROR(CheckTableHasNoReplicaTrigger(table));
-      target = std::make_unique<ApplyTarget>(*catalog_, table, identity_indexes_);
-      RETURN_IF_ERROR(
-          target->CompileRules(source_indexes_, session_.GetContext().GetEnvironment()));
-    }
-    ASSIGN_OR_RETURN(const bool is_current, target->LockTable(session_));
-    return is_current ? target.get() : nullptr;
+  Result<Outcome> InsertRow(const SourceChange& change) {
+    RETURN_IF_ERROR(WriteRow(CommandKind::kInsert, /*old_row=*/nullptr, change).GetStatus());
+    return Outcome::kApplied;
   }
 
-  // Returns the table or partition that would store `row`, or null.
-  const Table* RouteRow(RowView row) const {
-    if (table_.partition_column_index < 0) return &table_;
-    const ObjectId parent_id = table_.IsPartition() ? table_.partition_bound.parent_id : table_.id;
-    const Table* partition =
-        catalog_->GetPartitions(parent_id).FindByValue(row[table_.partition_column_index]);
-    return table_.IsPartitioned() || partition == &table_ ? partition : nullptr;
+  // As RowWriter::WriteRow, with the values of new_row_.
+  Result<bool> WriteRow(CommandKind command, const RowFinder* old_row, const SourceChange& change) {
+    const std::span<const int> indexes = std::span(source_indexes_).first(change.new_row.size());
+    std::unique_ptr<RowWriter>& writer = writers_[command];
+    if (!writer) {
+      ASSIGN_OR_RETURN(writer, RowWriter::Create(session_, *catalog_, command, table_, indexes));
+    }
+    values_.resize(indexes.size());
+    for (size_t index = 0; index < indexes.size(); ++index) {
+      values_[index] = change.new_row[index].is_omitted ? old_row->GetRow()[indexes[index]]
+                                                        : new_row_[indexes[index]];
+    }
+    used_writer_ = writer.get();
+    return writer->WriteRow(old_row, values_);
+  }
+
+  Status CheckIdentityIsUsable() const {
+    if (needs_unique_key_) {
+      const Index* index = FindLookupIndex(table_, identity_indexes_);
+      if (index != nullptr && index->is_unique) return {};
+      return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                       "on the source, the replica identity of a partition lacks columns of that "
+                       "of table \"{}\"",
+                       table_.name)
+          .WithHint(
+              "Give each partition the replica identity of its partitioned table, and subscribe "
+              "again with empty tables.");
+    }
+    if (!identity_indexes_.empty()) return {};
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "the source of table \"{}\" has no replica identity", table_.name);
   }
 
   // Returns null if there is no such row, or if the catalog has changed.
-  Result<ApplyTarget*> LockOldRow(RowView identity, const RowLockRequest& request) {
-    if (identity_indexes_.empty()) {
-      return MakeError(StatusCode::kObjectNotInPrerequisiteState,
-                       "the source of table \"{}\" has no replica identity", table_.name);
+  Result<const RowFinder*> LockOldRow(RowView identity, const RowLockRequest& request) {
+    RETURN_IF_ERROR(CheckIdentityIsUsable());
+    absl::InlinedVector<const Table*, 1> tables;
+    if (!table_.IsPartitioned()) {
+      tables.push_back(&table_);
+    } else if (std::ranges::count(identity_indexes_, table_.partition_column_index) == 0) {
+      std::ranges::copy(catalog_->GetPartitions(table_.id).ListAll(), std::back_inserter(tables));
+    } else if (const Table* partition = FindPartition(identity)) {
+      tables.push_back(partition);
     }
-    absl::InlinedVector<const Table*, 1> candidates;
-    if (table_.IsPartitioned() &&
-        std::ranges::count(identity_indexes_, table_.partition_column_index) == 0) {
-      std::ranges::copy(catalog_->GetPartitions(table_.id).ListAll(),
-                        std::back_inserter(candidates));
-    } else if (const Table* table = table_.IsPartitioned() ? RouteRow(identity) : &table_) {
-      candidates.push_back(table);
+    absl::InlinedVector<RowFinder*, 1> finders;
+    for (const Table* table : tables) {
+      if (table != &table_) {
+        ASSIGN_OR_RETURN(const bool is_current,
+                         session_.LockTable(table->id, TableLockMode::kRowExclusive));
+        if (!is_current) return nullptr;
+      }
+      finders.push_back(&finders_.try_emplace(table->id, *table, identity_indexes_).first->second);
     }
-    for (const Table* table : candidates) {
-      ASSIGN_OR_RETURN(ApplyTarget* const target, LockTarget(*table));
-      if (target == nullptr) break;
-      ASSIGN_OR_RETURN(const bool is_found,
-                       target->GetFinder().LockRow(session_.GetStatement(), identity, request));
-      if (is_found) return target;
+    ASSIGN_OR_RETURN(const RowFinder* const finder,
+                     RowFinder::LockRow(session_.GetStatement(), finders, identity, request));
+    if (finder == nullptr) return nullptr;
+    has_large_row_ |= finder->GetRowSizeBytes() >= kLargeValueSizeBytes;
+    // Release 0.4.0 stored such rows. The plan would write the keyspaces of two partitions.
+    if (table_.IsPartitioned() && FindPartition(finder->GetRow()) != &finder->GetTable()) {
+      return MakeConflictError(StatusCode::kDataCorrupted, "has a row in the wrong partition",
+                               identity)
+          .WithHint("Subscribe again with empty tables.");
     }
-    return nullptr;
+    return finder;
   }
 
-  // Inserts new_row_, or replaces the row that `old_target` has found.
-  Result<Outcome> WriteNewRow(ApplyTarget* old_target) {
-    const Table* table = RouteRow(new_row_);
-    if (table == nullptr)
-      return MakeConflictError(StatusCode::kCheckViolation, "has no partition for a row", new_row_);
-    ASSIGN_OR_RETURN(ApplyTarget* const target, LockTarget(*table));
-    if (target == nullptr) return Outcome::kCatalogChanged;
-    if (old_target != nullptr && old_target != target)
-      RETURN_IF_ERROR(old_target->DeleteFoundRow(session_, table));
-    RETURN_IF_ERROR(old_target == target
-                        ? target->UpdateFoundRow(session_, new_row_)
-                        : target->InsertRow(session_, new_row_, old_target != nullptr));
-    return Outcome::kApplied;
+  const Table* FindPartition(RowView row) const {
+    return catalog_->GetPartitions(table_.id).FindByValue(row[table_.partition_column_index]);
   }
 
   Status MakeConflictError(StatusCode code, std::string_view cause, RowView row) const {
@@ -285,18 +225,26 @@ class TableApplier::CompiledTable {
   ApplySession& session_;
   const std::shared_ptr<const Catalog> catalog_;
   const Table& table_;
+  const bool needs_unique_key_;
   std::vector<int> source_indexes_;  // The local column of each source column.
   std::vector<int> identity_indexes_;
-  absl::flat_hash_map<ObjectId, std::unique_ptr<ApplyTarget>> targets_;
+  absl::node_hash_map<ObjectId, RowFinder> finders_;  // By table or partition.
+  absl::flat_hash_map<CommandKind, std::unique_ptr<RowWriter>> writers_;
+  RowWriter* used_writer_ = nullptr;  // By the current change.
+  bool has_large_row_ = false;
   Arena arena_;
   EvaluationContext evaluation_;
   std::vector<Value> old_row_;
   std::vector<Value> new_row_;
+  std::vector<Value> values_;  // Parallel to source_indexes_.
 };
 
 TableApplier::TableApplier(ApplySession& session, ObjectId table_id,
-                           std::vector<SourceColumn> columns)
-    : session_(session), table_id_(table_id), columns_(std::move(columns)) {}
+                           std::vector<SourceColumn> columns, bool needs_unique_key)
+    : session_(session),
+      table_id_(table_id),
+      columns_(std::move(columns)),
+      needs_unique_key_(needs_unique_key) {}
 
 TableApplier::~TableApplier() = default;
 
@@ -310,22 +258,27 @@ Result<bool> TableApplier::ApplyChange(SourceChange& change, ApplyMode mode) {
                      "expected a row with {} values from the source", columns_.size());
   }
   for (size_t index = 0; !is_delete && index < change.old_row.size(); ++index) {
-    if (change.new_row[index].is_omitted && columns_[index].is_identity)
+    // An omitted value is not NULL, which also stands for a column that the old row lacks.
+    if (change.new_row[index].is_omitted && !change.old_row[index].is_null)
       change.new_row[index] = change.old_row[index];
   }
-  RETURN_IF_ERROR(session_.GetStatement().CheckInterrupts());
+  RETURN_IF_ERROR(session_.BeginStatement());
   if (const uint64_t number = session_.GetTransactionNumber();
       std::exchange(locked_transaction_number_, number) != number)
     RETURN_IF_ERROR(session_.LockTable(table_id_, TableLockMode::kRowExclusive).GetStatus());
   while (true) {
     if (!compiled_table_ || !compiled_table_->IsCurrent()) {
       ASSIGN_OR_RETURN(const Table* table, session_.GetTable(table_id_));
-      RETURN_IF_ERROR(CheckTableIsNotBeingCopied(*session_.GetCatalog(), *table,
-                                                 session_.GetSubscription().id));
-      compiled_table_ = std::make_unique<CompiledTable>(session_, *table);
+      RETURN_IF_ERROR(session_.CheckSubscriptionOwner());
+      RETURN_IF_ERROR(CheckTableAcceptsChanges(*session_.GetCatalog(), *table));
+      compiled_table_ = std::make_unique<CompiledTable>(session_, *table, needs_unique_key_);
       RETURN_IF_ERROR(compiled_table_->MapColumns(columns_));
     }
     ASSIGN_OR_RETURN(const auto outcome, compiled_table_->ApplyChange(change, mode));
+    if (compiled_table_->HasLargeRow()) {
+      session_.RecordLargeRow();
+      DiscardCompiledTable();  // Frees its copies of the row.
+    }
     if (outcome != CompiledTable::Outcome::kCatalogChanged)
       return outcome == CompiledTable::Outcome::kApplied;
   }

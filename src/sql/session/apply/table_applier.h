@@ -11,17 +11,18 @@ enum class ApplyMode : uint8_t {
   kResumedCopy,  // An insert of an equal row does nothing.
 };
 
-// Applies the changes of one source table to a local table, without foreign keys and triggers.
+// Applies each change of one source table to a local table, as a statement of that table's owner.
 class TableApplier {
  public:
-  TableApplier(ApplySession& session, ObjectId table_id, std::vector<SourceColumn> columns);
+  // With `needs_unique_key`, the identity columns can be equal in different rows of the source, so
+  // they select a row only if the local table has a unique key among them.
+  TableApplier(ApplySession& session, ObjectId table_id, std::vector<SourceColumn> columns,
+               bool needs_unique_key = false);
   ~TableApplier();
 
-  const std::vector<SourceColumn>& GetColumns() const { return columns_; }
-
-  // Requires a transaction, which must not commit after an error. Replaces the omitted fields that
-  // the old row has. In kPartial, returns false if a missing row has got a new identity, and
-  // change.new_row is too incomplete to insert it.
+  // Requires a transaction, which must not commit after an error, and which gets the checks of
+  // deferrable keys. Replaces the omitted fields that the old row has. In kPartial, returns false
+  // if a missing row has got a new identity, and change.new_row is too incomplete to insert it.
   Result<bool> ApplyChange(SourceChange& change, ApplyMode mode);
 
   void DiscardCompiledTable();
@@ -32,6 +33,7 @@ class TableApplier {
   ApplySession& session_;
   const ObjectId table_id_;
   const std::vector<SourceColumn> columns_;
+  const bool needs_unique_key_;
   uint64_t locked_transaction_number_ = 0;
   std::unique_ptr<CompiledTable> compiled_table_;
 };
