@@ -32,10 +32,13 @@ std::string FormatRangeSource(const SourceTable& table, std::string_view column_
   size_t index = 0;
   for (; index < std::min(lower.size(), upper.size()) && lower[index] == upper[index]; ++index)
     text += fmt::format(" AND {} = {}", names[index], lower[index]);
+  const auto format_suffix = [&](std::span<const std::string> parts) {
+    const std::string suffix = absl::StrJoin(parts.subspan(index), ", ");
+    return index + 1 == parts.size() ? suffix : '(' + suffix + ')';
+  };
   const auto add_bound = [&](std::string_view comparison, std::span<const std::string> values) {
-    if (index >= values.size()) return;
-    text += fmt::format(" AND ({}) {} ({})", absl::StrJoin(std::span(names).subspan(index), ", "),
-                        comparison, absl::StrJoin(values.subspan(index), ", "));
+    if (index < values.size())
+      text += fmt::format(" AND {} {} {}", format_suffix(names), comparison, format_suffix(values));
   };
   add_bound(">", lower);
   add_bound("<=", upper);
