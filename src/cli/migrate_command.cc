@@ -1,4 +1,6 @@
 #include "cli/command.h"
+#include "cli/migration_pairing.h"
+#include "cli/migration_replication.h"
 #include "cli/migration_steps.h"
 
 namespace tallydb::cli {
@@ -31,36 +33,25 @@ std::string CheckMigrationName(const std::string& name) {
 
 Result<MigrationSides> ConnectSides(const MigrateOptions& options, bool takes_locks = true) {
   MigrationSides sides;
-  ASSIGN_OR_RETURN(sides.source, MigrationSide::Connect("source", options.source, options.name));
-  ASSIGN_OR_RETURN(sides.target, MigrationSide::Connect("target", options.target, options.name));
-  if (takes_locks) {
-    RETURN_IF_ERROR(sides.source.LockMigration());
-    RETURN_IF_ERROR(sides.target.LockMigration());
-  }
+  ASSIGN_OR_RETURN(sides.source,
+                   MigrationSide::Connect("source", options.source, options.name, takes_locks));
+  ASSIGN_OR_RETURN(sides.target,
+                   MigrationSide::Connect("target", options.target, options.name, takes_locks));
+  if (takes_locks) RETURN_IF_ERROR(AdoptLegacyMigration(sides.source, sides.target));
   return sides;
 }
 
 // Makes `sides.target` the side that receives the changes.
-Status OrientSides(MigrationSides& sides) {
-  ASSIGN_OR_RETURN(const MigrationState source_state, sides.source.FetchState());
-  ASSIGN_OR_RETURN(const MigrationState target_state, sides.target.FetchState());
-  if (source_state == MigrationState::kSynchronized ||
-      target_state == MigrationState::kSynchronized)
-    return {StatusCode::kObjectNotInPrerequisiteState, "a cutover is incomplete; repeat it"};
-  ASSIGN_OR_RETURN(const bool is_reversed, sides.source.IsSubscribedTo(sides.target));
-  const bool is_source_fenced =
-      source_state == MigrationState::kPassive || source_state == MigrationState::kFinished;
-  if (is_reversed || source_state == MigrationState::kFinished ||
-      (is_source_fenced &&
-       (target_state == MigrationState::kActive || target_state == MigrationState::kNone)))
-    std::swap(sides.source, sides.target);
-  return {};
-}
-
 Result<MigrationSides> ConnectToRunningMigration(const MigrateOptions& options, bool takes_locks) {
   ASSIGN_OR_RETURN(MigrationSides sides, ConnectSides(options, takes_locks));
-  RETURN_IF_ERROR(OrientSides(sides));
-  ASSIGN_OR_RETURN(const bool is_subscribed, sides.target.IsSubscribedTo(sides.source));
+  if (IsLegacyMigration(sides.source, sides.target))
+    return ConnectToRunningMigration(options, true);
+  RETURN_IF_ERROR(CheckSidesArePaired(sides.source, sides.target));
+  if (sides.target.GetState() == MigrationState::kActive) std::swap(sides.source, sides.target);
+  if (sides.source.GetState() != MigrationState::kActive)
+    return Status(StatusCode::kObjectNotInPrerequisiteState,
+                  "a cutover is incomplete, and both sides refuse writes; repeat it");
+  ASSIGN_OR_RETURN(const bool is_subscribed, IsSubscribedTo(sides.target, sides.source));
   if (is_subscribed) return sides;
   return MakeError(StatusCode::kUndefinedObject, "neither side has the subscription \"{}\"",
                    options.name);
@@ -83,13 +74,17 @@ Status RunMigrateCompare(const MigrateOptions& options) {
 }
 
 Status RunMigrateCutover(const MigrateOptions& options) {
-  ASSIGN_OR_RETURN(MigrationSides sides, ConnectSides(options));
-  return CutOver(sides.source, sides.target, options.GetTimeout());
+  ASSIGN_OR_RETURN(MigrationSide source, MigrationSide::Connect("source", options.source,
+                                                                options.name, /*takes_lock=*/true));
+  // The source alone can cancel an interrupted cutover.
+  auto target = MigrationSide::Connect("target", options.target, options.name, /*takes_lock=*/true);
+  const Status status = target.IsOk() ? AdoptLegacyMigration(source, *target) : target.GetStatus();
+  if (!status.IsOk()) return HandleCutoverFailure(source, status);
+  return CutOver(source, *target, options.GetTimeout());
 }
 
 Status RunMigrateFinish(const MigrateOptions& options) {
   ASSIGN_OR_RETURN(MigrationSides sides, ConnectSides(options));
-  RETURN_IF_ERROR(OrientSides(sides));
   return FinishMigration(sides.source, sides.target);
 }
 
@@ -104,12 +99,12 @@ void RegisterMigrateCommand(CLI::App& app) {
     MigrateOptions& options = BindCommand(command, run);
     command
         .add_option("--source", options.source,
-                    "A superuser's connection string, which the target also uses")
+                    "A superuser's connection string, whose address the target also uses")
         ->envname("TALLYDB_MIGRATE_SOURCE")
         ->required();
     command
         .add_option("--target", options.target,
-                    "A superuser's connection string, which the source also uses")
+                    "A superuser's connection string, whose address the source also uses")
         ->envname("TALLYDB_MIGRATE_TARGET")
         ->required();
     command

@@ -1,5 +1,8 @@
 #include <future>
+#include <numeric>
 
+#include "cli/migration_checks.h"
+#include "cli/migration_replication.h"
 #include "cli/migration_steps.h"
 #include "sql/types/text_format.h"
 
@@ -8,6 +11,9 @@ namespace {
 
 constexpr uint64_t kRangeRowCount = 250'000;
 constexpr size_t kMaximumPrintedDifferenceCount = 20;
+constexpr size_t kMaximumLockAttemptCount = 50;
+constexpr int kCutoverJobCount = 4;
+constexpr Duration kFencedReadTimeout = std::chrono::seconds(30);
 
 using Connections = std::vector<sql::SourceConnection>;
 
@@ -15,6 +21,13 @@ using Connections = std::vector<sql::SourceConnection>;
 struct SnapshotPair {
   Connections publisher;
   Connections subscriber;
+};
+
+// One table as each side defines it, with the generated columns.
+struct TablePair {
+  sql::SourceTable published;
+  sql::SourceTable subscribed;
+  bool has_equal_types = false;
 };
 
 Result<Connections> OpenSnapshot(MigrationSide& side, int connection_count) {
@@ -47,7 +60,7 @@ Result<SnapshotPair> TakeSnapshotsWhilePaused(MigrationSide& publisher, Migratio
     pair.publisher = std::move(snapshot.connections);
     const std::string lsn = sql::FormatLsn(snapshot.lsn);
     RETURN_IF_ERROR(set_pause(lsn));
-    RETURN_IF_ERROR(subscriber.WaitForPosition(lsn, std::chrono::seconds(60)));
+    RETURN_IF_ERROR(WaitForPosition(subscriber, lsn, std::chrono::seconds(60)));
     ASSIGN_OR_RETURN(pair.subscriber, OpenSnapshot(subscriber, job_count));
     ASSIGN_OR_RETURN(
         const bool is_at_snapshot,
@@ -60,25 +73,44 @@ Result<SnapshotPair> TakeSnapshotsWhilePaused(MigrationSide& publisher, Migratio
         "the pause of the subscription has expired; end the long transactions of the {}",
         publisher.GetLabel());
   }();
-  const Status resume_status = set_pause("none");
+  const Status resume_status = ResumeSubscription(subscriber);
   RETURN_IF_ERROR(status);
   RETURN_IF_ERROR(resume_status);
   return pair;
 }
 
+// Opens a transaction that blocks the writers of `tables`. After a deadlock, it requests that table
+// first, and so adopts the order of the writers.
+Status BlockWriters(MigrationSide& side, const std::vector<TablePair>& tables) {
+  std::vector<std::string> statements;
+  statements.reserve(tables.size());
+  for (const TablePair& table : tables)
+    statements.push_back(fmt::format("LOCK TABLE {} IN SHARE MODE", table.published.FormatName()));
+  for (size_t attempt_count = 1;; ++attempt_count) {
+    Status status = side.BeginTransaction();
+    auto statement = statements.begin();
+    while (status.IsOk() && statement != statements.end()) status = side.RunQuery(*statement++);
+    if (status.GetCode() != StatusCode::kDeadlockDetected ||
+        attempt_count == kMaximumLockAttemptCount)
+      return status;
+    std::rotate(statements.begin(), statement - 1, statement);
+  }
+}
+
 // PostgreSQL cannot stop at a position, so the publisher's writers wait until it has caught up.
 Result<SnapshotPair> TakeSnapshotsWhileLocked(MigrationSide& publisher, MigrationSide& subscriber,
-                                              const MigratedTables& migrated, int job_count) {
-  std::string script =
-      fmt::format("BEGIN; SET LOCAL lock_timeout = {};", kFenceLockTimeout.count());
-  for (const sql::SourceTable& table : migrated.tables)
-    script += fmt::format("LOCK TABLE {} IN SHARE MODE;", table.FormatName());
-  RETURN_IF_ERROR(publisher.RunQuery(script));
+                                              const std::vector<TablePair>& tables, int job_count) {
+  RETURN_IF_ERROR(BlockWriters(publisher, tables));
   SnapshotPair pair;
-  ASSIGN_OR_RETURN(pair.publisher, OpenSnapshot(publisher, job_count));
-  RETURN_IF_ERROR(subscriber.WaitForCommits(publisher, 2 * kFenceLockTimeout));
-  ASSIGN_OR_RETURN(pair.subscriber, OpenSnapshot(subscriber, job_count));
-  RETURN_IF_ERROR(publisher.RunQuery("ROLLBACK"));
+  const Status status = [&]() -> Status {
+    ASSIGN_OR_RETURN(pair.publisher, OpenSnapshot(publisher, job_count));
+    RETURN_IF_ERROR(WaitForCommits(subscriber, publisher, 2 * kFenceLockTimeout));
+    ASSIGN_OR_RETURN(pair.subscriber, OpenSnapshot(subscriber, job_count));
+    return {};
+  }();
+  const Status unlock_status = publisher.RunQuery("ROLLBACK");
+  RETURN_IF_ERROR(status);
+  RETURN_IF_ERROR(unlock_status);
   return pair;
 }
 
@@ -99,7 +131,8 @@ Result<RowDigest> ReadDigest(client::Connection& connection, std::string_view co
   }
 }
 
-// Returns the first key column if its type has one order on every server, or an empty string.
+// Returns the first key column if its type has one order on every server, or an empty string. Both
+// sides must have that type.
 Result<std::string> FindRangeColumn(client::Connection& connection, const sql::SourceTable& table) {
   ASSIGN_OR_RETURN(const sql::SourceKey key, sql::FetchSourceKey(connection, table));
   if (key.column_names.empty()) return std::string();
@@ -114,7 +147,7 @@ Result<std::string> FindRangeColumn(client::Connection& connection, const sql::S
 // Each worker compares one range at a time.
 class RangeComparison {
  public:
-  explicit RangeComparison(const MigratedTables& migrated) : tables_(migrated.tables) {}
+  explicit RangeComparison(const std::vector<TablePair>& tables) : tables_(tables) {}
 
   Status CompareTables(const SnapshotPair& pair) {
     std::vector<std::future<Status>> workers;
@@ -135,8 +168,9 @@ class RangeComparison {
       RETURN_IF_ERROR(worker.get());
     }
     if (difference_count_ > 0)
-      return MakeError(StatusCode::kDataCorrupted, "the sides differ: range_count={}",
-                       difference_count_);
+      return MakeError(StatusCode::kDataCorrupted,
+                       "the sides differ: range_count={}, first in table {}", difference_count_,
+                       first_different_name_);
     fmt::print("{} rows of {} tables are equal.\n", row_count_, tables_.size());
     return {};
   }
@@ -144,11 +178,13 @@ class RangeComparison {
  private:
   Status RunWorker(client::Connection& publisher, client::Connection& subscriber) {
     for (std::unique_lock lock(mutex_); table_index_ < tables_.size();) {
-      const sql::SourceTable& table = tables_[table_index_];
+      const TablePair& pair = tables_[table_index_];
+      const sql::SourceTable& table = pair.published;
       sql::CopyRange range{.lower_bound = next_lower_bound_};
       if (!range.lower_bound) {
         ASSIGN_OR_RETURN(column_name_, FindRangeColumn(publisher, table));
       }
+      if (!pair.has_equal_types) column_name_.clear();
       if (!column_name_.empty()) {
         ASSIGN_OR_RETURN(range.upper_bound, sql::FetchRangeEnd(publisher, table, column_name_,
                                                                range.lower_bound, kRangeRowCount));
@@ -156,11 +192,13 @@ class RangeComparison {
       next_lower_bound_ = range.upper_bound;
       if (!range.upper_bound) ++table_index_;
       const std::string command = table.FormatCopyCommand(column_name_, range);
+      const std::string subscriber_command = pair.subscribed.FormatCopyCommand(column_name_, range);
       lock.unlock();
       ASSIGN_OR_RETURN(const RowDigest expected, ReadDigest(publisher, command));
-      ASSIGN_OR_RETURN(const RowDigest actual, ReadDigest(subscriber, command));
+      ASSIGN_OR_RETURN(const RowDigest actual, ReadDigest(subscriber, subscriber_command));
       lock.lock();
       row_count_ += expected.row_count;
+      if (actual != expected && difference_count_ == 0) first_different_name_ = table.FormatName();
       if (actual == expected || ++difference_count_ > kMaximumPrintedDifferenceCount) continue;
       fmt::print("The publisher has {} rows and the subscriber {}, which differ, in: {}\n",
                  expected.row_count, actual.row_count, command);
@@ -168,27 +206,97 @@ class RangeComparison {
     return {};
   }
 
-  const std::vector<sql::SourceTable>& tables_;
+  const std::vector<TablePair>& tables_;
   std::mutex mutex_;
   size_t table_index_ = 0;  // Of the next range, as are the two members below.
   std::string column_name_;
   std::optional<std::string> next_lower_bound_;
   uint64_t row_count_ = 0;
   size_t difference_count_ = 0;
+  std::string first_different_name_;
 };
+
+sql::SourceTable DescribeComparedTable(const MigratedTable& migrated) {
+  sql::SourceTable table{.oid = migrated.table->oid,
+                         .schema_name = migrated.table->schema_name,
+                         .name = migrated.table->name,
+                         .is_partitioned = migrated.table->is_partitioned,
+                         .row_filter = migrated.row_filter};
+  for (const SideColumn& column : migrated.table->columns)
+    table.column_names.push_back(column.name);
+  return table;
+}
+
+// Compares the migrated tables at `indexes`, and then records the versions of all. The versions
+// precede the snapshots, so later DDL is still detected.
+Status CompareAndRecordTables(const SideSchema& published, const SideSchema& subscribed,
+                              const std::vector<size_t>& indexes, bool is_fenced, int job_count) {
+  MigrationSide& publisher = published.GetSide();
+  MigrationSide& subscriber = subscribed.GetSide();
+  std::vector<TablePair> tables;
+  for (const size_t index : indexes) {
+    const MigratedTable& left = published.GetMigratedTables()[index];
+    const MigratedTable& right = subscribed.GetMigratedTables()[index];
+    tables.push_back({DescribeComparedTable(left), DescribeComparedTable(right),
+                      std::ranges::equal(left.table->columns, right.table->columns, {},
+                                         &SideColumn::type, &SideColumn::type)});
+  }
+  SnapshotPair pair;
+  if (is_fenced) {
+    ASSIGN_OR_RETURN(pair.publisher, OpenSnapshot(publisher, job_count));
+    ASSIGN_OR_RETURN(pair.subscriber, OpenSnapshot(subscriber, job_count));
+    // A server that hangs must not keep the fence closed.
+    for (const Connections* connections : {&pair.publisher, &pair.subscriber}) {
+      for (const auto& connection : *connections)
+        connection->SetResponseTimeout(kFencedReadTimeout);
+    }
+  } else {
+    ASSIGN_OR_RETURN(pair,
+                     subscriber.IsTallyDb()
+                         ? TakeSnapshotsWhilePaused(publisher, subscriber, job_count)
+                         : TakeSnapshotsWhileLocked(publisher, subscriber, tables, job_count));
+  }
+  RETURN_IF_ERROR(RangeComparison(tables).CompareTables(pair));
+  for (const SideSchema* schema : {&published, &subscribed}) {
+    MigrationRecord record = schema->GetSide().GetRecord();
+    record.tables = schema->RecordTables();
+    RETURN_IF_ERROR(schema->GetSide().StoreRecord(std::move(record)));
+  }
+  return {};
+}
 
 }  // namespace
 
 Status CompareSides(MigrationSide& publisher, MigrationSide& subscriber, int job_count,
                     Duration timeout) {
-  ASSIGN_OR_RETURN(const MigratedTables migrated, publisher.FetchTables());
-  RETURN_IF_ERROR(CheckTablesAreCopied(subscriber, migrated));
-  RETURN_IF_ERROR(subscriber.WaitForCommits(publisher, timeout));
-  ASSIGN_OR_RETURN(const SnapshotPair pair,
-                   subscriber.GetServer().IsTallyDb()
-                       ? TakeSnapshotsWhilePaused(publisher, subscriber, job_count)
-                       : TakeSnapshotsWhileLocked(publisher, subscriber, migrated, job_count));
-  return RangeComparison(migrated).CompareTables(pair);
+  RETURN_IF_ERROR(ResumeSubscription(subscriber));
+  ASSIGN_OR_RETURN(const SideSchema published, SideSchema::FetchMigrated(publisher));
+  RETURN_IF_ERROR(CompleteCopy(published, subscriber));
+  ASSIGN_OR_RETURN(const SideSchema subscribed, SideSchema::FetchMigrated(subscriber));
+  RETURN_IF_ERROR(CheckTableSets({publisher, published}, {subscriber, subscribed}));
+  RETURN_IF_ERROR(WaitForCommits(subscriber, publisher, timeout));
+  std::vector<size_t> indexes(published.GetMigratedTables().size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  return CompareAndRecordTables(published, subscribed, indexes, /*is_fenced=*/false, job_count);
+}
+
+Status CompareChangedTables(const SideSchema& published, const SideSchema& subscribed,
+                            bool is_fenced) {
+  std::set<size_t> indexes;
+  for (const SideSchema* schema : {&published, &subscribed}) {
+    std::map<std::string, std::string> versions;
+    for (const RecordedTable& table : schema->GetSide().GetRecord().tables)
+      versions[table.FormatName()] = table.version;
+    const std::vector<RecordedTable> tables = schema->RecordTables();
+    for (size_t index = 0; index < tables.size(); ++index) {
+      if (tables[index].version != versions[tables[index].FormatName()] ||
+          (is_fenced && CanRowsDiverge(published, subscribed, index)))
+        indexes.insert(index);
+    }
+  }
+  if (indexes.empty()) return {};
+  return CompareAndRecordTables(published, subscribed, {indexes.begin(), indexes.end()}, is_fenced,
+                                kCutoverJobCount);
 }
 
 }  // namespace tallydb::cli

@@ -1,8 +1,11 @@
-#include <absl/strings/str_join.h>
-
 #include "base/fiber.h"
+#include "cli/migration_checks.h"
+#include "cli/migration_fence.h"
+#include "cli/migration_foreign_keys.h"
+#include "cli/migration_pairing.h"
+#include "cli/migration_replication.h"
+#include "cli/migration_sequences.h"
 #include "cli/migration_steps.h"
-#include "sql/types/text_format.h"
 
 namespace tallydb::cli {
 namespace {
@@ -11,60 +14,51 @@ constexpr Duration kWriterPollInterval = std::chrono::milliseconds(10);
 constexpr Duration kQuietDuration = std::chrono::milliseconds(200);
 constexpr Duration kFencedApplyTimeout = std::chrono::seconds(5);
 
-// Creates the publication of the reverse direction, and tests its subscription.
-Result<MigratedTables> PrepareReverseDirection(MigrationSide& source, MigrationSide& target,
-                                               const MigratedTables& migrated) {
-  std::vector<std::string> clauses;
-  for (const sql::SourceTable& table : migrated.tables) {
-    if (!migrated.are_all_tables)
-      clauses.push_back(table.FormatName() +
-                        (table.row_filter.empty() ? "" : " WHERE (" + table.row_filter + ")"));
-  }
-  RETURN_IF_ERROR(target.CreatePublication(clauses));
-  RETURN_IF_ERROR(source.RunQuery(
-      fmt::format("BEGIN; {}; ROLLBACK",
-                  source.FormatSubscription(
-                      target, "enabled = false, create_slot = false, copy_data = false"))));
-  return target.FetchTables();
+struct CutoverPlan {
+  SideSchema source;
+  SideSchema target;
+  std::vector<SequencePair> sequences;
+};
+
+// DDL is not replicated, so every check of `start` is repeated.
+Result<CutoverPlan> PlanCutover(MigrationSide& source, MigrationSide& target) {
+  CutoverPlan plan;
+  ASSIGN_OR_RETURN(plan.source, SideSchema::FetchMigrated(source));
+  RETURN_IF_ERROR(CompleteCopy(plan.source, target));
+  ASSIGN_OR_RETURN(plan.target, SideSchema::FetchMigrated(target));
+  const CheckedSide checked_source{source, plan.source};
+  const CheckedSide checked_target{target, plan.target};
+  RETURN_IF_ERROR(source.GetRecord().is_origin ? CheckTables(checked_source, checked_target)
+                                               : CheckTables(checked_target, checked_source));
+  RETURN_IF_ERROR(PreparePublication(plan.source));
+  RETURN_IF_ERROR(PreparePublication(plan.target));
+  ASSIGN_OR_RETURN(plan.sequences, MatchSequences(plan.source, plan.target));
+  return plan;
 }
 
-// DDL is not replicated.
-Status CheckTablesMatch(MigrationSide& source, MigrationSide& target,
-                        const MigratedTables& target_tables) {
-  ASSIGN_OR_RETURN(const MigratedTables migrated, source.FetchTables());
-  RETURN_IF_ERROR(CheckTablesAreCopied(target, migrated));
-  const auto [source_table, target_table] = std::ranges::mismatch(
-      migrated.tables, target_tables.tables, [](const auto& left, const auto& right) {
-        return left.FormatName() == right.FormatName() &&
-               std::ranges::is_permutation(left.column_names, right.column_names);
-      });
-  if (source_table == migrated.tables.end() && target_table == target_tables.tables.end())
-    return {};
-  return MakeError(
-      StatusCode::kObjectNotInPrerequisiteState,
-      "the two sides have different tables or columns at table {}",
-      (target_table != target_tables.tables.end() ? target_table : source_table)->FormatName());
+// Returns a query for a subscription that writes the migrated tables, in a partition or its parent.
+std::string FormatSubscriptionWriterQuery(const SideSchema& schema) {
+  return fmt::format(
+      "SELECT 'the subscription ' || subname || ', which the fence cannot stop' "
+      "FROM pg_subscription s JOIN pg_subscription_rel ON srsubid = s.oid "
+      "WHERE subenabled AND srrelid IN ({})",
+      FormatOidList(schema.ListMigratedOids(/*includes_ancestors=*/true)));
 }
 
 // A writer that this misses is refused by the fence.
-Status WaitUntilWritersStop(MigrationSide& source, const MigratedTables& migrated,
-                            Duration timeout) {
-  std::string oids = "0";
-  for (const sql::SourceTable& table : migrated.tables) oids += fmt::format(", {}", table.oid);
+Status WaitUntilWritersStop(const SideSchema& schema, Duration timeout) {
   const std::string query = fmt::format(
       "SELECT 'the prepared transaction ' || quote_literal(gid) FROM pg_prepared_xacts "
-      "WHERE database = current_database() UNION ALL "
-      "SELECT 'the subscription ' || subname || ', which the fence cannot stop' "
-      "FROM pg_subscription s JOIN pg_subscription_rel ON srsubid = s.oid "
-      "WHERE subenabled AND srrelid IN ({0}) UNION ALL "
+      "WHERE database = current_database() UNION ALL {} UNION ALL "
       "SELECT 'a writer with process id ' || pid FROM pg_locks JOIN pg_database d "
       "ON d.oid = database WHERE datname = current_database() AND mode = 'RowExclusiveLock' "
-      "AND pid IS NOT NULL AND relation IN ({0}) LIMIT 1",
-      oids);
+      "AND pid IS NOT NULL AND relation IN ({}) LIMIT 1",
+      FormatSubscriptionWriterQuery(schema),
+      FormatOidList(schema.ListMigratedOids(/*includes_ancestors=*/false)));
   const MonotonicTime start_time = GetSystemMonotonicTime();
   for (MonotonicTime write_time = start_time;
        GetSystemMonotonicTime() < write_time + kQuietDuration; SleepFor(kWriterPollInterval)) {
-    ASSIGN_OR_RETURN(const std::string writer, source.QueryList(query));
+    ASSIGN_OR_RETURN(const std::string writer, schema.GetSide().QueryList(query));
     if (writer.empty()) continue;
     if (write_time == start_time)
       fmt::print(stderr, "Stop the writers of the source, and decide its prepared transactions\n");
@@ -75,151 +69,140 @@ Status WaitUntilWritersStop(MigrationSide& source, const MigratedTables& migrate
   return {};
 }
 
-Status CopySequences(MigrationSide& source, MigrationSide& target, bool are_all_tables) {
-  constexpr std::string_view kQuery =
-      "SELECT schemaname, sequencename, CASE WHEN increment_by > 0 THEN '<=' ELSE '>=' END FROM "
-      "pg_sequences WHERE schemaname !~ '^pg_temp_'";
-  ASSIGN_OR_RETURN(auto sequences, source.QueryRows(kQuery, 3));
-  if (!are_all_tables) {
-    ASSIGN_OR_RETURN(const auto target_sequences, target.QueryRows(kQuery, 3));
-    std::erase_if(sequences,
-                  [&](const auto& row) { return std::ranges::count(target_sequences, row) == 0; });
-  }
-  std::string reads;
-  for (std::vector<std::string>& row : sequences) {
-    row[0] = sql::QuoteRemoteName(row[0]) + '.' + sql::QuoteRemoteName(row[1]);
-    reads += fmt::format("SELECT last_value, is_called FROM {};", row[0]);
-  }
-  ASSIGN_OR_RETURN(const auto values, source.QueryRows(reads, 2));
-  std::string writes;
-  for (size_t index = 0; index < values.size(); ++index) {
-    const std::string value = sql::QuoteLiteral(values[index][0]);
-    writes += fmt::format("SELECT setval({}, {}, {})", sql::QuoteLiteral(sequences[index][0]),
-                          value, values[index][1] == "t");
-    // The target's other rows can have used higher values.
-    if (!are_all_tables)
-      writes +=
-          fmt::format(" FROM {0} WHERE last_value {1} {2} AND NOT (is_called AND last_value = {2})",
-                      sequences[index][0], sequences[index][2], value);
-    writes += ';';
-  }
-  return target.RunQuery(writes);
+// Does all that needs no fence. Returns the schema of the source.
+Result<SideSchema> PrepareCutover(MigrationSide& source, MigrationSide& target, Duration timeout) {
+  ASSIGN_OR_RETURN(const bool is_subscribed, IsSubscribedTo(target, source));
+  if (!is_subscribed)
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "the target does not follow the source in migration \"{}\"", target.GetName());
+  RETURN_IF_ERROR(ResumeSubscription(target));
+  RETURN_IF_ERROR(CheckSettings(source, target));
+  ASSIGN_OR_RETURN(CutoverPlan plan, PlanCutover(source, target));
+  RETURN_IF_ERROR(DropSlotAndRole(target));
+  RETURN_IF_ERROR(CreateSubscription(source, plan.target, /*copy_worker_count=*/{}));
+  RETURN_IF_ERROR(WaitForCommits(target, source, timeout));
+  RETURN_IF_ERROR(CompareChangedTables(plan.source, plan.target, /*is_fenced=*/false));
+  RETURN_IF_ERROR(CheckForeignKeys(plan.source, plan.target, /*has_rows=*/true));
+  RETURN_IF_ERROR(ProbeSlotCreation(target));
+  RETURN_IF_ERROR(WaitForCommits(target, source, timeout));
+  RETURN_IF_ERROR(WaitUntilWritersStop(plan.source, timeout));
+  return std::move(plan.source);
 }
 
-// Leaves both sides fenced, and `target` in kSynchronized. Sets `stop_time` before the fence.
-Status SynchronizeTarget(MigrationSide& source, MigrationSide& target, Duration timeout,
-                         MonotonicTime& stop_time) {
-  ASSIGN_OR_RETURN(const MigratedTables migrated, source.FetchTables());
-  RETURN_IF_ERROR(CheckTablesAreCopied(target, migrated));
-  ASSIGN_OR_RETURN(const MigratedTables target_tables,
-                   PrepareReverseDirection(source, target, migrated));
-  RETURN_IF_ERROR(CheckTablesMatch(source, target, target_tables));
-  RETURN_IF_ERROR(target.WaitForCommits(source, timeout));
-  RETURN_IF_ERROR(WaitUntilWritersStop(source, migrated, timeout));
-  stop_time = GetSystemMonotonicTime() - kQuietDuration;
-  RETURN_IF_ERROR(source.SetFence(migrated, MigrationState::kPassive));
-  Status status = target.WaitForCommits(source, kFencedApplyTimeout);
-  if (status.IsOk()) status = CheckTablesMatch(source, target, target_tables);
-  if (status.IsOk()) status = CopySequences(source, target, migrated.are_all_tables);
-  if (status.IsOk())
-    return target.RunQuery(target.FormatStateChange(MigrationState::kSynchronized));
-  RETURN_IF_ERROR(source.SetFence(migrated, MigrationState::kActive));
-  return status;
+// Has every step behind the fence that can fail while both servers run, and then the commit point.
+Status SynchronizeTarget(const SideSchema& fenced_schema, MigrationSide& target) {
+  MigrationSide& source = fenced_schema.GetSide();
+  RETURN_IF_ERROR(StopWrites(fenced_schema));
+  ASSIGN_OR_RETURN(const CutoverPlan plan, PlanCutover(source, target));
+  ASSIGN_OR_RETURN(const std::string writer,
+                   source.QueryList(FormatSubscriptionWriterQuery(plan.source) + " LIMIT 1"));
+  if (!writer.empty()) return MakeError(StatusCode::kObjectInUse, "the source has {}", writer);
+  if (plan.source.ListMigratedOids(true) != fenced_schema.ListMigratedOids(true))
+    return {StatusCode::kObjectInUse, "the tables of the source have changed during the cutover"};
+  RETURN_IF_ERROR(FenceSequences(source, plan.sequences, &SequencePair::source));
+  RETURN_IF_ERROR(WaitForCommits(target, source, kFencedApplyTimeout));
+  RETURN_IF_ERROR(CompareChangedTables(plan.source, plan.target, /*is_fenced=*/true));
+  RETURN_IF_ERROR(CheckForeignKeys(plan.source, plan.target, /*has_rows=*/true));
+  // The slot follows the last applied change, so none returns to its origin.
+  RETURN_IF_ERROR(CreateSlot(target));
+  ASSIGN_OR_RETURN(MigrationRecord record, TransferSequences(source, target, plan.sequences));
+  record.state = MigrationState::kSynchronized;
+  RETURN_IF_ERROR(target.StoreRecord(std::move(record)));
+  return source.StoreState(MigrationState::kPassive);
 }
 
-Status DropSubscription(MigrationSide& subscriber) {
-  return subscriber.RunQuery(
-      fmt::format(R"(DROP SUBSCRIPTION IF EXISTS "{}")", subscriber.GetName()));
-}
-
-// An interrupted CREATE SUBSCRIPTION can leave one. Fails if another server is using it.
-Status DropUnusedSlot(MigrationSide& publisher) {
-  return publisher.RunQuery(
-      fmt::format("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE "
-                  "slot_name = '{}' AND database = current_database()",
-                  publisher.GetName()));
-}
-
-// No change can return to its origin, because the two subscriptions never exist together.
-Status ReverseDirection(MigrationSide& source, MigrationSide& target) {
+// Follows the commit point. Needs no lock on a table, and no connection between the servers.
+Status ActivateTarget(MigrationSide& source, MigrationSide& target) {
   RETURN_IF_ERROR(DropSubscription(target));
-  ASSIGN_OR_RETURN(const bool is_reversed, source.IsSubscribedTo(target));
-  if (!is_reversed) {
-    RETURN_IF_ERROR(DropUnusedSlot(target));
-    RETURN_IF_ERROR(
-        source.RunQuery(source.FormatSubscription(target, "copy_data = false, disable_on_error")));
+  ASSIGN_OR_RETURN(const bool has_subscription, HasSubscription(source));
+  if (!has_subscription) {  // Release 0.4.0 has begun the cutover.
+    ASSIGN_OR_RETURN(const SideSchema schema, SideSchema::FetchMigrated(target));
+    RETURN_IF_ERROR(CreateSlot(target));
+    RETURN_IF_ERROR(CreateSubscription(source, schema, /*copy_worker_count=*/{}));
   }
-  ASSIGN_OR_RETURN(const MigratedTables migrated, target.FetchTables());
-  return target.SetFence(migrated, MigrationState::kActive);
+  RETURN_IF_ERROR(EnableSubscription(source, target));
+  return RestoreSequences(target, MigrationState::kActive);
+}
+
+// Removes what remains of the other direction. The outcome of the cutover does not depend on it.
+void RemoveUnusedDirection(MigrationSide& active, MigrationSide& follower) {
+  for (const Status& status :
+       {DisableFence(active), DropSubscription(active), DropSlotAndRole(follower)}) {
+    if (!status.IsOk())
+      fmt::print(stderr, "Repeat the cutover to remove unused triggers and slots: {}\n",
+                 status.GetMessage());
+  }
+}
+
+bool IsCutoverCommitted(const MigrationSide& source, const MigrationSide& target) {
+  return source.GetState() == MigrationState::kPassive &&
+         target.GetState() == MigrationState::kSynchronized;
 }
 
 Status RunCutoverSteps(MigrationSide& source, MigrationSide& target, Duration timeout) {
-  ASSIGN_OR_RETURN(const MigrationState source_state, source.FetchState());
-  ASSIGN_OR_RETURN(const MigrationState state, target.FetchState());
-  ASSIGN_OR_RETURN(const bool is_subscribed, target.IsSubscribedTo(source));
-  const bool is_source_fenced = source_state == MigrationState::kPassive;
-  if (state == MigrationState::kActive && is_source_fenced) {
+  // An interrupted cutover in the other direction.
+  RETURN_IF_ERROR(CancelCutover(target));
+  if (IsCutoverCommitted(target, source)) RETURN_IF_ERROR(ActivateTarget(target, source));
+
+  if (target.GetState() == MigrationState::kActive && source.GetRecord().IsFollower()) {
     fmt::print("The target already accepts writes.\n");
     return {};
   }
   MonotonicTime stop_time = GetSystemMonotonicTime();
-  if (state == MigrationState::kPassive && is_subscribed) {
-    RETURN_IF_ERROR(SynchronizeTarget(source, target, timeout, stop_time));
-  } else if (state != MigrationState::kSynchronized || !is_source_fenced) {
-    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
-                     "the target does not follow the source in migration \"{}\"", target.GetName());
+  if (!IsCutoverCommitted(source, target)) {
+    if (!target.GetRecord().IsFollower() || (source.GetState() != MigrationState::kActive &&
+                                             source.GetState() != MigrationState::kStopped))
+      return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                       "the target does not follow the source in migration \"{}\"",
+                       target.GetName());
+    ASSIGN_OR_RETURN(const SideSchema schema, PrepareCutover(source, target, timeout));
+    stop_time = GetSystemMonotonicTime() - kQuietDuration;
+    RETURN_IF_ERROR(SynchronizeTarget(schema, target));
   }
-  RETURN_IF_ERROR(ReverseDirection(source, target));
+  RETURN_IF_ERROR(ActivateTarget(source, target));
   fmt::print("The target accepts writes after {} ms, and the source follows it.\n",
              (GetSystemMonotonicTime() - stop_time) / std::chrono::milliseconds(1));
+  std::fflush(stdout);
   return {};
 }
 
 }  // namespace
 
-Status CutOver(MigrationSide& source, MigrationSide& target, Duration timeout) {
-  const Status status = RunCutoverSteps(source, target, timeout);
-  if (status.IsOk()) return {};
-  const Result<MigrationState> state = source.FetchState();
+Status CancelCutover(MigrationSide& side) {
+  // The outcome of a failed statement can be unknown.
+  RETURN_IF_ERROR(side.LoadRecord());
+  if (side.GetState() != MigrationState::kStopped) return {};
+  if (side.GetRecord().database_id != side.GetDatabaseId())
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "the {} is a copy from during a cutover, which can have been completed",
+                     side.GetLabel());
+  return RestoreSequences(side, MigrationState::kActive);
+}
+
+Status HandleCutoverFailure(MigrationSide& source, const Status& status) {
   const bool is_writable =
-      state.IsOk() && (*state == MigrationState::kNone || *state == MigrationState::kActive);
+      CancelCutover(source).IsOk() &&
+      (source.GetState() == MigrationState::kNone || source.GetState() == MigrationState::kActive);
   return MakeError(status.GetCode(), "{}. {}", status.GetMessage(),
                    is_writable ? "The source accepts writes"
                                : "The source can be refusing writes; repeat the cutover");
 }
 
-Status FinishMigration(MigrationSide& publisher, MigrationSide& subscriber) {
-  ASSIGN_OR_RETURN(const MigrationState state, subscriber.FetchState());
-  ASSIGN_OR_RETURN(const MigrationState publisher_state, publisher.FetchState());
-  ASSIGN_OR_RETURN(const bool is_subscribed, subscriber.IsSubscribedTo(publisher));
-  ASSIGN_OR_RETURN(const bool is_published, publisher.HasPublication());
-  if (state != MigrationState::kFinished && !is_subscribed &&
-      (state == MigrationState::kActive || publisher_state == MigrationState::kPassive ||
-       !is_published)) {
-    return MakeError(StatusCode::kUndefinedObject,
-                     "neither side follows the other in migration \"{}\"", publisher.GetName());
+Status CutOver(MigrationSide& source, MigrationSide& target, Duration timeout) {
+  Status status = CheckSidesArePaired(source, target);
+  if (!status.IsOk()) return HandleCutoverFailure(source, status);
+  for (MigrationSide* side : {&source, &target}) {
+    if (status.IsOk()) status = side->SetStatementTimeout(std::max(timeout, kFencedApplyTimeout));
   }
-  // Without the subscription, only the state shows the direction.
-  if (state != MigrationState::kNone)
-    RETURN_IF_ERROR(subscriber.RunQuery(subscriber.FormatStateChange(MigrationState::kFinished)));
-  RETURN_IF_ERROR(DropSubscription(subscriber));
-  MigratedTables remaining;
-  if (state != MigrationState::kNone && is_published) {
-    ASSIGN_OR_RETURN(const MigratedTables migrated, publisher.FetchTables());
-    ASSIGN_OR_RETURN(remaining, subscriber.FindTables(migrated));
-    RETURN_IF_ERROR(subscriber.SetFence(remaining, MigrationState::kFinished));
+  if (status.IsOk()) status = RunCutoverSteps(source, target, timeout);
+  if (status.IsOk()) {
+    RemoveUnusedDirection(target, source);
+    return {};
   }
-  for (MigrationSide* side : {&publisher, &subscriber})
-    RETURN_IF_ERROR(
-        side->RunQuery(fmt::format(R"(DROP PUBLICATION IF EXISTS "{}")", side->GetName())));
-  RETURN_IF_ERROR(publisher.DropFence());
-  fmt::print("-- The {} has the current rows.\n", publisher.GetLabel());
-  if (state == MigrationState::kNone) return {};
-  fmt::print("-- These statements remove the outdated ones from the {}:\n", subscriber.GetLabel());
-  for (const sql::SourceTable& table : remaining.tables)
-    fmt::print("DELETE FROM {};\n", FormatMigratedRows(table));
-  fmt::print("DROP SCHEMA \"{}\" CASCADE;\n", subscriber.GetName());
-  return {};
+  status = HandleCutoverFailure(source, status);
+  if (source.GetState() == MigrationState::kActive && target.GetRecord().IsFollower())
+    RemoveUnusedDirection(source, target);
+  return status;
 }
 
 }  // namespace tallydb::cli

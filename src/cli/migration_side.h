@@ -1,41 +1,30 @@
 #pragma once
 
-#include "sql/subscription/source_tables.h"
+#include "cli/migration_record.h"
 
 namespace tallydb::cli {
 
 // Other writers queue behind a lock request, so it must end soon.
 inline constexpr auto kFenceLockTimeout = std::chrono::milliseconds(1000);
 
-// Stored as the comment of the migration's schema, in the transaction that changes the fence.
-enum class MigrationState {
-  kNone,
-  kPassive,       // The fence refuses writes.
-  kSynchronized,  // As kPassive, and the side has every write of the other, which is fenced.
-  kActive,        // Writes are allowed.
-  kFinished,      // The fence allows only deletes.
-};
-
-// The published tables of one side.
-struct MigratedTables {
-  bool are_all_tables = false;
-  std::vector<sql::SourceTable> tables;
-};
-
-// One of the two servers of a migration. Its publication, subscription, slot and schema have the
-// name of the migration. The schema has the functions of the *fence*: triggers that refuse writes
-// of the migrated rows. A subscription does not fire them.
+// The connection to one of the two databases of a migration, and its record. The publication, the
+// subscription and the schema there have the name of the migration.
 class MigrationSide {
  public:
-  // `label` names the side in messages.
+  // `label` names the side in messages. With `takes_lock`, excludes other commands that change the
+  // migration, until the process exits.
   static Result<MigrationSide> Connect(std::string label, std::string connection_string,
-                                       std::string name);
+                                       std::string name, bool takes_lock);
 
   const std::string& GetLabel() const { return label_; }
   const std::string& GetName() const { return name_; }
   const std::string& GetConnectionString() const { return connection_string_; }
+  // The system identifier and the OID of the database. A restored group has a new one.
+  const std::string& GetDatabaseId() const { return database_id_; }
+  sql::Oid GetDatabaseOid() const { return database_oid_; }
+  bool IsConnected() const { return connection_->IsOpen(); }
+  bool IsTallyDb() const { return server_.IsTallyDb(); }
   sql::SourceServer& GetServer() { return server_; }
-  client::TargetConnection& GetConnection() { return *connection_; }
 
   // These add the label to an error, and roll back an open transaction after it.
   Status RunQuery(std::string_view query);
@@ -44,50 +33,47 @@ class MigrationSide {
   // Returns the values of the only column, separated by commas.
   Result<std::string> QueryList(std::string_view query);
   Result<bool> HasRow(std::string_view query);
+  // Fails, and names the values, if `query` returns a row.
+  Status RefuseListedObjects(std::string_view query, std::string_view description);
+  Status AnnotateError(Status status);
 
-  // Excludes other commands that change the migration, until the process exits.
-  Status LockMigration();
-  Result<MigrationState> FetchState();
-  std::string FormatStateChange(MigrationState state) const;
-  // Changes the fence and the state. Fails if a writer holds a table for kFenceLockTimeout.
-  Status SetFence(const MigratedTables& migrated, MigrationState state);
-  Status DropFence();
+  // Limits each later statement. Zero removes the limit.
+  Status SetStatementTimeout(Duration timeout);
+  // Begins a transaction whose lock requests wait for kFenceLockTimeout.
+  Status BeginTransaction();
+  // Runs the scripts in one transaction. If that cannot get its locks, runs each in its own.
+  Status RunTableScripts(const std::vector<std::string>& scripts);
 
-  Result<bool> HasPublication();
-  Result<MigratedTables> FetchTables();
-  // Returns the other side's tables with the OIDs of this side. Omits those that it lacks.
-  Result<MigratedTables> FindTables(const MigratedTables& migrated);
-  // Does nothing if it exists. `table_clauses` are as in FOR TABLE, or empty for all tables. Fails
-  // if the publication would make an UPDATE or DELETE fail, or omit a column.
-  Status CreatePublication(const std::vector<std::string>& table_clauses);
+  // The result of the last LoadRecord, StoreRecord or CommitRecord.
+  const MigrationRecord& GetRecord() const { return record_; }
+  MigrationState GetState() const { return record_.state; }
+  Status LoadRecord();
+  // Returns the statements that store `record`. They also define the function `is_refused`, through
+  // which the fence follows the state, so a change of the state needs no lock on a table.
+  std::string FormatRecord(const MigrationRecord& record) const;
+  // Stores `record` in the open transaction, and commits that.
+  Status CommitRecord(MigrationRecord record);
+  // Stores `record` in one transaction with `script`.
+  Status StoreRecord(MigrationRecord record, std::string_view script = "");
+  Status StoreState(MigrationState state);
+  // Returns the names of the schemas of all migrations of the database.
+  Result<std::vector<std::string>> ListMigrations();
 
-  // Fails if the subscription has another publisher.
-  Result<bool> IsSubscribedTo(const MigrationSide& publisher);
-  // Returns the statement that subscribes to `publisher`.
-  std::string FormatSubscription(const MigrationSide& publisher, std::string_view options) const;
-  // Fails if the subscription is disabled.
-  Status CheckSubscription();
-  // Waits until this side has applied the earlier commits of `publisher`.
-  Status WaitForCommits(MigrationSide& publisher, Duration timeout);
-  Status WaitForPosition(std::string_view lsn, Duration timeout);
+  // Returns a condition that holds in the sessions of subscriptions. It needs a superuser.
+  std::string_view FormatApplierCondition() const;
 
  private:
-  Status AnnotateError(Status status);
-  // Returns the quoted columns of the replica identity.
-  Result<std::vector<std::string>> FetchIdentityColumns(const sql::SourceTable& table);
-  Status CheckTableCanBePublished(const sql::SourceTable& table);
-  Result<std::string> FormatFenceFunction(const sql::SourceTable& table,
-                                          std::string_view function_name);
+  Status FetchDatabaseId();
+  Status LockMigration();
 
   std::string label_;
   std::string connection_string_;
   std::string name_;
+  std::string database_id_;
+  sql::Oid database_oid_ = 0;
   sql::SourceServer server_;
   sql::SourceConnection connection_;
+  MigrationRecord record_;
 };
-
-// Returns the name of `table` without its inheritance children, and a condition for its migrated
-// rows.
-std::string FormatMigratedRows(const sql::SourceTable& table);
 
 }  // namespace tallydb::cli

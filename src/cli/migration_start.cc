@@ -1,11 +1,16 @@
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_join.h>
 #include <spawn.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
 
-#include <set>
-
 #include "base/fiber.h"
+#include "cli/migration_checks.h"
+#include "cli/migration_fence.h"
+#include "cli/migration_foreign_keys.h"
+#include "cli/migration_pairing.h"
+#include "cli/migration_replication.h"
+#include "cli/migration_sequences.h"
 #include "cli/migration_steps.h"
 #include "sql/types/text_format.h"
 
@@ -14,6 +19,7 @@ namespace {
 
 constexpr Duration kCopyPollInterval = std::chrono::milliseconds(100);
 constexpr int kPollCountPerReport = 10;
+constexpr int kMaximumWorkerErrorCount = 3;
 
 // Runs a client program of PostgreSQL. The password is not among its arguments, which others can
 // read.
@@ -45,8 +51,13 @@ Status RunClientProgram(const MigrationSide& side, std::vector<std::string> argu
                    arguments[0], side.GetLabel());
 }
 
-// Also sets the state of `target`, in the same transaction.
-Status CopySchema(const MigrationSide& source, const MigrationSide& target) {
+// Also stores `record` on the target, in the same transaction.
+Status CopySchema(MigrationSide& source, MigrationSide& target, const MigrationRecord& record) {
+  // The dump has the records and the fences of the source's migrations.
+  ASSIGN_OR_RETURN(const auto migration_names, source.ListMigrations());
+  std::string script = "SET client_min_messages = warning;";
+  for (const std::string& name : migration_names)
+    script += fmt::format("DROP SCHEMA {} CASCADE;", sql::QuoteRemoteName(name));
   const int descriptor = memfd_create("schema", 0);
   if (descriptor < 0)
     return MakeError(StatusCode::kIoError, "cannot create a file for the schema: {}",
@@ -54,38 +65,22 @@ Status CopySchema(const MigrationSide& source, const MigrationSide& target) {
   const absl::Cleanup close_file = [&] { close(descriptor); };
   const std::string file_option = fmt::format("--file=/proc/self/fd/{}", descriptor);
   fmt::print(stderr, "Copying the schema\n");
-  RETURN_IF_ERROR(RunClientProgram(source, {"pg_dump", "--schema-only", "--no-publications",
-                                            "--no-subscriptions", "--no-tablespaces", "--no-sync",
-                                            "--exclude-schema=" + source.GetName(), file_option}));
-  return RunClientProgram(
-      target, {"psql", "--no-psqlrc", "--quiet", "--output=/dev/null", "--single-transaction",
-               "--set=ON_ERROR_STOP=1", file_option,
-               "--command=" + target.FormatStateChange(MigrationState::kPassive)});
-}
-
-// Fails if `query` returns a row.
-Status RefuseListedObjects(MigrationSide& side, std::string_view query,
-                           std::string_view description) {
-  ASSIGN_OR_RETURN(const std::string names, side.QueryList(query));
-  if (names.empty()) return {};
-  return MakeError(StatusCode::kFeatureNotSupported, "the {} has {}: {}", side.GetLabel(),
-                   description, names);
+  RETURN_IF_ERROR(RunClientProgram(
+      source, {"pg_dump", "--schema-only", "--no-publications", "--no-subscriptions",
+               "--no-tablespaces", "--no-sync", file_option}));
+  RETURN_IF_ERROR(RunClientProgram(
+      target,
+      {"psql", "--no-psqlrc", "--quiet", "--output=/dev/null", "--single-transaction",
+       "--set=ON_ERROR_STOP=1", file_option, "--command=" + script + target.FormatRecord(record)}));
+  return target.LoadRecord();
 }
 
 Status CheckPostgresqlSource(MigrationSide& source, const MigrationStartOptions& options) {
-  RETURN_IF_ERROR(RefuseListedObjects(
-      source, "SELECT setting FROM pg_settings WHERE name = 'wal_level' AND setting <> 'logical'",
-      "another wal_level than logical"));
-  if (options.table_clauses.empty()) {
-    RETURN_IF_ERROR(RefuseListedObjects(
-        source, "SELECT oid::regclass FROM pg_class WHERE relkind = 'r' AND relpersistence = 'u'",
-        "unlogged tables, which it cannot publish"));
-    RETURN_IF_ERROR(RefuseListedObjects(source, "SELECT oid FROM pg_largeobject_metadata LIMIT 10",
-                                        "large objects, which it cannot publish"));
-  }
+  if (options.table_clauses.empty())
+    RETURN_IF_ERROR(source.RefuseListedObjects("SELECT oid FROM pg_largeobject_metadata LIMIT 10",
+                                               "large objects, which it cannot publish"));
   if (options.accepts_byte_order) return {};
-  return RefuseListedObjects(
-      source,
+  return source.RefuseListedObjects(
       "SELECT table_name || '.' || column_name FROM information_schema.columns WHERE table_schema "
       "NOT IN ('pg_catalog', 'information_schema') "
       "AND udt_name ~ '^_?(text|varchar|bpchar|citext)$' AND (udt_name ~ 'citext' OR "
@@ -93,38 +88,201 @@ Status CheckPostgresqlSource(MigrationSide& source, const MigrationStartOptions&
       "text columns that TallyDB compares in byte order instead (see --accept-byte-order)");
 }
 
-Status Subscribe(MigrationSide& source, MigrationSide& target, const MigrationStartOptions& options,
-                 MigrationState target_state) {
-  if (!source.GetServer().IsTallyDb()) RETURN_IF_ERROR(CheckPostgresqlSource(source, options));
-  RETURN_IF_ERROR(source.CreatePublication(options.table_clauses));
-  if (target_state == MigrationState::kNone && !options.has_schema)
-    RETURN_IF_ERROR(CopySchema(source, target));
-  ASSIGN_OR_RETURN(const MigratedTables migrated, source.FetchTables());
-  for (const sql::SourceTable& table : migrated.tables) {
-    RETURN_IF_ERROR(RefuseListedObjects(
-        target,
-        fmt::format("SELECT {} FROM {} LIMIT 1", sql::QuoteLiteral(table.FormatName()),
-                    FormatMigratedRows(table)),
-        "migrated rows of its own in table"));
+// Fails unless all objects with the name of the migration can be replaced.
+Status CheckNameIsAvailable(MigrationSide& source, MigrationSide& target) {
+  if (source.GetDatabaseId() == target.GetDatabaseId())
+    return {StatusCode::kInvalidParameterValue, "the source and the target are one database"};
+  for (MigrationSide* side : {&source, &target}) {
+    if (side->GetState() == MigrationState::kNone) RETURN_IF_ERROR(CheckReplicationNames(*side));
   }
-  ASSIGN_OR_RETURN(const MigratedTables target_tables, target.FindTables(migrated));
-  RETURN_IF_ERROR(target.SetFence(target_tables, MigrationState::kPassive));
+  // Without its slot, an earlier migration of the source cannot continue.
+  ASSIGN_OR_RETURN(const bool has_slot, HasSlot(source));
+  const bool is_source_used =
+      has_slot && source.GetRecord().peer_database_id != target.GetDatabaseId();
+  if (!is_source_used && (target.GetState() == MigrationState::kNone ||
+                          target.GetRecord().peer_database_id == source.GetDatabaseId()))
+    return {};
+  return MakeError(StatusCode::kDuplicateObject,
+                   "the {} has a migration \"{}\" with another database; finish it, or choose "
+                   "another --name",
+                   (is_source_used ? source : target).GetLabel(), source.GetName());
+}
+
+// Returns a query for `columns` of the NOT VALID checks of the migrated tables.
+std::string FormatInvalidCheckQuery(const SideSchema& schema, std::string_view columns) {
+  return fmt::format(
+      "SELECT {} FROM pg_constraint WHERE contype = 'c' AND NOT convalidated AND coninhcount = 0 "
+      "AND conrelid IN ({})",
+      columns, FormatOidList(schema.ListMigratedOids(/*includes_ancestors=*/true)));
+}
+
+// `target.schema` is that of the source if the schema will be copied.
+Status CheckStart(const SideSchema& source, const CheckedSide& target) {
+  RETURN_IF_ERROR(CheckTables({source.GetSide(), source}, target));
+  MigrationSide& definer = target.schema.GetSide();
+  RETURN_IF_ERROR(definer.RefuseListedObjects(
+      "SELECT conname FROM pg_constraint WHERE contypid <> 0 AND NOT convalidated",
+      "NOT VALID constraints of domains, which can refuse copied rows (validate or drop them)"));
+  if (&target.schema != &source) {
+    for (const MigratedTable& migrated : target.schema.GetMigratedTables()) {
+      const std::string name = sql::QuoteLiteral(migrated.table->FormatName());
+      RETURN_IF_ERROR(definer.RefuseListedObjects(
+          fmt::format("SELECT {} FROM {} LIMIT 1", name, migrated.FormatRows()),
+          "migrated rows of its own in table"));
+      if (migrated.row_filter.empty()) continue;
+      RETURN_IF_ERROR(definer.RefuseListedObjects(
+          fmt::format("{} AND conrelid = {} AND EXISTS (SELECT FROM {})",
+                      FormatInvalidCheckQuery(target.schema, "conname"), migrated.table->oid,
+                      migrated.table->FormatScan()),
+          "NOT VALID checks on a table with its own rows, which can refuse copied rows (validate "
+          "them, or add them after the copy)"));
+    }
+    RETURN_IF_ERROR(MatchSequences(source, target.schema).GetStatus());
+  }
+  return CheckForeignKeys(source, target.schema, /*has_rows=*/false);
+}
+
+// Old rows can violate a NOT VALID check, which the copy would apply to them.
+Status DeferInvalidChecks(const SideSchema& schema) {
+  MigrationSide& side = schema.GetSide();
+  ASSIGN_OR_RETURN(
+      const auto rows,
+      side.QueryRows(
+          FormatInvalidCheckQuery(
+              schema,
+              "format('ALTER TABLE %s DROP CONSTRAINT %I;', conrelid::regclass, conname), "
+              "format('ALTER TABLE %1$s ADD CONSTRAINT %2$I %3$s; COMMENT ON CONSTRAINT %2$I ON "
+              "%1$s "
+              "IS %4$L;', conrelid::regclass, conname, pg_get_constraintdef(oid), "
+              "obj_description(oid, 'pg_constraint'))"),
+          2));
+  if (rows.empty()) return {};
+  MigrationRecord record = side.GetRecord();
+  std::string script;
+  for (const std::vector<std::string>& row : rows) {
+    script += row[0];
+    record.deferred_statements.push_back(row[1]);
+  }
+  return side.StoreRecord(std::move(record), script);
+}
+
+MigrationRecord MakeInitialRecord(const MigrationSide& side, const MigrationSide& other,
+                                  std::string id, bool is_origin) {
+  return {.state = is_origin ? MigrationState::kActive : MigrationState::kPassive,
+          .id = std::move(id),
+          .database_id = side.GetDatabaseId(),
+          .peer_database_id = other.GetDatabaseId(),
+          .is_origin = is_origin};
+}
+
+Status StoreInitialRecord(const SideSchema& schema, MigrationRecord record) {
+  record.are_all_tables = schema.AreAllTables();
+  record.tables = schema.RecordTables();
+  // The target computes generated columns again, so the first cutover compares their tables.
+  for (size_t index = 0; index < record.tables.size(); ++index) {
+    if (std::ranges::any_of(schema.GetMigratedTables()[index].table->columns,
+                            &SideColumn::is_generated))
+      record.tables[index].version.clear();
+  }
+  return schema.GetSide().StoreRecord(std::move(record));
+}
+
+// Removes all but the record, and the schema that it marks as copied.
+Status UndoEarlierStart(MigrationSide& side) {
+  if (side.GetState() == MigrationState::kNone) return {};
+  RETURN_IF_ERROR(DropSlotAndRole(side));
+  RETURN_IF_ERROR(DropPublication(side));
+  RETURN_IF_ERROR(DropMigrationTriggers(side));
+  RETURN_IF_ERROR(RestoreDeferredChecks(side));
+  return RestoreSequences(side, side.GetState());
+}
+
+Result<SideSchema> FetchSelectedTables(MigrationSide& side, bool are_all_tables,
+                                       const std::vector<RecordedTable>& tables) {
+  ASSIGN_OR_RETURN(SideSchema schema, SideSchema::Fetch(side));
+  schema.SelectTables(are_all_tables, are_all_tables ? schema.ListLeafTables() : tables);
+  return schema;
+}
+
+Status Subscribe(MigrationSide& source, MigrationSide& target, const MigrationStartOptions& options,
+                 const std::vector<RecordedTable>& tables) {
+  const bool are_all_tables = options.table_clauses.empty();
+  const bool has_schema = options.has_schema || target.GetState() != MigrationState::kNone;
+  RETURN_IF_ERROR(CheckNameIsAvailable(source, target));
+  RETURN_IF_ERROR(CheckSettings(source, target));
+  if (!source.IsTallyDb()) RETURN_IF_ERROR(CheckPostgresqlSource(source, options));
+  ASSIGN_OR_RETURN(const SideSchema published, FetchSelectedTables(source, are_all_tables, tables));
+  ASSIGN_OR_RETURN(SideSchema subscribed, FetchSelectedTables(target, are_all_tables, tables));
+  if (!has_schema && are_all_tables && !subscribed.GetMigratedTables().empty())
+    return MakeError(StatusCode::kDuplicateObject,
+                     "the target already has table {}; add --existing-schema, or name the moved "
+                     "tables with --table",
+                     subscribed.GetMigratedTables().front().table->FormatName());
+  RETURN_IF_ERROR(CheckStart(published, {target, has_schema ? subscribed : published}));
+  for (MigrationSide* side : {&source, &target}) {
+    RETURN_IF_ERROR(side->RefuseListedObjects(
+        "SELECT setting FROM pg_settings WHERE name = 'max_replication_slots' AND setting::int - 2 "
+        "< (SELECT count(*) FROM pg_replication_slots WHERE NOT temporary AND (database IS "
+        "DISTINCT "
+        "FROM current_database() OR slot_name <> " +
+            sql::QuoteLiteral(side->GetName()) + "))",
+        "fewer than two free replication slots under its max_replication_slots"));
+    RETURN_IF_ERROR(DropSubscription(*side));
+  }
+  RETURN_IF_ERROR(ProbeConnection(target, source));
+  RETURN_IF_ERROR(ProbeConnection(source, target));
+
+  const std::string id = GenerateMigrationId();
+  const MigrationRecord target_record = MakeInitialRecord(target, source, id, /*is_origin=*/false);
+  RETURN_IF_ERROR(has_schema ? UndoEarlierStart(target)
+                             : CopySchema(source, target, target_record));
+  if (!has_schema) {
+    ASSIGN_OR_RETURN(subscribed, FetchSelectedTables(target, are_all_tables, tables));
+    RETURN_IF_ERROR(CheckTables({source, published}, {target, subscribed}));
+  }
+  RETURN_IF_ERROR(UndoEarlierStart(source));
+  RETURN_IF_ERROR(StoreInitialRecord(subscribed, target_record));
+  RETURN_IF_ERROR(
+      StoreInitialRecord(published, MakeInitialRecord(source, target, id, /*is_origin=*/true)));
+  RETURN_IF_ERROR(CreateFence(subscribed));
+  ASSIGN_OR_RETURN(const auto sequences, MatchSequences(published, subscribed));
+  RETURN_IF_ERROR(FenceSequences(target, sequences, &SequencePair::target));
+  RETURN_IF_ERROR(DeferInvalidChecks(subscribed));
+  RETURN_IF_ERROR(CreateTruncationGuards(subscribed));
+  RETURN_IF_ERROR(CreateTruncationGuards(published));
+  RETURN_IF_ERROR(PreparePublication(published));
+  RETURN_IF_ERROR(CreateSubscription(target, published, options.job_count));
   fmt::print(
       stderr,
       "Creating the replication slot, which waits for the open transactions of the source\n");
-  target.GetConnection().SetResponseTimeout(sql::kUnlimitedResponseTimeout);
-  return target.RunQuery(target.FormatSubscription(
-      source, target.GetServer().IsTallyDb() ? fmt::format("copy_workers = {}", options.job_count)
-                                             : "disable_on_error"));
+  RETURN_IF_ERROR(CreateSlot(source));
+  return EnableSubscription(target, source);
 }
 
-// Returns the names of the subscribed tables that are not copied.
-Result<std::string> ListUnfinishedTables(MigrationSide& subscriber) {
-  RETURN_IF_ERROR(subscriber.CheckSubscription());
-  return subscriber.QueryList(
-      fmt::format("SELECT srrelid::regclass FROM pg_subscription_rel JOIN pg_subscription s ON "
-                  "s.oid = srsubid WHERE subname = '{}' AND srsubstate <> 'r' LIMIT 5",
-                  subscriber.GetName()));
+// Returns once the target has every row and has caught up.
+Status WaitForCopy(MigrationSide& source, MigrationSide& target) {
+  const std::string unfinished_query =
+      "SELECT FROM pg_subscription_rel WHERE srsubstate <> 'r' AND srsubid = " +
+      FormatSubscriptionOid(target);
+  ASSIGN_OR_RETURN(const int64_t first_error_count, CountSubscriptionErrors(target));
+  for (int poll_count = 1;; ++poll_count) {
+    RETURN_IF_ERROR(CheckSubscription(target));
+    ASSIGN_OR_RETURN(const bool is_copying, target.HasRow(unfinished_query));
+    if (!is_copying) {
+      Status status = WaitForCommits(target, source, kPollCountPerReport * kCopyPollInterval);
+      if (status.GetCode() != StatusCode::kQueryCanceled) return status;
+    }
+    if (!is_copying || poll_count % kPollCountPerReport == 0) {
+      RETURN_IF_ERROR(PrintProgress(target));
+      ASSIGN_OR_RETURN(const int64_t error_count, CountSubscriptionErrors(target));
+      if (error_count - first_error_count >= kMaximumWorkerErrorCount)
+        return MakeError(
+            StatusCode::kObjectNotInPrerequisiteState,
+            "subscription \"{}\" of the target has failed {} times; see the server log",
+            target.GetName(), error_count - first_error_count);
+    }
+    SleepFor(kCopyPollInterval);
+  }
 }
 
 }  // namespace
@@ -132,69 +290,87 @@ Result<std::string> ListUnfinishedTables(MigrationSide& subscriber) {
 Status PrintProgress(MigrationSide& subscriber) {
   ASSIGN_OR_RETURN(
       const std::string text,
-      subscriber.QueryList(fmt::format(
-          subscriber.GetServer().IsTallyDb()
-              ? fmt::runtime(
+      subscriber.QueryList(
+          subscriber.IsTallyDb()
+              ? fmt::format(
                     "SELECT format('%s: %s of %s tables, %s rows copied, %s transactions applied, "
                     "lag %s s%s', state, ready_table_count, table_count, copied_row_count, "
                     "transaction_count, round(lag_seconds::numeric, 1), ', ' || error_message) "
-                    "FROM tallydb_subscriptions WHERE name = '{}'")
-              : fmt::runtime(
+                    "FROM tallydb_subscriptions WHERE name = '{}'",
+                    subscriber.GetName())
+              : fmt::format(
                     "SELECT format('%s of %s tables, position %s', count(*) FILTER (WHERE "
-                    "srsubstate = 'r'), count(*), max(latest_end_lsn)) "
-                    "FROM pg_subscription_rel JOIN pg_stat_subscription ON subid = srsubid AND "
-                    "relid IS NULL AND latest_end_lsn IS NOT NULL WHERE subname = '{}'"),
-          subscriber.GetName())));
-  fmt::print("{}\n", text);
+                    "srsubstate = 'r'), count(*), (SELECT coalesce(max(latest_end_lsn)::text, "
+                    "'unknown') FROM pg_stat_subscription WHERE subid = {0} AND relid IS NULL)) "
+                    "FROM pg_subscription_rel WHERE srsubid = {0}",
+                    FormatSubscriptionOid(subscriber))));
+  ASSIGN_OR_RETURN(const int64_t error_count, CountSubscriptionErrors(subscriber));
+  fmt::print("{}{}\n", text,
+             error_count > 0 ? fmt::format(", {} errors in the server log", error_count) : "");
   std::fflush(stdout);
-  return subscriber.CheckSubscription();
+  return CheckSubscription(subscriber);
 }
 
-Status CheckTablesAreCopied(MigrationSide& subscriber, const MigratedTables& migrated) {
-  RETURN_IF_ERROR(subscriber.CheckSubscription());
+Status RestoreDeferredChecks(MigrationSide& subscriber) {
+  MigrationRecord record = subscriber.GetRecord();
+  if (record.deferred_statements.empty()) return {};
+  const std::string script = absl::StrJoin(std::exchange(record.deferred_statements, {}), "");
+  return subscriber.StoreRecord(std::move(record), script);
+}
+
+Status CompleteCopy(const SideSchema& published, MigrationSide& subscriber) {
+  RETURN_IF_ERROR(CheckSubscription(subscriber));
   ASSIGN_OR_RETURN(
       const auto rows,
-      subscriber.QueryRows(
-          fmt::format("SELECT nspname, relname FROM pg_subscription_rel JOIN pg_subscription s ON "
-                      "s.oid = srsubid JOIN pg_class c ON c.oid = srrelid "
-                      "JOIN pg_namespace n ON n.oid = relnamespace WHERE subname = '{}' AND "
-                      "srsubstate = 'r'",
-                      subscriber.GetName()),
-          2));
+      subscriber.QueryRows("SELECT nspname, relname FROM pg_subscription_rel JOIN pg_class c ON "
+                           "c.oid = srrelid JOIN pg_namespace n ON n.oid = relnamespace WHERE "
+                           "srsubstate = 'r' AND srsubid = " +
+                               FormatSubscriptionOid(subscriber),
+                           2));
   const std::set<std::vector<std::string>> copied_names(rows.begin(), rows.end());
-  for (const sql::SourceTable& table : migrated.tables) {
-    if (copied_names.contains({table.schema_name, table.name})) continue;
+  for (const MigratedTable& migrated : published.GetMigratedTables()) {
+    if (copied_names.contains({migrated.table->schema_name, migrated.table->name})) continue;
     return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                      "the {} has not copied table {}; a new table needs ALTER SUBSCRIPTION {} "
                      "REFRESH PUBLICATION",
-                     subscriber.GetLabel(), table.FormatName(), subscriber.GetName());
+                     subscriber.GetLabel(), migrated.table->FormatName(), subscriber.GetName());
   }
-  return {};
+  RETURN_IF_ERROR(RestrictRole(published.GetSide()));
+  return RestoreDeferredChecks(subscriber);
 }
 
 Status StartMigration(MigrationSide& source, MigrationSide& target,
                       const MigrationStartOptions& options) {
-  ASSIGN_OR_RETURN(const MigrationState source_state, source.FetchState());
-  ASSIGN_OR_RETURN(const MigrationState target_state, target.FetchState());
-  if ((source_state != MigrationState::kNone && source_state != MigrationState::kActive) ||
-      (target_state != MigrationState::kNone && target_state != MigrationState::kPassive)) {
+  if ((source.GetState() != MigrationState::kNone &&
+       source.GetState() != MigrationState::kActive) ||
+      (target.GetState() != MigrationState::kNone && !target.GetRecord().IsFollower())) {
     return MakeError(StatusCode::kDuplicateObject,
                      "migration \"{}\" has been cut over or finished; choose another --name",
                      source.GetName());
   }
-  ASSIGN_OR_RETURN(const bool is_subscribed, target.IsSubscribedTo(source));
-  if (!is_subscribed) RETURN_IF_ERROR(Subscribe(source, target, options, target_state));
-  for (int poll_count = 1;; ++poll_count) {
-    ASSIGN_OR_RETURN(const std::string unfinished_names, ListUnfinishedTables(target));
-    if (unfinished_names.empty()) {
-      Status status = target.WaitForCommits(source, kPollCountPerReport * kCopyPollInterval);
-      if (status.IsOk()) return PrintProgress(target);
-      if (status.GetCode() != StatusCode::kQueryCanceled) return status;
-    }
-    if (unfinished_names.empty() || poll_count % kPollCountPerReport == 0)
-      RETURN_IF_ERROR(PrintProgress(target));
-    SleepFor(kCopyPollInterval);
+  RETURN_IF_ERROR(source.SetStatementTimeout(Duration::zero()));
+  const bool are_all_tables = options.table_clauses.empty();
+  std::vector<RecordedTable> tables;
+  if (!are_all_tables) {
+    ASSIGN_OR_RETURN(tables, ResolveTableClauses(source, options.table_clauses));
   }
+  ASSIGN_OR_RETURN(const bool is_subscribed, IsSubscribedTo(target, source));
+  if (is_subscribed && target.GetState() != MigrationState::kNone) {
+    RETURN_IF_ERROR(CheckSidesArePaired(source, target));
+    if (FormatTableSelection(are_all_tables, tables) != source.GetRecord().publication)
+      return MakeError(StatusCode::kDuplicateObject,
+                       "migration \"{}\" is already moving {}; repeat those --table options, or "
+                       "finish it",
+                       source.GetName(), source.GetRecord().publication);
+    RETURN_IF_ERROR(ResumeSubscription(target));
+  } else {
+    RETURN_IF_ERROR(Subscribe(source, target, options, tables));
+  }
+  RETURN_IF_ERROR(source.SetStatementTimeout(std::chrono::seconds(60)));
+  RETURN_IF_ERROR(WaitForCopy(source, target));
+  ASSIGN_OR_RETURN(const SideSchema published, SideSchema::FetchMigrated(source));
+  RETURN_IF_ERROR(CompleteCopy(published, target));
+  return PrintProgress(target);
 }
 
 }  // namespace tallydb::cli

@@ -2,7 +2,7 @@
 
 // The steps of `tallydb migrate`. Each can be repeated after an interruption.
 
-#include "cli/migration_side.h"
+#include "cli/migration_schema.h"
 
 namespace tallydb::cli {
 
@@ -18,13 +18,27 @@ Status StartMigration(MigrationSide& source, MigrationSide& target,
                       const MigrationStartOptions& options);
 // Prints one line. Fails if the subscription is disabled.
 Status PrintProgress(MigrationSide& subscriber);
-// Fails unless `subscriber` is subscribed to every table of `migrated`, and has copied it.
-Status CheckTablesAreCopied(MigrationSide& subscriber, const MigratedTables& migrated);
+// Fails unless `subscriber` has copied every migrated table of `published`. Then undoes what only
+// the copy has needed.
+Status CompleteCopy(const SideSchema& published, MigrationSide& subscriber);
+Status RestoreDeferredChecks(MigrationSide& subscriber);
+
 // Fails with kDataCorrupted if the migrated rows differ.
 Status CompareSides(MigrationSide& publisher, MigrationSide& subscriber, int job_count,
                     Duration timeout);
-// `timeout` limits the waits for the target and for the writers, during which writes are allowed.
+// Compares the tables whose versions are not the recorded ones, and records them. With `is_fenced`,
+// neither side changes, and those that can diverge without DDL are compared too.
+Status CompareChangedTables(const SideSchema& published, const SideSchema& subscribed,
+                            bool is_fenced);
+
+// `timeout` limits each wait. Writes are allowed during those for the target's lag and the writers.
 Status CutOver(MigrationSide& source, MigrationSide& target, Duration timeout);
-Status FinishMigration(MigrationSide& publisher, MigrationSide& subscriber);
+// Lifts the fence of `side` if a cutover has stopped it and has not committed.
+Status CancelCutover(MigrationSide& side);
+// Cancels what it can of a cutover that has failed with `status`, and adds the state of `source`.
+Status HandleCutoverFailure(MigrationSide& source, const Status& status);
+
+// The two sides can be in either order.
+Status FinishMigration(MigrationSide& source, MigrationSide& target);
 
 }  // namespace tallydb::cli

@@ -120,7 +120,7 @@ def test_differences_are_reported(start_server):
     source, target = start_server("postgresql"), start_server("tallydb")
     execute_sql(source, f"""{SCHEMA}; INSERT INTO accounts SELECT generate_series(1, 260000), 10;
         CREATE UNLOGGED TABLE cache (name text COLLATE "en-x-icu")""")
-    run_migrate("start", source, target, expected_error="unlogged tables")
+    run_migrate("start", source, target, "--accept-byte-order", expected_error="unlogged tables")
     execute_sql(source, "ALTER TABLE cache SET LOGGED")
     run_migrate("start", source, target, expected_error="cache.name")
     run_migrate("start", source, target, "--accept-byte-order", expected_error="add a primary key")
@@ -151,9 +151,10 @@ def test_killed_cutover_can_be_repeated(start_server):
     execute_sql(source, EXTRA_SCHEMA)
     run_migrate("start", source, target)
     note_ids = [(1,), (2,)]
-    state_query = "SELECT FROM pg_namespace WHERE obj_description(oid, 'pg_namespace') = "
-    for is_on_source, query in [(True, state_query + "'passive'"), (False, state_query + "'synchronized'"),
-                                (True, "SELECT FROM pg_subscription")]:
+    state_query = "SELECT FROM pg_namespace WHERE obj_description(oid, 'pg_namespace') ~ "
+    for is_on_source, query in [(True, state_query + "'stopped'"), (False, state_query + "'synchronized'"),
+                                (True, state_query + "'passive'"),
+                                (True, "SELECT FROM pg_subscription WHERE subenabled")]:
         note_ids += execute_sql(source, ADD_NOTE)
         with (source if is_on_source else target).connect() as connection, \
                 start_migrate("cutover", source, target) as process:

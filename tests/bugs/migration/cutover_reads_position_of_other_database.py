@@ -1,4 +1,4 @@
-# flags: open
+# flags: long
 """A cutover to PostgreSQL exits with 0 and loses acknowledged commits if another database of that server has a migration
 of the same name, such as the default one. A group has one database, so a server with two databases needs two migrations.
 

@@ -1,4 +1,4 @@
-# flags: open postgresql18
+# flags: postgresql18
 """After a cutover from PostgreSQL 18, the first write of a table with FORCE ROW LEVEL SECURITY disables the reverse
 subscription. The old side then gets no later write, and a return is refused. No step warns of it.
 

@@ -1,4 +1,4 @@
-# flags: open postgresql18
+# flags: postgresql18
 """`migrate start` from PostgreSQL 18 exits with 0, and from then on every UPDATE and DELETE of a source table that has
 REPLICA IDENTITY FULL and a generated column fails with 42P10. The manual prescribes that identity for tables without a
 key and for splits.

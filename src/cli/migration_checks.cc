@@ -1,0 +1,279 @@
+#include "cli/migration_checks.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+
+#include "cli/migration_fence.h"
+
+namespace tallydb::cli {
+namespace {
+
+constexpr std::array<std::string_view, 5> kCheckedSettingNames = {
+    "datestyle", "default_transaction_isolation", "intervalstyle", "search_path", "timezone"};
+
+Status RefuseTable(const CheckedSide& side, const SideTable& table, std::string_view cause) {
+  return side.schema.GetSide().AnnotateError(MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                                                       "table {} {}", table.FormatName(), cause));
+}
+
+// Whether a column of `target_type` stores each value of `source_type` unchanged.
+bool CanStoreType(const std::string& source_type, const std::string& target_type) {
+  return source_type == target_type || target_type == "text" ||
+         target_type == "character varying" ||
+         (source_type == "smallint" && target_type == "integer") ||
+         ((source_type == "smallint" || source_type == "integer") && target_type == "bigint") ||
+         (source_type.starts_with("numeric(") && source_type.ends_with(')') &&
+          target_type == "numeric");
+}
+
+// Returns the worst equality by which PostgreSQL searches a row of a member of `table` without a
+// key, and the name of its column.
+std::pair<TypeEquality, std::string> FindSearchEquality(const SideSchema& schema,
+                                                        const SideTable& table) {
+  const bool has_keys = std::ranges::all_of(schema.ListTree(table), [](const SideTable* member) {
+    return member->is_partitioned || !member->key_column_names.empty();
+  });
+  if (has_keys || table.columns.empty()) return {};
+  const auto column = std::ranges::max_element(table.columns, {}, &SideColumn::equality);
+  return {column->equality, column->name};
+}
+
+Status CheckColumns(const CheckedSide& origin, const SideTable& origin_table,
+                    const CheckedSide& destination, const SideTable& destination_table) {
+  const auto [left, right] = std::ranges::mismatch(
+      origin_table.columns, destination_table.columns, [](const auto& from, const auto& to) {
+        return from.name == to.name && from.is_generated == to.is_generated &&
+               CanStoreType(from.type, to.type);
+      });
+  if (left == origin_table.columns.end() && right == destination_table.columns.end()) return {};
+  const auto describe = [](auto column, const SideTable& table) {
+    if (column == table.columns.end()) return std::string("no further column");
+    return fmt::format("{} {}{}", sql::QuoteRemoteName(column->name), column->type,
+                       column->is_generated ? " GENERATED" : "");
+  };
+  return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                   "the two sides have different tables or columns: in table {}, the {} has {} "
+                   "where the {} has {}; make them equal",
+                   origin_table.FormatName(), origin.server.GetLabel(),
+                   describe(left, origin_table), destination.server.GetLabel(),
+                   describe(right, destination_table));
+}
+
+Status CheckPublishedTable(const CheckedSide& side, const MigratedTable& migrated) {
+  const SideTable& table = *migrated.table;
+  if (side.server.IsTallyDb() && table.is_partition && !side.schema.AreAllTables())
+    return RefuseTable(side, table,
+                       "is a partition, which a group cannot fence alone; name its partitioned "
+                       "table, with a row filter");
+  const std::set<std::string> identity = table.ListIdentityColumns();
+  for (const SideTable* member : side.schema.ListTree(table)) {
+    if (!member->is_logged)
+      return RefuseTable(
+          side, *member,
+          "cannot be published, as no foreign or unlogged tables can; use SET LOGGED");
+    const std::set<std::string> member_identity = member->ListIdentityColumns();
+    if (member_identity.empty())
+      return RefuseTable(
+          side, *member,
+          "has no replica identity; add a primary key, or set REPLICA IDENTITY FULL");
+    if (!std::ranges::includes(member_identity, identity))
+      return RefuseTable(
+          side, *member,
+          "has a replica identity without a column of that of its partitioned table; "
+          "give both the same one");
+    if (side.server.GetServer().GetMajorVersion() >= 18 && member->identity_kind == 'f' &&
+        std::ranges::any_of(member->columns, &SideColumn::is_generated))
+      return RefuseTable(side, *member,
+                         "has REPLICA IDENTITY FULL and a generated column, so PostgreSQL 18 would "
+                         "refuse its updates; use a key as the identity, or DROP EXPRESSION");
+  }
+  if (migrated.row_filter.empty()) return {};
+  const Status status = side.schema.GetSide().RunQuery(
+      fmt::format("SELECT FROM (SELECT {} FROM {}) AS identities WHERE {} LIMIT 0",
+                  FormatColumnList({identity.begin(), identity.end()}), table.FormatName(),
+                  migrated.row_filter));
+  if (status.GetCode() != StatusCode::kUndefinedColumn) return status;
+  return RefuseTable(side, table,
+                     "has a row filter on columns outside its key; set REPLICA IDENTITY FULL, also "
+                     "in its partitions");
+}
+
+// `unrestricted_roles` are those of the server to which no policy applies.
+Status CheckFollowingTable(const CheckedSide& side, const SideTable& table,
+                           const SideTable& published_table,
+                           const std::map<std::string, bool>& unrestricted_roles) {
+  const std::set<std::string> sent_columns = published_table.ListIdentityColumns();
+  const bool applies_as_owner =
+      side.server.IsTallyDb() || side.server.GetServer().GetMajorVersion() >= 16;
+  for (const SideTable* member : side.schema.ListTree(table)) {
+    if (published_table.identity_kind != 'f' &&
+        (member->key_column_names.empty() ||
+         !std::ranges::includes(sent_columns, member->key_column_names)))
+      return RefuseTable(
+          side, *member,
+          "has no key within the replica identity of the other side; give both sides "
+          "the same key and replica identity");
+    if (!applies_as_owner) continue;
+    const auto owner = unrestricted_roles.find(member->owner_name);
+    if (member->forces_row_security && owner == unrestricted_roles.end())
+      return RefuseTable(
+          side, *member,
+          fmt::format("forces row security on its owner {}, as whom the {} applies changes; set NO "
+                      "FORCE ROW LEVEL SECURITY on both sides until the migration is finished",
+                      member->owner_name, side.server.GetLabel()));
+    if (!member->can_owner_write && (owner == unrestricted_roles.end() || !owner->second))
+      return RefuseTable(side, *member,
+                         fmt::format("denies a privilege to its owner {}, as whom the {} applies "
+                                     "changes; grant ALL to that role on both sides",
+                                     member->owner_name, side.server.GetLabel()));
+  }
+  const auto [equality, column_name] = FindSearchEquality(side.schema, table);
+  if (side.server.IsTallyDb() || equality != TypeEquality::kMissing) return {};
+  return RefuseTable(
+      side, table,
+      fmt::format("has no key, and PostgreSQL cannot find a row by the value of column "
+                  "{}; add a primary key",
+                  sql::QuoteRemoteName(column_name)));
+}
+
+Status CheckSideTables(const CheckedSide& side, const CheckedSide& other) {
+  ASSIGN_OR_RETURN(const auto roles,
+                   side.server.QueryRows(
+                       "SELECT rolname, rolsuper FROM pg_roles WHERE rolsuper OR rolbypassrls", 2));
+  std::map<std::string, bool> unrestricted_roles;  // Whether each is a superuser.
+  for (const std::vector<std::string>& row : roles) unrestricted_roles[row[0]] = row[1] == "t";
+  const std::vector<MigratedTable>& tables = side.schema.GetMigratedTables();
+  for (size_t index = 0; index < tables.size(); ++index)
+    RETURN_IF_ERROR(CheckFollowingTable(side, *tables[index].table,
+                                        *other.schema.GetMigratedTables()[index].table,
+                                        unrestricted_roles));
+  RETURN_IF_ERROR(CheckTriggerNames(side.schema));
+  return side.schema.GetSide().RefuseListedObjects(
+      fmt::format(
+          "SELECT tgname || ' on ' || tgrelid::regclass::text FROM pg_trigger JOIN pg_proc p "
+          "ON p.oid = tgfoid WHERE tgenabled IN ('A', 'R') AND tgrelid IN ({}) AND "
+          "pronamespace NOT IN (SELECT pronamespace FROM pg_proc WHERE proname = 'is_refused')",
+          FormatOidList(side.schema.ListMigratedOids(/*includes_ancestors=*/false))),
+      "ALWAYS or REPLICA triggers, which a follower would fire for changes whose effects it also "
+      "receives (use ENABLE TRIGGER until the migration is finished)");
+}
+
+// The values by role and name. The empty role has the defaults of the database.
+using SettingMap = std::map<std::pair<std::string, std::string>, std::string>;
+
+Result<SettingMap> FetchDefaultSettings(MigrationSide& side) {
+  std::string script = "BEGIN;";
+  for (const std::string_view name : kCheckedSettingNames)
+    script += fmt::format(
+        "SET LOCAL {0} TO DEFAULT; SELECT '', '{0}=' || "
+        "pg_catalog.current_setting('{0}'); SET LOCAL search_path = '';",
+        name);
+  // A later row overrides an earlier one.
+  ASSIGN_OR_RETURN(
+      const auto rows,
+      side.QueryRows(
+          fmt::format("{} ROLLBACK; SELECT coalesce(rolname, ''), setting FROM pg_db_role_setting "
+                      "LEFT JOIN pg_roles r ON r.oid = setrole, unnest(setconfig) setting WHERE "
+                      "setdatabase IN (0, {}) ORDER BY setdatabase",
+                      script, side.GetDatabaseOid()),
+          2));
+  SettingMap settings;
+  for (const std::vector<std::string>& row : rows) {
+    const size_t separator = row[1].find('=');
+    const std::string name = absl::AsciiStrToLower(row[1].substr(0, separator));
+    const std::string value = row[1].substr(separator + 1);
+    const bool is_utc =
+        name == "timezone" &&
+        absl::StrContains(" etc/utc gmt etc/gmt ", ' ' + absl::AsciiStrToLower(value) + ' ');
+    // A policy or a function can read the setting of an application, which has a prefix.
+    if (std::ranges::count(kCheckedSettingNames, name) > 0 || absl::StrContains(name, '.'))
+      settings[{row[0], name}] = is_utc ? "UTC" : value;
+  }
+  return settings;
+}
+
+}  // namespace
+
+Status CheckTableSets(const CheckedSide& origin, const CheckedSide& destination) {
+  const auto list_names = [](const CheckedSide& side) {
+    std::set<std::string> names;
+    for (const MigratedTable& migrated : side.schema.GetMigratedTables())
+      names.insert(migrated.table->FormatName());
+    return names;
+  };
+  for (const auto& [side, other] : {std::pair(&origin, &destination), {&destination, &origin}}) {
+    const std::set<std::string> other_names = list_names(*other);
+    for (const std::string& name : list_names(*side)) {
+      if (other_names.contains(name)) continue;
+      return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                       "the two sides have different tables or columns: the {} has table {}, and "
+                       "the {} has none{}",
+                       side->server.GetLabel(), name, other->server.GetLabel(),
+                       side->schema.AreAllTables()
+                           ? " that stores rows; create it, or name the moved tables with --table"
+                           : "; create it");
+    }
+  }
+  return {};
+}
+
+Status CheckTables(const CheckedSide& origin, const CheckedSide& destination) {
+  for (const MigratedTable& migrated : origin.schema.GetMigratedTables())
+    RETURN_IF_ERROR(CheckPublishedTable(origin, migrated));
+  RETURN_IF_ERROR(CheckTableSets(origin, destination));
+  for (size_t index = 0; index < origin.schema.GetMigratedTables().size(); ++index) {
+    const MigratedTable& migrated = destination.schema.GetMigratedTables()[index];
+    RETURN_IF_ERROR(CheckColumns(origin, *origin.schema.GetMigratedTables()[index].table,
+                                 destination, *migrated.table));
+    RETURN_IF_ERROR(CheckPublishedTable(destination, migrated));
+  }
+  RETURN_IF_ERROR(CheckSideTables(origin, destination));
+  return CheckSideTables(destination, origin);
+}
+
+Status CheckSettings(MigrationSide& source, MigrationSide& target) {
+  for (MigrationSide* side : {&source, &target})
+    RETURN_IF_ERROR(side->RefuseListedObjects(
+        "SELECT setting FROM pg_settings WHERE name = 'wal_level' AND setting <> 'logical'",
+        "another wal_level than logical, which both directions need"));
+  ASSIGN_OR_RETURN(const SettingMap source_settings, FetchDefaultSettings(source));
+  ASSIGN_OR_RETURN(const SettingMap target_settings, FetchDefaultSettings(target));
+  ASSIGN_OR_RETURN(const auto source_roles, source.QueryRows("SELECT rolname FROM pg_roles", 1));
+  ASSIGN_OR_RETURN(const auto target_roles, target.QueryRows("SELECT rolname FROM pg_roles", 1));
+  SettingMap all_settings = source_settings;
+  all_settings.insert(target_settings.begin(), target_settings.end());
+  for (const auto& [key, value] : all_settings) {
+    const std::vector<std::string> role = {key.first};
+    if (!key.first.empty() && (std::ranges::count(source_roles, role) == 0 ||
+                               std::ranges::count(target_roles, role) == 0))
+      continue;
+    const auto get_value = [&key = key](const SettingMap& settings) {
+      auto entry = settings.find(key);
+      if (entry == settings.end()) entry = settings.find({"", key.second});
+      return entry == settings.end() ? std::string() : entry->second;
+    };
+    if (absl::EqualsIgnoreCase(get_value(source_settings), get_value(target_settings))) continue;
+    return MakeError(
+        StatusCode::kObjectNotInPrerequisiteState,
+        "new sessions have {} = '{}' on the {}, but '{}' on the {}; make them equal "
+        "with ALTER {} SET",
+        key.second, get_value(source_settings), source.GetLabel(), get_value(target_settings),
+        target.GetLabel(),
+        key.first.empty() ? "DATABASE ..." : "ROLE " + sql::QuoteRemoteName(key.first));
+  }
+  return {};
+}
+
+bool CanRowsDiverge(const SideSchema& publisher, const SideSchema& follower, size_t index) {
+  const SideTable& table = *follower.GetMigratedTables()[index].table;
+  const auto is_checked_type = [](const SideColumn& from, const SideColumn& to) {
+    // An integer that does not fit stops the subscription.
+    return CanStoreType(from.type, to.type) || from.type == "bigint" || from.type == "integer";
+  };
+  return !std::ranges::equal(publisher.GetMigratedTables()[index].table->columns, table.columns,
+                             is_checked_type) ||
+         (!follower.GetSide().IsTallyDb() &&
+          FindSearchEquality(follower, table).first != TypeEquality::kExact);
+}
+
+}  // namespace tallydb::cli

@@ -1,0 +1,28 @@
+#pragma once
+
+// The conditions under which the rows can move in both directions. `start` checks them before it
+// changes a side, and `cutover` before and behind the fence.
+
+#include "cli/migration_schema.h"
+
+namespace tallydb::cli {
+
+// A server and the tables that it will have. Before the schema is copied, the source's stand in for
+// the target's.
+struct CheckedSide {
+  MigrationSide& server;
+  const SideSchema& schema;
+};
+
+// Fails unless both sides have the same migrated tables, which then have the same order.
+Status CheckTableSets(const CheckedSide& origin, const CheckedSide& destination);
+// Fails unless each side can publish the migrated tables, and apply the changes of the other.
+// `origin` is the source of `start`.
+Status CheckTables(const CheckedSide& origin, const CheckedSide& destination);
+// Fails if the sides differ in a default setting on which results depend.
+Status CheckSettings(MigrationSide& source, MigrationSide& target);
+// Returns whether `follower` can apply a change to the table at `index` without an error, and yet
+// get other rows than `publisher`.
+bool CanRowsDiverge(const SideSchema& publisher, const SideSchema& follower, size_t index);
+
+}  // namespace tallydb::cli

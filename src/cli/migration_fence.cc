@@ -1,0 +1,151 @@
+#include "cli/migration_fence.h"
+
+#include <absl/strings/str_join.h>
+
+#include "sql/types/text_format.h"
+
+namespace tallydb::cli {
+namespace {
+
+constexpr std::string_view kTriggerCatalogs =
+    "pg_trigger JOIN pg_proc p ON p.oid = tgfoid JOIN pg_namespace n ON n.oid = pronamespace";
+
+std::string FormatTriggerFunction(const MigrationSide& side, std::string_view function_name,
+                                  std::string_view condition, std::string_view message,
+                                  std::string_view sqlstate) {
+  return fmt::format(
+      R"(CREATE OR REPLACE FUNCTION "{}".{}() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER )"
+      "SET search_path = pg_catalog, pg_temp AS {};",
+      side.GetName(), function_name,
+      sql::QuoteLiteral(fmt::format(
+          "#variable_conflict use_column\nBEGIN IF {} THEN RAISE 'migration \"{}\" {}', "
+          "TG_TABLE_NAME USING ERRCODE = '{}'; END IF; RETURN NULL; END",
+          condition, side.GetName(), message, sqlstate)));
+}
+
+std::string FormatFenceFunction(const MigrationSide& side, std::string_view function_name,
+                                std::string_view row_filter) {
+  std::string condition = fmt::format(R"("{}".is_refused(TG_OP))", side.GetName());
+  if (!row_filter.empty()) {
+    condition = fmt::format(
+        "(TG_OP <> 'INSERT' AND EXISTS (SELECT FROM (SELECT OLD.*) AS fenced WHERE {0}) OR "
+        "TG_OP <> 'DELETE' AND EXISTS (SELECT FROM (SELECT NEW.*) AS fenced WHERE {0})) AND {1}",
+        row_filter, condition);
+  }
+  return FormatTriggerFunction(
+      side, function_name, condition,
+      "refuses this write of table \"%\": the rows belong to the other server", "25006");
+}
+
+// Unlike DROP TRIGGER, these statements do not wait for readers.
+std::string FormatTrigger(const MigrationSide& side, std::string_view suffix,
+                          std::string_view events, const SideTable& table, std::string_view level,
+                          std::string_view function_name) {
+  return fmt::format(
+      R"(CREATE OR REPLACE TRIGGER "{0}{1}" {2} ON {3} FOR EACH {4} EXECUTE FUNCTION "{0}".{5}(); )"
+      R"(ALTER TABLE {3} {6} TRIGGER "{0}{1}";)",
+      side.GetName(), suffix, events, table.FormatName(), level, function_name,
+      side.IsTallyDb() ? "ENABLE" : "ENABLE ALWAYS");
+}
+
+// Returns one script for each table, after one that defines the function that they share.
+std::vector<std::string> FormatFenceScripts(const SideSchema& schema) {
+  const MigrationSide& side = schema.GetSide();
+  std::vector<std::string> scripts = {FormatFenceFunction(side, "fence", "")};
+  std::set<sql::Oid> fenced_oids;
+  for (const auto& [table, row_filter] : schema.GetMigratedTables()) {
+    // A statement fires the statement triggers only of the table that it names. Those of a
+    // partitioned table come first, because its writers lock it before the partitions.
+    std::vector<const SideTable*> members = schema.ListTree(*table);
+    if (schema.AreAllTables()) {
+      const std::vector<const SideTable*> ancestors = schema.ListAncestors(*table);
+      members.insert(members.begin(), ancestors.begin(), ancestors.end());
+    } else {
+      const std::string function_name = fmt::format("fence_{}", table->oid);
+      scripts.push_back(FormatFenceFunction(side, function_name, row_filter) +
+                        FormatTrigger(side, "_row", "AFTER INSERT OR UPDATE OR DELETE", *table,
+                                      "ROW", function_name));
+    }
+    // The statement trigger of a whole table precedes the failure of a fenced sequence.
+    const std::string_view events = !row_filter.empty() ? "BEFORE TRUNCATE"
+                                    : schema.AreAllTables()
+                                        ? "BEFORE TRUNCATE OR INSERT OR UPDATE OR DELETE"
+                                        : "BEFORE TRUNCATE OR INSERT";
+    for (const SideTable* member : members) {
+      if (fenced_oids.insert(member->oid).second)
+        scripts.push_back(FormatTrigger(side, "", events, *member, "STATEMENT", "fence"));
+    }
+  }
+  return scripts;
+}
+
+// Runs `statement`, with a table and a trigger as arguments, for the triggers with `condition`.
+Status ChangeMigrationTriggers(MigrationSide& side, std::string_view condition,
+                               std::string_view statement) {
+  ASSIGN_OR_RETURN(
+      const auto rows,
+      side.QueryRows(fmt::format("SELECT format('{};', tgrelid::regclass, tgname) FROM {} WHERE "
+                                 "nspname = '{}' AND tgparentid = 0 AND {} ORDER BY tgrelid",
+                                 statement, kTriggerCatalogs, side.GetName(), condition),
+                     1));
+  std::vector<std::string> scripts;
+  scripts.reserve(rows.size());
+  for (const std::vector<std::string>& row : rows) scripts.push_back(row[0]);
+  return side.RunTableScripts(scripts);
+}
+
+}  // namespace
+
+Status CheckTriggerNames(const SideSchema& schema) {
+  return schema.GetSide().RefuseListedObjects(
+      fmt::format("SELECT tgname || ' on ' || tgrelid::regclass::text FROM {0} WHERE nspname <> "
+                  "'{1}' AND tgname IN ('{1}', '{1}_row', '{1}_truncate') AND tgrelid IN ({2})",
+                  kTriggerCatalogs, schema.GetSide().GetName(),
+                  FormatOidList(schema.ListMigratedOids(/*includes_ancestors=*/true))),
+      "a trigger with a name that the fence needs (choose another --name)");
+}
+
+Status StopWrites(const SideSchema& schema) {
+  MigrationRecord record = schema.GetSide().GetRecord();
+  record.state = MigrationState::kStopped;
+  return schema.GetSide().StoreRecord(std::move(record),
+                                      absl::StrJoin(FormatFenceScripts(schema), ""));
+}
+
+Status CreateFence(const SideSchema& schema) {
+  return schema.GetSide().RunTableScripts(FormatFenceScripts(schema));
+}
+
+Status CreateTruncationGuards(const SideSchema& schema) {
+  MigrationSide& side = schema.GetSide();
+  std::vector<std::string> scripts;
+  for (const auto& [table, row_filter] : schema.GetMigratedTables()) {
+    if (row_filter.empty() && !table->is_partitioned) continue;
+    if (scripts.empty())
+      scripts.push_back(FormatTriggerFunction(
+          side, "refuse_truncation", fmt::format("NOT {}", side.FormatApplierCondition()),
+          "cannot replicate a TRUNCATE of table \"%\"; use DELETE", "0A000"));
+    for (const SideTable* member : schema.ListTree(*table))
+      scripts.push_back(FormatTrigger(side, "_truncate", "BEFORE TRUNCATE", *member, "STATEMENT",
+                                      "refuse_truncation"));
+  }
+  return side.RunTableScripts(scripts);
+}
+
+Status DisableFence(MigrationSide& side) {
+  return ChangeMigrationTriggers(side, "proname <> 'refuse_truncation' AND tgenabled <> 'D'",
+                                 "ALTER TABLE %s DISABLE TRIGGER %I");
+}
+
+Status DropMigrationTriggers(MigrationSide& side) {
+  return ChangeMigrationTriggers(side, "true", "DROP TRIGGER %2$I ON %1$s");
+}
+
+std::string FormatFenceOpening(const MigrationSide& side) {
+  return fmt::format(
+      R"(CREATE OR REPLACE FUNCTION "{}".is_refused(operation text) RETURNS boolean )"
+      "LANGUAGE plpgsql AS 'BEGIN RETURN false; END';",
+      side.GetName());
+}
+
+}  // namespace tallydb::cli

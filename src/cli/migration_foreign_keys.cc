@@ -1,0 +1,194 @@
+#include "cli/migration_foreign_keys.h"
+
+#include <absl/strings/str_join.h>
+
+#include "sql/types/text_format.h"
+
+namespace tallydb::cli {
+namespace {
+
+// One end of a foreign key.
+struct KeyEnd {
+  // Returns a subquery for the keys of the rows with `condition`, in the columns key_0, key_1, ...
+  std::string FormatKeys(std::string_view condition, std::string_view alias) const {
+    std::vector<std::string> items;
+    items.reserve(column_names.size());
+    for (const std::string& name : column_names)
+      items.push_back(fmt::format("{} AS key_{}", sql::QuoteRemoteName(name), items.size()));
+    return fmt::format("(SELECT {} FROM {} WHERE {}) AS {}", absl::StrJoin(items, ", "),
+                       table->FormatScan(), condition, alias);
+  }
+  std::string FormatStayingCondition() const { return "(" + moving_condition + ") IS NOT TRUE"; }
+
+  const SideTable* table = nullptr;
+  std::string moving_condition;  // "true" or "false" if all rows or none move.
+  std::vector<std::string> column_names;
+};
+
+struct SplitForeignKey {
+  // Repeats `pattern` for the index of each column.
+  std::string FormatForColumns(std::string_view pattern) const {
+    std::string text = "true";
+    for (size_t index = 0; index < child.column_names.size(); ++index)
+      text += " AND " + fmt::format(fmt::runtime(pattern), index);
+    return text;
+  }
+  std::string FormatJoin(std::string_view child_condition,
+                         std::string_view parent_condition) const {
+    return fmt::format("SELECT FROM {} JOIN {} ON {} LIMIT 1",
+                       child.FormatKeys(child_condition, "child"),
+                       parent.FormatKeys(parent_condition, "parent"),
+                       FormatForColumns("child.key_{0} = parent.key_{0}"));
+  }
+  bool CanChildStay() const {
+    return child.moving_condition != "true" && parent.moving_condition != "false";
+  }
+  bool CanParentStay() const {
+    return child.moving_condition != "false" && parent.moving_condition != "true";
+  }
+  std::string FormatStayingChildQuery() const {
+    return FormatJoin(child.FormatStayingCondition(), parent.moving_condition);
+  }
+  std::string FormatOrphanQuery() const {
+    return fmt::format("SELECT FROM {} WHERE {} AND NOT EXISTS (SELECT FROM {} WHERE {}) LIMIT 1",
+                       child.FormatKeys(child.moving_condition, "child"),
+                       FormatForColumns("child.key_{0} IS NOT NULL"),
+                       parent.FormatKeys("true", "parent"),
+                       FormatForColumns("child.key_{0} = parent.key_{0}"));
+  }
+  std::string FormatName() const {
+    return fmt::format("foreign key {} of table {}", sql::QuoteRemoteName(name),
+                       child.table->FormatName());
+  }
+
+  std::string name;
+  bool is_validated = false;
+  KeyEnd child;
+  KeyEnd parent;
+};
+
+std::string FormatMovingCondition(const SideSchema& schema, const SideTable& table) {
+  if (schema.AreAllTables()) return "true";
+  std::vector<std::string> conditions;
+  for (const MigratedTable& migrated : schema.GetMigratedTables()) {
+    const std::vector<const SideTable*> members = schema.ListTree(*migrated.table);
+    if (std::ranges::count(members, &table) > 0) return migrated.FormatCondition();
+    if (!table.is_partitioned || std::ranges::count(schema.ListTree(table), migrated.table) == 0)
+      continue;
+    for (const SideTable* member : members)
+      conditions.push_back(
+          fmt::format("tableoid = {} AND ({})", member->oid, migrated.FormatCondition()));
+  }
+  return conditions.empty() ? "false" : absl::StrJoin(conditions, " OR ");
+}
+
+Result<std::vector<SplitForeignKey>> FetchForeignKeys(const SideSchema& schema) {
+  ASSIGN_OR_RETURN(
+      const auto rows,
+      schema.GetSide().QueryRows(
+          "SELECT c.oid, conname, convalidated, conrelid, confrelid, child.attname, parent.attname "
+          "FROM pg_constraint c JOIN generate_series(1, 32) k ON k <= cardinality(conkey) JOIN "
+          "pg_attribute child ON child.attrelid = conrelid AND child.attnum = conkey[k] JOIN "
+          "pg_attribute parent ON parent.attrelid = confrelid AND parent.attnum = confkey[k] "
+          "WHERE contype = 'f' AND conparentid = 0 ORDER BY c.oid, k",
+          7));
+  std::vector<SplitForeignKey> keys;
+  std::string key_oid;
+  for (const std::vector<std::string>& row : rows) {
+    const auto child = schema.GetTables().find(std::stoul(row[3]));
+    const auto parent = schema.GetTables().find(std::stoul(row[4]));
+    if (child == schema.GetTables().end() || parent == schema.GetTables().end()) continue;
+    if (std::exchange(key_oid, row[0]) != row[0])
+      keys.push_back({row[1],
+                      row[2] == "t",
+                      {&child->second, FormatMovingCondition(schema, child->second)},
+                      {&parent->second, FormatMovingCondition(schema, parent->second)}});
+    keys.back().child.column_names.push_back(row[5]);
+    keys.back().parent.column_names.push_back(row[6]);
+  }
+  return keys;
+}
+
+Status RefuseCrossingRows(MigrationSide& side, const SplitForeignKey& key, const std::string& query,
+                          std::string_view cause) {
+  ASSIGN_OR_RETURN(const bool has_row, side.HasRow(query));
+  if (!has_row) return {};
+  return side.AnnotateError(MakeError(StatusCode::kForeignKeyViolation,
+                                      "under {}, {}; move both rows or neither, or drop that key",
+                                      key.FormatName(), cause));
+}
+
+}  // namespace
+
+Status CheckForeignKeys(const SideSchema& source, const SideSchema& target, bool has_rows) {
+  if (source.AreAllTables()) return {};
+  constexpr std::string_view kOrphanCause = "a row that moves has no parent on the other side";
+  ASSIGN_OR_RETURN(const auto source_keys, FetchForeignKeys(source));
+  ASSIGN_OR_RETURN(const auto target_keys, FetchForeignKeys(target));
+  for (const SplitForeignKey& key : source_keys) {
+    if (key.CanChildStay())
+      RETURN_IF_ERROR(RefuseCrossingRows(source.GetSide(), key, key.FormatStayingChildQuery(),
+                                         "a row that stays references a row that moves"));
+  }
+  for (const SplitForeignKey& key : target_keys) {
+    if (!key.CanParentStay() || !key.is_validated) continue;
+    if (has_rows) {
+      RETURN_IF_ERROR(
+          RefuseCrossingRows(target.GetSide(), key, key.FormatOrphanQuery(), kOrphanCause));
+      continue;
+    }
+    // The target can have its own copy of a parent table, such as one of currencies.
+    ASSIGN_OR_RETURN(const bool has_parents,
+                     target.GetSide().HasRow(
+                         fmt::format("SELECT FROM {} LIMIT 1", key.parent.table->FormatScan())));
+    if (has_parents && &source != &target) continue;
+    for (const SplitForeignKey& other : source_keys) {
+      if (other.child.table->FormatName() != key.child.table->FormatName() ||
+          other.parent.table->FormatName() != key.parent.table->FormatName() ||
+          other.child.column_names != key.child.column_names)
+        continue;
+      RETURN_IF_ERROR(RefuseCrossingRows(
+          source.GetSide(), other,
+          other.FormatJoin(other.child.moving_condition, other.parent.FormatStayingCondition()),
+          kOrphanCause));
+    }
+  }
+  return {};
+}
+
+Result<std::string> FormatRowRemoval(const SideSchema& schema) {
+  ASSIGN_OR_RETURN(const auto keys, FetchForeignKeys(schema));
+  std::string script;
+  std::set<const SideTable*> related_tables;
+  for (const SplitForeignKey& key : keys) {
+    for (const SideTable* table : {key.child.table, key.parent.table}) {
+      for (const auto& relatives : {schema.ListTree(*table), schema.ListAncestors(*table)})
+        related_tables.insert(relatives.begin(), relatives.end());
+    }
+    if (!key.CanChildStay()) continue;
+    // The locks exclude new references.
+    script += fmt::format(
+        "DO {};\n",
+        sql::QuoteLiteral(fmt::format(
+            "#variable_conflict use_column\nBEGIN PERFORM FROM {} WHERE {} FOR UPDATE; IF EXISTS "
+            "({}) THEN RAISE foreign_key_violation USING MESSAGE = {}; END IF; END",
+            key.parent.table->FormatScan(), key.parent.moving_condition,
+            key.FormatStayingChildQuery(),
+            sql::QuoteLiteral(fmt::format("under {}, a row that stays references a deleted row",
+                                          key.FormatName())))));
+  }
+  // Foreign keys are checked at the end of a statement, so one statement needs no order.
+  std::vector<std::string> related_deletes;
+  for (const MigratedTable& migrated : schema.GetMigratedTables()) {
+    if (related_tables.contains(migrated.table)) {
+      related_deletes.push_back(fmt::format("deletion_{} AS (DELETE FROM {})",
+                                            related_deletes.size(), migrated.FormatRows()));
+    } else {
+      script += fmt::format("DELETE FROM {};\n", migrated.FormatRows());
+    }
+  }
+  if (related_deletes.empty()) return script;
+  return script + fmt::format("WITH {}\nSELECT;\n", absl::StrJoin(related_deletes, ",\n     "));
+}
+
+}  // namespace tallydb::cli

@@ -1,0 +1,123 @@
+#include "cli/migration_pairing.h"
+
+#include <absl/strings/escaping.h>
+
+#include "base/scram.h"
+#include "cli/migration_fence.h"
+#include "cli/migration_replication.h"
+
+namespace tallydb::cli {
+namespace {
+
+bool HasLegacyRecord(const MigrationSide& side) {
+  return side.GetState() != MigrationState::kNone && side.GetRecord().id.empty();
+}
+
+// Returns the state of `publisher` in the current protocol, or kNone if the states do not fit.
+MigrationState TranslateLegacyState(const MigrationSide& publisher, const MigrationSide& follower,
+                                    bool is_subscribed) {
+  const MigrationState state = publisher.GetState();
+  if (state == MigrationState::kSynchronized)  // The cutover to it has dropped its subscription.
+    return follower.GetState() == MigrationState::kPassive ? state : MigrationState::kNone;
+  if (!is_subscribed || state == MigrationState::kFinished ||
+      !(follower.GetRecord().IsFollower() || follower.GetState() == MigrationState::kFinished))
+    return MigrationState::kNone;
+  return state == MigrationState::kPassive || state == MigrationState::kStopped
+             ? MigrationState::kStopped
+             : MigrationState::kActive;
+}
+
+// The tables get no version, so the next cutover compares their rows.
+Status StoreAdoptedRecord(MigrationSide& side, const MigrationSide& other, MigrationRecord record) {
+  ASSIGN_OR_RETURN(const auto published, FetchPublication(side));
+  const bool has_same_tables =
+      published && published->are_all_tables == record.are_all_tables &&
+      (record.are_all_tables ||
+       std::ranges::equal(published->tables, record.tables, {}, &RecordedTable::FormatName,
+                          &RecordedTable::FormatName));
+  record.publication = has_same_tables ? published->publication : "";
+  record.database_id = side.GetDatabaseId();
+  record.peer_database_id = other.GetDatabaseId();
+  ASSIGN_OR_RETURN(SideSchema schema, SideSchema::Fetch(side));
+  schema.SelectTables(record.are_all_tables, record.tables);
+  // The triggers need the function `is_refused`, and the follower's record must come last.
+  const bool is_complete = other.GetRecord().id == record.id;
+  MigrationRecord first_record = record;
+  if (is_complete) first_record.id.clear();
+  RETURN_IF_ERROR(side.StoreRecord(first_record));
+  if (record.state != MigrationState::kActive) RETURN_IF_ERROR(CreateFence(schema));
+  RETURN_IF_ERROR(CreateTruncationGuards(schema));
+  return is_complete ? side.StoreRecord(std::move(record)) : Status();
+}
+
+Status AdoptDirection(MigrationSide& publisher, MigrationSide& follower, MigrationRecord record,
+                      bool is_subscribed) {
+  // That release has let PostgreSQL disable the subscription after a lost connection.
+  if (is_subscribed && !follower.IsTallyDb())
+    RETURN_IF_ERROR(follower.RunQuery(fmt::format(
+        R"(ALTER SUBSCRIPTION "{0}" SET (disable_on_error = false); ALTER SUBSCRIPTION "{0}" ENABLE)",
+        follower.GetName())));
+  record.id = GenerateMigrationId();
+  // That release has not stored which side this was. A schema from PostgreSQL can have other types.
+  record.is_origin = follower.IsTallyDb();
+  RETURN_IF_ERROR(StoreAdoptedRecord(publisher, follower, record));
+  record.state = follower.GetState();
+  record.is_origin = !record.is_origin;
+  return StoreAdoptedRecord(follower, publisher, record);
+}
+
+}  // namespace
+
+std::string GenerateMigrationId() { return absl::BytesToHexString(GenerateRandomBytes(16)); }
+
+bool AreSidesPaired(const MigrationSide& source, const MigrationSide& target) {
+  return !source.GetRecord().id.empty() && source.GetRecord().id == target.GetRecord().id &&
+         source.GetRecord().is_origin != target.GetRecord().is_origin;
+}
+
+Status CheckSidesArePaired(MigrationSide& source, MigrationSide& target) {
+  if (!AreSidesPaired(source, target)) {
+    // These name the other server of a side.
+    RETURN_IF_ERROR(IsSubscribedTo(target, source).GetStatus());
+    RETURN_IF_ERROR(IsSubscribedTo(source, target).GetStatus());
+    return MakeError(StatusCode::kUndefinedObject,
+                     "no migration \"{}\" is running between the two sides", source.GetName());
+  }
+  for (const MigrationSide* side : {&source, &target}) {
+    if (side->GetRecord().database_id == side->GetDatabaseId()) continue;
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "the {} is a copy of the database of migration \"{}\": database_id={}, "
+                     "expected {}; name the original, or finish the migration and start it again",
+                     side->GetLabel(), side->GetName(), side->GetDatabaseId(),
+                     side->GetRecord().database_id);
+  }
+  return {};
+}
+
+bool IsLegacyMigration(const MigrationSide& source, const MigrationSide& target) {
+  return HasLegacyRecord(source) || HasLegacyRecord(target);
+}
+
+Status AdoptLegacyMigration(MigrationSide& source, MigrationSide& target) {
+  if (!IsLegacyMigration(source, target)) return {};
+  for (const auto& [publisher, follower] : {std::pair(&source, &target), {&target, &source}}) {
+    ASSIGN_OR_RETURN(const bool is_subscribed, IsSubscribedTo(*follower, *publisher));
+    ASSIGN_OR_RETURN(const bool is_reversed, IsSubscribedTo(*publisher, *follower));
+    const MigrationState state = TranslateLegacyState(*publisher, *follower, is_subscribed);
+    const std::string& peer_id = publisher->GetRecord().peer_database_id;
+    if (state == MigrationState::kNone || is_reversed || !HasLegacyRecord(*follower) ||
+        (!peer_id.empty() && peer_id != follower->GetDatabaseId()))
+      continue;
+    ASSIGN_OR_RETURN(auto record, FetchPublication(*publisher));
+    if (!record) continue;
+    record->state = state;
+    return AdoptDirection(*publisher, *follower, *std::move(record), is_subscribed);
+  }
+  return MakeError(
+      StatusCode::kObjectNotInPrerequisiteState,
+      "the {0} has a schema \"{1}\" of release 0.4.0, but neither side follows the other. Complete "
+      "that migration with the executable of 0.4.0, or choose another --name",
+      (HasLegacyRecord(source) ? source : target).GetLabel(), source.GetName());
+}
+
+}  // namespace tallydb::cli

@@ -1,0 +1,264 @@
+#include "cli/migration_sequences.h"
+
+#include <absl/numeric/int128.h>
+
+#include "sql/types/text_format.h"
+
+namespace tallydb::cli {
+namespace {
+
+Result<std::vector<SideSequence>> FetchSideSequences(const SideSchema& schema) {
+  MigrationSide& side = schema.GetSide();
+  ASSIGN_OR_RETURN(
+      const auto rows,
+      side.QueryRows(
+          "SELECT c.oid, nspname, relname, seqincrement, seqmin, seqmax, seqcycle FROM "
+          "pg_sequence JOIN pg_class c ON c.oid = seqrelid JOIN pg_namespace n ON n.oid = "
+          "relnamespace WHERE relpersistence <> 't'",
+          7));
+  ASSIGN_OR_RETURN(
+      const auto uses,
+      side.QueryRows(
+          "SELECT sequence_oid, attrelid, attname, is_owner FROM (SELECT objid, refobjid, "
+          "refobjsubid, true FROM pg_depend WHERE classid = 'pg_class'::regclass AND refclassid = "
+          "classid AND deptype IN ('a', 'i') UNION ALL SELECT refobjid, adrelid, adnum, false FROM "
+          "pg_depend JOIN pg_attrdef d ON d.oid = objid WHERE classid = 'pg_attrdef'::regclass AND "
+          "refclassid = 'pg_class'::regclass) uses (sequence_oid, table_oid, column_number, "
+          "is_owner) JOIN pg_sequence ON seqrelid = sequence_oid JOIN pg_attribute ON attrelid = "
+          "table_oid AND attnum = column_number",
+          4));
+  std::map<sql::Oid, SideSequence> sequences;
+  for (const std::vector<std::string>& row : rows) {
+    const sql::Oid oid = std::stoul(row[0]);
+    sequences[oid] = {oid,
+                      RecordedTable{row[1], row[2]}.FormatName(),
+                      std::stoll(row[3]),
+                      std::stoll(row[4]),
+                      std::stoll(row[5]),
+                      row[6] == "t"};
+  }
+  const std::set<sql::Oid> migrated_oids = schema.ListMigratedOids(/*includes_ancestors=*/true);
+  std::set<sql::Oid> whole_table_oids;
+  for (const auto& [table, row_filter] : schema.GetMigratedTables()) {
+    if (!row_filter.empty()) continue;
+    for (const SideTable* member : schema.ListTree(*table)) whole_table_oids.insert(member->oid);
+  }
+  std::set<sql::Oid> shared_oids;
+  for (const std::vector<std::string>& row : uses) {
+    const auto sequence = sequences.find(std::stoul(row[0]));
+    const auto table = schema.GetTables().find(std::stoul(row[1]));
+    if (sequence == sequences.end() || table == schema.GetTables().end()) continue;
+    sequence->second.column_names.insert(table->second.FormatName() + '.' + row[2]);
+    sequence->second.is_migrated |= migrated_oids.contains(table->first);
+    sequence->second.can_move |= row[3] == "t";
+    if (!whole_table_oids.contains(table->first)) shared_oids.insert(sequence->first);
+  }
+  std::vector<SideSequence> result;
+  for (auto& [oid, sequence] : sequences) {
+    sequence.is_migrated |= schema.AreAllTables();
+    sequence.can_move = schema.AreAllTables() || (sequence.can_move && !shared_oids.contains(oid));
+    // A function or a client can take the ids of migrated rows from a sequence without a column.
+    if (sequence.is_migrated || sequence.column_names.empty())
+      result.push_back(std::move(sequence));
+  }
+  return result;
+}
+
+Result<SavedSequence> ReadSequence(MigrationSide& side, const SideSequence& sequence) {
+  ASSIGN_OR_RETURN(const auto rows,
+                   side.QueryRows("SELECT last_value, is_called FROM " + sequence.name, 2));
+  return SavedSequence{std::stoll(rows.at(0)[0]), rows[0][1] == "t", sequence.is_cyclic};
+}
+
+std::string FormatSetval(std::string_view name, int64_t value, bool is_called) {
+  return fmt::format("SELECT setval({}, '{}', {});", sql::QuoteLiteral(name), value, is_called);
+}
+
+Status CheckSequenceValue(MigrationSide& side, const SideSequence& sequence, absl::int128 value) {
+  if (value >= sequence.minimum && value <= sequence.maximum) return {};
+  return side.AnnotateError(MakeError(
+      StatusCode::kObjectNotInPrerequisiteState,
+      "sequence {} cannot continue after the values of the other side; widen its range [{}, {}]",
+      sequence.name, sequence.minimum, sequence.maximum));
+}
+
+// Gives `sequence` the `increment`, and makes it continue after its own last value and `bound`, at
+// a multiple of `increment` from `series_value`, which defaults to its last value. Records
+// `undivided_increment`. Returns the new last value.
+Result<int64_t> AdvanceSequence(MigrationSide& side, const SideSequence& sequence,
+                                int64_t increment, std::optional<absl::int128> series_value,
+                                std::optional<int64_t> bound, int64_t undivided_increment) {
+  RETURN_IF_ERROR(side.BeginTransaction());
+  // This excludes `nextval` until the commit, and discards cached values.
+  RETURN_IF_ERROR(
+      side.RunQuery(fmt::format("ALTER SEQUENCE {} INCREMENT {}", sequence.name, increment)));
+  ASSIGN_OR_RETURN(const SavedSequence state, ReadSequence(side, sequence));
+  const int64_t other_value = bound.value_or(state.last_value);
+  const int64_t limit = increment > 0 ? std::max(state.last_value, other_value)
+                                      : std::min(state.last_value, other_value);
+  absl::int128 value = series_value.value_or(state.last_value);
+  value += (limit - value) / increment * increment;
+  if (increment > 0 ? value < limit : value > limit) value += increment;
+  RETURN_IF_ERROR(CheckSequenceValue(side, sequence, value));
+  if (value != state.last_value || value == bound)
+    RETURN_IF_ERROR(side.RunQuery(FormatSetval(sequence.name, static_cast<int64_t>(value), true)));
+  MigrationRecord record = side.GetRecord();
+  record.divided_sequences[sequence.oid] = undivided_increment;
+  RETURN_IF_ERROR(side.CommitRecord(std::move(record)));
+  return static_cast<int64_t>(value);
+}
+
+bool HaveDisjointRanges(const SequencePair& pair) {
+  return pair.source.maximum < pair.target.minimum || pair.target.maximum < pair.source.minimum;
+}
+
+// The target gets half of the source's series, so it also avoids the values of earlier splits.
+// Each of the transactions can be repeated.
+Status DivideSequence(MigrationSide& source, MigrationSide& target, const SequencePair& pair) {
+  const std::map<sql::Oid, int64_t>& divided = source.GetRecord().divided_sequences;
+  const bool is_source_divided = divided.contains(pair.source.oid);
+  const int64_t step = is_source_divided ? divided.at(pair.source.oid) : pair.source.increment;
+  int64_t doubled_step = 0;
+  if (__builtin_mul_overflow(step, 2, &doubled_step))
+    return MakeError(StatusCode::kNumericValueOutOfRange,
+                     "cannot double the increment of sequence {}", pair.source.name);
+  const int64_t source_increment = is_source_divided ? pair.source.increment : doubled_step;
+  ASSIGN_OR_RETURN(const int64_t source_value,
+                   AdvanceSequence(source, pair.source, source_increment, {}, {}, step));
+  ASSIGN_OR_RETURN(
+      const int64_t target_value,
+      is_source_divided&& target.GetRecord().divided_sequences.contains(pair.target.oid)
+          ? AdvanceSequence(target, pair.target, pair.target.increment, {}, source_value, step)
+          : AdvanceSequence(target, pair.target, doubled_step, absl::int128(source_value) + step,
+                            source_value, step));
+  // The target's own rows can have used higher values.
+  return AdvanceSequence(source, pair.source, source_increment, {}, target_value, step).GetStatus();
+}
+
+Status RefuseUnmatchedSequence(const SideSchema& schema, const SideSequence& sequence) {
+  return schema.GetSide().AnnotateError(MakeError(
+      StatusCode::kObjectNotInPrerequisiteState,
+      "sequence {} has no counterpart on the other side; create one with its column or its name",
+      sequence.name));
+}
+
+}  // namespace
+
+Result<std::vector<SequencePair>> MatchSequences(const SideSchema& source,
+                                                 const SideSchema& target) {
+  ASSIGN_OR_RETURN(const auto source_sequences, FetchSideSequences(source));
+  ASSIGN_OR_RETURN(const auto target_sequences, FetchSideSequences(target));
+  std::map<std::string, const SideSequence*> targets_by_name;  // Also by those of their columns.
+  for (const SideSequence& sequence : target_sequences) {
+    targets_by_name[sequence.name] = &sequence;
+    for (const std::string& name : sequence.column_names) targets_by_name[name] = &sequence;
+  }
+  std::vector<SequencePair> pairs;
+  std::set<sql::Oid> matched_oids;
+  for (const SideSequence& sequence : source_sequences) {
+    const auto column_name = std::ranges::find_if(
+        sequence.column_names, [&](const auto& name) { return targets_by_name.contains(name); });
+    auto match = targets_by_name.find(sequence.name);
+    // A default can use several sequences.
+    if (column_name != sequence.column_names.end() &&
+        (match == targets_by_name.end() || !match->second->column_names.contains(*column_name)))
+      match = targets_by_name.find(*column_name);
+    if (match != targets_by_name.end() && matched_oids.insert(match->second->oid).second) {
+      pairs.push_back({sequence, *match->second});
+    } else if (sequence.is_migrated) {
+      return RefuseUnmatchedSequence(source, sequence);
+    }
+  }
+  for (const SideSequence& sequence : target_sequences) {
+    if (sequence.is_migrated && !matched_oids.contains(sequence.oid))
+      return RefuseUnmatchedSequence(target, sequence);
+  }
+  std::erase_if(pairs,
+                [](const auto& pair) { return !pair.CanMove() && HaveDisjointRanges(pair); });
+  for (const SequencePair& pair : pairs) {
+    if ((pair.source.increment > 0) != (pair.target.increment > 0))
+      return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                       "sequence {} ascends on only one side; give both the same increment",
+                       pair.source.name);
+    if ((pair.source.minimum >= pair.target.minimum &&
+         pair.source.maximum <= pair.target.maximum) ||
+        source.GetSide().GetRecord().fenced_sequences.contains(pair.source.oid))
+      continue;
+    ASSIGN_OR_RETURN(const SavedSequence state, ReadSequence(source.GetSide(), pair.source));
+    RETURN_IF_ERROR(CheckSequenceValue(target.GetSide(), pair.target, state.last_value));
+  }
+  return pairs;
+}
+
+Status FenceSequences(MigrationSide& side, const std::vector<SequencePair>& pairs,
+                      SideSequence SequencePair::*member) {
+  MigrationRecord record = side.GetRecord();
+  std::vector<const SideSequence*> sequences;
+  std::string script;
+  for (const SequencePair& pair : pairs) {
+    const SideSequence& sequence = pair.*member;
+    if (!pair.CanMove() || record.fenced_sequences.contains(sequence.oid)) continue;
+    sequences.push_back(&sequence);
+    // After ALTER SEQUENCE, no other session can call `nextval`, and `setval` is transactional.
+    script += fmt::format("ALTER SEQUENCE {0} NO CYCLE; SELECT last_value, is_called FROM {0};",
+                          sequence.name);
+  }
+  if (sequences.empty()) return {};
+  RETURN_IF_ERROR(side.BeginTransaction());
+  ASSIGN_OR_RETURN(const auto rows, side.QueryRows(script, 2));
+  script.clear();
+  for (size_t index = 0; index < sequences.size(); ++index) {
+    const SideSequence& sequence = *sequences[index];
+    record.fenced_sequences[sequence.oid] = {std::stoll(rows.at(index)[0]), rows[index][1] == "t",
+                                             sequence.is_cyclic};
+    script += FormatSetval(sequence.name,
+                           sequence.increment > 0 ? sequence.maximum : sequence.minimum, true);
+  }
+  RETURN_IF_ERROR(side.RunQuery(script));
+  return side.CommitRecord(std::move(record));
+}
+
+Result<MigrationRecord> TransferSequences(MigrationSide& source, MigrationSide& target,
+                                          const std::vector<SequencePair>& pairs) {
+  for (const SequencePair& pair : pairs) {
+    if (!pair.CanMove()) RETURN_IF_ERROR(DivideSequence(source, target, pair));
+  }
+  MigrationRecord record = target.GetRecord();
+  for (const SequencePair& pair : pairs) {
+    if (!pair.CanMove()) continue;
+    const SavedSequence& state = source.GetRecord().fenced_sequences.at(pair.source.oid);
+    RETURN_IF_ERROR(CheckSequenceValue(target, pair.target, state.last_value));
+    SavedSequence& saved =
+        record.fenced_sequences
+            .try_emplace(pair.target.oid, SavedSequence{.is_cyclic = pair.target.is_cyclic})
+            .first->second;
+    saved.last_value = state.last_value;
+    saved.is_called = state.is_called;
+  }
+  return record;
+}
+
+Result<std::string> FormatSequenceRestoration(MigrationSide& side) {
+  ASSIGN_OR_RETURN(const auto rows,
+                   side.QueryRows("SELECT seqrelid, seqrelid::regclass FROM pg_sequence", 2));
+  const std::map<sql::Oid, SavedSequence>& states = side.GetRecord().fenced_sequences;
+  std::string script;
+  for (const std::vector<std::string>& row : rows) {
+    const auto state = states.find(std::stoul(row[0]));
+    if (state == states.end()) continue;
+    script +=
+        fmt::format("ALTER SEQUENCE {} {}CYCLE; {}\n", row[1], state->second.is_cyclic ? "" : "NO ",
+                    FormatSetval(row[1], state->second.last_value, state->second.is_called));
+  }
+  return script;
+}
+
+Status RestoreSequences(MigrationSide& side, MigrationState state) {
+  ASSIGN_OR_RETURN(const std::string script, FormatSequenceRestoration(side));
+  MigrationRecord record = side.GetRecord();
+  record.state = state;
+  record.fenced_sequences.clear();
+  return side.StoreRecord(std::move(record), script);
+}
+
+}  // namespace tallydb::cli

@@ -1,0 +1,46 @@
+#pragma once
+
+// No value of a sequence is issued by both sides. A sequence that only migrated rows use *moves*:
+// on the fenced side it is set to its limit, so that `nextval` fails. Any other is *divided*: both
+// sides double its increment, and continue with alternate values.
+
+#include "cli/migration_schema.h"
+
+namespace tallydb::cli {
+
+struct SideSequence {
+  sql::Oid oid = 0;
+  std::string name;  // Quoted and qualified.
+  int64_t increment = 1;
+  int64_t minimum = 0;
+  int64_t maximum = 0;
+  bool is_cyclic = false;
+  std::set<std::string> column_names;  // Of its owner and its defaults, with their tables.
+  bool is_migrated = false;            // Whether a migrated table uses it.
+  bool can_move = false;
+};
+
+struct SequencePair {
+  bool CanMove() const { return source.can_move && target.can_move; }
+
+  SideSequence source;
+  SideSequence target;
+};
+
+// Matches the sequences by their columns, or else by their names. Fails if one that the migrated
+// rows use has no counterpart, or a value outside the range of that.
+Result<std::vector<SequencePair>> MatchSequences(const SideSchema& source,
+                                                 const SideSchema& target);
+// Fences the `member` of each pair that moves, and saves its state in the record of `side`.
+Status FenceSequences(MigrationSide& side, const std::vector<SequencePair>& pairs,
+                      SideSequence SequencePair::*member);
+// Divides the shared sequences. Returns the record of `target` with the states of those that move.
+// Requires FenceSequences of `source`.
+Result<MigrationRecord> TransferSequences(MigrationSide& source, MigrationSide& target,
+                                          const std::vector<SequencePair>& pairs);
+// Returns the statements that give the fenced sequences of `side` their saved states.
+Result<std::string> FormatSequenceRestoration(MigrationSide& side);
+// Restores the fenced sequences, in one transaction with a change of the state.
+Status RestoreSequences(MigrationSide& side, MigrationState state);
+
+}  // namespace tallydb::cli
