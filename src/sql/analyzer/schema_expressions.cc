@@ -70,8 +70,9 @@ Result<SchemaExpressionProperties> AnalyzeSchemaExpression(const ParseNode& node
   Volatility volatility = converted->volatility;
   // As in PostgreSQL, the constraints of a domain do not count. Only the first analysis can check
   // literals against them.
-  if (volatility != Volatility::kImmutable &&
-      std::ranges::any_of(statement.expressions, IsDomainCheck)) {
+  const bool omits_domain_checks = volatility != Volatility::kImmutable &&
+                                   std::ranges::any_of(statement.expressions, IsDomainCheck);
+  if (omits_domain_checks) {
     builder.GetCoercer().ExchangeOmitsDomainChecks(true);
     ASSIGN_OR_RETURN(const Expression* unchecked,
                      AnalyzeAndConvert(scope, node, clause_name, column));
@@ -82,7 +83,8 @@ Result<SchemaExpressionProperties> AnalyzeSchemaExpression(const ParseNode& node
   return SchemaExpressionProperties{volatility,
                                     {column_indexes.begin(), column_indexes.end()},
                                     std::move(bindings),
-                                    converted->type};
+                                    converted->type,
+                                    omits_domain_checks};
 }
 
 // A dump can have a definition whose grouping is valid only under ConversionRules::kVersion2.
@@ -123,6 +125,13 @@ void CollectViewSources(const AnalyzedStatement& statement, ViewProperties& view
   }
 }
 
+// Release 0.3.0 takes a conversion to a domain for mutable. It must not read a definition that
+// has to be immutable and has one, and SchemaEditor stores kVersion4 only once it cannot.
+void RequireCurrentRulesForDomains(bool omits_domain_checks, const SchemaContext& context,
+                                   NameBindings& bindings) {
+  if (omits_domain_checks) bindings.conversion_rules = context.conversion_rules;
+}
+
 // `column` is null for a predicate.
 Result<SchemaExpressionProperties> AnalyzeIndexPart(const ParseNode& expression,
                                                     std::string_view clause_name,
@@ -134,6 +143,7 @@ Result<SchemaExpressionProperties> AnalyzeIndexPart(const ParseNode& expression,
     return MakeError(StatusCode::kInvalidObjectDefinition,
                      "functions in {} must be marked IMMUTABLE", clause_name);
   }
+  RequireCurrentRulesForDomains(properties.omits_domain_checks, context, properties.bindings);
   return properties;
 }
 
@@ -193,7 +203,10 @@ Result<SchemaExpressionProperties> AnalyzeGeneratedColumn(const ParseNode& expre
   }
   if (properties.volatility != Volatility::kImmutable)
     return Status(StatusCode::kInvalidObjectDefinition, "generation expression is not immutable");
-  return AnalyzeSchemaExpression(expression, kClauseName, &table, &column, context);
+  ASSIGN_OR_RETURN(SchemaExpressionProperties converted,
+                   AnalyzeSchemaExpression(expression, kClauseName, &table, &column, context));
+  RequireCurrentRulesForDomains(properties.omits_domain_checks, context, converted.bindings);
+  return converted;
 }
 
 Result<SchemaExpressionProperties> AnalyzeTriggerCondition(const ParseNode& expression,

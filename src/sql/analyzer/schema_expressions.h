@@ -18,6 +18,7 @@ struct SchemaExpressionProperties {
   std::vector<int> column_indexes;  // The referenced columns, ascending.
   NameBindings bindings;
   Type type;
+  bool omits_domain_checks = false;  // From `volatility`, which release 0.3.0 does not.
 };
 
 // The catalog in which names resolve, and the session's state for literals such as 'today'.

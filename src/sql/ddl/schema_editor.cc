@@ -317,7 +317,7 @@ const Table* SchemaEditor::FindOriginalTable(ObjectId id) const {
 Result<ConversionRules> SchemaEditor::SelectConversionRules(const NameBindings& bindings) const {
   if (bindings.conversion_rules != ConversionRules::kVersion4) return ConversionRules::kVersion2;
   RETURN_IF_ERROR(RequireGroupFormat(GetGroupFormat(), GroupFormat::kVersion4,
-                                     "a definition whose implicit casts differ in release 0.3.0"));
+                                     "a definition whose casts differ in release 0.3.0"));
   return ConversionRules::kVersion4;
 }
 
