@@ -117,6 +117,15 @@ TEST(FailureToleranceTest, LogOnlyNodeDoesNotReplaceFullVoter) {
   }
 }
 
+TEST(FailureToleranceTest, LogOnlyNodeIsAdmittedOnlyAfterThreeFullNodes) {
+  const Member member{.id = NodeId{7}, .peer_address = "7", .is_log_only = true};
+  EXPECT_FALSE(MakeMembershipForJoin(MakeZonedMembership("--"), member, NodeId{1}).IsOk());
+  EXPECT_EQ(GetValueOrAbort(MakeMembershipForJoin(MakeZonedMembership("---"), member, NodeId{1}))
+                .members.back()
+                .role,
+            MemberRole::kJoiningVoter);
+}
+
 TEST(FailureToleranceTest, JoinKeepsTheTolerance) {
   Membership current = MakeZonedMembership("abc");
   const auto admit_member = [&](const Member& member) {

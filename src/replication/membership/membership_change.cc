@@ -272,6 +272,11 @@ Result<Membership> MakeMembershipForJoin(const Membership& membership, Member re
                                          NodeId primary_id) {
   Member member = InheritMemberRole(membership, std::move(requested));
   ASSIGN_OR_RETURN(Membership target, MakeMembershipWith(membership, member, primary_id));
+  // An additional log-only node repeats its request until the full nodes have joined. As a
+  // non-voter, it would never get its vote.
+  if (member.is_log_only && member.role != MemberRole::kNonVoter &&
+      member.predecessor_id == NodeId{})
+    RETURN_IF_ERROR(CheckPlannedFullVoterCount(target));
   // The successor of an erased voter restores a failed machine, in whichever zone.
   const bool is_successor = std::ranges::any_of(membership.members, [&](const Member& other) {
     return other.peer_address == member.peer_address && !other.is_address_reassigned &&

@@ -21,7 +21,7 @@ Member InheritMemberRole(const Membership& membership, Member requested);
 Result<Membership> MakeMembershipWith(Membership membership, Member member, NodeId primary_id);
 
 // Admits the sender of a join request. An additional voter that CheckZoneLayoutChange refuses
-// becomes a non-voter.
+// becomes a non-voter. Fails for an additional log-only voter beside too few full ones.
 Result<Membership> MakeMembershipForJoin(const Membership& membership, Member requested,
                                          NodeId primary_id);
 
