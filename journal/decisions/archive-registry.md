@@ -49,3 +49,5 @@ archives. The new archive now keeps waiting, and `backup` completes its copy and
 A refusal before the copy was rejected: it would stop the daily backups just when nothing is archived. Reader credentials cannot abandon a repository, except by creating another at its path.
 
 The loss remains only for a restore of a repository that the operator has abandoned in one of these two ways.
+
+[A later decision](later-commit-search.md) adds a check without the registry. `chown`, the third file system and the reader's new repository have since been fixed.

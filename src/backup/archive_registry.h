@@ -4,11 +4,13 @@
 // format 4. A node writes entries only to an archive that its row marks as reachable.
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "backup/backup_registry.h"
 #include "backup/repository.h"
 #include "commit/commit_node.h"
+#include "log/log.h"
 
 namespace tallydb::backup {
 
@@ -22,6 +24,9 @@ struct ArchiveRegistration {
   bool is_reachable = false;
   // The preceding reachable archive, until it has a successor file.
   ArchiveReference former_archive;
+  // Some repository does not find `archive`, which is reachable only while the node has no vote.
+  // From group format 5. Only the primary sets it.
+  bool is_exempt_as_non_voter = false;
 };
 
 struct ArchiveRegistrationResult {
@@ -39,10 +44,11 @@ Result<ArchiveRegistrationResult> RegisterArchive(CommitNode& node, const std::s
                                                   const ArchiveRegistration& request);
 
 // Commits the rows of a new backup, and updates which archives are reachable. Needs the primary.
-// Blocks.
+// Blocks. Without `replaces_repository`, fails with kInsufficientPrivilege if a new repository has
+// the path of one that does not list its archives, which would abandon that one.
 Status RegisterBackup(CommitNode& node, const std::string& group_id,
                       const std::string& repository_path, const std::string& repository_id,
-                      const BackupRegistration& registration);
+                      const BackupRegistration& registration, bool replaces_repository);
 
 // Returns the element of BackupRegistration::archive_fingerprints for `member`. A restore can omit
 // the archive of a non-voter, so that element matches only the same node.
@@ -51,5 +57,14 @@ std::string MakeListedFingerprint(const MemberArchive& member);
 // Includes the rows of former members. Blocks.
 Result<std::map<NodeId, ArchiveRegistration>> ListArchiveRegistrations(const CommitNode& node,
                                                                        const std::string& group_id);
+
+// As above, from an engine without a running node.
+Result<std::map<NodeId, ArchiveRegistration>> ReadArchiveRegistrations(
+    const EngineSnapshot& snapshot, const std::string& group_id);
+
+// Returns the paths of the archives and repositories that `snapshot` records, or the entries of
+// `log` after `index`.
+Result<std::set<std::string>> ListRegisteredPaths(const EngineSnapshot& snapshot, const Log& log,
+                                                  LogIndex index, const std::string& group_id);
 
 }  // namespace tallydb::backup

@@ -194,12 +194,29 @@ void ArchiveSet::AddSuccessors(const Repository& referrer, std::span<const Archi
             ? Result<Repository>(search.repository)
             : OpenSuccessor(record.successor, referrer, search.named_archives);
     const LogIndex archived_index = FindArchivedIndex(records, record.node_id);
-    if (successor.IsOk()) AddRepository(*successor);
-    // After a return, the successor can only fill a gap, which a reader notices.
-    if (successor.IsOk() || archived_index > record.change_index) continue;
+    if (successor.IsOk()) {
+      AddRepository(*successor);
+      continue;
+    }
+    // After a return, the node's entries in the successor can only fill a gap, which a reader
+    // notices.
+    if (archived_index > record.change_index) {
+      has_omitted_successor_ = true;
+      continue;
+    }
     unread_archives_.emplace_back(record.node_id, record.successor);
     if (are_successors_required && archived_index != LogIndex{}) AddRequiredArchive(successor);
   }
+}
+
+void ArchiveSet::AddRegisteredArchive(NodeId node_id, const ArchiveReference& archive) {
+  const bool is_read = std::ranges::any_of(repositories_, [&](const Repository& repository) {
+    const Result<std::string> id = repository.ReadId();
+    return HasNodeWritten(repository, node_id, archive) ||
+           (id.IsOk() &&
+            archive.HasSamePathAndId({NormalizeArchivePath(repository.GetPath()), *id}));
+  });
+  if (!is_read) unread_archives_.emplace_back(node_id, archive);
 }
 
 std::set<std::string> ArchiveSet::ListUnreadPaths() const {
@@ -256,19 +273,28 @@ Status ArchiveSet::CheckNodeIsMember() const {
 
 bool ArchiveSet::HasGroupContinued(const ArchiveProgress& fork) const {
   const BackupArchives& archives = newest_backup_.archives;
-  return archives.is_registered && newest_backup_.end_position.index > fork.archived_index &&
+  return archives.is_registered &&
+         newest_backup_.end_position.index > std::max(fork.archived_index, fork.change_index) &&
          std::ranges::count(archives.members, fork.node_id, &MemberArchive::node_id) == 0;
 }
 
 Status ArchiveSet::CheckNotForkedBefore(LogIndex index) const {
-  for (const ArchiveProgress& record : records_) {
+  return CheckNotForkedBefore(index, records_);
+}
+
+Status ArchiveSet::CheckNotForkedBefore(LogIndex index,
+                                        std::span<const ArchiveProgress> records) const {
+  for (const ArchiveProgress& record : records) {
     if (record.end_reason != ArchiveEndReason::kGroupForced || index <= record.change_index ||
         HasGroupContinued(record))
       continue;
     return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                      "`force-new-group` has abandoned this history after index {}; the new group "
-                     "archives to \"{}\"",
-                     record.change_index, record.successor.path)
+                     "{}",
+                     record.change_index,
+                     record.successor.path.empty()
+                         ? "had no archive"
+                         : fmt::format("archives to \"{}\"", record.successor.path))
         .WithHint(
             "Restore a backup of the new group. --to-index restores a state of the old one. If the "
             "old group continues, remove that member from it and take a backup.");

@@ -31,6 +31,11 @@ class ArchiveSet {
   // The paths of other members' own archives that are not available.
   std::set<std::string> ListUnreadPaths() const;
   std::set<NodeId> ListNodesWithUnreadArchive() const;
+  // True if the set lacks a successor that its node has left again. Other nodes can still use that
+  // archive, or one that only it names.
+  bool HasOmittedSuccessor() const { return has_omitted_successor_; }
+  // Counts `archive`, which `node_id` has registered, as unread unless it is in the set.
+  void AddRegisteredArchive(NodeId node_id, const ArchiveReference& archive);
   // Returns the highest index that an archive holds or once held.
   Result<LogIndex> FindEndIndex() const;
 
@@ -42,6 +47,8 @@ class ArchiveSet {
   Status CheckVoterArchive(NodeId node_id) const;
   // Fails if `force-new-group` has abandoned the entry at `index`.
   Status CheckNotForkedBefore(LogIndex index) const;
+  // As above, for the `records` of any repository of the group.
+  Status CheckNotForkedBefore(LogIndex index, std::span<const ArchiveProgress> records) const;
   // Fails unless the archives and `newest_backup` hold one history, which no node has abandoned.
   Status CheckCurrentHistory(const BackupDescription& newest_backup) const;
 
@@ -76,6 +83,7 @@ class ArchiveSet {
   std::vector<ArchiveProgress> records_;
   BackupDescription newest_backup_;
   std::vector<std::pair<NodeId, ArchiveReference>> unread_archives_;
+  bool has_omitted_successor_ = false;
   Status availability_;
   Status record_error_;  // A record is damaged, or reports a divergence.
 };

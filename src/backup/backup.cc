@@ -235,6 +235,28 @@ class BackupRun {
   BackupReport& report_;
 };
 
+// The earlier backups must find the archives that only `description` lists, also after its
+// deletion.
+Status RecordNewArchives(const Repository& repository, const BackupDescription& description) {
+  ASSIGN_OR_RETURN(const std::vector<BackupDirectory> backups, repository.ListBackups());
+  if (backups.empty()) return MakeOkStatus();
+  const Result<BackupDescription> previous = backups.back().ReadDescription();
+  // A restore ignores a change that precedes its backup, so that of the new one needs no file.
+  const LogIndex change_index =
+      std::max(backups.back().GetEndIndex(), description.end_position.index - 1);
+  for (const MemberArchive& member : description.archives.members) {
+    const auto is_same_archive = [&](const MemberArchive& other) {
+      return other.node_id == member.node_id && other.archive.HasSamePathAndId(member.archive);
+    };
+    if (member.archive.id.empty() || member.is_backup_repository ||
+        (previous.IsOk() && std::ranges::any_of(previous->archives.members, is_same_archive)))
+      continue;
+    RETURN_IF_ERROR(WriteArchiveSuccessor(repository, member.node_id, member.archive, change_index,
+                                          /*writer_id=*/NodeId{}));
+  }
+  return MakeOkStatus();
+}
+
 Status PublishBackup(const Repository& repository, BackupReport& report) {
   FileSystem& file_system = GetPosixFileSystem();
   RETURN_IF_ERROR(report.directory.WriteDescription(report.description));
@@ -328,6 +350,7 @@ Result<BackupReport> CreateBackup(const Repository& repository, const BackupOpti
     RETURN_IF_ERROR(CheckSameHistory(end_index, *checksum, report.description.end_checksum,
                                      "the archive and the node"));
   }
+  RETURN_IF_ERROR(RecordNewArchives(repository, report.description));
   RETURN_IF_ERROR(PublishBackup(repository, report));
   return report;
 }

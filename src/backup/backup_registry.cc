@@ -13,11 +13,6 @@ constexpr uint8_t kRegistryFormatVersion = 1;
 constexpr size_t kMaximumRepositoryCount = 1000;
 constexpr size_t kMaximumIdSizeBytes = 64;
 
-// A restored group has the rows of its origin, but another id.
-std::string MakeRegistryPrefix(const std::string& group_id) {
-  return MakeKey(kGroupStateKeyspace, fmt::format("backup:{}:", group_id));
-}
-
 std::string MakeRepositoryIdPrefix(const std::string& group_id) {
   return MakeKey(kGroupStateKeyspace, fmt::format("repository:{}:", group_id));
 }
@@ -63,6 +58,11 @@ Status CommitRegistration(CommitNode& node, Epoch epoch, const std::string& pref
 
 }  // namespace
 
+// A restored group has the rows of its origin, but another id.
+std::string MakeBackupRowPrefix(const std::string& group_id) {
+  return MakeKey(kGroupStateKeyspace, fmt::format("backup:{}:", group_id));
+}
+
 Status CheckRegistration(const std::map<std::string, LogIndex>& registered_backups,
                          LogIndex commit_index, const std::string& repository_path,
                          LogIndex end_index) {
@@ -91,15 +91,15 @@ Status CommitBackupRows(CommitNode& node, const std::string& group_id,
                      kMaximumIdSizeBytes, kMaximumMemberCount);
   }
   const Epoch epoch = node.GetStatus().epoch;
-  RETURN_IF_ERROR(
-      CommitRegistration(node, epoch, MakeRegistryPrefix(group_id), repository_path, registration));
+  RETURN_IF_ERROR(CommitRegistration(node, epoch, MakeBackupRowPrefix(group_id), repository_path,
+                                     registration));
   return CommitRegistration(node, epoch, MakeRepositoryIdPrefix(group_id), repository_id,
                             registration);
 }
 
 Result<std::map<std::string, BackupRegistration>> ListBackupsByRepositoryPath(
     const CommitNode& node, const std::string& group_id) {
-  return ReadRegistrations(node, MakeRegistryPrefix(group_id));
+  return ReadRegistrations(node, MakeBackupRowPrefix(group_id));
 }
 
 Result<std::map<std::string, BackupRegistration>> ListBackupsByRepositoryId(

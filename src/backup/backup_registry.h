@@ -21,6 +21,9 @@ struct BackupRegistration {
   std::vector<std::string> archive_fingerprints;  // Of those that the backup lists already.
 };
 
+// The path of a repository follows this prefix in the key of its row.
+std::string MakeBackupRowPrefix(const std::string& group_id);
+
 // A reader can register backups. It must neither grow the registry without limit, nor suppress the
 // alert for later gaps in the archive with a future `end_index`.
 Status CheckRegistration(const std::map<std::string, LogIndex>& registered_backups,

@@ -11,7 +11,12 @@ Result<std::map<std::string, std::string>> ReadGroupStateRows(const CommitNode& 
                                                               const std::string& prefix) {
   const std::shared_ptr<const ReadView> view = node.GetReadView();
   if (!view) return MakeUnavailableError();
-  const auto cursor = view->snapshot->OpenCursor(MakePrefixRange(prefix), ScanDirection::kForward);
+  return ReadGroupStateRows(*view->snapshot, prefix);
+}
+
+Result<std::map<std::string, std::string>> ReadGroupStateRows(const EngineSnapshot& snapshot,
+                                                              const std::string& prefix) {
+  const auto cursor = snapshot.OpenCursor(MakePrefixRange(prefix), ScanDirection::kForward);
   std::map<std::string, std::string> rows;
   while (true) {
     ASSIGN_OR_RETURN(const ReadOutcome outcome, cursor->Advance(ReadTier::kAllowDisk));

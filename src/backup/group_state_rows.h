@@ -1,6 +1,6 @@
 #pragma once
 
-// Access to the rows of kGroupStateKeyspace without a transaction. Both functions block.
+// Access to the rows of kGroupStateKeyspace without a transaction. The functions block.
 
 #include <map>
 #include <string>
@@ -11,6 +11,8 @@ namespace tallydb::backup {
 
 // Returns the values of the rows that start with `prefix`, by the remainder of their keys.
 Result<std::map<std::string, std::string>> ReadGroupStateRows(const CommitNode& node,
+                                                              const std::string& prefix);
+Result<std::map<std::string, std::string>> ReadGroupStateRows(const EngineSnapshot& snapshot,
                                                               const std::string& prefix);
 
 // Returns once ReadGroupStateRows includes the row. Needs the primary of `epoch`.

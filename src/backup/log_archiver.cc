@@ -5,7 +5,6 @@
 #include <atomic>
 #include <condition_variable>
 #include <deque>
-#include <filesystem>
 #include <mutex>
 
 #include "backup/archive_progress.h"
@@ -30,12 +29,11 @@ constexpr Duration kMemberRequestTimeout = std::chrono::seconds(30);
 constexpr Duration kMaximumScrubInterval = std::chrono::hours(1);
 constexpr Duration kGapRepairStepDuration = std::chrono::milliseconds(250);
 constexpr Duration kRegistrationRetryInterval = std::chrono::milliseconds(50);
+// A replica waits kReplicaTakeoverRoundCount intervals for another node, which is no stall.
+constexpr int kStallRoundCount = 2 * kReplicaTakeoverRoundCount;
+constexpr Duration kStallTimeout = std::chrono::seconds(5);
 // A registration can need an election or a round of another node, so it is no error until then.
 constexpr Duration kRegistrationTimeout = std::chrono::seconds(3);
-
-std::string NormalizeArchivePath(const std::string& path) {
-  return (std::filesystem::path(path) / "").lexically_normal().parent_path();
-}
 
 Result<ArchiveReference> IdentifyArchive(const Repository& repository) {
   ArchiveReference archive{NormalizeArchivePath(repository.GetPath())};
@@ -93,6 +91,7 @@ class LogArchiver::Worker {
                                  ? std::min(options.interval, kRegistrationRetryInterval)
                                  : options.interval;
       std::unique_lock lock(state_mutex_);
+      round_error_ = status.GetMessage();
       round_signal_.wait_for(lock, stop_token, delay, [this] { return is_round_requested_; });
       is_round_requested_ = false;
     }
@@ -114,6 +113,18 @@ class LogArchiver::Worker {
   ArchiveState GetArchiveState() const {
     const std::lock_guard lock(state_mutex_);
     return {archive_, archived_index, diverged_index_ != LogIndex{}};
+  }
+
+  std::string DescribeStall(LogIndex applied_index) const {
+    const std::lock_guard lock(state_mutex_);
+    if (!round_error_.empty()) return round_error_;
+    // A hung volume causes no error.
+    const Duration duration = GetSystemMonotonicTime() - last_current_time_.load();
+    if (archived_index >= applied_index ||
+        duration < kStallTimeout + kStallRoundCount * options.interval)
+      return "";
+    return fmt::format("the archive \"{}\" has not advanced for {} s", archive_.path,
+                       duration / std::chrono::seconds(1));
   }
 
   // A node never creates a repository. A missing one can be on an unmounted file system, and a new
@@ -198,6 +209,8 @@ class LogArchiver::Worker {
     // The log of a removed node can be the only one that has some entries.
     const bool is_removed =
         !status.is_member && !status.is_rebuilding && status.applied_index != LogIndex{};
+    if (status.role == NodeRole::kUnavailable || status.applied_index <= archived_index)
+      last_current_time_ = now;
     if (status.role == NodeRole::kUnavailable && !is_removed) {
       awaits_registration_ = archive_.id.empty();
       return MakeOkStatus();
@@ -253,7 +266,9 @@ class LogArchiver::Worker {
     const Member* self = status.membership.FindMember(status.node_id);
     if (self == nullptr || !self->IsVoter()) return MakeOkStatus();
     for (const auto& [node_id, row] : registrations) {
-      if (row.is_reachable || status.membership.FindMember(node_id) == nullptr) continue;
+      if ((row.is_reachable && !row.is_exempt_as_non_voter) ||
+          status.membership.FindMember(node_id) == nullptr)
+        continue;
       // `status` can precede the row.
       ASSIGN_OR_RETURN(const CommitNodeStatus latest, GetNodeStatus());
       RETURN_IF_ERROR(WriteArchiveSuccessor(repository, node_id, row.archive, latest.last_log_index,
@@ -267,7 +282,8 @@ class LogArchiver::Worker {
   Status RegisterOwnArchive(NodeId node_id) {
     ASSIGN_OR_RETURN(const ArchiveRegistrationResult result,
                      CallRegisterArchive({node_id, archive_}));
-    if (UpdateFormerArchive(result).IsOk() || result.registration.is_reachable)
+    const Result<bool> is_reachable = UpdateFormerArchive(result);
+    if (is_reachable.IsOk() ? *is_reachable : result.registration.is_reachable)
       return MakeOkStatus();
     const Status status = successor_writer_.WriteToBackupRepositories(result);
     if (status.IsOk())
@@ -279,10 +295,12 @@ class LogArchiver::Worker {
         archive_.path, status.GetMessage());
   }
 
-  Status UpdateFormerArchive(ArchiveRegistrationResult result) {
+  // Returns whether the node's archive is then reachable.
+  Result<bool> UpdateFormerArchive(ArchiveRegistrationResult result) {
     RETURN_IF_ERROR(successor_writer_.WriteToFormerArchive(result));
     result.registration.is_reachable = true;
-    return CallRegisterArchive(result.registration).GetStatus();
+    ASSIGN_OR_RETURN(result, CallRegisterArchive(result.registration));
+    return result.registration.is_reachable;
   }
 
   Result<ArchiveRegistrationResult> CallRegisterArchive(const ArchiveRegistration& request) {
@@ -446,7 +464,10 @@ class LogArchiver::Worker {
 
   // The node keeps that entry, to compare it with the archive after a restart.
   void SetArchivedEntry(LogIndex index, EntryChecksum checksum) {
-    if (archived_index.exchange(index) < index) last_advance_time = GetSystemWallTime();
+    if (archived_index.exchange(index) < index) {
+      last_advance_time = GetSystemWallTime();
+      last_current_time_ = GetSystemMonotonicTime();
+    }
     archived_checksum_ = checksum;
     diverged_index_ = LogIndex{};
     UpdatePurgeLimit();
@@ -568,10 +589,11 @@ class LogArchiver::Worker {
   CommitNode* node_;
   Transport& transport_;
 
-  mutable std::mutex
-      state_mutex_;  // For `is_round_requested_`, and other threads that read `archive_`.
+  // For `is_round_requested_`, `round_error_`, and other threads that read `archive_`.
+  mutable std::mutex state_mutex_;
   ArchiveReference archive_{NormalizeArchivePath(options.repository_path)};
   bool is_round_requested_ = false;
+  std::string round_error_;  // Of the last round; empty after a success.
   std::condition_variable_any round_signal_;
 
   const SuccessorWriter successor_writer_{options.group_id};
@@ -598,6 +620,8 @@ class LogArchiver::Worker {
   LogIndex retained_index_{UINT64_MAX};
   ArchiveProgress progress_;
   std::atomic<MonotonicTime> next_progress_time_{};
+  // When the archive last advanced, or had no entry to copy.
+  std::atomic<MonotonicTime> last_current_time_ = GetSystemMonotonicTime();
 };
 
 LogArchiver::LogArchiver(LogArchiverOptions options, CommitNode& node, Transport& transport)
@@ -652,6 +676,10 @@ ArchiveState LogArchiver::ReadArchiveState(uint64_t probe_id) const {
   state.archive = current->archive;
   state.has_probe = current->has_probe;
   return state;
+}
+
+std::string LogArchiver::DescribeStall(LogIndex applied_index) const {
+  return worker_->DescribeStall(applied_index);
 }
 
 uint64_t LogArchiver::GetGapEntryCount() const { return worker_->gap_entry_count; }

@@ -56,6 +56,8 @@ class LogArchiver {
   // Reads the id of the repository that is at the path now, or else returns the last known one.
   // Also looks for the probe file with `probe_id`. Blocks for a bounded time.
   ArchiveState ReadArchiveState(uint64_t probe_id) const;
+  // Returns why the entries up to `applied_index` are not being archived, or an empty string.
+  std::string DescribeStall(LogIndex applied_index) const;
   // The size of the first gap after the newest backup that this archive continues, or 0.
   uint64_t GetGapEntryCount() const;
   ArchiveActivity GetActivity() const;

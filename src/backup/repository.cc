@@ -14,6 +14,7 @@
 #include "base/coding.h"
 #include "base/scram.h"
 #include "base/state_file.h"
+#include "commit/storage/disk_confirmation.h"
 
 namespace tallydb::backup {
 namespace {
@@ -28,6 +29,7 @@ constexpr std::string_view kFullDescriptionFileName = "description.2";
 constexpr std::string_view kIdFileName = "id";
 constexpr std::string_view kArchivesFileName = "archives";
 constexpr uint32_t kIdFileFormatVersion = 1;
+constexpr uint32_t kFingerprintFileFormatVersion = 1;
 constexpr uint32_t kArchivesFileFormatVersion = 1;
 constexpr size_t kRepositoryIdSizeBytes = 16;
 
@@ -39,9 +41,9 @@ Status CreateFileOnce(const std::string& directory, std::string_view name, uint3
   const std::string path = JoinPath(directory, name);
   const std::string temporary_path = fmt::format(
       "{}.{}.{}.tmp", path, getpid(), GetSystemMonotonicTime().time_since_epoch().count());
-  RETURN_IF_ERROR(
-      WriteSyncedFile(file_system, temporary_path, EncodeState(format_version, content)));
-  const Status link_status = CreateHardLink(temporary_path, path);
+  Status link_status =
+      WriteSyncedFile(file_system, temporary_path, EncodeState(format_version, content));
+  if (link_status.IsOk()) link_status = CreateHardLink(temporary_path, path);
   RETURN_IF_ERROR(file_system.Remove(temporary_path));
   if (link_status.GetCode() != StatusCode::kDuplicateFile) RETURN_IF_ERROR(link_status);
   return file_system.SyncDirectory(directory);
@@ -98,6 +100,11 @@ Result<std::string> ReadGroupFile(const std::string& path) {
 }
 
 }  // namespace
+
+std::string NormalizeArchivePath(const std::string& path) {
+  std::error_code error;
+  return (std::filesystem::absolute(path, error) / "").lexically_normal().parent_path();
+}
 
 Status MakeNoBackupError(const Repository& repository) {
   return MakeError(StatusCode::kUndefinedFile, "\"{}\" holds no backup", repository.GetPath());
@@ -220,14 +227,31 @@ Result<std::string> Repository::ReadOrCreateId() const {
   return ReadId();
 }
 
+// The registry has the values that release 0.4.0 computes from the change time of the id file,
+// which `chown` alters too. So the first value is stored, under a name that a copy does not look
+// for.
 Result<std::string> Repository::ReadFingerprint() const {
   ASSIGN_OR_RETURN(const std::string id, ReadOrCreateId());
-  const std::string path = JoinPath(path_, kIdFileName);
+  const std::string id_path = JoinPath(path_, kIdFileName);
+  std::string identity = id;
+  // Without creation times, as on NFS, one inode number could recur in a copy on a new volume.
+  for (const std::string& path : {id_path, JoinPath(path_, kGroupFileName), path_ + "/."}) {
+    ASSIGN_OR_RETURN(const std::string file_identity, GetPosixFileIdentity(path));
+    identity += file_identity;
+  }
+  const std::string name = fmt::format("fingerprint-{:016x}", ComputeChecksum(identity));
+  const auto stored =
+      ReadStateFile(GetPosixFileSystem(), JoinPath(path_, name), kFingerprintFileFormatVersion);
+  if (stored.IsOk() && stored->has_value()) return **stored;
   struct stat status {};
-  if (stat(path.c_str(), &status) != 0) return MakeSystemError(errno, "stat", path);
-  return fmt::format("{:016x}",
-                     ComputeChecksum(fmt::format("{} {} {} {}", id, status.st_ino,
-                                                 status.st_ctim.tv_sec, status.st_ctim.tv_nsec)));
+  if (stat(id_path.c_str(), &status) != 0) return MakeSystemError(errno, "stat", id_path);
+  std::string fingerprint = fmt::format(
+      "{:016x}", ComputeChecksum(fmt::format("{} {} {} {}", id, status.st_ino,
+                                             status.st_ctim.tv_sec, status.st_ctim.tv_nsec)));
+  // The caller can lack write access. A file of another user would be unreadable for the nodes.
+  if (stored.IsOk() && status.st_uid == geteuid())
+    std::ignore = CreateFileOnce(path_, name, kFingerprintFileFormatVersion, fingerprint);
+  return fingerprint;
 }
 
 bool Repository::IsSameDirectory(const Repository& other) const {

@@ -108,8 +108,8 @@ class Repository {
   // has written to the repository.
   Result<std::string> ReadId() const;
   Result<std::string> ReadOrCreateId() const;
-  // Returns a value that a rename or another mount of the directory keeps, and that a copy of its
-  // files does not: a hash of the id, and of the inode number and change time of its file.
+  // Returns a value that a rename, another mount or another owner of the directory keeps, and that
+  // a copy of its files does not.
   Result<std::string> ReadFingerprint() const;
   bool IsSameDirectory(const Repository& other) const;
   // A temporary file that shows whether a node uses this directory or a copy of it.
@@ -131,6 +131,9 @@ class Repository {
   std::string group_id_;
   RepositoryKey key_;
 };
+
+// Returns an absolute path without dots or a final slash.
+std::string NormalizeArchivePath(const std::string& path);
 
 Status MakeNoBackupError(const Repository& repository);
 // The error for an entry that a restore needs from the archive.

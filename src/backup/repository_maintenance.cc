@@ -22,9 +22,10 @@ Result<RepositorySummary> VerifyRepository(const Repository& repository,
     RETURN_IF_ERROR(VerifyBackup(backup, description, engine_factory));
     end_checksums[description.end_position.index] = description.end_checksum;
   }
-  RETURN_IF_ERROR(
-      PlanRestore(repository, {.archives = named_archives, .requires_voter_archives = false})
-          .GetStatus());
+  RETURN_IF_ERROR(PlanRestore(repository, {.archives = named_archives,
+                                           .requires_voter_archives = false,
+                                           .accepts_missing_commits = true})
+                      .GetStatus());
   ASSIGN_OR_RETURN(const ArchiveSet archives,
                    ArchiveSet::Open(repository, backups, named_archives));
   RETURN_IF_ERROR(repository.ReadId().GetStatus());

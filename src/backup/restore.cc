@@ -5,8 +5,10 @@
 #include <algorithm>
 #include <mutex>
 
+#include "backup/archive_registry.h"
 #include "backup/encrypted_checkpoint.h"
 #include "backup/parallel_files.h"
+#include "backup/repository_search.h"
 #include "backup/restore_point.h"
 #include "commit/storage/data_directory.h"
 #include "commit/storage/offline_log.h"
@@ -165,6 +167,46 @@ Result<LogIndex> FindNewestIndex(const ArchiveSet& archives, const BackupDescrip
   return AddIncompleteRestoreHint(std::move(status), end_index);
 }
 
+// Fails if one of `found_repositories` has commits that `archives` and `newest` lack.
+Status CheckNoLaterCommits(std::span<const FoundRepository> found_repositories,
+                           const ArchiveSet& archives, const BackupDescription& newest) {
+  const EntryFiles files = archives.GetFiles();
+  ASSIGN_OR_RETURN(HistoryEnd end, FindHistoryEnd(files));
+  if (end.position.index < newest.end_position.index) end = GetHistoryEnd(newest);
+  const auto find_checksum = [&](LogIndex index) {
+    const Result<EntryChecksum> checksum = files.FindChecksum(index);
+    return checksum.IsOk() ? *checksum : kUnknownChecksum;
+  };
+  for (const FoundRepository& found : found_repositories) {
+    const LogIndex later_index = found.FindLaterIndex(end, find_checksum);
+    if (later_index == LogIndex{}) continue;
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "the restore would end at index {}, but \"{}\" has later commits of this "
+                     "group, up to index {}",
+                     end.position.index, found.repository.GetPath(), later_index)
+        .WithHint(
+            "Restore that repository, or name it and the other archives with --archive. To restore "
+            "without its commits, pass --accept-missing-commits.");
+  }
+  return MakeOkStatus();
+}
+
+// Adds the archives of the restored state's registry, for the nodes that were members at or after
+// the backup.
+Status AddArchivesOfRestoredState(const EngineSnapshot& snapshot, const std::string& group_id,
+                                  const BackupDescription& newest, const RestoreReport& report,
+                                  ArchiveSet& archives) {
+  ASSIGN_OR_RETURN(const auto registrations, ReadArchiveRegistrations(snapshot, group_id));
+  for (const auto& [node_id, row] : registrations) {
+    const bool is_member =
+        report.is_voter_by_node_id.contains(node_id) ||
+        std::ranges::count(newest.archives.members, node_id, &MemberArchive::node_id) > 0;
+    if (is_member && row.is_reachable && !row.archive.path.empty())
+      archives.AddRegisteredArchive(node_id, row.archive);
+  }
+  return MakeOkStatus();
+}
+
 // The entry that made a node a voter can be in its own archive alone. So a restore omits only the
 // archive of a known non-voter, and only if that of a voter would hold such an entry.
 Status CheckUnreadArchives(const ArchiveSet& archives, const BackupDescription& newest,
@@ -216,12 +258,24 @@ Result<RestorePlan> PlanRestore(const Repository& repository, const RestoreOptio
       ArchiveSet::Open(repository, std::span(backups).last(has_target ? backups.size() : 1),
                        options.archives));
   RETURN_IF_ERROR(archives.CheckCurrentHistory(newest));
+  // The search comes first, so that a running group cannot make its result look newer.
+  std::vector<FoundRepository> found_repositories;
+  if (!options.accepts_missing_commits) {
+    std::set<std::string> paths = {repository.GetPath()};
+    for (const Repository& archive : archives.GetRepositories()) paths.insert(archive.GetPath());
+    found_repositories = FindGroupRepositories(paths, repository.GetGroupId(), repository.GetKey());
+  }
   const Result<LogIndex> end_index =
       options.target_time   ? ResolveTargetTime(repository, archives, *options.target_time)
       : options.target_name ? FindRestorePoint(archives.GetRepositories(), *options.target_name)
                             : FindNewestIndex(archives, newest, options);
   if (end_index.IsOk()) {
     RETURN_IF_ERROR(archives.CheckNotForkedBefore(*end_index));
+    for (const FoundRepository& found : found_repositories) {
+      RETURN_IF_ERROR(archives.CheckNotForkedBefore(has_target ? *end_index : LogIndex{UINT64_MAX},
+                                                    found.records));
+    }
+    if (!has_target) RETURN_IF_ERROR(CheckNoLaterCommits(found_repositories, archives, newest));
     return RestorePlan{std::move(archives), *end_index};
   }
   if (Status availability = archives.CheckAvailable(); has_target && !availability.IsOk()) {
@@ -233,7 +287,7 @@ Result<RestorePlan> PlanRestore(const Repository& repository, const RestoreOptio
 
 Result<RestoreReport> RestoreEngine(const Repository& repository, const RestoreOptions& options,
                                     EngineFactory& engine_factory, const std::string& engine_path) {
-  ASSIGN_OR_RETURN(const RestorePlan plan, PlanRestore(repository, options));
+  ASSIGN_OR_RETURN(RestorePlan plan, PlanRestore(repository, options));
   ASSIGN_OR_RETURN(const auto selected, SelectBackup(repository, plan.end_index));
   const auto& [backup, description] = selected;
 
@@ -249,9 +303,13 @@ Result<RestoreReport> RestoreEngine(const Repository& repository, const RestoreO
   EntrySources sources(backup.GetEntryFiles(), plan.archives.GetFiles(), options.node_log);
   RestoreReport report{
       backup, description.end_position, description.end_time, {}, description.group_format};
-  if (!HasTarget(options)) report.unread_archive_paths = plan.archives.ListUnreadPaths();
   RETURN_IF_ERROR(ReplayToIndex(*engine, sources, description, plan.end_index,
                                 options.report_progress, report));
+  if (RequiresVoterArchives(options) && plan.archives.HasOmittedSuccessor()) {
+    RETURN_IF_ERROR(AddArchivesOfRestoredState(*engine->TakeSnapshot(), repository.GetGroupId(),
+                                               description, report, plan.archives));
+  }
+  if (!HasTarget(options)) report.unread_archive_paths = plan.archives.ListUnreadPaths();
   if (RequiresVoterArchives(options)) {
     Status status = CheckUnreadArchives(plan.archives, description, report.is_voter_by_node_id);
     if (!status.IsOk()) return AddIncompleteRestoreHint(std::move(status), plan.end_index);

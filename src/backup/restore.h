@@ -20,6 +20,8 @@ struct RestoreOptions {
   std::optional<std::string> target_name;  // Of a restore point.
   const Log* node_log = nullptr;           // Supplies committed entries that are not archived yet.
   bool requires_voter_archives = true;     // Without a target; see ArchiveSet::CheckVoterArchive.
+  // Omits the comparison with the repositories of FindGroupRepositories.
+  bool accepts_missing_commits = false;
   ProgressCallback report_progress;
 };
 
@@ -41,7 +43,7 @@ struct RestorePlan {
 };
 
 // Finds the last entry to restore, and the archives that lead to it. Without a target, fails unless
-// that is the newest archived entry of the group's current history.
+// that is the newest entry of the group's current history in any readable repository.
 Result<RestorePlan> PlanRestore(const Repository& repository, const RestoreOptions& options);
 
 // Creates an engine at `engine_path` from the newest backup at or before the target, and the

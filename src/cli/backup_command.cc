@@ -171,8 +171,12 @@ Result<RegistrationResult> RegisterBackup(const AdminTarget& target, BackupReque
   }
   ASSIGN_OR_RETURN(NodeReport primary,
                    target.client.WaitForPrimary(target.group_addresses, kPrimaryTimeout));
-  RETURN_IF_ERROR(
-      CallPrimary(target, primary.peer_address, kRegisterBackupMethod, request).GetStatus());
+  auto response = CallPrimary(target, primary.peer_address, kRegisterBackupMethod, request);
+  if (response.GetStatus().GetCode() == StatusCode::kInsufficientPrivilege) {
+    request.replaces_repository = true;  // Only the group's credentials permit it.
+    response = CallPrimary(target, primary.peer_address, kRegisterBackupMethod, request);
+  }
+  RETURN_IF_ERROR(response.GetStatus());
   RepositoryReport report;
   const MonotonicTime deadline = GetSystemMonotonicTime() + kArchiveRegistrationTimeout;
   for (;; SleepFor(kArchiveRegistrationPollInterval)) {
@@ -282,7 +286,18 @@ Status CheckKeyMatchesNode(const backup::RepositoryKey& key, const RepositoryRep
       .WithHint("Use one key for the backups and for repository_key_file.");
 }
 
-Status TakeBackup(const BackupCommandOptions& options, const AdminTarget& target,
+// Replaces `target` if its credentials file has changed, as by a key rotation during the copy.
+// Returns whether it did.
+bool ReloadCredentials(const TargetOptions& options, AdminTarget& target) {
+  Result<AdminTarget> current = ResolveTarget(options);
+  if (!current.IsOk() || current->client.GetGroupId() != target.client.GetGroupId() ||
+      current->client.GetCredentials().pem_text == target.client.GetCredentials().pem_text)
+    return false;
+  target = *std::move(current);
+  return true;
+}
+
+Status TakeBackup(const BackupCommandOptions& options, AdminTarget& target,
                   const backup::RepositoryKey& key) {
   std::string peer_address = target.node_address;
   if (peer_address.empty()) {
@@ -322,7 +337,10 @@ Status TakeBackup(const BackupCommandOptions& options, const AdminTarget& target
   request.end_index = ToInteger(end_index);
   request.node_id = node.node_id;
   request.archive_id = node.archive_id;
-  const auto registration = RegisterBackup(target, request, repository, report);
+  ReloadCredentials(options.target, target);
+  auto registration = RegisterBackup(target, request, repository, report);
+  while (!registration.IsOk() && ReloadCredentials(options.target, target))
+    registration = RegisterBackup(target, request, repository, report);
   if (!registration.IsOk()) {
     fmt::print(stderr,
                "The backup is complete, but the group has no record of it, so its restore needs "
@@ -342,18 +360,25 @@ Status TakeBackup(const BackupCommandOptions& options, const AdminTarget& target
                report.reused_bytes);
   }
   std::fflush(stdout);  // The report must precede an error of the following steps.
-  if (options.abandons_other_repositories) RETURN_IF_ERROR(registration.GetStatus());
+  if (options.abandons_other_repositories ||
+      registration.GetStatus().GetCode() == StatusCode::kInsufficientPrivilege)
+    RETURN_IF_ERROR(registration.GetStatus());
   if (registration.IsOk() && !registration->repository_status.IsOk()) {
     return Status(registration->repository_status)
         .WithHint("Repeat the backup. A restore of this one needs --archive or a target.");
   }
   if (!registration.IsOk() || !registration->has_archive_registry) return MakeOkStatus();
-  return ResolveWaitingArchives(target, registration->primary_address, report.description.archives,
-                                options.abandons_other_repositories);
+  Status status;
+  do {
+    status =
+        ResolveWaitingArchives(target, registration->primary_address, report.description.archives,
+                               options.abandons_other_repositories);
+  } while (!status.IsOk() && ReloadCredentials(options.target, target));
+  return status;
 }
 
 Status RunBackup(const BackupCommandOptions& options) {
-  ASSIGN_OR_RETURN(const AdminTarget target, ResolveTargetWithTables(options.target));
+  ASSIGN_OR_RETURN(AdminTarget target, ResolveTargetWithTables(options.target));
   ASSIGN_OR_RETURN(const auto key, backup::RepositoryKey::Load(options.key_path));
   return RunAsOwner(options.repository_path, [&] { return TakeBackup(options, target, key); },
                     /*modified_names=*/{"backups"});

@@ -227,6 +227,9 @@ Status PrintFleetStatus(const FleetOptions& options) {
     rows.push_back(SummarizeGroup(group, reports[index].reports));
   }
   PrintFleetOutput(options, groups, rows);
+  if (!options.prints_json) {
+    for (const GroupReports& group : reports) PrintArchiveErrors(group.names, group.reports);
+  }
   return RunForEachGroup(topology, [&](size_t index) {
     RETURN_IF_ERROR(RejectNodesOfOtherGroups(reports[index]));
     return RequirePrimary(reports[index].reports);

@@ -1,5 +1,6 @@
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
 #include <cstdio>
 #include <set>
 
@@ -9,7 +10,9 @@
 #include "cli/ownership.h"
 #include "cli/repository_creation.h"
 #include "cli/repository_options.h"
+#include "cli/survivor_repositories.h"
 #include "commit/storage/data_directory.h"
+#include "commit/storage/offline_log.h"
 #include "log/log.h"
 #include "replication/membership/quorum.h"
 #include "server/forced_group.h"
@@ -24,14 +27,33 @@ struct ForceOptions {
   bool is_confirmed = false;
   bool accepts_damaged_engine = false;
   bool accepts_missing_end_marker = false;
+  bool accepts_missing_commits = false;
+  bool accepts_running_group = false;
   bool allows_local_repository = false;
   std::string archive_path;
-  std::string log_source_directory;
+  std::vector<std::string> log_source_directories;
 };
 
+// A node that refuses the survivor's credentials can have a later key of its group, or belong to a
+// group that another survivor has founded.
+Status CheckNoNodeRefusesCredentials(const std::vector<std::string>& addresses,
+                                     const std::vector<Result<NodeReport>>& reports) {
+  for (size_t index = 0; index < reports.size(); ++index) {
+    if (reports[index].GetStatus().GetCode() != StatusCode::kInvalidAuthorizationSpecification)
+      continue;
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "the group can still be running: the node at {} has other credentials, as "
+                     "after a key rotation or `force-new-group` that this node has missed",
+                     addresses[index]);
+  }
+  return MakeOkStatus();
+}
+
 // The survivor counts as available, because starting it is the remedy.
-Status CheckMajorityIsLost(const std::string& data_directory, const SurvivorState& state) {
-  ASSIGN_OR_RETURN(const AdminTarget target, ResolveTarget({.data_directory = data_directory}));
+Status CheckMajorityIsLost(const ForceOptions& options, const SurvivorState& state,
+                           const SurvivorRepositories& repositories) {
+  ASSIGN_OR_RETURN(const AdminTarget target,
+                   ResolveTarget({.data_directory = options.data_directory}));
   std::vector<std::string> addresses = target.group_addresses;
   for (const Member& member : state.membership.members) addresses.push_back(member.peer_address);
   const std::vector<Result<NodeReport>> reports = target.client.GetReports(addresses);
@@ -49,10 +71,39 @@ Status CheckMajorityIsLost(const std::string& data_directory, const SurvivorStat
   }
   const bool has_majority = quorum.HasMajority(
       [&](NodeId id) { return id == state.node_id || voter_ids.contains(ToInteger(id)); });
-  if (!has_primary && (voter_ids.empty() || !has_majority)) return MakeOkStatus();
-  return MakeError(StatusCode::kObjectNotInPrerequisiteState,
-                   "the group has not lost its majority: {} other voters answer", voter_ids.size())
-      .WithHint("Start this node instead.");
+  if (has_primary || (!voter_ids.empty() && has_majority)) {
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "the group has not lost its majority: {} other voters answer",
+                     voter_ids.size())
+        .WithHint("Start this node instead.");
+  }
+  if (options.accepts_running_group) return MakeOkStatus();
+  Status status = CheckNoNodeRefusesCredentials(addresses, reports);
+  if (status.IsOk()) status = repositories.CheckNoOtherGroupRuns();
+  if (status.IsOk()) return status;
+  return std::move(status).WithHint(
+      "Let this node join that group instead. If no client can reach that group, pass "
+      "--accept-running-group.");
+}
+
+// Appends the logs from the oldest to the newest, so that each can bridge the gap to the next. The
+// archive can bridge one too.
+Status AppendLaterEntries(const ForceOptions& options, const SurvivorRepositories& repositories) {
+  std::vector<std::pair<LogPosition, std::string>> sources;
+  for (const std::string& directory : options.log_source_directories) {
+    // AppendSurvivorLog can read some logs that are damaged, and reports the others.
+    const auto log = OpenLogReadOnly(GetPosixFileSystem(), directory);
+    sources.emplace_back(log.IsOk() ? (*log)->GetLastPosition() : LogPosition{Epoch{UINT64_MAX}},
+                         directory);
+  }
+  std::ranges::sort(sources);
+  for (const auto& [position, directory] : sources) {
+    RETURN_IF_ERROR(repositories.AppendArchivedEntries());
+    ASSIGN_OR_RETURN(const SurvivorState state, ReadSurvivorState(options.data_directory));
+    RETURN_IF_ERROR(AppendSurvivorLog(options.data_directory, state, directory,
+                                      options.accepts_missing_end_marker));
+  }
+  return repositories.AppendArchivedEntries();
 }
 
 // A repository belongs to one group, so the new group's archive is a repository inside the old one.
@@ -67,10 +118,10 @@ Result<std::string> ChooseArchivePath(const ForceOptions& options, const NodeCon
       !status.IsOk()) {
     return std::move(status).WithHint("Mount it, or name the new group's archive with --archive.");
   }
-  return JoinPath(config.log_archive_directory, "group-" + group_id);
+  return JoinPath(config.log_archive_directory, MakeForcedArchiveName(group_id));
 }
 
-Status FoundForcedGroup(const ForceOptions& options, NodeId node_id) {
+Status FoundForcedGroup(const ForceOptions& options, const SurvivorRepositories& repositories) {
   ASSIGN_OR_RETURN(const GroupCredentials credentials,
                    GenerateGroupCredentials(GroupOrigin::kFork));
   ASSIGN_OR_RETURN(const std::string group_id, GetGroupId(credentials));
@@ -84,10 +135,10 @@ Status FoundForcedGroup(const ForceOptions& options, NodeId node_id) {
     RETURN_IF_ERROR(CreateRepository(JoinPath(options.data_directory, archive_path), group_id,
                                      config.GetRepositoryKeyPath(options.data_directory)));
     settings["log_archive_directory"] = archive_path;
-    ASSIGN_OR_RETURN(const LogPosition position, ReadLastLogPosition(options.data_directory));
-    RETURN_IF_ERROR(
-        RecordForcedGroup(options.data_directory, node_id, position.index, archive_path));
   }
+  ASSIGN_OR_RETURN(const LogPosition position, ReadLastLogPosition(options.data_directory));
+  repositories.RecordForcedGroup(
+      position.index, archive_path.empty() ? "" : JoinPath(options.data_directory, archive_path));
   RETURN_IF_ERROR(ForceNewGroup(options.data_directory, credentials, settings));
   if (!archive_path.empty())
     fmt::print("The new group archives to {}. Take a backup into it.\n",
@@ -131,7 +182,11 @@ Status InspectAndForce(const ForceOptions& options) {
   }
   std::fflush(stdout);
   ASSIGN_OR_RETURN(const SurvivorState state, ReadSurvivorState(options.data_directory));
-  if (!options.log_source_directory.empty()) ReportLostEndMarker(options.log_source_directory);
+  for (const std::string& directory : options.log_source_directories)
+    ReportLostEndMarker(directory);
+  ASSIGN_OR_RETURN(const auto repositories,
+                   SurvivorRepositories::Find(options.data_directory, state.node_id));
+  RETURN_IF_ERROR(repositories.PrintLaterCommits());
   if (state.engine_damage) {
     fmt::print(
         "The engine of this node is damaged: {}\nPass a copy of this directory to "
@@ -144,18 +199,20 @@ Status InspectAndForce(const ForceOptions& options) {
         "then the highest index.\n");
     return MakeOkStatus();
   }
-  RETURN_IF_ERROR(CheckMajorityIsLost(options.data_directory, state));
+  RETURN_IF_ERROR(CheckMajorityIsLost(options, state, repositories));
   if (!options.accepts_damaged_engine)
     RETURN_IF_ERROR(VerifySurvivorEngine(options.data_directory));
   RETURN_IF_ERROR(
       CheckLogHasEndMarker(options.data_directory, position, options.accepts_missing_end_marker));
-  if (!options.log_source_directory.empty()) {
-    RETURN_IF_ERROR(AppendSurvivorLog(options.data_directory, state, options.log_source_directory,
-                                      options.accepts_missing_end_marker));
-  }
-  RETURN_IF_ERROR(FoundForcedGroup(options, state.node_id));
+  RETURN_IF_ERROR(AppendLaterEntries(options, repositories));
+  if (!options.accepts_missing_commits) RETURN_IF_ERROR(repositories.CheckLogIsNewest());
+  RETURN_IF_ERROR(FoundForcedGroup(options, repositories));
   fmt::print("The node is now the only member of a new group. Other nodes join it with {}.\n",
              JoinPath(options.data_directory, kCredentialsFileName));
+  fmt::print(
+      "The new group can lack commits that its replication peers have seen, so each subscription "
+      "is "
+      "disabled and each replication slot is lost. runbooks.md says how to resume them.\n");
   return MakeOkStatus();
 }
 
@@ -179,12 +236,20 @@ void RegisterForceNewGroupCommand(CLI::App& app) {
   AddPathOption(command, "--data-dir", options.data_directory, "A stopped survivor")->required();
   AddPathOption(command, "--archive", options.archive_path,
                 "The new log_archive_directory; default: a directory in the old one");
-  AddPathOption(command, "--append-log", options.log_source_directory,
-                "The directory of a refused survivor with a more recent log");
+  command
+      .add_option("--append-log", options.log_source_directories,
+                  "The directory of a refused survivor with a more recent log; can be repeated")
+      ->type_name("PATH")
+      ->default_str("")
+      ->allow_extra_args(false);
   command.add_flag("--accept-damaged-engine", options.accepts_damaged_engine,
                    "Do not verify the table files; damaged rows stay unreadable");
   command.add_flag("--accept-missing-end-marker", options.accepts_missing_end_marker,
                    "Accept a log that can have lost its last write");
+  command.add_flag("--accept-missing-commits", options.accepts_missing_commits,
+                   "Continue although a repository has commits that cannot be appended");
+  command.add_flag("--accept-running-group", options.accepts_running_group,
+                   "Continue although the archive or a member's address shows a running group");
   AddLocalRepositoryFlag(command, options.allows_local_repository);
   command.add_flag("--confirm", options.is_confirmed,
                    "Make the change; without it, only print where the log ends");

@@ -51,12 +51,28 @@ SettingTexts MakeNodeSettings(const GroupSpec& group, const NodeSpec& node) {
   return settings;
 }
 
+// Returns group.settings, with the result of ResolveGroupArchive for the existing `node`.
+Result<SettingTexts> ResolveGroupSettings(const GroupSpec& group, const NodeSpec& node) {
+  SettingTexts settings = group.settings;
+  const auto archive = settings.find("log_archive_directory");
+  if (archive == settings.end() || archive->second.empty() || node.is_log_only) return settings;
+  ASSIGN_OR_RETURN(const auto credentials, LoadGroupCredentials(group.credentials_path));
+  ASSIGN_OR_RETURN(const std::string group_id, GetGroupId(credentials));
+  const Result<NodeConfig> config = LoadNodeConfig(node.data_directory);
+  ASSIGN_OR_RETURN(
+      archive->second,
+      ResolveGroupArchive(node.data_directory, archive->second,
+                          config.IsOk() ? config->log_archive_directory : "", group_id));
+  return settings;
+}
+
 // Writes group.settings to the node's configuration, and removes those of an earlier call.
 Status ReplaceGroupSettings(const GroupSpec& group, const NodeSpec& node) {
   const std::string path = JoinPath(node.data_directory, kConfigFileName);
   ASSIGN_OR_RETURN(const std::string old_text, ReadWholeFile(GetPosixFileSystem(), path));
   const SettingTexts initial_settings = MakeNodeSettings(group, node);
-  SettingTexts settings = group.settings;
+  ASSIGN_OR_RETURN(const SettingTexts group_settings, ResolveGroupSettings(group, node));
+  SettingTexts settings = group_settings;
   std::vector<std::string> lines;
   for (const absl::string_view line : absl::StrSplit(old_text, '\n')) {
     if (absl::EndsWith(line, kGroupSettingComment)) {
@@ -67,7 +83,7 @@ Status ReplaceGroupSettings(const GroupSpec& group, const NodeSpec& node) {
     lines.emplace_back(line);
   }
   ASSIGN_OR_RETURN(std::string text, UpdateConfigText(absl::StrJoin(lines, "\n"), path, settings));
-  ASSIGN_OR_RETURN(const std::string group_text, UpdateConfigText("", path, group.settings));
+  ASSIGN_OR_RETURN(const std::string group_text, UpdateConfigText("", path, group_settings));
   const std::set<std::string> group_lines = absl::StrSplit(group_text, '\n', absl::SkipEmpty());
   lines = absl::StrSplit(text, '\n');
   for (std::string& line : lines) {

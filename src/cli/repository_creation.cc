@@ -1,10 +1,13 @@
 #include "cli/repository_creation.h"
 
+#include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 
+#include <algorithm>
 #include <filesystem>
 
-#include "backup/archive_progress.h"
 #include "backup/repository.h"
 #include "backup/timed_task_runner.h"
 #include "cli/ownership.h"
@@ -14,31 +17,51 @@
 namespace tallydb::cli {
 namespace {
 
-constexpr Duration kOldArchiveTimeout = std::chrono::seconds(5);
+constexpr Duration kGroupArchiveTimeout = std::chrono::seconds(5);
+constexpr std::string_view kForcedArchivePrefix = "group-";
 
-Status WriteForkRecord(const backup::Repository& archive, NodeId node_id, LogIndex last_index,
-                       const std::string& new_path) {
-  const auto stored = backup::ReadArchiveProgress(archive, node_id);
-  backup::ArchiveProgress progress = stored.IsOk() ? *stored : backup::ArchiveProgress();
-  // A backup beyond this index can show that the old group has continued.
-  ASSIGN_OR_RETURN(const LogIndex archived_index, archive.GetArchive().FindLastIndex());
-  progress.archived_index = std::max(progress.archived_index, archived_index);
-  progress.end_reason = backup::ArchiveEndReason::kGroupForced;
-  progress.successor = {new_path};
-  progress.change_index = last_index;
-  return RunPreservingOwner(archive.GetPath(),
-                            [&] { return WriteArchiveProgress(archive, node_id, progress); },
-                            /*modified_names=*/{"archive"});
-}
+struct ExistingDirectory {
+  std::string path;
+  dev_t device = 0;
+};
 
-// Returns the device of `path`, or of its nearest existing parent.
-Result<dev_t> FindDevice(const std::string& path) {
+// Returns `path`, or its nearest existing parent.
+Result<ExistingDirectory> FindExistingDirectory(const std::string& path) {
   struct stat status {};
-  for (auto parent = std::filesystem::absolute(path); stat(parent.c_str(), &status) != 0;
-       parent = parent.parent_path()) {
+  auto parent = std::filesystem::absolute(path);
+  for (; stat(parent.c_str(), &status) != 0; parent = parent.parent_path()) {
     if (errno != ENOENT) return MakeSystemError(errno, "stat", parent.string());
   }
-  return status.st_dev;
+  return ExistingDirectory{parent, status.st_dev};
+}
+
+// True for an empty directory of a local file system on which nothing is mounted.
+bool CanBeUnusedMountPoint(const std::string& path) {
+  constexpr uint32_t kRemoteTypes[] = {NFS_SUPER_MAGIC, CIFS_SUPER_MAGIC, SMB2_SUPER_MAGIC,
+                                       CEPH_SUPER_MAGIC, FUSE_SUPER_MAGIC};
+  struct statx attributes {};
+  struct statfs file_system {};
+  std::error_code error;
+  return statx(AT_FDCWD, path.c_str(), 0, 0, &attributes) == 0 &&
+         (attributes.stx_attributes_mask & ~attributes.stx_attributes & STATX_ATTR_MOUNT_ROOT) !=
+             0 &&
+         statfs(path.c_str(), &file_system) == 0 &&
+         std::ranges::count(kRemoteTypes, static_cast<uint32_t>(file_system.f_type)) == 0 &&
+         std::filesystem::is_empty(path, error);
+}
+
+// Returns the path, relative to the repository at `path`, of the archive that one or more runs of
+// `force-new-group` have created there for `group_id`.
+std::optional<std::string> FindForcedArchive(const std::string& path, const std::string& group_id) {
+  const auto names = GetPosixFileSystem().ListDirectory(path);
+  if (!names.IsOk()) return std::nullopt;
+  for (const std::string& name : *names) {
+    if (name == MakeForcedArchiveName(group_id)) return name;
+    if (!name.starts_with(kForcedArchivePrefix)) continue;
+    if (const auto child = FindForcedArchive(JoinPath(path, name), group_id))
+      return JoinPath(name, *child);
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -46,24 +69,55 @@ Result<dev_t> FindDevice(const std::string& path) {
 void AddLocalRepositoryFlag(CLI::App& command, bool& allows_local_repository) {
   command
       .add_flag("--allow-local-repository", allows_local_repository,
-                "Create a repository even on the root file system or that of the data")
+                "Create a repository even where its volume seems not to be mounted")
       ->envname("TALLYDB_ALLOW_LOCAL_REPOSITORY");
 }
 
 Status CheckRepositoryVolume(const std::string& path, const std::string& data_directory) {
   if (backup::Repository::OpenWithoutKey(path).GetStatus().GetCode() != StatusCode::kUndefinedFile)
     return MakeOkStatus();
-  ASSIGN_OR_RETURN(const dev_t device, FindDevice(path));
-  for (const std::string& local_path : {std::string("/"), data_directory}) {
-    if (local_path.empty()) continue;
-    ASSIGN_OR_RETURN(const dev_t local_device, FindDevice(local_path));
-    if (device != local_device) continue;
+  ASSIGN_OR_RETURN(const ExistingDirectory directory, FindExistingDirectory(path));
+  const auto make_error = [&](std::string_view location) {
     return MakeError(StatusCode::kObjectNotInPrerequisiteState,
-                     "cannot create repository \"{}\" on the file system of \"{}\": mount its "
-                     "volume, or pass --allow-local-repository",
-                     path, local_path);
+                     "cannot create repository \"{}\" {}: mount its volume, or pass "
+                     "--allow-local-repository",
+                     path, location);
+  };
+  for (const char* local_path : {"/", data_directory.c_str(), "/var", "/usr", "/home"}) {
+    if (*local_path == '\0') continue;
+    ASSIGN_OR_RETURN(const ExistingDirectory local, FindExistingDirectory(local_path));
+    if (directory.device == local.device)
+      return make_error(fmt::format("on the file system of \"{}\"", local_path));
   }
-  return MakeOkStatus();
+  if (!CanBeUnusedMountPoint(directory.path)) return MakeOkStatus();
+  return make_error(
+      fmt::format("in the empty directory \"{}\", which can be a mount point", directory.path));
+}
+
+std::string MakeForcedArchiveName(const std::string& group_id) {
+  return std::string(kForcedArchivePrefix) + group_id;
+}
+
+Result<std::string> ResolveGroupArchive(const std::string& data_directory, const std::string& value,
+                                        const std::string& current_value,
+                                        const std::string& group_id) {
+  // This test needs no mounted volume.
+  if (current_value.starts_with(JoinPath(value, kForcedArchivePrefix)) &&
+      current_value.ends_with(MakeForcedArchiveName(group_id)))
+    return current_value;
+  const auto resolve_path = [=]() -> Result<std::string> {
+    const std::string path = JoinPath(data_directory, value);
+    const auto repository = backup::Repository::OpenWithoutKey(path);
+    if (!repository.IsOk() || repository->GetGroupId() == group_id) return value;
+    if (const auto child = FindForcedArchive(path, group_id)) return JoinPath(value, *child);
+    return repository->CheckGroupId(group_id).WithHint(
+        "Nothing would be archived there. Set log_archive_directory to the repository of the "
+        "restored or forced group.");
+  };
+  Result<std::string> result =
+      backup::TimedTaskRunner().RunTask<std::string>(kGroupArchiveTimeout, resolve_path);
+  // A volume that hangs must not prevent a start.
+  return result.GetStatus().GetCode() == StatusCode::kCannotConnectNow ? value : result;
 }
 
 bool IsArchiveInsideNode(const std::string& log_archive_directory) {
@@ -107,29 +161,6 @@ Status CreateArchiveIfInsideNode(const std::string& data_directory) {
   for (const std::filesystem::path& name : std::filesystem::path(path).parent_path())
     RETURN_IF_ERROR(CreateDurableDirectory(GetPosixFileSystem(), parent /= name));
   return CreateNodeArchive(data_directory, /*allows_local_repository=*/false);
-}
-
-Status RecordForcedGroup(const std::string& data_directory, NodeId node_id, LogIndex last_index,
-                         const std::string& new_path) {
-  ASSIGN_OR_RETURN(const NodeConfig config, LoadNodeConfig(data_directory));
-  if (config.log_archive_directory.empty()) return MakeOkStatus();
-  const Result<bool> outcome =
-      backup::TimedTaskRunner().RunTask<bool>(kOldArchiveTimeout, [=]() -> Result<bool> {
-        ASSIGN_OR_RETURN(const auto archive,
-                         OpenRepository(JoinPath(data_directory, config.log_archive_directory),
-                                        config.GetRepositoryKeyPath(data_directory)));
-        RETURN_IF_ERROR(
-            WriteForkRecord(archive, node_id, last_index, JoinPath(data_directory, new_path)));
-        return true;
-      });
-  // An archive that is absent, full or read-only, or that hangs, must not prevent the recovery.
-  if (const Status& status = outcome.GetStatus(); !status.IsOk()) {
-    fmt::print(stderr,
-               "The old archive does not record the new group, so do not restore from it without a "
-               "target: {}\n",
-               status.GetMessage());
-  }
-  return MakeOkStatus();
 }
 
 Status WarnIfArchiveIsMissing(const std::string& data_directory) {

@@ -2,7 +2,6 @@
 
 #include <string>
 
-#include "base/ids.h"
 #include "base/status.h"
 #include "cli/command.h"
 
@@ -11,9 +10,20 @@ namespace tallydb::cli {
 // Adds --allow-local-repository, which omits CheckRepositoryVolume.
 void AddLocalRepositoryFlag(CLI::App& command, bool& allows_local_repository);
 
-// Fails if `path` holds no repository, and is on the file system of "/" or of `data_directory`,
-// which can be empty. Such a path is indistinguishable from one below an unmounted volume.
+// Fails if `path` holds no repository, and is indistinguishable from one below an unmounted volume:
+// on a file system of the operating system or of `data_directory`, which can be empty, or directly
+// in or below an empty local directory.
 Status CheckRepositoryVolume(const std::string& path, const std::string& data_directory);
+
+// The directory inside the old archive to which a group of `force-new-group` archives by default.
+std::string MakeForcedArchiveName(const std::string& group_id);
+
+// Returns the log_archive_directory for a node that has `current_value`, if its group's settings
+// have `value`: that one, or the forced group's directory inside it. Fails if `value` names the
+// repository of another group.
+Result<std::string> ResolveGroupArchive(const std::string& data_directory, const std::string& value,
+                                        const std::string& current_value,
+                                        const std::string& group_id);
 
 // True if that value of log_archive_directory names a directory inside the node's own.
 bool IsArchiveInsideNode(const std::string& log_archive_directory);
@@ -28,11 +38,6 @@ Status CreateNodeArchive(const std::string& data_directory, bool allows_local_re
 
 // For a new member: creates its archive if that is inside `data_directory`, and so is new too.
 Status CreateArchiveIfInsideNode(const std::string& data_directory);
-
-// Before `force-new-group`: records in the node's archive, if that is available, that a new group
-// continues after `last_index` and archives to `new_path`.
-Status RecordForcedGroup(const std::string& data_directory, NodeId node_id, LogIndex last_index,
-                         const std::string& new_path);
 
 // Prints a warning if the node in `data_directory` has a log_archive_directory that it cannot use.
 Status WarnIfArchiveIsMissing(const std::string& data_directory);

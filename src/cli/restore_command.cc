@@ -10,6 +10,7 @@
 #include "server/admin_protocol.h"
 #include "server/node_directory.h"
 #include "sql/executor/index_builds/table_verification.h"
+#include "transaction/two_phase/outcome_expiry.h"
 
 namespace tallydb::cli {
 namespace {
@@ -24,11 +25,13 @@ struct RestoreCommandOptions {
   int sql_port = kDefaultBasePort;
   std::vector<std::string> assignments;
   bool allows_local_repository = false;
+  bool accepts_missing_commits = false;
   bool prints_json = false;
 };
 
 // True if the catalog at `engine_path` would have another origin at kLatestGroupFormat than at
-// `format`. Only the conversion of a running group records the origin.
+// `format`, or if its outcomes would pass for complete. Only the conversion of a running group
+// records both.
 Result<bool> NeedsFinalization(EngineFactory& engine_factory, const std::string& engine_path,
                                GroupFormat format) {
   if (format != GroupFormat::kVersion2) return format == GroupFormat::kVersion1;
@@ -36,7 +39,8 @@ Result<bool> NeedsFinalization(EngineFactory& engine_factory, const std::string&
                    engine_factory.OpenEngine(engine_path, EngineOpenMode::kReadOnly));
   ASSIGN_OR_RETURN(const sql::Catalog catalog,
                    sql::ReadSnapshotCatalog(*engine->TakeSnapshot(), kLatestGroupFormat));
-  return catalog.GetDatabase().has_version1_origin;
+  if (catalog.GetDatabase().has_version1_origin) return true;
+  return HasEveryCommitOutcome(*engine->TakeSnapshot());
 }
 
 Result<backup::RestoreReport> RestoreNode(const RestoreCommandOptions& options) {
@@ -46,6 +50,7 @@ Result<backup::RestoreReport> RestoreNode(const RestoreCommandOptions& options) 
                    OpenRepository(options.source.repository_path, options.source.key_path));
   ASSIGN_OR_RETURN(backup::RestoreOptions restore_options, MakeRestoreOptions(options.source));
   if (options.target_index) restore_options.target_index = LogIndex{*options.target_index};
+  restore_options.accepts_missing_commits = options.accepts_missing_commits;
   restore_options.target_name = options.target_name;
   if (options.target_time) {
     ASSIGN_OR_RETURN(restore_options.target_time, backup::ParseTargetTime(*options.target_time));
@@ -70,7 +75,14 @@ Result<backup::RestoreReport> RestoreNode(const RestoreCommandOptions& options) 
   ASSIGN_OR_RETURN(
       const bool needs_finalization,
       NeedsFinalization(*engine_factory, directory.GetEnginePath(), report.group_format));
-  if (needs_finalization) membership.group_format = report.group_format;
+  if (needs_finalization) {
+    membership.group_format = report.group_format;
+    fmt::print(
+        stderr,
+        "The data has the format of release 0.{}.0. Run `tallydb upgrade finalize` after the "
+        "start.\n",
+        ToInteger(report.group_format));
+  }
   RETURN_IF_ERROR(directory.Initialize(*engine_factory, self.id, membership, report.position));
   RETURN_IF_ERROR(WriteNodeFiles(options.data_directory, settings, credentials));
   RETURN_IF_ERROR(CreateNodeArchive(options.data_directory, options.allows_local_repository));
@@ -85,11 +97,6 @@ Status RestoreAndReport(const RestoreCommandOptions& options) {
                "Another member's archive {} is not available here. If that member ran longer, "
                "restore again and name all archives with --archive.\n",
                path);
-  }
-  if (report.group_format == GroupFormat::kVersion1) {
-    fmt::print(stderr,
-               "The data has the format of release 0.1.0. Run `tallydb upgrade finalize` after the "
-               "start.\n");
   }
   if (options.prints_json) {
     fmt::print("{}\n", FormatJson(nlohmann::ordered_json{{"backup", report.backup.path},
@@ -127,6 +134,8 @@ void RegisterRestoreCommand(CLI::App& app) {
   command.add_option("--to-point", options.target_name, "The name of a `fleet restore-point`")
       ->excludes(index)
       ->excludes(time);
+  command.add_flag("--accept-missing-commits", options.accepts_missing_commits,
+                   "Restore although another repository of the group has later commits");
   AddAddressOptions(command, options.host, options.sql_port);
   AddLocalRepositoryFlag(command, options.allows_local_repository);
   AddSettingOption(command, options.assignments);

@@ -140,6 +140,16 @@ void PrintGroupStatus(const std::vector<std::string>& names,
   InsertZoneColumn(reports, rows);
   PrintTable(rows);
   if (const NodeReport* primary = FindPrimary(reports)) PrintTolerance(*primary);
+  PrintArchiveErrors(names, reports);
+}
+
+void PrintArchiveErrors(const std::vector<std::string>& names,
+                        const std::vector<Result<NodeReport>>& reports) {
+  for (size_t index = 0; index < names.size(); ++index) {
+    if (reports[index].IsOk() && !reports[index]->archive_error.empty())
+      fmt::print("Node {} does not archive its log: {}.\n", names[index],
+                 reports[index]->archive_error);
+  }
 }
 
 size_t CountVoters(const NodeReport& report) {

@@ -27,6 +27,10 @@ std::string FormatLag(double lag_seconds, bool is_known);
 // Returns "-", or the quoted gid and the age of the oldest open prepare.
 std::string FormatOldestPrepare(const NodeReport& report);
 
+// Prints one line for each node whose archiving has stopped.
+void PrintArchiveErrors(const std::vector<std::string>& names,
+                        const std::vector<Result<NodeReport>>& reports);
+
 size_t CountVoters(const NodeReport& report);
 
 }  // namespace tallydb::cli

@@ -86,11 +86,12 @@ struct BackupRequest {
   std::string archive_id;
   bool lists_archives = false;
   std::vector<std::string> archive_fingerprints;
+  bool replaces_repository = false;  // See backup::RegisterBackup. A reader cannot set it.
   uint64_t probe_id = 0;  // Only for kDescribeRepositoryMethod; see Repository::GetProbePath.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BackupRequest, repository_path, repository_id,
                                                 end_index, node_id, archive_id, lists_archives,
-                                                archive_fingerprints, probe_id)
+                                                archive_fingerprints, replaces_repository, probe_id)
 
 struct RepositoryReport {
   bool was_used = false;     // The group has had a backup or its archive at the requested path.

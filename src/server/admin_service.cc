@@ -226,7 +226,8 @@ AdminService::AdminService(Transport& transport, const NodeComponents& node,
              RETURN_IF_ERROR(backup::RegisterBackup(
                  node_.commit_node, node_.group_id, request.repository_path, request.repository_id,
                  {LogIndex{request.end_index}, NodeId{request.node_id}, request.archive_id,
-                  request.lists_archives, request.archive_fingerprints}));
+                  request.lists_archives, request.archive_fingerprints},
+                 request.replaces_repository));
              return EmptyMessage{};
            });
 }

@@ -62,6 +62,11 @@ Status AuthorizeReader(const NodeConfig& config, const CertificateSummary& reade
     const auto registration = DecodeAdminMessage<backup::ArchiveRegistration>(request);
     if (registration.IsOk() && registration->IsQuery()) return MakeOkStatus();
   }
+  if (method == kRegisterBackupMethod.name) {
+    const auto backup = DecodeAdminMessage<BackupRequest>(request);
+    if (backup.IsOk() && backup->replaces_repository)
+      return refuse("do not permit abandoning the former repository at this path");
+  }
   if (std::ranges::count(kReaderMethods, method) == 0)
     return refuse(fmt::format("do not permit {}", method));
   // The limits of a backup's checkpoint do not apply to a seed.

@@ -1,5 +1,6 @@
 #include "server/forced_group.h"
 
+#include "backup/archive_registry.h"
 #include "commit/storage/damage_registry.h"
 #include "commit/storage/data_directory.h"
 #include "commit/storage/disk_confirmation.h"
@@ -180,6 +181,40 @@ Status VerifySurvivorEngine(const std::string& data_directory) {
       kAppendLogHint));
 }
 
+Result<std::set<std::string>> ReadSurvivorRepositoryPaths(const std::string& data_directory,
+                                                          const std::string& group_id) {
+  const DataDirectory directory(GetPosixFileSystem(), data_directory);
+  ASSIGN_OR_RETURN(const auto log, OpenLogReadOnly(GetPosixFileSystem(), data_directory));
+  ASSIGN_OR_RETURN(const DurablePoint point, directory.ReadDurablePoint());
+  const std::unique_ptr<EngineFactory> factory = CreateRocksDbEngineFactory({});
+  ASSIGN_OR_RETURN(const auto engine,
+                   factory->OpenEngine(directory.GetEnginePath(), EngineOpenMode::kReadOnly));
+  return backup::ListRegisteredPaths(*engine->TakeSnapshot(), *log, point.position.index, group_id);
+}
+
+Status ContinueSurvivorLog(const std::string& data_directory, LogIndex index,
+                           absl::FunctionRef<Result<std::vector<LogEntry>>()> read_next_entries) {
+  ASSIGN_OR_RETURN(std::vector<LogEntry> entries, read_next_entries());
+  // A writable Open replaces a lost end marker, which a refused command must not do.
+  if (entries.empty()) return MakeOkStatus();
+  const DataDirectory directory(GetPosixFileSystem(), data_directory);
+  Result<RaftPersistentState> raft_state = directory.ReadRaftState();
+  ASSIGN_OR_RETURN(const auto log, OpenSurvivorLog(directory));
+  RETURN_IF_ERROR(log->TruncateAfter(index));
+  while (!entries.empty()) {
+    // As on a replica, no entry has a later epoch than the node.
+    if (raft_state.IsOk() && raft_state->epoch < entries.back().GetEpoch()) {
+      raft_state->epoch = entries.back().GetEpoch();
+      raft_state->voted_for = NodeId{};
+      raft_state->voted_for_boot_nonce = 0;
+      RETURN_IF_ERROR(directory.WriteRaftState(*raft_state));
+    }
+    RETURN_IF_ERROR(log->Append(entries));
+    ASSIGN_OR_RETURN(entries, read_next_entries());
+  }
+  return MakeOkStatus();
+}
+
 Status AppendSurvivorLog(const std::string& data_directory, const SurvivorState& state,
                          const std::string& source_directory, bool accepts_missing_end_marker) {
   constexpr size_t kBatchSizeBytes = size_t{4} << 20;
@@ -222,16 +257,13 @@ Status AppendSurvivorLog(const std::string& data_directory, const SurvivorState&
   ASSIGN_OR_RETURN(const auto memberships, ReadMembershipsAfter(*source, index));
   if (!HasJoinedLater(source_id, state.membership, memberships)) RETURN_IF_ERROR(membership_status);
   RETURN_IF_ERROR(completeness_status);
-  // A writable Open replaces a lost end marker, which a refused command must not do.
-  ASSIGN_OR_RETURN(const auto writable_log, OpenSurvivorLog(directory));
-  RETURN_IF_ERROR(writable_log->TruncateAfter(index));
-  while (index < last_position.index) {
-    ASSIGN_OR_RETURN(const auto entries,
+  return ContinueSurvivorLog(data_directory, index, [&]() -> Result<std::vector<LogEntry>> {
+    if (index == last_position.index) return std::vector<LogEntry>();
+    ASSIGN_OR_RETURN(auto entries,
                      source->ReadEntries(index + 1, last_position.index, kBatchSizeBytes));
-    RETURN_IF_ERROR(writable_log->Append(entries));
     index = entries.back().GetIndex();
-  }
-  return MakeOkStatus();
+    return entries;
+  });
 }
 
 Status ForceNewGroup(const std::string& data_directory, const GroupCredentials& credentials,

@@ -2,11 +2,16 @@
 
 // Recovery from the permanent loss of a majority. These functions need a stopped node.
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
+#include <set>
 #include <string>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/status.h"
+#include "log/log_entry.h"
 #include "server/node_directory.h"
 
 namespace tallydb {
@@ -40,6 +45,15 @@ Status CheckLogHasEndMarker(const std::string& data_directory, LogPosition last_
 
 // Reads every table file of the engine, and fails if one is damaged.
 Status VerifySurvivorEngine(const std::string& data_directory);
+
+// Returns the paths of the archives and repositories that the node's engine and log record.
+Result<std::set<std::string>> ReadSurvivorRepositoryPaths(const std::string& data_directory,
+                                                          const std::string& group_id);
+
+// Replaces the entries after `index` by the results of `read_next_entries`, up to the first empty
+// one. They must be those of the group's log. The node can still rejoin its group afterwards.
+Status ContinueSurvivorLog(const std::string& data_directory, LogIndex index,
+                           absl::FunctionRef<Result<std::vector<LogEntry>>()> read_next_entries);
 
 // Continues the log with the more recent one of another member, of whose `source_directory` only
 // `identity`, `durable_point` and `log` are read. Requires a successful ReadSurvivorState, which

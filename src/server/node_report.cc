@@ -142,6 +142,8 @@ NodeReport CollectNodeReport(const NodeComponents& node) {
     report.has_only_voter_copy_risk =
         status.old_disk_tolerance.GetCode() == StatusCode::kDuplicateObject;
   }
+  if (node.log_archiver)
+    report.archive_error = node.log_archiver->DescribeStall(status.applied_index);
   report.is_rebuilding = status.is_rebuilding;
   report.damage = status.damage.engine_damage;
   if (status.seed_progress) AddSeedProgress(*status.seed_progress, report);

@@ -96,7 +96,8 @@ struct NodeReport {
   uint64_t recovery_rolled_back_count = 0;
   uint64_t recovery_in_doubt_count = 0;
   std::string error;
-  std::string log_loss;  // Why the node does not vote after a loss of entries, or empty.
+  std::string archive_error;  // Why the node does not archive its log, or empty.
+  std::string log_loss;       // Why the node does not vote after a loss of entries, or empty.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     NodeReport, version, group_format, outcome_retention_seconds, pid, node_id, sql_address,
@@ -108,7 +109,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     is_rebuilding, damage, recovery_committed_count, recovery_rolled_back_count,
     recovery_in_doubt_count, error, log_loss, catalog_format, upgrade_error, is_confirmed,
     needs_confirmation, tolerated_machine_count, tolerated_zones, critical_zones,
-    reduced_tolerance_causes, is_log_only)
+    reduced_tolerance_causes, archive_error, is_log_only)
 
 MemberReport MakeMemberReport(const Member& member, const CommitNodeStatus& status);
 

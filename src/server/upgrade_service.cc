@@ -7,6 +7,7 @@
 
 #include "base/wait_for_callback.h"
 #include "sql/migration/group_conversion.h"
+#include "transaction/two_phase/outcome_expiry.h"
 
 namespace tallydb {
 
@@ -47,7 +48,9 @@ Status UpgradeService::UpgradeGroup(const std::stop_token& stop_token) {
   const bool is_primary = transaction_manager_.GetRole() == NodeRole::kPrimary;
   if (format >= kMinimumGroupFormat)
     return is_primary ? database_.MigrateCatalog(stop_token) : Status();
-  if (!is_primary) return sql::MakeUnconvertedGroupError(format);
+  const auto primary = transaction_manager_.GetPrimaryState();
+  if (!is_primary || !primary) return sql::MakeUnconvertedGroupError(format);
+  RETURN_IF_ERROR(RecordUnknownOutcomeExpiry(*primary));
   RETURN_IF_ERROR(database_.PrepareGroupConversion(stop_token));
   return WaitForCallback<Status>([&](StatusCallback callback) {
     commit_node_.RaiseGroupFormat(kMinimumGroupFormat, kConversionTimeout, std::move(callback));

@@ -433,10 +433,10 @@ def test_index_with_leading_zeros_is_decimal(start_archiving_group, repository):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0"])
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
 def test_repository_is_shared_with_an_earlier_release(tmp_path, repository, version):
     old_executable = get_release_executable(version)
-    can_return = version == "0.3.0"
+    can_return = version >= "0.3.0"
     group = ReplicaGroup(tmp_path / "group", 1, old_executable, log_archive_directory=repository)
     with contextlib.closing(group):
         for number, executable in enumerate([old_executable, TALLYDB_EXECUTABLE] * (2 if can_return else 1)):
@@ -458,8 +458,9 @@ def test_repository_is_shared_with_an_earlier_release(tmp_path, repository, vers
 
 
 @pytest.mark.long
-def test_archives_continue_through_a_rolling_upgrade(tmp_path, repository):
-    old_executable = get_release_executable("0.3.0")
+@pytest.mark.parametrize("version", ["0.3.0", "0.4.0"])
+def test_archives_continue_through_a_rolling_upgrade(tmp_path, repository, version):
+    old_executable = get_release_executable(version)
     group = ReplicaGroup(tmp_path / "group", 3, old_executable, log_archive_directory="archive")
     with contextlib.closing(group):
         group.start()
@@ -475,7 +476,10 @@ def test_archives_continue_through_a_rolling_upgrade(tmp_path, repository):
         index = commit_events(group, [3])
         for node in group.nodes:
             wait_until_archived(node.data_directory / "archive", index)
-        assert "does not list all archives" in get_restore_error(group, remote_repository)
+        if version == "0.3.0":
+            assert "does not list all archives" in get_restore_error(group, remote_repository)
+        else:
+            assert list_restored_events(group, remote_repository) == [0, 1, 2, 3]
         archive = group.nodes[0].data_directory / "archive"
         assert list_restored_events(group, remote_repository, "--archive", archive) == [0, 1, 2, 3]
 

@@ -272,6 +272,7 @@ def test_only_a_fleet_with_local_archives_needs_options(tmp_path, monkeypatch, i
         else:
             fleet.repositories.rmdir()
             fleet.repositories.symlink_to(volume)
+            (fleet.repositories / "lost+found").mkdir()  # An empty directory can be a mount point.
             fleet.create()
         assert (fleet.repositories / "wallets" / "group").exists()
         run_tallydb("backup", "--data-dir", fleet.directory / "data" / "wallets@a",

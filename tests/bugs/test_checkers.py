@@ -35,3 +35,8 @@ def test_power_cuts_in_upgrades_and_seeds_lose_nothing(mode):
 
 def test_restores_beside_faults_match_the_client_record():
     run_script([BUG_DIRECTORY / "checkers/check_restores.py", 1, 150])
+
+
+@pytest.mark.parametrize("first_seed", [1, 6])
+def test_commands_refuse_or_include_every_readable_commit(first_seed):
+    run_script([BUG_DIRECTORY / "checkers/check_operator_histories.py", first_seed, 5], timeout_seconds=1800)

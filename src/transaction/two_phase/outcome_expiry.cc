@@ -69,6 +69,12 @@ Status StoreGroupStateRow(PrimaryState& primary, std::string_view key, std::stri
   return primary.WaitForPublication(index);
 }
 
+Status StoreUptimeRow(PrimaryState& primary, GroupUptime uptime) {
+  std::string value = {kUptimeFormatVersion};
+  AppendVarint(value, uptime.count());
+  return StoreGroupStateRow(primary, MakeUptimeKey(), value);
+}
+
 // A group logs nothing unless it has a row that can expire.
 Status StoreUptime(PrimaryState& primary, GroupUptime uptime) {
   ASSIGN_OR_RETURN(const auto view, primary.GetReadView());
@@ -83,9 +89,7 @@ Status StoreUptime(PrimaryState& primary, GroupUptime uptime) {
   ASSIGN_OR_RETURN(const bool has_uptime, ReadEngineRow(*view->snapshot, MakeUptimeKey(), value));
   if (!has_uptime && view->group_format >= GroupFormat::kVersion3)
     RETURN_IF_ERROR(StoreGroupStateRow(primary, MakeExpiryRecordKey(), MakeEmptyExpiryRecord()));
-  value = {kUptimeFormatVersion};
-  AppendVarint(value, uptime.count());
-  return StoreGroupStateRow(primary, MakeUptimeKey(), value);
+  return StoreUptimeRow(primary, uptime);
 }
 
 }  // namespace
@@ -97,6 +101,14 @@ Result<bool> HasEveryCommitOutcome(const EngineSnapshot& snapshot) {
   // A group stores its uptime before it deletes an outcome.
   ASSIGN_OR_RETURN(const bool has_uptime, ReadEngineRow(snapshot, MakeUptimeKey(), value));
   return !has_uptime;
+}
+
+Status RecordUnknownOutcomeExpiry(PrimaryState& primary) {
+  ASSIGN_OR_RETURN(const auto view, primary.GetReadView());
+  if (view->group_format != GroupFormat::kVersion2) return {};
+  ASSIGN_OR_RETURN(const bool has_every_commit, HasEveryCommitOutcome(*view->snapshot));
+  if (!has_every_commit) return {};
+  return StoreUptimeRow(primary, primary.ReadUptime().value_or(GroupUptime()));
 }
 
 Status GroupUptimeClock::Load(const ReadView& view, const Clock& clock) {

@@ -36,6 +36,10 @@ class GroupUptimeClock {
 // deletions of release 0.1.0, which left no trace.
 Result<bool> HasEveryCommitOutcome(const EngineSnapshot& snapshot);
 
+// Makes HasEveryCommitOutcome false in a group of format 2, before its conversion: release 0.2.0
+// can have finalized that group after such deletions. Blocks.
+Status RecordUnknownOutcomeExpiry(PrimaryState& primary);
+
 // Stores the uptime and deletes expired outcomes, in small steps. Not thread-safe.
 class OutcomeExpiry {
  public:

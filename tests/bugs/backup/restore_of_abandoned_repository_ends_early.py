@@ -1,4 +1,3 @@
-# flags: open
 """The operator abandons an unmounted repository, which returns after the only node is lost. Its `restore` exits with 0
 without the commits in the new archive.
 

@@ -7,6 +7,7 @@ archive although `repository` has its id. --control moves the original away whil
 """
 import shutil
 import signal
+import tempfile
 
 from recovery_support import (IS_CONTROL, check_equal, exit_with_result, open_group, query_restored_copy,
                               run_command)
@@ -15,8 +16,12 @@ from restores_support import COUNT_QUERY, create_tables, insert_payments, take_b
 
 def check_copy(description):
     node.stop_server(signal.SIGTERM)
-    path = repository.rename(group.root / "moved") if IS_CONTROL else repository
-    check_equal(f"payments {description}", query_restored_copy(group, copy, COUNT_QUERY), [(10,)])
+    path = repository.rename(tempfile.mkdtemp(dir=group.root) + "/moved") if IS_CONTROL else repository
+    check_equal(f"payments {description}, without an option",
+                query_restored_copy(group, copy, COUNT_QUERY, expected_error="has later commits"),
+                [(10,)] if IS_CONTROL else None)
+    check_equal(f"payments {description}",
+                query_restored_copy(group, copy, COUNT_QUERY, "--accept-missing-commits"), [(10,)])
     result = run_command("repository", "verify", "--repository", copy, check=False)
     check_equal(f"error of verify {description}", result.stderr if result.returncode else "", "")
     path.rename(repository)

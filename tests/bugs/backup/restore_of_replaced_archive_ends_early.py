@@ -1,4 +1,3 @@
-# flags: open
 """A copy replaces an archive at its path. `restore` of the original exits with 0 without the later commits.
 
 Cause: the original has the same files as the archive of a node that was lost at the replacement.

@@ -38,8 +38,10 @@ with open_group(3, ["log_archive_interval_ms=100"]) as group:
     wait_for_archives(nodes)
     for node in nodes:
         node.stop_server()
+    check_equal("payments of the copy beside the original, without an option",
+                query_restored_copy(group, copy_path, COUNT_QUERY, expected_error="has later commits"), None)
     check_equal("payments of the copy beside the original",
-                query_restored_copy(group, copy_path, COUNT_QUERY), [(100,)])
+                query_restored_copy(group, copy_path, COUNT_QUERY, "--accept-missing-commits"), [(100,)])
     shutil.rmtree(repository)
     check_equal("payments of the copy without the original",
                 query_restored_copy(group, copy_path, COUNT_QUERY), [(100,)])

@@ -1,4 +1,4 @@
-# flags: open long 0.1.0 0.2.0
+# flags: long 0.1.0 0.2.0
 """`--after-restore` rolls back half of a payment whose outcome release 0.1.0 deleted before release 0.2.0 finalized its group.
 
 Trigger: merchants has format 4 and holds a prepared branch. Wallets still runs release 0.1.0, commits its branch, and deletes the outcome.

@@ -1,0 +1,26 @@
+# force-new-group discarded commits that the archive held
+
+## Found by
+
+An independent model tester (leads of earlier reviews).
+
+## Symptom
+
+A lagging survivor founded a group with 1 of 10 payments, and `restore` then refused the archive that had all.
+
+## Cause
+
+The command never compared the log with a repository.
+
+## Fix
+
+It appends the archived entries that directly continue the log, and refuses if [the search for later commits](../decisions/later-commit-search.md) still finds later ones. It never truncates the log for an archive: after a return to a
+volume snapshot, the archive can be the abandoned side. The node's epoch is raised before each append, so a refused node can rejoin.
+
+## Cost
+
+The command reads the log after the engine's durable point once more.
+
+## Tests
+
+`backup/force_new_group_discards_archived_commits`, and three tests of survivors in `tests/backup/test_later_commits.py`.

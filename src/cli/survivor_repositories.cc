@@ -1,0 +1,213 @@
+#include "cli/survivor_repositories.h"
+
+#include <algorithm>
+
+#include "backup/timed_task_runner.h"
+#include "base/fiber.h"
+#include "cli/ownership.h"
+#include "commit/storage/offline_log.h"
+#include "server/forced_group.h"
+
+namespace tallydb::cli {
+namespace {
+
+constexpr Duration kOldArchiveTimeout = std::chrono::seconds(5);
+// An archiver stores its progress in the first round that begins a second after the last such one.
+constexpr Duration kMinimumProgressTimeout = std::chrono::milliseconds(1500);
+constexpr Duration kMaximumProgressTimeout = std::chrono::seconds(15);
+
+backup::EntryChecksum FindLogChecksum(const Log& log, LogIndex index) {
+  if (index <= log.GetStartPosition().index) return backup::kUnknownChecksum;
+  const auto entries = log.ReadEntries(index, index, /*size_limit_bytes=*/1);
+  return entries.IsOk() && !entries->empty() ? entries->front().GetChecksum()
+                                             : backup::kUnknownChecksum;
+}
+
+Result<backup::HistoryEnd> ReadLogEnd(const Log& log) {
+  const LogPosition position = log.GetLastPosition();
+  if (position.index == log.GetStartPosition().index) return backup::HistoryEnd{position};
+  ASSIGN_OR_RETURN(const auto entries,
+                   log.ReadEntries(position.index, position.index, /*size_limit_bytes=*/1));
+  return backup::GetHistoryEnd(entries.front());
+}
+
+// Only a primary that reaches its majority commits entries, or advances `confirmed_time`.
+bool HasAdvancedSinceSearch(const backup::FoundRepository& found) {
+  const Result<LogIndex> last_index = found.repository.GetArchive().FindLastIndex();
+  if (last_index.IsOk() && *last_index != LogIndex{} &&
+      std::ranges::all_of(found.ends, [&](const backup::HistoryEnd& end) {
+        return end.position.index < *last_index;
+      }))
+    return true;
+  return std::ranges::any_of(
+      backup::ListReadableProgress(found.repository), [&](const backup::ArchiveProgress& record) {
+        return record.confirmed_time != WallTime{} &&
+               std::ranges::count(found.records, record.confirmed_time,
+                                  &backup::ArchiveProgress::confirmed_time) == 0;
+      });
+}
+
+Status WriteForkRecord(const backup::Repository& archive, NodeId node_id, LogIndex last_index,
+                       const std::string& new_path) {
+  const auto stored = backup::ReadArchiveProgress(archive, node_id);
+  backup::ArchiveProgress progress = stored.IsOk() ? *stored : backup::ArchiveProgress();
+  // A backup beyond this index can show that the old group has continued.
+  ASSIGN_OR_RETURN(const auto ends, backup::ListHistoryEnds(archive));
+  for (const backup::HistoryEnd& end : ends)
+    progress.archived_index = std::max(progress.archived_index, end.position.index);
+  progress.end_reason = backup::ArchiveEndReason::kGroupForced;
+  progress.successor = {new_path};
+  progress.change_index = last_index;
+  return RunPreservingOwner(archive.GetPath(),
+                            [&] { return WriteArchiveProgress(archive, node_id, progress); },
+                            /*modified_names=*/{"archive"});
+}
+
+}  // namespace
+
+Result<SurvivorRepositories> SurvivorRepositories::Find(const std::string& data_directory,
+                                                        NodeId node_id) {
+  ASSIGN_OR_RETURN(const NodeConfig config, LoadNodeConfig(data_directory));
+  ASSIGN_OR_RETURN(const GroupCredentials credentials,
+                   LoadGroupCredentials(JoinPath(data_directory, kCredentialsFileName)));
+  SurvivorRepositories result;
+  result.data_directory_ = data_directory;
+  result.node_id_ = node_id;
+  result.archive_interval_ = std::chrono::milliseconds(config.log_archive_interval_ms);
+  ASSIGN_OR_RETURN(const std::string group_id, GetGroupId(credentials));
+  // Neither a lost key nor a damaged engine may prevent the recovery.
+  if (auto key = backup::RepositoryKey::Load(config.GetRepositoryKeyPath(data_directory));
+      key.IsOk())
+    result.key_ = *std::move(key);
+  if (auto paths = ReadSurvivorRepositoryPaths(data_directory, group_id); paths.IsOk())
+    result.registered_paths_ = *std::move(paths);
+  if (!config.log_archive_directory.empty()) {
+    result.registered_paths_.insert(
+        backup::NormalizeArchivePath(JoinPath(data_directory, config.log_archive_directory)));
+  }
+  result.repositories_ =
+      backup::FindGroupRepositories(result.registered_paths_, group_id, result.key_);
+  return result;
+}
+
+Result<std::map<std::string, LogIndex>> SurvivorRepositories::ListLaterIndexes() const {
+  ASSIGN_OR_RETURN(const auto log, OpenLogReadOnly(GetPosixFileSystem(), data_directory_));
+  ASSIGN_OR_RETURN(const backup::HistoryEnd log_end, ReadLogEnd(*log));
+  std::map<std::string, LogIndex> indexes;
+  for (const backup::FoundRepository& found : repositories_) {
+    const LogIndex later_index =
+        found.FindLaterIndex(log_end, [&](LogIndex index) { return FindLogChecksum(*log, index); });
+    if (later_index != LogIndex{}) indexes[found.repository.GetPath()] = later_index;
+  }
+  return indexes;
+}
+
+Status SurvivorRepositories::PrintLaterCommits() const {
+  ASSIGN_OR_RETURN(const auto indexes, ListLaterIndexes());
+  for (const auto& [path, index] : indexes)
+    fmt::print("The repository {} has commits that this log lacks, up to index {}.\n", path, index);
+  return MakeOkStatus();
+}
+
+Status SurvivorRepositories::CheckNoOtherGroupRuns() const {
+  constexpr StatusCode kCode = StatusCode::kObjectNotInPrerequisiteState;
+  LogIndex end_index{};
+  for (const backup::FoundRepository& found : repositories_) {
+    for (const backup::HistoryEnd& end : found.ends)
+      end_index = std::max(end_index, end.position.index);
+  }
+  bool has_other_writer = false;
+  for (const backup::FoundRepository& found : repositories_) {
+    for (const backup::ArchiveProgress& record : found.records) {
+      if (record.node_id == node_id_) continue;
+      has_other_writer = true;
+      // Later entries show that the old group has continued without that node.
+      if (record.end_reason != backup::ArchiveEndReason::kGroupForced ||
+          end_index > std::max(record.archived_index, record.change_index))
+        continue;
+      return MakeError(kCode,
+                       "\"{}\" records that `force-new-group` has already continued this group on "
+                       "node {}, after index {}",
+                       found.repository.GetPath(), record.node_id, record.change_index);
+    }
+  }
+  if (!has_other_writer) return MakeOkStatus();
+  SleepFor(std::min(kMinimumProgressTimeout + archive_interval_, kMaximumProgressTimeout));
+  for (const backup::FoundRepository& found : repositories_) {
+    const Result<bool> has_primary = backup::TimedTaskRunner().RunTask<bool>(
+        kOldArchiveTimeout, [found] { return HasAdvancedSinceSearch(found); });
+    if (has_primary.IsOk() && *has_primary) {
+      return MakeError(kCode, "the group has not lost its majority: its primary archives to \"{}\"",
+                       found.repository.GetPath());
+    }
+  }
+  return MakeOkStatus();
+}
+
+Status SurvivorRepositories::AppendArchivedEntries() const {
+  ASSIGN_OR_RETURN(const auto indexes, ListLaterIndexes());
+  std::vector<backup::EntryFiles> archives;
+  for (const backup::FoundRepository& found : repositories_) {
+    if (indexes.contains(found.repository.GetPath()))
+      archives.push_back(found.repository.GetArchive());
+  }
+  if (archives.empty()) return MakeOkStatus();
+  ASSIGN_OR_RETURN(const auto log, OpenLogReadOnly(GetPosixFileSystem(), data_directory_));
+  ASSIGN_OR_RETURN(backup::HistoryEnd end, ReadLogEnd(*log));
+  const LogIndex original_index = end.position.index;
+  // CheckLogIsNewest reports a gap, a damaged file or another history.
+  const auto read_next_entries = [&]() -> Result<std::vector<LogEntry>> {
+    for (backup::EntryFiles& archive : archives) {
+      auto entries = archive.ReadEntries(end.position.index + 1, end.checksum);
+      if (!entries.IsOk() || entries->empty() || entries->front().GetEpoch() < end.position.epoch)
+        continue;
+      end = backup::GetHistoryEnd(entries->back());
+      return entries;
+    }
+    return std::vector<LogEntry>();
+  };
+  RETURN_IF_ERROR(ContinueSurvivorLog(data_directory_, original_index, read_next_entries));
+  if (end.position.index > original_index)
+    fmt::print("The archive has continued the log up to index {}.\n", end.position.index);
+  return MakeOkStatus();
+}
+
+Status SurvivorRepositories::CheckLogIsNewest() const {
+  ASSIGN_OR_RETURN(const auto indexes, ListLaterIndexes());
+  if (indexes.empty()) return MakeOkStatus();
+  const auto& [path, index] =
+      *std::ranges::max_element(indexes, {}, [](const auto& entry) { return entry.second; });
+  return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                   "the repository \"{}\" has commits up to index {}, but no archive continues "
+                   "this node's log to them",
+                   path, index)
+      .WithHint(
+          "Use a survivor with a more recent log, or `tallydb restore`. To continue without those "
+          "commits, pass --accept-missing-commits.");
+}
+
+void SurvivorRepositories::RecordForcedGroup(LogIndex last_index,
+                                             const std::string& new_path) const {
+  // A directory that is absent, full or read-only, or that hangs, must not prevent the recovery.
+  for (const std::string& path : registered_paths_) {
+    const auto found = std::ranges::find_if(repositories_, [&](const auto& candidate) {
+      return candidate.repository.GetPath() == backup::NormalizeArchivePath(path);
+    });
+    const auto write_record = [=, key = key_, node_id = node_id_]() -> Result<bool> {
+      ASSIGN_OR_RETURN(const auto archive, backup::Repository::OpenExisting(path, key));
+      RETURN_IF_ERROR(WriteForkRecord(archive, node_id, last_index, new_path));
+      return true;
+    };
+    const Status status =
+        found == repositories_.end()
+            ? MakeError(StatusCode::kUndefinedFile, "it is not available on this machine")
+            : backup::TimedTaskRunner().RunTask<bool>(kOldArchiveTimeout, write_record).GetStatus();
+    if (status.IsOk()) continue;
+    fmt::print(stderr,
+               "The old repository {} does not record the new group, so do not restore from it "
+               "without a target: {}\n",
+               path, status.GetMessage());
+  }
+}
+
+}  // namespace tallydb::cli

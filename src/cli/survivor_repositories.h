@@ -1,0 +1,46 @@
+#pragma once
+
+// What `force-new-group` reads from, and writes to, the repositories of the old group.
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "backup/repository_search.h"
+#include "server/node_directory.h"
+
+namespace tallydb::cli {
+
+class SurvivorRepositories {
+ public:
+  // Searches from the archive of the stopped node in `data_directory`, and from the archives and
+  // repositories that its engine and log record.
+  static Result<SurvivorRepositories> Find(const std::string& data_directory, NodeId node_id);
+
+  // Prints each repository that has commits which the node's log lacks.
+  Status PrintLaterCommits() const;
+  // Fails if a primary still writes to an archive, or if another node has been forced. Waits for
+  // two rounds of the archivers.
+  Status CheckNoOtherGroupRuns() const;
+  // Appends the archived entries that directly continue the node's log.
+  Status AppendArchivedEntries() const;
+  // Fails if a repository has commits that the node's log lacks.
+  Status CheckLogIsNewest() const;
+  // Records that a new group continues after `last_index` and archives to `new_path`, which can be
+  // empty. Prints a warning for each registered directory that does not get the record.
+  void RecordForcedGroup(LogIndex last_index, const std::string& new_path) const;
+
+ private:
+  // Returns the index of FoundRepository::FindLaterIndex by path, where it is not 0.
+  Result<std::map<std::string, LogIndex>> ListLaterIndexes() const;
+
+  std::string data_directory_;
+  NodeId node_id_{};
+  Duration archive_interval_{};
+  backup::RepositoryKey key_;
+  std::set<std::string> registered_paths_;
+  std::vector<backup::FoundRepository> repositories_;
+};
+
+}  // namespace tallydb::cli

@@ -1,0 +1,185 @@
+"""A command succeeds only if nothing that it can read shows later commits or a running group."""
+
+import json
+import os
+import shutil
+import subprocess
+
+import pytest
+
+from backup.test_archive_identity import list_restored_events
+from backup.test_archive_registry import pause_process, start_backup
+from operations.test_fleet_restore import Fleet
+from support.commands import run_tallydb
+from support.paths import TALLYDB_EXECUTABLE
+from support.replica_group import HOST
+from support.repository import (commit_events, create_backup, get_restore_error, list_archive_files,
+                                list_events)
+from support.waiting import wait_until
+
+STALL_TEXT = "does not archive its log"
+
+
+def force_group(node, *arguments):
+    return run_tallydb("force-new-group", "--data-dir", node.data_directory, "--confirm", *arguments,
+                       check=False)
+
+
+def list_events_of_forced_group(node):
+    with node.run_alone(), node.group.wait_for_primary().connect() as connection:
+        return list_events(connection)
+
+
+def test_restore_refuses_a_repository_beside_one_with_a_later_backup(start_group, repository):
+    group, newer_repository = start_group(1), repository.with_name("newer")
+    commit_events(group, [0])
+    create_backup(group.nodes[0], repository)
+    commit_events(group, [1])
+    create_backup(group.nodes[0], newer_repository)
+
+    assert f'"{newer_repository}" has later commits' in get_restore_error(group, repository)
+    assert list_restored_events(group, repository, "--accept-missing-commits") == [0]
+    assert list_restored_events(group, newer_repository) == [0, 1]
+
+
+def test_forced_group_has_the_commits_of_the_archive(start_archiving_group, repository):
+    group = start_archiving_group(3)
+    commit_events(group, [0])
+    group.wait_for_replicas()
+    survivor, other_survivor = group.get_replicas()
+    survivor.stop()
+    commit_events(group, [1, 2], repository)
+    group.kill()
+
+    assert force_group(survivor).returncode == 0
+    assert list_events_of_forced_group(survivor) == [0, 1, 2]
+    assert "has already continued this group" in force_group(other_survivor).stderr
+    assert force_group(other_survivor, "--accept-running-group").returncode == 0
+
+
+def test_survivor_behind_a_gap_is_refused_and_can_rejoin(start_archiving_group, repository):
+    group = start_archiving_group(4)
+    commit_events(group, [0])
+    group.wait_for_replicas()
+    survivor, successor, _ = group.get_replicas()
+    survivor.stop()
+    group.promote_node(successor)
+    commit_events(group, [1], repository)
+    missing_index = commit_events(group, [2], repository)
+    commit_events(group, [3], repository)
+    group.kill()
+    for first_index, last_index, path in list_archive_files(repository):
+        if first_index <= missing_index <= last_index:
+            path.unlink()
+
+    assert "--accept-missing-commits" in force_group(survivor).stderr
+    group.start()
+    commit_events(group, [4])
+    group.wait_for_replicas()
+    run_tallydb("compare", "--dir", group.directory)
+
+
+def test_survivor_behind_a_backup_is_forced_only_by_an_option(start_group, repository):
+    group = start_group(3)
+    commit_events(group, [0])
+    create_backup(group.wait_for_primary(), repository)
+    group.wait_for_replicas()
+    survivor = group.get_replicas()[0]
+    survivor.kill()
+    commit_events(group, [1])
+    create_backup(group.wait_for_primary(), repository)
+    group.kill()
+
+    assert f'"{repository}" has commits' in force_group(survivor).stderr
+    assert force_group(survivor, "--accept-missing-commits").returncode == 0
+    assert list_events_of_forced_group(survivor) == [0]
+    assert "`force-new-group` has abandoned" in get_restore_error(group, repository)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a network namespace needs root")
+def test_isolated_node_sees_the_primary_in_the_archive(start_archiving_group, repository):
+    group = start_archiving_group(3)
+    commit_events(group, [0], repository)
+    node = group.get_replicas()[0]
+    wait_until(lambda: len(list(repository.glob("archive/*.progress"))) == 3, "every node has a record")
+    node.stop()
+
+    result = subprocess.run(["unshare", "--net", TALLYDB_EXECUTABLE, "force-new-group", "--data-dir",
+                             node.data_directory, "--confirm"], capture_output=True, text=True)
+
+    assert result.returncode == 1 and "its primary archives to" in result.stderr
+
+
+@pytest.mark.parametrize("is_hung", [False, True])
+def test_status_reports_a_stopped_archiver(start_archiving_group, repository, is_hung):
+    group = start_archiving_group()
+    commit_events(group, [0], repository)
+
+    def get_status(*arguments):
+        return run_tallydb("status", "--dir", group.directory, *arguments).stdout
+
+    assert STALL_TEXT not in get_status()
+    group_file = (repository / "group").rename(repository / "group.original")
+    if is_hung:
+        os.mkfifo(repository / "group")
+    commit_events(group, [1])
+    wait_until(lambda: STALL_TEXT in get_status(), "status reports the archive")
+    assert str(repository) in json.loads(get_status("--json"))["nodes"][0]["archive_error"]
+    if not is_hung:
+        group_file.rename(repository / "group")
+        wait_until(lambda: STALL_TEXT not in get_status(), "the archiver resumes")
+    group.kill()
+
+
+def test_fleet_reports_a_missing_archive_and_refuses_that_of_another_group(tmp_path):
+    with Fleet(tmp_path / "live", ["a"]) as fleet:
+        fleet.create()
+        fleet.execute("wallets", "SELECT 1")
+        archive = fleet.repositories / "wallets"
+        archive.rename(fleet.repositories / "unmounted")
+        wait_until(lambda: f"wallets@a {STALL_TEXT}" in fleet.run("status", check=False).stdout,
+                   "fleet status reports the archive")
+
+        shutil.copytree(fleet.repositories / "merchants", archive, ignore=shutil.ignore_patterns("archive"))
+        assert "belongs to group" in fleet.run("reload", "--machine", "a", check=False).stderr
+        fleet.run("stop", "--machine", "a")
+        assert "belongs to group" in fleet.run("start", "--machine", "a", check=False).stderr
+
+
+def test_reader_cannot_abandon_a_repository_with_a_new_one_at_its_path(start_archiving_group, repository):
+    group, credentials = start_archiving_group(), repository.with_name("reader.pem")
+    create_backup(group.nodes[0], repository)
+    run_tallydb("credentials", "issue-reader", "--data-dir", group.nodes[0].data_directory,
+                "--name", "backup", "--output", credentials)
+    repository.rename(repository.with_name("unmounted"))
+
+    result = run_tallydb("backup", "--peer", f"{HOST}:{group.base_port + 10}", "--credentials", credentials,
+                         "--repository", repository, "--create", check=False)
+
+    assert result.returncode == 1 and "do not permit abandoning" in result.stderr
+    commit_events(group, [0])
+    group.stop()  # The archiver runs a last round.
+    assert not list_archive_files(repository)
+    group.start()
+    create_backup(group.nodes[0], repository)
+    commit_events(group, [1], repository)
+    assert list_restored_events(group, repository) == [0, 1]
+
+
+def test_backup_is_registered_after_a_key_rotation(start_archiving_group, repository):
+    group = start_archiving_group(3)
+    commit_events(group, [0], repository)
+    group.wait_for_replicas()
+    primary, (node, other_node) = group.wait_for_primary(), group.get_replicas()
+    primary.kill()
+    other_node.kill()
+    with start_backup(node, repository) as backup:
+        wait_until(lambda: list(repository.glob("backups/0*")), "the backup waits for a primary")
+        with pause_process(backup):
+            group.start()
+            wait_until(lambda: run_tallydb("credentials", "rotate-key", "--dir", group.directory),
+                       "the rotation", ignored_errors=AssertionError)
+        assert (backup.wait(), backup.stderr.read()) == (0, "")
+    commit_events(group, [1], repository)
+
+    assert list_restored_events(group, repository) == [0, 1]
