@@ -37,7 +37,7 @@ class RecoveringNode final : public CommitNode {
          .mutation_list = record.mutation_list,
          .large_write_id = record.large_write_id,
          .change_list = record.change_list},
-        record.sequenced_callback, record.commit_interval);
+        record.sequenced_callback, record.commit_interval, record.segment_change_count);
   }
 
   void ExpediteEntry(LogIndex index) override { context_.sequencer.ExpediteEntry(index); }

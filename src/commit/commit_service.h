@@ -43,6 +43,10 @@ enum class RecordType : uint8_t {
   kRollbackPrepared = 4,
 };
 
+// Each entry has this many stream positions for the segments of a later commit. Such a commit is
+// the first of its entry, and follows as many empty entries as its remaining changes need.
+inline constexpr uint64_t kSegmentPositionsPerEntry = uint64_t{1} << 19;
+
 // One transaction of a commit group. Does not own its bytes.
 struct TransactionRecord {
   RecordType type = RecordType::kCommit;
@@ -57,6 +61,8 @@ struct TransactionRecord {
   // Of a kCommit or kCommitPrepared, for logical replication: a length-prefixed value, which unless
   // empty is stored under MakeChangeHistoryKey, then GroupRecord::change_list. Can be empty.
   std::string_view change_list;
+  // The changes of that list that are not in the record. See kSegmentPositionsPerEntry.
+  uint64_t segment_change_count = 0;
   // The time since the previous commit of the same connection, or zero if unknown.
   Duration commit_interval{};
 };

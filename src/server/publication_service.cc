@@ -10,7 +10,7 @@
 namespace tallydb {
 namespace {
 
-// Each method has its own thread, because the creation of a slot waits for writers.
+// Each method has its own thread, because the creation of a slot waits for prepares.
 constexpr std::string_view kCreateSlotMethod = "create_slot";
 constexpr std::string_view kChangeSlotMethod = "change_slot";
 constexpr Duration kCreateSlotTimeout = std::chrono::seconds(30);
@@ -23,6 +23,13 @@ void ScheduleMaintenance(Executor& executor, sql::ReplicationSlots& slots) {
     if (!status.IsOk() && status.GetCode() != StatusCode::kConnectionFailure)
       spdlog::warn("the maintenance of replication slots failed: {}", status.GetMessage());
     ScheduleMaintenance(executor, slots);
+  });
+}
+
+void ScheduleLeaseRenewal(Executor& executor, sql::ReplicationSlots& slots) {
+  executor.PostAfter(kMaintenanceInterval, [&] {
+    slots.RenewLocalLeases();
+    ScheduleLeaseRenewal(executor, slots);
   });
 }
 
@@ -97,6 +104,8 @@ SlotService::SlotService(Transport& transport, sql::ReplicationSlots& slots)
     });
   }
   ScheduleMaintenance(*add_executor("slots"), slots);
+  // The maintenance can wait for a peer for longer than a lease lasts.
+  ScheduleLeaseRenewal(*add_executor("slot_leases"), slots);
 }
 
 SlotService::~SlotService() {

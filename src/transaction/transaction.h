@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -75,6 +78,13 @@ class Transaction {
   ChangeList& GetChangeList();
   // Null before the first GetChangeList.
   ChangeList* FindChangeList() const { return change_list_.get(); }
+  // Declares that the change list lacks a write of the table. A rollback to a savepoint keeps this.
+  void AddUnlistedWrite(uint32_t table_id) {
+    if (!HasUnlistedWrite(table_id)) unlisted_table_ids_.push_back(table_id);
+  }
+  bool HasUnlistedWrite(uint32_t table_id) const {
+    return std::ranges::find(unlisted_table_ids_, table_id) != unlisted_table_ids_.end();
+  }
 
   // ---- For the transaction layer ----
 
@@ -134,6 +144,7 @@ class Transaction {
   std::set<KeyspaceId> private_keyspaces_;
   std::unique_ptr<WriteSet> reused_keys_;  // Used as a set of keys that can spill.
   std::unique_ptr<ChangeList> change_list_;
+  absl::InlinedVector<uint32_t, 6> unlisted_table_ids_;
   std::vector<std::shared_ptr<const ExportedSnapshot>> exported_snapshots_;
 };
 

@@ -189,11 +189,15 @@ def test_ddl_converts_no_reservation_under_an_open_execution(connection, stateme
 @pytest.mark.parametrize("is_prepared_first", [True, False])
 def test_slot_waits_for_writer_that_predates_publication(group, connection, is_prepared_first):
     connection.execute("CREATE TABLE t (id int PRIMARY KEY)")
-    with group.connect() as writer:
+    with concurrent.futures.ThreadPoolExecutor() as executor, group.connect() as writer:
         writer.execute("BEGIN; INSERT INTO t VALUES (1)")
         if not is_prepared_first:
-            connection.execute("CREATE PUBLICATION capture FOR TABLE t")
+            publication = executor.submit(connection.execute, "CREATE PUBLICATION capture FOR TABLE t")
+            with group.connect() as observer:
+                wait_until(lambda: observer.execute("TABLE tallydb_lock_waits").rowcount, "a lock wait")
         writer.execute("INSERT INTO t VALUES (3); PREPARE TRANSACTION 'early'")
+        if not is_prepared_first:
+            publication.result()
     if is_prepared_first:
         connection.execute("CREATE PUBLICATION capture FOR TABLE t")
     with concurrent.futures.ThreadPoolExecutor() as executor:
@@ -206,8 +210,8 @@ def test_slot_waits_for_writer_that_predates_publication(group, connection, is_p
     creation.result().assert_table_is_equal(connection, "t")
 
 
-def test_slot_waits_only_for_transactions_that_precede_it(group, connection):
-    """Otherwise its waits for the writers of each busy table add up."""
+def test_publication_waits_only_for_transactions_that_precede_it(group, connection):
+    """Otherwise its waits for the writers of each busy table add up. The slot waits for none."""
     connection.execute("""CREATE TABLE first (id int PRIMARY KEY); CREATE TABLE second (id int PRIMARY KEY);
         CREATE TABLE third (id int PRIMARY KEY)""")
 
@@ -216,22 +220,48 @@ def test_slot_waits_only_for_transactions_that_precede_it(group, connection):
         wait_until(lambda: connection.execute(query).fetchall() == [(table_name,)], table_name)
 
     with concurrent.futures.ThreadPoolExecutor() as executor, group.connect() as first_writer, \
-            group.connect() as later_writer, group.connect() as third_writer:
+            group.connect() as later_writer, group.connect() as third_writer, group.connect() as operator:
         first_writer.execute("BEGIN; INSERT INTO first VALUES (1)")
         third_writer.execute("BEGIN; INSERT INTO third VALUES (1)")
-        connection.execute("CREATE PUBLICATION capture FOR ALL TABLES")
-        creation = executor.submit(Consumer, group, table_names=["first", "second", "third"])
+        creation = executor.submit(operator.execute, "CREATE PUBLICATION capture FOR ALL TABLES")
         wait_for_lock_wait("first")
-        later_writer.execute("BEGIN; INSERT INTO second VALUES (1)")
+        later_writer.execute("BEGIN; INSERT INTO second VALUES (1); INSERT INTO third VALUES (2)")
         first_writer.execute("COMMIT")
         wait_for_lock_wait("third")
         third_writer.execute("COMMIT")
-        consumer = creation.result()
+        creation.result()
+        consumer = Consumer(group, table_names=["first", "second", "third"])
         later_writer.execute("COMMIT")
     consumer.read_changes()
-    assert format_changes(consumer) == ["I second 1"]
+    assert format_changes(consumer) == ["I second 1", "I third 2"]
     for name in ("first", "second", "third"):
         consumer.assert_table_is_equal(connection, name)
+
+
+def test_slot_does_not_wait_for_prepare_beside_ddl(group, connection):
+    connection.execute("CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION capture FOR TABLE t")
+    with group.connect() as writer:
+        writer.execute("BEGIN; INSERT INTO t VALUES (1); CREATE TABLE own AS SELECT 1")
+        connection.execute("CREATE TABLE other ()")
+        writer.execute("PREPARE TRANSACTION 'payment'")
+    consumer = Consumer(group, table_names=["t"])
+    connection.execute("COMMIT PREPARED 'payment'")
+    consumer.read_changes()
+    assert format_changes(consumer) == ["I t 1"]
+
+
+@pytest.mark.long
+def test_positions_rise_in_commit_that_exceeds_one_entry(group, connection):
+    connection.execute("CREATE TABLE t (id int); CREATE PUBLICATION capture FOR TABLE t")
+    consumer = Consumer(group)
+    connection.execute("BEGIN; INSERT INTO t SELECT generate_series(1, 600000); PREPARE TRANSACTION 'large'")
+    for _ in range(3):
+        connection.execute("INSERT INTO t VALUES (0)")
+    connection.execute("COMMIT PREPARED 'large'")
+    group.kill()
+    group.start()
+    lsns = [lsn for lsn, payload in consumer.read_changes() if payload[:1] in b"IC"]
+    assert len(lsns) == 600007 and lsns == sorted(set(lsns))
 
 
 def test_changes_use_catalog_of_their_time(group, connection):

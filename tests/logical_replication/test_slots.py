@@ -81,7 +81,7 @@ def test_creation_through_a_replica_waits_up_to_its_lock_timeout(start_group):
             replica.execute(creation)
         replica.execute("SET lock_timeout = '60s'")
         slot_name = executor.submit(query_value, replica, creation)
-        concurrent.futures.wait([slot_name], timeout=12)  # One forwarded request waits for 10 s.
+        concurrent.futures.wait([slot_name], timeout=12)  # Far more than one forwarded request waits.
         execute_statement(group, "COMMIT PREPARED 'early'")
         assert slot_name.result() == "capture"
 

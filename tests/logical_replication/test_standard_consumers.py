@@ -131,9 +131,9 @@ def test_queries_of_debezium(start_group):
             FROM pg_roles r WHERE r.rolname = current_user""", (True, True, False)),
         ("SELECT puballtables FROM pg_publication WHERE pubname = 'capture'", (True,)),
         ("SELECT count(*) FROM pg_publication_tables WHERE pubname = 'capture'", (2,)),
-        ("""SELECT active, restart_lsn, confirmed_flush_lsn, catalog_xmin, wal_status
+        ("""SELECT active, confirmed_flush_lsn - restart_lsn, confirmed_flush_lsn, catalog_xmin, wal_status
             FROM pg_replication_slots WHERE database = current_database() AND plugin = 'pgoutput'""",
-         (False, lsn, lsn, None, "reserved")),
+         (False, 2**19, lsn, None, "reserved")),
         (f"""SELECT (CASE pg_is_in_recovery() WHEN 't' THEN pg_last_wal_receive_lsn()
                      ELSE pg_current_wal_lsn() END) > '{lsn}'""", (True,)),
         ("SELECT 'FFFFFFFF/1'::pg_lsn - '0/a', pg_current_xact_id() IS NULL", (2**64 - 2**32 - 9, False)),

@@ -13,20 +13,74 @@ from support.waiting import wait_until
 
 
 @pytest.mark.parametrize("is_prepared", [False, True])
-def test_slot_waits_for_uncommitted_table(start_group, is_prepared):
+def test_slot_includes_uncommitted_table(start_group, is_prepared):
     group = start_group(1)
+
+    def create_publication_and_slot():
+        with group.connect() as operator:
+            operator.execute("CREATE PUBLICATION capture FOR ALL TABLES")
+        return Consumer(group, table_names=["t"])
+
     with concurrent.futures.ThreadPoolExecutor() as executor, group.connect() as writer, \
             group.connect() as connection:
         writer.execute("BEGIN; CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
         if is_prepared:
             writer.execute("PREPARE TRANSACTION 'early'")
-        connection.execute("CREATE PUBLICATION capture FOR ALL TABLES")
-        creation = executor.submit(Consumer, group, table_names=["t"])
+        creation = executor.submit(create_publication_and_slot)
         query = "SELECT count(*) FROM tallydb_lock_waits"
         wait_until(lambda: creation.done() or query_value(connection, query), "the creation waits or ends")
         writer.execute("COMMIT PREPARED 'early'" if is_prepared else "COMMIT")
         creation.result().read_changes()
         creation.result().assert_table_is_equal(connection, "t")
+
+
+def test_prepare_before_publication_stops_stream(start_group):
+    group = start_group(1)
+    with group.connect() as connection:
+        connection.execute("CREATE TABLE t (id int PRIMARY KEY)")
+        consumer = Consumer(group, table_names=["t"])
+        connection.execute("BEGIN; INSERT INTO t VALUES (1); PREPARE TRANSACTION 'early'")
+        connection.execute("CREATE PUBLICATION capture FOR TABLE t")
+        connection.execute("COMMIT PREPARED 'early'")
+        with pytest.raises(psycopg2.errors.UndefinedObject):
+            consumer.read_changes()
+
+
+def test_prepared_publication_lists_writes_after_restart(start_group):
+    group = start_group(1)
+    with group.connect() as connection:
+        connection.execute("CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION capture")
+        consumer = Consumer(group, table_names=["t"])
+        connection.execute("BEGIN; ALTER PUBLICATION capture ADD TABLE t; PREPARE TRANSACTION 'ddl'")
+    group.kill()
+    group.start()
+    with group.connect() as connection, group.connect() as writer:
+        writer.execute("BEGIN; INSERT INTO t VALUES (1)")
+        connection.execute("COMMIT PREPARED 'ddl'")
+        writer.execute("INSERT INTO t VALUES (2); COMMIT")
+        consumer.read_changes()
+        consumer.assert_table_is_equal(connection, "t")
+
+
+def test_slot_waits_for_prepare_of_table_added_meanwhile(start_group):
+    group = start_group(1)
+    with concurrent.futures.ThreadPoolExecutor() as executor, group.connect() as connection:
+        def wait_for_lock_wait(table_name):
+            query = "SELECT relation::text FROM tallydb_lock_waits"
+            wait_until(lambda: connection.execute(query).fetchall() == [(table_name,)], table_name)
+
+        for name in ("first", "second"):
+            connection.execute(f"CREATE TABLE {name} (id int PRIMARY KEY)")
+            connection.execute(f"BEGIN; INSERT INTO {name} VALUES (1); PREPARE TRANSACTION '{name}'")
+        connection.execute("CREATE PUBLICATION capture FOR TABLE first")
+        creation = executor.submit(Consumer, group, table_names=["second"])
+        wait_for_lock_wait("first")
+        connection.execute("ALTER PUBLICATION capture ADD TABLE second")
+        connection.execute("COMMIT PREPARED 'first'")
+        wait_for_lock_wait("second")
+        connection.execute("COMMIT PREPARED 'second'")
+        creation.result().read_changes()
+        creation.result().assert_table_is_equal(connection, "second")
 
 
 def test_write_before_publication_stops_stream(start_group):

@@ -165,7 +165,8 @@ Status Sequencer::ReserveDiskSpace(const GroupRecord& record) {
 
 Result<LogIndex> Sequencer::SequenceRecord(Epoch epoch, const GroupRecord& record,
                                            const std::function<void()>* sequenced_callback,
-                                           Duration commit_interval) {
+                                           Duration commit_interval,
+                                           uint64_t segment_change_count) {
   const bool needs_own_entry =
       record.BypassesEnginePrepare() || record.type == GroupRecordType::kComparisonPoint;
   const MonotonicTime now = clock_.GetMonotonicTime();
@@ -173,8 +174,15 @@ Result<LogIndex> Sequencer::SequenceRecord(Epoch epoch, const GroupRecord& recor
   RETURN_IF_ERROR(CheckRecord(epoch, record));
   RETURN_IF_ERROR(ReserveDiskSpace(record));
 
-  const bool joins_open_group =
-      !needs_own_entry && !pending_entries_.empty() && pending_entries_.back().accepts_records;
+  for (uint64_t count = segment_change_count; count > kSegmentPositionsPerEntry;
+       count -= kSegmentPositionsPerEntry) {
+    std::string& buffer = OpenEntry(EntryType::kCommitGroup, now).buffer;
+    AppendGroupHeader(buffer);
+    unpublished_size_bytes_ += buffer.size() - LogEntry::kHeaderSizeBytes;
+  }
+  const bool joins_open_group = !needs_own_entry && segment_change_count == 0 &&
+                                !pending_entries_.empty() &&
+                                pending_entries_.back().accepts_records;
   PendingEntry& group =
       joins_open_group ? pending_entries_.back() : OpenEntry(EntryType::kCommitGroup, now);
   const size_t old_size_bytes = group.buffer.size();

@@ -46,10 +46,10 @@ class Sequencer {
   void SetReplicaDiskSpaceLevel(DiskSpaceLevel level);
 
   // Returns the index of the entry that holds `record`. After an error nothing was sequenced.
-  // `sequenced_callback` and `commit_interval` are as in TransactionRecord.
+  // The optional parameters are as in TransactionRecord.
   Result<LogIndex> SequenceRecord(Epoch epoch, const GroupRecord& record,
                                   const std::function<void()>* sequenced_callback = nullptr,
-                                  Duration commit_interval = {});
+                                  Duration commit_interval = {}, uint64_t segment_change_count = 0);
   void SequenceMembership(Epoch epoch, const Membership& membership);
   // As in CommitService.
   void ExpediteEntry(LogIndex index);

@@ -7,6 +7,7 @@
 #include "sql/ddl/object_lookup.h"
 #include "sql/deparser/stored_expression.h"
 #include "sql/parser/option_list.h"
+#include "sql/publication/writer_barrier.h"
 
 namespace tallydb::sql {
 namespace {
@@ -162,7 +163,7 @@ Status RemoveMembers(SchemaEditor& editor, ParseNodeList objects, Publication& p
   return {};
 }
 
-Status StorePublication(SchemaEditor& editor, Publication publication) {
+Status StorePublication(SchemaEditor& editor, const Publication& publication, bool adds_members) {
   for (const PublicationTable& member : publication.tables) {
     const Table& table = *editor.GetCatalog().FindTable(member.table_id);
     if (table.IsPartitioned() && IsRestricted(member) && !publication.publishes_via_root) {
@@ -178,8 +179,10 @@ Status StorePublication(SchemaEditor& editor, Publication publication) {
                        table.name);
     }
   }
-  editor.Put(std::move(publication));
-  return {};
+  editor.Put(publication);
+  if (!adds_members) return {};
+  return WaitForUnlistedWriters(editor.GetStatement(), *editor.GetEnvironment().catalog,
+                                publication);
 }
 
 // Returns the row filter of `member` for the new definition of its table.
@@ -267,10 +270,13 @@ Status CreatePublication(SchemaEditor& editor, const PgQuery__CreatePublicationS
                           .has_all_tables = statement.for_all_tables != 0};
   RETURN_IF_ERROR(ReservePublicationName(editor, publication.name));
   RETURN_IF_ERROR(ApplyOptions(PARSE_LIST(statement, options), publication));
-  RETURN_IF_ERROR(editor.LockObject(editor.GetRoleId(), TableLockMode::kAccessShare));
+  RETURN_IF_ERROR(editor
+                      .ResolveRole({.roletype = PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_CURRENT_USER},
+                                   TableLockMode::kAccessShare)
+                      .GetStatus());
   ASSIGN_OR_RETURN(publication.id, editor.AllocateId());
   RETURN_IF_ERROR(AddMembers(editor, PARSE_LIST(statement, pubobjects), publication));
-  return StorePublication(editor, std::move(publication));
+  return StorePublication(editor, publication, /*adds_members=*/true);
 }
 
 Status AlterPublication(SchemaEditor& editor, const PgQuery__AlterPublicationStmt& statement) {
@@ -294,7 +300,10 @@ Status AlterPublication(SchemaEditor& editor, const PgQuery__AlterPublicationStm
                         ? RemoveMembers(editor, objects, publication)
                         : AddMembers(editor, objects, publication));
   }
-  return StorePublication(editor, std::move(publication));
+  return StorePublication(
+      editor, publication,
+      statement.n_pubobjects > 0 &&
+          statement.action != PG_QUERY__ALTER_PUBLICATION_ACTION__AP_DropObjects);
 }
 
 Status UpdatePublicationMembers(SchemaEditor& editor) {

@@ -66,6 +66,10 @@ bool ExistsInVersion3(const BuiltinFunction& function) {
          std::ranges::count(kLaterNames, function.name) == 0;
 }
 
+bool ExistsInVersion4(const BuiltinFunction& function) {
+  return function.name != "pg_partition_tree";
+}
+
 std::vector<BuiltinFunction> ListBuiltinFunctions() {
   std::vector<BuiltinFunction> functions;
   for (const auto& [name, overloads] : GetFunctionRegistry().GetOverloadsByName()) {
@@ -82,6 +86,7 @@ std::vector<BuiltinFunction> ListBuiltinFunctions() {
   AddTypeFunctions(functions);
   std::ranges::stable_sort(functions, {}, &BuiltinFunction::name);
   std::ranges::stable_partition(functions, ExistsInVersion3);
+  std::ranges::stable_partition(functions, ExistsInVersion4);
   for (Oid oid = kFirstBuiltinFunctionOid; BuiltinFunction & function : functions)
     function.oid = oid++;
   return functions;

@@ -1,5 +1,7 @@
 #include "sql/publication/change_sender.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "commit/pipeline/commit_group.h"
 #include "sql/publication/change_history.h"
 #include "sql/publication/slot_commands.h"
@@ -10,15 +12,32 @@ namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(10);
 constexpr Duration kSlotUpdateInterval = std::chrono::seconds(1);
+// PostgreSQL's default wal_sender_timeout is the sum.
+constexpr Duration kReplyRequestDelay = std::chrono::seconds(30);
+constexpr Duration kReplyTimeout = std::chrono::seconds(30);
 
 // The commits and inline changes of an entry use the lower half of its LSNs.
 constexpr uint64_t kHalfEntryLsnCount = uint64_t{1} << (kLsnOffsetBitCount - 1);
+static_assert(kHalfEntryLsnCount == kSegmentPositionsPerEntry);
 
 // The changes in segments can be any number, so they use the upper halves of the preceding entries.
-// As in PostgreSQL, their LSNs can therefore be lower than that of the previous commit.
+// The sequencer puts no other commit after the first of them.
 Lsn GetSegmentChangeLsn(LogIndex commit_index, uint64_t later_change_count) {
   return GetEndLsn(commit_index - 1 - later_change_count / kHalfEntryLsnCount) - 1 -
          later_change_count % kHalfEntryLsnCount;
+}
+
+// Returns the id in the Begin message of the commit with `commit_number` in its entry, from 0.
+uint32_t DeriveTransactionId(const LoggedChanges& changes, Lsn commit_lsn, uint32_t commit_number) {
+  constexpr uint64_t kLargest32BitPrime = 4'294'967'291;
+  constexpr uint64_t kFirstId = 3;  // PostgreSQL reserves the lower ones.
+  // Release 0.4.0 can send a list of version 1, and every node must send the same id.
+  if (changes.version == 1) return commit_lsn % kLargest32BitPrime + kFirstId;
+  // With up to 2^n commits in an entry, an id returns after 2^(32 - n) entries at the earliest.
+  uint64_t reversed_number = 0;
+  for (int bit = 31; commit_number != 0; --bit, commit_number >>= 1U)
+    reversed_number |= uint64_t{commit_number & 1U} << bit;
+  return (ToInteger(GetLogIndex(commit_lsn)) + reversed_number) % kLargest32BitPrime + kFirstId;
 }
 
 Status VisitChanges(std::string_view bytes, absl::FunctionRef<Status(const Change&)> visit) {
@@ -49,6 +68,8 @@ class ChangeSender {
   Status RunStream() {
     ASSIGN_OR_RETURN(slot_,
                      AcquireSlot(slots_, statement_, request_.slot_name, request_.process_id));
+    slots_.AddSender(slot_);
+    const absl::Cleanup remove_sender = [&] { slots_.RemoveSender(slot_.owner_token); };
     Status status = StartStream();
     while (status.IsOk() && !is_finished_) status = SendAvailableEntries();
     // The consumer can have confirmed a position just before it disconnected.
@@ -99,6 +120,9 @@ class ChangeSender {
   }
 
   Status SendData(Lsn lsn, std::string_view message) {
+    // During a long wait for the consumer, a failover can have given the slot another owner.
+    if (GetSystemMonotonicTime() >= next_update_time_ + kSlotUpdateInterval)
+      RETURN_IF_ERROR(UpdateSlot());
     RETURN_IF_ERROR(RaiseSentLimit(GetEndLsn(next_index_)));
     header_ = 'w';
     AppendBigEndian(header_, lsn);
@@ -113,10 +137,14 @@ class ChangeSender {
     header_ = 'k';
     AppendBigEndian(header_, sent_lsn_);
     AppendBigEndian(header_, ConvertToTimestamp(GetSystemWallTime()));
-    header_ += '\0';
+    const bool requests_reply = reply_deadline_ == kNoDeadline &&
+                                GetSystemMonotonicTime() >= feedback_time_ + kReplyRequestDelay;
+    header_ += static_cast<char>(requests_reply);
     has_unflushed_data_ = false;
     RETURN_IF_ERROR(stream_.SendMessage(header_, {}));
-    return stream_.FlushMessages();
+    RETURN_IF_ERROR(stream_.FlushMessages());
+    if (requests_reply) reply_deadline_ = GetSystemMonotonicTime() + kReplyTimeout;
+    return {};
   }
 
   // Returns whether the consumer has requested a keepalive.
@@ -125,6 +153,8 @@ class ChangeSender {
     while (!is_finished_) {
       ASSIGN_OR_RETURN(const auto message, stream_.PollMessage());
       if (!message) break;
+      feedback_time_ = GetSystemMonotonicTime();
+      reply_deadline_ = kNoDeadline;
       is_finished_ = message->empty();
       if (is_finished_ || message->front() == 'h') continue;  // Hot standby feedback.
       ByteReader reader(message->substr(1));
@@ -143,6 +173,11 @@ class ChangeSender {
   Status ServeConsumer() {
     RETURN_IF_ERROR(statement_.GetWaiter().CheckInterruptsNow());
     ASSIGN_OR_RETURN(bool needs_keepalive, ReadFeedback());
+    if (GetSystemMonotonicTime() >= reply_deadline_) {
+      return MakeError(StatusCode::kConnectionFailure,
+                       "the consumer of replication slot \"{}\" has sent no status update for {} s",
+                       slot_.name, (kReplyRequestDelay + kReplyTimeout) / std::chrono::seconds(1));
+    }
     if (GetSystemMonotonicTime() >= next_update_time_) {
       slot_.sent_limit_lsn = std::max(slot_.sent_limit_lsn, sent_lsn_);
       RETURN_IF_ERROR(UpdateSlot());
@@ -175,19 +210,33 @@ class ChangeSender {
     CHECK(entry.GetIndex() == next_index_, "expected entry {}, got {}", next_index_,
           entry.GetIndex());
     Lsn lsn = GetEndLsn(next_index_ - 1);
+    uint32_t commit_number = 0;
+    // The positions of an empty group belong to the changes of a later commit.
+    bool is_empty_group = entry.GetType() == EntryType::kCommitGroup;
     RETURN_IF_ERROR(VisitRecords(entry, [&](const GroupRecord& record) -> Status {
+      is_empty_group = false;
       if (is_finished_ || (record.type != GroupRecordType::kCommit &&
                            record.type != GroupRecordType::kCommitPrepared))
         return {};
       // Before the first of its publications, the stream would omit every row.
-      if (lsn >= start_lsn_ && !HasAnyPublication() && WritesUserRows(record))
+      const bool lacks_publications = lsn >= start_lsn_ && !HasAnyPublication();
+      if (lacks_publications && WritesUserRows(record))
         return MakeUndefinedPublicationError(request_.options.publication_names.front());
-      if (!record.change_list.empty())
-        RETURN_IF_ERROR(SendTransaction(record.change_list, entry.GetTime(), lsn));
+      LoggedChanges changes;
+      if (!record.change_list.empty()) {
+        ASSIGN_OR_RETURN(changes, DecodeLoggedChanges(record.change_list));
+        RETURN_IF_ERROR(SendTransaction(changes, entry.GetTime(), commit_number++, lsn));
+      }
       ASSIGN_OR_RETURN(const auto catalog, ApplyCatalogMutations(catalog_, record.mutation_list));
-      return catalog == catalog_ ? Status() : AdoptCatalog(catalog, lsn);
+      if (catalog != catalog_) RETURN_IF_ERROR(AdoptCatalog(catalog, lsn));
+      if (lacks_publications && HasAnyPublication() &&
+          changes.HasFlag(ChangeListFlag::kPassesIncompletePrepare)) {
+        return MakeUndefinedPublicationError(request_.options.publication_names.front())
+            .WithDetail("A prepared transaction has written before the publication was created.");
+      }
+      return {};
     }));
-    if (!is_finished_) sent_lsn_ = GetEndLsn(next_index_);
+    if (!is_finished_ && !is_empty_group) sent_lsn_ = GetEndLsn(next_index_);
     ++next_index_;
     return {};
   }
@@ -211,8 +260,8 @@ class ChangeSender {
   }
 
   // Advances `lsn` from the end of the previous transaction to the end of this one.
-  Status SendTransaction(std::string_view change_list, WallTime commit_time, Lsn& lsn) {
-    ASSIGN_OR_RETURN(const LoggedChanges changes, DecodeLoggedChanges(change_list));
+  Status SendTransaction(const LoggedChanges& changes, WallTime commit_time, uint32_t commit_number,
+                         Lsn& lsn) {
     Lsn change_lsn = lsn;
     RETURN_IF_ERROR(VisitChanges(changes.inline_changes, [&](const Change&) {
       ++lsn;
@@ -222,9 +271,18 @@ class ChangeSender {
     lsn = commit_lsn + 1;
     if (lsn - GetEndLsn(next_index_ - 1) >= kHalfEntryLsnCount)
       return MakeError(StatusCode::kDataCorrupted, "entry {} has too many changes", next_index_);
-    if (commit_lsn < start_lsn_) return {};
+    if (commit_lsn < start_lsn_ ||
+        (request_.options.omits_applied_changes && changes.HasFlag(ChangeListFlag::kHasOrigin)))
+      return {};
+    if (changes.HasFlag(ChangeListFlag::kOmitsReservations)) {
+      return MakeLostSlotError(slot_.name)
+          .WithDetail(fmt::format(
+              "The escrow updates of the commit at {} exceeded the size of a log record.",
+              FormatLsn(commit_lsn)));
+    }
     encoder_.SetCatalog(catalog_);
-    encoder_.BeginTransaction(commit_lsn, commit_time);
+    encoder_.BeginTransaction(commit_lsn, commit_time,
+                              DeriveTransactionId(changes, commit_lsn, commit_number));
     RETURN_IF_ERROR(SendSegments(changes.segments));
     if (is_finished_) return {};
     RETURN_IF_ERROR(VisitChanges(changes.inline_changes, [&](const Change& change) {
@@ -274,6 +332,8 @@ class ChangeSender {
   Lsn start_lsn_ = 0;
   Lsn sent_lsn_ = 0;  // Every commit before it was sent or skipped.
   MonotonicTime next_update_time_;
+  MonotonicTime feedback_time_ = GetSystemMonotonicTime();
+  MonotonicTime reply_deadline_ = kNoDeadline;  // Set while a requested reply is outstanding.
   std::string header_;
   bool has_started_ = false;
   bool has_unflushed_data_ = false;

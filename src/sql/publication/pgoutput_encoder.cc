@@ -1,7 +1,9 @@
 #include "sql/publication/pgoutput_encoder.h"
 
+#include "sql/catalog/search_path.h"
 #include "sql/types/binary_format.h"
 #include "sql/types/character_encoding.h"
+#include "sql/types/session_services.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {
@@ -10,19 +12,16 @@ namespace {
 // As in PostgreSQL, Type and Relation messages have no position.
 constexpr Lsn kNoLsn = 0;
 
-// The same on every node. PostgreSQL reserves the ids below 3.
-uint32_t DeriveTransactionId(Lsn commit_lsn) {
-  constexpr uint64_t kLargest32BitPrime = 4'294'967'291;
-  return static_cast<uint32_t>(commit_lsn % kLargest32BitPrime + 3);
-}
-
 }  // namespace
 
 void PgoutputEncoder::SetCatalog(const std::shared_ptr<const Catalog>& catalog) {
   if (catalog == catalog_) return;
   relations_.clear();
-  described_table_ids_.clear();
+  described_identities_.clear();
   catalog_ = catalog;
+  naming_catalog_ = catalog->ShareWithSearchPath(ResolveSearchPath(
+      *catalog, options_.search_path, context_.session->GetCurrentRoleId(), kNoObjectId));
+  context_.stream_catalog = naming_catalog_.get();
 }
 
 Result<PublishedRelation*> PgoutputEncoder::GetRelation(ObjectId table_id) {
@@ -38,7 +37,9 @@ Result<PublishedRelation*> PgoutputEncoder::GetRelation(ObjectId table_id) {
   return &entry->second;
 }
 
-void PgoutputEncoder::BeginTransaction(Lsn commit_lsn, WallTime commit_time) {
+void PgoutputEncoder::BeginTransaction(Lsn commit_lsn, WallTime commit_time,
+                                       uint32_t transaction_id) {
+  transaction_id_ = transaction_id;
   commit_lsn_ = commit_lsn;
   commit_timestamp_ = ConvertToTimestamp(commit_time);
   has_sent_begin_ = false;
@@ -70,10 +71,13 @@ Status PgoutputEncoder::EncodeChange(Lsn lsn, const Change& change) {
                                                ? select_row(change.new_row, new_row_)
                                                : false);
   if (!has_old_row && !has_new_row) return {};
-  RETURN_IF_ERROR(SendPreamble(lsn, *relation));
+  // The write has passed the check of its identity under an earlier publication or index.
+  const bool lacks_key = has_old_row && !relation->HasIdentity();
+  const char replica_identity = lacks_key ? 'f' : relation->GetPublishedTable().replica_identity;
+  RETURN_IF_ERROR(SendPreamble(lsn, *relation, replica_identity));
   message_ = !has_old_row ? 'I' : has_new_row ? 'U' : 'D';
   AppendBigEndian(message_, relation->GetPublishedTable().id);
-  const bool is_full = relation->GetPublishedTable().replica_identity == 'f';
+  const bool is_full = replica_identity == 'f';
   if (has_old_row && (is_full || !has_new_row ||
                       !HaveIdenticalColumns(old_row_, new_row_, relation->GetIdentityIndexes()))) {
     message_ += is_full ? 'O' : 'K';
@@ -93,7 +97,7 @@ Status PgoutputEncoder::EncodeTruncation(Lsn lsn, const Change& change) {
     ASSIGN_OR_RETURN(const PublishedRelation* relation, GetRelation(id));
     // As in PostgreSQL, the truncation of one partition is not published via its root.
     if (!relation->PublishesType(change.type) || relation->GetPublishedTable().id != id) continue;
-    RETURN_IF_ERROR(SendPreamble(lsn, *relation));
+    RETURN_IF_ERROR(SendPreamble(lsn, *relation, relation->GetPublishedTable().replica_identity));
     table_ids.push_back(id);
   }
   if (table_ids.empty()) return {};
@@ -104,16 +108,18 @@ Status PgoutputEncoder::EncodeTruncation(Lsn lsn, const Change& change) {
   return send_(lsn, message_);
 }
 
-Status PgoutputEncoder::SendPreamble(Lsn lsn, const PublishedRelation& relation) {
+Status PgoutputEncoder::SendPreamble(Lsn lsn, const PublishedRelation& relation,
+                                     char replica_identity) {
   if (!std::exchange(has_sent_begin_, true)) {
     message_ = 'B';
     AppendBigEndian(message_, commit_lsn_);
     AppendBigEndian(message_, commit_timestamp_);
-    AppendBigEndian(message_, DeriveTransactionId(commit_lsn_));
+    AppendBigEndian(message_, transaction_id_);
     RETURN_IF_ERROR(send_(lsn, message_));
   }
   const Table& table = relation.GetPublishedTable();
-  if (!described_table_ids_.insert(table.id).second) return {};
+  if (std::exchange(described_identities_[table.id], replica_identity) == replica_identity)
+    return {};
   for (const int index : relation.GetColumnIndexes()) {
     if (table.columns[index].type.descriptor) RETURN_IF_ERROR(SendType(table.columns[index].type));
   }
@@ -121,11 +127,11 @@ Status PgoutputEncoder::SendPreamble(Lsn lsn, const PublishedRelation& relation)
   AppendBigEndian(message_, table.id);
   RETURN_IF_ERROR(AppendName(table.schema_name.empty() ? kPublicSchemaName : table.schema_name));
   RETURN_IF_ERROR(AppendName(table.name));
-  message_ += table.replica_identity;
+  message_ += replica_identity;
   AppendBigEndian(message_, static_cast<uint16_t>(relation.GetColumnIndexes().size()));
   for (const int index : relation.GetColumnIndexes()) {
     const Column& column = table.columns[index];
-    message_ += static_cast<char>(IsReplicaIdentityColumn(table, index));
+    message_ += static_cast<char>(replica_identity == 'f' || IsReplicaIdentityColumn(table, index));
     RETURN_IF_ERROR(AppendName(column.name));
     AppendBigEndian(message_, GetTypeOid(column.type));
     AppendBigEndian(message_, column.type.descriptor ? kNoTypeModifier : column.type.modifier);

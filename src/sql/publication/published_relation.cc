@@ -52,6 +52,13 @@ Status PublishedRelation::Compile(const Catalog& catalog, const Table& table,
     return IsReplicaIdentityColumn(table, index) ||
            IsReplicaIdentityColumn(*published_table_, index);
   });
+  const Index* key = FindReplicaIdentityIndex(table);
+  has_identity_ =
+      table.replica_identity == 'f' ||
+      (key != nullptr && std::ranges::all_of(key->columns, [&](const IndexColumn& column) {
+         return table.columns[column.column_index].is_generated ||
+                std::ranges::binary_search(column_indexes_, column.column_index);
+       }));
   evaluator_ = std::make_unique<Evaluator>(builder.GetSlotCount());
   evaluator_->Begin(context, {});
   return {};

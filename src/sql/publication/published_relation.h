@@ -25,6 +25,8 @@ class PublishedRelation {
   const std::vector<int>& GetColumnIndexes() const { return column_indexes_; }
   // The published columns that belong to the replica identity of either table.
   const std::vector<int>& GetIdentityIndexes() const { return identity_indexes_; }
+  // False if the source table has no replica identity, or the published columns do not cover it.
+  bool HasIdentity() const { return has_identity_; }
   Result<bool> MatchesFilter(ChangeType type, RowView row);
 
  private:
@@ -32,6 +34,7 @@ class PublishedRelation {
   const Table* published_table_ = nullptr;
   std::vector<int> column_indexes_;
   std::vector<int> identity_indexes_;
+  bool has_identity_ = false;
   // One element for each publication of the type. Null matches every row.
   std::map<ChangeType, std::vector<Expression*>> filters_;
   AnalyzedStatement statement_;

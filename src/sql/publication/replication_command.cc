@@ -139,9 +139,10 @@ Status ParsePgoutputOption(const std::string& name, const std::string& value,
     return value.size() == 1 && value >= "1" && value <= "4"
                ? Status()
                : MakeUnsupportedError("proto_version " + value);
-  // No change has an origin.
-  if (name == "origin")
+  if (name == "origin") {
+    options.omits_applied_changes = value == "none";
     return value == "any" || value == "none" ? Status() : MakeOptionValueError(name, value);
+  }
   if (name == "streaming" && value == "parallel") return {};
   if (name != "binary" && name != "messages" && name != "streaming" && name != "two_phase")
     return MakeError(StatusCode::kInvalidParameterValue, "unrecognized pgoutput option: {}", name);

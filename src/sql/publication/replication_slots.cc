@@ -2,20 +2,20 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/fiber.h"
 #include "commit/storage/retention_holds.h"
 #include "sql/catalog/sequence_allocator.h"
 #include "sql/parser/parser.h"
 #include "sql/publication/change_history.h"
+#include "sql/publication/writer_barrier.h"
 #include "transaction/locks/connection_locks.h"
-#include "transaction/two_phase/prepared_writes.h"
 
 namespace tallydb::sql {
 namespace {
 
 constexpr size_t kMaximumSlotNameSizeBytes = 63;
 constexpr Duration kLeaseDuration = std::chrono::seconds(5);
-constexpr Duration kForwardedWaitTimeout = std::chrono::seconds(10);
+// Bounds the delay of a cancellation, a shutdown, and the creations of other sessions.
+constexpr Duration kForwardedWaitTimeout = std::chrono::milliseconds(250);
 
 Status CheckSlotName(std::string_view name) {
   if (!name.empty() && name.size() <= kMaximumSlotNameSizeBytes &&
@@ -40,12 +40,7 @@ Result<SlotRequest> DecodeRequest(std::string_view bytes) {
   return request;
 }
 
-Result<std::shared_ptr<const Catalog>> LoadNewestCatalog(const TransactionConnection& connection) {
-  ASSIGN_OR_RETURN(const auto view, connection.GetPublishedView());
-  return LoadEarlierCatalog(*view->snapshot, view->applied_index + 1);
-}
-
-// The primary waits for writers for kForwardedWaitTimeout, and has then changed nothing.
+// The primary waits for prepares for kForwardedWaitTimeout, and has then changed nothing.
 Result<std::string> ForwardRequest(GroupAccess& group, const SlotRequest& request,
                                    StatementWaiter& waiter) {
   const bool can_wait = request.operation == SlotOperation::kCreate;
@@ -59,58 +54,7 @@ Result<std::string> ForwardRequest(GroupAccess& group, const SlotRequest& reques
   }
 }
 
-Result<bool> RefuseExemption(std::string_view /*gid*/) { return false; }
-
-Status WaitForPublishedWriters(const TransactionManager& manager, StatementScope& statement) {
-  // The catalog lacks the tables that an open transaction has created or made publishable.
-  std::vector<LockInfo> locks;
-  RunBlocking([&] { locks = manager.ListLocks(); });
-  const MonotonicTime listing_time = manager.GetOptions().clock->GetMonotonicTime();
-  for (const LockInfo& lock : locks) {
-    if (lock.mode != TableLockMode::kAccessExclusive) continue;
-    RETURN_IF_ERROR(statement.WaitForEarlierHolders(lock.table_id, TableLockMode::kAccessShare,
-                                                    RefuseExemption, listing_time));
-  }
-  ASSIGN_OR_RETURN(const auto catalog, LoadNewestCatalog(statement.GetConnection()));
-  // A later transaction has these publications, and so lists all its changes.
-  const MonotonicTime cutoff_time = manager.GetOptions().clock->GetMonotonicTime();
-  for (const auto& [id, table] : catalog->GetTables()) {
-    if (!IsPublished(*catalog, *table)) continue;
-    // A running statement on the partitioned table can lock the partition later. A prepare has
-    // none.
-    if (table->IsPartition()) {
-      RETURN_IF_ERROR(statement.WaitForEarlierHolders(
-          table->partition_bound.parent_id, TableLockMode::kShare,
-          [](std::string_view) -> Result<bool> { return true; }, cutoff_time));
-    }
-    RETURN_IF_ERROR(statement.WaitForEarlierHolders(
-        id, TableLockMode::kShare,
-        [&, table_id = id](std::string_view gid) {
-          return HasPreparedCompleteChanges(statement, gid, table_id);
-        },
-        cutoff_time));
-  }
-  return {};
-}
-
 }  // namespace
-
-Status MarkCompleteTables(TransactionCatalog& catalog, TransactionConnection& connection) {
-  if (!connection.IsOnPrimary() || catalog.Get()->GetPublications().empty()) return {};
-  RETURN_IF_ERROR(catalog.RefreshCatalog());
-  Transaction& transaction = connection.GetTransaction();
-  // Otherwise a statement can have run while its table was not published.
-  if (connection.GetLatestCatalogVersion() != transaction.GetInitialCatalogVersion() ||
-      !catalog.GetChanges().objects.empty())
-    return {};
-  for (const HeldTableLock& lock : connection.GetLocks().GetOwner().table_locks) {
-    const Table* table = catalog.Get()->FindTable(lock.table_id);
-    if (lock.mode >= TableLockMode::kRowExclusive && table != nullptr &&
-        IsPublished(*catalog.Get(), *table))
-      transaction.GetChangeList().MarkTableAsComplete(table->id);
-  }
-  return {};
-}
 
 class ReplicationSlots::SlotTransaction {
  public:
@@ -171,8 +115,21 @@ Result<ReplicationSlot> ReplicationSlots::ChangeSlot(SlotRequest request, Statem
     const std::lock_guard lock(mutex_);
     temporary_slots_[request.slot.session_token] = {request.slot.name, connection};
   }
-  RETURN_IF_ERROR(caller.GetWaiter().WaitForIndex(response.commit_index));
+  if (Status status = caller.GetWaiter().WaitForIndex(response.commit_index); !status.IsOk()) {
+    if (is_creation) DiscardNewSlot(response.slot);
+    return status;
+  }
   return response.slot;
+}
+
+void ReplicationSlots::DiscardNewSlot(const ReplicationSlot& slot) {
+  // The caller's connection can have an interrupt or an expired deadline.
+  TransactionConnection connection(manager_, manager_.AllocateConnectionId());
+  StatementScope statement(connection);
+  const Status status = SendRequest({SlotOperation::kDrop, slot}, statement).GetStatus();
+  if (!status.IsOk())
+    spdlog::warn("cannot drop replication slot {} after its creation failed: {}", slot.name,
+                 status.GetMessage());
 }
 
 Result<SlotResponse> ReplicationSlots::SendRequest(const SlotRequest& request,
@@ -227,15 +184,16 @@ Result<SlotResponse> ReplicationSlots::ExecuteRequest(const SlotRequest& request
                                                       StatementScope& caller) {
   SlotTransaction transaction(manager_);
   if (request.operation == SlotOperation::kCreate) {
-    RETURN_IF_ERROR(WaitForPublishedWriters(manager_, caller));
+    RETURN_IF_ERROR(WaitForIncompletePrepares(caller));
     RETURN_IF_ERROR(transaction.LockSlot("").GetStatus());
   }
   ASSIGN_OR_RETURN(const auto view, transaction.LockSlot(request.slot.name));
   ASSIGN_OR_RETURN(const ReplicationSlot slot, ComputeNewSlot(request, *view));
   if (slot.session_token != 0) RenewLease(slot.session_token);
+  if (slot.owner_process_id != 0 && slot.owner_token == request.slot.owner_token)
+    RenewLease(slot.owner_token);
   if (request.operation == SlotOperation::kRenew) return SlotResponse{slot};
   RETURN_IF_ERROR(transaction.WriteSlot(slot, request.operation == SlotOperation::kDrop));
-  if (slot.owner_process_id != 0) RenewLease(slot.owner_token);
   ASSIGN_OR_RETURN(const LogIndex commit_index, transaction.CommitWrites());
   return SlotResponse{slot, commit_index};
 }
@@ -310,16 +268,40 @@ bool ReplicationSlots::HasLease(const ReplicationSlot& slot) {
   return slot.owner_process_id != 0 && IsLeaseValid(slot.owner_token);
 }
 
-Status ReplicationSlots::RunMaintenance() {
-  for (const auto& [token, slot] : CopyTemporarySlots()) {
+void ReplicationSlots::AddSender(const ReplicationSlot& slot) {
+  const std::lock_guard lock(mutex_);
+  sender_slots_[slot.owner_token] = slot;
+}
+
+void ReplicationSlots::RemoveSender(uint64_t owner_token) {
+  const std::lock_guard lock(mutex_);
+  sender_slots_.erase(owner_token);
+}
+
+bool ReplicationSlots::HasSender(uint64_t owner_token) {
+  const std::lock_guard lock(mutex_);
+  return sender_slots_.contains(owner_token);
+}
+
+void ReplicationSlots::RenewLocalLeases() {
+  std::vector<SlotRequest> requests;
+  {
+    const std::lock_guard lock(mutex_);
+    for (const auto& [token, slot] : temporary_slots_) {
+      requests.push_back({slot.connection.expired() ? SlotOperation::kDrop : SlotOperation::kRenew,
+                          {.name = slot.name, .session_token = token}});
+    }
+    for (const auto& [token, slot] : sender_slots_)
+      requests.push_back({SlotOperation::kRenew, slot});
+  }
+  for (const SlotRequest& request : requests) {
     TransactionConnection connection(manager_, manager_.AllocateConnectionId());
     StatementScope statement(connection);
-    // After an error, the next call tries again.
-    std::ignore =
-        SendRequest({slot.connection.expired() ? SlotOperation::kDrop : SlotOperation::kRenew,
-                     {.name = slot.name, .session_token = token}},
-                    statement);
+    std::ignore = SendRequest(request, statement);  // After an error, the next call tries again.
   }
+}
+
+Status ReplicationSlots::RunMaintenance() {
   if (manager_.GetRole() != NodeRole::kPrimary) return {};
   ASSIGN_OR_RETURN(const auto view, manager_.GetPublishedView());
   ASSIGN_OR_RETURN(const auto slots, ListSlots(*view->snapshot, GetHistoryId()));

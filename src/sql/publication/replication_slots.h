@@ -3,7 +3,6 @@
 #include <map>
 #include <mutex>
 
-#include "sql/catalog/transaction_catalog.h"
 #include "sql/publication/group_access.h"
 #include "sql/publication/slot_rows.h"
 #include "transaction/statement_scope.h"
@@ -15,13 +14,12 @@ inline constexpr size_t kMaximumSlotCount = 100;
 
 // The values are sent to peers.
 enum class SlotOperation : uint8_t {
-  // Waits for the open writers of published tables, which can predate the publication.
-  kCreate = 1,
+  kCreate = 1,   // First calls WaitForIncompletePrepares.
   kAcquire = 2,  // Fails with kObjectInUse for an active slot, as kAdvance and kDrop do.
   kUpdate = 3,   // By the owner: raises both positions, and renews or ends its lease.
   kAdvance = 4,
   kDrop = 5,
-  kRenew = 6,  // Extends the life of a temporary slot.
+  kRenew = 6,  // Extends the life of a temporary slot, or the lease of the owner.
 };
 
 struct SlotRequest {
@@ -47,13 +45,21 @@ class ReplicationSlots {
   // On any node. Returns after this node has published the change. The waits end with those of
   // `caller`.
   Result<ReplicationSlot> ChangeSlot(SlotRequest request, StatementScope& caller);
+  // Drops a result of kCreate whose creation has failed later.
+  void DiscardNewSlot(const ReplicationSlot& slot);
   // Call at the end of a session. A slot that this cannot drop expires.
   void DropTemporarySlots(TransactionConnection& connection);
   // Runs a request that a replica has forwarded. Blocks.
   Result<std::string> ServeRequest(std::string_view bytes);
-  // Call periodically. Renews the temporary slots of this node's sessions. On the primary, ends
-  // expired leases and temporary slots, invalidates the slots that exceed the retention limits, and
-  // deletes the history rows and segments that no slot needs. Blocks.
+  // Between these calls, RenewLocalLeases keeps the acquired `slot`, also while its sender waits.
+  void AddSender(const ReplicationSlot& slot);
+  void RemoveSender(uint64_t owner_token);
+  bool HasSender(uint64_t owner_token);
+  // Call periodically. Renews the temporary slots and the senders of this node. Blocks.
+  void RenewLocalLeases();
+  // Call periodically. On the primary, ends expired leases and temporary slots, invalidates the
+  // slots that exceed the retention limits, and deletes the history rows and segments that no slot
+  // needs. Blocks.
   Status RunMaintenance();
 
  private:
@@ -78,9 +84,7 @@ class ReplicationSlots {
   std::mutex mutex_;
   std::map<uint64_t, MonotonicTime> lease_ends_;       // By owner token or session token.
   std::map<uint64_t, TemporarySlot> temporary_slots_;  // Of this node, by session token.
+  std::map<uint64_t, ReplicationSlot> sender_slots_;   // Of this node, by owner token.
 };
-
-// Call before PREPARE TRANSACTION. A new slot need not wait for the writes of the marked tables.
-Status MarkCompleteTables(TransactionCatalog& catalog, TransactionConnection& connection);
 
 }  // namespace tallydb::sql

@@ -3,6 +3,7 @@
 #include <absl/random/random.h>
 
 #include "sql/parser/parser.h"
+#include "sql/publication/writer_barrier.h"
 
 namespace tallydb::sql {
 namespace {
@@ -26,6 +27,20 @@ Result<ReplicationSlot> ChangeInactiveSlot(ReplicationSlots& slots, StatementSco
   }
 }
 
+// Moves the new `slot` to this node's newest state, and returns that. Returns null if a table has
+// been published since the creation's wait, and a prepared transaction has not listed its changes.
+Result<std::shared_ptr<const ReadView>> StartNewSlot(ReplicationSlots& slots,
+                                                     StatementScope& statement,
+                                                     ReplicationSlot slot) {
+  RETURN_IF_ERROR(statement.GetWaiter().CheckInterruptsNow());
+  ASSIGN_OR_RETURN(auto view, statement.GetConnection().WaitForDependencies());
+  ASSIGN_OR_RETURN(const ObjectId table_id, FindIncompletePreparedTable(*view));
+  if (table_id != kNoObjectId) return std::shared_ptr<const ReadView>();
+  slot.confirmed_lsn = GetEndLsn(view->applied_index);
+  RETURN_IF_ERROR(slots.ChangeSlot({SlotOperation::kUpdate, slot}, statement).GetStatus());
+  return view;
+}
+
 }  // namespace
 
 Status CheckReplicationPrivilege(const Catalog& catalog, ObjectId role_id) {
@@ -37,29 +52,32 @@ Status CheckReplicationPrivilege(const Catalog& catalog, ObjectId role_id) {
 
 Result<std::shared_ptr<const ReadView>> CreateSlot(ReplicationSlots& slots,
                                                    StatementScope& statement, std::string_view name,
-                                                   std::string_view plugin_name,
-                                                   bool is_temporary) {
+                                                   std::string_view plugin_name, bool is_temporary,
+                                                   bool has_catalog_changes) {
   if (plugin_name != "pgoutput") {
     return MakeUnsupportedError(fmt::format("output plugin \"{}\"", plugin_name))
         .WithHint("Use pgoutput.");
   }
   TransactionConnection& connection = statement.GetConnection();
-  if (connection.IsInTransaction() && connection.GetTransaction().HasWrites()) {
+  if (connection.IsInTransaction() &&
+      (connection.GetTransaction().HasWrites() || has_catalog_changes)) {
     return Status(
         StatusCode::kActiveSqlTransaction,
         "cannot create logical replication slot in transaction that has performed writes");
   }
-  ASSIGN_OR_RETURN(
-      ReplicationSlot slot,
-      slots.ChangeSlot({SlotOperation::kCreate,
-                        {.name = std::string(name),
-                         .owner_token = GenerateOwnerToken(),
-                         .session_token = is_temporary ? GenerateOwnerToken() | 1 : 0}},
-                       statement));
-  ASSIGN_OR_RETURN(auto view, connection.WaitForDependencies());
-  slot.confirmed_lsn = GetEndLsn(view->applied_index);
-  RETURN_IF_ERROR(slots.ChangeSlot({SlotOperation::kUpdate, slot}, statement).GetStatus());
-  return view;
+  while (true) {
+    ASSIGN_OR_RETURN(
+        const ReplicationSlot slot,
+        slots.ChangeSlot({SlotOperation::kCreate,
+                          {.name = std::string(name),
+                           .owner_token = GenerateOwnerToken(),
+                           .session_token = is_temporary ? GenerateOwnerToken() | 1 : 0}},
+                         statement));
+    auto view = StartNewSlot(slots, statement, slot);
+    if (view.IsOk() && *view != nullptr) return view;
+    slots.DiscardNewSlot(slot);
+    RETURN_IF_ERROR(view.GetStatus());
+  }
 }
 
 Result<ReplicationSlot> AcquireSlot(ReplicationSlots& slots, StatementScope& statement,

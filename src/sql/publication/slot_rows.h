@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "commit/commit_service.h"
 #include "engine/snapshot.h"
 #include "sql/types/lsn.h"
 
@@ -15,6 +16,13 @@ inline constexpr int kLsnOffsetBitCount = 20;
 constexpr LogIndex GetLogIndex(Lsn lsn) { return LogIndex{lsn >> kLsnOffsetBitCount}; }
 // Returns the position after every commit of the entry `index`.
 constexpr Lsn GetEndLsn(LogIndex index) { return (ToInteger(index) + 1) << kLsnOffsetBitCount; }
+
+// Returns a position that no change of a commit from `confirmed_lsn` precedes. The changes in the
+// segments of an entry's first commit precede that entry.
+constexpr Lsn GetRestartLsn(Lsn confirmed_lsn) {
+  const bool starts_entry = confirmed_lsn == GetEndLsn(GetLogIndex(confirmed_lsn) - 1);
+  return confirmed_lsn - (starts_entry ? kSegmentPositionsPerEntry : 0);
+}
 
 struct ReplicationSlot {
   std::string name;

@@ -58,6 +58,7 @@ Result<bool> ReplicationSession::TryRunCommand(std::string_view text) {
   exported_snapshot_.reset();
   ASSIGN_OR_RETURN(const auto command, ParseReplicationCommand(text));
   if (!command) return false;
+  context_.GetActivity().ReportReplicationCommand(text);
   RETURN_IF_ERROR(context_.GetBlock().CheckNotFailed());
   RETURN_IF_ERROR(context_.GetTransactionCatalog().RefreshCatalog());
   RETURN_IF_ERROR(CheckReplicationPrivilege(context_.GetCatalog(), context_.GetSessionRoleId()));
@@ -109,7 +110,8 @@ Status ReplicationSession::RunCreateSlot(const ReplicationCommand& command,
   }
   ASSIGN_OR_RETURN(const auto view,
                    CreateSlot(context_.GetNode().replication_slots, statement, command.slot_name,
-                              command.plugin_name, command.is_temporary));
+                              command.plugin_name, command.is_temporary,
+                              context_.GetSystemState().HasCatalogChanges()));
   if (command.snapshot_action == kUse) connection.GetTransaction().ImportSnapshot(view);
   if (command.snapshot_action == kExport)
     exported_snapshot_ = connection.GetNode().exported_snapshots.AddSnapshot(connection, view);
@@ -131,9 +133,11 @@ Status ReplicationSession::StartReplication(const ReplicationCommand& command,
   context_.StopTimeoutOutsideStatement();
   ClientConnection& connection = context_.GetConnection();
   ClientConsumerStream stream(connection);
+  StreamRequest request{command.slot_name, command.start_lsn, command.options,
+                        context_.GetProcessId()};
+  ASSIGN_OR_RETURN(request.options.search_path, context_.GetSetting("search_path"));
   RETURN_IF_ERROR(
-      SendChanges({command.slot_name, command.start_lsn, command.options, context_.GetProcessId()},
-                  context_.GetNode().replication_slots, statement, evaluation, stream));
+      SendChanges(request, context_.GetNode().replication_slots, statement, evaluation, stream));
   connection.SendCopyDone();
   connection.SendCommandComplete("COPY 0");
   connection.SendCommandComplete("START_REPLICATION");

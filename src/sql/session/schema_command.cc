@@ -178,12 +178,19 @@ bool CallsOnlyIndexFunctions(const ParseNode& node) {
          node.node_case == PG_QUERY__NODE__NODE_CREATE_FUNCTION_STMT;
 }
 
+bool IsTemporaryRelation(const Catalog& catalog, const PgQuery__RangeVar& name) {
+  const auto relation = LookUpRelation(catalog, QualifiedName::FromRangeVariable(name));
+  return relation.IsOk() && relation->table != nullptr && relation->table->IsTemporary();
+}
+
 // False only if the command leaves the published form of every existing permanent table unchanged.
 bool CanChangePublishedRows(SessionContext& context, const ParseNode& node,
                             const SchemaCommand& command) {
   const Catalog& catalog = context.GetCatalog();
   if (node.node_case == PG_QUERY__NODE__NODE_CREATE_PUBLICATION_STMT) return true;
-  if (catalog.GetPublications().empty() || !command.is_write ||
+  // During the creation of the first publication, only the change list shows it.
+  const ChangeList* changes = context.GetTransactionConnection().GetTransaction().FindChangeList();
+  if ((catalog.GetPublications().empty() && changes == nullptr) || !command.is_write ||
       std::string_view(command.tag).starts_with("CREATE") ||
       node.node_case == PG_QUERY__NODE__NODE_TRUNCATE_STMT)
     return false;
@@ -194,6 +201,9 @@ bool CanChangePublishedRows(SessionContext& context, const ParseNode& node,
   if (node.node_case == PG_QUERY__NODE__NODE_ALTER_TABLE_STMT &&
       node.alter_table_stmt->objtype == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE)
     return is_permanent(QualifiedName::FromRangeVariable(*node.alter_table_stmt->relation));
+  if (node.node_case == PG_QUERY__NODE__NODE_RENAME_STMT && node.rename_stmt->relation != nullptr &&
+      IsTemporaryRelation(catalog, *node.rename_stmt->relation))
+    return false;
   if (node.node_case != PG_QUERY__NODE__NODE_DROP_STMT ||
       node.drop_stmt->remove_type != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE)
     return true;

@@ -49,6 +49,14 @@ void SessionActivity::ReportActive(const ParsedStatementPointer& statement) {
   statement_timestamp_ = context_.GetEvaluationContext().statement_timestamp;
 }
 
+void SessionActivity::ReportReplicationCommand(std::string_view text) {
+  ReportActive(nullptr);
+  statement_start_time_ = kNoDeadline;  // A stream is no slow statement.
+  const std::lock_guard lock(mutex_);
+  large_statement_text_ = GetBytePrefix(text, kMaximumReportedQuerySizeBytes);
+  is_sender_ = true;
+}
+
 void SessionActivity::ReportIdle() {
   statement_start_time_ = kNoDeadline;
   is_active_.store(false, std::memory_order_relaxed);
@@ -68,7 +76,8 @@ SystemState::Connection SessionActivity::DescribeConnection(bool should_include_
             .role_id = context_.GetSessionRoleId(),
             .user_name = std::string(context_.GetSessionUserName()),
             .application_name = application_name_,
-            .query = "<insufficient privilege>"};
+            .query = "<insufficient privilege>",
+            .is_sender = is_sender_};
   }
   const WaitEvent wait_event = wait_event_;
   const bool is_active = is_active_ || wait_event == WaitEvent::kReplication;
@@ -80,7 +89,8 @@ SystemState::Connection SessionActivity::DescribeConnection(bool should_include_
                                      .transport = context_.GetTransport(),
                                      .state = is_active ? "active" : FormatIdleState(block_state),
                                      .connect_time = connect_time_,
-                                     .wait_event = is_active ? wait_event : WaitEvent::kClientRead};
+                                     .wait_event = is_active ? wait_event : WaitEvent::kClientRead,
+                                     .is_sender = is_sender_};
   connection.state_change_time =
       is_active
           ? ConvertToWallTime(statement_timestamp_)

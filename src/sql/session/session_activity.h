@@ -19,6 +19,8 @@ class SessionActivity {
   explicit SessionActivity(SessionContext& context) : context_(context) {}
 
   void ReportActive(const ParsedStatementPointer& statement);
+  // From its first command of the replication protocol, the session is listed as a sender.
+  void ReportReplicationCommand(std::string_view text);
   // ReportCompletion and ReportFailure end the statement of the last ReportActive.
   void ReportCompletion(uint64_t row_count);
   void ReportFailure(const Status& error);
@@ -62,7 +64,9 @@ class SessionActivity {
 
   std::mutex mutex_;  // Held to write the members below, and to read them in DescribeConnection.
   ParsedStatementPointer statement_;
-  std::string large_statement_text_;  // Replaces a large `statement_` in an idle session.
+  // Replaces a large `statement_` in an idle session, or has a replication command.
+  std::string large_statement_text_;
+  bool is_sender_ = false;
   std::string application_name_;
   int64_t transaction_timestamp_ = 0;
   int64_t statement_timestamp_ = 0;

@@ -168,8 +168,8 @@ Result<Oid> SessionContext::ResolveObjectName(TypeId alias_type, std::string_vie
   return sql::ResolveObjectName(GetCatalog(), alias_type, name);
 }
 
-std::string SessionContext::FormatObjectName(TypeId alias_type, Oid oid) {
-  return sql::FormatObjectName(GetCatalog(), alias_type, oid);
+std::string SessionContext::FormatObjectName(TypeId alias_type, Oid oid, const Catalog* catalog) {
+  return sql::FormatObjectName(catalog != nullptr ? *catalog : GetCatalog(), alias_type, oid);
 }
 
 Result<bool> SessionContext::SignalConnection(int32_t process_id, bool should_terminate) {

@@ -97,7 +97,7 @@ class SessionContext final : public SessionServices {
   const Catalog& GetCatalog() override { return *catalog_.Get(); }
   SessionSystemState& GetSystemState() override { return system_state_; }
   Result<Oid> ResolveObjectName(TypeId alias_type, std::string_view name) override;
-  std::string FormatObjectName(TypeId alias_type, Oid oid) override;
+  std::string FormatObjectName(TypeId alias_type, Oid oid, const Catalog* catalog) override;
   RoutineCaller& GetRoutineCaller() override { return *routine_host_; }
   std::string_view GetUserName() override;
   Oid GetCurrentRoleId() override { return GetRoleId(); }

@@ -19,9 +19,10 @@ Result<const Sequence*> SessionSequences::OpenSequence(Oid sequence_id, Privileg
   const Catalog& catalog = context_.GetCatalog();
   const Relation relation = catalog.FindRelation(sequence_id);
   if (relation.sequence == nullptr) {
-    return MakeError(relation.Exists() ? StatusCode::kWrongObjectType : StatusCode::kUndefinedTable,
-                     "\"{}\" is not a sequence",
-                     context_.FormatObjectName(TypeId::kRegclass, sequence_id));
+    return MakeError(
+        relation.Exists() ? StatusCode::kWrongObjectType : StatusCode::kUndefinedTable,
+        "\"{}\" is not a sequence",
+        context_.FormatObjectName(TypeId::kRegclass, sequence_id, /*catalog=*/nullptr));
   }
   const Sequence& sequence = *relation.sequence;
   if ((catalog.GetPrivileges(context_.GetRoleId(), sequence.access) & privileges) != 0)

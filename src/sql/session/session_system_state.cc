@@ -199,6 +199,10 @@ std::vector<SystemState::Setting> SessionSystemState::ListSettings() {
   return settings;
 }
 
+bool SessionSystemState::HasCatalogChanges() {
+  return !context_.GetTransactionCatalog().GetChanges().objects.empty();
+}
+
 StatementScope& SessionSystemState::GetStatement() { return context_.GetStatement(); }
 
 }  // namespace tallydb::sql

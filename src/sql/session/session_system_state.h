@@ -21,6 +21,7 @@ class SessionSystemState final : public SystemState {
 
   StatementScope& GetStatement() override;
   ReplicationSlots& GetReplicationSlots() override { return node_.replication_slots; }
+  bool HasCatalogChanges() override;
   Result<std::vector<PreparedTransaction>> ListPreparedTransactions() override;
   Status VisitGidOutcomePage(KeyRange& remaining_gids,
                              absl::FunctionRef<Status(const GidOutcome&)> visit) override;

@@ -1,6 +1,6 @@
 #include "sql/session/transaction_statements.h"
 
-#include "sql/publication/replication_slots.h"
+#include "sql/publication/writer_barrier.h"
 #include "sql/session/schema_command.h"
 #include "sql/session/setting_statements.h"
 #include "transaction/two_phase/two_phase.h"

@@ -153,6 +153,29 @@ GeneratorResult ListPartitionAncestors(Context& context, Arguments arguments) {
   return std::make_unique<RowList>(std::move(rows));
 }
 
+GeneratorResult ListPartitionTree(Context& context, Arguments arguments) {
+  const Catalog& catalog = GetCatalog(context);
+  const Relation relation = catalog.FindRelation(arguments[0].GetInteger());
+  if (relation.index != nullptr && relation.table->partition_column_index >= 0)
+    return MakeUnsupportedError("pg_partition_tree of an index");
+  std::string rows;
+  const auto add_row = [&](const Table& table, int level) {
+    AppendRowValue(rows, Value::MakeInteger(kRegclass, table.id));
+    AppendRowValue(rows, table.IsPartition()
+                             ? Value::MakeInteger(kRegclass, table.partition_bound.parent_id)
+                             : Value());
+    AppendRowValue(rows, Value::MakeBool(!table.IsPartitioned()));
+    AppendRowValue(rows, Value::MakeInt4(level));
+  };
+  if (relation.IsTable() && relation.table->partition_column_index >= 0) {
+    add_row(*relation.table, 0);
+    for (const auto& [id, table] : catalog.GetTables()) {
+      if (table->partition_bound.parent_id == relation.table->id) add_row(*table, 1);
+    }
+  }
+  return std::make_unique<RowList>(std::move(rows));
+}
+
 void RegisterPartitionFunctions(FunctionRegistry& registry) {
   AddStable<kText>(
       registry, "pg_get_partkeydef", {{kOid}}, [](Context& context, Oid oid) -> OptionalText {
@@ -170,6 +193,11 @@ void RegisterPartitionFunctions(FunctionRegistry& registry) {
       });
   registry.AddSetReturning("pg_partition_ancestors", {kRegclass}, kRegclass, ListPartitionAncestors,
                            {{"relid", kRegclass}});
+  registry
+      .AddSetReturning(
+          "pg_partition_tree", {kRegclass}, kRecord, ListPartitionTree,
+          {{"relid", kRegclass}, {"parentrelid", kRegclass}, {"isleaf", kBool}, {"level", kInt4}})
+      .MarkStable();
 }
 
 template <TypeId kAliasType>

@@ -75,7 +75,8 @@ void ProduceActivity(RowWriter& writer) {
                               : std::nullopt,
          connection.connect_time, connection.transaction_start_time, connection.query_start_time,
          MakeNullIfEmpty(wait.type), MakeNullIfEmpty(wait.event), MakeNullIfEmpty(connection.state),
-         connection.query, "client backend", connection.role_id,
+         connection.query, connection.is_sender ? "walsender" : "client backend",
+         connection.role_id,
          connection.transport ? Cell(connection.transport->client_address.port) : std::nullopt,
          connection.state_change_time});
   }

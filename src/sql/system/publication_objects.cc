@@ -101,16 +101,21 @@ StatementScope& GetStatement(Context& context) {
 void ProduceSlots(RowWriter& writer) {
   const auto view = GetStatement(writer.GetContext()).GetReader().ReadLatestView();
   if (!view.IsOk()) return writer.SetError(view.GetStatus());
-  const auto slots =
-      ListSlots(*(*view)->snapshot, writer.GetSystemState().GetReplicationSlots().GetHistoryId());
+  ReplicationSlots& node_slots = writer.GetSystemState().GetReplicationSlots();
+  const auto slots = ListSlots(*(*view)->snapshot, node_slots.GetHistoryId());
   if (!slots.IsOk()) return writer.SetError(slots.GetStatus());
   for (const ReplicationSlot& slot : *slots) {
     const bool is_active = slot.owner_process_id != 0;
+    // Each node numbers its own sessions.
+    const bool is_local = is_active && node_slots.HasSender(slot.owner_token);
     const Value lsn = MakeLsnValue(slot.confirmed_lsn, writer.GetArena());
     writer.AddRow({slot.name, kDatabaseOid, writer.GetCatalog().GetDatabase().name,
                    slot.session_token != 0, is_active || slot.session_token != 0,
-                   is_active ? Cell(slot.owner_process_id) : std::nullopt,
-                   slot.is_lost ? Value() : lsn, lsn, slot.is_lost ? "lost" : "reserved",
+                   is_local ? Cell(slot.owner_process_id) : std::nullopt,
+                   slot.is_lost
+                       ? Value()
+                       : MakeLsnValue(GetRestartLsn(slot.confirmed_lsn), writer.GetArena()),
+                   lsn, slot.is_lost ? "lost" : "reserved",
                    MakeNullIfEmpty(slot.is_lost ? "wal_removed" : "")});
   }
 }
@@ -132,9 +137,11 @@ GeneratorResult RunCreateSlot(Context& context, Arguments arguments) {
   ASSIGN_OR_RETURN(ReplicationSlots* const slots, GetAuthorizedSlots(context));
   if (arguments.size() > 3 && arguments[3].GetBool())
     return MakeUnsupportedError("a two-phase replication slot");
-  ASSIGN_OR_RETURN(const auto view, CreateSlot(*slots, GetStatement(context),
-                                               arguments[0].GetBytes(), arguments[1].GetBytes(),
-                                               arguments.size() > 2 && arguments[2].GetBool()));
+  ASSIGN_OR_RETURN(
+      const auto view,
+      CreateSlot(*slots, GetStatement(context), arguments[0].GetBytes(), arguments[1].GetBytes(),
+                 arguments.size() > 2 && arguments[2].GetBool(),
+                 context.session->GetSystemState().HasCatalogChanges()));
   return MakeSlotPositionRow(context, arguments[0], GetEndLsn(view->applied_index));
 }
 

@@ -55,6 +55,7 @@ class SystemState {
     std::optional<WallTime> query_start_time;
     WaitEvent wait_event = WaitEvent::kNone;
     std::optional<WallTime> state_change_time;
+    bool is_sender = false;  // It has run a command of the replication protocol.
   };
 
   struct SessionTotals {
@@ -140,6 +141,8 @@ class SystemState {
 
   virtual StatementScope& GetStatement() = 0;
   virtual ReplicationSlots& GetReplicationSlots() = 0;
+  // True if the open transaction has run DDL.
+  virtual bool HasCatalogChanges() = 0;
 
   virtual Result<std::vector<PreparedTransaction>> ListPreparedTransactions() = 0;
   // Visits the next retained outcomes; see VisitOutcomePage. Stops at the first error of `visit`.

@@ -34,6 +34,8 @@ struct EvaluationContext {
   bool is_folding_constants = false;
   // In a scan of a system table: the catalog with which the statement began.
   const Catalog* statement_catalog = nullptr;
+  // In a replication stream: the catalog that names the values of regclass and the other aliases.
+  const Catalog* stream_catalog = nullptr;
   const CharacterEncoding* client_encoding = nullptr;  // Of the strings in binary input.
 };
 

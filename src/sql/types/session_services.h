@@ -46,7 +46,8 @@ class SessionServices {
   // Text input and output of regclass and the other oid aliases. sql/names/object_names.h has
   // the implementations, which need only the catalog.
   virtual Result<Oid> ResolveObjectName(TypeId alias_type, std::string_view name) = 0;
-  virtual std::string FormatObjectName(TypeId alias_type, Oid oid) = 0;
+  // A null `catalog` selects that of the session.
+  virtual std::string FormatObjectName(TypeId alias_type, Oid oid, const Catalog* catalog) = 0;
 
   virtual std::string_view GetUserName() = 0;
   virtual Oid GetCurrentRoleId() = 0;  // The role whose privileges apply.  // current_user

@@ -290,7 +290,7 @@ void AppendText(const EvaluationContext& context, const Value& value, std::strin
   } else if (value.HasBytes()) {
     output += value.GetBytes();
   } else if (IsOidAliasType(type) && context.session != nullptr) {
-    output += context.session->FormatObjectName(type, value.GetInteger());
+    output += context.session->FormatObjectName(type, value.GetInteger(), context.stream_catalog);
   } else {
     const fmt::format_int digits(value.GetInteger());
     output.append(digits.data(), digits.size());

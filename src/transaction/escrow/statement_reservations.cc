@@ -7,6 +7,18 @@
 #include "transaction/writes/transaction_buffers.h"
 
 namespace tallydb {
+namespace {
+
+// The commit record has three images of a published row instead of one.
+bool HasMaximumReservationCount(const Transaction& transaction, size_t count,
+                                size_t maximum_count) {
+  constexpr size_t kMaximumListedReservationCount = 4096;
+  const ChangeList* changes = transaction.FindChangeList();
+  return count >= maximum_count || (count >= kMaximumListedReservationCount && changes != nullptr &&
+                                    changes->HasReservedTable());
+}
+
+}  // namespace
 
 Result<ReserveOutcome> ReserveRow(StatementScope& statement, const RowReservationRequest& request,
                                   std::string& value,
@@ -21,7 +33,8 @@ Result<ReserveOutcome> ReserveRow(StatementScope& statement, const RowReservatio
   WriteSet& write_set = transaction->GetWriteSet();
   ASSIGN_OR_RETURN(const auto write, write_set.FindWrite(request.key, WriteSet::kAllWrites));
   if (transaction->GetIsolationLevel() != IsolationLevel::kReadCommitted ||
-      owner.reservations.size() >= node.options.maximum_reservation_count ||
+      HasMaximumReservationCount(*transaction, owner.reservations.size(),
+                                 node.options.maximum_reservation_count) ||
       owner.has_unwritten_reservation || (write && write->mutation.type != kReservationWrite)) {
     return ReserveOutcome::kNeedsExclusiveLock;
   }

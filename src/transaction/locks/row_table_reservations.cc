@@ -96,6 +96,7 @@ Result<LogIndex> RowTable::CommitReservations(LockOwner& owner, const ColumnCode
   };
 
   const size_t images_offset = mutation_list.size();
+  const size_t listed_size_bytes = change_list.size();
   thread_local std::string image;
   for (const HeldReservation& held : owner.reservations) {
     const RowEntry& entry = *held.lock->entry;
@@ -106,6 +107,12 @@ Result<LogIndex> RowTable::CommitReservations(LockOwner& owner, const ColumnCode
     if (!change_list.empty())
       AppendReservedUpdate(change_list, GetKeyspace(held.key), entry.GetValue(), image);
   }
+  // ReserveRow prevents this, unless the reservations precede the publication or release 0.4.0 has
+  // prepared them. The commit must succeed, so its senders fail instead.
+  constexpr size_t kMaximumListedRecordSizeBytes = 120 << 20;
+  if (change_list.size() > listed_size_bytes &&
+      mutation_list.size() + change_list.size() > kMaximumListedRecordSizeBytes)
+    OmitReservedUpdates(change_list, listed_size_bytes);
   ASSIGN_OR_RETURN(const LogIndex index, sequence());
 
   ByteReader images(std::string_view(mutation_list).substr(images_offset));

@@ -146,6 +146,14 @@ bool TableLocks::HasConflictingWaiter(HeldTableLock lock) const {
   });
 }
 
+bool TableLocks::HasClaim(uint32_t table_id) {
+  if (GetClaimCount(table_id).load() == 0) [[likely]]
+    return false;
+  const MutexLock guard(mutex_);
+  return std::ranges::any_of(claims_,
+                             [&](const Claim& claim) { return claim.lock.table_id == table_id; });
+}
+
 void TableLocks::RestoreLock(LockOwner& owner, HeldTableLock lock) {
   const MutexLock guard(mutex_);
   if (!IsWeakMode(lock.mode)) AddClaim({&owner, lock, true});

@@ -47,6 +47,8 @@ class TableLocks {
   void AddWaiter(HeldTableLock lock);
   void RemoveWaiter(HeldTableLock lock);
   bool HasConflictingWaiter(HeldTableLock lock) const;
+  // True if an owner holds or awaits a strong lock on the table. Usually reads only one counter.
+  bool HasClaim(uint32_t table_id);
   // Grants a lock of a recovered prepared transaction.
   void RestoreLock(LockOwner& owner, HeldTableLock lock);
   // Releases all but the first `retained_count` locks of `owner`.

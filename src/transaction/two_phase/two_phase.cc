@@ -70,7 +70,7 @@ Result<LogIndex> SequencePrepare(TransactionConnection& connection, StatementWai
   const LockOwner& owner = connection.GetLocks().GetOwner();
   PrimaryState& primary = connection.GetPrimary();
   PrepareRecord& record = transaction.record;
-  RETURN_IF_ERROR(StageWrites(open_transaction, waiter));
+  RETURN_IF_ERROR(StageWrites(open_transaction, waiter, /*is_prepare=*/true));
   record.format = primary.commit_service.GetGroupFormat();
   record.removals = owner.removals;
   for (const HeldReservation& held : owner.reservations)
@@ -143,7 +143,8 @@ Result<LogIndex> SequenceDecision(TransactionConnection& connection,
   const auto sequence = [&] {
     return primary.Sequence(
         {is_commit ? RecordType::kCommitPrepared : RecordType::kRollbackPrepared, request.gid,
-         mutation_list, record.large_write_id, /*sequenced_callback=*/nullptr, change_list},
+         mutation_list, record.large_write_id, /*sequenced_callback=*/nullptr, change_list,
+         GetSegmentChangeCount(change_list)},
         &transaction.owner->removals);
   };
   const auto validate_and_sequence = [&] {

@@ -11,8 +11,8 @@ namespace {
 
 // Also bounds the inline changes of a record, on which kLsnOffsetBitCount depends.
 constexpr size_t kSegmentSizeBytes = 128 << 10;
-constexpr uint8_t kChangeListVersion = 1;
-// Among the reserved tables, it marks a complete one. No table has this keyspace.
+constexpr uint8_t kChangeListVersion = 2;
+// Among the reserved tables, it marks a complete one or a flag. No table has this keyspace.
 constexpr KeyspaceId kCompleteTableKeyspace{0};
 
 void AppendChange(std::string& output, const Change& change) {
@@ -22,8 +22,8 @@ void AppendChange(std::string& output, const Change& change) {
   AppendLengthPrefixed(output, change.new_row);
 }
 
-void AppendHeader(std::string& output, const ChangeSegments& segments) {
-  output.push_back(kChangeListVersion);
+void AppendHeader(std::string& output, const ChangeSegments& segments, GroupFormat format) {
+  output.push_back(format >= GroupFormat::kVersion5 ? kChangeListVersion : 1);
   AppendVarint(output, segments.segment_count);
   if (segments.segment_count == 0) return;
   for (const uint64_t field : {segments.list_id, segments.change_count, segments.size_bytes})
@@ -42,13 +42,20 @@ Result<ChangeSegments> ReadHeader(ByteReader& reader) {
   return segments;
 }
 
-// Returns the pairs of a keyspace and a table id.
-ByteReader ReadReservedTables(std::string_view staged_list) {
+LoggedChanges DecodeStagedChanges(std::string_view staged_list) {
   ByteReader reader(staged_list);
   reader.ReadLengthPrefixed();  // The history row.
-  CHECK(ReadHeader(reader).IsOk(), "a staged change list of {} bytes has no header",
-        staged_list.size());
-  return ByteReader(reader.ReadLengthPrefixed());
+  const Result<LoggedChanges> changes = DecodeLoggedChanges(reader.GetRemaining());
+  CHECK(changes.IsOk(), "a staged change list of {} bytes has no header", staged_list.size());
+  return *changes;
+}
+
+bool HasMark(std::string_view marked_tables, uint32_t table_id) {
+  for (ByteReader tables(marked_tables); !tables.IsAtEnd();) {
+    const bool is_mark = tables.ReadVarint() == ToInteger(kCompleteTableKeyspace);
+    if (tables.ReadVarint() == table_id && is_mark) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -69,12 +76,17 @@ std::string ChangeSegments::MakeSegmentKey(uint64_t segment_index) const {
   return key;
 }
 
+bool LoggedChanges::HasFlag(ChangeListFlag flag) const {
+  return HasMark(marked_tables, static_cast<uint32_t>(flag));
+}
+
 Result<LoggedChanges> DecodeLoggedChanges(std::string_view bytes) {
   ByteReader reader(bytes);
   ASSIGN_OR_RETURN(const ChangeSegments segments, ReadHeader(reader));
-  reader.ReadLengthPrefixed();  // The reserved tables.
+  const std::string_view marked_tables = reader.ReadLengthPrefixed();
   if (reader.HasFailed()) return Status(StatusCode::kDataCorrupted, "change list is truncated");
-  return LoggedChanges{segments, reader.GetRemaining()};
+  return LoggedChanges{static_cast<uint8_t>(bytes.front()), segments, marked_tables,
+                       reader.GetRemaining()};
 }
 
 Result<ChangeHistory> DecodeChangeHistory(std::string_view value) {
@@ -85,7 +97,7 @@ Result<ChangeHistory> DecodeChangeHistory(std::string_view value) {
 
 void AppendReservedUpdate(std::string& staged_list, KeyspaceId keyspace, std::string_view old_row,
                           std::string_view new_row) {
-  for (ByteReader tables = ReadReservedTables(staged_list); !tables.IsAtEnd();) {
+  for (ByteReader tables(DecodeStagedChanges(staged_list).marked_tables); !tables.IsAtEnd();) {
     const bool is_match = tables.ReadVarint() == ToInteger(keyspace);
     const auto table_id = static_cast<uint32_t>(tables.ReadVarint());
     if (is_match)
@@ -93,13 +105,26 @@ void AppendReservedUpdate(std::string& staged_list, KeyspaceId keyspace, std::st
   }
 }
 
+void OmitReservedUpdates(std::string& staged_list, size_t size_bytes) {
+  staged_list.resize(size_bytes);
+  const std::string_view old_tables = DecodeStagedChanges(staged_list).marked_tables;
+  std::string old_field;
+  AppendLengthPrefixed(old_field, old_tables);
+  std::string tables(old_tables);
+  AppendVarint(tables, ToInteger(kCompleteTableKeyspace));
+  AppendVarint(tables, ToInteger(ChangeListFlag::kOmitsReservations));
+  std::string field;
+  AppendLengthPrefixed(field, tables);
+  const size_t end_offset = old_tables.data() + old_tables.size() - staged_list.data();
+  staged_list.replace(end_offset - old_field.size(), old_field.size(), field);
+}
+
+uint64_t GetSegmentChangeCount(std::string_view staged_list) {
+  return staged_list.empty() ? 0 : DecodeStagedChanges(staged_list).segments.change_count;
+}
+
 bool IsTableComplete(std::string_view staged_list, uint32_t table_id) {
-  if (staged_list.empty()) return false;
-  for (ByteReader tables = ReadReservedTables(staged_list); !tables.IsAtEnd();) {
-    const bool is_mark = tables.ReadVarint() == ToInteger(kCompleteTableKeyspace);
-    if (tables.ReadVarint() == table_id && is_mark) return true;
-  }
-  return false;
+  return !staged_list.empty() && HasMark(DecodeStagedChanges(staged_list).marked_tables, table_id);
 }
 
 ChangeList::ChangeList(WriteSet& write_set) : write_set_(write_set) {}
@@ -127,6 +152,11 @@ void ChangeList::AddReservedTable(KeyspaceId keyspace, uint32_t table_id) {
     reserved_tables_.emplace_back(keyspace, table_id);
 }
 
+bool ChangeList::HasReservedTable() const {
+  return std::ranges::any_of(
+      reserved_tables_, [](const auto& table) { return table.first != kCompleteTableKeyspace; });
+}
+
 void ChangeList::MarkTableAsComplete(uint32_t table_id) {
   AddReservedTable(kCompleteTableKeyspace, table_id);
 }
@@ -146,7 +176,8 @@ void ChangeList::RollbackToPosition(Position position) {
   position_ = position;
 }
 
-Result<std::string> ChangeList::Stage(uint64_t list_id, StatementWaiter& waiter) {
+Result<std::string> ChangeList::Stage(uint64_t list_id, GroupFormat format,
+                                      StatementWaiter& waiter) {
   if (HasSegments() && !open_segment_.empty()) RETURN_IF_ERROR(CloseSegment());
   const ChangeSegments segments{segments_.size(), list_id, position_.change_count,
                                 position_.size_bytes};
@@ -164,7 +195,7 @@ Result<std::string> ChangeList::Stage(uint64_t list_id, StatementWaiter& waiter)
 
   std::string history;
   if (HasSegments() || !catalog_undo_.empty()) {
-    AppendHeader(history, segments);
+    AppendHeader(history, segments, format);
     history += catalog_undo_;
   }
   std::string tables;
@@ -174,7 +205,7 @@ Result<std::string> ChangeList::Stage(uint64_t list_id, StatementWaiter& waiter)
   }
   std::string output;
   AppendLengthPrefixed(output, history);
-  AppendHeader(output, segments);
+  AppendHeader(output, segments, format);
   AppendLengthPrefixed(output, tables);
   output += open_segment_;
   return output;

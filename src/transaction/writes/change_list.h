@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/group_format.h"
 #include "base/status.h"
 #include "engine/keyspace.h"
 
@@ -23,6 +24,14 @@ enum class ChangeType : uint8_t {
   kDelete = 3,
   kTruncate = 4,  // `old_row` has the varint ids of the tables, and `new_row` pgoutput's options.
   kCatalog = 5,   // `new_row` is a mutation list of the definitions that later changes use.
+};
+
+// The values are stored in the place of a table id, and no table has one of them.
+enum class ChangeListFlag : uint8_t {
+  // The transaction has published a table whose changes an open prepare has not listed.
+  kPassesIncompletePrepare = 1,
+  kHasOrigin = 2,          // A subscription has applied the transaction.
+  kOmitsReservations = 3,  // They would have exceeded the size of a log record.
 };
 
 // Does not own its bytes.
@@ -48,7 +57,11 @@ struct ChangeSegments {
 
 // GroupRecord::change_list.
 struct LoggedChanges {
+  bool HasFlag(ChangeListFlag flag) const;
+
+  uint8_t version = 0;
   ChangeSegments segments;
+  std::string_view marked_tables;
   std::string_view inline_changes;  // They follow those of the segments.
 };
 Result<LoggedChanges> DecodeLoggedChanges(std::string_view bytes);
@@ -63,6 +76,14 @@ Result<ChangeHistory> DecodeChangeHistory(std::string_view value);
 // Adds the commit of a reservation to a result of ChangeList::Stage, if its table is published.
 void AppendReservedUpdate(std::string& staged_list, KeyspaceId keyspace, std::string_view old_row,
                           std::string_view new_row);
+
+// Removes the bytes of a result of ChangeList::Stage that follow `size_bytes`, which
+// AppendReservedUpdate has added, and sets kOmitsReservations.
+void OmitReservedUpdates(std::string& staged_list, size_t size_bytes);
+
+// Returns TransactionRecord::segment_change_count for a result of ChangeList::Stage, which can be
+// empty.
+uint64_t GetSegmentChangeCount(std::string_view staged_list);
 
 // Tests a result of ChangeList::Stage, which can be empty, for MarkTableAsComplete.
 bool IsTableComplete(std::string_view staged_list, uint32_t table_id);
@@ -83,15 +104,19 @@ class ChangeList {
   void AddReservedTable(KeyspaceId keyspace, uint32_t table_id);
   // Declares that the list has every change that the transaction has made to the table.
   void MarkTableAsComplete(uint32_t table_id);
+  // A rollback to a savepoint keeps the flag.
+  void SetFlag(ChangeListFlag flag) { MarkTableAsComplete(static_cast<uint32_t>(flag)); }
+  bool HasReservedTable() const;
   void SetCatalogUndo(std::string mutation_list) { catalog_undo_ = std::move(mutation_list); }
 
   Position GetPosition() const { return position_; }
   void RollbackToPosition(Position position);
 
   bool HasSegments() const { return !segments_.empty(); }
+  uint64_t GetSegmentSizeBytes() const { return HasSegments() ? position_.size_bytes : 0; }
   // Adds the segments to the write set, and returns TransactionRecord::change_list. `list_id` must
   // be unique if HasSegments.
-  Result<std::string> Stage(uint64_t list_id, StatementWaiter& waiter);
+  Result<std::string> Stage(uint64_t list_id, GroupFormat format, StatementWaiter& waiter);
 
  private:
   struct Segment {

@@ -20,8 +20,21 @@ bool IsStaged(const Transaction& transaction, const Mutation& mutation) {
   return mutation.type != kReservationWrite && !IsDropped(transaction, mutation.key);
 }
 
+// A concurrent index build cannot amend a large prepare, so the copies of its rows in segments do
+// not count, up to a bound.
+size_t GetLargeWriteThresholdBytes(const Transaction& transaction, bool is_prepare) {
+  constexpr size_t kSegmentToThresholdRatio = 4;
+  const size_t threshold_bytes =
+      transaction.GetConnection().GetNode().options.large_write_threshold_bytes;
+  const ChangeList* changes = transaction.FindChangeList();
+  if (!is_prepare || changes == nullptr) return threshold_bytes;
+  return threshold_bytes + std::min<size_t>(changes->GetSegmentSizeBytes(),
+                                            kSegmentToThresholdRatio * threshold_bytes);
+}
+
 // Streams a write set that can be larger than memory into `staged`.
-Status StageWritesWithCursor(Transaction& transaction, StatementWaiter& waiter) {
+Status StageWritesWithCursor(Transaction& transaction, StatementWaiter& waiter,
+                             size_t large_write_threshold_bytes) {
   StagedWrites& staged = transaction.GetBuffers().staged_writes;
   const TransactionNodeContext& node = transaction.GetConnection().GetNode();
   const PrimaryState& primary = transaction.GetConnection().GetPrimary();
@@ -31,7 +44,7 @@ Status StageWritesWithCursor(Transaction& transaction, StatementWaiter& waiter) 
   const bool needs_large_write =
       transaction.GetConnection().GetLocks().GetOwner().has_unlocked_writes &&
       !transaction.HasCatalogWrites();
-  const size_t threshold_bytes = needs_large_write ? 0 : node.options.large_write_threshold_bytes;
+  const size_t threshold_bytes = needs_large_write ? 0 : large_write_threshold_bytes;
   std::string chunk;
   std::string schema_mutations;  // Complete before the first chunk, because their keys are lower.
   // Each chunk is logged with the schema mutations, which must stay a small part of it.
@@ -81,12 +94,12 @@ Status StageWritesWithCursor(Transaction& transaction, StatementWaiter& waiter) 
   return uploader->Finish();
 }
 
-bool IsSmall(const Transaction& transaction) {
+bool IsSmall(const Transaction& transaction, size_t threshold_bytes) {
   const TransactionConnection& connection = transaction.GetConnection();
   const WriteSet& write_set = transaction.GetWriteSet();
   const LockOwner& owner = connection.GetLocks().GetOwner();
   return owner.compacted_lock_count == 0 && !owner.has_unlocked_writes && !write_set.HasSpilled() &&
-         write_set.GetSizeBytes() <= connection.GetNode().options.large_write_threshold_bytes;
+         write_set.GetSizeBytes() <= threshold_bytes;
 }
 
 // A reservation that an exclusive write has followed is part of that write's image.
@@ -106,7 +119,7 @@ Result<LogIndex> SequenceTransaction(Transaction& transaction, StatementWaiter& 
   TransactionNodeContext& node = transaction.GetConnection().GetNode();
   PrimaryState& primary = transaction.GetConnection().GetPrimary();
   StagedWrites& staged = transaction.GetBuffers().staged_writes;
-  RETURN_IF_ERROR(StageWrites(transaction, waiter));
+  RETURN_IF_ERROR(StageWrites(transaction, waiter, /*is_prepare=*/false));
   if (staged.large_write_id) FlushBeforeLargeCommit(node.commit_service, *staged.large_write_id);
   TransactionConnection& connection = transaction.GetConnection();
   LockOwner& owner = connection.GetLocks().GetOwner();
@@ -116,6 +129,7 @@ Result<LogIndex> SequenceTransaction(Transaction& transaction, StatementWaiter& 
                              .large_write_id = staged.large_write_id,
                              .sequenced_callback = sequenced_callback,
                              .change_list = staged.change_list,
+                             .segment_change_count = GetSegmentChangeCount(staged.change_list),
                              .commit_interval = commit_interval},
                             &owner.removals);
   };
@@ -130,7 +144,7 @@ Result<LogIndex> SequenceTransaction(Transaction& transaction, StatementWaiter& 
 
 }  // namespace
 
-Status StageWrites(Transaction& transaction, StatementWaiter& waiter) {
+Status StageWrites(Transaction& transaction, StatementWaiter& waiter, bool is_prepare) {
   const TransactionConnection& connection = transaction.GetConnection();
   const std::vector<KeyspaceId>& dropped_keyspaces = transaction.GetDroppedKeyspaces();
   StagedWrites& staged = transaction.GetBuffers().staged_writes;
@@ -138,10 +152,12 @@ Status StageWrites(Transaction& transaction, StatementWaiter& waiter) {
   if (ChangeList* changes = transaction.FindChangeList()) {
     ASSIGN_OR_RETURN(const uint64_t list_id,
                      changes->HasSegments() ? connection.GetPrimary().AllocateUniqueIds(1) : 0);
-    ASSIGN_OR_RETURN(staged.change_list, changes->Stage(list_id, waiter));
+    ASSIGN_OR_RETURN(staged.change_list,
+                     changes->Stage(list_id, connection.GetGroupFormat(), waiter));
   }
   transaction.GetWriteSet().SortMemoryTable();
-  if (IsSmall(transaction)) {
+  const size_t threshold_bytes = GetLargeWriteThresholdBytes(transaction, is_prepare);
+  if (IsSmall(transaction, threshold_bytes)) {
     transaction.GetWriteSet().ListMutations(staged.mutations);
     std::erase_if(staged.mutations,
                   [&](const Mutation& mutation) { return !IsStaged(transaction, mutation); });
@@ -150,7 +166,7 @@ Status StageWrites(Transaction& transaction, StatementWaiter& waiter) {
   } else {
     // No pending version is installed, so cached versions must be hidden by compact locks.
     connection.GetPrimary().rows.CompactLocks(connection.GetLocks().GetOwner());
-    RETURN_IF_ERROR(StageWritesWithCursor(transaction, waiter));
+    RETURN_IF_ERROR(StageWritesWithCursor(transaction, waiter, threshold_bytes));
   }
   if (const auto id = transaction.GetId())
     AppendCommitOutcome(connection, *id, staged.mutation_list);

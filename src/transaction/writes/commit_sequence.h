@@ -19,7 +19,7 @@ Status CommitWrites(Transaction& transaction, const StatementOptions& options,
 
 // Fills the staged_writes of the transaction's buffers, and keeps only the reservations that its
 // commit writes.
-Status StageWrites(Transaction& transaction, StatementWaiter& waiter);
+Status StageWrites(Transaction& transaction, StatementWaiter& waiter, bool is_prepare);
 // Call if no record that names the staged writes was sequenced.
 void AbortStagedWrites(Transaction& transaction);
 void FlushBeforeLargeCommit(CommitService& commit_service, LargeWriteId id);

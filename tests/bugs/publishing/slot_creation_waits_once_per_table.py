@@ -1,4 +1,4 @@
-# flags: open long race
+# flags: long
 """Under load, the creation of a slot takes seconds with a few thousand published partitions, although no transaction
 has written one, and it ignores statement_timeout meanwhile. A PostgreSQL subscriber creates one slot for each table,
 so the time of its initial copy grows with the square of their number.

@@ -1,4 +1,4 @@
-# flags: open
+# flags: long
 """Different transactions of one stream have the same id in their Begin messages, about 4,096 commits apart.
 
 A consumer that groups or deduplicates changes by that id (Debezium's source.txId) merges or drops transactions. The

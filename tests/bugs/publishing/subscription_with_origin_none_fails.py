@@ -1,4 +1,4 @@
-# flags: open postgresql18
+# flags: postgresql18
 """CREATE SUBSCRIPTION ... WITH (origin = none) of PostgreSQL 18 fails against TallyDB. It works against PostgreSQL 15.
 
 Promise: S141 (PostgreSQL's subscriptions consume pgoutput).

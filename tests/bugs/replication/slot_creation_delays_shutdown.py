@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """A replica that stops waits until its session's slot creation has timed out behind a prepared writer.
 
 Cause: PublicationGroupAccess::ForwardSlotRequest cannot be interrupted, because the primary would still create the slot.

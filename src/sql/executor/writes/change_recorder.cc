@@ -5,6 +5,7 @@
 #include "sql/catalog/transaction_catalog.h"
 #include "sql/deparser/dependencies.h"
 #include "transaction/locks/connection_locks.h"
+#include "transaction/primary_state.h"
 #include "transaction/writes/write_set.h"
 
 namespace tallydb::sql {
@@ -12,6 +13,31 @@ namespace {
 
 ChangeList& GetChangeList(const StatementScope& statement) {
   return statement.GetConnection().GetTransaction().GetChangeList();
+}
+
+// The lock lasts until the new catalog is published, so call this before reading its version.
+bool HasPublicationBarrier(const TransactionConnection& connection) {
+  return connection.IsOnPrimary() &&
+         connection.GetPrimary().tables.HasClaim(kPublicationBarrierLockId);
+}
+
+// Call with the table's lock, before a write of a table that the statement's catalog does not
+// publish. Returns whether the write must be listed, and otherwise records its omission.
+Result<bool> CheckNewPublications(const ExecutionEnvironment& environment, const Table& table) {
+  TransactionConnection& connection = environment.statement->GetConnection();
+  if (IsPublishable(table) && HasPublicationBarrier(connection)) return true;
+  Transaction& transaction = connection.GetTransaction();
+  if (connection.GetLatestCatalogVersion() != transaction.GetInitialCatalogVersion()) {
+    ASSIGN_OR_RETURN(const CatalogVersion latest, environment.catalog->ReadLatestVersion());
+    if (IsPublished(*latest.catalog, table)) return true;
+  }
+  transaction.AddUnlistedWrite(table.id);
+  return false;
+}
+
+Result<bool> ShouldListTable(const ExecutionEnvironment& environment, const Table& table) {
+  if (IsPublished(*environment.catalog->Get(), table)) return true;
+  return CheckNewPublications(environment, table);
 }
 
 // A consumer must be able to find the row of a kUpdate or kDelete.
@@ -84,6 +110,17 @@ Status RecordAbsorbedReservation(StatementScope& statement, ObjectId table_id,
 
 }  // namespace
 
+Result<bool> ChangeRecorder::ShouldListChange() {
+  if (is_published_) return true;
+  const TransactionConnection& connection = execution_.GetStatement().GetConnection();
+  const bool has_barrier = HasPublicationBarrier(connection);
+  const std::pair state(connection.GetTransactionNumber(), connection.GetLatestCatalogVersion());
+  if (!has_barrier && state == unlisted_state_) return false;
+  ASSIGN_OR_RETURN(const bool is_listed, CheckNewPublications(execution_.GetEnvironment(), table_));
+  if (!is_listed) unlisted_state_ = state;
+  return is_listed;
+}
+
 Status ChangeRecorder::BeginChange(ChangeType type) {
   TransactionCatalog& catalog = *execution_.GetEnvironment().catalog;
   if (type != ChangeType::kInsert && type != checked_type_) {
@@ -93,8 +130,10 @@ Status ChangeRecorder::BeginChange(ChangeType type) {
   return catalog.ListChangedDefinitions();
 }
 
-Status ChangeRecorder::AddWrite(ChangeType type, std::string_view key, RowView old_row,
-                                RowView new_row) {
+Status ChangeRecorder::RecordWrite(ChangeType type, std::string_view key, RowView old_row,
+                                   RowView new_row) {
+  ASSIGN_OR_RETURN(const bool is_listed, ShouldListChange());
+  if (!is_listed) return {};
   StatementScope& statement = execution_.GetStatement();
   RETURN_IF_ERROR(BeginChange(type));
   if (type != ChangeType::kInsert)
@@ -108,7 +147,9 @@ Status ChangeRecorder::AddWrite(ChangeType type, std::string_view key, RowView o
       {type, table_.id, bytes.substr(0, old_size_bytes), bytes.substr(old_size_bytes)});
 }
 
-Status ChangeRecorder::AddReservation() {
+Status ChangeRecorder::RecordReservation() {
+  ASSIGN_OR_RETURN(const bool is_listed, ShouldListChange());
+  if (!is_listed) return {};
   GetChangeList(execution_.GetStatement()).AddReservedTable(table_.keyspace, table_.id);
   return BeginChange(ChangeType::kUpdate);
 }
@@ -124,8 +165,8 @@ Status ConvertReservationsToWrites(const ExecutionEnvironment& environment,
       ASSIGN_OR_RETURN(const LockedRowState state,
                        statement.GetRowLocker().LockRow(key, {.expects_row = true}, row));
       if (!HasValue(state)) continue;  // The transaction has deleted it.
-      if (IsPublished(*catalog, *table))
-        RETURN_IF_ERROR(RecordAbsorbedReservation(statement, id, key));
+      ASSIGN_OR_RETURN(const bool is_listed, ShouldListTable(environment, *table));
+      if (is_listed) RETURN_IF_ERROR(RecordAbsorbedReservation(statement, id, key));
       RETURN_IF_ERROR(statement.Put(key, row));
     }
   }
@@ -133,10 +174,11 @@ Status ConvertReservationsToWrites(const ExecutionEnvironment& environment,
 }
 
 Status RecordOwnReservations(const ExecutionEnvironment& environment, const Table& table) {
-  if (!IsPublished(*environment.catalog->Get(), table)) return {};
   StatementScope& statement = *environment.statement;
-  for (const std::string& key : ListReservedKeys(statement, table))
-    RETURN_IF_ERROR(RecordAbsorbedReservation(statement, table.id, key));
+  for (const std::string& key : ListReservedKeys(statement, table)) {
+    ASSIGN_OR_RETURN(const bool is_listed, ShouldListTable(environment, table));
+    if (is_listed) RETURN_IF_ERROR(RecordAbsorbedReservation(statement, table.id, key));
+  }
   return {};
 }
 
@@ -148,7 +190,8 @@ Status RecordTruncation(const ExecutionEnvironment& environment,
   for (const ObjectId id : table_ids) {
     const Table& table = *catalog->FindTable(id);
     RETURN_IF_ERROR(RecordOwnReservations(environment, table));
-    if (IsPublished(*catalog, table)) AppendVarint(published_ids, id);
+    ASSIGN_OR_RETURN(const bool is_listed, ShouldListTable(environment, table));
+    if (is_listed) AppendVarint(published_ids, id);
   }
   if (published_ids.empty()) return {};
   RETURN_IF_ERROR(environment.catalog->ListChangedDefinitions());

@@ -6,27 +6,32 @@
 
 namespace tallydb::sql {
 
-// Adds the writes of one table to the change list of the transaction, if the table is published.
+// The OID of pg_publication. A transaction that adds tables to a publication holds a strong lock on
+// it, which conflicts with no other, and during which the writes of all permanent tables are
+// listed.
+inline constexpr ObjectId kPublicationBarrierLockId = 6104;
+
+// Adds the writes of one table to the change list of the transaction, if the table is published or
+// can be published before the commit. Each write requires its table lock.
 class ChangeRecorder {
  public:
   ChangeRecorder(Execution& execution, const WriteRules& rules)
       : execution_(execution), table_(*rules.table), is_published_(rules.is_published) {}
 
   // Call before the write of the row `key`. `old_row` is empty for kInsert, `new_row` for kDelete.
-  Status RecordWrite(ChangeType type, std::string_view key, RowView old_row, RowView new_row) {
-    return is_published_ ? AddWrite(type, key, old_row, new_row) : Status();
-  }
+  Status RecordWrite(ChangeType type, std::string_view key, RowView old_row, RowView new_row);
   // Call before a reservation, which the commit lists.
-  Status RecordReservation() { return is_published_ ? AddReservation() : Status(); }
+  Status RecordReservation();
 
  private:
-  Status AddWrite(ChangeType type, std::string_view key, RowView old_row, RowView new_row);
-  Status AddReservation();
+  Result<bool> ShouldListChange();
   Status BeginChange(ChangeType type);
 
   Execution& execution_;
   const Table& table_;
   const bool is_published_;
+  // The transaction number and catalog version for which the table is known to be unlisted.
+  std::pair<uint64_t, LogIndex> unlisted_state_;
   ChangeType checked_type_ = ChangeType::kInsert;  // The replica identity suffices for it.
 };
 
