@@ -21,6 +21,7 @@
 #include "base/interrupt_scope.h"
 #include "base/prefetch_list.h"
 #include "base/stack_usage.h"
+#include "base/statement_admission.h"
 #include "base/wait_event.h"
 
 #ifdef __SANITIZE_ADDRESS__
@@ -83,7 +84,8 @@ class Fiber {
     EnableThreadMemoryCounters();
     // Stacks at equal offsets would compete for the same cache sets.
     thread_local size_t fiber_count = 0;
-    const size_t size_bytes = kFiberStackSizeBytes - (fiber_count++ % 61) * 1088;
+    stack_offset_bytes_ = (fiber_count++ % 61) * 1088;
+    const size_t size_bytes = kFiberStackSizeBytes - stack_offset_bytes_;
     context_ = context::make_fcontext(stack_ + size_bytes, size_bytes, &RunBodies);
     deep_stack_end_ = stack_ + (size_bytes - kUsualStackDepthBytes) / getpagesize() * getpagesize();
 #ifdef __SANITIZE_THREAD__
@@ -140,6 +142,11 @@ class Fiber {
   void Suspend() {
     std::atomic<WaitEvent>* const wait_event = std::exchange(current_wait_event, nullptr);
     const FiberInterruptState interrupt_state = std::exchange(fiber_interrupt_state, {});
+    StatementAdmission* const admission = std::exchange(current_statement_admission, nullptr);
+    if (admission != nullptr) {
+      admission->RecordSuspension(stack_ + kFiberStackSizeBytes - stack_offset_bytes_ -
+                                  static_cast<const char*>(__builtin_frame_address(0)));
+    }
 #ifdef __SANITIZE_THREAD__
     __tsan_switch_to_fiber(sanitizer_caller_, 0);
 #endif
@@ -149,7 +156,12 @@ class Fiber {
     EnterStack(context::jump_fcontext(context_, nullptr));
     current_wait_event = wait_event;
     fiber_interrupt_state = interrupt_state;
+    current_statement_admission = admission;
+    if (admission != nullptr) admission->RecordResumption();
   }
+
+  // The pages are released at the next suspension, when the lowest used address is known.
+  void RequestStackRelease() { is_stack_release_requested_ = true; }
 
   bool HasTimeSliceExpired() {
     const MonotonicTime now = scheduler_->GetMonotonicTime();
@@ -178,6 +190,8 @@ class Fiber {
 
   FiberScheduler* scheduler_ = nullptr;
   char* stack_ = nullptr;
+  size_t stack_offset_bytes_ = 0;  // The unused bytes at the top.
+  bool is_stack_release_requested_ = false;
   const char* deep_stack_end_ = nullptr;
   context::fcontext_t context_ = nullptr;  // Of whichever side is not running.
   Task body_;
@@ -279,10 +293,14 @@ void Fiber::Resume() {
   deep_stack_bytes_ = thread_memory_counters.deep_stack_bytes;
   RecordResidentDeepBytes(deep_stack_bytes_);
   // context_ is the lowest address that the suspended fiber uses.
-  if (resident_deep_bytes_ > 0 && context_ >= deep_stack_end_ &&
-      (total_deep_stack_bytes > deep_stack_limit_bytes ||
-       (!body_ && resident_deep_bytes_ > kMaximumRetainedDeepStackBytes))) [[unlikely]] {
-    madvise(stack_, GetDeepStackEnd() - stack_, MADV_DONTNEED);
+  const bool releases_all_pages = std::exchange(is_stack_release_requested_, false);
+  if ((releases_all_pages ||
+       (resident_deep_bytes_ > 0 &&
+        (total_deep_stack_bytes > deep_stack_limit_bytes ||
+         (!body_ && resident_deep_bytes_ > kMaximumRetainedDeepStackBytes)))) &&
+      context_ >= deep_stack_end_) [[unlikely]] {
+    const char* const end = releases_all_pages ? static_cast<char*>(context_) : deep_stack_end_;
+    madvise(stack_, (end - stack_) / getpagesize() * getpagesize(), MADV_DONTNEED);
     total_deep_stack_bytes -= std::exchange(resident_deep_bytes_, 0);
     deep_stack_bytes_ = 0;
   }
@@ -322,6 +340,10 @@ size_t GetFreeStackSizeBytes() {
 
 void MeasureDeepStackUsage() {
   if (current_fiber) current_fiber->MeasureResidentDeepBytes();
+}
+
+void ReleaseUnusedStackPages() {
+  if (current_fiber) current_fiber->RequestStackRelease();
 }
 
 void SetDeepStackLimit(int64_t limit_bytes) { deep_stack_limit_bytes = limit_bytes; }

@@ -67,16 +67,9 @@ Status MemoryAccount::WaitForMemory(absl::FunctionRef<bool()> is_exempt, SleepFu
     const uint64_t count = governor.exhaustion_count_;
     if (count > initial_count && (governor.refused_exhaustion_count_.exchange(count) != count ||
                                   count > initial_count + kMaximumExhaustionCount)) {
-      ++governor.refusal_count_;
-      return MakeError(StatusCode::kOutOfMemory,
-                       "out of memory: the node uses {} MiB after evicting its caches, and its "
-                       "budget is {} MiB",
-                       governor.usage_bytes_ >> 20, governor.budget_bytes_ >> 20)
-          .WithDetail(fmt::format("This transaction holds {} KiB, and all open ones {} KiB.",
-                                  charged_bytes_ >> 10, governor.charged_bytes_ >> 10))
-          .WithHint(
-              "Retry later, use smaller transactions, close cursors and prepared statements, or "
-              "raise memory_budget_mb.");
+      return governor.RecordRefusal().WithDetail(
+          fmt::format("This transaction holds {} KiB, and all open ones {} KiB.",
+                      charged_bytes_ >> 10, governor.charged_bytes_ >> 10));
     }
     governor.RequestAdjustment();
     RETURN_IF_ERROR(sleep(kMemoryPollInterval));

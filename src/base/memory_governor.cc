@@ -59,6 +59,21 @@ size_t MemoryGovernor::ScaleThreadCacheSize(size_t size_bytes) {
                   static_cast<size_t>(static_cast<double>(size_bytes) * thread_cache_fraction));
 }
 
+bool MemoryGovernor::IsExhausted(int64_t excess_bytes) const {
+  return usage_bytes_ > limit_bytes_ + excess_bytes && cache_fraction_ <= kMinimumCacheFraction;
+}
+
+Status MemoryGovernor::RecordRefusal() {
+  ++refusal_count_;
+  return MakeError(StatusCode::kOutOfMemory,
+                   "out of memory: the node uses {} MiB after evicting its caches, and its budget "
+                   "is {} MiB",
+                   usage_bytes_ >> 20, budget_bytes_ >> 20)
+      .WithHint(
+          "Retry later, use smaller transactions, close cursors and prepared statements, or raise "
+          "memory_budget_mb.");
+}
+
 void MemoryGovernor::RecordGrowth(int64_t size_bytes) {
   if (unmeasured_growth_bytes_.fetch_add(size_bytes) + size_bytes < 1 << 20) return;
   unmeasured_growth_bytes_ = 0;

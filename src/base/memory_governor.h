@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "base/executor.h"
+#include "base/status.h"
 
 namespace tallydb {
 
@@ -32,16 +33,26 @@ class MemoryGovernor {
 
   // True if a client that has a more compact form of its state should change to it.
   bool ShouldSpill() const {
-    return IsAboveLimit() ||
-           (charged_bytes_ > guaranteed_bytes_ && usage_bytes_ > budget_bytes_ / 4 * 3);
+    return IsAboveLimit() || (charged_bytes_ > guaranteed_bytes_ && IsMemoryScarce());
   }
+
+  // Divides the share of suspended statements. Call it before any statement runs.
+  void SetEventLoopCount(int64_t count) { loop_statement_share_bytes_ = budget_bytes_ / 8 / count; }
 
   double GetCacheFraction() const { return cache_fraction_; }
   uint64_t GetRefusalCount() const { return refusal_count_; }
 
  private:
   friend class MemoryAccount;
+  friend class StatementAdmission;
 
+  int64_t GetLoopStatementShareBytes() const { return loop_statement_share_bytes_; }
+  bool IsMemoryScarce() const { return usage_bytes_ > budget_bytes_ / 4 * 3; }
+  bool IsAboveTarget() const { return usage_bytes_ > target_bytes_; }
+  // True if nothing is left to evict, and the usage exceeds the limit by `excess_bytes`.
+  bool IsExhausted(int64_t excess_bytes) const;
+  // Returns the error for the client.
+  Status RecordRefusal();
   bool IsAboveLimit() const { return usage_bytes_ > limit_bytes_; }
   // Measures again after each MiB of growth, because a client can allocate faster than the timer.
   void RecordGrowth(int64_t size_bytes);
@@ -55,6 +66,7 @@ class MemoryGovernor {
   const int64_t limit_bytes_;
   // Open transactions together can hold this much, whatever else has taken the memory.
   const int64_t guaranteed_bytes_;
+  int64_t loop_statement_share_bytes_ = budget_bytes_ / 8;
   const std::function<int64_t()> measure_usage_bytes_;
 
   std::mutex mutex_;  // Guards caches_.

@@ -11,6 +11,9 @@ size_t GetFreeStackSizeBytes();
 // Counts the stack pages that a recursion without IsStackNearlyFull has made resident.
 void MeasureDeepStackUsage();
 
+// At its next suspension, the calling fiber returns the stack pages below its frames to the kernel.
+void ReleaseUnusedStackPages();
+
 // Limits the pages beyond the usual depth that all fibers keep for reuse. The default is unlimited.
 void SetDeepStackLimit(int64_t limit_bytes);
 

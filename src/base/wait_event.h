@@ -18,6 +18,7 @@ enum class WaitEvent : uint8_t {
   kRestorePoint,
   kLogApply,
   kSleep,
+  kStatementAdmission,
 };
 
 // Receives the waits of the running fiber, which keeps it across suspensions. Can be null.

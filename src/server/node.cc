@@ -236,6 +236,7 @@ class ServerNode final : public Node {
     const auto budget_bytes = static_cast<int64_t>(options.governor_budget_bytes);
     memory_governor_ = std::make_unique<MemoryGovernor>(
         budget_bytes, [budget_bytes] { return MeasureBudgetedMemoryBytes(budget_bytes); });
+    memory_governor_->SetEventLoopCount(static_cast<int64_t>(options.wire.event_loop_count));
     options.engine.memory_governor = options.transaction.memory_governor = memory_governor_.get();
     const auto resize_statement_caches = [budget_bytes](double fraction) {
       sql::ThreadStatementCache::SetTotalLimit(

@@ -13,7 +13,8 @@ TransactionConnection::TransactionConnection(TransactionManager& manager,
     : manager_(manager),
       node_(manager.GetNodeContext()),
       shared_(std::make_shared<SharedConnection>(connection_id)),
-      memory_account_(node_.options.memory_governor) {
+      memory_account_(node_.options.memory_governor),
+      statement_admission_(node_.options.memory_governor, shared_->GetWaiter()) {
   node_.connections.AddConnection(shared_);
 }
 
@@ -161,6 +162,8 @@ GroupFormat TransactionConnection::GetGroupFormat() const {
 void TransactionConnection::Interrupt(Status error) { shared_->Interrupt(std::move(error)); }
 
 void TransactionConnection::ClearInterrupt() { std::ignore = shared_->TakeInterrupt(); }
+
+bool TransactionConnection::HoldsAnyLock() const { return locks_ && locks_->HoldsAnyLock(); }
 
 bool TransactionConnection::HoldsContendedLock() const {
   return locks_ && locks_->HoldsContendedLock();

@@ -7,6 +7,7 @@
 
 #include "base/memory_account.h"
 #include "base/prefetch_list.h"
+#include "base/statement_admission.h"
 #include "transaction/barrier/reply_barrier.h"
 #include "transaction/generated_uuids.h"
 #include "transaction/key_prefetcher.h"
@@ -35,6 +36,7 @@ class TransactionConnection {
   TransactionManager& GetManager() const { return manager_; }
   ReplyBarrier& GetReplyBarrier() { return reply_barrier_; }
   MemoryAccount& GetMemoryAccount() { return memory_account_; }
+  StatementAdmission& GetStatementAdmission() { return statement_admission_; }
 
   bool IsOnPrimary() const { return primary_ != nullptr; }
   // As IsOnPrimary, but between transactions it first attaches to a primary as BeginTransaction
@@ -80,6 +82,8 @@ class TransactionConnection {
   // Discards an interrupt that arrived while the connection was idle.
   void ClearInterrupt();
 
+  // True if the transaction or the session holds a lock or a reservation.
+  bool HoldsAnyLock() const;
   // True if the transaction holds a row lock that others were waiting for when it was granted.
   bool HoldsContendedLock() const;
   // Returns false if the session does not hold the lock.
@@ -145,6 +149,7 @@ class TransactionConnection {
   std::shared_ptr<PrimaryState> primary_;  // Never replaced.
   ReplyBarrier reply_barrier_;
   MemoryAccount memory_account_;
+  StatementAdmission statement_admission_;
   std::unique_ptr<ConnectionLocks> locks_;       // Set with primary_.
   std::unique_ptr<TransactionBuffers> buffers_;  // Set with transaction_.
   std::optional<Transaction> transaction_;

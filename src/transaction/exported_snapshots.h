@@ -18,7 +18,7 @@ struct ExportedSnapshot {
   Epoch epoch{};  // TransactionConnection::GetEpoch of the exporter.
 };
 
-// The exported snapshots of one node. Thread-safe.
+// The exported snapshots of one node. It must outlive them. Thread-safe.
 class ExportedSnapshots {
  public:
   std::shared_ptr<const ExportedSnapshot> AddSnapshot(const TransactionConnection& exporter,
@@ -29,7 +29,6 @@ class ExportedSnapshots {
  private:
   std::mutex mutex_;
   std::map<std::string, std::weak_ptr<const ExportedSnapshot>> snapshots_by_name_;
-  size_t cleanup_threshold_ = 0;  // The size at which expired elements are erased.
   uint64_t export_count_ = 0;
 };
 

@@ -67,7 +67,7 @@ PrimaryState::PrimaryState(CommitService& commit_service, const Clock& clock, Ep
       epoch(epoch),
       publications(published_index),
       rows(publications, clock, row_cache_size_bytes),
-      validator(publications),
+      validator(publications, std::max<size_t>(row_cache_size_bytes / 4, 16 << 20)),
       last_sequenced_index(published_index) {}
 
 PrimaryState::~PrimaryState() {

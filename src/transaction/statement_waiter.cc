@@ -2,6 +2,7 @@
 
 #include "base/wait_event.h"
 #include "transaction/connection.h"
+#include "transaction/locks/connection_locks.h"
 #include "transaction/node_context.h"
 
 namespace tallydb {
@@ -25,6 +26,24 @@ Status StatementWaiter::PollInterrupts() {
     SleepFor(duration);
     return check_not_canceled();
   });
+}
+
+Status StatementWaiter::AdmitStatement(std::string_view text, bool is_superuser) {
+  TransactionNodeContext& node = connection_.GetNode();
+  const MonotonicTime timeout_time = GetLockTimeoutTime(*this, node.clock.GetMonotonicTime());
+  const auto wait = [&](absl::FunctionRef<bool()> is_done, MonotonicTime end_time) -> Status {
+    const WaitEventScope wait_event(WaitEvent::kStatementAdmission);
+    RETURN_IF_ERROR(WaitUntil(is_done, std::min(end_time, timeout_time)));
+    if (node.clock.GetMonotonicTime() < timeout_time) return {};
+    return ReportLockTimeout(node).WithDetail(
+        "The statement has waited for the memory that other waiting statements hold.");
+  };
+  return connection_.GetStatementAdmission().Admit({text, is_superuser, connection_.HoldsAnyLock()},
+                                                   wait);
+}
+
+Status StatementWaiter::AdmitLongWait() {
+  return connection_.GetStatementAdmission().AdmitLongWait();
 }
 
 Status StatementWaiter::AdmitMemoryGrowth() {

@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
+#include <string_view>
 
 #include "base/fiber_memory.h"
 #include "base/ids.h"
@@ -37,6 +38,10 @@ class StatementWaiter {
   Status WaitForIndex(LogIndex index);
   Status Sleep(Duration duration);
 
+  // See StatementAdmission::Admit. The lock timeout also ends this wait.
+  Status AdmitStatement(std::string_view text, bool is_superuser);
+  // See StatementAdmission::AdmitLongWait.
+  Status AdmitLongWait();
   // See MemoryAccount. CheckInterrupts includes AdmitMemoryGrowth.
   Status AdmitMemoryGrowth();
   Status AdmitRetainedObject(size_t held_count);

@@ -151,6 +151,7 @@ class ProtocolSession final : public Session, private InterruptSource {
   }
 
   void DropTemporaryObjects() override {
+    GetStatementAdmission().EndStatement();  // The client can have left before its Sync.
     context_->GetNode().replication_slots.DropTemporarySlots(context_->GetTransactionConnection());
     if (!context_->GetTransactionCatalog().GetTemporarySchema().is_committed) return;
     RollbackTransaction(*context_, runner_.GetPortals());
@@ -160,7 +161,8 @@ class ProtocolSession final : public Session, private InterruptSource {
   void AbortTransaction() override { runner_.AbortTransaction(); }
 
   TransactionStatus FinishCommandCycle() override {
-    is_in_command_cycle_ = false;
+    is_in_command_cycle_ = is_execution_admitted_ = false;
+    GetStatementAdmission().EndStatement();
     confirmed_commit_index_ = context_->GetTransactionConnection().GetOwnCommitIndex();
     CompleteCommand();
     context_->GetActivity().ReportIdle();
@@ -259,6 +261,7 @@ class ProtocolSession final : public Session, private InterruptSource {
     context_->BeginMessage();
     GetMemoryAccount().StartMeasuring();
     current_wait_event = &context_->GetActivity().GetWaitEvent();
+    current_statement_admission = &GetStatementAdmission();
     fiber_interrupt_state.source = this;
     Status status = handle();
     fiber_interrupt_state.source = nullptr;
@@ -266,6 +269,7 @@ class ProtocolSession final : public Session, private InterruptSource {
       context_->GetActivity().ReportFailure(status);
       runner_.AbortTransaction();
     }
+    current_statement_admission = nullptr;
     current_wait_event = nullptr;
     GetMemoryAccount().StopMeasuring();
     return status;
@@ -294,6 +298,9 @@ class ProtocolSession final : public Session, private InterruptSource {
 
   MemoryAccount& GetMemoryAccount() {
     return context_->GetTransactionConnection().GetMemoryAccount();
+  }
+  StatementAdmission& GetStatementAdmission() {
+    return context_->GetTransactionConnection().GetStatementAdmission();
   }
   ReplyBarrier& GetReplyBarrier() { return context_->GetTransactionConnection().GetReplyBarrier(); }
 
@@ -326,6 +333,8 @@ class ProtocolSession final : public Session, private InterruptSource {
       return BindParameters(request, types, portal);
     }
     context_->GetActivity().ReportActive(statement.GetParsed());
+    RETURN_IF_ERROR(context_->AdmitStatement(*statement.GetParsed()));
+    is_execution_admitted_ = true;
     if (!request.is_executed_next && !IsResumable(*statement.GetPlan())) {
       RETURN_IF_ERROR(statement.Analyze(*context_));
       return BindParameters(request, statement.GetParameterTypes(), portal);
@@ -435,6 +444,8 @@ class ProtocolSession final : public Session, private InterruptSource {
     if (parsed && (portal.is_cursor || !portal.query.IsExecuting()))
       context_->GetActivity().ReportActive(parsed);
     if (parsed) context_->GetAudit().RecordStatement(*parsed);
+    if (!std::exchange(is_execution_admitted_, false) && parsed)
+      RETURN_IF_ERROR(context_->AdmitStatement(*parsed));
     return portal.Run([&]() -> Status {
       const bool is_first_execution = portal.state == Portal::State::kReady;
       RETURN_IF_ERROR(runner_.Start(portal));
@@ -458,7 +469,8 @@ class ProtocolSession final : public Session, private InterruptSource {
   SimpleQueryRunner simple_query_runner_;
   const std::unique_ptr<ReplicationSession> replication_;  // Null without replication=database.
   bool is_in_command_cycle_ = false;
-  LogIndex confirmed_commit_index_{};  // At the last ReadyForQuery.
+  bool is_execution_admitted_ = false;  // The admission of the last Bind covers the next Execute.
+  LogIndex confirmed_commit_index_{};   // At the last ReadyForQuery.
 };
 
 }  // namespace

@@ -131,6 +131,7 @@ Status SimpleQueryRunner::RunItem(Item& item, bool is_last) {
   RETURN_IF_ERROR(runner_.CheckStatementIsAllowed(item.parsed.get()));
   context_.GetActivity().ReportActive(item.parsed);
   context_.GetAudit().RecordStatement(*item.parsed);
+  RETURN_IF_ERROR(context_.AdmitStatement(*item.parsed));
   ASSIGN_OR_RETURN(const auto portal, runner_.GetPortals().Open("", statement_));
   statement_->Reset(item.parsed);
   uint64_t row_count = 0;

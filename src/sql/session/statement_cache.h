@@ -25,6 +25,8 @@ class ParsedStatement {
 
   const std::shared_ptr<const ParseTree>& GetTree() const { return tree_; }
   const ParseNode& GetNode() const { return node_; }
+  // The statements of a simple query have parameters in place of their literals.
+  std::string_view GetText() const { return text_; }
   // True for the statements that the planner compiles; the others are utility statements.
   bool IsQuery() const { return is_query_; }
   const std::vector<Type>& GetDeclaredTypes() const { return declared_types_; }

@@ -50,7 +50,8 @@ constexpr WaitEventName kWaitEventNames[] = {{},
                                              {"IPC", "CommitThrottle"},
                                              {"IPC", "RestorePoint"},
                                              {"IPC", "LogApply"},
-                                             {"Timeout", "PgSleep"}};
+                                             {"Timeout", "PgSleep"},
+                                             {"IPC", "StatementAdmission"}};
 
 WaitEventName GetLockWaitName(std::string_view key) {
   if (key.size() < kKeyspacePrefixSizeBytes) return {"Lock", "object"};

@@ -12,6 +12,11 @@ constexpr size_t kMaximumRecordedKeyCount = 1 << 16;
 // Debian's Abseil has its own string_view type.
 absl::string_view ToAbseilView(std::string_view text) { return {text.data(), text.size()}; }
 
+size_t EstimateRecordedKeySizeBytes(const std::string& key) {
+  constexpr size_t kEntrySizeBytes = 80;
+  return kEntrySizeBytes + key.size();
+}
+
 Status MakeDependencyError(std::string detail) {
   return MakeError(StatusCode::kSerializationFailure,
                    "could not serialize access due to read/write dependencies among transactions")
@@ -171,33 +176,56 @@ bool SerializableValidator::HasWriteAfter(const KeySet& reads, LogIndex snapshot
 }
 
 void SerializableValidator::RecordWrites(const KeySet& writes, LogIndex index) {
-  for (const std::string& key : writes.GetKeys()) key_write_indexes_[key] = index;
+  for (const std::string& key : writes.GetKeys()) {
+    if (key_write_indexes_.insert_or_assign(key, index).second)
+      history_size_bytes_ += EstimateRecordedKeySizeBytes(key);
+  }
   // The ranges of a write set are runs of whole keyspaces.
   for (const auto& [begin, end] : writes.GetRanges()) {
     for (uint32_t id = ToInteger(GetKeyspace(begin)); MakeKey(KeyspaceId{id}) < end; ++id) {
       keyspace_write_indexes_[KeyspaceId{id}] = index;
     }
   }
-  if (key_write_indexes_.size() + keyspace_write_indexes_.size() > prune_threshold_) PruneWrites();
+  if (key_write_indexes_.size() + keyspace_write_indexes_.size() > prune_threshold_ ||
+      history_size_bytes_ > maximum_history_size_bytes_)
+    PruneWrites(index);
 }
 
-void SerializableValidator::PruneWrites() {
-  const LogIndex published_index = publications_.GetPublishedIndex();
-  const LogIndex oldest_index =
-      reader_indexes_.empty() ? published_index : *reader_indexes_.begin();
-  const auto is_obsolete = [&](const auto& write) { return write.second <= oldest_index; };
-  absl::erase_if(key_write_indexes_, is_obsolete);
-  absl::erase_if(keyspace_write_indexes_, is_obsolete);
-  if (key_write_indexes_.size() > kMaximumRecordedKeyCount) {
-    // A long reader retains too much. Only readers older than `middle_index` lose precision.
-    const LogIndex middle_index = oldest_index + (published_index - oldest_index) * 3 / 4;
-    for (const auto& [key, write_index] : key_write_indexes_) {
-      if (write_index > middle_index) continue;
+void SerializableValidator::CoarsenWrites(LogIndex obsolete_index, LogIndex end_index) {
+  absl::erase_if(key_write_indexes_, [&](const auto& write) ABSL_NO_THREAD_SAFETY_ANALYSIS {
+    const auto& [key, write_index] = write;
+    if (write_index > end_index) return false;
+    if (write_index > obsolete_index) {
       LogIndex& keyspace_index = keyspace_write_indexes_[GetKeyspace(key)];
       keyspace_index = std::max(keyspace_index, write_index);
     }
-    absl::erase_if(key_write_indexes_,
-                   [&](const auto& write) { return write.second <= middle_index; });
+    history_size_bytes_ -= EstimateRecordedKeySizeBytes(key);
+    return true;
+  });
+}
+
+void SerializableValidator::PruneWrites(LogIndex last_index) {
+  const LogIndex published_index = publications_.GetPublishedIndex();
+  const LogIndex oldest_index =
+      reader_indexes_.empty() ? published_index : *reader_indexes_.begin();
+  absl::erase_if(keyspace_write_indexes_,
+                 [&](const auto& write) { return write.second <= oldest_index; });
+  CoarsenWrites(oldest_index, oldest_index);
+  // A long reader retains too much. Only readers older than `end_index` lose precision.
+  LogIndex end_index = oldest_index;
+  if (key_write_indexes_.size() > kMaximumRecordedKeyCount) {
+    end_index = oldest_index + (published_index - oldest_index) * 3 / 4;
+    CoarsenWrites(oldest_index, end_index);
+  }
+  if (history_size_bytes_ > maximum_history_size_bytes_ / 2) {
+    // The interval since the oldest reader can be much longer than that of the remaining keys.
+    end_index = last_index;
+    for (const auto& [key, write_index] : key_write_indexes_)
+      end_index = std::min(end_index, write_index);
+    while (history_size_bytes_ > maximum_history_size_bytes_ / 2) {
+      end_index = end_index + (last_index - end_index + 3) / 4;
+      CoarsenWrites(oldest_index, end_index);
+    }
   }
   prune_threshold_ = std::max(kMinimumPruneThreshold,
                               (key_write_indexes_.size() + keyspace_write_indexes_.size()) * 2);

@@ -55,8 +55,9 @@ class SerializableValidator {
  public:
   using Sequencer = absl::FunctionRef<Result<LogIndex>()>;
 
-  explicit SerializableValidator(const PublicationQueue& publications)
-      : publications_(publications) {}
+  // Beyond `maximum_history_size_bytes`, the oldest written keys stand for their whole keyspaces.
+  SerializableValidator(const PublicationQueue& publications, size_t maximum_history_size_bytes)
+      : publications_(publications), maximum_history_size_bytes_(maximum_history_size_bytes) {}
 
   // Call before taking the snapshot. Retains the writes after the returned index.
   LogIndex RegisterReader();
@@ -80,13 +81,18 @@ class SerializableValidator {
   bool HasWriteAfter(const KeySet& reads, LogIndex snapshot_index) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void RecordWrites(const KeySet& writes, LogIndex index) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void PruneWrites() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void PruneWrites(LogIndex last_index) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Erases the keys written up to `end_index`. Their keyspaces keep those after `obsolete_index`.
+  void CoarsenWrites(LogIndex obsolete_index, LogIndex end_index)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const PublicationQueue& publications_;
+  const size_t maximum_history_size_bytes_;
   Mutex mutex_;
   std::multiset<LogIndex> reader_indexes_ ABSL_GUARDED_BY(mutex_);
   absl::btree_map<std::string, LogIndex> key_write_indexes_ ABSL_GUARDED_BY(mutex_);
   absl::flat_hash_map<KeyspaceId, LogIndex> keyspace_write_indexes_ ABSL_GUARDED_BY(mutex_);
+  size_t history_size_bytes_ ABSL_GUARDED_BY(mutex_) = 0;  // Of key_write_indexes_.
   size_t prune_threshold_ ABSL_GUARDED_BY(mutex_) = 0;
   KeySetUnion prepared_reads_ ABSL_GUARDED_BY(mutex_);
   KeySetUnion prepared_writes_ ABSL_GUARDED_BY(mutex_);

@@ -178,10 +178,12 @@ Status ConnectionLocks::WaitForLock(StatementWaiter& waiter, LockWait wait,
   bool has_lock = false;
   MonotonicTime search_time =
       primary_.rows.HasWaiters(*owner_) ? start_time : start_time + kFirstDeadlockSearchDelay;
+  bool is_wait_admitted = false;
   for (MonotonicTime now = start_time;;) {
     RETURN_IF_ERROR(waiter.WaitUntil([&] { return has_lock = is_granted(); },
                                      std::min({timeout_time, search_time, now + poll_interval})));
     if (has_lock) return {};
+    if (!std::exchange(is_wait_admitted, true)) RETURN_IF_ERROR(waiter.AdmitLongWait());
     now = node_.clock.GetMonotonicTime();
     if (connection_->TakeDeadlockSearchRequest() || now >= search_time) {
       search_time = now + kDeadlockSearchInterval;
@@ -192,8 +194,8 @@ Status ConnectionLocks::WaitForLock(StatementWaiter& waiter, LockWait wait,
       }
     }
     if (now >= timeout_time) {
-      return ReportLockTimeout(node_).WithDetail(DescribeBlockers(
-          ListBlockers(primary_, connection_->GetId(), *connection_->GetLockWait())));
+      return ReportLockTimeout(node_).WithDetail(DescribeBlockers(ListBlockers(
+          primary_, connection_->GetId(), *connection_->GetLockWait(), PreparedBlockers::kSome)));
     }
   }
 }

@@ -28,6 +28,10 @@ class ConnectionLocks {
   // Transfers the locks of the open transaction to the prepared transaction `gid`.
   std::unique_ptr<LockOwner> DetachOwner(std::string_view gid);
   void ReleaseTransactionLocks();
+  bool HoldsAnyLock() const {
+    return !owner_->table_locks.empty() || owner_->GetRowLockCount() > 0 ||
+           !owner_->reservations.empty() || !session_locks_.empty();
+  }
   // True if the transaction holds a row lock that others were waiting for when it was granted.
   bool HoldsContendedLock() const { return holds_contended_lock_; }
 

@@ -20,7 +20,7 @@ std::vector<SearchNode> FindCycle(PrimaryState& primary, const ConnectionRegistr
   absl::flat_hash_set<ConnectionId> visited_ids;
   for (size_t index = 0; index < nodes.size(); ++index) {
     for (const LockHolderInfo& blocker :
-         ListBlockers(primary, nodes[index].id, nodes[index].wait, /*includes_prepared=*/false)) {
+         ListBlockers(primary, nodes[index].id, nodes[index].wait, PreparedBlockers::kNone)) {
       const ConnectionId id = blocker.connection_id;
       if (id == nodes[0].id) {
         std::vector<SearchNode> cycle;
@@ -44,7 +44,7 @@ std::vector<SearchNode> FindCycle(PrimaryState& primary, const ConnectionRegistr
 bool ConfirmCycle(PrimaryState& primary, const std::vector<SearchNode>& cycle) {
   ConnectionId successor_id = cycle.back().id;
   for (const SearchNode& node : cycle) {
-    const auto blockers = ListBlockers(primary, node.id, node.wait, /*includes_prepared=*/false);
+    const auto blockers = ListBlockers(primary, node.id, node.wait, PreparedBlockers::kNone);
     if (std::none_of(blockers.begin(), blockers.end(), [&](const LockHolderInfo& blocker) {
           return blocker.connection_id == successor_id;
         })) {
@@ -62,12 +62,11 @@ bool ConfirmCycle(PrimaryState& primary, const std::vector<SearchNode>& cycle) {
 }  // namespace
 
 std::vector<LockHolderInfo> ListBlockers(PrimaryState& primary, ConnectionId connection_id,
-                                         const LockWait& wait, bool includes_prepared) {
+                                         const LockWait& wait, PreparedBlockers prepared) {
   return wait.key.empty()
              ? primary.tables.ListBlockers(connection_id, wait.table_id,
-                                           static_cast<uint8_t>(wait.conflicting_modes))
-             : primary.rows.ListBlockers(connection_id, wait.key, wait.conflicting_modes,
-                                         includes_prepared);
+                                           static_cast<uint8_t>(wait.conflicting_modes), prepared)
+             : primary.rows.ListBlockers(connection_id, wait.key, wait.conflicting_modes, prepared);
 }
 
 Status DetectDeadlock(PrimaryState& primary, const ConnectionRegistry& connections,

@@ -8,7 +8,8 @@
 namespace tallydb {
 
 std::vector<LockHolderInfo> ListBlockers(PrimaryState& primary, ConnectionId connection_id,
-                                         const LockWait& wait, bool includes_prepared = true);
+                                         const LockWait& wait,
+                                         PreparedBlockers prepared = PreparedBlockers::kAll);
 
 // Returns kDeadlockDetected, after ending the lock wait of `connection`, if that wait is part of a
 // cycle. If only other members of the cycle are schema changes, one of them is the victim instead.

@@ -63,6 +63,10 @@ struct HeldTableLock {
   bool survives_savepoint_rollback = false;
 };
 
+// Which prepared transactions a list of blockers contains. kSome means at least one, if there is
+// any.
+enum class PreparedBlockers : uint8_t { kNone, kSome, kAll };
+
 // Holds locks for a transaction or a session. Owners of one connection never conflict. A prepare
 // detaches the owner from its connection.
 struct LockOwner {

@@ -15,6 +15,32 @@ size_t RowHolders::FindIndexedPosition(const LockOwner& owner) const {
   return entry == index_->positions.end() ? holders_.size() : entry->second;
 }
 
+void RowHolders::SwapIndexedHolders(size_t position, size_t other_position) {
+  std::swap(holders_[position], holders_[other_position]);
+  index_->positions[holders_[position].owner] = position;
+  index_->positions[holders_[other_position].owner] = other_position;
+}
+
+void RowHolders::VisitConnectedAndOldestPrepared(
+    absl::FunctionRef<void(const LockOwner&, RowModeSet)> visit) {
+  for (size_t position = index_ ? index_->prepared_holders.size() : 0; position < holders_.size();
+       ++position) {
+    const auto [owner, modes] = holders_[position];
+    if (!index_ || owner->connection_id.load() != 0) {
+      visit(*owner, modes);
+      continue;
+    }
+    SwapIndexedHolders(position, index_->prepared_holders.size());
+    index_->prepared_holders.emplace(modes, owner->first_row_lock_time.load(), owner);
+  }
+  if (!index_) return;
+  for (auto oldest = index_->prepared_holders.begin(); oldest != index_->prepared_holders.end();) {
+    const auto [modes, time, owner] = *oldest;
+    visit(*owner, modes);
+    oldest = index_->prepared_holders.lower_bound({modes + 1, MonotonicTime::min(), nullptr});
+  }
+}
+
 RowModeSet RowHolders::GetHeldModes(const LockOwner* excluded_owner) const {
   RowModeSet modes = 0;
   if (!index_) {
@@ -38,7 +64,13 @@ void RowHolders::SetModes(const LockOwner& owner, RowModeSet modes) {
       index_->CountModes(holder.modes, 1);
     }
   }
-  const size_t position = FindPosition(owner);
+  size_t position = FindPosition(owner);
+  if (index_ && position < index_->prepared_holders.size()) {
+    index_->prepared_holders.erase(
+        {holders_[position].modes, owner.first_row_lock_time.load(), &owner});
+    SwapIndexedHolders(position, index_->prepared_holders.size());
+    position = index_->prepared_holders.size();
+  }
   if (position == holders_.size()) {
     holders_.push_back({&owner, 0});
     if (index_) index_->positions.emplace(&owner, position);

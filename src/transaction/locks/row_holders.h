@@ -1,18 +1,22 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include <array>
 #include <bit>
 #include <memory>
 #include <span>
+#include <tuple>
 
 #include "transaction/locks/lock_owner.h"
 
 namespace tallydb {
 
-// The modes that each owner holds on one key. No method's time grows with the number of holders.
+// The modes that each owner holds on one key. No method's amortized time grows with the number
+// of prepared holders.
 class RowHolders {
  public:
   struct Holder {
@@ -29,6 +33,9 @@ class RowHolders {
   RowModeSet GetHeldModes(const LockOwner* excluded_owner = nullptr) const;
   // Removes the holder if `modes` is empty.
   void SetModes(const LockOwner& owner, RowModeSet modes);
+  // Can omit a prepared holder if another with the same modes has an earlier first_row_lock_time.
+  // Reorders the list.
+  void VisitConnectedAndOldestPrepared(absl::FunctionRef<void(const LockOwner&, RowModeSet)> visit);
 
  private:
   // Built when the list becomes long.
@@ -37,6 +44,8 @@ class RowHolders {
 
     absl::flat_hash_map<const LockOwner*, size_t> positions;
     std::array<uint32_t, std::bit_width(kNonKeyWriteFlag)> mode_counts{};
+    // Has one element for each of the first holders of the list, which are known to be prepared.
+    absl::btree_set<std::tuple<RowModeSet, MonotonicTime, const LockOwner*>> prepared_holders;
   };
 
   // Returns holders_.size() for an owner that holds nothing.
@@ -48,6 +57,7 @@ class RowHolders {
     return position;
   }
   size_t FindIndexedPosition(const LockOwner& owner) const;
+  void SwapIndexedHolders(size_t position, size_t other_position);
 
   absl::InlinedVector<Holder, 1> holders_;
   std::unique_ptr<Index> index_;

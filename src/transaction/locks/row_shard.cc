@@ -186,6 +186,7 @@ bool RowShard::IsHeldBack(RowLock& lock, const RowLockAttempt& attempt) const {
     for (const auto [owner, modes] : lock.holders.List()) {
       if ((modes & ~ignored_modes) == 0) continue;
       oldest_start_time = std::min(oldest_start_time, owner->start_time.load());
+      if (oldest_start_time < now - PriorityWindow::kMaximumDuration) break;  // It stays closed.
     }
     return oldest_start_time;
   });

@@ -285,14 +285,15 @@ std::vector<ExportedRowLock> RowTable::ExportLocks(const LockOwner& owner) {
 
 std::vector<LockHolderInfo> RowTable::ListBlockers(ConnectionId connection_id, std::string_view key,
                                                    RowModeSet conflicting_modes,
-                                                   bool includes_prepared) {
+                                                   PreparedBlockers prepared) {
   const uint64_t hash = HashRowKey(key);
   RowShard& shard = GetShard(hash);
   const ShardGuard guard(shard);
   const RowEntry* entry = shard.cache.FindEntry(key, hash);
   std::vector<LockHolderInfo> blockers;
   const auto add_blocker = [&](const LockOwner& owner) {
-    if (includes_prepared || owner.connection_id.load() != 0) blockers.push_back(owner.GetInfo());
+    if (prepared != PreparedBlockers::kNone || owner.connection_id.load() != 0)
+      blockers.push_back(owner.GetInfo());
   };
   const LockOwner* oldest_holder = nullptr;
   const auto visit_holder = [&](const LockOwner& owner, RowModeSet modes) {
@@ -304,8 +305,10 @@ std::vector<LockHolderInfo> RowTable::ListBlockers(ConnectionId connection_id, s
       oldest_holder = &owner;
     }
   };
-  if (entry && entry->lock) {
+  if (entry && entry->lock && prepared == PreparedBlockers::kAll) {
     for (const auto [owner, modes] : entry->lock->holders.List()) visit_holder(*owner, modes);
+  } else if (entry && entry->lock) {
+    entry->lock->holders.VisitConnectedAndOldestPrepared(visit_holder);
   }
   shard.VisitCompactHolders(hash, visit_holder);
   if (oldest_holder) add_blocker(*oldest_holder);

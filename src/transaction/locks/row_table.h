@@ -193,7 +193,7 @@ class RowTable {
   // Returns the holders that a request waits for now. As in PostgreSQL, it waits for the holders of
   // a row in turn. It waits at once for all reservations, and all holders of an advisory lock.
   std::vector<LockHolderInfo> ListBlockers(ConnectionId connection_id, std::string_view key,
-                                           RowModeSet conflicting_modes, bool includes_prepared);
+                                           RowModeSet conflicting_modes, PreparedBlockers prepared);
   // Reads every entry of one shard after another. Of the compact locks, visits only advisory ones.
   void VisitHolders(
       std::string_view key_prefix,

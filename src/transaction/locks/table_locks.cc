@@ -38,11 +38,13 @@ uint8_t GetConflictingModes(TableLockMode mode) {
 void TableLocks::AddOwner(LockOwner& owner) {
   const MutexLock guard(mutex_);
   owners_.insert(&owner);
+  connected_owners_.insert(&owner);
 }
 
 void TableLocks::RemoveOwner(LockOwner& owner) {
   const MutexLock guard(mutex_);
   owners_.erase(&owner);
+  connected_owners_.erase(&owner);
 }
 
 void TableLocks::AddClaim(const Claim& claim) {
@@ -101,7 +103,7 @@ bool TableLocks::TryAcquireStrong(LockOwner& owner, HeldTableLock lock, Monotoni
   if (!is_still_blocked) {
     if (std::ranges::none_of(claims_, is_waiting_claim)) AddClaim({&owner, lock, false});
     oldest = nullptr;
-    VisitBlockers(owner.connection_id.load(), lock.table_id, conflicting_modes,
+    VisitBlockers(owners_, owner.connection_id.load(), lock.table_id, conflicting_modes,
                   [&](LockOwner& blocker) {
                     const MonotonicTime start_time = blocker.start_time.load();
                     if (oldest && start_time >= request.oldest_start_time) return;
@@ -198,7 +200,7 @@ std::vector<LockHolderInfo> TableLocks::ListEarlierBlockers(ConnectionId connect
                                                             MonotonicTime time) const {
   const MutexLock guard(mutex_);
   std::vector<LockHolderInfo> blockers;
-  VisitBlockers(connection_id, lock.table_id, GetConflictingModes(lock.mode),
+  VisitBlockers(owners_, connection_id, lock.table_id, GetConflictingModes(lock.mode),
                 [&](const LockOwner& owner) {
                   if (owner.start_time.load() <= time) blockers.push_back(owner.GetInfo());
                 });
@@ -217,16 +219,28 @@ std::vector<LockInfo> TableLocks::ListHeldLocks() const {
 }
 
 std::vector<LockHolderInfo> TableLocks::ListBlockers(ConnectionId connection_id, uint32_t table_id,
-                                                     uint8_t conflicting_modes) const {
+                                                     uint8_t conflicting_modes,
+                                                     PreparedBlockers prepared) {
   const MutexLock guard(mutex_);
+  const auto is_prepared = [](const LockOwner* owner) { return owner->connection_id.load() == 0; };
+  const bool omits_prepared = prepared == PreparedBlockers::kNone;
+  if (omits_prepared && ContainsMode(conflicting_modes, TableLockMode::kRowExclusive))
+    absl::erase_if(connected_owners_, is_prepared);
   std::vector<LockHolderInfo> blockers;
-  VisitBlockers(connection_id, table_id, conflicting_modes,
-                [&](const LockOwner& owner) { blockers.push_back(owner.GetInfo()); });
+  bool is_prepared_list_complete = omits_prepared;
+  VisitBlockers(omits_prepared ? connected_owners_ : owners_, connection_id, table_id,
+                conflicting_modes, [&](const LockOwner& owner) {
+                  if (is_prepared(&owner) && is_prepared_list_complete) return;
+                  is_prepared_list_complete |=
+                      is_prepared(&owner) && prepared == PreparedBlockers::kSome;
+                  blockers.push_back(owner.GetInfo());
+                });
   std::ranges::sort(blockers, {}, &LockHolderInfo::connection_id);
   return blockers;
 }
 
-void TableLocks::VisitBlockers(ConnectionId connection_id, uint32_t table_id,
+void TableLocks::VisitBlockers(const absl::flat_hash_set<LockOwner*>& owners,
+                               ConnectionId connection_id, uint32_t table_id,
                                uint8_t conflicting_modes,
                                absl::FunctionRef<void(LockOwner&)> visit) const {
   if (!ContainsMode(conflicting_modes, TableLockMode::kRowExclusive)) {
@@ -239,7 +253,7 @@ void TableLocks::VisitBlockers(ConnectionId connection_id, uint32_t table_id,
     }
     return;
   }
-  for (LockOwner* owner : owners_) {
+  for (LockOwner* owner : owners) {
     if (owner->connection_id.load() != connection_id &&
         HoldsConflictingLock(*owner, table_id, conflicting_modes))
       visit(*owner);

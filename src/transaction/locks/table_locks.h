@@ -64,7 +64,7 @@ class TableLocks {
   std::vector<LockInfo> ListHeldLocks() const;
 
   std::vector<LockHolderInfo> ListBlockers(ConnectionId connection_id, uint32_t table_id,
-                                           uint8_t conflicting_modes) const;
+                                           uint8_t conflicting_modes, PreparedBlockers prepared);
 
  private:
   struct Claim {
@@ -76,7 +76,9 @@ class TableLocks {
   std::atomic<uint32_t>& GetClaimCount(uint32_t table_id) {
     return claim_counts_[table_id % claim_counts_.size()];
   }
-  void VisitBlockers(ConnectionId connection_id, uint32_t table_id, uint8_t conflicting_modes,
+  // Of the holders of weak locks, visits only those in `owners`.
+  void VisitBlockers(const absl::flat_hash_set<LockOwner*>& owners, ConnectionId connection_id,
+                     uint32_t table_id, uint8_t conflicting_modes,
                      absl::FunctionRef<void(LockOwner&)> visit) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void AddClaim(const Claim& claim) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -86,6 +88,8 @@ class TableLocks {
   std::array<std::atomic<uint32_t>, 256> claim_counts_{};
   alignas(64) mutable Mutex mutex_;
   absl::flat_hash_set<LockOwner*> owners_ ABSL_GUARDED_BY(mutex_);
+  // Those that had a connection at the last deadlock search, and newer ones.
+  absl::flat_hash_set<LockOwner*> connected_owners_ ABSL_GUARDED_BY(mutex_);
   absl::flat_hash_map<std::pair<uint32_t, TableLockMode>, size_t> waiter_counts_
       ABSL_GUARDED_BY(mutex_);
   std::vector<Claim> claims_ ABSL_GUARDED_BY(mutex_);
