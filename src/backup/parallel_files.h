@@ -4,10 +4,10 @@
 
 #include <algorithm>
 #include <atomic>
-#include <thread>
 #include <vector>
 
 #include "base/status.h"
+#include "base/thread_start.h"
 
 namespace tallydb::backup {
 
@@ -18,16 +18,12 @@ inline Status ProcessFilesInParallel(size_t file_count,
   constexpr size_t kThreadCount = 4;
   std::vector<Status> statuses(file_count);
   std::atomic<size_t> next_index = 0;
-  std::vector<std::jthread> threads(kThreadCount);
-  for (std::jthread& thread : threads) {
-    thread = std::jthread([&] {
-      for (size_t index = next_index++; index < file_count; index = next_index++) {
-        statuses[index] = process_file(index);
-        if (!statuses[index].IsOk()) next_index = file_count;
-      }
-    });
-  }
-  threads.clear();
+  RunOnThreads("backup-files", kThreadCount, [&] {
+    for (size_t index = next_index++; index < file_count; index = next_index++) {
+      statuses[index] = process_file(index);
+      if (!statuses[index].IsOk()) next_index = file_count;
+    }
+  });
   const auto failure = std::ranges::find_if_not(statuses, &Status::IsOk);
   return failure == statuses.end() ? MakeOkStatus() : std::move(*failure);
 }

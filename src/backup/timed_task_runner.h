@@ -4,16 +4,23 @@
 #include <functional>
 #include <future>
 #include <memory>
-#include <thread>
+#include <tuple>
 
 #include "base/clock.h"
+#include "base/executor.h"
 #include "base/status.h"
 
 namespace tallydb::backup {
 
-// Runs I/O on a volume that can hang, on at most one detached thread at a time.
+// Runs I/O on a volume that can hang, on a thread that it abandons if the last task does not end.
 class TimedTaskRunner {
  public:
+  TimedTaskRunner() = default;
+  TimedTaskRunner(const TimedTaskRunner&) = delete;
+  ~TimedTaskRunner() {
+    if (has_timed_out_) std::ignore = executor_.release();
+  }
+
   // Fails after `timeout`, and at once while an earlier task runs. `task` can outlive the caller,
   // so it must own what it uses.
   template <typename Value>
@@ -25,20 +32,17 @@ class TimedTaskRunner {
         return result;
       });
       std::future<Result<Value>> outcome = job.get_future();
-      try {
-        std::thread(std::move(job)).detach();
-      } catch (const std::system_error& error) {
-        *is_running_ = false;
-        return MakeError(StatusCode::kCannotConnectNow,
-                         "cannot start a thread to access the repository: {}", error.what());
-      }
-      if (outcome.wait_for(timeout) == std::future_status::ready) return outcome.get();
+      executor_->Post(std::move(job));
+      has_timed_out_ = outcome.wait_for(timeout) != std::future_status::ready;
+      if (!has_timed_out_) return outcome.get();
     }
     return MakeError(StatusCode::kCannotConnectNow, "the repository does not respond");
   }
 
  private:
   const std::shared_ptr<std::atomic<bool>> is_running_ = std::make_shared<std::atomic<bool>>();
+  mutable std::atomic<bool> has_timed_out_ = false;
+  std::unique_ptr<Executor> executor_ = GetThreadExecutorFactory().CreateExecutor("repository");
 };
 
 }  // namespace tallydb::backup

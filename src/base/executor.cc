@@ -11,10 +11,10 @@
 #include <mutex>
 #include <set>
 #include <string>
-#include <system_error>
 #include <thread>
 
 #include "base/stage_pool.h"
+#include "base/thread_start.h"
 
 namespace tallydb {
 namespace {
@@ -45,7 +45,10 @@ class ThreadStarter {
 
  private:
   ThreadStarter() {
-    std::thread([this] { RetryStarts(); }).detach();
+    Result<std::jthread> thread =
+        StartThread("thread-starter", [this](const std::stop_token&) { RetryStarts(); });
+    CHECK(thread.IsOk(), "{}", thread.GetStatus().GetMessage());
+    thread->detach();
   }
   void RetryStarts();
 
@@ -56,7 +59,15 @@ class ThreadStarter {
 
 class ThreadExecutor final : public Executor {
  public:
-  explicit ThreadExecutor(std::string_view name) : name_(name) {}
+  // Starts the thread now, because a task limit that is reached later must not delay a request.
+  explicit ThreadExecutor(std::string_view name) : name_(name) {
+    ThreadStarter& starter = ThreadStarter::GetInstance();
+    has_start_failed_ = !TryStartThread();
+    if (!has_start_failed_) return;
+    spdlog::warn("cannot start the thread {}: retrying; check the task limit of this process",
+                 name_);
+    starter.AddExecutor(*this);
+  }
 
   ~ThreadExecutor() override {
     {
@@ -71,48 +82,31 @@ class ThreadExecutor final : public Executor {
   void Post(Task task) override {
     std::unique_lock lock(mutex_);
     ready_tasks_.push_back(std::move(task));
-    WakeThread(lock);
+    lock.unlock();
+    condition_.notify_one();
   }
 
   void PostAfter(Duration delay, Task task) override {
     std::unique_lock lock(mutex_);
     delayed_tasks_.emplace(GetSystemMonotonicTime() + delay, std::move(task));
-    WakeThread(lock);
+    lock.unlock();
+    condition_.notify_one();
   }
 
   void MarkBackground() override { Post(LowerThreadPriority); }
 
-  bool RetryThreadStart() {
+  // Returns false if the executor still needs a thread.
+  bool TryStartThread() {
     const std::lock_guard lock(mutex_);
-    return TryStartThread();
+    if (is_stopping_) return true;
+    Result<std::jthread> thread =
+        StartThread(name_, [this](const std::stop_token&) { RunTasks(); });
+    if (thread.IsOk()) thread_ = *std::move(thread);
+    return thread_.joinable();
   }
 
  private:
-  // Requires mutex_. Returns false if the executor still needs a thread.
-  bool TryStartThread() {
-    if (is_stopping_ || thread_.joinable()) return true;
-    try {
-      thread_ = std::thread([this] { RunTasks(); });
-      return true;
-    } catch (const std::system_error&) {
-      return false;
-    }
-  }
-
-  void WakeThread(std::unique_lock<std::mutex>& lock) {
-    ThreadStarter& starter = ThreadStarter::GetInstance();
-    const bool needs_retry = !has_start_failed_ && !TryStartThread();
-    if (needs_retry) has_start_failed_ = true;
-    lock.unlock();
-    condition_.notify_one();
-    if (!needs_retry) return;
-    spdlog::warn("cannot start the thread {}: retrying; check the task limit of this process",
-                 name_);
-    starter.AddExecutor(*this);
-  }
-
   void RunTasks() {
-    SetThreadName(name_);
     std::unique_lock lock(mutex_);
     while (!is_stopping_) {
       const MonotonicTime now = delayed_tasks_.empty() ? MonotonicTime() : GetSystemMonotonicTime();
@@ -141,29 +135,25 @@ class ThreadExecutor final : public Executor {
   std::multimap<MonotonicTime, Task> delayed_tasks_;
   bool is_stopping_ = false;
   bool has_start_failed_ = false;
-  std::thread thread_;
+  std::jthread thread_;
 };
 
 void ThreadStarter::RetryStarts() {
-  SetThreadName("thread-starter");
   while (true) {
     std::this_thread::sleep_for(kThreadStartRetryInterval);
     std::unique_lock lock(mutex_);
-    std::erase_if(executors_,
-                  [](ThreadExecutor* executor) { return executor->RetryThreadStart(); });
+    std::erase_if(executors_, [](ThreadExecutor* executor) { return executor->TryStartThread(); });
     condition_.wait(lock, [this] { return !executors_.empty(); });
   }
 }
 
 class ThreadExecutorFactory final : public ExecutorFactory {
  public:
-  ThreadExecutorFactory(const SerialCommitPolling* serial_polling, bool starts_threads_at_creation)
-      : stage_pool_(serial_polling), starts_threads_at_creation_(starts_threads_at_creation) {}
+  explicit ThreadExecutorFactory(const SerialCommitPolling* serial_polling)
+      : stage_pool_(serial_polling) {}
 
   std::unique_ptr<Executor> CreateExecutor(std::string_view name) override {
-    auto executor = std::make_unique<ThreadExecutor>(name);
-    if (starts_threads_at_creation_) executor->Post([] {});
-    return executor;
+    return std::make_unique<ThreadExecutor>(name);
   }
 
   std::unique_ptr<Executor> CreateStageExecutor(std::string_view /*name*/) override {
@@ -172,21 +162,18 @@ class ThreadExecutorFactory final : public ExecutorFactory {
 
  private:
   StagePool stage_pool_;
-  const bool starts_threads_at_creation_;
 };
 
 }  // namespace
 
 ExecutorFactory& GetThreadExecutorFactory() {
-  static ThreadExecutorFactory factory(nullptr, /*starts_threads_at_creation=*/false);
+  static ThreadExecutorFactory factory(nullptr);
   return factory;
 }
 
 std::unique_ptr<ExecutorFactory> CreateThreadExecutorFactory(
     const SerialCommitPolling* serial_polling) {
-  // A commit cannot be canceled, so it must not wait for a thread that the task limit refuses.
-  return std::make_unique<ThreadExecutorFactory>(serial_polling,
-                                                 /*starts_threads_at_creation=*/true);
+  return std::make_unique<ThreadExecutorFactory>(serial_polling);
 }
 
 void SetThreadName(std::string_view name) {

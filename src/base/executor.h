@@ -37,7 +37,8 @@ class ExecutorFactory {
   }
 };
 
-// Its executors start their thread at the first task.
+// An executor starts its thread when it is created. If a task limit refuses it, the tasks stay
+// queued until a later attempt succeeds.
 ExecutorFactory& GetThreadExecutorFactory();
 // Its stages share a StagePool, and must not outlive it. `serial_polling` can be null.
 std::unique_ptr<ExecutorFactory> CreateThreadExecutorFactory(

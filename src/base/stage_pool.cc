@@ -3,15 +3,13 @@
 #include <utility>
 
 #include "base/serial_commit_polling.h"
+#include "base/thread_start.h"
 
 namespace tallydb {
 
 class StagePool::Stage final : public Executor {
  public:
-  // Starts the timer's thread now, because the task limit can refuse it during a commit.
-  explicit Stage(StagePool& pool) : pool_(pool) {
-    timer_->Post([] {});
-  }
+  explicit Stage(StagePool& pool) : pool_(pool) {}
 
   ~Stage() override {
     std::unique_lock lock(pool_.mutex_);
@@ -78,14 +76,20 @@ StagePool::~StagePool() {
     is_stopping_ = true;
   }
   work_condition_.notify_all();
-  for (std::thread& thread : threads_) thread.join();
+  for (std::jthread& thread : threads_) thread.join();
 }
 
 // A thread inherits the priority of its creator, so Post, which background threads call too, must
 // not start one.
 std::unique_ptr<Executor> StagePool::CreateStage() {
   const std::lock_guard lock(mutex_);
-  if (++stage_count_ > threads_.size()) threads_.emplace_back([this] { RunThread(); });
+  if (++stage_count_ > threads_.size()) {
+    // At a task limit, the stages share the existing threads.
+    Result<std::jthread> thread =
+        StartThread("commit", [this](const std::stop_token&) { RunThread(); });
+    CHECK(thread.IsOk() || !threads_.empty(), "{}", thread.GetStatus().GetMessage());
+    if (thread.IsOk()) threads_.push_back(*std::move(thread));
+  }
   return std::make_unique<Stage>(*this);
 }
 
@@ -98,7 +102,6 @@ void StagePool::ScheduleStageAndUnlock(Stage& stage, std::unique_lock<std::mutex
 }
 
 void StagePool::RunThread() {
-  SetThreadName("commit");
   std::unique_lock lock(mutex_);
   while (true) {
     work_condition_.wait(lock, [this] { return is_stopping_ || !ready_stages_.empty(); });

@@ -38,7 +38,7 @@ class StagePool {
   std::condition_variable work_condition_;
   std::condition_variable stop_condition_;
   std::deque<Stage*> ready_stages_;
-  std::vector<std::thread> threads_;
+  std::vector<std::jthread> threads_;
   size_t stage_count_ = 0;  // At most the number of threads.
   bool has_polling_thread_ = false;
   bool is_stopping_ = false;

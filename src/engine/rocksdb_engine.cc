@@ -1,5 +1,7 @@
 #include "engine/rocksdb_engine.h"
 
+#include <rocksdb/env.h>
+
 #include "engine/rocks/engine.h"
 #include "engine/rocks/file_checksums.h"
 #include "engine/rocks/guarded_file_system.h"
@@ -29,6 +31,10 @@ class RocksDbEngineFactory final : public EngineFactory {
 }  // namespace
 
 std::unique_ptr<EngineFactory> CreateRocksDbEngineFactory(const RocksDbOptions& options) {
+  // RocksDB would start these when the first engine opens, and not survive a task limit then.
+  rocksdb::Env::Default()->IncBackgroundThreadsIfNeeded(1, rocksdb::Env::HIGH);
+  rocksdb::Env::Default()->IncBackgroundThreadsIfNeeded(rocks::GetCompactionThreadCount(options),
+                                                        rocksdb::Env::LOW);
   return std::make_unique<RocksDbEngineFactory>(options);
 }
 

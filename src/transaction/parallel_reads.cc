@@ -6,7 +6,7 @@
 #include "base/event_loop.h"
 #include "base/fiber.h"
 #include "base/fiber_read.h"
-#include "transaction/engine_reads.h"
+#include "base/wait_event.h"
 
 namespace tallydb {
 namespace {
@@ -34,12 +34,29 @@ class ParallelRead : public std::enable_shared_from_this<ParallelRead> {
 
  private:
   static constexpr size_t kMaximumSizeBytes = 512 << 10;
-  // Each fiber can exceed kMaximumSizeBytes by one row.
+  // A wider row is discarded, because no account covers it while its statement is idle.
+  static constexpr size_t kMaximumRowSizeBytes = 64 << 10;
   static constexpr int kMaximumFibersPerRead = 24;
   static constexpr int kMaximumFibersPerThread = 48;
 
   bool HasUnreadRow() const {
     return next_index_ < rows_.size() && size_bytes_ < kMaximumSizeBytes;
+  }
+
+  // A block that a fiber cannot read by itself can be of any size, so one such read runs at a time.
+  bool TryReadRow(PrefetchedRow& row) {
+    const auto read_row = [&](ReadTier tier) {
+      const Result<ReadOutcome> outcome = snapshot_.Get(row.key, tier, row.value);
+      return outcome.IsOk() ? *outcome : ReadOutcome::kNotFound;
+    };
+    if (!IsInFiber()) return read_row(ReadTier::kAllowDisk) == ReadOutcome::kFound;
+    ReadOutcome outcome = read_row(ReadTier::kAllowSuspension);
+    if (outcome == ReadOutcome::kNeedsDisk && !std::exchange(has_blocking_read_, true)) {
+      const WaitEventScope wait_event(WaitEvent::kDataFileRead);
+      RunBlocking([&] { outcome = read_row(ReadTier::kAllowDisk); });
+      has_blocking_read_ = false;
+    }
+    return outcome == ReadOutcome::kFound;
   }
 
   void ReadRows() {
@@ -52,10 +69,13 @@ class ParallelRead : public std::enable_shared_from_this<ParallelRead> {
            ++index) {
         PrefetchedRow& row = *rows_[index];
         const uint64_t initial_read_count = fiber_read_count;
-        const Result<bool> is_found = ReadEngineRow(snapshot_, row.key, row.value);
-        row.is_found = is_found.IsOk() && *is_found;
+        row.is_found = TryReadRow(row);
         row.has_read_disk = fiber_read_count != initial_read_count;
         size_bytes_ += row.value.size();
+        if (row.value.size() > kMaximumRowSizeBytes) {
+          std::string().swap(row.value);
+          row.is_found = false;
+        }
       }
       YieldIfTimeSliceExpired();
     }
@@ -100,6 +120,7 @@ class ParallelRead : public std::enable_shared_from_this<ParallelRead> {
   const uint64_t initial_disk_read_count_ = fiber_read_count;
   int fiber_count_ = 0;
   bool is_start_posted_ = false;
+  bool has_blocking_read_ = false;
 };
 
 }  // namespace

@@ -45,7 +45,8 @@ struct PrefetchedRow {
   bool has_read_disk = false;
 };
 
-// Reads the `rows` that are not yet found, until their values reach a size limit. Can suspend.
+// Reads the `rows` that are not yet found, until their values reach a size limit. Can omit any
+// row, and omits wide ones. Can suspend.
 void ReadRowsInParallel(const EngineSnapshot& snapshot, std::span<PrefetchedRow* const> rows);
 
 }  // namespace tallydb

@@ -73,15 +73,25 @@ Status Maintenance::RunOnce() {
 }
 
 Status Maintenance::CheckFreeSpace() {
+  const uint64_t logged_bytes = context_.logged_bytes;
   ASSIGN_OR_RETURN(const DiskSpace space,
                    context_.environment.file_system.GetDiskSpace(context_.directory.GetPath()));
   available_bytes_ = space.available_bytes;
   volume_size_bytes_ = space.total_bytes;
-  const uint64_t required_bytes = std::max(context_.options.minimum_free_space_bytes,
-                                           engine_.GetStatistics().compaction_space_bytes);
+  const EngineStatistics statistics = engine_.GetStatistics();
+  const uint64_t required_bytes =
+      std::max(context_.options.minimum_free_space_bytes, statistics.compaction_space_bytes);
   const bool is_low = space.available_bytes < required_bytes;
   // A deletion needs space before it releases any, and must leave enough for its compactions.
   const bool is_critical = space.available_bytes < context_.options.minimum_free_space_bytes / 4;
+  // Fast commits, or a long sync on this thread, can use the space of the next flush before the
+  // next check. Each logged byte is also written to the write-ahead file and by that flush.
+  constexpr uint64_t kWriteCountPerLoggedByte = 3;
+  const uint64_t flush_bytes =
+      std::max(statistics.compaction_space_bytes, statistics.memtable_bytes);
+  context_.low_space_logged_bytes =
+      logged_bytes +
+      (std::max(space.available_bytes, flush_bytes) - flush_bytes) / kWriteCountPerLoggedByte;
   context_.sequencer.SetDiskSpaceLevel(is_critical ? DiskSpaceLevel::kCritical
                                        : is_low    ? DiskSpaceLevel::kLow
                                                    : DiskSpaceLevel::kSufficient);

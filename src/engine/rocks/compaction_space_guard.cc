@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/executor.h"
+#include "base/thread_start.h"
 #include "engine/rocks/compaction_pacer.h"
 #include "engine/rocks/conversions.h"
 #include "engine/rocks/properties.h"
@@ -96,9 +97,9 @@ std::shared_ptr<rocksdb::FileSystem> CompactionSpaceGuard::WrapFileSystem(
   return std::make_shared<CancelingFileSystem>(base, *this);
 }
 
-std::jthread CompactionSpaceGuard::StartRetryThread(rocksdb::DB& database, ErrorLatch& latch) {
-  return std::jthread([this, &database, &latch](const std::stop_token& stop_token) {
-    SetThreadName("compact-retry");
+Result<std::jthread> CompactionSpaceGuard::StartRetryThread(rocksdb::DB& database,
+                                                            ErrorLatch& latch) {
+  return StartThread("compact-retry", [this, &database, &latch](const std::stop_token& stop_token) {
     while (!stop_token.stop_requested() && !latch.HasError()) {
       std::unique_lock lock(mutex_);
       const bool is_paused = pause_started_.wait_for(lock, stop_token, kBacklogPollInterval,

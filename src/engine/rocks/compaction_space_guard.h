@@ -29,7 +29,7 @@ class CompactionSpaceGuard final : public rocksdb::EventListener {
   std::shared_ptr<rocksdb::FileSystem> WrapFileSystem(
       const std::shared_ptr<rocksdb::FileSystem>& base);
   // Schedules the retries until the result is destroyed. An error sets `latch`.
-  std::jthread StartRetryThread(rocksdb::DB& database, ErrorLatch& latch);
+  Result<std::jthread> StartRetryThread(rocksdb::DB& database, ErrorLatch& latch);
 
   // Returns the free space with which the next compaction of level 0 fits. Every deletion passes
   // that compaction before it frees any space.

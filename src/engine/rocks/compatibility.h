@@ -7,6 +7,7 @@
 #include <rocksdb/version.h>
 
 #include <memory>
+#include <system_error>
 
 #if ROCKSDB_MAJOR >= 8
 #include <rocksdb/advanced_cache.h>
@@ -18,13 +19,19 @@ namespace tallydb::rocks {
 template <typename OpenFunction>
 rocksdb::Status OpenDatabase(std::unique_ptr<rocksdb::DB>& database, const OpenFunction& open) {
 #if ROCKSDB_MAJOR >= 10
-  return open(&database);
+  std::unique_ptr<rocksdb::DB> opened;
 #else
   rocksdb::DB* opened = nullptr;
-  rocksdb::Status status = open(&opened);
-  database.reset(opened);
-  return status;
 #endif
+  rocksdb::Status status;
+  try {
+    status = open(&opened);
+  } catch (const std::system_error& error) {  // The last step starts the thread of a timer.
+    status = rocksdb::Status::TryAgain("cannot start a thread", error.what());
+  }
+  database = std::unique_ptr<rocksdb::DB>(std::move(opened));  // NOLINT(*-move-const-arg)
+  if (!status.ok()) database.reset();
+  return status;
 }
 
 // Undoes one DisableFileDeletions.

@@ -33,6 +33,7 @@
 #include "engine/rocks/table_factory.h"
 #include "engine/rocks/table_opener.h"
 #include "engine/rocks/tree_memtable.h"
+#include "engine/rocks/valid_prefix_reader.h"
 
 namespace tallydb::rocks {
 namespace {
@@ -340,9 +341,12 @@ class RocksDbEngine final : public Engine {
       options.table_cache_numshardbits = 0;
       readers_->SetHasUnopenedTables(true);
     }
-    return ConvertStatus(OpenDatabase(database_, [&](auto* database) {
+    const auto open_database = [&](auto* database) {
       return rocksdb::DB::OpenForReadOnly(options, directory_, database);
-    }));
+    };
+    // RocksDB would terminate the process if a task limit refused one of these threads.
+    options.max_file_opening_threads = 1;
+    return ConvertStatus(OpenDatabase(database_, open_database));
   }
 
   // Precedes DB::Open, which cannot succeed if these files fill the volume.
@@ -350,6 +354,7 @@ class RocksDbEngine final : public Engine {
     rocksdb::FileLock* lock = nullptr;
     RETURN_IF_ERROR(ConvertStatus(environment_->LockFile(JoinPath(directory_, "LOCK"), &lock)));
     const absl::Cleanup unlock = [&] { std::ignore = environment_->UnlockFile(lock); };
+    ReleaseSkippedWriteAheadBytes(directory_);
     RETURN_IF_ERROR(RemoveOrphanTableFiles(directory_, base_file_system_, options_.info_log));
     return staging_.Recover();
   }
@@ -388,7 +393,9 @@ class RocksDbEngine final : public Engine {
     }
     reclaimer_.emplace(*database_->GetRootDB(), *latch_, [this] { return Sync(); });
     table_opener_.emplace(*database_, *readers_, *latch_, *preloader_);
-    compaction_retry_thread_ = space_guard_->StartRetryThread(*database_, *latch_);
+    RETURN_IF_ERROR(reclaimer_->StartReclamationThread());
+    RETURN_IF_ERROR(table_opener_->StartThreads());
+    ASSIGN_OR_RETURN(compaction_retry_thread_, space_guard_->StartRetryThread(*database_, *latch_));
     RETURN_IF_ERROR(latch_->GetStatus());
     return is_new ? WriteFormatFile(directory_) : MakeOkStatus();
   }

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/executor.h"
+#include "base/thread_start.h"
 #include "engine/rocks/compaction_space_guard.h"
 #include "engine/rocks/conversions.h"
 #include "engine/rocks/metadata.h"
@@ -64,6 +65,13 @@ KeyspaceReclaimer::KeyspaceReclaimer(rocksdb::DB& database, ErrorLatch& latch,
       minimum_deleted_size_bytes_(
           std::min(kLargeKeyspaceSizeBytes, 2 * database.GetOptions().target_file_size_base)) {}
 
+Status KeyspaceReclaimer::StartReclamationThread() {
+  ASSIGN_OR_RETURN(thread_, StartThread("drop-files", [this](const std::stop_token& stop_token) {
+                     Run(stop_token);
+                   }));
+  return MakeOkStatus();
+}
+
 Status KeyspaceReclaimer::ReclaimKeyspace(KeyspaceId keyspace) {
   const std::lock_guard lock(mutex_);
   if (drop_sequences_.contains(keyspace)) return MakeOkStatus();
@@ -78,7 +86,6 @@ Status KeyspaceReclaimer::ReclaimKeyspace(KeyspaceId keyspace) {
 }
 
 void KeyspaceReclaimer::Run(const std::stop_token& stop_token) {
-  SetThreadName("drop-files");
   std::unique_lock lock(mutex_);
   std::optional<rocksdb::SequenceNumber> tombstone_sequence;  // Of the last unflushed tombstone.
   const auto has_work = [&] { return !drop_sequences_.empty() || tombstone_sequence; };

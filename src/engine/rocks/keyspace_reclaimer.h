@@ -27,6 +27,9 @@ class KeyspaceReclaimer {
   KeyspaceReclaimer(rocksdb::DB& database, ErrorLatch& latch,
                     std::function<Status()> flush_memtable);
 
+  // Call once, after the constructor.
+  Status StartReclamationThread();
+
   // Call once the metadata row that hides `keyspace` from later snapshots is written.
   Status ReclaimKeyspace(KeyspaceId keyspace);
   // While the result lives, nothing is written in the background.
@@ -48,7 +51,7 @@ class KeyspaceReclaimer {
   // Snapshots with a lower sequence number can still read the keyspace.
   std::map<KeyspaceId, rocksdb::SequenceNumber> drop_sequences_;
   std::condition_variable_any drop_added_;
-  std::jthread thread_{[this](const std::stop_token& stop_token) { Run(stop_token); }};
+  std::jthread thread_;
 };
 
 }  // namespace tallydb::rocks

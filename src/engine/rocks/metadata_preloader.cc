@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/socket.h"
+#include "base/thread_start.h"
 
 namespace tallydb::rocks {
 namespace {
@@ -52,16 +53,12 @@ void MetadataPreloader::PreloadLiveFiles(rocksdb::DB& database,
   }
   if (suffixes.empty()) return;
   std::atomic<size_t> next_index = 0;
-  std::vector<std::jthread> threads(kPreloadThreadCount);
-  for (std::jthread& thread : threads) {
-    thread = std::jthread([&] {
-      for (size_t index = next_index++; index < suffixes.size() && !stop_token.stop_requested();
-           index = next_index++) {
-        PreloadFileSuffix(suffixes[index].first, suffixes[index].second);
-      }
-    });
-  }
-  threads.clear();
+  RunOnThreads("preload", kPreloadThreadCount, [&] {
+    for (size_t index = next_index++; index < suffixes.size() && !stop_token.stop_requested();
+         index = next_index++) {
+      PreloadFileSuffix(suffixes[index].first, suffixes[index].second);
+    }
+  });
   if (!stop_token.stop_requested())
     spdlog::info("preloaded {} MiB of filters and indexes", size_bytes >> 20);
 }

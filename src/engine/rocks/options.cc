@@ -91,9 +91,7 @@ rocksdb::Options MakeOptions(const RocksDbOptions& settings) {
   options.listeners = {std::make_shared<CompactionPriorityListener>(),
                        std::make_shared<CompactionSchedulingListener>()};
   options.max_background_flushes = 1;
-  options.max_background_compactions = std::clamp(
-      settings.background_thread_count - 1, 1,
-      std::max(2, static_cast<int>(settings.memory_budget_bytes / kBudgetBytesPerCompaction)));
+  options.max_background_compactions = GetCompactionThreadCount(settings);
 
   options.memtable_factory = CreateTreeMemtableFactory();
   options.max_write_buffer_number = 3;
@@ -123,6 +121,12 @@ rocksdb::Options MakeOptions(const RocksDbOptions& settings) {
   EnableLevel0FileDeletion(options);
   EnableFileChecksums(options);
   return options;
+}
+
+int GetCompactionThreadCount(const RocksDbOptions& settings) {
+  return std::clamp(
+      settings.background_thread_count - 1, 1,
+      std::max(2, static_cast<int>(settings.memory_budget_bytes / kBudgetBytesPerCompaction)));
 }
 
 }  // namespace tallydb::rocks

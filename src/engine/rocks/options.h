@@ -9,4 +9,6 @@ namespace tallydb::rocks {
 // Everything except the environment and the creation flags.
 rocksdb::Options MakeOptions(const RocksDbOptions& settings);
 
+int GetCompactionThreadCount(const RocksDbOptions& settings);
+
 }  // namespace tallydb::rocks

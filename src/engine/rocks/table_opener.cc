@@ -6,8 +6,10 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "base/executor.h"
+#include "base/thread_start.h"
 #include "engine/rocks/compaction_space_guard.h"
 #include "engine/rocks/conversions.h"
 #include "engine/rocks/metadata.h"
@@ -66,9 +68,13 @@ TableOpener::TableOpener(rocksdb::DB& database, ReaderRegistry& readers, ErrorLa
   } else {
     readers_.SetHasUnopenedTables(true);
   }
-  thread_ = std::jthread([this](const std::stop_token& stop_token) { Run(stop_token); });
-  limit_thread_ =
-      std::jthread([this](const std::stop_token& stop_token) { WatchFileCount(stop_token); });
+}
+
+Status TableOpener::StartThreads() {
+  ASSIGN_OR_RETURN(thread_, StartThread("table-opener", std::bind_front(&TableOpener::Run, this)));
+  ASSIGN_OR_RETURN(limit_thread_,
+                   StartThread("table-count", std::bind_front(&TableOpener::WatchFileCount, this)));
+  return MakeOkStatus();
 }
 
 Status TableOpener::ReserveDescriptors(size_t file_count) {
@@ -90,12 +96,10 @@ Status TableOpener::ReserveDescriptors(size_t file_count) {
 
 // Flushes and compactions add their files gradually.
 void TableOpener::WatchFileCount(const std::stop_token& stop_token) {
-  SetThreadName("table-count");
   while (SleepUnlessStopped(kFileCountInterval, stop_token)) std::ignore = ReserveDescriptors(0);
 }
 
 void TableOpener::Run(const std::stop_token& stop_token) {
-  SetThreadName("table-opener");
   if (readers_.HasUnopenedTables()) OpenAllFiles(stop_token);
   files_ = std::vector<rocksdb::LiveFileMetaData>();
   if (!readers_.HasUnopenedTables()) preloader_.PreloadLiveFiles(database_, stop_token);
@@ -105,11 +109,7 @@ void TableOpener::Run(const std::stop_token& stop_token) {
 }
 
 void TableOpener::OpenAllFiles(const std::stop_token& stop_token) {
-  std::vector<std::jthread> threads(kOpeningThreadCount);
-  for (std::jthread& thread : threads) {
-    thread = std::jthread([&] { OpenRemainingFiles(stop_token); });
-  }
-  threads.clear();
+  RunOnThreads("table-opener", kOpeningThreadCount, [&] { OpenRemainingFiles(stop_token); });
   if (stop_token.stop_requested() || latch_.HasError()) return;
   const std::lock_guard lock(mutex_);
   readers_.SetHasUnopenedTables(opens_on_demand_);

@@ -31,6 +31,9 @@ class TableOpener {
   TableOpener(rocksdb::DB& database, ReaderRegistry& readers, ErrorLatch& latch,
               const MetadataPreloader& preloader);
 
+  // Call once, after the constructor.
+  Status StartThreads();
+
   // Call before `file_count` files are added at once. Thread-safe.
   Status ReserveDescriptors(size_t file_count);
 

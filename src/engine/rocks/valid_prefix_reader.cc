@@ -1,5 +1,6 @@
 #include "engine/rocks/valid_prefix_reader.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <rocksdb/file_checksum.h>
 #include <spdlog/spdlog.h>
@@ -10,6 +11,7 @@
 #include <string>
 
 #include "base/coding.h"
+#include "base/socket.h"
 #include "base/status.h"
 
 namespace tallydb::rocks {
@@ -125,6 +127,18 @@ std::unique_ptr<rocksdb::FSSequentialFile> CreateValidPrefixReader(
   if (const uint64_t skipped_bytes = path.ends_with(".log") ? CountSkippedBytes(path) : 0)
     std::ignore = file->Skip(skipped_bytes);
   return std::make_unique<ValidPrefixReader>(std::move(file), std::move(path), synced_size_bytes);
+}
+
+void ReleaseSkippedWriteAheadBytes(const std::string& directory) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
+       entry.increment(error)) {
+    if (entry->path().extension() != ".log") continue;
+    const auto skipped_bytes = static_cast<off_t>(CountSkippedBytes(entry->path()));
+    if (skipped_bytes == 0) continue;
+    const UniqueDescriptor file(open(entry->path().c_str(), O_WRONLY | O_CLOEXEC));
+    fallocate(file.Get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, skipped_bytes);
+  }
 }
 
 size_t FindValidPrefixSize(std::string_view content) {

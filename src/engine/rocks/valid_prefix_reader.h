@@ -23,6 +23,10 @@ namespace tallydb::rocks {
 std::unique_ptr<rocksdb::FSSequentialFile> CreateValidPrefixReader(
     std::unique_ptr<rocksdb::FSSequentialFile> file, std::string path, uint64_t synced_size_bytes);
 
+// Frees the disk space of what these readers skip in `directory`, if the file system supports
+// holes. RocksDB deletes a write-ahead file only after a flush, which can need that space.
+void ReleaseSkippedWriteAheadBytes(const std::string& directory);
+
 // Returns the offset of the first damaged fragment in the `content` of such a file, or its size.
 size_t FindValidPrefixSize(std::string_view content);
 

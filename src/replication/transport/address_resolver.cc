@@ -8,6 +8,8 @@
 #include <system_error>
 #include <thread>
 
+#include "base/thread_start.h"
+
 namespace tallydb {
 
 bool HasTemporaryDnsFailure(std::string_view host_and_port, int address_family) {
@@ -95,17 +97,13 @@ void AddressResolver::ResolveAddress(const std::string& host_and_port, Callback 
     state_->PostResult(std::move(callback), name.addresses);
   }
   if (std::exchange(name.has_query, true)) return;
-  try {
-    // getaddrinfo cannot be canceled.
-    std::thread([state = state_, host_and_port] { state->RunQuery(host_and_port); }).detach();
-  } catch (const std::system_error& error) {
-    name.has_query = false;
-    for (Callback& waiter : std::exchange(name.waiters, {})) {
-      state_->PostResult(std::move(waiter), MakeError(StatusCode::kOutOfMemory,
-                                                      "cannot start a thread to resolve {}: {}",
-                                                      host_and_port, error.what()));
-    }
-  }
+  Result<std::jthread> thread = StartThread(
+      "dns-query",
+      [state = state_, host_and_port](const std::stop_token&) { state->RunQuery(host_and_port); });
+  if (thread.IsOk()) return thread->detach();  // getaddrinfo cannot be canceled.
+  name.has_query = false;
+  for (Callback& waiter : std::exchange(name.waiters, {}))
+    state_->PostResult(std::move(waiter), thread.GetStatus());
 }
 
 }  // namespace tallydb

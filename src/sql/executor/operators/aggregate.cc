@@ -1,9 +1,12 @@
 // Groups are kept in a hash table. Once it is full, the rows of further groups are sorted by key
 // and aggregated one group at a time. Aggregates with DISTINCT or ORDER BY always take the second
-// way, and so does an input that is already sorted.
+// way, and so does an input that is already sorted. If the states of a full table keep growing,
+// they move to the sorter too, ahead of the later rows of their groups.
 
 #include <algorithm>
+#include <utility>
 
+#include "base/coding.h"
 #include "sql/executor/operators/aggregate_steps.h"
 #include "sql/executor/operators/operators.h"
 #include "sql/executor/records/record_sorter.h"
@@ -12,6 +15,18 @@
 
 namespace tallydb::sql {
 namespace {
+
+// The first byte of a payload in the sorter of overflow rows.
+constexpr char kInputRowTag = 'r';
+constexpr char kGroupStateTag = 's';
+
+// The fields of an AggregateState. `value` refers to no memory but the state's own bytes.
+struct SpilledAggregateState {
+  __int128 integer_sum;
+  int64_t row_count;
+  double squared_deviation_sum;
+  Value value;
+};
 
 class Aggregate final : public BasicOperator<AggregatePlan> {
  public:
@@ -107,7 +122,8 @@ class Aggregate final : public BasicOperator<AggregatePlan> {
     }
     reservation_.Release();
     excess_charge_ = {};
-    state_size_bytes_ = excess_size_bytes_ = 0;
+    state_size_bytes_ = 0;
+    excess_size_bytes_ = 0;
     next_group_index_ = 0;
   }
 
@@ -135,10 +151,13 @@ class Aggregate final : public BasicOperator<AggregatePlan> {
   Status AddRow() {
     evaluator_.ResetArena(arena_);
     RETURN_IF_ERROR(EvaluateGroupKey());
-    if (const RecordTable::Slot* slot = groups_.Find(key_))
-      return AccumulateRow(slot->entry->index);
+    if (const RecordTable::Slot* slot = groups_.Find(key_)) {
+      RETURN_IF_ERROR(AccumulateRow(slot->entry->index));
+      return is_table_full_ && ShouldSpillGroups() ? SpillGroups() : Status();
+    }
     if (is_table_full_) {
       RETURN_IF_ERROR(execution_.EncodeSlots(node_.stored_slots, payload_));
+      payload_.insert(payload_.begin(), kInputRowTag);
       return overflow_rows_.Add({key_, payload_});
     }
     const size_t group_index = group_key_rows_.size();
@@ -148,21 +167,71 @@ class Aggregate final : public BasicOperator<AggregatePlan> {
     return AccumulateRow(group_index);
   }
 
-  void ReserveTableMemory() {
-    const size_t size_bytes = groups_.GetSizeBytes() + state_size_bytes_ +
-                              states_.capacity() * sizeof(AggregateState) +
-                              group_key_rows_.capacity() * sizeof(std::string_view);
-    is_table_full_ =
-        !reservation_.TryGrowTo(*execution_.GetEnvironment().memory_budget, size_bytes);
+  size_t GetTableSizeBytes() const {
+    return groups_.GetSizeBytes() + state_size_bytes_ +
+           states_.capacity() * sizeof(AggregateState) +
+           group_key_rows_.capacity() * sizeof(std::string_view);
   }
 
-  // The state of a group cannot spill, so its growth in a full table counts as a large value.
-  Status AccountForStateGrowth(size_t step_bytes) {
+  void ReserveTableMemory() {
+    is_table_full_ =
+        !reservation_.TryGrowTo(*execution_.GetEnvironment().memory_budget, GetTableSizeBytes());
+  }
+
+  // The growth of the states in a full table counts as a large value. `step_bytes` can be negative.
+  Status AccountForStateGrowth(int64_t step_bytes) {
     state_size_bytes_ += step_bytes;
     if (!is_table_full_) ReserveTableMemory();
     if (!is_table_full_) return {};
-    excess_size_bytes_ += step_bytes;
+    excess_size_bytes_ = std::max<int64_t>(excess_size_bytes_ + step_bytes, 0);
     return excess_charge_.GrowTo(excess_size_bytes_);
+  }
+
+  // The state of one group must be in memory at last, so it gains nothing from a spill.
+  bool ShouldSpillGroups() const {
+    return group_key_rows_.size() > 1 &&
+           std::cmp_greater(excess_size_bytes_, kLargeValueSizeBytes) &&
+           std::cmp_greater(excess_size_bytes_, GetTableSizeBytes() / 3);
+  }
+
+  Status SpillGroups() {
+    static_assert(std::is_trivially_copyable_v<SpilledAggregateState>);
+    for (const RecordTable::Slot slot : groups_.GetSlots()) {
+      RETURN_IF_ERROR(CheckInterrupts());
+      payload_ = kGroupStateTag;
+      AppendLengthPrefixed(payload_, slot.entry->GetPayload());
+      for (AggregateState& state : GetGroupStates(slot.entry->index)) {
+        const SpilledAggregateState fields{state.integer_sum, state.row_count,
+                                           state.squared_deviation_sum, state.value};
+        payload_.append(reinterpret_cast<const char*>(&fields), sizeof(fields));
+        AppendLengthPrefixed(payload_, state.bytes);
+        RETURN_IF_ERROR(CheckRecordPartSize(payload_.size()));
+        std::string().swap(state.bytes);
+      }
+      RETURN_IF_ERROR(overflow_rows_.Add({slot.entry->GetKey(), payload_}));
+    }
+    ClearGroups();
+    return {};
+  }
+
+  // Reads what SpillGroups has written after the tag.
+  Status RestoreSpilledGroup(std::string_view payload) {
+    ByteReader reader(payload);
+    execution_.DecodeSlots(key_slots_, reader.ReadLengthPrefixed());
+    RETURN_IF_ERROR(AddGroup().GetStatus());
+    for (AggregateState& state : GetGroupStates(0)) {
+      SpilledAggregateState fields{};
+      reader.ReadBytes(sizeof(fields)).copy(reinterpret_cast<char*>(&fields), sizeof(fields));
+      state = {fields.integer_sum, fields.row_count, fields.squared_deviation_sum, fields.value,
+               std::string(reader.ReadLengthPrefixed())};
+      RETURN_IF_ERROR(AccountForStateGrowth(static_cast<int64_t>(state.bytes.capacity())));
+    }
+    return {};
+  }
+
+  std::span<AggregateState> GetGroupStates(size_t group_index) {
+    return std::span(states_).subspan(group_index * node_.aggregates.size(),
+                                      node_.aggregates.size());
   }
 
   Status StartOverflowRows() {
@@ -175,10 +244,14 @@ class Aggregate final : public BasicOperator<AggregatePlan> {
     ClearGroups();
     key_ = overflow_row_.key;
     while (has_overflow_row_ && overflow_row_.key == key_) {
-      execution_.DecodeSlots(node_.stored_slots, overflow_row_.payload);
-      if (group_key_rows_.empty()) RETURN_IF_ERROR(AddGroup().GetStatus());
-      evaluator_.ResetArena(arena_);
-      RETURN_IF_ERROR(AccumulateRow(/*group_index=*/0));
+      if (overflow_row_.payload.front() == kGroupStateTag) {
+        RETURN_IF_ERROR(RestoreSpilledGroup(overflow_row_.payload.substr(1)));
+      } else {
+        execution_.DecodeSlots(node_.stored_slots, overflow_row_.payload.substr(1));
+        if (group_key_rows_.empty()) RETURN_IF_ERROR(AddGroup().GetStatus());
+        evaluator_.ResetArena(arena_);
+        RETURN_IF_ERROR(AccumulateRow(/*group_index=*/0));
+      }
       ASSIGN_OR_RETURN(has_overflow_row_, overflow_rows_.ReadNext(overflow_row_));
     }
     return {};
@@ -232,7 +305,8 @@ class Aggregate final : public BasicOperator<AggregatePlan> {
       if (call.order.empty()) {
         const size_t old_capacity = states[index].bytes.capacity();
         RETURN_IF_ERROR(AdvanceAggregate(call, evaluator_, arguments, states[index]));
-        if (const size_t step_bytes = states[index].bytes.capacity() - old_capacity) {
+        if (const auto step_bytes =
+                static_cast<int64_t>(states[index].bytes.capacity() - old_capacity)) {
           RETURN_IF_ERROR(AccountForStateGrowth(step_bytes));
         }
       } else {
@@ -272,7 +346,7 @@ class Aggregate final : public BasicOperator<AggregatePlan> {
       AggregateState& state = states_[group_index * node_.aggregates.size() + index];
       if (!call.order.empty()) {
         RETURN_IF_ERROR(AccumulateSortedArguments(call, *argument_sorters_[index], state));
-        RETURN_IF_ERROR(AccountForStateGrowth(state.bytes.size()));
+        RETURN_IF_ERROR(AccountForStateGrowth(std::ssize(state.bytes)));
       }
       Value& result = evaluator_.GetSlot(call.result_slot);
       result = {};
@@ -292,7 +366,7 @@ class Aggregate final : public BasicOperator<AggregatePlan> {
   std::vector<AggregateState> states_;            // By group, then by call.
   size_t state_size_bytes_ = 0;
   MemoryReservation reservation_;
-  size_t excess_size_bytes_ = 0;
+  int64_t excess_size_bytes_ = 0;
   LargeValueCharge excess_charge_;
   bool is_table_full_ = false;
   size_t next_group_index_ = 0;
