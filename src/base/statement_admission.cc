@@ -21,6 +21,7 @@ struct StatementClass {
 
   size_t id = 0;
   int statement_count = 0;  // Admitted or queued.
+  int lock_waiter_count = 0;
   int suspended_count = 0;
   int64_t suspended_size_bytes = 0;
   std::list<StatementAdmission*> queue;
@@ -84,10 +85,16 @@ Status StatementAdmission::Admit(const Request& request, WaitFunction wait) {
   return governor_->RecordRefusal();
 }
 
-Status StatementAdmission::AdmitLongWait() {
-  if (class_ == nullptr || !IsClassAboveShare() || !governor_->IsExhausted(0)) return {};
+Status StatementAdmission::AdmitLockWait() {
+  if (class_ == nullptr) return {};
+  if (!std::exchange(has_lock_wait_, true)) ++class_->lock_waiter_count;
+  if (!IsClassAboveShare() || !governor_->IsExhausted(0)) return {};
   has_probe_token_ = false;
   return governor_->RecordRefusal();
+}
+
+bool StatementAdmission::HasLockWaiterInClass() const {
+  return class_ != nullptr && class_->lock_waiter_count > 0;
 }
 
 void StatementAdmission::BeginStatement() {
@@ -101,7 +108,8 @@ void StatementAdmission::ReleaseStatement() {
   StatementClass& statement_class = *std::exchange(class_, nullptr);
   if (std::exchange(has_probe_token_, false) && !statement_class.queue.empty())
     ++statement_class.probe_token_count;
-  if (std::exchange(has_waited_, false)) ReleaseStackIfNeeded();
+  if (std::exchange(has_lock_wait_, false)) --statement_class.lock_waiter_count;
+  if (std::exchange(has_queued_, false)) ReleaseStackIfNeeded();
   statement_class.SignalFirstWaiter();
   if (--statement_class.statement_count == 0) loop_classes_by_id.erase(size_t{statement_class.id});
 }
@@ -133,7 +141,7 @@ Status StatementAdmission::WaitInQueue(WaitFunction wait) {
     if (was_first) statement_class.SignalFirstWaiter();
     if (queue.empty()) statement_class.probe_token_count = 0;
   };
-  has_waited_ = true;
+  has_queued_ = true;
   ReleaseStackIfNeeded();
   const auto is_first = [&] { return position == queue.begin(); };
   RETURN_IF_ERROR(wait([&] { return has_probe_token_ || is_first(); }, kNoDeadline));

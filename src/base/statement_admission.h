@@ -45,8 +45,10 @@ class StatementAdmission {
   bool TryAdmitUnclassified();
   // Can wait. Fails with kOutOfMemory if the class has exhausted the memory without waiting.
   Status Admit(const Request& request, WaitFunction wait);
-  // Call before a long wait of the admitted statement. Fails as Admit, but at a lower usage.
-  Status AdmitLongWait();
+  // Call before a long lock wait of the admitted statement. Fails as Admit, but at a lower usage.
+  Status AdmitLockWait();
+  // True if a statement of the same class has called AdmitLockWait, and has not ended.
+  bool HasLockWaiterInClass() const;
   void EndStatement() {
     if (is_admitted_) ReleaseStatement();
   }
@@ -68,7 +70,8 @@ class StatementAdmission {
   MemoryGovernor* const governor_;
   Waiter& waiter_;
   bool is_admitted_ = false;
-  bool has_waited_ = false;
+  bool has_queued_ = false;
+  bool has_lock_wait_ = false;
   bool has_probe_token_ = false;
   StatementClass* class_ = nullptr;
   int64_t initial_heap_bytes_ = 0;

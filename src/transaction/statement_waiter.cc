@@ -30,20 +30,26 @@ Status StatementWaiter::PollInterrupts() {
 
 Status StatementWaiter::AdmitStatement(std::string_view text, bool is_superuser) {
   TransactionNodeContext& node = connection_.GetNode();
-  const MonotonicTime timeout_time = GetLockTimeoutTime(*this, node.clock.GetMonotonicTime());
+  StatementAdmission& admission = connection_.GetStatementAdmission();
+  MonotonicTime timeout_time = GetLockTimeoutTime(*this, node.clock.GetMonotonicTime());
   const auto wait = [&](absl::FunctionRef<bool()> is_done, MonotonicTime end_time) -> Status {
     const WaitEventScope wait_event(WaitEvent::kStatementAdmission);
-    RETURN_IF_ERROR(WaitUntil(is_done, std::min(end_time, timeout_time)));
-    if (node.clock.GetMonotonicTime() < timeout_time) return {};
-    return ReportLockTimeout(node).WithDetail(
-        "The statement has waited for the memory that other waiting statements hold.");
+    while (true) {
+      RETURN_IF_ERROR(WaitUntil(is_done, std::min(end_time, timeout_time)));
+      const MonotonicTime now = node.clock.GetMonotonicTime();
+      if (now < timeout_time) return {};
+      if (admission.HasLockWaiterInClass()) {
+        return ReportLockTimeout(node).WithDetail(
+            "The statement has waited for memory that others hold while they wait for a lock.");
+      }
+      timeout_time = GetLockTimeoutTime(*this, now);
+    }
   };
-  return connection_.GetStatementAdmission().Admit({text, is_superuser, connection_.HoldsAnyLock()},
-                                                   wait);
+  return admission.Admit({text, is_superuser, connection_.HoldsAnyLock()}, wait);
 }
 
-Status StatementWaiter::AdmitLongWait() {
-  return connection_.GetStatementAdmission().AdmitLongWait();
+Status StatementWaiter::AdmitLockWait() {
+  return connection_.GetStatementAdmission().AdmitLockWait();
 }
 
 Status StatementWaiter::AdmitMemoryGrowth() {

@@ -38,10 +38,10 @@ class StatementWaiter {
   Status WaitForIndex(LogIndex index);
   Status Sleep(Duration duration);
 
-  // See StatementAdmission::Admit. The lock timeout also ends this wait.
+  // See StatementAdmission::Admit. The lock timeout ends a wait behind lock waiters.
   Status AdmitStatement(std::string_view text, bool is_superuser);
-  // See StatementAdmission::AdmitLongWait.
-  Status AdmitLongWait();
+  // See StatementAdmission::AdmitLockWait.
+  Status AdmitLockWait();
   // See MemoryAccount. CheckInterrupts includes AdmitMemoryGrowth.
   Status AdmitMemoryGrowth();
   Status AdmitRetainedObject(size_t held_count);

@@ -183,7 +183,7 @@ Status ConnectionLocks::WaitForLock(StatementWaiter& waiter, LockWait wait,
     RETURN_IF_ERROR(waiter.WaitUntil([&] { return has_lock = is_granted(); },
                                      std::min({timeout_time, search_time, now + poll_interval})));
     if (has_lock) return {};
-    if (!std::exchange(is_wait_admitted, true)) RETURN_IF_ERROR(waiter.AdmitLongWait());
+    if (!std::exchange(is_wait_admitted, true)) RETURN_IF_ERROR(waiter.AdmitLockWait());
     now = node_.clock.GetMonotonicTime();
     if (connection_->TakeDeadlockSearchRequest() || now >= search_time) {
       search_time = now + kDeadlockSearchInterval;
