@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/memory_governor.h"
+#include "base/statement_admission.h"
 
 namespace tallydb {
 namespace {
@@ -34,6 +35,11 @@ Status MemoryAccount::AdmitGrowth(SleepFunction sleep) {
   if (charged_bytes_ <= admitted_bytes) return {};
   governor_->RecordGrowth(charged_bytes_ - admitted_bytes);
   const auto is_within_guarantee = [&] {
+    // The many accounts of a pile-up leave an equal share too small for the query that examines it.
+    if (current_statement_admission != nullptr && current_statement_admission->IsBesidePileup() &&
+        charged_bytes_ <= governor_->guaranteed_bytes_ / 4 &&
+        !governor_->IsAboveLimit(governor_->guaranteed_bytes_))
+      return true;
     return std::min(governor_->charged_bytes_.load(),
                     charged_bytes_ * governor_->charged_account_count_) <=
            governor_->guaranteed_bytes_ + kRowCopyCount * maximum_row_size_bytes_;

@@ -59,8 +59,8 @@ size_t MemoryGovernor::ScaleThreadCacheSize(size_t size_bytes) {
                   static_cast<size_t>(static_cast<double>(size_bytes) * thread_cache_fraction));
 }
 
-bool MemoryGovernor::IsExhausted(int64_t excess_bytes) const {
-  return usage_bytes_ > limit_bytes_ + excess_bytes && cache_fraction_ <= kMinimumCacheFraction;
+bool MemoryGovernor::IsExhausted() const {
+  return IsAboveLimit() && cache_fraction_ <= kMinimumCacheFraction;
 }
 
 Status MemoryGovernor::RecordRefusal() {

@@ -49,11 +49,13 @@ class MemoryGovernor {
   int64_t GetLoopStatementShareBytes() const { return loop_statement_share_bytes_; }
   bool IsMemoryScarce() const { return usage_bytes_ > budget_bytes_ / 4 * 3; }
   bool IsAboveTarget() const { return usage_bytes_ > target_bytes_; }
-  // True if nothing is left to evict, and the usage exceeds the limit by `excess_bytes`.
-  bool IsExhausted(int64_t excess_bytes) const;
+  bool IsAboveLimit(int64_t margin_bytes = 0) const {
+    return usage_bytes_ > limit_bytes_ + margin_bytes;
+  }
+  // True if the usage is above the limit, and nothing is left to evict.
+  bool IsExhausted() const;
   // Returns the error for the client.
   Status RecordRefusal();
-  bool IsAboveLimit() const { return usage_bytes_ > limit_bytes_; }
   // Measures again after each MiB of growth, because a client can allocate faster than the timer.
   void RecordGrowth(int64_t size_bytes);
   void RequestAdjustment();

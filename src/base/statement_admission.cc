@@ -80,7 +80,7 @@ Status StatementAdmission::Admit(const Request& request, WaitFunction wait) {
   // A pile-up can grow faster than the governor's timer measures it.
   if (IsClassAboveShare())
     governor_->RecordGrowth(class_->suspended_size_bytes / class_->suspended_count);
-  if (!IsClassAboveShare() || !governor_->IsExhausted(governor_->guaranteed_bytes_ / 2)) return {};
+  if (!IsClassAboveShare() || !governor_->IsAboveLimit(governor_->guaranteed_bytes_ / 4)) return {};
   has_probe_token_ = false;
   return governor_->RecordRefusal();
 }
@@ -88,13 +88,18 @@ Status StatementAdmission::Admit(const Request& request, WaitFunction wait) {
 Status StatementAdmission::AdmitLockWait() {
   if (class_ == nullptr) return {};
   if (!std::exchange(has_lock_wait_, true)) ++class_->lock_waiter_count;
-  if (!IsClassAboveShare() || !governor_->IsExhausted(0)) return {};
+  if (!IsClassAboveShare() || !governor_->IsExhausted()) return {};
   has_probe_token_ = false;
   return governor_->RecordRefusal();
 }
 
 bool StatementAdmission::HasLockWaiterInClass() const {
   return class_ != nullptr && class_->lock_waiter_count > 0;
+}
+
+bool StatementAdmission::IsBesidePileup() const {
+  return class_ != nullptr && class_->suspended_count < kMinimumSuspendedCount &&
+         loop_suspended_size_bytes > governor_->GetLoopStatementShareBytes();
 }
 
 void StatementAdmission::BeginStatement() {

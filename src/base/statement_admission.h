@@ -49,6 +49,8 @@ class StatementAdmission {
   Status AdmitLockWait();
   // True if a statement of the same class has called AdmitLockWait, and has not ended.
   bool HasLockWaiterInClass() const;
+  // True if other classes than that of the admitted statement exceed the share of the event loop.
+  bool IsBesidePileup() const;
   void EndStatement() {
     if (is_admitted_) ReleaseStatement();
   }

@@ -7,6 +7,7 @@
 #include "base/format_version.h"
 #include "engine/keyspace.h"
 #include "sql/types/array.h"
+#include "sql/types/errors.h"
 #include "sql/types/json.h"
 #include "sql/types/key_codec.h"
 #include "sql/types/unicode.h"
@@ -100,8 +101,9 @@ Status AppendValueTokens(TokenScheme scheme, size_t position, const Value& value
       AppendPathTokens(value.GetBytes(), position, tokens);
       break;
     case TokenScheme::kElements:
-      for (const Value& element : GetElements(value)) {
+      for (const Value& element : ElementRange(value)) {
         if (!element.IsNull()) tokens.push_back(MakeValueToken(element, position));
+        RETURN_IF_ERROR(CheckValueSize(tokens.size() * sizeof(IndexToken)));
       }
       break;
     case TokenScheme::kTrigrams:
@@ -121,8 +123,9 @@ Status AppendOperandTokens(TokenScheme scheme, size_t position, TokenOperator to
   // Most rows have the same keys, so names would only slow a containment search.
   if (token_operator == TokenOperator::kContains)
     return AppendValueTokens(TokenScheme::kJsonPaths, position, operand, tokens);
-  for (const Value& name :
-       IsArrayType(operand.GetType()) ? GetElements(operand) : std::vector{operand}) {
+  ASSIGN_OR_RETURN(const std::vector<Value> names,
+                   IsArrayType(operand.GetType()) ? TryGetElements(operand) : std::vector{operand});
+  for (const Value& name : names) {
     if (!name.IsNull()) tokens.push_back(MakeNameToken(name.GetBytes(), position));
   }
   return {};

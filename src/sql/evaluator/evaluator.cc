@@ -247,8 +247,7 @@ Status Evaluator::CompareWithElements(const Expression& expression, const Value&
       caches_[array_expression.index].is_valid && !left.IsNull() && !ContainsRecord(left) &&
       expression.comparison == (is_any ? Comparison::kEqual : Comparison::kNotEqual) &&
       array.GetBytes().size() >= kMinimumSearchedSizeBytes) {
-    result = SearchCachedArray(caches_[array_expression.index], left, is_any);
-    return {};
+    return SearchCachedArray(caches_[array_expression.index], left, is_any, result);
   }
   bool has_null = false;
   std::array<Value, 2> operands = {left};
@@ -275,14 +274,15 @@ Status Evaluator::CompareWithElements(const Expression& expression, const Value&
   return {};
 }
 
-Value Evaluator::SearchCachedArray(Cache& cache, const Value& left, bool is_any) {
+Status Evaluator::SearchCachedArray(Cache& cache, const Value& left, bool is_any, Value& result) {
   std::vector<Value>& elements = cache.sorted_elements;
   if (elements.empty()) {
-    elements = GetElements(*cache.value);
+    ASSIGN_OR_RETURN(elements, TryGetElements(*cache.value));
     std::ranges::sort(elements, IsLess);
   }
-  if (std::ranges::binary_search(elements, left, IsLess)) return Value::MakeBool(is_any);
-  return elements.back().IsNull() ? Value() : Value::MakeBool(!is_any);
+  const bool is_found = std::ranges::binary_search(elements, left, IsLess);
+  result = !is_found && elements.back().IsNull() ? Value() : Value::MakeBool(is_found == is_any);
+  return {};
 }
 
 Status Evaluator::EvaluateConnective(const Expression& expression, Value& result) {

@@ -115,7 +115,7 @@ class Evaluator {
   Status EvaluateCached(const Expression& expression, Value& result);
   Status CompareWithElements(const Expression& expression, const Value& left, const Value& array,
                              Value& result);
-  Value SearchCachedArray(Cache& cache, const Value& left, bool is_any);
+  Status SearchCachedArray(Cache& cache, const Value& left, bool is_any, Value& result);
 
   EvaluationContext context_;
   TimeZone literal_time_zone_;

@@ -9,14 +9,6 @@
 namespace tallydb::sql {
 namespace {
 
-// GetElements would take several times the memory of an array with short elements.
-int64_t CountArrayElements(const Value& array) {
-  int64_t count = 0;
-  Value element;
-  for (ElementReader reader(array); reader.ReadNext(element);) ++count;
-  return count;
-}
-
 using enum TypeId;
 
 // Returns nothing for an empty array and for a dimension other than 1. As in PostgreSQL, an empty
@@ -95,6 +87,7 @@ GeneratorResult CreateSubscripts(EvaluationContext& /*context*/, Arguments argum
                            ? static_cast<int>(count) - 1 - index
                            : index;
     AppendRowValue(rows, Value::MakeInt4(offset + GetLowerBound(arguments[0].GetType())));
+    RETURN_IF_ERROR(CheckValueSize(rows.size()));
   }
   return std::make_unique<RowList>(std::move(rows));
 }
@@ -103,24 +96,28 @@ GeneratorResult CreateSubscripts(EvaluationContext& /*context*/, Arguments argum
 GeneratorResult CreateExpandedArray(EvaluationContext& /*context*/, Arguments arguments) {
   std::string rows;
   int position = 0;
-  for (const Value& element : GetElements(arguments[0])) {
+  for (const Value& element : ElementRange(arguments[0])) {
     AppendRow(rows, {{element, Value::MakeInt4(++position)}});
+    RETURN_IF_ERROR(CheckValueSize(rows.size()));
   }
   return std::make_unique<RowList>(std::move(rows));
 }
 
-Result<std::vector<Value>> FindSubscripts(const EvaluationContext& context, const Value& array,
-                                          const Value& probe, int64_t first_subscript = INT64_MIN) {
-  std::vector<Value> subscripts;
+// Returns an array of at most `maximum_count` subscripts.
+Result<Value> FindSubscripts(const EvaluationContext& context, const Value& array,
+                             const Value& probe, int64_t first_subscript = INT64_MIN,
+                             int64_t maximum_count = INT64_MAX) {
+  std::string bytes;
   int subscript = GetLowerBound(array.GetType());
-  Value element;
-  for (ElementReader reader(array); reader.ReadNext(element);) {
-    RETURN_IF_ERROR(CheckElementInterrupts(context));
-    if (subscript >= first_subscript && CompareValues(element, probe) == 0)
-      subscripts.push_back(Value::MakeInt4(subscript));
+  for (const Value& element : ElementRange(array)) {
+    RETURN_IF_ERROR(CheckConvertedElements(context, bytes.size()));
+    if (subscript >= first_subscript && CompareValues(element, probe) == 0) {
+      AppendRowValue(bytes, Value::MakeInt4(subscript));
+      if (--maximum_count == 0) break;
+    }
     ++subscript;
   }
-  return subscripts;
+  return Value::MakeBytes(MakeArrayType(kInt4), context.arena->CopyBytes(bytes));
 }
 
 // Replaces the elements of arguments[0] that equal arguments[1] with the remaining arguments.
@@ -147,7 +144,7 @@ Status RemoveElements(EvaluationContext& context, Arguments arguments, Value& re
 }
 
 Status FillArray(EvaluationContext& context, Arguments arguments, Value& result) {
-  const std::vector<Value> lengths = GetElements(arguments[1]);
+  ASSIGN_OR_RETURN(const std::vector<Value> lengths, TryGetElements(arguments[1]));
   if (arguments[1].IsNull() || std::ranges::any_of(lengths, &Value::IsNull))
     return {StatusCode::kNullValueNotAllowed, "array dimensions cannot be null"};
   if (lengths.size() > 1 || arguments[0].IsNull())
@@ -170,9 +167,10 @@ void RegisterArraySearches(FunctionRegistry& registry) {
     if (!start.empty() && start[0].IsNull() && !array.GetBytes().empty())
       return Status(StatusCode::kNullValueNotAllowed, "initial position must not be null");
     ASSIGN_OR_RETURN(
-        const std::vector<Value> subscripts,
-        FindSubscripts(context, array, probe, start.empty() ? INT64_MIN : start[0].GetInteger()));
-    return subscripts.empty() ? Value() : subscripts[0];
+        const Value subscripts,
+        FindSubscripts(context, array, probe, start.empty() ? INT64_MIN : start[0].GetInteger(),
+                       /*maximum_count=*/1));
+    return GetElementAt(subscripts, 1);
   };
   registry.Add<kInt4>("array_position", {kAnyArray, kAnyElement}, find_first)
       .AcceptNulls()
@@ -183,8 +181,7 @@ void RegisterArraySearches(FunctionRegistry& registry) {
   const auto find_all = [](EvaluationContext& context, const Value& array,
                            const Value& probe) -> Result<Value> {
     if (array.IsNull()) return array;
-    ASSIGN_OR_RETURN(const std::vector<Value> subscripts, FindSubscripts(context, array, probe));
-    return MakeArray(MakeArrayType(kInt4), subscripts, *context.arena);
+    return FindSubscripts(context, array, probe);
   };
   registry.Add<MakeArrayType(kInt4)>("array_positions", {kAnyArray, kAnyElement}, find_all)
       .AcceptNulls()

@@ -124,10 +124,12 @@ void RegisterExtraction(FunctionRegistry& registry, const std::string& prefix) {
   };
   registry.Add<kResultType>("-" + arrow, {kType, kText}, extract_member);
   registry.Add<kResultType>("-" + arrow, {kType, kInt4}, extract_member);
-  const auto extract_path = [](EvaluationContext& context, Text json, Arguments path) {
-    const std::vector<Value> steps = !path.empty() && IsArrayType(path[0].GetType())
-                                         ? GetElements(path[0])
-                                         : std::vector(path.begin(), path.end());
+  const auto extract_path = [](EvaluationContext& context, Text json,
+                               Arguments path) -> Result<Value> {
+    std::vector<Value> steps(path.begin(), path.end());
+    if (!path.empty() && IsArrayType(path[0].GetType())) {
+      ASSIGN_OR_RETURN(steps, TryGetElements(path[0]));
+    }
     return MakeExtractedValue(kResultType, FollowPath(json, steps, *context.arena), *context.arena);
   };
   registry.Add<kResultType>("#" + arrow, {kType, kTextArray}, extract_path);
@@ -234,7 +236,7 @@ std::optional<Text> FindMemberName(const JsonMember& member, Arena& arena) {
 std::set<Text> ListNames(const Value& names) {
   if (!IsArrayType(names.GetType())) return {names.GetBytes()};
   std::set<Text> list;
-  for (const Value& name : GetElements(names)) {
+  for (const Value& name : ElementRange(names)) {
     if (!name.IsNull()) list.insert(name.GetBytes());
   }
   return list;
@@ -310,7 +312,7 @@ template <bool kInserts = false>
 Status CallEditPath(EvaluationContext& context, Arguments arguments, Value& result) {
   const Text json = arguments[0].GetBytes();
   RETURN_IF_ERROR(CheckIsContainer(json));
-  const std::vector<Value> path = GetElements(arguments[1]);
+  ASSIGN_OR_RETURN(const std::vector<Value> path, TryGetElements(arguments[1]));
   const bool is_set = arguments.size() > 2;
   const bool creates_missing =
       is_set && (kInserts || arguments.size() == 3 || arguments[3].GetBool());
@@ -385,8 +387,8 @@ Status AppendIndentedJson(Text json, const std::string& line_prefix, std::string
 // Takes one array of alternating keys and values, or one array of each.
 template <TypeId kType>
 Status BuildObjectFromArrays(EvaluationContext& context, Arguments arguments, Value& result) {
-  const std::vector<Value> keys = GetElements(arguments[0]);
-  const std::vector<Value> values = GetElements(arguments.back());
+  ASSIGN_OR_RETURN(const std::vector<Value> keys, TryGetElements(arguments[0]));
+  ASSIGN_OR_RETURN(const std::vector<Value> values, TryGetElements(arguments.back()));
   const size_t step = arguments.size() == 1 ? 2 : 1;
   if (keys.size() != values.size() || keys.size() % step != 0)
     return {StatusCode::kArraySubscriptError, "the numbers of keys and values differ"};

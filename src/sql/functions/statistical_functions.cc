@@ -124,8 +124,8 @@ Status FinalizePercentiles(EvaluationContext& context, const AggregateState& sta
   result = Value();
   if (state.row_count == 0) return MakeOkStatus();
   const Value fractions = GetElementAt(GetStateRow(state), 1);
-  std::vector<Value> values =
-      fractions.HasBytes() ? GetElements(fractions) : std::vector{fractions};
+  ASSIGN_OR_RETURN(std::vector<Value> values,
+                   fractions.HasBytes() ? TryGetElements(fractions) : std::vector{fractions});
   WorkMeter meter(context);
   for (Value& value : values) {
     if (value.IsNull()) continue;

@@ -160,10 +160,12 @@ void AddPad(FunctionRegistry& registry, std::string_view name) {
   registry.Add<kText>(name, {kText, kInt4, kText}, pad);
 }
 
-Result<std::string> JoinValues(const EvaluationContext& context, Text separator, Arguments values) {
+Result<std::string> JoinValues(const EvaluationContext& context, Text separator, const auto& values,
+                               const Value& null_replacement = {}) {
   std::string joined;
   bool is_first = true;
-  for (const Value& value : values) {
+  for (const Value& input : values) {
+    const Value& value = input.IsNull() ? null_replacement : input;
     if (value.IsNull()) continue;
     if (!std::exchange(is_first, false)) joined += separator;
     RETURN_IF_ERROR(CheckTextSize(value));
@@ -267,9 +269,8 @@ void RegisterConcatenation(FunctionRegistry& registry) {
   const auto join_array = [](EvaluationContext& context, const Value& array, const Value& separator,
                              Arguments rest) -> std::optional<Result<std::string>> {
     if (array.IsNull() || separator.IsNull()) return std::nullopt;
-    std::vector<Value> elements = GetElements(array);
-    if (!rest.empty()) std::ranges::replace_if(elements, &Value::IsNull, rest[0]);
-    return JoinValues(context, separator.GetBytes(), elements);
+    return JoinValues(context, separator.GetBytes(), ElementRange(array),
+                      rest.empty() ? Value() : rest[0]);
   };
   registry.Add<kText>("array_to_string", {kAnyArray, kText}, join_array).MarkStable();
   registry.Add<kText>("array_to_string", {kAnyArray, kText, kText}, join_array)

@@ -37,7 +37,7 @@ std::optional<VariableIndex> FindExtendedVariable(Expression* expression) {
 // version of their type that ADD COLUMN has made.
 Status AppendNullFields(EvaluationContext& context, Arguments arguments, Value& result) {
   const TypeId type = arguments[0].GetType();
-  std::vector<Value> elements = GetElements(arguments[0]);
+  ASSIGN_OR_RETURN(std::vector<Value> elements, TryGetElements(arguments[0]));
   if (IsArrayType(type)) {
     for (Value& row : elements) {
       const Value row_arguments[] = {row, arguments[1], arguments[2]};

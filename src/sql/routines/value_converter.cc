@@ -58,7 +58,7 @@ Status CheckTypeIsCurrent(const Catalog& catalog, const Type& type) {
 Status ValueConverter::CheckNestedDomains(RoutineHost& host, const Value& value, const Type& type) {
   const std::vector<Field>* fields = FindFields(type);
   if (fields == nullptr && !(type.descriptor && IsArrayType(type.id))) return {};
-  for (size_t index = 0; const Value& element : GetElements(value)) {
+  for (size_t index = 0; const Value& element : ElementRange(value)) {
     const Type element_type = fields != nullptr ? (*fields)[index++].type : GetElementType(type);
     RETURN_IF_ERROR(CheckNestedDomains(host, element, element_type));
     RETURN_IF_ERROR(CheckDomain(host, element, element_type));
@@ -97,7 +97,7 @@ Result<Value> ValueConverter::ConvertBaseValue(RoutineHost& host, const Value& v
   if (IsArrayType(source.id) && IsArrayOfDescribedType(target)) {
     const Type source_element = GetElementType(source);
     const Type target_element = GetElementType(target);
-    std::vector<Value> elements = GetElements(value);
+    ASSIGN_OR_RETURN(std::vector<Value> elements, TryGetElements(value));
     for (Value& element : elements) {
       ASSIGN_OR_RETURN(element, Convert(host, {element, &source_element}, target_element));
     }

@@ -286,7 +286,7 @@ OptionalText DescribeObject(Context& context, Oid oid, int column_number) {
 
 GeneratorResult CreateOptionList(Context& /*context*/, Arguments arguments) {
   std::string rows;
-  for (const Value& option : GetElements(arguments[0])) {
+  for (const Value& option : ElementRange(arguments[0])) {
     const Text text = option.GetBytes();
     const size_t offset = text.find('=');
     AppendRowValue(rows, Value::MakeText(text.substr(0, offset)));

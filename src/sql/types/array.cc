@@ -1,6 +1,7 @@
 #include "sql/types/array.h"
 
 #include "sql/types/errors.h"
+#include "sql/types/large_values.h"
 
 namespace tallydb::sql {
 namespace {
@@ -53,6 +54,23 @@ std::vector<Value> GetElements(const Value& array) {
   std::vector<Value> elements;
   Value element;
   for (ElementReader reader(array); reader.ReadNext(element);) elements.push_back(element);
+  return elements;
+}
+
+int64_t CountArrayElements(const Value& array) {
+  int64_t count = 0;
+  Value element;
+  for (ElementReader reader(array); reader.ReadNext(element);) ++count;
+  return count;
+}
+
+Result<std::vector<Value>> TryGetElements(const Value& array) {
+  if (array.GetBytes().size() * sizeof(Value) < kLargeValueSizeBytes) return GetElements(array);
+  const auto count = static_cast<size_t>(CountArrayElements(array));
+  RETURN_IF_ERROR(CheckLargeValueMemory(count * sizeof(Value)));
+  std::vector<Value> elements;
+  elements.reserve(count);
+  for (const Value& element : ElementRange(array)) elements.push_back(element);
   return elements;
 }
 

@@ -2,6 +2,7 @@
 
 // One-dimensional arrays and anonymous records. Their bytes are the elements in the row encoding.
 
+#include <iterator>
 #include <span>
 #include <vector>
 
@@ -40,7 +41,29 @@ class ElementReader {
   std::string_view remaining_;
 };
 
+// As ElementReader, for a range-based loop.
+class ElementRange {
+ public:
+  explicit ElementRange(const Value& array) : reader_(array) { ++*this; }
+  ElementRange begin() const { return *this; }
+  std::default_sentinel_t end() const { return {}; }
+  const Value& operator*() const { return element_; }
+  void operator++() { has_element_ = reader_.ReadNext(element_); }
+  bool operator==(std::default_sentinel_t /*end*/) const { return !has_element_; }
+
+ private:
+  ElementReader reader_;
+  Value element_;
+  bool has_element_ = false;
+};
+
+int64_t CountArrayElements(const Value& array);
+
+// For a record, or an array whose size the statement's text bounds. The result can take 16 times
+// the memory of `array`.
 std::vector<Value> GetElements(const Value& array);
+// For any array. Fails with 53200 if the result exceeds the memory for large values.
+Result<std::vector<Value>> TryGetElements(const Value& array);
 
 // Returns 0 for int2vector and oidvector, and 1 for other arrays.
 constexpr int GetLowerBound(TypeId array_type) {

@@ -66,6 +66,7 @@ Status ParseVectorText(EvaluationContext& context, TypeId type, std::string_view
        absl::StrSplit(absl::string_view(text.data(), text.size()), ' ', absl::SkipEmpty())) {
     RETURN_IF_ERROR(ParseText(context, {GetElementType(type)}, {word.data(), word.size()},
                               elements.emplace_back()));
+    RETURN_IF_ERROR(CheckValueSize(elements.size() * sizeof(Value)));
   }
   result = MakeArray(type, elements, *context.arena);
   return MakeOkStatus();
@@ -174,11 +175,11 @@ Status ParseRecordText(EvaluationContext& context, const Type& type, std::string
 void AppendArrayText(const EvaluationContext& context, const Value& array, std::string& output) {
   if (GetLowerBound(array.GetType()) != 0) {
     if (HasZeroLowerBoundTag(array))
-      output += fmt::format("[0:{}]=", GetElements(array).size() - 1);
+      output += fmt::format("[0:{}]=", CountArrayElements(array) - 1);
     return AppendElements(context, array, /*is_record=*/false, output);
   }
   const size_t offset = output.size();
-  for (const Value& element : GetElements(array)) {
+  for (const Value& element : ElementRange(array)) {
     if (output.size() > offset) output += ' ';
     AppendText(context, element, output);
   }

@@ -150,14 +150,20 @@ void AppendWithLength(const Type& type, const Value& value, std::string& output)
 }
 
 void AppendArray(const Type& type, const Value& array, std::string& output) {
-  const std::vector<Value> elements = GetElements(array);
-  AppendBigEndian<int32_t>(output, elements.empty() ? 0 : 1);
-  AppendBigEndian<int32_t>(output, std::ranges::any_of(elements, &Value::IsNull) ? 1 : 0);
+  int32_t count = 0;
+  bool has_null = false;
+  for (const Value& element : ElementRange(array)) {
+    ++count;
+    has_null |= element.IsNull();
+  }
+  AppendBigEndian<int32_t>(output, count == 0 ? 0 : 1);
+  AppendBigEndian<int32_t>(output, has_null ? 1 : 0);
   AppendBigEndian(output, GetTypeOid(GetElementType(type)));
-  if (elements.empty()) return;
-  AppendBigEndian(output, static_cast<int32_t>(elements.size()));
+  if (count == 0) return;
+  AppendBigEndian(output, count);
   AppendBigEndian<int32_t>(output, HasZeroLowerBoundTag(array) ? 0 : GetLowerBound(type.id));
-  for (const Value& element : elements) AppendWithLength(GetElementType(type), element, output);
+  for (const Value& element : ElementRange(array))
+    AppendWithLength(GetElementType(type), element, output);
 }
 
 void AppendRecord(const Type& type, const Value& record, std::string& output) {

@@ -121,7 +121,7 @@ Result<Value> EncodeValueStrings(const CharacterEncoding& encoding, const Value&
                                  Arena& arena) {
   const TypeId type = value.GetType();
   if (IsArrayType(type) || type == TypeId::kRecord) {
-    std::vector<Value> elements = GetElements(value);
+    ASSIGN_OR_RETURN(std::vector<Value> elements, TryGetElements(value));
     for (Value& element : elements) {
       ASSIGN_OR_RETURN(element, EncodeValueStrings(encoding, element, arena));
     }

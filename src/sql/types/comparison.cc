@@ -104,8 +104,8 @@ Status CheckRecordsComparable(const Value& left, const Value& right) {
                      "could not identify a comparison operator for type {}", FormatType(type));
   }
   if (GetElementType(type) != TypeId::kRecord) return {};
-  const std::vector<Value> left_fields = GetElements(left);
-  const std::vector<Value> right_fields = GetElements(right);
+  ASSIGN_OR_RETURN(const std::vector<Value> left_fields, TryGetElements(left));
+  ASSIGN_OR_RETURN(const std::vector<Value> right_fields, TryGetElements(right));
   for (size_t index = 0; index < std::min(left_fields.size(), right_fields.size()); ++index) {
     RETURN_IF_ERROR(CheckRecordsComparable(left_fields[index], right_fields[index]));
     if (CompareValues(left_fields[index], right_fields[index]) != 0) return {};

@@ -53,7 +53,7 @@ Result<Value> ConvertToVersion(const Value& value, const Type& source, const Typ
   if (source_version == target_version) return value;
   if (!source_version || !target_version) return MakeChangedTypeError(target);
   if (source.id == TypeId::kEnum) return ConvertLabelToVersion(value, *target_version, arena);
-  std::vector<Value> elements = GetElements(value);
+  ASSIGN_OR_RETURN(std::vector<Value> elements, TryGetElements(value));
   if (IsArrayType(source.id)) {
     const Type source_element = GetElementType(source);
     const Type target_element = GetElementType(target);

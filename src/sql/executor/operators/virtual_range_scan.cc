@@ -68,7 +68,7 @@ class VirtualRangeScan final : public BasicOperator<VirtualRangeScanPlan> {
   void SetRanges(const KeyRange& bounds, const Value& elements) {
     if (elements.IsNull()) return ranges_.push_back(bounds);
     std::vector<std::string_view> texts;
-    for (const Value& element : GetElements(elements)) {
+    for (const Value& element : ElementRange(elements)) {
       if (!element.IsNull()) texts.push_back(element.GetBytes());
     }
     std::ranges::sort(texts, std::greater());
