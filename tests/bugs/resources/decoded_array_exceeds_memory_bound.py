@@ -1,4 +1,4 @@
-# flags: open long race
+# flags: long
 """Functions that decode a whole array of short elements take a node above its memory bound (C66).
 
 GetElements (src/sql/types/array.cc) needs 16 bytes for each element, without an admission. --control uses 100 elements.

@@ -1,4 +1,4 @@
-# flags: open
+# flags: long
 """A role without any grant fills the node's memory with pg_export_snapshot(), and it stays full after its sessions have ended.
 
 Each statement fails with 53200, but nothing is released, and each repetition adds about 25 MB, also beyond the bound.

@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """A node whose control group has reached its task limit aborts when it installs a seed.
 
 Cause: opening the storage starts the threads of the engine and of the stage pool, and nothing catches std::system_error.

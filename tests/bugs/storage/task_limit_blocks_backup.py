@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """`backup` times out if the node's control group has reached its task limit.
 
 Cause: the executors that serve a backup start their threads at the first request.
