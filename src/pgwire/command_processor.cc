@@ -7,6 +7,7 @@ namespace {
 
 // A streaming result is written to the socket in pieces of this size.
 constexpr size_t kFlushThresholdBytes = 32 << 10;
+constexpr size_t kPostgresqlBufferSizeBytes = 8 << 10;
 constexpr size_t kInlineElementCount = 16;
 constexpr char kStatementKind = 'S';
 constexpr char kPortalKind = 'P';
@@ -89,8 +90,8 @@ Status CommandProcessor::ProcessMessage(const FrontendMessage& message) {
     return MakeFormerPrimaryError();
   }
   // An error is flushed because the Flush message that follows it is skipped.
-  if (ends_cycle || type == FrontendType::kFlush || !status.IsOk()) needs_flush_ = true;
-  return stream_.GetOutput().size() < kFlushThresholdBytes ? MakeOkStatus() : FlushOutput();
+  if (ends_cycle || type == FrontendType::kFlush || !status.IsOk()) MarkOutputAsDue();
+  return FlushLargeOutput();
 }
 
 Status CommandProcessor::HandleMessage(const FrontendMessage& message) {
@@ -227,24 +228,51 @@ void CommandProcessor::HandleBarrierFailure(Status error) {
 }
 
 Status CommandProcessor::FlushOutput() {
+  MarkOutputAsDue();
+  return FlushDueOutput();
+}
+
+Status CommandProcessor::FlushLargeOutput() {
+  const size_t size_bytes = stream_.GetOutput().size();
+  if (size_bytes < kFlushThresholdBytes) [[likely]]
+    return {};
+  // The end of the output can be the last tag before Sync, which PostgreSQL would still buffer.
+  if (size_bytes - due_size_bytes_ >= kFlushThresholdBytes)
+    due_size_bytes_ =
+        size_bytes - last_tag_offset_ < kPostgresqlBufferSizeBytes ? last_tag_offset_ : size_bytes;
+  return FlushDueOutput();
+}
+
+void CommandProcessor::RecordRelease() {
+  if (due_size_bytes_ < stream_.GetOutput().size())
+    return withheld_commands_.RecordReleaseOfEndedCycles();
+  withheld_commands_.RecordRelease();
+}
+
+void CommandProcessor::ShiftOffsets(size_t size_bytes) {
+  tentative_output_offset_ = std::max(tentative_output_offset_, due_size_bytes_) - size_bytes;
+  last_tag_offset_ -= std::min(last_tag_offset_, size_bytes);
+  due_size_bytes_ -= size_bytes;
+  if (row_offset_) *row_offset_ -= size_bytes;
+}
+
+Status CommandProcessor::FlushDueOutput() {
   RETURN_IF_ERROR(connection_error_);
   if (Status status = session_->WaitForReplyBarrier(); !status.IsOk()) [[unlikely]] {
     HandleBarrierFailure(std::move(status));
     return connection_error_;
   }
-  needs_flush_ = false;
-  withheld_commands_.RecordRelease();
-  Status status = stream_.Flush();
-  tentative_output_offset_ = stream_.GetOutput().size();
-  return status.IsOk() ? MakeOkStatus() : FailConnection(std::move(status));
+  RecordRelease();
+  if (Status status = stream_.Flush(due_size_bytes_); !status.IsOk())
+    return FailConnection(std::move(status));
+  ShiftOffsets(due_size_bytes_);
+  return {};
 }
 
 void CommandProcessor::FlushIfBarrierPassed() {
   if (!connection_error_.IsOk() || !session_->IsReplyBarrierPassed()) return;
-  withheld_commands_.RecordRelease();
-  stream_.FlushWithoutWaiting();
-  tentative_output_offset_ = stream_.GetOutput().size();
-  needs_flush_ = !stream_.GetOutput().empty();
+  RecordRelease();
+  ShiftOffsets(stream_.FlushWithoutWaiting(due_size_bytes_));
 }
 
 void CommandProcessor::SendFinalReplies(const Status& reason) {
@@ -262,6 +290,8 @@ void CommandProcessor::SendFinalReplies(const Status& reason) {
                                      error.GetCode() == StatusCode::kAdminShutdown)) {
     // A client would take the result of an implicit transaction for that of a commit.
     output.resize(std::min(output.size(), tentative_output_offset_));
+  } else if (session_ != nullptr && error.GetCode() == StatusCode::kSuccessfulCompletion) {
+    output.resize(std::min(output.size(), std::max(tentative_output_offset_, due_size_bytes_)));
   }
   if (error.GetCode() != StatusCode::kSuccessfulCompletion) AppendFinalError(std::move(error));
   stream_.FlushWithoutWaiting();
@@ -299,6 +329,7 @@ void CommandProcessor::SendRowDescription(std::span<const sql::FieldDescription>
 
 void CommandProcessor::SendCommandComplete(std::string_view tag) {
   std::string& output = stream_.GetOutput();
+  last_tag_offset_ = output.size();
   AppendMessageHeader(output, BackendType::kCommandComplete, tag.size() + 1);
   output.append(tag).push_back('\0');
   // COMMIT AND CHAIN has opened the next transaction already.
@@ -308,10 +339,11 @@ void CommandProcessor::SendCommandComplete(std::string_view tag) {
 void CommandProcessor::SendNotice(sql::NoticeSeverity severity, const ErrorFields& fields) {
   static constexpr std::string_view kNames[] = {"DEBUG", "LOG", "NOTICE", "WARNING", "INFO"};
   SendReport(BackendType::kNoticeResponse, kNames[static_cast<size_t>(severity)], fields);
+  MarkOutputAsDue();
 }
 
 Status CommandProcessor::FlushNotices() {
-  if (stream_.GetOutput().size() >= kFlushThresholdBytes) return FlushOutput();
+  if (due_size_bytes_ >= kFlushThresholdBytes) return FlushDueOutput();
   FlushIfBarrierPassed();
   return connection_error_;
 }
@@ -332,7 +364,7 @@ void CommandProcessor::SendNotification(int32_t process_id, std::string_view cha
   AppendString(output, channel);
   AppendString(output, payload);
   EndTextMessage(offset, sizeof(process_id));
-  needs_flush_ = true;
+  MarkOutputAsDue();
 }
 
 void CommandProcessor::SendReport(BackendType type, std::string_view severity,
@@ -358,9 +390,8 @@ std::string& CommandProcessor::BeginRow(BackendType type) {
 }
 
 Status CommandProcessor::FinishMessage() {
-  std::string& output = stream_.GetOutput();
-  EndMessage(output, *std::exchange(row_offset_, std::nullopt));
-  return output.size() < kFlushThresholdBytes ? MakeOkStatus() : FlushOutput();
+  EndMessage(stream_.GetOutput(), *std::exchange(row_offset_, std::nullopt));
+  return FlushLargeOutput();
 }
 
 void CommandProcessor::DiscardUnfinishedRow() {

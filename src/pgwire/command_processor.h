@@ -32,7 +32,7 @@ class CommandProcessor final : public sql::ClientConnection {
   // error ends the connection.
   Status ProcessMessage(const FrontendMessage& message);
   // True if the client can be waiting for buffered replies.
-  bool NeedsFlush() const { return needs_flush_; }
+  bool NeedsFlush() const { return due_size_bytes_ > 0; }
   // As of the last ReadyForQuery.
   bool IsInTransactionBlock() const { return is_in_transaction_block_; }
   // The next error ends the connection, whatever its code: a routine can replace the cancellation.
@@ -41,7 +41,10 @@ class CommandProcessor final : public sql::ClientConnection {
     session_->Cancel();
   }
   Status FlushOutput() override;
-  // Writes what can be written at once. Can be called while the fiber is suspended.
+  // Writes the replies up to the last point at which PostgreSQL flushes, such as ReadyForQuery. A
+  // later CommandComplete can precede the commit of its implicit transaction.
+  Status FlushDueOutput();
+  // Writes what can be written of those at once. Can be called while the fiber is suspended.
   void FlushIfBarrierPassed();
   // Discards the buffered replies, and makes later calls fail with `error`.
   void HandleBarrierFailure(Status error);
@@ -90,6 +93,13 @@ class CommandProcessor final : public sql::ClientConnection {
   // Records `error` as the end of the connection, whatever the session makes of it.
   Status FailConnection(Status error);
 
+  void MarkOutputAsDue() { due_size_bytes_ = stream_.GetOutput().size(); }
+  // Bounds the size of the buffer.
+  Status FlushLargeOutput();
+  void RecordRelease();
+  // Call after `size_bytes` have left the buffer.
+  void ShiftOffsets(size_t size_bytes);
+
   void Send(BackendType type) { AppendMessage(stream_.GetOutput(), type); }
   void AppendFinalError(Status error);
   void SendReadyForQuery();
@@ -106,9 +116,10 @@ class CommandProcessor final : public sql::ClientConnection {
   std::optional<size_t> row_offset_;  // Between BeginRow and FinishMessage.
   // The output after this offset answers the current command cycle of an open transaction.
   size_t tentative_output_offset_ = 0;
+  size_t due_size_bytes_ = 0;   // The prefix of the output for which the client can be waiting.
+  size_t last_tag_offset_ = 0;  // Of the last CommandComplete, unless that is due or has left.
   WithheldCommands withheld_commands_;
   bool has_barrier_failed_ = false;
-  bool needs_flush_ = false;
   bool is_in_transaction_block_ = false;
   bool is_canceled_by_disconnect_ = false;
   bool is_skipping_to_sync_ = false;  // After an error in an extended query.

@@ -250,7 +250,7 @@ Status Connection::ProcessAvailableInput() {
       // A wait inside a transaction would prolong its locks.
       session.SetPrefersEntryConfirmation(std::exchange(has_waited_in_backlog_, false) &&
                                           !session.HasOpenTransaction());
-      if (session.IsReplyBarrierPassed()) RETURN_IF_ERROR(processor_.FlushOutput());
+      if (session.IsReplyBarrierPassed()) RETURN_IF_ERROR(processor_.FlushDueOutput());
     }
     ASSIGN_OR_RETURN(const bool has_input, stream_.PollInput());
     if (!has_input) {

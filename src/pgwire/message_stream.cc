@@ -146,15 +146,15 @@ Result<std::string_view> MessageStream::ReadStartupPacket(size_t maximum_body_si
   return ConsumeBody(body_size_bytes);
 }
 
-Status MessageStream::Flush() {
-  std::string_view remaining = buffers_->output;
+Status MessageStream::Flush(size_t size_bytes) {
+  std::string_view remaining = std::string_view(buffers_->output).substr(0, size_bytes);
   has_incomplete_flush_ = true;
   MonotonicTime write_deadline = kNoDeadline;
   while (!remaining.empty()) {
-    ASSIGN_OR_RETURN(const size_t size_bytes, socket_.Write(remaining));
-    remaining.remove_prefix(size_bytes);
+    ASSIGN_OR_RETURN(const size_t written_bytes, socket_.Write(remaining));
+    remaining.remove_prefix(written_bytes);
     if (remaining.empty()) break;
-    if (write_timeout_ > Duration::zero() && (size_bytes > 0 || write_deadline == kNoDeadline)) {
+    if (write_timeout_ > Duration::zero() && (written_bytes > 0 || write_deadline == kNoDeadline)) {
       write_deadline = GetSystemMonotonicTime() + write_timeout_;
     }
     const WaitEventScope wait_event(WaitEvent::kClientWrite);
@@ -162,15 +162,18 @@ Status MessageStream::Flush() {
   }
   has_incomplete_flush_ = false;
   released_size_bytes_ = 0;
-  buffers_->output.clear();
+  buffers_->output.erase(0, size_bytes);
   return MakeOkStatus();
 }
 
-void MessageStream::FlushWithoutWaiting() {
-  if (has_incomplete_flush_ || buffers_->output.empty()) return;
-  const Result<size_t> size_bytes = socket_.Write(buffers_->output);
-  if (size_bytes.IsOk()) buffers_->output.erase(0, *size_bytes);
-  released_size_bytes_ = buffers_->output.size();
+size_t MessageStream::FlushWithoutWaiting(size_t size_bytes) {
+  const std::string_view released = std::string_view(buffers_->output).substr(0, size_bytes);
+  if (has_incomplete_flush_ || released.empty()) return 0;
+  const Result<size_t> result = socket_.Write(released);
+  const size_t written_bytes = result.IsOk() ? *result : 0;
+  released_size_bytes_ = released.size() - written_bytes;
+  buffers_->output.erase(0, written_bytes);
+  return written_bytes;
 }
 
 Status MessageStream::AcceptTls(const TlsContext& context) {

@@ -88,10 +88,11 @@ class MessageStream {
   Result<std::string_view> ReadStartupPacket(size_t maximum_body_size_bytes);
 
   std::string& GetOutput() { return buffers_->output; }
-  Status Flush();
-  // Writes and removes as much of the output as the socket accepts. Does nothing while a Flush is
-  // suspended, or after one has failed.
-  void FlushWithoutWaiting();
+  // Writes and removes the first `size_bytes` of the output, or all of it.
+  Status Flush(size_t size_bytes = SIZE_MAX);
+  // The same for as many of those bytes as the socket accepts, whose count it returns. Does nothing
+  // while a Flush is suspended, or after one has failed. The next flush must include the others.
+  size_t FlushWithoutWaiting(size_t size_bytes = SIZE_MAX);
   // Keeps what FlushWithoutWaiting has left, which can be the rest of a partly sent message.
   void DiscardOutput() { GetOutput().resize(released_size_bytes_); }
 

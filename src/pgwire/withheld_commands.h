@@ -18,6 +18,7 @@ class WithheldCommands {
     has_bind_ = has_command_ = has_later_execute_ = false;
   }
   void RecordRelease() { *this = {}; }
+  void RecordReleaseOfEndedCycles() { has_pipelined_commit_ = false; }
 
   // `has_committed` refers to the current command cycle.
   bool HasPipelinedCommit(bool has_committed) const {

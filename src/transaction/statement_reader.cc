@@ -170,6 +170,20 @@ Status StatementReader::TakeSnapshot() {
   return {};
 }
 
+Result<std::string> StatementReader::ExportSnapshot() {
+  ASSIGN_OR_RETURN(const LogIndex index, GetSnapshotIndex());
+  // No view has the state of a SequencedPrefix until its last entry is published.
+  ASSIGN_OR_RETURN(auto view,
+                   progress_.prefix ? connection_.WaitForDependencies() : progress_.snapshot);
+  if (view->applied_index != index) {
+    return MakeError(
+        StatusCode::kSerializationFailure,
+        "could not export the snapshot of a routine's statement due to a concurrent commit");
+  }
+  ASSIGN_OR_RETURN(Transaction* const transaction, statement_.EnterTransaction());
+  return transaction->ExportSnapshot(std::move(view));
+}
+
 Result<LogIndex> StatementReader::GetSnapshotIndex() {
   RETURN_IF_ERROR(TakeSnapshot());
   statement_.progress_.has_revealed_read = true;

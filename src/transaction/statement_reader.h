@@ -89,6 +89,8 @@ class StatementReader {
   const ReadView* FindSnapshot() const { return progress_.snapshot.get(); }
   // Returns the log index of the statement's snapshot, which the call takes.
   Result<LogIndex> GetSnapshotIndex();
+  // Takes the snapshot, and returns its name; see Transaction::ExportSnapshot.
+  Result<std::string> ExportSnapshot();
   // Returns what a kLatest read would see now.
   Result<LatestState> PinLatestState();
   // Returns whether the key exists, and replaces `value` if it does. With kLatest, Get and Scan

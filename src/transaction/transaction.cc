@@ -52,8 +52,7 @@ Result<std::shared_ptr<const ReadView>> Transaction::BeginStatement() {
   return snapshot_;
 }
 
-Result<std::string> Transaction::ExportSnapshot() {
-  ASSIGN_OR_RETURN(auto view, snapshot_ ? snapshot_ : connection_.WaitForDependencies());
+Result<std::string> Transaction::ExportSnapshot(std::shared_ptr<const ReadView> view) {
   exported_snapshots_.push_back(
       connection_.GetNode().exported_snapshots.AddSnapshot(connection_, std::move(view)));
   return exported_snapshots_.back()->name;

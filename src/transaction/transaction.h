@@ -59,9 +59,9 @@ class Transaction {
   // savepoint stays valid, and so do the statements that began before it.
   void RollbackToSavepoint(const Savepoint& savepoint);
 
-  // Returns a name under which other transactions of this node can import the snapshot (at READ
-  // COMMITTED, a new one) until this transaction ends. Requires BeginStatement.
-  Result<std::string> ExportSnapshot();
+  // Returns a name under which other transactions of this node can import `view` until this
+  // transaction ends.
+  Result<std::string> ExportSnapshot(std::shared_ptr<const ReadView> view);
   Status CheckCanImportSnapshot() const;
   // Requires CheckCanImportSnapshot, and a `view` of the connection's epoch.
   void ImportSnapshot(std::shared_ptr<const ReadView> view) {

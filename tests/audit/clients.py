@@ -65,7 +65,7 @@ class Transaction:
     gid: str = None
     ending: Statement = None  # COMMIT, ROLLBACK or PREPARE TRANSACTION.
     decisions: list = field(default_factory=list)  # Every attempt of COMMIT PREPARED or ROLLBACK PREPARED.
-    commit_index: int = None  # From tallydb_last_commit_index().
+    commit_index: int = None  # From tallydb_session_commit_index().
     idle_start_time: float = 0  # At or before the last reply that the connection had received.
 
 
@@ -304,7 +304,7 @@ class Client:
             and transaction.ending.reply == "COMMIT"
             and generator.random() < 0.1
         ):
-            index_query = connection.run_text("SELECT tallydb_last_commit_index()")
+            index_query = connection.run_text("SELECT tallydb_session_commit_index()")
             transaction.commit_index = None if index_query.sqlstate else int(index_query.reply[0][0])
 
     def _send_decision(self, connection):

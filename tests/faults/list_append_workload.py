@@ -19,6 +19,13 @@ def parse_elements(text):
     return [int(word) for word in text.split()]
 
 
+def query_session_commit_index(connection):
+    try:
+        return query_value(connection, "SELECT tallydb_session_commit_index()")
+    except psycopg.errors.UndefinedFunction:  # The node runs a release before 0.5.0.
+        return query_value(connection, "SELECT tallydb_last_commit_index()")
+
+
 class ListAppendWorkload:
     def __init__(self, group, generator, isolation_level):
         self.isolation_level = isolation_level
@@ -103,7 +110,7 @@ class ListWriter(ClientThread):
         transaction.outcome = COMMITTED
         transaction.end_time = time.monotonic()
         if transaction.appends:
-            transaction.commit_index = query_value(connection, "SELECT tallydb_last_commit_index()")
+            transaction.commit_index = query_session_commit_index(connection)
             self._workload.committed_index = transaction.commit_index
 
 

@@ -117,7 +117,7 @@ def test_commit_index_of_a_retry_covers_the_first_attempt(single_node_group, con
         first.execute("INSERT INTO requests VALUES (1)")
         with contextlib.suppress(psycopg.errors.UniqueViolation):
             retry.execute(f"INSERT INTO requests VALUES (1) {clause}")
-        query = "SELECT tallydb_last_commit_index()"
+        query = "SELECT tallydb_session_commit_index()"
         assert query_value(retry, query) >= query_value(first, query) > 0
 
 

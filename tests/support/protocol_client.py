@@ -1,5 +1,6 @@
 """Sends individual messages of the PostgreSQL protocol."""
 
+import contextlib
 import os
 import socket
 import struct
@@ -108,6 +109,15 @@ class ProtocolClient:
             raise ConnectionError("the server closed the connection")
         message_type, length = struct.unpack("!ci", header)
         return message_type, self._reader.read(length - 4)
+
+    def read_available_messages(self, quiet_seconds=0.05):
+        """Reads until nothing arrives for `quiet_seconds`. The client cannot read afterwards."""
+        self._socket.settimeout(quiet_seconds)
+        messages = []
+        with contextlib.suppress(TimeoutError):
+            while True:
+                messages.append(self.read_message())
+        return messages
 
     def exchange_messages(self, *messages, final_message_types=b"Z"):
         """Sends `messages`, and reads until a message has one of `final_message_types`."""

@@ -464,7 +464,8 @@ class ModificationAnalyzer {
         return MakeError(StatusCode::kSyntaxError, "multiple assignments to same column \"{}\"",
                          target.name);
       }
-      ASSIGN_OR_RETURN(Expression* const value, AnalyzeAssignedValue(target.val, index, subquery_fields));
+      ASSIGN_OR_RETURN(Expression* const value,
+                       AnalyzeAssignedValue(target.val, index, subquery_fields));
       assignments.push_back({index, value});
     }
     std::ranges::sort(assignments, {}, &Assignment::column_index);

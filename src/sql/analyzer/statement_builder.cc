@@ -220,6 +220,7 @@ Expression* StatementBuilder::Add(ExpressionNode expression) {
   statement_.calls_volatile_function |= expression.subquery == nullptr && !CanRepeat(&expression);
   statement_.calls_locking_function |=
       expression.kind == ExpressionKind::kCall && expression.name.starts_with("pg_advisory_");
+  statement_.needs_snapshot |= expression.IsBuiltinCall("pg_export_snapshot");
   expression.node_count = 1;
   expression.depth = 1;
   expression.security_level = std::max<int>(expression.security_level, security_level_);

@@ -49,12 +49,18 @@ bool IsTemporaryObject(const Catalog& catalog, const CatalogObject& object) {
          catalog.IsTemporarySchema(GetObjectId(object));
 }
 
+bool HasRenumberedColumns(const Table& old_table, const Table& new_table) {
+  return old_table.keyspace == new_table.keyspace && old_table.row_layout != new_table.row_layout;
+}
+
 void CollectDroppedObjects(const std::shared_ptr<const CatalogObject>& old_object,
                            const CatalogObject* new_object, DroppedObjects& objects) {
   if (new_object == nullptr) objects[{GetObjectId(*old_object)}] = old_object;
   const Table* old_table = std::get_if<Table>(old_object.get());
   const Table* new_table = std::get_if<Table>(new_object);
-  if (old_table == nullptr || new_table == nullptr || old_table == new_table) return;
+  if (old_table == nullptr || new_table == nullptr || old_table == new_table ||
+      HasRenumberedColumns(*old_table, *new_table))
+    return;
   const size_t column_count = std::min(old_table->columns.size(), new_table->columns.size());
   for (size_t index = 0; index < column_count; ++index) {
     const Column& column = old_table->columns[index];

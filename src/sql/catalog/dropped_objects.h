@@ -28,6 +28,10 @@ using DroppedObjects = std::map<DroppedObjectId, std::shared_ptr<const CatalogOb
 // Only its session, on a primary, can use such an object, so its drop has no record.
 bool IsTemporaryObject(const Catalog& catalog, const CatalogObject& object);
 
+// Returns true if ATTACH PARTITION has changed the column indexes between two definitions of a
+// table. A rewrite in between hides that.
+bool HasRenumberedColumns(const Table& old_table, const Table& new_table);
+
 // Adds `old_object` if `new_object` is null, and otherwise the columns that `new_object` has lost.
 void CollectDroppedObjects(const std::shared_ptr<const CatalogObject>& old_object,
                            const CatalogObject* new_object, DroppedObjects& objects);

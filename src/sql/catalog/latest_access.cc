@@ -9,15 +9,22 @@
 namespace tallydb::sql {
 namespace {
 
-std::map<ObjectId, PrivilegeSet> GetLastColumnGrants(const Table& last_table, size_t column_index,
+// Returns no grants unless the column at `column_index` is certainly the same in both tables.
+std::map<ObjectId, PrivilegeSet> GetLastColumnGrants(const Table& table, const Table& last_table,
+                                                     size_t column_index,
                                                      const DroppedObjects& dropped_objects) {
-  if (column_index >= last_table.columns.size()) return {};
-  if (const Column& column = last_table.columns[column_index]; !column.is_dropped)
-    return column.grants;
-  const auto record =
-      dropped_objects.find({last_table.id, static_cast<uint16_t>(column_index + 1)});
-  if (record == dropped_objects.end()) return {};
-  return std::get<Table>(*record->second).columns.front().grants;
+  if (column_index >= last_table.columns.size() || HasRenumberedColumns(table, last_table))
+    return {};
+  const Column* column = &last_table.columns[column_index];
+  if (column->is_dropped) {
+    const auto record =
+        dropped_objects.find({last_table.id, static_cast<uint16_t>(column_index + 1)});
+    if (record == dropped_objects.end()) return {};
+    column = &std::get<Table>(*record->second).columns.front();
+  }
+  if (table.keyspace != last_table.keyspace && column->name != table.columns[column_index].name)
+    return {};
+  return column->grants;
 }
 
 // Returns nullopt if `original` already has its owner and grants of `latest`.
@@ -43,7 +50,7 @@ std::optional<Object> CopyWithLatestGrants(const Object& original, const LatestA
   }
   if constexpr (std::is_same_v<Object, Table>) {
     for (size_t index = 0; index < original.columns.size(); ++index) {
-      auto grants = GetLastColumnGrants(*last, index, latest.dropped_objects);
+      auto grants = GetLastColumnGrants(original, *last, index, latest.dropped_objects);
       if (grants != original.columns[index].grants)
         get_copy().columns[index].grants = std::move(grants);
     }

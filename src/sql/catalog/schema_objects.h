@@ -405,6 +405,7 @@ struct RowLayout {
   std::vector<int> column_indexes;  // By position in the row; -1 for a value without a column.
   int column_count = 0;             // Later positions belong to the columns from this index on.
 
+  bool operator==(const RowLayout&) const = default;
   bool IsIdentity() const { return column_count == 0; }
   int GetColumnIndex(int position) const {
     const int mapped_count = static_cast<int>(column_indexes.size());

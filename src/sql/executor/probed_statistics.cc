@@ -4,8 +4,8 @@
 #include <cmath>
 #include <numeric>
 
-#include "engine/key_distance.h"
 #include "base/test_thresholds.h"
+#include "engine/key_distance.h"
 #include "sql/executor/key_ranges.h"
 #include "sql/executor/partition_access.h"
 #include "sql/executor/table_layout.h"

@@ -4,9 +4,11 @@
 
 #include "sql/ddl/partition_statements.h"
 #include "sql/executor/index_builds/table_operations.h"
+#include "sql/executor/table_layout.h"
 #include "sql/tree/query.h"
 #include "sql/types/array.h"
 #include "sql/types/strings.h"
+#include "transaction/two_phase/prepared_writes.h"
 
 namespace tallydb::sql {
 namespace {
@@ -28,13 +30,22 @@ Status AddColumnsWithLongElements(const SchemaEditor& editor, const Table& table
     return !element.IsNull() && CountCharacters(element.GetBytes()) > 1;
   };
   const std::vector<size_t> candidates = ListSingleCharacterArrays(table);
-  return VisitTableRows(table, editor.GetEnvironment(), [&](std::span<const Value> row) {
+  const auto inspect_row = [&](std::span<const Value> row) {
     for (const size_t index : candidates) {
       if (!row[index].IsNull() && std::ranges::any_of(GetElements(row[index]), is_long))
         column_indexes.insert(index);
     }
     return MakeOkStatus();
-  });
+  };
+  // The prepared rows are first, so that the scan of the table sees those that commit meanwhile.
+  ASSIGN_OR_RETURN(const LatestState state, editor.GetStatement().GetReader().PinLatestState());
+  std::vector<Value> prepared_row(table.columns.size());
+  RETURN_IF_ERROR(VisitPreparedWrites(*state.view->snapshot, [&](const Mutation& write) -> Status {
+    if (write.type != MutationType::kPut || GetKeyspace(write.key) != table.keyspace) return {};
+    RETURN_IF_ERROR(DecodeTableRow(table, write.value, prepared_row));
+    return inspect_row(prepared_row);
+  }));
+  return VisitTableRows(table, editor.GetEnvironment(), inspect_row);
 }
 
 void AddWidenedViewColumns(const Catalog& catalog, const Table& view,

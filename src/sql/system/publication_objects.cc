@@ -229,12 +229,9 @@ void RegisterPublicationFunctions(FunctionRegistry& registry) {
   RegisterSlotFunctions(registry);
   RegisterPositionFunctions(registry);
   registry
-      .Add<kText>("pg_export_snapshot", {},
-                  [](Context& context) -> Result<std::string> {
-                    ASSIGN_OR_RETURN(Transaction* const transaction,
-                                     GetStatement(context).EnterTransaction());
-                    return transaction->ExportSnapshot();
-                  })
+      .Add<kText>(
+          "pg_export_snapshot", {},
+          [](Context& context) { return GetStatement(context).GetReader().ExportSnapshot(); })
       .MarkVolatile();
   registry
       .AddSetReturning("pg_get_publication_tables", {kText}, kRecord, GeneratePublishedTables,

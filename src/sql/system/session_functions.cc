@@ -165,7 +165,13 @@ void RegisterTransactionIdFunctions(FunctionRegistry& registry) {
 void RegisterReplicationFunctions(FunctionRegistry& registry) {
   AddVolatile<kBool>(registry, "pg_is_in_recovery", {},
                      [](Context& context) { return context.session->IsInRecovery(); });
-  AddVolatile<kInt8>(registry, "tallydb_last_commit_index", {}, [](Context& context) {
+  // Behind a pooler, another session has made the client's commit.
+  AddVolatile<kInt8>(registry, "tallydb_last_commit_index", {},
+                     [](Context& context) -> Result<uint64_t> {
+                       ASSIGN_OR_RETURN(const LogIndex index, context.session->GetAppliedIndex());
+                       return ToInteger(std::max(index, context.session->GetLastCommitIndex()));
+                     });
+  AddVolatile<kInt8>(registry, "tallydb_session_commit_index", {}, [](Context& context) {
     return ToInteger(context.session->GetLastCommitIndex());
   });
   AddVolatile<kInt8>(registry, "tallydb_applied_index", {},

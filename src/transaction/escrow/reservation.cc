@@ -1,6 +1,7 @@
 #include "transaction/escrow/reservation.h"
 
 #include "base/coding.h"
+#include "base/ids.h"
 
 namespace tallydb {
 namespace {
@@ -24,15 +25,15 @@ Amount ReadAmount(ByteReader& reader) {
 
 }  // namespace
 
-const ColumnReservation* Reservation::FindColumn(uint16_t column_index) const {
-  const auto* column = std::ranges::find(columns, column_index, &ColumnReservation::column_index);
+const ColumnReservation* Reservation::FindColumn(StoredPosition position) const {
+  const auto* column = std::ranges::find(columns, position, &ColumnReservation::position);
   return column == columns.end() ? nullptr : column;
 }
 
 void Reservation::Append(const Reservation& later) {
   default_row = later.default_row;
   for (const ColumnReservation& next : later.columns) {
-    auto* column = std::ranges::find(columns, next.column_index, &ColumnReservation::column_index);
+    auto* column = std::ranges::find(columns, next.position, &ColumnReservation::position);
     if (column == columns.end()) {
       columns.push_back(next);
       continue;
@@ -60,7 +61,7 @@ Status ApplyReservation(const ColumnCodec& codec, const Reservation& reservation
     const std::string_view default_value = codec.ReadColumn(default_row);
     const bool is_stored = !row.empty();
     const std::string_view value = is_stored ? codec.ReadColumn(row) : default_value;
-    const ColumnReservation* column = reservation.FindColumn(column_index);
+    const ColumnReservation* column = reservation.FindColumn(StoredPosition{column_index});
     const ColumnUses uses = column ? column->uses : 0;
     if (column) --remaining_count;
     bool is_valid = !value.empty();
@@ -93,7 +94,7 @@ Status ApplyEncodedReservation(const ColumnCodec& codec, std::string_view encode
 void AppendReservation(std::string& output, const Reservation& reservation) {
   AppendLengthPrefixed(output, reservation.default_row);
   for (const ColumnReservation& column : reservation.columns) {
-    AppendVarint(output, column.column_index);
+    AppendVarint(output, ToInteger(column.position));
     output.push_back(static_cast<char>(column.uses));
     if (column.uses & kColumnAssigned) AppendLengthPrefixed(output, column.assigned_value);
     if ((column.uses & kColumnIncremented) == 0) continue;
@@ -113,7 +114,7 @@ Result<Reservation> DecodeReservation(std::string_view bytes) {
   reservation.default_row = reader.ReadLengthPrefixed();
   while (!reader.IsAtEnd()) {
     ColumnReservation& column = reservation.columns.emplace_back();
-    column.column_index = static_cast<uint16_t>(reader.ReadVarint());
+    column.position = static_cast<StoredPosition>(reader.ReadVarint());
     column.uses = reader.ReadBigEndian<ColumnUses>();
     if (column.uses & kColumnAssigned) column.assigned_value = reader.ReadLengthPrefixed();
     if ((column.uses & kColumnIncremented) == 0) continue;

@@ -43,8 +43,11 @@ inline constexpr ColumnUses kColumnAssigned = 2;
 inline constexpr ColumnUses kColumnRead = 4;  // By anything but a bound.
 inline constexpr size_t kColumnUseCount = 3;
 
+// The position of a value in a stored row. It can differ from the index of its column.
+enum class StoredPosition : uint16_t {};
+
 struct ColumnReservation {
-  uint16_t column_index = 0;
+  StoredPosition position{};
   ColumnUses uses = 0;
 
   // With kColumnIncremented.
@@ -60,7 +63,7 @@ struct ColumnReservation {
 };
 
 struct Reservation {
-  const ColumnReservation* FindColumn(uint16_t column_index) const;
+  const ColumnReservation* FindColumn(StoredPosition position) const;
   // Adds the statements of `later`, none of which increments a column that this one assigns.
   void Append(const Reservation& later);
 

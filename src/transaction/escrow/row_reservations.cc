@@ -10,8 +10,8 @@ bool CanInvalidateUses(ColumnUses uses, const AmountRange& partial_deltas, Colum
 }
 
 std::string_view FindColumnValue(const ColumnCodec& codec, std::string_view row,
-                                 uint16_t column_index) {
-  for (uint16_t index = 0; index < column_index; ++index) codec.ReadColumn(row);
+                                 StoredPosition position) {
+  for (uint16_t index = 0; index < ToInteger(position); ++index) codec.ReadColumn(row);
   return codec.ReadColumn(row);
 }
 
@@ -43,10 +43,10 @@ ColumnUses RowReservations::ColumnTotals::GetUses() const {
   return uses;
 }
 
-RowReservations::ColumnTotals& RowReservations::GetTotals(uint16_t column_index) {
-  auto* totals = std::ranges::find(columns_, column_index, &ColumnTotals::column_index);
+RowReservations::ColumnTotals& RowReservations::GetTotals(StoredPosition position) {
+  auto* totals = std::ranges::find(columns_, position, &ColumnTotals::position);
   if (totals != columns_.end()) return *totals;
-  columns_.emplace_back().column_index = column_index;
+  columns_.emplace_back().position = position;
   return columns_.back();
 }
 
@@ -60,7 +60,7 @@ void RowReservations::ResetAssignedSizes() {
 void RowReservations::UpdateTotals(const Reservation& reservation, int sign) {
   const auto update = sign > 0 ? &AmountMultiset::Insert : &AmountMultiset::Erase;
   for (const ColumnReservation& column : reservation.columns) {
-    ColumnTotals& totals = GetTotals(column.column_index);
+    ColumnTotals& totals = GetTotals(column.position);
     for (size_t bit = 0; bit < kColumnUseCount; ++bit) {
       if (column.uses >> bit & 1U) totals.use_counts[bit] += sign;
     }
@@ -108,11 +108,11 @@ bool RowReservations::HasSpaceForAssignments(const ColumnCodec& codec, std::stri
     if ((column.uses & kColumnAssigned) == 0) continue;
     const size_t size_bytes = column.assigned_value.size();
     if (row.size() > kGrowthLimitBytes &&
-        size_bytes > FindColumnValue(codec, row, column.column_index).size())
+        size_bytes > FindColumnValue(codec, row, column.position).size())
       return false;
     assigned_size_bytes =
         assigned_size_bytes.value_or(0) + size_bytes -
-        std::min(size_bytes, GetTotals(column.column_index).maximum_assigned_size_bytes);
+        std::min(size_bytes, GetTotals(column.position).maximum_assigned_size_bytes);
   }
   if (!assigned_size_bytes) return true;
   for (const ColumnTotals& totals : columns_)
@@ -132,7 +132,7 @@ ReservationDecision RowReservations::Decide(const ColumnCodec& codec, std::strin
   bool keeps_other_outcomes = true;
   for (size_t index = 0; index < request.reservation.columns.size(); ++index) {
     const ColumnReservation& column = request.reservation.columns[index];
-    const ColumnTotals& totals = GetTotals(column.column_index);
+    const ColumnTotals& totals = GetTotals(column.position);
     if (CanInvalidateUses(column.uses, column.partial_deltas, totals.GetUses()) ||
         CanInvalidateUses(totals.GetUses(), totals.partial_deltas, column.uses)) {
       has_conflict = true;
@@ -140,12 +140,12 @@ ReservationDecision RowReservations::Decide(const ColumnCodec& codec, std::strin
     }
     if ((column.uses & kColumnIncremented) == 0) continue;
 
-    std::string_view encoded_value = FindColumnValue(codec, row, column.column_index);
+    std::string_view encoded_value = FindColumnValue(codec, row, column.position);
     if (encoded_value.empty()) {
-      encoded_value = FindColumnValue(codec, request.reservation.default_row, column.column_index);
+      encoded_value = FindColumnValue(codec, request.reservation.default_row, column.position);
     }
     const std::optional<Amount> value = codec.DecodeAmount(encoded_value, column.scale);
-    const ColumnReservation* own = held ? held->FindColumn(column.column_index) : nullptr;
+    const ColumnReservation* own = held ? held->FindColumn(column.position) : nullptr;
     const ColumnUses own_uses = own ? own->uses : 0;
     if (!value || (own_uses & kColumnAssigned) ||
         ((own_uses & kColumnIncremented) && own->scale != column.scale)) {

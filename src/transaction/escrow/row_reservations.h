@@ -46,7 +46,7 @@ class RowReservations {
   struct ColumnTotals {
     ColumnUses GetUses() const;
 
-    uint16_t column_index = 0;
+    StoredPosition position{};
     std::array<uint32_t, kColumnUseCount> use_counts{};
     size_t maximum_assigned_size_bytes = 0;  // Since ResetAssignedSizes.
     AmountRange partial_deltas{0, 0};        // Summed over the holders.
@@ -56,7 +56,7 @@ class RowReservations {
     AmountMultiset negated_ceilings;
   };
 
-  ColumnTotals& GetTotals(uint16_t column_index);
+  ColumnTotals& GetTotals(StoredPosition position);
   void UpdateTotals(const Reservation& reservation, int sign);
   bool HasSpaceForAssignments(const ColumnCodec& codec, std::string_view row,
                               const Reservation& reservation);

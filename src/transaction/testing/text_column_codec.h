@@ -35,7 +35,7 @@ inline void AddIncrement(ReservationRequest& request, uint16_t column_index, Amo
                          AmountRange valid_sums = {INT64_MIN, INT64_MAX},
                          AmountRange matching_values = {}) {
   request.reservation.columns.push_back(
-      {.column_index = column_index,
+      {.position = StoredPosition{column_index},
        .uses = kColumnIncremented,
        .delta = delta,
        .partial_deltas = {std::min<Amount>(delta, 0), std::max<Amount>(delta, 0)},

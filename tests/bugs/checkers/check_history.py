@@ -178,6 +178,13 @@ class Client:
         connection.send_bytes(encode_query(text) if ";" in text or self.random.random() < 0.5 else encode_extended(text) + SYNC)
         return self.record_error(connection.read_reply(), context, start_time)
 
+    def query_session_commit_index(self):
+        self.connection.send_bytes(encode_query("SELECT tallydb_session_commit_index()"))
+        start_time, reply = time.monotonic(), self.connection.read_reply()
+        if reply.sqlstate in ("42883", "0A000"):  # The node runs a release before 0.5.0.
+            return self.run_query("SELECT tallydb_last_commit_index()", "status")
+        return self.record_error(reply, "status", start_time)
+
     def ensure_connection(self):
         if self.connection is None or self.connection.is_closed:
             self.connection = connect_primary(120, self.random.sample(list_node_indexes(), self.options.voters + 1))
@@ -383,7 +390,7 @@ class Client:
     def finish_transaction(self, transaction, is_last):
         if transaction["is_two_phase"]:
             self.decide_prepared(transaction)
-        elif is_last and transaction["outcome"] == "ok" and self.random.random() < 0.03 and (reply := self.run_query("SELECT tallydb_last_commit_index()", "status")).results:
+        elif is_last and transaction["outcome"] == "ok" and self.random.random() < 0.03 and (reply := self.query_session_commit_index()).results:
             transaction["commit_index"] = int(reply.get_value())
             if other := self.connect_any_node():
                 other.socket.settimeout(0.5)

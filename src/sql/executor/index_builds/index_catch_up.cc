@@ -27,7 +27,8 @@ Result<LockedRowState> LockUniqueKey(StatementScope& statement, std::string_view
 
 bool ReservesIndexedColumn(const IndexBuilder& builder, const PrepareRecord& record) {
   const auto is_indexed = [&](const ColumnReservation& column) {
-    return column.uses != kColumnRead && builder.ReadsColumn(column.column_index);
+    const int index = builder.GetTable().row_layout.GetColumnIndex(ToInteger(column.position));
+    return column.uses != kColumnRead && index >= 0 && builder.ReadsColumn(index);
   };
   return std::ranges::any_of(record.reservations, [&](const auto& row) {
     return GetKeyspace(row.first) == builder.GetTable().keyspace &&

@@ -24,8 +24,8 @@ AmountRange SolveComparison(Comparison comparison, const RoundedAmount& limit) {
   return {comparison == Comparison::kGreater ? limit.floor + 1 : limit.GetCeiling(), kUnlimited};
 }
 
-uint16_t GetPosition(const Table& table, int column_index) {
-  return static_cast<uint16_t>(table.row_layout.GetPosition(column_index));
+StoredPosition GetPosition(const Table& table, int column_index) {
+  return static_cast<StoredPosition>(table.row_layout.GetPosition(column_index));
 }
 
 }  // namespace
@@ -61,7 +61,7 @@ bool EscrowWriter::AddIncrement(const IncrementedColumn& increment) {
   const Type& type = table_.columns[increment.column_index].type;
   ColumnReservation& column = request_.reservation.columns.emplace_back();
   AmountRange& matching_values = request_.matching_values.emplace_back();
-  column.column_index = GetPosition(table_, increment.column_index);
+  column.position = GetPosition(table_, increment.column_index);
   column.uses = kColumnIncremented;
   column.scale = static_cast<uint8_t>(GetAmountScale(type));
   Value number;
