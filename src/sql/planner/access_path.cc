@@ -508,7 +508,7 @@ std::vector<ScanChoice> ListAccessPaths(const Source& source, const ExpressionLi
     if (!table.indexes[position].is_valid || table.indexes[position].is_newer_than_snapshot ||
         (predicate != nullptr && !ImpliesPredicate(conditions, *predicate)) ||
         HasOutdatedEntries(table.indexes[position]) || indexes[position].depends_on_text_styles ||
-        !indexes[position].matches_binding) {
+        !indexes[position].matches_binding || indexes[position].has_newer_partition_index) {
       continue;
     }
     if (table.indexes[position].IsInverted()) {

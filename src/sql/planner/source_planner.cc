@@ -97,6 +97,19 @@ RequestedOrder PushOrder(StatementBuilder& builder, const Source& source, Reques
   return order;
 }
 
+// `indexes` is parallel to those of the partitioned `table`.
+void MarkNewerPartitionIndexes(const Catalog& catalog, const Table& table,
+                               std::span<IndexExpressions> indexes) {
+  for (const Table* partition : catalog.GetPartitions(table.id).ListAll()) {
+    for (const Index& index : partition->indexes) {
+      if (!index.is_newer_than_snapshot) continue;
+      const auto parent = std::ranges::find(table.indexes, index.inherited_id, &Index::id);
+      if (parent != table.indexes.end())
+        indexes[parent - table.indexes.begin()].has_newer_partition_index = true;
+    }
+  }
+}
+
 // The key ranges of `scan` keep the value that a setting had at its start. A cursor must not return
 // a row that a policy rejects after a change of that setting.
 void RepeatStablePolicies(const ExpressionList& conditions, ScanChoice& scan) {
@@ -138,6 +151,8 @@ Status PlanBuilder::PrepareSource(Source& source) {
                      AnalyzeAndFoldIndexExpressions(builder_, source, index));
     indexes.back().matches_binding = MatchesBinding(builder_.GetCatalog(), *source.table, index);
   }
+  if (source.table->IsPartitioned() && !source.reads_latest)
+    MarkNewerPartitionIndexes(builder_.GetCatalog(), *source.table, indexes);
   index_expressions_[&source] = std::move(indexes);
   return {};
 }

@@ -25,6 +25,7 @@ bool IsResumable(const CompiledStatement& plan) {
 
 Status Portal::Run(absl::FunctionRef<Status()> step) {
   if (state == State::kFailed || is_running) {
+    RETURN_IF_ERROR(context_.GetBlock().CheckNotFailed());
     return MakeError(StatusCode::kObjectNotInPrerequisiteState, "portal cannot be run: it {}",
                      is_running ? "is already running" : "has failed");
   }
@@ -222,11 +223,12 @@ bool PortalTable::UsesStatement(const PreparedStatement& statement) const {
 
 std::vector<const CompiledStatement*> PortalTable::ListUncommittedCursorPlans() const {
   std::vector<const CompiledStatement*> plans;
-  for (const auto& [name, portal] : named_portals_) {
-    if (portal->plan && IsResumable(*portal->plan) &&
-        portal->savepoint_number != kHeldSavepointNumber)
-      plans.push_back(portal->plan.get());
-  }
+  const auto add_plan = [&](const Portal& portal) {
+    if (portal.plan && IsResumable(*portal.plan) && portal.savepoint_number != kHeldSavepointNumber)
+      plans.push_back(portal.plan.get());
+  };
+  if (!unnamed_portal_->is_running) add_plan(*unnamed_portal_);
+  for (const auto& [name, portal] : named_portals_) add_plan(*portal);
   return plans;
 }
 

@@ -125,7 +125,9 @@ Status TransactionBlock::RunDeferredChecks(bool is_commit) {
   if (!deferred_checks_.GetEvents().HasPendingEvents()) return MakeOkStatus();
   ScopedStatement statement(context_);
   RETURN_IF_ERROR(statement.Begin());
-  return deferred_checks_.RunEvents(statement.GetEnvironment(), is_commit);
+  return deferred_checks_.RunEvents(
+      statement.GetEnvironment(), is_commit,
+      is_read_only_ ? CheckWritable("SELECT FOR KEY SHARE") : MakeOkStatus());
 }
 
 void TransactionBlock::Rollback() { Finish(/*is_committed=*/false); }

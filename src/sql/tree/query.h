@@ -272,7 +272,9 @@ struct IndexExpressions {
   // The predicate converts an interval or a float to text, which release 0.1.0 allowed. Writers use
   // the default IntervalStyle and extra_float_digits, and no plan reads the index.
   bool depends_on_text_styles = false;
-  bool matches_binding = true;      // See MatchesBinding. Set only for the planner.
+  bool matches_binding = true;  // See MatchesBinding. Set only for the planner.
+  // The index of a partition is_newer_than_snapshot. Set only for the planner.
+  bool has_newer_partition_index = false;
   bool needs_verification = false;  // A unique index whose entries can differ from this release's.
   // The same without their checks of domains, or null if they have none. A row must stay deletable
   // after a domain has gained a constraint that the row's key or predicate violates.

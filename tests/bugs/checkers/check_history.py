@@ -181,7 +181,7 @@ class Client:
     def query_session_commit_index(self):
         self.connection.send_bytes(encode_query("SELECT tallydb_session_commit_index()"))
         start_time, reply = time.monotonic(), self.connection.read_reply()
-        if reply.sqlstate in ("42883", "0A000"):  # The node runs a release before 0.5.0.
+        if reply.sqlstate == "42883":  # The node runs a release before 0.5.0.
             return self.run_query("SELECT tallydb_last_commit_index()", "status")
         return self.record_error(reply, "status", start_time)
 

@@ -1,4 +1,3 @@
--- flags: open
 -- A migration above READ COMMITTED gets 40001 from its next read of a partitioned table, without any other session.
 -- Every retry fails in the same way. Release 0.3.0 ran it. Promises: S1, S92, S17.
 -- Cause: executor/operators/partition_scan.cc, CreateInput. The partition's new index has is_newer_than_snapshot, but the
@@ -12,5 +11,4 @@ ALTER TABLE payments_1 ADD PRIMARY KEY USING INDEX payments_1_key;
 ALTER TABLE payments ADD PRIMARY KEY (id, day);
 UPDATE payments SET amount = 0 WHERE id = 5;
 -- expected: UPDATE 1
--- actual: ERROR 40001
 ROLLBACK;

@@ -95,7 +95,8 @@ Status DeferredChecks::AddTriggerEvent(const TriggerCall& call) {
   return status;
 }
 
-Status DeferredChecks::RunEvents(const ExecutionEnvironment& environment, bool is_commit) {
+Status DeferredChecks::RunEvents(const ExecutionEnvironment& environment, bool is_commit,
+                                 const Status& row_lock_status) {
   std::map<Handler, ForeignKeyExecution> executions;
   const auto is_selected = [&](const Handler& handler) {
     return is_commit || !IsDeferred(*environment.catalog->Get(), handler);
@@ -115,6 +116,10 @@ Status DeferredChecks::RunEvents(const ExecutionEnvironment& environment, bool i
             .first->second;
     ByteReader reader(payload);
     const std::string_view row_key = reader.ReadLengthPrefixed();
+    if (!row_lock_status.IsOk() && !reader.GetRemaining().empty()) {
+      const Table* table = environment.catalog->Get()->FindTable(handler.table_id);
+      if (table != nullptr && !table->IsTemporary()) return row_lock_status;
+    }
     return execution.RunDeferredCheck({row_key, reader.GetRemaining()});
   };
   return events_.RunEvents(*environment.statement, is_selected, run_event);

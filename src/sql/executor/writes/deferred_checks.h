@@ -52,8 +52,10 @@ class DeferredChecks {
   Status AddKeyEvent(const Relation& index, std::string_view key) {
     return events_.AddEvent({index.index->id, index.table->id}, key);
   }
-  // Runs the events that are no longer deferred or, if `is_commit`, all.
-  Status RunEvents(const ExecutionEnvironment& environment, bool is_commit);
+  // Runs the events that are no longer deferred or, if `is_commit`, all. Unless `row_lock_status`
+  // is OK, it is the error of a foreign key check on a table that is not temporary.
+  Status RunEvents(const ExecutionEnvironment& environment, bool is_commit,
+                   const Status& row_lock_status);
   // Completes the checks of each deferrable index whose pending keys all pass
   // TryCheckDeferrableKey. PostgreSQL queues no event for such keys, so they must not prevent DDL.
   Status CompleteUncontendedKeyChecks(const ExecutionEnvironment& environment);
