@@ -165,6 +165,13 @@ Status TransactionCatalog::CheckSnapshotCoversTable(StatementScope& statement, O
   if (old_table == nullptr || new_table == nullptr) return MakeOkStatus();
   if (old_table->keyspace == new_table->keyspace) {
     HideNewIndexes(old_table, *new_table);
+    if (!new_table->IsPartitioned()) return MakeOkStatus();
+    // The plan is that of the partitioned table, and precedes the scan of a partition.
+    for (const Table* partition : committed_.catalog->GetPartitions(table_id).ListAll()) {
+      const Table* old_partition = old_catalog->FindTable(partition->id);
+      if (old_partition != nullptr && old_partition->keyspace == partition->keyspace)
+        HideNewIndexes(old_partition, *partition);
+    }
     return MakeOkStatus();
   }
   return MakeError(StatusCode::kSerializationFailure,
