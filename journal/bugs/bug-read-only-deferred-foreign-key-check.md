@@ -14,7 +14,7 @@ Only statements tested the access mode.
 
 ## Fix
 
-None; the bug is open.
+A deferred check of a table that is not temporary fails with 25006. A commit uses the access mode from before the first savepoint.
 
 ## Failed attempts
 
@@ -22,8 +22,8 @@ A test of the access mode before each deferred check also [failed commits under 
 
 ## Cost
 
-None.
+The check also fails for a row that the transaction has deleted again, which PostgreSQL skips.
 
 ## Tests
 
-`record/read_only_transaction_runs_deferred_foreign_key_check`.
+`protocol/read_only_transaction_runs_deferred_foreign_key_check`, `protocol/read_only_savepoint_fails_commit`.

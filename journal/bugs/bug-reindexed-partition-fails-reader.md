@@ -14,7 +14,7 @@ The partition scan refuses an index that is newer than the snapshot. A plain tab
 
 ## Fix
 
-None; the bug is open.
+The partitions' new indexes are hidden before the statement is planned, and the planner omits the table's index if that of a partition is hidden. That also fixes a transaction that reads after it has itself built the index of a partition.
 
 ## Failed attempts
 
@@ -22,8 +22,8 @@ None is recorded.
 
 ## Cost
 
-None.
+Until that transaction ends, the index is unused in the other partitions too.
 
 ## Tests
 
-`schema/read_only_transaction_fails_after_reindex_of_partition`, marked `open`.
+`transactions/read_only_transaction_fails_after_reindex_of_partition`, `ddl/own_partition_index_fails_repeatable_read`.

@@ -223,12 +223,11 @@ bool PortalTable::UsesStatement(const PreparedStatement& statement) const {
 
 std::vector<const CompiledStatement*> PortalTable::ListUncommittedCursorPlans() const {
   std::vector<const CompiledStatement*> plans;
-  const auto add_plan = [&](const Portal& portal) {
-    if (portal.plan && IsResumable(*portal.plan) && portal.savepoint_number != kHeldSavepointNumber)
-      plans.push_back(portal.plan.get());
-  };
-  if (!unnamed_portal_->is_running) add_plan(*unnamed_portal_);
-  for (const auto& [name, portal] : named_portals_) add_plan(*portal);
+  for (const auto& [name, portal] : named_portals_) {
+    if (portal->plan && IsResumable(*portal->plan) &&
+        portal->savepoint_number != kHeldSavepointNumber)
+      plans.push_back(portal->plan.get());
+  }
   return plans;
 }
 

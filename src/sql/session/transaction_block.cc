@@ -125,9 +125,12 @@ Status TransactionBlock::RunDeferredChecks(bool is_commit) {
   if (!deferred_checks_.GetEvents().HasPendingEvents()) return MakeOkStatus();
   ScopedStatement statement(context_);
   RETURN_IF_ERROR(statement.Begin());
+  // As in PostgreSQL, a commit first releases the savepoints, and so their access modes.
+  const bool is_read_only =
+      is_read_only_ && (!is_commit || savepoints_.empty() || savepoints_.front().is_read_only);
   return deferred_checks_.RunEvents(
       statement.GetEnvironment(), is_commit,
-      is_read_only_ ? CheckWritable("SELECT FOR KEY SHARE") : MakeOkStatus());
+      is_read_only ? CheckWritable("SELECT FOR KEY SHARE") : MakeOkStatus());
 }
 
 void TransactionBlock::Rollback() { Finish(/*is_committed=*/false); }
