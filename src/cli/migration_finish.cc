@@ -62,6 +62,8 @@ Status FinishDirection(MigrationSide& publisher, MigrationSide& follower) {
   }
   if (has_publisher_record) RETURN_IF_ERROR(RemoveMigration(publisher));
   fmt::print("-- The {} has the current rows.\n", publisher.GetLabel());
+  if (has_follower_record && follower.GetRecord().peer_database_id != publisher.GetDatabaseId())
+    fmt::print("-- It is a copy, however, so the {} can have newer ones.\n", follower.GetLabel());
   return has_follower_record ? PrintCleanupScript(follower) : Status();
 }
 

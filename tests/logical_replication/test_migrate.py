@@ -182,3 +182,172 @@ def test_manual_runs_as_written(start_server, tmp_path, headings):
     row_counts = [len(read_ledger(server)[0]) for server in (source, target)]
     assert row_counts == ([150, 150] if "Return" in headings else [100, 50])
     execute_sql(source, "UPDATE accounts SET balance = 0")
+
+
+def list_migration_objects(server):
+    return execute_sql(server, """SELECT nspname::text FROM pg_namespace WHERE nspname = 'migration'
+        UNION ALL SELECT pubname FROM pg_publication UNION ALL SELECT slot_name FROM pg_replication_slots
+        UNION ALL SELECT rolname FROM pg_roles WHERE rolname ~ '^tallydb_migration'
+        UNION ALL SELECT tablename FROM pg_tables WHERE schemaname = 'public' ORDER BY 1""")
+
+
+def test_start_refuses_before_it_changes_a_side(start_server):
+    source, target = start_server("postgresql"), start_server("tallydb")
+    execute_sql(source, f"{EXTRA_SCHEMA}; CREATE ROLE teller")
+    execute_sql(target, "CREATE ROLE teller")
+    for statement, arguments, expected_error, reversal in [
+        ("CREATE PUBLICATION migration", [], "publication migration", "DROP PUBLICATION migration"),
+        ("ALTER ROLE teller SET TimeZone = 'Asia/Tokyo'", [], 'ALTER ROLE "teller"',
+         "ALTER ROLE teller RESET ALL"),
+        ("ALTER TABLE all_notes OWNER TO teller; REVOKE DELETE ON all_notes FROM teller", [],
+         "denies a privilege", "GRANT ALL ON all_notes TO teller"),
+        ("CREATE DOMAIN fee AS int; ALTER DOMAIN fee ADD CHECK (VALUE > 0) NOT VALID", [], "fee_check",
+         "DROP DOMAIN fee"),
+        ("SELECT", ["--table", "all_notes"], "is a partition", "SELECT"),
+        ("SELECT", ["--table", "all_notes (id)"], "column list", "SELECT"),
+        ("SELECT", ["--existing-schema"], 'has table "public"."all_notes"', "SELECT"),
+        ("CREATE TABLE links (id int PRIMARY KEY, note_id int REFERENCES \"Odd 'name\".notes); "
+         "INSERT INTO links VALUES (1, 1)", ["--table", "links"], "links_note_id_fkey", "DROP TABLE links"),
+    ]:
+        execute_sql(source, statement)
+        expected_objects = [list_migration_objects(server) for server in (source, target)]
+        run_migrate("start", source, target, *arguments, expected_error=expected_error)
+        assert [list_migration_objects(server) for server in (source, target)] == expected_objects
+        execute_sql(source, reversal)
+    run_migrate("start", source, source, expected_error="one database")
+    rules_path = source.directory / "data/pg_hba.conf"
+    rules_path.write_text("host all postgres all scram-sha-256")
+    execute_sql(source, "SELECT pg_reload_conf(), pg_sleep(0.2)")
+    run_migrate("start", source, target, expected_error="as role tallydb_migration_")
+    assert [list_migration_objects(server) for server in (source, target)] == [[("all_notes",)], []]
+
+
+@pytest.mark.parametrize("source_kind", ["postgresql", "tallydb"])
+def test_no_server_stores_the_password_of_a_superuser(start_server, source_kind):
+    source, target = start_server(source_kind), start_server("tallydb")
+    execute_sql(source, """CREATE TABLE fees (id int PRIMARY KEY); INSERT INTO fees VALUES (1);
+        ALTER TABLE fees ENABLE ROW LEVEL SECURITY""")
+    for step, publisher, subscriber in [("start", source, target), ("cutover", target, source)]:
+        run_migrate(step, source, target)
+        [(connection_string,)] = execute_sql(subscriber, "SELECT subconninfo FROM pg_subscription")
+        assert publisher.get_connection_options()["password"] not in connection_string
+        with psycopg.connect(connection_string) as connection, \
+                pytest.raises(psycopg.errors.InsufficientPrivilege):
+            connection.execute("DELETE FROM fees")
+        assert execute_sql(target, "TABLE fees") == [(1,)]
+    execute_sql(source, run_migrate("finish", source, target))
+    assert [list_migration_objects(server) for server in (source, target)] == [[("fees",)]] * 2
+
+
+@pytest.mark.parametrize("source_statement, target_statement", [
+    ("ALTER TABLE fees ALTER amount TYPE numeric(18, 4); INSERT INTO fees VALUES (2, 1.2345)",
+     "ALTER TABLE fees ALTER amount TYPE numeric(18, 4)"),
+    ("ALTER TABLE fees ALTER amount TYPE numeric(18, 2) USING amount * 100", "SELECT"),
+    ("ALTER TABLE fees DETACH PARTITION all_fees", "SELECT")], ids=["widen", "rewrite", "detach"])
+def test_cutover_compares_a_table_after_ddl(start_server, source_statement, target_statement):
+    source, target = start_server("tallydb"), start_server("tallydb")
+    execute_sql(source, """
+        CREATE TABLE fees (id int PRIMARY KEY, amount numeric(18, 2)) PARTITION BY RANGE (id);
+        CREATE TABLE all_fees PARTITION OF fees DEFAULT; INSERT INTO fees VALUES (1, 1)""")
+    run_migrate("start", source, target, "--table", "fees")
+    execute_sql(source, source_statement)
+    run_migrate("start", source, target, "--table", "fees")  # Waits for the target.
+    execute_sql(target, target_statement)
+    run_migrate("cutover", source, target, expected_error='"fees". The source accepts writes')
+
+
+def test_target_can_have_partitions_and_wider_types(start_server):
+    source, target = start_server("postgresql"), start_server("tallydb")
+    execute_sql(source, """CREATE TABLE fees (id serial PRIMARY KEY, amount numeric(18, 2));
+        INSERT INTO fees (amount) VALUES (0)""")
+    execute_sql(target, """
+        CREATE TABLE fees (id bigserial PRIMARY KEY, amount numeric) PARTITION BY RANGE (id);
+        CREATE TABLE all_fees PARTITION OF fees DEFAULT;
+        ALTER TABLE fees ADD CHECK (amount > 0) NOT VALID""")
+    run_migrate("start", source, target, "--table", "fees", "--existing-schema")
+    assert "are equal" not in run_migrate("cutover", source, target)
+    with pytest.raises(psycopg.errors.CheckViolation):
+        execute_sql(target, "INSERT INTO fees VALUES (5, 0)")
+    assert execute_sql(target, "INSERT INTO fees (amount) VALUES (1.234) RETURNING id") == [(2,)]
+    run_migrate("cutover", target, source, expected_error="the sides differ")
+    execute_sql(target, "UPDATE fees SET amount = 0.50 + id")
+    run_migrate("cutover", target, source)
+    assert execute_sql(source, "INSERT INTO fees (amount) VALUES (1) RETURNING id") == [(3,)]
+
+
+def test_split_keeps_foreign_keys_whole(start_server):
+    source, target = start_server("tallydb"), start_server("tallydb")
+    execute_sql(source, """CREATE TABLE accounts (id int PRIMARY KEY); INSERT INTO accounts VALUES (1), (101);
+        CREATE TABLE cards (id int PRIMARY KEY, account_id int REFERENCES accounts ON DELETE CASCADE)""")
+    run_migrate("start", source, target, "--table", "accounts WHERE (id > 100)",
+                "--table", "cards WHERE (id > 100)")
+    run_migrate("start", source, target, "--table", "accounts", expected_error="is already moving")
+    for values, cause in [("(1, 101)", "references a row that moves"), ("(101, 1)", "has no parent")]:
+        execute_sql(source, f"INSERT INTO cards VALUES {values}")
+        run_migrate("cutover", source, target, expected_error=cause)
+        execute_sql(source, "DELETE FROM cards")
+    run_migrate("cutover", source, target)
+    execute_sql(source, "INSERT INTO cards VALUES (1, 101)")
+    script = run_migrate("finish", source, target)
+    with pytest.raises(psycopg.errors.ForeignKeyViolation):
+        execute_sql(source, script)
+    execute_sql(source, f"UPDATE cards SET account_id = 1; {script}")
+    assert execute_sql(source, "SELECT * FROM accounts, cards") == [(1, 1, 1)]
+
+
+@pytest.mark.parametrize("source_kind", ["postgresql", "tallydb"])
+def test_two_splits_and_a_return_share_no_id(start_server, source_kind):
+    source, *targets = start_server(source_kind), start_server("tallydb"), start_server("tallydb")
+    execute_sql(source, "CREATE TABLE entries (id serial, shard int, PRIMARY KEY (id, shard))")
+    ids = []
+
+    def insert_rows(server, shard):
+        ids.extend(execute_sql(
+            server, f"INSERT INTO entries (shard) SELECT {shard} FROM generate_series(1, 7) RETURNING id"))
+
+    for shard, target in enumerate(targets):
+        insert_rows(source, shard)
+        run_migrate("start", source, target, f"--name=s{shard}", f"--table=entries WHERE (shard = {shard})")
+    for shard, target in enumerate(targets):
+        for first, second in [(source, target), (target, source), (source, target)][:3 - 2 * shard]:
+            run_migrate("cutover", first, second, f"--name=s{shard}")
+            insert_rows(second, shard)
+            insert_rows(source, 9)
+        execute_sql(source, run_migrate("finish", source, target, f"--name=s{shard}"))
+    for server in (source, *targets):
+        insert_rows(server, 9)
+        assert execute_sql(server, "SELECT tgname FROM pg_trigger") == []
+    assert len(set(ids)) == len(ids)
+
+
+def test_row_that_enters_the_filter_keeps_its_large_value(start_server):
+    source, target = start_server("postgresql"), start_server("tallydb")
+    execute_sql(source, """CREATE TABLE documents (id int PRIMARY KEY, body text);
+        INSERT INTO documents SELECT 1, string_agg(md5(part::text), '') FROM generate_series(1, 300) part""")
+    run_migrate("start", source, target, "--table", "documents WHERE (id > 100)")
+    execute_sql(source, "UPDATE documents SET id = 101")
+    run_migrate("cutover", source, target)
+    assert execute_sql(target, "SELECT id, length(body) FROM documents") == [(101, 9600)]
+
+
+@pytest.mark.parametrize("step", ["cutover", "reverse", "finish"])
+def test_interrupted_cutover_can_be_canceled(start_server, step):
+    """A lock on a sequence delays the cutover behind its fence."""
+    source, target = start_server("tallydb"), start_server("tallydb")
+    execute_sql(source, f"{EXTRA_SCHEMA}; CREATE SEQUENCE locked")
+    run_migrate("start", source, target)
+    with source.connect() as connection:
+        connection.execute("BEGIN; SELECT nextval('locked')")
+        run_migrate("cutover", source, target, expected_error="The source accepts writes")
+        with start_migrate("cutover", source, target) as process, source.connect() as observer:
+            while process.poll() is None and not observer.execute(
+                    "SELECT FROM pg_namespace WHERE obj_description(oid, 'pg_namespace') ~ 'stopped'").rowcount:
+                pass
+            process.kill()
+    if step == "cutover":
+        target.kill()
+        run_migrate("cutover", source, target, expected_error="The source accepts writes")
+    else:
+        run_migrate(*(("cutover", target, source) if step == "reverse" else (step, source, target)))
+        assert_is_fenced(target, ADD_NOTE)
+    assert execute_sql(source, ADD_NOTE) == [(3,)]
