@@ -31,21 +31,27 @@ std::string CheckMigrationName(const std::string& name) {
   return "expected at most 40 lower case letters, digits and underscores";
 }
 
+Status LockSides(MigrationSide& source, MigrationSide& target) {
+  if (source.GetDatabaseId() == target.GetDatabaseId())
+    return {StatusCode::kInvalidParameterValue,
+            "the source and the target are one database, or physical copies of one"};
+  RETURN_IF_ERROR(source.LockMigration());
+  RETURN_IF_ERROR(target.LockMigration());
+  return AdoptLegacyMigration(source, target);
+}
+
 Result<MigrationSides> ConnectSides(const MigrateOptions& options, bool takes_locks = true) {
   MigrationSides sides;
-  ASSIGN_OR_RETURN(sides.source,
-                   MigrationSide::Connect("source", options.source, options.name, takes_locks));
-  ASSIGN_OR_RETURN(sides.target,
-                   MigrationSide::Connect("target", options.target, options.name, takes_locks));
-  if (takes_locks) RETURN_IF_ERROR(AdoptLegacyMigration(sides.source, sides.target));
+  ASSIGN_OR_RETURN(sides.source, MigrationSide::Connect("source", options.source, options.name));
+  ASSIGN_OR_RETURN(sides.target, MigrationSide::Connect("target", options.target, options.name));
+  if (takes_locks || IsLegacyMigration(sides.source, sides.target))
+    RETURN_IF_ERROR(LockSides(sides.source, sides.target));
   return sides;
 }
 
 // Makes `sides.target` the side that receives the changes.
 Result<MigrationSides> ConnectToRunningMigration(const MigrateOptions& options, bool takes_locks) {
   ASSIGN_OR_RETURN(MigrationSides sides, ConnectSides(options, takes_locks));
-  if (IsLegacyMigration(sides.source, sides.target))
-    return ConnectToRunningMigration(options, true);
   RETURN_IF_ERROR(CheckSidesArePaired(sides.source, sides.target));
   if (sides.target.GetState() == MigrationState::kActive) std::swap(sides.source, sides.target);
   if (sides.source.GetState() != MigrationState::kActive)
@@ -74,11 +80,12 @@ Status RunMigrateCompare(const MigrateOptions& options) {
 }
 
 Status RunMigrateCutover(const MigrateOptions& options) {
-  ASSIGN_OR_RETURN(MigrationSide source, MigrationSide::Connect("source", options.source,
-                                                                options.name, /*takes_lock=*/true));
+  ASSIGN_OR_RETURN(MigrationSide source,
+                   MigrationSide::Connect("source", options.source, options.name));
+  RETURN_IF_ERROR(source.LockMigration());
   // The source alone can cancel an interrupted cutover.
-  auto target = MigrationSide::Connect("target", options.target, options.name, /*takes_lock=*/true);
-  const Status status = target.IsOk() ? AdoptLegacyMigration(source, *target) : target.GetStatus();
+  auto target = MigrationSide::Connect("target", options.target, options.name);
+  const Status status = target.IsOk() ? LockSides(source, *target) : target.GetStatus();
   if (!status.IsOk()) return HandleCutoverFailure(source, status);
   return CutOver(source, *target, options.GetTimeout());
 }

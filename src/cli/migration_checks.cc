@@ -270,10 +270,13 @@ bool CanRowsDiverge(const SideSchema& publisher, const SideSchema& follower, siz
     // An integer that does not fit stops the subscription.
     return CanStoreType(from.type, to.type) || from.type == "bigint" || from.type == "integer";
   };
-  return !std::ranges::equal(publisher.GetMigratedTables()[index].table->columns, table.columns,
-                             is_checked_type) ||
-         (!follower.GetSide().IsTallyDb() &&
-          FindSearchEquality(follower, table).first != TypeEquality::kExact);
+  const MigratedTable& published = publisher.GetMigratedTables()[index];
+  if (!std::ranges::equal(published.table->columns, table.columns, is_checked_type)) return true;
+  if (follower.GetSide().IsTallyDb()) return false;
+  // PostgreSQL omits the large values of a row that enters a filter, and stores NULL for them.
+  return FindSearchEquality(follower, table).first != TypeEquality::kExact ||
+         (!publisher.GetSide().IsTallyDb() && !published.row_filter.empty() &&
+          published.table->identity_kind != 'f');
 }
 
 }  // namespace tallydb::cli

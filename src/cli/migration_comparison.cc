@@ -147,7 +147,9 @@ Result<std::string> FindRangeColumn(client::Connection& connection, const sql::S
 // Each worker compares one range at a time.
 class RangeComparison {
  public:
-  explicit RangeComparison(const std::vector<TablePair>& tables) : tables_(tables) {}
+  RangeComparison(const sql::SourceServer& publisher, const sql::SourceServer& subscriber,
+                  const std::vector<TablePair>& tables)
+      : publisher_(publisher), subscriber_(subscriber), tables_(tables) {}
 
   Status CompareTables(const SnapshotPair& pair) {
     std::vector<std::future<Status>> workers;
@@ -176,7 +178,7 @@ class RangeComparison {
   }
 
  private:
-  Status RunWorker(client::Connection& publisher, client::Connection& subscriber) {
+  Status RunWorker(client::TargetConnection& publisher, client::TargetConnection& subscriber) {
     for (std::unique_lock lock(mutex_); table_index_ < tables_.size();) {
       const TablePair& pair = tables_[table_index_];
       const sql::SourceTable& table = pair.published;
@@ -194,6 +196,8 @@ class RangeComparison {
       const std::string command = table.FormatCopyCommand(column_name_, range);
       const std::string subscriber_command = pair.subscribed.FormatCopyCommand(column_name_, range);
       lock.unlock();
+      RETURN_IF_ERROR(sql::LockSourceTable(publisher_, publisher, table));
+      RETURN_IF_ERROR(sql::LockSourceTable(subscriber_, subscriber, pair.subscribed));
       ASSIGN_OR_RETURN(const RowDigest expected, ReadDigest(publisher, command));
       ASSIGN_OR_RETURN(const RowDigest actual, ReadDigest(subscriber, subscriber_command));
       lock.lock();
@@ -206,6 +210,8 @@ class RangeComparison {
     return {};
   }
 
+  const sql::SourceServer& publisher_;
+  const sql::SourceServer& subscriber_;
   const std::vector<TablePair>& tables_;
   std::mutex mutex_;
   size_t table_index_ = 0;  // Of the next range, as are the two members below.
@@ -256,7 +262,8 @@ Status CompareAndRecordTables(const SideSchema& published, const SideSchema& sub
                          ? TakeSnapshotsWhilePaused(publisher, subscriber, job_count)
                          : TakeSnapshotsWhileLocked(publisher, subscriber, tables, job_count));
   }
-  RETURN_IF_ERROR(RangeComparison(tables).CompareTables(pair));
+  RETURN_IF_ERROR(
+      RangeComparison(publisher.GetServer(), subscriber.GetServer(), tables).CompareTables(pair));
   for (const SideSchema* schema : {&published, &subscribed}) {
     MigrationRecord record = schema->GetSide().GetRecord();
     record.tables = schema->RecordTables();

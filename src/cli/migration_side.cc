@@ -23,7 +23,7 @@ bool IsLockConflict(const Status& status) {
 }  // namespace
 
 Result<MigrationSide> MigrationSide::Connect(std::string label, std::string connection_string,
-                                             std::string name, bool takes_lock) {
+                                             std::string name) {
   MigrationSide side;
   side.label_ = std::move(label);
   side.connection_string_ = std::move(connection_string);
@@ -43,7 +43,6 @@ Result<MigrationSide> MigrationSide::Connect(std::string label, std::string conn
         side.RunQuery("SET synchronous_commit = on; SET password_encryption = 'scram-sha-256'; "
                       "SET client_connection_check_interval = '1s'; SET jit = off"));
   RETURN_IF_ERROR(side.FetchDatabaseId());
-  if (takes_lock) RETURN_IF_ERROR(side.LockMigration());
   RETURN_IF_ERROR(side.LoadRecord());
   return side;
 }
@@ -70,6 +69,7 @@ Status MigrationSide::LockMigration() {
       RunQuery(fmt::format("BEGIN; SET LOCAL lock_timeout = '5s'; SELECT "
                            "pg_advisory_lock(hashtext('tallydb migrate'), hashtext('{}')); COMMIT",
                            name_));
+  if (status.IsOk()) return LoadRecord();
   if (status.GetCode() != StatusCode::kLockNotAvailable) return status;
   return MakeError(StatusCode::kObjectInUse,
                    "another command is changing migration \"{}\" on the {}", name_, label_);

@@ -11,10 +11,11 @@ inline constexpr auto kFenceLockTimeout = std::chrono::milliseconds(1000);
 // subscription and the schema there have the name of the migration.
 class MigrationSide {
  public:
-  // `label` names the side in messages. With `takes_lock`, excludes other commands that change the
-  // migration, until the process exits.
+  // `label` names the side in messages.
   static Result<MigrationSide> Connect(std::string label, std::string connection_string,
-                                       std::string name, bool takes_lock);
+                                       std::string name);
+  // Excludes other commands that change the migration, until the process exits. Loads the record.
+  Status LockMigration();
 
   const std::string& GetLabel() const { return label_; }
   const std::string& GetName() const { return name_; }
@@ -64,7 +65,6 @@ class MigrationSide {
 
  private:
   Status FetchDatabaseId();
-  Status LockMigration();
 
   std::string label_;
   std::string connection_string_;

@@ -90,8 +90,6 @@ Status CheckPostgresqlSource(MigrationSide& source, const MigrationStartOptions&
 
 // Fails unless all objects with the name of the migration can be replaced.
 Status CheckNameIsAvailable(MigrationSide& source, MigrationSide& target) {
-  if (source.GetDatabaseId() == target.GetDatabaseId())
-    return {StatusCode::kInvalidParameterValue, "the source and the target are one database"};
   for (MigrationSide* side : {&source, &target}) {
     if (side->GetState() == MigrationState::kNone) RETURN_IF_ERROR(CheckReplicationNames(*side));
   }

@@ -13,6 +13,7 @@ from logical_replication.transfer_load import SCHEMA, TransferLoad, read_ledger
 from support.commands import run_command
 from support.paths import POSTGRESQL_BIN_DIRECTORY, REPOSITORY_DIRECTORY, TALLYDB_EXECUTABLE
 from support.postgresql_server import PostgresqlServer
+from support.waiting import wait_until
 
 EXTRA_SCHEMA = """CREATE SCHEMA "Odd 'name"; CREATE SEQUENCE unused; SELECT setval('unused', 50, false);
     CREATE TABLE "Odd 'name".notes (id serial PRIMARY KEY, body text) PARTITION BY RANGE (id);
@@ -320,14 +321,28 @@ def test_two_splits_and_a_return_share_no_id(start_server, source_kind):
     assert len(set(ids)) == len(ids)
 
 
-def test_row_that_enters_the_filter_keeps_its_large_value(start_server):
+def test_omitted_large_value_stops_the_cutover(start_server):
     source, target = start_server("postgresql"), start_server("tallydb")
     execute_sql(source, """CREATE TABLE documents (id int PRIMARY KEY, body text);
         INSERT INTO documents SELECT 1, string_agg(md5(part::text), '') FROM generate_series(1, 300) part""")
     run_migrate("start", source, target, "--table", "documents WHERE (id > 100)")
     execute_sql(source, "UPDATE documents SET id = 101")
-    run_migrate("cutover", source, target)
-    assert execute_sql(target, "SELECT id, length(body) FROM documents") == [(101, 9600)]
+    run_migrate("cutover", source, target, expected_error="needs REPLICA IDENTITY FULL")
+
+
+def test_comparison_detects_a_truncation_after_its_snapshot(start_server):
+    """PostgreSQL's snapshot then reads no rows, which is not a difference between the sides."""
+    source, target = start_server("postgresql"), start_server("tallydb")
+    execute_sql(source, """CREATE TABLE fees (id int PRIMARY KEY); INSERT INTO fees VALUES (1);
+        CREATE TABLE accounts (id int PRIMARY KEY)""")
+    run_migrate("start", source, target)
+    with target.connect() as connection:
+        connection.execute("BEGIN; LOCK accounts")
+        process = start_migrate("compare", source, target, "--jobs", "1")
+        wait_until(lambda: execute_sql(target, "SELECT FROM pg_locks WHERE NOT granted"),
+                   "the comparison waits for the lock")
+        execute_sql(source, "TRUNCATE fees")
+    assert "was rewritten after the snapshot" in process.communicate(timeout=60)[0]
 
 
 @pytest.mark.parametrize("step", ["cutover", "reverse", "finish"])

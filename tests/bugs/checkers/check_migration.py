@@ -6,6 +6,7 @@ so a lost write, or a moment at which both sides accept writes, gives two paymen
 are equal after each step, that no id is issued twice, and that `finish` and its script leave no object.
 """
 import collections
+import contextlib
 import itertools
 import random
 import sys
@@ -22,6 +23,7 @@ SEED, CUTOVER_COUNT = int(sys.argv[4]), int(sys.argv[5])
 MAXIMUM_REPETITION_COUNT = 8
 # A lost connection, the fence, a conflict between transactions, and the states of a failover.
 EXPECTED_ERROR_PREFIXES = ("None", "08", "25006", "40", "57", "55")
+RECORD_QUERY = "SELECT obj_description(oid, 'pg_namespace') FROM pg_namespace WHERE nspname = 'migration'"
 LEFTOVER_QUERY = """SELECT slot_name::text FROM pg_replication_slots WHERE NOT temporary UNION ALL SELECT pubname FROM pg_publication
     UNION ALL SELECT subname FROM pg_subscription UNION ALL SELECT tgname FROM pg_trigger WHERE tgname ~ '^migration'
     UNION ALL SELECT rolname FROM pg_roles WHERE rolname ~ '^tallydb_migration'
@@ -100,6 +102,14 @@ def open_side(kind):
     return open_group(3) if kind == "tallydb" else open_postgresql(int(kind))
 
 
+def wait_for_record_changes(side, process, change_count):
+    """Some states of a step last only for milliseconds."""
+    with contextlib.suppress(psycopg.OperationalError), side.connect() as connection:
+        records = set()
+        while len(records) <= change_count and process.poll() is None:
+            records.add(connection.execute(RECORD_QUERY).fetchone())
+
+
 def inject_fault(side, process):
     kind = generator.choice(["command", "command", "crash", "pause"])
     if kind == "command":
@@ -132,7 +142,10 @@ def run_step(step, source, target, arguments=(), maximum_delay_seconds=0.7):
         is_reversed = step == "cutover" and 0 < attempt < fault_count and generator.random() < 0.3
         process, fault = start_migrate(step, *((target, source) if is_reversed else (source, target)), *arguments), None
         if attempt < fault_count:
-            time.sleep(generator.uniform(0, maximum_delay_seconds))
+            if generator.random() < 0.5:
+                time.sleep(generator.uniform(0, maximum_delay_seconds))
+            else:
+                wait_for_record_changes(generator.choice([source, target]), process, generator.randint(1, 4))
             fault = inject_fault(generator.choice([source, target]), process)
         stdout, stderr = process.communicate(timeout=150)
         print(f"{step}: {is_reversed=} {fault=} exit_code={process.returncode} {(stdout + stderr).strip().splitlines()[-1:]}", flush=True)
@@ -140,7 +153,7 @@ def run_step(step, source, target, arguments=(), maximum_delay_seconds=0.7):
             check_equal("result of the comparison", stdout, "equal rows")
         if accepts_writes(source) and accepts_writes(target):
             check_equal("number of sides that accept writes", 2, 1)
-        if process.returncode == 0 and attempt >= fault_count - (step == "finish") and not is_reversed:
+        if process.returncode == 0 and attempt >= fault_count:
             return stdout
         time.sleep(0.3 if fault is None else 0)
     check_equal(f"one of the repetitions of {step} succeeds", False, True)
