@@ -1,6 +1,7 @@
 #include "base/memory_account.h"
 
 #include <algorithm>
+#include <atomic>
 #include <utility>
 
 #include "base/memory_governor.h"
@@ -19,7 +20,31 @@ constexpr int64_t kSmallObjectReserveBytes = 8 << 20;
 constexpr size_t kMaximumSmallObjectCount = 32;
 constexpr int64_t kUncountedObjectSizeBytes = 2 << 10;
 
+std::atomic<int64_t> oversized_row_bytes = 0;
+
 }  // namespace
+
+size_t MemoryAccount::GetOversizedRowMemoryBytes() { return kRowCopyCount * oversized_row_bytes; }
+
+void MemoryAccount::SetMaximumRowSize(int64_t size_bytes) {
+  if (governor_ == nullptr) return;
+  const int64_t old_size_bytes = std::exchange(maximum_row_size_bytes_, size_bytes);
+  if (old_size_bytes > governor_->row_size_limit_bytes_) oversized_row_bytes -= old_size_bytes;
+  if (size_bytes > governor_->row_size_limit_bytes_) oversized_row_bytes += size_bytes;
+}
+
+Status MemoryAccount::CheckWideRowSize(size_t size_bytes) const {
+  // An update can lengthen a stored row by a few bytes. Repeated updates must not raise the limit.
+  const size_t stored_size_bytes =
+      (maximum_row_size_bytes_ + kWideRowSizeBytes - 1) / kWideRowSizeBytes * kWideRowSizeBytes;
+  if (governor_ == nullptr || size_bytes <= stored_size_bytes ||
+      std::cmp_less_equal(size_bytes, governor_->row_size_limit_bytes_))
+    return {};
+  return MakeError(StatusCode::kProgramLimitExceeded,
+                   "row of {} bytes exceeds the limit of {} for the memory of this machine",
+                   size_bytes, governor_->row_size_limit_bytes_)
+      .WithHint("Set memory_budget_mb or max_message_size_mb to remove this limit.");
+}
 
 void MemoryAccount::SetCharge(int64_t size_bytes) {
   size_bytes = std::max<int64_t>(size_bytes, 0) / kStepBytes * kStepBytes;

@@ -2,8 +2,8 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <algorithm>
 #include <cstdint>
+#include <utility>
 
 #include "base/clock.h"
 #include "base/fiber_memory.h"
@@ -24,6 +24,8 @@ class MemoryAccount {
   // A smaller account is never refused, and touches no shared counter.
   static constexpr int64_t kStepBytes = 64 << 10;
 
+  static constexpr size_t kWideRowSizeBytes = 1 << 20;
+
   // Without a `governor`, everything is admitted.
   explicit MemoryAccount(MemoryGovernor* governor) : governor_(governor) {}
   MemoryAccount(const MemoryAccount&) = delete;
@@ -41,7 +43,8 @@ class MemoryAccount {
   }
   // Call after StopMeasuring.
   void Reset() {
-    heap_bytes_ = last_object_end_bytes_ = maximum_row_size_bytes_ = 0;
+    heap_bytes_ = last_object_end_bytes_ = 0;
+    if (maximum_row_size_bytes_ > 0) SetMaximumRowSize(0);
     if (charged_bytes_ > 0) SetCharge(0);
   }
 
@@ -50,8 +53,16 @@ class MemoryAccount {
 
   // Extends the guarantee by the copies of the widest row, so that any stored row can be read.
   void RecordRowSize(size_t size_bytes) {
-    maximum_row_size_bytes_ = std::max(maximum_row_size_bytes_, static_cast<int64_t>(size_bytes));
+    if (size_bytes >= kWideRowSizeBytes && std::cmp_greater(size_bytes, maximum_row_size_bytes_))
+      SetMaximumRowSize(static_cast<int64_t>(size_bytes));
   }
+  // Call before RecordRowSize for a written row. Fails with kProgramLimitExceeded if it exceeds
+  // both the governor's row size limit and, rounded up to a whole MiB, the widest recorded row.
+  Status AdmitRowWrite(size_t size_bytes) const {
+    return size_bytes < kWideRowSizeBytes ? Status() : CheckWideRowSize(size_bytes);
+  }
+  // The memory for the copies of the rows above that limit that all open transactions have read.
+  static size_t GetOversizedRowMemoryBytes();
 
   bool IsCharged() const { return charged_bytes_ > 0; }
   bool NeedsAdmission() const {
@@ -71,6 +82,8 @@ class MemoryAccount {
     return heap_bytes_ + GetFiberHeapBytes() + thread_memory_counters.deep_stack_bytes;
   }
   void SetCharge(int64_t size_bytes);
+  void SetMaximumRowSize(int64_t size_bytes);
+  Status CheckWideRowSize(size_t size_bytes) const;
   Status WaitForMemory(absl::FunctionRef<bool()> is_exempt, SleepFunction sleep);
 
   MemoryGovernor* const governor_;

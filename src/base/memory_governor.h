@@ -39,6 +39,9 @@ class MemoryGovernor {
   // Divides the share of suspended statements. Call it before any statement runs.
   void SetEventLoopCount(int64_t count) { loop_statement_share_bytes_ = budget_bytes_ / 8 / count; }
 
+  // See MemoryAccount::AdmitRowWrite. Call it before any statement runs.
+  void SetRowSizeLimit(int64_t size_bytes) { row_size_limit_bytes_ = size_bytes; }
+
   double GetCacheFraction() const { return cache_fraction_; }
   uint64_t GetRefusalCount() const { return refusal_count_; }
 
@@ -69,6 +72,7 @@ class MemoryGovernor {
   // Open transactions together can hold this much, whatever else has taken the memory.
   const int64_t guaranteed_bytes_;
   int64_t loop_statement_share_bytes_ = budget_bytes_ / 8;
+  int64_t row_size_limit_bytes_ = INT64_MAX;
   const std::function<int64_t()> measure_usage_bytes_;
 
   std::mutex mutex_;  // Guards caches_.

@@ -27,7 +27,7 @@ SettingDeclarations DeclareSettings(WireSettings& settings) {
       SETTING(client_timeout_seconds, IntegerField, 1, 86'400),
       RELOADABLE_SETTING(max_connections, IntegerField, 1, 1'000'000),
       SETTING(max_pending_logins, IntegerField, 1, 1'000'000),
-      SETTING(max_message_size_mb, IntegerField, 1, 1024),
+      SETTING(max_message_size_mb, IntegerField, 0, 1024),
       SETTING(sql_thread_count, IntegerField, 0, 1024),
       SETTING(busy_poll_us, IntegerField, 0, 10'000),
       SETTING(lock_holder_priority_us, IntegerField, 0, 100'000),
@@ -46,7 +46,8 @@ WireOptions MakeWireOptions(const WireSettings& settings, size_t core_count,
   options.maximum_pending_login_count = settings.max_pending_logins;
   options.maximum_socket_count =
       descriptor_limit - GetReservedDescriptorCount(descriptor_limit, options.event_loop_count);
-  options.maximum_message_size_bytes = ConvertMebibytes(settings.max_message_size_mb);
+  if (settings.max_message_size_mb != 0)
+    options.maximum_message_size_bytes = ConvertMebibytes(settings.max_message_size_mb);
   options.input_memory_limit_bytes =
       std::max(2 * options.maximum_message_size_bytes, memory_budget_bytes / 8);
   options.authentication_timeout = std::chrono::seconds(settings.authentication_timeout_seconds);

@@ -20,7 +20,7 @@ struct WireSettings {
   int64_t client_timeout_seconds = 60;
   int64_t max_connections = 12000;
   int64_t max_pending_logins = 12000;
-  int64_t max_message_size_mb = 128;
+  int64_t max_message_size_mb = 0;  // Zero selects 128, or less on a small machine.
 
   int64_t sql_thread_count = 0;  // Zero selects a value from the core count.
   int64_t busy_poll_us = 100;

@@ -28,6 +28,19 @@ size_t GetMaximumMemtableBytes(const std::string& data_directory) {
                             ConvertMebibytes(512));
 }
 
+// Without either setting, the budget follows the machine, and so must the sizes that it has to
+// hold. A row has up to 20 copies until it is compacted. Its COPY line can have twice its size.
+void ScaleSizeLimits(ComponentOptions& options) {
+  const uint64_t budget_bytes = options.memory_budget_bytes;
+  pgwire::WireOptions& wire = options.wire;
+  if (budget_bytes / 20 >= wire.maximum_message_size_bytes) return;
+  options.scaled_limits = {
+      .maximum_row_size_bytes = budget_bytes / 20 >> 20 << 20,
+      .large_value_memory_bytes = std::min(options.large_value_memory_bytes, budget_bytes / 2)};
+  wire.maximum_message_size_bytes = std::min(wire.maximum_message_size_bytes, budget_bytes / 8);
+  wire.input_memory_limit_bytes = std::max(2 * wire.maximum_message_size_bytes, budget_bytes / 8);
+}
+
 }  // namespace
 
 Result<ComponentOptions> MakeComponentOptions(const NodeConfig& config,
@@ -52,6 +65,7 @@ Result<ComponentOptions> MakeComponentOptions(const NodeConfig& config,
   // A parameter of the maximum message size must fit together with a copy.
   options.large_value_memory_bytes =
       std::max(3 * options.wire.maximum_message_size_bytes, budget_bytes / 8);
+  if (config.memory_budget_mb == 0 && config.max_message_size_mb == 0) ScaleSizeLimits(options);
   options.database.maximum_catalog_size_bytes = options.governor_budget_bytes / 8;
   options.engine.memory_budget_bytes = budget_bytes / 100 * kEnginePercent;
   options.engine.machine_memory_bytes = machine.memory_size_bytes;

@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "base/spill_file.h"
@@ -17,9 +18,16 @@
 
 namespace tallydb {
 
+// They apply unless a transaction has read a wider row, which was stored under other limits.
+struct ScaledSizeLimits {
+  uint64_t maximum_row_size_bytes = 0;
+  uint64_t large_value_memory_bytes = 0;
+};
+
 struct ComponentOptions {
   uint64_t memory_budget_bytes = 0;
   uint64_t large_value_memory_bytes = 0;
+  std::optional<ScaledSizeLimits> scaled_limits;  // Set on a small machine with default settings.
   // Has a minimum, because a node needs memory that does not depend on its budget.
   uint64_t governor_budget_bytes = 0;
   SpillFile::Limits spill;

@@ -84,12 +84,13 @@ sql::SystemState::LogState DescribeLogState(const CommitNodeStatus& status,
   return state;
 }
 
-int64_t MeasureBudgetedMemoryBytes(int64_t budget_bytes) {
+// Large values beyond `counted_value_bytes` come on top of the budget.
+int64_t MeasureBudgetedMemoryBytes(int64_t counted_value_bytes) {
   if (!HasJemalloc()) return 0;  // A sanitizer's memory has no relation to the budget.
   // A value of max_message_size_mb must be usable with any budget, and its commit copies it.
   constexpr int64_t kCopyCount = 3;
   const int64_t excess_bytes = std::max<int64_t>(
-      static_cast<int64_t>(sql::GetLargeValueMemoryUsage()) - budget_bytes / 8, 0);
+      static_cast<int64_t>(sql::GetLargeValueMemoryUsage()) - counted_value_bytes, 0);
   const auto limit_bytes = static_cast<int64_t>(sql::GetLargeValueMemoryLimit());
   return MeasurePrivateMemoryBytes() - excess_bytes -
          std::min(kCopyCount * excess_bytes, limit_bytes);
@@ -234,8 +235,15 @@ class ServerNode final : public Node {
 
   void StartMemoryGovernor(ComponentOptions& options) {
     const auto budget_bytes = static_cast<int64_t>(options.governor_budget_bytes);
+    const std::optional<ScaledSizeLimits>& limits = options.scaled_limits;
+    const int64_t counted_value_bytes =
+        limits ? static_cast<int64_t>(limits->large_value_memory_bytes) : budget_bytes / 8;
     memory_governor_ = std::make_unique<MemoryGovernor>(
-        budget_bytes, [budget_bytes] { return MeasureBudgetedMemoryBytes(budget_bytes); });
+        budget_bytes, std::bind_front(MeasureBudgetedMemoryBytes, counted_value_bytes));
+    if (limits) {
+      memory_governor_->SetRowSizeLimit(static_cast<int64_t>(limits->maximum_row_size_bytes));
+      sql::SetUsualLargeValueMemoryLimit(limits->large_value_memory_bytes);
+    }
     memory_governor_->SetEventLoopCount(static_cast<int64_t>(options.wire.event_loop_count));
     options.engine.memory_governor = options.transaction.memory_governor = memory_governor_.get();
     const auto resize_statement_caches = [budget_bytes](double fraction) {

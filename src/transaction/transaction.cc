@@ -119,6 +119,8 @@ Status Transaction::AddWrite(const Mutation& mutation, bool is_limited) {
   BeginOperation();
   has_catalog_writes_ |= GetKeyspace(mutation.key) == kCatalogKeyspace;
   if (read_write_set_) read_write_set_->writes.AddKey(mutation.key);
+  if (GetKeyspace(mutation.key) >= kFirstUserKeyspace)
+    RETURN_IF_ERROR(connection_.GetMemoryAccount().AdmitRowWrite(mutation.value.size()));
   connection_.GetMemoryAccount().RecordRowSize(mutation.value.size());
   return GetWriteSet().AddWrite(mutation,
                                 is_limited && has_size_limit_ && !IsKeyPrivate(mutation.key));

@@ -7,6 +7,7 @@
 #include "sql/types/array.h"
 #include "sql/types/comparison.h"
 #include "sql/types/datetime.h"
+#include "sql/types/errors.h"
 
 namespace tallydb::sql {
 namespace {
@@ -76,6 +77,7 @@ Result<bool> KeyRanges::EvaluateEqualities(Evaluator& evaluator) {
     Value element;
     for (ElementReader reader(value); reader.ReadNext(element);) {
       if (!element.IsNull()) AppendKeyValue(elements_.emplace_back(), element, order);
+      RETURN_IF_ERROR(CheckRecordPartSize(elements_.size() * sizeof(std::string)));
     }
     std::ranges::sort(elements_);
     elements_.erase(std::unique(elements_.begin(), elements_.end()), elements_.end());

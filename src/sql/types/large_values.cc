@@ -1,26 +1,30 @@
 #include "sql/types/large_values.h"
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
+
+#include "base/memory_account.h"
 
 namespace tallydb::sql {
 namespace {
 
 std::atomic<size_t> large_value_limit_bytes = SIZE_MAX;
+std::atomic<size_t> usual_large_value_limit_bytes = SIZE_MAX;
 std::atomic<size_t> large_value_usage_bytes = 0;
 std::atomic<bool (*)()> large_value_reclaimer = nullptr;
 
 // Returns the usage, after an attempt to make room for `size_bytes`.
 size_t ReclaimLargeValueMemory(size_t size_bytes) {
   const auto reclaim = large_value_reclaimer.load();
-  while (large_value_usage_bytes + size_bytes > large_value_limit_bytes && reclaim != nullptr &&
+  while (large_value_usage_bytes + size_bytes > GetLargeValueMemoryLimit() && reclaim != nullptr &&
          reclaim())
     continue;
   return large_value_usage_bytes;
 }
 
 Status CheckLargeValueTotal(size_t usage_bytes, size_t size_bytes) {
-  const size_t limit_bytes = large_value_limit_bytes.load();
+  const size_t limit_bytes = GetLargeValueMemoryLimit();
   if (usage_bytes + size_bytes <= limit_bytes) return {};
   return MakeError(StatusCode::kOutOfMemory,
                    "cannot allocate {} bytes: the large values, rows and statements of all "
@@ -31,9 +35,18 @@ Status CheckLargeValueTotal(size_t usage_bytes, size_t size_bytes) {
 
 }  // namespace
 
-void SetLargeValueMemoryLimit(size_t limit_bytes) { large_value_limit_bytes = limit_bytes; }
+void SetLargeValueMemoryLimit(size_t limit_bytes) {
+  usual_large_value_limit_bytes = large_value_limit_bytes = limit_bytes;
+}
 
-size_t GetLargeValueMemoryLimit() { return large_value_limit_bytes; }
+void SetUsualLargeValueMemoryLimit(size_t limit_bytes) {
+  usual_large_value_limit_bytes = limit_bytes;
+}
+
+size_t GetLargeValueMemoryLimit() {
+  return std::min(large_value_limit_bytes.load(),
+                  usual_large_value_limit_bytes + MemoryAccount::GetOversizedRowMemoryBytes());
+}
 
 size_t GetLargeValueMemoryUsage() { return large_value_usage_bytes; }
 
@@ -49,7 +62,7 @@ Status CheckLargeValueMemory(size_t size_bytes) {
 }
 
 Status CheckLargeValueSize(size_t size_bytes) {
-  if (size_bytes <= large_value_limit_bytes) return {};
+  if (size_bytes <= GetLargeValueMemoryLimit()) return {};
   return CheckLargeValueTotal(large_value_usage_bytes, size_bytes);
 }
 

@@ -15,6 +15,8 @@ inline constexpr size_t kLargeValueSizeBytes = 256 << 10;
 
 // The default is unlimited.
 void SetLargeValueMemoryLimit(size_t limit_bytes);
+// Lowers that limit, except for the memory of MemoryAccount::GetOversizedRowMemoryBytes.
+void SetUsualLargeValueMemoryLimit(size_t limit_bytes);
 size_t GetLargeValueMemoryLimit();
 size_t GetLargeValueMemoryUsage();
 // Before a refusal, `reclaim` is called to free cached objects until it returns false.
