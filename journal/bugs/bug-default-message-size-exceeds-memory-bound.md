@@ -14,18 +14,23 @@ The bound needs a budget of 24 messages. The default budget followed the machine
 
 ## Fix
 
-None: the bug is open. A fix must process a wide row with fewer copies, because a lower limit refuses stored data.
+If neither setting is given, three limits follow the budget separately: a written row gets a twentieth, a message an eighth, and large values half. So a row has room for its
+hexadecimal COPY line and for the copies of a trigger. A transaction that has read a wider row can write one of that size, rounded up to a whole MiB, which no
+repetition raises. While it is open, the limit of large values grows by eight copies of that row. The reproductions peak at 116 and 184 MB.
+
+A sort of values of 60 MB still reached 523 MB, so an intermediate row now gets a quarter of the limit.
+[Concurrent commits of wide rows](bug-concurrent-wide-rows-exceed-memory-bound.md) can still exceed the bound.
 
 ## Failed attempts
 
-The default message size became a 24th of the budget, with a row limit that rose to the widest row seen. An independent model tester showed that it
+Earlier, the default message size became a 24th of the budget, with a row limit that rose to the widest row seen. An independent model tester showed that it
 [refused stored rows](bug-scaled-limits-refuse-stored-rows.md), and that each write raised the row limit by 256 KiB
 (`runtime/row_limit_grows_with_each_write`), so the bound still did not hold. It was reverted: a failed restore is worse than this bug.
 
 ## Cost
 
-On a machine with under 24 GB, the bound needs an explicit `max_message_size_mb`.
+On a machine with under 20 GB, a dump or subscription with a row above a 160th of the memory needs an explicit `max_message_size_mb`. The error says so.
 
 ## Tests
 
-Both reproductions are marked `open`. `MachineResourcesTest.DefaultMessageSizeFitsTheDefaultBudget` was deleted with the code that it tested.
+Both reproductions, and the three of the failed attempt. `MachineResourcesTest.DefaultMessageSizeFitsTheDefaultBudget` was deleted with the code that it tested.

@@ -19,7 +19,8 @@ The executors of the commit path start their threads when they are created. If a
 and one thread retries every 100 ms. A new connection uses an existing event loop if another cannot start, and a repository access fails with an
 error. Each blocking pool has one thread from the node's start, and its last thread never exits.
 
-**Not covered:** the engine's and the stage pool's threads, which start when the storage is opened again, after a disk error or a seed.
+The threads that start when the storage is opened again, after a disk error or a seed, were fixed later. `StartThread` returns an error, after which the node
+retries the opening. Parallel file work uses as many threads as it gets. RocksDB's pools start with the node, and the exception of its timer thread is caught.
 
 ## Failed attempts
 
@@ -31,4 +32,4 @@ A few idle threads per node. Background work that needs a refused thread waits u
 
 ## Tests
 
-`ThreadExecutorTest.RunsTaskOnceItsThreadCanStart`, `storage/task_limit_aborts_node`. `storage/task_limit_aborts_seed` is open.
+`ThreadExecutorTest.RunsTaskOnceItsThreadCanStart`, `storage/task_limit_aborts_node`, `storage/task_limit_aborts_seed`.

@@ -14,16 +14,12 @@ The executors that serve a backup start their threads at the first request.
 
 ## Fix
 
-None; the bug is open.
-
-## Failed attempts
-
-None was made.
+Every executor starts its thread when it is created, and an access to the repository uses an executor instead of a new thread.
 
 ## Cost
 
-None.
+About ten more idle threads for each node.
 
 ## Tests
 
-`storage/task_limit_blocks_backup`, marked `open`.
+`storage/task_limit_blocks_backup`.

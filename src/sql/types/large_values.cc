@@ -23,14 +23,18 @@ size_t ReclaimLargeValueMemory(size_t size_bytes) {
   return large_value_usage_bytes;
 }
 
-Status CheckLargeValueTotal(size_t usage_bytes, size_t size_bytes) {
-  const size_t limit_bytes = GetLargeValueMemoryLimit();
-  if (usage_bytes + size_bytes <= limit_bytes) return {};
+Status MakeLargeValueError(size_t usage_bytes, size_t size_bytes, size_t limit_bytes) {
   return MakeError(StatusCode::kOutOfMemory,
                    "cannot allocate {} bytes: the large values, rows and statements of all "
                    "connections use {} bytes and are limited to {}",
                    size_bytes, usage_bytes, limit_bytes)
       .WithHint("Retry later, or raise memory_budget_mb or max_message_size_mb.");
+}
+
+Status CheckLargeValueTotal(size_t usage_bytes, size_t size_bytes) {
+  const size_t limit_bytes = GetLargeValueMemoryLimit();
+  if (usage_bytes + size_bytes <= limit_bytes) return {};
+  return MakeLargeValueError(usage_bytes, size_bytes, limit_bytes);
 }
 
 }  // namespace
@@ -62,8 +66,15 @@ Status CheckLargeValueMemory(size_t size_bytes) {
 }
 
 Status CheckLargeValueSize(size_t size_bytes) {
-  if (size_bytes <= GetLargeValueMemoryLimit()) return {};
-  return CheckLargeValueTotal(large_value_usage_bytes, size_bytes);
+  // The copies of an encoded row are not counted, so it gets only a part of a lowered limit.
+  const size_t limit_bytes = usual_large_value_limit_bytes == large_value_limit_bytes
+                                 ? GetLargeValueMemoryLimit()
+                                 : std::min(large_value_limit_bytes.load(),
+                                            usual_large_value_limit_bytes / 4 +
+                                                MemoryAccount::GetOversizedRowMemoryBytes());
+  return size_bytes <= limit_bytes
+             ? Status()
+             : MakeLargeValueError(large_value_usage_bytes, size_bytes, limit_bytes);
 }
 
 LargeValueCharge::LargeValueCharge(size_t size_bytes) {

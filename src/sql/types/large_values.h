@@ -26,7 +26,7 @@ void EvictCachedLargeValues();
 
 // Fails with kOutOfMemory if `size_bytes` more would exceed the limit. Reserves nothing.
 Status CheckLargeValueMemory(size_t size_bytes);
-// Fails with kOutOfMemory if `size_bytes` alone exceeds the limit.
+// Fails with kOutOfMemory if `size_bytes` alone exceeds the limit, or a quarter of a lowered one.
 Status CheckLargeValueSize(size_t size_bytes);
 
 // The share of the total that one object holds.

@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """With default settings on a machine with 1 GiB, one wide row takes a node far above its memory bound (C66).
 
 The default budget is an eighth of the memory, but the limits of messages and large values do not follow it. A row that was

@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """With default settings and 1 GiB of memory, rows that grow with each write exceed the memory bound (C66).
 
 The cause is that of default_settings_exceed_memory_bound. This script also rejects a fix whose row limit
