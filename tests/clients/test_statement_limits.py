@@ -106,8 +106,8 @@ OVERSIZED_STATEMENTS = {
     "copies_in_result": "SELECT " + ", ".join(["a"] * 100)
                         + " FROM (SELECT repeat('x', 1000000) OFFSET 0) t(a)",
     "aggregate": "SELECT length(string_agg(repeat('x', 1000), '')) FROM generate_series(1, 100000)",
-    "groups": "SELECT length(string_agg(repeat('x', 1000), '')) FROM generate_series(1, 100000) i "
-              "GROUP BY i % 1000",
+    "groups": "SELECT length(string_agg(repeat('x', 1000), '')) FROM generate_series(1, 200000) i "
+              "GROUP BY i % 2",
     "tokens": "SELECT 1 WHERE 1 IN (1" + ",1" * 200_000 + ")",
 }
 
