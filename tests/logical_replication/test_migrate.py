@@ -339,7 +339,7 @@ def test_comparison_detects_a_truncation_after_its_snapshot(start_server):
     with target.connect() as connection:
         connection.execute("BEGIN; LOCK accounts")
         process = start_migrate("compare", source, target, "--jobs", "1")
-        wait_until(lambda: execute_sql(target, "SELECT FROM pg_locks WHERE NOT granted"),
+        wait_until(lambda: execute_sql(target, "SELECT pid FROM pg_locks WHERE NOT granted"),
                    "the comparison waits for the lock")
         execute_sql(source, "TRUNCATE fees")
     assert "was rewritten after the snapshot" in process.communicate(timeout=60)[0]
