@@ -12,7 +12,9 @@ from logical_replication.subscriptions import (assert_tables_become_equal, creat
 from logical_replication.transfer_load import SCHEMA, TransferLoad
 from support.commands import run_command
 from support.http_endpoints import fetch_metrics
+from support.paths import TALLYDB_EXECUTABLE
 from support.postgresql_server import PostgresqlServer
+from support.releases import build_release
 from support.replica_group import query_value
 from support.repository import create_backup, restore_and_connect
 from support.waiting import wait_until
@@ -254,3 +256,172 @@ def test_advanced_slot_stops_subscription(source, target):
         assert query_value(connection, "SELECT subconninfo FROM pg_subscription") is None
         with pytest.raises(psycopg.errors.InsufficientPrivilege):
             connection.execute("DROP SUBSCRIPTION s")
+
+
+@pytest.mark.parametrize("statement, repair, expected_code", [
+    ("ALTER TABLE t ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY",
+     "ALTER TABLE t NO FORCE ROW LEVEL SECURITY", "0A000"),
+    ("ALTER TABLE part OWNER TO other; ALTER TABLE part ADD CHECK (random() < 2)",
+     "ALTER TABLE part OWNER TO application", "42501"),
+    ("ALTER ROLE operator NOSUPERUSER", "ALTER SUBSCRIPTION s OWNER TO CURRENT_USER", "42501")])
+def test_subscription_resumes_after_a_refusal_of_access(source, target, statement, repair, expected_code):
+    execute_sql(target, f"""DROP TABLE t; CREATE ROLE application; CREATE ROLE other;
+        CREATE ROLE operator SUPERUSER; GRANT CREATE ON SCHEMA public TO application, other;
+        SET ROLE application; {TABLE} PARTITION BY RANGE (id); CREATE TABLE part PARTITION OF t DEFAULT""")
+    execute_sql(source, "INSERT INTO t VALUES (1)")
+    create_subscription(target, source, options="-c role=operator")
+    wait_for_state(target, "streaming")
+    with pytest.raises(psycopg.errors.DependentObjectsStillExist):
+        execute_sql(target, "DROP ROLE operator")
+    execute_sql(target, statement)
+    execute_sql(source, "DELETE FROM t; INSERT INTO t VALUES (2)")
+    assert wait_for_state(target, "failed")[0] == expected_code
+    execute_sql(target, f"{repair}; ALTER SUBSCRIPTION s ENABLE")
+    assert_tables_become_equal(target, source, "t")
+
+
+@pytest.mark.parametrize("is_key_complete", [False, True])
+def test_old_row_with_only_the_key_of_its_partition(source, target, is_key_complete):
+    key = "PRIMARY KEY (id, region)" if is_key_complete else "CHECK (true)"
+    partition_key = "" if is_key_complete else "(PRIMARY KEY (id))"
+    for server in (source, target):
+        execute_sql(server, f"""CREATE TABLE p (id int, region int, body text, {key})
+                PARTITION BY LIST (region);
+            CREATE TABLE p1 PARTITION OF p {partition_key} FOR VALUES IN (1);
+            CREATE TABLE p2 PARTITION OF p {partition_key} DEFAULT""")
+    execute_sql(source, f"""ALTER TABLE p REPLICA IDENTITY FULL;
+        ALTER PUBLICATION capture SET (publish_via_partition_root);
+        INSERT INTO p VALUES (1, 1, 'first'), (1, {2 if is_key_complete else "NULL"}, NULL)""")
+    create_subscription(target, source)
+    wait_for_state(target, "streaming")
+    execute_sql(source, "DELETE FROM p1; UPDATE p SET id = 2; UPDATE p SET body = 'new'")
+    if is_key_complete:
+        assert_tables_become_equal(target, source, "p")
+    else:  # The first old row is (1, NULL, NULL), which equals the row of the other partition.
+        assert "replica identity of a partition" in wait_for_state(target, "failed")[1]
+        assert execute_sql(target, "SELECT count(*) FROM p") == [(2,)]
+
+
+def test_key_update_waits_for_key_share_lock_without_a_deadlock(source, target):
+    execute_sql(source, "INSERT INTO t VALUES (1)")
+    create_subscription(target, source)
+    wait_for_state(target, "streaming")
+    with target.connect() as holder, holder.transaction():
+        holder.execute("SELECT FROM t FOR KEY SHARE")
+        execute_sql(source, "UPDATE t SET id = 2, body = 'source'")
+        wait_until(lambda: execute_sql(target, "SELECT FROM pg_locks WHERE NOT granted"), "the applier waits")
+        holder.execute("SET LOCAL lock_timeout = '500ms'; UPDATE t SET body = 'local'")
+    assert_tables_become_equal(target, source, "t")
+
+
+def test_deferrable_key_is_checked_at_each_commit_of_the_source(source, target):
+    execute_sql(source, "INSERT INTO t VALUES (1, 'a'), (2, 'b')")
+    execute_sql(target, "ALTER TABLE t ADD UNIQUE (body) DEFERRABLE")
+    create_subscription(target, source)
+    wait_for_state(target, "streaming")
+    execute_sql(target, "ALTER SUBSCRIPTION s DISABLE")
+    for statement in ["UPDATE t SET body = translate(body, 'ab', 'ba')", "INSERT INTO t VALUES (3, 'a')",
+                      "DELETE FROM t WHERE id = 3"]:
+        execute_sql(source, statement)
+    execute_sql(target, "ALTER SUBSCRIPTION s ENABLE")
+    assert wait_for_state(target, "failed")[0] == "23505"
+    assert execute_sql(target, "TABLE t ORDER BY id") == [(1, "b"), (2, "a")]
+
+
+@pytest.mark.parametrize("is_tallydb", [False, True])
+def test_publications_change_before_the_slot_is_confirmed(source, target, start_group, is_tallydb):
+    if is_tallydb:
+        source = start_group(1)
+        execute_sql(source, f"{TABLE}; {PUBLICATION}")
+    create_subscription(target, source)
+    wait_for_state(target, "streaming")
+    with source.connect() as publisher, target.connect() as subscriber:
+        old_name = "capture"
+        for index in range(6):
+            publisher.execute(f"CREATE PUBLICATION p{index} FOR TABLE t")
+            publisher.execute(f"INSERT INTO t VALUES ({index})" if index % 3 != 2 else "CHECKPOINT")
+            assert_tables_become_equal(target, source, "t")
+            subscriber.execute(f"ALTER SUBSCRIPTION s SET PUBLICATION p{index} WITH (refresh = false)")
+            publisher.execute(f"DROP PUBLICATION {old_name}")
+            old_name = f"p{index}"
+    if not is_tallydb:
+        with source.stop_temporarily():  # The slot returns to its last stored position.
+            pass
+    execute_sql(source, "INSERT INTO t VALUES (100)")
+    assert_tables_become_equal(target, source, "t")
+
+
+def start_composite_key_copy(source, target):
+    """Requires block_copy_at_row(target, 15001). Changes keys while a range is unfinished."""
+    execute_sql(source, """INSERT INTO t SELECT n, CASE WHEN n % 500 = 0 THEN repeat(md5(n::text), 300) END,
+                           (ARRAY['', 'a''b', 'c'])[1 + n / 12000] FROM generate_series(1, 30000) n""")
+    create_subscription(target, source)
+    query = "SELECT FROM tallydb_subscriptions WHERE copied_row_count > 0"
+    wait_until(lambda: execute_sql(target, query), "a range is finished")
+    execute_sql(source, """UPDATE t SET id = -id WHERE id % 1000 = 0; DELETE FROM t WHERE id % 7 = 3;
+                           UPDATE t SET tenant = '' WHERE id = 23500""")
+
+
+COMPOSITE_KEY = "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD tenant text, ADD PRIMARY KEY (tenant, id)"
+
+
+def test_interrupted_copy_follows_composite_keys(source, target):
+    for server in (source, target):
+        execute_sql(server, COMPOSITE_KEY)
+    with block_copy_at_row(target, 15001):
+        start_composite_key_copy(source, target)
+        query = "SELECT copied_row_count FROM tallydb_subscriptions"
+        wait_until(lambda: execute_sql(target, query) == [(15000,)], "only the second range is unfinished")
+        target.kill()
+    target.start()
+    assert_tables_become_equal(target, source, "t")
+
+
+def restart_group(group, executable):
+    group.kill()
+    group.executable = executable
+    group.start()
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("returns_to_release", [False, True])
+def test_copy_of_release_0_4_0_continues(source, start_group, returns_to_release):
+    executables = [build_release("0.4.0"), TALLYDB_EXECUTABLE]
+    target = start_group(1, executable=executables[0])
+    if returns_to_release:
+        executables.reverse()
+        restart_group(target, executables[0])
+    execute_sql(target, f"{TABLE}; {COMPOSITE_KEY}")
+    execute_sql(source, f"""{TABLE}; {COMPOSITE_KEY}; ALTER TABLE t ALTER body SET STORAGE EXTERNAL;
+                            {PUBLICATION}""")
+    with block_copy_at_row(target, 15001):
+        start_composite_key_copy(source, target)
+        restart_group(target, executables[1])
+    assert_tables_become_equal(target, source, "t")
+    execute_sql(target, "ALTER SUBSCRIPTION s SET PUBLICATION capture")
+    restart_group(target, executables[0])
+    execute_sql(source, "UPDATE t SET id = id + 100000 WHERE id % 100 = 0")
+    assert_tables_become_equal(target, source, "t")
+
+
+@pytest.mark.long
+def test_damage_of_release_0_4_0_stops_the_subscription(source, start_group):
+    target = start_group(1, executable=build_release("0.4.0"))
+    execute_sql(source, f"{TABLE}; INSERT INTO t VALUES (1); {PUBLICATION}")
+    execute_sql(target, """CREATE ROLE operator SUPERUSER;
+        CREATE TABLE t (id int, body text, region int DEFAULT 1) PARTITION BY LIST (region);
+        CREATE TABLE p1 PARTITION OF t FOR VALUES IN (1); CREATE TABLE p2 PARTITION OF t DEFAULT""")
+    create_subscription(target, source, options="-c role=operator")
+    wait_for_state(target, "streaming")
+    assert execute_sql(target, "TABLE p2") == [(1, None, 1)]
+    execute_sql(target, "DROP ROLE operator")
+    restart_group(target, TALLYDB_EXECUTABLE)
+    execute_sql(source, "INSERT INTO t VALUES (2)")
+    assert "is not a superuser" in wait_for_state(target, "failed")[1]
+    execute_sql(target, "ALTER SUBSCRIPTION s OWNER TO CURRENT_USER; ALTER SUBSCRIPTION s ENABLE")
+    execute_sql(source, "UPDATE t SET body = 'new' WHERE id = 1")
+    assert "wrong partition" in wait_for_state(target, "failed")[1]
+    assert execute_sql(target, "TABLE p1") == [(2, None, 1)]
+    execute_sql(target, """WITH moved AS (DELETE FROM p2 WHERE region = 1 RETURNING *)
+        INSERT INTO t TABLE moved; ALTER SUBSCRIPTION s ENABLE""")
+    assert_tables_become_equal(target, source, "(SELECT id, body FROM t)")
