@@ -27,7 +27,8 @@ def assert_tables_become_equal(target, source, *table_names, timeout_seconds=30)
     [(lsn,)] = execute_sql(source, "SELECT pg_current_wal_flush_lsn()::text")
     query = f"""SELECT error_message FROM tallydb_subscriptions
                 WHERE state = 'failed' OR state = 'streaming' AND applied_lsn >= '{lsn}'"""
-    assert wait_until(lambda: execute_sql(target, query), f"lsn={lsn}", timeout_seconds) == [(None,)]
+    errors = wait_until(lambda: execute_sql(target, query), f"lsn={lsn}", timeout_seconds)
+    assert errors == [(None,)], errors
     for name in table_names:
         query = f"SELECT r::text FROM {name} r ORDER BY 1"
         assert execute_sql(target, query) == execute_sql(source, query)

@@ -14,7 +14,7 @@ from support.commands import run_command
 from support.http_endpoints import fetch_metrics
 from support.paths import TALLYDB_EXECUTABLE
 from support.postgresql_server import PostgresqlServer
-from support.releases import build_release
+from support.releases import get_release_executable
 from support.replica_group import query_value
 from support.repository import create_backup, restore_and_connect
 from support.waiting import wait_until
@@ -309,7 +309,8 @@ def test_key_update_waits_for_key_share_lock_without_a_deadlock(source, target):
     with target.connect() as holder, holder.transaction():
         holder.execute("SELECT FROM t FOR KEY SHARE")
         execute_sql(source, "UPDATE t SET id = 2, body = 'source'")
-        wait_until(lambda: execute_sql(target, "SELECT FROM pg_locks WHERE NOT granted"), "the applier waits")
+        query = "SELECT pid FROM pg_locks WHERE NOT granted"
+        wait_until(lambda: execute_sql(target, query), "the applier waits")
         holder.execute("SET LOCAL lock_timeout = '500ms'; UPDATE t SET body = 'local'")
     assert_tables_become_equal(target, source, "t")
 
@@ -356,7 +357,7 @@ def start_composite_key_copy(source, target):
     execute_sql(source, """INSERT INTO t SELECT n, CASE WHEN n % 500 = 0 THEN repeat(md5(n::text), 300) END,
                            (ARRAY['', 'a''b', 'c'])[1 + n / 12000] FROM generate_series(1, 30000) n""")
     create_subscription(target, source)
-    query = "SELECT FROM tallydb_subscriptions WHERE copied_row_count > 0"
+    query = "SELECT 1 FROM tallydb_subscriptions WHERE copied_row_count > 0"
     wait_until(lambda: execute_sql(target, query), "a range is finished")
     execute_sql(source, """UPDATE t SET id = -id WHERE id % 1000 = 0; DELETE FROM t WHERE id % 7 = 3;
                            UPDATE t SET tenant = '' WHERE id = 23500""")
@@ -386,7 +387,7 @@ def restart_group(group, executable):
 @pytest.mark.long
 @pytest.mark.parametrize("returns_to_release", [False, True])
 def test_copy_of_release_0_4_0_continues(source, start_group, returns_to_release):
-    executables = [build_release("0.4.0"), TALLYDB_EXECUTABLE]
+    executables = [get_release_executable("0.4.0"), TALLYDB_EXECUTABLE]
     target = start_group(1, executable=executables[0])
     if returns_to_release:
         executables.reverse()
@@ -406,7 +407,7 @@ def test_copy_of_release_0_4_0_continues(source, start_group, returns_to_release
 
 @pytest.mark.long
 def test_damage_of_release_0_4_0_stops_the_subscription(source, start_group):
-    target = start_group(1, executable=build_release("0.4.0"))
+    target = start_group(1, executable=get_release_executable("0.4.0"))
     execute_sql(source, f"{TABLE}; INSERT INTO t VALUES (1); {PUBLICATION}")
     execute_sql(target, """CREATE ROLE operator SUPERUSER;
         CREATE TABLE t (id int, body text, region int DEFAULT 1) PARTITION BY LIST (region);
@@ -422,6 +423,17 @@ def test_damage_of_release_0_4_0_stops_the_subscription(source, start_group):
     execute_sql(source, "UPDATE t SET body = 'new' WHERE id = 1")
     assert "wrong partition" in wait_for_state(target, "failed")[1]
     assert execute_sql(target, "TABLE p1") == [(2, None, 1)]
-    execute_sql(target, """WITH moved AS (DELETE FROM p2 WHERE region = 1 RETURNING *)
-        INSERT INTO t TABLE moved; ALTER SUBSCRIPTION s ENABLE""")
+    execute_sql(target, """CREATE TEMP TABLE saved AS TABLE p2; TRUNCATE p2; INSERT INTO t TABLE saved;
+                           ALTER SUBSCRIPTION s ENABLE""")
     assert_tables_become_equal(target, source, "(SELECT id, body FROM t)")
+
+
+def test_key_update_in_a_partition_keeps_an_omitted_value(source, target):
+    execute_sql(source, f"""DROP TABLE t; {TABLE} PARTITION BY RANGE (id);
+        CREATE TABLE leaf PARTITION OF t DEFAULT; ALTER TABLE t REPLICA IDENTITY FULL;
+        ALTER PUBLICATION capture SET (publish_via_partition_root);
+        INSERT INTO t SELECT 1, string_agg(md5(n::text), '') FROM generate_series(1, 300) n""")
+    create_subscription(target, source)
+    wait_for_state(target, "streaming")
+    execute_sql(source, "UPDATE t SET id = 2")
+    assert_tables_become_equal(target, source, "t")

@@ -33,33 +33,9 @@ class PgoutputApplier final : public StreamApplier {
     progress_ = stored_progress_;
     RETURN_IF_ERROR(session_.Commit(progress_.applied_lsn));
     for (const EarlierAnchor& anchor : progress_.earlier_anchors)
-      RETURN_IF_ERROR(
-          PgoutputApplier(session_, failed_lsn_).VerifyAnchor(source, progress_, anchor));
+      RETURN_IF_ERROR(VerifyEarlierAnchor(source, anchor));
     RETURN_IF_ERROR(StartReceiver(source, subscription_.publication_names));
     return CommitBatch();
-  }
-
-  // Reads the stream of the publications of `anchor` up to its position, and applies nothing.
-  Status VerifyAnchor(SourceServer& source, const SubscriptionProgress& progress,
-                      const EarlierAnchor& anchor) {
-    ASSIGN_OR_RETURN(const SourceConnection control, source.OpenConnection());
-    ASSIGN_OR_RETURN(const Lsn confirmed_lsn, FetchConfirmedLsn(*control, subscription_.slot_name));
-    if (confirmed_lsn >= anchor.applied_lsn) return {};
-    progress_ = progress;
-    progress_.anchor_lsn = anchor.anchor_lsn;
-    progress_.anchor_timestamp = anchor.anchor_timestamp;
-    progress_.applied_lsn = limit_lsn_ = anchor.applied_lsn;
-    RETURN_IF_ERROR(StartReceiver(source, anchor.publication_names));
-    while (!is_history_verified_) {
-      RETURN_IF_ERROR(session_.CheckNotStopped());
-      const Result<std::string_view> messages = receiver_->TakeMessages(kBatchDuration);
-      // The stream ends where the source has dropped one of those publications.
-      if (messages.GetStatus().GetCode() == StatusCode::kUndefinedObject && !expects_anchor_) break;
-      RETURN_IF_ERROR(messages.GetStatus());
-      for (ByteReader reader(*messages); !reader.IsAtEnd() && !is_history_verified_;)
-        RETURN_IF_ERROR(HandleMessage(reader.ReadLengthPrefixed()));
-    }
-    return {};
   }
 
   Lsn GetAppliedLsn() const override { return progress_.applied_lsn; }
@@ -166,6 +142,38 @@ class PgoutputApplier final : public StreamApplier {
     progress_.process_id = session_.GetContext().GetProcessId();
     progress_.error_code = progress_.error_message = "";
     return receiver_.emplace(std::move(stream), std::move(control), prefetcher_).Start();
+  }
+
+  Status VerifyEarlierAnchor(SourceServer& source, const EarlierAnchor& anchor) {
+    ASSIGN_OR_RETURN(const SourceConnection control, source.OpenConnection());
+    ASSIGN_OR_RETURN(Lsn confirmed_lsn, FetchConfirmedLsn(*control, subscription_.slot_name));
+    if (confirmed_lsn >= anchor.applied_lsn) return {};
+    Status status =
+        PgoutputApplier(session_, failed_lsn_).ReadPastAnchor(source, progress_, anchor);
+    if (status.IsOk()) return {};
+    // The stream of the previous worker can store its last confirmation only when it ends.
+    ASSIGN_OR_RETURN(confirmed_lsn, FetchConfirmedLsn(*control, subscription_.slot_name));
+    return confirmed_lsn >= anchor.applied_lsn ? Status() : status;
+  }
+
+  // Reads the stream of the publications of `anchor` up to its position, and applies nothing.
+  Status ReadPastAnchor(SourceServer& source, const SubscriptionProgress& progress,
+                        const EarlierAnchor& anchor) {
+    progress_ = progress;
+    progress_.anchor_lsn = anchor.anchor_lsn;
+    progress_.anchor_timestamp = anchor.anchor_timestamp;
+    progress_.applied_lsn = limit_lsn_ = anchor.applied_lsn;
+    RETURN_IF_ERROR(StartReceiver(source, anchor.publication_names));
+    while (!is_history_verified_) {
+      RETURN_IF_ERROR(session_.CheckNotStopped());
+      const Result<std::string_view> messages = receiver_->TakeMessages(kBatchDuration);
+      // The stream ends where the source has dropped one of those publications.
+      if (messages.GetStatus().GetCode() == StatusCode::kUndefinedObject && !expects_anchor_) break;
+      RETURN_IF_ERROR(messages.GetStatus());
+      for (ByteReader reader(*messages); !reader.IsAtEnd() && !is_history_verified_;)
+        RETURN_IF_ERROR(HandleMessage(reader.ReadLengthPrefixed()));
+    }
+    return {};
   }
 
   Status HandleMessage(std::string_view bytes) {
