@@ -259,6 +259,9 @@ void Connection::ReleaseLargeMessage() {
 
 Result<size_t> Connection::FindBufferedMessage() {
   ReleaseLargeMessage();
+  const size_t skipped_size_bytes = std::min(discarded_size_bytes_, input_end_ - input_begin_);
+  input_begin_ += skipped_size_bytes;
+  discarded_size_bytes_ -= skipped_size_bytes;
   const std::string_view unread(input_.data() + input_begin_, input_end_ - input_begin_);
   size_t message_size = kHeaderSizeBytes;
   if (unread.size() >= kHeaderSizeBytes) {
@@ -275,6 +278,7 @@ Result<size_t> Connection::FindBufferedMessage() {
   if (message_size > kCopyInputSizeBytes && large_message_handler_) {
     if (Status status = large_message_handler_(message_size); !status.IsOk())
       return CloseWithError(std::move(status));
+    if (discarded_size_bytes_ != 0) return FindBufferedMessage();
   }
   input_.resize(message_size);
   return size_t{0};

@@ -36,6 +36,8 @@ class Connection {
   void SetLargeMessageHandler(std::function<Status(size_t)> handler) {
     large_message_handler_ = std::move(handler);
   }
+  // For that handler: the message with `size_bytes` is skipped as it arrives.
+  void DiscardLargeMessage(size_t size_bytes) { discarded_size_bytes_ = size_bytes; }
   // Frees the memory of such a message, if it was the last one. The next read also does so.
   void ReleaseLargeMessage();
 
@@ -95,6 +97,7 @@ class Connection {
   std::vector<char> input_;   // The unread bytes are [input_begin_, input_end_).
   size_t input_begin_ = 0;
   size_t input_end_ = 0;
+  size_t discarded_size_bytes_ = 0;  // The rest of a skipped message.
   std::vector<Row> rows_;
   std::string command_tag_;
 };

@@ -437,3 +437,25 @@ def test_key_update_in_a_partition_keeps_an_omitted_value(source, target):
     wait_for_state(target, "streaming")
     execute_sql(source, "UPDATE t SET id = 2")
     assert_tables_become_equal(target, source, "t")
+
+
+@pytest.mark.parametrize("statement, expected_code", [
+    ("INSERT INTO t VALUES (2, repeat('x', 30000000))", "54000"),
+    ("DROP PUBLICATION capture; INSERT INTO t VALUES (2)", "42704")])
+def test_commits_before_an_error_of_the_stream_are_applied(source, start_group, statement, expected_code):
+    target = start_group(1, memory_budget_mb=256, max_message_size_mb=10)
+    execute_sql(target, TABLE)
+    execute_sql(source, f"{TABLE}; {PUBLICATION}")
+    create_subscription(target, source)
+    wait_for_state(target, "streaming")
+    execute_sql(target, "ALTER SUBSCRIPTION s DISABLE")
+    execute_sql(source, "INSERT INTO t VALUES (1)")
+    execute_sql(source, statement)
+    execute_sql(target, "ALTER SUBSCRIPTION s ENABLE")
+    code, message = wait_for_state(target, "failed")
+    assert (code, execute_sql(target, "SELECT id FROM t")) == (expected_code, [(1,)])
+    if code == "54000":
+        lsn = message.split("LSN ")[1].split(".")[0]
+        execute_sql(target, f"ALTER SUBSCRIPTION s SKIP (lsn = '{lsn}'); ALTER SUBSCRIPTION s ENABLE")
+        execute_sql(source, "DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (3, repeat('x', 5000000))")
+        assert_tables_become_equal(target, source, "(SELECT id, md5(body) FROM t WHERE id <> 2)")

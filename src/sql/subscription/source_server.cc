@@ -25,6 +25,9 @@ constexpr std::string_view kSessionSetup =
     "SET idle_session_timeout = 0; SET default_transaction_isolation = 'read committed'; "
     "SELECT version(), current_setting('server_version_num')::int / 10000";
 
+// The text of a bytea value has twice its size, and both must fit.
+size_t GetMessageLimitBytes() { return GetLargeValueMemoryLimit() / 3 * 2; }
+
 Result<std::vector<std::string>> QueryTextRow(client::Connection& connection, std::string_view sql,
                                               size_t column_count) {
   ASSIGN_OR_RETURN(auto rows, QueryTextRows(connection, sql, column_count));
@@ -151,12 +154,13 @@ Result<SourceServer::Snapshot> SourceServer::TakeSnapshot(int connection_count) 
 }
 
 Status CheckSourceMessageSize(size_t size_bytes) {
-  // The text of a bytea value has twice its size, and both must fit.
-  const size_t limit_bytes = GetLargeValueMemoryLimit() / 3 * 2;
-  if (size_bytes <= limit_bytes) return {};
+  return size_bytes <= GetMessageLimitBytes() ? Status() : MakeSourceMessageSizeError(size_bytes);
+}
+
+Status MakeSourceMessageSizeError(size_t size_bytes) {
   return MakeError(StatusCode::kProgramLimitExceeded,
                    "the source sends a row of {} bytes, which exceeds the limit of {}", size_bytes,
-                   limit_bytes)
+                   GetMessageLimitBytes())
       .WithHint("Raise max_message_size_mb and memory_budget_mb.");
 }
 

@@ -57,6 +57,7 @@ class SourceServer {
 // Fails with kProgramLimitExceeded for a message that the node has no memory to apply. Each
 // connection calls it, unless it has got another handler of large messages.
 Status CheckSourceMessageSize(size_t size_bytes);
+Status MakeSourceMessageSizeError(size_t size_bytes);
 
 // These need a replication connection.
 struct SourceIdentity {

@@ -4,6 +4,7 @@ namespace tallydb::sql {
 namespace {
 
 constexpr uint8_t kRestartIdentityFlag = 2;
+constexpr char kDiscardedMarker = '!';  // The protocol does not use it.
 
 char ReadMarker(ByteReader& reader) { return static_cast<char>(reader.ReadBigEndian<uint8_t>()); }
 
@@ -89,6 +90,12 @@ void DecodePgoutputMessage(ByteReader& reader, StreamMessage& message) {
 
 }  // namespace
 
+std::string MakeDiscardedMessage(size_t size_bytes) {
+  std::string bytes(1, kDiscardedMarker);
+  AppendVarint(bytes, size_bytes);
+  return bytes;
+}
+
 Status DecodeStreamMessage(std::string_view bytes, StreamMessage& message) {
   ByteReader reader(bytes);
   const char marker = ReadMarker(reader);
@@ -96,6 +103,9 @@ Status DecodeStreamMessage(std::string_view bytes, StreamMessage& message) {
     message.kind = StreamMessage::Kind::kKeepalive;
     message.end_lsn = reader.ReadBigEndian<Lsn>();
     reader.ReadBytes(sizeof(int64_t) + 1);  // The time, and the request for feedback.
+  } else if (marker == kDiscardedMarker) {
+    message.kind = StreamMessage::Kind::kDiscarded;
+    message.discarded_size_bytes = reader.ReadVarint();
   } else {
     if (marker != 'w') reader.MarkFailed();
     reader.ReadBytes(2 * sizeof(Lsn) + sizeof(int64_t));

@@ -14,6 +14,7 @@ struct StreamMessage {
     kRelation,
     kRowChange,
     kTruncate,
+    kDiscarded,  // See MakeDiscardedMessage.
     kOther
   };
 
@@ -28,7 +29,11 @@ struct StreamMessage {
   SourceChange change;                // kRowChange
   std::vector<Oid> truncated_oids;    // kTruncate
   bool restarts_identity = false;     // kTruncate
+  size_t discarded_size_bytes = 0;    // kDiscarded
 };
+
+// Returns the placeholder for a message that was too large to receive.
+std::string MakeDiscardedMessage(size_t size_bytes);
 
 // Sets the members of the message's kind, which can be views into `bytes`.
 Status DecodeStreamMessage(std::string_view bytes, StreamMessage& message);

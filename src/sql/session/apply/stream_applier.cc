@@ -49,10 +49,13 @@ class PgoutputApplier final : public StreamApplier {
     while (!IsFinished()) {
       RETURN_IF_ERROR(session_.CheckNotStopped());
       if (unread_messages_.empty()) {
-        ASSIGN_OR_RETURN(messages_,
-                         receiver_->TakeMessages(session_.IsInTransaction() && !open_commit_
-                                                     ? std::chrono::milliseconds(1)
-                                                     : kBatchDuration));
+        const Result<std::string_view> messages = receiver_->TakeMessages(
+            session_.IsInTransaction() && !open_commit_ ? std::chrono::milliseconds(1)
+                                                        : kBatchDuration);
+        // The same error can follow these transactions in every attempt.
+        if (!messages.IsOk() && open_commit_) return AttributeToOpenCommit(messages.GetStatus());
+        if (!messages.IsOk() && is_history_verified_) RETURN_IF_ERROR(CommitBatch());
+        ASSIGN_OR_RETURN(messages_, messages);
         unread_messages_ = messages_;
       }
       now_ = GetSystemMonotonicTime();
@@ -191,6 +194,8 @@ class PgoutputApplier final : public StreamApplier {
     if (message_.kind == kRelation) return HandleRelation();
     if (!described_relations_.empty()) RecordPartitionIdentity();
     if (open_commit_->is_skipped) return {};
+    if (message_.kind == kDiscarded)
+      return AttributeToOpenCommit(MakeSourceMessageSizeError(message_.discarded_size_bytes));
     batch_size_bytes_ += bytes.size();
     Status status = session_.BeginTransaction();
     if (status.IsOk() && HasCompleteTransaction())
@@ -277,8 +282,11 @@ class PgoutputApplier final : public StreamApplier {
   // the other columns. No later change names its partition.
   void RecordPartitionIdentity() {
     const auto described = std::exchange(described_relations_, {});
-    const auto root = relations_.find(message_.relation_oid);
-    if (message_.kind != StreamMessage::Kind::kRowChange || root == relations_.end() ||
+    // A discarded change does not name its table.
+    const auto root =
+        relations_.find(message_.kind == StreamMessage::Kind::kDiscarded ? described.front().oid
+                                                                         : message_.relation_oid);
+    if (message_.kind == StreamMessage::Kind::kTruncate || root == relations_.end() ||
         described.front().oid != root->first || described.back().oid == root->first)
       return;
     root->second.partition_identities[described.back().oid] = described.back().identity_names;

@@ -1,6 +1,7 @@
 #include "sql/session/apply/stream_receiver.h"
 
 #include "base/thread_start.h"
+#include "sql/session/apply/pgoutput_decoder.h"
 #include "sql/types/time_zone.h"
 
 namespace tallydb::sql {
@@ -22,8 +23,11 @@ StreamReceiver::StreamReceiver(SourceConnection stream, SourceConnection control
 
 Status StreamReceiver::Start() {
   stream_->SetLargeMessageHandler([this](size_t size_bytes) {
-    RETURN_IF_ERROR(CheckSourceMessageSize(size_bytes));
-    return incoming_charge_.GrowTo(size_bytes);
+    if (CheckSourceMessageSize(size_bytes).IsOk()) return incoming_charge_.GrowTo(size_bytes);
+    // The applier fails at its placeholder, unless it skips the transaction.
+    stream_->DiscardLargeMessage(size_bytes);
+    discarded_size_bytes_ = size_bytes;
+    return Status();
   });
   const auto receive = [this](const std::stop_token& stop_token) {
     Status status = ReceiveMessages(stop_token);
@@ -95,17 +99,9 @@ Status StreamReceiver::ReceiveMessages(const std::stop_token& stop_token) {
       continue;
     }
     Chunk chunk;
-    while (chunk.bytes.size() < kMessageChunkSizeBytes) {
-      ASSIGN_OR_RETURN(const bool has_message,
-                       stream_->PollMessage(chunk.bytes.empty() ? kReceiveInterval : Duration()));
-      if (!has_message) break;
-      ASSIGN_OR_RETURN(const std::string_view body, stream_->ReadCopyData());
-      if (body.empty()) return {StatusCode::kConnectionFailure, "the source has ended the stream"};
-      AppendLengthPrefixed(chunk.bytes, body);
-      chunk.charge = std::exchange(incoming_charge_, {});  // A large message ends its chunk.
-      stream_->ReleaseLargeMessage();
-    }
+    Status status = FillChunk(chunk);
     if (chunk.bytes.empty()) {
+      RETURN_IF_ERROR(status);
       if (now < receive_time + kStreamTimeout) continue;
       return MakeError(StatusCode::kConnectionFailure, "the source has sent nothing for {} s",
                        kStreamTimeout.count());
@@ -115,6 +111,23 @@ Status StreamReceiver::ReceiveMessages(const std::stop_token& stop_token) {
     queued_size_bytes_ += chunk.bytes.size();
     chunks_.push_back(std::move(chunk));
     condition_.notify_all();
+    RETURN_IF_ERROR(status);
+  }
+  return {};
+}
+
+Status StreamReceiver::FillChunk(Chunk& chunk) {
+  while (chunk.bytes.size() < kMessageChunkSizeBytes) {
+    ASSIGN_OR_RETURN(const bool has_message,
+                     stream_->PollMessage(chunk.bytes.empty() ? kReceiveInterval : Duration()));
+    if (const size_t size_bytes = std::exchange(discarded_size_bytes_, 0))
+      AppendLengthPrefixed(chunk.bytes, MakeDiscardedMessage(size_bytes));
+    if (!has_message) break;
+    ASSIGN_OR_RETURN(const std::string_view body, stream_->ReadCopyData());
+    if (body.empty()) return {StatusCode::kConnectionFailure, "the source has ended the stream"};
+    AppendLengthPrefixed(chunk.bytes, body);
+    chunk.charge = std::exchange(incoming_charge_, {});  // A large message ends its chunk.
+    stream_->ReleaseLargeMessage();
   }
   return {};
 }

@@ -40,6 +40,8 @@ class StreamReceiver {
   };
 
   Status ReceiveMessages(const std::stop_token& stop_token);
+  // After an error, `chunk` has the messages that precede it.
+  Status FillChunk(Chunk& chunk);
   Status SampleEndPosition();
   Status SendFeedback(bool requests_reply);
 
@@ -49,6 +51,7 @@ class StreamReceiver {
   std::atomic<Lsn> confirmed_lsn_ = 0;
   Lsn reported_lsn_ = 0;              // Owned by thread_.
   LargeValueCharge incoming_charge_;  // Owned by thread_. For the message that is arriving.
+  size_t discarded_size_bytes_ = 0;   // Owned by thread_. Of a message without a placeholder yet.
 
   std::mutex mutex_;
   std::condition_variable condition_;
