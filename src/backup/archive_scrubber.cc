@@ -1,5 +1,7 @@
 #include "backup/archive_scrubber.h"
 
+#include "backup/restore_point.h"
+
 namespace tallydb::backup {
 namespace {
 
@@ -10,9 +12,12 @@ constexpr Duration kScrubStepDuration = std::chrono::milliseconds(50);
 void ArchiveScrubber::RestartScrub() {
   contiguous_index_ = relisted_index_ = verified_index_ = LogIndex{};
   next_scrub_time_.reset();
+  point_file_names_.reset();
 }
 
-Result<ArchiveGap> ArchiveScrubber::FindGap(EntryFiles archive, LogIndex start_index) {
+Result<ArchiveGap> ArchiveScrubber::FindGap(const Repository& repository, LogIndex start_index,
+                                            NodeId writer_id) {
+  EntryFiles archive = repository.GetArchive();
   const MonotonicTime now = GetSystemMonotonicTime();
   if (next_scrub_time_ && now >= *next_scrub_time_) RestartScrub();
   if (relisted_index_ < start_index || relisted_index_ >= contiguous_index_)
@@ -30,10 +35,15 @@ Result<ArchiveGap> ArchiveScrubber::FindGap(EntryFiles archive, LogIndex start_i
       next_scrub_time_ = now + interval_;
       break;
     }
-    ASSIGN_OR_RETURN(const LogIndex index,
-                     archive.FindIntactEnd(verified_index_, verified_index_ + 1));
-    if (index == verified_index_) return ArchiveGap{index, contiguous_index_ - index};
-    verified_index_ = index;
+    const auto entries = archive.ReadEntries(verified_index_ + 1, kUnknownChecksum);
+    if (!IsFileDamage(entries.GetStatus())) RETURN_IF_ERROR(entries.GetStatus());
+    if (!entries.IsOk() || entries->empty())
+      return ArchiveGap{verified_index_, contiguous_index_ - verified_index_};
+    if (!point_file_names_) {
+      ASSIGN_OR_RETURN(point_file_names_, ListRestorePointFiles(repository));
+    }
+    RETURN_IF_ERROR(RepairRestorePoints(repository, *point_file_names_, *entries, writer_id));
+    verified_index_ = entries->back().GetIndex();
     if (GetSystemMonotonicTime() >= deadline) break;
   }
   ASSIGN_OR_RETURN(const LogIndex next_index, archive.FindNextIndex(contiguous_index_));

@@ -1,6 +1,8 @@
 #pragma once
 
-#include "backup/entry_files.h"
+#include <set>
+
+#include "backup/repository.h"
 #include "base/clock.h"
 
 namespace tallydb::backup {
@@ -17,8 +19,9 @@ class ArchiveScrubber {
   // `interval` is the time between two reads of all files.
   explicit ArchiveScrubber(Duration interval) : interval_(interval) {}
 
-  // Returns the first known gap after `start_index`. Each call reads files for a bounded time.
-  Result<ArchiveGap> FindGap(EntryFiles archive, LogIndex start_index);
+  // Returns the first known gap after `start_index`. Each call reads files for a bounded time,
+  // and replaces the lost files of the restore points in them as `writer_id`.
+  Result<ArchiveGap> FindGap(const Repository& repository, LogIndex start_index, NodeId writer_id);
   // The next FindGap starts again with the first file.
   void RestartScrub();
 
@@ -27,7 +30,8 @@ class ArchiveScrubber {
   LogIndex contiguous_index_{};  // The names of files cover every entry up to it.
   LogIndex relisted_index_{};    // Cycles up to `contiguous_index_`, one directory for each call.
   LogIndex verified_index_{};
-  std::optional<MonotonicTime> next_scrub_time_;  // Unset during a scrub.
+  std::optional<std::set<std::string>> point_file_names_;  // Listed once for each scrub.
+  std::optional<MonotonicTime> next_scrub_time_;           // Unset during a scrub.
 };
 
 }  // namespace tallydb::backup

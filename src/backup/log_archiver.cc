@@ -512,7 +512,7 @@ class LogArchiver::Worker {
     }
     const MonotonicTime deadline = GetSystemMonotonicTime() + kGapRepairStepDuration;
     for (bool has_advanced = true; has_advanced;) {
-      ASSIGN_OR_RETURN(ArchiveGap gap, scrubber_.FindGap(repository.GetArchive(), start_index));
+      ASSIGN_OR_RETURN(ArchiveGap gap, scrubber_.FindGap(repository, start_index, status.node_id));
       if (gap.previous_index >= skipped_index_) {
         retained_index_ = LogIndex{UINT64_MAX};
         UpdatePurgeLimit();

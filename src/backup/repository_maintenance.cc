@@ -33,7 +33,7 @@ Result<RepositorySummary> VerifyRepository(const Repository& repository,
     RETURN_IF_ERROR(archive.ReadId().GetStatus());
   ASSIGN_OR_RETURN(const BackupDescription newest, backups.back().ReadDescription());
   RETURN_IF_ERROR(archives.CheckCurrentHistory(newest));
-  RETURN_IF_ERROR(ListRestorePoints(archives.GetRepositories()).GetStatus());
+  ASSIGN_OR_RETURN(const auto points, ListRestorePoints(archives.GetRepositories()));
   ASSIGN_OR_RETURN(const LogIndex end_index, archives.FindEndIndex());
   const LogIndex newest_index = end_checksums.rbegin()->first;
   LogIndex index = end_checksums.begin()->first;
@@ -45,6 +45,8 @@ Result<RepositorySummary> VerifyRepository(const Repository& repository,
       RETURN_IF_ERROR(archives.CheckAvailable());
       return MakeMissingEntryError(index + 1);
     }
+    RETURN_IF_ERROR(
+        CheckRestorePointFiles(archives.GetRepositories(), points, entries, first_index));
     for (const LogEntry& entry : entries) {
       index = entry.GetIndex();
       checksum = entry.GetChecksum();

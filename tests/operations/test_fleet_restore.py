@@ -464,3 +464,22 @@ def test_fleet_commands_refuse_a_node_of_another_group(tmp_path):
         assert result.returncode == 1 and "wallets.pem" in result.stderr
         with pytest.raises(psycopg.OperationalError, match="Connection refused"):
             fleet.connect("wallets")
+
+
+def test_lost_restore_point_is_reported_and_replaced(tmp_path):
+    with Fleet(tmp_path / "live", ["a"]) as fleet:
+        fleet.create()
+        repository = fleet.repositories / "wallets"
+        run_tallydb("backup", "--data-dir", fleet.directory / "data/wallets@a", "--repository", repository)
+        fleet.run("restore-point", "--name", "point", "--hold-ms", 5000)
+        fleet.stop()
+        [path] = repository.glob("restore-points/*")
+        path.unlink()
+
+        def verify_repository():
+            return run_tallydb("repository", "verify", "--repository", repository, check=False)
+
+        assert 'restore point "point" is missing' in verify_repository().stderr
+        path.write_text("damaged")
+        fleet.start("a")
+        wait_until(lambda: verify_repository().returncode == 0, "the node replaces the file")

@@ -160,6 +160,7 @@ class OperatorHistory:
             run_tallydb("promote", "--data-dir", node.directory, check=False)
             return node.index
         if action == "chown" and mounted_names:
+            self.commit_payments()  # check_restores has briefly mounted the absent archives, so their nodes are current.
             stalled_addresses = self.list_stalled_addresses()
             for name in mounted_names:  # The command exits with 1 if it misses a temporary file.
                 subprocess.run(["chown", "-R", str(os.getuid()), self.get_path(name)], stderr=subprocess.DEVNULL)
