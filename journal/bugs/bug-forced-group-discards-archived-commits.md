@@ -14,8 +14,13 @@ The command never compared the log with a repository.
 
 ## Fix
 
-It appends the archived entries that directly continue the log, and refuses if [the search for later commits](../decisions/later-commit-search.md) still finds later ones. It never truncates the log for an archive: after a return to a
+It appends the archived entries that directly continue the log, and refuses if [the search for later commits](../decisions/later-commit-search.md) still finds later ones. It truncates only an unapplied tail in the epoch of the last shared entry: after a return to a
 volume snapshot, the archive can be the abandoned side. The node's epoch is raised before each append, so a refused node can rejoin.
+
+## Failed attempts
+
+The first fix ordered two histories by the times of their last entries, on the guess that an uncommitted tail is older than the successor's commits. A primary that resumes from a pause
+logs a newer one, which an independent model tester showed (`backup/force_new_group_takes_archive_for_abandoned`). A higher epoch now always counts as later.
 
 ## Cost
 

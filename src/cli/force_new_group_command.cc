@@ -185,7 +185,7 @@ Status InspectAndForce(const ForceOptions& options) {
   for (const std::string& directory : options.log_source_directories)
     ReportLostEndMarker(directory);
   ASSIGN_OR_RETURN(const auto repositories,
-                   SurvivorRepositories::Find(options.data_directory, state.node_id));
+                   SurvivorRepositories::Find(options.data_directory, state));
   RETURN_IF_ERROR(repositories.PrintLaterCommits());
   if (state.engine_damage) {
     fmt::print(

@@ -12,6 +12,7 @@ namespace {
 struct RepositoryCommandOptions {
   RepositoryOptions source;
   size_t kept_backup_count = 0;
+  bool accepts_missing_commits = false;
   bool prints_json = false;
 };
 
@@ -36,6 +37,12 @@ Status RunRepositoryCreate(const RepositoryCreationOptions& options) {
 
 Status RunRepositoryList(const RepositoryCommandOptions& options) {
   ASSIGN_OR_RETURN(const auto repositories, OpenRepositories(options.source));
+  // The newest point here would pass for the newest one of the group.
+  if (Status status = repositories.second.CheckNotForkedBefore(LogIndex{UINT64_MAX});
+      !status.IsOk() && !options.accepts_missing_commits) {
+    return std::move(status).WithHint(
+        "List the repository of the new group, or pass --accept-missing-commits.");
+  }
   ASSIGN_OR_RETURN(const auto backups, repositories.first.ListBackups());
   ASSIGN_OR_RETURN(const auto points,
                    ListRestorablePoints(repositories.first, repositories.second));
@@ -118,9 +125,10 @@ void RegisterRepositoryCommand(CLI::App& app) {
   AddKeyFileOption(create, creation.key_path);
   AddPathOption(create, "--repository", creation.repository_path, "A directory on a mounted volume")
       ->required();
-  BindRepositoryCommand(
-      *repository.add_subcommand("list", "Print the backups and the restore points"),
-      RunRepositoryList);
+  CLI::App& list = *repository.add_subcommand("list", "Print the backups and the restore points");
+  list.add_flag("--accept-missing-commits",
+                BindRepositoryCommand(list, RunRepositoryList).accepts_missing_commits,
+                "List a repository whose group `force-new-group` has continued elsewhere");
   BindRepositoryCommand(*repository.add_subcommand("verify", "Read every backup and the archive"),
                         RunRepositoryVerify);
   CLI::App& expire = *repository.add_subcommand("expire", "Delete old backups and their archive");

@@ -1,12 +1,13 @@
 #include "cli/survivor_repositories.h"
 
 #include <algorithm>
+#include <optional>
 
 #include "backup/timed_task_runner.h"
 #include "base/fiber.h"
 #include "cli/ownership.h"
 #include "commit/storage/offline_log.h"
-#include "server/forced_group.h"
+#include "server/node_directory.h"
 
 namespace tallydb::cli {
 namespace {
@@ -29,6 +30,40 @@ Result<backup::HistoryEnd> ReadLogEnd(const Log& log) {
   ASSIGN_OR_RETURN(const auto entries,
                    log.ReadEntries(position.index, position.index, /*size_limit_bytes=*/1));
   return backup::GetHistoryEnd(entries.front());
+}
+
+// Returns the entry of `log` after which `archive` continues with a later epoch, if the rest of
+// `log` has that entry's epoch and is not applied, and so was never committed. Otherwise the log
+// can be the current history: after a return to a snapshot, it continues with a new epoch.
+std::optional<backup::HistoryEnd> FindUncommittedTail(const Log& log, LogIndex applied_index,
+                                                      backup::EntryFiles& archive) {
+  const LogPosition last_position = log.GetLastPosition();
+  const auto find_archived_entry = [&](LogIndex index) -> std::optional<LogEntry> {
+    const auto entries = archive.ReadEntries(index, backup::kUnknownChecksum);
+    if (!entries.IsOk() || entries->empty()) return std::nullopt;
+    return entries->front();
+  };
+  const Result<LogIndex> archive_index = archive.FindLastIndex();
+  if (!archive_index.IsOk()) return std::nullopt;
+  // Epochs ascend with the index, so a binary search finds the archive's first later one.
+  LogIndex low_index = applied_index;
+  for (LogIndex high_index = std::min(last_position.index, *archive_index);
+       low_index < high_index;) {
+    const LogIndex index = high_index - (high_index - low_index) / 2;
+    const std::optional<LogEntry> entry = find_archived_entry(index);
+    if (entry && entry->GetEpoch() > last_position.epoch) {
+      high_index = index - 1;
+    } else {
+      low_index = index;
+    }
+  }
+  const std::optional<LogEntry> shared_entry = find_archived_entry(low_index);
+  const std::optional<LogEntry> next_entry = find_archived_entry(low_index + 1);
+  if (!shared_entry || !next_entry || shared_entry->GetEpoch() != last_position.epoch ||
+      next_entry->GetEpoch() <= last_position.epoch ||
+      shared_entry->GetChecksum() != FindLogChecksum(log, low_index))
+    return std::nullopt;
+  return backup::GetHistoryEnd(*shared_entry);
 }
 
 // Only a primary that reaches its majority commits entries, or advances `confirmed_time`.
@@ -66,13 +101,14 @@ Status WriteForkRecord(const backup::Repository& archive, NodeId node_id, LogInd
 }  // namespace
 
 Result<SurvivorRepositories> SurvivorRepositories::Find(const std::string& data_directory,
-                                                        NodeId node_id) {
+                                                        const SurvivorState& state) {
   ASSIGN_OR_RETURN(const NodeConfig config, LoadNodeConfig(data_directory));
   ASSIGN_OR_RETURN(const GroupCredentials credentials,
                    LoadGroupCredentials(JoinPath(data_directory, kCredentialsFileName)));
   SurvivorRepositories result;
   result.data_directory_ = data_directory;
-  result.node_id_ = node_id;
+  result.node_id_ = state.node_id;
+  result.applied_index_ = state.applied_index;
   result.archive_interval_ = std::chrono::milliseconds(config.log_archive_interval_ms);
   ASSIGN_OR_RETURN(const std::string group_id, GetGroupId(credentials));
   // Neither a lost key nor a damaged engine may prevent the recovery.
@@ -95,8 +131,13 @@ Result<std::map<std::string, LogIndex>> SurvivorRepositories::ListLaterIndexes()
   ASSIGN_OR_RETURN(const backup::HistoryEnd log_end, ReadLogEnd(*log));
   std::map<std::string, LogIndex> indexes;
   for (const backup::FoundRepository& found : repositories_) {
-    const LogIndex later_index =
+    LogIndex later_index =
         found.FindLaterIndex(log_end, [&](LogIndex index) { return FindLogChecksum(*log, index); });
+    // The log can end with uncommitted entries, which can be newer than any committed one.
+    for (const backup::HistoryEnd& end : found.ends) {
+      if (end.position.epoch > log_end.position.epoch)
+        later_index = std::max(later_index, end.position.index);
+    }
     if (later_index != LogIndex{}) indexes[found.repository.GetPath()] = later_index;
   }
   return indexes;
@@ -154,6 +195,10 @@ Status SurvivorRepositories::AppendArchivedEntries() const {
   if (archives.empty()) return MakeOkStatus();
   ASSIGN_OR_RETURN(const auto log, OpenLogReadOnly(GetPosixFileSystem(), data_directory_));
   ASSIGN_OR_RETURN(backup::HistoryEnd end, ReadLogEnd(*log));
+  for (backup::EntryFiles& archive : archives) {
+    if (const auto shared_end = FindUncommittedTail(*log, applied_index_, archive))
+      end = *shared_end;
+  }
   const LogIndex original_index = end.position.index;
   // CheckLogIsNewest reports a gap, a damaged file or another history.
   const auto read_next_entries = [&]() -> Result<std::vector<LogEntry>> {

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "backup/repository_search.h"
-#include "server/node_directory.h"
+#include "server/forced_group.h"
 
 namespace tallydb::cli {
 
@@ -16,14 +16,15 @@ class SurvivorRepositories {
  public:
   // Searches from the archive of the stopped node in `data_directory`, and from the archives and
   // repositories that its engine and log record.
-  static Result<SurvivorRepositories> Find(const std::string& data_directory, NodeId node_id);
+  static Result<SurvivorRepositories> Find(const std::string& data_directory,
+                                           const SurvivorState& state);
 
   // Prints each repository that has commits which the node's log lacks.
   Status PrintLaterCommits() const;
   // Fails if a primary still writes to an archive, or if another node has been forced. Waits for
   // two rounds of the archivers.
   Status CheckNoOtherGroupRuns() const;
-  // Appends the archived entries that directly continue the node's log.
+  // Appends the archived entries that continue the node's log, or replace its uncommitted tail.
   Status AppendArchivedEntries() const;
   // Fails if a repository has commits that the node's log lacks.
   Status CheckLogIsNewest() const;
@@ -37,6 +38,7 @@ class SurvivorRepositories {
 
   std::string data_directory_;
   NodeId node_id_{};
+  LogIndex applied_index_{};
   Duration archive_interval_{};
   backup::RepositoryKey key_;
   std::set<std::string> registered_paths_;

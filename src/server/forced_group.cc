@@ -163,6 +163,8 @@ Result<SurvivorState> ReadSurvivorState(const std::string& data_directory) {
   RETURN_IF_ERROR(CheckLogCoversEngine(directory, point, *log));
   SurvivorState state{node_id, point.membership.membership,
                       directory.ReadAdvisoryFile(AdvisoryFile::kEngineDamage)};
+  ASSIGN_OR_RETURN(const LogIndex applied_index, ReadAppliedIndex(directory, point));
+  state.applied_index = std::max(applied_index, point.position.index);
   ASSIGN_OR_RETURN(const auto memberships, ReadMembershipsAfter(*log, point.position.index));
   if (!memberships.empty()) state.membership = memberships.back();
   return state;
@@ -230,9 +232,6 @@ Status AppendSurvivorLog(const std::string& data_directory, const SurvivorState&
   const std::string source_log_path = DataDirectory(file_system, source_directory).GetLogPath();
   ASSIGN_OR_RETURN(const bool has_source_log, file_system.HasPath(source_log_path));
   if (!has_source_log) RETURN_IF_ERROR(membership_status);
-  const DataDirectory directory(file_system, data_directory);
-  ASSIGN_OR_RETURN(const DurablePoint point, directory.ReadDurablePoint());
-  ASSIGN_OR_RETURN(const LogIndex applied_index, ReadAppliedIndex(directory, point));
   ASSIGN_OR_RETURN(const auto log, OpenLogReadOnly(file_system, data_directory));
   ASSIGN_OR_RETURN(const auto source, Log::Open(file_system, {.directory = source_log_path,
                                                               .is_read_only = true,
@@ -245,7 +244,7 @@ Status AppendSurvivorLog(const std::string& data_directory, const SurvivorState&
     return membership_status.IsOk() ? completeness_status : membership_status;
 
   LogIndex index = log->GetLastPosition().index;
-  while (index > applied_index && source->FindEpoch(index) != log->FindEpoch(index))
+  while (index > state.applied_index && source->FindEpoch(index) != log->FindEpoch(index))
     index = index - 1;
   if (source->FindEpoch(index) != log->FindEpoch(index)) {
     return MakeError(kCode,

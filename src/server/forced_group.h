@@ -27,6 +27,7 @@ struct SurvivorState {
   NodeId node_id{};
   Membership membership;  // The newest in its log.
   std::optional<std::string> engine_damage;
+  LogIndex applied_index{};  // The engine has no row of a later entry.
 };
 
 // Returns the last position of the log, even if an earlier part of it is damaged.

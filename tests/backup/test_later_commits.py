@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 
+import psycopg
 import pytest
 
 from backup.test_archive_identity import list_restored_events
@@ -55,6 +56,24 @@ def test_forced_group_has_the_commits_of_the_archive(start_archiving_group, repo
     assert list_events_of_forced_group(survivor) == [0, 1, 2]
     assert "has already continued this group" in force_group(other_survivor).stderr
     assert force_group(other_survivor, "--accept-running-group").returncode == 0
+
+
+def test_archive_replaces_the_uncommitted_tail_of_a_former_primary(start_archiving_group, repository):
+    group = start_archiving_group(4)
+    commit_events(group, [0], repository)
+    group.wait_for_replicas()
+    survivor, replicas = group.wait_for_primary(), group.get_replicas()
+    with survivor.connect() as connection:
+        for replica in replicas:
+            replica.kill()
+        with pytest.raises(psycopg.Error):
+            connection.execute("INSERT INTO events VALUES (100)")
+    survivor.kill()
+    with replicas[0].run_alone(), replicas[1].run_alone(), replicas[2].run_alone():
+        commit_events(group, [1, 2], repository)
+
+    assert force_group(survivor).returncode == 0
+    assert list_events_of_forced_group(survivor) == [0, 1, 2]
 
 
 def test_survivor_behind_a_gap_is_refused_and_can_rejoin(start_archiving_group, repository):
