@@ -14,7 +14,7 @@ The command never compared the log with a repository.
 
 ## Fix
 
-It appends the archived entries that directly continue the log, and refuses if [the search for later commits](../decisions/later-commit-search.md) still finds later ones. It truncates only an unapplied tail in the epoch of the last shared entry: after a return to a
+It appends the entries of registered archives that continue the log, and refuses if [the search for later commits](../decisions/later-commit-search.md) still finds later ones. It truncates only an unapplied tail in the epoch of the last shared entry: after a return to a
 volume snapshot, the archive can be the abandoned side. The node's epoch is raised before each append, so a refused node can rejoin.
 
 ## Failed attempts

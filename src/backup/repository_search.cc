@@ -33,6 +33,8 @@ SearchStep ExamineRepository(const std::string& path, const std::string& group_i
       step.named_paths.insert(description->separate_archive_path);
       for (const MemberArchive& member : description->archives.members)
         step.named_paths.insert(member.archive.path);
+    } else {
+      found.ends.push_back({.position = {Epoch{}, backups->back().GetEndIndex()}});
     }
   }
   step.found = std::move(found);

@@ -23,7 +23,7 @@ struct FoundRepository {
                           absl::FunctionRef<EntryChecksum(LogIndex)> find_own_checksum) const;
 
   Repository repository;                 // Without a key if it has another one than the search.
-  std::vector<HistoryEnd> ends;          // Of ListHistoryEnds.
+  std::vector<HistoryEnd> ends;          // Of the archive and the newest backup.
   std::vector<ArchiveProgress> records;  // The readable ones.
 };
 

@@ -115,8 +115,10 @@ Result<SurvivorRepositories> SurvivorRepositories::Find(const std::string& data_
   if (auto key = backup::RepositoryKey::Load(config.GetRepositoryKeyPath(data_directory));
       key.IsOk())
     result.key_ = *std::move(key);
-  if (auto paths = ReadSurvivorRepositoryPaths(data_directory, group_id); paths.IsOk())
-    result.registered_paths_ = *std::move(paths);
+  if (auto paths = ReadSurvivorRepositoryPaths(data_directory, group_id); paths.IsOk()) {
+    for (const std::string& path : *paths)
+      result.registered_paths_.insert(backup::NormalizeArchivePath(path));
+  }
   if (!config.log_archive_directory.empty()) {
     result.registered_paths_.insert(
         backup::NormalizeArchivePath(JoinPath(data_directory, config.log_archive_directory)));
@@ -189,7 +191,11 @@ Status SurvivorRepositories::AppendArchivedEntries() const {
   ASSIGN_OR_RETURN(const auto indexes, ListLaterIndexes());
   std::vector<backup::EntryFiles> archives;
   for (const backup::FoundRepository& found : repositories_) {
-    if (indexes.contains(found.repository.GetPath()))
+    // An abandoned history can continue a lagging log too. It has such a record, or is moved aside.
+    const std::string& path = found.repository.GetPath();
+    const bool is_diverged = std::ranges::any_of(
+        found.records, [](const auto& record) { return record.diverged_index != LogIndex{}; });
+    if (indexes.contains(path) && registered_paths_.contains(path) && !is_diverged)
       archives.push_back(found.repository.GetArchive());
   }
   if (archives.empty()) return MakeOkStatus();
@@ -223,7 +229,8 @@ Status SurvivorRepositories::CheckLogIsNewest() const {
   const auto& [path, index] =
       *std::ranges::max_element(indexes, {}, [](const auto& entry) { return entry.second; });
   return MakeError(StatusCode::kObjectNotInPrerequisiteState,
-                   "the repository \"{}\" has commits up to index {}, but no archive continues "
+                   "the repository \"{}\" has commits up to index {}, but no registered archive "
+                   "continues "
                    "this node's log to them",
                    path, index)
       .WithHint(
@@ -236,7 +243,7 @@ void SurvivorRepositories::RecordForcedGroup(LogIndex last_index,
   // A directory that is absent, full or read-only, or that hangs, must not prevent the recovery.
   for (const std::string& path : registered_paths_) {
     const auto found = std::ranges::find_if(repositories_, [&](const auto& candidate) {
-      return candidate.repository.GetPath() == backup::NormalizeArchivePath(path);
+      return candidate.repository.GetPath() == path;
     });
     const auto write_record = [=, key = key_, node_id = node_id_]() -> Result<bool> {
       ASSIGN_OR_RETURN(const auto archive, backup::Repository::OpenExisting(path, key));

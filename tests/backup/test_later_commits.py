@@ -43,6 +43,16 @@ def test_restore_refuses_a_repository_beside_one_with_a_later_backup(start_group
     assert list_restored_events(group, newer_repository) == [0, 1]
 
 
+def test_restore_refuses_a_repository_beside_a_later_one_with_another_key(start_group, repository):
+    group, key_path = start_group(1), repository.with_name("key")
+    key_path.write_text("ab" * 32)
+    create_backup(group.nodes[0], repository)
+    commit_events(group, [0])
+    create_backup(group.nodes[0], repository.with_name("encrypted"), "--key-file", key_path)
+
+    assert "has later commits" in get_restore_error(group, repository)
+
+
 def test_forced_group_has_the_commits_of_the_archive(start_archiving_group, repository):
     group = start_archiving_group(3)
     commit_events(group, [0])
@@ -70,6 +80,7 @@ def test_archive_replaces_the_uncommitted_tail_of_a_former_primary(start_archivi
             connection.execute("INSERT INTO events VALUES (100)")
     survivor.kill()
     with replicas[0].run_alone(), replicas[1].run_alone(), replicas[2].run_alone():
+        group.wait_for_primary([survivor])
         commit_events(group, [1, 2], repository)
 
     assert force_group(survivor).returncode == 0
