@@ -38,6 +38,9 @@ One run each, on a machine that other work had loaded.
 | 1,500 calls of 200 KB, in nine forms | 224 | 268 in one form | 140 to 160 | 0 |
 | The same in transactions that already hold a lock | 224 | | 189 | 844 |
 
+A second run of the joins, with heap profiling, peaked at 326 MB and had 7 refusals. Its largest profile had 229 MB in running statements, which are charged, 19 MB in sessions, and nothing else of note.
+Joins that start while memory is free grow afterwards, so about 0.7% still reach the limit of temporary files.
+
 With 3,000 connections and a budget of 4 GB, the functions of admission had 0.08% of the server's 66,000 CPU samples under `transfer` at 36,000 commits/s.
 Under `ledger_uuid` with one merchant, where nearly all connections wait for one row, they had 0.5% of 57,000, almost all in the first access to the session after a resumption.
 

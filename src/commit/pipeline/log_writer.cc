@@ -103,7 +103,8 @@ Status LogWriter::AppendCollectedEntries() {
   RETURN_IF_ERROR(log_.AppendWithoutEndMarker(collected_entries_));
   size_t size_bytes = 0;
   for (const LogEntry& entry : collected_entries_) size_bytes += entry.GetEncoded().size();
-  if ((context_.logged_bytes += size_bytes) >= context_.low_space_logged_bytes &&
+  context_.logged_bytes += size_bytes;
+  if (context_.logged_bytes >= context_.low_space_logged_bytes &&
       context_.sequencer.GetDiskSpaceLevel() == DiskSpaceLevel::kSufficient) [[unlikely]]
     context_.sequencer.SetDiskSpaceLevel(DiskSpaceLevel::kLow);
   if (auto* polling = context_.environment.serial_polling)
