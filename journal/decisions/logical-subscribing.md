@@ -43,7 +43,7 @@ again with the same LSN and time unless the slot has confirmed it. Nothing is co
 
 Row triggers everywhere were the first version. A partition cannot have its own, and they prevent escrow updates, so only a split has them.
 Each side stores its state in the transaction that changes its triggers. Inferring it from the subscriptions could not tell a finished
-cutover from a subscription that someone had dropped.
+cutover from a subscription that someone had dropped. [A whole record](migration-record.md) has since replaced that state.
 
 No marker row is needed: `pg_stat_subscription.latest_end_lsn` has the same meaning on both servers.
 

@@ -88,7 +88,7 @@ Status CheckPublishedTable(const CheckedSide& side, const MigratedTable& migrate
                          "refuse its updates; use a key as the identity, or DROP EXPRESSION");
   }
   if (migrated.row_filter.empty()) return {};
-  const Status status = side.schema.GetSide().RunQuery(
+  Status status = side.schema.GetSide().RunQuery(
       fmt::format("SELECT FROM (SELECT {} FROM {}) AS identities WHERE {} LIMIT 0",
                   FormatColumnList({identity.begin(), identity.end()}), table.FormatName(),
                   migrated.row_filter));

@@ -355,8 +355,8 @@ def test_interrupted_cutover_can_be_canceled(start_server, step):
         connection.execute("BEGIN; SELECT nextval('locked')")
         run_migrate("cutover", source, target, expected_error="The source accepts writes")
         with start_migrate("cutover", source, target) as process, source.connect() as observer:
-            while process.poll() is None and not observer.execute(
-                    "SELECT FROM pg_namespace WHERE obj_description(oid, 'pg_namespace') ~ 'stopped'").rowcount:
+            query = "SELECT FROM pg_namespace WHERE obj_description(oid, 'pg_namespace') ~ 'stopped'"
+            while process.poll() is None and not observer.execute(query).rowcount:
                 pass
             process.kill()
     if step == "cutover":
