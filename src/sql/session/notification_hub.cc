@@ -16,25 +16,17 @@ Result<std::shared_ptr<const Notification>> NotificationHub::ChargeNotification(
                                              });
 }
 
-NotificationHub::Ticket NotificationHub::BeginCommit() {
+void NotificationHub::FinishCommit(Ticket ticket, Epoch epoch, Delivery delivery) {
+  std::vector<QueueEntry> entries;
+  for (auto& notification : delivery.notifications) {
+    entries.push_back(
+        {std::move(notification), {epoch, delivery.commit_index}, delivery.needs_confirmation});
+  }
   const std::lock_guard lock(mutex_);
-  open_tickets_.insert(next_ticket_);
-  return next_ticket_++;
-}
-
-void NotificationHub::FinishCommit(Ticket ticket, uint64_t commit_number, Epoch epoch,
-                                   Delivery delivery) {
-  const std::lock_guard lock(mutex_);
-  open_tickets_.erase(ticket);
-  if (!delivery.notifications.empty())
-    finished_commits_[commit_number] = {
-        std::move(delivery.notifications), {epoch, delivery.commit_index}, next_ticket_};
-  while (!finished_commits_.empty()) {
-    FinishedCommit& commit = finished_commits_.begin()->second;
-    if (!open_tickets_.empty() && *open_tickets_.begin() < commit.first_later_ticket) break;
-    for (auto& notification : commit.notifications)
-      AppendEntry({std::move(notification), commit.position});
-    finished_commits_.erase(finished_commits_.begin());
+  finished_commits_[ticket] = std::move(entries);
+  while (auto commit = finished_commits_.extract(first_unqueued_ticket_)) {
+    for (QueueEntry& entry : commit.mapped()) AppendEntry(std::move(entry));
+    ++first_unqueued_ticket_;
   }
   TrimQueue();
 }
@@ -125,6 +117,7 @@ NotificationHub::Delivery NotificationHub::TakeNotifications(Listener& listener)
       continue;
     delivery.notifications.push_back(entry.notification);
     delivery.commit_index = std::max(delivery.commit_index, entry.commit.second);
+    delivery.needs_confirmation |= entry.needs_confirmation;
   }
   const bool has_more = position < GetEndPosition();
   SetNextPosition(listener, has_more ? std::optional(position) : std::nullopt);

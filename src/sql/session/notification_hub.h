@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
@@ -52,6 +51,8 @@ class NotificationHub {
   struct Delivery {
     NotificationList notifications;
     LogIndex commit_index{};  // The highest of their commits.
+    // One of them has no log entry, whose publication would confirm the epoch of its reads.
+    bool needs_confirmation = false;
   };
 
   using Ticket = uint64_t;
@@ -67,12 +68,10 @@ class NotificationHub {
   // The result is charged to the limit for its lifetime. Fails with kOutOfMemory.
   Result<std::shared_ptr<const Notification>> ChargeNotification(Notification notification);
 
-  // Call before a transaction with notifications is sequenced, and FinishCommit afterwards, with an
-  // empty `delivery` if it has failed.
-  Ticket BeginCommit();
-  // Commits are delivered in the order of these numbers. Call between the other two methods.
-  uint64_t AllocateCommitNumber() { return next_commit_number_++; }
-  void FinishCommit(Ticket ticket, uint64_t commit_number, Epoch epoch, Delivery delivery);
+  // Commits are delivered in the order of their tickets, so each ticket delays the later ones until
+  // its FinishCommit, whose `delivery` is empty after a failure. Takes no lock.
+  Ticket BeginCommit() { return next_ticket_++; }
+  void FinishCommit(Ticket ticket, Epoch epoch, Delivery delivery);
 
   // Returns an index that covers the commit of every notification that `listener` has missed.
   LogIndex AddChannel(Listener& listener, const std::string& channel);
@@ -88,15 +87,10 @@ class NotificationHub {
  private:
   using CommitPosition = std::pair<Epoch, LogIndex>;
 
-  struct FinishedCommit {
-    NotificationList notifications;
-    CommitPosition position;
-    Ticket first_later_ticket = 0;  // A commit with a lower ticket can precede this one in the log.
-  };
-
   struct QueueEntry {
     std::shared_ptr<const Notification> notification;
     CommitPosition commit;
+    bool needs_confirmation;
   };
 
   // These require `mutex_`.
@@ -106,11 +100,10 @@ class NotificationHub {
   uint64_t GetEndPosition() const { return first_position_ + queue_.size(); }
 
   MemoryBudget budget_;
-  std::atomic<uint64_t> next_commit_number_ = 0;
+  std::atomic<Ticket> next_ticket_ = 0;
   std::mutex mutex_;
-  Ticket next_ticket_ = 0;
-  absl::btree_set<Ticket> open_tickets_;
-  absl::btree_map<uint64_t, FinishedCommit> finished_commits_;  // By commit number.
+  Ticket first_unqueued_ticket_ = 0;
+  absl::btree_map<Ticket, std::vector<QueueEntry>> finished_commits_;
   CommitPosition last_queued_commit_;
   std::deque<QueueEntry> queue_;
   uint64_t first_position_ = 0;

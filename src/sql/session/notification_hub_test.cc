@@ -12,7 +12,7 @@ class NotificationHubTest : public ::testing::Test {
   NotificationHubTest() { hub_.AddChannel(listener_, "jobs"); }
 
   void FinishCommit(NotificationHub::Ticket ticket, uint64_t index, const std::string& payload) {
-    hub_.FinishCommit(ticket, /*commit_number=*/index, kEpoch,
+    hub_.FinishCommit(ticket, kEpoch,
                       {{*hub_.ChargeNotification({1, "jobs", payload})}, LogIndex{index}});
   }
 
@@ -31,20 +31,30 @@ class NotificationHubTest : public ::testing::Test {
 TEST_F(NotificationHubTest, DeliversInLogOrderWhenCommitsFinishInAnotherOrder) {
   const auto first_ticket = hub_.BeginCommit();
   const auto second_ticket = hub_.BeginCommit();
-  FinishCommit(first_ticket, /*index=*/8, "b");
+  FinishCommit(second_ticket, /*index=*/8, "b");
   EXPECT_EQ(TakePayloads(), "");
-  FinishCommit(second_ticket, /*index=*/7, "a");
+  FinishCommit(first_ticket, /*index=*/7, "a");
   EXPECT_EQ(TakePayloads(), "ab");
   EXPECT_EQ(hub_.GetUsedFraction(), 0);
 }
 
-TEST_F(NotificationHubTest, OrdersCommitsOfOneLogEntryByCommitNumber) {
+TEST_F(NotificationHubTest, OrdersCommitsOfOneLogEntryByTicketAndPassesFailedOnes) {
   const auto first_ticket = hub_.BeginCommit();
-  const auto second_ticket = hub_.BeginCommit();
-  hub_.FinishCommit(first_ticket, /*commit_number=*/8, kEpoch,
-                    {{*hub_.ChargeNotification({1, "jobs", "b"})}, LogIndex{7}});
-  FinishCommit(second_ticket, /*index=*/7, "a");
+  const auto failed_ticket = hub_.BeginCommit();
+  FinishCommit(hub_.BeginCommit(), /*index=*/7, "b");
+  hub_.FinishCommit(failed_ticket, kEpoch, {});
+  FinishCommit(first_ticket, /*index=*/7, "a");
   EXPECT_EQ(TakePayloads(), "ab");
+}
+
+TEST_F(NotificationHubTest, OnlyDeliveryWithUnloggedCommitNeedsConfirmation) {
+  hub_.FinishCommit(
+      hub_.BeginCommit(), kEpoch,
+      {{*hub_.ChargeNotification({1, "jobs", "a"})}, LogIndex{7}, /*needs_confirmation=*/true});
+  FinishCommit(hub_.BeginCommit(), /*index=*/8, "b");
+  EXPECT_TRUE(hub_.TakeNotifications(listener_).needs_confirmation);
+  FinishCommit(hub_.BeginCommit(), /*index=*/9, "c");
+  EXPECT_FALSE(hub_.TakeNotifications(listener_).needs_confirmation);
 }
 
 TEST_F(NotificationHubTest, NewListenerDependsOnMissedCommitsOfItsEpoch) {

@@ -115,24 +115,24 @@ Status SessionNotifications::CommitTransaction() {
   const bool has_writes = connection.GetTransaction().HasWrites();
   // Only the primary has listeners. The transaction's log entry, if any, is that confirmation.
   if (!notifications_.empty()) connection.GetReplyBarrier().RequireConfirmation();
-  const NotificationHub::Ticket ticket = hub_.BeginCommit();
-  // A transaction without writes keeps this number, which it takes before it releases its locks.
-  uint64_t commit_number = hub_.AllocateCommitNumber();
-  const std::function<void()> renumber_commit = [&] {
-    commit_number = hub_.AllocateCommitNumber();
-  };
-  Status status = connection.Commit(context_.MakeStatementOptions(), &renumber_commit);
+  // The ticket is taken at sequencing, after the upload of a large transaction. A transaction
+  // without writes takes it before it releases its locks.
+  std::optional<NotificationHub::Ticket> ticket;
+  const std::function<void()> take_ticket = [&] { ticket = hub_.BeginCommit(); };
+  if (!has_writes) take_ticket();
+  Status status = connection.Commit(context_.MakeStatementOptions(), &take_ticket);
   NotificationHub::Delivery delivery;
   if (status.IsOk()) {
     // A transaction without writes has no entry. It follows all that it can have read.
     const Result<LogIndex> published_index = connection.GetPublishedIndex();
     delivery = {std::exchange(notifications_, {}),
-                connection.GetReplyBarrier().GetDependencyIndex()};
+                connection.GetReplyBarrier().GetDependencyIndex(),
+                /*needs_confirmation=*/!has_writes};
     if (!has_writes && published_index.IsOk())
       delivery.commit_index = std::max(delivery.commit_index, *published_index);
     ApplyChannelChanges();
   }
-  hub_.FinishCommit(ticket, commit_number, connection.GetEpoch(), std::move(delivery));
+  if (ticket) hub_.FinishCommit(*ticket, connection.GetEpoch(), std::move(delivery));
   return status;
 }
 
@@ -143,6 +143,11 @@ void SessionNotifications::SendReceivedNotifications() {
   ReplyBarrier& barrier = context_.GetTransactionConnection().GetReplyBarrier();
   barrier.AddDependency(delivery.commit_index);
   barrier.Raise();
+  if (delivery.needs_confirmation) {
+    // The listener's current request can precede the notifier's read, so its round is too early.
+    barrier.EndRequest();
+    barrier.RequireConfirmation();
+  }
   const CharacterEncoding* encoding = context_.GetEvaluationContext().client_encoding;
   for (const auto& notification : delivery.notifications) {
     if (encoding != nullptr) {

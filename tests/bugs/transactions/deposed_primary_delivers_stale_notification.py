@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """A read on the primary includes every earlier acknowledged commit (C15), and a partition never costs a right answer (C17).
 
 A deposed primary reads an outdated balance after the new primary has acknowledged its change, and delivers it to a listener with pg_notify.

@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """A large transaction is replicated while others commit (C8), and undelivered notifications do not fail the notifiers (S47, C67).
 
 Trigger: a transaction loads 200 MB and runs one NOTIFY. Meanwhile four connections commit single rows, each with a notification of 6 KB, and
