@@ -68,6 +68,18 @@ std::optional<TableLockMode> GetInheritanceLockMode(const Table& old_parent, con
   return std::nullopt;
 }
 
+// Erases the indexes and foreign keys that `table` lacks from `old_table`. Returns true if any.
+bool EraseDroppedKeys(const Table& table, Table& old_table) {
+  const auto is_dropped = [&](const Index& index) { return table.FindIndex(index.id) == nullptr; };
+  const bool drops_primary_key = old_table.primary_key && is_dropped(*old_table.primary_key);
+  if (drops_primary_key) old_table.primary_key.reset();
+  const size_t index_count = std::erase_if(old_table.indexes, is_dropped);
+  const size_t key_count = std::erase_if(old_table.foreign_keys, [&](const ForeignKey& key) {
+    return std::ranges::count(table.foreign_keys, key.id, &ForeignKey::id) == 0;
+  });
+  return drops_primary_key || index_count + key_count > 0;
+}
+
 Status CheckPartitionedTable(const Table* old_table, const Table& table) {
   const int key_index = table.partition_column_index;
   const Column& key = table.columns[key_index];
@@ -235,6 +247,7 @@ Status InheritanceEditor::UpdatePartitions(bool has_only_keyword) {
       return MakeUnsupportedError("a row trigger that differs between partitions");
     // Only a default, or an index that stays invalid until each partition has it, can differ.
     Table comparable = *old_parent;
+    const bool has_dropped_key = EraseDroppedKeys(parent, comparable);
     for (size_t i = 0; i < comparable.columns.size(); ++i) {
       if (parent.columns[i].is_not_null && !comparable.columns[i].is_not_null) {
         ASSIGN_OR_RETURN(comparable.columns[i].is_not_null,
@@ -252,6 +265,11 @@ Status InheritanceEditor::UpdatePartitions(bool has_only_keyword) {
       return {StatusCode::kInvalidTableDefinition,
               "this change must be applied to the partitions too"};
     editor_.Put(std::move(parent));
+    if (!has_dropped_key) return MakeOkStatus();
+    // As in PostgreSQL, the partitions lose their keys with that of the parent, despite ONLY.
+    ASSIGN_OR_RETURN(const auto partition_ids, LockPartitions(editor_, table_id_, *mode));
+    for (const ObjectId id : partition_ids)
+      RETURN_IF_ERROR(InheritanceEditor(editor_, id).RemoveDisinheritedParts(GetTable()));
     return MakeOkStatus();
   }
   ASSIGN_OR_RETURN(const auto partition_ids, LockPartitions(editor_, table_id_, *mode));

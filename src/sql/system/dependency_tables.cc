@@ -86,6 +86,13 @@ void AddPartRows(RowWriter& writer, const Table& table) {
     AddDependencyRow(writer, {kClassTableOid, index->id},
                      {kConstraintTableOid, index->constraint_id}, kInternal);
   }
+  // From these, a parallel pg_restore derives the lock that a key takes on its referenced table.
+  for (const ForeignKey& key : table.foreign_keys) {
+    for (const uint32_t column_index : key.parent_column_indexes) {
+      AddDependencyRow(writer, {kConstraintTableOid, key.id},
+                       {kClassTableOid, key.parent_table_id, column_index + 1}, kNormal);
+    }
+  }
   for (const Trigger& trigger : table.triggers)
     AddDependencyRow(writer, {kTriggerTableOid, trigger.id}, relation, kAutomatic);
   for (const Policy& policy : table.policies)

@@ -1,4 +1,3 @@
-# flags: open
 """`pg_restore --clean` fails for a partitioned table with a primary key. With --single-transaction it restores nothing.
 
 Promise: S66 and S1. PostgreSQL 15 accepts the same archive, and its `ALTER TABLE ONLY transfers DROP CONSTRAINT transfers_pkey`.

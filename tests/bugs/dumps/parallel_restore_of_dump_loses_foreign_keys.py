@@ -1,4 +1,4 @@
-# flags: open long race
+# flags: long
 """`pg_restore --jobs` of a dump of TallyDB deadlocks if tables reference each other, exits with 1, and omits foreign keys.
 
 Promise: S66, pg_dump works in both directions, also with --jobs. PostgreSQL's dump of the same schema restores in each run.

@@ -266,3 +266,24 @@ SELECT id FROM events WHERE at < '2024-01-01'::date OR at IS NULL ORDER BY id;
 > 1
 > 2
 > 3
+-- ONLY does not keep the keys of the partitions. A foreign key depends on its referenced columns.
+CREATE TABLE only_accounts (filler int, id int PRIMARY KEY);
+CREATE TABLE only_parent (day int CONSTRAINT only_check CHECK (day > 0), id int CONSTRAINT only_foreign REFERENCES only_accounts,
+  CONSTRAINT only_primary PRIMARY KEY (day, id), CONSTRAINT only_unique UNIQUE (id, day)) PARTITION BY RANGE (day);
+CREATE TABLE only_child PARTITION OF only_parent DEFAULT;
+INSERT INTO only_accounts VALUES (0, 1);
+INSERT INTO only_parent VALUES (1, 1);
+SELECT refobjsubid, deptype FROM pg_depend JOIN pg_constraint c ON objid = c.oid
+  WHERE conrelid = 'only_parent'::regclass AND refobjid = 'only_accounts'::regclass;
+> 2|n
+ALTER TABLE ONLY only_parent DROP CONSTRAINT only_primary, DROP CONSTRAINT only_check;
+> ERROR 42P16
+ALTER TABLE ONLY only_parent DROP CONSTRAINT only_unique;
+ALTER TABLE ONLY only_parent DROP CONSTRAINT only_primary, DROP CONSTRAINT only_foreign;
+SELECT conname FROM pg_constraint WHERE conrelid = 'only_child'::regclass;
+> only_check
+INSERT INTO only_parent VALUES (1, 1), (1, 2);
+SELECT * FROM only_parent ORDER BY id;
+> 1|1
+> 1|1
+> 1|2
