@@ -57,6 +57,10 @@ Result<bool> KeyRanges::EvaluateEqualities(Evaluator& evaluator) {
   for (size_t position = 0; position < path_.equalities.size(); ++position) {
     const KeyEquality& equality = path_.equalities[position];
     const KeyOrder order = GetKeyOrder(path_.key_columns[position]);
+    if (!equality.list_values.empty()) {
+      RETURN_IF_ERROR(AppendListValues(equality.list_values, order, evaluator));
+      continue;
+    }
     Value value;
     if (equality.kind != KeyEquality::Kind::kNull) {
       RETURN_IF_ERROR(evaluator.Evaluate(*equality.value, value));
@@ -79,10 +83,34 @@ Result<bool> KeyRanges::EvaluateEqualities(Evaluator& evaluator) {
       if (!element.IsNull()) AppendKeyValue(elements_.emplace_back(), element, order);
       RETURN_IF_ERROR(CheckRecordPartSize(elements_.size() * sizeof(std::string)));
     }
-    std::ranges::sort(elements_);
-    elements_.erase(std::unique(elements_.begin(), elements_.end()), elements_.end());
   }
+  if (!has_array_) return true;
+  std::erase(elements_, "");
+  std::ranges::sort(elements_);
+  elements_.erase(std::unique(elements_.begin(), elements_.end()), elements_.end());
   return true;
+}
+
+Status KeyRanges::AppendListValues(const ExpressionList& values, KeyOrder order,
+                                   Evaluator& evaluator) {
+  const bool is_first_list = !std::exchange(has_array_, true);
+  if (is_first_list) {
+    elements_.assign(values.size(), {});
+    suffix_.clear();
+  }
+  Value value;
+  for (size_t index = 0; index < values.size(); ++index) {
+    std::string& element = elements_[index];
+    if (element.empty() && !is_first_list) continue;
+    RETURN_IF_ERROR(evaluator.Evaluate(*values[index], value));
+    if (value.IsNull()) {
+      element.clear();
+    } else {
+      AppendKeyValue(element.append(suffix_), value, order);
+    }
+  }
+  suffix_.clear();
+  return {};
 }
 
 void KeyRanges::ApplyBound(const Value& value, bool is_lower, bool is_inclusive) {

@@ -6,6 +6,7 @@
 #include "engine/keyspace.h"
 #include "sql/evaluator/evaluator.h"
 #include "sql/planner/plan.h"
+#include "sql/types/key_codec.h"
 
 namespace tallydb::sql {
 
@@ -35,6 +36,8 @@ class KeyRanges {
   // Each returns false if no row can match.
   Result<bool> EvaluateEqualities(Evaluator& evaluator);
   Result<bool> EvaluateBounds(Evaluator& evaluator);
+  // Extends each of elements_ by suffix_ and its value. A key with a NULL becomes empty.
+  Status AppendListValues(const ExpressionList& values, KeyOrder order, Evaluator& evaluator);
   void ApplyBound(const Value& value, bool is_lower, bool is_inclusive);
   Status ApplyRowBound(const RowBound& bound, Evaluator& evaluator);
   void ApplyKeyBound(std::string key, bool is_lower, bool is_inclusive);

@@ -77,6 +77,20 @@ bool IsConvertedDateTimeColumn(const Expression& expression, KeyColumn column) {
           target == TypeId::kTimestampTz);
 }
 
+// Returns the conjuncts of each operand of `disjunction`, except of one with a folded comparison
+// with NULL.
+std::vector<ExpressionList> ListSatisfiableOperands(const Expression& disjunction) {
+  const auto is_null = [](const Expression* conjunct) {
+    return conjunct->IsConstant() && conjunct->constant.IsNull();
+  };
+  std::vector<ExpressionList> operands;
+  for (Expression* operand : disjunction.arguments) {
+    AppendConjuncts(operand, operands.emplace_back());
+    if (std::ranges::any_of(operands.back(), is_null)) operands.pop_back();
+  }
+  return operands;
+}
+
 // Matches conditions with the columns of one index.
 class IndexMatcher {
  public:
@@ -98,8 +112,10 @@ class IndexMatcher {
     const bool is_unique = index_ != nullptr && index_->is_unique;
     // The entry of a unique index has the primary key only if a column is NULL.
     const size_t column_count = is_unique ? index_->columns.size() : path_.key_columns.size();
-    while (path_.equalities.size() < column_count && MatchEquality()) {
+    while (path_.equalities.size() < column_count && (MatchEquality() || MatchKeyList())) {
     }
+    if (key_list_ != nullptr && std::ranges::all_of(unmatched_conjuncts_, &ExpressionList::empty))
+      std::erase(choice_.residual_conditions, key_list_);
     if (path_.equalities.size() < column_count) MatchBounds(column_count);
     path_.is_point =
         is_unique && path_.equalities.size() == column_count && !Has(KeyEquality::Kind::kNull);
@@ -165,6 +181,41 @@ class IndexMatcher {
           return true;
         }
       }
+    }
+    return false;
+  }
+
+  // If each of `operands` has a conjunct that equates the next key column with a value, moves those
+  // into the path.
+  bool MatchListValues(std::vector<ExpressionList>& operands) {
+    KeyEquality list{KeyEquality::Kind::kAnyElement};
+    std::vector<ExpressionList::iterator> matches;
+    for (ExpressionList& conjuncts : operands) {
+      std::optional<KeyEquality> equality;
+      matches.push_back(std::ranges::find_if(conjuncts, [&](Expression* conjunct) {
+        equality = MatchEqualityKind(*conjunct, KeyEquality::Kind::kValue);
+        return equality.has_value();
+      }));
+      if (!equality) return false;
+      list.list_values.push_back(equality->value);
+    }
+    for (size_t index = 0; index < operands.size(); ++index) operands[index].erase(matches[index]);
+    path_.equalities.push_back(std::move(list));
+    return true;
+  }
+
+  // Matches a long OR of keys, such as `(a, b) IN (...)`, with the next key column.
+  bool MatchKeyList() {
+    if (key_list_ != nullptr) return MatchListValues(unmatched_conjuncts_);
+    if (Has(KeyEquality::Kind::kAnyElement)) return false;
+    for (Expression* condition : choice_.residual_conditions) {
+      if (condition->kind != ExpressionKind::kOr ||
+          condition->arguments.size() <= kMaximumScanUnionSize || !CanRepeatCheaply(condition))
+        continue;
+      unmatched_conjuncts_ = ListSatisfiableOperands(*condition);
+      if (unmatched_conjuncts_.empty() || !MatchListValues(unmatched_conjuncts_)) continue;
+      key_list_ = condition;
+      return true;
     }
     return false;
   }
@@ -393,7 +444,9 @@ class IndexMatcher {
   const Source& source_;
   const Index* const index_;
 
-  const std::span<Expression* const> keys_;  // IndexExpressions::keys.
+  const std::span<Expression* const> keys_;          // IndexExpressions::keys.
+  Expression* key_list_ = nullptr;                   // The OR that MatchKeyList has matched.
+  std::vector<ExpressionList> unmatched_conjuncts_;  // Of each of its operands.
   ScanChoice choice_;
   AccessPath& path_ = choice_.path;
 };

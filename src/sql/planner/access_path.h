@@ -10,6 +10,9 @@
 namespace tallydb::sql {
 
 inline constexpr double kAssumedTableRowCount = 1e6;
+// An OR with up to this many operands can get one scan for each, whose filter repeats the earlier
+// operands. A longer one can get one scan for a list of keys.
+inline constexpr size_t kMaximumScanUnionSize = 128;
 
 struct Estimate {
   double row_count = 1;

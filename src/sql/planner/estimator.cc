@@ -63,11 +63,11 @@ void Estimator::RestrictPartitions(const Table& table, const AccessPath& pruning
 
 AccessPath Estimator::KeepKnownValues(const AccessPath& path) {
   AccessPath known = path;
-  known.equalities.erase(std::ranges::find_if(known.equalities,
-                                              [](const KeyEquality& equality) {
-                                                return equality.value != nullptr &&
-                                                       !CanEvaluateBeforeExecution(equality.value);
-                                              }),
+  const auto is_known = [](const KeyEquality& equality) {
+    return (equality.value == nullptr || CanEvaluateBeforeExecution(equality.value)) &&
+           std::ranges::all_of(equality.list_values, CanEvaluateBeforeExecution);
+  };
+  known.equalities.erase(std::ranges::find_if_not(known.equalities, is_known),
                          known.equalities.end());
   const bool has_all_equalities = known.equalities.size() == path.equalities.size();
   known.is_point &= has_all_equalities;

@@ -148,6 +148,8 @@ class PlanPrinter {
     size_t position = 0;
     for (const KeyEquality& equality : access.equalities) {
       add(position++, kRelations[static_cast<size_t>(equality.kind)], equality.value);
+      if (!equality.list_values.empty())
+        texts.back() += fmt::format(" ({} keys)", equality.list_values.size());
     }
     if (const KeyBound& bound = access.lower_bound; bound.value != nullptr) {
       add(position, bound.is_inclusive ? ">=" : ">", bound.value);

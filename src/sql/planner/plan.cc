@@ -24,8 +24,10 @@ ExpressionReferences ListNodeExpressions(PlanNode& node) {
       },
       [&](TableScanPlan& plan) {
         for (AccessPath* access : {&plan.access, &plan.partitions.pruning}) {
-          for (KeyEquality& equality : access->equalities)
+          for (KeyEquality& equality : access->equalities) {
             add_single(equality.value, equality.other_value);
+            add(equality.list_values);
+          }
           add_single(access->lower_bound.value, access->upper_bound.value, access->like_pattern);
           for (RowBound& bound : access->row_bounds) add(bound.values);
         }

@@ -23,6 +23,9 @@ struct KeyEquality {
   Kind kind = Kind::kValue;
   Expression* value = nullptr;
   Expression* other_value = nullptr;  // Of a second kValue condition, which a filter repeats.
+  // Replaces the array of kAnyElement, for an OR of keys: one value for each operand. The lists of
+  // one path are parallel, so the values at one index belong to one key.
+  ExpressionList list_values;
 };
 
 struct KeyBound {

@@ -13,7 +13,6 @@ namespace {
 // share of them, according to whether the matching rows seem to be clustered.
 constexpr double kClusteredRejectionShare = 0.5;
 constexpr double kUniformRejectionShare = 0.01;
-constexpr size_t kMaximumScanUnionSize = 128;
 
 double SumCosts(const std::vector<ScanChoice>& scans) {
   double cost = 0;

@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """`WHERE (account, number) IN (...)` with more than 128 primary keys reads the whole table, and compares each row with each key.
 
 SQLAlchemy's selectinload sends 500 keys in this form. Such a lookup takes milliseconds with 128 keys, and over
