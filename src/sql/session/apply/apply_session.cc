@@ -74,6 +74,7 @@ Status ApplySession::BeginTransaction() {
 }
 
 Status ApplySession::BeginStatement() {
+  statement_.End();  // Otherwise a long transaction would keep every version of the catalog.
   RETURN_IF_ERROR(statement_.Begin());
   AdoptRefreshedCatalog();
   return GetStatement().CheckInterrupts();

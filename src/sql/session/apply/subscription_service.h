@@ -2,6 +2,8 @@
 
 #include <thread>
 
+#include "base/status.h"
+
 namespace tallydb::sql {
 
 struct NodeState;
