@@ -8,6 +8,7 @@
 #include "server/admin_protocol.h"
 #include "server/group_settings.h"
 #include "server/key_rotation.h"
+#include "server/publication_service.h"
 #include "server/restore_point_steps.h"
 
 namespace tallydb {
@@ -165,14 +166,20 @@ AdminService::AdminService(Transport& transport, const NodeComponents& node,
     spdlog::info("an administrator requests a switchover to node {}", request.node_id);
     return TransferPrimary(commit_node, request);
   });
-  Register(kSetMemberMethod, *membership_executor_, [&commit_node](const MemberRequest& request) {
-    spdlog::info("an administrator adds node {}: is_voter={}, predecessor_id={}", request.node_id,
-                 request.is_voter, request.predecessor_id);
-    return SetMember(commit_node, request);
-  });
+  Register(
+      kSetMemberMethod, *membership_executor_,
+      [this, &commit_node](const MemberRequest& request) -> Result<EmptyMessage> {
+        spdlog::info("an administrator adds node {}: is_voter={}, predecessor_id={}",
+                     request.node_id, request.is_voter, request.predecessor_id);
+        RETURN_IF_ERROR(CheckSlotsSurviveRemoval(transport_, commit_node, node_.transaction_manager,
+                                                 NodeId{request.predecessor_id}));
+        return SetMember(commit_node, request);
+      });
   Register(kRemoveMemberMethod, *membership_executor_,
-           [&commit_node](const MemberRequest& request) {
+           [this, &commit_node](const MemberRequest& request) -> Result<EmptyMessage> {
              spdlog::info("an administrator removes node {}", request.node_id);
+             RETURN_IF_ERROR(CheckSlotsSurviveRemoval(
+                 transport_, commit_node, node_.transaction_manager, NodeId{request.node_id}));
              return RemoveMember(commit_node, request);
            });
   Register(kSetZonesMethod, *membership_executor_, [&commit_node](const ZonesRequest& request) {

@@ -333,8 +333,8 @@ class ServerNode final : public Node {
       RunBlocking([&] { status = config_reloader_.Reload().GetStatus(); });
       return status;
     };
-    database_options.group_access =
-        &group_access_.emplace(*transport_, *commit_node_, options.commit.log_retention_size_bytes);
+    database_options.group_access = &group_access_.emplace(
+        *transport_, *commit_node_, options.commit.log_retention_size_bytes, log_archiver_);
     ASSIGN_OR_RETURN(database_, sql::Database::Create(*transaction_manager_, database_options));
     slot_service_.emplace(*transport_, *database_->FindReplicationSlots());
     const std::string path = JoinPath(data_directory_, kBootstrapFileName);

@@ -49,19 +49,28 @@ Result<std::vector<LogEntry>> PublicationGroupAccess::ReadEntries(LogIndex first
   });
   if (!IsPurged(entries.GetStatus())) return entries;
   Status error = entries.GetStatus();
-  for (const CommitNodeStatus status = node_.GetStatus();
-       const Member& member : status.membership.members) {
+  CommitNodeStatus status = node_.GetStatus();
+  // Otherwise a paused member would delay each batch by its timeout.
+  std::ranges::stable_partition(
+      status.membership.members,
+      [id = last_source_id_.load()](const Member& member) { return member.id == id; });
+  for (const Member& member : status.membership.members) {
     if (member.id == status.node_id) continue;
     Result<backup::RemoteEntries> remote = backup::RemoteEntries();
     RunBlocking([&] {
       remote = backup::ReadRemoteEntries(transport_, member.peer_address, first_index,
                                          backup::kUnknownChecksum, kPeerCallTimeout);
     });
-    if (remote.IsOk()) {
-      if (!remote->entries.empty()) return std::move(remote->entries);
-    } else if (!IsPurged(remote.GetStatus())) {
-      error = MakeError(StatusCode::kCannotConnectNow, "cannot read log entry {} from node {}: {}",
-                        first_index, member.id, remote.GetStatus().GetMessage());
+    if (remote.IsOk() && !remote->entries.empty()) {
+      last_source_id_ = member.id;
+      return std::move(remote->entries);
+    }
+    // A member that has just restarted can have an entry that it has not applied again yet.
+    if (!IsPurged(remote.GetStatus())) {
+      error = MakeError(
+          StatusCode::kCannotConnectNow, "cannot read log entry {} from node {}: {}", first_index,
+          member.id,
+          remote.IsOk() ? "it is not applied there yet" : remote.GetStatus().GetMessage());
     }
   }
   return error;
@@ -71,6 +80,20 @@ uint64_t PublicationGroupAccess::GetSegmentLimitBytes() {
   const CommitNodeStatus status = node_.GetStatus();
   if (status.is_disk_space_low) return 0;
   return retention_size_bytes_ != 0 ? retention_size_bytes_ : status.available_disk_bytes / 2;
+}
+
+sql::HistoryCheck PublicationGroupAccess::CheckArchivedHistory() {
+  using enum sql::HistoryCheck;
+  constexpr Duration kComparisonTimeout = std::chrono::seconds(10);
+  if (!archiver_) return kSame;
+  if (comparison_deadline_ == kNoDeadline) {
+    compared_index_ = node_.GetStatus().applied_index;
+    comparison_deadline_ = GetSystemMonotonicTime() + kComparisonTimeout;
+  }
+  if (archiver_->GetArchivedIndex() >= compared_index_) return kSame;
+  if (archiver_->GetActivity().failure_count == 0)
+    return GetSystemMonotonicTime() < comparison_deadline_ ? kPending : kUnavailable;
+  return archiver_->ReadArchiveState(/*probe_id=*/0).is_diverged ? kDiverged : kUnavailable;
 }
 
 Result<std::string> PublicationGroupAccess::ForwardSlotRequest(const std::string& request,
@@ -87,6 +110,36 @@ Result<std::string> PublicationGroupAccess::ForwardSlotRequest(const std::string
                            can_wait ? kCreateSlotTimeout : kPeerCallTimeout);
   });
   return response;
+}
+
+Status CheckSlotsSurviveRemoval(Transport& transport, CommitNode& node,
+                                const TransactionManager& manager, NodeId node_id) {
+  const CommitNodeStatus status = node.GetStatus();
+  const Member* removed_member = status.membership.FindMember(node_id);
+  const auto view = manager.GetPublishedView();
+  if (removed_member == nullptr || !view.IsOk()) return {};  // The removal reports the error.
+  ASSIGN_OR_RETURN(const auto slots,
+                   sql::ListSlots(*(*view)->snapshot, manager.GetOptions().history_id));
+  for (const sql::ReplicationSlot& slot : slots) {
+    const LogIndex index = sql::GetLogIndex(slot.confirmed_lsn);
+    const auto has_entry = [&](const Member& member) {
+      if (member.id == status.node_id) return index >= status.first_log_index;
+      return backup::ReadRemoteEntries(transport, member.peer_address, index,
+                                       backup::kUnknownChecksum, kPeerCallTimeout)
+          .IsOk();
+    };
+    if (slot.is_lost || (node_id != status.node_id && index >= status.first_log_index) ||
+        std::ranges::any_of(
+            status.membership.members,
+            [&](const Member& member) { return member.id != node_id && has_entry(member); }) ||
+        !has_entry(*removed_member))
+      continue;
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "only node {} has the log that replication slot \"{}\" needs", node_id,
+                     slot.name)
+        .WithHint("Run the slot's consumer until it has caught up, or advance or drop the slot.");
+  }
+  return {};
 }
 
 SlotService::SlotService(Transport& transport, sql::ReplicationSlots& slots)

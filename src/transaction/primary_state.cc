@@ -75,6 +75,22 @@ PrimaryState::~PrimaryState() {
     ReleaseAllLocks(*transaction->owner);
 }
 
+namespace {
+
+// Release 0.4.0 can have prepared a new member of a publication without that lock.
+bool NeedsPublicationBarrier(const PrepareRecord& record) {
+  if (record.format != GroupFormat::kVersion4 ||
+      std::ranges::count(record.table_locks, kPublicationBarrierLockId, &HeldTableLock::table_id) >
+          0)
+    return false;
+  for (ByteReader reader(record.mutation_list); const auto mutation = ReadMutation(reader);) {
+    if (GetKeyspace(mutation->key) == kCatalogKeyspace) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
 Status PrimaryState::RestorePreparedTransactions(const ReadView& view) {
   std::map<PrepareSlot, PreparedTransaction*> transactions_by_slot;
   const auto restore_transaction = [&](std::string_view key, std::string_view value) -> Status {
@@ -88,6 +104,8 @@ Status PrimaryState::RestorePreparedTransactions(const ReadView& view) {
     owner.gid = record.info.gid;
     tables.AddOwner(owner);
     for (const HeldTableLock& lock : record.table_locks) tables.RestoreLock(owner, lock);
+    if (NeedsPublicationBarrier(record))
+      tables.RestoreLock(owner, {kPublicationBarrierLockId, TableLockMode::kShare});
     for (const HeldTableLock& lock : ListRestoredVersion1Locks(record)) {
       tables.RestoreLock(owner, lock);
       has_restored_version1_locks = true;

@@ -116,9 +116,11 @@ class Consumer(TableCopy):
         self.group, self.slot_name, self.publications = group, slot_name, publications
         cursor = open_replication_cursor(group, node)
         cursor.execute(f'CREATE_REPLICATION_SLOT "{slot_name}" LOGICAL pgoutput')
+        _, lsn, snapshot_name, _ = cursor.fetchone()
+        self.snapshot_lsn = parse_lsn(lsn)
         with (node or group).connect() as connection:
             connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
-            connection.execute(f"SET TRANSACTION SNAPSHOT '{cursor.fetchone()[2]}'")
+            connection.execute(f"SET TRANSACTION SNAPSHOT '{snapshot_name}'")
             self.initial_rows = {name: read_text_rows(connection, f"TABLE {name}") for name in table_names}
         cursor.connection.close()
 

@@ -216,7 +216,7 @@ def test_publication_waits_only_for_transactions_that_precede_it(group, connecti
         CREATE TABLE third (id int PRIMARY KEY)""")
 
     def wait_for_lock_wait(table_name):
-        query = "SELECT relation::text FROM tallydb_lock_waits"
+        query = "SELECT DISTINCT relation::text FROM tallydb_lock_waits"
         wait_until(lambda: connection.execute(query).fetchall() == [(table_name,)], table_name)
 
     with concurrent.futures.ThreadPoolExecutor() as executor, group.connect() as first_writer, \
@@ -291,6 +291,19 @@ def test_wide_values_and_equal_rows_are_complete(group, connection):
     consumer.read_changes()
     for name in ["wide", "bag"]:
         consumer.assert_table_is_equal(connection, name)
+
+
+@pytest.mark.long
+def test_update_of_row_that_fills_log_record(start_group):
+    group = start_group(1, memory_budget_mb=4096)
+    with group.connect() as connection:
+        connection.execute("""CREATE TABLE t (id int PRIMARY KEY, a text, b text);
+            INSERT INTO t VALUES (1, repeat('a', 50000000), repeat('b', 50000000));
+            CREATE PUBLICATION capture FOR TABLE t""")
+        consumer = Consumer(group, table_names=["t"])
+        connection.execute("UPDATE t SET id = 2; INSERT INTO t VALUES (3)")
+        consumer.read_changes()
+        consumer.assert_table_is_equal(connection, "t")
 
 
 def test_recreated_publication_stops_stream(group, connection):

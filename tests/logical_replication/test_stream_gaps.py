@@ -7,6 +7,8 @@ import pytest
 
 from logical_replication.pgoutput_consumer import Consumer
 from support.http_endpoints import fetch_metrics
+from support.paths import TALLYDB_EXECUTABLE
+from support.releases import get_release_executable
 from support.replica_group import query_value
 from support.repository import write_log_segments
 from support.waiting import wait_until
@@ -46,13 +48,15 @@ def test_prepare_before_publication_stops_stream(start_group):
             consumer.read_changes()
 
 
-def test_prepared_publication_lists_writes_after_restart(start_group):
-    group = start_group(1)
+@pytest.mark.parametrize("release", [None, pytest.param("0.4.0", marks=pytest.mark.long)])
+def test_prepared_publication_lists_writes_after_restart(start_group, release):
+    group = start_group(1, executable=get_release_executable(release) if release else TALLYDB_EXECUTABLE)
     with group.connect() as connection:
         connection.execute("CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION capture")
         consumer = Consumer(group, table_names=["t"])
         connection.execute("BEGIN; ALTER PUBLICATION capture ADD TABLE t; PREPARE TRANSACTION 'ddl'")
     group.kill()
+    group.executable = TALLYDB_EXECUTABLE
     group.start()
     with group.connect() as connection, group.connect() as writer:
         writer.execute("BEGIN; INSERT INTO t VALUES (1)")
@@ -66,7 +70,7 @@ def test_slot_waits_for_prepare_of_table_added_meanwhile(start_group):
     group = start_group(1)
     with concurrent.futures.ThreadPoolExecutor() as executor, group.connect() as connection:
         def wait_for_lock_wait(table_name):
-            query = "SELECT relation::text FROM tallydb_lock_waits"
+            query = "SELECT DISTINCT relation::text FROM tallydb_lock_waits"
             wait_until(lambda: connection.execute(query).fetchall() == [(table_name,)], table_name)
 
         for name in ("first", "second"):

@@ -71,7 +71,10 @@ class ChangeSender {
     slots_.AddSender(slot_);
     const absl::Cleanup remove_sender = [&] { slots_.RemoveSender(slot_.owner_token); };
     Status status = StartStream();
+    const std::function<Status()> process_feedback = [this] { return ProcessFeedback(); };
+    stream_.SetWaitCallback(&process_feedback);
     while (status.IsOk() && !is_finished_) status = SendAvailableEntries();
+    stream_.SetWaitCallback(nullptr);
     // The consumer can have confirmed a position just before it disconnected.
     if (has_started_ && !is_finished_) std::ignore = ReadFeedback();
     slot_.owner_process_id = 0;
@@ -120,9 +123,6 @@ class ChangeSender {
   }
 
   Status SendData(Lsn lsn, std::string_view message) {
-    // During a long wait for the consumer, a failover can have given the slot another owner.
-    if (GetSystemMonotonicTime() >= next_update_time_ + kSlotUpdateInterval)
-      RETURN_IF_ERROR(UpdateSlot());
     RETURN_IF_ERROR(RaiseSentLimit(GetEndLsn(next_index_)));
     header_ = 'w';
     AppendBigEndian(header_, lsn);
@@ -137,19 +137,13 @@ class ChangeSender {
     header_ = 'k';
     AppendBigEndian(header_, sent_lsn_);
     AppendBigEndian(header_, ConvertToTimestamp(GetSystemWallTime()));
-    const bool requests_reply = reply_deadline_ == kNoDeadline &&
-                                GetSystemMonotonicTime() >= feedback_time_ + kReplyRequestDelay;
-    header_ += static_cast<char>(requests_reply);
-    has_unflushed_data_ = false;
+    header_ += static_cast<char>(reply_deadline_ != kNoDeadline);  // Requests a reply.
+    has_unflushed_data_ = needs_keepalive_ = false;
     RETURN_IF_ERROR(stream_.SendMessage(header_, {}));
-    RETURN_IF_ERROR(stream_.FlushMessages());
-    if (requests_reply) reply_deadline_ = GetSystemMonotonicTime() + kReplyTimeout;
-    return {};
+    return stream_.FlushMessages();
   }
 
-  // Returns whether the consumer has requested a keepalive.
-  Result<bool> ReadFeedback() {
-    bool needs_reply = false;
+  Status ReadFeedback() {
     while (!is_finished_) {
       ASSIGN_OR_RETURN(const auto message, stream_.PollMessage());
       if (!message) break;
@@ -161,29 +155,36 @@ class ChangeSender {
       reader.ReadBigEndian<Lsn>();  // Received.
       const auto flushed_lsn = reader.ReadBigEndian<Lsn>();
       reader.ReadBytes(sizeof(Lsn) + sizeof(int64_t));  // Applied, and the time.
-      needs_reply |= reader.ReadBigEndian<uint8_t>() != 0;
+      needs_keepalive_ |= reader.ReadBigEndian<uint8_t>() != 0;
       if (message->front() != 'r' || reader.HasFailed())
-        return Status(StatusCode::kProtocolViolation, "invalid standby status update");
+        return {StatusCode::kProtocolViolation, "invalid standby status update"};
       slot_.confirmed_lsn = std::max(slot_.confirmed_lsn, std::min(flushed_lsn, sent_lsn_));
       YieldIfTimeSliceExpired();
     }
-    return needs_reply;
+    return {};
+  }
+
+  // Sends nothing. Fails if the consumer is silent, or another session has acquired the slot.
+  Status ProcessFeedback() {
+    RETURN_IF_ERROR(statement_.GetWaiter().CheckInterruptsNow());
+    RETURN_IF_ERROR(ReadFeedback());
+    const MonotonicTime now = GetSystemMonotonicTime();
+    if (reply_deadline_ == kNoDeadline && now >= feedback_time_ + kReplyRequestDelay)
+      reply_deadline_ = now + kReplyTimeout;
+    if (now >= reply_deadline_) {
+      return MakeError(StatusCode::kConnectionFailure,
+                       "the consumer of replication slot \"{}\" has sent no status update for {} s",
+                       slot_.name, (now - feedback_time_) / std::chrono::seconds(1));
+    }
+    if (now < next_update_time_) return {};
+    slot_.sent_limit_lsn = std::max(slot_.sent_limit_lsn, sent_lsn_);
+    needs_keepalive_ = true;
+    return UpdateSlot();
   }
 
   Status ServeConsumer() {
-    RETURN_IF_ERROR(statement_.GetWaiter().CheckInterruptsNow());
-    ASSIGN_OR_RETURN(bool needs_keepalive, ReadFeedback());
-    if (GetSystemMonotonicTime() >= reply_deadline_) {
-      return MakeError(StatusCode::kConnectionFailure,
-                       "the consumer of replication slot \"{}\" has sent no status update for {} s",
-                       slot_.name, (kReplyRequestDelay + kReplyTimeout) / std::chrono::seconds(1));
-    }
-    if (GetSystemMonotonicTime() >= next_update_time_) {
-      slot_.sent_limit_lsn = std::max(slot_.sent_limit_lsn, sent_lsn_);
-      RETURN_IF_ERROR(UpdateSlot());
-      needs_keepalive = true;
-    }
-    return needs_keepalive && !is_finished_ ? SendKeepalive() : Status();
+    RETURN_IF_ERROR(ProcessFeedback());
+    return needs_keepalive_ && !is_finished_ ? SendKeepalive() : Status();
   }
 
   Status SendAvailableEntries() {
@@ -294,14 +295,21 @@ class ChangeSender {
   Status SendSegments(const ChangeSegments& segments) {
     uint64_t remaining_count = segments.change_count;
     std::string segment;
+    std::string unsent_bytes;  // A change can continue in the next segment.
     for (uint64_t index = 0; index < segments.segment_count && !is_finished_; ++index) {
       RETURN_IF_ERROR(ReadSegment(segments.MakeSegmentKey(index), segment));
-      RETURN_IF_ERROR(VisitChanges(segment, [&](const Change& change) {
-        return SendChange(GetSegmentChangeLsn(next_index_, --remaining_count), change);
-      }));
+      unsent_bytes += segment;
+      size_t unsent_size_bytes = unsent_bytes.size();
+      for (ByteReader reader(unsent_bytes); const auto change = ReadChange(reader);) {
+        RETURN_IF_ERROR(SendChange(GetSegmentChangeLsn(next_index_, --remaining_count), *change));
+        unsent_size_bytes = reader.GetRemaining().size();
+      }
+      unsent_bytes.erase(0, unsent_bytes.size() - unsent_size_bytes);
       RETURN_IF_ERROR(ServeConsumer());
     }
-    return {};
+    if (is_finished_ || (unsent_bytes.empty() && remaining_count == 0)) return {};
+    return MakeError(StatusCode::kDataCorrupted, "the segments of entry {} are malformed",
+                     next_index_);
   }
 
   // Holds no snapshot afterwards, because a stalled consumer must not retain old row versions.
@@ -333,9 +341,10 @@ class ChangeSender {
   Lsn sent_lsn_ = 0;  // Every commit before it was sent or skipped.
   MonotonicTime next_update_time_;
   MonotonicTime feedback_time_ = GetSystemMonotonicTime();
-  MonotonicTime reply_deadline_ = kNoDeadline;  // Set while a requested reply is outstanding.
+  MonotonicTime reply_deadline_ = kNoDeadline;  // Set while keepalives request a reply.
   std::string header_;
   bool has_started_ = false;
+  bool needs_keepalive_ = false;
   bool has_unflushed_data_ = false;
   bool is_finished_ = false;  // The consumer has sent CopyDone.
 };

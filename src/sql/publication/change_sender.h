@@ -14,6 +14,8 @@ class ConsumerStream {
   // Buffers one CopyData message with both parts.
   virtual Status SendMessage(std::string_view header, std::string_view body) = 0;
   virtual Status FlushMessages() = 0;
+  // `callback` runs repeatedly while those methods wait for the consumer. Null removes it.
+  virtual void SetWaitCallback(const std::function<Status()>* callback) = 0;
   // Returns a CopyData body, an empty view for CopyDone, or nullopt if no message has arrived.
   virtual Result<std::optional<std::string_view>> PollMessage() = 0;
 };

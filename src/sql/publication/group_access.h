@@ -8,6 +8,14 @@
 
 namespace tallydb::sql {
 
+// The comparison of the primary's log with its archive, which detects a return to volume snapshots.
+enum class HistoryCheck : uint8_t {
+  kPending,
+  kUnavailable,  // The archive is not readable now.
+  kSame,         // Also without an archive.
+  kDiverged,
+};
+
 // What publishing needs from the replica group. Thread-safe. Every method can suspend or block.
 class GroupAccess {
  public:
@@ -19,6 +27,8 @@ class GroupAccess {
   virtual LogIndex GetFirstLocalIndex() = 0;
   // The space that the segments of large change lists can occupy. Zero if disk space is low.
   virtual uint64_t GetSegmentLimitBytes() = 0;
+  // Requires that this node is the primary. Calls are serialized.
+  virtual HistoryCheck CheckArchivedHistory() = 0;
   // Returns the result of ReplicationSlots::ServeRequest on the primary.
   virtual Result<std::string> ForwardSlotRequest(const std::string& request, bool can_wait) = 0;
 };

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/fiber.h"
 #include "commit/storage/retention_holds.h"
 #include "sql/catalog/sequence_allocator.h"
 #include "sql/parser/parser.h"
@@ -13,6 +14,7 @@ namespace tallydb::sql {
 namespace {
 
 constexpr size_t kMaximumSlotNameSizeBytes = 63;
+constexpr Duration kHistoryPollInterval = std::chrono::milliseconds(20);
 constexpr Duration kLeaseDuration = std::chrono::seconds(5);
 // Bounds the delay of a cancellation, a shutdown, and the creations of other sessions.
 constexpr Duration kForwardedWaitTimeout = std::chrono::milliseconds(250);
@@ -40,14 +42,14 @@ Result<SlotRequest> DecodeRequest(std::string_view bytes) {
   return request;
 }
 
-// The primary waits for prepares for kForwardedWaitTimeout, and has then changed nothing.
+// The primary waits for at most kForwardedWaitTimeout, and has then changed nothing.
 Result<std::string> ForwardRequest(GroupAccess& group, const SlotRequest& request,
                                    StatementWaiter& waiter) {
-  const bool can_wait = request.operation == SlotOperation::kCreate;
+  const bool is_creation = request.operation == SlotOperation::kCreate;
   const MonotonicTime timeout_time = GetLockTimeoutTime(waiter, GetSystemMonotonicTime());
   while (true) {
-    Result<std::string> response = group.ForwardSlotRequest(EncodeRequest(request), can_wait);
-    if (!can_wait || response.GetStatus().GetCode() != StatusCode::kQueryCanceled) return response;
+    Result<std::string> response = group.ForwardSlotRequest(EncodeRequest(request), is_creation);
+    if (response.GetStatus().GetCode() != StatusCode::kQueryCanceled) return response;
     RETURN_IF_ERROR(waiter.CheckInterruptsNow());
     if (GetSystemMonotonicTime() >= timeout_time)
       return Status(StatusCode::kLockNotAvailable, "canceling statement due to lock timeout");
@@ -182,6 +184,13 @@ Result<std::string> ReplicationSlots::ServeRequest(std::string_view bytes) {
 
 Result<SlotResponse> ReplicationSlots::ExecuteRequest(const SlotRequest& request,
                                                       StatementScope& caller) {
+  // An unavailable archive delays no consumer. RunMaintenance then repeats the comparison.
+  while (!is_archive_unavailable_ && (request.operation == SlotOperation::kCreate ||
+                                      request.operation == SlotOperation::kAcquire)) {
+    ASSIGN_OR_RETURN(const bool is_checked, InvalidateAbandonedSlots());
+    if (is_checked) break;
+    RETURN_IF_ERROR(caller.Sleep(kHistoryPollInterval));
+  }
   SlotTransaction transaction(manager_);
   if (request.operation == SlotOperation::kCreate) {
     RETURN_IF_ERROR(WaitForIncompletePrepares(caller));
@@ -306,6 +315,7 @@ Status ReplicationSlots::RunMaintenance() {
   ASSIGN_OR_RETURN(const auto view, manager_.GetPublishedView());
   ASSIGN_OR_RETURN(const auto slots, ListSlots(*view->snapshot, GetHistoryId()));
   if (!slots.empty()) {
+    RETURN_IF_ERROR(InvalidateAbandonedSlots().GetStatus());
     ASSIGN_OR_RETURN(const LogIndex first_retained_index,
                      FindFirstRetainedIndex(*view->snapshot, group_->GetSegmentLimitBytes()));
     for (const ReplicationSlot& slot : slots)
@@ -318,6 +328,31 @@ Status ReplicationSlots::RunMaintenance() {
     ASSIGN_OR_RETURN(has_more, DeleteUnusedHistory());
   }
   return {};
+}
+
+Result<bool> ReplicationSlots::InvalidateAbandonedSlots() {
+  if (has_checked_history_) return true;
+  SlotTransaction transaction(manager_);
+  ASSIGN_OR_RETURN(const auto view, transaction.LockSlot(""));
+  if (has_checked_history_) return true;
+  HistoryCheck check = HistoryCheck::kPending;
+  RunBlocking([&] { check = group_->CheckArchivedHistory(); });
+  is_archive_unavailable_ = check == HistoryCheck::kUnavailable;
+  if (check == HistoryCheck::kDiverged) {
+    ASSIGN_OR_RETURN(const auto old_slots, ListSlots(*view->snapshot, GetHistoryId()));
+    for (const ReplicationSlot& old_slot : old_slots) {
+      ASSIGN_OR_RETURN(const auto locked_view, transaction.LockSlot(old_slot.name));
+      ASSIGN_OR_RETURN(ReplicationSlot slot,
+                       ReadSlot(*locked_view->snapshot, GetHistoryId(), old_slot.name));
+      if (slot.is_lost) continue;
+      spdlog::warn("invalidating replication slot {}: the archive has another history", slot.name);
+      slot.is_lost = true;
+      RETURN_IF_ERROR(transaction.WriteSlot(slot));
+    }
+    RETURN_IF_ERROR(transaction.CommitWrites().GetStatus());
+  }
+  if (check == HistoryCheck::kSame || check == HistoryCheck::kDiverged) has_checked_history_ = true;
+  return check != HistoryCheck::kPending;
 }
 
 Status ReplicationSlots::MaintainSlot(const ReplicationSlot& old_slot,

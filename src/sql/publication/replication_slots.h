@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 
@@ -76,11 +77,17 @@ class ReplicationSlots {
   Result<SlotResponse> ExecuteRequest(const SlotRequest& request, StatementScope& caller);
   Result<ReplicationSlot> ComputeNewSlot(const SlotRequest& request, const ReadView& view);
   bool HasLease(const ReplicationSlot& slot);
+  // On the primary. Once in a process, invalidates every slot if the archive has another history.
+  // Returns false while that comparison is pending.
+  Result<bool> InvalidateAbandonedSlots();
   Status MaintainSlot(const ReplicationSlot& old_slot, LogIndex first_retained_index);
   Result<bool> DeleteUnusedHistory();
 
   TransactionManager& manager_;
   GroupAccess* const group_;
+  // Written under the lock of the empty slot name.
+  std::atomic<bool> has_checked_history_ = false;
+  std::atomic<bool> is_archive_unavailable_ = false;
   std::mutex mutex_;
   std::map<uint64_t, MonotonicTime> lease_ends_;       // By owner token or session token.
   std::map<uint64_t, TemporarySlot> temporary_slots_;  // Of this node, by session token.

@@ -65,7 +65,9 @@ Result<std::vector<ReplicationSlot>> ListSlots(const EngineSnapshot& snapshot,
 Status MakeLostSlotError(std::string_view name) {
   return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                    "can no longer get changes from replication slot \"{}\"", name)
-      .WithDetail("Its changes exceeded the retention limits, or the group was restored.")
+      .WithDetail(
+          "The slot is invalidated: its changes exceeded the retention limits, or the group has "
+          "returned to an earlier state.")
       .WithHint("Drop the slot, create it again and copy the tables.");
 }
 

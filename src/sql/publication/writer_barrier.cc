@@ -3,7 +3,6 @@
 #include <set>
 
 #include "base/fiber.h"
-#include "sql/executor/writes/change_recorder.h"
 #include "sql/publication/change_history.h"
 #include "transaction/engine_reads.h"
 #include "transaction/locks/connection_locks.h"

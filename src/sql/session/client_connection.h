@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -62,6 +63,9 @@ class ClientConnection {
   virtual Result<bool> PollCopyData() = 0;
   // Waits for the reply barrier, and writes all buffered messages.
   virtual Status FlushOutput() = 0;
+  // While a flush waits for the client, `callback` runs after each event and second, in place of
+  // the write timeout. It can read CopyData, but must send nothing. Its error ends the connection.
+  virtual void SetWriteWaitCallback(const std::function<Status()>* /*callback*/) {}
 };
 
 }  // namespace tallydb::sql

@@ -19,6 +19,9 @@ class ClientConsumerStream final : public ConsumerStream {
     return connection_.FinishMessage();
   }
   Status FlushMessages() override { return connection_.FlushOutput(); }
+  void SetWaitCallback(const std::function<Status()>* callback) override {
+    connection_.SetWriteWaitCallback(callback);
+  }
   Result<std::optional<std::string_view>> PollMessage() override {
     ASSIGN_OR_RETURN(const bool has_input, connection_.PollCopyData());
     if (!has_input) return std::optional<std::string_view>();

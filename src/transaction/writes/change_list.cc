@@ -11,6 +11,7 @@ namespace {
 
 // Also bounds the inline changes of a record, on which kLsnOffsetBitCount depends.
 constexpr size_t kSegmentSizeBytes = 128 << 10;
+constexpr size_t kMaximumSegmentSizeBytes = 16 << 20;
 constexpr uint8_t kChangeListVersion = 2;
 // Among the reserved tables, it marks a complete one or a flag. No table has this keyspace.
 constexpr KeyspaceId kCompleteTableKeyspace{0};
@@ -179,17 +180,23 @@ void ChangeList::RollbackToPosition(Position position) {
 Result<std::string> ChangeList::Stage(uint64_t list_id, GroupFormat format,
                                       StatementWaiter& waiter) {
   if (HasSegments() && !open_segment_.empty()) RETURN_IF_ERROR(CloseSegment());
-  const ChangeSegments segments{segments_.size(), list_id, position_.change_count,
-                                position_.size_bytes};
+  ChangeSegments segments{0, list_id, position_.change_count, position_.size_bytes};
+  // One change can have two rows that each fill a log record. Version 1 cannot split it.
+  const size_t part_size_bytes =
+      format >= GroupFormat::kVersion5 ? kMaximumSegmentSizeBytes : SIZE_MAX;
   for (size_t index = 0; index < segments_.size(); ++index) {
     RETURN_IF_ERROR(waiter.CheckInterruptsNow());
     ASSIGN_OR_RETURN(const auto write,
                      spilled_segments_->FindWrite(segments_[index].key, WriteSet::kAllWrites));
     CHECK(write.has_value(), "segment {} of a change list is missing", index);
-    RETURN_IF_ERROR(
-        write_set_.AddWrite({MutationType::kPut, segments.MakeSegmentKey(index),
-                             write->mutation.value.substr(0, segments_[index].size_bytes)},
-                            /*is_limited=*/false));
+    for (std::string_view bytes = write->mutation.value.substr(0, segments_[index].size_bytes);
+         !bytes.empty();) {
+      const std::string_view part = bytes.substr(0, part_size_bytes);
+      RETURN_IF_ERROR(write_set_.AddWrite(
+          {MutationType::kPut, segments.MakeSegmentKey(segments.segment_count++), part},
+          /*is_limited=*/false));
+      bytes.remove_prefix(part.size());
+    }
   }
   spilled_segments_.reset();
 

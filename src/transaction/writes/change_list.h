@@ -17,6 +17,10 @@ namespace tallydb {
 class StatementWaiter;
 class WriteSet;
 
+// The OID of pg_publication. A transaction that adds tables to a publication holds kShare on it,
+// which conflicts with no other lock, and during which every write of a permanent table is listed.
+inline constexpr uint32_t kPublicationBarrierLockId = 6104;
+
 // The values are stored.
 enum class ChangeType : uint8_t {
   kInsert = 1,

@@ -6,11 +6,6 @@
 
 namespace tallydb::sql {
 
-// The OID of pg_publication. A transaction that adds tables to a publication holds a strong lock on
-// it, which conflicts with no other, and during which the writes of all permanent tables are
-// listed.
-inline constexpr ObjectId kPublicationBarrierLockId = 6104;
-
 // Adds the writes of one table to the change list of the transaction, if the table is published or
 // can be published before the commit. Each write requires its table lock.
 class ChangeRecorder {

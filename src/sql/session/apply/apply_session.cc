@@ -122,6 +122,8 @@ Result<SubscriptionProgress> ApplySession::LockProgress(std::optional<Lsn> expec
 Status ApplySession::Commit(Lsn lsn) {
   CHECK(std::exchange(has_locked_progress_, false), "a commit requires LockProgress");
   statement_.End();
+  if (ChangeList* changes = context_.GetTransactionConnection().GetTransaction().FindChangeList())
+    changes->SetFlag(ChangeListFlag::kHasOrigin);
   RETURN_IF_ERROR(CommitTransaction(context_, runner_.GetPortals()));
   // The dependency also covers a position that this transaction has only read.
   unpublished_commits_.emplace_back(

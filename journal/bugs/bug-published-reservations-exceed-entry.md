@@ -1,0 +1,11 @@
+# Published reservations exceeded a log entry
+
+**Found by** an independent model tester (transactions).
+
+**Symptom.** `COMMIT` of 16,000 enlarged reserved rows failed with 54000, and each `COMMIT PREPARED` aborted the primary.
+
+**Cause.** The limits allowed for one image of each row, and the change list adds two.
+
+**Fix.** A transaction with a published reservation has at most 4,096, which bounds three images of 6 KiB at 72 MiB; further updates take the row lock. A prepare of 0.4.0 can have more. If its record would exceed 120 MiB, it commits without those changes and with a flag, at which senders fail with 55000.
+
+**Tests.** `publishing/published_reservations_exceed_log_entry`, `publishing/upgraded_prepare_exceeds_log_entry`.
