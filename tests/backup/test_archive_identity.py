@@ -481,7 +481,9 @@ def test_archives_continue_through_a_rolling_upgrade(tmp_path, repository, versi
         else:
             assert list_restored_events(group, remote_repository) == [0, 1, 2, 3]
         archive = group.nodes[0].data_directory / "archive"
-        assert list_restored_events(group, remote_repository, "--archive", archive) == [0, 1, 2, 3]
+        # The archive of another running node can be ahead by an entry of the migration.
+        assert list_restored_events(group, remote_repository, "--archive", archive,
+                                    "--accept-missing-commits") == [0, 1, 2, 3]
 
         create_backup(group.nodes[0], remote_repository)
         commit_events(group, [4], archive)
