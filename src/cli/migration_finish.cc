@@ -38,6 +38,7 @@ Status PrintCleanupScript(MigrationSide& follower) {
       "-- These statements remove the outdated ones from the {0}:\n"
       "BEGIN ISOLATION LEVEL READ COMMITTED;\n"
       "SET LOCAL client_encoding = 'UTF8'; SET LOCAL row_security = off;\n"
+      "SET LOCAL client_min_messages = warning;\n"
       "DO $$BEGIN PERFORM FROM pg_namespace WHERE nspname = '{1}' AND obj_description(oid, "
       "'pg_namespace')::jsonb @> '{{\"id\": \"{2}\", \"state\": \"finished\"}}';\n"
       "IF NOT FOUND THEN RAISE 'this database is not the old side of migration \"{1}\"'; END IF; "

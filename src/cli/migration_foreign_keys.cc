@@ -118,6 +118,50 @@ Status RefuseCrossingRows(MigrationSide& side, const SplitForeignKey& key, const
                                       key.FormatName(), cause));
 }
 
+// Deletes the rows of a table before those that they reference. Keys are checked at the end of a
+// statement, so one statement deletes those of a cycle. It can have only 500 tables.
+std::string FormatOrderedDeletes(const SideSchema& schema,
+                                 const std::vector<SplitForeignKey>& keys) {
+  const std::vector<MigratedTable>& tables = schema.GetMigratedTables();
+  std::map<const SideTable*, std::vector<size_t>> indexes_by_relative;
+  for (size_t index = 0; index < tables.size(); ++index) {
+    const SideTable& table = *tables[index].table;
+    for (const auto& relatives : {schema.ListTree(table), schema.ListAncestors(table)}) {
+      for (const SideTable* relative : relatives) indexes_by_relative[relative].push_back(index);
+    }
+  }
+  std::vector<std::vector<size_t>> parent_indexes(tables.size());
+  std::vector<size_t> child_counts(tables.size());
+  for (const SplitForeignKey& key : keys) {
+    for (const size_t child : indexes_by_relative[key.child.table]) {
+      for (const size_t parent : indexes_by_relative[key.parent.table]) {
+        if (parent == child) continue;
+        parent_indexes[child].push_back(parent);
+        ++child_counts[parent];
+      }
+    }
+  }
+  std::vector<size_t> order;
+  for (size_t index = 0; index < tables.size(); ++index) {
+    if (child_counts[index] == 0) order.push_back(index);
+  }
+  std::string script;
+  for (size_t position = 0; position < order.size(); ++position) {
+    script += fmt::format("DELETE FROM {};\n", tables[order[position]].FormatRows());
+    for (const size_t parent : parent_indexes[order[position]]) {
+      if (--child_counts[parent] == 0) order.push_back(parent);
+    }
+  }
+  std::vector<std::string> cyclic_deletes;
+  for (size_t index = 0; index < tables.size(); ++index) {
+    if (child_counts[index] > 0)
+      cyclic_deletes.push_back(
+          fmt::format("deletion_{} AS (DELETE FROM {})", index, tables[index].FormatRows()));
+  }
+  if (cyclic_deletes.empty()) return script;
+  return script + fmt::format("WITH {}\nSELECT;\n", absl::StrJoin(cyclic_deletes, ",\n     "));
+}
+
 }  // namespace
 
 Status CheckForeignKeys(const SideSchema& source, const SideSchema& target, bool has_rows) {
@@ -159,12 +203,7 @@ Status CheckForeignKeys(const SideSchema& source, const SideSchema& target, bool
 Result<std::string> FormatRowRemoval(const SideSchema& schema) {
   ASSIGN_OR_RETURN(const auto keys, FetchForeignKeys(schema));
   std::string script;
-  std::set<const SideTable*> related_tables;
   for (const SplitForeignKey& key : keys) {
-    for (const SideTable* table : {key.child.table, key.parent.table}) {
-      for (const auto& relatives : {schema.ListTree(*table), schema.ListAncestors(*table)})
-        related_tables.insert(relatives.begin(), relatives.end());
-    }
     if (!key.CanChildStay()) continue;
     // The locks exclude new references.
     script += fmt::format(
@@ -177,18 +216,7 @@ Result<std::string> FormatRowRemoval(const SideSchema& schema) {
             sql::QuoteLiteral(fmt::format("under {}, a row that stays references a deleted row",
                                           key.FormatName())))));
   }
-  // Foreign keys are checked at the end of a statement, so one statement needs no order.
-  std::vector<std::string> related_deletes;
-  for (const MigratedTable& migrated : schema.GetMigratedTables()) {
-    if (related_tables.contains(migrated.table)) {
-      related_deletes.push_back(fmt::format("deletion_{} AS (DELETE FROM {})",
-                                            related_deletes.size(), migrated.FormatRows()));
-    } else {
-      script += fmt::format("DELETE FROM {};\n", migrated.FormatRows());
-    }
-  }
-  if (related_deletes.empty()) return script;
-  return script + fmt::format("WITH {}\nSELECT;\n", absl::StrJoin(related_deletes, ",\n     "));
+  return script + FormatOrderedDeletes(schema, keys);
 }
 
 }  // namespace tallydb::cli

@@ -297,6 +297,22 @@ def test_split_keeps_foreign_keys_whole(start_server):
 
 
 @pytest.mark.parametrize("source_kind", ["postgresql", "tallydb"])
+def test_cleanup_deletes_a_cycle_of_foreign_keys(start_server, source_kind):
+    source, target = start_server(source_kind), start_server("tallydb")
+    execute_sql(source, """CREATE TABLE accounts (id int PRIMARY KEY, card_id int);
+        CREATE TABLE cards (id int PRIMARY KEY, account_id int REFERENCES accounts ON DELETE RESTRICT);
+        CREATE TABLE payments (id int PRIMARY KEY, card_id int REFERENCES cards,
+                               refund_id int REFERENCES payments);
+        INSERT INTO accounts VALUES (1, 1); INSERT INTO cards VALUES (1, 1);
+        INSERT INTO payments VALUES (1, 1, 2), (2, 1, 1);
+        ALTER TABLE accounts ADD FOREIGN KEY (card_id) REFERENCES cards ON DELETE SET NULL""")
+    for step in ("start", "cutover"):
+        run_migrate(step, source, target)
+    execute_sql(source, run_migrate("finish", source, target))
+    assert [execute_sql(server, "TABLE accounts") for server in (source, target)] == [[], [(1, 1)]]
+
+
+@pytest.mark.parametrize("source_kind", ["postgresql", "tallydb"])
 def test_two_splits_and_a_return_share_no_id(start_server, source_kind):
     source, *targets = start_server(source_kind), start_server("tallydb"), start_server("tallydb")
     execute_sql(source, "CREATE TABLE entries (id serial, shard int, PRIMARY KEY (id, shard))")
