@@ -12,6 +12,7 @@
 #include <mutex>
 #include <nlohmann/json.hpp>
 
+#include "base/audit_overflow.h"
 #include "base/audit_spool.h"
 #include "base/executor.h"
 
@@ -19,6 +20,7 @@ namespace tallydb {
 namespace {
 
 constexpr size_t kAuditQueueSizeBytes = size_t{8} << 20;
+constexpr size_t kAuditOverflowSizeBytes = size_t{1} << 30;
 constexpr size_t kMaximumAuditFieldSizeBytes = 16 << 10;
 
 std::atomic<AuditLevel> enabled_audit_level = AuditLevel::kOff;
@@ -28,6 +30,11 @@ std::atomic<size_t> queued_audit_bytes = 0;
 std::atomic<AuditSpool*> audit_spool = nullptr;  // Used only by GetSpoolExecutor's thread.
 std::atomic<size_t> unspooled_audit_record_count = 0;
 std::atomic<size_t> unreleased_audit_record_count = 0;
+// These two are used only by GetSpoolExecutor's thread.
+AuditOverflow* audit_overflow = nullptr;
+bool is_audit_overflow_chunk_queued = false;
+std::atomic<bool> has_unread_audit_overflow = false;
+std::atomic<size_t> unwritten_audit_overflow_bytes = 0;
 
 // Never destroyed, because its thread can be blocked when the process exits.
 Executor& GetAuditExecutor() {
@@ -63,6 +70,49 @@ void QueueAuditLine(std::string line, size_t spooled_size_bytes) {
   });
 }
 
+// Anyone can cause records of logins, so they cannot use all of `size_bytes`.
+size_t GetLevelLimitBytes(AuditLevel level, size_t size_bytes) {
+  return level == AuditLevel::kAll ? size_bytes / 2 : size_bytes;
+}
+
+// Call on GetSpoolExecutor's thread. Passes audit_overflow to stderr, one chunk at a time.
+void DrainAuditOverflow() {
+  if (is_audit_overflow_chunk_queued) return;
+  Result<std::string> lines = audit_overflow->ReadNextLines();
+  has_unread_audit_overflow = lines.IsOk() && audit_overflow->HasUnreadLines();
+  LogSpoolError(lines.GetStatus());
+  if (!lines.IsOk() || lines->empty()) return;
+  is_audit_overflow_chunk_queued = true;
+  QueueAuditLine(*std::move(lines), /*spooled_size_bytes=*/0);
+  GetAuditExecutor().Post([] {
+    GetSpoolExecutor().Post([] {
+      is_audit_overflow_chunk_queued = false;
+      DrainAuditOverflow();
+    });
+  });
+}
+
+void AddToAuditOverflow(AuditLevel level, std::string line) {
+  if (audit_spool == nullptr ||
+      unwritten_audit_overflow_bytes > GetLevelLimitBytes(level, kAuditQueueSizeBytes)) {
+    ++dropped_audit_record_count;
+    return;
+  }
+  unwritten_audit_overflow_bytes += line.size();
+  ++unspooled_audit_record_count;
+  GetSpoolExecutor().Post([level, line = std::move(line)] {
+    if (audit_overflow->GetFileSizeBytes() <= GetLevelLimitBytes(level, kAuditOverflowSizeBytes) &&
+        audit_overflow->AppendLine(line).IsOk()) {
+      has_unread_audit_overflow = true;
+      DrainAuditOverflow();
+    } else {
+      ++dropped_audit_record_count;
+    }
+    unwritten_audit_overflow_bytes -= line.size();
+    --unspooled_audit_record_count;
+  });
+}
+
 // Returns the number of bytes that stderr has accepted without blocking. A pipe accepts at most
 // PIPE_BUF bytes atomically. Many file systems refuse RWF_NOWAIT.
 size_t TryWriteLine(std::string& line) {
@@ -91,14 +141,12 @@ void WriteAuditRecord(AuditLevel level, std::string_view event, const AuditField
     record[std::string(name)] = value.substr(0, kMaximumAuditFieldSizeBytes);
   std::string line =
       "AUDIT: " + record.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + '\n';
+  if (has_unread_audit_overflow ||
+      queued_audit_bytes > GetLevelLimitBytes(level, kAuditQueueSizeBytes))
+    return AddToAuditOverflow(level, std::move(line));
   // A crash cannot lose a record that bypasses the queue.
   const size_t written_bytes = queued_audit_bytes == 0 ? TryWriteLine(line) : 0;
   if (written_bytes == line.size()) return;
-  // Anyone can cause records of logins, so they cannot fill the whole queue.
-  if (queued_audit_bytes > kAuditQueueSizeBytes / (level == AuditLevel::kAll ? 2 : 1)) {
-    ++dropped_audit_record_count;
-    return;
-  }
   if (level == AuditLevel::kAll || audit_spool == nullptr)
     return QueueAuditLine(line.substr(written_bytes), /*spooled_size_bytes=*/0);
   static std::mutex order_mutex;  // The spool releases its lines in the order of the queue.
@@ -117,8 +165,16 @@ void StartAuditSpool(const std::string& path) {
   GetAuditExecutor();
   GetSpoolExecutor();
   audit_spool = spool.release();
-  if (!lines.IsOk()) return LogSpoolError(lines.GetStatus());
-  for (const std::string& line : *lines) QueueAuditLine(line, line.size());
+  LogSpoolError(lines.GetStatus());
+  if (lines.IsOk()) {
+    for (const std::string& line : *lines) QueueAuditLine(line, line.size());
+  }
+  GetSpoolExecutor().Post([path] {
+    audit_overflow =
+        std::make_unique<AuditOverflow>(GetPosixFileSystem(), path + "-overflow").release();
+    LogSpoolError(audit_overflow->RecoverLines());
+    DrainAuditOverflow();
+  });
 }
 
 bool HasUnspooledAuditRecords() { return unspooled_audit_record_count > 0; }

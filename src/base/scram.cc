@@ -37,12 +37,6 @@ std::string ComputeHmac(std::string_view key, std::string_view message) {
   return digest;
 }
 
-std::string ComputeHash(std::string_view bytes) {
-  std::string digest(kKeySizeBytes, '\0');
-  SHA256(GetBytes(bytes), bytes.size(), GetMutableBytes(digest));
-  return digest;
-}
-
 std::string ComputeXor(std::string left, std::string_view right) {
   for (size_t index = 0; index < left.size(); ++index) left[index] ^= right[index];
   return left;
@@ -100,6 +94,12 @@ Status MakeMalformedError(std::string_view reason) {
 
 }  // namespace
 
+std::string ComputeSha256(std::string_view bytes) {
+  std::string digest(kKeySizeBytes, '\0');
+  SHA256(GetBytes(bytes), bytes.size(), GetMutableBytes(digest));
+  return digest;
+}
+
 std::string GenerateRandomBytes(size_t size_bytes) {
   std::string bytes(size_bytes, '\0');
   CHECK(RAND_bytes(GetMutableBytes(bytes), static_cast<int>(size_bytes)) == 1, "RAND_bytes failed");
@@ -110,7 +110,7 @@ std::string MakeScramVerifier(std::string_view password, int iteration_count) {
   const std::string salt = GenerateRandomBytes(kSaltSizeBytes);
   const DerivedKeys keys = DeriveKeys(password, salt, iteration_count);
   return fmt::format("{}${}:{}${}:{}", kScramMechanism, iteration_count, EncodeBase64(salt),
-                     EncodeBase64(ComputeHash(keys.client_key)), EncodeBase64(keys.server_key));
+                     EncodeBase64(ComputeSha256(keys.client_key)), EncodeBase64(keys.server_key));
 }
 
 std::optional<ScramVerifier> ParseScramVerifier(std::string_view text) {
@@ -129,6 +129,10 @@ std::optional<ScramVerifier> ParseScramVerifier(std::string_view text) {
 
 std::string MakeRandomPasswordVerifiers(std::string_view password) {
   return MakeScramVerifier(password) + " " + MakeScramVerifier(password, /*iteration_count=*/1);
+}
+
+std::string_view GetStandardVerifier(std::string_view text) {
+  return text.substr(0, text.find(' '));
 }
 
 std::optional<ScramVerifier> SelectScramVerifier(std::string_view text,
@@ -187,12 +191,17 @@ Result<std::string> ScramServer::HandleClientFinal(std::string_view message) {
     return MakeMalformedError("expected a proof of 32 bytes");
   }
   const std::string transcript = transcript_ + std::string(message.substr(0, proof_index));
-  const std::string stored_key =
-      ComputeHash(ComputeXor(proof, ComputeHmac(verifier_.stored_key, transcript)));
-  if (CRYPTO_memcmp(stored_key.data(), verifier_.stored_key.data(), kKeySizeBytes) != 0) {
-    return MakeError(StatusCode::kInvalidPassword, "the SCRAM proof does not match");
+  const auto matches_proof = [&](const ScramVerifier& verifier) {
+    const std::string stored_key =
+        ComputeSha256(ComputeXor(proof, ComputeHmac(verifier.stored_key, transcript)));
+    return CRYPTO_memcmp(stored_key.data(), verifier.stored_key.data(), kKeySizeBytes) == 0;
+  };
+  for (const ScramVerifier* verifier :
+       {&verifier_, standard_verifier_ ? &*standard_verifier_ : &verifier_}) {
+    if (matches_proof(*verifier))
+      return "v=" + EncodeBase64(ComputeHmac(verifier->server_key, transcript));
   }
-  return "v=" + EncodeBase64(ComputeHmac(verifier_.server_key, transcript));
+  return MakeError(StatusCode::kInvalidPassword, "the SCRAM proof does not match");
 }
 
 ScramClient::ScramClient(std::string password)
@@ -224,7 +233,7 @@ Result<std::string> ScramClient::HandleServerFirst(std::string_view message) {
   const std::string reply = fmt::format("c={},r={}", EncodeBase64("n,,"), nonce);
   const std::string transcript = fmt::format("n=,r={},{},{}", nonce_, message, reply);
   expected_server_final_ = "v=" + EncodeBase64(ComputeHmac(keys.server_key, transcript));
-  const std::string signature = ComputeHmac(ComputeHash(keys.client_key), transcript);
+  const std::string signature = ComputeHmac(ComputeSha256(keys.client_key), transcript);
   return reply + ",p=" + EncodeBase64(ComputeXor(keys.client_key, signature));
 }
 

@@ -31,9 +31,13 @@ std::string MakeScramVerifier(std::string_view password,
                               int iteration_count = kDefaultScramIterationCount);
 std::optional<ScramVerifier> ParseScramVerifier(std::string_view text);
 
+std::string ComputeSha256(std::string_view bytes);
+
 // For a password of at least 128 random bits, which gains nothing from iterations. Returns two
 // verifiers, separated by a space: the usual one, and one with a single iteration.
 std::string MakeRandomPasswordVerifiers(std::string_view password);
+// Returns the usual verifier in `text`, a result of either Make function.
+std::string_view GetStandardVerifier(std::string_view text);
 // Returns the verifier in `text`, a result of either Make function, for the client that sent the
 // message `client_first`.
 std::optional<ScramVerifier> SelectScramVerifier(std::string_view text,
@@ -49,8 +53,13 @@ class ScramServer {
  public:
   // `certificate_hash` is the tls-server-end-point binding data; empty if the server did not offer
   // kScramPlusMechanism.
-  ScramServer(ScramVerifier verifier, std::string certificate_hash)
-      : verifier_(std::move(verifier)), certificate_hash_(std::move(certificate_hash)) {}
+  // A proof for `standard_verifier` passes too: a pooler reuses the key that it has verified with
+  // that one, whichever salt it gets.
+  ScramServer(ScramVerifier verifier, std::string certificate_hash,
+              std::optional<ScramVerifier> standard_verifier = std::nullopt)
+      : verifier_(std::move(verifier)),
+        standard_verifier_(std::move(standard_verifier)),
+        certificate_hash_(std::move(certificate_hash)) {}
 
   // Returns the server-first message.
   Result<std::string> HandleClientFirst(std::string_view mechanism, std::string_view message);
@@ -59,6 +68,7 @@ class ScramServer {
 
  private:
   const ScramVerifier verifier_;
+  const std::optional<ScramVerifier> standard_verifier_;
   const std::string certificate_hash_;
   std::string expected_final_prefix_;  // "c=<channel binding>,r=<nonce>"
   std::string transcript_;             // "<client-first-bare>,<server-first>,"

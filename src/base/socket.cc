@@ -78,8 +78,14 @@ bool SocketAddress::IsLoopback() const {
 HostAndPort SocketAddress::ToHostAndPort() const {
   char host[NI_MAXHOST] = "";
   getnameinfo(GetGenericAddress(*this), size_bytes, host, sizeof(host), nullptr, 0, NI_NUMERICHOST);
+  // A socket that listens on [::] gives an IPv4 client an address with this prefix.
+  constexpr std::string_view kMappedPrefix = "::ffff:";
+  const bool is_mapped =
+      storage.ss_family == AF_INET6 &&
+      IN6_IS_ADDR_V4MAPPED(&reinterpret_cast<const sockaddr_in6&>(storage).sin6_addr);
   // The port has the same offset in sockaddr_in and sockaddr_in6.
-  return {host, ntohs(reinterpret_cast<const sockaddr_in&>(storage).sin_port)};
+  return {host + (is_mapped ? kMappedPrefix.size() : 0),
+          ntohs(reinterpret_cast<const sockaddr_in&>(storage).sin_port)};
 }
 
 bool HasNumericHost(std::string_view host_and_port) {

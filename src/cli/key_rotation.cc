@@ -16,6 +16,7 @@ namespace tallydb::cli {
 namespace {
 
 constexpr std::string_view kNewKeySuffix = ".new";
+constexpr int kMaximumSkippedGenerationCount = 20;
 constexpr auto kRotationCallTimeout = std::chrono::seconds(10);
 constexpr auto kRotationRetryDelay = std::chrono::milliseconds(200);
 
@@ -41,13 +42,16 @@ class KeyRotation {
   Status RunAllSteps() {
     ASSIGN_OR_RETURN(credentials_, LoadGroupCredentials(credentials_path_));
     RETURN_IF_ERROR(PrepareNewKey());
-    // The file always permits a connection to every node: it trusts first, and presents last.
-    RETURN_IF_ERROR(ApplyStepToOwnCredentials(RotationStep::kTrustNewKey));
-    RETURN_IF_ERROR(ApplyStepToMembers(RotationStep::kTrustNewKey));
-    RETURN_IF_ERROR(ApplyStepToMembers(RotationStep::kPresentNewKey));
-    RETURN_IF_ERROR(ApplyStepToOwnCredentials(RotationStep::kPresentNewKey));
-    RETURN_IF_ERROR(ApplyStepToMembers(RotationStep::kDistrustOldKeys));
-    RETURN_IF_ERROR(ApplyStepToOwnCredentials(RotationStep::kDistrustOldKeys));
+    Status status = InstallNewKey();
+    // The members trust a later key of an abandoned rotation, which only a still later one ends.
+    for (int count = 0; status.GetCode() == StatusCode::kSerializationFailure &&
+                        count < kMaximumSkippedGenerationCount;
+         ++count) {
+      ASSIGN_OR_RETURN(new_key_, GenerateNextGroupKey(credentials_));
+      RETURN_IF_ERROR(WriteKeyFile(new_key_path_, new_key_));
+      status = InstallNewKey();
+    }
+    RETURN_IF_ERROR(status);
     RETURN_IF_ERROR(GetPosixFileSystem().Remove(new_key_path_));
     fmt::print("The new key is in {}.\n", credentials_path_);
     for (const std::string& address : skipped_addresses_)
@@ -58,6 +62,16 @@ class KeyRotation {
 
  private:
   Duration GetTimeout() const { return std::chrono::seconds(options_.timeout_seconds); }
+
+  Status InstallNewKey() {
+    // The file always permits a connection to every node: it trusts first, and presents last.
+    RETURN_IF_ERROR(ApplyStepToOwnCredentials(RotationStep::kTrustNewKey));
+    RETURN_IF_ERROR(ApplyStepToMembers(RotationStep::kTrustNewKey));
+    RETURN_IF_ERROR(ApplyStepToMembers(RotationStep::kPresentNewKey));
+    RETURN_IF_ERROR(ApplyStepToOwnCredentials(RotationStep::kPresentNewKey));
+    RETURN_IF_ERROR(ApplyStepToMembers(RotationStep::kDistrustOldKeys));
+    return ApplyStepToOwnCredentials(RotationStep::kDistrustOldKeys);
+  }
 
   Status WriteKeyFile(const std::string& path, const GroupCredentials& credentials) {
     const std::filesystem::path absolute_path = std::filesystem::absolute(path);
@@ -71,8 +85,16 @@ class KeyRotation {
   Status PrepareNewKey() {
     ASSIGN_OR_RETURN(new_key_, GenerateNextGroupKey(credentials_));
     ASSIGN_OR_RETURN(const AdminClient client, AdminClient::Create(credentials_));
-    if (is_node_file_) RETURN_IF_ERROR(client.GetReport(addresses_.front()).GetStatus());
+    ASSIGN_OR_RETURN(const NodeReport file_owner,
+                     is_node_file_ ? client.GetReport(addresses_.front()) : NodeReport());
     ASSIGN_OR_RETURN(const NodeReport primary, client.WaitForPrimary(addresses_, GetTimeout()));
+    if (is_node_file_ &&
+        std::ranges::count(primary.members, file_owner.node_id, &MemberReport::node_id) == 0) {
+      return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                       "node {} is not a member, so {} would keep the old key", file_owner.node_id,
+                       credentials_path_)
+          .WithHint("Run the command with the directory of a member.");
+    }
     RETURN_IF_ERROR(RequireGroupFormat(static_cast<GroupFormat>(primary.group_format),
                                        GroupFormat::kVersion4, "a rotation of the group key"));
     ASSIGN_OR_RETURN(const bool is_resumed, GetPosixFileSystem().HasPath(new_key_path_));
@@ -94,7 +116,7 @@ class KeyRotation {
     const MonotonicTime deadline = GetSystemMonotonicTime() + GetTimeout();
     while (true) {
       Status status = TryStepOnMembers(client, step);
-      if (status.IsOk()) return status;
+      if (status.IsOk() || status.GetCode() == StatusCode::kSerializationFailure) return status;
       if (GetSystemMonotonicTime() >= deadline) {
         return std::move(status).WithHint(
             "The group is unharmed, and the old key can still be valid. Repeat the command when "
@@ -120,7 +142,7 @@ class KeyRotation {
               .GetStatus();
       if (status.IsOk()) {
         skipped_addresses_.erase(member.peer_address);
-      } else if (can_skip) {
+      } else if (can_skip && status.GetCode() != StatusCode::kSerializationFailure) {
         skipped_addresses_.insert(member.peer_address);
       } else {
         return MakeError(status.GetCode(), "step {} of 3 failed on {}: {}", ToInteger(step) + 1,

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <span>
 
 #include "pgwire/access_rules.h"
 
@@ -96,6 +97,10 @@ Status ParseRuleNetwork(AccessFields& fields, AccessRule& rule) {
     return MakeRuleError("unsupported address \"{}\": expected all, or an IP address with a mask",
                          token.text);
   }
+  constexpr std::array<uint8_t, 12> kMappedPrefix = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xFF, 0xFF};
+  if (address->is_version6 &&
+      std::ranges::equal(std::span(address->bytes).first(kMappedPrefix.size()), kMappedPrefix))
+    return MakeRuleError("the address \"{}\" matches no client: write it as IPv4", token.text);
   if (slash_offset != std::string::npos) {
     ASSIGN_OR_RETURN(const IpAddress mask,
                      ParsePrefixMask(token.text.substr(slash_offset + 1), address->is_version6));

@@ -9,9 +9,6 @@ namespace {
 
 // A socket that listens on an IPv6 wildcard reports an IPv4 client in the mapped form.
 std::optional<IpAddress> ParseClientHost(std::string_view host) {
-  constexpr std::string_view kMappedPrefix = "::ffff:";
-  if (host.starts_with(kMappedPrefix) && host.find('.') != std::string_view::npos)
-    host.remove_prefix(kMappedPrefix.size());
   return IpAddress::Parse(std::string(host.substr(0, host.find('%'))));
 }
 

@@ -38,6 +38,7 @@ class ClientStream {
 
   bool IsChannel() const { return channel_ != nullptr; }
   bool IsEncrypted() const { return socket_.IsEncrypted(); }
+  bool IsProxyEncrypted() const { return channel_ && proxy_transport_->tls; }
   void ListHotMemory(PrefetchList& list) const { socket_.ListHotMemory(list); }
   // Requires !IsChannel().
   SocketStream& GetSocket() { return socket_; }

@@ -59,6 +59,7 @@ class MessageStream {
   bool IsChannel() const { return socket_.IsChannel(); }
   bool IsReadable() const { return is_readable_; }
   bool IsEncrypted() const { return socket_.IsEncrypted(); }
+  bool IsProxyEncrypted() const { return socket_.IsProxyEncrypted(); }
   const Status& GetInterruptReason() const { return interrupt_reason_; }
   // A wait that passes `deadline` fails with kQueryCanceled.
   void SetDeadline(MonotonicTime deadline) { deadline_ = deadline; }

@@ -93,7 +93,8 @@ Status RunScramExchange(MessageStream& stream, const WireOptions& options,
   const std::string_view client_first = reader.ReadBytes(reader.ReadBigEndian<uint32_t>());
   std::optional<ScramVerifier> verifier = SelectScramVerifier(verifier_text, client_first);
   if (!verifier) verifier = MakeMockScramVerifier(options.mock_salt_secret, user_name);
-  ScramServer scram(*std::move(verifier), certificate_hash);
+  ScramServer scram(*std::move(verifier), certificate_hash,
+                    ParseScramVerifier(GetStandardVerifier(verifier_text)));
   ASSIGN_OR_RETURN(const auto server_first, scram.HandleClientFirst(mechanism, client_first));
   ASSIGN_OR_RETURN(const std::string_view client_final,
                    ExchangeSaslStep(stream, AuthenticationStep::kSaslContinue, server_first));
@@ -111,8 +112,7 @@ Status RunScramExchange(MessageStream& stream, const WireOptions& options,
 
 Status CheckTlsRequirement(const MessageStream& stream, TlsRequirement requirement,
                            bool is_loopback) {
-  // The multiplexed connection of a channel has passed this check.
-  if (stream.IsEncrypted() || stream.IsChannel() || requirement == TlsRequirement::kNever ||
+  if (stream.IsEncrypted() || stream.IsProxyEncrypted() || requirement == TlsRequirement::kNever ||
       (requirement == TlsRequirement::kOffLoopback && is_loopback)) {
     return MakeOkStatus();
   }

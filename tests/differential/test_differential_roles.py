@@ -27,7 +27,7 @@ STATE_QUERIES = [
     "WHERE rolname LIKE %s",
     "SELECT roleid::regrole::text, member::regrole::text, nullif(grantor, 10)::regrole::text, "
     "admin_option, "
-    "inherit_option, set_option FROM pg_auth_members WHERE member::regrole::text LIKE %s",
+    "inherit_option, set_option FROM pg_auth_members WHERE inherit_option AND member::regrole::text LIKE %s",
     "SELECT a.rolname, b.rolname, pg_has_role(a.oid, b.oid, 'USAGE'), pg_has_role(a.oid, b.oid, 'MEMBER'), "
     "pg_has_role(a.oid, b.oid, 'MEMBER WITH ADMIN OPTION') FROM pg_roles a, pg_roles b "
     "WHERE a.rolname LIKE %s AND b.rolname !~ '^pg_' AND b.oid <> 10 "
@@ -82,8 +82,12 @@ def read_state(connection, prefix):
 
 
 def differs_as_documented(statement, roles, memberships):
-    """A superuser revokes the grants of every grantor, and any superuser can be its named grantor."""
+    """A superuser revokes the grants of every grantor, and can name a grantor without the option."""
     if "GRANTED BY" in statement:
+        role, grantor = statement.split()[1], statement.split()[-1]
+        if statement.startswith("GRANT") and not any(
+                row[:2] == (role, grantor) and row[3] for row in memberships):
+            return True
         return any(is_superuser and f"GRANTED BY {name}" in statement for name, is_superuser, *_ in roles)
     return statement.startswith("REVOKE") and any(row[2] for row in memberships)
 

@@ -1,11 +1,13 @@
 #include "replication/transport/group_credentials.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
 
 #include "base/certificate.h"
+#include "base/scram.h"
 
 namespace tallydb {
 namespace {
@@ -15,6 +17,9 @@ constexpr const char* kForkCommonName = "TallyDB forked replica group";
 // The name of a later key continues with the group id, a space and the generation.
 constexpr std::string_view kRotatedNamePrefix = "TallyDB group key ";
 constexpr size_t kGroupIdLength = 16;
+// Starts a line after the PEM blocks, which their readers ignore.
+constexpr std::string_view kSaltSecretPrefix = "Salt secret: ";
+constexpr size_t kSaltSecretLength = 64;
 
 struct GroupKeyName {
   std::string group_id;
@@ -76,6 +81,14 @@ Result<std::string> GetGroupId(const GroupCredentials& credentials) {
   return ReadGroupKeyName(identity.root_certificates.front()).group_id;
 }
 
+std::string GetMockSaltSecret(const GroupCredentials& credentials) {
+  const std::string& text = credentials.pem_text;
+  const size_t offset = text.find(kSaltSecretPrefix);
+  // HMAC replaces a long key by its hash, so this gives the salts of the whole text.
+  if (offset == std::string::npos) return ComputeSha256(text);
+  return absl::HexStringToBytes(text.substr(offset + kSaltSecretPrefix.size(), kSaltSecretLength));
+}
+
 Result<GroupCredentials> GenerateNextGroupKey(const GroupCredentials& credentials) {
   ASSIGN_OR_RETURN(const PemIdentity identity, ParseFullCredentials(credentials));
   GroupKeyName name = ReadGroupKeyName(identity.certificate);
@@ -104,20 +117,27 @@ Result<GroupCredentials> ApplyRotationStep(const GroupCredentials& credentials,
                      name.generation, new_name.generation);
   }
   std::vector<std::string>& roots = identity.root_certificates;
+  // That key must not stay trusted, but a concurrent rotation can already present it elsewhere.
+  for (const std::string& root : roots) {
+    if (const uint32_t generation = ReadGroupKeyName(root).generation;
+        generation > new_name.generation) {
+      return MakeError(
+          StatusCode::kSerializationFailure,
+          "another rotation has added generation {} of the key; the new key has generation {}",
+          generation, new_name.generation);
+    }
+  }
   if (std::ranges::count(roots, new_identity.certificate) == 0)
     roots.push_back(new_identity.certificate);
   if (step >= RotationStep::kPresentNewKey) {
     identity.key_pem = new_identity.key_pem;
     identity.certificate = new_identity.certificate;
   }
-  if (step == RotationStep::kDistrustOldKeys) {
-    // A concurrent rotation to a higher generation can already present its key elsewhere.
-    std::erase_if(roots, [&](const std::string& root) {
-      return root != identity.certificate &&
-             ReadGroupKeyName(root).generation <= new_name.generation;
-    });
-  }
-  return EncodeCredentials(identity);
+  if (step == RotationStep::kDistrustOldKeys) roots = {identity.certificate};
+  GroupCredentials result = EncodeCredentials(identity);
+  result.pem_text += fmt::format("{}{}\n", kSaltSecretPrefix,
+                                 absl::BytesToHexString(GetMockSaltSecret(credentials)));
+  return result;
 }
 
 }  // namespace tallydb

@@ -30,6 +30,9 @@ Result<GroupCredentials> IssueReaderCredentials(const GroupCredentials& credenti
 // kConfigFileError if `credentials` is malformed.
 Result<std::string> GetGroupId(const GroupCredentials& credentials);
 
+// Returns the secret for the salts of unknown roles, which a rotation keeps.
+std::string GetMockSaltSecret(const GroupCredentials& credentials);
+
 // Every holder of the credentials completes a step before any begins the next one. So any two of
 // them can connect at all times; see journal/decisions/key-rotation.md.
 enum class RotationStep : uint8_t { kTrustNewKey, kPresentNewKey, kDistrustOldKeys };
@@ -37,7 +40,8 @@ enum class RotationStep : uint8_t { kTrustNewKey, kPresentNewKey, kDistrustOldKe
 // Returns a key for the same group, with a higher generation than any in `credentials`.
 Result<GroupCredentials> GenerateNextGroupKey(const GroupCredentials& credentials);
 // Returns `credentials` after `step`, or unchanged if they have passed it. Fails if they present a
-// different key of the same or a higher generation.
+// different key of the same or a higher generation. Fails with kSerializationFailure if they
+// only trust one of a higher generation, which a later key can replace.
 Result<GroupCredentials> ApplyRotationStep(const GroupCredentials& credentials,
                                            const GroupCredentials& new_key, RotationStep step);
 

@@ -187,9 +187,7 @@ std::shared_ptr<const Catalog> ApplyLatestAccess(std::shared_ptr<const Catalog> 
   std::vector<CatalogObject> replacements;
   for (const auto& [id, role] : latest.catalog->GetRoles()) {
     const Role* old_role = snapshot->FindRole(id);
-    if (old_role == nullptr || old_role->is_superuser != role->is_superuser ||
-        old_role->ListMemberships() != role->ListMemberships())
-      replacements.emplace_back(*role);
+    if (old_role == nullptr || *old_role != *role) replacements.emplace_back(*role);
   }
   for (const auto& [id, role] : snapshot->GetRoles()) {
     if (latest.catalog->FindRole(id) == nullptr)

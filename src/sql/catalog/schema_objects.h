@@ -553,6 +553,7 @@ struct Role {
   bool can_create_roles = false;
   std::vector<RoleMembership> extended_memberships;  // The others. They need group format 4.
 
+  bool operator==(const Role&) const = default;
   std::vector<RoleMembership> ListMemberships() const;
   void SetMemberships(const std::vector<RoleMembership>& memberships);
 };

@@ -71,8 +71,9 @@ Status CheckCanChangeMemberships(const SchemaEditor& editor) {
   return {StatusCode::kInsufficientPrivilege, "permission denied to manage roles"};
 }
 
-// A superuser without the ADMIN OPTION stands for the first one, because the pg_dumpall of
-// PostgreSQL 15 names any superuser as a grantor.
+// For a superuser, a grantor without the ADMIN OPTION stands for the first superuser. The
+// pg_dumpall of PostgreSQL 15 names any superuser as a grantor, and another role before it has that
+// option.
 Result<ObjectId> ResolveNamedGrantor(SchemaEditor& editor, const PgQuery__GrantRoleStmt& statement,
                                      ObjectId role_id) {
   ASSIGN_OR_RETURN(const ObjectId grantor_id, editor.ResolveRole(*statement.grantor));
@@ -82,7 +83,8 @@ Result<ObjectId> ResolveNamedGrantor(SchemaEditor& editor, const PgQuery__GrantR
   if (catalog.HasPrivilegesOfRole(editor.GetRoleId(), grantor_id)) {
     if (catalog.FindAdministrator(grantor_id, role_id, MembershipKind::kInherited) == grantor_id)
       return grantor_id;
-    if (catalog.IsSuperuser(grantor_id) && catalog.IsSuperuser(editor.GetRoleId()))
+    if ((statement.is_grant || catalog.IsSuperuser(grantor_id)) &&
+        catalog.IsSuperuser(editor.GetRoleId()))
       return kBootstrapRoleId;
     if (!statement.is_grant && grantor_id != kBootstrapRoleId) return grantor_id;
   }

@@ -66,8 +66,9 @@ Status SetPassword(Role& role, const PgQuery__DefElem& option) {
     return {StatusCode::kSyntaxError, "PASSWORD requires a string literal, not a parameter"};
   }
   const std::string password(option.arg != nullptr ? GetStringValue(*option.arg) : "");
-  if (password.empty() || ParseScramVerifier(password)) {
-    role.password_verifier = password;
+  // A dump of a release before 0.5.0 has two verifiers for a generated password.
+  if (password.empty() || ParseScramVerifier(GetStandardVerifier(password))) {
+    role.password_verifier = GetStandardVerifier(password);
   } else if (password.starts_with("md5") && password.size() == 35) {
     return MakeUnsupportedError("an MD5 password hash");
   } else {

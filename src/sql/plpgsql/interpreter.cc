@@ -76,7 +76,7 @@ Status Interpreter::ExecuteWithHandlers(const Block& block) {
   if (host_.HasUntrustedRoles() && IsUntrustedNameError(error)) return error;
   for (const ExceptionHandler& handler : block.handlers) {
     if (!CanHandle(handler, error.GetCode())) continue;
-    if (error.GetCode() == StatusCode::kQueryCanceled) host_.ClearExpiredTimeout();
+    host_.RecordCaughtError(error);
     flow_ = Flow::kNext;
     RETURN_IF_ERROR(
         frame_.Assign(block.sqlstate_variable, MakeTypedText(FormatSqlState(error.GetCode()))));

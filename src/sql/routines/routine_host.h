@@ -126,8 +126,9 @@ class RoutineHost : public RoutineCaller {
   virtual void RecordFailedCall() = 0;
   // True for an error that ends the session, which no exception handler may catch.
   virtual bool IsFatal(const Status& error) = 0;
-  // Call when a handler catches 57014. As in PostgreSQL, statement_timeout is not raised again.
-  virtual void ClearExpiredTimeout() = 0;
+  // Call when a handler catches `error`. A missing privilege is audited. As in PostgreSQL,
+  // statement_timeout is not raised again.
+  virtual void RecordCaughtError(const Status& error) = 0;
   // Ends the transaction and starts another. Requires that no execution is open.
   virtual Status RestartTransaction(bool should_commit, bool is_chained) = 0;
   // Runs `action` with the SET clauses of `routine` and, for SECURITY DEFINER, as its owner.

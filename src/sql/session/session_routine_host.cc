@@ -149,9 +149,7 @@ Result<bool> SessionRoutineHost::LockAndAuthorize(const CompiledStatement& plan,
   if (shares_client_snapshot_.value_or(false))
     RETURN_IF_ERROR(context_.GetBlock().CheckSuspendedWrites(plan));
   Result<bool> is_current = LockPlanTables(context_, plan, is_authorized);
-  if (!is_current.IsOk()) {
-    context_.GetAudit().RecordDenial(is_current.GetStatus());  // The routine can catch the error.
-  } else if (*is_current) {
+  if (is_current.IsOk() && *is_current) {
     context_.GetAudit().RecordAccess(plan.tables);
     context_.GetCurrentStatement()->SetUsedTables(plan.tables);
   }
@@ -185,10 +183,7 @@ Status SessionRoutineHost::RunUtility(const std::shared_ptr<const ParseTree>& tr
   portal->statement = std::make_shared<PreparedStatement>();
   portal->statement->Reset(std::make_shared<const ParsedStatement>(tree, node));
   return portal->Run([&]() -> Status {
-    if (Status status = runner_.Start(*portal); !status.IsOk()) {
-      context_.GetAudit().RecordDenial(status);  // The routine can catch the error.
-      return status;
-    }
+    RETURN_IF_ERROR(runner_.Start(*portal));
     PortalRows rows(*portal);
     return consume(rows);
   });
@@ -219,6 +214,11 @@ Status SessionRoutineHost::RunSubtransaction(Action action) {
   }
   RETURN_IF_ERROR(block.ReleaseSavepoint(""));
   return status;
+}
+
+void SessionRoutineHost::RecordCaughtError(const Status& error) {
+  if (error.GetCode() == StatusCode::kQueryCanceled) context_.ClearExpiredTimeout();
+  context_.GetAudit().RecordDenial(error);
 }
 
 bool SessionRoutineHost::IsFatal(const Status& error) { return IsFatalError(error); }

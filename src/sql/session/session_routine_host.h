@@ -37,7 +37,7 @@ class SessionRoutineHost final : public RoutineHost {
   Status RunSubtransaction(Action action) override;
   void RecordFailedCall() override { context_.GetBlock().RecordFailedCall(); }
   bool IsFatal(const Status& error) override;
-  void ClearExpiredTimeout() override { context_.ClearExpiredTimeout(); }
+  void RecordCaughtError(const Status& error) override;
   void RecordCompositeTypeUse() override;
   bool HasUsedCompositeType() const override;
   Status RestartTransaction(bool should_commit, bool is_chained) override;

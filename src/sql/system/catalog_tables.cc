@@ -1,3 +1,4 @@
+#include "base/scram.h"
 #include "sql/catalog/available_extensions.h"
 #include "sql/deparser/definitions.h"
 #include "sql/names/name_resolver.h"
@@ -92,7 +93,8 @@ void ProduceAuthorizations(RowWriter& writer) {
   for (const auto& [id, role] : writer.GetCatalog().GetRoles()) {
     writer.AddRow({id, role->name, role->is_superuser, role->can_create_roles, role->can_login,
                    id == kBootstrapRoleId || role->can_replicate, role->connection_limit,
-                   MakeNullIfEmpty(role->password_verifier), GetPasswordExpiry(*role)});
+                   MakeNullIfEmpty(GetStandardVerifier(role->password_verifier)),
+                   GetPasswordExpiry(*role)});
   }
 }
 
@@ -103,7 +105,8 @@ void ProduceUsers(RowWriter& writer) {
     if (!role->can_login) continue;
     writer.AddRow({role->name, id, role->is_superuser,
                    id == kBootstrapRoleId || role->can_replicate,
-                   kShowsPasswords ? MakeNullIfEmpty(role->password_verifier) : "********",
+                   kShowsPasswords ? MakeNullIfEmpty(GetStandardVerifier(role->password_verifier))
+                                   : "********",
                    GetPasswordExpiry(*role), MakeSettingList(writer, role->settings)});
   }
 }
@@ -119,9 +122,12 @@ void ProduceRoleSettings(RowWriter& writer) {
 
 void ProduceRoleMembers(RowWriter& writer) {
   for (const auto& [id, role] : writer.GetCatalog().GetRoles()) {
-    for (const RoleMembership& membership : role->ListMemberships())
-      writer.AddRow({membership.role_id, id, membership.grantor_id, membership.has_admin_option,
-                     membership.is_inherited, membership.is_inherited});
+    for (const RoleMembership& membership : role->ListMemberships()) {
+      // In version 15 each row is inherited, so pg_dumpall would grant a creator those privileges.
+      if (membership.is_inherited)
+        writer.AddRow({membership.role_id, id, membership.grantor_id, membership.has_admin_option,
+                       true, true});
+    }
   }
 }
 
