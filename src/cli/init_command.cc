@@ -86,8 +86,6 @@ Status InitializeNode(const InitOptions& options) {
   if (options.is_non_voter) settings["is_voter"] = "false";
   ASSIGN_OR_RETURN(const auto credentials, LoadGroupCredentials(options.credentials_path));
   RETURN_IF_ERROR(CreateNodeDirectory(options.data_directory, settings, credentials, std::nullopt));
-  RETURN_IF_ERROR(ReplaceFileAtomically(
-      GetPosixFileSystem(), JoinPath(options.data_directory, kPendingSettingsFileName), ""));
   // If no member answers now, the server waits for one.
   const Status status = InheritGroupSettings(options.data_directory);
   if (status.GetCode() != StatusCode::kConnectionFailure) RETURN_IF_ERROR(status);

@@ -26,7 +26,7 @@ constexpr std::string_view kAuditedMethods[] = {
     kFinalizeUpgradeMethod.name, kRegisterBackupMethod.name,     kRestorePointMethod.name,
     kSyncPointMethod.name,       kLogComparisonPointMethod.name, kReloadMethod.name,
     kResetPasswordMethod.name,   kRotateKeyMethod.name,          kGetGroupSettingsMethod.name,
-    kExportCheckpointMethod};
+    kExportCheckpointMethod, kSetZonesMethod.name};
 
 // A stream polls the log, so its reads have one record per interval.
 bool IsLogReadRecordDue(const std::string& reader_name) {
@@ -41,10 +41,16 @@ bool IsLogReadRecordDue(const std::string& reader_name) {
   return true;
 }
 
+bool IsArchiveQuery(std::string_view request) {
+  const auto registration = DecodeAdminMessage<backup::ArchiveRegistration>(request);
+  return registration.IsOk() && registration->IsQuery();
+}
+
 bool ShouldAuditCall(const IncomingCall& call) {
   if (call.method == kSnapshotMethod) return IsSnapshotOpenRequest(call.request);
   if (call.method == backup::kReadEntriesMethod)
     return call.reader != nullptr && IsLogReadRecordDue(call.reader->common_name);
+  if (call.method == kRegisterArchiveMethod.name) return !IsArchiveQuery(call.request);
   return std::ranges::count(kAuditedMethods, call.method) > 0;
 }
 
@@ -58,10 +64,7 @@ Status AuthorizeReader(const NodeConfig& config, const CertificateSummary& reade
   };
   if (std::ranges::count(revoked_names, reader.common_name) > 0) return refuse("are revoked");
   if (GetSystemWallTime() > reader.expiry) return refuse("have expired");
-  if (method == kRegisterArchiveMethod.name) {
-    const auto registration = DecodeAdminMessage<backup::ArchiveRegistration>(request);
-    if (registration.IsOk() && registration->IsQuery()) return MakeOkStatus();
-  }
+  if (method == kRegisterArchiveMethod.name && IsArchiveQuery(request)) return MakeOkStatus();
   if (method == kRegisterBackupMethod.name) {
     const auto backup = DecodeAdminMessage<BackupRequest>(request);
     if (backup.IsOk() && backup->replaces_repository)

@@ -87,14 +87,15 @@ Status ClaimEmptyDirectory(const std::string& path) {
   RETURN_IF_ERROR(CreateMissingDirectories(path));
   ASSIGN_OR_RETURN(const auto names, GetPosixFileSystem().ListDirectory(path));
   for (const std::string& name : names) {
-    // A mount point has the first; an interrupted WriteNodeFiles leaves the others.
+    // A mount point has the first; an interrupted CreateNodeDirectory leaves the others.
     if (name == "lost+found" || name == fmt::format("{}.tmp", kConfigFileName) ||
-        name.starts_with(kCredentialsFileName) || name.starts_with(kOriginFileName)) {
+        name.starts_with(kCredentialsFileName) || name.starts_with(kOriginFileName) || name.starts_with(kPendingSettingsFileName)) {
       continue;
     }
     return MakeError(StatusCode::kDuplicateFile, "\"{}\" is not empty: it holds \"{}\"", path,
                      name);
   }
+  RETURN_IF_ERROR(GetPosixFileSystem().Remove(JoinPath(path, kPendingSettingsFileName)));
   return CreatePrivateDirectory(path);
 }
 
@@ -110,7 +111,8 @@ Status CreateNodeDirectory(const std::string& path, const SettingTexts& settings
     return MakeError(StatusCode::kDuplicateFile, "\"{}\" already holds a node", path);
   }
   RETURN_IF_ERROR(ClaimEmptyDirectory(path));
-  if (bootstrap) RETURN_IF_ERROR(FoundGroup(directory, config, *bootstrap));
+  RETURN_IF_ERROR(bootstrap ? FoundGroup(directory, config, *bootstrap)
+                            : ReplaceFileAtomically(GetPosixFileSystem(), JoinPath(path, kPendingSettingsFileName), ""));
   return WriteNodeFiles(path, settings, credentials);
 }
 

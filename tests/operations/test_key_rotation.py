@@ -1,7 +1,10 @@
 """`credentials rotate-key` and `fleet rotate-key`."""
 
 import random
+import re
 import shutil
+import socket
+import struct
 import subprocess
 import time
 
@@ -11,6 +14,7 @@ from operations.test_fleet_restore import GROUP_NAMES, Fleet
 from support.benchmark_process import BenchmarkProcess
 from support.commands import run_tallydb
 from support.paths import TALLYDB_EXECUTABLE
+from support.protocol_client import encode_message
 from support.replica_group import HOST
 from support.waiting import wait_until
 
@@ -143,6 +147,27 @@ def test_absent_node_gets_the_key_from_a_copy(group, old_key_path):
     group.start()
     group.wait_for_replicas()
     check_rotation_is_complete(group, old_key_path)
+
+
+def get_scram_salt(node, user_name):
+    body = struct.pack("!i", 3 << 16) + f"user\0{user_name}\0database\0tallydb\0\0".encode()
+    client_first = b"n,,n=,r=nonce"
+    with socket.create_connection((HOST, node.sql_port)) as client, client.makefile("rb") as reader:
+        client.sendall(struct.pack("!i", len(body) + 4) + body)
+        reader.read(struct.unpack("!ci", reader.read(5))[1] - 4)
+        client.sendall(encode_message(b"p", "SCRAM-SHA-256", struct.pack("!i", len(client_first)), client_first))
+        server_first = reader.read(struct.unpack("!ci", reader.read(5))[1] - 4)
+    return re.search(rb",s=([^,]+),", server_first)[1]
+
+
+def test_rotation_keeps_the_salt_of_an_unknown_role(start_group):
+    group = start_group(1)
+    expected_salt = get_scram_salt(group.nodes[0], "unknown")
+    for _ in range(2):
+        rotate_key(group)
+        group.stop()
+        group.start()
+        assert get_scram_salt(group.nodes[0], "unknown") == expected_salt
 
 
 def test_key_of_an_earlier_rotation_is_refused(group):

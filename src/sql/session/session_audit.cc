@@ -106,12 +106,19 @@ std::string SessionAudit::DescribeClientStatement() const {
   return statement != nullptr ? statement->GetShortNormalizedText() : "";
 }
 
-void SessionAudit::WriteSuperuserStatement(const ParsedStatement& statement) {
+bool SessionAudit::IsAuditedSuperuser() const {
   const Catalog& catalog = context_.GetCatalog();
-  if (access_options_->includes_superusers && (catalog.IsSuperuser(context_.GetSessionRoleId()) ||
-                                               catalog.IsSuperuser(context_.GetRoleId()))) {
+  return access_options_ && access_options_->includes_superusers &&
+         (catalog.IsSuperuser(context_.GetSessionRoleId()) || catalog.IsSuperuser(context_.GetRoleId()));
+}
+
+void SessionAudit::WriteSuperuserStatement(const ParsedStatement& statement) {
+  if (IsAuditedSuperuser())
     WriteRecord("superuser", {{"statement", statement.GetNormalizedText()}}, AuditLevel::kAll);
-  }
+}
+
+void SessionAudit::RecordReplicationCommand(std::string_view text) {
+  if (IsAuditedSuperuser()) WriteRecord("superuser", {{"statement", std::string(text)}}, AuditLevel::kAll);
 }
 
 void SessionAudit::WriteTableAccess(std::span<const TableUse> tables) {

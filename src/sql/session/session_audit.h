@@ -40,6 +40,7 @@ class SessionAudit {
     if (access_options_) [[unlikely]]
       WriteSuperuserStatement(statement);
   }
+  void RecordReplicationCommand(std::string_view text);
   // Call when a plan is authorized, before it reads or writes `tables`.
   void RecordAccess(std::span<const TableUse> tables) {
     if (access_options_) [[unlikely]]
@@ -50,6 +51,7 @@ class SessionAudit {
   void RecordDenial(const Status& error);
 
  private:
+  bool IsAuditedSuperuser() const;
   void WriteSuperuserStatement(const ParsedStatement& statement);
   void WriteTableAccess(std::span<const TableUse> tables);
   // Returns the client's current statement without its constants.

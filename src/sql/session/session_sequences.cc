@@ -51,8 +51,16 @@ Result<SessionServices::SequenceState> SessionSequences::ReadSequence(Oid sequen
   }
 }
 
+Status SessionSequences::CheckWritable(Oid sequence_id, std::string_view function_name) const {
+  Status status = context_.GetBlock().CheckWritable(function_name);
+  if (status.IsOk() || !context_.GetTransactionConnection().IsOnPrimary()) return status;
+  const Catalog& catalog = context_.GetCatalog();
+  const Sequence* sequence = catalog.FindRelation(sequence_id).sequence;
+  return sequence != nullptr && catalog.IsTemporarySchema(sequence->schema_id) ? MakeOkStatus() : status;
+}
+
 Result<int64_t> SessionSequences::AdvanceSequence(Oid sequence_id, PrivilegeSet privileges) {
-  RETURN_IF_ERROR(context_.GetBlock().CheckWritable("nextval()"));
+  RETURN_IF_ERROR(CheckWritable(sequence_id, "nextval()"));
   ASSIGN_OR_RETURN(const Sequence* sequence, OpenSequence(sequence_id, privileges));
   ASSIGN_OR_RETURN(const int64_t value, context_.GetNode().sequence_allocator.AllocateValue(
                                             context_.GetTransactionConnection(), *sequence,
@@ -79,7 +87,7 @@ Result<int64_t> SessionSequences::GetCurrentValue(std::optional<Oid> sequence_id
 }
 
 Status SessionSequences::SetValue(Oid sequence_id, int64_t value, bool is_called) {
-  RETURN_IF_ERROR(context_.GetBlock().CheckWritable("setval()"));
+  RETURN_IF_ERROR(CheckWritable(sequence_id, "setval()"));
   ASSIGN_OR_RETURN(const Sequence* sequence, OpenSequence(sequence_id, kPrivilegeUpdate));
   if (value < sequence->minimum_value || value > sequence->maximum_value) {
     return MakeError(StatusCode::kNumericValueOutOfRange,

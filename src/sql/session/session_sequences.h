@@ -30,6 +30,8 @@ class SessionSequences {
   }
 
  private:
+  // A read-only transaction can change a temporary sequence.
+  Status CheckWritable(Oid sequence_id, std::string_view function_name) const;
   // Locks the sequence against DDL. The role needs one of `privileges`, if there are any.
   Result<const Sequence*> OpenSequence(Oid sequence_id, PrivilegeSet privileges,
                                        TableLockMode mode = TableLockMode::kRowExclusive);
