@@ -10,11 +10,11 @@ A model that read the manual and the journal.
 
 ## Cause
 
-Not investigated.
+The access mode was tested before the sequence was known.
 
 ## Fix
 
-None; the bug is open.
+`nextval` and `setval` accept a temporary sequence on the primary.
 
 ## Failed attempts
 
@@ -26,4 +26,4 @@ None.
 
 ## Tests
 
-`recorded/read_only_transaction_refuses_temporary_sequence`, marked `open`.
+`transactions/read_only_transaction_refuses_temporary_sequence`.

@@ -22,7 +22,11 @@ and so does the reply to its commit. The wait ends at a cancellation or step-dow
 The file is truncated when stderr has every record, and rewritten when 1 MiB of it is obsolete. A restart can therefore repeat records.
 
 An error of the file is logged, and the statement proceeds: `DROP TABLE` must work on a full volume. The file is not synced, because the records that stderr has accepted are not either.
-Beyond 8 MB of unread records, the queue still drops and counts them. Any finite queue must drop a record or stop its statement.
+
+Beyond 8 MB, the queue first dropped records: a pause of the reader lost 699 of 1,000 large ones. They now wait in a second file of up to 1 GiB, which is passed to stderr in chunks of 1 MiB.
+One file for both jobs was rejected, because the spool is rewritten whole after each MiB. Letting statements wait was rejected as above.
+
+What remains cannot be fixed without stopping statements: any finite queue must drop a record or stop its statement, and a crash while both stderr and the data volume refuse writes leaves no medium for it. Each drop is counted.
 
 ## Cost
 

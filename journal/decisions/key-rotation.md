@@ -26,5 +26,5 @@ That closes every link of the group once; three rotations under `mix` with 16 co
 ## Limits
 
 - The new key travels over a connection that the old key has authenticated. An eavesdropper with the old key learns nothing, but one who can intercept the connection does.
-- The SCRAM salt of an unknown role is derived from the file at a node's start. After a rotation it changes at each node's next restart, unlike a real role's salt.
+  No protocol can prevent that: the old key is a member's only secret, so a run with the member and a run with an interceptor that holds the key have the same messages. The manual says to exclude that machine first.
 - The simulator has no TLS, so only `test_key_rotation.py` covers this.

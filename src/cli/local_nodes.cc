@@ -218,7 +218,8 @@ Result<bool> IsNodeRunning(const NodeSpec& node) {
 
 // Such a node answers only after a member has sent it the settings.
 bool IsWaitingForGroupSettings(const NodeSpec& node) {
-  const Result<bool> is_pending = GetPosixFileSystem().HasPath(JoinPath(node.data_directory, kPendingSettingsFileName));
+  const Result<bool> is_pending =
+      GetPosixFileSystem().HasPath(JoinPath(node.data_directory, kPendingSettingsFileName));
   const Result<bool> is_running = IsNodeRunning(node);
   return is_pending.IsOk() && *is_pending && is_running.IsOk() && *is_running;
 }
@@ -401,7 +402,8 @@ Status WaitForProcesses(const GroupSpec& group, const std::vector<StartedNode>& 
   return PollGroup(group, started_nodes, timeout, "the nodes", [&](const Reports& reports) {
     const bool has_answer = std::ranges::any_of(reports, &Result<NodeReport>::IsOk);
     return std::ranges::all_of(started_nodes, [&](const StartedNode& node) {
-      return reports[node.spec - group.nodes.data()].IsOk() || (!has_answer && IsWaitingForGroupSettings(*node.spec));
+      return reports[node.spec - group.nodes.data()].IsOk() ||
+             (!has_answer && IsWaitingForGroupSettings(*node.spec));
     });
   });
 }

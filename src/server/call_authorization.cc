@@ -22,11 +22,13 @@ constexpr std::string_view kReaderMethods[] = {
     backup::kReadEntriesMethod,     kSnapshotMethod};
 
 constexpr std::string_view kAuditedMethods[] = {
-    kPromoteMethod.name,         kSetMemberMethod.name,          kRemoveMemberMethod.name,
-    kFinalizeUpgradeMethod.name, kRegisterBackupMethod.name,     kRestorePointMethod.name,
-    kSyncPointMethod.name,       kLogComparisonPointMethod.name, kReloadMethod.name,
-    kResetPasswordMethod.name,   kRotateKeyMethod.name,          kGetGroupSettingsMethod.name,
-    kExportCheckpointMethod, kSetZonesMethod.name};
+    kPromoteMethod.name,        kSetMemberMethod.name,
+    kRemoveMemberMethod.name,   kFinalizeUpgradeMethod.name,
+    kRegisterBackupMethod.name, kRestorePointMethod.name,
+    kSyncPointMethod.name,      kLogComparisonPointMethod.name,
+    kReloadMethod.name,         kResetPasswordMethod.name,
+    kRotateKeyMethod.name,      kGetGroupSettingsMethod.name,
+    kExportCheckpointMethod,    kSetZonesMethod.name};
 
 // A stream polls the log, so its reads have one record per interval.
 bool IsLogReadRecordDue(const std::string& reader_name) {

@@ -89,7 +89,8 @@ Status ClaimEmptyDirectory(const std::string& path) {
   for (const std::string& name : names) {
     // A mount point has the first; an interrupted CreateNodeDirectory leaves the others.
     if (name == "lost+found" || name == fmt::format("{}.tmp", kConfigFileName) ||
-        name.starts_with(kCredentialsFileName) || name.starts_with(kOriginFileName) || name.starts_with(kPendingSettingsFileName)) {
+        name.starts_with(kCredentialsFileName) || name.starts_with(kOriginFileName) ||
+        name.starts_with(kPendingSettingsFileName)) {
       continue;
     }
     return MakeError(StatusCode::kDuplicateFile, "\"{}\" is not empty: it holds \"{}\"", path,
@@ -112,7 +113,8 @@ Status CreateNodeDirectory(const std::string& path, const SettingTexts& settings
   }
   RETURN_IF_ERROR(ClaimEmptyDirectory(path));
   RETURN_IF_ERROR(bootstrap ? FoundGroup(directory, config, *bootstrap)
-                            : ReplaceFileAtomically(GetPosixFileSystem(), JoinPath(path, kPendingSettingsFileName), ""));
+                            : ReplaceFileAtomically(GetPosixFileSystem(),
+                                                    JoinPath(path, kPendingSettingsFileName), ""));
   return WriteNodeFiles(path, settings, credentials);
 }
 

@@ -49,8 +49,8 @@ Status CreatePrivateDirectory(const std::string& path);
 Status ClaimEmptyDirectory(const std::string& path);
 
 // Writes the configuration and the credentials into a new or empty directory. With `bootstrap` the
-// node is a member of a new group; without, it copies the group's settings and joins at its first start. Refuses a
-// directory that has a configuration or data.
+// node is a member of a new group; without, it copies the group's settings and joins at its first
+// start. Refuses a directory that has a configuration or data.
 Status CreateNodeDirectory(const std::string& path, const SettingTexts& settings,
                            const GroupCredentials& credentials,
                            const std::optional<GroupBootstrap>& bootstrap);

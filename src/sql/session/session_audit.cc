@@ -109,7 +109,8 @@ std::string SessionAudit::DescribeClientStatement() const {
 bool SessionAudit::IsAuditedSuperuser() const {
   const Catalog& catalog = context_.GetCatalog();
   return access_options_ && access_options_->includes_superusers &&
-         (catalog.IsSuperuser(context_.GetSessionRoleId()) || catalog.IsSuperuser(context_.GetRoleId()));
+         (catalog.IsSuperuser(context_.GetSessionRoleId()) ||
+          catalog.IsSuperuser(context_.GetRoleId()));
 }
 
 void SessionAudit::WriteSuperuserStatement(const ParsedStatement& statement) {
@@ -118,7 +119,8 @@ void SessionAudit::WriteSuperuserStatement(const ParsedStatement& statement) {
 }
 
 void SessionAudit::RecordReplicationCommand(std::string_view text) {
-  if (IsAuditedSuperuser()) WriteRecord("superuser", {{"statement", std::string(text)}}, AuditLevel::kAll);
+  if (IsAuditedSuperuser())
+    WriteRecord("superuser", {{"statement", std::string(text)}}, AuditLevel::kAll);
 }
 
 void SessionAudit::WriteTableAccess(std::span<const TableUse> tables) {

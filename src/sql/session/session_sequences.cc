@@ -56,7 +56,8 @@ Status SessionSequences::CheckWritable(Oid sequence_id, std::string_view functio
   if (status.IsOk() || !context_.GetTransactionConnection().IsOnPrimary()) return status;
   const Catalog& catalog = context_.GetCatalog();
   const Sequence* sequence = catalog.FindRelation(sequence_id).sequence;
-  return sequence != nullptr && catalog.IsTemporarySchema(sequence->schema_id) ? MakeOkStatus() : status;
+  return sequence != nullptr && catalog.IsTemporarySchema(sequence->schema_id) ? MakeOkStatus()
+                                                                               : status;
 }
 
 Result<int64_t> SessionSequences::AdvanceSequence(Oid sequence_id, PrivilegeSet privileges) {

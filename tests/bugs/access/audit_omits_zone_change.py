@@ -1,4 +1,3 @@
-# flags: open
 """`member set-zones --accept-reduced-tolerance` changes the membership, and no node writes an audit record.
 
 Promise O81 (the audit log records the arrival of a command that changes the group).

@@ -1,4 +1,3 @@
-# flags: open
 """`credentials rotate-key --data-dir` on a replaced node exits with 0 and prints "The new key is in DIR/group.pem", which keeps the old key.
 
 The command rotates the key of the members, and deletes group.pem.new. The operator then replaces "every other copy of that file" with it,

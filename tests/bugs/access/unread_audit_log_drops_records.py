@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """The audit log drops records while nothing reads the node's stderr.
 
 Cause: no statement waits for that reader, and the queue has a limit. --control reads stderr.

@@ -1,6 +1,4 @@
--- flags: open
 CREATE TEMPORARY SEQUENCE numbers;
 BEGIN READ ONLY;
 SELECT nextval('numbers');
 -- expected: SELECT 1 [('1',)]
--- actual: ERROR 25006
