@@ -142,7 +142,7 @@ class ServerNode final : public Node {
         LoadClientAccessFiles(config_, data_directory_, listens_on_loopback_, options.wire));
     ASSIGN_OR_RETURN(GroupCredentials credentials,
                      LoadGroupCredentials(JoinPath(data_directory_, kCredentialsFileName)));
-    options.wire.mock_salt_secret = credentials.pem_text;
+    options.wire.mock_salt_secret = GetMockSaltSecret(credentials);
     RETURN_IF_ERROR(OpenCommitNode(options, std::move(credentials), peer_listen_address));
     options.transaction.role_change_callback = [this](NodeRole role) {
       const std::lock_guard lock(wire_server_mutex_);
