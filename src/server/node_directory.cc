@@ -112,9 +112,12 @@ Status CreateNodeDirectory(const std::string& path, const SettingTexts& settings
     return MakeError(StatusCode::kDuplicateFile, "\"{}\" already holds a node", path);
   }
   RETURN_IF_ERROR(ClaimEmptyDirectory(path));
-  RETURN_IF_ERROR(bootstrap ? FoundGroup(directory, config, *bootstrap)
-                            : ReplaceFileAtomically(GetPosixFileSystem(),
-                                                    JoinPath(path, kPendingSettingsFileName), ""));
+  if (bootstrap) RETURN_IF_ERROR(FoundGroup(directory, config, *bootstrap));
+  // A node that waits for a founder's handshake can also find that the group exists.
+  if (!bootstrap || (bootstrap->membership.members.empty() && !bootstrap->is_bootstrap_node)) {
+    RETURN_IF_ERROR(
+        ReplaceFileAtomically(GetPosixFileSystem(), JoinPath(path, kPendingSettingsFileName), ""));
+  }
   return WriteNodeFiles(path, settings, credentials);
 }
 

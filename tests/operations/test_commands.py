@@ -308,8 +308,8 @@ def test_fleet_starts_machine_by_machine(work_directory, base_port):
         run_fleet("stop", f"--machine={machine}")
     erase_machine("a")
     run_fleet("start", "--create", "--machine=a")
-    nodes = [node for group in get_groups() for node in group["nodes"] if "node_id" in node]
-    assert [(node["last_log_index"], node["node_id"] in old_ids) for node in nodes] == [(0, False)] * 2
+    assert not any("node_id" in node for group in get_groups() for node in group["nodes"])
+    assert len(list((work_directory / "data").glob("*@a/group-settings-pending"))) == 2
     for data_directory in (work_directory / "data").glob("*@[bc]"):
         run_tallydb("member", "confirm", "--data-dir", data_directory)
     for machine in "bc":
@@ -317,6 +317,7 @@ def test_fleet_starts_machine_by_machine(work_directory, base_port):
     wait_until(lambda: has_serving_count(3), "the erased machine serves")
 
     wait_until(lambda: run_fleet("status").count("3/3") == 2, "the erased identities are replaced")
+    assert (len(list_member_ids() & old_ids), len(list_member_ids() - old_ids)) == (4, 2)
     password = (work_directory / "secrets/wallets.password").read_text().strip()
     options = {"host": "127.0.0.3", "user": "tallydb", "password": password}
     psycopg.connect(port=base_port, **options).close()
