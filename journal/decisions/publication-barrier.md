@@ -28,6 +28,7 @@ neither snapshot nor stream. Computing changes from its sorted final images was 
 
 - "A writer can decide once for each statement." A statement that has not locked its partition yet is not awaited, so the test follows each lock.
 - "Only tables without any publication need the wait." A transaction that has dropped a table from its one publication writes it unlisted.
+- "DDL that makes a table a member locks it." `SET SCHEMA` of a partitioned table did not lock the partitions. It now takes `SHARE` on them.
 - "A prepare is complete for every table that is published when it is made." Not if its own DDL published that table after a write.
 
 `test_concurrent_publications.py` changes members, actions and identities beside open and prepared writers, and compares each stream with a later snapshot.

@@ -36,6 +36,27 @@ def test_slot_includes_uncommitted_table(start_group, is_prepared):
         creation.result().assert_table_is_equal(connection, "t")
 
 
+def test_move_into_published_schema_waits_for_writer_of_partition(start_group):
+    group = start_group(1)
+    with concurrent.futures.ThreadPoolExecutor() as executor, group.connect() as writer, \
+            group.connect() as connection:
+        connection.execute("""CREATE SCHEMA books; CREATE PUBLICATION capture FOR TABLES IN SCHEMA books;
+            CREATE TABLE t (id int PRIMARY KEY) PARTITION BY RANGE (id);
+            CREATE TABLE p PARTITION OF t DEFAULT""")
+
+        def move_table_and_create_slot():
+            connection.execute("ALTER TABLE t SET SCHEMA books")
+            return Consumer(group, table_names=["p"])
+
+        writer.execute("BEGIN; INSERT INTO p VALUES (1)")
+        creation = executor.submit(move_table_and_create_slot)
+        wait_until(lambda: creation.done() or writer.execute("TABLE tallydb_lock_waits").rowcount,
+                   "the move waits or ends")
+        writer.execute("INSERT INTO p VALUES (2); COMMIT")
+        creation.result().read_changes()
+        creation.result().assert_table_is_equal(connection, "p")
+
+
 def test_prepare_before_publication_stops_stream(start_group):
     group = start_group(1)
     with group.connect() as connection:

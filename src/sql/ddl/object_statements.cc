@@ -236,6 +236,9 @@ Status SetObjectSchema(SchemaEditor& editor, const PgQuery__AlterObjectSchemaStm
   if (const Table* table = std::get_if<Table>(object)) {
     for (const Index* index : table->ListIndexes())
       RETURN_IF_ERROR(editor.ReserveName(schema_id, index->name));
+    // A publication of the new schema includes the partitions, whose writers need not lock `table`.
+    for (const Table* partition : editor.GetCatalog().GetPartitions(table->id).ListAll())
+      RETURN_IF_ERROR(editor.LockObject(partition->id, TableLockMode::kShare));
   }
   RETURN_IF_ERROR(MoveObject(editor, address.id, schema_id, GetObjectName(*object)));
   ASSIGN_OR_RETURN(const auto owned_sequences, LockOwnedSequences(editor, address.id));
