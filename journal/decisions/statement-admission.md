@@ -27,6 +27,9 @@ The price is that a long pile-up grows by ten statements a second on each loop, 
 Each queued statement has a fiber of its own. When the queue drains, all of them would touch their stacks and return to the pool, so above the governor's target
 such a fiber releases its unused pages.
 
+A statement that has waited for a lock for a second releases them too. Most of its resident stack is what the parser or an earlier statement has used. This alone took 4,000 waiters
+(`resources/idle_fiber_stacks_exhaust_memory`) from 231 MB to 135 MB. Release 0.4.0 reached 230 MB on the same loaded machine, above its bound of 224 MB.
+
 ## Results
 
 One run each, on a machine that other work had loaded.

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/memory_governor.h"
+#include "base/stack_usage.h"
 #include "base/wait_event.h"
 #include "transaction/escrow/statement_reservations.h"
 #include "transaction/locks/deadlock_detector.h"
@@ -179,12 +180,16 @@ Status ConnectionLocks::WaitForLock(StatementWaiter& waiter, LockWait wait,
   MonotonicTime search_time =
       primary_.rows.HasWaiters(*owner_) ? start_time : start_time + kFirstDeadlockSearchDelay;
   bool is_wait_admitted = false;
+  bool is_stack_released = false;
   for (MonotonicTime now = start_time;;) {
     RETURN_IF_ERROR(waiter.WaitUntil([&] { return has_lock = is_granted(); },
                                      std::min({timeout_time, search_time, now + poll_interval})));
     if (has_lock) return {};
     if (!std::exchange(is_wait_admitted, true)) RETURN_IF_ERROR(waiter.AdmitLockWait());
     now = node_.clock.GetMonotonicTime();
+    // The wait can last for hours, and the parser or an earlier statement has used a deeper stack.
+    if (now - start_time >= kDeadlockSearchInterval && !std::exchange(is_stack_released, true))
+      ReleaseUnusedStackPages();
     if (connection_->TakeDeadlockSearchRequest() || now >= search_time) {
       search_time = now + kDeadlockSearchInterval;
       if (Status status = DetectDeadlock(primary_, node_.connections, *connection_);
