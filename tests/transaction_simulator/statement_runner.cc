@@ -21,9 +21,9 @@ Result<ReserveOutcome> ReserveIncrement(StatementScope& statement, Operation& op
   AddIncrement(request, /*column_index=*/0, operation.delta, {0, kMaximumBalance},
                {.minimum = operation.minimum_balance});
   auto& columns = request.reservation.columns;
-  if (operation.tested_flag) columns.push_back({1, kColumnRead});
+  if (operation.tested_flag) columns.push_back({StoredPosition{1}, kColumnRead});
   if (operation.assigned_flag) {
-    columns.push_back({.column_index = 1,
+    columns.push_back({.position = StoredPosition{1},
                        .uses = kColumnAssigned,
                        .assigned_value = fmt::format(" {}", *operation.assigned_flag)});
   }
