@@ -270,7 +270,7 @@ def test_replica_snapshot_does_not_take_the_grants_of_a_renumbered_column(start_
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
 def test_rows_of_an_earlier_release(tmp_path, release):
     with contextlib.closing(ReplicaGroup(tmp_path / "group", node_count=1)) as group:
         start_nodes(group, get_release_executable(release))
@@ -281,13 +281,13 @@ def test_rows_of_an_earlier_release(tmp_path, release):
         expected_ledger = read_ledger(group)
         group.stop()
         start_nodes(group, TALLYDB_EXECUTABLE)
-        # Release 0.3.0 would misread the rows, so these rewrite them until the finalization.
+        # Release 0.3.0 would misread the rows, so these rewrite them below format version 4.
         for statement in ["ALTER TABLE early ALTER id TYPE bigint",
                           "ALTER TABLE early DROP CONSTRAINT early_pkey"]:
             keyspaces = read_keyspaces(group)
             with group.connect() as connection:
                 connection.execute(statement)
-            assert read_keyspaces(group) != keyspaces
+            assert (read_keyspaces(group) == keyspaces) == (release == "0.4.0")
         finalize_upgrade(group)
         keyspaces = read_keyspaces(group)
         for number in range(len(STEPS)):

@@ -1,6 +1,6 @@
-"""A rolling upgrade from release 0.3.0 under load, with power cuts at each mix of releases (P1 to P6).
+"""A rolling upgrade from the releases 0.3.0 and 0.4.0 under load, with power cuts at each mix of releases (P1 to P6).
 
-The coordinators' first prepares and outcomes are written by 0.3.0, and are checked until the end.
+The coordinators' first prepares and outcomes are written by that release, and are checked until the end.
 """
 
 import contextlib
@@ -26,10 +26,11 @@ LARGE_SIZE_MB = 2
 
 
 class MixedGroup(FaultGroup):
-    """`start` runs the nodes in `upgraded_nodes` with this build, and the others with release 0.3.0."""
+    """`start` runs the nodes in `upgraded_nodes` with this build, and the others with `release`."""
 
-    def __init__(self, directory, **settings):
-        super().__init__(directory, executable=get_release_executable("0.3.0"), **settings)
+    def __init__(self, directory, release, **settings):
+        self.release_executable = get_release_executable(release)
+        super().__init__(directory, executable=self.release_executable, **settings)
         self.upgraded_nodes = set()
 
     def stop_node(self, node):
@@ -45,7 +46,7 @@ class MixedGroup(FaultGroup):
             wait_until(lambda: socket.create_connection((HOST, node.sql_port)), f"{node} listens",
                        ignored_errors=ConnectionRefusedError).close()
         if self.upgraded_nodes != set(self.nodes):
-            self.executable = get_release_executable("0.3.0")
+            self.executable = self.release_executable
         super().start(**options)
 
 
@@ -57,8 +58,10 @@ def get_formats(group):
 
 @pytest.mark.long
 @pytest.mark.parametrize("seed", [1, 2])
-def test_upgrade_with_power_cuts(tmp_path, start_scenario, seed):
-    with contextlib.closing(MixedGroup(tmp_path, log_segment_size_mb=1, log_retention_seconds=3600)) as group:
+@pytest.mark.parametrize("release, release_format", [("0.3.0", 3), ("0.4.0", 4)])
+def test_upgrade_with_power_cuts(tmp_path, start_scenario, release, release_format, seed):
+    settings = {"log_segment_size_mb": 1, "log_retention_seconds": 3600}
+    with contextlib.closing(MixedGroup(tmp_path, release, **settings)) as group:
         group.start()
         create_tables(group)
         scenario = start_scenario(group, seed, minimum_pause_seconds=0.02, connections=1000, threads=2,
@@ -93,9 +96,9 @@ def test_upgrade_with_power_cuts(tmp_path, start_scenario, seed):
             scenario.wait_for_clients(300)
             cut_power(group.nodes if len(group.upgraded_nodes) == 2 else [node])
             if len(group.upgraded_nodes) == 3:
-                change_release(node)  # Returns to 0.3.0 with the files and entries that this build wrote.
+                change_release(node)  # Returns to `release` with the files and entries that this build wrote.
                 change_release(node)
-        assert {group_format for group_format, _ in get_formats(group)} == {3}
+        assert {group_format for group_format, _ in get_formats(group)} == {release_format}
         with ThreadPoolExecutor() as executor:
             executor.submit(finalize_upgrade, group, check=False)
             time.sleep(generator.uniform(0, 0.2))

@@ -17,7 +17,8 @@ from support.waiting import wait_until
 pytestmark = pytest.mark.long
 
 
-@pytest.mark.parametrize("releases", ["0.1.0", "0.2.0", "0.3.0", "0.1.0 0.2.0", "0.1.0 0.3.0", "0.2.0 0.3.0"])
+@pytest.mark.parametrize("releases", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.1.0 0.2.0", "0.1.0 0.3.0",
+                                      "0.2.0 0.3.0", "0.1.0 0.4.0", "0.2.0 0.4.0", "0.3.0 0.4.0"])
 def test_killed_group_with_different_indexes_opens_whole(releases, repository):
     """The first of `releases` creates the group, and the last one runs it without a finalization."""
     def check_content(connection):
@@ -60,7 +61,8 @@ def test_killed_group_with_different_indexes_opens_whole(releases, repository):
         with restore_and_connect(group, repository, "--archive", repository) as restored:
             check_content(restored)
         start_nodes(group, TALLYDB_EXECUTABLE)
-        assert {report["group_format"] for report in group.get_status()["nodes"]} == {3}
+        expected_format = 4 if releases == "0.4.0" else 3
+        assert {report["group_format"] for report in group.get_status()["nodes"]} == {expected_format}
         assert json.loads(finalize_upgrade(group).stdout) == {"group_format": 5}
         group.promote_node(replicas[0])
         with group.connect() as connection:

@@ -1,4 +1,4 @@
-"""The rolling upgrade from release 0.3.0, and the definitions and locks of earlier releases."""
+"""The rolling upgrade from 0.3.0 and 0.4.0, and the definitions and locks of earlier releases."""
 
 import contextlib
 import json
@@ -29,6 +29,12 @@ def previous_executable():
     return get_release_executable("0.3.0")
 
 
+@pytest.fixture(scope="module", params=["0.3.0", "0.4.0"])
+def peer_executable(request):
+    """Each release whose nodes can share a group with those of this build."""
+    return get_release_executable(request.param)
+
+
 def finalize_with_release_2(group):
     """Requires that the group is stopped, and leaves it so."""
     executable = get_release_executable("0.2.0")
@@ -43,21 +49,21 @@ def check_prepared_row_is_locked(group):
         connection.execute("SET lock_timeout = 50; INSERT INTO events VALUES (1)")
 
 
-def test_rolling_upgrade_downgrade_and_finalization_lose_nothing(previous_executable, repository):
+def test_rolling_upgrade_downgrade_and_finalization_lose_nothing(peer_executable, repository):
     group = ReplicaGroup(repository.with_name("group"), log_archive_directory=repository)
     try:
-        start_nodes(group, previous_executable)
+        start_nodes(group, peer_executable)
         with group.connect() as connection:
             commit_event(connection, 0)
             connection.execute("CREATE TABLE documents (body text)")
             connection.execute("BEGIN; INSERT INTO events VALUES (1); PREPARE TRANSACTION 'small'")
             connection.execute(f"BEGIN; {LARGE_INSERT}; PREPARE TRANSACTION 'large'")
-        run_command(previous_executable, "backup", "--dir", group.directory, "--repository", repository)
+        run_command(peer_executable, "backup", "--dir", group.directory, "--repository", repository)
         group.kill()
         with restore_and_connect(group, repository, "--archive", repository) as restored:
             restored.execute("COMMIT PREPARED 'small'")
             assert list_events(restored) == [0, 1]
-        start_nodes(group, previous_executable)
+        start_nodes(group, peer_executable)
 
         with BenchmarkProcess(group, workload="mix", accounts=2000, connections=8, rate=300) as benchmark:
             benchmark.wait_for_commits()
@@ -71,7 +77,7 @@ def test_rolling_upgrade_downgrade_and_finalization_lose_nothing(previous_execut
 
             # A primary of each release is killed while the group has both.
             for node, executable in [(group.nodes[0], TALLYDB_EXECUTABLE),
-                                     (group.nodes[3], previous_executable)]:
+                                     (group.nodes[3], peer_executable)]:
                 group.promote_node(node)
                 check_prepared_row_is_locked(group)
                 benchmark.wait_for_commits()
@@ -79,7 +85,7 @@ def test_rolling_upgrade_downgrade_and_finalization_lose_nothing(previous_execut
                 benchmark.wait_for_commits()
                 start_nodes(group, executable)
 
-            restart_nodes(group, group.nodes[:3], previous_executable)
+            restart_nodes(group, group.nodes[:3], peer_executable)
             benchmark.wait_for_commits()
             restart_nodes(group, group.nodes, TALLYDB_EXECUTABLE)
             assert json.loads(finalize_upgrade(group).stdout) == {"group_format": 5}
@@ -92,7 +98,7 @@ def test_rolling_upgrade_downgrade_and_finalization_lose_nothing(previous_execut
         group.stop()
         for arguments in (["server", "--data-dir", group.nodes[1].data_directory],
                           ["restore", "--repository", repository, "--data-dir", group.directory / "old"]):
-            result = run_command(previous_executable, *arguments, check=False, timeout_seconds=60)
+            result = run_command(peer_executable, *arguments, check=False, timeout_seconds=60)
             assert (result.returncode, "format version 5" in result.stderr) == (1, True)
         group.start()
         with (group.connect() as upgraded,
@@ -188,9 +194,9 @@ def test_abandoned_upgrade_leaves_the_rules_of_release_2(old_executable, previou
             check_rules(connection)
 
 
-def test_voters_of_the_old_release_repair_a_corrupted_log(previous_executable, tmp_path):
+def test_voters_of_the_old_release_repair_a_corrupted_log(peer_executable, tmp_path):
     with contextlib.closing(ReplicaGroup(tmp_path / "group")) as group:
-        start_nodes(group, previous_executable)
+        start_nodes(group, peer_executable)
         with group.connect() as connection:
             commit_event(connection, 0)
         node = group.nodes[0]
@@ -203,14 +209,14 @@ def test_voters_of_the_old_release_repair_a_corrupted_log(previous_executable, t
             assert list_events(connection) == [0]
 
 
-def test_each_release_seeds_the_other(previous_executable, tmp_path):
+def test_each_release_seeds_the_other(peer_executable, tmp_path):
     settings = {"log_segment_size_mb": 1, "log_retention_seconds": 0}
     with contextlib.closing(ReplicaGroup(tmp_path / "group", **settings)) as group:
-        start_nodes(group, previous_executable)
+        start_nodes(group, peer_executable)
         with group.connect() as connection:
             connection.execute("CREATE TABLE documents (body text)")
         receiver, *donors = group.nodes
-        for number, executable in enumerate([TALLYDB_EXECUTABLE, previous_executable]):
+        for number, executable in enumerate([TALLYDB_EXECUTABLE, peer_executable]):
             receiver.stop()
             group.wait_for_primary()
             with group.connect() as connection:
@@ -226,9 +232,9 @@ def test_each_release_seeds_the_other(previous_executable, tmp_path):
 
 @pytest.mark.parametrize("is_downgraded", [False, True])
 def test_prepare_before_the_finalization_keeps_each_kind_of_write(
-        previous_executable, tmp_path, is_downgraded):
+        peer_executable, tmp_path, is_downgraded):
     with contextlib.closing(ReplicaGroup(tmp_path / "group")) as group:
-        start_nodes(group, previous_executable)
+        start_nodes(group, peer_executable)
         group.stop()
         start_nodes(group, TALLYDB_EXECUTABLE)
         with group.connect() as connection:
@@ -245,7 +251,7 @@ def test_prepare_before_the_finalization_keeps_each_kind_of_write(
                 DELETE FROM accounts WHERE id = 5;
                 PREPARE TRANSACTION 'transfer'""")
         group.stop()
-        start_nodes(group, previous_executable if is_downgraded else TALLYDB_EXECUTABLE)
+        start_nodes(group, peer_executable if is_downgraded else TALLYDB_EXECUTABLE)
 
         with group.connect() as connection:
             connection.execute("COMMIT PREPARED 'transfer'")
