@@ -117,7 +117,8 @@ Status AddMember(const MemberOptions& options) {
                         .is_voter = !options.is_non_voter,
                         .are_only_voter_copies_deleted = options.are_only_voter_copies_deleted,
                         .accepts_reduced_tolerance = options.accepts_reduced_tolerance,
-                        .is_log_only = node.is_log_only};
+                        .is_log_only = node.is_log_only,
+                        .zone = node.configured_zone};
   if (node.is_log_only) {
     RETURN_IF_ERROR(RequireGroupFormat(GroupFormat{primary.group_format}, GroupFormat::kVersion4,
                                        "a log-only member"));

@@ -49,9 +49,10 @@ struct MemberRequest {
   bool are_only_voter_copies_deleted = false;
   bool accepts_reduced_tolerance = false;  // Also for kRemoveMemberMethod.
   bool is_log_only = false;
+  std::string zone;  // Used unless the member has one.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberRequest, node_id, timeout_ms, peer_address,
-                                                sql_address, is_voter, predecessor_id,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberRequest, node_id, zone, timeout_ms,
+                                                peer_address, sql_address, is_voter, predecessor_id,
                                                 are_only_voter_copies_deleted,
                                                 accepts_reduced_tolerance, is_log_only)
 

@@ -48,6 +48,7 @@ Result<EmptyMessage> SetMember(CommitNode& node, const MemberRequest& request) {
   Member member{NodeId{request.node_id}, request.peer_address, request.sql_address,
                 request.is_voter ? MemberRole::kVoter : MemberRole::kNonVoter,
                 NodeId{request.predecessor_id}};
+  member.zone = request.zone;
   member.is_log_only = request.is_log_only;
   member.are_only_voter_copies_deleted = request.are_only_voter_copies_deleted;
   RETURN_IF_ERROR(WaitForCallback<Status>([&](StatusCallback callback) {

@@ -110,6 +110,7 @@ NodeReport CollectNodeReport(const NodeComponents& node) {
       .primary_id = ToInteger(status.primary_id),
       .is_member = status.is_member,
       .is_log_only = status.is_log_only,
+      .configured_zone = node.config.zone,
       .is_confirmed = status.is_confirmed,
       .needs_confirmation = status.needs_confirmation,
       .first_log_index = ToInteger(status.first_log_index),

@@ -55,6 +55,7 @@ struct NodeReport {
   std::vector<MemberReport> members;
   bool is_member = true;
   bool is_log_only = false;
+  std::string configured_zone;      // The setting `zone`; `members` has the one in effect.
   bool is_confirmed = false;        // Its disk is known not to be an older copy.
   bool needs_confirmation = false;  // The group waits for a missing voter or `member confirm`.
   // Only the primary knows these: whether the group survives one disk that returns to an older
@@ -109,7 +110,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     is_rebuilding, damage, recovery_committed_count, recovery_rolled_back_count,
     recovery_in_doubt_count, error, log_loss, catalog_format, upgrade_error, is_confirmed,
     needs_confirmation, tolerated_machine_count, tolerated_zones, critical_zones,
-    reduced_tolerance_causes, archive_error, is_log_only)
+    reduced_tolerance_causes, archive_error, is_log_only, configured_zone)
 
 MemberReport MakeMemberReport(const Member& member, const CommitNodeStatus& status);
 

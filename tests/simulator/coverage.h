@@ -50,6 +50,8 @@ enum class Counter : uint8_t {
   kDoubleFailures,
   kFailoversWithLaggingVoters,
   kLimitedPurges,
+  kZoneLossesAfterPurge,
+  kAvoidedSeeds,
   kCount,
 };
 
@@ -93,7 +95,9 @@ inline constexpr std::array<std::string_view, ToInteger(Counter::kCount)> kCount
     "faults_during_voting_seeds",
     "double_failures",
     "failovers_with_lagging_voters",
-    "limited_purges"};
+    "limited_purges",
+    "zone_losses_after_purge",
+    "avoided_seeds"};
 
 struct Coverage {
   void AddCount(Counter counter, uint64_t count = 1) { counts[ToInteger(counter)] += count; }

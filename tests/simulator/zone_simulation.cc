@@ -39,28 +39,47 @@ class ZoneSimulation : GroupSimulation {
                                               &Self::RequireElectionOfCurrentEngine};
     for (int count = 0; count < 2 && HasConfiguredVoters() && !faults.HasLatentCorruption();
          ++count) {
-      StartLoadOnEqualMachines();
-      RequireCommit("before a scenario", kMaximumOutage);
-      primary_ = FindPrimary(machines_);
-      full_ = DrawReplicas(/*is_log_only=*/false);
-      log_only_ = DrawReplicas(/*is_log_only=*/true);
+      StartScenario();
       const size_t index = random.DrawBelow(std::size(kScenarios));
       context_.TraceEvent("scenario {} starts", index);
       (this->*kScenarios[index])();
-      faults.HealFaults();
-      for (Machine& machine : machines_) {
-        SetDiskFull(machine, false);
-        machine.StartAfter(Duration::zero());
-      }
-      RequireRecovery();
+      FinishScenario(faults);
     }
     if (random.DrawPercent(30)) RequireSafetyWithDamageAndOldDisk();
     if (random.DrawPercent(30) && !faults.HasLatentCorruption())
       RequireProgressDuringSeedOfReplacement();
+    if (HasConfiguredVoters() && GetPrimaryStatus().membership.GetFullVoterCount() == 4 &&
+        !faults.HasLatentCorruption()) {
+      StartScenario();
+      AssignZones();
+      if (options_.log_retention_size_bytes == kUnlimitedLogSizeBytes && random.DrawPercent(70)) {
+        RequireNoSeedOfLastZone();
+      } else {
+        RequireSurvivalOfZoneLossAfterPurge();
+      }
+      FinishScenario(faults);
+    }
     return FinishRun();
   }
 
  private:
+  void StartScenario() {
+    StartLoadOnEqualMachines();
+    RequireCommit("before a scenario", kMaximumOutage);
+    primary_ = FindPrimary(machines_);
+    full_ = DrawReplicas(/*is_log_only=*/false);
+    log_only_ = DrawReplicas(/*is_log_only=*/true);
+  }
+
+  void FinishScenario(FaultSchedule& faults) {
+    faults.HealFaults();
+    for (Machine& machine : machines_) {
+      SetDiskFull(machine, false);
+      machine.StartAfter(Duration::zero());
+    }
+    RequireRecovery();
+  }
+
   void RequireProgressWithoutTwoMachines() {
     const uint64_t choice = context_.random.DrawBelow(4);
     for (int count = 0; count < 2; ++count) {
@@ -168,6 +187,65 @@ class ZoneSimulation : GroupSimulation {
             GetLogStartIndex(machine), fmt::join(engine_indexes, ","));
     }
     context_.coverage.AddCount(Counter::kLimitedPurges);
+  }
+
+  // Zone a has the primary and full_[0].
+  void AssignZones() {
+    const ZoneAssignments zones = {
+        {primary_->GetMember().id, "a"}, {full_[0]->GetMember().id, "a"},
+        {full_[1]->GetMember().id, "b"}, {log_only_[0]->GetMember().id, "b"},
+        {full_[2]->GetMember().id, "c"}, {log_only_[1]->GetMember().id, "c"}};
+    primary_->GetNode()->SetZones(
+        zones, kMaximumOutage, [](const Status&) {}, ToleranceCheck::kRequired);
+    RequireCondition("assign the zones", kMaximumOutage, [&] {
+      return std::ranges::all_of(log_only_, [](Machine* machine) {
+        const CommitNodeStatus status = machine->GetNode()->GetStatus();
+        return !status.membership.FindMember(status.node_id)->zone.empty();
+      });
+    });
+  }
+
+  // Only the two engines of zone a are current while the log-only voters lack space. That zone is
+  // then lost.
+  void RequireSurvivalOfZoneLossAfterPurge() {
+    Isolate(*full_[1]);
+    Isolate(*full_[2]);
+    RequireSteadyCommits("with the engines of one zone");
+    for (Machine* machine : log_only_) SetDiskFull(*machine, true);
+    context_.scheduler.RunFor(2 * kElectionTimeout);
+    for (Machine* machine : log_only_) SetDiskFull(*machine, false);
+    FailOver(*full_[0]);
+    context_.coverage.AddCount(Counter::kZoneLossesAfterPurge);
+  }
+
+  // The primary has purged what the engine of zone b needs, and that of zone c is down. A commit
+  // can need the voter of zone b, if the whole zone c is down.
+  void RequireNoSeedOfLastZone() {
+    Machine& lagging = *full_[1];
+    Machine& purging = *full_[0];
+    Isolate(lagging);
+    RequireSteadyCommits("without the engine of zone b");
+    SetDiskFull(purging, true);
+    if (!WaitForPurge(purging, lagging.GetNode()->GetStatus().last_log_index + 2)) return;
+    SetDiskFull(purging, false);
+    context_.scheduler.RunFor(2 * kElectionTimeout);  // Until then, it would hand over as unfit.
+    full_[2]->Crash(CrashKind::kPowerLoss, 1h);
+    primary_->GetNode()->TransferPrimary(purging.GetMember().id, kMaximumOutage,
+                                         [](const Status&) {});
+    RequireCondition("promote the voter with the purged log", kMaximumOutage,
+                     [&] { return FindPrimary(machines_) == &purging; });
+    context_.scheduler.RunFor(2 * kElectionTimeout);
+    if (context_.random.DrawPercent(50)) log_only_[1]->Crash(CrashKind::kPowerLoss, 1h);
+    context_.network.HealLinks();
+    const LogIndex index = GetLogStartIndex(purging);
+    RequireCondition("continue the engine of zone b", 2 * kMaximumOutage, [&] {
+      const CommitNodeStatus status = lagging.GetNode()->GetStatus();
+      CHECK(!status.is_rebuilding, "{} has discarded the last engine outside zone a:{}",
+            lagging.GetName(), DescribeMachines());
+      return status.applied_index > index;
+    });
+    RequireSteadyCommits("after a handover to an earlier log");
+    context_.coverage.AddCount(Counter::kAvoidedSeeds);
   }
 
   void RequireReportOfOutdatedEngine() {

@@ -67,7 +67,7 @@ Status Maintenance::RunOnce() {
     engine_indexes = raft.GetEngineIndexes();
   });
   PurgeLog(FindPurgeIndex(std::min(retained_index, engine_indexes.lowest),
-                          std::min(durable_index_.load(), engine_indexes.second_highest)));
+                          std::min(durable_index_.load(), engine_indexes.redundant)));
   CloseIdleLog();
   return MakeOkStatus();
 }

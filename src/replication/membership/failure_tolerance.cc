@@ -141,6 +141,23 @@ FailureTolerance ComputeFailureTolerance(const Membership& membership,
   return tolerance;
 }
 
+Status CheckNoCopyLeavesDuringSeed(const Membership& target,
+                                   std::span<const ReplicaStatus> replicas) {
+  const auto leaving = std::ranges::find_if(replicas, [&](const ReplicaStatus& replica) {
+    return replica.member.IsFullVoter() && !target.IsVoter(replica.member.id) &&
+           replica.is_active && !replica.apply_progress.is_rebuilding;
+  });
+  const auto rebuilding = std::ranges::find_if(replicas, [&](const ReplicaStatus& replica) {
+    return replica.member.IsFullVoter() && target.IsVoter(replica.member.id) &&
+           replica.apply_progress.is_rebuilding;
+  });
+  if (leaving == replicas.end() || rebuilding == replicas.end()) return MakeOkStatus();
+  return MakeError(StatusCode::kCheckViolation,
+                   "the voter at {} has a copy of the tables, but the one at {} has not finished "
+                   "its seed",
+                   leaving->member.peer_address, rebuilding->member.peer_address);
+}
+
 Status CheckPlannedFullVoterCount(const Membership& membership) {
   return CheckFullVoterCount(MakePlannedLayout(membership));
 }

@@ -26,6 +26,11 @@ struct FailureTolerance {
 FailureTolerance ComputeFailureTolerance(const Membership& membership,
                                          std::span<const ReplicaStatus> members);
 
+// Fails if `target` takes the vote of a responding replica with an engine while one of its full
+// voters has none. That voter is no copy of the tables yet.
+Status CheckNoCopyLeavesDuringSeed(const Membership& target,
+                                   std::span<const ReplicaStatus> replicas);
+
 // The next three assume that all voters are healthy, and that the joining ones have been promoted.
 // A layout is zoned if every voter has a zone.
 

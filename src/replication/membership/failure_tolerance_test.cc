@@ -117,6 +117,20 @@ TEST(FailureToleranceTest, LogOnlyNodeDoesNotReplaceFullVoter) {
   }
 }
 
+TEST(FailureToleranceTest, CopyDoesNotLeaveDuringSeedOfVoter) {
+  const Membership membership = MakeZonedMembership("----");
+  const Membership target =
+      GetValueOrAbort(MakeMembershipWithout(membership, NodeId{2}, NodeId{1}));
+  std::vector<ReplicaStatus> replicas;
+  for (const Member& member : std::span(membership.members).subspan(1))
+    replicas.push_back({.member = member, .is_active = true});
+  EXPECT_TRUE(CheckNoCopyLeavesDuringSeed(target, replicas).IsOk());
+  replicas.back().apply_progress.is_rebuilding = true;
+  EXPECT_EQ(CheckNoCopyLeavesDuringSeed(target, replicas).GetCode(), StatusCode::kCheckViolation);
+  replicas.front().is_active = false;
+  EXPECT_TRUE(CheckNoCopyLeavesDuringSeed(target, replicas).IsOk());
+}
+
 TEST(FailureToleranceTest, LogOnlyNodeIsAdmittedOnlyAfterThreeFullNodes) {
   const Member member{.id = NodeId{7}, .peer_address = "7", .is_log_only = true};
   EXPECT_FALSE(MakeMembershipForJoin(MakeZonedMembership("--"), member, NodeId{1}).IsOk());

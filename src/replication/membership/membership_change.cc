@@ -188,6 +188,18 @@ bool IsObsolete(const RaftContext& context, std::span<const ReplicaProgress> rep
          });
 }
 
+// Returns the member whose disk a new node at `peer_address` has lost: the voter there, or else the
+// last admitted member there, or null.
+const Member* FindMemberAtAddress(const Membership& membership, std::string_view peer_address) {
+  const Member* found = nullptr;
+  for (const Member& member : membership.members) {
+    if (member.peer_address != peer_address || member.is_address_reassigned) continue;
+    found = &member;
+    if (member.IsVoter()) break;
+  }
+  return found;
+}
+
 Status CheckPredecessor(const Membership& membership, const Member& member, NodeId primary_id) {
   if (member.predecessor_id == primary_id) return MakePrimaryChangeError(primary_id);
   if (!membership.IsVoter(member.predecessor_id)) {
@@ -202,15 +214,12 @@ Status CheckPredecessor(const Membership& membership, const Member& member, Node
 }  // namespace
 
 Member InheritMemberRole(const Membership& membership, Member requested) {
-  for (const Member& member : membership.members) {
-    if (member.peer_address != requested.peer_address || member.is_address_reassigned) continue;
-    const bool is_voter = member.IsVoter() || member.role == MemberRole::kJoiningVoter;
-    requested.role = is_voter ? MemberRole::kVoter : MemberRole::kNonVoter;
-    const NodeId voter_id = member.IsVoter() ? member.id : member.predecessor_id;
-    requested.predecessor_id = membership.IsVoter(voter_id) ? voter_id : NodeId{};
-    if (requested.zone.empty()) requested.zone = member.zone;
-    if (member.IsVoter()) break;
-  }
+  const Member* member = FindMemberAtAddress(membership, requested.peer_address);
+  if (member == nullptr) return requested;
+  const bool is_voter = member->IsVoter() || member->role == MemberRole::kJoiningVoter;
+  requested.role = is_voter ? MemberRole::kVoter : MemberRole::kNonVoter;
+  const NodeId voter_id = member->IsVoter() ? member->id : member->predecessor_id;
+  requested.predecessor_id = membership.IsVoter(voter_id) ? voter_id : NodeId{};
   return requested;
 }
 
@@ -225,6 +234,9 @@ Result<Membership> MakeMembershipWith(Membership membership, Member member, Node
     RETURN_IF_ERROR(
         RequireGroupFormat(membership.group_format, GroupFormat::kVersion4, "a log-only member"));
   }
+  if (const Member* erased = FindMemberAtAddress(membership, member.peer_address);
+      erased != nullptr && member.zone.empty())
+    member.zone = erased->zone;
   // A primary of release 0.3.0 would drop the zone.
   if (membership.group_format < GroupFormat::kVersion4) member.zone.clear();
   if (member.role != MemberRole::kNonVoter) {
@@ -278,10 +290,10 @@ Result<Membership> MakeMembershipForJoin(const Membership& membership, Member re
       member.predecessor_id == NodeId{})
     RETURN_IF_ERROR(CheckPlannedFullVoterCount(target));
   // The successor of an erased voter restores a failed machine, in whichever zone.
-  const bool is_successor = std::ranges::any_of(membership.members, [&](const Member& other) {
-    return other.peer_address == member.peer_address && !other.is_address_reassigned &&
-           (other.is_log_only || !member.is_log_only);
-  });
+  const Member* predecessor = membership.FindMember(member.predecessor_id);
+  if (predecessor == nullptr) predecessor = FindMemberAtAddress(membership, member.peer_address);
+  const bool is_successor =
+      predecessor != nullptr && (predecessor->is_log_only || !member.is_log_only);
   if (CheckPlannedFullVoterCount(target).IsOk() &&
       (is_successor || CheckZoneLayoutChange(membership, target).IsOk()))
     return target;

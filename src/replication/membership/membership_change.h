@@ -13,11 +13,11 @@
 namespace tallydb {
 
 // Returns the member to add for a join request. A node at the peer address of a member has lost
-// that member's disk, so it gets that member's role instead of the requested one, and its zone
-// unless it names one.
+// that member's disk, so it gets that member's role instead of the requested one.
 Member InheritMemberRole(const Membership& membership, Member requested);
 
-// Adds or updates `member`. A node that is not a voter yet becomes at most kJoiningVoter.
+// Adds or updates `member`. A node that is not a voter yet becomes at most kJoiningVoter. One
+// without a zone gets that of the member at its peer address.
 Result<Membership> MakeMembershipWith(Membership membership, Member member, NodeId primary_id);
 
 // Admits the sender of a join request. An additional voter that CheckZoneLayoutChange refuses

@@ -1,6 +1,8 @@
 #include "replication/raft/engine_progress.h"
 
 #include <algorithm>
+#include <span>
+#include <string_view>
 
 #include "replication/membership/failure_tolerance.h"
 
@@ -11,6 +13,33 @@ namespace {
 constexpr int kEngineActivityHeartbeatCount = 4;
 
 using IndexList = absl::InlinedVector<LogIndex, kMaximumMemberCount>;
+
+struct VoterEngine {
+  std::string_view zone;
+  LogIndex durable_index;
+};
+
+// Returns the highest index that an engine still holds after the loss of any one zone. An engine
+// without a zone can be in each. A zone whose loss leaves no engine sets no limit.
+LogIndex GetZoneTolerantIndex(std::span<const VoterEngine> engines) {
+  LogIndex limit{UINT64_MAX};
+  for (const VoterEngine& lost : engines) {
+    if (lost.zone.empty()) continue;
+    std::optional<LogIndex> highest_index;
+    for (const VoterEngine& engine : engines) {
+      if (!engine.zone.empty() && engine.zone != lost.zone)
+        highest_index = std::max(highest_index.value_or(LogIndex{}), engine.durable_index);
+    }
+    limit = std::min(limit, highest_index.value_or(limit));
+  }
+  return limit;
+}
+
+// Unlike IsActive, this includes a replica whose first response is not due yet.
+bool CanTakeOver(const RaftContext& context, const ReplicaProgress& replica) {
+  return replica.member.IsVoter() && !replica.has_lost_entries && !replica.needs_seed &&
+         replica.last_response_time > context.now - context.options.election_timeout;
+}
 
 bool IsEngineActive(const RaftContext& context, const ReplicaProgress& replica) {
   return replica.engine_activity_time >
@@ -53,20 +82,23 @@ std::optional<EngineIndexes> ComputeEngineIndexes(const RaftContext& context,
   const Membership& membership = context.log.GetMembership();
   // Release 0.3.0 reports no index.
   if (membership.group_format < GroupFormat::kVersion4) return std::nullopt;
-  IndexList indexes;
-  if (context.engine_durable_index && membership.IsVoter(context.GetSelfId()))
-    indexes.push_back(*context.engine_durable_index);
+  absl::InlinedVector<VoterEngine, kMaximumMemberCount> engines;
+  if (const Member* self = membership.FindMember(context.GetSelfId());
+      context.engine_durable_index && self != nullptr && self->IsVoter())
+    engines.push_back({self->zone, *context.engine_durable_index});
   for (const ReplicaProgress& replica : replicas) {
     if (replica.member.IsFullVoter() && !replica.ReportsNoEngine())
-      indexes.push_back(replica.engine_durable_index.value_or(LogIndex{}));
+      engines.push_back({replica.member.zone, replica.engine_durable_index.value_or(LogIndex{})});
   }
   // In a smaller group, the writers wait for the engine of each voter that a commit needs.
   const size_t voter_count = membership.GetVoterCount();
-  if (indexes.size() == voter_count || voter_count < kMinimumVoterCountForRebuildingVoter)
+  if (engines.size() == voter_count || voter_count < kMinimumVoterCountForRebuildingVoter)
     return std::nullopt;
-  if (indexes.size() < 2) return EngineIndexes();
-  std::ranges::sort(indexes, std::greater());
-  return EngineIndexes{.lowest = indexes.back(), .second_highest = indexes[1]};
+  if (engines.size() < 2) return EngineIndexes();
+  std::ranges::sort(engines, std::greater(), &VoterEngine::durable_index);
+  return EngineIndexes{
+      .lowest = engines.back().durable_index,
+      .redundant = std::min(engines[1].durable_index, GetZoneTolerantIndex(engines))};
 }
 
 bool MustDeferSeeds(const RaftContext& context, const ReplicaSet& replicas) {
@@ -74,13 +106,38 @@ bool MustDeferSeeds(const RaftContext& context, const ReplicaSet& replicas) {
       context.log.GetMembership().group_format < GroupFormat::kVersion4)
     return false;
   return std::ranges::any_of(replicas, [&](const ReplicaProgress& replica) {
-    // Unlike IsActive, this includes a replica whose first response is not due yet.
-    if (!replica.member.IsVoter() || replica.has_lost_entries || replica.needs_seed ||
-        replica.last_response_time <= context.now - context.options.election_timeout)
-      return false;
-    return replica.engine_durable_index ||
-           replica.log_start_index < context.log.GetBasePosition().index;
+    return CanTakeOver(context, replica) &&
+           (replica.engine_durable_index ||
+            replica.log_start_index < context.log.GetBasePosition().index);
   });
+}
+
+const ReplicaProgress* FindVoterThatAvoidsSeed(const RaftContext& context,
+                                               const ReplicaSet& replicas,
+                                               const ReplicaProgress& lagging) {
+  const Membership& membership = context.log.GetMembership();
+  if (!lagging.needs_seed || !context.engine_durable_index || !membership.HasLogOnlyVoter())
+    return nullptr;
+  const Member* self = membership.FindMember(context.GetSelfId());
+  const auto has_engine_in_other_zone = [&](const ReplicaProgress& replica) {
+    return self != nullptr && replica.member.IsFullVoter() && replica.engine_durable_index &&
+           !replica.member.zone.empty() && replica.member.zone != self->zone;
+  };
+  const LogIndex start_index = context.log.GetBasePosition().index;
+  const auto is_current_copy = [&](const ReplicaProgress& replica) {
+    return has_engine_in_other_zone(replica) && replicas.IsActive(replica) &&
+           *replica.engine_durable_index >= start_index;
+  };
+  if (!has_engine_in_other_zone(lagging) || std::ranges::any_of(replicas, is_current_copy))
+    return nullptr;
+  // Each handover leads to an earlier log, so they end.
+  const auto voter = std::ranges::find_if(replicas, [&](const ReplicaProgress& replica) {
+    return replica.member.IsFullVoter() && CanTakeOver(context, replica) &&
+           (replica.boot_nonce == 0 || replica.fitness >= NodeFitness::kFit) &&
+           replica.log_start_index < start_index &&
+           replica.log_start_index <= *lagging.engine_durable_index;
+  });
+  return voter == replicas.end() ? nullptr : &*voter;
 }
 
 void UpdateEngineActivity(const RaftContext& context, const ReplicaSet& replicas,

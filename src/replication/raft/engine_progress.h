@@ -17,6 +17,12 @@ std::optional<EngineIndexes> ComputeEngineIndexes(const RaftContext& context,
 // earlier log. A seed would discard an engine that such a voter can continue.
 bool MustDeferSeeds(const RaftContext& context, const ReplicaSet& replicas);
 
+// Returns a full voter whose earlier log continues the engine of `lagging`, if the seed that this
+// primary would order can leave all engines in its own zone. The primary hands over instead.
+const ReplicaProgress* FindVoterThatAvoidsSeed(const RaftContext& context,
+                                               const ReplicaSet& replicas,
+                                               const ReplicaProgress& lagging);
+
 // Call after each response of `replica`, in which its applied index has or has not advanced.
 void UpdateEngineActivity(const RaftContext& context, const ReplicaSet& replicas,
                           ReplicaProgress& replica, bool has_advanced);

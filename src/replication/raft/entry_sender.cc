@@ -133,7 +133,8 @@ void EntrySender::SendEntries(ReplicaProgress& replica, std::vector<LogEntry> en
       context_.log.FindChecksum(replica.next_index - 1, replica.last_sent_checksum));
   request.set_is_log_start(replica.needs_seed);
   request.set_defers_seed(replica.needs_seed && !replica.ReportsNoEngine() &&
-                          MustDeferSeeds(context_, replicas_));
+                          (MustDeferSeeds(context_, replicas_) ||
+                           FindVoterThatAvoidsSeed(context_, replicas_, replica) != nullptr));
   request.set_stream_id(replica.stream_id);
   request.set_requests_response(entries.empty());
   if (!entries.empty()) {
@@ -160,7 +161,7 @@ void EntrySender::FillRequest(ReplicaProgress& replica, wire::AppendRequest& req
   request.set_retained_index(ToInteger(replicas_.GetRetainedIndex()));
   if (const std::optional<EngineIndexes> indexes = ComputeEngineIndexes(context_, replicas_)) {
     request.set_lowest_engine_index(ToInteger(indexes->lowest));
-    request.set_second_highest_engine_index(ToInteger(indexes->second_highest));
+    request.set_redundant_engine_index(ToInteger(indexes->redundant));
   }
   request.set_catch_up_index(ToInteger(replica.catch_up_index));
   request.set_confirms_recipient(replica.is_confirmation_granted);

@@ -24,6 +24,19 @@ void PrimaryHealthMonitor::HandleHeartbeat(MonotonicTime due_time) {
   requests_commit_delays_ =
       std::exchange(has_pipeline_stalled_, false) || handover_policy_.IsSlow();
   if (requests_commit_delays_) context_.ProbeIdleDisk();
+  // The first commit of this epoch can need the voter whose seed is deferred.
+  for (const ReplicaProgress& lagging : replicas_) {
+    const ReplicaProgress* successor = FindVoterThatAvoidsSeed(context_, replicas_, lagging);
+    if (successor == nullptr || !replicas_.IsActive(lagging) || !replicas_.IsActive(*successor) ||
+        successor->durable_position.index < previous_commit_index)
+      continue;
+    context_.output.handover = {
+        .successor_id = successor->member.id,
+        .drain_timeout = context_.options.election_timeout,
+        .reason = fmt::format("its log continues the engine of node {}, which would need a seed",
+                              lagging.member.id)};
+    return;
+  }
   if (!replicas_.HasCommittedOwnEntry()) return;
   context_.output.handover = handover_policy_.FindHandover(
       replicas_, previous_commit_index,

@@ -261,7 +261,7 @@ Status Raft::DispatchMessage(const wire::Message& message, std::vector<LogEntry>
     if (const wire::AppendRequest& request = message.append_request();
         request.has_lowest_engine_index()) {
       received_engine_indexes_ = {LogIndex{request.lowest_engine_index()},
-                                  LogIndex{request.second_highest_engine_index()}};
+                                  LogIndex{request.redundant_engine_index()}};
     }
     return replica_->HandleAppendRequest(message, std::move(entries));
   } else if (message.has_repair_offer() && replica_->GetPrimaryId() == NodeId{}) {
@@ -374,7 +374,9 @@ Status Raft::ProposeRequestedMembership(Membership target, ToleranceCheck check)
   MembershipProposer& proposer = primary_->GetProposer();
   if (!proposer.IsMembershipChanging()) RETURN_IF_ERROR(CheckPlannedFullVoterCount(target));
   if (check == ToleranceCheck::kRequired && !proposer.IsMembershipChanging()) {
-    if (Status status = CheckZoneLayoutChange(GetMembership(), target); !status.IsOk())
+    Status status = CheckZoneLayoutChange(GetMembership(), target);
+    if (status.IsOk()) status = CheckNoCopyLeavesDuringSeed(target, GetReplicaStatuses());
+    if (!status.IsOk())
       return std::move(status).WithHint("To make this change, add --accept-reduced-tolerance.");
   }
   return proposer.ProposeMembership(std::move(target));

@@ -140,7 +140,7 @@ struct ApplyProgress {
 // Of the durable indexes of the full voters' engines. An unknown index counts as zero.
 struct EngineIndexes {
   LogIndex lowest{};
-  LogIndex second_highest{};
+  LogIndex redundant{};  // An engine holds it after the loss of any one machine or zone.
 };
 
 // The group had committed no entry after `commit_index` at `time`, on this node's clock.
