@@ -1,7 +1,9 @@
 #include "sql/ddl/unbound_indexes.h"
 
 #include <algorithm>
+#include <map>
 
+#include "base/fiber.h"
 #include "engine/keyspace.h"
 #include "sql/analyzer/write_rules.h"
 #include "sql/ddl/index_binder.h"
@@ -11,11 +13,11 @@
 namespace tallydb::sql {
 namespace {
 
-Result<IndexBinding> ComputeSessionBinding(const SchemaEditor& editor, const Table& table,
-                                           const Index& index) {
+Result<IndexBinding> ComputeSessionBinding(const SchemaEditor& editor, const Catalog& catalog,
+                                           const Table& table, const Index& index) {
   IndexBinding base{.owner_ids = {kPublicRoleId}};
   ASSIGN_OR_RETURN(base.search_path, GetSessionSearchPath(editor));
-  return ComputeBinding(editor.GetCatalog(), table, index, base);
+  return ComputeBinding(catalog, table, index, base);
 }
 
 // True if a schema has an object for `name` that the path of `catalog` does not select.
@@ -39,6 +41,45 @@ bool DependsOnSearchPath(const Catalog& catalog, const Table& table, const Index
   });
 }
 
+// Returns what `name` can select, by the name of the schema that a search path must list for it.
+std::map<std::string, BoundName> ListCandidates(const Catalog& catalog, const Table& table,
+                                                const IndexBinding& binding, BoundName name) {
+  const std::shared_ptr<const Catalog> unrestricted = catalog.ShareWithSearchPath({});
+  NameReference& reference = name.reference;
+  if (reference.kind == ReferenceKind::kObject || reference.kind == ReferenceKind::kDynamicSql ||
+      !reference.schema_name.empty() || reference.search_path)
+    return {{"", RebindName(*unrestricted, table, binding, name)}};
+  std::map<std::string, BoundName> candidates;
+  for (const auto& [schema_id, schema] : catalog.GetSchemas()) {
+    if (catalog.IsTemporarySchema(schema_id)) continue;
+    reference.schema_name = schema->name;
+    BoundName candidate = RebindName(*unrestricted, table, binding, name);
+    if (!candidate.object_ids.empty()) candidates.emplace(schema->name, std::move(candidate));
+  }
+  return candidates;
+}
+
+bool HasEqualCandidates(const Catalog& old_catalog, const Catalog& catalog, const Table& table,
+                        const IndexBinding& binding, const BoundName& name) {
+  const auto old_candidates = ListCandidates(old_catalog, table, binding, name);
+  // Without an EXCEPTION clause, an undefined name has contributed to no entry.
+  if (name.object_ids.empty() && name.reference.kind != ReferenceKind::kDynamicSql &&
+      !binding.catches_errors && !ResolveReference(old_catalog, name.reference).is_builtin &&
+      std::ranges::all_of(old_candidates,
+                          [](const auto& entry) { return entry.second.object_ids.empty(); }))
+    return true;
+  return std::ranges::equal(
+      old_candidates, ListCandidates(catalog, table, binding, name),
+      [&](const auto& old_entry, const auto& entry) {
+        const std::vector<ObjectId>& ids = entry.second.object_ids;
+        // RebuildUnboundIndexes follows the replacement of a routine.
+        const bool has_same_routines = !ids.empty() && ids == old_entry.second.object_ids &&
+                                       catalog.FindRoutine(ids.front()) != nullptr;
+        return old_entry.first == entry.first &&
+               (has_same_routines || old_entry.second.digest == entry.second.digest);
+      });
+}
+
 bool CanSelectRoutine(const BoundName& name, const Routine& routine, const Catalog& catalog) {
   const NameReference& reference = name.reference;
   if (std::ranges::count(name.object_ids, routine.id) != 0) return true;
@@ -56,7 +97,8 @@ bool IsUnboundFunctionIndex(const Catalog& catalog, const Index& index) {
 
 Result<std::optional<NameReference>> FindAmbiguousName(const SchemaEditor& editor,
                                                        const Table& table, const Index& index) {
-  ASSIGN_OR_RETURN(const IndexBinding binding, ComputeSessionBinding(editor, table, index));
+  ASSIGN_OR_RETURN(const IndexBinding binding,
+                   ComputeSessionBinding(editor, editor.GetCatalog(), table, index));
   for (const BoundName& name : binding.names) {
     if (DependsOnSearchPath(editor.GetCatalog(), table, binding, name)) return name.reference;
   }
@@ -79,6 +121,35 @@ Status CheckUnboundIndexIsUnambiguous(SchemaEditor& editor, const Table& table,
                     : "Run REINDEX on the index first, with the search_path of its writers.");
 }
 
+Status CheckUnboundIndexesKeepMeaning(SchemaEditor& editor) {
+  // Later, the catalog migration compares each index with its table.
+  if (editor.GetGroupFormat() >= GroupFormat::kVersion4) return {};
+  const std::shared_ptr<const Catalog> committed = editor.GetEnvironment().catalog->GetCommitted();
+  for (const auto& [table_id, table] : committed->GetTables()) {
+    for (const Index& index : table->indexes) {
+      const Relation current = editor.GetCatalog().FindRelation(index.id);
+      if (current.index == nullptr || table->IsPartitioned() ||
+          !IsUnboundFunctionIndex(*committed, index))
+        continue;
+      YieldIfTimeSliceExpired();
+      ASSIGN_OR_RETURN(const IndexBinding binding,
+                       ComputeSessionBinding(editor, *committed, *table, index));
+      const auto changed = std::ranges::find_if(binding.names, [&](const BoundName& name) {
+        return !HasEqualCandidates(*committed, editor.GetCatalog(), *table, binding, name);
+      });
+      if (changed == binding.names.end()) continue;
+      ASSIGN_OR_RETURN(const bool has_row, HasRows(editor, *current.table));
+      if (!has_row) continue;
+      return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                       "cannot change {}: index \"{}\" depends on it, and has no recorded "
+                       "search_path",
+                       DescribeReference(changed->reference), index.name)
+          .WithHint("Run \"tallydb upgrade finalize\" first.");
+    }
+  }
+  return {};
+}
+
 Status RebuildUnboundIndexes(SchemaEditor& editor, std::span<const ObjectId> routine_ids,
                              TableUseCheck check_table_is_unused) {
   const auto is_replaced = [&](const BoundName& name) {
@@ -91,7 +162,8 @@ Status RebuildUnboundIndexes(SchemaEditor& editor, std::span<const ObjectId> rou
   for (const auto& [table_id, table] : editor.GetCatalog().GetTables()) {
     for (const Index& index : table->indexes) {
       if (table->IsPartitioned() || !IsUnboundFunctionIndex(editor.GetCatalog(), index)) continue;
-      ASSIGN_OR_RETURN(const IndexBinding binding, ComputeSessionBinding(editor, *table, index));
+      ASSIGN_OR_RETURN(const IndexBinding binding,
+                       ComputeSessionBinding(editor, editor.GetCatalog(), *table, index));
       if (std::ranges::any_of(binding.names, is_replaced))
         outdated_indexes.emplace_back(table_id, index.id);
     }

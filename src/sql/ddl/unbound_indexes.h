@@ -19,6 +19,10 @@ Result<std::optional<NameReference>> FindAmbiguousName(const SchemaEditor& edito
 // the rows of `table`. Fails with 55000 if another search path would select other objects.
 Status CheckUnboundIndexIsUnambiguous(SchemaEditor& editor, const Table& table, const Index& index);
 
+// Fails with 55000 if the transaction's DDL changes what some search path selects for a name in the
+// functions of an unbound index with rows. No rebuild can follow it: the writers' path is unknown.
+Status CheckUnboundIndexesKeepMeaning(SchemaEditor& editor);
+
 // Rebuilds the unbound indexes that can call one of the replaced routines.
 Status RebuildUnboundIndexes(SchemaEditor& editor, std::span<const ObjectId> routine_ids,
                              TableUseCheck check_table_is_unused);

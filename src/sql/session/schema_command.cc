@@ -253,9 +253,10 @@ void SendSchemaNotice(SessionContext& context, const Status& notice) {
 Status UpdateIndexBindings(SessionContext& context, PortalTable& portals) {
   TransactionCatalog& catalog = context.GetTransactionCatalog();
   RETURN_IF_ERROR(catalog.RefreshCatalog());
-  if (std::ranges::none_of(context.GetCatalog().GetTables(), [](const auto& entry) {
-        return std::ranges::any_of(entry.second->indexes,
-                                   [](const Index& index) { return index.binding.has_value(); });
+  if (std::ranges::none_of(context.GetCatalog().GetTables(), [&](const auto& entry) {
+        return std::ranges::any_of(entry.second->indexes, [&](const Index& index) {
+          return index.binding || IsUnboundFunctionIndex(context.GetCatalog(), index);
+        });
       })) {
     catalog.MarkBindingsCurrent();
     return {};
@@ -274,6 +275,7 @@ Status UpdateIndexBindings(SessionContext& context, PortalTable& portals) {
                        context.GetRoleId(), send_notice, refuse_restart,
                        &context.GetRoutineHost()});
   const uint64_t old_write_count = statement.GetScope().GetWriteCount();
+  RETURN_IF_ERROR(CheckUnboundIndexesKeepMeaning(editor));
   RETURN_IF_ERROR(RebindIndexes(context, portals, editor, {}));
   if (const uint64_t count = statement.GetScope().GetWriteCount(); count != old_write_count)
     catalog.SetSchemaWriteCount(count);

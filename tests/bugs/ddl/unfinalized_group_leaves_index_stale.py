@@ -1,4 +1,4 @@
-# flags: open long 0.3.0
+# flags: long 0.3.0
 """Before the finalization, a new function that hides an index's unqualified callee makes a unique index admit a duplicate.
 
 Cause: at format version 3 an index has no recorded search path, so each writer resolves the name. --control finalizes first.
