@@ -263,7 +263,7 @@ Status CommandProcessor::FlushDueOutput() {
     return connection_error_;
   }
   RecordRelease();
-  if (Status status = stream_.Flush(due_size_bytes_); !status.IsOk())
+  if (Status status = stream_.Flush(due_size_bytes_, write_wait_callback_); !status.IsOk())
     return FailConnection(std::move(status));
   ShiftOffsets(due_size_bytes_);
   return {};

@@ -41,6 +41,9 @@ class CommandProcessor final : public sql::ClientConnection {
     session_->Cancel();
   }
   Status FlushOutput() override;
+  void SetWriteWaitCallback(const std::function<Status()>* callback) override {
+    write_wait_callback_ = callback;
+  }
   // Writes the replies up to the last point at which PostgreSQL flushes, such as ReadyForQuery. A
   // later CommandComplete can precede the commit of its implicit transaction.
   Status FlushDueOutput();
@@ -112,6 +115,7 @@ class CommandProcessor final : public sql::ClientConnection {
 
   MessageStream& stream_;
   const size_t maximum_message_size_bytes_;
+  const std::function<Status()>* write_wait_callback_ = nullptr;
   Status connection_error_;
   std::optional<size_t> row_offset_;  // Between BeginRow and FinishMessage.
   // The output after this offset answers the current command cycle of an open transaction.

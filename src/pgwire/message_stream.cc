@@ -146,7 +146,8 @@ Result<std::string_view> MessageStream::ReadStartupPacket(size_t maximum_body_si
   return ConsumeBody(body_size_bytes);
 }
 
-Status MessageStream::Flush(size_t size_bytes) {
+Status MessageStream::Flush(size_t size_bytes, const std::function<Status()>* wait_callback) {
+  constexpr Duration kCallbackInterval = std::chrono::seconds(1);
   std::string_view remaining = std::string_view(buffers_->output).substr(0, size_bytes);
   has_incomplete_flush_ = true;
   MonotonicTime write_deadline = kNoDeadline;
@@ -158,7 +159,13 @@ Status MessageStream::Flush(size_t size_bytes) {
       write_deadline = GetSystemMonotonicTime() + write_timeout_;
     }
     const WaitEventScope wait_event(WaitEvent::kClientWrite);
-    RETURN_IF_ERROR(WaitForEvent(write_deadline));
+    if (wait_callback == nullptr) {
+      RETURN_IF_ERROR(WaitForEvent(write_deadline));
+      continue;
+    }
+    std::ignore = WaitForEvent(GetSystemMonotonicTime() + kCallbackInterval);
+    RETURN_IF_ERROR(interrupt_reason_);
+    RETURN_IF_ERROR((*wait_callback)());
   }
   has_incomplete_flush_ = false;
   released_size_bytes_ = 0;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -90,7 +91,9 @@ class MessageStream {
 
   std::string& GetOutput() { return buffers_->output; }
   // Writes and removes the first `size_bytes` of the output, or all of it.
-  Status Flush(size_t size_bytes = SIZE_MAX);
+  // `wait_callback` is as in ClientConnection::SetWriteWaitCallback.
+  Status Flush(size_t size_bytes = SIZE_MAX,
+               const std::function<Status()>* wait_callback = nullptr);
   // The same for as many of those bytes as the socket accepts, whose count it returns. Does nothing
   // while a Flush is suspended, or after one has failed. The next flush must include the others.
   size_t FlushWithoutWaiting(size_t size_bytes = SIZE_MAX);

@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """A consumer with a backlog that neither reads nor answers must lose its slot, although its node renews the lease of a blocked sender.
 
 --control closes the consumer.
