@@ -6,6 +6,6 @@
 
 **Cause.** The limits allowed for one image of each row, and the change list adds two.
 
-**Fix.** A transaction with a published reservation has at most 4,096, which bounds three images of 6 KiB at 72 MiB; further updates take the row lock. A prepare of 0.4.0 can have more. If its record would exceed 120 MiB, it commits without those changes and with a flag, at which senders fail with 55000.
+**Fix.** A transaction with a published reservation has at most 4,096, which bounds three images of 6 KiB at 72 MiB; further updates take the row lock. A prepare of 0.4.0 can have more. If its record would exceed 120 MiB, it commits without those changes and with a flag, at which senders fail with 55000. An independent model tester (operator) then showed that a sender of 0.4.0 ignores the flag and omits the updates, so that list also has version 2, at which it fails with 0A000.
 
-**Tests.** `publishing/published_reservations_exceed_log_entry`, `publishing/upgraded_prepare_exceeds_log_entry`.
+**Tests.** `publishing/published_reservations_exceed_log_entry`, `publishing/upgraded_prepare_exceeds_log_entry`, `publishing/previous_release_omits_escrow_commit_from_stream`.

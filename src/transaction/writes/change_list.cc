@@ -108,6 +108,10 @@ void AppendReservedUpdate(std::string& staged_list, KeyspaceId keyspace, std::st
 
 void OmitReservedUpdates(std::string& staged_list, size_t size_bytes) {
   staged_list.resize(size_bytes);
+  // In any group format: a sender of release 0.4.0 ignores the flag, but fails at this version.
+  ByteReader reader(staged_list);
+  reader.ReadLengthPrefixed();  // The history row.
+  staged_list[size_bytes - reader.GetRemaining().size()] = kChangeListVersion;
   const std::string_view old_tables = DecodeStagedChanges(staged_list).marked_tables;
   std::string old_field;
   AppendLengthPrefixed(old_field, old_tables);
