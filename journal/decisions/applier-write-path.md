@@ -24,12 +24,22 @@ One-node groups and a source of release 0.4.0, with tables of an ordinary owner.
 | Backlog, seconds | 1.72, 1.77, 1.74 | 1.99, 1.89, 1.91 |
 | Backlog, CPU seconds of the node | 3.77, 3.90, 3.86 | 4.13, 4.06, 4.11 |
 
-A backlog is about 10% slower, at 104,000 transfers/s. Prefetching moved to the node's storage pool in the same change; a backlog with cold rows was not measured again.
+A later series, after each change also ended its statement and with other changes of the server, ran on a busier machine:
+
+| | Release 0.4.0 | Now |
+|---|---|---|
+| Copy, seconds | 1.58, 1.61, 1.40 | 1.95, 1.67, 1.73 |
+| Copy, CPU seconds of the node | 3.64, 3.75, 3.62 | 4.32, 4.20, 4.30 |
+| Backlog, seconds | 2.02, 2.11, 1.90 | 2.15, 2.63, 2.34 |
+| Backlog, CPU seconds of the node | 3.93, 4.41, 4.15 | 4.38, 4.81, 4.98 |
+
+So a copy takes about 15% more CPU time, and a backlog 10 to 18% longer. Prefetching moved to the node's storage pool in the same change; a backlog with cold rows was not measured again.
 
 ## The differential test
 
 `test_applier_differential.py` gives each transaction to a subscriber and, as SQL of the owner, to a reference group. It compares the SQLSTATE and the rows of each partition.
 Its first failures were statements with two errors: SQL reports an invalid literal before a missing privilege. The generator now makes one error at a time.
+All 200 seeds pass; release 0.4.0 fails 11 of the first 12.
 
 ## A copy waits for the prepares of PostgreSQL
 
