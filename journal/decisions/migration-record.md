@@ -72,5 +72,5 @@ The new pause no longer includes disabling the target's triggers.
 
 ## The generator
 
-`tests/bugs/checkers/check_migration.py` fails on release 0.4.0 with both seeds that CI runs. Its first 36 runs on the new code found one bug,
+`tests/bugs/checkers/check_migration.py` fails on release 0.4.0 with both seeds that were tried (1 and 2). Its first 36 runs on the new code found one bug,
 [in `compare`](../bugs/bug-compare-reads-truncated-table.md). The states behind the fence last only milliseconds, so half of its faults follow a change of the record.

@@ -14,7 +14,9 @@ LONG_CASES = [pytest.param(*kinds, mode, seed, 2 + seed % 3, marks=pytest.mark.l
 
 
 @pytest.mark.parametrize("source_kind, target_kind, mode, seed, cutover_count", [
-    ("15", "tallydb", "database", 1, 2), ("tallydb", "tallydb", "split", 2, 3), *LONG_CASES])
+    ("15", "tallydb", "database", 1, 2),
+    pytest.param("tallydb", "tallydb", "split", 2, 3, marks=pytest.mark.long),
+    *LONG_CASES])
 def test_random_schema_moves_under_faults(source_kind, target_kind, mode, seed, cutover_count):
     run_script([BUG_DIRECTORY / "checkers/check_migration.py", source_kind, target_kind, mode, seed,
                 cutover_count], needs_postgresql_18="18" in (source_kind, target_kind))
