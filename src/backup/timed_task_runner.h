@@ -5,6 +5,7 @@
 #include <future>
 #include <memory>
 #include <tuple>
+#include <utility>
 
 #include "base/clock.h"
 #include "base/executor.h"
@@ -26,11 +27,13 @@ class TimedTaskRunner {
   template <typename Value>
   Result<Value> RunTask(Duration timeout, std::function<Result<Value>()> task) const {
     if (!is_running_->exchange(true)) {
-      std::packaged_task<Result<Value>()> job([task = std::move(task), is_running = is_running_] {
-        Result<Value> result = task();
-        *is_running = false;
-        return result;
-      });
+      std::packaged_task<Result<Value>()> job(
+          [task = std::move(task), is_running = is_running_]() mutable {
+            // `task` can own this runner, whose destructor must not join the calling thread.
+            Result<Value> result = std::exchange(task, nullptr)();
+            *is_running = false;
+            return result;
+          });
       std::future<Result<Value>> outcome = job.get_future();
       executor_->Post(std::move(job));
       has_timed_out_ = outcome.wait_for(timeout) != std::future_status::ready;
