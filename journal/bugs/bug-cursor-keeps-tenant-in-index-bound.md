@@ -14,13 +14,13 @@ The policy had become a bound of the index scan, which is computed once, and was
 
 ## Fix
 
-A scan without locks repeats each policy with a stable expression as a filter, which follows the setting. The cursor then returns no further row.
+A scan without locks repeats each policy with a stable expression as a filter, which applies once a setting has changed between two rows. The cursor then returns no further row.
 Other conditions keep their bound: a filter would silently drop rows that PostgreSQL's index scan returns.
 
 ## Cost
 
-One comparison with a cached value for each row of such a range scan.
+One test of a flag for each row. The first version always applied the filter, and so called the policy's function for each row of a loop: over 10 s instead of 0.1 s, as an independent model tester (plans) found.
 
 ## Tests
 
-`queries/known_cursor_keeps_tenant_in_index_bound`.
+`queries/known_cursor_keeps_tenant_in_index_bound`, `queries/indexed_policy_calls_function_for_each_row`.

@@ -14,7 +14,8 @@ The function took a new view at its call.
 
 ## Fix
 
-It exports the statement's snapshot, which is taken at the start. A routine's statement can read sequenced commits that have no view yet; it waits for that view, and fails with 40001 if a later commit is in it.
+It exports the statement's snapshot, which is taken at the start. Such a statement in a routine waits for its dependencies, instead of reading sequenced commits that have no view yet.
+A first version waited afterwards and compared the log index. An independent model tester (plans) showed that those commits can end inside an entry: 8% of the calls were still wrong.
 
 ## Cost
 
@@ -22,4 +23,4 @@ None.
 
 ## Tests
 
-`transactions/exported_snapshot_is_newer_than_its_statement`.
+`transactions/exported_snapshot_is_newer_than_its_statement`, `transactions/routine_exports_snapshot_newer_than_its_statement`.

@@ -22,7 +22,7 @@ A test of the access mode before each deferred check also [failed commits under 
 
 ## Cost
 
-The check also fails for a row that the transaction has deleted again, which PostgreSQL skips.
+None. A first version also failed for a row that the transaction had deleted again, which an independent model tester (plans) found: `protocol/read_only_commit_fails_for_obsolete_deferred_check`.
 
 ## Tests
 

@@ -23,6 +23,7 @@ None is recorded.
 ## Cost
 
 Until that transaction ends, the index is unused in the other partitions too.
+The first version copied the catalog once for each partition: 12.9 GB and 31 s with 2,000 of them. An independent model tester (plans) found it: `resources/new_partitioned_index_exhausts_memory_of_reader`.
 
 ## Tests
 

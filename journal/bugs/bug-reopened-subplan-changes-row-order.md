@@ -20,7 +20,7 @@ So two runs for one key ranked the ties differently, and a reader of the `WITH` 
 
 ## Cost
 
-Such a subquery on an index with further columns never changes to a hash table, and its groups are sorted.
+Such a subquery on an index with further columns sorts its matches and its groups.
 
 ## Tests
 

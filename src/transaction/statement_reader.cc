@@ -155,10 +155,10 @@ bool UsesLatestCatalog(const StatementScope& statement) {
 
 }  // namespace
 
-Status StatementReader::TakeSnapshot() {
+Status StatementReader::TakeSnapshot(bool allows_prefix) {
   if (progress_.snapshot) return {};
   RETURN_IF_ERROR(statement_.EnterTransaction().GetStatus());
-  if (statement_.progress_.parent) progress_.prefix = connection_.TryTakePrefix();
+  if (statement_.progress_.parent && allows_prefix) progress_.prefix = connection_.TryTakePrefix();
   ASSIGN_OR_RETURN(progress_.snapshot, progress_.prefix ? progress_.prefix->GetView()
                                                         : connection_.WaitForDependencies());
   // An enclosing statement must not see a later state than a nested one has seen.
@@ -171,17 +171,15 @@ Status StatementReader::TakeSnapshot() {
 }
 
 Result<std::string> StatementReader::ExportSnapshot() {
-  ASSIGN_OR_RETURN(const LogIndex index, GetSnapshotIndex());
-  // No view has the state of a SequencedPrefix until its last entry is published.
-  ASSIGN_OR_RETURN(auto view,
-                   progress_.prefix ? connection_.WaitForDependencies() : progress_.snapshot);
-  if (view->applied_index != index) {
+  RETURN_IF_ERROR(TakeSnapshot(/*allows_prefix=*/false));
+  if (progress_.prefix) {  // It can end inside a log entry, so no view has its state.
     return MakeError(
-        StatusCode::kSerializationFailure,
-        "could not export the snapshot of a routine's statement due to a concurrent commit");
+        StatusCode::kFeatureNotSupported,
+        "cannot export the snapshot that a function shares with a routine's statement");
   }
+  statement_.progress_.has_revealed_read = true;
   ASSIGN_OR_RETURN(Transaction* const transaction, statement_.EnterTransaction());
-  return transaction->ExportSnapshot(std::move(view));
+  return transaction->ExportSnapshot(progress_.snapshot);
 }
 
 Result<LogIndex> StatementReader::GetSnapshotIndex() {

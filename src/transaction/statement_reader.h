@@ -83,7 +83,7 @@ class StatementReader {
 
   // Takes the snapshot now, if the statement has none. Instead of waiting for the publication of
   // its dependencies, a nested statement reads a SequencedPrefix if one is available.
-  Status TakeSnapshot();
+  Status TakeSnapshot(bool allows_prefix = true);
   // Returns null until the statement has a snapshot. Of a SequencedPrefix, returns the published
   // part.
   const ReadView* FindSnapshot() const { return progress_.snapshot.get(); }

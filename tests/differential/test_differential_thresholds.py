@@ -12,12 +12,12 @@ from differential.test_differential_plans import (  # noqa: F401
 from differential.test_differential_query_shapes import test_random_query_shapes  # noqa: F401
 from differential.test_differential_statements import test_random_statements  # noqa: F401
 from differential.test_differential_windows import test_random_windows  # noqa: F401
-from differential.test_lateral_runs import test_volatile_item_has_one_result_for_each_driving_row  # noqa: F401
+from differential.test_lateral_runs import (  # noqa: F401
+    test_volatile_item_has_one_result_for_each_driving_row)
 from support.replica_group import query_value
 
 SCHEMA = """
-CREATE TABLE payments (id int, day int, account int, amount int, fee float8, created int,
-                       PRIMARY KEY (id, day)) {partitions};
+CREATE TABLE payments (id int, day int, account int, amount int, fee float8, created int {key}) {partitions};
 INSERT INTO payments SELECT i, i % 3, i * 7 % 40, i % 5, 1.0 / i, i * 37 % 101 FROM generate_series(1, 600) i;
 CREATE TABLE requests AS SELECT i AS id, i % 8 AS account FROM generate_series(1, 160) i;
 CREATE TABLE tariffs AS SELECT i % 101 AS code, repeat('x', 200) || i AS name FROM generate_series(1, 150) i;
@@ -43,6 +43,7 @@ CONSUMERS = [
     "(SELECT sum(fee) FROM ({input}) s)",
     "ARRAY(SELECT id FROM ({input}) s)",
     "(SELECT sum(id) FROM (SELECT id FROM ({input}) s OFFSET 3) o)",
+    "(SELECT sum(id) FROM (SELECT id FROM ({input}) s LIMIT 5) o)",
     "(SELECT sum(id) FROM (SELECT DISTINCT ON (amount) id FROM ({input}) s) d)",
     "(SELECT sum(id * n) FROM (SELECT id, row_number() OVER (PARTITION BY amount) n FROM ({input}) s) w)",
     "(WITH stored AS MATERIALIZED ({input}) SELECT array_agg(id) FROM stored)",
@@ -67,18 +68,20 @@ def connection(single_node_group):
 def test_reopened_subplan_has_one_result_for_each_key(connection, seed, index_columns):
     generator = Random(f"{seed} {index_columns}")
     partitions = generator.choice(["", PARTITIONS])
-    connection.execute(SCHEMA.format(partitions=partitions, index_columns=index_columns))
+    key = generator.choice(["", ", PRIMARY KEY (id, day)"])
+    connection.execute(SCHEMA.format(key=key, partitions=partitions, index_columns=index_columns))
     for _ in range(QUERY_COUNT):
         rows = generator.choice(INPUTS).format(condition=generator.choice(CONDITIONS))
         value = generator.choice(CONSUMERS).format(input=rows)
-        results = generator.choice([f"SELECT r.account, {value} AS value FROM requests r",
-                                    f"SELECT account, value FROM requests r, LATERAL (SELECT {value}) l (value)"])
+        results = generator.choice([
+            f"SELECT r.account, {value} AS value FROM requests r",
+            f"SELECT account, value FROM requests r, LATERAL (SELECT {value}) l (value)"])
         query = f"SELECT count(*) FROM (SELECT DISTINCT account, value::text FROM ({results}) v) d"
         assert query_value(connection, query) == 8, query
 
 
 def test_join_with_a_spilled_table_stops_its_side_effects_at_the_limit(connection):
-    connection.execute(SCHEMA.format(partitions="", index_columns="account"))
+    connection.execute(SCHEMA.format(key="", partitions="", index_columns="account"))
     connection.execute("CREATE SEQUENCE calls")
     rows = connection.execute("""
         SELECT number, name FROM (SELECT nextval('calls') AS number, created FROM payments) p

@@ -155,7 +155,8 @@ def get_scram_salt(node, user_name):
     with socket.create_connection((HOST, node.sql_port)) as client, client.makefile("rb") as reader:
         client.sendall(struct.pack("!i", len(body) + 4) + body)
         reader.read(struct.unpack("!ci", reader.read(5))[1] - 4)
-        client.sendall(encode_message(b"p", "SCRAM-SHA-256", struct.pack("!i", len(client_first)), client_first))
+        client.sendall(
+            encode_message(b"p", "SCRAM-SHA-256", struct.pack("!i", len(client_first)), client_first))
         server_first = reader.read(struct.unpack("!ci", reader.read(5))[1] - 4)
     return re.search(rb",s=([^,]+),", server_first)[1]
 

@@ -220,7 +220,8 @@ Expression* StatementBuilder::Add(ExpressionNode expression) {
   statement_.calls_volatile_function |= expression.subquery == nullptr && !CanRepeat(&expression);
   statement_.calls_locking_function |=
       expression.kind == ExpressionKind::kCall && expression.name.starts_with("pg_advisory_");
-  statement_.needs_snapshot |= expression.IsBuiltinCall("pg_export_snapshot");
+  if (expression.IsBuiltinCall("pg_export_snapshot"))
+    statement_.needs_snapshot = statement_.exports_snapshot = true;
   expression.node_count = 1;
   expression.depth = 1;
   expression.security_level = std::max<int>(expression.security_level, security_level_);

@@ -136,13 +136,28 @@ Result<const Catalog*> TransactionCatalog::FindOlderCatalog(StatementScope& stat
   return snapshot_.catalog.get();
 }
 
-void TransactionCatalog::HideNewIndexes(const Table* old_table, const Table& new_table) {
+bool TransactionCatalog::HideNewIndexes(const Table* old_table, const Table& new_table) {
   const std::set<KeyspaceId> old_keyspaces = ListKeyspaces(old_table, false);
   const size_t hidden_count = hidden_index_ids_.size();
   for (const Index& index : new_table.indexes) {
     if (!old_keyspaces.contains(index.keyspace)) hidden_index_ids_.insert(index.id);
   }
-  if (hidden_index_ids_.size() > hidden_count) MergeChanges();
+  return hidden_index_ids_.size() > hidden_count;
+}
+
+// The plan is that of the partitioned table, and precedes the scan of a partition.
+bool TransactionCatalog::HideNewPartitionIndexes(const Catalog& old_catalog, const Table& table) {
+  if (!table.IsPartitioned() || &old_catalog == committed_.catalog.get()) return false;
+  const std::pair versions(snapshot_.version, committed_.version);
+  if (std::exchange(compared_partition_versions_[table.id], versions) == versions) return false;
+  bool has_new_index = false;
+  for (const Table* partition : committed_.catalog->GetPartitions(table.id).ListAll()) {
+    const Table* old_partition = old_catalog.FindTable(partition->id);
+    if (old_partition != nullptr && old_partition != partition &&
+        old_partition->keyspace == partition->keyspace)
+      has_new_index |= HideNewIndexes(old_partition, *partition);
+  }
+  return has_new_index;
 }
 
 Status TransactionCatalog::CheckSnapshotCoversTable(StatementScope& statement, ObjectId table_id) {
@@ -155,7 +170,7 @@ Status TransactionCatalog::CheckSnapshotCoversTable(StatementScope& statement, O
                          "cannot read table \"{}\" in a cursor or statement that began before this "
                          "transaction rewrote the table",
                          table->name);
-      HideNewIndexes(committed_.catalog->FindTable(table_id), *table);
+      if (HideNewIndexes(committed_.catalog->FindTable(table_id), *table)) MergeChanges();
     }
   }
   ASSIGN_OR_RETURN(const Catalog* old_catalog, FindOlderCatalog(statement));
@@ -164,14 +179,8 @@ Status TransactionCatalog::CheckSnapshotCoversTable(StatementScope& statement, O
   const Table* new_table = committed_.catalog->FindTable(table_id);
   if (old_table == nullptr || new_table == nullptr) return MakeOkStatus();
   if (old_table->keyspace == new_table->keyspace) {
-    HideNewIndexes(old_table, *new_table);
-    if (!new_table->IsPartitioned()) return MakeOkStatus();
-    // The plan is that of the partitioned table, and precedes the scan of a partition.
-    for (const Table* partition : committed_.catalog->GetPartitions(table_id).ListAll()) {
-      const Table* old_partition = old_catalog->FindTable(partition->id);
-      if (old_partition != nullptr && old_partition->keyspace == partition->keyspace)
-        HideNewIndexes(old_partition, *partition);
-    }
+    const bool has_new_index = HideNewIndexes(old_table, *new_table);
+    if (HideNewPartitionIndexes(*old_catalog, *new_table) || has_new_index) MergeChanges();
     return MakeOkStatus();
   }
   return MakeError(StatusCode::kSerializationFailure,

@@ -160,6 +160,7 @@ class TransactionCatalog {
     if (changes_.objects.empty() && hidden_index_ids_.empty()) return;
     changes_ = {};
     hidden_index_ids_.clear();
+    compared_partition_versions_.clear();
     MergeChanges();
   }
 
@@ -196,7 +197,9 @@ class TransactionCatalog {
   void MergeChanges();
   void ReleaseIdentifiers();
   // `old_table` can be null.
-  void HideNewIndexes(const Table* old_table, const Table& new_table);
+  // These return true if they have hidden an index, which then needs MergeChanges.
+  bool HideNewIndexes(const Table* old_table, const Table& new_table);
+  bool HideNewPartitionIndexes(const Catalog& old_catalog, const Table& table);
 
   CatalogCache& cache_;
   TransactionConnection& connection_;
@@ -213,6 +216,8 @@ class TransactionCatalog {
   // The write count at the end of the statement that has filled each keyspace; zero until then.
   std::map<KeyspaceId, uint64_t> rewrite_write_counts_;
   std::set<ObjectId> hidden_index_ids_;  // From CheckSnapshotCoversTable.
+  // By partitioned table: the versions of snapshot_ and committed_ that hidden_index_ids_ covers.
+  std::map<ObjectId, std::pair<LogIndex, LogIndex>> compared_partition_versions_;
   std::shared_ptr<const Catalog> catalog_;
   PathSource path_source_;  // Of `catalog_`.
   // The same objects with recent other paths, between which a function with a SET clause switches.

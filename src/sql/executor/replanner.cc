@@ -6,6 +6,7 @@
 #include "sql/analyzer/properties.h"
 #include "sql/executor/probed_statistics.h"
 #include "sql/planner/estimator.h"
+#include "sql/types/row_codec.h"
 
 namespace tallydb::sql {
 namespace {
@@ -81,20 +82,38 @@ void Replanner::StartReplacement(const StatementPlan& cached_plan) {
         std::max<int64_t>(kUnplannedReadCost, execution_.GetPlan().unverified_read_budget));
 }
 
+// Two calls of a STABLE function with equal arguments must read their rows in one order, so earlier
+// executions do not select the plan during one statement. Only a query that cannot restart needs
+// them.
+bool Replanner::RepeatFirstDecision(FirstExecutions& first_executions, bool plans_early) {
+  const auto [entry, is_first] = first_executions.try_emplace(execution_.GetPlan().id);
+  FirstExecution& first = entry->second;
+  if (first.has_long_stream) return plans_early;
+  if (is_first ? !plans_early : !first.planned_parameters) return false;
+  std::string parameters;
+  AppendRow(parameters, execution_.GetEvaluator().GetParameters());
+  if (is_first) first.planned_parameters = parameters;
+  return first.planned_parameters == parameters;
+}
+
 Status Replanner::Start(bool delays_rows) {
   const StatementPlan& plan = execution_.GetPlan();
   StartReplacement(plan);
   if (!CanRestart()) return {};  // The check of a literal has called a volatile function.
+  FirstExecutions* const first_executions = execution_.GetEnvironment().first_executions;
   // Otherwise the first row or lock could come too early for a restart.
-  const bool can_restart_late =
-      delays_rows && CanInline(*plan.statement.root) && !plan.has_modification;
+  const bool can_restart_late = delays_rows && CanInline(*plan.statement.root) &&
+                                !plan.has_modification && first_executions == nullptr;
   can_plan_early_ = plan.has_guessed && !can_restart_late;
   can_learn_ = can_restart_late && !plan.is_explain &&
                execution_.GetStatement().GetIsolationLevel() != IsolationLevel::kSerializable;
   if (can_learn_ && plan.has_planned_early) replacement_ = plan.learned_plan.Get();
   if (HasReplacement()) return MakeReplacementError();
-  if (plan.is_explain || (can_plan_early_ && !plan.has_planned_early) ||
-      plan.early_planning_count > 0) {
+  bool plans_early = plan.is_explain || (can_plan_early_ && !plan.has_planned_early) ||
+                     plan.early_planning_count > 0;
+  if (first_executions != nullptr)
+    plans_early = RepeatFirstDecision(*first_executions, plans_early);
+  if (plans_early) {
     plan.has_planned_early = true;
     --plan.early_planning_count;
     return PlanByCost(/*has_read_much=*/false);
@@ -130,7 +149,10 @@ std::shared_ptr<const StatementPlan> Replanner::TakeReplacement() {
 
 Status Replanner::HandleReadCostLimit() {
   is_watching_ = false;
-  return CanRestart() ? PlanByCost(/*has_read_much=*/true) : MakeOkStatus();
+  if (CanRestart()) return PlanByCost(/*has_read_much=*/true);
+  if (FirstExecutions* const first_executions = execution_.GetEnvironment().first_executions)
+    (*first_executions)[cached_plan_->id].has_long_stream = true;
+  return {};
 }
 
 Status Replanner::PlanByCost(bool has_read_much) {

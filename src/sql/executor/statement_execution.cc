@@ -47,13 +47,20 @@ class StatementExecution::State {
   }
 
   Result<bool> FetchRow() {
-    if (phase_ == Phase::kInitial) RETURN_IF_ERROR(Start());
+    EvaluationContext& context = execution_.GetEvaluator().GetContext();
+    const EvaluationContext& session_context = *execution_.GetEnvironment().evaluation;
+    if (phase_ == Phase::kInitial) {
+      RETURN_IF_ERROR(Start());
+    } else if (has_new_settings_) {
+      context.has_changed_settings |= context.settings_version != session_context.settings_version;
+    }
     if (phase_ == Phase::kFinished) return false;
     if (phase_ == Phase::kReadingStoredRows) return ReadStoredRow();
     if (has_new_settings_) execution_.GetEvaluator().InvalidateCaches(plan_.setting_cache_indexes);
     ASSIGN_OR_RETURN(const bool has_row,
                      phase_ == Phase::kStreaming ? root_->Next() : ReadDelayedRow());
     has_new_settings_ = false;  // A routine has restored the settings of its SET clause.
+    context.settings_version = session_context.settings_version;
     replanner_.PreventRestart();
     if (has_row) {
       ++row_count_;
@@ -141,7 +148,8 @@ class StatementExecution::State {
       RETURN_IF_ERROR(caller.CheckExecutePrivileges(plan_.called_routines));
     }
     if (plan_.statement.needs_snapshot)
-      RETURN_IF_ERROR(execution_.GetStatement().GetReader().TakeSnapshot());
+      RETURN_IF_ERROR(execution_.GetStatement().GetReader().TakeSnapshot(
+          /*allows_prefix=*/!plan_.statement.exports_snapshot));
     if (cached_plan_ == nullptr && !plan_.statement.literal_checks.empty())
       RETURN_IF_ERROR(execution_.GetEvaluator().RunChecks(plan_.statement.literal_checks));
     if (plan_.uses_composite_type)

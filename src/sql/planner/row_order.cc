@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/analyzer/properties.h"
+#include "sql/planner/slot_liveness.h"
 
 namespace tallydb::sql {
 namespace {
@@ -11,6 +12,7 @@ namespace {
 struct RowOrderUse {
   bool is_reopened = false;
   bool needs_stable_order = false;  // Implies is_reopened.
+  bool has_limit = false;           // Its first rows can be all that is read.
 };
 
 // Returns true if the index scan of the adaptive `lookup` has the order of its hash table, which
@@ -29,20 +31,6 @@ bool HasOneOrderInBothMethods(const PlanNode& lookup) {
   return has_locator_order(path) && has_locator_order(build_path);
 }
 
-// Returns true if the index scan of the adaptive `lookup` can read most of its table for each key,
-// and if a hash table of all rows cannot fail for a row that no lookup reads.
-bool PrefersHashTable(const PlanNode& lookup) {
-  const PlanNode& index_scan = *lookup.inputs[1]->SkipFilter();
-  const HashLookupPlan& plan = lookup.As<HashLookupPlan>();
-  const auto can_fail = [&](const Expression* expression) {
-    return CanFailForSomeRow(expression, lookup.inputs[0]->As<TableScanPlan>().source->extent);
-  };
-  return index_scan.Is<TableScanPlan>() &&
-         index_scan.As<TableScanPlan>().access.equalities.empty() &&
-         std::ranges::none_of(plan.conditions, can_fail) &&
-         std::ranges::none_of(plan.keys, can_fail, &SortKey::value);
-}
-
 // Returns true for the input of a gate, which has at most one row.
 bool IsSingleEmptyRow(PlanNode& node) {
   const PlanNode& input = *node.SkipFilter();
@@ -50,14 +38,23 @@ bool IsSingleEmptyRow(PlanNode& node) {
 }
 
 RowOrderUse GetInputUse(PlanNode& node, size_t input_index, RowOrderUse use) {
-  const RowOrderUse observed{use.is_reopened, use.is_reopened};
-  const RowOrderUse reopened{true, use.needs_stable_order};
+  const RowOrderUse observed{use.is_reopened, use.is_reopened, use.has_limit};
+  const RowOrderUse reopened{true, use.needs_stable_order, use.has_limit};
   return VisitPayload(
-      node, [&](LimitPlan&) { return observed; }, [&](UniquePlan&) { return observed; },
-      [&](WindowPlan&) { return observed; },
+      node,
+      [&](LimitPlan& plan) {
+        return RowOrderUse{use.is_reopened, use.is_reopened,
+                           use.has_limit || plan.limit != nullptr};
+      },
+      [&](UniquePlan&) { return observed; }, [&](WindowPlan&) { return observed; },
+      [&](SortPlan&) {
+        return RowOrderUse{use.is_reopened, use.needs_stable_order};
+      },
       [&](AggregatePlan& plan) {
-        if (std::ranges::any_of(plan.aggregates, DependsOnInputOrder)) return observed;
-        return RowOrderUse{use.is_reopened, use.needs_stable_order && !plan.group_keys.empty()};
+        const bool is_observed = std::ranges::any_of(plan.aggregates, DependsOnInputOrder)
+                                     ? use.is_reopened
+                                     : use.needs_stable_order && !plan.group_keys.empty();
+        return RowOrderUse{use.is_reopened, is_observed, use.has_limit && plan.is_streamed};
       },
       [&](JoinPlan&) {
         return input_index == 1 && !IsSingleEmptyRow(*node.inputs[0]) ? reopened : use;
@@ -95,20 +92,41 @@ class RowOrderStabilizer {
         node->As<JoinPlan>().outer_sort.keys.clear();
     }
     has_side_effects |= HasOwnSideEffects(*node);
-    if (use.needs_stable_order) node = StabilizeOrder(*node);
+    if (use.needs_stable_order) node = StabilizeOrder(*node, use.has_limit);
     return has_side_effects;
   }
 
+  bool HasNewSort() const { return has_new_sort_; }
+
  private:
-  [[gnu::noinline]] PlanNode* StabilizeOrder(PlanNode& node) {
+  [[gnu::noinline]] PlanNode* StabilizeOrder(PlanNode& node, bool has_limit) {
     if (node.Is<JoinPlan>()) node.As<JoinPlan>().outer_sort.keys.clear();
     if (node.Is<FullJoinPlan>()) node.As<FullJoinPlan>().always_sorts = true;
     if (node.Is<AggregatePlan>()) return SortGroups(node);
     if (!node.Is<HashLookupPlan>() || node.inputs.size() == 1 || HasOneOrderInBothMethods(node))
       return &node;
-    if (!PrefersHashTable(node)) return node.inputs[1];
-    node.inputs.pop_back();
-    return &node;
+    return has_limit ? node.inputs[1] : SortMatches(node);
+  }
+
+  PlanNode* AddSort(PlanNode& input, std::vector<SortKey> keys) {
+    has_new_sort_ = true;
+    return &plan_.nodes.emplace_back(
+        PlanNode{SortPlan{std::move(keys)}, {&input}, input.depth + 1, input.estimated_row_count});
+  }
+
+  // Gives both methods of the adaptive `lookup` the order of the table's key.
+  PlanNode* SortMatches(PlanNode& lookup) {
+    const Source* scanned = lookup.inputs[0]->As<TableScanPlan>().source;
+    Source& source = *std::ranges::find(plan_.statement.sources, scanned,
+                                        [](const Source& other) { return &other; });
+    if (!source.table->primary_key) {
+      source.reads_row_id = true;
+      return AddSort(lookup, {{builder_.MakeSlot(source.key_slot)}});
+    }
+    std::vector<SortKey> keys;
+    for (const IndexColumn& column : source.table->primary_key->columns)
+      keys.push_back({builder_.MakeSlot(source.columns.begin + column.column_index)});
+    return AddSort(lookup, std::move(keys));
   }
 
   // The groups after a spill are in another order than those before it.
@@ -116,25 +134,23 @@ class RowOrderStabilizer {
     const AggregatePlan& grouping = node.As<AggregatePlan>();
     if (grouping.group_keys.empty() || grouping.is_input_sorted || grouping.is_streamed)
       return &node;
-    SortPlan sort;
+    std::vector<SortKey> keys;
     for (const GroupKey& key : grouping.group_keys) {
-      if (!key.is_dependent) sort.keys.push_back({builder_.MakeSlot(key.slot)});
-      sort.stored_slots.push_back(key.slot);
+      if (!key.is_dependent) keys.push_back({builder_.MakeSlot(key.slot)});
     }
-    for (const AggregateCall& call : grouping.aggregates)
-      sort.stored_slots.push_back(call.result_slot);
-    return &plan_.nodes.emplace_back(
-        PlanNode{std::move(sort), {&node}, node.depth + 1, node.estimated_row_count});
+    return AddSort(node, std::move(keys));
   }
 
   StatementBuilder& builder_;
   StatementPlan& plan_;
+  bool has_new_sort_ = false;
 };
 
 }  // namespace
 
 void StabilizeRowOrders(StatementBuilder& builder, StatementPlan& plan) {
   const AnalyzedStatement& statement = plan.statement;
+  RowOrderStabilizer stabilizer(builder, plan);
   for (const Query& query : statement.queries) {
     PlanNode*& root = plan.query_plans[query.index];
     if (root == nullptr) continue;
@@ -143,9 +159,9 @@ void StabilizeRowOrders(StatementBuilder& builder, StatementPlan& plan) {
     const bool has_ordered_result =
         query.is_read_to_end ||
         std::ranges::count(statement.common_tables, &query, &CommonTable::query) > 0;
-    RowOrderStabilizer(builder, plan)
-        .VisitNode(root, {is_reopened, is_reopened && has_ordered_result});
+    stabilizer.VisitNode(root, {is_reopened, is_reopened && has_ordered_result});
   }
+  if (stabilizer.HasNewSort()) AssignStoredSlots(plan);
 }
 
 }  // namespace tallydb::sql

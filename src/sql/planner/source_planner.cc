@@ -112,12 +112,28 @@ void MarkNewerPartitionIndexes(const Catalog& catalog, const Table& table,
 
 // The key ranges of `scan` keep the value that a setting had at its start. A cursor must not return
 // a row that a policy rejects after a change of that setting.
-void RepeatStablePolicies(const ExpressionList& conditions, ScanChoice& scan) {
+void RepeatStablePolicies(StatementBuilder& builder, const ExpressionList& conditions,
+                          ScanChoice& scan) {
+  const ScalarFunction has_initial_settings = [](EvaluationContext& context, Arguments,
+                                                 Value& result) {
+    result = Value::MakeBool(!context.has_changed_settings);
+    return MakeOkStatus();
+  };
   if (scan.path.is_point && !scan.path.HasArray()) return;
   for (Expression* condition : conditions) {
-    if (condition->guarded_slot >= 0 && !IsImmutable(condition) && CanRepeatCheaply(condition) &&
-        std::ranges::count(scan.residual_conditions, condition) == 0)
-      scan.residual_conditions.push_back(condition);
+    if (condition->guarded_slot < 0 || IsImmutable(condition) || !CanRepeatCheaply(condition) ||
+        std::ranges::count(scan.residual_conditions, condition) > 0)
+      continue;
+    Expression* is_enforced = builder.Add({.kind = ExpressionKind::kCall,
+                                           .volatility = Volatility::kStable,
+                                           .type = kBoolType,
+                                           .function = has_initial_settings,
+                                           .name = "has_initial_settings"});
+    scan.residual_conditions.push_back(builder.Add({.kind = ExpressionKind::kOr,
+                                                    .type = kBoolType,
+                                                    .arguments = {is_enforced, condition},
+                                                    .security_level = condition->security_level,
+                                                    .guarded_slot = condition->guarded_slot}));
   }
 }
 
@@ -168,7 +184,7 @@ PlannedSource PlanBuilder::PlanTable(const Source& source, const ExpressionList&
                                                    !source.reads_latest && !scans[0].path.is_point;
   std::vector<PlanNode*> inputs;
   for (ScanChoice& scan : scans) {
-    if (!source.lock && !source.reads_latest) RepeatStablePolicies(conditions, scan);
+    if (!source.lock && !source.reads_latest) RepeatStablePolicies(builder_, conditions, scan);
     TableScanPlan table_scan{
         .source = &source,
         .partitions = SelectPartitions(source, conditions,

@@ -165,7 +165,8 @@ Status Frame::EvaluateSimpleExpression(const EmbeddedPlan& plan, const Expressio
                                        Value& result) {
   const auto evaluate = [&]() -> Status {
     if (plan.statement->plan->statement.needs_snapshot)
-      RETURN_IF_ERROR(host_->GetEnvironment().statement->GetReader().TakeSnapshot());
+      RETURN_IF_ERROR(host_->GetEnvironment().statement->GetReader().TakeSnapshot(
+          /*allows_prefix=*/!plan.statement->plan->statement.exports_snapshot));
     evaluator_.Begin(*host_->GetEnvironment().evaluation, values_);
     evaluator_.SetArena(arena_);
     return evaluator_.Evaluate(expression, result);

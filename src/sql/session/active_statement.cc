@@ -35,6 +35,11 @@ ActiveStatement* ActiveStatement::FindParentStatement() const {
 
 Status ActiveStatement::Begin(NestedSnapshot snapshot) {
   ActiveStatement* parent = FindParentStatement();
+  environment_.first_executions = nullptr;
+  if (parent != nullptr && snapshot == NestedSnapshot::kParentSnapshot) {
+    FirstExecutions* const shared = parent->environment_.first_executions;
+    environment_.first_executions = shared != nullptr ? shared : &parent->nested_first_executions_;
+  }
   return BeginScope(parent != nullptr ? &parent->scope_ : nullptr, snapshot);
 }
 
@@ -77,6 +82,8 @@ Status ActiveStatement::Resume() {
 
 void ActiveStatement::ReleaseResources() {
   execution_.reset();
+  environment_.first_executions = nullptr;
+  if (!nested_first_executions_.empty()) nested_first_executions_.clear();
   used_tables_ = {};
   if (!std::exchange(has_begun_, false)) return;
   std::vector<ActiveStatement*>& statements = context_.open_statements_;

@@ -96,6 +96,7 @@ class ActiveStatement {
   const CompiledStatement* plan_ = nullptr;
   std::optional<StatementExecution> execution_;
   uint64_t row_count_ = 0;
+  FirstExecutions nested_first_executions_;
 };
 
 // A statement that is the current one for the lifetime of a local variable.

@@ -65,6 +65,7 @@ Result<bool> ReplicationSession::TryRunCommand(std::string_view text) {
   RETURN_IF_ERROR(context_.GetBlock().CheckNotFailed());
   RETURN_IF_ERROR(context_.GetTransactionCatalog().RefreshCatalog());
   RETURN_IF_ERROR(CheckReplicationPrivilege(context_.GetCatalog(), context_.GetSessionRoleId()));
+  context_.GetAudit().RecordReplicationCommand(text);
   StatementScope statement(context_.GetTransactionConnection());
   switch (command->kind) {
     case ReplicationCommand::Kind::kIdentifySystem:

@@ -459,6 +459,7 @@ struct AnalyzedStatement {
   bool calls_locking_function = false;  // A volatile routine, or an advisory lock.
   // Something reads the statement's snapshot, which must therefore precede every lock wait.
   bool needs_snapshot = false;
+  bool exports_snapshot = false;
 };
 
 }  // namespace tallydb::sql

@@ -32,6 +32,9 @@ struct EvaluationContext {
   Collation collation = Collation::kDefault;  // Of the current call.
   // A long call fails with kQueryCanceled, and the planner leaves it to the execution.
   bool is_folding_constants = false;
+  // In an execution: a setting has changed between two of its rows.
+  bool has_changed_settings = false;
+  uint32_t settings_version = 0;  // Changes with each setting of the session.
   // In a scan of a system table: the catalog with which the statement began.
   const Catalog* statement_catalog = nullptr;
   // In a replication stream: the catalog that names the values of regclass and the other aliases.

@@ -116,11 +116,11 @@ Status DeferredChecks::RunEvents(const ExecutionEnvironment& environment, bool i
             .first->second;
     ByteReader reader(payload);
     const std::string_view row_key = reader.ReadLengthPrefixed();
-    if (!row_lock_status.IsOk() && !reader.GetRemaining().empty()) {
-      const Table* table = environment.catalog->Get()->FindTable(handler.table_id);
-      if (table != nullptr && !table->IsTemporary()) return row_lock_status;
-    }
-    return execution.RunDeferredCheck({row_key, reader.GetRemaining()});
+    const Table* table =
+        row_lock_status.IsOk() ? nullptr : environment.catalog->Get()->FindTable(handler.table_id);
+    return execution.RunDeferredCheck(
+        {row_key, reader.GetRemaining()},
+        table != nullptr && !table->IsTemporary() ? row_lock_status : MakeOkStatus());
   };
   return events_.RunEvents(*environment.statement, is_selected, run_event);
 }

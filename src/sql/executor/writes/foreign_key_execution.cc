@@ -59,10 +59,11 @@ Result<Execution*> ForeignKeyExecution::Start() {
   return &*execution_;
 }
 
-Status ForeignKeyExecution::RunDeferredCheck(Record event) {
+Status ForeignKeyExecution::RunDeferredCheck(Record event, const Status& row_lock_status) {
   if (!execution_ || !IsPlanCurrent()) RETURN_IF_ERROR(Start().GetStatus());
   if (!execution_) return {};
-  return execution_->GetTriggerQueue().RunTrigger(GetTrigger(), event, /*can_be_outdated=*/true);
+  return execution_->GetTriggerQueue().RunTrigger(GetTrigger(), event, /*can_be_outdated=*/true,
+                                                  row_lock_status);
 }
 
 }  // namespace tallydb::sql

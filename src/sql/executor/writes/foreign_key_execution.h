@@ -37,7 +37,7 @@ class ForeignKeyExecution {
   const ReferentialTrigger& GetTrigger() const { return plan_->statement.triggers[trigger_index_]; }
 
   // Calls Start if necessary: a deferred trigger can run DDL between two checks.
-  Status RunDeferredCheck(Record event);
+  Status RunDeferredCheck(Record event, const Status& row_lock_status);
 
  private:
   // Sets plan_ to null if the foreign key has been dropped.

@@ -210,18 +210,18 @@ Status TriggerQueue::LockAndRunTrigger(const ReferentialTrigger& trigger, Record
 }
 
 Status TriggerQueue::RunTrigger(const ReferentialTrigger& trigger, Record event,
-                                bool can_be_outdated) {
+                                bool can_be_outdated, const Status& row_lock_status) {
   if (event.payload.empty()) return {};  // The key has a NULL.
   const SlotRange slots{trigger.key_slots.begin,
                         std::max(trigger.key_slots.end, trigger.new_key_slots.end)};
   RETURN_IF_ERROR(DecodeRow(event.payload, execution_.GetEvaluator().GetSlots(slots)).GetStatus());
-  if (!trigger.IsOnChild()) return HandleRemovedKey(trigger);
-  if (can_be_outdated) {
+  if (trigger.IsOnChild() && can_be_outdated) {
     // A key that the transaction has since abandoned must not lock its parent.
     ASSIGN_OR_RETURN(const bool is_referencing, IsStillReferencing(trigger, event.key));
     if (!is_referencing) return {};
   }
-  return CheckChildRow(trigger, event.key);
+  RETURN_IF_ERROR(row_lock_status);
+  return trigger.IsOnChild() ? CheckChildRow(trigger, event.key) : HandleRemovedKey(trigger);
 }
 
 // Of the referential actions, only NO ACTION can be deferred.

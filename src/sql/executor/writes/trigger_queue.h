@@ -38,7 +38,9 @@ class TriggerQueue {
   // no modification, the caller must hold the table locks.
   Status RunAll() { return pending_events_ == nullptr ? MakeOkStatus() : RunPendingEvents(); }
   // Requires LockOtherTable. `can_be_outdated` is true if a later write can have replaced the row.
-  Status RunTrigger(const ReferentialTrigger& trigger, Record event, bool can_be_outdated);
+  // Fails with `row_lock_status` before it runs a query.
+  Status RunTrigger(const ReferentialTrigger& trigger, Record event, bool can_be_outdated,
+                    const Status& row_lock_status = {});
   // Returns the state that a kLatest scan reads: the newest one, unless SetScanState has set
   // another.
   Result<LatestState> PinScanState();
