@@ -24,6 +24,14 @@ def pytest_collection_modifyitems(config, items):
             item.add_marker("quick")
 
 
+@pytest.fixture(scope="session", autouse=True)
+def state_directory(tmp_path_factory):
+    """Keeps the commit records of only voters out of the home directory."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
+        yield
+
+
 @contextlib.contextmanager
 def create_group_factory(request, tmp_path_factory):
     """Yields a function that starts groups. Their directories are deleted unless a test has failed."""

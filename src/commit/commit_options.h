@@ -21,6 +21,7 @@ class SerialCommitPolling;
 struct CommitOptions {
   // Holds log/, engine/ and the state files; see README.md.
   std::string data_directory;
+  std::string commit_record_path;  // As in DiskConfirmation.
 
   // As in Member.
   std::string peer_address;

@@ -98,7 +98,10 @@ Status PipelineSupervisor::Shutdown() {
   const std::shared_ptr<Pipeline> pipeline = StopPipeline();
   seeder_.CancelAttempt();
   if (!pipeline) return MakeOkStatus();
-  if (was_only_voter_) RenewOrigin();
+  if (was_only_voter_) {
+    RenewOrigin();
+    RecordCommitIndex(pipeline->GetApplier().GetCommittedPoint().position.index);
+  }
   Status status = pipeline->SyncForShutdown();
   pipeline->CloseStorage();
   return status;
@@ -137,6 +140,7 @@ Status PipelineSupervisor::OpenPipeline(const std::optional<LogLoss>& permitted_
   ASSIGN_OR_RETURN(RecoveredState state,
                    RecoverNode(context_, accepts_damaged_engine_, can_discard));
   if (!state.storage.has_engine) context_.is_rebuilding = true;
+  InspectCommitRecord(state.raft_state);
   state.raft_state.is_directory_copy = is_directory_copy_;
   state.raft_state.confirmation = context_.confirmation;
   // UpdateConfirmation repeats this after an error, and reports it.
@@ -243,9 +247,31 @@ Status PipelineSupervisor::InspectOrigin() {
   return MakeOkStatus();
 }
 
+void PipelineSupervisor::InspectCommitRecord(const RaftInitialState& state) {
+  if (state.memberships.empty() ||
+      state.memberships.back().membership.ListVoterIds() != std::vector{context_.node_id})
+    return;
+  was_only_voter_ = true;
+  const std::optional<LogIndex> index = disk_confirmation_.ReadCommitRecord(context_.node_id);
+  if (!index) return RecordCommitIndex(state.commit_index);
+  if (*index <= state.last_index) return;
+  spdlog::warn("the log ends at entry {}, but {} shows that this node has committed entry {}",
+               state.last_index, context_.options.commit_record_path, *index);
+  is_directory_copy_ = true;
+}
+
+void PipelineSupervisor::RecordCommitIndex(LogIndex commit_index) {
+  if (is_directory_copy_ || !has_origin_ || recorded_index_ == commit_index) return;
+  const Status status = disk_confirmation_.WriteCommitRecord(context_.node_id, commit_index);
+  if (status.IsOk()) recorded_index_ = commit_index;
+  if (!std::exchange(has_commit_record_failed_, !status.IsOk()) && !status.IsOk())
+    spdlog::warn("a snapshot of this node's volume can go undetected: {}", status.GetMessage());
+}
+
 void PipelineSupervisor::RenewOrigin() {
   if (is_directory_copy_) return;
   const Status status = disk_confirmation_.MarkAsOriginal();
+  has_origin_ |= status.IsOk();
   if (status.IsOk()) return;
   // A node must run on a full disk, and the previous file stays valid.
   spdlog::warn("cannot renew the origin of the data directory: {}", status.GetMessage());
@@ -255,14 +281,17 @@ void PipelineSupervisor::RenewOrigin() {
 // A copy of a running node holds the current file, which is valid again after a restore in place.
 void PipelineSupervisor::RenewOriginOfOnlyVoter(Pipeline& pipeline) {
   bool needs_renewal = false;
+  std::optional<LogIndex> commit_index;
   pipeline.GetDriver().HandleInput([&](Raft& raft, MonotonicTime) {
     const bool is_only_voter = raft.GetMembership().GetVoterCount() == 1;
     needs_renewal =
         (is_only_voter || was_only_voter_) && raft.GetLastPosition() != origin_position_;
+    if (is_only_voter || was_only_voter_) commit_index = raft.GetCommitIndex();
     was_only_voter_ = is_only_voter;
     origin_position_ = raft.GetLastPosition();
   });
   if (needs_renewal) RenewOrigin();
+  if (commit_index) RecordCommitIndex(*commit_index);
 }
 
 Status PipelineSupervisor::UpdateConfirmation(Pipeline& pipeline) {

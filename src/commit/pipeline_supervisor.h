@@ -48,7 +48,9 @@ class PipelineSupervisor final : private SeedReceiver {
 
   void CheckPeriodically();
   Status InspectOrigin();
+  void InspectCommitRecord(const RaftInitialState& state);
   void RenewOrigin();
+  void RecordCommitIndex(LogIndex commit_index);
   void RenewOriginOfOnlyVoter(Pipeline& pipeline);
   Status UpdateConfirmation(Pipeline& pipeline);
   Status RepairEngine(Pipeline& pipeline);
@@ -70,9 +72,9 @@ class PipelineSupervisor final : private SeedReceiver {
   Status AdoptEpoch(Epoch epoch);
 
   NodeContext& context_;
-  const DiskConfirmation disk_confirmation_{context_.environment.file_system,
-                                            context_.environment.get_file_identity,
-                                            context_.directory.GetPath()};
+  const DiskConfirmation disk_confirmation_{
+      context_.environment.file_system, context_.environment.get_file_identity,
+      context_.directory.GetPath(), context_.options.commit_record_path};
   std::mt19937_64 random_;
   std::atomic<uint64_t> pipeline_number_ = 0;
   std::atomic<uint64_t> reopen_count_ = 0;
@@ -84,7 +86,10 @@ class PipelineSupervisor final : private SeedReceiver {
   bool is_log_start_requested_ = false;
   bool has_log_start_failed_ = false;
   bool is_directory_copy_ = false;
-  bool was_only_voter_ = false;  // At the last periodic check.
+  bool has_origin_ = false;  // This process has written the origin.
+  bool has_commit_record_failed_ = false;
+  LogIndex recorded_index_{};
+  bool was_only_voter_ = false;  // At the last periodic check, or the last recovery.
   LogPosition origin_position_;  // The end of the log at that check.
   uint64_t required_seed_space_bytes_ = 0;
   bool is_discard_refused_ = false;  // No seed starts meanwhile, because it would fill the disk.

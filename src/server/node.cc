@@ -15,6 +15,7 @@
 #include "base/serial_commit_polling.h"
 #include "base/wait_for_callback.h"
 #include "commit/commit_node.h"
+#include "commit/storage/disk_confirmation.h"
 #include "pgwire/wire_server.h"
 #include "replication/transport/tcp_transport.h"
 #include "server/address_prefetcher.h"
@@ -288,7 +289,9 @@ class ServerNode final : public Node {
         GetSystemClock(),      *executor_factory_,
         *transport_,           LoadBigEndian<uint64_t>(GenerateRandomBytes(8).data()),
         serial_polling_.get(), GetPosixFileIdentity};
-    ASSIGN_OR_RETURN(commit_node_, CommitNode::Open(options.commit, environment));
+    CommitOptions commit_options = options.commit;
+    commit_options.commit_record_path = PrepareCommitRecordPath(group_id_, data_directory_);
+    ASSIGN_OR_RETURN(commit_node_, CommitNode::Open(commit_options, environment));
     commit_timeline_.emplace(*commit_node_);
     log_service_.emplace(*transport_, *commit_node_);
     read_index_service_.emplace(*transport_, *commit_node_);

@@ -1,7 +1,7 @@
-# flags: open long 0.3.0
+# flags: long 0.3.0
 """An only voter serves without an acknowledged commit on a file copy that release 0.3.0 wrote last.
 
-The run equals an upgrade at the time of the copy: see journal/decisions/restarted-voters.md. --control copies after the upgrade.
+Cause: the node kept no state outside its directory, so the run equaled an upgrade at the time of the copy. --control copies after the upgrade.
 """
 import os
 

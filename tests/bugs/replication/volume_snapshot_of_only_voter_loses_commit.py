@@ -1,7 +1,7 @@
-# flags: open long
+# flags: long
 """An only voter whose volume returns to a block-level snapshot serves without an acknowledged commit.
 
-The run equals a restart at the time of the snapshot: see journal/decisions/restarted-voters.md. --control keeps the current volume.
+Cause: the node kept no state outside its volume, so the run equaled a restart at the time of the snapshot. --control keeps the current volume.
 """
 import contextlib
 import shutil
