@@ -67,3 +67,5 @@ Each case is two runs with equal disks, memory and messages on the nodes that re
 | A memory snapshot among an odd number of voters | A and B are cut off from C. A fails, the link heals, and B and C elect a primary | B is saved with its memory, and commits with A. A fails, B returns to the snapshot, and the link heals |
 
 To refuse run 1 of the last case, three voters would have to tolerate no failure. The variant `weakened/memory_snapshot_among_three` prints run 2 for the primary.
+
+The first two cases assume that the node has no state outside its data directory. A [commit record](commit-record.md) later narrowed them to another machine, or a snapshot of the whole machine.

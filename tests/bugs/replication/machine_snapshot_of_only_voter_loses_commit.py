@@ -1,7 +1,7 @@
 # flags: open long
 """An only voter whose whole machine returns to a block-level snapshot serves without an acknowledged commit.
 
-The run equals a restart at the time of the snapshot: see journal/decisions/restarted-voters.md. --control keeps the current volume.
+The run equals a restart at the time of the snapshot: see journal/decisions/commit-record.md. --control keeps the current volume.
 """
 import contextlib
 import os

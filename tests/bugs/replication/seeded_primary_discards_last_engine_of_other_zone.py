@@ -7,6 +7,7 @@ Cause: only a primary without an engine deferred a seed, and handed over to an e
 import os
 import shutil
 import signal
+import sys
 import time
 
 from consensus_support import IS_CONTROL, check_equal, execute_sql, exit_with_result, open_group, require_result, run_command, wait_until
@@ -34,9 +35,11 @@ with open_group(0, SETTINGS, assigns_group_ids=False) as group:
     shutil.rmtree(zone_c_node.directory)
     if not IS_CONTROL:
         group.promote_node(seeded_node)
+    if "--founder-is-down" in sys.argv and not IS_CONTROL:
+        founder.stop_server()
     zone_b_node.start_server()
     time.sleep(4)
-    print(group.get_status_text(founder))
+    print(group.get_status_text(seeded_node))
 
     for node in (founder, seeded_node):
         node.stop_server()
