@@ -1,4 +1,4 @@
-"""A rolling upgrade from the releases 0.3.0 and 0.4.0 under load, with power cuts at each mix of releases (P1 to P6).
+"""A rolling upgrade from 0.3.0 and 0.4.0 under load, with power cuts at each mix of releases (P1 to P6).
 
 The coordinators' first prepares and outcomes are written by that release, and are checked until the end.
 """
