@@ -14,13 +14,13 @@ The snapshot's columns were matched with the latest ones by index. The attachmen
 
 ## Fix
 
-A renumbering records no drop, and no column grant carries across it, so the reader gets 40001. A rewrite resets the layout and hides the renumbering; then the names must match too.
-Matching by stored position was rejected, because a rewrite changes positions.
+A renumbering records no drop, and its columns are matched by their stored positions. A rewrite resets the layout and hides the renumbering; then the index and the name must match.
+A first version carried no grant across a renumbering, which gave a false 42501. An independent model tester (plans) found that.
 
 ## Cost
 
-A reader with only column privileges also gets 40001 after both a rename and a rewrite.
+A reader with only column privileges is refused after both a rename and a rewrite, or a renumbering and a drop.
 
 ## Tests
 
-`ddl/replica_ignores_column_revoke_after_attach`, `ddl/replica_applies_grant_of_renumbered_column`.
+`ddl/replica_ignores_column_revoke_after_attach`, `ddl/replica_applies_grant_of_renumbered_column`, `ddl/replica_denies_granted_column_after_attach`.

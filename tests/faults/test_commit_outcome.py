@@ -119,6 +119,7 @@ def test_commit_index_of_a_retry_covers_the_first_attempt(single_node_group, con
             retry.execute(f"INSERT INTO requests VALUES (1) {clause}")
         query = "SELECT tallydb_session_commit_index()"
         assert query_value(retry, query) >= query_value(first, query) > 0
+        assert query_value(retry, "SELECT tallydb_last_commit_index()") >= query_value(first, query)
 
 
 def test_expired_commit_is_unknown_and_never_aborted(start_group):

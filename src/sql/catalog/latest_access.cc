@@ -9,12 +9,21 @@
 namespace tallydb::sql {
 namespace {
 
-// Returns no grants unless the column at `column_index` is certainly the same in both tables.
+// Returns no grants unless `last_table` certainly has the column at `column_index` of `table`.
 std::map<ObjectId, PrivilegeSet> GetLastColumnGrants(const Table& table, const Table& last_table,
                                                      size_t column_index,
                                                      const DroppedObjects& dropped_objects) {
-  if (column_index >= last_table.columns.size() || HasRenumberedColumns(table, last_table))
-    return {};
+  if (HasRenumberedColumns(table, last_table)) {
+    if (table.columns[column_index].is_dropped) return {};
+    const int last_index = last_table.row_layout.GetColumnIndex(
+        table.row_layout.GetPosition(static_cast<int>(column_index)));
+    // The record of a drop can have the index from before or after the renumbering.
+    if (last_index < 0 || last_index >= std::ssize(last_table.columns) ||
+        last_table.columns[last_index].is_dropped)
+      return {};
+    return last_table.columns[last_index].grants;
+  }
+  if (column_index >= last_table.columns.size()) return {};
   const Column* column = &last_table.columns[column_index];
   if (column->is_dropped) {
     const auto record =
