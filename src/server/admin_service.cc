@@ -139,10 +139,6 @@ AdminService::AdminService(Transport& transport, const NodeComponents& node,
       membership_executor_(GetThreadExecutorFactory().CreateExecutor("admin-members")),
       restore_point_executor_(GetThreadExecutorFactory().CreateExecutor("admin-points")),
       backup_executor_(GetThreadExecutorFactory().CreateExecutor("admin-backup")) {
-  // Starts the threads. At a task limit, a request would otherwise stay queued beyond its timeout.
-  status_executor_->Post([] {});
-  membership_executor_->Post([] {});
-  backup_executor_->Post([] {});
   CommitNode& commit_node = node.commit_node;
   // A joining node takes a peer with a status but without this method for one of release 0.1.0.
   Register(kGetGroupSettingsMethod, *backup_executor_, [this](const HostMessage& request) {
