@@ -93,64 +93,91 @@ const Column kSequenceColumns[] = {{"last_value", {TypeId::kInt8}, true},
                                    {"log_cnt", {TypeId::kInt8}, true},
                                    {"is_called", {TypeId::kBool}, true}};
 
-void ProduceClasses(RowWriter& writer) {
+void AddTableClass(RowWriter& writer, const Table& table, bool has_foreign_key) {
   const Catalog& catalog = writer.GetCatalog();
   Arena& arena = writer.GetArena();
+  const ObjectId id = table.id;
+  const bool has_rows = table.IsStored() && !table.IsPartitioned();
+  AddClassRow(writer, {.oid = id,
+                       .name = table.name,
+                       .schema_oid = table.schema_id,
+                       .owner_id = table.access.owner_id,
+                       .kind = table.IsPartitioned() ? 'p' : static_cast<char>(table.kind),
+                       .column_count = table.columns.size(),
+                       .type_oid = GetTypeOid(table.row_type),
+                       .method_oid = has_rows ? kTableAccessMethod.oid : 0,
+                       .keyspace = has_rows ? table.keyspace : KeyspaceId{},
+                       .persistence = table.is_unlogged ? 'u' : 'p',
+                       .has_triggers = has_foreign_key || !table.triggers.empty(),
+                       .has_partitions = !catalog.GetPartitions(id).IsEmpty(),
+                       .is_partition = table.IsPartition(),
+                       .access_list = table.kind == TableKind::kCompositeType
+                                          ? Value()
+                                          : MakeObjectAccessList(catalog, id, arena),
+                       .options = MakeTextArray(table.storage_parameters, arena),
+                       .table = &table});
+}
+
+void AddIndexClass(RowWriter& writer, const Table& table, const Index& index) {
+  const bool has_rows = table.IsStored() && !table.IsPartitioned();
+  AddClassRow(writer, {.oid = index.id,
+                       .name = index.name,
+                       .schema_oid = table.schema_id,
+                       .owner_id = table.access.owner_id,
+                       .kind = has_rows ? 'i' : 'I',
+                       .column_count = ListKeyAndIncludedColumns(index).size(),
+                       .method_oid = static_cast<Oid>(index.method),
+                       .keyspace = has_rows ? index.keyspace : KeyspaceId{},
+                       .persistence = table.is_unlogged ? 'u' : 'p',
+                       .has_partitions = !writer.GetCatalog().GetPartitions(table.id).IsEmpty(),
+                       .is_partition = index.inherited_id != kNoObjectId,
+                       .options = MakeTextArray(index.storage_parameters, writer.GetArena())});
+}
+
+void AddSequenceClass(RowWriter& writer, const Sequence& sequence) {
+  const Catalog& catalog = writer.GetCatalog();
+  const bool is_unlogged = IsIdentitySequence(catalog, sequence) &&
+                           catalog.FindTable(sequence.owner_table_id)->is_unlogged;
+  AddClassRow(writer,
+              {.oid = sequence.id,
+               .name = sequence.name,
+               .schema_oid = sequence.schema_id,
+               .owner_id = sequence.access.owner_id,
+               .kind = 'S',
+               .column_count = std::size(kSequenceColumns),
+               .keyspace = KeyspaceId{sequence.counter_id},
+               .persistence = is_unlogged ? 'u' : 'p',
+               .access_list = MakeObjectAccessList(catalog, sequence.id, writer.GetArena())});
+}
+
+void AddSystemClass(RowWriter& writer, const SystemTable& table) {
+  AddClassRow(writer, {table.oid, table.name, table.schema_oid, kBootstrapRoleId, 'v',
+                       table.columns.size()});
+}
+
+void ProduceClass(RowWriter& writer, Oid oid) {
+  const Catalog& catalog = writer.GetCatalog();
+  const Relation relation = catalog.FindRelation(oid);
+  if (relation.index != nullptr) return AddIndexClass(writer, *relation.table, *relation.index);
+  if (relation.sequence != nullptr) return AddSequenceClass(writer, *relation.sequence);
+  if (relation.IsTable())
+    return AddTableClass(writer, *relation.table, ListTablesWithForeignKeys(catalog).contains(oid));
+  if (const SystemTable* table = FindVirtualTable(catalog.GetDatabase(), oid))
+    AddSystemClass(writer, *table);
+}
+
+void ProduceClasses(RowWriter& writer) {
+  if (!writer.GetLookupValue().IsNull())
+    return ProduceClass(writer, writer.GetLookupValue().GetInteger());
+  const Catalog& catalog = writer.GetCatalog();
   const auto tables_with_foreign_keys = ListTablesWithForeignKeys(catalog);
   for (const auto& [id, table] : catalog.GetTablesOfAllKinds()) {
-    const char persistence = table->is_unlogged ? 'u' : 'p';
-    const bool has_partitions = !catalog.GetPartitions(id).IsEmpty();
-    const bool has_rows = table->IsStored() && !table->IsPartitioned();
-    AddClassRow(writer,
-                {.oid = id,
-                 .name = table->name,
-                 .schema_oid = table->schema_id,
-                 .owner_id = table->access.owner_id,
-                 .kind = table->IsPartitioned() ? 'p' : static_cast<char>(table->kind),
-                 .column_count = table->columns.size(),
-                 .type_oid = GetTypeOid(table->row_type),
-                 .method_oid = has_rows ? kTableAccessMethod.oid : 0,
-                 .keyspace = has_rows ? table->keyspace : KeyspaceId{},
-                 .persistence = persistence,
-                 .has_triggers = tables_with_foreign_keys.contains(id) || !table->triggers.empty(),
-                 .has_partitions = has_partitions,
-                 .is_partition = table->IsPartition(),
-                 .access_list = table->kind == TableKind::kCompositeType
-                                    ? Value()
-                                    : MakeObjectAccessList(catalog, id, arena),
-                 .options = MakeTextArray(table->storage_parameters, arena),
-                 .table = table.get()});
-    for (const Index* index : table->ListIndexes()) {
-      AddClassRow(writer, {.oid = index->id,
-                           .name = index->name,
-                           .schema_oid = table->schema_id,
-                           .owner_id = table->access.owner_id,
-                           .kind = has_rows ? 'i' : 'I',
-                           .column_count = ListKeyAndIncludedColumns(*index).size(),
-                           .method_oid = static_cast<Oid>(index->method),
-                           .keyspace = has_rows ? index->keyspace : KeyspaceId{},
-                           .persistence = persistence,
-                           .has_partitions = has_partitions,
-                           .is_partition = index->inherited_id != kNoObjectId,
-                           .options = MakeTextArray(index->storage_parameters, arena)});
-    }
+    AddTableClass(writer, *table, tables_with_foreign_keys.contains(id));
+    for (const Index* index : table->ListIndexes()) AddIndexClass(writer, *table, *index);
   }
-  for (const auto& [id, sequence] : catalog.GetSequences()) {
-    const bool is_unlogged = IsIdentitySequence(catalog, *sequence) &&
-                             catalog.FindTable(sequence->owner_table_id)->is_unlogged;
-    AddClassRow(writer, {.oid = id,
-                         .name = sequence->name,
-                         .schema_oid = sequence->schema_id,
-                         .owner_id = sequence->access.owner_id,
-                         .kind = 'S',
-                         .column_count = std::size(kSequenceColumns),
-                         .keyspace = KeyspaceId{sequence->counter_id},
-                         .persistence = is_unlogged ? 'u' : 'p',
-                         .access_list = MakeObjectAccessList(catalog, id, arena)});
-  }
+  for (const auto& [id, sequence] : catalog.GetSequences()) AddSequenceClass(writer, *sequence);
   for (const SystemTable& table : GetSystemTables(catalog.GetDatabase()))
-    AddClassRow(writer, {table.oid, table.name, table.schema_oid, kBootstrapRoleId, 'v',
-                         table.columns.size()});
+    AddSystemClass(writer, table);
 }
 
 void AddAttribute(RowWriter& writer, Oid relation_oid, size_t column_index, const Column& column,
@@ -499,17 +526,18 @@ void ProduceSequenceSummaries(RowWriter& writer) {
 }  // namespace
 
 void AddRelationTables(TableBuilder& builder) {
-  builder.AddTable(
-      "pg_class", 1259,
-      "oid:oid relname:name relnamespace:oid reltype:oid reloftype:oid=0 relowner:oid "
-      "relam:oid relfilenode:oid reltablespace:oid=0 relpages:int4=0 "
-      "reltuples:float4=-1 relallvisible:int4=0 reltoastrelid:oid=0 relhasindex:bool "
-      "relisshared:bool=f relpersistence:char relkind:char relnatts:int2 relchecks:int2 "
-      "relhasrules:bool relhastriggers:bool relhassubclass:bool relrowsecurity:bool "
-      "relforcerowsecurity:bool relispopulated:bool relreplident:char "
-      "relispartition:bool relrewrite:oid=0 relfrozenxid:xid=0 relminmxid:xid=0 "
-      "relacl:_text reloptions:_text relpartbound:text",
-      ProduceClasses);
+  builder
+      .AddTable("pg_class", 1259,
+                "oid:oid relname:name relnamespace:oid reltype:oid reloftype:oid=0 relowner:oid "
+                "relam:oid relfilenode:oid reltablespace:oid=0 relpages:int4=0 "
+                "reltuples:float4=-1 relallvisible:int4=0 reltoastrelid:oid=0 relhasindex:bool "
+                "relisshared:bool=f relpersistence:char relkind:char relnatts:int2 relchecks:int2 "
+                "relhasrules:bool relhastriggers:bool relhassubclass:bool relrowsecurity:bool "
+                "relforcerowsecurity:bool relispopulated:bool relreplident:char "
+                "relispartition:bool relrewrite:oid=0 relfrozenxid:xid=0 relminmxid:xid=0 "
+                "relacl:_text reloptions:_text relpartbound:text",
+                ProduceClasses)
+      .lookup_column_index = 0;
   builder
       .AddTable("pg_attribute", 1249,
                 "attrelid:oid attname:name atttypid:oid attstattarget:int4 attlen:int2 "

@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """The time of pg_dump grows with the square of the number of partitions: 71 s for 4,500 empty ones, against 6 s in PostgreSQL.
 
 Three tables with daily partitions have that many after four years. Meanwhile pg_dump holds a lock on each partition, so the
