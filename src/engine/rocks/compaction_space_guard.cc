@@ -26,6 +26,7 @@ constexpr uint64_t kConstrainedFileSizeDivisor = 8;
 constexpr uint64_t kUnconstrainedFileCount = 64;
 constexpr Duration kConstraintPollInterval = std::chrono::milliseconds(200);
 constexpr Duration kBacklogPollInterval = std::chrono::seconds(1);
+constexpr Duration kOutdatedStallTimeout = std::chrono::seconds(1);
 constexpr Duration kMinimumRetryPause = std::chrono::seconds(1);
 constexpr Duration kMaximumRetryPause = std::chrono::seconds(30);
 
@@ -45,6 +46,15 @@ uint64_t GetLevel0InputBytes(rocksdb::DB& database) {
     if (level == 0 || level == base_level) size_bytes += size_mb << 20;
   }
   return size_bytes;
+}
+
+uint64_t GetLevel0FileCount(rocksdb::DB& database) {
+  return GetNumericProperty(database, DatabaseProperties::kNumFilesAtLevelPrefix + "0");
+}
+
+bool IsWriteStalled(rocksdb::DB& database) {
+  return GetNumericProperty(database, DatabaseProperties::kIsWriteStopped) != 0 ||
+         GetNumericProperty(database, DatabaseProperties::kActualDelayedWriteRate) != 0;
 }
 
 Status SetCompactionsEnabled(rocksdb::DB& database, bool is_enabled) {
@@ -102,10 +112,12 @@ Result<std::jthread> CompactionSpaceGuard::StartRetryThread(rocksdb::DB& databas
   return StartThread("compact-retry", [this, &database, &latch](const std::stop_token& stop_token) {
     while (!stop_token.stop_requested() && !latch.HasError()) {
       std::unique_lock lock(mutex_);
-      const bool is_paused = pause_started_.wait_for(lock, stop_token, kBacklogPollInterval,
-                                                     [this] { return is_paused_.load(); });
+      work_requested_.wait_for(lock, stop_token, kBacklogPollInterval,
+                               [this] { return is_paused_ || has_outdated_stall_; });
+      const bool is_paused = is_paused_;
       lock.unlock();
       if (stop_token.stop_requested()) return;
+      std::ignore = latch.Update(UpdateExemption(database));
       // Both change the soft limit, so they share a thread.
       std::ignore =
           latch.Update(is_paused ? RetryCompactions(database, stop_token)
@@ -129,6 +141,53 @@ uint64_t CompactionSpaceGuard::EstimateRequiredSpace(rocksdb::DB& database) cons
          std::min(output_bytes, 2 * options_.target_file_size_base / kConstrainedFileSizeDivisor);
 }
 
+Result<std::unique_lock<std::mutex>> CompactionSpaceGuard::ExemptIngestedFiles(
+    rocksdb::DB& database, uint64_t file_count) {
+  std::unique_lock lock(limits_mutex_);
+  // A change of the options writes a file, and a few files fit below the limits.
+  if (std::cmp_less(2 * file_count, options_.level0_slowdown_writes_trigger)) return lock;
+  // The maximum keeps the limits effective if the compactions lag behind repeated ingestions.
+  exempt_file_count_ = std::max(exempt_file_count_.load(), file_count);
+  RETURN_IF_ERROR(SetLevel0Limits(database));
+  return lock;
+}
+
+// At its end, a compaction evaluates the limits that were set at its start, which can precede the
+// exemption. Setting them again ends that stall. SetOptions then waits for the stalled writer,
+// which wakes only after this listener has returned, so the call must be on another thread.
+void CompactionSpaceGuard::EndOutdatedStall(rocksdb::DB& database) {
+  if (exempt_file_count_ == 0 || !IsWriteStalled(database)) return;
+  {
+    const std::lock_guard lock(mutex_);
+    has_outdated_stall_ = true;
+  }
+  work_requested_.notify_one();
+  const MonotonicTime deadline = GetSystemMonotonicTime() + kOutdatedStallTimeout;
+  while (IsWriteStalled(database) && GetSystemMonotonicTime() < deadline)
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+}
+
+Status CompactionSpaceGuard::UpdateExemption(rocksdb::DB& database) {
+  // Takes no lock, because the stalled writer can be the ingestion that holds it.
+  if (has_outdated_stall_.exchange(false)) return SetLevel0Limits(database);
+  const std::unique_lock lock(limits_mutex_, std::try_to_lock);
+  if (!lock || exempt_file_count_ == 0) return MakeOkStatus();
+  const uint64_t file_count = GetLevel0FileCount(database);
+  if (file_count >= exempt_file_count_) return MakeOkStatus();
+  exempt_file_count_ =
+      std::cmp_less(2 * file_count, options_.level0_slowdown_writes_trigger) ? 0 : file_count;
+  return SetLevel0Limits(database);
+}
+
+Status CompactionSpaceGuard::SetLevel0Limits(rocksdb::DB& database) const {
+  const auto format_limit = [&](uint64_t limit) {
+    return std::to_string(is_constrained_ ? INT32_MAX : limit + exempt_file_count_);
+  };
+  return ConvertStatus(database.SetOptions(
+      {{"level0_slowdown_writes_trigger", format_limit(options_.level0_slowdown_writes_trigger)},
+       {"level0_stop_writes_trigger", format_limit(options_.level0_stop_writes_trigger)}}));
+}
+
 bool CompactionSpaceGuard::IsCancellation(const rocksdb::Status& status) {
   return status.getState() != nullptr && status.getState() == kCancellationMessage;
 }
@@ -139,8 +198,9 @@ void CompactionSpaceGuard::OnCompactionBegin(rocksdb::DB* /*database*/,
   ++running_compaction_count_;
 }
 
-void CompactionSpaceGuard::OnCompactionCompleted(rocksdb::DB* /*database*/,
+void CompactionSpaceGuard::OnCompactionCompleted(rocksdb::DB* database,
                                                  const rocksdb::CompactionJobInfo& /*job*/) {
+  EndOutdatedStall(*database);
   if (!compaction_output_bytes) return;
   running_output_bytes_ -= *compaction_output_bytes;
   --running_compaction_count_;
@@ -184,7 +244,7 @@ bool CompactionSpaceGuard::AdmitOutputFile() {
   if (!is_paused_ && HasFreeSpace(open_file_bytes + reserve_bytes)) return true;
   const std::lock_guard lock(mutex_);
   is_paused_ = true;
-  pause_started_.notify_one();
+  work_requested_.notify_one();
   return false;
 }
 
@@ -209,12 +269,10 @@ Status CompactionSpaceGuard::RetryCompactions(rocksdb::DB& database,
 }
 
 bool CompactionSpaceGuard::CanEndConstraint(rocksdb::DB& database) const {
-  const uint64_t level0_file_count =
-      GetNumericProperty(database, DatabaseProperties::kNumFilesAtLevelPrefix + "0");
   const bool is_idle =
       GetNumericProperty(database, DatabaseProperties::kCompactionPending) == 0 &&
       GetNumericProperty(database, DatabaseProperties::kNumRunningCompactions) == 0;
-  return std::cmp_less(level0_file_count, options_.level0_slowdown_writes_trigger) &&
+  return std::cmp_less(GetLevel0FileCount(database), options_.level0_slowdown_writes_trigger) &&
          (is_idle || HasFreeSpace(kUnconstrainedFileCount * options_.target_file_size_base));
 }
 
@@ -222,18 +280,18 @@ Status CompactionSpaceGuard::SetConstrained(rocksdb::DB& database, bool is_const
   const uint64_t target_file_bytes =
       options_.target_file_size_base / (is_constrained ? kConstrainedFileSizeDivisor : 1);
   if (target_file_bytes_.exchange(target_file_bytes) == target_file_bytes) return MakeOkStatus();
-  const auto format_limit = [&](uint64_t limit, uint64_t disabled_limit) {
-    return std::to_string(is_constrained ? disabled_limit : limit);
+  const std::lock_guard lock(limits_mutex_);
+  is_constrained_ = is_constrained;
+  RETURN_IF_ERROR(SetLevel0Limits(database));
+  const auto format_limit = [&](uint64_t limit) {
+    return std::to_string(is_constrained ? 0 : limit);
   };
-  return ConvertStatus(database.SetOptions(
-      {{"target_file_size_base", std::to_string(target_file_bytes)},
-       {"level0_slowdown_writes_trigger",
-        format_limit(options_.level0_slowdown_writes_trigger, INT32_MAX)},
-       {"level0_stop_writes_trigger", format_limit(options_.level0_stop_writes_trigger, INT32_MAX)},
-       {"soft_pending_compaction_bytes_limit",
-        format_limit(options_.soft_pending_compaction_bytes_limit, 0)},
-       {"hard_pending_compaction_bytes_limit",
-        format_limit(options_.hard_pending_compaction_bytes_limit, 0)}}));
+  return ConvertStatus(
+      database.SetOptions({{"target_file_size_base", std::to_string(target_file_bytes)},
+                           {"soft_pending_compaction_bytes_limit",
+                            format_limit(options_.soft_pending_compaction_bytes_limit)},
+                           {"hard_pending_compaction_bytes_limit",
+                            format_limit(options_.hard_pending_compaction_bytes_limit)}}));
 }
 
 }  // namespace tallydb::rocks

@@ -19,7 +19,8 @@ namespace tallydb::rocks {
 // decide that: the compactions that free space write much less than they read.
 //
 // After a cancellation the database is *constrained*: compactions are retried after growing pauses
-// and write small files, and their backlog stalls no write. Thread-safe.
+// and write small files, and their backlog stalls no write. As the owner of the stall limits, it
+// also exempts the files of a large ingestion from them. Thread-safe.
 class CompactionSpaceGuard final : public rocksdb::EventListener {
  public:
   CompactionSpaceGuard(std::string directory, const rocksdb::Options& options,
@@ -34,6 +35,10 @@ class CompactionSpaceGuard final : public rocksdb::EventListener {
   // Returns the free space with which the next compaction of level 0 fits. Every deletion passes
   // that compaction before it frees any space.
   uint64_t EstimateRequiredSpace(rocksdb::DB& database) const;
+  // Call before an ingestion of `file_count` files, and keep the result until its end. Raises the
+  // level 0 limits of writes by that count until the files are compacted: all can enter level 0.
+  Result<std::unique_lock<std::mutex>> ExemptIngestedFiles(rocksdb::DB& database,
+                                                           uint64_t file_count);
   static bool IsCancellation(const rocksdb::Status& status);
 
   void OnCompactionBegin(rocksdb::DB* database, const rocksdb::CompactionJobInfo& job) override;
@@ -51,6 +56,9 @@ class CompactionSpaceGuard final : public rocksdb::EventListener {
   Status RetryCompactions(rocksdb::DB& database, const std::stop_token& stop_token);
   bool CanEndConstraint(rocksdb::DB& database) const;
   Status SetConstrained(rocksdb::DB& database, bool is_constrained);
+  void EndOutdatedStall(rocksdb::DB& database);
+  Status UpdateExemption(rocksdb::DB& database);
+  Status SetLevel0Limits(rocksdb::DB& database) const;
 
   const std::string directory_;
   const rocksdb::ColumnFamilyOptions options_;
@@ -58,9 +66,13 @@ class CompactionSpaceGuard final : public rocksdb::EventListener {
   std::atomic<uint64_t> target_file_bytes_;
   std::atomic<uint64_t> running_compaction_count_ = 0;
   std::atomic<uint64_t> running_output_bytes_ = 0;
+  std::mutex limits_mutex_;  // Guards changes of the next two members.
+  bool is_constrained_ = false;
+  std::atomic<uint64_t> exempt_file_count_ = 0;
   std::mutex mutex_;
-  std::atomic<bool> is_paused_ = false;  // Becomes true under mutex_.
-  std::condition_variable_any pause_started_;
+  std::atomic<bool> is_paused_ = false;           // Becomes true under mutex_.
+  std::atomic<bool> has_outdated_stall_ = false;  // Becomes true under mutex_.
+  std::condition_variable_any work_requested_;
 };
 
 }  // namespace tallydb::rocks

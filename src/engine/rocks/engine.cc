@@ -223,6 +223,8 @@ class RocksDbEngine final : public Engine {
     RETURN_IF_ERROR(table_opener_->ReserveDescriptors(files->size()));
     const auto paused_reclamation = reclaimer_->PauseWrites();
     RETURN_IF_ERROR(Sync());
+    const auto exemption = space_guard_->ExemptIngestedFiles(*database_, files->size());
+    RETURN_IF_ERROR(latch_->Update(exemption.GetStatus()));
     const EmptyRangeCache::WriteScope scope(*empty_ranges_, /*batch=*/nullptr);
     Status status = staging_.Ingest(*database_, index, id, *std::move(files), mutations);
     if (status.GetCode() == StatusCode::kObjectNotInPrerequisiteState) return status;

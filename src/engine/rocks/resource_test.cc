@@ -1,6 +1,7 @@
 // The engine with little disk space and few descriptors.
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/synchronization/notification.h>
 #include <gmock/gmock.h>
 #include <rocksdb/perf_context.h>
 #include <sys/resource.h>
@@ -64,6 +65,16 @@ class CompactionCounter final : public rocksdb::EventListener {
   }
 
   std::atomic<int> attempt_count = 0;
+};
+
+// Delays each compaction until `release`, or for 20 s.
+struct CompactionBlocker : rocksdb::EventListener {
+  void OnCompactionBegin(rocksdb::DB* /*database*/,
+                         const rocksdb::CompactionJobInfo& /*job*/) override {
+    release.WaitForNotificationWithTimeout(absl::Seconds(20));
+  }
+
+  absl::Notification release;
 };
 
 class EngineResourceTest : public testing::Test {
@@ -221,6 +232,32 @@ TEST_F(EngineResourceTest, StagesManyKeyspacesInFewFiles) {
   ASSERT_OK(IngestKeyspaces(0, 200));
   EXPECT_EQ(GetValueOrAbort(engine_->ListStagedFiles({})).size(), 16);
   EXPECT_EQ(CountRows(), 200);
+}
+
+TEST_F(EngineResourceTest, IngestedFilesInLevel0DoNotStopWrites) {
+  constexpr uint32_t kKeyspaceCount = 20;
+  const auto make_key = [](uint32_t number) {
+    return MakeKey(KeyspaceId{ToInteger(kFirstUserKeyspace) + number}, "key");
+  };
+  options_.level0_slowdown_writes_trigger = options_.level0_stop_writes_trigger = 16;
+  // A write stop would make the ingestion wait until a compaction has emptied level 0.
+  const auto blocker = std::make_shared<CompactionBlocker>();
+  options_.listeners.push_back(blocker);
+  ASSERT_OK(ReopenEngine());
+  // This file overlaps the staged ones, which therefore go to level 0.
+  MutationBuffer old_rows;
+  for (uint32_t number = 0; number < kKeyspaceCount; ++number)
+    old_rows.Put(make_key(number), "old");
+  ASSERT_OK(FlushMutations(old_rows));
+  const auto writer = GetValueOrAbort(engine_->CreateStagingWriter({}));
+  for (uint32_t number = 0; number < kKeyspaceCount; ++number) {
+    ASSERT_OK(writer->AppendMutations(
+        MutationBuffer().Put(make_key(number), std::string(1 << 20, 'x')).GetMutationList()));
+  }
+  ASSERT_OK(writer->Finish());
+  ASSERT_OK(engine_->Ingest(++index_, {}, {}));
+  EXPECT_GT(engine_->GetStatistics().level0_file_count, kKeyspaceCount);
+  blocker->release.Notify();
 }
 
 TEST_F(EngineResourceTest, DeletesTheFilesOfALargeKeyspaceBetweenSmallOnes) {

@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """The commit of a large transaction must stall small commits for at most 0.2 to 0.4 s (C8), and must not depose a healthy primary.
 
 Trigger: one INSERT of 470 MB into a table with 256 hash partitions, beside one connection that commits single rows. There is no fault.
