@@ -196,6 +196,10 @@ Status OutcomeExpiry::DeleteExpiredOutcomes(PrimaryState& primary) {
       next_key_ = cursor->GetKey();
     } else if (outcome.is_indexed) {
       continue;  // It is deleted with its row of kOutcomeExpiryKeyspace.
+    } else if (HoldsGidOutcomes(keyspace) && sweep_uptime_ - outcome.uptime > retention_ &&
+               outcome.decided_at > clock_.GetWallTime()) {
+      // After a backward clock step, a gid stays known until the time of its decision.
+      may_have_unindexed_outcome_ |= keyspace == kOutcomeKeyspace;
     } else if (sweep_uptime_ - outcome.uptime > retention_) {
       deletes_gid_commit |= HoldsGidOutcomes(keyspace) && outcome.decision == Decision::kCommit;
       AppendMutation(mutation_list, {MutationType::kDelete, cursor->GetKey()});

@@ -114,13 +114,13 @@ void AppendOutcome(const TransactionConnection& connection, std::string_view key
   const std::optional<GroupUptime> uptime = primary.ReadUptime();
   const bool is_indexed =
       uptime && primary.commit_service.GetGroupFormat() >= GroupFormat::kVersion4;
+  const WallTime decided_at = connection.GetNode().clock.GetWallTime();
   AppendMutation(mutation_list,
                  {MutationType::kPut, key,
-                  EncodeOutcomeValue(decision, connection.GetNode().clock.GetWallTime(), uptime,
-                                     owner, is_indexed)});
+                  EncodeOutcomeValue(decision, decided_at, uptime, owner, is_indexed)});
   if (!is_indexed) return;
   AppendMutation(mutation_list, {MutationType::kPut, MakeOutcomeExpiryKey(key, *uptime),
-                                 EncodeOutcomeValue(decision, WallTime(), uptime)});
+                                 EncodeOutcomeValue(decision, decided_at, uptime)});
 }
 
 Result<LogIndex> SequenceDecision(TransactionConnection& connection,

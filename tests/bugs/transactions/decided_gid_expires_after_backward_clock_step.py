@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """After a backward clock step, a decided gid must stay known at least until the clock has reached the time of its decision (S35).
 
 Trigger: the clock of the primary goes back by an hour after COMMIT PREPARED, and outcome_retention_seconds pass.
