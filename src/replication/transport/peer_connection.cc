@@ -186,7 +186,8 @@ Status PeerConnection::ContinueHandshake() {
     return MakeError(
         StatusCode::kInvalidAuthorizationSpecification,
         "the peer belongs to another replica group, or one of the two keys has been replaced: "
-        "its certificate differs from the group credentials");
+        "its certificate differs from the group credentials. If a node has missed a key rotation, "
+        "as with an old disk, copy the current group.pem into its data directory and restart it");
   }
   RETURN_IF_ERROR(is_complete.GetStatus());
   if (*is_complete) {

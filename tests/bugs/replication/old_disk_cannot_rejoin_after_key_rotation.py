@@ -1,12 +1,11 @@
-# flags: open long
-"""A voter that returns to a volume snapshot from before a key rotation never rejoins, although `status` had reported that the group tolerates an old disk.
+# flags: long
+"""A voter that returns to a volume snapshot from before a key rotation must name the step that it needs, and rejoin after that step.
 
-Promise O48 (a node that returns with an old disk needs no step). No page lists a rotation among the limits of that tolerance.
-Cause: group.pem is in the data directory, and no member accepts the key of an earlier generation, so the node cannot ask for the new one.
-Accepting it would defeat the rotation. The node can instead learn from the handshake that its group has a later generation, and name the
-step in its log and /health; the promise needs that limit.
---control omits the rotation.
+Cause: group.pem is in the data directory, and no member accepts the key of an earlier generation. Accepting it would defeat the rotation,
+so the node must stay excluded until it has the new key. The manual said that an old disk needs no step, and no message named one.
+--control omits the rotation, and then the node must rejoin without a step.
 """
+import shutil
 import signal
 
 from operator_support import IS_CONTROL, exit_with_verdict, open_operated_group, require_result, run_tallydb, wait_until
@@ -27,5 +26,16 @@ with open_operated_group() as group:
     node.stop_server()
     node.restore_directory(snapshot)
     node.start_server()
+    if not IS_CONTROL:
+        step = "copy the current group.pem"
+        if not wait_until(lambda: step in node.log_path.read_text(), 12):
+            exit_with_verdict("the node's log does not name the step after 12 s")
+        if step not in run_tallydb("status", "--data-dir", primary.directory).output:
+            exit_with_verdict("status does not name the step")
+        if wait_until(lambda: node.query_rows("SELECT count(*) FROM payments"), 1):
+            exit_with_verdict("the node serves with the replaced key")
+        node.stop_server(signal.SIGTERM)
+        shutil.copyfile(primary.directory / "group.pem", node.directory / "group.pem")
+        node.start_server()
     has_rejoined = wait_until(lambda: node.query_rows("SELECT count(*) FROM payments") == [(1,)], 12)
     exit_with_verdict(not has_rejoined and f"the node does not serve after 12 s: {node.log_path.read_text().splitlines()[-1]}")
