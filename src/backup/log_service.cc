@@ -16,17 +16,20 @@ void SendEntries(CommitNode& node, LogIndex first_index, RpcCallback respond) {
       });
 }
 
-// Succeeds if the node has purged the entry at `index`.
-Status CheckOwnEntry(CommitNode& node, LogIndex index, EntryChecksum checksum) {
+Status CheckOwnEntry(CommitNode& node, LogIndex index, EntryChecksum checksum,
+                     UncheckedHistory unchecked_history) {
+  constexpr std::string_view kSubject = "the reader and the node";
   const auto entries = WaitForCallback<Result<std::vector<LogEntry>>>([&](auto callback) {
     node.ReadCommittedEntries(index, /*size_limit_bytes=*/1, std::move(callback));
   });
-  if (entries.GetStatus().GetCode() == StatusCode::kObjectNotInPrerequisiteState)
-    return MakeOkStatus();
+  if (entries.GetStatus().GetCode() == StatusCode::kObjectNotInPrerequisiteState) {
+    if (const std::optional<EntryChecksum> purged_checksum = node.FindPurgedChecksum(index))
+      return CheckSameHistory(index, checksum, *purged_checksum, kSubject);
+    return unchecked_history == UncheckedHistory::kAccept ? MakeOkStatus() : entries.GetStatus();
+  }
   RETURN_IF_ERROR(entries.GetStatus());
   if (entries->empty()) return MakeUnavailableError();
-  return CheckSameHistory(index, checksum, entries->front().GetChecksum(),
-                          "the reader and the node");
+  return CheckSameHistory(index, checksum, entries->front().GetChecksum(), kSubject);
 }
 
 void AnswerReadRequest(CommitNode& node, std::string_view request, RpcCallback respond) {
@@ -36,7 +39,10 @@ void AnswerReadRequest(CommitNode& node, std::string_view request, RpcCallback r
   if (const CommitNodeStatus status = node.GetStatus(); status.applied_index < first_index) {
     return respond(EncodeEntriesResponse(status.commit_index, std::vector<LogEntry>()));
   }
-  Status status = CheckOwnEntry(node, first_index - 1, reader.ReadBigEndian<uint64_t>());
+  const auto checksum = reader.ReadBigEndian<EntryChecksum>();
+  Status status =
+      CheckOwnEntry(node, first_index - 1, checksum,
+                    reader.IsAtEnd() ? UncheckedHistory::kAccept : UncheckedHistory::kReject);
   if (!status.IsOk()) return respond(std::move(status));
   SendEntries(node, first_index, std::move(respond));
 }
@@ -51,9 +57,19 @@ LogService::LogService(Transport& transport, CommitNode& node)
       AnswerReadRequest(node, request, std::move(respond));
     });
   });
+  transport_.SetRpcHandler(kHoldEntriesMethod,
+                           [&node](const std::string& request, RpcCallback respond) {
+                             ByteReader reader(request);
+                             const LogIndex first_index{reader.ReadVarint()};
+                             if (!reader.HasFailed()) node.HoldEntries(first_index);
+                             respond(std::string());
+                           });
 }
 
-LogService::~LogService() { transport_.SetRpcHandler(kReadEntriesMethod, nullptr); }
+LogService::~LogService() {
+  transport_.SetRpcHandler(kReadEntriesMethod, nullptr);
+  transport_.SetRpcHandler(kHoldEntriesMethod, nullptr);
+}
 
 std::string EncodeEntriesRequest(LogIndex first_index, EntryChecksum previous_checksum) {
   std::string request;
@@ -81,11 +97,20 @@ Result<RemoteEntries> DecodeEntriesResponse(std::string response) {
 
 Result<RemoteEntries> ReadRemoteEntries(Transport& transport, const std::string& peer_address,
                                         LogIndex first_index, EntryChecksum previous_checksum,
-                                        Duration timeout) {
-  ASSIGN_OR_RETURN(std::string response,
-                   CallAndWait(transport, peer_address, kReadEntriesMethod,
-                               EncodeEntriesRequest(first_index, previous_checksum), timeout));
+                                        Duration timeout, UncheckedHistory unchecked_history) {
+  std::string request = EncodeEntriesRequest(first_index, previous_checksum);
+  // Releases up to 0.4.0 ignore this byte.
+  if (previous_checksum != kUnknownChecksum && unchecked_history == UncheckedHistory::kReject)
+    request += static_cast<char>(unchecked_history);
+  ASSIGN_OR_RETURN(std::string response, CallAndWait(transport, peer_address, kReadEntriesMethod,
+                                                     std::move(request), timeout));
   return DecodeEntriesResponse(std::move(response));
+}
+
+void RequestEntryHold(Transport& transport, const std::string& peer_address, LogIndex first_index) {
+  transport.Call(peer_address, kHoldEntriesMethod,
+                 EncodeEntriesRequest(first_index, kUnknownChecksum), kReadEntriesTimeout,
+                 [](const Result<std::string>&) {});
 }
 
 }  // namespace tallydb::backup

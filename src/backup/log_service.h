@@ -14,9 +14,13 @@ namespace tallydb::backup {
 inline constexpr std::string_view kReadEntriesMethod = "read_entries";
 // As above, but from the node's archive. LogArchiver serves it.
 inline constexpr std::string_view kReadArchivedEntriesMethod = "read_archived_entries";
+inline constexpr std::string_view kHoldEntriesMethod = "hold_entries";
 inline constexpr Duration kReadEntriesTimeout = std::chrono::seconds(30);
 
-// Serves the RPC until it is destroyed. `node` must be destroyed before `transport`.
+// Applies if the node has purged the entry before the requested ones, and lacks its checksum.
+enum class UncheckedHistory : uint8_t { kAccept, kReject };
+
+// Serves the RPCs until it is destroyed. `node` must be destroyed before `transport`.
 class LogService {
  public:
   LogService(Transport& transport, CommitNode& node);
@@ -41,9 +45,12 @@ Result<RemoteEntries> DecodeEntriesResponse(std::string response);
 
 // Blocks. Fails with kDataCorrupted if the node holds another entry than that of
 // `previous_checksum` before `first_index`.
-Result<RemoteEntries> ReadRemoteEntries(Transport& transport, const std::string& peer_address,
-                                        LogIndex first_index,
-                                        EntryChecksum previous_checksum = kUnknownChecksum,
-                                        Duration timeout = kReadEntriesTimeout);
+Result<RemoteEntries> ReadRemoteEntries(
+    Transport& transport, const std::string& peer_address, LogIndex first_index,
+    EntryChecksum previous_checksum = kUnknownChecksum, Duration timeout = kReadEntriesTimeout,
+    UncheckedHistory unchecked_history = UncheckedHistory::kAccept);
+
+// Calls CommitNode::HoldEntries on a node. Does not block, and ignores a failure.
+void RequestEntryHold(Transport& transport, const std::string& peer_address, LogIndex first_index);
 
 }  // namespace tallydb::backup

@@ -3,12 +3,14 @@
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "backup/log_service.h"
 #include "base/fiber.h"
 #include "cli/earlier_key_modifiers.h"
 #include "commit/large_write/large_write_rows.h"
+#include "commit/storage/log_reader_state.h"
 #include "server/change_stream/resume_token.h"
 #include "server/change_stream/snapshot_service.h"
 
@@ -16,14 +18,6 @@ namespace tallydb::cli {
 namespace {
 
 constexpr Duration kIdleConfirmationInterval = std::chrono::milliseconds(500);
-
-// Only the log has the table definitions for the chunks of a write that is not prepared.
-Result<bool> HasLargeUpload(const EngineSnapshot& snapshot) {
-  ASSIGN_OR_RETURN(const std::vector<LargeWriteSummary> writes, ListLargeWrites(snapshot));
-  return std::ranges::any_of(writes, [](const LargeWriteSummary& write) {
-    return write.state < LargeWriteState::kPrepared;
-  });
-}
 
 // Committed entries are equal on all nodes, so after a failure the next node continues the stream.
 class ChangeFollower {
@@ -97,7 +91,7 @@ class ChangeFollower {
   Status ResolveStartingPoint() {
     if (!options_.resume_token.empty()) {
       ASSIGN_OR_RETURN(token_, ParseResumeToken(options_.resume_token));
-      requested_index_ = token_->index;
+      requested_index_ = token_index_ = token_->index;
     }
     if (!options_.first_index) return MakeOkStatus();
     requested_index_ = LogIndex{*options_.first_index};
@@ -120,11 +114,7 @@ class ChangeFollower {
     // The snapshot lacks the schema changes in between.
     if (first_index > state.applied_index + 1)
       return WaitForEntry(address, state.applied_index + 1);
-    if (options_.starts_now) {
-      ASSIGN_OR_RETURN(const bool is_uploading, HasLargeUpload(*state.snapshot));
-      if (is_uploading)
-        return MakeError(StatusCode::kCannotConnectNow, "a large transaction is being logged");
-    }
+    if (options_.starts_now) RETURN_IF_ERROR(FindUploadSchemas(address, state));
     std::map<std::string, LogIndex> prepare_indexes;
     if (!requested_index_ && !options_.starts_now && first_index > LogIndex{1}) {
       ASSIGN_OR_RETURN(prepare_indexes, FindLoggedPrepares(address, state));
@@ -157,11 +147,13 @@ class ChangeFollower {
       const OpenTransactionFilter filter{[&](const PreparedTransactionInfo& info) {
                                            return prepare_indexes[info.gid] < first_index;
                                          },
-                                         [](LargeWriteId, uint32_t) { return true; }};
+                                         [](LargeWriteId, uint32_t) { return true; },
+                                         upload_schemas_};
       is_writing_ = true;
       RETURN_IF_ERROR(formatter_->WriteOpenTransactions(*state.snapshot, filter, write_output_));
       is_writing_ = false;
     }
+    upload_schemas_.clear();
     next_index_ = first_index;
     progress_time_ = GetSystemMonotonicTime();
     return MakeOkStatus();
@@ -172,8 +164,12 @@ class ChangeFollower {
                      backup::ReadRemoteEntries(
                          client_.GetTransport(), address, next_index_, last_checksum_,
                          std::min<Duration>(backup::kReadEntriesTimeout,
-                                            std::chrono::seconds(options_.timeout_seconds))));
-    if (batch.entries.empty()) return WaitForEntry(address, next_index_);
+                                            std::chrono::seconds(options_.timeout_seconds)),
+                         backup::UncheckedHistory::kReject));
+    if (batch.entries.empty()) {
+      HoldTokenEntry();
+      return WaitForEntry(address, next_index_);
+    }
     if (has_unknown_writes_ &&
         std::ranges::count(batch.entries, EntryType::kNoOp, &LogEntry::GetType) > 0)
       return FindUnfinishedWrites(address);
@@ -202,6 +198,7 @@ class ChangeFollower {
         token.definition_state = formatter_->EncodeDefinitionState(chunk_state);
         lines.insert(lines.find('\n') - 1,
                      fmt::format(R"(,"resume_token":"{}")", FormatResumeToken(token)));
+        token_index_ = next_index_;
       }
       RETURN_IF_ERROR(write_output_(lines));
       last_checksum_ = entry.GetChecksum();
@@ -209,6 +206,37 @@ class ChangeFollower {
     }
     is_writing_ = false;
     progress_time_ = GetSystemMonotonicTime();
+    return MakeOkStatus();
+  }
+
+  // The consumer resumes at the entry of its last token, which an idle group would purge.
+  // Without a token, the history check still needs the last entry.
+  void HoldTokenEntry() {
+    const MonotonicTime now = GetSystemMonotonicTime();
+    if (now < next_hold_time_) return;
+    next_hold_time_ = now + kReaderHoldRenewalInterval;
+    for (const std::string& address : addresses_)
+      backup::RequestEntryHold(client_.GetTransport(), address,
+                               token_index_.value_or(next_index_ - 1));
+  }
+
+  // Only the log has the table definitions for the chunks of a write that is not prepared. Reads it
+  // from the first snapshot to `state`, and fails while an upload of `state` has no chunk there.
+  Status FindUploadSchemas(const std::string& address, const RemoteSnapshot& state) {
+    if (upload_search_index_ < state.first_log_index)
+      upload_search_index_ = state.applied_index + 1;
+    RETURN_IF_ERROR(VisitRecordRange(address, upload_search_index_, state.applied_index,
+                                     [&](LogIndex, const GroupRecord& record) {
+                                       if (record.type == GroupRecordType::kLargeWriteChunk)
+                                         upload_schemas_.try_emplace(*record.large_write_id,
+                                                                     record.schema_mutations);
+                                     }));
+    upload_search_index_ = std::max(upload_search_index_, state.applied_index + 1);
+    ASSIGN_OR_RETURN(const auto writes, ListLargeWrites(*state.snapshot));
+    for (const LargeWriteSummary& write : writes) {
+      if (write.state < LargeWriteState::kPrepared && !upload_schemas_.contains(write.id))
+        return MakeError(StatusCode::kCannotConnectNow, "a large transaction is being logged");
+    }
     return MakeOkStatus();
   }
 
@@ -265,7 +293,12 @@ class ChangeFollower {
   Status VisitRetainedRecords(const std::string& address, LogIndex last_index,
                               absl::FunctionRef<void(LogIndex, const GroupRecord&)> visit) {
     ASSIGN_OR_RETURN(const NodeReport report, client_.GetReport(address));
-    for (LogIndex index{report.first_log_index}; index <= last_index;) {
+    return VisitRecordRange(address, LogIndex{report.first_log_index}, last_index, visit);
+  }
+
+  Status VisitRecordRange(const std::string& address, LogIndex first_index, LogIndex last_index,
+                          absl::FunctionRef<void(LogIndex, const GroupRecord&)> visit) {
+    for (LogIndex index = first_index; index <= last_index;) {
       const auto batch = backup::ReadRemoteEntries(client_.GetTransport(), address, index);
       // After a purge, the next attempt starts later.
       if (batch.GetStatus().GetCode() == StatusCode::kObjectNotInPrerequisiteState ||
@@ -323,9 +356,14 @@ class ChangeFollower {
   std::optional<LogIndex> requested_index_;
   bool has_unknown_writes_ = options_.first_index.has_value();
   EarlierKeyModifiers earlier_key_modifiers_;  // As of requested_index_.
+  // The schema mutations of the uploads with a chunk before upload_search_index_, until the start.
+  std::map<LargeWriteId, std::string> upload_schemas_;
+  LogIndex upload_search_index_{};
   std::optional<LogFormatter> formatter_;
   LogIndex next_index_{};  // Zero until the stream has started.
   backup::EntryChecksum last_checksum_ = backup::kUnknownChecksum;
+  std::optional<LogIndex> token_index_;  // Of the consumer's last token.
+  MonotonicTime next_hold_time_ = MonotonicTime::min();
   bool is_writing_ = false;  // An error leaves a part of the output, so it is not retried.
   MonotonicTime progress_time_ = GetSystemMonotonicTime();
 };

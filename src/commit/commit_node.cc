@@ -176,6 +176,16 @@ class RecoveringNode final : public CommitNode {
 
   void SetPurgeLimit(LogIndex index) override { context_.purge_limit = index; }
 
+  void HoldEntries(LogIndex first_index) override {
+    context_.log_readers.HoldEntries(
+        first_index,
+        context_.GetTime() + context_.options.log_retention + 2 * kReaderHoldRenewalInterval);
+  }
+
+  std::optional<uint64_t> FindPurgedChecksum(LogIndex index) const override {
+    return context_.log_readers.FindPurgedChecksum(index);
+  }
+
  private:
   std::shared_ptr<Pipeline> GetPipeline() const { return supervisor_.GetPipeline(); }
 

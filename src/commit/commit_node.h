@@ -84,6 +84,11 @@ class CommitNode : public CommitService {
   // For log archiving: no entry after `index` is purged until the next call. Not persistent; see
   // CommitOptions::initial_purge_limit.
   virtual void SetPurgeLimit(LogIndex index) = 0;
+  // For a change stream: keeps the entries from `first_index` on for log_retention from now, within
+  // the size limit of the log. Not persistent.
+  virtual void HoldEntries(LogIndex first_index) = 0;
+  // Has a result only for the last entry that this process has purged.
+  virtual std::optional<uint64_t> FindPurgedChecksum(LogIndex index) const = 0;
 };
 
 // The request is empty; DecodeExportedCheckpoint decodes the response.

@@ -13,6 +13,7 @@
 #include "commit/pipeline/sequencer.h"
 #include "commit/storage/damage_registry.h"
 #include "commit/storage/data_directory.h"
+#include "commit/storage/log_reader_state.h"
 #include "log/log.h"
 
 namespace tallydb {
@@ -79,6 +80,7 @@ struct NodeContext {
   Publisher publisher{environment.clock};
   Sequencer sequencer{options, environment.clock, publisher};
   std::atomic<LogIndex> purge_limit = options.initial_purge_limit;
+  LogReaderState log_readers;
   std::atomic<NodeFitness> disk_space_fitness = NodeFitness::kFit;
   std::atomic<bool> is_service_blocked = false;
   std::atomic<MonotonicTime> delay_measurement_end = MonotonicTime::min();

@@ -19,7 +19,8 @@ constexpr std::string_view kReaderMethods[] = {
     kGetStatusMethod.name,          kFetchReadIndexMethod.name,
     kDescribeRepositoryMethod.name, kRegisterBackupMethod.name,
     kExportCheckpointMethod,        kReadFileMethod,
-    backup::kReadEntriesMethod,     kSnapshotMethod};
+    backup::kReadEntriesMethod,     kSnapshotMethod,
+    backup::kHoldEntriesMethod};
 
 constexpr std::string_view kAuditedMethods[] = {
     kPromoteMethod.name,        kSetMemberMethod.name,

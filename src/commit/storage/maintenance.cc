@@ -215,6 +215,7 @@ LogIndex Maintenance::GetRetainedIndex() {
     }
   });
   const MonotonicTime now = context_.GetTime();
+  index = std::min(index, context_.log_readers.FindLastUnheldIndex(now));
   const std::lock_guard lock(mutex_);
   for (LogRetention& retention : retentions_) {
     if (!retention.holder.expired()) retention.expiry = now + kRetentionGracePeriod;
@@ -269,6 +270,10 @@ LogIndex Maintenance::FindPurgeIndex(LogIndex retained_index, LogIndex limit_ind
 void Maintenance::PurgeLog(LogIndex purge_index) {
   if (purge_index <= purged_index_) return;
   purged_index_ = purge_index;
+  // A damaged entry must not prevent its purge.
+  if (const auto entries = log_.ReadEntries(purge_index, purge_index, /*size_limit_bytes=*/1);
+      entries.IsOk())
+    context_.log_readers.SetPurgedChecksum(purge_index, entries->front().GetChecksum());
   driver_.HandleInput([&](Raft& raft, MonotonicTime) { raft.HandleLogPurged(purge_index); });
   log_writer_.EnqueueOperation([this, purge_index] {
     const size_t segment_count = log_.ListSegments().size();

@@ -51,8 +51,7 @@ Status LogFormatter::LoadCatalog(const EngineSnapshot& snapshot, LogIndex first_
   if (is_resumed_) {
     ASSIGN_OR_RETURN(const std::vector<LargeWriteSummary> summaries, ListLargeWrites(snapshot));
     for (const LargeWriteSummary& summary : summaries) {
-      if (summary.state < LargeWriteState::kPrepared && summary.id.index < first_index)
-        large_writes_.try_emplace(summary.id);
+      if (summary.state < LargeWriteState::kPrepared) large_writes_.try_emplace(summary.id);
     }
   }
   return records_.LoadCatalog(snapshot, first_index, logged_history);
@@ -191,7 +190,9 @@ Status LogFormatter::WriteOpenTransactions(const EngineSnapshot& snapshot,
   ASSIGN_OR_RETURN(const std::vector<LargeWriteSummary> summaries, ListLargeWrites(snapshot));
   std::string chunk;
   for (const LargeWriteSummary& summary : summaries) {
-    if (!prepared_mutations.contains(summary.id)) continue;
+    const bool is_prepared = summary.state >= LargeWriteState::kPrepared;
+    const auto& schemas = is_prepared ? prepared_mutations : filter.upload_schemas;
+    if (!schemas.contains(summary.id)) continue;
     for (uint32_t number = 0;
          number < summary.chunk_count && filter.selects_chunk(summary.id, number); ++number) {
       ASSIGN_OR_RETURN(const bool has_chunk,
@@ -200,9 +201,12 @@ Status LogFormatter::WriteOpenTransactions(const EngineSnapshot& snapshot,
       RETURN_IF_ERROR(write_record({.type = GroupRecordType::kLargeWriteChunk,
                                     .mutation_list = chunk,
                                     .large_write_id = summary.id,
-                                    .schema_mutations = prepared_mutations[summary.id]}));
-      large_writes_[summary.id] = {
-          .chunk_count = number + 1, .has_first_chunk = true, .is_prepared = true};
+                                    .schema_mutations = schemas.at(summary.id)}));
+      LargeWrite& write = large_writes_[summary.id];
+      write.chunk_count = number + 1;
+      write.has_first_chunk = true;
+      write.is_prepared = is_prepared;
+      if (!is_prepared) write.AddChunkSummary(records.GetLastRecordSummary());
     }
   }
   return VisitKeyspace(
@@ -271,9 +275,7 @@ Status LogFormatter::SkipEntry(const LogEntry& entry) {
 
 Status LogFormatter::CheckChunkDefinitions(LogIndex index, LargeWriteId id) {
   const RecordSummary& summary = records_.GetLastRecordSummary();
-  LargeWrite& write = large_writes_[id];
-  write.has_unknown_rows |= summary.has_unknown_rows;
-  write.keyspaces.insert(summary.chunk_keyspaces.begin(), summary.chunk_keyspaces.end());
+  large_writes_[id].AddChunkSummary(summary);
   // A snapshot has the definitions of a transaction that it has committed, so this one was aborted.
   if (!summary.has_unknown_rows || !snapshot_index_ ||
       (index <= *snapshot_index_ && !open_snapshot_writes_.contains(id)))

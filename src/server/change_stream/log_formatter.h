@@ -21,6 +21,9 @@ using OutputWriter = absl::FunctionRef<Status(std::string_view)>;
 struct OpenTransactionFilter {
   std::function<bool(const PreparedTransactionInfo&)> selects_prepare;
   std::function<bool(LargeWriteId, uint32_t chunk_number)> selects_chunk;
+  // Selects the chunks of these writes too if they are not prepared, and has their schema
+  // mutations.
+  std::map<LargeWriteId, std::string> upload_schemas;
 };
 
 Result<std::set<std::string>> ListOpenPrepareGids(const EngineSnapshot& snapshot);
@@ -65,7 +68,7 @@ class LogFormatter {
   // No release before 0.3.0 has written an entry after `index`. Has no effect if `snapshot` has
   // prepared DDL, which can be from such a release and commit later.
   Status SetFinalizedIndex(const EngineSnapshot& snapshot, LogIndex index);
-  // Renders the selected prepares of `snapshot`, and the selected chunks of all its prepares.
+  // Renders the selected prepares of `snapshot`, and the selected chunks of its open writes.
   // AppendEntry does not repeat them.
   Status WriteOpenTransactions(const EngineSnapshot& snapshot, const OpenTransactionFilter& filter,
                                OutputWriter write_output);
@@ -88,6 +91,11 @@ class LogFormatter {
     // transaction has no DDL, or release 0.1.0 logged them.
     bool has_unknown_rows = false;
     std::set<KeyspaceId> keyspaces;
+
+    void AddChunkSummary(const RecordSummary& summary) {
+      has_unknown_rows |= summary.has_unknown_rows;
+      keyspaces.insert(summary.chunk_keyspaces.begin(), summary.chunk_keyspaces.end());
+    }
   };
 
   bool RestoreDefinitionState(std::string_view state);

@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """A change stream consumer that has read every commit cannot resume after a restart of one second if the group was idle.
 
 Promise: S135 and O29, and log-dump.md: `--resume TOKEN` continues if log_retention_seconds covers the consumer's longest outage.

@@ -1,4 +1,4 @@
-# flags: open long race
+# flags: long
 """`log dump --follow --from-now` prints nothing, and fails after --timeout, while several sessions load batches of some megabytes.
 
 Promise: S134 and S128. A consumer can start with --from-now, and the command fails only if no node shows that the stream is current.
