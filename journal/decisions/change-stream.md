@@ -61,3 +61,17 @@ for chunks before the index.
 | A token with the checksum of the first entry to print, and the open large writes | Chosen. That entry must be retained anyway, and the command checks it without the node |
 
 A bare index cannot be checked, so forked groups refuse it. Their certificate marks them, which needs no stored format.
+
+## Idle consumers and purged entries
+
+An idle group purged the entry of a current consumer's last token, and a node could not compare the history at a purged entry.
+
+| Option | Result |
+|---|---|
+| A line without rows, whose token names the next index | A new kind of line, at times that differ between followers. Its check needs the checksum of a purged entry, and so a new manifest. Not built |
+| The primary logs an entry at intervals | An idle group and its archive grow forever. Not built |
+| A replicated retention hold | Reader credentials would write, and a departed consumer needs an expiry. Not built |
+| The idle follower holds its entry in the memory of each node | Chosen. No line or stored format changes. A restart loses the hold, but also restarts the age of the segments |
+
+With the hold, the entry before a running follower's next one is normally retained. So a node can refuse a follower whose history it cannot check,
+and the checksum of the last purged entry, which covers purges by size, need only be in memory.

@@ -24,4 +24,6 @@ at that point could announce a job that a failover removes, or that the worker's
 - **A stuck listener.** PostgreSQL queues 8 GB on disk and then fails the notifying transactions. Our queue is in memory, and a payment
   with a notifying trigger must not fail because of one worker, so the listener is disconnected instead.
 
+Later, [the ticket moved to the moment of sequencing](../bugs/bug-large-commit-holds-back-notifications.md).
+
 Throughput with notifications was not measured.
