@@ -18,7 +18,7 @@ A node remembers the checksum of the last entry that it has purged. If it has re
 
 ## Failed attempts
 
-The first reproduction passed on release 0.4.0, because the follower's timeout had expired during the pause.
+The first reproduction passed on release 0.4.0, because a SIGHUP had ended the stopped follower. It now runs in its own session, and the script checks its exit code and message.
 
 ## Cost
 

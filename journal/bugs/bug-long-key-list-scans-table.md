@@ -24,7 +24,7 @@ None was built. A higher limit stays quadratic. An implied `a = ANY (...)` reads
 
 ## Cost
 
-Shorter lists keep their plan. Each key equality of a plan has one more empty vector.
+On 300,000 rows, 500 keys take 11 ms instead of 3.9 s, and 5,000 take 64 ms (one run each). Shorter lists keep their plan. Each key equality of a plan has one more empty vector.
 
 ## Tests
 
