@@ -11,6 +11,8 @@ namespace {
 constexpr uint32_t kProgressFormatVersion = 1;
 constexpr std::string_view kProgressSuffix = ".progress";
 constexpr std::string_view kSuccessorSuffix = ".successor";
+// The node id of the list element that holds `fork_time`.
+constexpr uint64_t kForkTimeElementId = 1;
 
 std::string GetProgressPath(const Repository& repository, NodeId node_id) {
   return JoinPath(repository.GetArchivePath(), fmt::format("node-{}{}", node_id, kProgressSuffix));
@@ -36,11 +38,12 @@ Result<ArchiveProgress> ReadProgressFile(FileSystem& file_system, const std::str
   while (!reader.IsAtEnd() && reader.ReadVarint() != 0) {
   }
   while (!reader.IsAtEnd() && !reader.HasFailed()) {
-    const bool is_own_archive = reader.ReadVarint() == 0;
+    const uint64_t element_id = reader.ReadVarint();
     ArchiveReference archive{std::string(reader.ReadLengthPrefixed()),
                              std::string(reader.ReadLengthPrefixed())};
-    std::ignore = reader.ReadVarint();
-    if (is_own_archive) progress.own_archive = std::move(archive);
+    const uint64_t value = reader.ReadVarint();
+    if (element_id == 0) progress.own_archive = std::move(archive);
+    if (element_id == kForkTimeElementId) progress.fork_time = WallTime(WallTime::duration(value));
   }
   return progress;
 }
@@ -60,6 +63,11 @@ Status WriteProgressFile(const Repository& repository, FileSystem& file_system,
   AppendLengthPrefixed(payload, progress.own_archive.path);
   AppendLengthPrefixed(payload, progress.own_archive.id);
   payload.push_back('\0');
+  if (progress.fork_time != WallTime{}) {
+    AppendVarint(payload, kForkTimeElementId);
+    payload.append(2, '\0');
+    AppendVarint(payload, progress.fork_time.time_since_epoch().count());
+  }
   RETURN_IF_ERROR(CreateDurableDirectory(file_system, repository.GetArchivePath()));
   return WriteStateFile(file_system, path, kProgressFormatVersion, payload);
 }

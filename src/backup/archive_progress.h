@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "backup/repository.h"
@@ -16,6 +17,12 @@ enum class ArchiveEndReason : uint8_t {
 
 // What one node knows about an archive. Each node stores its own record there.
 struct ArchiveProgress {
+  // For kGroupForced: true if the entry at `index`, from `time`, follows `force-new-group`. Its
+  // commit then shows that the old group has continued.
+  bool IsAfterFork(LogIndex index, WallTime time) const {
+    return index > std::max(archived_index, change_index) && time > fork_time;
+  }
+
   LogIndex archived_index{};  // The archive has held this entry.
   // Every commit that was acknowledged before `confirmed_time` is at or before `confirmed_index`.
   LogIndex confirmed_index{};
@@ -26,6 +33,7 @@ struct ArchiveProgress {
   // For kSettingChanged and kGroupForced: where the node archives after `change_index`.
   ArchiveReference successor;
   LogIndex change_index{};
+  WallTime fork_time{};          // For kGroupForced; zero up to release 0.4.0.
   NodeId node_id{};              // From the file's name; only ListArchiveProgress sets it.
   ArchiveReference own_archive;  // The node's path of this archive; empty up to release 0.2.0.
 };

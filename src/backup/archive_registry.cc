@@ -263,24 +263,25 @@ Result<std::map<NodeId, ArchiveRegistration>> ReadArchiveRegistrations(
   return registrations;
 }
 
-Result<std::set<std::string>> ListRegisteredPaths(const EngineSnapshot& snapshot, const Log& log,
+Result<std::set<std::string>> ListRegisteredPaths(const EngineSnapshot& snapshot, const Log* log,
                                                   LogIndex index, const std::string& group_id) {
   const std::string archive_prefix = MakeArchiveRowPrefix(group_id);
   const std::string backup_prefix = MakeBackupRowPrefix(group_id);
   ASSIGN_OR_RETURN(auto archive_rows, ReadGroupStateRows(snapshot, archive_prefix));
   ASSIGN_OR_RETURN(auto backup_rows, ReadGroupStateRows(snapshot, backup_prefix));
-  RETURN_IF_ERROR(
-      VisitEntries(log, index + 1, log.GetLastPosition().index, [&](const LogEntry& entry) {
-        MutationBatch batch;
-        RETURN_IF_ERROR(batch.AddEntry(entry));
-        for (const Mutation& row : batch.Coalesce()) {
-          if (row.key.starts_with(archive_prefix))
-            archive_rows[std::string(row.key.substr(archive_prefix.size()))] = row.value;
-          if (row.key.starts_with(backup_prefix))
-            backup_rows[std::string(row.key.substr(backup_prefix.size()))] = row.value;
-        }
-        return MakeOkStatus();
-      }));
+  const auto add_rows = [&](const LogEntry& entry) {
+    MutationBatch batch;
+    RETURN_IF_ERROR(batch.AddEntry(entry));
+    for (const Mutation& row : batch.Coalesce()) {
+      if (row.key.starts_with(archive_prefix))
+        archive_rows[std::string(row.key.substr(archive_prefix.size()))] = row.value;
+      if (row.key.starts_with(backup_prefix))
+        backup_rows[std::string(row.key.substr(backup_prefix.size()))] = row.value;
+    }
+    return MakeOkStatus();
+  };
+  if (log != nullptr)
+    RETURN_IF_ERROR(VisitEntries(*log, index + 1, log->GetLastPosition().index, add_rows));
   std::set<std::string> paths;
   for (const auto& [path, value] : backup_rows) paths.insert(path);
   for (const auto& [name, value] : archive_rows) {

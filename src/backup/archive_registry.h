@@ -63,8 +63,8 @@ Result<std::map<NodeId, ArchiveRegistration>> ReadArchiveRegistrations(
     const EngineSnapshot& snapshot, const std::string& group_id);
 
 // Returns the paths of the archives and repositories that `snapshot` records, or the entries of
-// `log` after `index`.
-Result<std::set<std::string>> ListRegisteredPaths(const EngineSnapshot& snapshot, const Log& log,
+// `log` after `index`. `log` can be null.
+Result<std::set<std::string>> ListRegisteredPaths(const EngineSnapshot& snapshot, const Log* log,
                                                   LogIndex index, const std::string& group_id);
 
 }  // namespace tallydb::backup

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "backup/history_check.h"
+#include "backup/repository_search.h"
 #include "backup/timed_task_runner.h"
 
 namespace tallydb::backup {
@@ -70,6 +71,7 @@ Result<ArchiveSet> ArchiveSet::Open(const Repository& repository,
                                     std::span<const BackupDirectory> backups,
                                     std::span<const Repository> named_archives) {
   ArchiveSet set;
+  set.repository_records_ = ListReadableProgress(repository);
   for (const Repository& archive : named_archives) {
     RETURN_IF_ERROR(archive.CheckGroupId(repository.GetGroupId()));
     set.AddRepository(archive);
@@ -273,13 +275,17 @@ Status ArchiveSet::CheckNodeIsMember() const {
 
 bool ArchiveSet::HasGroupContinued(const ArchiveProgress& fork) const {
   const BackupArchives& archives = newest_backup_.archives;
-  return archives.is_registered &&
-         newest_backup_.end_position.index > std::max(fork.archived_index, fork.change_index) &&
-         std::ranges::count(archives.members, fork.node_id, &MemberArchive::node_id) == 0;
+  if (!archives.is_registered) return false;
+  const LogIndex index = newest_backup_.end_position.index;
+  // The removal of the node orders the two events without a clock.
+  if (std::ranges::count(archives.members, fork.node_id, &MemberArchive::node_id) == 0)
+    return index > std::max(fork.archived_index, fork.change_index);
+  return fork.fork_time != WallTime{} && fork.IsAfterFork(index, newest_backup_.end_time);
 }
 
 Status ArchiveSet::CheckNotForkedBefore(LogIndex index) const {
-  return CheckNotForkedBefore(index, records_);
+  RETURN_IF_ERROR(CheckNotForkedBefore(index, records_));
+  return CheckNotForkedBefore(index, repository_records_);
 }
 
 Status ArchiveSet::CheckNotForkedBefore(LogIndex index,
@@ -297,7 +303,7 @@ Status ArchiveSet::CheckNotForkedBefore(LogIndex index,
                          : fmt::format("archives to \"{}\"", record.successor.path))
         .WithHint(
             "Restore a backup of the new group. --to-index restores a state of the old one. If the "
-            "old group continues, remove that member from it and take a backup.");
+            "old group continues, commit a transaction there and take a backup.");
   }
   return MakeOkStatus();
 }

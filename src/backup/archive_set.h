@@ -70,7 +70,7 @@ class ArchiveSet {
   // read.
   bool HasNodeWritten(const Repository& archive, NodeId node_id,
                       const ArchiveReference& reference) const;
-  // True if the old group has removed the node of `fork` and completed a backup after that event.
+  // True if the old group has registered a backup after `fork`.
   bool HasGroupContinued(const ArchiveProgress& fork) const;
   // Reads the records of the archives from `first_number` on, and adds their successors.
   Status ReadRecords(size_t first_number, const SuccessorSearch& search,
@@ -81,6 +81,7 @@ class ArchiveSet {
 
   std::vector<Repository> repositories_;
   std::vector<ArchiveProgress> records_;
+  std::vector<ArchiveProgress> repository_records_;  // Of the backups' own repository.
   BackupDescription newest_backup_;
   std::vector<std::pair<NodeId, ArchiveReference>> unread_archives_;
   bool has_omitted_successor_ = false;

@@ -38,7 +38,7 @@ constexpr Duration kRegistrationTimeout = std::chrono::seconds(3);
 Result<ArchiveReference> IdentifyArchive(const Repository& repository) {
   ArchiveReference archive{NormalizeArchivePath(repository.GetPath())};
   ASSIGN_OR_RETURN(archive.id, repository.ReadOrCreateId());
-  ASSIGN_OR_RETURN(archive.fingerprint, repository.ReadFingerprint());
+  ASSIGN_OR_RETURN(archive.fingerprint, repository.ReadFingerprint(/*is_node=*/true));
   return archive;
 }
 
@@ -118,6 +118,13 @@ class LogArchiver::Worker {
   std::string DescribeStall(LogIndex applied_index) const {
     const std::lock_guard lock(state_mutex_);
     if (!round_error_.empty()) return round_error_;
+    if (open_gap_.entry_count > 0 && GetSystemMonotonicTime() - open_gap_time_ >= kStallTimeout) {
+      return fmt::format(
+          "the archive \"{}\" lacks entries {} to {}, which no node has supplied; a restore to a "
+          "later index needs a new backup",
+          archive_.path, open_gap_.previous_index + 1,
+          open_gap_.previous_index + open_gap_.entry_count);
+    }
     // A hung volume causes no error.
     const Duration duration = GetSystemMonotonicTime() - last_current_time_.load();
     if (archived_index >= applied_index ||
@@ -198,6 +205,7 @@ class LogArchiver::Worker {
     unchecked_ends_.reset();
     member_response_ = {};
     fetched_gap_ = {};
+    SetOpenGap({});
     scrubber_.RestartScrub();
   }
 
@@ -491,6 +499,13 @@ class LogArchiver::Worker {
     return index;
   }
 
+  void SetOpenGap(const ArchiveGap& gap) {
+    const std::lock_guard lock(state_mutex_);
+    if (open_gap_.entry_count == 0 || open_gap_.previous_index != gap.previous_index)
+      open_gap_time_ = GetSystemMonotonicTime();
+    open_gap_ = gap;
+  }
+
   Status MeasureGap(const Repository& repository, const CommitNodeStatus& status) {
     using Registrations = std::map<std::string, BackupRegistration>;
     ASSIGN_OR_RETURN(const Registrations registrations,
@@ -506,6 +521,7 @@ class LogArchiver::Worker {
           spdlog::warn("no backup of this node records the archive {}; take a new backup",
                        options.repository_path);
         }
+        SetOpenGap({});
         return MakeOkStatus();
       }
       ASSIGN_OR_RETURN(start_index, repository.GetArchive().FindNextIndex(start_index));
@@ -531,6 +547,7 @@ class LogArchiver::Worker {
             gap.previous_index + 1, gap.previous_index + gap.entry_count);
       }
       // CopyMissingEntries supplies the entries after `copied_index`.
+      SetOpenGap(gap.previous_index < copied_index ? gap : ArchiveGap());
       if (gap.entry_count == 0 || gap.previous_index >= copied_index) break;
       ASSIGN_OR_RETURN(has_advanced, FillGap(repository, gap.previous_index, status, deadline));
       if (has_advanced && gap.previous_index + 1 < status.first_log_index) fetched_gap_ = gap;
@@ -589,11 +606,14 @@ class LogArchiver::Worker {
   CommitNode* node_;
   Transport& transport_;
 
-  // For `is_round_requested_`, `round_error_`, and other threads that read `archive_`.
+  // For `is_round_requested_`, `round_error_`, the open gap, and other threads that read
+  // `archive_`.
   mutable std::mutex state_mutex_;
   ArchiveReference archive_{NormalizeArchivePath(options.repository_path)};
   bool is_round_requested_ = false;
-  std::string round_error_;  // Of the last round; empty after a success.
+  std::string round_error_;      // Of the last round; empty after a success.
+  ArchiveGap open_gap_;          // The first gap that is not filled yet.
+  MonotonicTime open_gap_time_;  // When its start was first seen.
   std::condition_variable_any round_signal_;
 
   const SuccessorWriter successor_writer_{options.group_id};

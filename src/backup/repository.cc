@@ -230,7 +230,7 @@ Result<std::string> Repository::ReadOrCreateId() const {
 // The registry has the values that release 0.4.0 computes from the change time of the id file,
 // which `chown` alters too. So the first value is stored, under a name that a copy does not look
 // for.
-Result<std::string> Repository::ReadFingerprint() const {
+Result<std::string> Repository::ReadFingerprint(bool is_node) const {
   ASSIGN_OR_RETURN(const std::string id, ReadOrCreateId());
   const std::string id_path = JoinPath(path_, kIdFileName);
   std::string identity = id;
@@ -249,7 +249,7 @@ Result<std::string> Repository::ReadFingerprint() const {
       "{:016x}", ComputeChecksum(fmt::format("{} {} {} {}", id, status.st_ino,
                                              status.st_ctim.tv_sec, status.st_ctim.tv_nsec)));
   // The caller can lack write access. A file of another user would be unreadable for the nodes.
-  if (stored.IsOk() && status.st_uid == geteuid())
+  if (stored.IsOk() && (is_node || status.st_uid == geteuid()))
     std::ignore = CreateFileOnce(path_, name, kFingerprintFileFormatVersion, fingerprint);
   return fingerprint;
 }

@@ -109,8 +109,8 @@ class Repository {
   Result<std::string> ReadId() const;
   Result<std::string> ReadOrCreateId() const;
   // Returns a value that a rename, another mount or another owner of the directory keeps, and that
-  // a copy of its files does not.
-  Result<std::string> ReadFingerprint() const;
+  // a copy of its files does not. `is_node` shows that the nodes can read this process's files.
+  Result<std::string> ReadFingerprint(bool is_node = false) const;
   bool IsSameDirectory(const Repository& other) const;
   // A temporary file that shows whether a node uses this directory or a copy of it.
   std::string GetProbePath(uint64_t probe_id) const;

@@ -18,25 +18,42 @@ struct SearchStep {
   std::set<std::string> sibling_paths;
 };
 
+HistoryEnd MakeIndexOnlyEnd(LogIndex index) { return {.position = {Epoch{}, index}}; }
+
+// The name of a file shows its last index even without the key or the permission to read it.
+HistoryEnd FindArchiveEnd(const Repository& repository) {
+  if (const auto end = FindHistoryEnd(repository.GetArchive()); end.IsOk()) return *end;
+  const Result<LogIndex> index = repository.GetArchive().FindLastIndex();
+  return MakeIndexOnlyEnd(index.IsOk() ? *index : LogIndex{});
+}
+
 SearchStep ExamineRepository(const std::string& path, const std::string& group_id,
                              const RepositoryKey& key) {
   Result<Repository> repository = Repository::OpenExisting(path, key);
   if (!repository.IsOk()) repository = Repository::OpenWithoutKey(path);
   if (!repository.IsOk() || repository->GetGroupId() != group_id) return {};
+  // The records are read first, so that a running archiver cannot make a file look lost.
   FoundRepository found{*repository, {}, ListReadableProgress(*repository)};
-  if (auto ends = ListHistoryEnds(*repository); ends.IsOk()) found.ends = *std::move(ends);
+  if (const HistoryEnd end = FindArchiveEnd(*repository); end.position.index != LogIndex{})
+    found.ends.push_back(end);
   SearchStep step;
-  for (const ArchiveProgress& record : found.records)
-    step.named_paths.insert({record.own_archive.path, record.successor.path});
   if (const auto backups = repository->ListBackups(); backups.IsOk() && !backups->empty()) {
     if (const auto description = backups->back().ReadDescription(); description.IsOk()) {
+      found.ends.push_back(GetHistoryEnd(*description));
       step.named_paths.insert(description->separate_archive_path);
       for (const MemberArchive& member : description->archives.members)
         step.named_paths.insert(member.archive.path);
     } else {
-      found.ends.push_back({.position = {Epoch{}, backups->back().GetEndIndex()}});
+      found.ends.push_back(MakeIndexOnlyEnd(backups->back().GetEndIndex()));
     }
   }
+  LogIndex recorded_index{};
+  for (const ArchiveProgress& record : found.records) {
+    step.named_paths.insert({record.own_archive.path, record.successor.path});
+    recorded_index = std::max(recorded_index, record.archived_index);
+  }
+  if (recorded_index > found.GetEndIndex() && !found.HasDivergenceRecord())
+    found.ends.push_back(MakeIndexOnlyEnd(recorded_index));
   step.found = std::move(found);
   return step;
 }
@@ -67,13 +84,26 @@ bool AreChecksumsKnown(EntryChecksum left, EntryChecksum right) {
 
 }  // namespace
 
+LogIndex FoundRepository::GetEndIndex() const {
+  LogIndex index{};
+  for (const HistoryEnd& end : ends) index = std::max(index, end.position.index);
+  return index;
+}
+
+bool FoundRepository::HasDivergenceRecord() const {
+  return std::ranges::any_of(
+      records, [](const ArchiveProgress& record) { return record.diverged_index != LogIndex{}; });
+}
+
 LogIndex FoundRepository::FindLaterIndex(
     const HistoryEnd& own_end, absl::FunctionRef<EntryChecksum(LogIndex)> find_own_checksum) const {
   const auto is_later = [&](const HistoryEnd& end) {
     if (end.position.index <= own_end.position.index) {
-      if (end.time <= own_end.time) return false;
+      if (end.time <= own_end.time || own_end.time == WallTime{}) return false;
+      // Either a clock went back, which only equal checksums prove, or the group has returned to
+      // a snapshot after `own_end`.
       const EntryChecksum own_checksum = find_own_checksum(end.position.index);
-      return AreChecksumsKnown(own_checksum, end.checksum) && own_checksum != end.checksum;
+      return !AreChecksumsKnown(own_checksum, end.checksum) || own_checksum != end.checksum;
     }
     if (end.time == WallTime{} || end.time >= own_end.time) return true;
     // Either a clock went back, or this repository has an abandoned history.

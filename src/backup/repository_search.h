@@ -22,8 +22,13 @@ struct FoundRepository {
   LogIndex FindLaterIndex(const HistoryEnd& own_end,
                           absl::FunctionRef<EntryChecksum(LogIndex)> find_own_checksum) const;
 
-  Repository repository;                 // Without a key if it has another one than the search.
-  std::vector<HistoryEnd> ends;          // Of the archive and the newest backup.
+  LogIndex GetEndIndex() const;  // The highest of `ends`, or 0.
+  // True if a node has recorded that its history differs from this one.
+  bool HasDivergenceRecord() const;
+
+  Repository repository;  // Without a key if it has another one than the search.
+  // Of the archive and the newest backup. That of an unreadable or lost file has only an index.
+  std::vector<HistoryEnd> ends;
   std::vector<ArchiveProgress> records;  // The readable ones.
 };
 

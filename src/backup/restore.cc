@@ -8,7 +8,6 @@
 #include "backup/archive_registry.h"
 #include "backup/encrypted_checkpoint.h"
 #include "backup/parallel_files.h"
-#include "backup/repository_search.h"
 #include "backup/restore_point.h"
 #include "commit/storage/data_directory.h"
 #include "commit/storage/offline_log.h"
@@ -167,19 +166,26 @@ Result<LogIndex> FindNewestIndex(const ArchiveSet& archives, const BackupDescrip
   return AddIncompleteRestoreHint(std::move(status), end_index);
 }
 
-// Fails if one of `found_repositories` has commits that `archives` and `newest` lack.
-Status CheckNoLaterCommits(std::span<const FoundRepository> found_repositories,
-                           const ArchiveSet& archives, const BackupDescription& newest) {
-  const EntryFiles files = archives.GetFiles();
-  ASSIGN_OR_RETURN(HistoryEnd end, FindHistoryEnd(files));
-  if (end.position.index < newest.end_position.index) end = GetHistoryEnd(newest);
+// Fails if one of `found_repositories` records a fork before the end of `plan`, or, without a
+// target, has commits that `plan` lacks.
+Status CheckFoundRepositories(std::span<const FoundRepository> found_repositories,
+                              const RestorePlan& plan, const RestoreOptions& options) {
+  for (const FoundRepository& found : found_repositories) {
+    RETURN_IF_ERROR(plan.archives.CheckNotForkedBefore(
+        HasTarget(options) ? plan.end_index : LogIndex{UINT64_MAX}, found.records));
+  }
+  if (HasTarget(options)) return MakeOkStatus();
+  const EntryFiles files = plan.archives.GetFiles();
+  const HistoryEnd& end = plan.history_end;
   const auto find_checksum = [&](LogIndex index) {
     const Result<EntryChecksum> checksum = files.FindChecksum(index);
     return checksum.IsOk() ? *checksum : kUnknownChecksum;
   };
   for (const FoundRepository& found : found_repositories) {
     const LogIndex later_index = found.FindLaterIndex(end, find_checksum);
-    if (later_index == LogIndex{}) continue;
+    // The replay reports the lost files of the plan's own archives.
+    const bool is_planned = later_index > end.position.index && later_index <= plan.end_index;
+    if (later_index == LogIndex{} || is_planned) continue;
     return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                      "the restore would end at index {}, but \"{}\" has later commits of this "
                      "group, up to index {}",
@@ -189,6 +195,22 @@ Status CheckNoLaterCommits(std::span<const FoundRepository> found_repositories,
             "without its commits, pass --accept-missing-commits.");
   }
   return MakeOkStatus();
+}
+
+// Checks the repositories that only the registry of the restored state leads to.
+Status CheckRegisteredRepositories(const EngineSnapshot& snapshot, const Repository& repository,
+                                   const RestorePlan& plan, const RestoreOptions& options) {
+  ASSIGN_OR_RETURN(const auto paths, ListRegisteredPaths(snapshot, /*log=*/nullptr, LogIndex{},
+                                                         repository.GetGroupId()));
+  std::vector<FoundRepository> found_repositories =
+      FindGroupRepositories(paths, repository.GetGroupId(), repository.GetKey());
+  // A running group can have added entries to the others during the replay.
+  std::erase_if(found_repositories, [&](const FoundRepository& found) {
+    return std::ranges::any_of(plan.checked_repositories, [&](const FoundRepository& checked) {
+      return checked.repository.IsSameDirectory(found.repository);
+    });
+  });
+  return CheckFoundRepositories(found_repositories, plan, options);
 }
 
 // Adds the archives of the restored state's registry, for the nodes that were members at or after
@@ -271,12 +293,14 @@ Result<RestorePlan> PlanRestore(const Repository& repository, const RestoreOptio
                             : FindNewestIndex(archives, newest, options);
   if (end_index.IsOk()) {
     RETURN_IF_ERROR(archives.CheckNotForkedBefore(*end_index));
-    for (const FoundRepository& found : found_repositories) {
-      RETURN_IF_ERROR(archives.CheckNotForkedBefore(has_target ? *end_index : LogIndex{UINT64_MAX},
-                                                    found.records));
+    RestorePlan plan{std::move(archives), *end_index, {}, std::move(found_repositories)};
+    if (!has_target && !options.accepts_missing_commits) {
+      ASSIGN_OR_RETURN(plan.history_end, FindHistoryEnd(plan.archives.GetFiles()));
+      if (plan.history_end.position.index < newest.end_position.index)
+        plan.history_end = GetHistoryEnd(newest);
     }
-    if (!has_target) RETURN_IF_ERROR(CheckNoLaterCommits(found_repositories, archives, newest));
-    return RestorePlan{std::move(archives), *end_index};
+    RETURN_IF_ERROR(CheckFoundRepositories(plan.checked_repositories, plan, options));
+    return plan;
   }
   if (Status availability = archives.CheckAvailable(); has_target && !availability.IsOk()) {
     return std::move(availability)
@@ -314,6 +338,9 @@ Result<RestoreReport> RestoreEngine(const Repository& repository, const RestoreO
     Status status = CheckUnreadArchives(plan.archives, description, report.is_voter_by_node_id);
     if (!status.IsOk()) return AddIncompleteRestoreHint(std::move(status), plan.end_index);
   }
+  if (!options.target_index && !options.accepts_missing_commits)
+    RETURN_IF_ERROR(
+        CheckRegisteredRepositories(*engine->TakeSnapshot(), repository, plan, options));
   RETURN_IF_ERROR(engine->Sync());
   return report;
 }

@@ -6,6 +6,7 @@
 
 #include "backup/backup.h"
 #include "backup/repository.h"
+#include "backup/repository_search.h"
 #include "backup/target_time.h"
 #include "engine/engine.h"
 #include "log/log.h"
@@ -40,6 +41,8 @@ struct RestoreReport {
 struct RestorePlan {
   ArchiveSet archives;
   LogIndex end_index{};
+  HistoryEnd history_end;  // Without a target: the last entry that a file holds.
+  std::vector<FoundRepository> checked_repositories;
 };
 
 // Finds the last entry to restore, and the archives that lead to it. Without a target, fails unless

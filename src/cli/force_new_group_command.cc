@@ -86,9 +86,25 @@ Status CheckMajorityIsLost(const ForceOptions& options, const SurvivorState& sta
       "--accept-running-group.");
 }
 
+// Appended entries can register further archives, and name further members, which must not show a
+// running group either. `checked_membership` is the last one that CheckMajorityIsLost has accepted.
+Status AppendFromArchives(const ForceOptions& options, SurvivorRepositories& repositories,
+                          Membership& checked_membership) {
+  while (true) {
+    RETURN_IF_ERROR(repositories.AppendArchivedEntries());
+    const bool has_new_path = repositories.FindNewlyRegistered();
+    ASSIGN_OR_RETURN(const SurvivorState state, ReadSurvivorState(options.data_directory));
+    if (has_new_path || state.membership != checked_membership)
+      RETURN_IF_ERROR(CheckMajorityIsLost(options, state, repositories));
+    checked_membership = state.membership;
+    if (!has_new_path) return MakeOkStatus();
+  }
+}
+
 // Appends the logs from the oldest to the newest, so that each can bridge the gap to the next. The
 // archive can bridge one too.
-Status AppendLaterEntries(const ForceOptions& options, const SurvivorRepositories& repositories) {
+Status AppendLaterEntries(const ForceOptions& options, SurvivorRepositories& repositories,
+                          Membership checked_membership) {
   std::vector<std::pair<LogPosition, std::string>> sources;
   for (const std::string& directory : options.log_source_directories) {
     // AppendSurvivorLog can read some logs that are damaged, and reports the others.
@@ -98,12 +114,12 @@ Status AppendLaterEntries(const ForceOptions& options, const SurvivorRepositorie
   }
   std::ranges::sort(sources);
   for (const auto& [position, directory] : sources) {
-    RETURN_IF_ERROR(repositories.AppendArchivedEntries());
+    RETURN_IF_ERROR(AppendFromArchives(options, repositories, checked_membership));
     ASSIGN_OR_RETURN(const SurvivorState state, ReadSurvivorState(options.data_directory));
     RETURN_IF_ERROR(AppendSurvivorLog(options.data_directory, state, directory,
                                       options.accepts_missing_end_marker));
   }
-  return repositories.AppendArchivedEntries();
+  return AppendFromArchives(options, repositories, checked_membership);
 }
 
 // A repository belongs to one group, so the new group's archive is a repository inside the old one.
@@ -123,7 +139,7 @@ Result<std::string> ChooseArchivePath(const ForceOptions& options, const NodeCon
 
 Status FoundForcedGroup(const ForceOptions& options, const SurvivorRepositories& repositories) {
   ASSIGN_OR_RETURN(const GroupCredentials credentials,
-                   GenerateGroupCredentials(GroupOrigin::kFork));
+                   GenerateForcedGroupCredentials(repositories.GetOldGroupId()));
   ASSIGN_OR_RETURN(const std::string group_id, GetGroupId(credentials));
   ASSIGN_OR_RETURN(const NodeConfig config, LoadNodeConfig(options.data_directory));
   ASSIGN_OR_RETURN(const std::string archive_path, ChooseArchivePath(options, config, group_id));
@@ -137,8 +153,15 @@ Status FoundForcedGroup(const ForceOptions& options, const SurvivorRepositories&
     settings["log_archive_directory"] = archive_path;
   }
   ASSIGN_OR_RETURN(const LogPosition position, ReadLastLogPosition(options.data_directory));
-  repositories.RecordForcedGroup(
-      position.index, archive_path.empty() ? "" : JoinPath(options.data_directory, archive_path));
+  // The record would make `restore` refuse the repositories of a group that still runs.
+  if (options.accepts_running_group) {
+    fmt::print(stderr,
+               "With --accept-running-group, the old group's repositories do not record the new "
+               "group, so `restore` still returns the old group's history.\n");
+  } else {
+    repositories.RecordForcedGroup(
+        position.index, archive_path.empty() ? "" : JoinPath(options.data_directory, archive_path));
+  }
   RETURN_IF_ERROR(ForceNewGroup(options.data_directory, credentials, settings));
   if (!archive_path.empty())
     fmt::print("The new group archives to {}. Take a backup into it.\n",
@@ -184,8 +207,7 @@ Status InspectAndForce(const ForceOptions& options) {
   ASSIGN_OR_RETURN(const SurvivorState state, ReadSurvivorState(options.data_directory));
   for (const std::string& directory : options.log_source_directories)
     ReportLostEndMarker(directory);
-  ASSIGN_OR_RETURN(const auto repositories,
-                   SurvivorRepositories::Find(options.data_directory, state));
+  ASSIGN_OR_RETURN(auto repositories, SurvivorRepositories::Find(options.data_directory, state));
   RETURN_IF_ERROR(repositories.PrintLaterCommits());
   if (state.engine_damage) {
     fmt::print(
@@ -204,7 +226,7 @@ Status InspectAndForce(const ForceOptions& options) {
     RETURN_IF_ERROR(VerifySurvivorEngine(options.data_directory));
   RETURN_IF_ERROR(
       CheckLogHasEndMarker(options.data_directory, position, options.accepts_missing_end_marker));
-  RETURN_IF_ERROR(AppendLaterEntries(options, repositories));
+  RETURN_IF_ERROR(AppendLaterEntries(options, repositories, state.membership));
   if (!options.accepts_missing_commits) RETURN_IF_ERROR(repositories.CheckLogIsNewest());
   RETURN_IF_ERROR(FoundForcedGroup(options, repositories));
   fmt::print("The node is now the only member of a new group. Other nodes join it with {}.\n",
@@ -248,8 +270,9 @@ void RegisterForceNewGroupCommand(CLI::App& app) {
                    "Accept a log that can have lost its last write");
   command.add_flag("--accept-missing-commits", options.accepts_missing_commits,
                    "Continue although a repository has commits that cannot be appended");
-  command.add_flag("--accept-running-group", options.accepts_running_group,
-                   "Continue although the archive or a member's address shows a running group");
+  command.add_flag(
+      "--accept-running-group", options.accepts_running_group,
+      "For a drill: ignore signs of a running group, and record nothing in its repositories");
   AddLocalRepositoryFlag(command, options.allows_local_repository);
   command.add_flag("--confirm", options.is_confirmed,
                    "Make the change; without it, only print where the log ends");

@@ -57,12 +57,14 @@ Result<SettingTexts> ResolveGroupSettings(const GroupSpec& group, const NodeSpec
   const auto archive = settings.find("log_archive_directory");
   if (archive == settings.end() || archive->second.empty() || node.is_log_only) return settings;
   ASSIGN_OR_RETURN(const auto credentials, LoadGroupCredentials(group.credentials_path));
-  ASSIGN_OR_RETURN(const std::string group_id, GetGroupId(credentials));
   const Result<NodeConfig> config = LoadNodeConfig(node.data_directory);
+  NodeConfig current = config.IsOk() ? *config : NodeConfig();
+  if (const auto key_file = settings.find("repository_key_file"); key_file != settings.end())
+    current.repository_key_file = key_file->second;
   ASSIGN_OR_RETURN(
       archive->second,
-      ResolveGroupArchive(node.data_directory, archive->second,
-                          config.IsOk() ? config->log_archive_directory : "", group_id));
+      ResolveGroupArchive(node.data_directory, archive->second, current.log_archive_directory,
+                          credentials, current.GetRepositoryKeyPath(node.data_directory)));
   return settings;
 }
 

@@ -100,7 +100,10 @@ std::string MakeForcedArchiveName(const std::string& group_id) {
 
 Result<std::string> ResolveGroupArchive(const std::string& data_directory, const std::string& value,
                                         const std::string& current_value,
-                                        const std::string& group_id) {
+                                        const GroupCredentials& credentials,
+                                        const std::string& key_path) {
+  ASSIGN_OR_RETURN(const std::string group_id, GetGroupId(credentials));
+  const std::string origin_id = GetForcedGroupOriginId(credentials);
   // This test needs no mounted volume.
   if (current_value.starts_with(JoinPath(value, kForcedArchivePrefix)) &&
       current_value.ends_with(MakeForcedArchiveName(group_id)))
@@ -110,6 +113,16 @@ Result<std::string> ResolveGroupArchive(const std::string& data_directory, const
     const auto repository = backup::Repository::OpenWithoutKey(path);
     if (!repository.IsOk() || repository->GetGroupId() == group_id) return value;
     if (const auto child = FindForcedArchive(path, group_id)) return JoinPath(value, *child);
+    // `force-new-group` has created the directory only on the volume of its own machine.
+    const std::optional<std::string> origin_path =
+        repository->GetGroupId() == origin_id ? "" : FindForcedArchive(path, origin_id);
+    if (origin_path) {
+      const std::string new_value =
+          JoinPath(origin_path->empty() ? value : JoinPath(value, *origin_path),
+                   MakeForcedArchiveName(group_id));
+      RETURN_IF_ERROR(CreateRepository(JoinPath(data_directory, new_value), group_id, key_path));
+      return new_value;
+    }
     return repository->CheckGroupId(group_id).WithHint(
         "Nothing would be archived there. Set log_archive_directory to the repository of the "
         "restored or forced group.");

@@ -4,6 +4,7 @@
 
 #include "base/status.h"
 #include "cli/command.h"
+#include "replication/transport/group_credentials.h"
 
 namespace tallydb::cli {
 
@@ -19,11 +20,13 @@ Status CheckRepositoryVolume(const std::string& path, const std::string& data_di
 std::string MakeForcedArchiveName(const std::string& group_id);
 
 // Returns the log_archive_directory for a node that has `current_value`, if its group's settings
-// have `value`: that one, or the forced group's directory inside it. Fails if `value` names the
-// repository of another group.
+// have `value`: that one, or the forced group's directory inside it. Creates that directory, with
+// the key at `key_path`, inside a repository of the group that `force-new-group` has continued.
+// Fails if `value` names the repository of any other group.
 Result<std::string> ResolveGroupArchive(const std::string& data_directory, const std::string& value,
                                         const std::string& current_value,
-                                        const std::string& group_id);
+                                        const GroupCredentials& credentials,
+                                        const std::string& key_path);
 
 // True if that value of log_archive_directory names a directory inside the node's own.
 bool IsArchiveInsideNode(const std::string& log_archive_directory);

@@ -15,7 +15,7 @@ namespace {
 constexpr Duration kOldArchiveTimeout = std::chrono::seconds(5);
 // An archiver stores its progress in the first round that begins a second after the last such one.
 constexpr Duration kMinimumProgressTimeout = std::chrono::milliseconds(1500);
-constexpr Duration kMaximumProgressTimeout = std::chrono::seconds(15);
+constexpr Duration kProgressPollInterval = std::chrono::milliseconds(500);
 
 backup::EntryChecksum FindLogChecksum(const Log& log, LogIndex index) {
   if (index <= log.GetStartPosition().index) return backup::kUnknownChecksum;
@@ -66,14 +66,32 @@ std::optional<backup::HistoryEnd> FindUncommittedTail(const Log& log, LogIndex a
   return backup::GetHistoryEnd(*shared_entry);
 }
 
+// True if `found` differs from `log` at an applied entry, which was committed.
+bool DiffersAtAppliedEntry(const backup::FoundRepository& found, const backup::HistoryEnd& end,
+                           const Log& log, LogIndex applied_index) {
+  const LogIndex index = std::min(end.position.index, applied_index);
+  const Result<backup::EntryChecksum> checksum =
+      index == end.position.index ? end.checksum
+                                  : found.repository.GetArchive().FindChecksum(index);
+  return checksum.IsOk() &&
+         !backup::CheckSameHistory(index, *checksum, FindLogChecksum(log, index), "").IsOk();
+}
+
+// True if a node of the group that `fork` has founded has written to that group's archive.
+bool HasForcedGroupArchived(const backup::ArchiveProgress& fork) {
+  const Result<bool> has_files = backup::TimedTaskRunner().RunTask<bool>(
+      kOldArchiveTimeout, [path = fork.successor.path]() -> Result<bool> {
+        if (path.empty()) return false;
+        ASSIGN_OR_RETURN(const auto archive, backup::Repository::OpenWithoutKey(path));
+        return GetPosixFileSystem().HasPath(archive.GetArchivePath());
+      });
+  return has_files.IsOk() && *has_files;
+}
+
 // Only a primary that reaches its majority commits entries, or advances `confirmed_time`.
 bool HasAdvancedSinceSearch(const backup::FoundRepository& found) {
   const Result<LogIndex> last_index = found.repository.GetArchive().FindLastIndex();
-  if (last_index.IsOk() && *last_index != LogIndex{} &&
-      std::ranges::all_of(found.ends, [&](const backup::HistoryEnd& end) {
-        return end.position.index < *last_index;
-      }))
-    return true;
+  if (last_index.IsOk() && *last_index > found.GetEndIndex()) return true;
   return std::ranges::any_of(
       backup::ListReadableProgress(found.repository), [&](const backup::ArchiveProgress& record) {
         return record.confirmed_time != WallTime{} &&
@@ -86,10 +104,13 @@ Status WriteForkRecord(const backup::Repository& archive, NodeId node_id, LogInd
                        const std::string& new_path) {
   const auto stored = backup::ReadArchiveProgress(archive, node_id);
   backup::ArchiveProgress progress = stored.IsOk() ? *stored : backup::ArchiveProgress();
-  // A backup beyond this index can show that the old group has continued.
+  // A backup beyond this index and this time shows that the old group has continued.
+  progress.fork_time = GetSystemWallTime();
   ASSIGN_OR_RETURN(const auto ends, backup::ListHistoryEnds(archive));
-  for (const backup::HistoryEnd& end : ends)
+  for (const backup::HistoryEnd& end : ends) {
     progress.archived_index = std::max(progress.archived_index, end.position.index);
+    progress.fork_time = std::max(progress.fork_time, end.time);
+  }
   progress.end_reason = backup::ArchiveEndReason::kGroupForced;
   progress.successor = {new_path};
   progress.change_index = last_index;
@@ -110,22 +131,34 @@ Result<SurvivorRepositories> SurvivorRepositories::Find(const std::string& data_
   result.node_id_ = state.node_id;
   result.applied_index_ = state.applied_index;
   result.archive_interval_ = std::chrono::milliseconds(config.log_archive_interval_ms);
-  ASSIGN_OR_RETURN(const std::string group_id, GetGroupId(credentials));
+  ASSIGN_OR_RETURN(result.group_id_, GetGroupId(credentials));
   // Neither a lost key nor a damaged engine may prevent the recovery.
   if (auto key = backup::RepositoryKey::Load(config.GetRepositoryKeyPath(data_directory));
       key.IsOk())
     result.key_ = *std::move(key);
-  if (auto paths = ReadSurvivorRepositoryPaths(data_directory, group_id); paths.IsOk()) {
-    for (const std::string& path : *paths)
-      result.registered_paths_.insert(backup::NormalizeArchivePath(path));
-  }
+  result.AddRegisteredPaths();
   if (!config.log_archive_directory.empty()) {
     result.registered_paths_.insert(
         backup::NormalizeArchivePath(JoinPath(data_directory, config.log_archive_directory)));
   }
   result.repositories_ =
-      backup::FindGroupRepositories(result.registered_paths_, group_id, result.key_);
+      backup::FindGroupRepositories(result.registered_paths_, result.group_id_, result.key_);
   return result;
+}
+
+bool SurvivorRepositories::AddRegisteredPaths() {
+  const size_t previous_count = registered_paths_.size();
+  if (const auto paths = ReadSurvivorRepositoryPaths(data_directory_, group_id_); paths.IsOk()) {
+    for (const std::string& path : *paths)
+      registered_paths_.insert(backup::NormalizeArchivePath(path));
+  }
+  return registered_paths_.size() > previous_count;
+}
+
+bool SurvivorRepositories::FindNewlyRegistered() {
+  if (!AddRegisteredPaths()) return false;
+  repositories_ = backup::FindGroupRepositories(registered_paths_, group_id_, key_);
+  return true;
 }
 
 Result<std::map<std::string, LogIndex>> SurvivorRepositories::ListLaterIndexes() const {
@@ -136,8 +169,10 @@ Result<std::map<std::string, LogIndex>> SurvivorRepositories::ListLaterIndexes()
     LogIndex later_index =
         found.FindLaterIndex(log_end, [&](LogIndex index) { return FindLogChecksum(*log, index); });
     // The log can end with uncommitted entries, which can be newer than any committed one.
+    // The epochs of an abandoned history are not comparable with those of the log.
     for (const backup::HistoryEnd& end : found.ends) {
-      if (end.position.epoch > log_end.position.epoch)
+      if (end.position.epoch > log_end.position.epoch && !found.HasDivergenceRecord() &&
+          !DiffersAtAppliedEntry(found, end, *log, applied_index_))
         later_index = std::max(later_index, end.position.index);
     }
     if (later_index != LogIndex{}) indexes[found.repository.GetPath()] = later_index;
@@ -152,36 +187,59 @@ Status SurvivorRepositories::PrintLaterCommits() const {
   return MakeOkStatus();
 }
 
-Status SurvivorRepositories::CheckNoOtherGroupRuns() const {
-  constexpr StatusCode kCode = StatusCode::kObjectNotInPrerequisiteState;
-  LogIndex end_index{};
-  for (const backup::FoundRepository& found : repositories_) {
-    for (const backup::HistoryEnd& end : found.ends)
-      end_index = std::max(end_index, end.position.index);
-  }
-  bool has_other_writer = false;
+Status SurvivorRepositories::CheckNoNodeWasForced() const {
+  const auto has_old_group_continued = [&](const backup::ArchiveProgress& fork) {
+    return std::ranges::any_of(repositories_, [&](const backup::FoundRepository& found) {
+      return std::ranges::any_of(found.ends, [&](const backup::HistoryEnd& end) {
+        return fork.IsAfterFork(end.position.index, end.time);
+      });
+    });
+  };
   for (const backup::FoundRepository& found : repositories_) {
     for (const backup::ArchiveProgress& record : found.records) {
-      if (record.node_id == node_id_) continue;
-      has_other_writer = true;
-      // Later entries show that the old group has continued without that node.
       if (record.end_reason != backup::ArchiveEndReason::kGroupForced ||
-          end_index > std::max(record.archived_index, record.change_index))
+          has_old_group_continued(record))
         continue;
-      return MakeError(kCode,
+      // This node's record is from an interrupted run, or from a copy of the node.
+      if (record.node_id == node_id_ && !HasForcedGroupArchived(record)) continue;
+      return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                        "\"{}\" records that `force-new-group` has already continued this group on "
                        "node {}, after index {}",
                        found.repository.GetPath(), record.node_id, record.change_index);
     }
   }
-  if (!has_other_writer) return MakeOkStatus();
-  SleepFor(std::min(kMinimumProgressTimeout + archive_interval_, kMaximumProgressTimeout));
+  return MakeOkStatus();
+}
+
+Status SurvivorRepositories::CheckNoOtherGroupRuns() const {
+  RETURN_IF_ERROR(CheckNoNodeWasForced());
+  // The writer can have this node's id, because this node can be a copy.
+  std::vector<const backup::FoundRepository*> archives;
   for (const backup::FoundRepository& found : repositories_) {
-    const Result<bool> has_primary = backup::TimedTaskRunner().RunTask<bool>(
-        kOldArchiveTimeout, [found] { return HasAdvancedSinceSearch(found); });
-    if (has_primary.IsOk() && *has_primary) {
-      return MakeError(kCode, "the group has not lost its majority: its primary archives to \"{}\"",
-                       found.repository.GetPath());
+    const Result<bool> is_archive = backup::TimedTaskRunner().RunTask<bool>(
+        kOldArchiveTimeout,
+        [path = found.repository.GetArchivePath()] { return GetPosixFileSystem().HasPath(path); });
+    if (is_archive.IsOk() && *is_archive) archives.push_back(&found);
+  }
+  const Duration duration = kMinimumProgressTimeout + archive_interval_;
+  if (!archives.empty() && duration > kOldArchiveTimeout) {
+    fmt::print(stderr, "Observing the archive for {} s, because of log_archive_interval_ms.\n",
+               duration / std::chrono::seconds(1));
+  }
+  const MonotonicTime deadline = GetSystemMonotonicTime() + duration;
+  for (bool is_last_poll = false; !is_last_poll && !archives.empty();) {
+    SleepFor(std::min<Duration>(kProgressPollInterval, deadline - GetSystemMonotonicTime()));
+    is_last_poll = GetSystemMonotonicTime() >= deadline;
+    for (auto archive = archives.begin(); archive != archives.end();) {
+      const Result<bool> has_primary = backup::TimedTaskRunner().RunTask<bool>(
+          kOldArchiveTimeout, [found = **archive] { return HasAdvancedSinceSearch(found); });
+      if (has_primary.IsOk() && *has_primary) {
+        return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                         "the group has not lost its majority: its primary archives to \"{}\"",
+                         (*archive)->repository.GetPath());
+      }
+      // Each poll of a volume that hangs would abandon a thread.
+      archive = has_primary.IsOk() ? archive + 1 : archives.erase(archive);
     }
   }
   return MakeOkStatus();
@@ -193,9 +251,7 @@ Status SurvivorRepositories::AppendArchivedEntries() const {
   for (const backup::FoundRepository& found : repositories_) {
     // An abandoned history can continue a lagging log too. It has such a record, or is moved aside.
     const std::string& path = found.repository.GetPath();
-    const bool is_diverged = std::ranges::any_of(
-        found.records, [](const auto& record) { return record.diverged_index != LogIndex{}; });
-    if (indexes.contains(path) && registered_paths_.contains(path) && !is_diverged)
+    if (indexes.contains(path) && registered_paths_.contains(path) && !found.HasDivergenceRecord())
       archives.push_back(found.repository.GetArchive());
   }
   if (archives.empty()) return MakeOkStatus();

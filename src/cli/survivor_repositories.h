@@ -19,10 +19,14 @@ class SurvivorRepositories {
   static Result<SurvivorRepositories> Find(const std::string& data_directory,
                                            const SurvivorState& state);
 
+  const std::string& GetOldGroupId() const { return group_id_; }
+  // Searches again if appended entries have registered another path, and returns whether it did.
+  bool FindNewlyRegistered();
+
   // Prints each repository that has commits which the node's log lacks.
   Status PrintLaterCommits() const;
   // Fails if a primary still writes to an archive, or if another node has been forced. Waits for
-  // two rounds of the archivers.
+  // one round of the archivers.
   Status CheckNoOtherGroupRuns() const;
   // Appends the archived entries that continue the node's log, or replace its uncommitted tail.
   Status AppendArchivedEntries() const;
@@ -33,10 +37,14 @@ class SurvivorRepositories {
   void RecordForcedGroup(LogIndex last_index, const std::string& new_path) const;
 
  private:
+  // Returns whether the node's engine or log has a path that `registered_paths_` lacked.
+  bool AddRegisteredPaths();
+  Status CheckNoNodeWasForced() const;
   // Returns the index of FoundRepository::FindLaterIndex by path, where it is not 0.
   Result<std::map<std::string, LogIndex>> ListLaterIndexes() const;
 
   std::string data_directory_;
+  std::string group_id_;
   NodeId node_id_{};
   LogIndex applied_index_{};
   Duration archive_interval_{};

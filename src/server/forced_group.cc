@@ -191,7 +191,8 @@ Result<std::set<std::string>> ReadSurvivorRepositoryPaths(const std::string& dat
   const std::unique_ptr<EngineFactory> factory = CreateRocksDbEngineFactory({});
   ASSIGN_OR_RETURN(const auto engine,
                    factory->OpenEngine(directory.GetEnginePath(), EngineOpenMode::kReadOnly));
-  return backup::ListRegisteredPaths(*engine->TakeSnapshot(), *log, point.position.index, group_id);
+  return backup::ListRegisteredPaths(*engine->TakeSnapshot(), log.get(), point.position.index,
+                                     group_id);
 }
 
 Status ContinueSurvivorLog(const std::string& data_directory, LogIndex index,

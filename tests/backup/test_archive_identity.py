@@ -481,9 +481,8 @@ def test_archives_continue_through_a_rolling_upgrade(tmp_path, repository, versi
         else:
             assert list_restored_events(group, remote_repository) == [0, 1, 2, 3]
         archive = group.nodes[0].data_directory / "archive"
-        # The archive of another running node can be ahead by an entry of the migration.
-        assert list_restored_events(group, remote_repository, "--archive", archive,
-                                    "--accept-missing-commits") == [0, 1, 2, 3]
+        archive_options = [f"--archive={node.data_directory / 'archive'}" for node in group.nodes]
+        assert list_restored_events(group, remote_repository, *archive_options) == [0, 1, 2, 3]
 
         create_backup(group.nodes[0], remote_repository)
         commit_events(group, [4], archive)

@@ -109,6 +109,21 @@ def test_survivor_behind_a_gap_is_refused_and_can_rejoin(start_archiving_group, 
     run_tallydb("compare", "--dir", group.directory)
 
 
+def test_survivor_is_refused_if_only_a_progress_record_shows_later_commits(start_archiving_group, repository):
+    group = start_archiving_group(4)
+    commit_events(group, [0])
+    group.wait_for_replicas()
+    survivor = group.get_replicas()[0]
+    survivor.stop()
+    missing_index = commit_events(group, [1], repository)
+    group.stop()
+    for _, last_index, path in list_archive_files(repository):
+        if last_index >= missing_index:
+            path.unlink()
+
+    assert "--accept-missing-commits" in force_group(survivor).stderr
+
+
 def test_survivor_behind_a_backup_is_forced_only_by_an_option(start_group, repository):
     group = start_group(3)
     commit_events(group, [0])
@@ -213,3 +228,97 @@ def test_backup_is_registered_after_a_key_rotation(start_archiving_group, reposi
     commit_events(group, [1], repository)
 
     assert list_restored_events(group, repository) == [0, 1]
+
+
+def test_restore_refuses_for_a_repository_that_only_the_registry_names(start_group, repository, tmp_path):
+    group, other_repository = start_group(1), tmp_path / "other_volume" / "repository"
+    other_repository.parent.mkdir()
+    create_backup(group.nodes[0], other_repository)
+    commit_events(group, [0])
+    create_backup(group.nodes[0], repository)
+    assert list_restored_events(group, repository) == [0]
+    commit_events(group, [1])
+    create_backup(group.nodes[0], other_repository)
+
+    assert f'"{other_repository}" has later commits' in get_restore_error(group, repository)
+    assert list_restored_events(group, repository, "--accept-missing-commits") == [0]
+
+
+def test_restore_refuses_beside_a_later_archive_that_it_cannot_read(start_archiving_group, repository):
+    group, older_repository = start_archiving_group(), repository.with_name("older")
+    create_backup(group.nodes[0], repository)
+    commit_events(group, [0], repository)
+    group.stop()
+    shutil.copytree(repository, older_repository)
+    group.start()
+    commit_events(group, [1], repository)
+    group.stop()
+    for path in [*repository.glob("archive/*.progress"), *repository.glob("archive/*/*.entries")]:
+        path.unlink()
+        path.symlink_to(path.name)  # ELOOP stands for EACCES, which root never gets.
+
+    assert f'"{repository}" has later commits' in get_restore_error(group, older_repository)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="chown needs root")
+def test_archive_continues_after_chown_of_an_id_file_of_another_user(start_archiving_group, repository):
+    group = start_archiving_group()
+    group.stop()
+    for path in repository.glob("fingerprint-*"):
+        path.unlink()
+    os.chown(repository / "id", 54321, 54321)
+    group.start()
+    backup_repository = repository.with_name("backups")
+    create_backup(group.nodes[0], backup_repository)
+    commit_events(group, [0], repository)
+    backup_repository.rename(repository.with_name("unmounted"))
+
+    os.chown(repository / "id", 0, 0)
+
+    commit_events(group, [1], repository)
+
+
+def copy_stopped_node(node, name):
+    return shutil.copytree(node.data_directory, node.data_directory.with_name(name))
+
+
+def force_copy(data_directory, *arguments):
+    return subprocess.run(["unshare", "--net", TALLYDB_EXECUTABLE, "force-new-group", "--data-dir",
+                           data_directory, "--confirm", *arguments], capture_output=True, text=True)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a network namespace needs root")
+def test_drill_leaves_the_repository_of_the_running_group_restorable(start_group, repository):
+    group = start_group(1)
+    [node] = group.nodes
+    commit_events(group, [0])
+    create_backup(node, repository)
+    group.stop()
+    first_copy, second_copy = copy_stopped_node(node, "first"), copy_stopped_node(node, "second")
+    group.start()
+
+    assert force_copy(first_copy, "--accept-running-group").returncode == 0
+    assert list_restored_events(group, repository) == [0]
+
+    assert force_copy(second_copy).returncode == 0  # Without an archive, nothing shows the primary.
+    assert "`force-new-group` has abandoned" in get_restore_error(group, repository)
+    result = run_tallydb("repository", "verify", "--repository", repository, check=False)
+    assert "`force-new-group` has abandoned" in result.stderr
+    commit_events(group, [1])
+    create_backup(node, repository)
+    assert list_restored_events(group, repository) == [0, 1]
+    run_tallydb("repository", "verify", "--repository", repository)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a network namespace needs root")
+def test_copy_of_a_forced_node_is_refused(start_archiving_group, repository):
+    group = start_archiving_group()
+    [node] = group.nodes
+    commit_events(group, [0], repository)
+    group.stop()
+    copy_directory = copy_stopped_node(node, "copy")
+    assert force_group(node).returncode == 0
+    with node.run_alone():
+        wait_until(lambda: list(repository.glob("group-*/archive/*.progress")), "the forced group archives")
+
+    assert "has already continued this group" in force_copy(copy_directory).stderr

@@ -20,6 +20,8 @@ constexpr size_t kGroupIdLength = 16;
 // Starts a line after the PEM blocks, which their readers ignore.
 constexpr std::string_view kSaltSecretPrefix = "Salt secret: ";
 constexpr size_t kSaltSecretLength = 64;
+// Starts another such line.
+constexpr std::string_view kOriginIdPrefix = "Forced from group: ";
 
 struct GroupKeyName {
   std::string group_id;
@@ -65,6 +67,18 @@ Result<GroupCredentials> GenerateNamedKey(const std::string& common_name) {
 
 Result<GroupCredentials> GenerateGroupCredentials(GroupOrigin origin) {
   return GenerateNamedKey(origin == GroupOrigin::kFork ? kForkCommonName : kGroupCommonName);
+}
+
+Result<GroupCredentials> GenerateForcedGroupCredentials(const std::string& origin_id) {
+  ASSIGN_OR_RETURN(GroupCredentials credentials, GenerateGroupCredentials(GroupOrigin::kFork));
+  credentials.pem_text += fmt::format("{}{}\n", kOriginIdPrefix, origin_id);
+  return credentials;
+}
+
+std::string GetForcedGroupOriginId(const GroupCredentials& credentials) {
+  const size_t offset = credentials.pem_text.find(kOriginIdPrefix);
+  if (offset == std::string::npos) return "";
+  return credentials.pem_text.substr(offset + kOriginIdPrefix.size(), kGroupIdLength);
 }
 
 Result<GroupCredentials> IssueReaderCredentials(const GroupCredentials& credentials,

@@ -22,6 +22,12 @@ enum class GroupOrigin : uint8_t {
 };
 
 Result<GroupCredentials> GenerateGroupCredentials(GroupOrigin origin = GroupOrigin::kEmpty);
+// Returns credentials with GroupOrigin::kFork, for which GetForcedGroupOriginId returns
+// `origin_id`.
+Result<GroupCredentials> GenerateForcedGroupCredentials(const std::string& origin_id);
+// Returns the id of the group that `force-new-group` has continued. It is empty for another group,
+// for a group that release 0.4.0 or an earlier one has forced, and after a rotation.
+std::string GetForcedGroupOriginId(const GroupCredentials& credentials);
 // Returns credentials that can only call the methods which a node's CallAuthorizer permits.
 Result<GroupCredentials> IssueReaderCredentials(const GroupCredentials& credentials,
                                                 const std::string& name, WallTime expiry);

@@ -4,9 +4,14 @@ After each step:
 - A restore that exits with 0 reaches the end of every voter's archive, unless its repository was abandoned or replaced. If the repositories have one
   parent directory, it also reaches the end of each readable one. Otherwise each has its own, so that only the registry can find it.
 - A node archives its log, or `status` says that it does not.
+- No drill makes `restore` refuse a repository.
 At the end:
 - `force-new-group` refuses beside a running primary that it can see, on the network or in an archive.
-- A forced group has every commit of a readable repository, and `restore` of a repository that was readable then fails.
+- A forced group has every commit of a readable repository, and `restore` of a repository that was readable then fails. That holds
+  with --append-log and after the loss of the newest archive file too. A second survivor that sees the record is refused.
+Each seed also runs a group of one voter that returns to a volume snapshot:
+- `restore` refuses the abandoned history beside a later backup, and `force-new-group` accepts the current one.
+- `force-new-group` refuses a copy of the voter while the original archives, at any interval.
 """
 import json
 import os
@@ -22,7 +27,7 @@ from operator_support import EXECUTABLE, exit_with_verdict, open_operated_group,
 
 STEP_COUNT = 14
 ACTIONS = [*["backup"] * 3, *["change"] * 4, "stop", "stop", "start", "mount", "mount", "replace", "join", "vote", "expire", "promote",
-           "chown", "copy", "abandon", "rotate"]
+           "chown", "copy", "abandon", "rotate", "drill"]
 
 
 class RuleViolation(Exception):
@@ -32,6 +37,11 @@ class RuleViolation(Exception):
 def check_rule(condition, message):
     if not condition:
         raise RuleViolation(message)
+
+
+def force_without_network(directory, *options):
+    return subprocess.run(["unshare", "--net", EXECUTABLE, "force-new-group", "--data-dir", directory, "--confirm", *options],
+                          stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
 
 
 class OperatorHistory:
@@ -176,6 +186,13 @@ class OperatorHistory:
             self.abandoned_names.add(original_name)
             self.backup_names |= {original_name} if name in self.backup_names else set()
             return f"{name}, which leaves {original_name}"
+        if action == "drill" and not self.list_stopped_voters():
+            node.stop_server(signal.SIGTERM)
+            copy_path = shutil.copytree(node.directory, self.group.root / f"drill{len(self.steps)}")
+            self.start_node(node)
+            result = force_without_network(copy_path, "--accept-running-group", "--accept-missing-commits", "--archive", copy_path / "archive")
+            check_rule(result.returncode == 0, f"the drill fails: {result.stdout}")
+            return node.index
         if action == "rotate":
             run_tallydb("credentials", "rotate-key", "--data-dir", primary.directory, "--skip-inactive")
             shutil.copy(primary.directory / "group.pem", self.group.credentials_path)
@@ -223,6 +240,7 @@ class OperatorHistory:
                                       self.get_readable_end_index() if self.has_one_parent else 0])
                 result = self.restore_repository(name)
                 self.restore_counts["refused" if result.returncode else "restored"] += 1
+                check_rule("force-new-group" not in result.stderr, f"a drill prevents the restore of {name}: {result.output}")
                 check_rule(result.returncode or json.loads(result.stdout)["index"] >= expected_index,
                            f"{name} restores to less than {expected_index} without {self.unmounted_names}: {result.output}")
                 for other_name in sorted(self.names):
@@ -238,14 +256,29 @@ class OperatorHistory:
         arguments = ["force-new-group", "--data-dir", str(survivor.directory), "--confirm", "--archive", str(self.group.root / "forced")]
         check_rule(run_tallydb(*arguments, check=False).returncode != 0, "force-new-group succeeds beside a primary")
         primary = self.group.get_primary()
+        stalled_addresses = self.list_stalled_addresses()
         knows_repositories = self.has_one_parent and self.archive_names[survivor]
-        if knows_repositories and self.archive_names[primary] and primary.peer_address not in self.list_stalled_addresses():
+        if knows_repositories and self.archive_names[primary] and primary.peer_address not in stalled_addresses:
             check_rule(subprocess.run(["unshare", "--net", EXECUTABLE, *arguments], capture_output=True).returncode != 0,
                        "force-new-group succeeds beside a primary that archives")
+        source = self.generator.choice([node for node in self.list_running_nodes() if node is not primary])
+        appends_log = self.generator.random() < 0.5
+        time.sleep(1.2)  # The progress records then cover the last payment.
         self.group.kill_nodes()
         own_name = self.archive_names[survivor]
         readable_names = self.names - self.unmounted_names if knows_repositories else {own_name} - {None} - self.unmounted_names
+        if appends_log:
+            self.steps.append(f"append {source.index}")
+            arguments += ["--append-log", str(source.directory)]
+            if self.archive_names[source] and source.peer_address not in stalled_addresses:
+                readable_names |= {self.archive_names[source]} - self.unmounted_names
         expected_index = max((self.get_end_index(name, includes_backups=True) for name in readable_names), default=0)
+        primary_name = self.archive_names[primary]
+        if primary_name in readable_names and primary.peer_address not in stalled_addresses and self.generator.random() < 0.5:
+            self.steps.append(f"truncate {primary_name}")
+            for path in self.get_path(primary_name).glob("archive/*/*.entries"):
+                if int(path.name.split("-")[1]) >= self.commit_indexes[-1]:
+                    path.unlink()
         result = run_tallydb(*arguments, check=False)
         if result.returncode != 0:
             check_rule("--accept-missing-commits" in result.stderr, f"force-new-group fails: {result.output}")
@@ -259,6 +292,9 @@ class OperatorHistory:
         if own_name in recorded_names:
             for name in recorded_names & self.backup_names:
                 check_rule(self.restore_repository(name).returncode != 0, f"{name} restores the history that force-new-group has abandoned")
+            if self.archive_names[source] == own_name:
+                result = force_without_network(source.directory, "--accept-missing-commits", "--archive", self.group.root / "second")
+                check_rule(result.returncode != 0, "force-new-group succeeds on a second survivor")
 
     def run_steps(self):
         while len(self.steps) < STEP_COUNT:
@@ -271,6 +307,45 @@ class OperatorHistory:
         self.check_forced_group()
 
 
+def check_snapshot_history(group, generator):
+    archive, has_archive, interval_ms = group.root / "archive", generator.random() < 0.6, generator.choice([40, 40, 3000, 20000])
+    group.settings += [f"log_archive_interval_ms={interval_ms}", *[f"log_archive_directory={archive}"] * has_archive]
+    group.found_group(1)
+    [node] = group.nodes
+
+    def extend_history(repository):
+        for _ in range(generator.choice([0, 4])):  # Each restart begins an epoch.
+            node.stop_server(signal.SIGTERM)
+            node.start_server()
+        for _ in range(generator.choice([3, 30])):
+            group.execute_sql("INSERT INTO payments DEFAULT VALUES")
+        run_tallydb("backup", "--data-dir", node.directory, "--repository", repository)
+        node.stop_server(signal.SIGTERM)
+
+    group.execute_sql("CREATE TABLE payments (id serial PRIMARY KEY)")
+    node.stop_server(signal.SIGTERM)
+    snapshot_path = node.copy_directory()
+    node.start_server()
+    extend_history(group.root / "weekly")
+    node.restore_directory(snapshot_path)
+    node.confirm_directory()
+    if has_archive:
+        archive.rename(group.root / "archive.abandoned")
+        run_tallydb("repository", "create", "--data-dir", node.directory, "--repository", archive)
+    node.start_server()
+    extend_history(group.root / "daily")
+    archive_options = ["--archive", group.root / "archive.abandoned"] * has_archive
+    check_rule(not group.restore_node(group.root / "weekly", *archive_options)[1], "restore returns the abandoned history beside a later backup")
+    copy_path = shutil.copytree(node.directory, group.root / "copy")
+    if has_archive:
+        node.start_server()
+        group.wait_for_nodes()
+        check_rule(force_without_network(copy_path).returncode != 0, f"force-new-group misses the original at interval_ms={interval_ms}")
+        node.stop_server(signal.SIGTERM)
+    result = force_without_network(node.directory)
+    check_rule(result.returncode == 0, f"force-new-group refuses the current history: {result.stdout}")
+
+
 violations = []
 for seed in range(int(sys.argv[1]), int(sys.argv[1]) + int(sys.argv[2])):
     with open_operated_group("log_archive_interval_ms=40", "election_timeout_ms=600") as operated_group:
@@ -281,4 +356,9 @@ for seed in range(int(sys.argv[1]), int(sys.argv[1]) + int(sys.argv[2])):
             violations.append(f"seed={seed}: {violation}")
         finally:
             print(f"seed={seed} has_one_parent={history.has_one_parent} {history.restore_counts} {history.steps}", flush=True)
+    with open_operated_group() as operated_group:
+        try:
+            check_snapshot_history(operated_group, random.Random(seed))
+        except RuleViolation as violation:
+            violations.append(f"seed={seed}, snapshot: {violation}")
 exit_with_verdict("; ".join(violations))
