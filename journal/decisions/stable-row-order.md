@@ -14,7 +14,7 @@ The differential tests missed it for two reasons. Their tables were below every 
 |---|---|
 | No adaptive lookup below a window | Misses aggregates, `ARRAY`, `OFFSET`, sums of floats and resumed `WITH` queries |
 | Sort each lookup's rows by their key | Rejected at first for its cost in small statements. Now part of the pass |
-| Build the hash table in the order of the index | The build would be a blocking sort, but it must be able to stop at any row |
+| Build the hash table in the order of the index | Rejected at first, because the build must be able to stop at any row. It can: only its last step sorts. Now part of the pass |
 | Keep each memory reservation across runs | Covers spills, but not the lookup, and holds memory for the whole statement |
 | One pass over the finished plan | Chosen |
 
@@ -22,13 +22,14 @@ Only the pass was built. `StabilizeRowOrders` passes two facts down each tree: w
 
 | Operator | Becomes |
 |---|---|
-| Adaptive lookup | Unchanged if both methods have the order of the table, as with an index on only the looked-up columns. Otherwise followed by a sort by the primary key. Below a `LIMIT`, which a sort would defeat, its index scan |
+| Adaptive lookup | Unchanged if both methods have the order of the table, as with an index on only the looked-up columns. Otherwise its hash table gets the order of the index. If that is not one of columns, it is followed by a sort by the primary key. Below a `LIMIT`, which a sort would defeat, its index scan |
 | Hash aggregate | Followed by a sort of its keys |
 | Full join | Always in the order of its spill file |
 | Join | Never sorts its outer rows |
 
 The first version kept one method instead of sorting: the index if it had an equality, and else the hash table. An independent model tester (plans) broke both guesses within minutes, with an index
 on a busy merchant and with a narrow range of times. Each took over 10 s instead of 0.1 s. Only the operator knows which method is cheaper, so it must keep both.
+The second version sorted the matches, or kept the index below a `LIMIT`. Another tester (access) made both quadratic with one large merchant, which led to the ordered build.
 
 An aggregate is taken to depend on the order unless it is known not to. A streamed `DISTINCT ... LIMIT` is unchanged, because a sort would make it read its whole input. Its order can still differ
 between two runs if its groups exceed 128 KiB and other sessions change the free memory in between. That was not reproduced.
@@ -39,8 +40,12 @@ The same tester moved the subquery into a `STABLE` function, and lost rows again
 Pinning one plan for the whole statement would make the large merchant quadratic. Instead the choice is a function of the arguments: during one calling statement, only the values of the first call are planned early,
 and any other call starts with the cached plan and restarts if it reads much. Such a call wastes up to 2,400 reads.
 
-Two cases remain, neither of which was reproduced. A query that has read much after its first row cannot restart, and so uses the history again. A call near the threshold, or with nearly equal estimates, can still differ.
-PostgreSQL also changes a PL/pgSQL query's plan between calls.
+That was wrong in three ways, which another tester (access) showed. A set-returning or volatile function still followed the history, and lost rows; we had called that case "not reproduced".
+A function with optional filters restarted at every call, and was nine times slower. Dynamic queries kept their parameters until the statement ended.
+
+The decision need not be a fixed function of the arguments. It only has to be repeated. `PlanningDecisions` maps a hash of the plan and its referenced parameters to the way that the call has started,
+for every query below the outermost one. A new call follows the usual history, including learned plans. A collision only shares a decision, so 256 bytes of each value suffice.
+After 100,000 entries, all further calls of a query share one decision. A call with nearly equal estimates can still differ; that was not reproduced. PostgreSQL also changes a PL/pgSQL query's plan between calls.
 
 ## Tests
 

@@ -79,7 +79,7 @@ size_t GetLevelLimitBytes(AuditLevel level, size_t size_bytes) {
 void DrainAuditOverflow() {
   if (is_audit_overflow_chunk_queued) return;
   Result<std::string> lines = audit_overflow->ReadNextLines();
-  has_unread_audit_overflow = lines.IsOk() && audit_overflow->HasUnreadLines();
+  has_unread_audit_overflow = lines.IsOk() && audit_overflow->GetUnreadSizeBytes() > 0;
   LogSpoolError(lines.GetStatus());
   if (!lines.IsOk() || lines->empty()) return;
   is_audit_overflow_chunk_queued = true;
@@ -101,7 +101,8 @@ void AddToAuditOverflow(AuditLevel level, std::string line) {
   unwritten_audit_overflow_bytes += line.size();
   ++unspooled_audit_record_count;
   GetSpoolExecutor().Post([level, line = std::move(line)] {
-    if (audit_overflow->GetFileSizeBytes() <= GetLevelLimitBytes(level, kAuditOverflowSizeBytes) &&
+    if (audit_overflow->GetUnreadSizeBytes() <=
+            GetLevelLimitBytes(level, kAuditOverflowSizeBytes) &&
         audit_overflow->AppendLine(line).IsOk()) {
       has_unread_audit_overflow = true;
       DrainAuditOverflow();
@@ -159,7 +160,7 @@ void WriteAuditRecord(AuditLevel level, std::string_view event, const AuditField
   QueueAuditLine(line.substr(written_bytes), line.size());
 }
 
-void StartAuditSpool(const std::string& path) {
+void StartAuditSpool(const std::string& path, uint64_t reserved_space_bytes) {
   auto spool = std::make_unique<AuditSpool>(GetPosixFileSystem(), path);
   const Result<std::vector<std::string>> lines = spool->RecoverLines();
   GetAuditExecutor();
@@ -169,9 +170,10 @@ void StartAuditSpool(const std::string& path) {
   if (lines.IsOk()) {
     for (const std::string& line : *lines) QueueAuditLine(line, line.size());
   }
-  GetSpoolExecutor().Post([path] {
-    audit_overflow =
-        std::make_unique<AuditOverflow>(GetPosixFileSystem(), path + "-overflow").release();
+  GetSpoolExecutor().Post([path, reserved_space_bytes] {
+    audit_overflow = std::make_unique<AuditOverflow>(GetPosixFileSystem(), path + "-overflow",
+                                                     reserved_space_bytes)
+                         .release();
     LogSpoolError(audit_overflow->RecoverLines());
     DrainAuditOverflow();
   });

@@ -26,9 +26,9 @@ void WriteAuditRecord(AuditLevel level, std::string_view event, const AuditField
 
 // From this call on, another thread copies queued records of kChanges to the file `path`, so that
 // they survive a crash of the process. Queues the records that an earlier process has left there.
-// Records of any level that exceed the queue wait in a second file, `path` with "-overflow".
+// Records of any level that exceed the queue wait in an AuditOverflow, `path` with "-overflow".
 // Call at most once, before other threads write records.
-void StartAuditSpool(const std::string& path);
+void StartAuditSpool(const std::string& path, uint64_t reserved_space_bytes);
 // True if that thread has yet to copy a record. It does not wait for stderr.
 bool HasUnspooledAuditRecords();
 // Calls `callback` on that thread after it has copied the earlier records, or failed to.

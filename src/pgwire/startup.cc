@@ -116,8 +116,7 @@ Status CheckTlsRequirement(const MessageStream& stream, TlsRequirement requireme
       (requirement == TlsRequirement::kOffLoopback && is_loopback)) {
     return MakeOkStatus();
   }
-  return MakeError(StatusCode::kInvalidAuthorizationSpecification,
-                   "the server requires TLS for this connection")
+  return MakeError(StatusCode::kInvalidAuthorizationSpecification, "{}", kTlsRequiredMessage)
       .WithHint("Connect with sslmode=verify-full or sslmode=require.");
 }
 

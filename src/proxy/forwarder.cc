@@ -92,7 +92,8 @@ Status Forwarder::ForwardRequests() {
 
 Status Forwarder::ForwardReplies() {
   if (!channel_->GetInput().empty()) {
-    has_server_replied_ = true;
+    if (!std::exchange(has_server_replied_, true))
+      needs_tls_ = channel_->GetInput().find(pgwire::kTlsRequiredMessage) != std::string_view::npos;
     ASSIGN_OR_RETURN(const size_t size_bytes, socket_.Write(channel_->GetInput()));
     channel_->ConsumeInput(size_bytes);
     if (!channel_->GetInput().empty()) return MakeOkStatus();

@@ -22,6 +22,9 @@ class Forwarder final : private IoHandler {
             absl::AnyInvocable<void(Forwarder&)> on_closed);
   ~Forwarder() override { loop_.CancelTimer(retry_timer_); }
 
+  // True if the server has refused the login because the proxy's connection is not encrypted.
+  bool NeedsTls() const { return needs_tls_; }
+
  private:
   // Passes the events of the channel on without their flags, which describe only the socket.
   struct ChannelHandler final : IoHandler {
@@ -48,6 +51,7 @@ class Forwarder final : private IoHandler {
   bool is_readable_ = false;
   bool has_client_closed_ = false;
   bool has_server_replied_ = false;
+  bool needs_tls_ = false;
   bool is_closed_ = false;
   bool has_forwarded_requests_ = false;  // Since retry_timer_ was set.
   bool is_retry_scheduled_ = false;

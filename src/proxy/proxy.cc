@@ -52,7 +52,10 @@ class ServerLink {
     loop_.Post([this, descriptor = std::move(descriptor)]() mutable {
       auto forwarder = std::make_unique<Forwarder>(
           loop_, std::move(descriptor), [this] { return OpenChannel(); },
-          [this](Forwarder& closed) { forwarders_.erase(&closed); });
+          [this](Forwarder& closed) {
+            if (closed.NeedsTls() && is_plaintext_) RetireMultiplexer();
+            forwarders_.erase(&closed);
+          });
       Forwarder* key = forwarder.get();
       forwarders_.emplace(key, std::move(forwarder));
     });
@@ -64,14 +67,32 @@ class ServerLink {
     return multiplexer_->OpenChannel();
   }
 
+  // The open sessions keep the connection, and the next client gets another one.
+  void RetireMultiplexer() {
+    is_plaintext_ = false;
+    if (multiplexer_->IsOpen()) retired_multiplexers_.push_back(std::move(multiplexer_));
+  }
+
+  void HandleClosure(Multiplexer& closed, const Status& cause) {
+    LogClosure(cause);
+    loop_.Post([this, address = &closed] {
+      std::erase_if(retired_multiplexers_, [&](const auto& retired) {
+        return retired.get() == address && !retired->IsOpen();
+      });
+    });
+  }
+
   void Reconnect() {
+    is_plaintext_ = false;
     multiplexer_ = std::make_shared<Multiplexer>(
-        loop_, Multiplexer::Options{
-                   .idle_timeout = kIdleTimeout,
-                   .on_closed = [this](Multiplexer&, const Status& cause) { LogClosure(cause); }});
+        loop_, Multiplexer::Options{.idle_timeout = kIdleTimeout,
+                                    .on_closed = [this](Multiplexer& closed, const Status& cause) {
+                                      HandleClosure(closed, cause);
+                                    }});
     loop_.Post([this, multiplexer = multiplexer_] {
       StartFiber([this, multiplexer] {
         Result<SocketStream> stream = ConnectToServer(server_, options_);
+        if (multiplexer == multiplexer_) is_plaintext_ = stream.IsOk() && !stream->IsEncrypted();
         stream.IsOk() ? multiplexer->Start(*std::move(stream))
                       : multiplexer->Close(stream.GetStatus());
       });
@@ -89,6 +110,8 @@ class ServerLink {
   const HostAndPort& server_;
   const client::ConnectionOptions& options_;
   std::shared_ptr<Multiplexer> multiplexer_;
+  bool is_plaintext_ = false;  // multiplexer_ has connected without TLS.
+  std::vector<std::shared_ptr<Multiplexer>> retired_multiplexers_;
   absl::flat_hash_map<Forwarder*, std::unique_ptr<Forwarder>> forwarders_;
   MonotonicTime next_warning_time_;
 };

@@ -155,8 +155,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostMessage, host)
 struct GroupSettings {
   std::map<std::string, std::string> settings;
   std::map<std::string, std::string> files;  // By their names in the data directory.
+  std::vector<std::string> topology_names;   // The settings whose lines have kGroupSettingComment.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GroupSettings, settings, files)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GroupSettings, settings, files, topology_names)
 
 inline constexpr AdminMethod<HostMessage, GroupSettings> kGetGroupSettingsMethod{
     "get_group_settings"};

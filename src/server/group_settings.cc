@@ -1,5 +1,8 @@
 #include "server/group_settings.h"
 
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+
 #include "base/certificate.h"
 #include "base/file_system.h"
 #include "server/node_directory.h"
@@ -8,12 +11,25 @@
 namespace tallydb {
 namespace {
 
-Result<SettingTexts> LoadSettingTexts(const std::string& data_directory) {
-  const std::string path = JoinPath(data_directory, kConfigFileName);
-  ASSIGN_OR_RETURN(const std::string text, ReadWholeFile(GetPosixFileSystem(), path));
-  ASSIGN_OR_RETURN(const toml::table table, ParseToml(text, path));
-  return ParseSettingTable(table);
+struct ConfigFile {
+  std::string path;
+  std::string text;
+  SettingTexts settings;
+};
+
+Result<ConfigFile> LoadConfigFile(const std::string& data_directory) {
+  ConfigFile file{JoinPath(data_directory, kConfigFileName)};
+  ASSIGN_OR_RETURN(file.text, ReadWholeFile(GetPosixFileSystem(), file.path));
+  ASSIGN_OR_RETURN(const toml::table table, ParseToml(file.text, file.path));
+  ASSIGN_OR_RETURN(file.settings, ParseSettingTable(table));
+  return file;
 }
+
+std::vector<std::string> SplitConfigLines(const std::string& text) {
+  return absl::StrSplit(text, '\n');
+}
+
+std::string GetSettingName(const std::string& line) { return line.substr(0, line.find(' ')); }
 
 bool IsPlainFileName(const std::string& path) {
   return !path.empty() && path.find('/') == std::string::npos;
@@ -23,8 +39,14 @@ bool IsPlainFileName(const std::string& path) {
 
 Result<GroupSettings> CollectGroupSettings(const NodeComponents& node, const std::string& host) {
   const std::string& directory = node.config_reloader.GetDataDirectory();
-  GroupSettings group;
-  ASSIGN_OR_RETURN(group.settings, LoadSettingTexts(directory));
+  if (node.config_reloader.HasLastReloadFailed())
+    return MakeError(StatusCode::kCannotConnectNow, "the last reload of \"{}\" has failed",
+                     directory);
+  ASSIGN_OR_RETURN(const ConfigFile file, LoadConfigFile(directory));
+  GroupSettings group{.settings = file.settings};
+  for (const std::string& line : SplitConfigLines(file.text)) {
+    if (line.ends_with(kGroupSettingComment)) group.topology_names.push_back(GetSettingName(line));
+  }
   std::erase_if(group.settings, [](const auto& setting) {
     return setting.first.find("_address") != std::string::npos || setting.first == "is_voter" ||
            setting.first == "zone" || setting.first == "is_log_only";
@@ -50,11 +72,19 @@ Status InstallGroupSettings(const std::string& data_directory, const GroupSettin
     if (!exists && IsPlainFileName(name))
       RETURN_IF_ERROR(ReplaceFileAtomically(GetPosixFileSystem(), path, content));
   }
-  ASSIGN_OR_RETURN(SettingTexts settings, LoadSettingTexts(data_directory));
+  ASSIGN_OR_RETURN(const ConfigFile file, LoadConfigFile(data_directory));
+  SettingTexts settings = file.settings;
   // The key of another certificate would not match.
   if (settings.contains("tls_certificate_file")) settings.try_emplace("tls_key_file");
   settings.insert(group.settings.begin(), group.settings.end());
-  return UpdateNodeConfig(data_directory, settings);
+  ASSIGN_OR_RETURN(const std::string text, UpdateConfigText(file.text, file.path, settings));
+  std::vector<std::string> lines = SplitConfigLines(text);
+  for (std::string& line : lines) {
+    const std::string name = GetSettingName(line);
+    if (!file.settings.contains(name) && std::ranges::count(group.topology_names, name) > 0)
+      line += kGroupSettingComment;
+  }
+  return ReplaceFileAtomically(GetPosixFileSystem(), file.path, absl::StrJoin(lines, "\n"));
 }
 
 }  // namespace tallydb

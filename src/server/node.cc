@@ -120,7 +120,8 @@ class ServerNode final : public Node {
 
   Status Open() {
     SetLogLevels(config_);
-    StartAuditSpool(JoinPath(data_directory_, "audit-spool"));
+    StartAuditSpool(JoinPath(data_directory_, "audit-spool"),
+                    (static_cast<uint64_t>(config_.minimum_free_space_mb) << 20) / 2 * 3);
     if (const Status status = pid_file_.WriteProcessId(); !status.IsOk()) {
       spdlog::warn("{}", status.GetMessage());  // A full disk must not prevent a restart.
     }

@@ -16,10 +16,11 @@
 namespace tallydb {
 
 inline constexpr std::string_view kConfigFileName = "tallydb.toml";
+// Ends each line of tallydb.toml that was written from the settings of a fleet or cluster.
+inline constexpr char kGroupSettingComment[] = "  # From the group's settings.";
 inline constexpr std::string_view kCredentialsFileName = "group.pem";
 // The SCRAM verifier of the first administrator, until a primary has committed it.
 inline constexpr std::string_view kBootstrapFileName = "bootstrap.verifier";
-// Names the log archive that the node has used.
 // Exists until a joining node has copied the settings of its group.
 inline constexpr std::string_view kPendingSettingsFileName = "group-settings-pending";
 inline constexpr std::string_view kDatabaseName = "tallydb";

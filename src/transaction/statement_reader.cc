@@ -174,8 +174,8 @@ Result<std::string> StatementReader::ExportSnapshot() {
   RETURN_IF_ERROR(TakeSnapshot(/*allows_prefix=*/false));
   if (progress_.prefix) {  // It can end inside a log entry, so no view has its state.
     return MakeError(
-        StatusCode::kFeatureNotSupported,
-        "cannot export the snapshot that a function shares with a routine's statement");
+        StatusCode::kSerializationFailure,
+        "could not export the snapshot of a routine's statement due to concurrent commits");
   }
   statement_.progress_.has_revealed_read = true;
   ASSIGN_OR_RETURN(Transaction* const transaction, statement_.EnterTransaction());

@@ -1,8 +1,5 @@
 #pragma once
 
-#include <map>
-#include <optional>
-#include <string>
 #include <string_view>
 
 #include "base/memory_budget.h"
@@ -15,14 +12,8 @@ class StatementScope;
 namespace tallydb::sql {
 
 class DeferredChecks;
+class PlanningDecisions;
 class TransactionCatalog;
-
-// The first execution of one query of a STABLE function during the calling statement.
-struct FirstExecution {
-  std::optional<std::string> planned_parameters;  // Encoded. Set if it was planned before it ran.
-  bool has_long_stream = false;                   // An execution has read much after its first row.
-};
-using FirstExecutions = std::map<uint64_t, FirstExecution>;  // By StatementPlan::id.
 
 // What the executor needs from the session. Everything must outlive the execution.
 struct ExecutionEnvironment {
@@ -37,8 +28,9 @@ struct ExecutionEnvironment {
   DeferredChecks* deferred_checks = nullptr;
   // Required by statements that use a partitioned table or a partition.
   TransactionCatalog* catalog = nullptr;
-  // Set if the statement reads the snapshot of its caller; see Replanner.
-  FirstExecutions* first_executions = nullptr;
+  // The target is set while a query calls the statement. It changes between the fetches of a
+  // cursor.
+  PlanningDecisions* const* planning_decisions = nullptr;
 };
 
 }  // namespace tallydb::sql

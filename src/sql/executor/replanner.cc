@@ -4,9 +4,9 @@
 
 #include "base/test_thresholds.h"
 #include "sql/analyzer/properties.h"
+#include "sql/executor/planning_decisions.h"
 #include "sql/executor/probed_statistics.h"
 #include "sql/planner/estimator.h"
-#include "sql/types/row_codec.h"
 
 namespace tallydb::sql {
 namespace {
@@ -77,43 +77,37 @@ void Replanner::StartReplacement(const StatementPlan& cached_plan) {
   cached_plan_ = &cached_plan;
   initial_operation_number_ = GetOperationNumber();
   is_watching_ = has_returned_row_ = can_plan_early_ = can_learn_ = false;
-  if (execution_.GetPlan().is_learned)
-    WatchReadCost(
-        std::max<int64_t>(kUnplannedReadCost, execution_.GetPlan().unverified_read_budget));
+  if (!execution_.GetPlan().is_learned) return;
+  // The budget depends on earlier executions, so it must not apply to equal calls.
+  const int64_t budget =
+      FindPlanningDecisions() != nullptr ? 0 : execution_.GetPlan().unverified_read_budget.load();
+  WatchReadCost(std::max<int64_t>(kUnplannedReadCost, budget));
 }
 
-// Two calls of a STABLE function with equal arguments must read their rows in one order, so earlier
-// executions do not select the plan during one statement. Only a query that cannot restart needs
-// them.
-bool Replanner::RepeatFirstDecision(FirstExecutions& first_executions, bool plans_early) {
-  const auto [entry, is_first] = first_executions.try_emplace(execution_.GetPlan().id);
-  FirstExecution& first = entry->second;
-  if (first.has_long_stream) return plans_early;
-  if (is_first ? !plans_early : !first.planned_parameters) return false;
-  std::string parameters;
-  AppendRow(parameters, execution_.GetEvaluator().GetParameters());
-  if (is_first) first.planned_parameters = parameters;
-  return first.planned_parameters == parameters;
+PlanningDecisions* Replanner::FindPlanningDecisions() const {
+  PlanningDecisions* const* const decisions = execution_.GetEnvironment().planning_decisions;
+  return decisions != nullptr ? *decisions : nullptr;
 }
 
 Status Replanner::Start(bool delays_rows) {
   const StatementPlan& plan = execution_.GetPlan();
   StartReplacement(plan);
   if (!CanRestart()) return {};  // The check of a literal has called a volatile function.
-  FirstExecutions* const first_executions = execution_.GetEnvironment().first_executions;
   // Otherwise the first row or lock could come too early for a restart.
-  const bool can_restart_late = delays_rows && CanInline(*plan.statement.root) &&
-                                !plan.has_modification && first_executions == nullptr;
+  const bool can_restart_late =
+      delays_rows && CanInline(*plan.statement.root) && !plan.has_modification;
   can_plan_early_ = plan.has_guessed && !can_restart_late;
   can_learn_ = can_restart_late && !plan.is_explain &&
                execution_.GetStatement().GetIsolationLevel() != IsolationLevel::kSerializable;
-  if (can_learn_ && plan.has_planned_early) replacement_ = plan.learned_plan.Get();
+  PlanningDecision decision{
+      can_learn_ && plan.has_planned_early ? plan.learned_plan.Get() : nullptr,
+      plan.is_explain || (can_plan_early_ && !plan.has_planned_early) ||
+          plan.early_planning_count > 0};
+  if (PlanningDecisions* const decisions = FindPlanningDecisions(); decisions != nullptr)
+    decision = decisions->RepeatOrStore(plan, execution_.GetEvaluator().GetParameters(), decision);
+  replacement_ = std::move(decision.learned_plan);
   if (HasReplacement()) return MakeReplacementError();
-  bool plans_early = plan.is_explain || (can_plan_early_ && !plan.has_planned_early) ||
-                     plan.early_planning_count > 0;
-  if (first_executions != nullptr)
-    plans_early = RepeatFirstDecision(*first_executions, plans_early);
-  if (plans_early) {
+  if (decision.plans_early) {
     plan.has_planned_early = true;
     --plan.early_planning_count;
     return PlanByCost(/*has_read_much=*/false);
@@ -149,10 +143,7 @@ std::shared_ptr<const StatementPlan> Replanner::TakeReplacement() {
 
 Status Replanner::HandleReadCostLimit() {
   is_watching_ = false;
-  if (CanRestart()) return PlanByCost(/*has_read_much=*/true);
-  if (FirstExecutions* const first_executions = execution_.GetEnvironment().first_executions)
-    (*first_executions)[cached_plan_->id].has_long_stream = true;
-  return {};
+  return CanRestart() ? PlanByCost(/*has_read_much=*/true) : MakeOkStatus();
 }
 
 Status Replanner::PlanByCost(bool has_read_much) {

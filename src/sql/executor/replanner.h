@@ -34,8 +34,7 @@ class Replanner final : private Execution::ReadCostObserver {
 
  private:
   Status HandleReadCostLimit() override;
-  // Returns whether to plan before the execution. `plans_early` is the result of the usual rules.
-  bool RepeatFirstDecision(FirstExecutions& first_executions, bool plans_early);
+  PlanningDecisions* FindPlanningDecisions() const;
   // Fails if it has set replacement_. Unless `has_read_much`, it keeps the rules for small tables.
   Status PlanByCost(bool has_read_much);
   // `best_plan` is the result of planning with `inputs`.

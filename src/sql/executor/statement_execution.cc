@@ -52,7 +52,8 @@ class StatementExecution::State {
     if (phase_ == Phase::kInitial) {
       RETURN_IF_ERROR(Start());
     } else if (has_new_settings_) {
-      context.has_changed_settings |= context.settings_version != session_context.settings_version;
+      has_new_settings_ = context.settings_version != session_context.settings_version;
+      context.has_changed_settings |= has_new_settings_;
     }
     if (phase_ == Phase::kFinished) return false;
     if (phase_ == Phase::kReadingStoredRows) return ReadStoredRow();

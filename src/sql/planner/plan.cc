@@ -52,7 +52,7 @@ ExpressionReferences ListNodeExpressions(PlanNode& node) {
       },
       [&](JoinPlan& plan) { add(plan.outer_sort.keys); },
       [&](FullJoinPlan& plan) { add(plan.keys, plan.outer_sort.keys, plan.conditions); },
-      [&](HashLookupPlan& plan) { add(plan.conditions, plan.values, plan.keys); },
+      [&](HashLookupPlan& plan) { add(plan.conditions, plan.values, plan.keys, plan.order); },
       [&](AggregatePlan& plan) {
         for (GroupKey& key : plan.group_keys) add_single(key.value);
         for (AggregateCall& call : plan.aggregates) add(call);

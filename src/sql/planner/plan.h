@@ -212,7 +212,8 @@ struct HashLookupPlan {
   std::vector<SortKey> keys;
   ExpressionList values;
   ExpressionList conditions;
-  bool is_lazy = false;  // The first time, it passes its input through.
+  std::vector<SortKey> order;  // If set, the rows of a key have this order, as in inputs[1].
+  bool is_lazy = false;        // The first time, it passes its input through.
   bool needs_one_row_per_key = false;
   bool matches_nulls = false;  // A NULL on either side matches every key.
   // If set, it is expected to be opened once per row of this table. Only a cost hint.
@@ -365,6 +366,7 @@ struct StatementPlan : std::enable_shared_from_this<StatementPlan> {
   // In a routine: the output of a SELECT that has nothing else. It needs no Execution.
   Expression* simple_expression = nullptr;
   std::vector<const Expression*> parameter_operations;  // See ListParameterOperations.
+  std::vector<int> parameter_indexes;  // If has_range_scan: the parameters that it refers to.
   bool has_modification = false;
   bool is_explain = false;
   bool is_explain_analyze = false;

@@ -89,6 +89,10 @@ class StatementPlanner {
         plan_.partitioned_scans.push_back(&node.As<TableScanPlan>());
       plan_.has_range_scan |= !node.As<TableScanPlan>().access.is_point;
     }
+    for (const Expression& node : statement.expressions) {
+      if (plan_.has_range_scan && node.kind == ExpressionKind::kParameter)
+        plan_.parameter_indexes.push_back(node.index);
+    }
     AssignStoredSlots(plan_);
     StabilizeRowOrders(builder_, plan_);
     AssignDrivingTables(plan_);

@@ -15,6 +15,12 @@ struct RowOrderUse {
   bool has_limit = false;           // Its first rows can be all that is read.
 };
 
+bool HasLocatorOrder(const AccessPath& access) {
+  return !access.is_backward &&
+         (access.index == nullptr ||
+          (access.equalities.size() == access.index->columns.size() && !access.HasArray()));
+}
+
 // Returns true if the index scan of the adaptive `lookup` has the order of its hash table, which
 // keeps the rows of one key in the order of its other input.
 bool HasOneOrderInBothMethods(const PlanNode& lookup) {
@@ -23,12 +29,7 @@ bool HasOneOrderInBothMethods(const PlanNode& lookup) {
   const AccessPath& path = index_scan.As<TableScanPlan>().access;
   const AccessPath& build_path = lookup.inputs[0]->As<TableScanPlan>().access;
   if (path.is_point && !path.HasArray()) return true;
-  const auto has_locator_order = [](const AccessPath& access) {
-    return !access.is_backward &&
-           (access.index == nullptr ||
-            (access.equalities.size() == access.index->columns.size() && !access.HasArray()));
-  };
-  return has_locator_order(path) && has_locator_order(build_path);
+  return HasLocatorOrder(path) && HasLocatorOrder(build_path);
 }
 
 // Returns true for the input of a gate, which has at most one row.
@@ -105,7 +106,35 @@ class RowOrderStabilizer {
     if (node.Is<AggregatePlan>()) return SortGroups(node);
     if (!node.Is<HashLookupPlan>() || node.inputs.size() == 1 || HasOneOrderInBothMethods(node))
       return &node;
+    if (StoreInIndexOrder(node)) return &node;
     return has_limit ? node.inputs[1] : SortMatches(node);
+  }
+
+  // Gives the hash table of the adaptive `lookup` the order of its index scan, so that no lookup
+  // needs a sort. Returns false if that order is not one of columns.
+  bool StoreInIndexOrder(PlanNode& lookup) {
+    PlanNode& index_scan = *lookup.inputs[1]->SkipFilter();
+    if (!index_scan.Is<TableScanPlan>()) return false;
+    TableScanPlan& scan = index_scan.As<TableScanPlan>();
+    const AccessPath& path = scan.access;
+    const Table& table = *scan.source->table;
+    // Without a primary key, rows with equal index columns keep the order of the build.
+    const bool has_equal_ties =
+        table.primary_key ||
+        (!table.IsPartitioned() && HasLocatorOrder(lookup.inputs[0]->As<TableScanPlan>().access));
+    if (!has_equal_ties || path.is_backward || path.HasArray() || !path.token_conditions.empty() ||
+        path.key_columns.empty() ||
+        std::ranges::any_of(path.key_columns, &IndexColumn::IsExpression)) {
+      return false;
+    }
+    std::vector<SortKey>& order = lookup.As<HashLookupPlan>().order;
+    for (const IndexColumn& column : path.key_columns) {
+      order.push_back({builder_.MakeSlot(scan.source->columns.begin + column.column_index),
+                       {column.is_descending, column.is_nulls_first}});
+    }
+    if (table.IsPartitioned()) scan.partitions.merge_keys = order;
+    has_new_sort_ = true;
+    return true;
   }
 
   PlanNode* AddSort(PlanNode& input, std::vector<SortKey> keys) {

@@ -10,6 +10,11 @@ ActiveStatement::Activation::Activation(ActiveStatement& statement) : statement_
   CHECK(!statement.is_activated_, "the statement is already running");
   statement.is_activated_ = true;
   statement.outer_statement_ = std::exchange(statement.context_.current_statement_, &statement);
+  if (ActiveStatement* const outer = statement.outer_statement_) {
+    const bool is_outermost_query = outer->caller_decisions_ == nullptr && outer->IsExecuting();
+    statement.caller_decisions_ =
+        is_outermost_query ? &outer->nested_decisions_ : outer->caller_decisions_;
+  }
   statement.scope_.SetOptions(statement.context_.MakeStatementOptions());
 }
 
@@ -17,6 +22,7 @@ ActiveStatement::Activation::~Activation() {
   ActiveStatement*& current_statement = statement_.context_.current_statement_;
   CHECK(current_statement == &statement_, "a nested statement is still running");
   current_statement = std::exchange(statement_.outer_statement_, nullptr);
+  statement_.caller_decisions_ = nullptr;
   statement_.is_activated_ = false;
 }
 
@@ -25,6 +31,7 @@ ActiveStatement::ActiveStatement(SessionContext& context)
       scope_(context.GetTransactionConnection()),
       environment_(context.environment_) {
   environment_.statement = &scope_;
+  environment_.planning_decisions = &caller_decisions_;
 }
 
 ActiveStatement* ActiveStatement::FindParentStatement() const {
@@ -35,11 +42,6 @@ ActiveStatement* ActiveStatement::FindParentStatement() const {
 
 Status ActiveStatement::Begin(NestedSnapshot snapshot) {
   ActiveStatement* parent = FindParentStatement();
-  environment_.first_executions = nullptr;
-  if (parent != nullptr && snapshot == NestedSnapshot::kParentSnapshot) {
-    FirstExecutions* const shared = parent->environment_.first_executions;
-    environment_.first_executions = shared != nullptr ? shared : &parent->nested_first_executions_;
-  }
   return BeginScope(parent != nullptr ? &parent->scope_ : nullptr, snapshot);
 }
 
@@ -82,8 +84,7 @@ Status ActiveStatement::Resume() {
 
 void ActiveStatement::ReleaseResources() {
   execution_.reset();
-  environment_.first_executions = nullptr;
-  if (!nested_first_executions_.empty()) nested_first_executions_.clear();
+  nested_decisions_.Clear();
   used_tables_ = {};
   if (!std::exchange(has_begun_, false)) return;
   std::vector<ActiveStatement*>& statements = context_.open_statements_;

@@ -3,6 +3,7 @@
 #include <optional>
 #include <span>
 
+#include "sql/executor/planning_decisions.h"
 #include "sql/executor/statement.h"
 #include "transaction/statement_scope.h"
 
@@ -96,7 +97,8 @@ class ActiveStatement {
   const CompiledStatement* plan_ = nullptr;
   std::optional<StatementExecution> execution_;
   uint64_t row_count_ = 0;
-  FirstExecutions nested_first_executions_;
+  PlanningDecisions nested_decisions_;
+  PlanningDecisions* caller_decisions_ = nullptr;  // Of the outermost query, during an Activation.
 };
 
 // A statement that is the current one for the lifetime of a local variable.

@@ -111,7 +111,7 @@ void SessionContext::ClearExpiredTimeout() {
 
 void SessionContext::ApplyChangedSettings() {
   const SettingValues& settings = *settings_.Get();
-  ++evaluation_.settings_version;
+  evaluation_.settings_version = settings_.GetState().version;
   evaluation_.time_zone = settings.time_zone;
   evaluation_.styles = settings.styles;
   evaluation_.client_encoding = settings.client_encoding;

@@ -469,7 +469,7 @@ Status SessionSettings::Set(std::string_view name, std::optional<std::string_vie
     copy->overridden_default_mask &= ~reset_mask;
     return copy;
   };
-  State state = state_;
+  State state{state_.current, state_.after_commit};
   ASSIGN_OR_RETURN(state.current, make_changed_copy(state_.current));
   if (!is_local && state_.after_commit == state_.current) {
     state.after_commit = state.current;
@@ -508,6 +508,8 @@ void SessionSettings::ReplaceDefaults(const SettingValues& defaults) {
 }
 
 void SessionSettings::RestoreState(State state) {
+  if (state.current == state_.current) state.version = state_.version;
+  if (state.version == 0) state.version = ++last_version_;
   std::swap(state_, state);
   if (state_.current != state.current) on_change_();
 }

@@ -69,6 +69,7 @@ class SessionSettings {
   struct State {
     ValuesPointer current;
     ValuesPointer after_commit;  // Without the effects of SET LOCAL.
+    uint32_t version = 0;        // Of `current`. RestoreState replaces 0 by a new one.
   };
 
   // `on_change` runs after each change of the current values.
@@ -76,7 +77,7 @@ class SessionSettings {
       : initial_(initial),
         on_change_(std::move(on_change)),
         committed_(initial),
-        state_{initial, initial} {}
+        state_{initial, initial, 1} {}
 
   const ValuesPointer& Get() const { return state_.current; }
   Result<std::string> GetText(std::string_view name) const;
@@ -99,6 +100,7 @@ class SessionSettings {
   const std::function<void()> on_change_;
   ValuesPointer committed_;
   State state_;
+  uint32_t last_version_ = 1;
   // A custom setting stays defined, with an empty value, after its value is rolled back.
   std::set<std::string> custom_names_;
 };

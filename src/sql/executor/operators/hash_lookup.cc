@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "base/coding.h"
 #include "base/test_thresholds.h"
 #include "sql/executor/operators/operators.h"
 #include "sql/executor/records/record_index.h"
@@ -65,11 +66,12 @@ class HashLookup final : public BasicOperator<HashLookupPlan> {
 
   void Close() override {
     if (!outer_values_) return;
-    rows_.Clear();
+    ClearRows();
     driving_cursor_.reset();
     outer_values_.reset();
     TrimBuffer(key_);
     TrimBuffer(payload_);
+    TrimBuffer(order_key_);
     BasicOperator::Close();
   }
 
@@ -138,7 +140,7 @@ class HashLookup final : public BasicOperator<HashLookupPlan> {
       ASSIGN_OR_RETURN(const bool may_continue, MayContinueBuild());
       if (!may_continue) return {};
       if (build_state_ == BuildState::kNotStarted) {
-        rows_.Clear();
+        ClearRows();
         has_null_key_ = false;
         build_state_ = BuildState::kRunning;
         RETURN_IF_ERROR(input_->Open());
@@ -146,10 +148,7 @@ class HashLookup final : public BasicOperator<HashLookupPlan> {
       const uint64_t initial_cost = execution_.GetReadCost();
       ASSIGN_OR_RETURN(const bool has_row, input_->Next());
       build_cost_ += execution_.GetReadCost() - initial_cost;
-      if (!has_row) {
-        build_state_ = BuildState::kComplete;
-        return rows_.Finish();
-      }
+      if (!has_row) return FinishBuild();
       if (index_scan_ == nullptr) {
         RETURN_IF_ERROR(StoreRow());
         continue;
@@ -157,11 +156,46 @@ class HashLookup final : public BasicOperator<HashLookupPlan> {
       // The build evaluates conditions on rows that the lookups may never read.
       ASSIGN_OR_RETURN(const bool is_stored,
                        evaluator_.RunSpeculatively([&] { return StoreRow(); }));
-      if (!is_stored || rows_.IsFull()) {
-        build_state_ = BuildState::kAbandoned;
-        rows_.Clear();
+      if (!is_stored || rows_.IsFull()) AbandonBuild();
+    }
+  }
+
+  void ClearRows() {
+    rows_.Clear();
+    if (!node_.order.empty()) unordered_rows_.Clear();
+  }
+
+  void AbandonBuild() {
+    build_state_ = BuildState::kAbandoned;
+    ClearRows();
+  }
+
+  Status FinishBuild() {
+    if (!node_.order.empty()) {
+      RETURN_IF_ERROR(MoveRowsInOrder());
+      if (rows_.IsFull()) {
+        AbandonBuild();
+        return {};
       }
     }
+    build_state_ = BuildState::kComplete;
+    return rows_.Finish();
+  }
+
+  Status MoveRowsInOrder() {
+    RETURN_IF_ERROR(unordered_rows_.Finish());
+    Record record;
+    while (!rows_.IsFull()) {
+      RETURN_IF_ERROR(CheckInterrupts());
+      ASSIGN_OR_RETURN(const bool has_record, unordered_rows_.ReadNext(record));
+      if (!has_record) break;
+      const size_t key_end = record.payload.size() - sizeof(uint32_t);
+      const size_t key_begin = LoadBigEndian<uint32_t>(record.payload.data() + key_end);
+      RETURN_IF_ERROR(rows_.Add({record.payload.substr(key_begin, key_end - key_begin),
+                                 record.payload.substr(0, key_begin)}));
+    }
+    unordered_rows_.Clear();
+    return {};
   }
 
   Status StoreRow() {
@@ -173,13 +207,22 @@ class HashLookup final : public BasicOperator<HashLookupPlan> {
     has_null_key_ |= !is_complete;
     if (node_.needs_one_row_per_key && rows_.HasKey(key_)) return {};
     RETURN_IF_ERROR(execution_.EncodeSlots(node_.stored_slots, payload_));
-    return rows_.Add({is_complete ? key_ : kNullKey, payload_});
+    const std::string_view key = is_complete ? key_ : kNullKey;
+    if (node_.order.empty()) return rows_.Add({key, payload_});
+    RETURN_IF_ERROR(execution_.EncodeKey(node_.order, order_key_).GetStatus());
+    AppendBigEndian(order_key_, ++stored_row_count_);  // Ties keep the order of the input.
+    const auto payload_size_bytes = static_cast<uint32_t>(payload_.size());
+    AppendBigEndian(payload_.append(key), payload_size_bytes);
+    return unordered_rows_.Add({order_key_, payload_});
   }
 
   std::vector<SortKey> probe_keys_;
   Operator* index_scan_ = nullptr;
   Operator* passed_input_ = nullptr;
   RecordIndex rows_{execution_.GetEnvironment()};
+  // With node_.order, during the build. A payload ends with the key and the size of the slots.
+  RecordSorter unordered_rows_{execution_.GetEnvironment()};
+  uint64_t stored_row_count_ = 0;
   std::optional<std::string> outer_values_;
   BuildState build_state_ = BuildState::kNotStarted;
   uint64_t index_cost_ = 0;  // See Execution::GetReadCost.
@@ -191,6 +234,7 @@ class HashLookup final : public BasicOperator<HashLookupPlan> {
   bool has_null_key_ = false;
   Phase phase_ = Phase::kEmpty;
   std::string key_;
+  std::string order_key_;
   std::string payload_;
 };
 

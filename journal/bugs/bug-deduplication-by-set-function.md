@@ -1,0 +1,25 @@
+# A deduplicating `DELETE` through a set-returning or volatile function removes every copy
+
+## Found by
+
+An independent model tester (access).
+
+## Symptom
+
+About 2,400 of 10,000 keys lost every row with `RETURNS SETOF`, `RETURN QUERY`, a cursor, or a function of the default volatility.
+
+## Cause
+
+The first fix covered only `STABLE` functions that stop at their first row. Any other call still chose its plan by the history of earlier calls.
+
+## Fix
+
+`PlanningDecisions` records how each call has started, and repeats that for equal parameters. See [the row order of reopened subplans](../decisions/stable-row-order.md#functions).
+
+## Cost
+
+One hash and at most one insertion for each execution of a routine's query that scans a range, and up to 4 MB for a statement. Queries by complete keys pay nothing.
+
+## Tests
+
+`queries/deduplication_by_set_function_deletes_every_copy`.
