@@ -459,3 +459,66 @@ def test_commits_before_an_error_of_the_stream_are_applied(source, start_group, 
         execute_sql(target, f"ALTER SUBSCRIPTION s SKIP (lsn = '{lsn}'); ALTER SUBSCRIPTION s ENABLE")
         execute_sql(source, "DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (3, repeat('x', 5000000))")
         assert_tables_become_equal(target, source, "(SELECT id, md5(body) FROM t WHERE id <> 2)")
+
+
+@pytest.mark.parametrize("local_definition", ["", "; CREATE INDEX ON w (tenant)", """PARTITION BY LIST (name);
+    CREATE TABLE w1 PARTITION OF w (PRIMARY KEY (tenant)) FOR VALUES IN ('Ann'); CREATE TABLE w2 PARTITION OF w DEFAULT"""])
+def test_identity_without_its_generated_column_must_select_one_row(source, target, local_definition):
+    execute_sql(source, """CREATE TABLE w (tenant int, name text, balance int,
+            name_key text GENERATED ALWAYS AS (lower(name)) STORED, PRIMARY KEY (tenant, name_key));
+        INSERT INTO w VALUES (1, 'Ann', 1), (1, 'Bob', 2), (2, 'Eve', 3)""")
+    execute_sql(target, f"CREATE TABLE w (tenant int, name text, balance int) {local_definition}")
+    create_subscription(target, source)
+    wait_for_state(target, "streaming")
+    execute_sql(source, "UPDATE w SET balance = 30 WHERE name = 'Eve'")
+    execute_sql(source, "UPDATE w SET balance = 20 WHERE name = 'Bob'")
+    assert wait_for_state(target, "failed")[0] == "21000"
+    assert execute_sql(target, "SELECT name, balance FROM w ORDER BY name") == [("Ann", 1), ("Bob", 2), ("Eve", 30)]
+
+
+@pytest.mark.parametrize("statement", ["RENAME id TO key", "DROP CONSTRAINT p_pkey, ADD PRIMARY KEY (id, region, version)"])
+def test_changed_key_of_a_table_that_is_published_through_its_root(source, target, statement):
+    for server in (source, target):
+        execute_sql(server, """CREATE TABLE p (id int, region int, version int, amount int, PRIMARY KEY (id, region))
+                PARTITION BY LIST (region);
+            CREATE TABLE p1 PARTITION OF p FOR VALUES IN (1); CREATE TABLE p2 PARTITION OF p DEFAULT""")
+    execute_sql(source, "ALTER PUBLICATION capture SET (publish_via_partition_root)")
+    create_subscription(target, source)
+    wait_for_state(target, "streaming")
+    execute_sql(source, "INSERT INTO p VALUES (1, 1, 1, 10), (1, 2, 1, 20)")
+    assert_tables_become_equal(target, source, "p")
+    for server in (target, source):
+        execute_sql(server, f"ALTER TABLE p {statement}")
+    execute_sql(source, "UPDATE p SET amount = amount + 1")
+    assert_tables_become_equal(target, source, "p")
+
+
+@pytest.mark.parametrize("identity", ["DEFAULT", "FULL"])
+def test_updates_with_each_set_of_omitted_values(source, target, identity):
+    names = [f"c{index}" for index in range(5)]
+    random_text = "(SELECT string_agg(md5(random()::text), '') FROM generate_series(1, 200))"
+    for server in (source, target):
+        execute_sql(server, f"""CREATE DOMAIN note AS text;
+            CREATE TABLE w (id int PRIMARY KEY, {", ".join(f"{name} note" for name in names)}, old_note note);
+            CREATE TABLE single (body text)""")
+    execute_sql(source, f"""ALTER TABLE w REPLICA IDENTITY {identity}; ALTER TABLE single REPLICA IDENTITY FULL;
+        INSERT INTO w VALUES (1, {", ".join([random_text] * len(names))}, 'old' || {random_text});
+        INSERT INTO single VALUES ({random_text})""")
+    create_subscription(target, source)
+    wait_for_state(target, "streaming")
+    execute_sql(target, "ALTER DOMAIN note ADD CHECK (VALUE NOT LIKE 'old%') NOT VALID")
+    for mask in range(1 << len(names)):
+        assignments = [f"{name} = {random_text}" for index, name in enumerate(names) if mask >> index & 1]
+        execute_sql(source, f"UPDATE w SET {', '.join(['id = id', *assignments])}")
+    execute_sql(source, "UPDATE single SET body = body")
+    assert_tables_become_equal(target, source, "w", "single")
+
+
+@pytest.mark.parametrize("key", ["kind, id", "region, kind, id"])
+def test_copy_of_a_key_that_the_source_cannot_compare_with_a_literal(source, target, key):
+    for server in (source, target):
+        execute_sql(server, f"""CREATE TYPE kind AS ENUM ('debit'); CREATE DOMAIN entry_kind AS kind;
+            CREATE TABLE entries (id int, region int, kind entry_kind, PRIMARY KEY ({key}))""")
+    execute_sql(source, "INSERT INTO entries SELECT n, n % 7, 'debit' FROM generate_series(1, 30000) n")
+    create_subscription(target, source)
+    assert_tables_become_equal(target, source, "entries")

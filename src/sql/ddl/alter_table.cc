@@ -292,6 +292,7 @@ bool ChangesStorageParameters(const PgQuery__AlterTableCmd& command) {
 }
 
 // As in PostgreSQL, keys, foreign keys and indexes reach a partition without its ownership.
+// InheritanceEditor checks an index that can run a user's code.
 bool RequiresPartitionOwnership(const Table& table, const PgQuery__AlterTableCmd& command) {
   switch (command.subtype) {
     case PG_QUERY__ALTER_TABLE_TYPE__AT_AddColumn:

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "sql/catalog/bound_text.h"
 #include "sql/catalog/version1_expressions.h"
 #include "sql/ddl/column_editor.h"
 #include "sql/ddl/constraint_editor.h"
@@ -78,6 +79,23 @@ bool EraseDroppedKeys(const Table& table, Table& old_table) {
     return std::ranges::count(table.foreign_keys, key.id, &ForeignKey::id) == 0;
   });
   return drops_primary_key || index_count + key_count > 0;
+}
+
+// True if `index` calls a routine, or can convert a value to a domain, which can get a check later.
+bool CanIndexRunUserCode(const Catalog& catalog, const Table& table, const Index& index) {
+  std::string text = index.predicate;
+  for (const IndexColumn& column : index.columns) text += column.expression;
+  const auto can_run_code = [&](Oid oid) {
+    const UserType* type = catalog.FindUserType(GetTypeObjectId(oid));
+    return type == nullptr || type->kind != TypeKind::kEnum;
+  };
+  // A built-in function can construct a value of such a column's type without naming it.
+  const auto can_contain_domain = [&](const Column& column) {
+    return IsUserDefinedType(column.type) && can_run_code(GetTypeOid(column.type)) &&
+           (IsArrayType(column.type.id) || column.type.id == TypeId::kRecord);
+  };
+  return !text.empty() && (std::ranges::any_of(ListBoundReferences(text), can_run_code) ||
+                           std::ranges::any_of(table.columns, can_contain_domain));
 }
 
 Status CheckPartitionedTable(const Table* old_table, const Table& table) {
@@ -281,7 +299,12 @@ Status InheritanceEditor::UpdatePartitions(bool has_only_keyword) {
     RETURN_IF_ERROR(partition.InheritConstraints(parent));
     RETURN_IF_ERROR(partition.InheritTriggers(parent));
     const size_t old_index_count = partition.GetTable().ListIndexes().size();
-    for (const Index* index : new_indexes) RETURN_IF_ERROR(partition.InheritIndex(parent, *index));
+    for (const Index* index : new_indexes) {
+      // That code runs as the owner of the partition.
+      if (CanIndexRunUserCode(editor_.GetCatalog(), parent, *index))
+        RETURN_IF_ERROR(editor_.CheckOwnership(id));
+      RETURN_IF_ERROR(partition.InheritIndex(parent, *index));
+    }
     // Attaching an existing index needs no privilege.
     if (partition.GetTable().ListIndexes().size() > old_index_count)
       RETURN_IF_ERROR(CheckCanCreateInSchema(editor_, partition.GetTable().schema_id));

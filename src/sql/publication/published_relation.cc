@@ -52,13 +52,16 @@ Status PublishedRelation::Compile(const Catalog& catalog, const Table& table,
     return IsReplicaIdentityColumn(table, index) ||
            IsReplicaIdentityColumn(*published_table_, index);
   });
-  const Index* key = FindReplicaIdentityIndex(table);
-  has_identity_ =
-      table.replica_identity == 'f' ||
-      (key != nullptr && std::ranges::all_of(key->columns, [&](const IndexColumn& column) {
-         return table.columns[column.column_index].is_generated ||
-                std::ranges::binary_search(column_indexes_, column.column_index);
-       }));
+  // A part of a key, such as one without its generated column, can be equal in several rows.
+  const auto is_sent = [&](const Index* key) {
+    return key != nullptr && std::ranges::all_of(key->columns, [&](const IndexColumn& column) {
+             return std::ranges::binary_search(column_indexes_, column.column_index);
+           });
+  };
+  const Index* published_key =
+      published_table_ != nullptr ? FindReplicaIdentityIndex(*published_table_) : nullptr;
+  has_identity_ = (table.replica_identity == 'f' || is_sent(FindReplicaIdentityIndex(table))) &&
+                  (published_key == nullptr || is_sent(published_key));
   evaluator_ = std::make_unique<Evaluator>(builder.GetSlotCount());
   evaluator_->Begin(context, {});
   return {};

@@ -25,7 +25,8 @@ class PublishedRelation {
   const std::vector<int>& GetColumnIndexes() const { return column_indexes_; }
   // The published columns that belong to the replica identity of either table.
   const std::vector<int>& GetIdentityIndexes() const { return identity_indexes_; }
-  // False if the source table has no replica identity, or the published columns do not cover it.
+  // False if the source table has no replica identity, or the published columns do not cover it
+  // or that of the published table.
   bool HasIdentity() const { return has_identity_; }
   Result<bool> MatchesFilter(ChangeType type, RowView row);
 

@@ -8,6 +8,8 @@
 namespace tallydb::sql {
 namespace {
 
+constexpr Oid kFirstSourceUserOid = 16384;  // Lower OIDs belong to built-in objects.
+
 using SourceTableMap = std::map<std::string, SourceTable>;  // By the text of the OID.
 
 std::vector<std::string> QuoteKeyParts(std::string_view text,
@@ -149,20 +151,26 @@ Result<SourceKey> FetchSourceKey(client::Connection& connection, const SourceTab
       const auto rows,
       QueryTextRows(
           connection,
-          fmt::format("SELECT a.attname, a.attnum, a.atttypid, a.attcollation FROM pg_class c "
+          fmt::format("SELECT a.attname, a.attnum, a.atttypid, a.attcollation, t.typtype = 'e' OR "
+                      "t.oid < {1} OR t.typtype = 'd' AND t.typbasetype < {1} FROM pg_class c "
                       "JOIN pg_index i ON i.indrelid = c.oid JOIN generate_series(0, 31) k ON k < "
                       "i.indnkeyatts "
                       "JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum = i.indkey[k] "
-                      "WHERE c.oid = {} AND i.indimmediate AND c.relreplident <> 'n' "
+                      "JOIN pg_type t ON t.oid = a.atttypid "
+                      "WHERE c.oid = {0} AND i.indimmediate AND c.relreplident <> 'n' "
                       "AND CASE c.relreplident WHEN 'i' THEN i.indisreplident ELSE i.indisprimary "
                       "END ORDER BY k",
-                      table.oid),
-          4));
+                      table.oid, kFirstSourceUserOid),
+          5));
   SourceKey key;
   for (const std::vector<std::string>& row : rows) {
     if (std::ranges::count(table.column_names, row[0]) == 0) return SourceKey();
+    // PostgreSQL finds no operator for a domain over an enum, or for the type of an extension.
+    if (row[4] == "t" && key.comparable_count == std::ssize(key.column_names))
+      ++key.comparable_count;
     key.column_names.push_back(row[0]);
-    key.ordering += (key.ordering.empty() ? "" : ", ") + absl::StrJoin(row, " ");
+    key.ordering +=
+        (key.ordering.empty() ? "" : ", ") + absl::StrJoin(std::span(row).first(4), " ");
   }
   return key;
 }

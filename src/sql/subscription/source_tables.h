@@ -31,6 +31,8 @@ Result<std::vector<SourceTable>> FetchSourceTables(const SourceServer& server,
 struct SourceKey {
   std::vector<std::string> column_names;  // Empty if the table has none.
   std::string ordering;  // Identifies the columns, their types and their collations.
+  // The number of leading columns that a query can compare with a literal, in the order of the key.
+  int comparable_count = 0;
 };
 Result<SourceKey> FetchSourceKey(client::Connection& connection, const SourceTable& table);
 

@@ -228,7 +228,8 @@ PgQuery__KeywordKind GetKeywordKind(const std::string& word) {
 
 Status ParseText(EvaluationContext& context, const Type& type, std::string_view text,
                  Value& result) {
-  RETURN_IF_ERROR(CheckValueSize(text.size()));
+  const bool is_hex = type.id == TypeId::kBytea && text.starts_with("\\x");
+  RETURN_IF_ERROR(CheckValueSize(is_hex ? text.size() / 2 : text.size()));
   if (IsArrayType(type.id)) return ParseArrayText(context, type, text, result);
   RETURN_IF_ERROR(ParseScalar(context, type, text, result));
   if (type.modifier < 0) return MakeOkStatus();

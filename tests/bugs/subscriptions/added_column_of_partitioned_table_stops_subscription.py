@@ -1,4 +1,3 @@
-# flags: open
 """A PostgreSQL source publishes a partitioned table without a key through its root. The table and all partitions have REPLICA IDENTITY FULL.
 Both sides add a column, and the source fills it. The subscription is disabled with the false message that a partition's replica identity
 lacks columns, and advises a new copy. If that source transaction has also written the partitions before its ALTER TABLE, ENABLE never helps.

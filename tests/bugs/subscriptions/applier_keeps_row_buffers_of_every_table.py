@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """A source writes one row of 250 KB to each of 1,000 tables, then updates and deletes it, each in its own transaction.
 The subscriber, with a budget of 256 MB, keeps several copies of the last row of every table, also when it is idle, and exceeds its bound.
 

@@ -1,4 +1,3 @@
-# flags: open
 """PostgreSQL 15 or 18 publishes a partitioned table with a primary key through its root, with a column list. A column was dropped before the
 partition was created. The first UPDATE disables the subscription with the false message that the partition's replica identity lacks columns.
 Neither ENABLE nor a new subscription helps. Release 0.4.0 and a PostgreSQL subscriber apply the update.

@@ -1,4 +1,3 @@
-# flags: open
 """A group publishes a partitioned table through its root, with a column list that lacks a column of the primary key. Each partition has its
 own replica identity within the list. The source accepts a DELETE, and the subscription silently deletes a row of another partition.
 

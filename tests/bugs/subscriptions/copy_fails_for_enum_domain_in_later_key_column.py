@@ -1,4 +1,3 @@
-# flags: open
 """A PostgreSQL table of more than 10,000 rows has a primary key whose second column is a domain over an enum. Its initial copy fails with
 "operator does not exist: public.entry_kind <= unknown", and disables the subscription, also after each ENABLE. Release 0.4.0 copies the table.
 

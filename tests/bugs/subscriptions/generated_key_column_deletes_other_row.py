@@ -1,4 +1,3 @@
-# flags: open
 """Both sides have a table whose primary key is (tenant, a stored generated column). The source, PostgreSQL 15 or another group, deletes one row.
 The subscription deletes the first row of that tenant instead, keeps the deleted row, and stays in the state `streaming` without an error.
 A PostgreSQL 18 subscriber deletes neither row, and a PostgreSQL 18 source refuses the DELETE. Release 0.4.0 has the same bug.

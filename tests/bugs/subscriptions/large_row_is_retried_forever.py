@@ -1,4 +1,3 @@
-# flags: open
 """A subscriber has max_message_size_mb = 10 and no other client. It never applies an update of a 4.9 MB bytea value under REPLICA IDENTITY FULL,
 whose text is below half of the documented limit, and never copies a 9.5 MB value that its own INSERT accepts. Each attempt fails with 53200,
 so the subscription stays in `retrying` and the source keeps its log. Release 0.4.0 applies both.

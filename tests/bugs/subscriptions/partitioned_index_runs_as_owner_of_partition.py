@@ -1,4 +1,3 @@
-# flags: open
 """An ordinary role owns a partitioned table, and an administrator has created one of its partitions, as a maintenance job does.
 The role creates an index on its table that calls its own function. The function then runs as the superuser for each inserted row,
 and copies a table that the role cannot read. ALTER TABLE refuses the same role with "must be owner of table". Release 0.4.0 is the same.

@@ -1,4 +1,3 @@
-# flags: open
 """Both sides add a NOT VALID constraint to a domain, which an old value of 16 KB violates. The source updates another column of that row, and
 omits the unchanged value. The subscription is disabled with 23514, although the same UPDATE succeeds on the subscriber.
 Release 0.4.0 and a PostgreSQL 18 subscriber apply the update.

@@ -44,6 +44,16 @@ class ApplySession final : private InterruptSource {
   Status CheckSubscriptionOwner() const;
   // Makes the next Commit wait for its publication, until which the node keeps copies of the row.
   void RecordLargeRow() { has_large_row_ = true; }
+  // A compiled table keeps several buffers of the size of its largest row, for each partition.
+  void RecordBufferedRow(size_t size_bytes) {
+    if (size_bytes >= kWideRowSizeBytes) wide_row_total_bytes_ += size_bytes;
+  }
+  // If this returns true, call DiscardCompiledTable for every table of the session.
+  bool TakeDiscardRequest() {
+    if (wide_row_total_bytes_ < kMaximumWideRowTotalBytes) return false;
+    wide_row_total_bytes_ = 0;
+    return true;
+  }
   // Must precede the lock of any other row of the subscription, and each commit. Fails unless the
   // revision is unchanged and the stored position is `expected_lsn`.
   Result<SubscriptionProgress> LockProgress(std::optional<Lsn> expected_lsn, RowLockMode mode);
@@ -63,6 +73,9 @@ class ApplySession final : private InterruptSource {
   Result<const Table*> GetTable(ObjectId table_id) const;
 
  private:
+  static constexpr size_t kWideRowSizeBytes = 4 << 10;
+  static constexpr size_t kMaximumWideRowTotalBytes = 4 << 20;
+
   Status PollInterrupts() override { return GetStatement().GetWaiter().PollInterrupts(); }
   void InterruptStatement();
   // Returns false if GetCatalog has changed.
@@ -80,6 +93,7 @@ class ApplySession final : private InterruptSource {
   std::shared_ptr<const Catalog> committed_catalog_;  // The version that catalog_ is based on.
   uint64_t transaction_number_ = 0;
   bool has_large_row_ = false;
+  size_t wide_row_total_bytes_ = 0;  // Since the last request to discard.
   bool has_locked_progress_ = false;
   std::deque<std::pair<LogIndex, Lsn>> unpublished_commits_;
   Lsn published_lsn_ = 0;

@@ -172,7 +172,8 @@ class CopyRound {
                        table.source.FormatName())
           .WithHint("Subscribe again with empty tables.");
     }
-    if (!has_ranges || (has_other_subscription && !table.is_resumed) ||
+    if (!has_ranges ||
+        ((has_other_subscription || key.comparable_count == 0) && !table.is_resumed) ||
         table.stored.range_ordering == key.ordering)
       return {};
     if (!table.is_resumed) {
@@ -187,7 +188,8 @@ class CopyRound {
       if (!is_still_empty) return edit_table(AllowLocalWrites);
     }
     table.stored.state = CopyState::kPartial;
-    table.stored.range_column_name = JoinKeyParts(key.column_names);
+    table.stored.range_column_name = JoinKeyParts(std::vector(
+        key.column_names.begin(), key.column_names.begin() + std::max(key.comparable_count, 1)));
     table.stored.range_ordering = key.ordering;
     table.stored.unfinished_ranges = {CopyRange()};
     return {};
@@ -325,6 +327,7 @@ class CopyRound {
           applier
               .ApplyChange(change, table.is_resumed ? ApplyMode::kResumedCopy : ApplyMode::kExact)
               .GetStatus());
+      if (session.TakeDiscardRequest()) applier.DiscardCompiledTable();
       batch_size_bytes += reader.GetLine().size();
       if (table.stored.state != CopyState::kPartial ||
           (batch_size_bytes < kCopyBatchSizeBytes &&

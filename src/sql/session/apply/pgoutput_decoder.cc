@@ -12,7 +12,7 @@ void DecodeTuple(ByteReader& reader, std::vector<SourceField>& row) {
   row.resize(reader.ReadBigEndian<uint16_t>());
   for (SourceField& field : row) {
     const char marker = ReadMarker(reader);
-    field = {.is_null = marker == 'n', .is_omitted = marker == 'u'};
+    field = {.is_null = marker == 'n', .is_omitted = marker == 'u', .is_unchanged = marker == 'u'};
     if (field.is_null || field.is_omitted) continue;
     if (marker != 't') reader.MarkFailed();
     field.text = reader.ReadBytes(reader.ReadBigEndian<uint32_t>());
@@ -41,7 +41,7 @@ void DecodeRelation(ByteReader& reader, StreamMessage& message) {
   message.relation_oid = reader.ReadBigEndian<Oid>();
   message.schema_name = reader.ReadNulTerminated();
   message.table_name = reader.ReadNulTerminated();
-  ReadMarker(reader);  // relreplident, which the flags of the columns express.
+  message.replica_identity = ReadMarker(reader);
   message.columns.resize(reader.ReadBigEndian<uint16_t>());
   for (SourceColumn& column : message.columns) {
     column.is_identity = (ReadMarker(reader) & 1) != 0;

@@ -25,6 +25,7 @@ struct StreamMessage {
   Oid relation_oid = 0;               // kRelation, kRowChange
   std::string_view schema_name;       // kRelation
   std::string_view table_name;        // kRelation
+  char replica_identity = 0;          // kRelation: as pg_class.relreplident.
   std::vector<SourceColumn> columns;  // kRelation
   SourceChange change;                // kRowChange
   std::vector<Oid> truncated_oids;    // kTruncate

@@ -4,6 +4,17 @@
 #include "sql/types/text_format.h"
 
 namespace tallydb::sql {
+namespace {
+
+std::vector<std::optional<std::string>> FormatColumnTexts(RowView row,
+                                                          std::span<const int> column_indexes) {
+  std::vector<std::optional<std::string>> texts;
+  for (const int index : column_indexes)
+    texts.push_back(row[index].IsNull() ? std::nullopt : std::optional(FormatValue(row[index])));
+  return texts;
+}
+
+}  // namespace
 
 const Index* FindLookupIndex(const Table& table, std::span<const int> column_indexes) {
   const Index* best_index = nullptr;
@@ -54,18 +65,24 @@ bool RowFinder::HasIdentity(RowView identity) const {
   return key == index_key_;
 }
 
-Result<bool> RowFinder::FindKey(StatementScope& statement, RowView identity,
-                                const LatestState& state) {
+Status RowFinder::VisitMatches(StatementScope& statement, RowView identity,
+                               const LatestState& state, absl::FunctionRef<bool()> visit) {
   EncodeIdentity(identity);
-  if (has_primary_key_lookup_)
-    return statement.Get(key_ = index_key_, value_, ReadScope::kLatest, &state);
+  if (has_primary_key_lookup_) {
+    ASSIGN_OR_RETURN(const bool has_row,
+                     statement.Get(key_ = index_key_, value_, ReadScope::kLatest, &state));
+    if (!has_row) return {};
+    RETURN_IF_ERROR(DecodeTableRow(table_, value_, row_));
+    visit();
+    return {};
+  }
   ASSIGN_OR_RETURN(const auto cursor,
                    statement.Scan(index_ != nullptr ? MakePrefixRange(index_key_)
                                                     : MakeKeyspaceRange(table_.keyspace),
                                   ScanDirection::kForward, ReadScope::kLatest, &state));
   while (true) {
     ASSIGN_OR_RETURN(const bool has_candidate, cursor->Advance());
-    if (!has_candidate) return false;
+    if (!has_candidate) return {};
     if (index_ != nullptr) {
       RETURN_IF_ERROR(DecodeRowKey(table_, *index_, cursor->GetKey(), cursor->GetValue(), key_));
       ASSIGN_OR_RETURN(const bool has_row, statement.Get(key_, value_, ReadScope::kLatest, &state));
@@ -74,13 +91,13 @@ Result<bool> RowFinder::FindKey(StatementScope& statement, RowView identity,
     RETURN_IF_ERROR(DecodeTableRow(table_, index_ != nullptr ? value_ : cursor->GetValue(), row_));
     if (!HasIdentity(identity)) continue;
     if (index_ == nullptr) key_ = cursor->GetKey();
-    return true;
+    if (!visit() || has_unique_key_) return {};
   }
 }
 
 Result<RowFinder*> RowFinder::LockRow(StatementScope& statement,
                                       std::span<RowFinder* const> finders, RowView identity,
-                                      RowLockRequest request) {
+                                      std::span<const int> other_indexes, RowLockRequest request) {
   if (finders.size() == 1 && finders[0]->has_primary_key_lookup_) {
     RowFinder* const finder = finders[0];
     EncodeIndexColumns(*finder->index_, identity, finder->key_);
@@ -89,11 +106,32 @@ Result<RowFinder*> RowFinder::LockRow(StatementScope& statement,
   }
   const auto find_candidate = [&]() -> Result<RowFinder*> {
     ASSIGN_OR_RETURN(const LatestState state, statement.GetReader().PinLatestState());
+    RowFinder* first_finder = nullptr;
+    std::string first_key;
+    std::vector<std::optional<std::string>> first_texts;
+    bool is_ambiguous = false;
     for (RowFinder* const finder : finders) {
-      ASSIGN_OR_RETURN(const bool is_found, finder->FindKey(statement, identity, state));
-      if (is_found) return finder;
+      const bool is_only_table = finders.size() == 1;
+      bool needs_more = true;
+      RETURN_IF_ERROR(finder->VisitMatches(statement, identity, state, [&] {
+        const bool is_first = first_finder == nullptr;
+        if (is_first) {
+          first_finder = finder;
+          first_key = finder->key_;
+        }
+        if (other_indexes.empty() || (is_only_table && finder->has_unique_key_))
+          return needs_more = false;
+        auto texts = FormatColumnTexts(finder->row_, other_indexes);
+        is_ambiguous = !is_first && texts != first_texts;
+        first_texts = std::move(texts);
+        return needs_more = !is_ambiguous;
+      }));
+      if (!needs_more) break;
     }
-    return nullptr;
+    if (is_ambiguous)
+      return Status(StatusCode::kCardinalityViolation, "several rows have the replica identity");
+    if (first_finder != nullptr) first_finder->key_ = std::move(first_key);
+    return first_finder;
   };
   request.expects_row = true;
   // Before the lock, a local transaction can give the row another key or partition.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "sql/executor/table_layout.h"
 #include "transaction/statement_scope.h"
 
@@ -21,9 +23,11 @@ class RowFinder {
   RowFinder(const Table& table, std::vector<int> identity_indexes);
 
   // Locks such a row in one of the tables of `finders`, and returns its finder. Returns null only
-  // if there was a moment at which none of them had the row.
+  // if there was a moment at which none of them had the row. Fails with kCardinalityViolation if
+  // two such rows differ in `other_indexes`.
   static Result<RowFinder*> LockRow(StatementScope& statement, std::span<RowFinder* const> finders,
-                                    RowView identity, RowLockRequest request);
+                                    RowView identity, std::span<const int> other_indexes,
+                                    RowLockRequest request);
 
   const Table& GetTable() const { return table_; }
   // These are valid until the next LockRow.
@@ -34,8 +38,9 @@ class RowFinder {
  private:
   // Sets index_key_ and has_unique_key_.
   void EncodeIdentity(RowView identity);
-  // Sets key_ to that of a row that has `identity` in `state`. Returns false if there is none.
-  Result<bool> FindKey(StatementScope& statement, RowView identity, const LatestState& state);
+  // Sets key_ and row_ to each row that has `identity` in `state`, until `visit` returns false.
+  Status VisitMatches(StatementScope& statement, RowView identity, const LatestState& state,
+                      absl::FunctionRef<bool()> visit);
   // Locks key_, and reads its newest version. Returns false if there is none.
   Result<bool> LockKey(StatementScope& statement, const RowLockRequest& request);
   // Tests row_. Requires EncodeIdentity.

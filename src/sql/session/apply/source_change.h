@@ -19,7 +19,8 @@ struct SourceColumn {
 struct SourceField {
   std::string_view text;
   bool is_null = false;
-  bool is_omitted = false;  // An update has not changed it.
+  bool is_omitted = false;    // Implies is_unchanged. `text` is empty.
+  bool is_unchanged = false;  // The source has reported that an update has not changed it.
 };
 
 // The rows are parallel to the columns.

@@ -77,16 +77,24 @@ class PgoutputApplier final : public StreamApplier {
   }
 
  private:
+  struct PartitionIdentity {
+    bool is_primary_key = false;
+    // The columns of the root that its old rows can lack. After DDL, an entry is outdated until the
+    // next change of its partition, so it must not affect a column that is new or renamed.
+    std::set<std::string> excluded_names;
+  };
   struct SourceRelation {
     SubscribedTable table;
     std::vector<SourceColumn> columns;  // Of the last Relation message.
-    // By the OID of each partition whose changes are sent as this table's: its identity columns.
-    std::map<Oid, std::set<std::string>> partition_identities;
+    bool has_default_identity = false;
+    // By the OID of each partition whose changes are sent as this table's.
+    std::map<Oid, PartitionIdentity> partition_identities;
     std::optional<TableApplier> applier;  // From the first Relation message.
   };
   struct DescribedRelation {
     Oid oid = 0;
-    std::set<std::string> identity_names;
+    char replica_identity = 0;
+    std::vector<SourceColumn> columns;
   };
   struct OpenCommit {
     Lsn lsn = 0;
@@ -263,6 +271,7 @@ class PgoutputApplier final : public StreamApplier {
   Status HandleRelation() {
     if (const auto entry = relations_.find(message_.relation_oid); entry != relations_.end()) {
       entry->second.columns = message_.columns;
+      entry->second.has_default_identity = message_.replica_identity == 'd';
       ReplaceApplier(entry->second);
       prefetcher_.SetRelation(entry->first, entry->second.table.table_id, message_.columns);
     } else {
@@ -270,10 +279,8 @@ class PgoutputApplier final : public StreamApplier {
                                                  std::string(message_.table_name)};
     }
     if (described_relations_.size() == 2) described_relations_.pop_front();
-    DescribedRelation& described = described_relations_.emplace_back(message_.relation_oid);
-    for (const SourceColumn& column : message_.columns) {
-      if (column.is_identity) described.identity_names.insert(column.name);
-    }
+    described_relations_.push_back(
+        {message_.relation_oid, message_.replica_identity, message_.columns});
     return {};
   }
 
@@ -289,15 +296,35 @@ class PgoutputApplier final : public StreamApplier {
     if (message_.kind == StreamMessage::Kind::kTruncate || root == relations_.end() ||
         described.front().oid != root->first || described.back().oid == root->first)
       return;
-    root->second.partition_identities[described.back().oid] = described.back().identity_names;
+    root->second.partition_identities[described.back().oid] =
+        MakePartitionIdentity(root->second.columns, described.back());
     ReplaceApplier(root->second);
+  }
+
+  static PartitionIdentity MakePartitionIdentity(std::span<const SourceColumn> root_columns,
+                                                 const DescribedRelation& partition) {
+    PartitionIdentity identity{.is_primary_key = partition.replica_identity == 'd'};
+    if (partition.replica_identity == 'f' || partition.replica_identity == 'n') return identity;
+    // PostgreSQL selects the described columns by the attribute numbers of the root's column list.
+    bool can_have_key = std::ranges::any_of(partition.columns, &SourceColumn::is_identity);
+    for (const SourceColumn& column : root_columns) {
+      const auto own = std::ranges::find(partition.columns, column.name, &SourceColumn::name);
+      can_have_key |= own == partition.columns.end();
+      if (own == partition.columns.end() || !own->is_identity)
+        identity.excluded_names.insert(column.name);
+    }
+    // Without a key, the source refuses its updates and deletes.
+    if (!can_have_key) identity.excluded_names.clear();
+    return identity;
   }
 
   void ReplaceApplier(SourceRelation& relation) {
     std::vector<SourceColumn> columns = relation.columns;
-    for (const auto& [oid, names] : relation.partition_identities) {
-      if (names.empty()) continue;  // The source refuses its updates and deletes.
-      for (SourceColumn& column : columns) column.is_identity &= names.contains(column.name);
+    for (const auto& [oid, identity] : relation.partition_identities) {
+      // A partition has the primary key of its root, whatever its last description says.
+      if (identity.is_primary_key && relation.has_default_identity) continue;
+      for (SourceColumn& column : columns)
+        column.is_identity &= !identity.excluded_names.contains(column.name);
     }
     relation.applier.emplace(session_, relation.table.table_id, columns,
                              /*needs_unique_key=*/columns != relation.columns);
@@ -332,7 +359,14 @@ class PgoutputApplier final : public StreamApplier {
                      applier->ApplyChange(message_.change, table.state == CopyState::kReady
                                                                ? ApplyMode::kExact
                                                                : ApplyMode::kPartial));
+    if (session_.TakeDiscardRequest()) DiscardCompiledTables();
     return is_applied ? Status() : ScheduleRowCopy(entry->second);
+  }
+
+  void DiscardCompiledTables() {
+    for (auto& [oid, relation] : relations_) {
+      if (relation.applier) relation.applier->DiscardCompiledTable();
+    }
   }
 
   // The new row of the current change can be in a finished range.
@@ -361,8 +395,8 @@ class PgoutputApplier final : public StreamApplier {
   Status HandleTruncation() {
     for (const Oid oid : message_.truncated_oids) RETURN_IF_ERROR(CheckTableCanBeIgnored(oid));
     std::vector<ObjectId> table_ids;
-    for (auto& [oid, relation] : relations_) {
-      if (relation.applier) relation.applier->DiscardCompiledTable();
+    DiscardCompiledTables();
+    for (const auto& [oid, relation] : relations_) {
       if (std::ranges::count(message_.truncated_oids, oid) > 0 &&
           relation.table.state != CopyState::kInitial)
         table_ids.push_back(relation.table.table_id);

@@ -10,6 +10,9 @@
 namespace tallydb::sql {
 namespace {
 
+// Of one table. Each set of unchanged columns needs its own plan.
+constexpr size_t kMaximumWriterCount = 16;
+
 Status CheckTableHasNoReplicaTrigger(const Table& table) {
   for (const Trigger& trigger : table.triggers) {
     if (!trigger.is_row_level || (trigger.firing_mode != 'A' && trigger.firing_mode != 'R'))
@@ -60,7 +63,7 @@ class TableApplier::CompiledTable {
                          column.name, table_.name);
       }
       source_indexes_.push_back(index);
-      if (column.is_identity) identity_indexes_.push_back(index);
+      (column.is_identity ? identity_indexes_ : other_indexes_).push_back(index);
     }
     return {};
   }
@@ -78,6 +81,12 @@ class TableApplier::CompiledTable {
   }
 
  private:
+  struct CachedWriter {
+    CommandKind command;
+    std::vector<int> column_indexes;
+    std::unique_ptr<RowWriter> writer;
+  };
+
   Result<Outcome> WriteChange(const SourceChange& change, ApplyMode mode) {
     arena_.Reset();
     RETURN_IF_ERROR(ParseRow(change.old_row, old_row_));
@@ -135,8 +144,13 @@ class TableApplier::CompiledTable {
         return std::move(status).WithDetail(fmt::format(
             "The value is for column \"{}\" of table \"{}\".", column.name, table_.name));
     }
-    has_large_row_ |= size_bytes >= kLargeValueSizeBytes;
+    RecordRowSize(size_bytes);
     return {};
+  }
+
+  void RecordRowSize(size_t size_bytes) {
+    has_large_row_ |= size_bytes >= kLargeValueSizeBytes;
+    session_.RecordBufferedRow(size_bytes);
   }
 
   Result<Outcome> InsertRow(const SourceChange& change) {
@@ -146,18 +160,29 @@ class TableApplier::CompiledTable {
 
   // As RowWriter::WriteRow, with the values of new_row_.
   Result<bool> WriteRow(CommandKind command, const RowFinder* old_row, const SourceChange& change) {
-    const std::span<const int> indexes = std::span(source_indexes_).first(change.new_row.size());
-    std::unique_ptr<RowWriter>& writer = writers_[command];
-    if (!writer) {
-      ASSIGN_OR_RETURN(writer, RowWriter::Create(session_, *catalog_, command, table_, indexes));
+    written_indexes_.clear();
+    values_.clear();
+    for (size_t index = 0; index < change.new_row.size(); ++index) {
+      // An assignment would check the domain of the stored value again.
+      if (command == CommandKind::kUpdate && change.new_row[index].is_unchanged) continue;
+      written_indexes_.push_back(source_indexes_[index]);
+      values_.push_back(new_row_[source_indexes_[index]]);
     }
-    values_.resize(indexes.size());
-    for (size_t index = 0; index < indexes.size(); ++index) {
-      values_[index] = change.new_row[index].is_omitted ? old_row->GetRow()[indexes[index]]
-                                                        : new_row_[indexes[index]];
+    ASSIGN_OR_RETURN(used_writer_, GetWriter(command));
+    return used_writer_->WriteRow(old_row, values_);
+  }
+
+  // Returns the writer of written_indexes_.
+  Result<RowWriter*> GetWriter(CommandKind command) {
+    for (const CachedWriter& cached : writers_) {
+      if (cached.command == command && cached.column_indexes == written_indexes_)
+        return cached.writer.get();
     }
-    used_writer_ = writer.get();
-    return writer->WriteRow(old_row, values_);
+    ASSIGN_OR_RETURN(auto writer,
+                     RowWriter::Create(session_, *catalog_, command, table_, written_indexes_));
+    if (writers_.size() == kMaximumWriterCount) writers_.erase(writers_.begin());
+    writers_.push_back({command, written_indexes_, std::move(writer)});
+    return writers_.back().writer.get();
   }
 
   Status CheckIdentityIsUsable() const {
@@ -197,10 +222,21 @@ class TableApplier::CompiledTable {
       }
       finders.push_back(&finders_.try_emplace(table->id, *table, identity_indexes_).first->second);
     }
-    ASSIGN_OR_RETURN(const RowFinder* const finder,
-                     RowFinder::LockRow(session_.GetStatement(), finders, identity, request));
+    const Result<RowFinder*> result =
+        RowFinder::LockRow(session_.GetStatement(), finders, identity, other_indexes_, request);
+    // The source marks only those columns of its key that it sends.
+    if (result.GetStatus().GetCode() == StatusCode::kCardinalityViolation) {
+      return MakeConflictError(StatusCode::kCardinalityViolation,
+                               "has several rows with the replica identity of a changed row",
+                               identity)
+          .WithHint(
+              "Remove the duplicates. If the source does not send a column of its key, such as a "
+              "generated one, set REPLICA IDENTITY FULL there, and subscribe again with empty "
+              "tables.");
+    }
+    ASSIGN_OR_RETURN(const RowFinder* const finder, result);
     if (finder == nullptr) return nullptr;
-    has_large_row_ |= finder->GetRowSizeBytes() >= kLargeValueSizeBytes;
+    RecordRowSize(finder->GetRowSizeBytes());
     // Release 0.4.0 stored such rows. The plan would write the keyspaces of two partitions.
     if (table_.IsPartitioned() && FindPartition(finder->GetRow()) != &finder->GetTable()) {
       return MakeConflictError(StatusCode::kDataCorrupted, "has a row in the wrong partition",
@@ -228,15 +264,17 @@ class TableApplier::CompiledTable {
   const bool needs_unique_key_;
   std::vector<int> source_indexes_;  // The local column of each source column.
   std::vector<int> identity_indexes_;
+  std::vector<int> other_indexes_;                    // The remaining source_indexes_.
   absl::node_hash_map<ObjectId, RowFinder> finders_;  // By table or partition.
-  absl::flat_hash_map<CommandKind, std::unique_ptr<RowWriter>> writers_;
+  std::vector<CachedWriter> writers_;
   RowWriter* used_writer_ = nullptr;  // By the current change.
   bool has_large_row_ = false;
   Arena arena_;
   EvaluationContext evaluation_;
   std::vector<Value> old_row_;
   std::vector<Value> new_row_;
-  std::vector<Value> values_;  // Parallel to source_indexes_.
+  std::vector<int> written_indexes_;
+  std::vector<Value> values_;  // Parallel to written_indexes_.
 };
 
 TableApplier::TableApplier(ApplySession& session, ObjectId table_id,
@@ -259,8 +297,10 @@ Result<bool> TableApplier::ApplyChange(SourceChange& change, ApplyMode mode) {
   }
   for (size_t index = 0; !is_delete && index < change.old_row.size(); ++index) {
     // An omitted value is not NULL, which also stands for a column that the old row lacks.
-    if (change.new_row[index].is_omitted && !change.old_row[index].is_null)
+    if (change.new_row[index].is_omitted && !change.old_row[index].is_null) {
       change.new_row[index] = change.old_row[index];
+      change.new_row[index].is_unchanged = true;
+    }
   }
   RETURN_IF_ERROR(session_.BeginStatement());
   if (const uint64_t number = session_.GetTransactionNumber();
