@@ -461,8 +461,9 @@ def test_commits_before_an_error_of_the_stream_are_applied(source, start_group, 
         assert_tables_become_equal(target, source, "(SELECT id, md5(body) FROM t WHERE id <> 2)")
 
 
-@pytest.mark.parametrize("local_definition", ["", "; CREATE INDEX ON w (tenant)", """PARTITION BY LIST (name);
-    CREATE TABLE w1 PARTITION OF w (PRIMARY KEY (tenant)) FOR VALUES IN ('Ann'); CREATE TABLE w2 PARTITION OF w DEFAULT"""])
+@pytest.mark.parametrize("local_definition", ["", "; CREATE INDEX ON w (tenant)", """
+    PARTITION BY LIST (name); CREATE TABLE w1 PARTITION OF w (PRIMARY KEY (tenant)) FOR VALUES IN ('Ann');
+    CREATE TABLE w2 PARTITION OF w DEFAULT"""])
 def test_identity_without_its_generated_column_must_select_one_row(source, target, local_definition):
     execute_sql(source, """CREATE TABLE w (tenant int, name text, balance int,
             name_key text GENERATED ALWAYS AS (lower(name)) STORED, PRIMARY KEY (tenant, name_key));
@@ -473,14 +474,16 @@ def test_identity_without_its_generated_column_must_select_one_row(source, targe
     execute_sql(source, "UPDATE w SET balance = 30 WHERE name = 'Eve'")
     execute_sql(source, "UPDATE w SET balance = 20 WHERE name = 'Bob'")
     assert wait_for_state(target, "failed")[0] == "21000"
-    assert execute_sql(target, "SELECT name, balance FROM w ORDER BY name") == [("Ann", 1), ("Bob", 2), ("Eve", 30)]
+    rows = execute_sql(target, "SELECT name, balance FROM w ORDER BY name")
+    assert rows == [("Ann", 1), ("Bob", 2), ("Eve", 30)]
 
 
-@pytest.mark.parametrize("statement", ["RENAME id TO key", "DROP CONSTRAINT p_pkey, ADD PRIMARY KEY (id, region, version)"])
+@pytest.mark.parametrize("statement", [
+    "RENAME id TO key", "DROP CONSTRAINT p_pkey, ADD PRIMARY KEY (id, region, version)"])
 def test_changed_key_of_a_table_that_is_published_through_its_root(source, target, statement):
     for server in (source, target):
-        execute_sql(server, """CREATE TABLE p (id int, region int, version int, amount int, PRIMARY KEY (id, region))
-                PARTITION BY LIST (region);
+        execute_sql(server, """CREATE TABLE p (id int, region int, version int, amount int,
+                PRIMARY KEY (id, region)) PARTITION BY LIST (region);
             CREATE TABLE p1 PARTITION OF p FOR VALUES IN (1); CREATE TABLE p2 PARTITION OF p DEFAULT""")
     execute_sql(source, "ALTER PUBLICATION capture SET (publish_via_partition_root)")
     create_subscription(target, source)
@@ -501,7 +504,8 @@ def test_updates_with_each_set_of_omitted_values(source, target, identity):
         execute_sql(server, f"""CREATE DOMAIN note AS text;
             CREATE TABLE w (id int PRIMARY KEY, {", ".join(f"{name} note" for name in names)}, old_note note);
             CREATE TABLE single (body text)""")
-    execute_sql(source, f"""ALTER TABLE w REPLICA IDENTITY {identity}; ALTER TABLE single REPLICA IDENTITY FULL;
+    execute_sql(source, f"""ALTER TABLE w REPLICA IDENTITY {identity};
+        ALTER TABLE single REPLICA IDENTITY FULL;
         INSERT INTO w VALUES (1, {", ".join([random_text] * len(names))}, 'old' || {random_text});
         INSERT INTO single VALUES ({random_text})""")
     create_subscription(target, source)
