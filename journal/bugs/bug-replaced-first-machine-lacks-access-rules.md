@@ -22,4 +22,4 @@ A founding waits for the timeout of each machine that drops packets.
 
 ## Tests
 
-`access/replaced_first_machine_lacks_access_rules`; `access/replaced_first_machine_of_stopped_group_lacks_access_rules` is an expected failure.
+`access/replaced_first_machine_lacks_access_rules`; `access/replaced_first_machine_of_paused_group_lacks_access_rules` is an expected failure.

@@ -23,6 +23,7 @@
 #include "cli/founding_record.h"
 #include "cli/ownership.h"
 #include "cli/repository_creation.h"
+#include "cli/settings_inheritance.h"
 #include "cli/systemd_units.h"
 #include "server/component_options.h"
 #include "server/node_directory.h"
@@ -35,8 +36,6 @@ namespace {
 constexpr auto kReplicaGracePeriod = std::chrono::seconds(5);
 constexpr auto kProbeTimeout = std::chrono::milliseconds(500);
 constexpr auto kProcessExitTimeout = std::chrono::seconds(60);
-// Ends each line of tallydb.toml that was written from GroupSpec::settings.
-constexpr char kGroupSettingComment[] = "  # From the group's settings.";
 
 SettingTexts MakeNodeSettings(const GroupSpec& group, const NodeSpec& node) {
   std::vector<std::string> join_addresses;
@@ -307,8 +306,12 @@ Status FoundLocalNodes(const GroupSpec& group, BootstrapMode mode, const Foundin
     }
     bootstrap.is_bootstrap_node = needs_handshake && &node == &group.nodes.front();
     RETURN_IF_ERROR(RunPreservingOwner(node.data_directory, [&] {
-      return CreateNodeDirectory(node.data_directory, MakeNodeSettings(group, node), credentials,
-                                 bootstrap);
+      RETURN_IF_ERROR(CreateNodeDirectory(node.data_directory, MakeNodeSettings(group, node),
+                                          credentials, bootstrap));
+      if (!bootstrap.is_bootstrap_node) return MakeOkStatus();
+      // A member answers only if the group exists. The other founders wait for this node.
+      const Status status = InheritGroupSettings(node.data_directory);
+      return status.GetCode() == StatusCode::kConnectionFailure ? MakeOkStatus() : status;
     }));
     RETURN_IF_ERROR(CreateNodeArchive(node.data_directory, options.allows_local_repository));
   }

@@ -1,4 +1,3 @@
-# flags: open
 """After `fleet start --create` on the replaced first machine of a group, its node joins without the group's access rules.
 
 The new machine has the secrets of `fleet init`, and so no founding record, as docs/fleet.md expects ("A replaced machine can lack all these

@@ -1,12 +1,14 @@
 # flags: open
-"""A replaced first machine that runs `fleet start --create` while the other members are stopped joins without the group's access rules.
+"""A replaced first machine that runs `fleet start --create` while the other members are paused joins without the group's access rules.
 
 Promises: O148 (a joining node copies hba_file), O34 (a node without data joins, even with --create).
 Cause: a node that can found the group asks for the settings only once, before its first start.
---control starts the other members first.
+--control pauses no member.
 """
+import os
 import pathlib
 import shutil
+import signal
 import tempfile
 
 from access_controls_support import IS_CONTROL, PASSWORD, execute_checked, exit_with_failures, run_tallydb, update_settings
@@ -36,13 +38,16 @@ def is_login_accepted(machine):
 
 def replace_first_machine():
     wait_until(lambda: "3/3" in run_tallydb("fleet", "status", "--topology", root / "fleet.toml").stdout, "three members serve")
-    for machine in MACHINES:
-        run_fleet_command("stop", "--machine", machine)
+    run_fleet_command("stop", "--machine", "db1")
     shutil.rmtree(root / "data/wallets@db1")
     for path in list(root.rglob("*.founded")):  # Only the first machine has these files.
         path.unlink()
-    for machine in reversed(MACHINES) if IS_CONTROL else MACHINES:
-        run_fleet_command("start", *["--create"] * (machine == "db1"), "--machine", machine)
+    process_ids = [] if IS_CONTROL else [int(path.read_text()) for path in root.glob("data/*/tallydb.pid")]
+    for process_id in process_ids:
+        os.kill(process_id, signal.SIGSTOP)
+    run_fleet_command("start", "--create", "--machine", "db1")
+    for process_id in process_ids:
+        os.kill(process_id, signal.SIGCONT)
     return ["the new node on db1 accepts a role that the access rules reject"] * is_login_accepted("db1")
 
 
