@@ -15,6 +15,7 @@ A follower is paused. Its group returns to a volume snapshot, commits up to the 
 ## Fix
 
 A node remembers the checksum of the last entry that it has purged. If it has restarted since, it refuses a follower, which then tries the other nodes. Backups and archivers get the comparison, but not that refusal.
+The request for it and `hold_entries` change the peer format, so the follower uses them only from group format 5. The first version used them at every format.
 
 ## Failed attempts
 
@@ -26,4 +27,4 @@ Each purge reads one entry. A follower whose last entry every node has purged be
 
 ## Tests
 
-`change_stream/follower_continues_other_history_after_purge`.
+`change_stream/follower_continues_other_history_after_purge`, and `backup/follower_uses_format_5_calls_before_finalization`.

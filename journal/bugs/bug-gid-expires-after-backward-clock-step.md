@@ -14,7 +14,7 @@ The condition went when reconciliation stopped comparing clocks, and the promise
 
 ## Fix
 
-The sweep skips an expired gid whose decision is in the future. The row of the expiry index now has that time. Release 0.4.0 stores 0 there, so its outcomes expire by uptime alone.
+The sweep skips an expired gid whose decision is in the future. The row of the expiry index has that time from group format 5. Format 4 stores 0 there, so its outcomes expire by uptime alone.
 
 ## Failed attempts
 
@@ -26,4 +26,4 @@ Outcomes from a clock that was ahead stay until their time, and each sweep reads
 
 ## Tests
 
-`transactions/decided_gid_expires_after_backward_clock_step`.
+`transactions/decided_gid_expires_after_backward_clock_step`, and `TwoPhaseTest.ExpiryIndexHasDecisionTimeOnlyFromFormat5`.

@@ -99,7 +99,6 @@ Result<RemoteEntries> ReadRemoteEntries(Transport& transport, const std::string&
                                         LogIndex first_index, EntryChecksum previous_checksum,
                                         Duration timeout, UncheckedHistory unchecked_history) {
   std::string request = EncodeEntriesRequest(first_index, previous_checksum);
-  // Releases up to 0.4.0 ignore this byte.
   if (previous_checksum != kUnknownChecksum && unchecked_history == UncheckedHistory::kReject)
     request += static_cast<char>(unchecked_history);
   ASSIGN_OR_RETURN(std::string response, CallAndWait(transport, peer_address, kReadEntriesMethod,

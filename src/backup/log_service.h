@@ -18,6 +18,7 @@ inline constexpr std::string_view kHoldEntriesMethod = "hold_entries";
 inline constexpr Duration kReadEntriesTimeout = std::chrono::seconds(30);
 
 // Applies if the node has purged the entry before the requested ones, and lacks its checksum.
+// kReject requires GroupFormat::kVersion5.
 enum class UncheckedHistory : uint8_t { kAccept, kReject };
 
 // Serves the RPCs until it is destroyed. `node` must be destroyed before `transport`.
@@ -50,7 +51,8 @@ Result<RemoteEntries> ReadRemoteEntries(
     EntryChecksum previous_checksum = kUnknownChecksum, Duration timeout = kReadEntriesTimeout,
     UncheckedHistory unchecked_history = UncheckedHistory::kAccept);
 
-// Calls CommitNode::HoldEntries on a node. Does not block, and ignores a failure.
+// Calls CommitNode::HoldEntries on a node. Does not block, and ignores a failure. Requires
+// GroupFormat::kVersion5.
 void RequestEntryHold(Transport& transport, const std::string& peer_address, LogIndex first_index);
 
 }  // namespace tallydb::backup

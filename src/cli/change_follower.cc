@@ -18,6 +18,7 @@ namespace tallydb::cli {
 namespace {
 
 constexpr Duration kIdleConfirmationInterval = std::chrono::milliseconds(500);
+constexpr Duration kFormatCheckInterval = std::chrono::seconds(1);
 
 // Committed entries are equal on all nodes, so after a failure the next node continues the stream.
 class ChangeFollower {
@@ -160,14 +161,17 @@ class ChangeFollower {
   }
 
   Status ReadBatch(const std::string& address) {
-    ASSIGN_OR_RETURN(const backup::RemoteEntries batch,
-                     backup::ReadRemoteEntries(
-                         client_.GetTransport(), address, next_index_, last_checksum_,
-                         std::min<Duration>(backup::kReadEntriesTimeout,
-                                            std::chrono::seconds(options_.timeout_seconds)),
-                         backup::UncheckedHistory::kReject));
+    RETURN_IF_ERROR(UpdateGroupFormat(address));
+    const bool is_finalized = group_format_ >= GroupFormat::kVersion5;
+    ASSIGN_OR_RETURN(
+        const backup::RemoteEntries batch,
+        backup::ReadRemoteEntries(
+            client_.GetTransport(), address, next_index_, last_checksum_,
+            std::min<Duration>(backup::kReadEntriesTimeout,
+                               std::chrono::seconds(options_.timeout_seconds)),
+            is_finalized ? backup::UncheckedHistory::kReject : backup::UncheckedHistory::kAccept));
     if (batch.entries.empty()) {
-      HoldTokenEntry();
+      if (is_finalized) HoldTokenEntry();
       return WaitForEntry(address, next_index_);
     }
     if (has_unknown_writes_ &&
@@ -206,6 +210,17 @@ class ChangeFollower {
     }
     is_writing_ = false;
     progress_time_ = GetSystemMonotonicTime();
+    return MakeOkStatus();
+  }
+
+  // The group can be finalized while the stream runs.
+  Status UpdateGroupFormat(const std::string& address) {
+    const MonotonicTime now = GetSystemMonotonicTime();
+    if (group_format_ >= GroupFormat::kVersion5 || now < next_format_check_time_)
+      return MakeOkStatus();
+    ASSIGN_OR_RETURN(const NodeReport report, client_.GetReport(address));
+    group_format_ = GroupFormat{report.group_format};
+    next_format_check_time_ = now + kFormatCheckInterval;
     return MakeOkStatus();
   }
 
@@ -364,6 +379,8 @@ class ChangeFollower {
   backup::EntryChecksum last_checksum_ = backup::kUnknownChecksum;
   std::optional<LogIndex> token_index_;  // Of the consumer's last token.
   MonotonicTime next_hold_time_ = MonotonicTime::min();
+  GroupFormat group_format_ = GroupFormat::kVersion1;
+  MonotonicTime next_format_check_time_ = MonotonicTime::min();
   bool is_writing_ = false;  // An error leaves a part of the output, so it is not retried.
   MonotonicTime progress_time_ = GetSystemMonotonicTime();
 };

@@ -112,15 +112,16 @@ void AppendOutcome(const TransactionConnection& connection, std::string_view key
                    std::string_view owner, std::string& mutation_list) {
   PrimaryState& primary = connection.GetPrimary();
   const std::optional<GroupUptime> uptime = primary.ReadUptime();
-  const bool is_indexed =
-      uptime && primary.commit_service.GetGroupFormat() >= GroupFormat::kVersion4;
+  const GroupFormat format = primary.commit_service.GetGroupFormat();
+  const bool is_indexed = uptime && format >= GroupFormat::kVersion4;
   const WallTime decided_at = connection.GetNode().clock.GetWallTime();
   AppendMutation(mutation_list,
                  {MutationType::kPut, key,
                   EncodeOutcomeValue(decision, decided_at, uptime, owner, is_indexed)});
   if (!is_indexed) return;
+  const WallTime indexed_time = format >= GroupFormat::kVersion5 ? decided_at : WallTime();
   AppendMutation(mutation_list, {MutationType::kPut, MakeOutcomeExpiryKey(key, *uptime),
-                                 EncodeOutcomeValue(decision, decided_at, uptime)});
+                                 EncodeOutcomeValue(decision, indexed_time, uptime)});
 }
 
 Result<LogIndex> SequenceDecision(TransactionConnection& connection,

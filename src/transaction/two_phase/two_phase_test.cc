@@ -1,5 +1,7 @@
+#include "transaction/engine_reads.h"
 #include "transaction/primary_state.h"
 #include "transaction/testing/transaction_fixture.h"
+#include "transaction/two_phase/two_phase_rows.h"
 
 namespace tallydb {
 namespace {
@@ -228,6 +230,22 @@ TEST_F(TwoPhaseTest, HoldDelaysOnlyCommitsAndEndsWhenOnePassesItsExpiry) {
   ASSERT_OK(gate.BeginHold(2, GetSystemMonotonicTime(), GetSystemMonotonicTime()));
   EXPECT_EQ(DecidePrepared("late", Decision::kCommit), "0");
   EXPECT_FALSE(gate.EndHold(2));
+}
+
+TEST_F(TwoPhaseTest, ExpiryIndexHasDecisionTimeOnlyFromFormat5) {
+  GetService().SetGroupFormat(GroupFormat::kVersion4);
+  EXPECT_EQ(DecidePrepared("first", Decision::kRollback), "2");
+  GetService().SetGroupFormat(GroupFormat::kVersion5);
+  EXPECT_EQ(DecidePrepared("second", Decision::kRollback), "2");
+  const auto view = GetValueOrAbort(Begin()->GetPrimary().GetReadView());
+  const auto cursor = view->snapshot->OpenCursor(MakeKeyspaceRange(kOutcomeExpiryKeyspace),
+                                                 ScanDirection::kForward);
+  std::vector<bool> has_time;
+  while (GetValueOrAbort(AdvanceEngineCursor(*cursor))) {
+    const auto outcome = GetValueOrAbort(DecodeOutcomeRow(cursor->GetKey(), cursor->GetValue()));
+    has_time.push_back(outcome.decided_at != WallTime());
+  }
+  EXPECT_EQ(has_time, (std::vector{false, true}));
 }
 
 class OutcomeExpiryTest : public TwoPhaseTest {
