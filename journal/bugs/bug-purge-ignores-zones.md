@@ -19,7 +19,7 @@ In the recommended layout, the full voters of zones b and c were down while the 
 1. The limit is also at most the highest engine index that survives each zone. The primary computes it, so no format changes, and a primary of 0.4.0 keeps the old rule.
 2. Such a primary defers that seed, and hands over to a healthy full voter with an earlier log. It does so before its first commit, which can need the lagging voter.
 
-[The decision](../decisions/copies-in-two-zones.md) has the alternatives, and the case that remains.
+[The decision](../decisions/copies-in-two-zones.md) has the alternatives. [Another entry](bug-seed-ignores-log-only-voters.md) has the case without such a full voter.
 
 ## Cost
 

@@ -28,8 +28,30 @@ The wrong guess was that the purge limit suffices, because a node discards its e
 
 Each handover leads to an earlier log start, so they end. The model lets the primary wait for that voter without limit. The server waits only while the voter responds and is fit, because a commit can need the lagging one.
 
-**What remains:** if only log-only voters have the entries, the seed starts. That takes a recent seed of the primary, a lagging full voter, and two more full voters that are down or unfit. The primary's engine is then the only
-running one until the seed ends (`replication/seeded_primary_discards_engine_that_log_only_voter_continues`). A handover to a log-only voter would stop commits for the whole catch-up.
+## If only log-only voters have the entries
+
+That takes a recent seed of the primary, a lagging full voter, and two more full voters that are down or unfit. The seed then left one engine (`weakened/seed_ignores_log_only_voters`, 140,022 states).
+
+| Option | Result |
+|---|---|
+| A plain handover to the log-only voter | It returns the role before a distant voter has any entry (planted bug `log_only_primary_ignores_catch_up_request`) |
+| The log-only primary infers whom to wait for | Not built. It cannot tell a dead full voter from one whose first response is due, so ordinary failovers would wait too |
+| Wait for the catch-up without limit | A log-only voter that cannot read its log stops a group that a seed would recover (`log_only_catch_up_has_no_timeout`) |
+| **The resignation names the lagging voter and the index, and the wait has timeouts** | Chosen. It changes a peer message, so it needs group format 5 |
+
+The log-only primary keeps its role until that voter has the predecessor's log start, for at most 2 election timeouts. The predecessor repeats the handover while the voter's index advances within 6 election timeouts,
+for at most 60. Only the predecessor tracks progress, so a lost resignation or another winner costs one round. The rules of elections and commits do not change. The three limits are estimates, not tuned.
+
+Cost: no client commits under the log-only primary. In single runs of six processes on a loaded machine, its epoch lasted 13 ms for one entry and 0.8 s for 150 MB. A voter that ran for 10 ms of every 310 took five rounds and 17 s for 150 MB,
+and kept its engine. Each round first waits one election timeout for the first response of a dead full voter.
+
+Wrong guesses:
+
+- A hung log write of the lagging voter was meant to test the timeouts, and the simulator missed their removal. Stalled log reads of the log-only voters detect it.
+- Without a link delay, the simulator missed a primary that ignores the request.
+- The model waits without limit, so the new rule hid the defect of `weakened/full_voter_ignores_hard_limit`. That variant keeps the rule of format 4, which the server also follows after a timeout.
+
+**What remains:** the seed starts in group format 4, after a timeout, and if no voter with the entries responds. The tables are then in one zone until it ends. Waiting longer would stop a group that can recover.
 
 ## Two leads that are no loss
 

@@ -12,13 +12,14 @@ bool IsPrimaryOf(const Raft& raft, Epoch epoch) {
 class Switchover {
  public:
   Switchover(NodeContext& context, Epoch epoch, NodeId successor_id, Duration timeout,
-             bool is_forced)
+             bool is_forced, std::optional<CatchUpRequest> catch_up_request = std::nullopt)
       : context_(context),
         epoch_(epoch),
         is_forced_(is_forced),
         deadline_(context.GetTime() + timeout),
         initial_index_(context.publisher.GetPublishedIndex()),
-        successor_id_(successor_id) {}
+        successor_id_(successor_id),
+        catch_up_request_(catch_up_request) {}
 
   std::optional<Status> operator()(Raft& raft, MonotonicTime now) {
     if (has_resigned_) return CheckElection(raft, now);
@@ -28,7 +29,9 @@ class Switchover {
     if (!is_paused_) {
       if (!successor.IsOk()) return successor.GetStatus();
       successor_id_ = successor->member.id;
-      if (now < deadline_ && !AdvanceCatchUp(*successor, now)) return std::nullopt;
+      // A log-only successor applies no entries.
+      if (now < deadline_ && !catch_up_request_ && !AdvanceCatchUp(*successor, now))
+        return std::nullopt;
       // Commits fail during the pause, so from now on the switchover is not refused.
       is_paused_ = true;
       if (!std::exchange(is_forced_, true))
@@ -42,7 +45,7 @@ class Switchover {
           context_.publisher.GetDeliveredIndex() < last_index))) {
       return std::nullopt;
     }
-    raft.ResignAsPrimary(successor_id_, now);
+    raft.ResignAsPrimary(successor_id_, now, catch_up_request_);
     has_resigned_ = true;
     deadline_ = std::max(deadline_, now + 3 * context_.options.election_timeout);
     return std::nullopt;
@@ -72,7 +75,7 @@ class Switchover {
 
   Result<ReplicaStatus> FindSuccessor(const Raft& raft, MonotonicTime now) const {
     if (const Member* member = raft.GetMembership().FindMember(successor_id_);
-        member != nullptr && member->is_log_only) {
+        member != nullptr && member->is_log_only && !catch_up_request_) {
       return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                        "switchover refused: node {} is log-only", successor_id_);
     }
@@ -118,6 +121,7 @@ class Switchover {
   MonotonicTime deadline_;
   LogIndex initial_index_;
   NodeId successor_id_;
+  std::optional<CatchUpRequest> catch_up_request_;
   int round_count_ = 0;
   LogIndex round_end_index_{};
   MonotonicTime round_start_time_;
@@ -151,6 +155,7 @@ ReplicationDriver::Condition MakeMembershipChange(
 
 // Returns zero if a primary without an engine must keep its role for now.
 NodeId FindSuccessorWithData(const Raft& raft) {
+  if (raft.IsServingCatchUpRequest()) return NodeId{};
   std::vector<ReplicaStatus> voters = raft.GetReplicaStatuses();
   std::erase_if(voters, [](const ReplicaStatus& replica) {
     return !replica.member.IsVoter() || !replica.is_active;
@@ -206,7 +211,7 @@ ReplicationDriver::Condition MakeSwitchover(NodeContext& context, NodeId success
 ReplicationDriver::Condition MakeHandover(NodeContext& context, Epoch epoch,
                                           const Handover& handover) {
   return Switchover(context, epoch, handover.successor_id, handover.drain_timeout,
-                    /*is_forced=*/true);
+                    /*is_forced=*/true, handover.catch_up_request);
 }
 
 ReplicationDriver::Condition MakeMemberUpdate(NodeContext& context, const Member& member,

@@ -52,6 +52,8 @@ enum class Counter : uint8_t {
   kLimitedPurges,
   kZoneLossesAfterPurge,
   kAvoidedSeeds,
+  kLogOnlyCatchUps,
+  kStalledCatchUps,
   kCount,
 };
 
@@ -97,7 +99,9 @@ inline constexpr std::array<std::string_view, ToInteger(Counter::kCount)> kCount
     "failovers_with_lagging_voters",
     "limited_purges",
     "zone_losses_after_purge",
-    "avoided_seeds"};
+    "avoided_seeds",
+    "log_only_catch_ups",
+    "stalled_catch_ups"};
 
 struct Coverage {
   void AddCount(Counter counter, uint64_t count = 1) { counts[ToInteger(counter)] += count; }

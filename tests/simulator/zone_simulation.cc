@@ -58,6 +58,19 @@ class ZoneSimulation : GroupSimulation {
         RequireSurvivalOfZoneLossAfterPurge();
       }
       FinishScenario(faults);
+      if (options_.log_retention_size_bytes == kUnlimitedLogSizeBytes && HasConfiguredVoters() &&
+          !faults.HasLatentCorruption()) {
+        StartScenario();
+        AssignZones();
+        if (random.DrawPercent(50)) {
+          RequireCatchUpFromLogOnlyVoter();
+        } else if (random.DrawPercent(60)) {
+          RequireSeedAfterStalledLogReads();
+        } else {
+          RequireCommitsAfterStalledCatchUp();
+        }
+        FinishScenario(faults);
+      }
     }
     return FinishRun();
   }
@@ -198,9 +211,11 @@ class ZoneSimulation : GroupSimulation {
     primary_->GetNode()->SetZones(
         zones, kMaximumOutage, [](const Status&) {}, ToleranceCheck::kRequired);
     RequireCondition("assign the zones", kMaximumOutage, [&] {
-      return std::ranges::all_of(log_only_, [](Machine* machine) {
+      return std::ranges::all_of(log_only_, [&](Machine* machine) {
         const CommitNodeStatus status = machine->GetNode()->GetStatus();
-        return !status.membership.FindMember(status.node_id)->zone.empty();
+        return std::ranges::all_of(zones, [&](const auto& assignment) {
+          return status.membership.FindMember(assignment.first)->zone == assignment.second;
+        });
       });
     });
   }
@@ -218,15 +233,15 @@ class ZoneSimulation : GroupSimulation {
     context_.coverage.AddCount(Counter::kZoneLossesAfterPurge);
   }
 
-  // The primary has purged what the engine of zone b needs, and that of zone c is down. A commit
-  // can need the voter of zone b, if the whole zone c is down.
-  void RequireNoSeedOfLastZone() {
+  // Promotes full_[0] after it has purged what the isolated engine of zone b needs, and stops that
+  // of zone c. Returns false if the purge does not happen.
+  bool PromoteVoterWithPurgedLog() {
     Machine& lagging = *full_[1];
     Machine& purging = *full_[0];
     Isolate(lagging);
     RequireSteadyCommits("without the engine of zone b");
     SetDiskFull(purging, true);
-    if (!WaitForPurge(purging, lagging.GetNode()->GetStatus().last_log_index + 2)) return;
+    if (!WaitForPurge(purging, lagging.GetNode()->GetStatus().last_log_index + 2)) return false;
     SetDiskFull(purging, false);
     context_.scheduler.RunFor(2 * kElectionTimeout);  // Until then, it would hand over as unfit.
     full_[2]->Crash(CrashKind::kPowerLoss, 1h);
@@ -235,9 +250,60 @@ class ZoneSimulation : GroupSimulation {
     RequireCondition("promote the voter with the purged log", kMaximumOutage,
                      [&] { return FindPrimary(machines_) == &purging; });
     context_.scheduler.RunFor(2 * kElectionTimeout);
+    return true;
+  }
+
+  // A commit can need the voter of zone b, if the whole zone c is down.
+  void RequireNoSeedOfLastZone() {
+    if (!PromoteVoterWithPurgedLog()) return;
     if (context_.random.DrawPercent(50)) log_only_[1]->Crash(CrashKind::kPowerLoss, 1h);
+    RequireCatchUpWithoutSeed();
+    context_.coverage.AddCount(Counter::kAvoidedSeeds);
+  }
+
+  // The former primary is down too, so only log-only voters have the entries.
+  void RequireCatchUpFromLogOnlyVoter() {
+    if (!PromoteVoterWithPurgedLog()) return;
+    primary_->Crash(CrashKind::kPowerLoss, 1h);
+    // With this delay, the catch-up takes longer than a handover and its return.
+    if (context_.random.DrawPercent(50)) {
+      context_.network.SetConditionsOf(
+          full_[1]->GetName(),
+          {.minimum_delay = kElectionTimeout / 10, .maximum_delay = kElectionTimeout / 8});
+    }
+    RequireCatchUpWithoutSeed();
+    context_.network.SetConditionsOf("", {});
+    context_.coverage.AddCount(Counter::kLogOnlyCatchUps);
+  }
+
+  // The log-only voters cannot read their entries, and a commit needs the voter of zone b.
+  void RequireSeedAfterStalledLogReads() {
+    if (!PromoteVoterWithPurgedLog()) return;
+    primary_->Crash(CrashKind::kPowerLoss, 1h);
+    for (Machine* machine : log_only_)
+      machine->GetProcess()->StallExecutor("log-read", 4 * kMaximumOutage);
     context_.network.HealLinks();
-    const LogIndex index = GetLogStartIndex(purging);
+    RequireCommit("after the timeout of a catch-up", 2 * kMaximumOutage);
+    context_.coverage.AddCount(Counter::kStalledCatchUps);
+  }
+
+  // The voter of zone b responds, but stores no entry. The former primary cannot take over, because
+  // it is unfit. The four other voters must commit again.
+  void RequireCommitsAfterStalledCatchUp() {
+    if (!PromoteVoterWithPurgedLog()) return;
+    primary_->GetProcess()->StallExecutor("apply", 4 * kMaximumOutage);
+    context_.scheduler.RunFor(3 * kElectionTimeout);
+    full_[1]->GetProcess()->StallExecutor("log-write", 4 * kMaximumOutage);
+    context_.network.HealLinks();
+    context_.scheduler.RunFor(kMaximumOutage);
+    RequireSteadyCommits("after a stalled catch-up");
+    context_.coverage.AddCount(Counter::kStalledCatchUps);
+  }
+
+  void RequireCatchUpWithoutSeed() {
+    Machine& lagging = *full_[1];
+    context_.network.HealLinks();
+    const LogIndex index = GetLogStartIndex(*full_[0]);
     RequireCondition("continue the engine of zone b", 2 * kMaximumOutage, [&] {
       const CommitNodeStatus status = lagging.GetNode()->GetStatus();
       CHECK(!status.is_rebuilding, "{} has discarded the last engine outside zone a:{}",
@@ -245,7 +311,6 @@ class ZoneSimulation : GroupSimulation {
       return status.applied_index > index;
     });
     RequireSteadyCommits("after a handover to an earlier log");
-    context_.coverage.AddCount(Counter::kAvoidedSeeds);
   }
 
   void RequireReportOfOutdatedEngine() {

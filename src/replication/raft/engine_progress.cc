@@ -130,14 +130,24 @@ const ReplicaProgress* FindVoterThatAvoidsSeed(const RaftContext& context,
   };
   if (!has_engine_in_other_zone(lagging) || std::ranges::any_of(replicas, is_current_copy))
     return nullptr;
-  // Each handover leads to an earlier log, so they end.
-  const auto voter = std::ranges::find_if(replicas, [&](const ReplicaProgress& replica) {
-    return replica.member.IsFullVoter() && CanTakeOver(context, replica) &&
-           (replica.boot_nonce == 0 || replica.fitness >= NodeFitness::kFit) &&
-           replica.log_start_index < start_index &&
+  // Each handover to a full voter leads to an earlier log, so they end.
+  const auto continues_engine = [&](const ReplicaProgress& replica) {
+    return CanTakeOver(context, replica) && replica.log_start_index < start_index &&
            replica.log_start_index <= *lagging.engine_durable_index;
-  });
-  return voter == replicas.end() ? nullptr : &*voter;
+  };
+  const ReplicaProgress* log_only_voter = nullptr;
+  for (const ReplicaProgress& replica : replicas) {
+    if (!continues_engine(replica)) continue;
+    if (!replica.member.is_log_only) {
+      if (replica.boot_nonce == 0 || replica.fitness >= NodeFitness::kFit) return &replica;
+    } else if (log_only_voter == nullptr ||
+               replica.durable_position > log_only_voter->durable_position) {
+      log_only_voter = &replica;
+    }
+  }
+  // Release 0.4.0 ignores a CatchUpRequest, and would return the role at once.
+  if (membership.group_format < GroupFormat::kVersion5) return nullptr;
+  return context.log_only_catch_up.PermitsHandover(lagging, context.now) ? log_only_voter : nullptr;
 }
 
 void UpdateEngineActivity(const RaftContext& context, const ReplicaSet& replicas,

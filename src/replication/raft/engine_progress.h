@@ -17,8 +17,9 @@ std::optional<EngineIndexes> ComputeEngineIndexes(const RaftContext& context,
 // earlier log. A seed would discard an engine that such a voter can continue.
 bool MustDeferSeeds(const RaftContext& context, const ReplicaSet& replicas);
 
-// Returns a full voter whose earlier log continues the engine of `lagging`, if the seed that this
-// primary would order can leave all engines in its own zone. The primary hands over instead.
+// Returns a voter whose earlier log continues the engine of `lagging`, if the seed that this
+// primary would order can leave all engines in its own zone. The primary hands over instead. The
+// voter is log-only if no full one qualifies, within the limits of LogOnlyCatchUp.
 const ReplicaProgress* FindVoterThatAvoidsSeed(const RaftContext& context,
                                                const ReplicaSet& replicas,
                                                const ReplicaProgress& lagging);

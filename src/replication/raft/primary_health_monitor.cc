@@ -26,15 +26,24 @@ void PrimaryHealthMonitor::HandleHeartbeat(MonotonicTime due_time) {
   if (requests_commit_delays_) context_.ProbeIdleDisk();
   // The first commit of this epoch can need the voter whose seed is deferred.
   for (const ReplicaProgress& lagging : replicas_) {
+    if (lagging.last_response_time <= context_.now - context_.options.election_timeout)
+      context_.log_only_catch_up.ResetAttempt(lagging.member.id);
     const ReplicaProgress* successor = FindVoterThatAvoidsSeed(context_, replicas_, lagging);
-    if (successor == nullptr || !replicas_.IsActive(lagging) || !replicas_.IsActive(*successor) ||
+    if (successor == nullptr || !replicas_.IsActive(lagging)) continue;
+    std::optional<CatchUpRequest> request;
+    if (successor->member.is_log_only) {
+      request = {lagging.member.id, context_.log.GetBasePosition().index};
+      context_.log_only_catch_up.RecordDeferral(lagging, request->index, context_.now);
+    }
+    if (!replicas_.IsActive(*successor) ||
         successor->durable_position.index < previous_commit_index)
       continue;
     context_.output.handover = {
         .successor_id = successor->member.id,
         .drain_timeout = context_.options.election_timeout,
         .reason = fmt::format("its log continues the engine of node {}, which would need a seed",
-                              lagging.member.id)};
+                              lagging.member.id),
+        .catch_up_request = request};
     return;
   }
   if (!replicas_.HasCommittedOwnEntry()) return;

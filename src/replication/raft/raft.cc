@@ -252,6 +252,10 @@ Status Raft::DispatchMessage(const wire::Message& message, std::vector<LogEntry>
     context_->health.handover_epoch = epoch;
     context_->health.handover_node_id = NodeId{message.sender_id()};
     context_->health.is_first_handover = message.resignation().is_first_handover();
+    if (const NodeId lagging_id{message.resignation().lagging_node_id()}; lagging_id != NodeId{}) {
+      context_->log_only_catch_up.AcceptRequest(
+          {lagging_id, LogIndex{message.resignation().required_index()}}, context_->now);
+    }
     election_->HandleResignation(epoch, NodeId{message.resignation().successor_id()});
   } else if (message.has_append_request() && !election_->HasPrimaryResigned(epoch)) {
     election_->HandlePrimaryContact(/*grants_lease=*/!message.append_request().waives_lease());
@@ -341,10 +345,18 @@ void Raft::RequestRound(uint64_t round) {
   primary_->RequestRound(round);
 }
 
-void Raft::ResignAsPrimary(NodeId successor_id, MonotonicTime now) {
+bool Raft::IsServingCatchUpRequest() const {
+  return primary_ != nullptr &&
+         std::ranges::any_of(primary_->GetReplicas(), [this](const ReplicaProgress& replica) {
+           return context_->log_only_catch_up.IsWaitingFor(replica, context_->now);
+         });
+}
+
+void Raft::ResignAsPrimary(NodeId successor_id, MonotonicTime now,
+                           std::optional<CatchUpRequest> request) {
   AdvanceTime(now);
   if (primary_ == nullptr) return;
-  primary_->SendResignation(successor_id);
+  primary_->SendResignation(successor_id, request);
   primary_.reset();
   context_->output.membership_to_append.reset();
   election_->HandleOwnResignation();

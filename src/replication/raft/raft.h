@@ -78,7 +78,10 @@ class Raft {
   // timeout. `successor_id`, if not zero, campaigns at once. For a switchover, first stop
   // sequencing and wait until the successor's durable_index is the last index. Does nothing in
   // another role.
-  void ResignAsPrimary(NodeId successor_id, MonotonicTime now);
+  void ResignAsPrimary(NodeId successor_id, MonotonicTime now,
+                       std::optional<CatchUpRequest> request = std::nullopt);
+  // True while this primary must keep its role for the CatchUpRequest of its predecessor.
+  bool IsServingCatchUpRequest() const;
   // Each starts a change that is complete when GetCommittedMembership shows it. kObjectInUse means
   // that another change is in progress: retry. SetMember adds a member or changes its addresses or
   // role. A new voter is kJoiningVoter until it has caught up; it then replaces its predecessor, or

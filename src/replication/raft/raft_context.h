@@ -10,6 +10,7 @@
 
 #include "base/clock.h"
 #include "replication/membership/address_book.h"
+#include "replication/raft/log_only_catch_up.h"
 #include "replication/raft/node_health.h"
 #include "replication/raft/raft_log.h"
 #include "replication/raft/raft_types.h"
@@ -99,6 +100,7 @@ class RaftContext {
   RaftLog log;
   AddressBook address_book{now, options.election_timeout};
   NodeHealth health;
+  LogOnlyCatchUp log_only_catch_up{options.election_timeout};
   uint64_t last_round = options.first_round - 1;  // Started by this node as a primary.
   LogPosition last_own_position;  // This node has created no later entry in that epoch.
   ApplyProgress apply_progress;

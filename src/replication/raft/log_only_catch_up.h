@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+
+#include "base/clock.h"
+#include "replication/raft/replica_progress.h"
+
+namespace tallydb {
+
+// A log-only voter can be the primary while it sends a lagging full voter the entries that avoid a
+// seed. No client commits meanwhile, so this class limits that time. It outlives the epochs.
+// See journal/decisions/copies-in-two-zones.md.
+class LogOnlyCatchUp {
+ public:
+  explicit LogOnlyCatchUp(Duration election_timeout) : election_timeout_(election_timeout) {}
+
+  // On a primary with an engine. False once the catch-up of `lagging` has stalled or timed out.
+  bool PermitsHandover(const ReplicaProgress& lagging, MonotonicTime now) const {
+    const auto found = attempts_.find(lagging.member.id);
+    if (found == attempts_.end() || lagging.durable_position.index >= found->second.required_index)
+      return true;
+    const Attempt& attempt = found->second;
+    return now < attempt.start_time + kTotalTimeoutFactor * election_timeout_ &&
+           (lagging.durable_position.index > attempt.reached_index ||
+            now < attempt.progress_time + kProgressTimeoutFactor * election_timeout_);
+  }
+
+  // Call at each heartbeat at which the seed of `lagging` is deferred for a log-only voter.
+  void RecordDeferral(const ReplicaProgress& lagging, LogIndex required_index, MonotonicTime now) {
+    const LogIndex index = lagging.durable_position.index;
+    Attempt& attempt = attempts_[lagging.member.id];
+    if (index >= attempt.required_index) attempt = {required_index, index, now, now};
+    if (index <= attempt.reached_index) return;
+    attempt.reached_index = index;
+    attempt.progress_time = now;
+  }
+
+  // A voter that was unreachable gets new timeouts when it returns.
+  void ResetAttempt(NodeId lagging_id) { attempts_.erase(lagging_id); }
+
+  // On the recipient of a resignation. The predecessor repeats the handover while it is permitted.
+  void AcceptRequest(CatchUpRequest request, MonotonicTime now) {
+    request_ = request;
+    request_expiry_ = now + kRequestTimeoutFactor * election_timeout_;
+  }
+
+  bool IsWaitingFor(const ReplicaProgress& replica, MonotonicTime now) const {
+    return now < request_expiry_ && replica.member.id == request_.node_id && !replica.needs_seed &&
+           replica.durable_position.index < request_.index;
+  }
+
+ private:
+  // Multiples of the election timeout.
+  static constexpr int kRequestTimeoutFactor = 2;
+  static constexpr int kProgressTimeoutFactor = 6;
+  static constexpr int kTotalTimeoutFactor = 60;
+
+  struct Attempt {
+    LogIndex required_index{};
+    LogIndex reached_index{};
+    MonotonicTime start_time;
+    MonotonicTime progress_time;
+  };
+
+  Duration election_timeout_;
+  std::map<NodeId, Attempt> attempts_;  // By lagging voter.
+  CatchUpRequest request_;
+  MonotonicTime request_expiry_ = MonotonicTime::min();
+};
+
+}  // namespace tallydb
