@@ -19,7 +19,11 @@ An entry describes the source as it was then, so its file names can be outdated.
 - [What makes a second slow at 40,000 to 50,000 commits/s](decisions/slow-seconds.md)
 - [Large transactions in the commit pipeline](decisions/large-transactions.md)
 - [Logical publishing](decisions/logical-publishing.md)
+- [One barrier between publications and open writers](decisions/publication-barrier.md)
+- [Rising positions and distinct ids in a stream](decisions/stream-positions-and-ids.md)
 - [Logical subscribing](decisions/logical-subscribing.md)
+- [The applier's write path](decisions/applier-write-path.md)
+- [One stored record for `tallydb migrate`](decisions/migration-record.md)
 - [The reply barrier and the lifetimes of a transaction](decisions/reply-barrier.md)
 - [The outcome of a commit whose reply was lost](decisions/transaction-ids.md)
 
@@ -31,7 +35,9 @@ An entry describes the source as it was then, so its file names can be outdated.
 - [Membership changes and old disks](decisions/membership-changes.md)
 - [Old, empty and damaged disks](decisions/old-disks.md)
 - [Quorums with restarted voters](decisions/restarted-voters.md)
+- [A record outside the volume of an only voter](decisions/commit-record.md)
 - [Zones and log-only voters](decisions/zones.md)
+- [Keeping the tables in two zones](decisions/copies-in-two-zones.md)
 - [A primary that is alive but useless](decisions/degraded-primary.md)
 - [Replica lag](decisions/replica-lag.md)
 - [Rebuilding a large node](decisions/seeding.md)
@@ -71,6 +77,7 @@ An entry describes the source as it was then, so its file names can be outdated.
 - [The access to a dropped object on a replica](decisions/dropped-object-access.md)
 - [Query planning and execution](decisions/query-execution.md)
 - [Plans by cost, without stored statistics](decisions/cost-based-plans.md)
+- [The row order of reopened subplans](decisions/stable-row-order.md)
 - [Reports as fast as PostgreSQL's](decisions/report-execution.md)
 - [SQL values and numeric arithmetic](decisions/sql-values.md)
 - [A converted USING column is a cast of its input](decisions/converted-using-columns.md)
@@ -97,6 +104,7 @@ An entry describes the source as it was then, so its file names can be outdated.
 - [Socket I/O: epoll or io_uring](decisions/socket-io.md)
 - [Cache misses and wakeups with 3,000 connections](decisions/cache-misses.md)
 - [Bounding memory, temporary files and descriptors](decisions/resource-limits.md)
+- [Admitting statements](decisions/statement-admission.md)
 - [Ages without a wall clock](decisions/clock-steps.md)
 
 ### Operation
@@ -107,6 +115,7 @@ An entry describes the source as it was then, so its file names can be outdated.
 - [Restoring several groups together](decisions/fleet-restore.md)
 - [Sync points instead of clocks in `fleet reconcile`](decisions/fleet-sync-points.md)
 - [Archives are registered before their first use](decisions/archive-registry.md)
+- [Restores and forced groups search for later commits](decisions/later-commit-search.md)
 - [Changes without a restart](decisions/reconfiguration.md)
 - [Finalizing an upgrade](decisions/upgrade-finalization.md)
 - [One upgrade policy](decisions/upgrade-policy.md)
@@ -129,6 +138,7 @@ An entry describes the source as it was then, so its file names can be outdated.
 - [Differential testing against PostgreSQL](decisions/differential-testing.md)
 - [Testing frameworks](decisions/client-sessions.md)
 - [Running the long tests as a whole](decisions/long-tests.md)
+- [What the fixes after release 0.4.0 cost, and what they broke](measurements/fixes-after-0.4.0.md)
 - [The benchmark's client](decisions/benchmark-client.md)
 
 [Unfinished changes](decisions/unfinished-changes.md) lists reverted work that is worth finishing.
