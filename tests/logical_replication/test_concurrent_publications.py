@@ -145,7 +145,8 @@ def check_publication(group, connection, executor, generator, name):
     try:
         consumer.read_changes(generator.choice(group.nodes))
         published_tables = {first_table} | {
-            row["tablename"] for row in consumer.initial_rows["pg_publication_tables"] if row["pubname"] == name}
+            row["tablename"] for row in consumer.initial_rows["pg_publication_tables"]
+            if row["pubname"] == name}
         for table in published_tables:
             assert_stream_reaches_snapshot(consumer, later_consumer, table)
         outcome = f"{len(published_tables)} equal tables"
@@ -172,8 +173,9 @@ def test_stream_matches_tables_beside_concurrent_ddl(start_group, seed, publicat
         generator = random.Random(seed)
         tasks = [executor.submit(run_task, function) for function in [change_identities] + [run_writer] * 8]
         try:
-            outcomes = collections.Counter(check_publication(group, connection, executor, generator, f"p{index}")
-                                           for index in range(publication_count))
+            outcomes = collections.Counter(
+                check_publication(group, connection, executor, generator, f"p{index}")
+                for index in range(publication_count))
         finally:
             stop_event.set()
     for task in tasks:

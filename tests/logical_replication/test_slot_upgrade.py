@@ -41,7 +41,8 @@ def test_slots_continue_through_rolling_upgrade(start_group):
 
     load = TransferLoad(group, resolves_prepares=True)
     execute_statement("CREATE TABLE documents (body text)")
-    follower, idle_consumer, *node_consumers = [Consumer(group, f"slot{index}", table_names) for index in range(5)]
+    follower, idle_consumer, *node_consumers = [
+        Consumer(group, f"slot{index}", table_names) for index in range(5)]
     messages, node_messages = [], [[] for _ in group.nodes]
     execute_statement(f"BEGIN; {LARGE_INSERT}; PREPARE TRANSACTION 'old'")
     with load:
@@ -52,7 +53,8 @@ def test_slots_continue_through_rolling_upgrade(start_group):
         group.promote_node(first_node)
         execute_statement(f"""BEGIN; {LARGE_INSERT}; CREATE PUBLICATION other FOR TABLE documents;
                               PREPARE TRANSACTION 'new'""")
-        execute_statement("INSERT INTO documents SELECT FROM generate_series(1, 530000)")  # Adds an empty entry.
+        # Adds an empty entry.
+        execute_statement("INSERT INTO documents SELECT FROM generate_series(1, 530000)")
         check_nodes()
         restart_node(first_node, old_executable)
         execute_statement("COMMIT PREPARED 'new'")
