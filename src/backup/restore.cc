@@ -166,6 +166,13 @@ Result<LogIndex> FindNewestIndex(const ArchiveSet& archives, const BackupDescrip
   return AddIncompleteRestoreHint(std::move(status), end_index);
 }
 
+std::vector<FoundRepository> SearchFromArchives(const Repository& repository,
+                                                const ArchiveSet& archives) {
+  std::set<std::string> paths = {repository.GetPath()};
+  for (const Repository& archive : archives.GetRepositories()) paths.insert(archive.GetPath());
+  return FindGroupRepositories(paths, repository.GetGroupId(), repository.GetKey());
+}
+
 // Fails if one of `found_repositories` records a fork before the end of `plan`, or, without a
 // target, has commits that `plan` lacks.
 Status CheckFoundRepositories(std::span<const FoundRepository> found_repositories,
@@ -282,11 +289,8 @@ Result<RestorePlan> PlanRestore(const Repository& repository, const RestoreOptio
   RETURN_IF_ERROR(archives.CheckCurrentHistory(newest));
   // The search comes first, so that a running group cannot make its result look newer.
   std::vector<FoundRepository> found_repositories;
-  if (!options.accepts_missing_commits) {
-    std::set<std::string> paths = {repository.GetPath()};
-    for (const Repository& archive : archives.GetRepositories()) paths.insert(archive.GetPath());
-    found_repositories = FindGroupRepositories(paths, repository.GetGroupId(), repository.GetKey());
-  }
+  if (!options.accepts_missing_commits)
+    found_repositories = SearchFromArchives(repository, archives);
   const Result<LogIndex> end_index =
       options.target_time   ? ResolveTargetTime(repository, archives, *options.target_time)
       : options.target_name ? FindRestorePoint(archives.GetRepositories(), *options.target_name)
@@ -307,6 +311,21 @@ Result<RestorePlan> PlanRestore(const Repository& repository, const RestoreOptio
         .WithDetail(fmt::format("Without it, {}.", end_index.GetStatus().GetMessage()));
   }
   return end_index.GetStatus();
+}
+
+Status CheckNoLaterRestorePoint(const Repository& repository, const ArchiveSet& archives) {
+  RETURN_IF_ERROR(archives.CheckNotForkedBefore(LogIndex{UINT64_MAX}));
+  std::vector<FoundRepository> found_repositories = SearchFromArchives(repository, archives);
+  for (FoundRepository& found : found_repositories) {
+    const auto points = ListRestorePoints({&found.repository, 1});
+    // Listed second, so that a running group cannot make a point look missing.
+    ASSIGN_OR_RETURN(const auto known_points, ListRestorePoints(archives.GetRepositories()));
+    // Later commits without a point do not affect the choice of a point.
+    if (points.IsOk() && std::ranges::includes(known_points, *points)) found.ends.clear();
+  }
+  ASSIGN_OR_RETURN(const HistoryEnd end, FindHistoryEnd(archives.GetFiles()));
+  ASSIGN_OR_RETURN(const LogIndex end_index, archives.FindEndIndex());
+  return CheckFoundRepositories(found_repositories, {archives, end_index, end}, RestoreOptions());
 }
 
 Result<RestoreReport> RestoreEngine(const Repository& repository, const RestoreOptions& options,

@@ -49,6 +49,10 @@ struct RestorePlan {
 // that is the newest entry of the group's current history in any readable repository.
 Result<RestorePlan> PlanRestore(const Repository& repository, const RestoreOptions& options);
 
+// Fails if a readable repository of the group records a fork, or has later commits and a restore
+// point that `archives` lack. The newest point of `archives` would pass for that of the group.
+Status CheckNoLaterRestorePoint(const Repository& repository, const ArchiveSet& archives);
+
 // Creates an engine at `engine_path` from the newest backup at or before the target, and the
 // archived entries after it. Fails if the target cannot be reached exactly. Changes no file of a
 // repository. Blocks.

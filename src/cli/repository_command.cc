@@ -37,11 +37,10 @@ Status RunRepositoryCreate(const RepositoryCreationOptions& options) {
 
 Status RunRepositoryList(const RepositoryCommandOptions& options) {
   ASSIGN_OR_RETURN(const auto repositories, OpenRepositories(options.source));
-  // The newest point here would pass for the newest one of the group.
-  if (Status status = repositories.second.CheckNotForkedBefore(LogIndex{UINT64_MAX});
-      !status.IsOk() && !options.accepts_missing_commits) {
-    return std::move(status).WithHint(
-        "List the repository of the new group, or pass --accept-missing-commits.");
+  if (!options.accepts_missing_commits) {
+    if (Status status = CheckNoLaterRestorePoint(repositories.first, repositories.second);
+        !status.IsOk())
+      return std::move(status).WithHint("List that repository, or pass --accept-missing-commits.");
   }
   ASSIGN_OR_RETURN(const auto backups, repositories.first.ListBackups());
   ASSIGN_OR_RETURN(const auto points,
@@ -128,7 +127,7 @@ void RegisterRepositoryCommand(CLI::App& app) {
   CLI::App& list = *repository.add_subcommand("list", "Print the backups and the restore points");
   list.add_flag("--accept-missing-commits",
                 BindRepositoryCommand(list, RunRepositoryList).accepts_missing_commits,
-                "List a repository whose group `force-new-group` has continued elsewhere");
+                "List a repository whose group has continued in another one");
   BindRepositoryCommand(*repository.add_subcommand("verify", "Read every backup and the archive"),
                         RunRepositoryVerify);
   CLI::App& expire = *repository.add_subcommand("expire", "Delete old backups and their archive");

@@ -191,6 +191,26 @@ def test_fleet_reports_a_missing_archive_and_refuses_that_of_another_group(tmp_p
         assert "belongs to group" in fleet.run("start", "--machine", "a", check=False).stderr
 
 
+def test_list_refuses_a_repository_beside_one_with_a_later_restore_point(tmp_path):
+    with Fleet(tmp_path / "live", ["a"]) as fleet:
+        fleet.create()
+        repository, older_repository = fleet.repositories / "wallets", fleet.repositories / "older"
+        run_tallydb("backup", "--data-dir", fleet.directory / "data/wallets@a", "--repository", repository)
+        fleet.stop()
+        shutil.copytree(repository, older_repository)
+        fleet.start("a")
+        fleet.execute("wallets", "INSERT INTO accounts VALUES ('a', 1) ON CONFLICT DO NOTHING")
+        fleet.stop()
+        run_tallydb("repository", "list", "--repository", older_repository)
+        fleet.start("a")
+        fleet.run("restore-point", "--name", "later", "--hold-ms", 5000)
+
+    assert "later" in run_tallydb("repository", "list", "--repository", repository).stdout
+    result = run_tallydb("repository", "list", "--repository", older_repository, check=False)
+    assert result.returncode == 1 and f'"{repository}" has later commits' in result.stderr
+    run_tallydb("repository", "list", "--repository", older_repository, "--accept-missing-commits")
+
+
 def test_reader_cannot_abandon_a_repository_with_a_new_one_at_its_path(start_archiving_group, repository):
     group, credentials = start_archiving_group(), repository.with_name("reader.pem")
     create_backup(group.nodes[0], repository)
