@@ -11,8 +11,9 @@ namespace {
 constexpr uint32_t kProgressFormatVersion = 1;
 constexpr std::string_view kProgressSuffix = ".progress";
 constexpr std::string_view kSuccessorSuffix = ".successor";
-// The node id of the list element that holds `fork_time`.
+// The node ids of the list elements that hold `fork_time` and `interval`.
 constexpr uint64_t kForkTimeElementId = 1;
+constexpr uint64_t kIntervalElementId = 2;
 
 std::string GetProgressPath(const Repository& repository, NodeId node_id) {
   return JoinPath(repository.GetArchivePath(), fmt::format("node-{}{}", node_id, kProgressSuffix));
@@ -44,6 +45,7 @@ Result<ArchiveProgress> ReadProgressFile(FileSystem& file_system, const std::str
     const uint64_t value = reader.ReadVarint();
     if (element_id == 0) progress.own_archive = std::move(archive);
     if (element_id == kForkTimeElementId) progress.fork_time = WallTime(WallTime::duration(value));
+    if (element_id == kIntervalElementId) progress.interval = std::chrono::milliseconds(value);
   }
   return progress;
 }
@@ -63,11 +65,14 @@ Status WriteProgressFile(const Repository& repository, FileSystem& file_system,
   AppendLengthPrefixed(payload, progress.own_archive.path);
   AppendLengthPrefixed(payload, progress.own_archive.id);
   payload.push_back('\0');
-  if (progress.fork_time != WallTime{}) {
-    AppendVarint(payload, kForkTimeElementId);
+  const auto append_element = [&](uint64_t element_id, uint64_t value) {
+    if (value == 0) return;
+    AppendVarint(payload, element_id);
     payload.append(2, '\0');
-    AppendVarint(payload, progress.fork_time.time_since_epoch().count());
-  }
+    AppendVarint(payload, value);
+  };
+  append_element(kForkTimeElementId, progress.fork_time.time_since_epoch().count());
+  append_element(kIntervalElementId, progress.interval / std::chrono::milliseconds(1));
   RETURN_IF_ERROR(CreateDurableDirectory(file_system, repository.GetArchivePath()));
   return WriteStateFile(file_system, path, kProgressFormatVersion, payload);
 }

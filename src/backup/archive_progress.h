@@ -33,6 +33,7 @@ struct ArchiveProgress {
   // For kSettingChanged and kGroupForced: where the node archives after `change_index`.
   ArchiveReference successor;
   LogIndex change_index{};
+  Duration interval{};           // Between the node's rounds; zero before group format 5.
   WallTime fork_time{};          // For kGroupForced; zero up to release 0.4.0.
   NodeId node_id{};              // From the file's name; only ListArchiveProgress sets it.
   ArchiveReference own_archive;  // The node's path of this archive; empty up to release 0.2.0.

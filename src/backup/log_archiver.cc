@@ -251,6 +251,8 @@ class LogArchiver::Worker {
     progress_.diverged_index = diverged_index_;
     progress_.end_reason = is_removed ? ArchiveEndReason::kNodeRemoved : ArchiveEndReason::kNone;
     progress_.own_archive = archive_;
+    if (status.membership.group_format >= GroupFormat::kVersion5)
+      progress_.interval = options.interval;
     if (std::max(progress_.archived_index, progress_.diverged_index) != LogIndex{}) {
       RETURN_IF_ERROR(WriteArchiveProgress(repository, status.node_id, progress_));
     }

@@ -215,13 +215,18 @@ Status SurvivorRepositories::CheckNoOtherGroupRuns() const {
   RETURN_IF_ERROR(CheckNoNodeWasForced());
   // The writer can have this node's id, because this node can be a copy.
   std::vector<const backup::FoundRepository*> archives;
+  Duration interval = archive_interval_;
   for (const backup::FoundRepository& found : repositories_) {
     const Result<bool> is_archive = backup::TimedTaskRunner().RunTask<bool>(
         kOldArchiveTimeout,
         [path = found.repository.GetArchivePath()] { return GetPosixFileSystem().HasPath(path); });
     if (is_archive.IsOk() && *is_archive) archives.push_back(&found);
+    for (const backup::ArchiveProgress& record : found.records) {
+      if (record.end_reason == backup::ArchiveEndReason::kNone)
+        interval = std::max(interval, record.interval);
+    }
   }
-  const Duration duration = kMinimumProgressTimeout + archive_interval_;
+  const Duration duration = kMinimumProgressTimeout + interval;
   if (!archives.empty() && duration > kOldArchiveTimeout) {
     fmt::print(stderr, "Observing the archive for {} s, because of log_archive_interval_ms.\n",
                duration / std::chrono::seconds(1));

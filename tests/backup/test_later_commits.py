@@ -155,6 +155,23 @@ def test_isolated_node_sees_the_primary_in_the_archive(start_archiving_group, re
     assert result.returncode == 1 and "its primary archives to" in result.stderr
 
 
+@pytest.mark.long
+@pytest.mark.skipif(os.geteuid() != 0, reason="a network namespace needs root")
+def test_isolated_node_waits_for_the_longer_interval_of_the_primary(start_group, repository):
+    group = start_group(1, log_archive_directory=repository, log_archive_interval_ms=6000)
+    [node] = group.nodes
+    commit_events(group, [0])
+    group.stop()
+    copy_directory = copy_stopped_node(node, "copy")
+    config_path = copy_directory / "tallydb.toml"
+    config_path.write_text(config_path.read_text().replace("interval_ms = 6000", "interval_ms = 10"))
+    group.start()
+    commit_events(group, [1], repository)
+
+    assert "interval_ms = 10" in config_path.read_text()
+    assert "its primary archives to" in force_copy(copy_directory).stderr
+
+
 @pytest.mark.parametrize("is_hung", [False, True])
 def test_status_reports_a_stopped_archiver(start_archiving_group, repository, is_hung):
     group = start_archiving_group()
