@@ -6,6 +6,7 @@
 #include "transaction/engine_reads.h"
 #include "transaction/locks/row_shard.h"
 #include "transaction/two_phase/version1_locks.h"
+#include "transaction/writes/change_list.h"
 
 namespace tallydb {
 

@@ -1,5 +1,7 @@
 #include "transaction/escrow/row_reservations.h"
 
+#include "base/ids.h"
+
 namespace tallydb {
 namespace {
 
