@@ -288,9 +288,8 @@ std::vector<const Routine*> ListIndexRoutines(const Catalog& catalog, const Inde
 
 Result<IndexExpressions> AnalyzeIndexExpressions(StatementBuilder& builder, const Table& table,
                                                  const Index& index, SlotRange row_slots) {
-  IndexExpressions expressions{
-      .calls_routine = !ListIndexRoutines(builder.GetCatalog(), index).empty(),
-      .owner_id = table.access.owner_id};
+  IndexExpressions expressions{.calls_routine =
+                                   !ListIndexRoutines(builder.GetCatalog(), index).empty()};
   if (!index.predicate.empty()) {
     const auto& nodes = builder.GetStatement().expressions;
     const auto earlier_node_count = std::ssize(nodes);

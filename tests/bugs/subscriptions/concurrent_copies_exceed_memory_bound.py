@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """A subscriber with a budget of 256 MB enables 40 subscriptions with default options. Each copies one table of 100,000 rows of 200 bytes.
 Its private memory exceeds the bound, and no subscription is delayed or refused.
 

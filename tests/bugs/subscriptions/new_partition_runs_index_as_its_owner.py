@@ -1,4 +1,3 @@
-# flags: open
 """An ordinary role owns a partitioned table with an index that calls its own function. An administrator then creates a partition.
 The function runs as the superuser for each row of that partition, and copies a table that the role cannot read.
 
@@ -22,5 +21,12 @@ with open_group() as group:
     if IS_CONTROL:
         execute_sql(group, "ALTER TABLE events_1 OWNER TO application")
     print(try_sql(group, "INSERT INTO events VALUES (1)", **login))
+    execute_sql(group, "CREATE TABLE events_2 (id int); INSERT INTO events_2 VALUES (5)")
+    if not IS_CONTROL:
+        print(try_sql(group, "ALTER TABLE events ATTACH PARTITION events_2 FOR VALUES FROM (5) TO (6)"))
+    # A new body rebuilds the index of each partition that has rows.
+    execute_sql(group, "CREATE OR REPLACE FUNCTION get_key(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1'", **login)
+    execute_sql(group, "INSERT INTO events VALUES (2)", **login)
+    print(try_sql(group, "CREATE OR REPLACE FUNCTION get_key(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT public.copy_cards()'", **login))
     check_equal("rows that the role has copied from cards", execute_sql(group, "TABLE copied_cards", **login), [])
 exit_with_result()

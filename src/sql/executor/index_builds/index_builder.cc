@@ -22,14 +22,17 @@ Status MakeDuplicatedKeyError(const Table& table, const Index& index, const Tabl
 }  // namespace
 
 Table CopyWithOnlyIndex(const Table& table, const Index& index) {
-  return {.name = table.name,
-          .keyspace = table.keyspace,
-          .columns = table.columns,
-          .indexes = {index},
-          .access = table.access,
-          .schema_name = table.schema_name,
-          .has_widened_columns = table.has_widened_columns,
-          .row_layout = table.row_layout};
+  Table copy{.name = table.name,
+             .keyspace = table.keyspace,
+             .columns = table.columns,
+             .indexes = {index},
+             .access = table.access,
+             .schema_name = table.schema_name,
+             .has_widened_columns = table.has_widened_columns,
+             .row_layout = table.row_layout};
+  // It selects the role of the index's functions.
+  copy.partition_bound.parent_id = table.partition_bound.parent_id;
+  return copy;
 }
 
 IndexBuilder::IndexBuilder(const Catalog& catalog, const Table& table, const Index& index)

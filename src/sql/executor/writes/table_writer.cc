@@ -32,6 +32,17 @@ bool ReadsAssignedColumn(const WriteRules& rules, const ExpressionList& values,
   });
 }
 
+// The owner of a partitioned table chooses the indexes of its future partitions, so their functions
+// must not get the privileges of an administrator who creates one.
+ObjectId SelectIndexRoleId(const Catalog& catalog, const Table& table) {
+  const Table* parent =
+      table.IsPartition() ? catalog.FindTable(table.partition_bound.parent_id) : nullptr;
+  if (parent == nullptr || parent->access.owner_id == table.access.owner_id ||
+      !catalog.HasPrivilegesOfRole(table.access.owner_id, parent->access.owner_id))
+    return table.access.owner_id;
+  return parent->access.owner_id;
+}
+
 }  // namespace
 
 TableWriter::TableWriter(Execution& execution, const WriteRules& rules,
@@ -228,21 +239,21 @@ Result<bool> TableWriter::EvaluateIndex(const Index& index, RowView row, bool is
     if (is_indexed) RETURN_IF_ERROR(TryAppendRow(keys, key_values_));
     return keys;
   };
+  const ObjectId role_id = SelectIndexRoleId(*execution_.GetEnvironment().catalog->Get(), table_);
   std::string session_keys;
   if (!index.binding || index.binding->is_provisional) {
-    RETURN_IF_ERROR(caller.RunAsRole(expressions.owner_id, evaluate));
+    RETURN_IF_ERROR(caller.RunAsRole(role_id, evaluate));
     if (!index.binding) return is_indexed;
     ASSIGN_OR_RETURN(session_keys, encode_keys());
   }
-  RETURN_IF_ERROR(
-      caller.RunWithIndexBinding(table_.access.owner_id, *index.binding, [&]() -> Status {
-        if (std::ranges::count(checked_indexes_, &index) == 0) {
-          RETURN_IF_ERROR(
-              CheckBindingAllowsWrite(*execution_.GetEnvironment().catalog->Get(), table_, index));
-          checked_indexes_.push_back(&index);
-        }
-        return evaluate();
-      }));
+  RETURN_IF_ERROR(caller.RunWithIndexBinding(role_id, *index.binding, [&]() -> Status {
+    if (std::ranges::count(checked_indexes_, &index) == 0) {
+      RETURN_IF_ERROR(
+          CheckBindingAllowsWrite(*execution_.GetEnvironment().catalog->Get(), table_, index));
+      checked_indexes_.push_back(&index);
+    }
+    return evaluate();
+  }));
   if (index.binding->is_provisional) {
     ASSIGN_OR_RETURN(const std::string bound_keys, encode_keys());
     if (bound_keys != session_keys) return MakeProvisionalBindingError(index);

@@ -23,6 +23,9 @@ constexpr Duration kRoundDuration = std::chrono::seconds(5);
 constexpr Duration kSnapshotPollInterval = std::chrono::seconds(1);
 constexpr size_t kCopyBatchSizeBytes = 512 << 10;
 constexpr uint64_t kCopyBatchWriteCount = 8'000;
+// The workers of all subscriptions get as much memory as the large values.
+constexpr size_t kWorkerMemoryBytes = 4 << 20;
+constexpr size_t kMinimumAdditionalWorkerLimit = 7;
 // A round ends if the stream has failed, and no worker has received a row for this duration.
 constexpr Duration kStalledCopyTimeout = std::chrono::seconds(5);
 // The worker that has the admitted row can wait for a row lock of the worker that waits for it.
@@ -114,7 +117,23 @@ class LargeRowGate {
   size_t size_bytes_ = 0;
 };
 
-// Has one thread for each connection of the snapshot, whose position must be the stored one.
+// The workers of all rounds of the process, except for the first one of each round.
+std::atomic<size_t> additional_copy_worker_count = 0;
+
+// Returns how many of `requested_count` additional workers the memory of the node admits. The
+// caller subtracts them from additional_copy_worker_count when they have ended.
+size_t ReserveAdditionalWorkers(size_t requested_count) {
+  const size_t limit =
+      std::max(kMinimumAdditionalWorkerLimit, GetLargeValueMemoryLimit() / kWorkerMemoryBytes);
+  for (size_t used_count = additional_copy_worker_count;;) {
+    const size_t count = std::min(requested_count, limit - std::min(limit, used_count));
+    if (additional_copy_worker_count.compare_exchange_weak(used_count, used_count + count))
+      return count;
+  }
+}
+
+// Has at most one thread for each connection of the snapshot, whose position must be the stored
+// one.
 class CopyRound {
  public:
   CopyRound(ApplySession& session, const SourceServer& source, StreamApplier& applier,
@@ -209,9 +228,13 @@ class CopyRound {
     std::stop_source stop_source;
     const std::stop_callback forward_stop(session_.GetStopToken(),
                                           [&] { stop_source.request_stop(); });
+    const size_t additional_count =
+        ReserveAdditionalWorkers(copies_single_values ? 0 : snapshot_.connections.size() - 1);
+    const absl::Cleanup release_workers = [&] { additional_copy_worker_count -= additional_count; };
     std::vector<std::jthread> threads;
     std::unique_lock lock(mutex_);
-    for (const SourceConnection& connection : snapshot_.connections) {
+    for (const SourceConnection& connection :
+         std::span(snapshot_.connections).first(1 + additional_count)) {
       auto thread = StartThread("apply-copy", [&](const std::stop_token&) {
         Status status = RunWorker(*connection, stop_source.get_token());
         const std::lock_guard worker_lock(mutex_);
@@ -223,7 +246,6 @@ class CopyRound {
       if (!thread.IsOk()) break;  // Fewer workers suffice.
       threads.push_back(*std::move(thread));
       ++running_worker_count_;
-      if (copies_single_values) break;
     }
     WaitForWorkers(lock);
     Status status = error_;
