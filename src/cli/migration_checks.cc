@@ -2,6 +2,8 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_join.h>
+#include <fmt/ranges.h>
 
 #include "cli/migration_fence.h"
 
@@ -59,6 +61,80 @@ Status CheckColumns(const CheckedSide& origin, const SideTable& origin_table,
                    describe(right, destination_table));
 }
 
+// Returns a query for the functions that order text or classify characters in a linguistic
+// collation, in the check of table `filter_probe`. Only the node tree shows their collations.
+constexpr std::string_view kLinguisticFunctionQuery = R"sql(
+SELECT coalesce(proname, 'a comparison') FROM pg_constraint,
+  regexp_matches(conbin::text, '\{([^{}]*):inputcollids? \(?o?([ 0-9]+)', 'g') node
+  JOIN pg_collation c ON c.oid::text = ANY (string_to_array(node[2], ' '))
+  LEFT JOIN pg_proc p ON p.oid::text = substring(node[1] FROM 'funcid (\d+)')
+WHERE conrelid = 'pg_temp.filter_probe'::regclass AND contype = 'c'
+  AND collname NOT IN ('C', 'POSIX', 'ucs_basic') AND (collname <> 'default' OR 'a' < 'B')
+  AND (NOT collisdeterministic OR proname IS NULL OR proname ~
+       '(lt|le|gt|ge|cmp|larger|smaller)$|^(lower|upper|initcap|casefold)$|icn?like|regex'))sql";
+
+// Fails unless the server can evaluate the row filter, and does so in byte order.
+Status CheckRowFilter(const CheckedSide& side, const MigratedTable& migrated) {
+  const bool has_table = &side.server == &side.schema.GetSide();
+  if (has_table && side.server.IsTallyDb()) return {};
+  std::vector<std::string> columns;
+  if (has_table) columns.push_back("LIKE " + migrated.table->FormatName());
+  for (const SideColumn& column : migrated.table->columns) {
+    if (has_table || !absl::StrContains(migrated.row_filter, column.name)) continue;
+    // The server gets an enum or a composite type only with the schema, and is checked again then.
+    if (absl::StrContains(column.type, '.')) return {};
+    columns.push_back(sql::QuoteRemoteName(column.name) + ' ' + column.type);
+  }
+  columns.push_back(fmt::format("CHECK ({})", migrated.row_filter));
+  RETURN_IF_ERROR(side.server.RunQuery(fmt::format(
+      "BEGIN; CREATE TEMPORARY TABLE filter_probe ({})", absl::StrJoin(columns, ", "))));
+  std::string function_names;
+  if (!side.server.IsTallyDb()) {
+    ASSIGN_OR_RETURN(function_names, side.server.QueryList(kLinguisticFunctionQuery));
+  }
+  RETURN_IF_ERROR(side.server.RunQuery("ROLLBACK"));
+  if (function_names.empty()) return {};
+  return side.server.AnnotateError(
+      MakeError(StatusCode::kFeatureNotSupported,
+                "the row filter of table {} depends on the collation in {}, so the sides would "
+                "select different rows; add COLLATE \"C\" to its text columns",
+                migrated.table->FormatName(), function_names));
+}
+
+// PostgreSQL applies changes with an empty search_path, as this session has. Evaluates the
+// expressions of the tables that call a user's function, for one row.
+Status CheckApplierExpressions(const SideSchema& schema) {
+  MigrationSide& side = schema.GetSide();
+  ASSIGN_OR_RETURN(
+      const auto rows,
+      side.QueryRows(
+          fmt::format(
+              "SELECT table_oid::regclass, expression FROM (SELECT conrelid, pg_get_expr(conbin, "
+              "conrelid) FROM pg_constraint WHERE contype = 'c' AND conrelid IN ({0}) UNION ALL "
+              "SELECT indrelid, concat_ws(', ', pg_get_expr(indexprs, indrelid), "
+              "pg_get_expr(indpred, indrelid)) FROM pg_index WHERE indrelid IN ({0}) UNION ALL "
+              "SELECT adrelid, pg_get_expr(adbin, adrelid) FROM pg_attrdef JOIN pg_attribute ON "
+              "attrelid = adrelid AND attnum = adnum WHERE attgenerated <> '' AND adrelid IN "
+              "({0})) "
+              "expressions (table_oid, expression) WHERE expression LIKE '%.%(%'",
+              FormatOidList(schema.ListMigratedOids(/*includes_ancestors=*/false))),
+          2));
+  for (const std::vector<std::string>& row : rows) {
+    const Status status = side.RunQuery(fmt::format("SELECT {} FROM {} LIMIT 1", row[1], row[0]));
+    if (!side.IsConnected()) return status;
+    // The row can be outside the predicate of an index, so only an unresolved name counts.
+    if (status.GetCode() != StatusCode::kUndefinedFunction &&
+        status.GetCode() != StatusCode::kUndefinedTable &&
+        status.GetCode() != StatusCode::kUndefinedObject)
+      continue;
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "{}; PostgreSQL applies changes with an empty search_path, so use ALTER "
+                     "FUNCTION ... SET search_path for {} of table {}",
+                     status.GetMessage(), row[1], row[0]);
+  }
+  return {};
+}
+
 Status CheckPublishedTable(const CheckedSide& side, const MigratedTable& migrated) {
   const SideTable& table = *migrated.table;
   if (side.server.IsTallyDb() && table.is_partition && !side.schema.AreAllTables())
@@ -92,6 +168,7 @@ Status CheckPublishedTable(const CheckedSide& side, const MigratedTable& migrate
       fmt::format("SELECT FROM (SELECT {} FROM {}) AS identities WHERE {} LIMIT 0",
                   FormatColumnList({identity.begin(), identity.end()}), table.FormatName(),
                   migrated.row_filter));
+  if (status.IsOk()) return CheckRowFilter(side, migrated);
   if (status.GetCode() != StatusCode::kUndefinedColumn) return status;
   return RefuseTable(side, table,
                      "has a row filter on columns outside its key; set REPLICA IDENTITY FULL, also "
@@ -148,6 +225,17 @@ Status CheckSideTables(const CheckedSide& side, const CheckedSide& other) {
                                         *other.schema.GetMigratedTables()[index].table,
                                         unrestricted_roles));
   RETURN_IF_ERROR(CheckTriggerNames(side.schema));
+  // On PostgreSQL, the command's session has session_replication_role = replica.
+  RETURN_IF_ERROR(side.schema.GetSide().RefuseListedObjects(
+      fmt::format(
+          "SELECT DISTINCT evtname FROM pg_event_trigger JOIN pg_proc p ON p.oid = evtfoid JOIN "
+          "pg_class c ON c.oid IN ({}) AND strpos(lower(prosrc), lower(relname)) > 0 WHERE "
+          "evtenabled IN ('A', '{}')",
+          FormatOidList(side.schema.ListMigratedOids(/*includes_ancestors=*/true)),
+          side.server.IsTallyDb() ? 'O' : 'R'),
+      "event triggers that name a migrated table, which the fence would make fail (disable them "
+      "until the migration is finished)"));
+  if (!side.server.IsTallyDb()) RETURN_IF_ERROR(CheckApplierExpressions(side.schema));
   return side.schema.GetSide().RefuseListedObjects(
       fmt::format(
           "SELECT tgname || ' on ' || tgrelid::regclass::text FROM pg_trigger JOIN pg_proc p "
@@ -162,6 +250,15 @@ Status CheckSideTables(const CheckedSide& side, const CheckedSide& other) {
 using SettingMap = std::map<std::pair<std::string, std::string>, std::string>;
 
 Result<SettingMap> FetchDefaultSettings(MigrationSide& side) {
+  RETURN_IF_ERROR(side.RefuseListedObjects(
+      fmt::format(
+          "WITH names AS (SELECT setrole, lower(split_part(setting, '=', 1)) AS name FROM "
+          "pg_db_role_setting, unnest(setconfig) setting WHERE setdatabase IN (0, {})) "
+          "SELECT name FROM names JOIN pg_roles r ON r.oid = setrole WHERE rolname = session_user "
+          "AND name IN ('{}') EXCEPT SELECT name FROM names WHERE setrole = 0",
+          side.GetDatabaseOid(), fmt::join(kCheckedSettingNames, "', '")),
+      "settings of the connected role that hide the server's defaults (connect as another "
+      "superuser, or state the defaults with ALTER DATABASE ... SET)"));
   std::string script = "BEGIN;";
   for (const std::string_view name : kCheckedSettingNames)
     script += fmt::format(
@@ -229,6 +326,38 @@ Status CheckTables(const CheckedSide& origin, const CheckedSide& destination) {
   }
   RETURN_IF_ERROR(CheckSideTables(origin, destination));
   return CheckSideTables(destination, origin);
+}
+
+Status CheckOtherMigrations(MigrationSide& server, const SideSchema& schema,
+                            const std::function<bool(const MigrationRecord&)>& is_conflicting) {
+  ASSIGN_OR_RETURN(const auto records, server.ListMigrations());
+  std::map<std::string, const SideTable*> tables_by_name;
+  for (const auto& [oid, table] : schema.GetTables()) tables_by_name[table.FormatName()] = &table;
+  std::map<const SideTable*, std::string> row_filters;  // Also of partitions.
+  for (const auto& [table, row_filter] : schema.GetMigratedTables()) {
+    for (const SideTable* member : schema.ListTree(*table)) row_filters[member] = row_filter;
+  }
+  for (const auto& [name, record] : records) {
+    if (name == server.GetName() || !is_conflicting(record)) continue;
+    for (const RecordedTable& other : record.tables) {
+      if (!tables_by_name.contains(other.FormatName())) continue;
+      for (const SideTable* member : schema.ListTree(*tables_by_name[other.FormatName()])) {
+        if (member->is_partitioned || !row_filters.contains(member)) continue;
+        if (!other.row_filter.empty() && !row_filters[member].empty()) {
+          ASSIGN_OR_RETURN(const bool has_common_row,
+                           schema.GetSide().HasRow(fmt::format(
+                               "SELECT FROM {} WHERE ({}) AND ({}) LIMIT 1", member->FormatScan(),
+                               other.row_filter, row_filters[member])));
+          if (!has_common_row) continue;
+        }
+        return MakeError(StatusCode::kObjectInUse,
+                         "migration \"{}\" of the {} selects the same rows of table {}; first "
+                         "finish it, and run the script that `finish` prints",
+                         name, server.GetLabel(), member->FormatName());
+      }
+    }
+  }
+  return {};
 }
 
 Status CheckSettings(MigrationSide& source, MigrationSide& target) {

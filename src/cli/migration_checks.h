@@ -3,6 +3,8 @@
 // The conditions under which the rows can move in both directions. `start` checks them before it
 // changes a side, and `cutover` before and behind the fence.
 
+#include <functional>
+
 #include "cli/migration_schema.h"
 
 namespace tallydb::cli {
@@ -19,6 +21,10 @@ Status CheckTableSets(const CheckedSide& origin, const CheckedSide& destination)
 // Fails unless each side can publish the migrated tables, and apply the changes of the other.
 // `origin` is the source of `start`.
 Status CheckTables(const CheckedSide& origin, const CheckedSide& destination);
+// Fails if another migration of `server`, whose record satisfies `is_conflicting`, selects a
+// migrated row of `schema`. That can be the schema of the other side.
+Status CheckOtherMigrations(MigrationSide& server, const SideSchema& schema,
+                            const std::function<bool(const MigrationRecord&)>& is_conflicting);
 // Fails if the sides differ in a default setting on which results depend.
 Status CheckSettings(MigrationSide& source, MigrationSide& target);
 // Returns whether `follower` can apply a change to the table at `index` without an error, and yet

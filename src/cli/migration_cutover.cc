@@ -30,6 +30,8 @@ Result<CutoverPlan> PlanCutover(MigrationSide& source, MigrationSide& target) {
   const CheckedSide checked_target{target, plan.target};
   RETURN_IF_ERROR(source.GetRecord().is_origin ? CheckTables(checked_source, checked_target)
                                                : CheckTables(checked_target, checked_source));
+  for (const SideSchema* schema : {&plan.source, &plan.target})
+    RETURN_IF_ERROR(CheckOtherMigrations(schema->GetSide(), *schema, &MigrationRecord::IsFenced));
   RETURN_IF_ERROR(PreparePublication(plan.source));
   RETURN_IF_ERROR(PreparePublication(plan.target));
   ASSIGN_OR_RETURN(plan.sequences, MatchSequences(plan.source, plan.target));
@@ -90,7 +92,9 @@ Result<SideSchema> PrepareCutover(MigrationSide& source, MigrationSide& target, 
 }
 
 // Has every step behind the fence that can fail while both servers run, and then the commit point.
-Status SynchronizeTarget(const SideSchema& fenced_schema, MigrationSide& target) {
+// `activator`, a second session of the target, keeps the locks that the activation needs.
+Status SynchronizeTarget(const SideSchema& fenced_schema, MigrationSide& target,
+                         MigrationSide& activator) {
   MigrationSide& source = fenced_schema.GetSide();
   RETURN_IF_ERROR(StopWrites(fenced_schema));
   ASSIGN_OR_RETURN(const CutoverPlan plan, PlanCutover(source, target));
@@ -108,11 +112,15 @@ Status SynchronizeTarget(const SideSchema& fenced_schema, MigrationSide& target)
   ASSIGN_OR_RETURN(MigrationRecord record, TransferSequences(source, target, plan.sequences));
   record.state = MigrationState::kSynchronized;
   RETURN_IF_ERROR(target.StoreRecord(std::move(record)));
+  RETURN_IF_ERROR(activator.LoadRecord());
+  RETURN_IF_ERROR(BeginSequenceRestoration(activator));
   return source.StoreState(MigrationState::kPassive);
 }
 
 // Follows the commit point. Needs no lock on a table, and no connection between the servers.
-Status ActivateTarget(MigrationSide& source, MigrationSide& target) {
+// `activator` is that of SynchronizeTarget, or null after an interruption.
+Status ActivateTarget(MigrationSide& source, MigrationSide& target,
+                      MigrationSide* activator = nullptr) {
   RETURN_IF_ERROR(DropSubscription(target));
   ASSIGN_OR_RETURN(const bool has_subscription, HasSubscription(source));
   if (!has_subscription) {  // Release 0.4.0 has begun the cutover.
@@ -121,7 +129,9 @@ Status ActivateTarget(MigrationSide& source, MigrationSide& target) {
     RETURN_IF_ERROR(CreateSubscription(source, schema, /*copy_worker_count=*/{}));
   }
   RETURN_IF_ERROR(EnableSubscription(source, target));
-  return RestoreSequences(target, MigrationState::kActive);
+  if (activator == nullptr) return RestoreSequences(target, MigrationState::kActive);
+  RETURN_IF_ERROR(CommitSequenceRestoration(*activator, MigrationState::kActive));
+  return target.LoadRecord();
 }
 
 // Removes what remains of the other direction. The outcome of the cutover does not depend on it.
@@ -149,17 +159,23 @@ Status RunCutoverSteps(MigrationSide& source, MigrationSide& target, Duration ti
     return {};
   }
   MonotonicTime stop_time = GetSystemMonotonicTime();
-  if (!IsCutoverCommitted(source, target)) {
+  if (IsCutoverCommitted(source, target)) {
+    RETURN_IF_ERROR(ActivateTarget(source, target));
+  } else {
     if (!target.GetRecord().IsFollower() || (source.GetState() != MigrationState::kActive &&
                                              source.GetState() != MigrationState::kStopped))
       return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                        "the target does not follow the source in migration \"{}\"",
                        target.GetName());
+    ASSIGN_OR_RETURN(
+        MigrationSide activator,
+        MigrationSide::Connect(target.GetLabel(), target.GetConnectionString(), target.GetName()));
+    RETURN_IF_ERROR(activator.SetStatementTimeout(std::max(timeout, kFencedApplyTimeout)));
     ASSIGN_OR_RETURN(const SideSchema schema, PrepareCutover(source, target, timeout));
     stop_time = GetSystemMonotonicTime() - kQuietDuration;
-    RETURN_IF_ERROR(SynchronizeTarget(schema, target));
+    RETURN_IF_ERROR(SynchronizeTarget(schema, target, activator));
+    RETURN_IF_ERROR(ActivateTarget(source, target, &activator));
   }
-  RETURN_IF_ERROR(ActivateTarget(source, target));
   fmt::print("The target accepts writes after {} ms, and the source follows it.\n",
              (GetSystemMonotonicTime() - stop_time) / std::chrono::milliseconds(1));
   std::fflush(stdout);

@@ -79,9 +79,10 @@ std::vector<std::string> FormatFenceScripts(const SideSchema& schema) {
   return scripts;
 }
 
-// Runs `statement`, with a table and a trigger as arguments, for the triggers with `condition`.
-Status ChangeMigrationTriggers(MigrationSide& side, std::string_view condition,
-                               std::string_view statement) {
+// Formats `statement`, with a table and a trigger as arguments, for the triggers with `condition`.
+Result<std::vector<std::string>> FormatTriggerChanges(MigrationSide& side,
+                                                      std::string_view condition,
+                                                      std::string_view statement) {
   ASSIGN_OR_RETURN(
       const auto rows,
       side.QueryRows(fmt::format("SELECT format('{};', tgrelid::regclass, tgname) FROM {} WHERE "
@@ -91,7 +92,7 @@ Status ChangeMigrationTriggers(MigrationSide& side, std::string_view condition,
   std::vector<std::string> scripts;
   scripts.reserve(rows.size());
   for (const std::vector<std::string>& row : rows) scripts.push_back(row[0]);
-  return side.RunTableScripts(scripts);
+  return scripts;
 }
 
 }  // namespace
@@ -133,19 +134,19 @@ Status CreateTruncationGuards(const SideSchema& schema) {
 }
 
 Status DisableFence(MigrationSide& side) {
-  return ChangeMigrationTriggers(side, "proname <> 'refuse_truncation' AND tgenabled <> 'D'",
-                                 "ALTER TABLE %s DISABLE TRIGGER %I");
+  ASSIGN_OR_RETURN(const auto scripts,
+                   FormatTriggerChanges(side, "proname <> 'refuse_truncation' AND tgenabled <> 'D'",
+                                        "ALTER TABLE %s DISABLE TRIGGER %I"));
+  return side.RunTableScripts(scripts);
+}
+
+Result<std::vector<std::string>> FormatTriggerRemovals(MigrationSide& side) {
+  return FormatTriggerChanges(side, "true", "DROP TRIGGER IF EXISTS %2$I ON %1$s");
 }
 
 Status DropMigrationTriggers(MigrationSide& side) {
-  return ChangeMigrationTriggers(side, "true", "DROP TRIGGER %2$I ON %1$s");
-}
-
-std::string FormatFenceOpening(const MigrationSide& side) {
-  return fmt::format(
-      R"(CREATE OR REPLACE FUNCTION "{}".is_refused(operation text) RETURNS boolean )"
-      "LANGUAGE plpgsql AS 'BEGIN RETURN false; END';",
-      side.GetName());
+  ASSIGN_OR_RETURN(const auto scripts, FormatTriggerRemovals(side));
+  return side.RunTableScripts(scripts);
 }
 
 }  // namespace tallydb::cli

@@ -19,7 +19,7 @@ Status CreateTruncationGuards(const SideSchema& schema);
 // Saves the cost of the triggers on the side that accepts writes.
 Status DisableFence(MigrationSide& side);
 Status DropMigrationTriggers(MigrationSide& side);
-// Returns a statement after which the fence refuses nothing, whatever the state.
-std::string FormatFenceOpening(const MigrationSide& side);
+// Returns one statement for each trigger that DropMigrationTriggers would drop.
+Result<std::vector<std::string>> FormatTriggerRemovals(MigrationSide& side);
 
 }  // namespace tallydb::cli

@@ -1,9 +1,11 @@
+#include "cli/migration_checks.h"
 #include "cli/migration_fence.h"
 #include "cli/migration_foreign_keys.h"
 #include "cli/migration_pairing.h"
 #include "cli/migration_replication.h"
 #include "cli/migration_sequences.h"
 #include "cli/migration_steps.h"
+#include "sql/types/text_format.h"
 
 namespace tallydb::cli {
 namespace {
@@ -27,24 +29,58 @@ Status RemoveMigration(MigrationSide& publisher) {
       {fmt::format(R"(DROP SCHEMA "{}" CASCADE;)", publisher.GetName())});
 }
 
-Status PrintCleanupScript(MigrationSide& follower) {
-  const MigrationRecord& record = follower.GetRecord();
-  ASSIGN_OR_RETURN(SideSchema schema, SideSchema::Fetch(follower));
-  schema.SelectTables(record.are_all_tables, record.tables);
+// Returns a block that runs `statements` only on the old side. The other side has the same tables.
+std::string FormatGuardedBlock(const MigrationSide& follower, bool are_rows_deleted,
+                               std::string_view statements) {
+  return fmt::format(
+      "DO {};\n",
+      sql::QuoteLiteral(fmt::format(
+          "BEGIN PERFORM FROM pg_namespace WHERE nspname = $${0}$$ AND obj_description(oid, "
+          "$$pg_namespace$$)::jsonb @> $${{\"id\": \"{1}\", \"state\": \"finished\", "
+          "\"are_rows_deleted\": {2}}}$$;\nIF NOT FOUND THEN RAISE $$this database is not the old "
+          "side of migration \"{0}\", or has {3} deleted its rows; repeat finish$$; END IF;\n{4} "
+          "END",
+          follower.GetName(), follower.GetRecord().id, are_rows_deleted,
+          are_rows_deleted ? "not" : "already", statements)));
+}
+
+Result<std::string> FormatDeletionTransaction(const SideSchema& schema) {
+  MigrationSide& follower = schema.GetSide();
+  MigrationRecord record = follower.GetRecord();
   ASSIGN_OR_RETURN(const std::string removal, FormatRowRemoval(schema));
-  ASSIGN_OR_RETURN(const std::string restoration, FormatSequenceRestoration(follower));
-  // The other side has the same tables, so the script first checks where it runs.
+  ASSIGN_OR_RETURN(const std::string release, FormatSequenceRelease(follower));
+  // The record also opens the fence, so a second run could delete new rows.
+  record.are_rows_deleted = true;
+  record.tables.clear();
+  record.fenced_sequences.clear();
+  return fmt::format(
+      "BEGIN ISOLATION LEVEL READ COMMITTED;\nSET LOCAL row_security = off;\n{}{}\n{}{}COMMIT;\n",
+      FormatGuardedBlock(follower, /*are_rows_deleted=*/false, ""), follower.FormatRecord(record),
+      removal, release);
+}
+
+Status PrintCleanupScript(MigrationSide& follower) {
+  std::string script;
+  if (!follower.GetRecord().are_rows_deleted) {
+    ASSIGN_OR_RETURN(SideSchema schema, SideSchema::Fetch(follower));
+    schema.SelectTables(follower.GetRecord().are_all_tables, follower.GetRecord().tables);
+    RETURN_IF_ERROR(CheckOtherMigrations(follower, schema, [](const MigrationRecord& record) {
+      return record.state != MigrationState::kFinished;
+    }));
+    ASSIGN_OR_RETURN(script, FormatDeletionTransaction(schema));
+  }
+  // A transaction that locked two tables would deadlock with the writers of the rows that stay.
+  std::vector<std::string> statements;
+  if (!follower.GetRecord().are_all_tables) {
+    ASSIGN_OR_RETURN(statements, FormatTriggerRemovals(follower));
+  }
+  statements.push_back(fmt::format(R"(DROP SCHEMA "{}" CASCADE;)", follower.GetName()));
+  for (const std::string& statement : statements)
+    script += FormatGuardedBlock(follower, /*are_rows_deleted=*/true, statement);
   fmt::print(
-      "-- These statements remove the outdated ones from the {0}:\n"
-      "BEGIN ISOLATION LEVEL READ COMMITTED;\n"
-      "SET LOCAL client_encoding = 'UTF8'; SET LOCAL row_security = off;\n"
-      "SET LOCAL client_min_messages = warning;\n"
-      "DO $$BEGIN PERFORM FROM pg_namespace WHERE nspname = '{1}' AND obj_description(oid, "
-      "'pg_namespace')::jsonb @> '{{\"id\": \"{2}\", \"state\": \"finished\"}}';\n"
-      "IF NOT FOUND THEN RAISE 'this database is not the old side of migration \"{1}\"'; END IF; "
-      "END$$;\n{3}\n{4}{5}DROP SCHEMA \"{1}\" CASCADE;\nCOMMIT;\n",
-      follower.GetLabel(), follower.GetName(), record.id, FormatFenceOpening(follower), removal,
-      restoration);
+      "-- These statements remove the outdated ones from the {}:\n"
+      "SET client_encoding = 'UTF8'; SET client_min_messages = warning;\n{}",
+      follower.GetLabel(), script);
   return {};
 }
 
@@ -81,6 +117,13 @@ Status FinishMigration(MigrationSide& source, MigrationSide& target) {
     if (are_paired ? is_publisher && is_follower : is_publisher || is_follower)
       return FinishDirection(*publisher, *follower);
   }
+  if (are_paired && std::ranges::any_of(std::array{&source, &target}, [](const auto* side) {
+        return side->GetRecord().database_id != side->GetDatabaseId();
+      }))
+    return {
+        StatusCode::kObjectNotInPrerequisiteState,
+        "one side is a copy from before a cutover, so neither is known to have the last writes; "
+        "remove the migration as docs/migration.md describes for a lost side"};
   RETURN_IF_ERROR(CheckSidesArePaired(source, target));
   return {StatusCode::kObjectNotInPrerequisiteState, "a cutover is incomplete; repeat it"};
 }

@@ -49,12 +49,11 @@ struct SplitForeignKey {
   std::string FormatStayingChildQuery() const {
     return FormatJoin(child.FormatStayingCondition(), parent.moving_condition);
   }
-  std::string FormatOrphanQuery() const {
-    return fmt::format("SELECT FROM {} WHERE {} AND NOT EXISTS (SELECT FROM {} WHERE {}) LIMIT 1",
-                       child.FormatKeys(child.moving_condition, "child"),
-                       FormatForColumns("child.key_{0} IS NOT NULL"),
-                       parent.FormatKeys("true", "parent"),
-                       FormatForColumns("child.key_{0} = parent.key_{0}"));
+  std::string FormatOrphanQuery(std::string_view child_condition) const {
+    return fmt::format(
+        "SELECT FROM {} WHERE {} AND NOT EXISTS (SELECT FROM {} WHERE {}) LIMIT 1",
+        child.FormatKeys(child_condition, "child"), FormatForColumns("child.key_{0} IS NOT NULL"),
+        parent.FormatKeys("true", "parent"), FormatForColumns("child.key_{0} = parent.key_{0}"));
   }
   std::string FormatName() const {
     return fmt::format("foreign key {} of table {}", sql::QuoteRemoteName(name),
@@ -175,10 +174,15 @@ Status CheckForeignKeys(const SideSchema& source, const SideSchema& target, bool
                                          "a row that stays references a row that moves"));
   }
   for (const SplitForeignKey& key : target_keys) {
+    // A subscription deletes a parent without checking the references to it.
+    if (has_rows && key.is_validated && key.CanChildStay())
+      RETURN_IF_ERROR(RefuseCrossingRows(
+          target.GetSide(), key, key.FormatOrphanQuery(key.child.FormatStayingCondition()),
+          "a row that stays references a row that the other side has deleted"));
     if (!key.CanParentStay() || !key.is_validated) continue;
     if (has_rows) {
-      RETURN_IF_ERROR(
-          RefuseCrossingRows(target.GetSide(), key, key.FormatOrphanQuery(), kOrphanCause));
+      RETURN_IF_ERROR(RefuseCrossingRows(
+          target.GetSide(), key, key.FormatOrphanQuery(key.child.moving_condition), kOrphanCause));
       continue;
     }
     // The target can have its own copy of a parent table, such as one of currencies.

@@ -45,9 +45,11 @@ struct SavedSequence {
   int64_t last_value = 0;
   bool is_called = false;
   bool is_cyclic = false;
+  int64_t start_value = 0;
 };
 
 struct MigrationRecord {
+  bool IsFenced() const { return state != MigrationState::kActive; }
   bool IsFollower() const {
     return state == MigrationState::kPassive || state == MigrationState::kSynchronized;
   }
@@ -59,6 +61,8 @@ struct MigrationRecord {
   std::string peer_database_id;
   bool is_origin = false;  // Whether this side was the source of `start`.
   bool are_all_tables = false;
+  // Whether the cleanup script has deleted the rows. The fence then refuses nothing.
+  bool are_rows_deleted = false;
   std::vector<RecordedTable> tables;  // In the same order on both sides.
   // What this side's publication selects, as its server prints it. Empty until its creation.
   std::string publication;

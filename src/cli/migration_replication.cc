@@ -129,11 +129,13 @@ std::string FormatSubscriptionCreation(const MigrationSide& subscriber,
   // PostgreSQL's disable_on_error would also apply to a lost connection.
   return fmt::format(
       R"(CREATE SUBSCRIPTION "{0}" CONNECTION {1} PUBLICATION "{0}" WITH )"
-      "(enabled = false, create_slot = false, slot_name = NONE, copy_data = {2}{3});",
+      "(enabled = false, create_slot = false, slot_name = NONE, copy_data = {2}{3}{4});",
       subscriber.GetName(), sql::QuoteLiteral(connection_string), copy_worker_count.has_value(),
       copy_worker_count && subscriber.IsTallyDb()
           ? fmt::format(", copy_workers = {}", *copy_worker_count)
-          : "");
+          : "",
+      // By default, PostgreSQL confirms changes that its synchronous standby lacks.
+      subscriber.HasSynchronousStandby() ? ", synchronous_commit = on" : "");
 }
 
 // Runs `script`, in which the server of `subscriber` logs in with the new role of `publisher`.

@@ -256,7 +256,7 @@ std::set<sql::Oid> SideSchema::ListMigratedOids(bool includes_ancestors) const {
 }
 
 std::string SideSchema::FormatVersion(const SideTable& table) const {
-  std::string version;
+  std::string version = side_->GetServerStartTime() + ' ';
   for (const SideColumn& column : table.columns)
     version += fmt::format("{} {}, ", column.name, column.type);
   for (const SideTable* member : ListTree(table))

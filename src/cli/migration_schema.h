@@ -84,7 +84,8 @@ class SideSchema {
   std::vector<const SideTable*> ListAncestors(const SideTable& table) const;
   // Returns the OIDs of the trees of the migrated tables, and optionally of their ancestors.
   std::set<sql::Oid> ListMigratedOids(bool includes_ancestors) const;
-  // Returns a text that changes with all DDL that can change the rows of `table` without a stream.
+  // Returns a text that changes with all DDL, and each restart of PostgreSQL, that can change the
+  // rows of `table` without a stream.
   std::string FormatVersion(const SideTable& table) const;
   // Returns the migrated tables with their current versions.
   std::vector<RecordedTable> RecordTables() const;

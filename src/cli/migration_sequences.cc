@@ -2,20 +2,73 @@
 
 #include <absl/numeric/int128.h>
 
+#include <numeric>
+
 #include "sql/types/text_format.h"
 
 namespace tallydb::cli {
 namespace {
 
-Result<std::vector<SideSequence>> FetchSideSequences(const SideSchema& schema) {
-  MigrationSide& side = schema.GetSide();
+Result<std::map<sql::Oid, SideSequence>> FetchAllSequences(MigrationSide& side) {
   ASSIGN_OR_RETURN(
       const auto rows,
       side.QueryRows(
-          "SELECT c.oid, nspname, relname, seqincrement, seqmin, seqmax, seqcycle FROM "
+          "SELECT c.oid, nspname, relname, seqincrement, seqmin, seqmax, seqcycle, seqstart FROM "
           "pg_sequence JOIN pg_class c ON c.oid = seqrelid JOIN pg_namespace n ON n.oid = "
           "relnamespace WHERE relpersistence <> 't'",
-          7));
+          8));
+  std::map<sql::Oid, SideSequence> sequences;
+  for (const std::vector<std::string>& row : rows) {
+    const sql::Oid oid = std::stoul(row[0]);
+    sequences[oid] = {oid,
+                      RecordedTable{row[1], row[2]}.FormatName(),
+                      std::stoll(row[3]),
+                      std::stoll(row[4]),
+                      std::stoll(row[5]),
+                      row[6] == "t",
+                      std::stoll(row[7])};
+  }
+  return sequences;
+}
+
+Result<std::vector<std::pair<SideSequence, SavedSequence>>> FetchFencedSequences(
+    MigrationSide& side, const MigrationRecord& record) {
+  ASSIGN_OR_RETURN(const auto sequences, FetchAllSequences(side));
+  std::vector<std::pair<SideSequence, SavedSequence>> result;
+  for (const auto& [oid, state] : record.fenced_sequences) {
+    if (sequences.contains(oid)) result.emplace_back(sequences.at(oid), state);
+  }
+  return result;
+}
+
+std::string FormatSavedDefinition(const SideSequence& sequence, const SavedSequence& state) {
+  return fmt::format("ALTER SEQUENCE {} START {} {}CYCLE;", sequence.name, state.start_value,
+                     state.is_cyclic ? "" : "NO ");
+}
+
+// Returns the sequences that a user's function names. The catalogs do not show who calls that.
+Result<std::set<sql::Oid>> FetchFunctionSequenceOids(MigrationSide& side) {
+  ASSIGN_OR_RETURN(
+      const auto rows,
+      side.QueryRows(
+          "SELECT c.oid FROM pg_class c, (SELECT lower(string_agg(prosrc, ' ')) FROM pg_proc JOIN "
+          "pg_namespace n ON n.oid = pronamespace WHERE nspname NOT IN ('pg_catalog', "
+          "'information_schema')) functions (source) WHERE relkind = 'S' AND strpos(source, "
+          "lower(relname)) > 0 UNION ALL SELECT refobjid FROM pg_depend WHERE classid = "
+          "'pg_proc'::regclass AND refclassid = 'pg_class'::regclass",
+          1));
+  std::set<sql::Oid> oids;
+  for (const std::vector<std::string>& row : rows) oids.insert(std::stoul(row[0]));
+  return oids;
+}
+
+Result<std::vector<SideSequence>> FetchSideSequences(const SideSchema& schema) {
+  MigrationSide& side = schema.GetSide();
+  ASSIGN_OR_RETURN(auto sequences, FetchAllSequences(side));
+  std::set<sql::Oid> function_sequence_oids;
+  if (!schema.AreAllTables()) {
+    ASSIGN_OR_RETURN(function_sequence_oids, FetchFunctionSequenceOids(side));
+  }
   ASSIGN_OR_RETURN(
       const auto uses,
       side.QueryRows(
@@ -27,23 +80,13 @@ Result<std::vector<SideSequence>> FetchSideSequences(const SideSchema& schema) {
           "is_owner) JOIN pg_sequence ON seqrelid = sequence_oid JOIN pg_attribute ON attrelid = "
           "table_oid AND attnum = column_number",
           4));
-  std::map<sql::Oid, SideSequence> sequences;
-  for (const std::vector<std::string>& row : rows) {
-    const sql::Oid oid = std::stoul(row[0]);
-    sequences[oid] = {oid,
-                      RecordedTable{row[1], row[2]}.FormatName(),
-                      std::stoll(row[3]),
-                      std::stoll(row[4]),
-                      std::stoll(row[5]),
-                      row[6] == "t"};
-  }
   const std::set<sql::Oid> migrated_oids = schema.ListMigratedOids(/*includes_ancestors=*/true);
   std::set<sql::Oid> whole_table_oids;
   for (const auto& [table, row_filter] : schema.GetMigratedTables()) {
     if (!row_filter.empty()) continue;
     for (const SideTable* member : schema.ListTree(*table)) whole_table_oids.insert(member->oid);
   }
-  std::set<sql::Oid> shared_oids;
+  std::set<sql::Oid> shared_oids = function_sequence_oids;
   for (const std::vector<std::string>& row : uses) {
     const auto sequence = sequences.find(std::stoul(row[0]));
     const auto table = schema.GetTables().find(std::stoul(row[1]));
@@ -56,9 +99,10 @@ Result<std::vector<SideSequence>> FetchSideSequences(const SideSchema& schema) {
   std::vector<SideSequence> result;
   for (auto& [oid, sequence] : sequences) {
     sequence.is_migrated |= schema.AreAllTables();
+    const bool has_owner = sequence.can_move;
     sequence.can_move = schema.AreAllTables() || (sequence.can_move && !shared_oids.contains(oid));
-    // A function or a client can take the ids of migrated rows from a sequence without a column.
-    if (sequence.is_migrated || sequence.column_names.empty())
+    // A function or a client can take the ids of migrated rows from a sequence without an owner.
+    if (sequence.is_migrated || !has_owner || function_sequence_oids.contains(oid))
       result.push_back(std::move(sequence));
   }
   return result;
@@ -67,7 +111,8 @@ Result<std::vector<SideSequence>> FetchSideSequences(const SideSchema& schema) {
 Result<SavedSequence> ReadSequence(MigrationSide& side, const SideSequence& sequence) {
   ASSIGN_OR_RETURN(const auto rows,
                    side.QueryRows("SELECT last_value, is_called FROM " + sequence.name, 2));
-  return SavedSequence{std::stoll(rows.at(0)[0]), rows[0][1] == "t", sequence.is_cyclic};
+  return SavedSequence{std::stoll(rows.at(0)[0]), rows[0][1] == "t", sequence.is_cyclic,
+                       sequence.start_value};
 }
 
 std::string FormatSetval(std::string_view name, int64_t value, bool is_called) {
@@ -99,9 +144,18 @@ Result<int64_t> AdvanceSequence(MigrationSide& side, const SideSequence& sequenc
   absl::int128 value = series_value.value_or(state.last_value);
   value += (limit - value) / increment * increment;
   if (increment > 0 ? value < limit : value > limit) value += increment;
+  // A wraparound must stay in the series.
+  const absl::int128 first_value =
+      value - (value - sequence.GetFirstValue()) / increment * increment;
+  if (sequence.is_cyclic && (value < sequence.minimum || value > sequence.maximum))
+    value = first_value;
   RETURN_IF_ERROR(CheckSequenceValue(side, sequence, value));
   if (value != state.last_value || value == bound)
     RETURN_IF_ERROR(side.RunQuery(FormatSetval(sequence.name, static_cast<int64_t>(value), true)));
+  if (sequence.is_cyclic && first_value != sequence.GetFirstValue())
+    RETURN_IF_ERROR(side.RunQuery(fmt::format("ALTER SEQUENCE {0} {1} {2} START {2}", sequence.name,
+                                              increment > 0 ? "MINVALUE" : "MAXVALUE",
+                                              static_cast<int64_t>(first_value))));
   MigrationRecord record = side.GetRecord();
   record.divided_sequences[sequence.oid] = undivided_increment;
   RETURN_IF_ERROR(side.CommitRecord(std::move(record)));
@@ -110,6 +164,17 @@ Result<int64_t> AdvanceSequence(MigrationSide& side, const SideSequence& sequenc
 
 bool HaveDisjointRanges(const SequencePair& pair) {
   return pair.source.maximum < pair.target.minimum || pair.target.maximum < pair.source.minimum;
+}
+
+// Whether the target already issues a series that has no value of the source's. An uncalled
+// sequence owns no series: its definition can be a copy of that of a third side.
+Result<bool> HaveDisjointSeries(MigrationSide& source, MigrationSide& target,
+                                const SequencePair& pair) {
+  ASSIGN_OR_RETURN(const SavedSequence source_state, ReadSequence(source, pair.source));
+  ASSIGN_OR_RETURN(const SavedSequence target_state, ReadSequence(target, pair.target));
+  const int64_t modulus = std::gcd(pair.source.increment, pair.target.increment);
+  return target_state.is_called &&
+         (absl::int128(source_state.last_value) - target_state.last_value) % modulus != 0;
 }
 
 // The target gets half of the source's series, so it also avoids the values of earlier splits.
@@ -122,12 +187,16 @@ Status DivideSequence(MigrationSide& source, MigrationSide& target, const Sequen
   if (__builtin_mul_overflow(step, 2, &doubled_step))
     return MakeError(StatusCode::kNumericValueOutOfRange,
                      "cannot double the increment of sequence {}", pair.source.name);
-  const int64_t source_increment = is_source_divided ? pair.source.increment : doubled_step;
+  ASSIGN_OR_RETURN(bool are_disjoint, HaveDisjointSeries(source, target, pair));
+  are_disjoint |=
+      is_source_divided && target.GetRecord().divided_sequences.contains(pair.target.oid);
+  const int64_t source_increment =
+      is_source_divided || are_disjoint ? pair.source.increment : doubled_step;
   ASSIGN_OR_RETURN(const int64_t source_value,
                    AdvanceSequence(source, pair.source, source_increment, {}, {}, step));
   ASSIGN_OR_RETURN(
       const int64_t target_value,
-      is_source_divided&& target.GetRecord().divided_sequences.contains(pair.target.oid)
+      are_disjoint
           ? AdvanceSequence(target, pair.target, pair.target.increment, {}, source_value, step)
           : AdvanceSequence(target, pair.target, doubled_step, absl::int128(source_value) + step,
                             source_value, step));
@@ -180,7 +249,22 @@ Result<std::vector<SequencePair>> MatchSequences(const SideSchema& source,
       return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                        "sequence {} ascends on only one side; give both the same increment",
                        pair.source.name);
-    if ((pair.source.minimum >= pair.target.minimum &&
+    const bool is_cyclic = pair.source.is_cyclic || pair.target.is_cyclic;
+    // The source can have its series from an earlier split.
+    if (pair.CanMove() &&
+        (pair.source.increment != pair.target.increment ||
+         (is_cyclic && pair.source.GetFirstValue() != pair.target.GetFirstValue())))
+      return target.GetSide().AnnotateError(
+          MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                    "sequence {0} would issue another series than that of the other side; run "
+                    "ALTER SEQUENCE {0} INCREMENT {1}{2}",
+                    pair.target.name, pair.source.increment,
+                    is_cyclic ? fmt::format(" {0} {1} START {1} RESTART",
+                                            pair.source.increment > 0 ? "MINVALUE" : "MAXVALUE",
+                                            pair.source.GetFirstValue())
+                              : ""));
+    if ((!pair.CanMove() && pair.target.is_cyclic) ||
+        (pair.source.minimum >= pair.target.minimum &&
          pair.source.maximum <= pair.target.maximum) ||
         source.GetSide().GetRecord().fenced_sequences.contains(pair.source.oid))
       continue;
@@ -200,8 +284,10 @@ Status FenceSequences(MigrationSide& side, const std::vector<SequencePair>& pair
     if (!pair.CanMove() || record.fenced_sequences.contains(sequence.oid)) continue;
     sequences.push_back(&sequence);
     // After ALTER SEQUENCE, no other session can call `nextval`, and `setval` is transactional.
-    script += fmt::format("ALTER SEQUENCE {0} NO CYCLE; SELECT last_value, is_called FROM {0};",
-                          sequence.name);
+    // A subscription applies TRUNCATE ... RESTART IDENTITY, which must not return to used values.
+    script +=
+        fmt::format("ALTER SEQUENCE {0} START {1} NO CYCLE; SELECT last_value, is_called FROM {0};",
+                    sequence.name, sequence.GetLastValue());
   }
   if (sequences.empty()) return {};
   RETURN_IF_ERROR(side.BeginTransaction());
@@ -210,9 +296,8 @@ Status FenceSequences(MigrationSide& side, const std::vector<SequencePair>& pair
   for (size_t index = 0; index < sequences.size(); ++index) {
     const SideSequence& sequence = *sequences[index];
     record.fenced_sequences[sequence.oid] = {std::stoll(rows.at(index)[0]), rows[index][1] == "t",
-                                             sequence.is_cyclic};
-    script += FormatSetval(sequence.name,
-                           sequence.increment > 0 ? sequence.maximum : sequence.minimum, true);
+                                             sequence.is_cyclic, sequence.start_value};
+    script += FormatSetval(sequence.name, sequence.GetLastValue(), true);
   }
   RETURN_IF_ERROR(side.RunQuery(script));
   return side.CommitRecord(std::move(record));
@@ -230,7 +315,8 @@ Result<MigrationRecord> TransferSequences(MigrationSide& source, MigrationSide& 
     RETURN_IF_ERROR(CheckSequenceValue(target, pair.target, state.last_value));
     SavedSequence& saved =
         record.fenced_sequences
-            .try_emplace(pair.target.oid, SavedSequence{.is_cyclic = pair.target.is_cyclic})
+            .try_emplace(pair.target.oid, SavedSequence{.is_cyclic = pair.target.is_cyclic,
+                                                        .start_value = pair.target.start_value})
             .first->second;
     saved.last_value = state.last_value;
     saved.is_called = state.is_called;
@@ -238,27 +324,51 @@ Result<MigrationRecord> TransferSequences(MigrationSide& source, MigrationSide& 
   return record;
 }
 
-Result<std::string> FormatSequenceRestoration(MigrationSide& side) {
-  ASSIGN_OR_RETURN(const auto rows,
-                   side.QueryRows("SELECT seqrelid, seqrelid::regclass FROM pg_sequence", 2));
-  const std::map<sql::Oid, SavedSequence>& states = side.GetRecord().fenced_sequences;
+Result<std::string> FormatSequenceDefinitions(MigrationSide& side, const MigrationRecord& record) {
+  ASSIGN_OR_RETURN(const auto sequences, FetchFencedSequences(side, record));
   std::string script;
-  for (const std::vector<std::string>& row : rows) {
-    const auto state = states.find(std::stoul(row[0]));
-    if (state == states.end()) continue;
-    script +=
-        fmt::format("ALTER SEQUENCE {} {}CYCLE; {}\n", row[1], state->second.is_cyclic ? "" : "NO ",
-                    FormatSetval(row[1], state->second.last_value, state->second.is_called));
+  for (const auto& [sequence, state] : sequences) script += FormatSavedDefinition(sequence, state);
+  return script;
+}
+
+Result<std::string> FormatSequenceRelease(MigrationSide& side) {
+  ASSIGN_OR_RETURN(const auto sequences, FetchFencedSequences(side, side.GetRecord()));
+  std::string script;
+  for (const auto& [sequence, state] : sequences) {
+    const absl::int128 next_value =
+        absl::int128(state.last_value) + (state.is_called ? sequence.increment : 0);
+    const bool is_exhausted = next_value < sequence.minimum || next_value > sequence.maximum;
+    script += FormatSavedDefinition(sequence, state) +
+              FormatSetval(sequence.name,
+                           is_exhausted ? state.last_value : static_cast<int64_t>(next_value),
+                           is_exhausted) +
+              '\n';
   }
   return script;
 }
 
-Status RestoreSequences(MigrationSide& side, MigrationState state) {
-  ASSIGN_OR_RETURN(const std::string script, FormatSequenceRestoration(side));
+Status BeginSequenceRestoration(MigrationSide& side) {
+  ASSIGN_OR_RETURN(const auto sequences, FetchFencedSequences(side, side.GetRecord()));
+  std::string script;
+  for (const auto& [sequence, state] : sequences)
+    script += FormatSavedDefinition(sequence, state) +
+              FormatSetval(sequence.name, state.last_value, state.is_called);
+  RETURN_IF_ERROR(side.BeginTransaction());
+  if (script.empty()) return {};
+  return side.AnnotateLockHolders(side.RunQuery(script),
+                                  "relation IN (SELECT seqrelid FROM pg_sequence)");
+}
+
+Status CommitSequenceRestoration(MigrationSide& side, MigrationState state) {
   MigrationRecord record = side.GetRecord();
   record.state = state;
   record.fenced_sequences.clear();
-  return side.StoreRecord(std::move(record), script);
+  return side.CommitRecord(std::move(record));
+}
+
+Status RestoreSequences(MigrationSide& side, MigrationState state) {
+  RETURN_IF_ERROR(BeginSequenceRestoration(side));
+  return CommitSequenceRestoration(side, state);
 }
 
 }  // namespace tallydb::cli

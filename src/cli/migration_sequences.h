@@ -9,12 +9,17 @@
 namespace tallydb::cli {
 
 struct SideSequence {
+  // Returns the value that follows a wraparound.
+  int64_t GetFirstValue() const { return increment > 0 ? minimum : maximum; }
+  int64_t GetLastValue() const { return increment > 0 ? maximum : minimum; }
+
   sql::Oid oid = 0;
   std::string name;  // Quoted and qualified.
   int64_t increment = 1;
   int64_t minimum = 0;
   int64_t maximum = 0;
   bool is_cyclic = false;
+  int64_t start_value = 0;
   std::set<std::string> column_names;  // Of its owner and its defaults, with their tables.
   bool is_migrated = false;            // Whether a migrated table uses it.
   bool can_move = false;
@@ -38,9 +43,15 @@ Status FenceSequences(MigrationSide& side, const std::vector<SequencePair>& pair
 // Requires FenceSequences of `source`.
 Result<MigrationRecord> TransferSequences(MigrationSide& source, MigrationSide& target,
                                           const std::vector<SequencePair>& pairs);
-// Returns the statements that give the fenced sequences of `side` their saved states.
-Result<std::string> FormatSequenceRestoration(MigrationSide& side);
+// Returns the statements that undo the fence of `record` in a copy of the schema of `side`.
+Result<std::string> FormatSequenceDefinitions(MigrationSide& side, const MigrationRecord& record);
+// Returns the statements that give the fenced sequences of an old side their next values. They
+// leave each uncalled, because its series now belongs to the other side.
+Result<std::string> FormatSequenceRelease(MigrationSide& side);
 // Restores the fenced sequences, in one transaction with a change of the state.
 Status RestoreSequences(MigrationSide& side, MigrationState state);
+// The two parts of RestoreSequences. Only the first waits for locks.
+Status BeginSequenceRestoration(MigrationSide& side);
+Status CommitSequenceRestoration(MigrationSide& side, MigrationState state);
 
 }  // namespace tallydb::cli

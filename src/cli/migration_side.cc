@@ -38,13 +38,29 @@ Result<MigrationSide> MigrationSide::Connect(std::string label, std::string conn
   if (is_replica)
     return MakeError(StatusCode::kReadOnlySqlTransaction,
                      "the {} is a replica; add target_session_attrs=primary", side.label_);
-  if (!side.IsTallyDb())
-    RETURN_IF_ERROR(
-        side.RunQuery("SET synchronous_commit = on; SET password_encryption = 'scram-sha-256'; "
-                      "SET client_connection_check_interval = '1s'; SET jit = off"));
+  RETURN_IF_ERROR(side.RunQuery("SET default_transaction_read_only = off"));
+  if (!side.IsTallyDb()) RETURN_IF_ERROR(side.ConfigurePostgresqlSession());
   RETURN_IF_ERROR(side.FetchDatabaseId());
   RETURN_IF_ERROR(side.LoadRecord());
   return side;
+}
+
+Status MigrationSide::ConfigurePostgresqlSession() {
+  // The TCP timeouts release the session's locks if the host of the command fails. The replica
+  // role disables event triggers, which could write to a fenced table.
+  ASSIGN_OR_RETURN(
+      const auto rows,
+      QueryRows("SET synchronous_commit = on; SET password_encryption = 'scram-sha-256'; "
+                "SET client_connection_check_interval = '1s'; SET jit = off; "
+                "SET session_replication_role = replica; "
+                "SET tcp_keepalives_idle = 5; SET tcp_keepalives_interval = 5; "
+                "SET tcp_keepalives_count = 3; SET tcp_user_timeout = '20s'; "
+                "SELECT extract(epoch FROM pg_postmaster_start_time()), "
+                "current_setting('synchronous_standby_names') <> ''",
+                2));
+  server_start_time_ = rows.at(0)[0];
+  has_synchronous_standby_ = rows[0][1] == "t";
+  return {};
 }
 
 Status MigrationSide::FetchDatabaseId() {
@@ -71,8 +87,22 @@ Status MigrationSide::LockMigration() {
                            name_));
   if (status.IsOk()) return LoadRecord();
   if (status.GetCode() != StatusCode::kLockNotAvailable) return status;
-  return MakeError(StatusCode::kObjectInUse,
-                   "another command is changing migration \"{}\" on the {}", name_, label_);
+  status = AnnotateLockHolders(
+      MakeError(status.GetCode(), "another command is changing migration \"{}\" on the {}", name_,
+                label_),
+      "locktype = 'advisory' AND classid = hashtext('tallydb migrate')::oid");
+  return {StatusCode::kObjectInUse, std::string(status.GetMessage())};
+}
+
+Status MigrationSide::AnnotateLockHolders(Status status, std::string_view condition) {
+  if (!IsLockConflict(status)) return status;
+  const Result<std::string> process_ids = QueryList(
+      fmt::format("SELECT DISTINCT pid FROM pg_locks WHERE granted AND pid <> pg_backend_pid() AND "
+                  "database = {} AND {} ORDER BY 1",
+                  database_oid_, condition));
+  if (!process_ids.IsOk() || process_ids->empty()) return status;
+  return MakeError(status.GetCode(), "{} (the lock is held by process id {})", status.GetMessage(),
+                   *process_ids);
 }
 
 Status MigrationSide::AnnotateError(Status status) {
@@ -154,17 +184,17 @@ Status MigrationSide::LoadRecord() {
   return {};
 }
 
-Result<std::vector<std::string>> MigrationSide::ListMigrations() {
+Result<std::map<std::string, MigrationRecord>> MigrationSide::ListMigrations() {
   ASSIGN_OR_RETURN(const auto rows,
                    QueryRows(fmt::format("{} WHERE n.oid IN (SELECT pronamespace FROM pg_proc "
                                          "WHERE proname IN ('fence', 'is_refused'))",
                                          kSchemaCommentQuery),
                              2));
-  std::vector<std::string> names;
+  std::map<std::string, MigrationRecord> records;
   for (const std::vector<std::string>& row : rows) {
-    if (DecodeMigrationRecord(row[1])) names.push_back(row[0]);
+    if (auto record = DecodeMigrationRecord(row[1])) records[row[0]] = *std::move(record);
   }
-  return names;
+  return records;
 }
 
 std::string_view MigrationSide::FormatApplierCondition() const {
@@ -174,10 +204,10 @@ std::string_view MigrationSide::FormatApplierCondition() const {
 }
 
 std::string MigrationSide::FormatRecord(const MigrationRecord& record) const {
-  const std::string_view condition = record.state == MigrationState::kActive ? "false"
-                                     : record.state == MigrationState::kFinished
-                                         ? "operation <> 'DELETE'"
-                                         : "true";
+  const std::string_view condition =
+      record.state == MigrationState::kActive || record.are_rows_deleted ? "false"
+      : record.state == MigrationState::kFinished                        ? "operation <> 'DELETE'"
+                                                                         : "true";
   return fmt::format(
       R"(CREATE SCHEMA IF NOT EXISTS "{0}"; COMMENT ON SCHEMA "{0}" IS {1}; )"
       R"(CREATE OR REPLACE FUNCTION "{0}".is_refused(operation text) RETURNS boolean )"

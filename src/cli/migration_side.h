@@ -23,6 +23,10 @@ class MigrationSide {
   // The system identifier and the OID of the database. A restored group has a new one.
   const std::string& GetDatabaseId() const { return database_id_; }
   sql::Oid GetDatabaseOid() const { return database_oid_; }
+  // Empty for a group. Changes with each restart, and so with a failover or a restore, after which
+  // PostgreSQL can lack changes that it has confirmed.
+  const std::string& GetServerStartTime() const { return server_start_time_; }
+  bool HasSynchronousStandby() const { return has_synchronous_standby_; }
   bool IsConnected() const { return connection_->IsOpen(); }
   bool IsTallyDb() const { return server_.IsTallyDb(); }
   sql::SourceServer& GetServer() { return server_; }
@@ -57,13 +61,16 @@ class MigrationSide {
   // Stores `record` in one transaction with `script`.
   Status StoreRecord(MigrationRecord record, std::string_view script = "");
   Status StoreState(MigrationState state);
-  // Returns the names of the schemas of all migrations of the database.
-  Result<std::vector<std::string>> ListMigrations();
+  // Returns the records of all migrations of the database, by name.
+  Result<std::map<std::string, MigrationRecord>> ListMigrations();
+  // Adds to a lock timeout the process ids of the other holders of the locks with `condition`.
+  Status AnnotateLockHolders(Status status, std::string_view condition);
 
   // Returns a condition that holds in the sessions of subscriptions. It needs a superuser.
   std::string_view FormatApplierCondition() const;
 
  private:
+  Status ConfigurePostgresqlSession();
   Status FetchDatabaseId();
 
   std::string label_;
@@ -71,6 +78,8 @@ class MigrationSide {
   std::string name_;
   std::string database_id_;
   sql::Oid database_oid_ = 0;
+  std::string server_start_time_;
+  bool has_synchronous_standby_ = false;
   sql::SourceServer server_;
   sql::SourceConnection connection_;
   MigrationRecord record_;

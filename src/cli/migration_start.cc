@@ -54,10 +54,13 @@ Status RunClientProgram(const MigrationSide& side, std::vector<std::string> argu
 // Also stores `record` on the target, in the same transaction.
 Status CopySchema(MigrationSide& source, MigrationSide& target, const MigrationRecord& record) {
   // The dump has the records and the fences of the source's migrations.
-  ASSIGN_OR_RETURN(const auto migration_names, source.ListMigrations());
+  ASSIGN_OR_RETURN(const auto records, source.ListMigrations());
   std::string script = "SET client_min_messages = warning;";
-  for (const std::string& name : migration_names)
-    script += fmt::format("DROP SCHEMA {} CASCADE;", sql::QuoteRemoteName(name));
+  for (const auto& [name, other_record] : records) {
+    ASSIGN_OR_RETURN(const std::string definitions,
+                     FormatSequenceDefinitions(source, other_record));
+    script += fmt::format("DROP SCHEMA {} CASCADE; {}", sql::QuoteRemoteName(name), definitions);
+  }
   const int descriptor = memfd_create("schema", 0);
   if (descriptor < 0)
     return MakeError(StatusCode::kIoError, "cannot create a file for the schema: {}",
@@ -117,6 +120,11 @@ std::string FormatInvalidCheckQuery(const SideSchema& schema, std::string_view c
 // `target.schema` is that of the source if the schema will be copied.
 Status CheckStart(const SideSchema& source, const CheckedSide& target) {
   RETURN_IF_ERROR(CheckTables({source.GetSide(), source}, target));
+  // The source can still follow another side, as the middle of a chain does.
+  RETURN_IF_ERROR(CheckOtherMigrations(source.GetSide(), source, [](const MigrationRecord& record) {
+    return record.state == MigrationState::kFinished;
+  }));
+  RETURN_IF_ERROR(CheckOtherMigrations(target.server, source, &MigrationRecord::IsFenced));
   MigrationSide& definer = target.schema.GetSide();
   RETURN_IF_ERROR(definer.RefuseListedObjects(
       "SELECT conname FROM pg_constraint WHERE contypid <> 0 AND NOT convalidated",
@@ -343,7 +351,8 @@ Status StartMigration(MigrationSide& source, MigrationSide& target,
        source.GetState() != MigrationState::kActive) ||
       (target.GetState() != MigrationState::kNone && !target.GetRecord().IsFollower())) {
     return MakeError(StatusCode::kDuplicateObject,
-                     "migration \"{}\" has been cut over or finished; choose another --name",
+                     "migration \"{}\" has been cut over or finished; run the script that "
+                     "`finish` prints, or choose another --name for other rows",
                      source.GetName());
   }
   RETURN_IF_ERROR(source.SetStatementTimeout(Duration::zero()));

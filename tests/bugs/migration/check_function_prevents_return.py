@@ -1,4 +1,3 @@
-# flags: open
 """A CHECK calls a function that calls another one without a schema. `start` and `cutover` from PostgreSQL succeed, but the first write on
 the group stops the reverse subscription for good, and the return fails.
 

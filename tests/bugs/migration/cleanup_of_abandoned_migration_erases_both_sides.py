@@ -1,4 +1,3 @@
-# flags: open
 """`start` is interrupted and abandoned with `finish`. The target has no rows, so the operator does not run the script. The next `start`
 says "choose another --name", and that migration's `start` and `cutover` exit with 0, but the old fence remains: both sides refuse writes.
 The documented way to remove it is the script that `finish` prints again. It deletes every current row of the target as "outdated",

@@ -1,4 +1,4 @@
-# flags: open long race
+# flags: long
 """After a split, the source serves the rows that stay. Its clients write two of the tables in one transaction, and never touch a moved
 row. The cleanup script then deadlocks with them and rolls back, in each of 10 runs. On PostgreSQL it sometimes aborts the clients instead.
 

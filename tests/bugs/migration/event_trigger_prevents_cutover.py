@@ -1,4 +1,3 @@
-# flags: open
 """A PostgreSQL source logs its DDL into a table with an event trigger. `start` accepts it, but every `cutover` fails with 25006.
 
 Promise: `start` refuses what it cannot move; O128.

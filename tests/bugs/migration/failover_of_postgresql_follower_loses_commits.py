@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """The old side is a PostgreSQL primary with a synchronous standby, and follows the group after the cutover. The standby restarts, the
 primary fails meanwhile, and the standby is promoted, which loses no commit of a PostgreSQL client. The return then exits with 0 without
 the payments that the group has acknowledged during that restart. The same holds for a PostgreSQL target before the first cutover.

@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """The host of `cutover` loses its power or its network while the source is fenced. PostgreSQL keeps the command's idle session, and with
 it the advisory lock, until its TCP keepalive expires (over 2 hours by default). Until then both sides refuse writes, and each repetition,
 cutover in the other direction and `finish` fails with "another command is changing migration", without naming the session.

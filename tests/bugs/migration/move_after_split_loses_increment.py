@@ -1,4 +1,3 @@
-# flags: open
 """After a split, the two groups take alternate ids. If one of them is then moved with --existing-schema into tables from the
 application's own DDL, `cutover` exits with 0 and the new group issues the ids of the other half.
 

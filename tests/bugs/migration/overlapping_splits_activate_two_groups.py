@@ -1,4 +1,3 @@
-# flags: open
 """Two splits of one source have overlapping filters. The first is cut over and finished; its cleanup script is still under review.
 The second `start` copies the outdated rows behind the first fence, and its `cutover` exits with 0. Two groups then accept writes of
 the same account, and the second lacks the acknowledged writes of the first.

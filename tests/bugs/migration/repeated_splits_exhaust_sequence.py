@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """Tenants move one at a time between the same two groups. Each cutover doubles the increment of the shared sequence again, although the
 two series are already disjoint. After 16 moves, a `serial` column has about 32,000 ids left instead of a billion, and then every insert
 fails with 2200H on both groups. No step warns. Release 0.4.0 did not change the increment.

@@ -1,4 +1,3 @@
-# flags: open
 """An open read-only transaction on the target that has read `pg_sequences` (a report, or an operator who checks the sequences) makes
 `cutover` fail after its commit point. Both sides then refuse writes until that transaction ends: the repetition, the cutover in the
 other direction and `finish` all fail, and none names the session. A group, PostgreSQL 15 and PostgreSQL 18 behave alike as the target.

@@ -1,4 +1,3 @@
-# flags: open
 """After a split, a CYCLE sequence (such as one of trace numbers) gives the sides alternate values only until it wraps. From then on,
 both sides issue the same odd values, and nobody issues the even ones.
 

@@ -1,4 +1,3 @@
-# flags: open
 """A moved table takes its ids from a sequence through a function (a default or a trigger), and a table that stays uses the same
 sequence in a default. `cutover` exits with 0 and leaves the target's sequence at 1, so the target issues used ids again.
 Release 0.4.0 copied the value of that sequence.

@@ -1,4 +1,3 @@
-# flags: open
 """`start` refuses a row filter that the group cannot evaluate only after it has copied the whole schema and stored a record there.
 
 Promise: docs/migration.md ("`start` checks both directions before it changes a side").

@@ -1,4 +1,3 @@
-# flags: open
 """A PostgreSQL server has default_transaction_isolation = serializable in its configuration, and its administrator's role overrides that
 for maintenance. `start` and `cutover` exit with 0, and the application then runs at READ COMMITTED. TimeZone behaves alike.
 

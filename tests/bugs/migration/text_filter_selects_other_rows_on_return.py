@@ -1,4 +1,3 @@
-# flags: open
 """A split from a PostgreSQL database with a linguistic collation has a filter that orders text. Each side evaluates it in its own order,
 so some moved rows are outside the group's fence and its publication. Before the cutover, both sides accept writes of such a row. After
 it, their updates do not reach PostgreSQL, and the return exits with 0 without them.
