@@ -36,6 +36,8 @@ them is only an optimization, whose failure prints a warning.
 | Infer from the values whether the sides are already disjoint | Rejected. The target of a second split can be disjoint from the source and equal to the first target |
 | Double the increment, and record that | Chosen. The target takes half of the source's own series |
 
+Doubling alone [exhausted a sequence](../bugs/bug-repeated-splits-exhaust-sequence.md) after 16 splits between two groups, so a called sequence with a disjoint series now keeps it.
+
 A sequence that moves whole cannot be divided, because users expect its next value. It is set to its limit on the fenced side. If the active side is
 lost, the old side's sequences are stale anyway, and now fail instead of repeating ids.
 

@@ -188,7 +188,7 @@ Status CancelCutover(MigrationSide& side) {
   // The outcome of a failed statement can be unknown.
   RETURN_IF_ERROR(side.LoadRecord());
   if (side.GetState() != MigrationState::kStopped) return {};
-  if (side.GetRecord().database_id != side.GetDatabaseId())
+  if (side.IsCopy())
     return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                      "the {} is a copy from during a cutover, which can have been completed",
                      side.GetLabel());

@@ -117,13 +117,18 @@ Status FinishMigration(MigrationSide& source, MigrationSide& target) {
     if (are_paired ? is_publisher && is_follower : is_publisher || is_follower)
       return FinishDirection(*publisher, *follower);
   }
-  if (are_paired && std::ranges::any_of(std::array{&source, &target}, [](const auto* side) {
-        return side->GetRecord().database_id != side->GetDatabaseId();
-      }))
-    return {
-        StatusCode::kObjectNotInPrerequisiteState,
-        "one side is a copy from before a cutover, so neither is known to have the last writes; "
-        "remove the migration as docs/migration.md describes for a lost side"};
+  for (const auto& [original, copy] : {std::pair(&source, &target), {&target, &source}}) {
+    if (!are_paired || original->IsCopy() || !copy->IsCopy() ||
+        !original->GetRecord().IsFollower() || !copy->GetRecord().IsFollower())
+      continue;
+    // The copy precedes the last cutover. It has replaced the active side only if it has its
+    // address.
+    ASSIGN_OR_RETURN(const bool is_replacement, IsSubscribedTo(*original, *copy));
+    if (!is_replacement) continue;
+    ASSIGN_OR_RETURN(const SideSchema schema, SideSchema::FetchMigrated(*original));
+    RETURN_IF_ERROR(RecoverSequences(schema));
+    return FinishDirection(*original, *copy);
+  }
   RETURN_IF_ERROR(CheckSidesArePaired(source, target));
   return {StatusCode::kObjectNotInPrerequisiteState, "a cutover is incomplete; repeat it"};
 }

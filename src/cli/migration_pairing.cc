@@ -84,7 +84,7 @@ Status CheckSidesArePaired(MigrationSide& source, MigrationSide& target) {
                      "no migration \"{}\" is running between the two sides", source.GetName());
   }
   for (const MigrationSide* side : {&source, &target}) {
-    if (side->GetRecord().database_id == side->GetDatabaseId()) continue;
+    if (!side->IsCopy()) continue;
     return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                      "the {} is a copy of the database of migration \"{}\": database_id={}, "
                      "expected {}; name the original, or finish the migration and start it again",

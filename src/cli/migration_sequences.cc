@@ -65,21 +65,19 @@ Result<std::set<sql::Oid>> FetchFunctionSequenceOids(MigrationSide& side) {
 Result<std::vector<SideSequence>> FetchSideSequences(const SideSchema& schema) {
   MigrationSide& side = schema.GetSide();
   ASSIGN_OR_RETURN(auto sequences, FetchAllSequences(side));
-  std::set<sql::Oid> function_sequence_oids;
-  if (!schema.AreAllTables()) {
-    ASSIGN_OR_RETURN(function_sequence_oids, FetchFunctionSequenceOids(side));
-  }
+  ASSIGN_OR_RETURN(const auto function_sequence_oids, FetchFunctionSequenceOids(side));
   ASSIGN_OR_RETURN(
       const auto uses,
       side.QueryRows(
-          "SELECT sequence_oid, attrelid, attname, is_owner FROM (SELECT objid, refobjid, "
+          "SELECT sequence_oid, attrelid, attname, is_owner, format_type(atttypid, NULL) IN "
+          "('smallint', 'integer', 'bigint') FROM (SELECT objid, refobjid, "
           "refobjsubid, true FROM pg_depend WHERE classid = 'pg_class'::regclass AND refclassid = "
           "classid AND deptype IN ('a', 'i') UNION ALL SELECT refobjid, adrelid, adnum, false FROM "
           "pg_depend JOIN pg_attrdef d ON d.oid = objid WHERE classid = 'pg_attrdef'::regclass AND "
           "refclassid = 'pg_class'::regclass) uses (sequence_oid, table_oid, column_number, "
           "is_owner) JOIN pg_sequence ON seqrelid = sequence_oid JOIN pg_attribute ON attrelid = "
           "table_oid AND attnum = column_number",
-          4));
+          5));
   const std::set<sql::Oid> migrated_oids = schema.ListMigratedOids(/*includes_ancestors=*/true);
   std::set<sql::Oid> whole_table_oids;
   for (const auto& [table, row_filter] : schema.GetMigratedTables()) {
@@ -87,11 +85,16 @@ Result<std::vector<SideSequence>> FetchSideSequences(const SideSchema& schema) {
     for (const SideTable* member : schema.ListTree(*table)) whole_table_oids.insert(member->oid);
   }
   std::set<sql::Oid> shared_oids = function_sequence_oids;
+  std::set<sql::Oid> untraceable_oids = function_sequence_oids;
   for (const std::vector<std::string>& row : uses) {
     const auto sequence = sequences.find(std::stoul(row[0]));
     const auto table = schema.GetTables().find(std::stoul(row[1]));
     if (sequence == sequences.end() || table == schema.GetTables().end()) continue;
     sequence->second.column_names.insert(table->second.FormatName() + '.' + row[2]);
+    sequence->second.extreme_value_queries.push_back(
+        fmt::format("SELECT {}({}) FROM {}", sequence->second.increment > 0 ? "max" : "min",
+                    sql::QuoteRemoteName(row[2]), table->second.FormatName()));
+    if (row[4] != "t") untraceable_oids.insert(sequence->first);
     sequence->second.is_migrated |= migrated_oids.contains(table->first);
     sequence->second.can_move |= row[3] == "t";
     if (!whole_table_oids.contains(table->first)) shared_oids.insert(sequence->first);
@@ -100,6 +103,7 @@ Result<std::vector<SideSequence>> FetchSideSequences(const SideSchema& schema) {
   for (auto& [oid, sequence] : sequences) {
     sequence.is_migrated |= schema.AreAllTables();
     const bool has_owner = sequence.can_move;
+    if (!has_owner || untraceable_oids.contains(oid)) sequence.extreme_value_queries.clear();
     sequence.can_move = schema.AreAllTables() || (sequence.can_move && !shared_oids.contains(oid));
     // A function or a client can take the ids of migrated rows from a sequence without an owner.
     if (sequence.is_migrated || !has_owner || function_sequence_oids.contains(oid))
@@ -127,6 +131,12 @@ Status CheckSequenceValue(MigrationSide& side, const SideSequence& sequence, abs
       sequence.name, sequence.minimum, sequence.maximum));
 }
 
+// Returns the first value at or after `limit` that is a multiple of `increment` from `value`.
+absl::int128 FindSeriesValue(absl::int128 value, int64_t increment, int64_t limit) {
+  value += (limit - value) / increment * increment;
+  return (increment > 0 ? value < limit : value > limit) ? value + increment : value;
+}
+
 // Gives `sequence` the `increment`, and makes it continue after its own last value and `bound`, at
 // a multiple of `increment` from `series_value`, which defaults to its last value. Records
 // `undivided_increment`. Returns the new last value.
@@ -141,9 +151,7 @@ Result<int64_t> AdvanceSequence(MigrationSide& side, const SideSequence& sequenc
   const int64_t other_value = bound.value_or(state.last_value);
   const int64_t limit = increment > 0 ? std::max(state.last_value, other_value)
                                       : std::min(state.last_value, other_value);
-  absl::int128 value = series_value.value_or(state.last_value);
-  value += (limit - value) / increment * increment;
-  if (increment > 0 ? value < limit : value > limit) value += increment;
+  absl::int128 value = FindSeriesValue(series_value.value_or(state.last_value), increment, limit);
   // A wraparound must stay in the series.
   const absl::int128 first_value =
       value - (value - sequence.GetFirstValue()) / increment * increment;
@@ -345,6 +353,36 @@ Result<std::string> FormatSequenceRelease(MigrationSide& side) {
               '\n';
   }
   return script;
+}
+
+Status RecoverSequences(const SideSchema& schema) {
+  MigrationSide& side = schema.GetSide();
+  ASSIGN_OR_RETURN(const auto sequences, FetchSideSequences(schema));
+  MigrationRecord record = side.GetRecord();
+  for (const SideSequence& sequence : sequences) {
+    if (!record.fenced_sequences.contains(sequence.oid)) continue;
+    SavedSequence& state = record.fenced_sequences[sequence.oid];
+    state.is_called = true;
+    if (sequence.extreme_value_queries.empty()) {
+      state.last_value = sequence.GetLastValue();
+      fmt::print(stderr,
+                 "Set sequence {} of the {} above every value that the lost side has issued\n",
+                 sequence.name, side.GetLabel());
+    }
+    for (const std::string& query : sequence.extreme_value_queries) {
+      ASSIGN_OR_RETURN(const std::string text, side.QueryList(query));
+      if (text.empty()) continue;
+      const int64_t value =
+          std::clamp<int64_t>(std::stoll(text), sequence.minimum, sequence.maximum);
+      // The series stays that of an earlier split.
+      if (sequence.increment > 0 ? value <= state.last_value : value >= state.last_value) continue;
+      state.last_value = static_cast<int64_t>(
+          std::clamp<absl::int128>(FindSeriesValue(state.last_value, sequence.increment, value),
+                                   sequence.minimum, sequence.maximum));
+    }
+  }
+  RETURN_IF_ERROR(side.StoreRecord(std::move(record)));
+  return RestoreSequences(side, MigrationState::kActive);
 }
 
 Status BeginSequenceRestoration(MigrationSide& side) {

@@ -21,7 +21,9 @@ struct SideSequence {
   bool is_cyclic = false;
   int64_t start_value = 0;
   std::set<std::string> column_names;  // Of its owner and its defaults, with their tables.
-  bool is_migrated = false;            // Whether a migrated table uses it.
+  // One query for the extreme value of each of these, or none if the sequence has other uses.
+  std::vector<std::string> extreme_value_queries;
+  bool is_migrated = false;  // Whether a migrated table uses it.
   bool can_move = false;
 };
 
@@ -50,6 +52,9 @@ Result<std::string> FormatSequenceDefinitions(MigrationSide& side, const Migrati
 Result<std::string> FormatSequenceRelease(MigrationSide& side);
 // Restores the fenced sequences, in one transaction with a change of the state.
 Status RestoreSequences(MigrationSide& side, MigrationState state);
+// Activates a follower whose other side is lost. Each fenced sequence continues after the values of
+// its columns. One that has other uses stays at its limit.
+Status RecoverSequences(const SideSchema& schema);
 // The two parts of RestoreSequences. Only the first waits for locks.
 Status BeginSequenceRestoration(MigrationSide& side);
 Status CommitSequenceRestoration(MigrationSide& side, MigrationState state);

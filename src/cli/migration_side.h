@@ -27,6 +27,8 @@ class MigrationSide {
   // PostgreSQL can lack changes that it has confirmed.
   const std::string& GetServerStartTime() const { return server_start_time_; }
   bool HasSynchronousStandby() const { return has_synchronous_standby_; }
+  // Whether the record was stored in another database, from which this one has been restored.
+  bool IsCopy() const { return record_.database_id != database_id_; }
   bool IsConnected() const { return connection_->IsOpen(); }
   bool IsTallyDb() const { return server_.IsTallyDb(); }
   sql::SourceServer& GetServer() { return server_; }

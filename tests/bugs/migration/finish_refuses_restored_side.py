@@ -1,4 +1,3 @@
-# flags: open
 """The new group is lost after the cutover, and restored from a backup that precedes the cutover. The old side has every write. Both sides
 answer and refuse writes, but `finish`, which the manual prescribes, and both cutovers fail with "finish the migration and start it again".
 
@@ -19,6 +18,8 @@ with open_postgresql() as source, open_group() as target:
         run_migrate("cutover", source, target)
     run_tallydb("backup", "--dir", group.directory, "--repository", root / "repository")
     run_migrate("cutover", source, target)
+    target.execute_sql("INSERT INTO payments (amount) SELECT generate_series(1, 5)")  # The old side must not issue these ids again.
+    run_migrate("compare", source, target)
     group.stop()
 
     run_tallydb("restore", "--repository", root / "repository", "--data-dir", root / "copy", "--port", group.base_port,

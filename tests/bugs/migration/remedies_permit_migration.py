@@ -41,6 +41,7 @@ with open_postgresql() as server, open_group() as group:
     check_equal("remaining triggers", shop.execute_sql("SELECT tgname FROM pg_trigger"), [])
 
     # In the other direction, only the target has the linguistic collation.
+    shop.execute_sql("ALTER ROLE postgres RESET timezone")
     check_refusal(group, server.create_database("empty", "TEMPLATE template0 LOCALE_PROVIDER icu ICU_LOCALE 'en-US'"),
                   "depends on the collation", "--table", "balances WHERE (merchant >= 'n')")
 exit_with_result()
