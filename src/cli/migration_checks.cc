@@ -120,7 +120,7 @@ Status CheckApplierExpressions(const SideSchema& schema) {
               FormatOidList(schema.ListMigratedOids(/*includes_ancestors=*/false))),
           2));
   for (const std::vector<std::string>& row : rows) {
-    const Status status = side.RunQuery(fmt::format("SELECT {} FROM {} LIMIT 1", row[1], row[0]));
+    Status status = side.RunQuery(fmt::format("SELECT {} FROM {} LIMIT 1", row[1], row[0]));
     if (!side.IsConnected()) return status;
     // The row can be outside the predicate of an index, so only an unresolved name counts.
     if (status.GetCode() != StatusCode::kUndefinedFunction &&
