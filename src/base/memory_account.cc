@@ -34,11 +34,11 @@ void MemoryAccount::SetMaximumRowSize(int64_t size_bytes) {
 }
 
 Status MemoryAccount::CheckWideRowSize(size_t size_bytes) const {
-  // An update can lengthen a stored row by a few bytes. Repeated updates must not raise the limit.
-  const size_t stored_size_bytes =
-      (maximum_row_size_bytes_ + kWideRowSizeBytes - 1) / kWideRowSizeBytes * kWideRowSizeBytes;
-  if (governor_ == nullptr || size_bytes <= stored_size_bytes ||
-      std::cmp_less_equal(size_bytes, governor_->row_size_limit_bytes_))
+  if (governor_ == nullptr || std::cmp_less_equal(size_bytes, governor_->row_size_limit_bytes_))
+    return {};
+  // Only a row that is stored above the limit can grow, so that no series of writes passes it.
+  if (maximum_row_size_bytes_ > governor_->row_size_limit_bytes_ &&
+      std::cmp_less_equal(size_bytes - kWideRowSizeBytes, maximum_row_size_bytes_))
     return {};
   return MakeError(StatusCode::kProgramLimitExceeded,
                    "row of {} bytes exceeds the limit of {} for the memory of this machine",

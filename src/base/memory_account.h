@@ -57,7 +57,7 @@ class MemoryAccount {
       SetMaximumRowSize(static_cast<int64_t>(size_bytes));
   }
   // Call before RecordRowSize for a written row. Fails with kProgramLimitExceeded if it exceeds
-  // both the governor's row size limit and, rounded up to a whole MiB, the widest recorded row.
+  // the governor's row size limit, unless a recorded row does too and is at most 1 MiB narrower.
   Status AdmitRowWrite(size_t size_bytes) const {
     return size_bytes < kWideRowSizeBytes ? Status() : CheckWideRowSize(size_bytes);
   }

@@ -4,7 +4,9 @@
 
 #include <csignal>
 #include <cstdlib>
+#include <exception>
 #include <future>
+#include <system_error>
 #include <thread>
 
 #include "base/file_system.h"
@@ -116,7 +118,27 @@ Status RunNode(const std::string& data_directory, std::future<int> stop_signal) 
   return MakeOkStatus();
 }
 
+// The constructors of the node's permanent threads, also those of libraries, throw at a task limit.
+// A node cannot serve without them, and a half-constructed one cannot be shut down.
+void ExitOnThreadRefusal() {
+  static const std::terminate_handler previous_handler = std::set_terminate([] {
+    try {
+      if (const std::exception_ptr exception = std::current_exception())
+        std::rethrow_exception(exception);
+    } catch (const std::system_error& error) {
+      if (error.code() != std::errc::resource_unavailable_try_again) previous_handler();
+      fmt::print(stderr, "cannot start a thread: {}; raise the task limit of the server process\n",
+                 error.what());
+      std::_Exit(EXIT_FAILURE);
+    } catch (...) {
+      previous_handler();
+    }
+    previous_handler();
+  });
+}
+
 Status RunServer(const ServerOptions& options) {
+  ExitOnThreadRefusal();
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
   // Every thread inherits this mask, so only sigwait receives these signals.

@@ -28,7 +28,7 @@ Status StatementWaiter::PollInterrupts() {
   });
 }
 
-Status StatementWaiter::AdmitStatement(std::string_view text, bool is_superuser) {
+Status StatementWaiter::AdmitStatement(const StatementAdmission::Request& request) {
   TransactionNodeContext& node = connection_.GetNode();
   StatementAdmission& admission = connection_.GetStatementAdmission();
   MonotonicTime timeout_time = GetLockTimeoutTime(*this, node.clock.GetMonotonicTime());
@@ -38,18 +38,18 @@ Status StatementWaiter::AdmitStatement(std::string_view text, bool is_superuser)
       RETURN_IF_ERROR(WaitUntil(is_done, std::min(end_time, timeout_time)));
       const MonotonicTime now = node.clock.GetMonotonicTime();
       if (now < timeout_time) return {};
-      if (admission.HasLockWaiterInClass()) {
+      if (admission.IsQueuedBehindLockWaiter()) {
         return ReportLockTimeout(node).WithDetail(
             "The statement has waited for memory that others hold while they wait for a lock.");
       }
       timeout_time = GetLockTimeoutTime(*this, now);
     }
   };
-  return admission.Admit({text, is_superuser, connection_.HoldsAnyLock()}, wait);
+  return admission.Admit(request, wait);
 }
 
-Status StatementWaiter::AdmitLockWait() {
-  return connection_.GetStatementAdmission().AdmitLockWait();
+StatementAdmission& StatementWaiter::GetStatementAdmission() {
+  return connection_.GetStatementAdmission();
 }
 
 Status StatementWaiter::AdmitMemoryGrowth() {

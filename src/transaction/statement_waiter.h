@@ -7,6 +7,7 @@
 
 #include "base/fiber_memory.h"
 #include "base/ids.h"
+#include "base/statement_admission.h"
 #include "base/status.h"
 #include "transaction/types.h"
 
@@ -39,9 +40,8 @@ class StatementWaiter {
   Status Sleep(Duration duration);
 
   // See StatementAdmission::Admit. The lock timeout ends a wait behind lock waiters.
-  Status AdmitStatement(std::string_view text, bool is_superuser);
-  // See StatementAdmission::AdmitLockWait.
-  Status AdmitLockWait();
+  Status AdmitStatement(const StatementAdmission::Request& request);
+  StatementAdmission& GetStatementAdmission();
   // See MemoryAccount. CheckInterrupts includes AdmitMemoryGrowth.
   Status AdmitMemoryGrowth();
   Status AdmitRetainedObject(size_t held_count);

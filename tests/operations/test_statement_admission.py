@@ -157,3 +157,20 @@ def test_lock_holders_are_refused_instead_of_queued(pileup):
     assert set(errors) <= {"53200"}
     assert query_value(pileup.administrator, "SELECT count(*) FROM requests") == (
         SESSION_COUNT - errors.get("53200", 0))
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("is_extended", [False, True])
+def test_pileup_with_distinct_arguments_delays_no_other_row(pileup, is_extended):
+    client = pileup.client
+    client.execute(PREPARE)
+    pileup.send_statements("SELECT add_amount(1) + 0 * {index}", is_extended)
+    wait_until(lambda: pileup.count_waiters("wait_event_type = 'Lock' OR (state = 'idle' AND query LIKE '%add_amount%')")
+               == SESSION_COUNT, "every session waits for the lock or has failed")
+    client.execute("SET statement_timeout = '60s'")
+    for index in range(200):
+        client.execute(f"SELECT add_amount(2) + 0 * {index}")
+    client.execute(DECISION)
+    errors = pileup.count_errors()
+    assert set(errors) <= {"53200"}
+    assert pileup.get_balance() == SESSION_COUNT - errors.get("53200", 0)

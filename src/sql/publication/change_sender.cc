@@ -195,6 +195,8 @@ class ChangeSender {
         return MakeLostSlotError(slot_.name);
       RETURN_IF_ERROR(entries.GetStatus());
       if (entries->empty()) break;
+      for (const LogEntry& entry : *entries)  // One can hold a wide row, before any is decoded.
+        statement_.GetWaiter().RecordRowSize(entry.GetPayload().size());
       for (const LogEntry& entry : *entries) {
         if (next_index_ > published_index_) break;
         RETURN_IF_ERROR(SendEntry(entry));
@@ -299,6 +301,7 @@ class ChangeSender {
     for (uint64_t index = 0; index < segments.segment_count && !is_finished_; ++index) {
       RETURN_IF_ERROR(ReadSegment(segments.MakeSegmentKey(index), segment));
       unsent_bytes += segment;
+      statement_.GetWaiter().RecordRowSize(unsent_bytes.size());
       size_t unsent_size_bytes = unsent_bytes.size();
       for (ByteReader reader(unsent_bytes); const auto change = ReadChange(reader);) {
         RETURN_IF_ERROR(SendChange(GetSegmentChangeLsn(next_index_, --remaining_count), *change));
@@ -320,6 +323,7 @@ class ChangeSender {
   }
 
   Status SendChange(Lsn lsn, const Change& change) {
+    statement_.GetWaiter().RecordRowSize(change.old_row.size() + change.new_row.size());
     RETURN_IF_ERROR(statement_.CheckInterrupts());
     if (change.type != ChangeType::kCatalog) return encoder_.EncodeChange(lsn, change);
     ASSIGN_OR_RETURN(const auto catalog,

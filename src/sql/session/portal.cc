@@ -111,6 +111,7 @@ Result<uint64_t> Portal::VisitRows(uint64_t maximum_row_count, RowVisitor visit)
   for (; queue && row_count < maximum_row_count; ++row_count) {
     ASSIGN_OR_RETURN(const bool has_row, queue->Pop());
     if (!has_row) break;
+    context_.GetTransactionConnection().GetMemoryAccount().RecordRowSize(queue->GetRowSizeBytes());
     RETURN_IF_ERROR(visit(queue->GetRow()));
     if (row_count % kQueuedRowsPerYield == kQueuedRowsPerYield - 1) YieldIfTimeSliceExpired();
   }

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/inlined_vector.h>
+#include <absl/hash/hash.h>
 
 #include <algorithm>
 
@@ -11,6 +12,7 @@
 #include "sql/routines/value_converter.h"
 #include "sql/session/replication_session.h"
 #include "sql/session/simple_query.h"
+#include "sql/session/statement_classification.h"
 #include "sql/session/statement_runner.h"
 #include "sql/session/temporary_objects.h"
 #include "sql/session/transaction_statements.h"
@@ -83,6 +85,8 @@ class ProtocolSession final : public Session, private InterruptSource {
       if (parsed) {
         RETURN_IF_ERROR(runner_.CheckStatementIsAllowed(parsed.get()));
         context_->GetActivity().ReportActive(parsed);
+        is_execution_admitted_ = false;
+        RETURN_IF_ERROR(AdmitAnalysis(*context_, *parsed));
       }
       return runner_.AddStatement(statement_name, std::move(parsed));
     });
@@ -315,6 +319,8 @@ class ProtocolSession final : public Session, private InterruptSource {
         context_->GetTransactionConnection().IsOnPrimary())
       return MakeOkStatus();
     context_->GetActivity().ReportActive(statement.GetParsed());
+    is_execution_admitted_ = false;
+    RETURN_IF_ERROR(AdmitAnalysis(*context_, *statement.GetParsed()));
     return statement.Analyze(*context_);
   }
 
@@ -333,7 +339,11 @@ class ProtocolSession final : public Session, private InterruptSource {
       return BindParameters(request, types, portal);
     }
     context_->GetActivity().ReportActive(statement.GetParsed());
-    RETURN_IF_ERROR(context_->AdmitStatement(*statement.GetParsed()));
+    RETURN_IF_ERROR(AdmitExecution(*context_, *statement.GetParsed(), [&] {
+      uint64_t hash = 0;
+      for (const auto& value : request.parameter_values) hash = absl::HashOf(hash, value);
+      return hash;
+    }));
     is_execution_admitted_ = true;
     if (!request.is_executed_next && !IsResumable(*statement.GetPlan())) {
       RETURN_IF_ERROR(statement.Analyze(*context_));
@@ -444,8 +454,12 @@ class ProtocolSession final : public Session, private InterruptSource {
     if (parsed && (portal.is_cursor || !portal.query.IsExecuting()))
       context_->GetActivity().ReportActive(parsed);
     if (parsed) context_->GetAudit().RecordStatement(*parsed);
-    if (!std::exchange(is_execution_admitted_, false) && parsed)
-      RETURN_IF_ERROR(context_->AdmitStatement(*parsed));
+    if (!std::exchange(is_execution_admitted_, false) && parsed) {
+      // The encoded parameters are gone, so the portal is assumed to have values of its own.
+      RETURN_IF_ERROR(AdmitExecution(*context_, *parsed, [&]() -> uint64_t {
+        return portal.parameters.empty() ? 0 : absl::HashOf(&portal);
+      }));
+    }
     return portal.Run([&]() -> Status {
       const bool is_first_execution = portal.state == Portal::State::kReady;
       RETURN_IF_ERROR(runner_.Start(portal));

@@ -34,9 +34,11 @@ Result<bool> RowQueue::Pop() {
     }
     unread_bytes_ = read_block_;
   }
+  const size_t initial_size_bytes = unread_bytes_.size();
   for (Value& value : row_) {
     CHECK(ReadRowValue(unread_bytes_, value), "queued row is malformed: row_count={}", row_count_);
   }
+  row_size_bytes_ = initial_size_bytes - unread_bytes_.size();
   --row_count_;
   return true;
 }

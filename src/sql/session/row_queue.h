@@ -23,6 +23,7 @@ class RowQueue {
   Result<bool> Pop();
   // Valid until the next Pop.
   std::span<const Value> GetRow() const { return row_; }
+  size_t GetRowSizeBytes() const { return row_size_bytes_; }
 
  private:
   const std::string spill_directory_;
@@ -32,6 +33,7 @@ class RowQueue {
   std::string read_block_;
   std::string_view unread_bytes_;
   size_t row_count_ = 0;
+  size_t row_size_bytes_ = 0;
   std::vector<Value> row_;
 };
 

@@ -64,15 +64,6 @@ SessionContext::~SessionContext() {
   node_.temporary_schema_ids.erase(catalog_.GetTemporarySchema().id);
 }
 
-Status SessionContext::AdmitStatement(const ParsedStatement& statement) {
-  // COMMIT, ROLLBACK and the decisions release what the suspended statements wait for.
-  if (transactions_.GetStatementAdmission().TryAdmitUnclassified() ||
-      statement.GetNode().node_case == PG_QUERY__NODE__NODE_TRANSACTION_STMT) [[likely]]
-    return {};
-  return StatementWaiter(transactions_, MakeStatementOptions())
-      .AdmitStatement(statement.GetText(), GetCatalog().IsSuperuser(GetRoleId()));
-}
-
 void SessionContext::BeginMessage() {
   simple_query_text_ = {};
   evaluation_.statement_timestamp = ConvertToTimestamp(GetSystemWallTime());

@@ -131,8 +131,6 @@ class SessionContext final : public SessionServices {
   bool ReleaseAdvisoryLock(const AdvisoryLock& lock) override;
   void ReleaseAllAdvisoryLocks() override { transactions_.ReleaseSessionAdvisoryLocks(); }
   Status SleepFor(Duration duration) override { return GetStatement().Sleep(duration); }
-  // Call before each statement of the client. See StatementAdmission.
-  Status AdmitStatement(const ParsedStatement& statement);
   // See MemoryAccount::AdmitObject.
   Status AdmitRetainedObject(size_t held_count) {
     return StatementWaiter(transactions_, MakeStatementOptions()).AdmitRetainedObject(held_count);

@@ -1,8 +1,11 @@
 #include "sql/session/simple_query.h"
 
+#include <absl/hash/hash.h>
+
 #include <algorithm>
 
 #include "base/fiber.h"
+#include "sql/session/statement_classification.h"
 #include "sql/types/cast.h"
 #include "sql/types/strings.h"
 #include "sql/types/text_format.h"
@@ -131,7 +134,11 @@ Status SimpleQueryRunner::RunItem(Item& item, bool is_last) {
   RETURN_IF_ERROR(runner_.CheckStatementIsAllowed(item.parsed.get()));
   context_.GetActivity().ReportActive(item.parsed);
   context_.GetAudit().RecordStatement(*item.parsed);
-  RETURN_IF_ERROR(context_.AdmitStatement(*item.parsed));
+  RETURN_IF_ERROR(AdmitExecution(context_, *item.parsed, [&] {
+    uint64_t hash = 0;
+    for (const Literal& literal : item.statement.literals) hash = absl::HashOf(hash, literal.text);
+    return hash;
+  }));
   ASSIGN_OR_RETURN(const auto portal, runner_.GetPortals().Open("", statement_));
   statement_->Reset(item.parsed);
   uint64_t row_count = 0;

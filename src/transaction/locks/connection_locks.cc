@@ -168,13 +168,16 @@ Status ConnectionLocks::WaitForLock(StatementWaiter& waiter, LockWait wait,
   const MonotonicTime start_time = wait.start_time = node_.clock.GetMonotonicTime();
   const MonotonicTime timeout_time = GetLockTimeoutTime(waiter, start_time);
   connection_->BeginLockWait(wait);
+  StatementAdmission& admission = waiter.GetStatementAdmission();
   const absl::Cleanup end_wait = [&] {
+    admission.EndLockWait();
     connection_->EndLockWait();
     ++node_.GetCounters().lock_wait_count;
     const Duration duration = node_.clock.GetMonotonicTime() - start_time;
     node_.GetCounters().lock_wait_nanoseconds += duration.count();
     node_.contention.RecordWait(wait.key, wait.table_id, duration);
   };
+  RETURN_IF_ERROR(admission.BeginLockWait());
 
   bool has_lock = false;
   MonotonicTime search_time =
@@ -185,7 +188,7 @@ Status ConnectionLocks::WaitForLock(StatementWaiter& waiter, LockWait wait,
     RETURN_IF_ERROR(waiter.WaitUntil([&] { return has_lock = is_granted(); },
                                      std::min({timeout_time, search_time, now + poll_interval})));
     if (has_lock) return {};
-    if (!std::exchange(is_wait_admitted, true)) RETURN_IF_ERROR(waiter.AdmitLockWait());
+    if (!std::exchange(is_wait_admitted, true)) RETURN_IF_ERROR(admission.AdmitLongLockWait());
     now = node_.clock.GetMonotonicTime();
     // The wait can last for hours, and the parser or an earlier statement has used a deeper stack.
     if (now - start_time >= kDeadlockSearchInterval && !std::exchange(is_stack_released, true))

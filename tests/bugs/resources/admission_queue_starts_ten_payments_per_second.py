@@ -1,4 +1,4 @@
-# flags: open long 0.4.0
+# flags: long 0.4.0
 """Beside a pile-up, when a probing statement ends, "the next can start at once, so payments to other rows continue" (docs/limits.md).
 
 2,500 calls wait behind a prepare, and no further one arrives for that row. Then 800 clients each send one payment to an unlocked row. They

@@ -1,4 +1,4 @@
-# flags: open long 0.4.0
+# flags: long 0.4.0
 """A pile-up behind one prepared row does not stop payments to other rows (docs/limits.md: "payments to other rows continue").
 
 3,000 clients call pay(1) behind a prepare, with the default lock_timeout, and retry after 55P03. 20 other clients call pay() on rows that

@@ -1,4 +1,4 @@
-# flags: open long 0.4.0
+# flags: long 0.4.0
 """A row that release 0.4.0 stored stays readable and writable (docs/limits.md: "A wider row that is already stored can be read and updated").
 
 The node has default settings and 2 GiB. Each statement succeeds on 0.4.0, and is repeated after the upgrade.

@@ -1,4 +1,4 @@
-# flags: open long 0.4.0
+# flags: long 0.4.0
 """A row that release 0.4.0 stored and streamed is still streamed after the upgrade (docs/limits.md: "A wider row that is already stored can be
 read and updated, with memory beyond the bound").
 

@@ -1,4 +1,4 @@
-# flags: open long 0.4.0
+# flags: long 0.4.0
 """A node does not abort at its task limit: it serves, or exits with an error that names the limit.
 
 The control group allows two tasks more than release 0.4.0 uses. That release serves. The new one starts about eleven more threads, and ends with

@@ -1,4 +1,4 @@
-# flags: open long 0.4.0
+# flags: long 0.4.0
 """Admission never delays an administrator, and a forgotten prepare does not stop statements that do not conflict with it.
 
 3,000 clients call pay($1) behind one prepare. Each text ends in a trace comment, as sqlcommenter and OpenTelemetry add it. The query of

@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """A pile-up behind one prepared row waits within 1.25 times memory_budget_mb plus 64 MB, and does not kill the primary.
 
 4,000 clients run BEGIN; INSERT; COMMIT. A deferred constraint trigger posts each entry to the account that a prepare has locked, so they wait

@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """A pile-up behind a table lock waits within 1.25 times memory_budget_mb plus 64 MB, and does not kill the primary.
 
 A migration has altered a table in an open transaction. 4,000 clients send an INSERT of 31 columns in the extended protocol, each with its own trace

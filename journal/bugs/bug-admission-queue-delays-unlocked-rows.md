@@ -1,0 +1,22 @@
+# Payments to unlocked rows timed out behind a pile-up
+
+## Found by
+
+An independent model tester (memory).
+
+## Symptom
+
+While 3,000 calls of `pay(1)` waited for a prepare, 20 clients that paid other rows waited 30 s and got 55P03. Release 0.4.0 served them within 0.08 s.
+
+## Cause
+
+Statements were queued by their text alone, and arrivals for the locked row consumed every probe token.
+
+## Fix
+
+Behind lock waiters, only statements with the same text and arguments are queued; see [the decision](../decisions/statement-admission.md).
+The cost: a pile-up whose arguments differ is refused with 53200 at the memory limit, where it was queued before. Each lock wait has a few more instructions, which were not measured.
+
+## Tests
+
+`resources/queued_payments_to_unlocked_rows_time_out`, and `test_pileup_with_distinct_arguments_delays_no_other_row` in `tests/operations/test_statement_admission.py`.
