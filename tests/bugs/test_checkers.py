@@ -40,3 +40,7 @@ def test_restores_beside_faults_match_the_client_record():
 @pytest.mark.parametrize("first_seed", [1, 6])
 def test_commands_refuse_or_include_every_readable_commit(first_seed):
     run_script([BUG_DIRECTORY / "checkers/check_operator_histories.py", first_seed, 5], timeout_seconds=1800)
+
+
+def test_pileup_under_faults_matches_the_client_record():
+    run_script([BUG_DIRECTORY / "checkers/check_pileup_under_faults.py"])

@@ -165,8 +165,9 @@ def test_pileup_with_distinct_arguments_delays_no_other_row(pileup, is_extended)
     client = pileup.client
     client.execute(PREPARE)
     pileup.send_statements("SELECT add_amount(1) + 0 * {index}", is_extended)
-    wait_until(lambda: pileup.count_waiters("wait_event_type = 'Lock' OR (state = 'idle' AND query LIKE '%add_amount%')")
-               == SESSION_COUNT, "every session waits for the lock or has failed")
+    condition = "wait_event_type = 'Lock' OR (state = 'idle' AND query LIKE '%add_amount%')"
+    wait_until(lambda: pileup.count_waiters(condition) == SESSION_COUNT,
+               "every session waits for the lock or has failed")
     client.execute("SET statement_timeout = '60s'")
     for index in range(200):
         client.execute(f"SELECT add_amount(2) + 0 * {index}")
