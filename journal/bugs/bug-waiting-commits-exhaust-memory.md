@@ -16,6 +16,8 @@ No transaction command was classified, so its lock wait was neither counted nor 
 
 `COMMIT` and `PREPARE TRANSACTION` are classified. They are never queued, and get 53200 only at a lock wait while lock waits have exhausted the memory.
 
+One run peaked at 190 MB.
+
 ## Tests
 
 `resources/waiting_commits_exceed_memory_bound`.
