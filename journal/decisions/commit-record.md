@@ -16,7 +16,29 @@ An only voter can ask nobody whether its disk is old, and a block-level snapshot
 | **The commit index, in the user's state directory** | Chosen. Only a log that has really lost a commit ends before it |
 
 A missing, damaged, outdated or unwritable record shows nothing, so it never prevents a start. Its name is a hash of the group id and the directory's path, and it holds the node id: a clone, a new node and a forced group have their own.
-It holds the commit index, not the end of the log, which a power loss can shorten. A confirmation removes it. A record beside a directory without `origin` also shows a copy, because the record is only written after that file.
+It holds the commit index, not the end of the log, which a power loss can shorten. A record beside a directory without `origin` also shows a copy, because the record is only written after that file.
+
+## Which history
+
+The first version held only the index, and a confirmation removed it. That missed the longer log of an abandoned history, and rejected a valid log whenever the removal had not happened: under an earlier release, or in a read-only directory.
+
+| Option | Result |
+|---|---|
+| The epoch of the entry | Rejected: both histories start from one disk, so they elect in the same epochs |
+| The checksum of the entry | Rejected: the entry can be purged. And a mismatch does not say which history is the abandoned one |
+| A random id in both places | Rejected: it has no order, so an outdated record would reject the confirmed directory |
+| Only the time of the last entry | Rejected: after a step of the clock, an ordinary restart would need an operator |
+| **A generation in both places, and a time in the record** | Chosen |
+
+A confirmation raises the generation in the directory. The directory is behind if its (generation, last index) is below the record's. An ordinary restart passes this comparison without a clock.
+An earlier release raises no generation, so a directory that is behind still serves if it has an entry later than the record's time, and it then starts a generation.
+That time is the maximum of the clock, of the log's entries and of its own previous value, so a step back of the clock makes no snapshot look newer. The exception is an entry from the half second before such a step.
+If the earlier release has purged all its entries, the time is unknown, and one confirmation is needed.
+
+## A state directory that hangs
+
+One thread does all I/O on the record. The start waits 30 s for its read, and the shutdown 5 s for its write. A process cannot end while that thread waits for a frozen local file system, because that wait is uninterruptible.
+Only a second process would avoid this. It was not built.
 
 ## What remains
 

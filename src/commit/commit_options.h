@@ -9,6 +9,7 @@
 #include "base/clock.h"
 #include "base/executor.h"
 #include "base/file_system.h"
+#include "commit/storage/commit_record.h"
 #include "commit/storage/disk_confirmation.h"
 #include "engine/engine.h"
 #include "replication/membership/membership.h"
@@ -21,7 +22,7 @@ class SerialCommitPolling;
 struct CommitOptions {
   // Holds log/, engine/ and the state files; see README.md.
   std::string data_directory;
-  std::string commit_record_path;  // As in DiskConfirmation.
+  std::string commit_record_path;  // As in CommitRecord.
 
   // As in Member.
   std::string peer_address;

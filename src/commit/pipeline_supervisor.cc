@@ -13,6 +13,14 @@ constexpr std::string_view kGetLogStartMethod = "get_log_start";
 
 Status KeepStorage(Pipeline& /*pipeline*/) { return MakeOkStatus(); }
 
+// Returns the zero time if `log` is empty.
+WallTime FindNewestEntryTime(const Log& log) {
+  WallTime time{};
+  for (const SegmentSummary& segment : log.ListSegments())
+    time = std::max(time, segment.last_entry_time);
+  return time;
+}
+
 // Fails unless `pipeline` needs a checkpoint at `position`, and its log can follow it.
 Status CheckCheckpointIsUseful(const NodeContext& context, const Pipeline& pipeline,
                                LogPosition position) {
@@ -82,6 +90,9 @@ Status PipelineSupervisor::Start() {
         executor_->Post(
             [this, respond = std::move(respond)]() mutable { respond(AnswerLogStartRequest()); });
       });
+  commit_record_ = std::make_unique<CommitRecord>(
+      context_.environment.file_system, context_.environment.clock,
+      context_.options.commit_record_path, context_.directory.GetPath(), context_.node_id);
   if (Status status = OpenPipeline(); !status.IsOk()) {
     if (!needed_permission_) return status;
     ScheduleReopen(status);
@@ -100,7 +111,9 @@ Status PipelineSupervisor::Shutdown() {
   if (!pipeline) return MakeOkStatus();
   if (was_only_voter_) {
     RenewOrigin();
-    RecordCommitIndex(pipeline->GetApplier().GetCommittedPoint().position.index);
+    RecordCommitIndex(pipeline->GetApplier().GetCommittedPoint().position.index,
+                      pipeline->GetLog());
+    commit_record_->Flush();
   }
   Status status = pipeline->SyncForShutdown();
   pipeline->CloseStorage();
@@ -140,12 +153,12 @@ Status PipelineSupervisor::OpenPipeline(const std::optional<LogLoss>& permitted_
   ASSIGN_OR_RETURN(RecoveredState state,
                    RecoverNode(context_, accepts_damaged_engine_, can_discard));
   if (!state.storage.has_engine) context_.is_rebuilding = true;
-  InspectCommitRecord(state.raft_state);
+  InspectCommitRecord(state);
   state.raft_state.is_directory_copy = is_directory_copy_;
   state.raft_state.confirmation = context_.confirmation;
   // UpdateConfirmation repeats this after an error, and reports it.
   if (!context_.confirmation) {
-    const Result<bool> has_confirmation = disk_confirmation_.ConsumeConfirmation();
+    const Result<bool> has_confirmation = ConsumeConfirmation();
     if (has_confirmation.IsOk() && *has_confirmation) state.raft_state.confirmation.emplace();
   }
   open_time_ = context_.GetTime();
@@ -243,29 +256,50 @@ void PipelineSupervisor::CheckPeriodically() {
 
 Status PipelineSupervisor::InspectOrigin() {
   ASSIGN_OR_RETURN(is_directory_copy_, IsDirectoryCopy(context_, disk_confirmation_));
-  RenewOrigin();
+  if (commit_record_->GetPoint() && !is_directory_copy_) {
+    // The record is written after the origin, so InspectCommitRecord needs to see its absence.
+    ASSIGN_OR_RETURN(const bool has_origin_file, disk_confirmation_.HasOrigin());
+    lacks_recorded_origin_ = !has_origin_file;
+  }
+  if (!lacks_recorded_origin_) RenewOrigin();
   return MakeOkStatus();
 }
 
-void PipelineSupervisor::InspectCommitRecord(const RaftInitialState& state) {
-  if (state.memberships.empty() ||
-      state.memberships.back().membership.ListVoterIds() != std::vector{context_.node_id})
+void PipelineSupervisor::InspectCommitRecord(const RecoveredState& state) {
+  const RaftInitialState& raft_state = state.raft_state;
+  const bool is_only_voter =
+      !raft_state.memberships.empty() &&
+      raft_state.memberships.back().membership.ListVoterIds() == std::vector{context_.node_id};
+  was_only_voter_ |= is_only_voter;
+  const std::optional<HistoryPoint> point = commit_record_->GetPoint();
+  if (!point) {
+    if (is_only_voter) RecordCommitIndex(raft_state.commit_index, *state.storage.log);
+    return commit_record_->Flush();
+  }
+  if (!std::exchange(lacks_recorded_origin_, false) &&
+      !(is_only_voter && commit_record_->IsAheadOfDirectory(raft_state.last_index)))
     return;
-  was_only_voter_ = true;
-  const std::optional<LogIndex> index = disk_confirmation_.ReadCommitRecord(context_.node_id);
-  if (!index) return RecordCommitIndex(state.commit_index);
-  if (*index <= state.last_index) return;
-  spdlog::warn("the log ends at entry {}, but {} shows that this node has committed entry {}",
-               state.last_index, context_.options.commit_record_path, *index);
-  is_directory_copy_ = true;
+  if (FindNewestEntryTime(*state.storage.log) <= point->time) {
+    spdlog::warn(
+        "the log ends at entry {}, but {} shows that this node has since committed entry {}",
+        raft_state.last_index, context_.options.commit_record_path, point->index);
+    is_directory_copy_ = true;
+  } else if (!is_directory_copy_) {
+    // The directory has served since the record, as under a release that keeps none.
+    commit_record_->StartGeneration();
+    RenewOrigin();
+  }
 }
 
-void PipelineSupervisor::RecordCommitIndex(LogIndex commit_index) {
-  if (is_directory_copy_ || !has_origin_ || recorded_index_ == commit_index) return;
-  const Status status = disk_confirmation_.WriteCommitRecord(context_.node_id, commit_index);
-  if (status.IsOk()) recorded_index_ = commit_index;
-  if (!std::exchange(has_commit_record_failed_, !status.IsOk()) && !status.IsOk())
-    spdlog::warn("a snapshot of this node's volume can go undetected: {}", status.GetMessage());
+void PipelineSupervisor::RecordCommitIndex(LogIndex commit_index, const Log& log) {
+  if (!is_directory_copy_ && has_origin_)
+    commit_record_->Update(commit_index, FindNewestEntryTime(log));
+}
+
+Result<bool> PipelineSupervisor::ConsumeConfirmation() {
+  ASSIGN_OR_RETURN(const bool has_confirmation, disk_confirmation_.ConsumeConfirmation());
+  if (has_confirmation) commit_record_->StartGeneration();
+  return has_confirmation;
 }
 
 void PipelineSupervisor::RenewOrigin() {
@@ -291,11 +325,11 @@ void PipelineSupervisor::RenewOriginOfOnlyVoter(Pipeline& pipeline) {
     origin_position_ = raft.GetLastPosition();
   });
   if (needs_renewal) RenewOrigin();
-  if (commit_index) RecordCommitIndex(*commit_index);
+  if (commit_index) RecordCommitIndex(*commit_index, pipeline.GetLog());
 }
 
 Status PipelineSupervisor::UpdateConfirmation(Pipeline& pipeline) {
-  ASSIGN_OR_RETURN(const bool has_confirmation, disk_confirmation_.ConsumeConfirmation());
+  ASSIGN_OR_RETURN(const bool has_confirmation, ConsumeConfirmation());
   if (!has_confirmation && !is_directory_copy_) return MakeOkStatus();
   bool is_confirmed = false;
   pipeline.GetDriver().HandleInput([&](Raft& raft, MonotonicTime) {
@@ -304,6 +338,7 @@ Status PipelineSupervisor::UpdateConfirmation(Pipeline& pipeline) {
   });
   if (!is_confirmed) return MakeOkStatus();
   RETURN_IF_ERROR(disk_confirmation_.MarkAsOriginal());
+  has_origin_ = true;
   is_directory_copy_ = false;
   return MakeOkStatus();
 }

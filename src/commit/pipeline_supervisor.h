@@ -48,9 +48,10 @@ class PipelineSupervisor final : private SeedReceiver {
 
   void CheckPeriodically();
   Status InspectOrigin();
-  void InspectCommitRecord(const RaftInitialState& state);
+  void InspectCommitRecord(const RecoveredState& state);
   void RenewOrigin();
-  void RecordCommitIndex(LogIndex commit_index);
+  void RecordCommitIndex(LogIndex commit_index, const Log& log);
+  Result<bool> ConsumeConfirmation();
   void RenewOriginOfOnlyVoter(Pipeline& pipeline);
   Status UpdateConfirmation(Pipeline& pipeline);
   Status RepairEngine(Pipeline& pipeline);
@@ -72,9 +73,9 @@ class PipelineSupervisor final : private SeedReceiver {
   Status AdoptEpoch(Epoch epoch);
 
   NodeContext& context_;
-  const DiskConfirmation disk_confirmation_{
-      context_.environment.file_system, context_.environment.get_file_identity,
-      context_.directory.GetPath(), context_.options.commit_record_path};
+  const DiskConfirmation disk_confirmation_{context_.environment.file_system,
+                                            context_.environment.get_file_identity,
+                                            context_.directory.GetPath()};
   std::mt19937_64 random_;
   std::atomic<uint64_t> pipeline_number_ = 0;
   std::atomic<uint64_t> reopen_count_ = 0;
@@ -86,9 +87,9 @@ class PipelineSupervisor final : private SeedReceiver {
   bool is_log_start_requested_ = false;
   bool has_log_start_failed_ = false;
   bool is_directory_copy_ = false;
-  bool has_origin_ = false;  // This process has written the origin.
-  bool has_commit_record_failed_ = false;
-  LogIndex recorded_index_{};
+  bool lacks_recorded_origin_ = false;           // A commit record exists, but no origin.
+  bool has_origin_ = false;                      // This process has written the origin.
+  std::unique_ptr<CommitRecord> commit_record_;  // Set by Start.
   bool was_only_voter_ = false;  // At the last periodic check, or the last recovery.
   LogPosition origin_position_;  // The end of the log at that check.
   uint64_t required_seed_space_bytes_ = 0;

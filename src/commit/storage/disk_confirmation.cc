@@ -5,10 +5,7 @@
 #include <sys/stat.h>
 
 #include <cerrno>
-#include <cstdlib>
-#include <filesystem>
 
-#include "base/checksum.h"
 #include "base/coding.h"
 #include "base/state_file.h"
 
@@ -16,7 +13,6 @@ namespace tallydb {
 namespace {
 
 constexpr uint32_t kFileIdentityFormatVersion = 1;
-constexpr uint32_t kCommitRecordFormatVersion = 1;
 
 }  // namespace
 
@@ -34,47 +30,16 @@ Result<std::string> GetPosixFileIdentity(const std::string& path) {
   return identity;
 }
 
-std::string PrepareCommitRecordPath(std::string_view group_id, const std::string& data_directory) {
-  std::filesystem::path directory;
-  if (const char* state_home = std::getenv("XDG_STATE_HOME"); state_home && *state_home != '\0') {
-    directory = std::filesystem::path(state_home) / "tallydb";
-  } else if (const char* home = std::getenv("HOME")) {
-    directory = std::filesystem::path(home) / ".local/state/tallydb";
-  }
-  if (!directory.is_absolute()) return "";
-  // A clone of the directory at another path has a log of its own.
-  std::error_code error;
-  const std::filesystem::path data_path = std::filesystem::canonical(data_directory, error);
-  if (!error) std::filesystem::create_directories(directory, error);
-  if (error) return "";
-  return directory /
-         fmt::format("{:016x}", ComputeChecksum(data_path.native(), ComputeChecksum(group_id)));
+Result<bool> DiskConfirmation::IsDirectoryCopy() const {
+  ASSIGN_OR_RETURN(const std::optional<bool> is_original, HoldsOwnIdentity(kOriginFileName));
+  return !is_original.value_or(true);
 }
 
-Result<bool> DiskConfirmation::IsDirectoryCopy(NodeId node_id) const {
-  ASSIGN_OR_RETURN(const std::optional<bool> is_original, HoldsOwnIdentity(kOriginFileName));
-  return is_original ? !*is_original : ReadCommitRecord(node_id).has_value();
+Result<bool> DiskConfirmation::HasOrigin() const {
+  return file_system_.HasPath(JoinPath(data_directory_, kOriginFileName));
 }
 
 Status DiskConfirmation::MarkAsOriginal() const { return WriteOwnIdentity(kOriginFileName); }
-
-Status DiskConfirmation::WriteCommitRecord(NodeId node_id, LogIndex commit_index) const {
-  if (commit_record_path_.empty()) return MakeOkStatus();
-  std::string payload;
-  AppendVarint(payload, ToInteger(node_id));
-  AppendVarint(payload, ToInteger(commit_index));
-  return WriteStateFile(file_system_, commit_record_path_, kCommitRecordFormatVersion, payload);
-}
-
-std::optional<LogIndex> DiskConfirmation::ReadCommitRecord(NodeId node_id) const {
-  if (commit_record_path_.empty()) return std::nullopt;
-  const Result<std::optional<std::string>> payload =
-      ReadStateFile(file_system_, commit_record_path_, kCommitRecordFormatVersion);
-  if (!payload.IsOk() || !payload->has_value()) return std::nullopt;
-  ByteReader reader(**payload);
-  if (NodeId{reader.ReadVarint()} != node_id) return std::nullopt;
-  return LogIndex{reader.ReadVarint()};
-}
 
 Status DiskConfirmation::WriteConfirmation() const {
   return WriteOwnIdentity(kConfirmationFileName);
@@ -83,9 +48,6 @@ Status DiskConfirmation::WriteConfirmation() const {
 Result<bool> DiskConfirmation::ConsumeConfirmation() const {
   ASSIGN_OR_RETURN(const std::optional<bool> is_valid, HoldsOwnIdentity(kConfirmationFileName));
   if (!is_valid) return false;
-  // A record that cannot be removed must not prevent the confirmation.
-  if (*is_valid && !commit_record_path_.empty() && file_system_.Remove(commit_record_path_).IsOk())
-    std::ignore = file_system_.SyncDirectory(GetParentDirectory(commit_record_path_));
   const std::string path = JoinPath(data_directory_, kConfirmationFileName);
   RETURN_IF_ERROR(*is_valid ? file_system_.Rename(path, JoinPath(data_directory_, kOriginFileName))
                             : file_system_.Remove(path));

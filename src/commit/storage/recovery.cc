@@ -305,7 +305,7 @@ Result<bool> IsDirectoryCopy(const NodeContext& context, const DiskConfirmation&
   bool is_copy = true;
   const auto check_report = [](const Status&) { return MakeOkStatus(); };  // It removes no file.
   Status status = RepeatAfterReadErrors(context, check_report, [&]() -> Status {
-    ASSIGN_OR_RETURN(is_copy, confirmation.IsDirectoryCopy(context.node_id));
+    ASSIGN_OR_RETURN(is_copy, confirmation.IsDirectoryCopy());
     return MakeOkStatus();
   });
   if (!IsDamage(status)) RETURN_IF_ERROR(std::move(status));

@@ -149,13 +149,16 @@ Status CheckNoCopyLeavesDuringSeed(const Membership& target,
   });
   const auto rebuilding = std::ranges::find_if(replicas, [&](const ReplicaStatus& replica) {
     return replica.member.IsFullVoter() && target.IsVoter(replica.member.id) &&
-           replica.apply_progress.is_rebuilding;
+           (replica.apply_progress.is_rebuilding ||
+            (!replica.is_active && replica.fitness == NodeFitness::kUnknown));
   });
   if (leaving == replicas.end() || rebuilding == replicas.end()) return MakeOkStatus();
   return MakeError(StatusCode::kCheckViolation,
-                   "the voter at {} has a copy of the tables, but the one at {} has not finished "
-                   "its seed",
-                   leaving->member.peer_address, rebuilding->member.peer_address);
+                   "the voter at {} has a copy of the tables, but the one at {} {}",
+                   leaving->member.peer_address, rebuilding->member.peer_address,
+                   rebuilding->apply_progress.is_rebuilding
+                       ? "has not finished its seed"
+                       : "has not responded to this primary, and can lack one");
 }
 
 Status CheckPlannedFullVoterCount(const Membership& membership) {

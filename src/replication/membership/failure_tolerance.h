@@ -27,7 +27,7 @@ FailureTolerance ComputeFailureTolerance(const Membership& membership,
                                          std::span<const ReplicaStatus> members);
 
 // Fails if `target` takes the vote of a responding replica with an engine while one of its full
-// voters has none. That voter is no copy of the tables yet.
+// voters has none, or has never responded to this primary. That voter is no known copy.
 Status CheckNoCopyLeavesDuringSeed(const Membership& target,
                                    std::span<const ReplicaStatus> replicas);
 

@@ -125,6 +125,10 @@ TEST(FailureToleranceTest, CopyDoesNotLeaveDuringSeedOfVoter) {
   for (const Member& member : std::span(membership.members).subspan(1))
     replicas.push_back({.member = member, .is_active = true});
   EXPECT_TRUE(CheckNoCopyLeavesDuringSeed(target, replicas).IsOk());
+  replicas.back().is_active = false;
+  EXPECT_EQ(CheckNoCopyLeavesDuringSeed(target, replicas).GetCode(), StatusCode::kCheckViolation);
+  replicas.back().fitness = NodeFitness::kFit;
+  EXPECT_TRUE(CheckNoCopyLeavesDuringSeed(target, replicas).IsOk());
   replicas.back().apply_progress.is_rebuilding = true;
   EXPECT_EQ(CheckNoCopyLeavesDuringSeed(target, replicas).GetCode(), StatusCode::kCheckViolation);
   replicas.front().is_active = false;

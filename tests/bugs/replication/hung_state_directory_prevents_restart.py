@@ -3,7 +3,7 @@
 
 Trigger: the state directory, by default in the home directory, is frozen, as a network file system is during an outage.
 Promise: journal/decisions/commit-record.md: a missing or unwritable record never prevents a start. Release 0.4.0 uses only its data directory.
-Cause: the supervisor writes the record without a timeout, and Shutdown waits for its executor.
+Cause: the node shuts down, but the kernel does not end a process while its thread for the record waits for a frozen file system.
 --control does not freeze the file system.
 """
 import os

@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """`member remove` takes a healthy full voter while a replacement votes without the tables, so two of the four copies remain.
 
 Trigger: the replacement is stopped during its seed, and the primary changes before the command.

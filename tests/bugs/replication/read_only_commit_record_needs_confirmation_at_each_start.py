@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """An only voter whose state directory has become read-only needs an operator at each restart after one confirmed return to a copy.
 
 Promise: an ordinary restart needs no operator. runbooks.md: "A single node needs it once after each copy".

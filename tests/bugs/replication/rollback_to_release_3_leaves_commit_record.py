@@ -1,4 +1,4 @@
-# flags: open long 0.3.0
+# flags: long 0.3.0
 """An only voter that has returned to release 0.3.0 on its pre-upgrade copy refuses service after the next upgrade, however long its log is by then.
 
 Promise: an upgrade needs no confirmation of the directory. Release 0.3.0 has served this history, which is longer than the recorded one.

@@ -1,4 +1,4 @@
-# flags: open long 0.4.0
+# flags: long 0.4.0
 """An only voter that has returned to release 0.4.0 on its pre-upgrade copy, and was confirmed there, refuses service after the next upgrade.
 
 Promise: an ordinary restart, also after a restore or a return to 0.4.0, needs no operator. runbooks.md: "A single node needs it once after each copy".

@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """An only voter returns to a volume snapshot of an abandoned history, on the same machine, and serves without an acknowledged commit.
 
 The operator saves the volume, returns to an earlier snapshot and confirms it. The node commits a payment. Later the saved volume is mounted again.
