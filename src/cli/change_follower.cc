@@ -3,11 +3,16 @@
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
+#include <atomic>
+#include <cerrno>
+#include <cstdio>
 #include <map>
+#include <memory>
 #include <set>
 
 #include "backup/log_service.h"
 #include "base/fiber.h"
+#include "base/thread_start.h"
 #include "cli/earlier_key_modifiers.h"
 #include "commit/large_write/large_write_rows.h"
 #include "commit/storage/log_reader_state.h"
@@ -18,6 +23,7 @@ namespace tallydb::cli {
 namespace {
 
 constexpr Duration kIdleConfirmationInterval = std::chrono::milliseconds(500);
+constexpr LogIndex kNoHeldIndex{UINT64_MAX};
 constexpr Duration kFormatCheckInterval = std::chrono::seconds(1);
 
 // Committed entries are equal on all nodes, so after a failure the next node continues the stream.
@@ -32,6 +38,11 @@ class ChangeFollower {
 
   Status Run() {
     RETURN_IF_ERROR(ResolveStartingPoint());
+    // The output can block this thread for longer than a hold lasts.
+    ASSIGN_OR_RETURN(const std::jthread hold_thread,
+                     StartThread("entry-hold", [this](const std::stop_token& stop_token) {
+                       for (; !stop_token.stop_requested(); SleepFor(kPollInterval)) RenewHold();
+                     }));
     const std::chrono::seconds timeout(options_.timeout_seconds);
     std::set<size_t> refusing_address_indexes;
     Status refusal;  // The last error of those nodes.
@@ -125,6 +136,8 @@ class ChangeFollower {
       if (first_index > state.applied_index + 1) return MakeOkStatus();
     }
 
+    RETURN_IF_ERROR(UpdateGroupFormat(address));
+    UpdateHeldIndex(first_index);
     formatter_.emplace(LogFormat::kJson, /*is_resumed=*/requested_index_.has_value());
     formatter_->RejectDroppedKeys();
     RETURN_IF_ERROR(formatter_->LoadCatalog(*state.snapshot, first_index));
@@ -150,13 +163,46 @@ class ChangeFollower {
                                          },
                                          [](LargeWriteId, uint32_t) { return true; },
                                          upload_schemas_};
-      is_writing_ = true;
-      RETURN_IF_ERROR(formatter_->WriteOpenTransactions(*state.snapshot, filter, write_output_));
-      is_writing_ = false;
+      const bool uses_spool = can_spool_;
+      const Status status = WriteOpenTransactions(*state.snapshot, filter);
+      if (uses_spool && !can_spool_) return MakeOkStatus();  // The next attempt writes directly.
+      RETURN_IF_ERROR(status);
     }
     upload_schemas_.clear();
     next_index_ = first_index;
     progress_time_ = GetSystemMonotonicTime();
+    return MakeOkStatus();
+  }
+
+  // Only one node has `snapshot`. If it fails before the first output, another can start the
+  // stream, so the lines go to a temporary file first. Clears can_spool_ if that file fails.
+  Status WriteOpenTransactions(const EngineSnapshot& snapshot,
+                               const OpenTransactionFilter& filter) {
+    if (!can_spool_) {
+      is_writing_ = true;
+      RETURN_IF_ERROR(formatter_->WriteOpenTransactions(snapshot, filter, write_output_));
+      is_writing_ = false;
+      return MakeOkStatus();
+    }
+    const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(std::tmpfile(), &std::fclose);
+    std::vector<size_t> line_sizes;
+    RETURN_IF_ERROR(formatter_->WriteOpenTransactions(snapshot, filter, [&](std::string_view line) {
+      progress_time_ = GetSystemMonotonicTime();
+      line_sizes.push_back(line.size());
+      can_spool_ = file && std::fwrite(line.data(), 1, line.size(), file.get()) == line.size() &&
+                   std::fflush(file.get()) == 0;
+      return can_spool_ ? MakeOkStatus() : MakeSystemError(errno, "write", "a temporary file");
+    }));
+    is_writing_ = true;
+    if (file) std::rewind(file.get());
+    std::string line;
+    for (const size_t size : line_sizes) {
+      line.resize(size);
+      if (std::fread(line.data(), 1, size, file.get()) != size)
+        return MakeSystemError(errno, "read", "a temporary file");
+      RETURN_IF_ERROR(write_output_(line));
+    }
+    is_writing_ = false;
     return MakeOkStatus();
   }
 
@@ -170,10 +216,7 @@ class ChangeFollower {
             std::min<Duration>(backup::kReadEntriesTimeout,
                                std::chrono::seconds(options_.timeout_seconds)),
             is_finalized ? backup::UncheckedHistory::kReject : backup::UncheckedHistory::kAccept));
-    if (batch.entries.empty()) {
-      if (is_finalized) HoldTokenEntry();
-      return WaitForEntry(address, next_index_);
-    }
+    if (batch.entries.empty()) return WaitForEntry(address, next_index_);
     if (has_unknown_writes_ &&
         std::ranges::count(batch.entries, EntryType::kNoOp, &LogEntry::GetType) > 0)
       return FindUnfinishedWrites(address);
@@ -206,7 +249,7 @@ class ChangeFollower {
       }
       RETURN_IF_ERROR(write_output_(lines));
       last_checksum_ = entry.GetChecksum();
-      ++next_index_;
+      UpdateHeldIndex(++next_index_);
     }
     is_writing_ = false;
     progress_time_ = GetSystemMonotonicTime();
@@ -226,13 +269,17 @@ class ChangeFollower {
 
   // The consumer resumes at the entry of its last token, which an idle group would purge.
   // Without a token, the history check still needs the last entry.
-  void HoldTokenEntry() {
+  void UpdateHeldIndex(LogIndex next_index) { held_index_ = token_index_.value_or(next_index - 1); }
+
+  // Runs on the hold thread.
+  void RenewHold() {
     const MonotonicTime now = GetSystemMonotonicTime();
-    if (now < next_hold_time_) return;
+    const LogIndex index = held_index_;
+    if (index == kNoHeldIndex || group_format_ < GroupFormat::kVersion5 || now < next_hold_time_)
+      return;
     next_hold_time_ = now + kReaderHoldRenewalInterval;
     for (const std::string& address : addresses_)
-      backup::RequestEntryHold(client_.GetTransport(), address,
-                               token_index_.value_or(next_index_ - 1));
+      backup::RequestEntryHold(client_.GetTransport(), address, index);
   }
 
   // Only the log has the table definitions for the chunks of a write that is not prepared. Reads it
@@ -378,8 +425,10 @@ class ChangeFollower {
   LogIndex next_index_{};  // Zero until the stream has started.
   backup::EntryChecksum last_checksum_ = backup::kUnknownChecksum;
   std::optional<LogIndex> token_index_;  // Of the consumer's last token.
-  MonotonicTime next_hold_time_ = MonotonicTime::min();
-  GroupFormat group_format_ = GroupFormat::kVersion1;
+  std::atomic<LogIndex> held_index_ = kNoHeldIndex;
+  MonotonicTime next_hold_time_ = MonotonicTime::min();  // Used only on the hold thread.
+  bool can_spool_ = true;
+  std::atomic<GroupFormat> group_format_ = GroupFormat::kVersion1;
   MonotonicTime next_format_check_time_ = MonotonicTime::min();
   bool is_writing_ = false;  // An error leaves a part of the output, so it is not retried.
   MonotonicTime progress_time_ = GetSystemMonotonicTime();

@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """`log dump --follow --dir --from-now` exits if its node stops while it prints the chunks of a transaction that precedes the stream.
 
 A large prepare makes the run deterministic. Running uploads take the same path.

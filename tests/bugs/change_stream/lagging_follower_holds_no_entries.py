@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """A connected change stream that works through a backlog fails in an idle group, because the node purges the entries after its last token.
 
 Trigger: one burst of 40 MB, and a consumer that reads 2 MB/s without a pause. There is no fault, and the log is far below its size limit.
