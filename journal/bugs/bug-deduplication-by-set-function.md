@@ -14,11 +14,11 @@ The first fix covered only `STABLE` functions that stop at their first row. Any 
 
 ## Fix
 
-`PlanningDecisions` records how each call has started, and repeats that for equal parameters. See [the row order of reopened subplans](../decisions/stable-row-order.md#functions).
+Below a statement that calls a routine for each row, no earlier execution selects the plan of a query that depends on the order of its rows. See [the row order of reopened subplans](../decisions/stable-row-order.md#functions).
 
 ## Cost
 
-One hash and at most one insertion for each execution of a routine's query that scans a range, and up to 4 MB for a statement. Queries by complete keys pay nothing.
+Such a query with competing indexes is planned at every call. Queries by complete keys pay nothing.
 
 ## Tests
 

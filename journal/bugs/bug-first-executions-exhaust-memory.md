@@ -14,7 +14,7 @@ Each dynamic text had a new plan, and the caller kept a copy of the first parame
 
 ## Fix
 
-`PlanningDecisions` stores a hash, and has a limit.
+Nothing is stored for a call any more.
 
 ## Cost
 

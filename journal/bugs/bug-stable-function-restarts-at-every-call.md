@@ -14,7 +14,7 @@ Only the values of the first call were planned early, and learned plans were off
 
 ## Fix
 
-A call with new values follows the history again, and only a repeated one is fixed. See [the row order of reopened subplans](../decisions/stable-row-order.md#functions).
+A query whose result does not depend on the order of its rows follows the history again. See [the row order of reopened subplans](../decisions/stable-row-order.md#functions).
 
 ## Cost
 

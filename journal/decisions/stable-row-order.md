@@ -43,9 +43,14 @@ and any other call starts with the cached plan and restarts if it reads much. Su
 That was wrong in three ways, which another tester (access) showed. A set-returning or volatile function still followed the history, and lost rows; we had called that case "not reproduced".
 A function with optional filters restarted at every call, and was nine times slower. Dynamic queries kept their parameters until the statement ended.
 
-The decision need not be a fixed function of the arguments. It only has to be repeated. `PlanningDecisions` maps a hash of the plan and its referenced parameters to the way that the call has started,
-for every query below the outermost one. A new call follows the usual history, including learned plans. A collision only shares a decision, so 256 bytes of each value suffice.
-After 100,000 entries, all further calls of a query share one decision. A call with nearly equal estimates can still differ; that was not reproduced. PostgreSQL also changes a PL/pgSQL query's plan between calls.
+The second attempt recorded how each call had started, by a hash of the plan's id and its parameters, and repeated that. A third tester (plans) broke it in 11 minutes. Calls that read the same rows can differ in
+their parameters (a whole row, 5 and 5.00) and in their plan's id (any DDL). A repeated bad decision was also quadratic. No key made of the arguments can work, because the function can compute its condition from them.
+
+So nothing is recorded. While a plan that can read several rows calls a routine, a query that `DependsOnScanOrder` ignores the history: with competing indexes it is always planned by cost, and otherwise it starts with
+the cached plan. Both choices then depend only on the rows. Other queries, such as a sum or a plain `UPDATE`, and a routine that a client calls directly, use the history as before.
+
+The cost is one planning for each such call. The tester measured a factor of 5 for a small query that is always planned, and of 9 for one with optional filters that always restarts.
+A call with nearly equal estimates can still differ; that was not reproduced. PostgreSQL also changes a PL/pgSQL query's plan between calls.
 
 ## Tests
 

@@ -12,7 +12,6 @@ class StatementScope;
 namespace tallydb::sql {
 
 class DeferredChecks;
-class PlanningDecisions;
 class TransactionCatalog;
 
 // What the executor needs from the session. Everything must outlive the execution.
@@ -28,9 +27,8 @@ struct ExecutionEnvironment {
   DeferredChecks* deferred_checks = nullptr;
   // Required by statements that use a partitioned table or a partition.
   TransactionCatalog* catalog = nullptr;
-  // The target is set while a query calls the statement. It changes between the fetches of a
-  // cursor.
-  PlanningDecisions* const* planning_decisions = nullptr;
+  // True while a plan of the session with calls_routine_per_row computes a row. Can be null.
+  bool* is_calling_per_row = nullptr;
 };
 
 }  // namespace tallydb::sql

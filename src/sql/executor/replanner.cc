@@ -4,7 +4,6 @@
 
 #include "base/test_thresholds.h"
 #include "sql/analyzer/properties.h"
-#include "sql/executor/planning_decisions.h"
 #include "sql/executor/probed_statistics.h"
 #include "sql/planner/estimator.h"
 
@@ -77,37 +76,31 @@ void Replanner::StartReplacement(const StatementPlan& cached_plan) {
   cached_plan_ = &cached_plan;
   initial_operation_number_ = GetOperationNumber();
   is_watching_ = has_returned_row_ = can_plan_early_ = can_learn_ = false;
-  if (!execution_.GetPlan().is_learned) return;
-  // The budget depends on earlier executions, so it must not apply to equal calls.
-  const int64_t budget =
-      FindPlanningDecisions() != nullptr ? 0 : execution_.GetPlan().unverified_read_budget.load();
-  WatchReadCost(std::max<int64_t>(kUnplannedReadCost, budget));
+  if (execution_.GetPlan().is_learned)
+    WatchReadCost(
+        std::max<int64_t>(kUnplannedReadCost, execution_.GetPlan().unverified_read_budget));
 }
 
-PlanningDecisions* Replanner::FindPlanningDecisions() const {
-  PlanningDecisions* const* const decisions = execution_.GetEnvironment().planning_decisions;
-  return decisions != nullptr ? *decisions : nullptr;
-}
-
-Status Replanner::Start(bool delays_rows) {
+Status Replanner::Start(bool delays_rows, bool is_called_per_row) {
   const StatementPlan& plan = execution_.GetPlan();
   StartReplacement(plan);
   if (!CanRestart()) return {};  // The check of a literal has called a volatile function.
+  // Equal calls must read their rows in one order, so no earlier execution selects the plan.
+  if (is_called_per_row && plan.depends_on_scan_order && !plan.is_explain) {
+    if (plan.has_guessed) return PlanByCost(/*has_read_much=*/false);
+    WatchReadCost(kUnplannedReadCost);
+    return {};
+  }
   // Otherwise the first row or lock could come too early for a restart.
   const bool can_restart_late =
       delays_rows && CanInline(*plan.statement.root) && !plan.has_modification;
   can_plan_early_ = plan.has_guessed && !can_restart_late;
   can_learn_ = can_restart_late && !plan.is_explain &&
                execution_.GetStatement().GetIsolationLevel() != IsolationLevel::kSerializable;
-  PlanningDecision decision{
-      can_learn_ && plan.has_planned_early ? plan.learned_plan.Get() : nullptr,
-      plan.is_explain || (can_plan_early_ && !plan.has_planned_early) ||
-          plan.early_planning_count > 0};
-  if (PlanningDecisions* const decisions = FindPlanningDecisions(); decisions != nullptr)
-    decision = decisions->RepeatOrStore(plan, execution_.GetEvaluator().GetParameters(), decision);
-  replacement_ = std::move(decision.learned_plan);
+  if (can_learn_ && plan.has_planned_early) replacement_ = plan.learned_plan.Get();
   if (HasReplacement()) return MakeReplacementError();
-  if (decision.plans_early) {
+  if (plan.is_explain || (can_plan_early_ && !plan.has_planned_early) ||
+      plan.early_planning_count > 0) {
     plan.has_planned_early = true;
     --plan.early_planning_count;
     return PlanByCost(/*has_read_much=*/false);

@@ -16,7 +16,8 @@ class Replanner final : private Execution::ReadCostObserver {
 
   // Call before the execution opens its operators. `delays_rows` is true if its first rows are
   // withheld while IsUndecided. If this call or the execution fails, call TakeReplacement.
-  Status Start(bool delays_rows);
+  // `is_called_per_row` is true for a routine's query below a plan with calls_routine_per_row.
+  Status Start(bool delays_rows, bool is_called_per_row);
   // As Start, for a plan that TakeReplacement has returned in place of `cached_plan`.
   void StartReplacement(const StatementPlan& cached_plan);
   // True while the execution can still be asked to stop.
@@ -34,7 +35,6 @@ class Replanner final : private Execution::ReadCostObserver {
 
  private:
   Status HandleReadCostLimit() override;
-  PlanningDecisions* FindPlanningDecisions() const;
   // Fails if it has set replacement_. Unless `has_read_much`, it keeps the rules for small tables.
   Status PlanByCost(bool has_read_much);
   // `best_plan` is the result of planning with `inputs`.

@@ -74,7 +74,8 @@ class StatementExecution {
   // The count of the command tag: the rows written, or the rows fetched so far by a SELECT.
   uint64_t GetRowCount() const;
   // Reads the settings and timestamps of the environment's evaluation context again.
-  void RefreshSettings();
+  // `is_new_statement` also discards the values that are stable within one statement.
+  void RefreshSettings(bool is_new_statement = false);
 
  private:
   class State;

@@ -1,3 +1,5 @@
+#include <absl/cleanup/cleanup.h>
+
 #include <array>
 #include <chrono>
 
@@ -32,6 +34,8 @@ class StatementExecution::State {
   void Begin(const ExecutionEnvironment& environment, std::span<const Value> parameters,
              bool is_read_to_end) {
     execution_.Begin(environment, parameters, is_read_to_end);
+    is_called_per_row_ =
+        environment.is_calling_per_row != nullptr && *environment.is_calling_per_row;
     may_replan_ = static_cast<bool>(plan_.plan_by_cost);
     phase_ = Phase::kInitial;
     row_count_ = 0;
@@ -47,6 +51,16 @@ class StatementExecution::State {
   }
 
   Result<bool> FetchRow() {
+    bool* const is_calling_per_row = execution_.GetEnvironment().is_calling_per_row;
+    if (!plan_.calls_routine_per_row || is_calling_per_row == nullptr) return ComputeRow();
+    const absl::Cleanup restore_flag = [is_calling_per_row, was_set = *is_calling_per_row] {
+      *is_calling_per_row = was_set;
+    };
+    *is_calling_per_row = true;
+    return ComputeRow();
+  }
+
+  Result<bool> ComputeRow() {
     EvaluationContext& context = execution_.GetEvaluator().GetContext();
     const EvaluationContext& session_context = *execution_.GetEnvironment().evaluation;
     if (phase_ == Phase::kInitial) {
@@ -57,7 +71,8 @@ class StatementExecution::State {
     }
     if (phase_ == Phase::kFinished) return false;
     if (phase_ == Phase::kReadingStoredRows) return ReadStoredRow();
-    if (has_new_settings_) execution_.GetEvaluator().InvalidateCaches(plan_.setting_cache_indexes);
+    if (std::exchange(is_new_statement_, false) || has_new_settings_)
+      execution_.GetEvaluator().InvalidateCaches(plan_.setting_cache_indexes);
     ASSIGN_OR_RETURN(const bool has_row,
                      phase_ == Phase::kStreaming ? root_->Next() : ReadDelayedRow());
     has_new_settings_ = false;  // A routine has restored the settings of its SET clause.
@@ -93,7 +108,7 @@ class StatementExecution::State {
   std::span<const Value> GetRow() const { return current_row_; }
   uint64_t GetRowCount() const { return row_count_; }
 
-  void RefreshSettings() {
+  void RefreshSettings(bool is_new_statement) {
     EvaluationContext& context = execution_.GetEvaluator().GetContext();
     const EvaluationContext& source = *execution_.GetEnvironment().evaluation;
     context.time_zone = source.time_zone;
@@ -101,6 +116,7 @@ class StatementExecution::State {
     context.styles = source.styles;
     context.statement_timestamp = source.statement_timestamp;
     has_new_settings_ = true;
+    is_new_statement_ |= is_new_statement;
   }
 
  private:
@@ -155,7 +171,8 @@ class StatementExecution::State {
       RETURN_IF_ERROR(execution_.GetEvaluator().RunChecks(plan_.statement.literal_checks));
     if (plan_.uses_composite_type)
       execution_.GetEvaluator().GetContext().session->GetRoutineCaller().RecordCompositeTypeUse();
-    if (may_replan_) RETURN_IF_ERROR(replanner_.Start(execution_.IsReadToEnd()));
+    if (may_replan_)
+      RETURN_IF_ERROR(replanner_.Start(execution_.IsReadToEnd(), is_called_per_row_));
     if (cached_plan_ != nullptr) replanner_.StartReplacement(*cached_plan_);
     if (plan_.is_explain) return Explain();
     if (plan_.has_modification) return RunToEnd(plan_.statement.description.returns_rows);
@@ -252,6 +269,8 @@ class StatementExecution::State {
   std::span<const Value> current_row_;
   bool may_replan_ = false;
   bool has_new_settings_ = false;  // RefreshSettings was called after the last row.
+  bool is_new_statement_ = false;  // The same, for another statement of the client.
+  bool is_called_per_row_ = false;
   Replanner replanner_{execution_};
   DelayedRows delayed_rows_;
   Result<bool> result_after_delay_ = false;  // Of the root's Next call after delayed_rows_.
@@ -287,7 +306,9 @@ Result<bool> StatementExecution::FetchRow() {
 
 std::span<const Value> StatementExecution::GetRow() const { return state_->GetRow(); }
 
-void StatementExecution::RefreshSettings() { state_->RefreshSettings(); }
+void StatementExecution::RefreshSettings(bool is_new_statement) {
+  state_->RefreshSettings(is_new_statement);
+}
 
 uint64_t StatementExecution::GetRowCount() const { return state_->GetRowCount(); }
 

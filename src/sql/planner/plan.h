@@ -366,7 +366,6 @@ struct StatementPlan : std::enable_shared_from_this<StatementPlan> {
   // In a routine: the output of a SELECT that has nothing else. It needs no Execution.
   Expression* simple_expression = nullptr;
   std::vector<const Expression*> parameter_operations;  // See ListParameterOperations.
-  std::vector<int> parameter_indexes;  // If has_range_scan: the parameters that it refers to.
   bool has_modification = false;
   bool is_explain = false;
   bool is_explain_analyze = false;
@@ -375,7 +374,9 @@ struct StatementPlan : std::enable_shared_from_this<StatementPlan> {
   bool explains_as_json = false;
 
   bool has_estimates = false;
-  bool has_range_scan = false;  // Otherwise every table is read by complete unique keys.
+  bool has_range_scan = false;         // Otherwise every table is read by complete unique keys.
+  bool depends_on_scan_order = false;  // Another access path can change the result.
+  bool calls_routine_per_row = false;  // It calls a routine, and can read several rows.
   // The rules have had to guess between indexes, or between the orders of a join that locks no row.
   bool has_guessed = false;
   // Set if the plan has_range_scan or is_explain, and has no estimates. Compiles the statement

@@ -89,14 +89,17 @@ class StatementPlanner {
         plan_.partitioned_scans.push_back(&node.As<TableScanPlan>());
       plan_.has_range_scan |= !node.As<TableScanPlan>().access.is_point;
     }
-    for (const Expression& node : statement.expressions) {
-      if (plan_.has_range_scan && node.kind == ExpressionKind::kParameter)
-        plan_.parameter_indexes.push_back(node.index);
-    }
     AssignStoredSlots(plan_);
     StabilizeRowOrders(builder_, plan_);
     AssignDrivingTables(plan_);
     plan_.called_routines = ListCalledRoutines(plan_);
+    plan_.depends_on_scan_order = plan_.has_range_scan && DependsOnScanOrder(plan_);
+    plan_.calls_routine_per_row =
+        !plan_.called_routines.empty() &&
+        (plan_.has_range_scan || std::ranges::any_of(plan_.nodes, [](const PlanNode& node) {
+           return node.Is<JoinPlan>() ||
+                  (node.Is<TableScanPlan>() && node.As<TableScanPlan>().access.HasArray());
+         }));
     plan_.has_stable_expression = std::ranges::any_of(statement.expressions, IsStableOperation);
     plan_.uses_composite_type = std::ranges::any_of(statement.expressions, HasCompositeType);
     return {};

@@ -175,7 +175,33 @@ class RowOrderStabilizer {
   bool has_new_sort_ = false;
 };
 
+bool HasObservedScan(PlanNode& node, RowOrderUse use) {
+  if (node.Is<TableScanPlan>()) return use.needs_stable_order;
+  for (size_t index = 0; index < node.inputs.size(); ++index) {
+    // Unlike a reopened subplan, another execution also builds each hash table again.
+    const RowOrderUse input_use = node.Is<HashLookupPlan>() ? use : GetInputUse(node, index, use);
+    if (HasObservedScan(*node.inputs[index], input_use)) return true;
+  }
+  return false;
+}
+
+// A reader of a WITH query resumes by its position; see CommonTableRows::Reader.
+bool HasOrderedResult(const AnalyzedStatement& statement, const Query& query) {
+  return query.is_read_to_end ||
+         std::ranges::count(statement.common_tables, &query, &CommonTable::query) > 0;
+}
+
 }  // namespace
+
+bool DependsOnScanOrder(StatementPlan& plan) {
+  const AnalyzedStatement& statement = plan.statement;
+  return std::ranges::any_of(statement.queries, [&](const Query& query) {
+    PlanNode* const root = plan.query_plans[query.index];
+    const bool is_ordered = &query == statement.root ? statement.description.returns_rows
+                                                     : HasOrderedResult(statement, query);
+    return root != nullptr && HasObservedScan(*root, {true, is_ordered});
+  });
+}
 
 void StabilizeRowOrders(StatementBuilder& builder, StatementPlan& plan) {
   const AnalyzedStatement& statement = plan.statement;
@@ -184,11 +210,7 @@ void StabilizeRowOrders(StatementBuilder& builder, StatementPlan& plan) {
     PlanNode*& root = plan.query_plans[query.index];
     if (root == nullptr) continue;
     const bool is_reopened = !query.outer_slots.empty();
-    // A reader of a WITH query resumes by its position; see CommonTableRows::Reader.
-    const bool has_ordered_result =
-        query.is_read_to_end ||
-        std::ranges::count(statement.common_tables, &query, &CommonTable::query) > 0;
-    stabilizer.VisitNode(root, {is_reopened, is_reopened && has_ordered_result});
+    stabilizer.VisitNode(root, {is_reopened, is_reopened && HasOrderedResult(statement, query)});
   }
   if (stabilizer.HasNewSort()) AssignStoredSlots(plan);
 }

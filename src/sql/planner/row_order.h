@@ -13,4 +13,7 @@ namespace tallydb::sql {
 // Requires the `outer_slots` of AssignStoredSlots.
 void StabilizeRowOrders(StatementBuilder& builder, StatementPlan& plan);
 
+// Returns true if the order of a table's rows can affect the result of `plan`, or its order.
+bool DependsOnScanOrder(StatementPlan& plan);
+
 }  // namespace tallydb::sql

@@ -10,11 +10,6 @@ ActiveStatement::Activation::Activation(ActiveStatement& statement) : statement_
   CHECK(!statement.is_activated_, "the statement is already running");
   statement.is_activated_ = true;
   statement.outer_statement_ = std::exchange(statement.context_.current_statement_, &statement);
-  if (ActiveStatement* const outer = statement.outer_statement_) {
-    const bool is_outermost_query = outer->caller_decisions_ == nullptr && outer->IsExecuting();
-    statement.caller_decisions_ =
-        is_outermost_query ? &outer->nested_decisions_ : outer->caller_decisions_;
-  }
   statement.scope_.SetOptions(statement.context_.MakeStatementOptions());
 }
 
@@ -22,7 +17,6 @@ ActiveStatement::Activation::~Activation() {
   ActiveStatement*& current_statement = statement_.context_.current_statement_;
   CHECK(current_statement == &statement_, "a nested statement is still running");
   current_statement = std::exchange(statement_.outer_statement_, nullptr);
-  statement_.caller_decisions_ = nullptr;
   statement_.is_activated_ = false;
 }
 
@@ -31,7 +25,6 @@ ActiveStatement::ActiveStatement(SessionContext& context)
       scope_(context.GetTransactionConnection()),
       environment_(context.environment_) {
   environment_.statement = &scope_;
-  environment_.planning_decisions = &caller_decisions_;
 }
 
 ActiveStatement* ActiveStatement::FindParentStatement() const {
@@ -78,13 +71,12 @@ Status ActiveStatement::BeginScope(StatementScope* parent, NestedSnapshot snapsh
 }
 
 Status ActiveStatement::Resume() {
-  RefreshSettings();
+  if (execution_) execution_->RefreshSettings(/*is_new_statement=*/true);
   return context_.GetTransactionCatalog().RefreshForStatement(scope_);
 }
 
 void ActiveStatement::ReleaseResources() {
   execution_.reset();
-  nested_decisions_.Clear();
   used_tables_ = {};
   if (!std::exchange(has_begun_, false)) return;
   std::vector<ActiveStatement*>& statements = context_.open_statements_;

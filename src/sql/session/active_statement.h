@@ -3,7 +3,6 @@
 #include <optional>
 #include <span>
 
-#include "sql/executor/planning_decisions.h"
 #include "sql/executor/statement.h"
 #include "transaction/statement_scope.h"
 
@@ -97,8 +96,6 @@ class ActiveStatement {
   const CompiledStatement* plan_ = nullptr;
   std::optional<StatementExecution> execution_;
   uint64_t row_count_ = 0;
-  PlanningDecisions nested_decisions_;
-  PlanningDecisions* caller_decisions_ = nullptr;  // Of the outermost query, during an Activation.
 };
 
 // A statement that is the current one for the lifetime of a local variable.

@@ -47,6 +47,7 @@ SessionContext::SessionContext(NodeState& node, ClientConnection& connection,
                    .memory_budget = &node.transaction_manager.GetWorkMemoryBudget(),
                    .spill_directory = node.transaction_manager.GetOptions().temporary_directory},
       block_(*this) {
+  environment_.is_calling_per_row = &is_calling_per_row_;
   ApplyChangedSettings();
   audit_.ReloadAccessOptions();
   environment_.catalog = &catalog_;
@@ -102,7 +103,7 @@ void SessionContext::ClearExpiredTimeout() {
 
 void SessionContext::ApplyChangedSettings() {
   const SettingValues& settings = *settings_.Get();
-  evaluation_.settings_version = settings_.GetState().version;
+  UpdateSettingsVersion();
   evaluation_.time_zone = settings.time_zone;
   evaluation_.styles = settings.styles;
   evaluation_.client_encoding = settings.client_encoding;

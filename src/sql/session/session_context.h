@@ -55,7 +55,10 @@ class SessionContext final : public SessionServices {
 
   // The owner of the innermost running SECURITY DEFINER routine, or kNoObjectId.
   ObjectId GetDefinerRoleId() const { return definer_role_id_; }
-  void SetDefinerRoleId(ObjectId role_id) { definer_role_id_ = role_id; }
+  void SetDefinerRoleId(ObjectId role_id) {
+    definer_role_id_ = role_id;
+    UpdateSettingsVersion();
+  }
   NameTrust& GetNameTrust() { return name_trust_; }
   ObjectId GetSessionRoleId() const { return role_id_; }
   const std::shared_ptr<const ClientTransport>& GetTransport() const { return transport_; }
@@ -161,6 +164,10 @@ class SessionContext final : public SessionServices {
   friend class ActiveStatement;
 
   void ApplyChangedSettings();
+  void UpdateSettingsVersion() {
+    evaluation_.settings_version =
+        (static_cast<uint64_t>(definer_role_id_) << 32) | settings_.GetState().version;
+  }
   // Without `name`, selects the role that the session started with.
   Status SetRole(std::optional<std::string_view> name, bool is_local);
 
@@ -175,6 +182,7 @@ class SessionContext final : public SessionServices {
   const std::function<void()> wake_;
 
   TransactionConnection transactions_;
+  bool is_calling_per_row_ = false;
   StatementScope idle_scope_{transactions_};  // Never begins.
   ActiveStatement* current_statement_ = nullptr;
   std::vector<ActiveStatement*> open_statements_;  // Between their Begin and End.

@@ -34,7 +34,7 @@ struct EvaluationContext {
   bool is_folding_constants = false;
   // In an execution: a setting has changed between two of its rows.
   bool has_changed_settings = false;
-  uint32_t settings_version = 0;  // Equal versions have equal settings of the session.
+  uint64_t settings_version = 0;  // Equal versions have equal settings and current roles.
   // In a scan of a system table: the catalog with which the statement began.
   const Catalog* statement_catalog = nullptr;
   // In a replication stream: the catalog that names the values of regclass and the other aliases.
