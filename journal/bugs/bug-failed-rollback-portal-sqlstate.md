@@ -14,7 +14,8 @@ A failed block admits a transaction exit statement, also from a portal that has 
 
 ## Fix
 
-`Portal::Run` tests the block first for such a portal.
+`Portal::Run` tests the block first for such a portal. The portal of a simple query keeps 55000, as in PostgreSQL.
+The first fix missed that, which seed 11 of `test_random_message_sequences` showed.
 
 ## Cost
 

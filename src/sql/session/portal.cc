@@ -25,7 +25,7 @@ bool IsResumable(const CompiledStatement& plan) {
 
 Status Portal::Run(absl::FunctionRef<Status()> step) {
   if (state == State::kFailed || is_running) {
-    RETURN_IF_ERROR(context_.GetBlock().CheckNotFailed());
+    if (!is_from_simple_query) RETURN_IF_ERROR(context_.GetBlock().CheckNotFailed());
     return MakeError(StatusCode::kObjectNotInPrerequisiteState, "portal cannot be run: it {}",
                      is_running ? "is already running" : "has failed");
   }
@@ -149,6 +149,7 @@ Result<std::shared_ptr<Portal>> PortalTable::Open(std::string_view name,
     if (portal->is_running)
       return Status(StatusCode::kInvalidCursorName, "a cursor name must not be empty");
     Close(name);
+    portal->is_from_simple_query = false;
   } else if (named_portals_.size() == kMaximumPortalCount) {
     return MakeError(StatusCode::kProgramLimitExceeded,
                      "a session can have at most {} open cursors", kMaximumPortalCount);

@@ -60,6 +60,8 @@ struct Portal {
   bool is_running = false;
   bool is_holdable = false;  // Outlives the commit of its transaction.
   bool is_orphaned = false;  // Its own command has ended its transaction.
+  // As in PostgreSQL, a failed block still admits such a portal's ROLLBACK TO after its failure.
+  bool is_from_simple_query = false;
   // Only a cursor's query stays open between two Run calls. It began with the portal, so no
   // savepoint separates the two.
   bool is_cursor = false;

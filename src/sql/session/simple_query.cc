@@ -140,6 +140,7 @@ Status SimpleQueryRunner::RunItem(Item& item, bool is_last) {
     return hash;
   }));
   ASSIGN_OR_RETURN(const auto portal, runner_.GetPortals().Open("", statement_));
+  portal->is_from_simple_query = true;
   statement_->Reset(item.parsed);
   uint64_t row_count = 0;
   RETURN_IF_ERROR(portal->Run([&]() -> Status {
