@@ -32,6 +32,14 @@ Result<PublishedRelation*> PgoutputEncoder::GetRelation(ObjectId table_id) {
       return MakeError(StatusCode::kDataCorrupted, "the commit at {} changes the unknown table {}",
                        FormatLsn(commit_lsn_), table_id);
     }
+    // The transaction can restore the publication later, and then the stream would omit this
+    // change.
+    for (const std::string& name : options_.publication_names) {
+      const Publication* publication = FindPublication(*initial_catalog_, name);
+      if (publication != nullptr && FindPublication(*catalog_, name) == nullptr &&
+          publication->FindPublishedTable(*catalog_, *table) != nullptr)
+        return MakeUndefinedPublicationError(name);
+    }
     RETURN_IF_ERROR(entry->second.Compile(*catalog_, *table, options_.publication_names, context_));
   }
   return &entry->second;
@@ -39,6 +47,7 @@ Result<PublishedRelation*> PgoutputEncoder::GetRelation(ObjectId table_id) {
 
 void PgoutputEncoder::BeginTransaction(Lsn commit_lsn, WallTime commit_time,
                                        uint32_t transaction_id) {
+  initial_catalog_ = catalog_;
   transaction_id_ = transaction_id;
   commit_lsn_ = commit_lsn;
   commit_timestamp_ = ConvertToTimestamp(commit_time);

@@ -47,7 +47,8 @@ class PgoutputEncoder {
   EvaluationContext context_;
   const MessageSink send_;
   std::shared_ptr<const Catalog> catalog_;
-  std::shared_ptr<const Catalog> naming_catalog_;  // The same with the search path.
+  std::shared_ptr<const Catalog> initial_catalog_;  // `catalog_` at BeginTransaction.
+  std::shared_ptr<const Catalog> naming_catalog_;   // The same with the search path.
   std::map<ObjectId, PublishedRelation> relations_;
   std::map<ObjectId, char> described_identities_;  // Of each table's last Relation message.
   uint32_t transaction_id_ = 0;

@@ -12,6 +12,13 @@
 namespace tallydb::sql {
 namespace {
 
+// A wait for this mode ends with the transactions that can have written a table.
+constexpr TableLockMode kWriterWaitMode = TableLockMode::kShare;
+
+bool PermitsWrites(TableLockMode mode) {
+  return ContainsMode(GetConflictingModes(kWriterWaitMode), mode);
+}
+
 // True if the DDL of a table can make it a member.
 bool HasImplicitMembers(const Catalog& catalog, const Publication& publication) {
   return publication.has_all_tables || !publication.schemas.empty() ||
@@ -43,7 +50,7 @@ std::set<ObjectId> ListAwaitedTables(const TransactionConnection& connection,
       continue;
     // The catalog lacks the tables that an open transaction has created or made publishable.
     if ((has_implicit_members && lock.mode == TableLockMode::kAccessExclusive) ||
-        (lock.mode >= TableLockMode::kRowExclusive && is_new_member(lock.table_id)))
+        (PermitsWrites(lock.mode) && is_new_member(lock.table_id)))
       table_ids.insert(lock.table_id);
   }
   return table_ids;
@@ -82,7 +89,7 @@ Status MarkCompleteTables(TransactionCatalog& catalog, TransactionConnection& co
   if (catalog.Get()->GetPublications().empty() && transaction.FindChangeList() == nullptr)
     return {};
   for (const HeldTableLock& lock : connection.GetLocks().GetOwner().table_locks) {
-    if (lock.mode >= TableLockMode::kRowExclusive && !transaction.HasUnlistedWrite(lock.table_id))
+    if (PermitsWrites(lock.mode) && !transaction.HasUnlistedWrite(lock.table_id))
       transaction.GetChangeList().MarkTableAsComplete(lock.table_id);
   }
   return {};
@@ -100,8 +107,7 @@ Result<ObjectId> FindIncompletePreparedTable(const EngineSnapshot& snapshot,
         const Table* table = version.FindTable(lock.table_id);
         return table != nullptr && IsPublished(version, *table);
       };
-      if (lock.mode >= TableLockMode::kRowExclusive &&
-          !IsTableComplete(record.change_list, lock.table_id) &&
+      if (PermitsWrites(lock.mode) && !IsTableComplete(record.change_list, lock.table_id) &&
           (is_published(*catalog) || is_published(*own_catalog)))
         table_id = lock.table_id;
     }
@@ -123,7 +129,7 @@ Status WaitForIncompletePrepares(StatementScope& statement) {
     ASSIGN_OR_RETURN(const ObjectId table_id, FindIncompletePreparedTable(*view));
     if (table_id == kNoObjectId) return {};
     RETURN_IF_ERROR(
-        statement.WaitForEarlierHolders(table_id, TableLockMode::kShare, [&](std::string_view gid) {
+        statement.WaitForEarlierHolders(table_id, kWriterWaitMode, [&](std::string_view gid) {
           return HasPreparedCompleteChanges(statement, gid, table_id);
         }));
   }

@@ -5,10 +5,6 @@
 namespace tallydb {
 namespace {
 
-bool ContainsMode(uint8_t modes, TableLockMode mode) {
-  return (modes >> static_cast<unsigned>(mode) & 1U) != 0;
-}
-
 bool HoldsConflictingLock(LockOwner& owner, uint32_t table_id, uint8_t conflicting_modes) {
   const MutexLock guard(owner.table_lock_mutex);
   return std::ranges::any_of(owner.table_locks, [&](const HeldTableLock& lock) {

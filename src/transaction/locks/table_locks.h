@@ -19,6 +19,9 @@ constexpr bool IsWeakMode(TableLockMode mode) { return mode <= TableLockMode::kR
 
 // Returns one bit for each mode that conflicts with `mode`.
 uint8_t GetConflictingModes(TableLockMode mode);
+constexpr bool ContainsMode(uint8_t modes, TableLockMode mode) {
+  return (modes >> static_cast<unsigned>(mode) & 1U) != 0;
+}
 
 // Table locks. A lock is an element of its owner's list. A weak request only appends to that list
 // unless a strong claim on the table may exist; a strong request searches every owner. Thread-safe.

@@ -163,7 +163,11 @@ bool ChangeList::HasReservedTable() const {
 }
 
 void ChangeList::MarkTableAsComplete(uint32_t table_id) {
-  AddReservedTable(kCompleteTableKeyspace, table_id);
+  if (table_id >= ToInteger(kFirstUserKeyspace)) AddReservedTable(kCompleteTableKeyspace, table_id);
+}
+
+void ChangeList::SetFlag(ChangeListFlag flag) {
+  AddReservedTable(kCompleteTableKeyspace, ToInteger(flag));
 }
 
 void ChangeList::RollbackToPosition(Position position) {

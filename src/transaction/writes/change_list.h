@@ -106,10 +106,11 @@ class ChangeList {
   Status AddChange(const Change& change);
   // Has the commit list the reservations in `keyspace`.
   void AddReservedTable(KeyspaceId keyspace, uint32_t table_id);
-  // Declares that the list has every change that the transaction has made to the table.
+  // Declares that the list has every change that the transaction has made to the table. Ignores
+  // the id of a lock that no table can have, because it can equal a ChangeListFlag.
   void MarkTableAsComplete(uint32_t table_id);
   // A rollback to a savepoint keeps the flag.
-  void SetFlag(ChangeListFlag flag) { MarkTableAsComplete(static_cast<uint32_t>(flag)); }
+  void SetFlag(ChangeListFlag flag);
   bool HasReservedTable() const;
   void SetCatalogUndo(std::string mutation_list) { catalog_undo_ = std::move(mutation_list); }
 

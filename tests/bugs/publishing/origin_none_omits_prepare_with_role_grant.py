@@ -1,4 +1,3 @@
-# flags: open
 """A stream with `origin 'none'` omits, without an error, a local prepared transaction that also changes a role membership.
 
 A transaction that opens a tenant (INSERT, CREATE ROLE, GRANT role) is in neither the slot's snapshot nor its stream. Release 0.4.0 sends it.

@@ -1,4 +1,3 @@
-# flags: open
 """A transaction drops a publication, writes rows and creates the publication again. The stream omits those rows and continues without an error.
 
 Schema migrations do this, because a column list or a row filter blocks changes of its columns. The stream has the later writes of the

@@ -1,4 +1,3 @@
-# flags: open
 """The creation of a slot loops at 100% CPU and ignores lock_timeout, until a prepared transaction with a SHARE lock is decided.
 
 The transaction precedes the publication and has not written the published table. Release 0.4.0 creates the slot at once.

@@ -26,6 +26,8 @@ bool HasPublicationBarrier(const TransactionConnection& connection) {
 Result<bool> CheckNewPublications(const ExecutionEnvironment& environment, const Table& table) {
   TransactionConnection& connection = environment.statement->GetConnection();
   if (IsPublishable(table) && HasPublicationBarrier(connection)) return true;
+  // The transaction can have dropped a publication that it creates again. Its streams must fail.
+  if (IsPublished(*environment.catalog->GetCommitted(), table)) return true;
   Transaction& transaction = connection.GetTransaction();
   if (connection.GetLatestCatalogVersion() != transaction.GetInitialCatalogVersion()) {
     ASSIGN_OR_RETURN(const CatalogVersion latest, environment.catalog->ReadLatestVersion());
