@@ -22,7 +22,8 @@ struct LockWait {
   uint16_t conflicting_modes = 0;
   bool is_schema_change = false;  // It requests a strong table lock, and polls.
   MonotonicTime start_time;
-  uint64_t wait_number = 0;  // Distinguishes the waits of one connection.
+  MonotonicTime cutoff_time = kNoDeadline;  // Table holders that began later are not awaited.
+  uint64_t wait_number = 0;                 // Distinguishes the waits of one connection.
 };
 
 // The part of a connection that other threads access.

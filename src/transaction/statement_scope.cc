@@ -130,7 +130,8 @@ void StatementScope::ReleaseUnusedTableLocks(size_t retained_count) {
 
 Status StatementScope::WaitForEarlierHolders(
     uint32_t table_id, TableLockMode mode,
-    absl::FunctionRef<Result<bool>(std::string_view)> try_exempt, MonotonicTime cutoff_time) {
+    std::optional<absl::FunctionRef<Result<bool>(std::string_view)>> try_exempt,
+    MonotonicTime cutoff_time) {
   RETURN_IF_ERROR(connection_.CheckWritable());
   RegisterWithReplyBarrier();
   return connection_.GetLocks().WaitForEarlierHolders(waiter_, {table_id, mode}, try_exempt,

@@ -161,11 +161,12 @@ class StatementScope {
   // Waits until the transactions whose locks on the table conflict with `mode` have ended, with
   // their commits published. Unlike a lock request, it neither delays nor awaits those that begin
   // later. It stops waiting for a prepared transaction once `try_exempt` has returned true for its
-  // gid. Waits for several tables can share a `cutoff_time`, so that they do not add up: a
-  // transaction that begins after it is not awaited.
-  Status WaitForEarlierHolders(uint32_t table_id, TableLockMode mode,
-                               absl::FunctionRef<Result<bool>(std::string_view gid)> try_exempt,
-                               MonotonicTime cutoff_time = kNoDeadline);
+  // gid, and awaits none if that is nullopt. Waits for several tables can share a `cutoff_time`, so
+  // that they do not add up: a transaction that begins after it is not awaited.
+  Status WaitForEarlierHolders(
+      uint32_t table_id, TableLockMode mode,
+      std::optional<absl::FunctionRef<Result<bool>(std::string_view gid)>> try_exempt,
+      MonotonicTime cutoff_time = kNoDeadline);
 
   // Returns false if `wait_policy` is not kWait and the lock is held. `name` is any byte string.
   Result<bool> AcquireAdvisoryLock(std::string_view name, bool is_shared, bool is_session_level,

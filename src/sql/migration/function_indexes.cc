@@ -225,9 +225,8 @@ Status WaitForAmbiguousWriters(SchemaEditor& editor, const Table& table, const I
   const StatementOptions options = statement.GetOptions();
   const absl::Cleanup restore_options = [&] { statement.SetOptions(options); };
   statement.SetOptions({kOpenWriterTimeout, options.deadline});
-  return statement.WaitForEarlierHolders(
-      table.id, TableLockMode::kShare,
-      [](std::string_view /*gid*/) -> Result<bool> { return true; });
+  return statement.WaitForEarlierHolders(table.id, TableLockMode::kShare,
+                                         /*try_exempt=*/std::nullopt);
 }
 
 Result<IndexBinding> SelectBinding(SchemaEditor& editor, const Table& table, Index index,

@@ -70,9 +70,8 @@ Status WaitForUnlistedWriters(StatementScope& statement, TransactionCatalog& cat
   RETURN_IF_ERROR(catalog.RefreshCatalog());
   const MonotonicTime cutoff_time = connection.GetNode().clock.GetMonotonicTime();
   for (const ObjectId id : ListAwaitedTables(connection, catalog, publication)) {
-    RETURN_IF_ERROR(statement.WaitForEarlierHolders(
-        id, TableLockMode::kShare, [](std::string_view) -> Result<bool> { return true; },
-        cutoff_time));
+    RETURN_IF_ERROR(statement.WaitForEarlierHolders(id, kWriterWaitMode,
+                                                    /*try_exempt=*/std::nullopt, cutoff_time));
   }
   ASSIGN_OR_RETURN(const auto view, WaitForSequencedEntries(connection));
   RETURN_IF_ERROR(catalog.RefreshCatalog());

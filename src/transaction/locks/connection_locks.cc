@@ -368,7 +368,8 @@ Status ConnectionLocks::LockTable(StatementWaiter& waiter, HeldTableLock lock,
 
 Status ConnectionLocks::WaitForEarlierHolders(
     StatementWaiter& waiter, HeldTableLock lock,
-    absl::FunctionRef<Result<bool>(std::string_view)> try_exempt, MonotonicTime cutoff_time) {
+    std::optional<absl::FunctionRef<Result<bool>(std::string_view)>> try_exempt,
+    MonotonicTime cutoff_time) {
   constexpr Duration kPollInterval = std::chrono::milliseconds(10);
   // Most prepares are decided before the first attempt. An attempt can fail because of another's
   // lock.
@@ -390,7 +391,7 @@ Status ConnectionLocks::WaitForEarlierHolders(
     const auto can_proceed = [&] {
       blockers = primary_.tables.ListEarlierBlockers(connection_->GetId(), lock, time);
       std::erase_if(blockers, [&](const LockHolderInfo& blocker) {
-        return blocker.connection_id == 0 && exempt_gids.contains(blocker.gid);
+        return blocker.connection_id == 0 && (!try_exempt || exempt_gids.contains(blocker.gid));
       });
       return blockers.empty() || (node_.clock.GetMonotonicTime() >= attempt_time &&
                                   std::ranges::any_of(blockers, can_attempt));
@@ -399,7 +400,8 @@ Status ConnectionLocks::WaitForEarlierHolders(
       RETURN_IF_ERROR(WaitForLock(waiter,
                                   {.table_id = lock.table_id,
                                    .conflicting_modes = GetConflictingModes(lock.mode),
-                                   .is_schema_change = true},
+                                   .is_schema_change = true,
+                                   .cutoff_time = time},
                                   can_proceed, kPollInterval));
     }
     if (blockers.empty()) break;
@@ -407,7 +409,7 @@ Status ConnectionLocks::WaitForEarlierHolders(
       if (!can_attempt(blocker)) continue;
       ++attempt_counts[blocker.gid];
       RETURN_IF_ERROR(waiter.CheckInterruptsNow());
-      ASSIGN_OR_RETURN(const bool is_exempt, try_exempt(blocker.gid));
+      ASSIGN_OR_RETURN(const bool is_exempt, (*try_exempt)(blocker.gid));
       if (is_exempt) exempt_gids.insert(blocker.gid);
     }
   }

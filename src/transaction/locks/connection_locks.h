@@ -51,9 +51,11 @@ class ConnectionLocks {
 
   // StatementScope and TransactionConnection describe these.
   Status LockTable(StatementWaiter& waiter, HeldTableLock lock, WaitPolicy wait_policy);
-  Status WaitForEarlierHolders(StatementWaiter& waiter, HeldTableLock lock,
-                               absl::FunctionRef<Result<bool>(std::string_view)> try_exempt,
-                               MonotonicTime cutoff_time);
+  // Without `try_exempt`, it awaits no prepared transaction.
+  Status WaitForEarlierHolders(
+      StatementWaiter& waiter, HeldTableLock lock,
+      std::optional<absl::FunctionRef<Result<bool>(std::string_view)>> try_exempt,
+      MonotonicTime cutoff_time);
 
   Result<bool> AcquireAdvisoryLock(StatementWaiter& waiter, std::string_view name, bool is_shared,
                                    bool is_session_level, WaitPolicy wait_policy);

@@ -65,7 +65,8 @@ std::vector<LockHolderInfo> ListBlockers(PrimaryState& primary, ConnectionId con
                                          const LockWait& wait, PreparedBlockers prepared) {
   return wait.key.empty()
              ? primary.tables.ListBlockers(connection_id, wait.table_id,
-                                           static_cast<uint8_t>(wait.conflicting_modes), prepared)
+                                           static_cast<uint8_t>(wait.conflicting_modes), prepared,
+                                           wait.cutoff_time)
              : primary.rows.ListBlockers(connection_id, wait.key, wait.conflicting_modes, prepared);
 }
 

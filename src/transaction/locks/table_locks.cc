@@ -216,7 +216,8 @@ std::vector<LockInfo> TableLocks::ListHeldLocks() const {
 
 std::vector<LockHolderInfo> TableLocks::ListBlockers(ConnectionId connection_id, uint32_t table_id,
                                                      uint8_t conflicting_modes,
-                                                     PreparedBlockers prepared) {
+                                                     PreparedBlockers prepared,
+                                                     MonotonicTime cutoff_time) {
   const MutexLock guard(mutex_);
   const auto is_prepared = [](const LockOwner* owner) { return owner->connection_id.load() == 0; };
   const bool omits_prepared = prepared == PreparedBlockers::kNone;
@@ -226,6 +227,7 @@ std::vector<LockHolderInfo> TableLocks::ListBlockers(ConnectionId connection_id,
   bool is_prepared_list_complete = omits_prepared;
   VisitBlockers(omits_prepared ? connected_owners_ : owners_, connection_id, table_id,
                 conflicting_modes, [&](const LockOwner& owner) {
+                  if (owner.start_time.load() > cutoff_time) return;
                   if (is_prepared(&owner) && is_prepared_list_complete) return;
                   is_prepared_list_complete |=
                       is_prepared(&owner) && prepared == PreparedBlockers::kSome;

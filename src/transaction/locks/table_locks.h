@@ -67,7 +67,8 @@ class TableLocks {
   std::vector<LockInfo> ListHeldLocks() const;
 
   std::vector<LockHolderInfo> ListBlockers(ConnectionId connection_id, uint32_t table_id,
-                                           uint8_t conflicting_modes, PreparedBlockers prepared);
+                                           uint8_t conflicting_modes, PreparedBlockers prepared,
+                                           MonotonicTime cutoff_time);
 
  private:
   struct Claim {

@@ -1,4 +1,4 @@
-# flags: open
+# flags: long
 """CREATE PUBLICATION fails with 40P01 although no cycle exists: it waits only for an earlier writer, which waits for nobody.
 
 Its transaction has updated a row, for which a later writer of the new member waits. Release 0.4.0 and PostgreSQL succeed.

@@ -1,4 +1,4 @@
-# flags: open
+# flags: long
 """CREATE PUBLICATION waits 0.2 s for each partition that a prepared transaction has written, if one short transaction has also written it.
 
 With 100 partitions it ends 20 s after the last open writer, and it holds its locks meanwhile. With lock_timeout below 0.2 s,
