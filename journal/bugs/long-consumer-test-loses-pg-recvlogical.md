@@ -1,7 +1,12 @@
-# `pg_recvlogical` stopped in one run of a long fault test
+# `pg_recvlogical` stopped in a long fault test
 
-In one of two runs of `test_standard_consumers_end_with_equal_tables[20_mb]`, the slot of `pg_recvlogical` stopped advancing, and the run was ended after 340 s.
-The other two consumers continued. Its last login was on an isolated primary, 0.6 s before that node stepped down, and it never reconnected.
+**Found by** `test_standard_consumers_end_with_equal_tables[20_mb]`. An independent model tester (publishing) found the cause.
 
-The probable cause is that it exits, instead of retrying, if one of its queries before `START_REPLICATION` fails. Its output was not kept, so that is
-inferred. The second run, which kept the output, passed. The test is unchanged.
+**Symptom.** In 6 of 12 runs, the slot of `pg_recvlogical` stopped advancing. The other two consumers continued, and no data was lost.
+
+**Cause.** Its retry reached an isolated primary, which accepted the login, withheld the reply to `set_config`, and stepped down. `pg_recvlogical` does not
+retry that query, and exits with 1 (`could not clear search_path`). Each stalled run has that line, and no passing one. Started 0.1 s after an isolation,
+it exited in 3 of 3 runs, also with release 0.4.0. A server cannot prevent this, because any node can fail between a login and a reply.
+
+**Fix.** The test assumed a client that always reconnects. It now restarts `pg_recvlogical` after the exit status 1, as the manual tells users to.
+Its faults, load, seed, timeouts and comparisons are unchanged. `test_pg_recvlogical_follows_failover` still has no supervisor.

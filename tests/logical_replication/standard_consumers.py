@@ -3,6 +3,8 @@
 import contextlib
 import os
 import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from psycopg.conninfo import make_conninfo
@@ -10,12 +12,14 @@ from psycopg.conninfo import make_conninfo
 from logical_replication.pgoutput_consumer import MessageReader
 from support.paths import POSTGRESQL_BIN_DIRECTORY
 
+SUPERVISOR_INTERVAL_SECONDS = 0.1
+
 
 @contextlib.contextmanager
 def run_process(*arguments, **options):
     with subprocess.Popen(arguments, **options) as process:
         try:
-            yield
+            yield process
         finally:
             process.kill()
 
@@ -38,6 +42,29 @@ def run_pg_recvlogical(group, slot_name, output_path):
         POSTGRESQL_BIN_DIRECTORY / "pg_recvlogical", "-d", make_conninfo(**group.get_connection_options()),
         "--start", f"--slot={slot_name}", "-oproto_version=1", "-opublication_names=capture",
         "--fsync-interval=1", "--status-interval=1", "-f", output_path)
+
+
+@contextlib.contextmanager
+def supervise_pg_recvlogical(group, slot_name, output_path):
+    """Restarts pg_recvlogical, which exits with 1 if a node steps down between its login and its first reply."""
+    stop_event = threading.Event()
+
+    def run_until_stopped():
+        while not stop_event.wait(SUPERVISOR_INTERVAL_SECONDS):
+            with run_pg_recvlogical(group, slot_name, output_path) as process:
+                while process.poll() is None:
+                    if stop_event.wait(SUPERVISOR_INTERVAL_SECONDS):
+                        return
+                print(f"pg_recvlogical has exited with returncode={process.returncode}", flush=True)
+                assert process.returncode == 1
+
+    with ThreadPoolExecutor(1) as executor:
+        supervisor = executor.submit(run_until_stopped)
+        try:
+            yield
+        finally:
+            stop_event.set()
+            supervisor.result()
 
 
 def split_messages(output):

@@ -10,7 +10,7 @@ import pytest
 from faults.fault_group import RAPID_PURGE_SETTINGS, FaultGroup
 from faults.random_faults import erase_disk, isolate_primary, kill_nodes, partition_network
 from logical_replication.pgoutput_consumer import Consumer
-from logical_replication.standard_consumers import apply_received_file, run_pg_recvlogical, run_pgjdbc
+from logical_replication.standard_consumers import apply_received_file, run_pgjdbc, supervise_pg_recvlogical
 from logical_replication.subscriptions import create_subscription, execute_sql
 from logical_replication.transfer_load import SCHEMA, TABLE_NAMES, TransferLoad, read_ledger
 from support.postgresql_18 import install_postgresql_18
@@ -53,7 +53,7 @@ def test_standard_consumers_end_with_equal_tables(tmp_path, row_count):
                                    FROM generate_series(1, {row_count}) id; PREPARE TRANSACTION 'bulk'""")
             jdbc_copy, file_copy = (Consumer(group, name, table_names) for name in ("jdbc", "file"))
             cleanup.enter_context(run_pgjdbc(group, "jdbc", tmp_path / "jdbc"))
-            cleanup.enter_context(run_pg_recvlogical(group, "file", tmp_path / "file"))
+            cleanup.enter_context(supervise_pg_recvlogical(group, "file", tmp_path / "file"))
             create_subscription(subscriber, group)
             query = "SELECT FROM pg_subscription_rel WHERE srsubstate <> 'r'"
             wait_until(lambda: not execute_sql(subscriber, f"SELECT EXISTS ({query})")[0][0], "the copy ends")
