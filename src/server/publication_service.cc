@@ -124,9 +124,12 @@ Status CheckSlotsSurviveRemoval(Transport& transport, CommitNode& node,
     const LogIndex index = sql::GetLogIndex(slot.confirmed_lsn);
     const auto has_entry = [&](const Member& member) {
       if (member.id == status.node_id) return index >= status.first_log_index;
-      return backup::ReadRemoteEntries(transport, member.peer_address, index,
-                                       backup::kUnknownChecksum, kPeerCallTimeout)
-          .IsOk();
+      const auto remote = backup::ReadRemoteEntries(transport, member.peer_address, index,
+                                                    backup::kUnknownChecksum, kPeerCallTimeout);
+      // A member that has not applied the entry can be in a seed, which omits it.
+      return remote.IsOk() &&
+             (!remote->entries.empty() || member.id == node_id || index > status.applied_index ||
+              (member.IsVoter() && index >= status.first_log_index));
     };
     if (slot.is_lost || (node_id != status.node_id && index >= status.first_log_index) ||
         std::ranges::any_of(

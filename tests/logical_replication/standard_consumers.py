@@ -46,7 +46,7 @@ def run_pg_recvlogical(group, slot_name, output_path):
 
 @contextlib.contextmanager
 def supervise_pg_recvlogical(group, slot_name, output_path):
-    """Restarts pg_recvlogical, which exits with 1 if a node steps down between its login and its first reply."""
+    """Restarts pg_recvlogical, which exits with 1 if a node steps down right after its login."""
     stop_event = threading.Event()
 
     def run_until_stopped():
