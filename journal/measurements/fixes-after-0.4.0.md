@@ -33,9 +33,13 @@ On a busy machine, `mix` at 8,000/s from 3,000 TLS connections passed its ledger
 | The fixes of publishing | 18 | 5 |
 | The fixes of copies and of the first finds | 15 | 8 |
 | The third fixes of plans, and the second ones of access | 11 | 6 |
+| The second fixes of seeds and restores | 16 | 2 |
 
 Every group of fixes passed its own reproductions, and every one was broken within half an hour. The finds were of three kinds: a fix that covered only the reported form, a guard that slowed or refused ordinary use,
 and an older bug beside the changed code. The runs under load with kills, pauses, partitions and power loss lost no confirmed commit; the finds came from reading the change.
 
 The testers also judged the tests whose assertions had changed. One called the new `GRANTED BY` exemption of `test_differential_roles.py` too wide, because it would also cover ordinary roles.
 Its caller applies it only to superusers, so it stays. That test does now compare fewer rows of `pg_auth_members`, which follows a documented change.
+
+Another found that `test_archives_continue_through_a_rolling_upgrade` let two archives hide a gap in the third; it now also restores from each alone. That tester traced the failure of simulator seed 3848 to the
+simulated operator, which added a log-only voter beside only two full ones. It now promotes the demoted full voter first. A second reader confirmed that this changes no timeout, check or random draw.

@@ -483,6 +483,10 @@ def test_archives_continue_through_a_rolling_upgrade(tmp_path, repository, versi
         archive = group.nodes[0].data_directory / "archive"
         archive_options = [f"--archive={node.data_directory / 'archive'}" for node in group.nodes]
         assert list_restored_events(group, remote_repository, *archive_options) == [0, 1, 2, 3]
+        # Each archive must be continuous by itself. That of another node can be ahead by an entry.
+        for option in archive_options:
+            assert list_restored_events(group, remote_repository, option,
+                                        "--accept-missing-commits") == [0, 1, 2, 3]
 
         create_backup(group.nodes[0], remote_repository)
         commit_events(group, [4], archive)

@@ -35,6 +35,22 @@ CommitOptions DrawOptions(SeededRandom& random) {
   return options;
 }
 
+// Returns `missing`, or a demoted full voter that must vote again before the group accepts
+// `missing` as a log-only voter.
+Member SelectNextMember(const std::deque<Machine>& machines, const Membership& membership,
+                        const Member& missing) {
+  if (!missing.is_log_only || !missing.IsVoter() ||
+      membership.GetFullVoterCount() >= kMinimumFullVoterCount)
+    return missing;
+  for (const Machine& machine : machines) {
+    const Member* member = membership.FindMember(machine.GetMember().id);
+    if (member != nullptr && member->role == MemberRole::kNonVoter &&
+        machine.GetMember().IsFullVoter())
+      return machine.GetMember();
+  }
+  return missing;
+}
+
 }  // namespace
 
 void GroupSimulation::CreateGroup(size_t log_only_count) {
@@ -165,7 +181,8 @@ bool GroupSimulation::ReadmitMachines() {
   for (const Machine& machine : machines_) {
     const Member* member = membership.FindMember(machine.GetMember().id);
     if (member == nullptr && machine.IsInitialMember()) {
-      primary->GetNode()->SetMember(machine.GetMember(), kPollInterval, [](const Status&) {});
+      primary->GetNode()->SetMember(SelectNextMember(machines_, membership, machine.GetMember()),
+                                    kPollInterval, [](const Status&) {});
     }
     if (member == nullptr || member->role == MemberRole::kJoiningVoter) return false;
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <utility>
 
 #include "base/clock.h"
 #include "replication/raft/replica_progress.h"
@@ -20,6 +21,8 @@ class LogOnlyCatchUp {
     if (found == attempts_.end() || lagging.durable_position.index >= found->second.required_index)
       return true;
     const Attempt& attempt = found->second;
+    if (attempt.is_suspended)
+      return attempt.deferral_time < attempt.start_time + kTotalTimeoutFactor * election_timeout_;
     return now < attempt.start_time + kTotalTimeoutFactor * election_timeout_ &&
            (lagging.durable_position.index > attempt.reached_index ||
             now < attempt.progress_time + kProgressTimeoutFactor * election_timeout_);
@@ -30,13 +33,21 @@ class LogOnlyCatchUp {
     const LogIndex index = lagging.durable_position.index;
     Attempt& attempt = attempts_[lagging.member.id];
     if (index >= attempt.required_index) attempt = {required_index, index, now, now};
+    if (std::exchange(attempt.is_suspended, false)) {
+      attempt.start_time += now - attempt.deferral_time;
+      attempt.progress_time = now;
+    }
+    attempt.deferral_time = now;
     if (index <= attempt.reached_index) return;
     attempt.reached_index = index;
     attempt.progress_time = now;
   }
 
-  // A voter that was unreachable gets new timeouts when it returns.
-  void ResetAttempt(NodeId lagging_id) { attempts_.erase(lagging_id); }
+  // Call while a voter is unreachable. That time counts for neither timeout.
+  void SuspendAttempt(NodeId lagging_id) {
+    if (const auto found = attempts_.find(lagging_id); found != attempts_.end())
+      found->second.is_suspended = true;
+  }
 
   // On the recipient of a resignation. The predecessor repeats the handover while it is permitted.
   void AcceptRequest(CatchUpRequest request, MonotonicTime now) {
@@ -60,6 +71,8 @@ class LogOnlyCatchUp {
     LogIndex reached_index{};
     MonotonicTime start_time;
     MonotonicTime progress_time;
+    MonotonicTime deferral_time;
+    bool is_suspended = false;
   };
 
   Duration election_timeout_;

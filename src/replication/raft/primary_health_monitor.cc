@@ -27,7 +27,7 @@ void PrimaryHealthMonitor::HandleHeartbeat(MonotonicTime due_time) {
   // The first commit of this epoch can need the voter whose seed is deferred.
   for (const ReplicaProgress& lagging : replicas_) {
     if (lagging.last_response_time <= context_.now - context_.options.election_timeout)
-      context_.log_only_catch_up.ResetAttempt(lagging.member.id);
+      context_.log_only_catch_up.SuspendAttempt(lagging.member.id);
     const ReplicaProgress* successor = FindVoterThatAvoidsSeed(context_, replicas_, lagging);
     if (successor == nullptr || !replicas_.IsActive(lagging)) continue;
     std::optional<CatchUpRequest> request;
