@@ -49,8 +49,13 @@ their parameters (a whole row, 5 and 5.00) and in their plan's id (any DDL). A r
 So nothing is recorded. While a plan that can read several rows calls a routine, a query that `DependsOnScanOrder` ignores the history: with competing indexes it is always planned by cost, and otherwise it starts with
 the cached plan. Both choices then depend only on the rows. Other queries, such as a sum or a plain `UPDATE`, and a routine that a client calls directly, use the history as before.
 
-The cost is one planning for each such call. The tester measured a factor of 5 for a small query that is always planned, and of 9 for one with optional filters that always restarts.
-A call with nearly equal estimates can still differ; that was not reproduced. PostgreSQL also changes a PL/pgSQL query's plan between calls.
+A fourth tester (plans) found three gaps within 8 minutes: calls from `unnest` and loops, estimates that changed with the caller's own writes, and needless planning below a sort by the primary key. Each is fixed.
+
+The cost is one planning for each such call: a factor of 5 to 80 for a small query, the most with 365 partitions, and of 9 for one with optional filters that always restarts.
+The choice still rests on estimates, which concurrent writes can change between two calls; that was not reproduced. Loops over integers or arrays use the history, as their statements are separate.
+PostgreSQL also changes a PL/pgSQL query's plan between calls.
+
+Two testers proposed one order in every plan, by a sort on the primary key. That is the only complete answer. It was not built, because `LIMIT 1` would then read every row of a large merchant.
 
 ## Tests
 

@@ -34,6 +34,8 @@ On a busy machine, `mix` at 8,000/s from 3,000 TLS connections passed its ledger
 | The fixes of copies and of the first finds | 15 | 8 |
 | The third fixes of plans, and the second ones of access | 11 | 6 |
 | The second fixes of seeds and restores | 16 | 2 |
+| The fourth fixes of plans, and the second ones of admission, the commit record and publishing | 8 | 3 |
+| The second fixes of the applier and `migrate` | 12 | 7 |
 
 Every group of fixes passed its own reproductions, and every one was broken within half an hour. The finds were of three kinds: a fix that covered only the reported form, a guard that slowed or refused ordinary use,
 and an older bug beside the changed code. The runs under load with kills, pauses, partitions and power loss lost no confirmed commit; the finds came from reading the change.

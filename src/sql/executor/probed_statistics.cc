@@ -85,7 +85,7 @@ TableStatistics::ScanSize ProbedStatistics::MeasureRange(const Table& table, con
   if (const auto cached = cached_sizes.find(entry->first); cached != cached_sizes.end())
     return size = cached->second;
   size = ProbeRange(table, index, range);
-  if (size.entry_count >= StatisticsCache::kMinimumEntryCount && IsReliable()) {
+  if (size.entry_count >= StatisticsCache::kMinimumEntryCount && CanCacheResults()) {
     StatisticsCache& cache = GetCache();
     cache.range_sizes.insert(*entry);
     cache.size_bytes += range.begin.size() + range.end.size();
@@ -274,7 +274,7 @@ double ProbedStatistics::EstimateEntriesPerKey(const Table& table, const Index* 
   entry->second = std::reduce(sizes.begin(), sizes.end()) / static_cast<double>(sizes.size());
   if (MeasureRange(table, nullptr, MakeKeyspaceRange(table.keyspace)).entry_count >=
           StatisticsCache::kMinimumEntryCount &&
-      IsReliable())
+      CanCacheResults())
     GetCache().entries_per_key.insert(*entry);
   return entry->second;
 }
@@ -315,7 +315,7 @@ std::vector<std::string> ProbedStatistics::ReadSample(const Table& table, ScanSi
   for (const std::string& key : {FindMiddleKey({range.begin, median}, size.entry_size_bytes),
                                  median, FindMiddleKey({median, range.end}, size.entry_size_bytes)})
     add_rows({key, range.end}, ScanDirection::kForward);
-  if (!IsReliable()) return rows;
+  if (!CanCacheResults()) return rows;
   StatisticsCache& cache = GetCache();
   for (const std::string& row : rows) cache.size_bytes += row.size();
   return cache.samples[table.keyspace] = std::move(rows);

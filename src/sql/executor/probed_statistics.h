@@ -17,6 +17,9 @@ class ProbedStatistics final : public TableStatistics {
   ProbedStatistics(StatementScope& statement, std::shared_ptr<const Catalog> catalog)
       : statement_(statement), catalog_(std::move(catalog)) {}
 
+  // Keeps the estimates reliable however much the transaction has written.
+  void IgnoreOwnWrites() { ignores_own_writes_ = true; }
+
   void RestrictPartitions(const Table& table, const AccessPath& pruning,
                           Evaluator& evaluator) override;
 
@@ -24,7 +27,9 @@ class ProbedStatistics final : public TableStatistics {
   double EstimateEntriesPerKey(const Table& table, const Index* index,
                                size_t column_count) override;
   const std::vector<Row>& GetSampleRows(const Table& table) override;
-  bool IsReliable() const override { return status_.IsOk() && !has_unmeasured_writes_; }
+  bool IsReliable() const override {
+    return status_.IsOk() && (!has_unmeasured_writes_ || ignores_own_writes_);
+  }
 
   bool IsSmall(const Table& table);
   // The first error of a read, which can be the cancellation of the statement.
@@ -57,6 +62,7 @@ class ProbedStatistics final : public TableStatistics {
   std::string FindMiddleKey(const KeyRange& range, double entry_size_bytes);
   std::vector<std::string> ReadSample(const Table& table, ScanSize size);
   StatisticsCache& GetCache() const;
+  bool CanCacheResults() const { return status_.IsOk() && !has_unmeasured_writes_; }
   // Removes the first groups of equal leading values from `range`, and appends their sizes.
   void MeasureGroups(KeyRange& range, ScanDirection direction, size_t column_count,
                      std::vector<double>& sizes);
@@ -65,6 +71,7 @@ class ProbedStatistics final : public TableStatistics {
   const std::shared_ptr<const Catalog> catalog_;
   std::map<ScanDirection, std::unique_ptr<RowCursor>> cursors_;  // For their reuse.
   Status status_;
+  bool ignores_own_writes_ = false;
   bool has_unmeasured_writes_ = false;  // The engine does not know the transaction's own rows.
   Arena arena_;
   std::map<std::pair<std::string, std::string>, ScanSize> range_sizes_;

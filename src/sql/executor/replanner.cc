@@ -75,7 +75,7 @@ void Replanner::WatchReadCost(uint64_t limit) {
 void Replanner::StartReplacement(const StatementPlan& cached_plan) {
   cached_plan_ = &cached_plan;
   initial_operation_number_ = GetOperationNumber();
-  is_watching_ = has_returned_row_ = can_plan_early_ = can_learn_ = false;
+  needs_repeatable_plan_ = is_watching_ = has_returned_row_ = can_plan_early_ = can_learn_ = false;
   if (execution_.GetPlan().is_learned)
     WatchReadCost(
         std::max<int64_t>(kUnplannedReadCost, execution_.GetPlan().unverified_read_budget));
@@ -86,7 +86,8 @@ Status Replanner::Start(bool delays_rows, bool is_called_per_row) {
   StartReplacement(plan);
   if (!CanRestart()) return {};  // The check of a literal has called a volatile function.
   // Equal calls must read their rows in one order, so no earlier execution selects the plan.
-  if (is_called_per_row && plan.depends_on_scan_order && !plan.is_explain) {
+  needs_repeatable_plan_ = is_called_per_row && plan.depends_on_scan_order && !plan.is_explain;
+  if (needs_repeatable_plan_) {
     if (plan.has_guessed) return PlanByCost(/*has_read_much=*/false);
     WatchReadCost(kUnplannedReadCost);
     return {};
@@ -144,6 +145,7 @@ Status Replanner::PlanByCost(bool has_read_much) {
   StatementScope& statement = execution_.GetStatement();
   Evaluator& evaluator = execution_.GetEvaluator();
   ProbedStatistics statistics(statement, plan.catalog);
+  if (needs_repeatable_plan_) statistics.IgnoreOwnWrites();  // The caller can be writing the table.
   const auto scans_large_table = [&](const PlanNode& node) {
     return node.Is<TableScanPlan>() && !node.As<TableScanPlan>().source->reads_latest &&
            !statistics.IsSmall(*node.As<TableScanPlan>().source->table);

@@ -50,6 +50,7 @@ class Replanner final : private Execution::ReadCostObserver {
   bool has_returned_row_ = false;
   bool can_plan_early_ = false;
   bool can_learn_ = false;
+  bool needs_repeatable_plan_ = false;
 };
 
 // Returns true if `error` can result from a condition on a row that another plan would not test.

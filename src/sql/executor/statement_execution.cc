@@ -1,5 +1,3 @@
-#include <absl/cleanup/cleanup.h>
-
 #include <array>
 #include <chrono>
 
@@ -51,12 +49,8 @@ class StatementExecution::State {
   }
 
   Result<bool> FetchRow() {
-    bool* const is_calling_per_row = execution_.GetEnvironment().is_calling_per_row;
-    if (!plan_.calls_routine_per_row || is_calling_per_row == nullptr) return ComputeRow();
-    const absl::Cleanup restore_flag = [is_calling_per_row, was_set = *is_calling_per_row] {
-      *is_calling_per_row = was_set;
-    };
-    *is_calling_per_row = true;
+    if (!plan_.calls_routine_per_row) return ComputeRow();
+    const ScopedPerRowCalls per_row_calls(execution_.GetEnvironment());
     return ComputeRow();
   }
 

@@ -50,6 +50,26 @@ bool HasCompositeType(const Expression& value) {
   return GetElementType(value.type.id) == TypeId::kRecord && IsUserDefinedType(value.type);
 }
 
+// `SELECT * FROM transfer(...)` makes one call, although its function can return several rows.
+bool CallsRoutinePerRow(const StatementPlan& plan) {
+  if (plan.called_routines.empty()) return false;
+  return plan.has_range_scan || std::ranges::any_of(plan.nodes, [&](const PlanNode& node) {
+           return VisitPayload(
+               node, [](const JoinPlan&) { return true; },
+               [](const RecursiveUnionPlan&) { return true; },
+               [](const TableScanPlan& scan) { return scan.access.HasArray(); },
+               [](const ValuesPlan& values) { return values.source != nullptr; },
+               [&](const FunctionScanPlan& scan) {
+                 const auto is_routine = [](const SetCall& call) {
+                   return call.routine != nullptr;
+                 };
+                 return std::ssize(plan.called_routines) >
+                        std::ranges::count_if(scan.calls, is_routine);
+               },
+               [](const auto&) { return false; });
+         });
+}
+
 class StatementPlanner {
  public:
   StatementPlanner(StatementBuilder& builder, StatementPlan& plan, Estimator* estimator)
@@ -94,12 +114,7 @@ class StatementPlanner {
     AssignDrivingTables(plan_);
     plan_.called_routines = ListCalledRoutines(plan_);
     plan_.depends_on_scan_order = plan_.has_range_scan && DependsOnScanOrder(plan_);
-    plan_.calls_routine_per_row =
-        !plan_.called_routines.empty() &&
-        (plan_.has_range_scan || std::ranges::any_of(plan_.nodes, [](const PlanNode& node) {
-           return node.Is<JoinPlan>() ||
-                  (node.Is<TableScanPlan>() && node.As<TableScanPlan>().access.HasArray());
-         }));
+    plan_.calls_routine_per_row = CallsRoutinePerRow(plan_);
     plan_.has_stable_expression = std::ranges::any_of(statement.expressions, IsStableOperation);
     plan_.uses_composite_type = std::ranges::any_of(statement.expressions, HasCompositeType);
     return {};

@@ -175,12 +175,35 @@ class RowOrderStabilizer {
   bool has_new_sort_ = false;
 };
 
-bool HasObservedScan(PlanNode& node, RowOrderUse use) {
-  if (node.Is<TableScanPlan>()) return use.needs_stable_order;
+// Returns true if the ORDER BY clause of the query that reads `source` has its whole primary key.
+bool IsSortedByKey(const AnalyzedStatement& statement, const Source& source) {
+  const std::optional<Index>& key = source.table->primary_key;
+  return key && std::ranges::any_of(statement.queries, [&](const Query& query) {
+           const auto is_sort_key = [&](const IndexColumn& column) {
+             const SlotIndex slot = source.columns.begin + column.column_index;
+             return query.from->extent.Contains(slot) &&
+                    std::ranges::any_of(query.sort_keys, [&](const SortKey& sort_key) {
+                      return sort_key.value->IsSlot(slot);
+                    });
+           };
+           return query.from != nullptr && !query.is_grouped && query.window_calls.empty() &&
+                  std::ranges::all_of(key->columns, is_sort_key);
+         });
+}
+
+bool HasObservedScan(const AnalyzedStatement& statement, PlanNode& node, RowOrderUse use) {
+  if (node.Is<TableScanPlan>()) {
+    const TableScanPlan& scan = node.As<TableScanPlan>();
+    return use.needs_stable_order && (!scan.access.is_point || scan.access.HasArray()) &&
+           !IsSortedByKey(statement, *scan.source);
+  }
+  // Both methods of an adaptive lookup find the rows of its index scan.
+  if (node.Is<HashLookupPlan>() && node.inputs.size() > 1)
+    return HasObservedScan(statement, *node.inputs[1], use);
   for (size_t index = 0; index < node.inputs.size(); ++index) {
     // Unlike a reopened subplan, another execution also builds each hash table again.
     const RowOrderUse input_use = node.Is<HashLookupPlan>() ? use : GetInputUse(node, index, use);
-    if (HasObservedScan(*node.inputs[index], input_use)) return true;
+    if (HasObservedScan(statement, *node.inputs[index], input_use)) return true;
   }
   return false;
 }
@@ -199,7 +222,7 @@ bool DependsOnScanOrder(StatementPlan& plan) {
     PlanNode* const root = plan.query_plans[query.index];
     const bool is_ordered = &query == statement.root ? statement.description.returns_rows
                                                      : HasOrderedResult(statement, query);
-    return root != nullptr && HasObservedScan(*root, {true, is_ordered});
+    return root != nullptr && HasObservedScan(statement, *root, {true, is_ordered});
   });
 }
 

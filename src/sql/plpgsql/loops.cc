@@ -84,6 +84,7 @@ Result<bool> Interpreter::IterateOverQuery(const Loop& loop, const RowTarget& ta
       if (!has_row)
         return has_iterated ? Status() : AssignRow(frame_, target, rows.GetRowType(), {});
       RETURN_IF_ERROR(AssignRow(frame_, target, rows.GetRowType(), row));
+      const ScopedPerRowCalls per_row_calls(host_.GetEnvironment());
       ASSIGN_OR_RETURN(should_continue, RunIteration(loop));
       rows.RefreshSettings();
     }
