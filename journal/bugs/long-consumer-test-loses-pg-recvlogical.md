@@ -8,5 +8,5 @@
 retry that query, and exits with 1 (`could not clear search_path`). Each stalled run has that line, and no passing one. Started 0.1 s after an isolation,
 it exited in 3 of 3 runs, also with release 0.4.0. A server cannot prevent this, because any node can fail between a login and a reply.
 
-**Fix.** The test assumed a client that always reconnects. It now restarts `pg_recvlogical` after the exit status 1, as the manual tells users to.
+**Fix.** The test assumed a client that always reconnects. It now restarts `pg_recvlogical` after the exit status 1 with that message, and fails after any other exit.
 Its faults, load, seed, timeouts and comparisons are unchanged. `test_pg_recvlogical_follows_failover` still has no supervisor.

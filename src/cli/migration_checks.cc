@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/ranges.h>
 
 #include "cli/migration_fence.h"
@@ -63,13 +64,16 @@ Status CheckColumns(const CheckedSide& origin, const SideTable& origin_table,
 
 // Returns a query for the functions that order text or classify characters in a linguistic
 // collation, in the check of table `filter_probe`. Only the node tree shows their collations.
+// With LC_CTYPE C, the default collation classifies only ASCII, but that of a group all of Unicode.
 constexpr std::string_view kLinguisticFunctionQuery = R"sql(
 SELECT coalesce(proname, 'a comparison') FROM pg_constraint,
   regexp_matches(conbin::text, '\{([^{}]*):inputcollids? \(?o?([ 0-9]+)', 'g') node
   JOIN pg_collation c ON c.oid::text = ANY (string_to_array(node[2], ' '))
   LEFT JOIN pg_proc p ON p.oid::text = substring(node[1] FROM 'funcid (\d+)')
 WHERE conrelid = 'pg_temp.filter_probe'::regclass AND contype = 'c'
-  AND collname NOT IN ('C', 'POSIX', 'ucs_basic') AND (collname <> 'default' OR 'a' < 'B')
+  AND collname NOT IN ('C', 'POSIX', 'ucs_basic') AND (collname <> 'default' OR 'a' < 'B' OR
+       proname ~ '^(lower|upper|initcap|casefold)$|icn?like|regex' AND
+       CASE getdatabaseencoding() WHEN 'UTF8' THEN lower(chr(201)) <> chr(233) ELSE true END)
   AND (NOT collisdeterministic OR proname IS NULL OR proname ~
        '(lt|le|gt|ge|cmp|larger|smaller)$|^(lower|upper|initcap|casefold)$|icn?like|regex'))sql";
 
@@ -80,10 +84,12 @@ Status CheckRowFilter(const CheckedSide& side, const MigratedTable& migrated) {
   std::vector<std::string> columns;
   if (has_table) columns.push_back("LIKE " + migrated.table->FormatName());
   for (const SideColumn& column : migrated.table->columns) {
-    if (has_table || !absl::StrContains(migrated.row_filter, column.name)) continue;
+    const std::string escaped_name = absl::StrReplaceAll(column.name, {{"\"", "\"\""}});
+    if (has_table || !absl::StrContains(migrated.row_filter, escaped_name)) continue;
     // The server gets an enum or a composite type only with the schema, and is checked again then.
     if (absl::StrContains(column.type, '.')) return {};
-    columns.push_back(sql::QuoteRemoteName(column.name) + ' ' + column.type);
+    columns.push_back(sql::QuoteRemoteName(column.name) + ' ' + column.type +
+                      (column.has_c_collation ? R"( COLLATE "C")" : ""));
   }
   columns.push_back(fmt::format("CHECK ({})", migrated.row_filter));
   RETURN_IF_ERROR(side.server.RunQuery(fmt::format(
@@ -102,7 +108,7 @@ Status CheckRowFilter(const CheckedSide& side, const MigratedTable& migrated) {
 }
 
 // PostgreSQL applies changes with an empty search_path, as this session has. Evaluates the
-// expressions of the tables that call a user's function, for one row.
+// expressions of the tables that call a user's function, and the checks of domains, for one row.
 Status CheckApplierExpressions(const SideSchema& schema) {
   MigrationSide& side = schema.GetSide();
   ASSIGN_OR_RETURN(
@@ -116,7 +122,12 @@ Status CheckApplierExpressions(const SideSchema& schema) {
               "SELECT adrelid, pg_get_expr(adbin, adrelid) FROM pg_attrdef JOIN pg_attribute ON "
               "attrelid = adrelid AND attnum = adnum WHERE attgenerated <> '' AND adrelid IN "
               "({0})) "
-              "expressions (table_oid, expression) WHERE expression LIKE '%.%(%'",
+              "expressions (table_oid, expression) WHERE expression LIKE '%.%(%' UNION ALL "
+              "SELECT attrelid::regclass, format('%I::text::%s', attname, format_type(atttypid, "
+              "atttypmod)) FROM pg_attribute JOIN pg_type t ON t.oid = atttypid WHERE typnamespace "
+              "<> "
+              "'pg_catalog'::regnamespace AND (typtype IN ('c', 'd') OR typcategory = 'A') AND "
+              "attrelid IN ({0})",
               FormatOidList(schema.ListMigratedOids(/*includes_ancestors=*/false))),
           2));
   for (const std::vector<std::string>& row : rows) {

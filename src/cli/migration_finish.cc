@@ -44,6 +44,18 @@ std::string FormatGuardedBlock(const MigrationSide& follower, bool are_rows_dele
           are_rows_deleted ? "not" : "already", statements)));
 }
 
+// An event trigger of PostgreSQL can write to a fenced table, or call a fenced sequence.
+std::string FormatWithoutEventTriggers(const MigrationSide& side, const std::string& statements) {
+  if (side.IsTallyDb() || statements.empty()) return statements;
+  return fmt::format(
+      "DO $$BEGIN PERFORM set_config('tallydb.saved_replication_role', "
+      "current_setting('session_replication_role'), true); END$$;\n"
+      "SET LOCAL session_replication_role = replica;\n{}\n"
+      "DO $$BEGIN PERFORM set_config('session_replication_role', "
+      "current_setting('tallydb.saved_replication_role'), true); END$$;\n",
+      statements);
+}
+
 Result<std::string> FormatDeletionTransaction(const SideSchema& schema) {
   MigrationSide& follower = schema.GetSide();
   MigrationRecord record = follower.GetRecord();
@@ -55,8 +67,9 @@ Result<std::string> FormatDeletionTransaction(const SideSchema& schema) {
   record.fenced_sequences.clear();
   return fmt::format(
       "BEGIN ISOLATION LEVEL READ COMMITTED;\nSET LOCAL row_security = off;\n{}{}\n{}{}COMMIT;\n",
-      FormatGuardedBlock(follower, /*are_rows_deleted=*/false, ""), follower.FormatRecord(record),
-      removal, release);
+      FormatGuardedBlock(follower, /*are_rows_deleted=*/false, ""),
+      FormatWithoutEventTriggers(follower, follower.FormatRecord(record)), removal,
+      FormatWithoutEventTriggers(follower, release));
 }
 
 Status PrintCleanupScript(MigrationSide& follower) {

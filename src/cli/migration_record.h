@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -69,6 +70,8 @@ struct MigrationRecord {
   std::map<sql::Oid, SavedSequence> fenced_sequences;
   // The increment of each sequence before the two sides divided its values.
   std::map<sql::Oid, int64_t> divided_sequences;
+  // The shared sequences of the target of `start` that had issued values before it.
+  std::set<sql::Oid> called_sequences;
   // These add the NOT VALID checks again that were dropped for the copy.
   std::vector<std::string> deferred_statements;
 };

@@ -188,10 +188,11 @@ Status SideSchema::FetchColumns() {
       side_->QueryRows(
           fmt::format(
               "SELECT c.oid, attnum, attname, atttypid, format_type(atttypid, atttypmod), "
-              "attgenerated <> '' FROM {} JOIN pg_attribute ON attrelid = c.oid WHERE attnum "
+              "attgenerated <> '', attcollation IN (SELECT oid FROM pg_collation WHERE collname IN "
+              "('C', 'POSIX')) FROM {} JOIN pg_attribute ON attrelid = c.oid WHERE attnum "
               "> 0 AND NOT attisdropped AND relkind NOT IN ('i', 'I', 't') ORDER BY 1, 2",
               kUserRelations),
-          6));
+          7));
   for (const std::vector<std::string>& row : columns) describer.AddField(row[0], {row[3], row[4]});
   for (const std::vector<std::string>& row : columns) {
     const auto table = tables_.find(std::stoul(row[0]));
@@ -200,6 +201,7 @@ Status SideSchema::FetchColumns() {
         table->second.columns.emplace_back(describer.DescribeType({row[3], row[4]}));
     column.name = row[2];
     column.is_generated = row[5] == "t";
+    column.has_c_collation = row[6] == "t";
     if (key_columns.contains({row[0], row[1]})) table->second.key_column_names.insert(row[2]);
   }
   for (auto& [oid, table] : tables_) std::ranges::sort(table.columns, {}, &SideColumn::name);

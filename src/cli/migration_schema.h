@@ -21,6 +21,7 @@ struct SideColumn {
   std::string type;
   TypeEquality equality = TypeEquality::kExact;
   bool is_generated = false;
+  bool has_c_collation = false;  // Or its alias POSIX.
 };
 
 struct SideTable {

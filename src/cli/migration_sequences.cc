@@ -174,14 +174,15 @@ bool HaveDisjointRanges(const SequencePair& pair) {
   return pair.source.maximum < pair.target.minimum || pair.target.maximum < pair.source.minimum;
 }
 
-// Whether the target already issues a series that has no value of the source's. An uncalled
-// sequence owns no series: its definition can be a copy of that of a third side.
+// Whether the target already issues a series that has no value of the source's. A sequence that
+// was uncalled at `start` owns no series: its definition can be a copy of that of a third side, and
+// an INSERT that the fence refuses also calls it.
 Result<bool> HaveDisjointSeries(MigrationSide& source, MigrationSide& target,
                                 const SequencePair& pair) {
   ASSIGN_OR_RETURN(const SavedSequence source_state, ReadSequence(source, pair.source));
   ASSIGN_OR_RETURN(const SavedSequence target_state, ReadSequence(target, pair.target));
   const int64_t modulus = std::gcd(pair.source.increment, pair.target.increment);
-  return target_state.is_called &&
+  return target_state.is_called && target.GetRecord().called_sequences.contains(pair.target.oid) &&
          (absl::int128(source_state.last_value) - target_state.last_value) % modulus != 0;
 }
 
@@ -280,6 +281,17 @@ Result<std::vector<SequencePair>> MatchSequences(const SideSchema& source,
     RETURN_IF_ERROR(CheckSequenceValue(target.GetSide(), pair.target, state.last_value));
   }
   return pairs;
+}
+
+Status RecordCalledSequences(MigrationSide& target, const std::vector<SequencePair>& pairs) {
+  MigrationRecord record = target.GetRecord();
+  for (const SequencePair& pair : pairs) {
+    if (pair.CanMove()) continue;
+    ASSIGN_OR_RETURN(const SavedSequence state, ReadSequence(target, pair.target));
+    if (state.is_called) record.called_sequences.insert(pair.target.oid);
+  }
+  if (record.called_sequences.empty()) return {};
+  return target.StoreRecord(std::move(record));
 }
 
 Status FenceSequences(MigrationSide& side, const std::vector<SequencePair>& pairs,

@@ -38,6 +38,9 @@ struct SequencePair {
 // rows use has no counterpart, or a value outside the range of that.
 Result<std::vector<SequencePair>> MatchSequences(const SideSchema& source,
                                                  const SideSchema& target);
+
+// Stores MigrationRecord::called_sequences on `target`.
+Status RecordCalledSequences(MigrationSide& target, const std::vector<SequencePair>& pairs);
 // Fences the `member` of each pair that moves, and saves its state in the record of `side`.
 Status FenceSequences(MigrationSide& side, const std::vector<SequencePair>& pairs,
                       SideSequence SequencePair::*member);

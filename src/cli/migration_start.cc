@@ -252,6 +252,7 @@ Status Subscribe(MigrationSide& source, MigrationSide& target, const MigrationSt
       StoreInitialRecord(published, MakeInitialRecord(source, target, id, /*is_origin=*/true)));
   RETURN_IF_ERROR(CreateFence(subscribed));
   ASSIGN_OR_RETURN(const auto sequences, MatchSequences(published, subscribed));
+  if (has_schema) RETURN_IF_ERROR(RecordCalledSequences(target, sequences));
   RETURN_IF_ERROR(FenceSequences(target, sequences, &SequencePair::target));
   RETURN_IF_ERROR(DeferInvalidChecks(subscribed));
   RETURN_IF_ERROR(CreateTruncationGuards(subscribed));

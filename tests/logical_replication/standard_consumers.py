@@ -3,6 +3,7 @@
 import contextlib
 import os
 import subprocess
+import tempfile
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -37,26 +38,29 @@ def run_pgjdbc(group, slot_name, output_path):
         yield
 
 
-def run_pg_recvlogical(group, slot_name, output_path):
+def run_pg_recvlogical(group, slot_name, output_path, **options):
     return run_process(
         POSTGRESQL_BIN_DIRECTORY / "pg_recvlogical", "-d", make_conninfo(**group.get_connection_options()),
         "--start", f"--slot={slot_name}", "-oproto_version=1", "-opublication_names=capture",
-        "--fsync-interval=1", "--status-interval=1", "-f", output_path)
+        "--fsync-interval=1", "--status-interval=1", "-f", output_path, **options)
 
 
 @contextlib.contextmanager
 def supervise_pg_recvlogical(group, slot_name, output_path):
-    """Restarts pg_recvlogical, which exits with 1 if a node steps down right after its login."""
+    """Restarts pg_recvlogical only if its first query fails, as when a node steps down after its login."""
     stop_event = threading.Event()
 
     def run_until_stopped():
         while not stop_event.wait(SUPERVISOR_INTERVAL_SECONDS):
-            with run_pg_recvlogical(group, slot_name, output_path) as process:
+            with (tempfile.TemporaryFile("w+", errors="replace") as error_file,
+                  run_pg_recvlogical(group, slot_name, output_path, stderr=error_file) as process):
                 while process.poll() is None:
                     if stop_event.wait(SUPERVISOR_INTERVAL_SECONDS):
                         return
-                print(f"pg_recvlogical has exited with returncode={process.returncode}", flush=True)
-                assert process.returncode == 1
+                error_file.seek(0)
+                error_text = error_file.read()
+                print(f"pg_recvlogical: returncode={process.returncode}, stderr={error_text}", flush=True)
+                assert process.returncode == 1 and "could not clear search_path" in error_text
 
     with ThreadPoolExecutor(1) as executor:
         supervisor = executor.submit(run_until_stopped)

@@ -81,23 +81,6 @@ bool EraseDroppedKeys(const Table& table, Table& old_table) {
   return drops_primary_key || index_count + key_count > 0;
 }
 
-// True if `index` calls a routine, or can convert a value to a domain, which can get a check later.
-bool CanIndexRunUserCode(const Catalog& catalog, const Table& table, const Index& index) {
-  std::string text = index.predicate;
-  for (const IndexColumn& column : index.columns) text += column.expression;
-  const auto can_run_code = [&](Oid oid) {
-    const UserType* type = catalog.FindUserType(GetTypeObjectId(oid));
-    return type == nullptr || type->kind != TypeKind::kEnum;
-  };
-  // A built-in function can construct a value of such a column's type without naming it.
-  const auto can_contain_domain = [&](const Column& column) {
-    return IsUserDefinedType(column.type) && can_run_code(GetTypeOid(column.type)) &&
-           (IsArrayType(column.type.id) || column.type.id == TypeId::kRecord);
-  };
-  return !text.empty() && (std::ranges::any_of(ListBoundReferences(text), can_run_code) ||
-                           std::ranges::any_of(table.columns, can_contain_domain));
-}
-
 Status CheckPartitionedTable(const Table* old_table, const Table& table) {
   const int key_index = table.partition_column_index;
   const Column& key = table.columns[key_index];
@@ -170,6 +153,22 @@ bool CanInheritForeignKey(const ForeignKey& parent_key, const ForeignKey& own) {
 }
 
 }  // namespace
+
+bool CanIndexRunUserCode(const Catalog& catalog, const Table& table, const Index& index) {
+  std::string text = index.predicate;
+  for (const IndexColumn& column : index.columns) text += column.expression;
+  const auto can_run_code = [&](Oid oid) {
+    const UserType* type = catalog.FindUserType(GetTypeObjectId(oid));
+    return type == nullptr || type->kind != TypeKind::kEnum;
+  };
+  // A built-in function can construct a value of such a column's type without naming it.
+  const auto can_contain_domain = [&](const Column& column) {
+    return IsUserDefinedType(column.type) && can_run_code(GetTypeOid(column.type)) &&
+           (IsArrayType(column.type.id) || column.type.id == TypeId::kRecord);
+  };
+  return !text.empty() && (std::ranges::any_of(ListBoundReferences(text), can_run_code) ||
+                           std::ranges::any_of(table.columns, can_contain_domain));
+}
 
 Column MakeInheritedColumn(const Column& parent_column) {
   Column column = parent_column;

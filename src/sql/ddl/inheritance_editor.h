@@ -32,5 +32,7 @@ Column MakeInheritedColumn(const Column& parent_column);
 bool CanInheritColumn(const Column& parent_column, const Column& column);
 // True if the index `child` equals `parent` and is not yet attached.
 bool CanInheritIndex(const Relation& parent, const Relation& child);
+// True if `index` calls a routine, or can convert a value to a domain, which can get a check later.
+bool CanIndexRunUserCode(const Catalog& catalog, const Table& table, const Index& index);
 
 }  // namespace tallydb::sql

@@ -2,6 +2,7 @@
 
 #include "sql/ddl/column_editor.h"
 #include "sql/ddl/index_rebinding.h"
+#include "sql/ddl/inheritance_editor.h"
 #include "sql/ddl/object_lookup.h"
 #include "sql/ddl/publication_statements.h"
 #include "sql/ddl/sequence_statements.h"
@@ -280,6 +281,14 @@ Status ChangeOwner(SchemaEditor& editor, ObjectId id, const PgQuery__RoleSpec& n
       (catalog.GetPrivileges(owner_id, schema->access) & kPrivilegeCreate) == 0) {
     return MakeError(StatusCode::kInsufficientPrivilege, "permission denied for schema {}",
                      schema->name);
+  }
+  // The owner of a partitioned table determines the role of its partitions' index functions.
+  if (const Table* table = std::get_if<Table>(&object);
+      table != nullptr && table->IsPartitioned() &&
+      std::ranges::any_of(table->ListIndexes(), [&](const Index* index) {
+        return CanIndexRunUserCode(catalog, *table, *index);
+      })) {
+    RETURN_IF_ERROR(editor.CheckPartitionPrivileges(id));
   }
   SetOwner(editor, id, owner_id);
   ASSIGN_OR_RETURN(const auto sequences, LockOwnedSequences(editor, id));

@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """A split moves the rows with lower(city) = 'évry' from a group to a PostgreSQL database with locale C, and later returns. Both cutovers
 exit with 0, but the group lacks the update that PostgreSQL has acknowledged for 'Évry'.
 

@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """The CHECK of a domain calls a function that calls another one without a schema. Although the table has a sample row, `start` and `cutover`
 from PostgreSQL succeed. The first write on the group stops the reverse subscription, and the return fails.
 

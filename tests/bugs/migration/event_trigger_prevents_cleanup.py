@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """PostgreSQL has an event trigger that logs DDL in a migrated table. `start`, `cutover` and `finish` succeed, but the cleanup script
 always fails with 25006, so the old side stays fenced.
 

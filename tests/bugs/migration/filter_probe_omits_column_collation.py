@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """A group's column is declared with COLLATE "C". `start` of a split to PostgreSQL with a linguistic default collation refuses a filter that
 orders that column, and tells the operator to add COLLATE "C". Release 0.4.0 accepts it, and both sides select the same rows.
 

@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """A group is split twice. Before the second cutover, a client sends one INSERT to the new group, whose fence refuses it with 25006.
 After the cutover, the two new groups issue the same ids.
 

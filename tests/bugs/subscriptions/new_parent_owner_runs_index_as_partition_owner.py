@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """Two users are members of the role that owns a partitioned table with a function index. The more privileged one creates a partition.
 The other one takes the ownership of the partitioned table and replaces the function, which then runs as the first user, and copies a table
 that only that user can read.
