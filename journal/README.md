@@ -116,6 +116,7 @@ An entry describes the source as it was then, so its file names can be outdated.
 - [Sync points instead of clocks in `fleet reconcile`](decisions/fleet-sync-points.md)
 - [Archives are registered before their first use](decisions/archive-registry.md)
 - [Restores and forced groups search for later commits](decisions/later-commit-search.md)
+- [A fork record has a time, and a drill writes none](decisions/fork-record-time.md)
 - [Changes without a restart](decisions/reconfiguration.md)
 - [Finalizing an upgrade](decisions/upgrade-finalization.md)
 - [One upgrade policy](decisions/upgrade-policy.md)

@@ -15,7 +15,7 @@ Four nodes and the client of 0.4.0 shared it, with 3,000 TLS connections and 2 m
 So these fixes together cost nothing measurable. No change aimed at speed, and we do not know why `ledger_function` is faster. The runs are too short for the sustained rate.
 Each file in [bugs/](../bugs) has the cost of its own fix.
 
-On a busy machine, `mix` at 8,000/s from 3,000 TLS connections passed its ledger check on four nodes through a SIGKILL of the primary. The longest time without a commit was 403 ms.
+On a busy machine, `mix` at 8,000/s from 3,000 TLS connections passed its ledger check on four nodes through a SIGKILL of the primary. In two runs, the longest time without a commit was 403 and 95 ms.
 
 ## What independent model testers found
 
