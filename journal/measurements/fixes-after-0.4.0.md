@@ -45,3 +45,6 @@ Its caller applies it only to superusers, so it stays. That test does now compar
 
 Another found that `test_archives_continue_through_a_rolling_upgrade` let two archives hide a gap in the third; it now also restores from each alone. That tester traced the failure of simulator seed 3848 to the
 simulated operator, which added a log-only voter beside only two full ones. It now promotes the demoted full voter first. A second reader confirmed that this changes no timeout, check or random draw.
+
+A last reviewer found no weaker assertion in the other changed fault tests. `test_combined_features.py` had lost its restores with `--archive` and from a final backup, which are back.
+The fixes of the last two testers' finds have had no tester of their own.

@@ -270,10 +270,18 @@ class FeatureTest(zone_faults.ZoneTest):
         with self.group.connect() as connection:
             gids = list_prepared_gids(connection)
             wait_until_archived(self.repository, query_value(connection, "SELECT tallydb_applied_index()"))
-        with self.restore_repository() as (connection, environment):
-            check_ledger("F5: the restored group", environment, transfers)
-            assert list_prepared_gids(connection) == gids, "F5: the restored group has other prepares"
-            hold.check_locks(connection)
+
+        def check_newest_state(*arguments):
+            with self.restore_repository(*arguments) as (connection, environment):
+                check_ledger("F5: the restored group", environment, transfers)
+                assert list_prepared_gids(connection) == gids, "F5: the restored group has other prepares"
+                hold.check_locks(connection)
+
+        check_newest_state()
+        check_newest_state("--archive", self.repository)
+        assert self.create_backup(self.group.wait_for_primary())
+        self.backups.pop()
+        check_newest_state()
         primary_backups = [backup for backup in self.backups if backup[1]]
         for index, start_time in {*primary_backups[-2:], self.backups[len(self.backups) // 2]}:
             self.check_backup(index, start_time, transfers)
