@@ -434,16 +434,28 @@ TEST_F(RecoveryTest, SeedsAReplicaThatNeedsADamagedEntry) {
   EXPECT_EQ(GetStatus(replica).statistics.seed_count, 1);
 }
 
-TEST_F(RecoveryTest, VerificationFindsAChangedAnExtraAndAMissingRow) {
+// The parameter is a number of commits. 100 of them need several partitions and a spill file.
+class VerificationTest : public RecoveryTest, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(FillerCommits, VerificationTest, testing::Values(0, 100));
+
+TEST_P(VerificationTest, FindsAChangedAnExtraAndAMissingRow) {
+  constexpr int kFillerKeyCount = 500;
   StartGroup(1);
   ASSERT_OK(CommitPut(0, "a", "old"));
+  for (int commit = 0; commit < GetParam(); ++commit) {
+    std::string mutation_list;
+    for (int i = 0; i < kFillerKeyCount; ++i)
+      mutation_list += MakePut(fmt::format("{:01000}", i), std::to_string(commit));
+    ASSERT_OK(Commit(0, {.mutation_list = mutation_list}));
+  }
   ASSERT_OK(CommitPut(0, "a", "new"));
   ASSERT_OK(GetNode(0).Shutdown());
   KillNode(0);
   const Result<VerificationReport> report = Verify(0);
   ASSERT_OK(report.GetStatus());
-  EXPECT_EQ(report->record_count, 2);
-  EXPECT_EQ(report->compared_key_count, 1);
+  ASSERT_TRUE(report->is_log_complete);
+  EXPECT_EQ(report->record_count, 2 + GetParam());
+  EXPECT_EQ(report->compared_key_count, GetParam() == 0 ? 1 : 1 + kFillerKeyCount);
 
   const std::string key = MakeKey(kFirstUserKeyspace, "a");
   WriteToEngine(0, {MutationType::kPut, key, "old"});

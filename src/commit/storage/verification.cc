@@ -11,6 +11,7 @@
 #include "commit/large_write/large_write_rows.h"
 #include "commit/pipeline/commit_group.h"
 #include "commit/storage/data_directory.h"
+#include "commit/storage/image_partitions.h"
 #include "commit/storage/offline_log.h"
 #include "engine/checkpoint.h"
 #include "engine/null_engine.h"
@@ -18,8 +19,8 @@
 namespace tallydb {
 namespace {
 
-// The memory of a LogModel; a log with more keys takes several passes.
-constexpr uint64_t kModelBytesPerPass = uint64_t{48} << 20;
+// The memory for the keys of one partition of a LogModel.
+constexpr uint64_t kModelBytesPerPartition = uint64_t{48} << 20;
 constexpr uint64_t kModelOverheadBytesPerKey = 96;
 
 // Each node deletes obsolete chunk rows at a time of its own.
@@ -43,18 +44,16 @@ Status VisitComparableRows(const EngineSnapshot& snapshot,
   return MakeOkStatus();
 }
 
-// The checksum of a value, or nullopt for an absent key.
-using RowImage = std::optional<uint64_t>;
-
-// Computes from the log which images of each key the engine can hold, for the keys of one pass. It
-// shares no code with the applier beyond the decoders.
+// Computes from the log which images of each key the engine can hold. It shares no code with the
+// applier beyond the decoders. It reads the log and the engine once, and then compares one
+// partition of the keys at a time.
 //
 // Up to engine_durable_index the last image replaces all earlier ones. A crash can keep any later
 // write up to the engine's highest written index, so each of those adds an alternative.
 class LogModel {
  public:
-  LogModel(const VerificationReport& report, uint64_t pass, uint64_t pass_count)
-      : report_(report), pass_(pass), pass_count_(pass_count) {}
+  LogModel(const VerificationReport& report, size_t partition_count)
+      : report_(report), partitions_(partition_count) {}
 
   Status AddEntry(const Log& log, const LogEntry& entry) {
     if (entry.GetType() != EntryType::kCommitGroup) return MakeOkStatus();
@@ -70,19 +69,27 @@ class LogModel {
     return reader.GetStatus();
   }
 
-  Status Compare(const EngineSnapshot& snapshot, uint64_t& compared_key_count) const {
-    uint64_t remaining_key_count = keys_.size();
+  // Call after the last AddEntry, if the log is complete.
+  Status AddEngineRows(const EngineSnapshot& snapshot) {
+    return VisitComparableRows(snapshot, [&](auto key, auto value) {
+      return partitions_.AddImage({key, ComputeChecksum(value)});
+    });
+  }
+
+  Status ComparePartition(size_t partition_index, const EngineSnapshot& snapshot,
+                          uint64_t& compared_key_count) {
+    keys_.clear();
+    RETURN_IF_ERROR(partitions_.VisitPartition(partition_index, [&](const KeyImage& image) {
+      if (image.index != LogIndex{}) {
+        AddImage(image);
+        return MakeOkStatus();
+      }
+      const auto node = keys_.extract(absl::string_view(image.key.data(), image.key.size()));
+      if (node.empty()) return MakeMismatchError(image.key, "no log entry wrote it");
+      ++compared_key_count;
+      return CheckImage(image.key, node.mapped(), image.image);
+    }));
     compared_key_count += keys_.size();
-    if (report_.is_log_complete) {
-      RETURN_IF_ERROR(VisitComparableRows(snapshot, [&](auto key, auto value) {
-        if (!IsInPass(key)) return MakeOkStatus();
-        const auto found = keys_.find(absl::string_view(key.data(), key.size()));
-        if (found == keys_.end()) return MakeMismatchError(key, "no log entry wrote it");
-        --remaining_key_count;
-        return CheckImage(key, found->second, ComputeChecksum(value));
-      }));
-      if (remaining_key_count == 0) return MakeOkStatus();
-    }
     // In key order, each block is read from the disk once.
     std::vector<std::pair<std::string_view, const KeyHistory*>> sorted_keys;
     sorted_keys.reserve(keys_.size());
@@ -102,10 +109,6 @@ class LogModel {
     LogIndex durable_index{};  // The last durable entry that wrote the key, if it is retained.
     absl::InlinedVector<RowImage, 1> images;
   };
-
-  bool IsInPass(std::string_view key) const {
-    return pass_count_ == 1 || ComputeChecksum(key) % pass_count_ == pass_;
-  }
 
   Status AddLargeWrite(const Log& log, const GroupRecord& commit, const LogEntry& entry) {
     const std::map<uint32_t, LogIndex>& chunks = chunk_indexes_[*commit.large_write_id];
@@ -131,8 +134,10 @@ class LogModel {
     while (const std::optional<Mutation> mutation = ReadMutation(reader)) {
       if (mutation->type == MutationType::kDropKeyspace) {
         drop_indexes_.emplace(GetKeyspace(mutation->key), index);
-      } else if (IsComparable(GetKeyspace(mutation->key)) && IsInPass(mutation->key)) {
-        AddImage(*mutation, index);
+      } else if (IsComparable(GetKeyspace(mutation->key))) {
+        const bool is_put = mutation->type == MutationType::kPut;
+        RETURN_IF_ERROR(partitions_.AddImage(
+            {mutation->key, is_put ? ComputeChecksum(mutation->value) : RowImage(), index}));
       }
     }
     if (!reader.HasFailed()) return MakeOkStatus();
@@ -140,17 +145,16 @@ class LogModel {
                      index);
   }
 
-  void AddImage(const Mutation& mutation, LogIndex index) {
-    const auto [found, is_new] = keys_.try_emplace(std::string(mutation.key));
+  void AddImage(const KeyImage& image) {
+    const auto [found, is_new] = keys_.try_emplace(std::string(image.key));
     KeyHistory& history = found->second;
-    if (index <= report_.engine_durable_index) {
-      history.durable_index = index;
+    if (image.index <= report_.engine_durable_index) {
+      history.durable_index = image.index;
       history.images.clear();
     } else if (is_new) {
       history.images.emplace_back();
     }
-    history.images.push_back(mutation.type == MutationType::kPut ? ComputeChecksum(mutation.value)
-                                                                 : RowImage());
+    history.images.push_back(image.image);
   }
 
   Status CheckImage(std::string_view key, const KeyHistory& history, RowImage image) const {
@@ -176,9 +180,8 @@ class LogModel {
   }
 
   const VerificationReport& report_;
-  const uint64_t pass_;
-  const uint64_t pass_count_;
-  absl::flat_hash_map<std::string, KeyHistory> keys_;
+  ImagePartitions partitions_;
+  absl::flat_hash_map<std::string, KeyHistory> keys_;  // Of the partition that is being compared.
   std::map<KeyspaceId, LogIndex> drop_indexes_;
   std::map<LargeWriteId, std::map<uint32_t, LogIndex>> chunk_indexes_;
   LogIndex unknown_write_index_{};
@@ -290,14 +293,17 @@ Result<VerificationReport> VerifyDataDirectory(
   RETURN_IF_ERROR(VerifyLargeWrites(file_system, engine_factory, directory, *engine,
                                     /*is_engine_exact=*/held_index == report.engine_durable_index));
   const std::shared_ptr<const EngineSnapshot> snapshot = engine->TakeSnapshot();
-  const uint64_t pass_count = model_size_bytes / kModelBytesPerPass + 1;
-  for (uint64_t pass = 0; pass < pass_count; ++pass) {
-    if (report_progress) report_progress(static_cast<double>(pass + 1) / (pass_count + 1));
-    LogModel model(report, pass, pass_count);
+  {
+    const size_t partition_count = model_size_bytes / kModelBytesPerPartition + 1;
+    LogModel model(report, partition_count);
     RETURN_IF_ERROR(
         VisitEntries(*log, report.first_log_index, held_index,
                      [&](const LogEntry& entry) { return model.AddEntry(*log, entry); }));
-    RETURN_IF_ERROR(model.Compare(*snapshot, report.compared_key_count));
+    if (report.is_log_complete) RETURN_IF_ERROR(model.AddEngineRows(*snapshot));
+    for (size_t i = 0; i < partition_count; ++i) {
+      if (report_progress) report_progress(static_cast<double>(i + 1) / (partition_count + 1));
+      RETURN_IF_ERROR(model.ComparePartition(i, *snapshot, report.compared_key_count));
+    }
   }
   if (verify_rows && held_index == report.engine_durable_index)
     RETURN_IF_ERROR(verify_rows(*snapshot, point.membership.membership.group_format));
