@@ -478,6 +478,30 @@ def test_identity_without_its_generated_column_must_select_one_row(source, targe
     assert rows == [("Ann", 1), ("Bob", 2), ("Eve", 30)]
 
 
+@pytest.mark.parametrize("key, statement, is_applied", [
+    ("tenant, name_key", "UPDATE w SET balance = 20 WHERE name = 'Bob'", False),
+    ("tenant, name_key", "UPDATE w SET name = 'Eve' WHERE name = 'Bob'", False),
+    ("tenant, name_key", "UPDATE w SET balance = 10 WHERE name = 'Ann'", True),
+    ("name, name_key", "DELETE FROM w WHERE name = 'Ann'", True),
+    ("name", "DELETE FROM w WHERE name = 'Ann'", True)])
+def test_key_with_generated_column_changes_no_other_row(source, target, key, statement, is_applied):
+    execute_sql(source, """CREATE TABLE w (tenant int, name text, balance int,
+            name_key text GENERATED ALWAYS AS (lower(name)) STORED); ALTER TABLE w REPLICA IDENTITY FULL;
+        INSERT INTO w VALUES (1, 'Ann', 0), (1, 'Bob', 2)""")
+    execute_sql(target, "CREATE TABLE w (tenant int, name text, balance int)")
+    create_subscription(target, source)
+    wait_for_state(target, "streaming")
+    execute_sql(target, "DELETE FROM w WHERE name = 'Bob'")
+    execute_sql(source, "UPDATE w SET balance = 1 WHERE name = 'Ann'")
+    execute_sql(source, f"ALTER TABLE w ADD PRIMARY KEY ({key}), REPLICA IDENTITY DEFAULT; {statement}")
+    if is_applied:
+        query = "SELECT name, balance FROM w WHERE name = 'Ann'"
+        wait_until(lambda: execute_sql(target, query) == execute_sql(source, query), "the change")
+    else:
+        assert wait_for_state(target, "failed")[0] == "55000"
+        assert execute_sql(target, "SELECT name, balance FROM w") == [("Ann", 1)]
+
+
 @pytest.mark.parametrize("statement", [
     "RENAME id TO key", "DROP CONSTRAINT p_pkey, ADD PRIMARY KEY (id, region, version)"])
 def test_changed_key_of_a_table_that_is_published_through_its_root(source, target, statement):

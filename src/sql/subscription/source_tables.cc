@@ -175,6 +175,46 @@ Result<SourceKey> FetchSourceKey(client::Connection& connection, const SourceTab
   return key;
 }
 
+Result<std::set<std::string>> FetchUnsentKeyInputs(client::Connection& connection, Oid table_oid,
+                                                   const std::set<std::string>& identity_names) {
+  // The replica identity can have changed since the described change, so every key counts.
+  ASSIGN_OR_RETURN(
+      const auto rows,
+      QueryTextRows(
+          connection,
+          fmt::format(
+              "SELECT indexrelid, a.attgenerated <> '', coalesce(input.attname, a.attname) FROM "
+              "pg_index JOIN pg_attribute a ON a.attrelid = indrelid AND a.attnum = ANY "
+              "(indkey[0:indnkeyatts - 1]) LEFT JOIN (pg_attrdef d JOIN pg_depend ON classid = "
+              "'pg_attrdef'::regclass AND objid = d.oid AND refclassid = 'pg_class'::regclass AND "
+              "refobjid = adrelid AND refobjsubid <> adnum JOIN pg_attribute input ON "
+              "input.attrelid = adrelid AND input.attnum = refobjsubid) ON adrelid = indrelid AND "
+              "adnum = a.attnum WHERE indrelid = {} AND indisunique AND indisvalid AND "
+              "indimmediate AND indpred IS NULL AND indexprs IS NULL",
+              table_oid),
+          3));
+  struct UniqueKey {
+    std::set<std::string> sent_names;
+    std::set<std::string> input_names;  // Without `identity_names`.
+  };
+  std::map<std::string, UniqueKey> keys;
+  for (const std::vector<std::string>& row : rows) {
+    UniqueKey& key = keys[row[0]];
+    if (row[1] != "t") {
+      key.sent_names.insert(row[2]);
+    } else if (!identity_names.contains(row[2])) {
+      key.input_names.insert(row[2]);
+    }
+  }
+  std::set<std::string> input_names;
+  for (auto& [oid, key] : keys) {
+    if (key.input_names.empty() && std::ranges::includes(identity_names, key.sent_names))
+      return std::set<std::string>();
+    if (key.sent_names == identity_names) input_names.merge(key.input_names);
+  }
+  return input_names;
+}
+
 Result<std::optional<std::string>> FetchRangeEnd(client::Connection& connection,
                                                  const SourceTable& table,
                                                  std::string_view key_names,

@@ -2,6 +2,7 @@
 
 // What the publications of a source contain, and the queries that read it.
 
+#include <set>
 #include <span>
 
 #include "sql/subscription/source_server.h"
@@ -35,6 +36,11 @@ struct SourceKey {
   int comparable_count = 0;
 };
 Result<SourceKey> FetchSourceKey(client::Connection& connection, const SourceTable& table);
+
+// PostgreSQL before 18 marks only `identity_names` of a key that also has generated columns.
+// Returns the other columns from which it computes those. Empty if `identity_names` select one row.
+Result<std::set<std::string>> FetchUnsentKeyInputs(client::Connection& connection, Oid table_oid,
+                                                   const std::set<std::string>& identity_names);
 
 // Returns the upper bound of a range of about `row_count` rows after `lower_bound`, or nullopt if
 // there are fewer.

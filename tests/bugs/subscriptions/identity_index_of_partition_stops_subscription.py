@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """PostgreSQL publishes a partitioned table through its root, with REPLICA IDENTITY USING INDEX. The operator replaces that index by one
 with a further column, on both sides. The next UPDATE disables the subscription with 55000, although its identity is sufficient.
 

@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """The key of a table of PostgreSQL 15 has a generated column. The subscriber lacks a row, and has exactly one other row with the rest of
 its key. A DELETE of the missing row deletes that other row, and the subscription reports no error.
 

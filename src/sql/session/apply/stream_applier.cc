@@ -9,6 +9,7 @@
 #include "sql/session/apply/pgoutput_decoder.h"
 #include "sql/session/apply/stream_receiver.h"
 #include "sql/session/apply/table_applier.h"
+#include "sql/subscription/source_tables.h"
 #include "sql/types/time_zone.h"
 
 namespace tallydb::sql {
@@ -86,7 +87,9 @@ class PgoutputApplier final : public StreamApplier {
   struct SourceRelation {
     SubscribedTable table;
     std::vector<SourceColumn> columns;  // Of the last Relation message.
-    bool has_default_identity = false;
+    char replica_identity = 0;
+    // Fetched at the first update or delete after that message.
+    std::optional<std::set<std::string>> unsent_key_inputs;
     // By the OID of each partition whose changes are sent as this table's.
     std::map<Oid, PartitionIdentity> partition_identities;
     std::optional<TableApplier> applier;  // From the first Relation message.
@@ -134,6 +137,7 @@ class PgoutputApplier final : public StreamApplier {
   Status StartReceiver(SourceServer& source, std::span<const std::string> publication_names) {
     ASSIGN_OR_RETURN(SourceConnection stream, source.OpenConnection(/*is_replication=*/true));
     RETURN_IF_ERROR(CheckSourceIdentity(*stream));
+    can_send_partial_keys_ = !source.IsTallyDb() && source.GetMajorVersion() < 18;
     const std::string names =
         absl::StrJoin(publication_names, ",", [](std::string* output, const std::string& name) {
           *output += absl::StrReplaceAll(QuoteRemoteName(name), {{"'", "''"}});
@@ -271,7 +275,8 @@ class PgoutputApplier final : public StreamApplier {
   Status HandleRelation() {
     if (const auto entry = relations_.find(message_.relation_oid); entry != relations_.end()) {
       entry->second.columns = message_.columns;
-      entry->second.has_default_identity = message_.replica_identity == 'd';
+      entry->second.replica_identity = message_.replica_identity;
+      entry->second.unsent_key_inputs.reset();
       ReplaceApplier(entry->second);
       prefetcher_.SetRelation(entry->first, entry->second.table.table_id, message_.columns);
     } else {
@@ -319,15 +324,34 @@ class PgoutputApplier final : public StreamApplier {
   }
 
   void ReplaceApplier(SourceRelation& relation) {
-    std::vector<SourceColumn> columns = relation.columns;
+    IdentityLimits limits{.is_full_identity = relation.replica_identity == 'f'};
+    if (relation.unsent_key_inputs) limits.unsent_key_inputs = *relation.unsent_key_inputs;
     for (const auto& [oid, identity] : relation.partition_identities) {
       // A partition has the primary key of its root, whatever its last description says.
-      if (identity.is_primary_key && relation.has_default_identity) continue;
-      for (SourceColumn& column : columns)
-        column.is_identity &= !identity.excluded_names.contains(column.name);
+      if (identity.is_primary_key && relation.replica_identity == 'd') continue;
+      for (const SourceColumn& column : relation.columns) {
+        if (column.is_identity && identity.excluded_names.contains(column.name))
+          limits.excluded_names.insert(column.name);
+      }
     }
-    relation.applier.emplace(session_, relation.table.table_id, columns,
-                             /*needs_unique_key=*/columns != relation.columns);
+    relation.applier.emplace(session_, relation.table.table_id, relation.columns,
+                             std::move(limits));
+  }
+
+  Status LoadUnsentKeyInputs(SourceRelation& relation) {
+    if (relation.unsent_key_inputs || !can_send_partial_keys_ || relation.replica_identity == 'f')
+      return {};
+    std::set<std::string> identity_names;
+    for (const SourceColumn& column : relation.columns) {
+      if (column.is_identity) identity_names.insert(column.name);
+    }
+    ASSIGN_OR_RETURN(relation.unsent_key_inputs,
+                     receiver_->UseControlConnection([&](client::Connection& connection) {
+                       return FetchUnsentKeyInputs(connection, relation.table.source_oid,
+                                                   identity_names);
+                     }));
+    if (!relation.unsent_key_inputs->empty()) ReplaceApplier(relation);
+    return {};
   }
 
   // As in PostgreSQL, a table that was published later is ignored until the next refresh.
@@ -355,6 +379,8 @@ class PgoutputApplier final : public StreamApplier {
     if (!applier)
       return MakeError(StatusCode::kProtocolViolation, "the source has not described table {}",
                        entry->first);
+    if (message_.change.type != ChangeType::kInsert)
+      RETURN_IF_ERROR(LoadUnsentKeyInputs(entry->second));
     ASSIGN_OR_RETURN(const bool is_applied,
                      applier->ApplyChange(message_.change, table.state == CopyState::kReady
                                                                ? ApplyMode::kExact
@@ -436,6 +462,7 @@ class PgoutputApplier final : public StreamApplier {
   // the progress row, a confirmation would destroy the evidence of a divergence.
   bool expects_anchor_ = false;
   bool is_history_verified_ = false;
+  bool can_send_partial_keys_ = false;  // Other sources send no part of a key, or refuse the write.
   std::optional<OpenCommit> open_commit_;  // From a Begin message until its Commit message.
   std::string_view messages_;
   std::string_view unread_messages_;  // The end of messages_.

@@ -22,6 +22,7 @@ StreamReceiver::StreamReceiver(SourceConnection stream, SourceConnection control
     : stream_(std::move(stream)), control_(std::move(control)), prefetcher_(prefetcher) {}
 
 Status StreamReceiver::Start() {
+  control_->SetResponseTimeout(kControlTimeout);
   stream_->SetLargeMessageHandler([this](size_t size_bytes) {
     if (CheckSourceMessageSize(size_bytes).IsOk()) return incoming_charge_.GrowTo(size_bytes);
     // The applier fails at its placeholder, unless it skips the transaction.
@@ -81,7 +82,6 @@ int64_t StreamReceiver::FindSynchronizedTimestamp(Lsn lsn) {
 }
 
 Status StreamReceiver::ReceiveMessages(const std::stop_token& stop_token) {
-  control_->SetResponseTimeout(kControlTimeout);
   MonotonicTime next_sample_time = GetSystemMonotonicTime();
   MonotonicTime receive_time = next_sample_time;
   while (!stop_token.stop_requested()) {
@@ -134,7 +134,7 @@ Status StreamReceiver::FillChunk(Chunk& chunk) {
 
 Status StreamReceiver::SampleEndPosition() {
   const int64_t timestamp = ConvertToTimestamp(GetSystemWallTime());
-  ASSIGN_OR_RETURN(const Lsn end_lsn, FetchEndLsn(*control_));
+  ASSIGN_OR_RETURN(const Lsn end_lsn, UseControlConnection(FetchEndLsn));
   const std::lock_guard lock(mutex_);
   end_positions_.emplace_back(end_lsn, timestamp);
   return {};

@@ -32,6 +32,12 @@ class StreamReceiver {
   // Returns the last local time at which the source had no commit after `lsn`, or 0. `lsn` must
   // not decrease.
   int64_t FindSynchronizedTimestamp(Lsn lsn);
+  // Calls `query` with the control connection, which the thread does not use meanwhile.
+  template <typename Query>
+  auto UseControlConnection(Query query) {
+    const std::lock_guard lock(control_mutex_);
+    return query(*control_);
+  }
 
  private:
   struct Chunk {
@@ -46,6 +52,7 @@ class StreamReceiver {
   Status SendFeedback(bool requests_reply);
 
   const SourceConnection stream_;
+  std::mutex control_mutex_;
   const SourceConnection control_;
   RowPrefetcher& prefetcher_;
   std::atomic<Lsn> confirmed_lsn_ = 0;

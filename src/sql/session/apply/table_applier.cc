@@ -41,11 +41,11 @@ class TableApplier::CompiledTable {
  public:
   enum class Outcome : uint8_t { kApplied, kIncomplete, kCatalogChanged };
 
-  CompiledTable(ApplySession& session, const Table& table, bool needs_unique_key)
+  CompiledTable(ApplySession& session, const Table& table, const IdentityLimits& limits)
       : session_(session),
         catalog_(session.GetCatalog()),
         table_(table),
-        needs_unique_key_(needs_unique_key),
+        limits_(limits),
         // The source sends the default styles and UTC, whatever the settings of this database.
         evaluation_{.arena = &arena_, .session = &session.GetContext()},
         old_row_(table.columns.size()),
@@ -63,7 +63,21 @@ class TableApplier::CompiledTable {
                          column.name, table_.name);
       }
       source_indexes_.push_back(index);
-      (column.is_identity ? identity_indexes_ : other_indexes_).push_back(index);
+      if (limits_.unsent_key_inputs.contains(column.name)) key_input_indexes_.push_back(index);
+      if (column.is_identity && !limits_.excluded_names.contains(column.name))
+        identity_indexes_.push_back(index);
+    }
+    // The columns that each partition sends select a row only by a local unique key.
+    if (!limits_.excluded_names.empty()) {
+      const Index* index = FindLookupIndex(table_, identity_indexes_);
+      uses_excluded_columns_ = index == nullptr || !index->is_unique;
+    }
+    for (size_t field_index = 0; field_index < columns.size(); ++field_index) {
+      const int index = source_indexes_[field_index];
+      if (std::ranges::count(identity_indexes_, index) > 0) continue;
+      (uses_excluded_columns_ && columns[field_index].is_identity ? identity_indexes_
+                                                                  : other_indexes_)
+          .push_back(index);
     }
     return {};
   }
@@ -104,6 +118,7 @@ class TableApplier::CompiledTable {
     if (is_insert && mode != ApplyMode::kResumedCopy) return InsertRow(change);
 
     const RowView identity = change.old_row.empty() ? new_row_ : old_row_;
+    RETURN_IF_ERROR(CheckIdentityIsUsable(change));
     RowLockRequest request{
         .mode = is_delete || is_insert ? RowLockMode::kUpdate : RowLockMode::kNoKeyUpdate,
         .lock_absent_key = is_insert,  // The insert then needs no second lookup.
@@ -112,6 +127,8 @@ class TableApplier::CompiledTable {
       ASSIGN_OR_RETURN(const RowFinder* const old_row, LockOldRow(identity, request));
       if (!IsCurrent()) return Outcome::kCatalogChanged;
       if (old_row == nullptr) break;
+      if (!limits_.unsent_key_inputs.empty() && !HasEqualKeyInputs(change, old_row->GetRow()))
+        return MakeUnsentKeyError(identity);
       if (is_insert) {
         if (HaveEqualText(old_row->GetRow(), new_row_, source_indexes_)) return Outcome::kApplied;
         return MakeConflictError(StatusCode::kUniqueViolation,
@@ -122,6 +139,8 @@ class TableApplier::CompiledTable {
           WriteRow(is_delete ? CommandKind::kDelete : CommandKind::kUpdate, old_row, change));
       if (is_written) return Outcome::kApplied;
     }
+    // The update can have changed a column that is not in the identity of its partition.
+    if (uses_excluded_columns_ && change.old_row.empty()) return MakePartitionIdentityError();
     if (mode == ApplyMode::kExact)
       return MakeConflictError(StatusCode::kNoDataFound,
                                is_delete ? "lacks the row to delete" : "lacks the row to update",
@@ -185,18 +204,47 @@ class TableApplier::CompiledTable {
     return writers_.back().writer.get();
   }
 
-  Status CheckIdentityIsUsable() const {
-    if (needs_unique_key_) {
-      const Index* index = FindLookupIndex(table_, identity_indexes_);
-      if (index != nullptr && index->is_unique) return {};
-      return MakeError(StatusCode::kObjectNotInPrerequisiteState,
-                       "on the source, the replica identity of a partition lacks columns of that "
-                       "of table \"{}\"",
-                       table_.name)
-          .WithHint(
-              "Give each partition the replica identity of its partitioned table, and subscribe "
-              "again with empty tables.");
+  Status MakePartitionIdentityError() const {
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "on the source, the replica identity of a partition lacks columns of that "
+                     "of table \"{}\"",
+                     table_.name)
+        .WithHint(
+            "Give each partition the replica identity of its partitioned table, and subscribe "
+            "again with empty tables.");
+  }
+
+  Status MakeUnsentKeyError(RowView identity) const {
+    return MakeConflictError(StatusCode::kObjectNotInPrerequisiteState,
+                             "has a key with a generated column on the source, which does not send "
+                             "it, so the change can belong to another row",
+                             identity)
+        .WithHint("Set REPLICA IDENTITY FULL there, and subscribe again with empty tables.");
+  }
+
+  // Only an update that keeps the key has the values from which the source has computed it.
+  bool HasEqualKeyInputs(const SourceChange& change, RowView local_row) const {
+    if (!change.old_row.empty() || key_input_indexes_.size() != limits_.unsent_key_inputs.size())
+      return false;
+    for (size_t index = 0; index < change.new_row.size(); ++index) {
+      if (change.new_row[index].is_omitted &&
+          std::ranges::count(key_input_indexes_, source_indexes_[index]) > 0)
+        return false;
     }
+    return HaveEqualText(local_row, new_row_, key_input_indexes_);
+  }
+
+  Status CheckIdentityIsUsable(const SourceChange& change) const {
+    // An old row has NULL in the columns that it lacks. Without one, a row that has the new values
+    // of a key is the updated one, because the source would otherwise have that key twice.
+    if (uses_excluded_columns_ &&
+        (change.old_row.empty()
+             ? limits_.is_full_identity
+             : std::ranges::any_of(identity_indexes_, [&](int index) {
+                 return old_row_[index].IsNull() &&
+                        limits_.excluded_names.contains(table_.columns[index].name);
+               })))
+      return MakePartitionIdentityError();
     if (!identity_indexes_.empty()) return {};
     return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                      "the source of table \"{}\" has no replica identity", table_.name);
@@ -204,7 +252,6 @@ class TableApplier::CompiledTable {
 
   // Returns null if there is no such row, or if the catalog has changed.
   Result<const RowFinder*> LockOldRow(RowView identity, const RowLockRequest& request) {
-    RETURN_IF_ERROR(CheckIdentityIsUsable());
     absl::InlinedVector<const Table*, 1> tables;
     if (!table_.IsPartitioned()) {
       tables.push_back(&table_);
@@ -261,8 +308,10 @@ class TableApplier::CompiledTable {
   ApplySession& session_;
   const std::shared_ptr<const Catalog> catalog_;
   const Table& table_;
-  const bool needs_unique_key_;
-  std::vector<int> source_indexes_;  // The local column of each source column.
+  const IdentityLimits& limits_;
+  bool uses_excluded_columns_ = false;  // Whether identity_indexes_ has them.
+  std::vector<int> key_input_indexes_;  // The sent ones of limits_.unsent_key_inputs.
+  std::vector<int> source_indexes_;     // The local column of each source column.
   std::vector<int> identity_indexes_;
   std::vector<int> other_indexes_;                    // The remaining source_indexes_.
   absl::node_hash_map<ObjectId, RowFinder> finders_;  // By table or partition.
@@ -278,11 +327,11 @@ class TableApplier::CompiledTable {
 };
 
 TableApplier::TableApplier(ApplySession& session, ObjectId table_id,
-                           std::vector<SourceColumn> columns, bool needs_unique_key)
+                           std::vector<SourceColumn> columns, IdentityLimits limits)
     : session_(session),
       table_id_(table_id),
       columns_(std::move(columns)),
-      needs_unique_key_(needs_unique_key) {}
+      limits_(std::move(limits)) {}
 
 TableApplier::~TableApplier() = default;
 
@@ -311,7 +360,7 @@ Result<bool> TableApplier::ApplyChange(SourceChange& change, ApplyMode mode) {
       ASSIGN_OR_RETURN(const Table* table, session_.GetTable(table_id_));
       RETURN_IF_ERROR(session_.CheckSubscriptionOwner());
       RETURN_IF_ERROR(CheckTableAcceptsChanges(*session_.GetCatalog(), *table));
-      compiled_table_ = std::make_unique<CompiledTable>(session_, *table, needs_unique_key_);
+      compiled_table_ = std::make_unique<CompiledTable>(session_, *table, limits_);
       RETURN_IF_ERROR(compiled_table_->MapColumns(columns_));
     }
     ASSIGN_OR_RETURN(const auto outcome, compiled_table_->ApplyChange(change, mode));

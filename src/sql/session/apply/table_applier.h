@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "sql/session/apply/apply_session.h"
 #include "sql/session/apply/source_change.h"
 
@@ -11,13 +13,20 @@ enum class ApplyMode : uint8_t {
   kResumedCopy,  // An insert of an equal row does nothing.
 };
 
+// Why the identity columns of a change can be equal in different rows of the source.
+struct IdentityLimits {
+  // The identity columns that the old rows of some partition can lack.
+  std::set<std::string> excluded_names;
+  bool is_full_identity = false;  // The identity columns are not a key.
+  // See FetchUnsentKeyInputs.
+  std::set<std::string> unsent_key_inputs;
+};
+
 // Applies each change of one source table to a local table, as a statement of that table's owner.
 class TableApplier {
  public:
-  // With `needs_unique_key`, the identity columns can be equal in different rows of the source, so
-  // they select a row only if the local table has a unique key among them.
   TableApplier(ApplySession& session, ObjectId table_id, std::vector<SourceColumn> columns,
-               bool needs_unique_key = false);
+               IdentityLimits limits = {});
   ~TableApplier();
 
   // Requires a transaction, which must not commit after an error, and which gets the checks of
@@ -33,7 +42,7 @@ class TableApplier {
   ApplySession& session_;
   const ObjectId table_id_;
   const std::vector<SourceColumn> columns_;
-  const bool needs_unique_key_;
+  const IdentityLimits limits_;
   uint64_t locked_transaction_number_ = 0;
   std::unique_ptr<CompiledTable> compiled_table_;
 };
