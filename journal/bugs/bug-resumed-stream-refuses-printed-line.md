@@ -14,11 +14,11 @@ Since [an earlier fix](bug-previous-release-token-disables-key-check.md), a curr
 
 ## Fix
 
-Open.
+The token of an entry with a key change always has its second part, which says that the stream has accepted the change.
 
 ## Failed attempts
 
-None was made.
+None.
 
 ## Cost
 
@@ -26,4 +26,4 @@ None.
 
 ## Tests
 
-`restores/resumed_stream_refuses_printed_line` is open.
+`change_stream/resumed_stream_refuses_printed_line`.

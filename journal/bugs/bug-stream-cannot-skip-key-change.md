@@ -20,10 +20,13 @@ The bug is open. The workaround was never released, and the manual now names onl
 
 Accepting a key change in the entry at `--from-index` was undone: a consumer that named that index for another reason [got wrong keys](bug-stream-from-next-index-accepts-key-change.md).
 
+The two reproductions send the same command for the same log: `--from-index` with the entry of the key change, and `--ignore-history`. In one, the consumer has read the error and
+rewritten its keys. In the other, it continues at its last index plus one. The command cannot tell them apart, and refuses, because the second would get wrong keys.
+
 ## Cost
 
 None.
 
 ## Tests
 
-`restores/stream_cannot_skip_key_change`.
+`change_stream/stream_cannot_skip_key_change`.

@@ -124,7 +124,9 @@ std::string LogFormatter::EncodeDefinitionState(std::string_view chunk_state) co
   state += chunk_state;
   // Omits default values. A stream from a token that release 0.2.0 accepts keeps printing such
   // tokens, because an empty state also restores has_unknown_keys_.
-  if (state.find_first_not_of('\0', has_restored_empty_state_ ? 1 : 0) == std::string::npos)
+  // The stream that resumes at a key change must know that this one has accepted it.
+  if (!has_entry_key_change_ &&
+      state.find_first_not_of('\0', has_restored_empty_state_ ? 1 : 0) == std::string::npos)
     state.clear();
   return state;
 }
@@ -225,6 +227,7 @@ Result<bool> LogFormatter::AppendEntry(const LogEntry& entry, std::string& outpu
   records_.SetEntry(entry);
   RETURN_IF_ERROR(AbortInterruptedWrites(entry, output));
   bool is_complete = true;
+  has_entry_key_change_ = false;
   RETURN_IF_ERROR(VisitRecords(entry, [&](const GroupRecord& record) {
     if (IsInternalRecord(record)) return MakeOkStatus();
     std::optional<LargeWrite> committed_write;
@@ -247,6 +250,8 @@ Result<bool> LogFormatter::AppendEntry(const LogEntry& entry, std::string& outpu
       return MakeOkStatus();
     }
     RETURN_IF_ERROR(records_.AppendRecord(record, output, /*is_incomplete=*/!is_complete));
+    has_entry_key_change_ |=
+        !records_.GetLastRecordSummary().changes.table_with_changed_key.empty();
     Status status = record.type == GroupRecordType::kLargeWriteChunk
                         ? CheckChunkDefinitions(entry.GetIndex(), *record.large_write_id)
                         : CheckCommittedDefinitions(entry.GetIndex(), committed_write);

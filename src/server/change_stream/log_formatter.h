@@ -114,6 +114,7 @@ class LogFormatter {
   bool has_unknown_keys_ = false;
   bool rejects_dropped_keys_ = false;
   bool has_restored_empty_state_ = false;
+  bool has_entry_key_change_ = false;                    // Concerns the last AppendEntry.
   std::map<LogIndex, std::string> unknown_key_changes_;  // The table names.
   LogIndex accepted_key_change_index_{};
   LogIndex finalized_index_{UINT64_MAX};

@@ -1,4 +1,4 @@
-# flags: open long 0.2.0
+# flags: long 0.2.0
 """Release 0.2.0 removes the scale of an empty table's primary key. A stream passes that entry, but `--resume` with the
 token of that line fails.
 
