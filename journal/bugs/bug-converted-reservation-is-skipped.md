@@ -17,6 +17,9 @@ So did a `SELECT ... FOR UPDATE` whose function ran DDL, and such an `UPDATE` or
 
 The DDL fails with 55006 while a cursor or an outer statement uses a table in which the transaction has a reservation.
 
+A command that can change no table's published form, such as `GRANT`, `COMMENT` or `DROP VIEW`, converts nothing and so is not refused
+(`transactions/ddl_after_escrow_update_fails_under_cursor`). DDL of tables, types and publications still is (`transactions/table_ddl_after_escrow_update_fails_under_cursor`, open).
+
 ## Failed attempts
 
 None. A converted write that keeps the number of its reservation would need no refusal. That changes the write set, and was not tried.

@@ -181,7 +181,7 @@ def test_ddl_converts_no_reservation_under_an_open_execution(connection, stateme
         CREATE TABLE other (id int PRIMARY KEY); CREATE PUBLICATION capture FOR TABLE other;
         INSERT INTO t VALUES (1, 10), (2, 20);
         CREATE FUNCTION run_ddl() RETURNS int LANGUAGE plpgsql
-            AS $$BEGIN GRANT SELECT ON other TO PUBLIC; RETURN 1; END$$""")
+            AS $$BEGIN ALTER PUBLICATION capture SET (publish = 'insert'); RETURN 1; END$$""")
     connection.execute("BEGIN; UPDATE t SET balance = balance + 5 WHERE id = 2")
     assert get_sqlstate(connection, statements) == expected_sqlstate
 

@@ -183,6 +183,34 @@ bool IsTemporaryRelation(const Catalog& catalog, const PgQuery__RangeVar& name) 
   return relation.IsOk() && relation->table != nullptr && relation->table->IsTemporary();
 }
 
+// True for a command that changes no name, column, type, key or publication of any table.
+bool IsUnrelatedToPublishedRows(const ParseNode& node) {
+  switch (node.node_case) {
+    case PG_QUERY__NODE__NODE_ALTER_DATABASE_SET_STMT:
+    case PG_QUERY__NODE__NODE_ALTER_DEFAULT_PRIVILEGES_STMT:
+    case PG_QUERY__NODE__NODE_ALTER_POLICY_STMT:
+    case PG_QUERY__NODE__NODE_ALTER_ROLE_SET_STMT:
+    case PG_QUERY__NODE__NODE_ALTER_ROLE_STMT:
+    case PG_QUERY__NODE__NODE_ALTER_SEQ_STMT:
+    case PG_QUERY__NODE__NODE_COMMENT_STMT:
+    case PG_QUERY__NODE__NODE_DROP_ROLE_STMT:
+    case PG_QUERY__NODE__NODE_GRANT_ROLE_STMT:
+    case PG_QUERY__NODE__NODE_GRANT_STMT:
+      return true;
+    case PG_QUERY__NODE__NODE_DROP_STMT:
+      return node.drop_stmt->behavior != PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE &&
+             std::ranges::count(std::array{PG_QUERY__OBJECT_TYPE__OBJECT_FUNCTION,
+                                           PG_QUERY__OBJECT_TYPE__OBJECT_POLICY,
+                                           PG_QUERY__OBJECT_TYPE__OBJECT_PROCEDURE,
+                                           PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE,
+                                           PG_QUERY__OBJECT_TYPE__OBJECT_TRIGGER,
+                                           PG_QUERY__OBJECT_TYPE__OBJECT_VIEW},
+                                node.drop_stmt->remove_type) > 0;
+    default:
+      return false;
+  }
+}
+
 // False only if the command leaves the published form of every existing permanent table unchanged.
 bool CanChangePublishedRows(SessionContext& context, const ParseNode& node,
                             const SchemaCommand& command) {
@@ -192,7 +220,7 @@ bool CanChangePublishedRows(SessionContext& context, const ParseNode& node,
   const ChangeList* changes = context.GetTransactionConnection().GetTransaction().FindChangeList();
   if ((catalog.GetPublications().empty() && changes == nullptr) || !command.is_write ||
       std::string_view(command.tag).starts_with("CREATE") ||
-      node.node_case == PG_QUERY__NODE__NODE_TRUNCATE_STMT)
+      node.node_case == PG_QUERY__NODE__NODE_TRUNCATE_STMT || IsUnrelatedToPublishedRows(node))
     return false;
   const auto is_permanent = [&](const QualifiedName& name) {
     const auto table = ResolveTable(catalog, name);

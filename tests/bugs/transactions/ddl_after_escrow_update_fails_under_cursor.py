@@ -1,4 +1,3 @@
-# flags: open
 """In a database with a publication, DDL after an escrow update fails with 55006 while a cursor uses the updated table.
 
 Cause: the DDL must first convert the reservation into a write, which the cursor's scan would skip.
