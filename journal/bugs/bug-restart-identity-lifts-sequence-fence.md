@@ -14,12 +14,14 @@ The appliers restart the follower's sequence at its `START` value.
 
 ## Fix
 
-A fenced sequence has its limit as `START`. That is partial: a restarted sequence returns `START` without a check, and `START` must be in the range, so the follower returns the limit once before it fails. A trigger cannot refuse the option, because it does not see it.
+A fenced sequence has its limit as `START`. That alone left one value: a restarted sequence returns `START` without a check. So a group's subscription does not restart such a sequence, and on PostgreSQL an `AFTER TRUNCATE` trigger of the fence calls it again in the same transaction.
+
+Removing the sequence's owner is impossible for an identity column. A trigger cannot refuse the option, because it does not see it.
 
 ## Cost
 
-None.
+On PostgreSQL, the fence has one more trigger for each wholly moved table that owns a sequence.
 
 ## Tests
 
-`migration/restart_identity_repeats_sequence_value`; still open: `migration/restart_identity_lifts_sequence_fence`.
+`migration/restart_identity_repeats_sequence_value` and `migration/restart_identity_lifts_sequence_fence`.

@@ -6,6 +6,12 @@
 
 **Cause.** `start` detects an overlap only by a stored row.
 
-**Open.** A fix must compare the predicates, or check each write against the other filters.
+**Fix.** `start` and `cutover` refuse two filters unless they can prove them disjoint, or have `--assume-disjoint-filters`. `ProveFiltersDisjoint` takes each expression that is compared
+with constants as a variable, lets the server order those constants in its type, and searches the classes of values for one that satisfies both filters.
 
-**Test.** `tests/bugs/migration/overlapping_splits_without_common_row.py`.
+**What failed.** The first version refused `code = 'a'` beside `code IS NULL`, because PostgreSQL prints a cast of a `varchar` column only in the comparison.
+
+**Cost.** One query for each compared expression. Disjoint filters on different expressions, such as `id % 2 = 0` and `id % 4 = 1`, need the option.
+After a cleanup script the source has no record, and accepts the moved keys itself.
+
+**Test.** `tests/bugs/migration/overlapping_splits_without_common_row.py` and `overlap_check_compares_filters.py`.

@@ -36,10 +36,21 @@ them is only an optimization, whose failure prints a warning.
 | Infer from the values whether the sides are already disjoint | Rejected. The target of a second split can be disjoint from the source and equal to the first target |
 | Double the increment, and record that | Chosen. The target takes half of the source's own series |
 
-Doubling alone [exhausted a sequence](../bugs/bug-repeated-splits-exhaust-sequence.md) after 16 splits between two groups, so a called sequence with a disjoint series now keeps it.
+Doubling alone [exhausted a sequence](../bugs/bug-repeated-splits-exhaust-sequence.md) after 16 splits between two groups, so a sequence that owns a disjoint series now keeps it.
 
 A sequence that moves whole cannot be divided, because users expect its next value. It is set to its limit on the fenced side. If the active side is
 lost, the old side's sequences are stale anyway, and now fail instead of repeating ids.
+
+### The owner of a series
+
+| Option | Result |
+|---|---|
+| A sequence that has been called owns its series | Failed: an `INSERT` that the fence refuses calls it |
+| One that was called before `start` does | [Failed](../bugs/migration-repeated-split-shares-series.md) for a repeated `start` |
+| Store it in the record | Rejected. `finish` deletes the record, and the next split needs the fact |
+| Store the database's id, the increment and the remainder in the sequence's comment | Chosen. A dump or a restored group has another id, and `RESTART` changes the remainder. Without the line, the series is divided again, which is safe |
+
+A physical copy of a PostgreSQL target keeps the id, and so would own the series of its original.
 
 ## What is refused, and what is compared
 

@@ -37,6 +37,7 @@ Status LockSides(MigrationSide& source, MigrationSide& target) {
             "the source and the target are one database, or physical copies of one"};
   RETURN_IF_ERROR(source.LockMigration());
   RETURN_IF_ERROR(target.LockMigration());
+  DetectRestoredSide(source, target);
   return AdoptLegacyMigration(source, target);
 }
 
@@ -87,7 +88,7 @@ Status RunMigrateCutover(const MigrateOptions& options) {
   auto target = MigrationSide::Connect("target", options.target, options.name);
   const Status status = target.IsOk() ? LockSides(source, *target) : target.GetStatus();
   if (!status.IsOk()) return HandleCutoverFailure(source, status);
-  return CutOver(source, *target, options.GetTimeout());
+  return CutOver(source, *target, {options.GetTimeout(), options.start.assumes_disjoint_filters});
 }
 
 Status RunMigrateFinish(const MigrateOptions& options) {
@@ -143,6 +144,10 @@ void RegisterMigrateCommand(CLI::App& app) {
   const auto [cutover, cutover_options] = add_step(
       "cutover", "Move the writes to the target, and let the source follow it", RunMigrateCutover);
   AddTimeoutOption(cutover, cutover_options.timeout_seconds);
+  for (const auto& [command, options] :
+       {std::pair(&start, &start_options), {&cutover, &cutover_options}})
+    command->add_flag("--assume-disjoint-filters", options->start.assumes_disjoint_filters,
+                      "No row can satisfy the filters of both this and another migration");
   add_step("finish", "End the replication, before or after a cutover", RunMigrateFinish);
 }
 

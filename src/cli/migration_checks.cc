@@ -7,6 +7,8 @@
 #include <fmt/ranges.h>
 
 #include "cli/migration_fence.h"
+#include "cli/migration_filters.h"
+#include "cli/migration_functions.h"
 
 namespace tallydb::cli {
 namespace {
@@ -105,45 +107,6 @@ Status CheckRowFilter(const CheckedSide& side, const MigratedTable& migrated) {
                 "the row filter of table {} depends on the collation in {}, so the sides would "
                 "select different rows; add COLLATE \"C\" to its text columns",
                 migrated.table->FormatName(), function_names));
-}
-
-// PostgreSQL applies changes with an empty search_path, as this session has. Evaluates the
-// expressions of the tables that call a user's function, and the checks of domains, for one row.
-Status CheckApplierExpressions(const SideSchema& schema) {
-  MigrationSide& side = schema.GetSide();
-  ASSIGN_OR_RETURN(
-      const auto rows,
-      side.QueryRows(
-          fmt::format(
-              "SELECT table_oid::regclass, expression FROM (SELECT conrelid, pg_get_expr(conbin, "
-              "conrelid) FROM pg_constraint WHERE contype = 'c' AND conrelid IN ({0}) UNION ALL "
-              "SELECT indrelid, concat_ws(', ', pg_get_expr(indexprs, indrelid), "
-              "pg_get_expr(indpred, indrelid)) FROM pg_index WHERE indrelid IN ({0}) UNION ALL "
-              "SELECT adrelid, pg_get_expr(adbin, adrelid) FROM pg_attrdef JOIN pg_attribute ON "
-              "attrelid = adrelid AND attnum = adnum WHERE attgenerated <> '' AND adrelid IN "
-              "({0})) "
-              "expressions (table_oid, expression) WHERE expression LIKE '%.%(%' UNION ALL "
-              "SELECT attrelid::regclass, format('%I::text::%s', attname, format_type(atttypid, "
-              "atttypmod)) FROM pg_attribute JOIN pg_type t ON t.oid = atttypid WHERE typnamespace "
-              "<> "
-              "'pg_catalog'::regnamespace AND (typtype IN ('c', 'd') OR typcategory = 'A') AND "
-              "attrelid IN ({0})",
-              FormatOidList(schema.ListMigratedOids(/*includes_ancestors=*/false))),
-          2));
-  for (const std::vector<std::string>& row : rows) {
-    Status status = side.RunQuery(fmt::format("SELECT {} FROM {} LIMIT 1", row[1], row[0]));
-    if (!side.IsConnected()) return status;
-    // The row can be outside the predicate of an index, so only an unresolved name counts.
-    if (status.GetCode() != StatusCode::kUndefinedFunction &&
-        status.GetCode() != StatusCode::kUndefinedTable &&
-        status.GetCode() != StatusCode::kUndefinedObject)
-      continue;
-    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
-                     "{}; PostgreSQL applies changes with an empty search_path, so use ALTER "
-                     "FUNCTION ... SET search_path for {} of table {}",
-                     status.GetMessage(), row[1], row[0]);
-  }
-  return {};
 }
 
 Status CheckPublishedTable(const CheckedSide& side, const MigratedTable& migrated) {
@@ -340,7 +303,8 @@ Status CheckTables(const CheckedSide& origin, const CheckedSide& destination) {
 }
 
 Status CheckOtherMigrations(MigrationSide& server, const SideSchema& schema,
-                            const std::function<bool(const MigrationRecord&)>& is_conflicting) {
+                            const std::function<bool(const MigrationRecord&)>& is_conflicting,
+                            bool assumes_disjoint_filters) {
   ASSIGN_OR_RETURN(const auto records, server.ListMigrations());
   std::map<std::string, const SideTable*> tables_by_name;
   for (const auto& [oid, table] : schema.GetTables()) tables_by_name[table.FormatName()] = &table;
@@ -354,12 +318,33 @@ Status CheckOtherMigrations(MigrationSide& server, const SideSchema& schema,
       if (!tables_by_name.contains(other.FormatName())) continue;
       for (const SideTable* member : schema.ListTree(*tables_by_name[other.FormatName()])) {
         if (member->is_partitioned || !row_filters.contains(member)) continue;
+        if (record.id.empty() && !row_filters[member].empty()) {
+          if (assumes_disjoint_filters) continue;
+          return MakeError(
+              StatusCode::kObjectInUse,
+              "migration \"{}\" of the {} has fenced rows of table {}, and release 0.4.0 has not "
+              "recorded which; first finish it and run its script, or add "
+              "--assume-disjoint-filters if it has moved only other rows",
+              name, server.GetLabel(), member->FormatName());
+        }
         if (!other.row_filter.empty() && !row_filters[member].empty()) {
+          ASSIGN_OR_RETURN(const bool are_disjoint,
+                           ProveFiltersDisjoint(schema.GetSide(), *member, other.row_filter,
+                                                row_filters[member]));
+          if (are_disjoint) continue;
           ASSIGN_OR_RETURN(const bool has_common_row,
                            schema.GetSide().HasRow(fmt::format(
                                "SELECT FROM {} WHERE ({}) AND ({}) LIMIT 1", member->FormatScan(),
                                other.row_filter, row_filters[member])));
-          if (!has_common_row) continue;
+          if (!has_common_row && assumes_disjoint_filters) continue;
+          if (!has_common_row)
+            return MakeError(
+                StatusCode::kObjectInUse,
+                "a new row of table {} could satisfy both the filter {} and the filter {} of "
+                "migration \"{}\" of the {}, and two sides would accept it; exclude those rows, or "
+                "add --assume-disjoint-filters if no row can satisfy both",
+                member->FormatName(), row_filters[member], other.row_filter, name,
+                server.GetLabel());
         }
         return MakeError(StatusCode::kObjectInUse,
                          "migration \"{}\" of the {} selects the same rows of table {}; first "

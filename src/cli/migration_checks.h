@@ -22,9 +22,11 @@ Status CheckTableSets(const CheckedSide& origin, const CheckedSide& destination)
 // `origin` is the source of `start`.
 Status CheckTables(const CheckedSide& origin, const CheckedSide& destination);
 // Fails if another migration of `server`, whose record satisfies `is_conflicting`, selects a
-// migrated row of `schema`. That can be the schema of the other side.
+// migrated row of `schema`. That can be the schema of the other side. With
+// `assumes_disjoint_filters`, only a stored row counts, and otherwise each possible one.
 Status CheckOtherMigrations(MigrationSide& server, const SideSchema& schema,
-                            const std::function<bool(const MigrationRecord&)>& is_conflicting);
+                            const std::function<bool(const MigrationRecord&)>& is_conflicting,
+                            bool assumes_disjoint_filters);
 // Fails if the sides differ in a default setting on which results depend.
 Status CheckSettings(MigrationSide& source, MigrationSide& target);
 // Returns whether `follower` can apply a change to the table at `index` without an error, and yet

@@ -21,7 +21,8 @@ struct CutoverPlan {
 };
 
 // DDL is not replicated, so every check of `start` is repeated.
-Result<CutoverPlan> PlanCutover(MigrationSide& source, MigrationSide& target) {
+Result<CutoverPlan> PlanCutover(MigrationSide& source, MigrationSide& target,
+                                const CutoverOptions& options) {
   CutoverPlan plan;
   ASSIGN_OR_RETURN(plan.source, SideSchema::FetchMigrated(source));
   RETURN_IF_ERROR(CompleteCopy(plan.source, target));
@@ -31,7 +32,8 @@ Result<CutoverPlan> PlanCutover(MigrationSide& source, MigrationSide& target) {
   RETURN_IF_ERROR(source.GetRecord().is_origin ? CheckTables(checked_source, checked_target)
                                                : CheckTables(checked_target, checked_source));
   for (const SideSchema* schema : {&plan.source, &plan.target})
-    RETURN_IF_ERROR(CheckOtherMigrations(schema->GetSide(), *schema, &MigrationRecord::IsFenced));
+    RETURN_IF_ERROR(CheckOtherMigrations(schema->GetSide(), *schema, &MigrationRecord::IsFenced,
+                                         options.assumes_disjoint_filters));
   RETURN_IF_ERROR(PreparePublication(plan.source));
   RETURN_IF_ERROR(PreparePublication(plan.target));
   ASSIGN_OR_RETURN(plan.sequences, MatchSequences(plan.source, plan.target));
@@ -72,14 +74,16 @@ Status WaitUntilWritersStop(const SideSchema& schema, Duration timeout) {
 }
 
 // Does all that needs no fence. Returns the schema of the source.
-Result<SideSchema> PrepareCutover(MigrationSide& source, MigrationSide& target, Duration timeout) {
+Result<SideSchema> PrepareCutover(MigrationSide& source, MigrationSide& target,
+                                  const CutoverOptions& options) {
+  const Duration timeout = options.timeout;
   ASSIGN_OR_RETURN(const bool is_subscribed, IsSubscribedTo(target, source));
   if (!is_subscribed)
     return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                      "the target does not follow the source in migration \"{}\"", target.GetName());
   RETURN_IF_ERROR(ResumeSubscription(target));
   RETURN_IF_ERROR(CheckSettings(source, target));
-  ASSIGN_OR_RETURN(CutoverPlan plan, PlanCutover(source, target));
+  ASSIGN_OR_RETURN(CutoverPlan plan, PlanCutover(source, target, options));
   RETURN_IF_ERROR(DropSlotAndRole(target));
   RETURN_IF_ERROR(CreateSubscription(source, plan.target, /*copy_worker_count=*/{}));
   RETURN_IF_ERROR(WaitForCommits(target, source, timeout));
@@ -94,10 +98,10 @@ Result<SideSchema> PrepareCutover(MigrationSide& source, MigrationSide& target, 
 // Has every step behind the fence that can fail while both servers run, and then the commit point.
 // `activator`, a second session of the target, keeps the locks that the activation needs.
 Status SynchronizeTarget(const SideSchema& fenced_schema, MigrationSide& target,
-                         MigrationSide& activator) {
+                         MigrationSide& activator, const CutoverOptions& options) {
   MigrationSide& source = fenced_schema.GetSide();
   RETURN_IF_ERROR(StopWrites(fenced_schema));
-  ASSIGN_OR_RETURN(const CutoverPlan plan, PlanCutover(source, target));
+  ASSIGN_OR_RETURN(const CutoverPlan plan, PlanCutover(source, target, options));
   ASSIGN_OR_RETURN(const std::string writer,
                    source.QueryList(FormatSubscriptionWriterQuery(plan.source) + " LIMIT 1"));
   if (!writer.empty()) return MakeError(StatusCode::kObjectInUse, "the source has {}", writer);
@@ -111,6 +115,7 @@ Status SynchronizeTarget(const SideSchema& fenced_schema, MigrationSide& target,
   RETURN_IF_ERROR(CreateSlot(target));
   ASSIGN_OR_RETURN(MigrationRecord record, TransferSequences(source, target, plan.sequences));
   record.state = MigrationState::kSynchronized;
+  record.cutover_count = source.GetRecord().cutover_count;
   RETURN_IF_ERROR(target.StoreRecord(std::move(record)));
   RETURN_IF_ERROR(activator.LoadRecord());
   RETURN_IF_ERROR(BeginSequenceRestoration(activator));
@@ -129,15 +134,28 @@ Status ActivateTarget(MigrationSide& source, MigrationSide& target,
     RETURN_IF_ERROR(CreateSubscription(source, schema, /*copy_worker_count=*/{}));
   }
   RETURN_IF_ERROR(EnableSubscription(source, target));
-  if (activator == nullptr) return RestoreSequences(target, MigrationState::kActive);
-  RETURN_IF_ERROR(CommitSequenceRestoration(*activator, MigrationState::kActive));
+  if (activator == nullptr) {
+    activator = &target;
+    RETURN_IF_ERROR(BeginSequenceRestoration(target));
+  }
+  MigrationRecord record = activator->GetRecord();
+  record.state = MigrationState::kActive;
+  ++record.cutover_count;
+  RETURN_IF_ERROR(CommitSequenceRestoration(*activator, std::move(record)));
   return target.LoadRecord();
+}
+
+Status CopyCutoverCount(const MigrationSide& active, MigrationSide& follower) {
+  MigrationRecord record = follower.GetRecord();
+  if (record.cutover_count >= active.GetRecord().cutover_count) return {};
+  record.cutover_count = active.GetRecord().cutover_count;
+  return follower.StoreRecord(std::move(record));
 }
 
 // Removes what remains of the other direction. The outcome of the cutover does not depend on it.
 void RemoveUnusedDirection(MigrationSide& active, MigrationSide& follower) {
-  for (const Status& status :
-       {DisableFence(active), DropSubscription(active), DropSlotAndRole(follower)}) {
+  for (const Status& status : {CopyCutoverCount(active, follower), DisableFence(active),
+                               DropSubscription(active), DropSlotAndRole(follower)}) {
     if (!status.IsOk())
       fmt::print(stderr, "Repeat the cutover to remove unused triggers and slots: {}\n",
                  status.GetMessage());
@@ -149,7 +167,8 @@ bool IsCutoverCommitted(const MigrationSide& source, const MigrationSide& target
          target.GetState() == MigrationState::kSynchronized;
 }
 
-Status RunCutoverSteps(MigrationSide& source, MigrationSide& target, Duration timeout) {
+Status RunCutoverSteps(MigrationSide& source, MigrationSide& target,
+                       const CutoverOptions& options) {
   // An interrupted cutover in the other direction.
   RETURN_IF_ERROR(CancelCutover(target));
   if (IsCutoverCommitted(target, source)) RETURN_IF_ERROR(ActivateTarget(target, source));
@@ -170,10 +189,10 @@ Status RunCutoverSteps(MigrationSide& source, MigrationSide& target, Duration ti
     ASSIGN_OR_RETURN(
         MigrationSide activator,
         MigrationSide::Connect(target.GetLabel(), target.GetConnectionString(), target.GetName()));
-    RETURN_IF_ERROR(activator.SetStatementTimeout(std::max(timeout, kFencedApplyTimeout)));
-    ASSIGN_OR_RETURN(const SideSchema schema, PrepareCutover(source, target, timeout));
+    RETURN_IF_ERROR(activator.SetStatementTimeout(std::max(options.timeout, kFencedApplyTimeout)));
+    ASSIGN_OR_RETURN(const SideSchema schema, PrepareCutover(source, target, options));
     stop_time = GetSystemMonotonicTime() - kQuietDuration;
-    RETURN_IF_ERROR(SynchronizeTarget(schema, target, activator));
+    RETURN_IF_ERROR(SynchronizeTarget(schema, target, activator, options));
     RETURN_IF_ERROR(ActivateTarget(source, target, &activator));
   }
   fmt::print("The target accepts writes after {} ms, and the source follows it.\n",
@@ -204,13 +223,14 @@ Status HandleCutoverFailure(MigrationSide& source, const Status& status) {
                                : "The source can be refusing writes; repeat the cutover");
 }
 
-Status CutOver(MigrationSide& source, MigrationSide& target, Duration timeout) {
+Status CutOver(MigrationSide& source, MigrationSide& target, const CutoverOptions& options) {
   Status status = CheckSidesArePaired(source, target);
   if (!status.IsOk()) return HandleCutoverFailure(source, status);
   for (MigrationSide* side : {&source, &target}) {
-    if (status.IsOk()) status = side->SetStatementTimeout(std::max(timeout, kFencedApplyTimeout));
+    if (status.IsOk())
+      status = side->SetStatementTimeout(std::max(options.timeout, kFencedApplyTimeout));
   }
-  if (status.IsOk()) status = RunCutoverSteps(source, target, timeout);
+  if (status.IsOk()) status = RunCutoverSteps(source, target, options);
   if (status.IsOk()) {
     RemoveUnusedDirection(target, source);
     return {};

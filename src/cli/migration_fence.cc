@@ -37,6 +37,19 @@ std::string FormatFenceFunction(const MigrationSide& side, std::string_view func
       "refuses this write of table \"%\": the rows belong to the other server", "25006");
 }
 
+// PostgreSQL's subscriptions apply RESTART IDENTITY, after which a fenced sequence would return its
+// limit. Those of a group skip such a sequence.
+std::string FormatSequenceFenceFunction(const MigrationSide& side) {
+  return fmt::format(
+      R"(CREATE OR REPLACE FUNCTION "{}".fence_sequences() RETURNS trigger LANGUAGE plpgsql )"
+      "SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$BEGIN PERFORM setval(seqrelid, "
+      "seqstart) FROM pg_sequence JOIN pg_depend ON objid = seqrelid WHERE {} AND classid = "
+      "'pg_class'::regclass AND refclassid = classid AND refobjid = TG_RELID AND deptype IN ('a', "
+      "'i') AND seqstart = CASE WHEN seqincrement > 0 THEN seqmax ELSE seqmin END; RETURN NULL; "
+      "END$$;",
+      side.GetName(), side.FormatApplierCondition());
+}
+
 // Unlike DROP TRIGGER, these statements do not wait for readers.
 std::string FormatTrigger(const MigrationSide& side, std::string_view suffix,
                           std::string_view events, const SideTable& table, std::string_view level,
@@ -48,10 +61,11 @@ std::string FormatTrigger(const MigrationSide& side, std::string_view suffix,
       side.IsTallyDb() ? "ENABLE" : "ENABLE ALWAYS");
 }
 
-// Returns one script for each table, after one that defines the function that they share.
+// Returns one script for each table, after one that defines the functions that they share.
 std::vector<std::string> FormatFenceScripts(const SideSchema& schema) {
   const MigrationSide& side = schema.GetSide();
   std::vector<std::string> scripts = {FormatFenceFunction(side, "fence", "")};
+  if (!side.IsTallyDb()) scripts.front() += FormatSequenceFenceFunction(side);
   std::set<sql::Oid> fenced_oids;
   for (const auto& [table, row_filter] : schema.GetMigratedTables()) {
     // A statement fires the statement triggers only of the table that it names. Those of a
@@ -72,8 +86,11 @@ std::vector<std::string> FormatFenceScripts(const SideSchema& schema) {
                                         ? "BEFORE TRUNCATE OR INSERT OR UPDATE OR DELETE"
                                         : "BEFORE TRUNCATE OR INSERT";
     for (const SideTable* member : members) {
-      if (fenced_oids.insert(member->oid).second)
-        scripts.push_back(FormatTrigger(side, "", events, *member, "STATEMENT", "fence"));
+      if (!fenced_oids.insert(member->oid).second) continue;
+      scripts.push_back(FormatTrigger(side, "", events, *member, "STATEMENT", "fence"));
+      if (!side.IsTallyDb() && member->owns_sequence && row_filter.empty())
+        scripts.back() += FormatTrigger(side, "_restart", "AFTER TRUNCATE", *member, "STATEMENT",
+                                        "fence_sequences");
     }
   }
   return scripts;
@@ -100,7 +117,8 @@ Result<std::vector<std::string>> FormatTriggerChanges(MigrationSide& side,
 Status CheckTriggerNames(const SideSchema& schema) {
   return schema.GetSide().RefuseListedObjects(
       fmt::format("SELECT tgname || ' on ' || tgrelid::regclass::text FROM {0} WHERE nspname <> "
-                  "'{1}' AND tgname IN ('{1}', '{1}_row', '{1}_truncate') AND tgrelid IN ({2})",
+                  "'{1}' AND tgname IN ('{1}', '{1}_row', '{1}_restart', '{1}_truncate') AND "
+                  "tgrelid IN ({2})",
                   kTriggerCatalogs, schema.GetSide().GetName(),
                   FormatOidList(schema.ListMigratedOids(/*includes_ancestors=*/true))),
       "a trigger with a name that the fence needs (choose another --name)");

@@ -60,6 +60,7 @@ Result<std::string> FormatDeletionTransaction(const SideSchema& schema) {
   MigrationSide& follower = schema.GetSide();
   MigrationRecord record = follower.GetRecord();
   ASSIGN_OR_RETURN(const std::string removal, FormatRowRemoval(schema));
+  // A DELETE trigger can call a fenced sequence, so they are also released before the deletes.
   ASSIGN_OR_RETURN(const std::string release, FormatSequenceRelease(follower));
   // The record also opens the fence, so a second run could delete new rows.
   record.are_rows_deleted = true;
@@ -68,7 +69,7 @@ Result<std::string> FormatDeletionTransaction(const SideSchema& schema) {
   return fmt::format(
       "BEGIN ISOLATION LEVEL READ COMMITTED;\nSET LOCAL row_security = off;\n{}{}\n{}{}COMMIT;\n",
       FormatGuardedBlock(follower, /*are_rows_deleted=*/false, ""),
-      FormatWithoutEventTriggers(follower, follower.FormatRecord(record)), removal,
+      FormatWithoutEventTriggers(follower, follower.FormatRecord(record) + release), removal,
       FormatWithoutEventTriggers(follower, release));
 }
 
@@ -77,9 +78,10 @@ Status PrintCleanupScript(MigrationSide& follower) {
   if (!follower.GetRecord().are_rows_deleted) {
     ASSIGN_OR_RETURN(SideSchema schema, SideSchema::Fetch(follower));
     schema.SelectTables(follower.GetRecord().are_all_tables, follower.GetRecord().tables);
-    RETURN_IF_ERROR(CheckOtherMigrations(follower, schema, [](const MigrationRecord& record) {
-      return record.state != MigrationState::kFinished;
-    }));
+    RETURN_IF_ERROR(CheckOtherMigrations(
+        follower, schema,
+        [](const MigrationRecord& record) { return record.state != MigrationState::kFinished; },
+        /*assumes_disjoint_filters=*/true));
     ASSIGN_OR_RETURN(script, FormatDeletionTransaction(schema));
   }
   // A transaction that locked two tables would deadlock with the writers of the rows that stay.
@@ -110,16 +112,46 @@ Status FinishDirection(MigrationSide& publisher, MigrationSide& follower) {
     RETURN_IF_ERROR(RestoreDeferredChecks(follower));
   }
   if (has_publisher_record) RETURN_IF_ERROR(RemoveMigration(publisher));
+  if (!has_follower_record) {
+    fmt::print(
+        "-- The {0} accepts writes. The {1} has no record of the migration, and no fence. If the "
+        "{0} has been restored to before a cutover, the {1} has newer rows.\n",
+        publisher.GetLabel(), follower.GetLabel());
+    return {};
+  }
   fmt::print("-- The {} has the current rows.\n", publisher.GetLabel());
-  if (has_follower_record && follower.GetRecord().peer_database_id != publisher.GetDatabaseId())
+  if (follower.IsOutdated())
+    fmt::print(
+        "-- The {} has been restored to before a cutover. Save any rows that it has accepted since "
+        "then.\n",
+        follower.GetLabel());
+  if (publisher.IsOutdated() || follower.GetRecord().peer_database_id != publisher.GetDatabaseId())
     fmt::print("-- It is a copy, however, so the {} can have newer ones.\n", follower.GetLabel());
-  return has_follower_record ? PrintCleanupScript(follower) : Status();
+  return PrintCleanupScript(follower);
+}
+
+// Makes a restored side a follower, also if it was the active one at the time of its backup.
+Status FenceRestoredSide(MigrationSide& restored, MigrationSide& original) {
+  if (restored.GetRecord().IsFollower() || restored.GetState() == MigrationState::kFinished)
+    return {};
+  ASSIGN_OR_RETURN(const SideSchema schema, SideSchema::FetchMigrated(restored));
+  ASSIGN_OR_RETURN(const SideSchema original_schema, SideSchema::FetchMigrated(original));
+  RETURN_IF_ERROR(StopWrites(schema));
+  ASSIGN_OR_RETURN(const auto sequences, MatchSequences(schema, original_schema));
+  RETURN_IF_ERROR(FenceSequences(restored, sequences, &SequencePair::source));
+  return restored.StoreState(MigrationState::kPassive);
 }
 
 }  // namespace
 
 Status FinishMigration(MigrationSide& source, MigrationSide& target) {
   const bool are_paired = AreSidesPaired(source, target);
+  for (const auto& [restored, original] : {std::pair(&source, &target), {&target, &source}}) {
+    if (!restored->IsOutdated() || original->GetState() == MigrationState::kFinished) continue;
+    // This fails for a copy at another address, beside which the active side can still run.
+    RETURN_IF_ERROR(IsSubscribedTo(*original, *restored).GetStatus());
+    RETURN_IF_ERROR(FenceRestoredSide(*restored, *original));
+  }
   for (const auto& [publisher, follower] : {std::pair(&source, &target), {&target, &source}}) {
     const bool is_publisher = HasRecordWith(*publisher, *follower) &&
                               (publisher->GetState() == MigrationState::kActive ||

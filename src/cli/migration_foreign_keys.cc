@@ -119,9 +119,15 @@ Status RefuseCrossingRows(MigrationSide& side, const SplitForeignKey& key, const
 
 // Deletes the rows of a table before those that they reference. Keys are checked at the end of a
 // statement, so one statement deletes those of a cycle. It can have only 500 tables.
-std::string FormatOrderedDeletes(const SideSchema& schema,
-                                 const std::vector<SplitForeignKey>& keys) {
-  const std::vector<MigratedTable>& tables = schema.GetMigratedTables();
+// Omits the tables whose trees have one of `omitted_oids`.
+std::string FormatOrderedDeletes(const SideSchema& schema, const std::vector<SplitForeignKey>& keys,
+                                 const std::set<sql::Oid>& omitted_oids = {}) {
+  std::vector<MigratedTable> tables = schema.GetMigratedTables();
+  std::erase_if(tables, [&](const MigratedTable& migrated) {
+    return std::ranges::any_of(schema.ListTree(*migrated.table), [&](const SideTable* member) {
+      return omitted_oids.contains(member->oid);
+    });
+  });
   std::map<const SideTable*, std::vector<size_t>> indexes_by_relative;
   for (size_t index = 0; index < tables.size(); ++index) {
     const SideTable& table = *tables[index].table;
@@ -220,7 +226,21 @@ Result<std::string> FormatRowRemoval(const SideSchema& schema) {
             sql::QuoteLiteral(fmt::format("under {}, a row that stays references a deleted row",
                                           key.FormatName())))));
   }
-  return script + FormatOrderedDeletes(schema, keys);
+  script += FormatOrderedDeletes(schema, keys);
+  // A DELETE trigger can insert into a table whose rows have already been deleted.
+  ASSIGN_OR_RETURN(
+      const auto rows,
+      schema.GetSide().QueryRows(
+          fmt::format("SELECT tgrelid FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE "
+                      "tgtype::int & 8 <> 0 AND NOT tgisinternal AND tgrelid IN ({}) AND "
+                      "pronamespace NOT IN (SELECT pronamespace FROM pg_proc WHERE proname = "
+                      "'is_refused')",
+                      FormatOidList(schema.ListMigratedOids(/*includes_ancestors=*/false))),
+          1));
+  std::set<sql::Oid> trigger_table_oids;
+  for (const std::vector<std::string>& row : rows) trigger_table_oids.insert(std::stoul(row[0]));
+  if (!trigger_table_oids.empty()) script += FormatOrderedDeletes(schema, keys, trigger_table_oids);
+  return script;
 }
 
 }  // namespace tallydb::cli

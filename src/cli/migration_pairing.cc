@@ -75,6 +75,19 @@ bool AreSidesPaired(const MigrationSide& source, const MigrationSide& target) {
          source.GetRecord().is_origin != target.GetRecord().is_origin;
 }
 
+void DetectRestoredSide(MigrationSide& source, MigrationSide& target) {
+  if (!AreSidesPaired(source, target)) return;
+  for (const auto& [side, other] : {std::pair(&source, &target), {&target, &source}}) {
+    // An interrupted cutover can leave its source with the previous count.
+    const bool can_lag = side->GetRecord().IsFenced() &&
+                         side->GetState() != MigrationState::kStopped &&
+                         (other->GetState() == MigrationState::kActive ||
+                          other->GetState() == MigrationState::kStopped);
+    if (side->GetRecord().cutover_count + (can_lag ? 1 : 0) < other->GetRecord().cutover_count)
+      side->MarkOutdated();
+  }
+}
+
 Status CheckSidesArePaired(MigrationSide& source, MigrationSide& target) {
   if (!AreSidesPaired(source, target)) {
     // These name the other server of a side.
@@ -84,6 +97,11 @@ Status CheckSidesArePaired(MigrationSide& source, MigrationSide& target) {
                      "no migration \"{}\" is running between the two sides", source.GetName());
   }
   for (const MigrationSide* side : {&source, &target}) {
+    if (side->IsOutdated())
+      return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                       "the {} is a copy of the database of migration \"{}\" from before its last "
+                       "cutover; finish the migration, which makes that side refuse writes",
+                       side->GetLabel(), side->GetName());
     if (!side->IsCopy()) continue;
     return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                      "the {} is a copy of the database of migration \"{}\": database_id={}, "

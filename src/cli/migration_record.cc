@@ -14,7 +14,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RecordedTable, schema_name, name, row_filter,
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SavedSequence, last_value, is_called, is_cyclic, start_value)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MigrationRecord, state, id, database_id, peer_database_id,
                                    is_origin, are_all_tables, are_rows_deleted, tables, publication,
-                                   fenced_sequences, divided_sequences, called_sequences,
+                                   fenced_sequences, divided_sequences, cutover_count,
                                    deferred_statements)
 
 std::string RecordedTable::FormatName() const {

@@ -4,7 +4,6 @@
 
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -61,6 +60,8 @@ struct MigrationRecord {
   std::string database_id;  // See MigrationSide::GetDatabaseId.
   std::string peer_database_id;
   bool is_origin = false;  // Whether this side was the source of `start`.
+  // The target of a cutover increases it with its activation, and the source copies it afterwards.
+  int cutover_count = 0;
   bool are_all_tables = false;
   // Whether the cleanup script has deleted the rows. The fence then refuses nothing.
   bool are_rows_deleted = false;
@@ -70,8 +71,6 @@ struct MigrationRecord {
   std::map<sql::Oid, SavedSequence> fenced_sequences;
   // The increment of each sequence before the two sides divided its values.
   std::map<sql::Oid, int64_t> divided_sequences;
-  // The shared sequences of the target of `start` that had issued values before it.
-  std::set<sql::Oid> called_sequences;
   // These add the NOT VALID checks again that were dropped for the copy.
   std::vector<std::string> deferred_statements;
 };

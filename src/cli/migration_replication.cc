@@ -161,9 +161,20 @@ Status RunConnectingScript(MigrationSide& subscriber, const MigrationSide& publi
 Result<std::vector<RecordedTable>> ResolveTableClauses(MigrationSide& side,
                                                        const std::vector<std::string>& clauses) {
   const std::string name = FormatRoleName(side);
-  RETURN_IF_ERROR(side.RunQuery(
-      fmt::format("BEGIN; SET LOCAL search_path TO DEFAULT; {} SET LOCAL search_path = ''",
-                  FormatPublicationCreation(name, "TABLE " + absl::StrJoin(clauses, ", ")))));
+  // The clauses are read with the settings of the application, and printed with those of the
+  // session.
+  std::string application_settings;
+  std::string session_settings;
+  for (const char* setting : {"datestyle", "intervalstyle", "search_path", "timezone"}) {
+    ASSIGN_OR_RETURN(const std::string value, side.QueryList(fmt::format("SHOW {}", setting)));
+    application_settings += fmt::format("SET LOCAL {} TO DEFAULT;", setting);
+    session_settings += fmt::format("SELECT pg_catalog.set_config('{}', {}, true);", setting,
+                                    sql::QuoteLiteral(value));
+  }
+  RETURN_IF_ERROR(side.RunQuery("BEGIN;" + application_settings));
+  RETURN_IF_ERROR(
+      side.RunQuery(FormatPublicationCreation(name, "TABLE " + absl::StrJoin(clauses, ", "))));
+  RETURN_IF_ERROR(side.RunQuery(session_settings));
   ASSIGN_OR_RETURN(auto tables, FetchPublishedTables(side, name));
   RETURN_IF_ERROR(side.RunQuery("ROLLBACK"));
   return tables;

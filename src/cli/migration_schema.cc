@@ -158,6 +158,15 @@ Status SideSchema::FetchTables() {
                     .forces_row_security = row[9] == "t",
                     .can_owner_write = row[10] == "t"};
   }
+  ASSIGN_OR_RETURN(const auto owners,
+                   side_->QueryRows("SELECT refobjid FROM pg_depend JOIN pg_sequence ON seqrelid = "
+                                    "objid WHERE classid = 'pg_class'::regclass AND refclassid = "
+                                    "classid AND deptype IN ('a', 'i')",
+                                    1));
+  for (const std::vector<std::string>& row : owners) {
+    if (const auto table = tables_.find(std::stoul(row[0])); table != tables_.end())
+      table->second.owns_sequence = true;
+  }
   ASSIGN_OR_RETURN(
       const auto links,
       side_->QueryRows("SELECT inhrelid, inhparent FROM pg_inherits ORDER BY 1, 2", 2));

@@ -42,6 +42,7 @@ struct SideTable {
   bool is_logged = true;  // False for an unlogged or foreign table.
   bool forces_row_security = false;
   bool can_owner_write = true;
+  bool owns_sequence = false;
   std::vector<sql::Oid> parent_oids;
   std::vector<sql::Oid> partition_oids;
   std::vector<SideColumn> columns;  // Sorted by name.

@@ -9,14 +9,34 @@
 namespace tallydb::cli {
 namespace {
 
+constexpr std::string_view kSeriesCommentPrefix = "tallydb migrate: database ";
+
+// A dump copies the comment, and RESTART or another increment can change the series. The comment
+// then differs from this text.
+std::string FormatSeriesComment(const MigrationSide& side, int64_t increment, int64_t value) {
+  const absl::int128 modulus = increment > 0 ? increment : -absl::int128(increment);
+  return fmt::format(
+      "{}{} owns the values that are {} modulo {}", kSeriesCommentPrefix, side.GetDatabaseId(),
+      static_cast<uint64_t>((value % modulus + modulus) % modulus), static_cast<uint64_t>(modulus));
+}
+
+// Keeps the user's part of the comment.
+std::string FormatCommentChange(const SideSequence& sequence, std::string_view series_comment) {
+  const bool has_both = !sequence.user_comment.empty() && !series_comment.empty();
+  return fmt::format("COMMENT ON SEQUENCE {} IS {};", sequence.name,
+                     sql::QuoteLiteral(fmt::format("{}{}{}", sequence.user_comment,
+                                                   has_both ? "\n" : "", series_comment)));
+}
+
 Result<std::map<sql::Oid, SideSequence>> FetchAllSequences(MigrationSide& side) {
   ASSIGN_OR_RETURN(
       const auto rows,
       side.QueryRows(
-          "SELECT c.oid, nspname, relname, seqincrement, seqmin, seqmax, seqcycle, seqstart FROM "
+          "SELECT c.oid, nspname, relname, seqincrement, seqmin, seqmax, seqcycle, seqstart, "
+          "obj_description(c.oid, 'pg_class') FROM "
           "pg_sequence JOIN pg_class c ON c.oid = seqrelid JOIN pg_namespace n ON n.oid = "
           "relnamespace WHERE relpersistence <> 't'",
-          8));
+          9));
   std::map<sql::Oid, SideSequence> sequences;
   for (const std::vector<std::string>& row : rows) {
     const sql::Oid oid = std::stoul(row[0]);
@@ -26,7 +46,13 @@ Result<std::map<sql::Oid, SideSequence>> FetchAllSequences(MigrationSide& side) 
                       std::stoll(row[4]),
                       std::stoll(row[5]),
                       row[6] == "t",
-                      std::stoll(row[7])};
+                      std::stoll(row[7]),
+                      row[8]};
+    if (const size_t offset = row[8].rfind(kSeriesCommentPrefix);
+        offset != std::string::npos && row[8].find('\n', offset) == std::string::npos) {
+      sequences[oid].user_comment.resize(offset > 0 ? offset - 1 : 0);
+      sequences[oid].series_comment = row[8].substr(offset);
+    }
   }
   return sequences;
 }
@@ -139,7 +165,7 @@ absl::int128 FindSeriesValue(absl::int128 value, int64_t increment, int64_t limi
 
 // Gives `sequence` the `increment`, and makes it continue after its own last value and `bound`, at
 // a multiple of `increment` from `series_value`, which defaults to its last value. Records
-// `undivided_increment`. Returns the new last value.
+// `undivided_increment`, and that `side` owns the series. Returns the new last value.
 Result<int64_t> AdvanceSequence(MigrationSide& side, const SideSequence& sequence,
                                 int64_t increment, std::optional<absl::int128> series_value,
                                 std::optional<int64_t> bound, int64_t undivided_increment) {
@@ -164,6 +190,8 @@ Result<int64_t> AdvanceSequence(MigrationSide& side, const SideSequence& sequenc
     RETURN_IF_ERROR(side.RunQuery(fmt::format("ALTER SEQUENCE {0} {1} {2} START {2}", sequence.name,
                                               increment > 0 ? "MINVALUE" : "MAXVALUE",
                                               static_cast<int64_t>(first_value))));
+  RETURN_IF_ERROR(side.RunQuery(FormatCommentChange(
+      sequence, FormatSeriesComment(side, increment, static_cast<int64_t>(value)))));
   MigrationRecord record = side.GetRecord();
   record.divided_sequences[sequence.oid] = undivided_increment;
   RETURN_IF_ERROR(side.CommitRecord(std::move(record)));
@@ -174,15 +202,15 @@ bool HaveDisjointRanges(const SequencePair& pair) {
   return pair.source.maximum < pair.target.minimum || pair.target.maximum < pair.source.minimum;
 }
 
-// Whether the target already issues a series that has no value of the source's. A sequence that
-// was uncalled at `start` owns no series: its definition can be a copy of that of a third side, and
-// an INSERT that the fence refuses also calls it.
+// Whether an earlier split has given the target a series that has no value of the source's. Any
+// other series of the target can be a copy of that of a third side.
 Result<bool> HaveDisjointSeries(MigrationSide& source, MigrationSide& target,
                                 const SequencePair& pair) {
   ASSIGN_OR_RETURN(const SavedSequence source_state, ReadSequence(source, pair.source));
   ASSIGN_OR_RETURN(const SavedSequence target_state, ReadSequence(target, pair.target));
   const int64_t modulus = std::gcd(pair.source.increment, pair.target.increment);
-  return target_state.is_called && target.GetRecord().called_sequences.contains(pair.target.oid) &&
+  return pair.target.series_comment ==
+             FormatSeriesComment(target, pair.target.increment, target_state.last_value) &&
          (absl::int128(source_state.last_value) - target_state.last_value) % modulus != 0;
 }
 
@@ -200,7 +228,7 @@ Status DivideSequence(MigrationSide& source, MigrationSide& target, const Sequen
   are_disjoint |=
       is_source_divided && target.GetRecord().divided_sequences.contains(pair.target.oid);
   const int64_t source_increment =
-      is_source_divided || are_disjoint ? pair.source.increment : doubled_step;
+      pair.source.increment != step || are_disjoint ? pair.source.increment : doubled_step;
   ASSIGN_OR_RETURN(const int64_t source_value,
                    AdvanceSequence(source, pair.source, source_increment, {}, {}, step));
   ASSIGN_OR_RETURN(
@@ -283,17 +311,6 @@ Result<std::vector<SequencePair>> MatchSequences(const SideSchema& source,
   return pairs;
 }
 
-Status RecordCalledSequences(MigrationSide& target, const std::vector<SequencePair>& pairs) {
-  MigrationRecord record = target.GetRecord();
-  for (const SequencePair& pair : pairs) {
-    if (pair.CanMove()) continue;
-    ASSIGN_OR_RETURN(const SavedSequence state, ReadSequence(target, pair.target));
-    if (state.is_called) record.called_sequences.insert(pair.target.oid);
-  }
-  if (record.called_sequences.empty()) return {};
-  return target.StoreRecord(std::move(record));
-}
-
 Status FenceSequences(MigrationSide& side, const std::vector<SequencePair>& pairs,
                       SideSequence SequencePair::*member) {
   MigrationRecord record = side.GetRecord();
@@ -318,6 +335,8 @@ Status FenceSequences(MigrationSide& side, const std::vector<SequencePair>& pair
     record.fenced_sequences[sequence.oid] = {std::stoll(rows.at(index)[0]), rows[index][1] == "t",
                                              sequence.is_cyclic, sequence.start_value};
     script += FormatSetval(sequence.name, sequence.GetLastValue(), true);
+    // The series moves to the other side, or is replaced by that side's.
+    if (!sequence.series_comment.empty()) script += FormatCommentChange(sequence, "");
   }
   RETURN_IF_ERROR(side.RunQuery(script));
   return side.CommitRecord(std::move(record));
@@ -409,16 +428,16 @@ Status BeginSequenceRestoration(MigrationSide& side) {
                                   "relation IN (SELECT seqrelid FROM pg_sequence)");
 }
 
-Status CommitSequenceRestoration(MigrationSide& side, MigrationState state) {
-  MigrationRecord record = side.GetRecord();
-  record.state = state;
+Status CommitSequenceRestoration(MigrationSide& side, MigrationRecord record) {
   record.fenced_sequences.clear();
   return side.CommitRecord(std::move(record));
 }
 
 Status RestoreSequences(MigrationSide& side, MigrationState state) {
   RETURN_IF_ERROR(BeginSequenceRestoration(side));
-  return CommitSequenceRestoration(side, state);
+  MigrationRecord record = side.GetRecord();
+  record.state = state;
+  return CommitSequenceRestoration(side, std::move(record));
 }
 
 }  // namespace tallydb::cli

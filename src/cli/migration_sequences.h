@@ -20,6 +20,9 @@ struct SideSequence {
   int64_t maximum = 0;
   bool is_cyclic = false;
   int64_t start_value = 0;
+  std::string user_comment;
+  // The last line of the comment if a split has stored one, which outlasts the migration's record.
+  std::string series_comment;
   std::set<std::string> column_names;  // Of its owner and its defaults, with their tables.
   // One query for the extreme value of each of these, or none if the sequence has other uses.
   std::vector<std::string> extreme_value_queries;
@@ -39,8 +42,6 @@ struct SequencePair {
 Result<std::vector<SequencePair>> MatchSequences(const SideSchema& source,
                                                  const SideSchema& target);
 
-// Stores MigrationRecord::called_sequences on `target`.
-Status RecordCalledSequences(MigrationSide& target, const std::vector<SequencePair>& pairs);
 // Fences the `member` of each pair that moves, and saves its state in the record of `side`.
 Status FenceSequences(MigrationSide& side, const std::vector<SequencePair>& pairs,
                       SideSequence SequencePair::*member);
@@ -50,8 +51,7 @@ Result<MigrationRecord> TransferSequences(MigrationSide& source, MigrationSide& 
                                           const std::vector<SequencePair>& pairs);
 // Returns the statements that undo the fence of `record` in a copy of the schema of `side`.
 Result<std::string> FormatSequenceDefinitions(MigrationSide& side, const MigrationRecord& record);
-// Returns the statements that give the fenced sequences of an old side their next values. They
-// leave each uncalled, because its series now belongs to the other side.
+// Returns the statements that give the fenced sequences of an old side their next values.
 Result<std::string> FormatSequenceRelease(MigrationSide& side);
 // Restores the fenced sequences, in one transaction with a change of the state.
 Status RestoreSequences(MigrationSide& side, MigrationState state);
@@ -60,6 +60,6 @@ Status RestoreSequences(MigrationSide& side, MigrationState state);
 Status RecoverSequences(const SideSchema& schema);
 // The two parts of RestoreSequences. Only the first waits for locks.
 Status BeginSequenceRestoration(MigrationSide& side);
-Status CommitSequenceRestoration(MigrationSide& side, MigrationState state);
+Status CommitSequenceRestoration(MigrationSide& side, MigrationRecord record);
 
 }  // namespace tallydb::cli

@@ -47,12 +47,13 @@ Result<MigrationSide> MigrationSide::Connect(std::string label, std::string conn
 
 Status MigrationSide::ConfigurePostgresqlSession() {
   // The TCP timeouts release the session's locks if the host of the command fails. The replica
-  // role disables event triggers, which could write to a fenced table.
+  // role disables event triggers, which could write to a fenced table. A lock request cancels a
+  // blocking autovacuum after deadlock_timeout, which must therefore be below kFenceLockTimeout.
   ASSIGN_OR_RETURN(
       const auto rows,
       QueryRows("SET synchronous_commit = on; SET password_encryption = 'scram-sha-256'; "
                 "SET client_connection_check_interval = '1s'; SET jit = off; "
-                "SET session_replication_role = replica; "
+                "SET session_replication_role = replica; SET deadlock_timeout = '50ms'; "
                 "SET tcp_keepalives_idle = 5; SET tcp_keepalives_interval = 5; "
                 "SET tcp_keepalives_count = 3; SET tcp_user_timeout = '20s'; "
                 "SELECT extract(epoch FROM pg_postmaster_start_time()), "
@@ -193,6 +194,19 @@ Result<std::map<std::string, MigrationRecord>> MigrationSide::ListMigrations() {
   std::map<std::string, MigrationRecord> records;
   for (const std::vector<std::string>& row : rows) {
     if (auto record = DecodeMigrationRecord(row[1])) records[row[0]] = *std::move(record);
+  }
+  // Release 0.4.0 has stored no tables, and no row filters. Its triggers show the former.
+  for (auto& [name, record] : records) {
+    if (!record.id.empty()) continue;
+    ASSIGN_OR_RETURN(
+        const auto tables,
+        QueryRows("SELECT DISTINCT n.nspname, relname FROM pg_trigger JOIN pg_proc p ON p.oid = "
+                  "tgfoid JOIN pg_namespace f ON f.oid = pronamespace JOIN pg_class c ON c.oid = "
+                  "tgrelid JOIN pg_namespace n ON n.oid = relnamespace WHERE f.nspname = " +
+                      sql::QuoteLiteral(name),
+                  2));
+    record.tables.clear();
+    for (const std::vector<std::string>& row : tables) record.tables.push_back({row[0], row[1]});
   }
   return records;
 }

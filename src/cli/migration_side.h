@@ -27,8 +27,11 @@ class MigrationSide {
   // PostgreSQL can lack changes that it has confirmed.
   const std::string& GetServerStartTime() const { return server_start_time_; }
   bool HasSynchronousStandby() const { return has_synchronous_standby_; }
-  // Whether the record was stored in another database, from which this one has been restored.
-  bool IsCopy() const { return record_.database_id != database_id_; }
+  // Whether the database has been restored from the one that stored the record.
+  bool IsCopy() const { return record_.database_id != database_id_ || is_outdated_; }
+  // Whether the record precedes a cutover that the other side has recorded.
+  bool IsOutdated() const { return is_outdated_; }
+  void MarkOutdated() { is_outdated_ = true; }
   bool IsConnected() const { return connection_->IsOpen(); }
   bool IsTallyDb() const { return server_.IsTallyDb(); }
   sql::SourceServer& GetServer() { return server_; }
@@ -82,6 +85,7 @@ class MigrationSide {
   sql::Oid database_oid_ = 0;
   std::string server_start_time_;
   bool has_synchronous_standby_ = false;
+  bool is_outdated_ = false;
   sql::SourceServer server_;
   sql::SourceConnection connection_;
   MigrationRecord record_;

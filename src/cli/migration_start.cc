@@ -118,13 +118,16 @@ std::string FormatInvalidCheckQuery(const SideSchema& schema, std::string_view c
 }
 
 // `target.schema` is that of the source if the schema will be copied.
-Status CheckStart(const SideSchema& source, const CheckedSide& target) {
+Status CheckStart(const SideSchema& source, const CheckedSide& target,
+                  bool assumes_disjoint_filters) {
   RETURN_IF_ERROR(CheckTables({source.GetSide(), source}, target));
   // The source can still follow another side, as the middle of a chain does.
-  RETURN_IF_ERROR(CheckOtherMigrations(source.GetSide(), source, [](const MigrationRecord& record) {
-    return record.state == MigrationState::kFinished;
-  }));
-  RETURN_IF_ERROR(CheckOtherMigrations(target.server, source, &MigrationRecord::IsFenced));
+  RETURN_IF_ERROR(CheckOtherMigrations(
+      source.GetSide(), source,
+      [](const MigrationRecord& record) { return record.state == MigrationState::kFinished; },
+      assumes_disjoint_filters));
+  RETURN_IF_ERROR(CheckOtherMigrations(target.server, source, &MigrationRecord::IsFenced,
+                                       assumes_disjoint_filters));
   MigrationSide& definer = target.schema.GetSide();
   RETURN_IF_ERROR(definer.RefuseListedObjects(
       "SELECT conname FROM pg_constraint WHERE contypid <> 0 AND NOT convalidated",
@@ -224,7 +227,8 @@ Status Subscribe(MigrationSide& source, MigrationSide& target, const MigrationSt
                      "the target already has table {}; add --existing-schema, or name the moved "
                      "tables with --table",
                      subscribed.GetMigratedTables().front().table->FormatName());
-  RETURN_IF_ERROR(CheckStart(published, {target, has_schema ? subscribed : published}));
+  RETURN_IF_ERROR(CheckStart(published, {target, has_schema ? subscribed : published},
+                             options.assumes_disjoint_filters));
   for (MigrationSide* side : {&source, &target}) {
     RETURN_IF_ERROR(side->RefuseListedObjects(
         "SELECT setting FROM pg_settings WHERE name = 'max_replication_slots' AND setting::int - 2 "
@@ -252,7 +256,6 @@ Status Subscribe(MigrationSide& source, MigrationSide& target, const MigrationSt
       StoreInitialRecord(published, MakeInitialRecord(source, target, id, /*is_origin=*/true)));
   RETURN_IF_ERROR(CreateFence(subscribed));
   ASSIGN_OR_RETURN(const auto sequences, MatchSequences(published, subscribed));
-  if (has_schema) RETURN_IF_ERROR(RecordCalledSequences(target, sequences));
   RETURN_IF_ERROR(FenceSequences(target, sequences, &SequencePair::target));
   RETURN_IF_ERROR(DeferInvalidChecks(subscribed));
   RETURN_IF_ERROR(CreateTruncationGuards(subscribed));

@@ -10,6 +10,7 @@ struct MigrationStartOptions {
   std::vector<std::string> table_clauses;
   bool has_schema = false;
   bool accepts_byte_order = false;
+  bool assumes_disjoint_filters = false;
   int job_count = 8;
 };
 
@@ -31,8 +32,13 @@ Status CompareSides(MigrationSide& publisher, MigrationSide& subscriber, int job
 Status CompareChangedTables(const SideSchema& published, const SideSchema& subscribed,
                             bool is_fenced);
 
-// `timeout` limits each wait. Writes are allowed during those for the target's lag and the writers.
-Status CutOver(MigrationSide& source, MigrationSide& target, Duration timeout);
+struct CutoverOptions {
+  // Limits each wait. Writes are allowed during those for the target's lag and the writers.
+  Duration timeout;
+  bool assumes_disjoint_filters = false;
+};
+
+Status CutOver(MigrationSide& source, MigrationSide& target, const CutoverOptions& options);
 // Lifts the fence of `side` if a cutover has stopped it and has not committed.
 Status CancelCutover(MigrationSide& side);
 // Cancels what it can of a cutover that has failed with `status`, and adds the state of `source`.

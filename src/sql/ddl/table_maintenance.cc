@@ -147,7 +147,13 @@ Status RunTruncation(SchemaEditor& editor, const PgQuery__TruncateStmt& statemen
     RETURN_IF_ERROR(TableRewriter(editor, id).Truncate());
     if (!statement.restart_seqs) continue;
     ASSIGN_OR_RETURN(const auto sequences, LockOwnedSequences(editor, id));
-    for (const Sequence& sequence : sequences) RETURN_IF_ERROR(RestartSequence(editor, sequence));
+    for (const Sequence& sequence : sequences) {
+      // `tallydb migrate` fences a follower's sequence by making its last value its START.
+      const int64_t last_value =
+          sequence.increment > 0 ? sequence.maximum_value : sequence.minimum_value;
+      if (subscription_id != kNoObjectId && sequence.start_value == last_value) continue;
+      RETURN_IF_ERROR(RestartSequence(editor, sequence));
+    }
   }
   return fire_triggers(/*is_before=*/false);
 }

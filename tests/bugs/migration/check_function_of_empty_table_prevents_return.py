@@ -1,9 +1,9 @@
-# flags: open long
+# flags: long
 """The CHECK of an empty table calls a function that calls another one without a schema. `start` and `cutover` from PostgreSQL succeed.
 The first write on the group stops the reverse subscription, and the return fails.
 
 Promise: `start` checks both directions; the old side has every later write, and a cutover returns to it (O130).
-Cause: CheckApplierExpressions (src/cli/migration_checks.cc) evaluates an expression only for a sample row.
+Cause: CheckApplierExpressions (src/cli/migration_functions.cc) evaluates an expression only for a sample row.
 --control gives the function its own search_path.
 """
 from migration_support import IS_CONTROL, check_equal, exit_with_result, open_group, open_postgresql, run_migrate, try_migrate

@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """PostgreSQL is restored from a base backup that precedes the cutover, while the group is the active side. Both sides then accept writes,
 and `finish` ends with an error that recommends a repetition of the cutover.
 

@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """Two splits of one source have overlapping filters, but no row satisfies both yet. Both cutovers exit with 0, and two groups then accept
 an account with the same key.
 

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "cli/migration_schema.h"
+
+namespace tallydb::cli {
+
+// Returns true only if no possible row of `table` satisfies both row filters. It knows AND, OR,
+// NOT, IS NULL and the comparisons of an expression with constants, and treats different
+// expressions as independent. `side` has the table, and orders the constants.
+Result<bool> ProveFiltersDisjoint(MigrationSide& side, const SideTable& table,
+                                  std::string_view first_filter, std::string_view second_filter);
+
+}  // namespace tallydb::cli
