@@ -116,7 +116,7 @@ def test_reservation_is_listed_once(group, connection, statement, expected_chang
     ("ALTER PUBLICATION capture DROP TABLE t", []),
     ("ALTER PUBLICATION capture SET (publish = 'insert')", []),
     ("DROP TABLE t", []),
-    ("GRANT SELECT ON t TO PUBLIC; UPDATE t SET balance = balance + 1", ["U p 1,75 1,76"]),
+    ("ALTER TABLE other REPLICA IDENTITY FULL; UPDATE t SET balance = balance + 1", ["U p 1,75 1,76"]),
     ("SAVEPOINT a; DROP TABLE t; ROLLBACK TO a; DELETE FROM t", ["D p 1,75"]),
 ])
 @pytest.mark.parametrize("commit", ["COMMIT", "PREPARE TRANSACTION 'a'"])
