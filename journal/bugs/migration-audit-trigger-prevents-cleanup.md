@@ -8,6 +8,6 @@
 
 **Fix.** It releases them before and after. If a table has a `DELETE` trigger, it deletes from the tables without one a second time.
 
-**Cost.** A second scan of those tables. Rows that a trigger inserts into a table with its own `DELETE` trigger can remain.
+**Cost.** A second scan of those tables. Rows that a trigger inserts into a table with its own `DELETE` trigger make the script [fail](migration-soft-delete-lifts-fence.md).
 
 **Test.** `tests/bugs/migration/audit_trigger_prevents_cleanup.py`.

@@ -6,6 +6,7 @@
 #include "cli/migration_replication.h"
 #include "cli/migration_sequences.h"
 #include "cli/migration_steps.h"
+#include "sql/types/text_format.h"
 
 namespace tallydb::cli {
 namespace {
@@ -73,6 +74,25 @@ Status WaitUntilWritersStop(const SideSchema& schema, Duration timeout) {
   return {};
 }
 
+// The new side of a split accepts rows outside the filters as its own, and a return leaves them
+// there. The search is optional, so it ends after a second.
+void ReportStayingRows(const SideSchema& schema) {
+  std::string query;
+  for (const MigratedTable& migrated : schema.GetMigratedTables()) {
+    if (migrated.row_filter.empty()) continue;
+    query += fmt::format("{}(SELECT {} FROM {} WHERE ({}) IS NOT TRUE LIMIT 1)",
+                         query.empty() ? "" : " UNION ALL ",
+                         sql::QuoteLiteral(migrated.table->FormatName()),
+                         migrated.table->FormatScan(), migrated.row_filter);
+  }
+  if (query.empty()) return;
+  const Result<std::string> names = schema.GetSide().QueryList(
+      fmt::format("BEGIN; SET LOCAL statement_timeout = '1s'; {}; COMMIT", query));
+  if (names.IsOk() && !names->empty())
+    fmt::print(stderr, "The rows outside the filters of {} stay on the source, and do not return\n",
+               *names);
+}
+
 // Does all that needs no fence. Returns the schema of the source.
 Result<SideSchema> PrepareCutover(MigrationSide& source, MigrationSide& target,
                                   const CutoverOptions& options) {
@@ -89,6 +109,7 @@ Result<SideSchema> PrepareCutover(MigrationSide& source, MigrationSide& target,
   RETURN_IF_ERROR(WaitForCommits(target, source, timeout));
   RETURN_IF_ERROR(CompareChangedTables(plan.source, plan.target, /*is_fenced=*/false));
   RETURN_IF_ERROR(CheckForeignKeys(plan.source, plan.target, /*has_rows=*/true));
+  if (!source.GetRecord().is_origin) ReportStayingRows(plan.source);
   RETURN_IF_ERROR(ProbeSlotCreation(target));
   RETURN_IF_ERROR(WaitForCommits(target, source, timeout));
   RETURN_IF_ERROR(WaitUntilWritersStop(plan.source, timeout));

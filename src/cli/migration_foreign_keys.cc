@@ -240,6 +240,19 @@ Result<std::string> FormatRowRemoval(const SideSchema& schema) {
   std::set<sql::Oid> trigger_table_oids;
   for (const std::vector<std::string>& row : rows) trigger_table_oids.insert(std::stoul(row[0]));
   if (!trigger_table_oids.empty()) script += FormatOrderedDeletes(schema, keys, trigger_table_oids);
+  // A trigger or a rule can keep a row, which both sides would then accept writes of.
+  for (const MigratedTable& migrated : schema.GetMigratedTables()) {
+    script += fmt::format(
+        "DO {};\n",
+        sql::QuoteLiteral(fmt::format(
+            "#variable_conflict use_column\nBEGIN IF EXISTS (SELECT FROM {}) THEN RAISE "
+            "object_not_in_prerequisite_state USING MESSAGE = {}; END IF; END",
+            migrated.FormatRows(),
+            sql::QuoteLiteral(fmt::format(
+                "table {} still has moved rows; disable the triggers or rules that keep or insert "
+                "them while this script runs",
+                migrated.table->FormatName())))));
+  }
   return script;
 }
 

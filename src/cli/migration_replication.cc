@@ -120,6 +120,15 @@ Result<std::string> CreateRole(MigrationSide& side, bool must_bypass_policies) {
                                 "pg_read_all_data; GRANT CONNECT ON DATABASE {4} TO {1}",
                                 removal, keywords["user"], must_bypass_policies ? attribute : "",
                                 keywords["password"], sql::QuoteRemoteName(keywords["dbname"]))));
+  // The workers of a PostgreSQL subscription would keep the timeouts of the database.
+  std::vector<std::string_view> timeout_names = {"idle_in_transaction_session_timeout",
+                                                 "idle_session_timeout", "lock_timeout",
+                                                 "statement_timeout"};
+  if (side.GetServer().GetMajorVersion() >= 17) timeout_names.emplace_back("transaction_timeout");
+  std::string script;
+  for (const std::string_view name : timeout_names)
+    script += fmt::format("ALTER ROLE {} SET {} = 0;", keywords["user"], name);
+  RETURN_IF_ERROR(side.RunQuery(script));
   return client::FormatConnectionString(keywords);
 }
 

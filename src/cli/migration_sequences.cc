@@ -106,8 +106,12 @@ Result<std::vector<SideSequence>> FetchSideSequences(const SideSchema& schema) {
           5));
   const std::set<sql::Oid> migrated_oids = schema.ListMigratedOids(/*includes_ancestors=*/true);
   std::set<sql::Oid> whole_table_oids;
+  std::map<sql::Oid, std::string> row_filters;
   for (const auto& [table, row_filter] : schema.GetMigratedTables()) {
-    if (!row_filter.empty()) continue;
+    if (!row_filter.empty()) {
+      row_filters[table->oid] = row_filter;
+      continue;
+    }
     for (const SideTable* member : schema.ListTree(*table)) whole_table_oids.insert(member->oid);
   }
   std::set<sql::Oid> shared_oids = function_sequence_oids;
@@ -120,7 +124,11 @@ Result<std::vector<SideSequence>> FetchSideSequences(const SideSchema& schema) {
     sequence->second.extreme_value_queries.push_back(
         fmt::format("SELECT {}({}) FROM {}", sequence->second.increment > 0 ? "max" : "min",
                     sql::QuoteRemoteName(row[2]), table->second.FormatName()));
-    if (row[4] != "t") untraceable_oids.insert(sequence->first);
+    if (row[4] != "t") {
+      untraceable_oids.insert(sequence->first);
+    } else if (row_filters.contains(table->first)) {
+      sequence->second.filtered_columns.emplace(row[2], row_filters[table->first]);
+    }
     sequence->second.is_migrated |= migrated_oids.contains(table->first);
     sequence->second.can_move |= row[3] == "t";
     if (!whole_table_oids.contains(table->first)) shared_oids.insert(sequence->first);
@@ -214,6 +222,25 @@ Result<bool> HaveDisjointSeries(MigrationSide& source, MigrationSide& target,
          (absl::int128(source_state.last_value) - target_state.last_value) % modulus != 0;
 }
 
+// Returns a value of the half of the series of `sequence` that its row filters select less often,
+// as with `id % 2 = 0`. Each side then issues the values of its own rows.
+Result<absl::int128> SelectStayingSeries(MigrationSide& source, const SideSequence& sequence) {
+  ASSIGN_OR_RETURN(const SavedSequence state, ReadSequence(source, sequence));
+  int64_t even_excess_count = 0;
+  for (const auto& [column_name, row_filter] : sequence.filtered_columns) {
+    // This fails if the filter has another column, and so does not depend only on the value.
+    const Result<std::string> count = source.QueryList(fmt::format(
+        "SELECT coalesce(sum(1 - 2 * (tallydb_step_count % 2)), 0) FROM (SELECT n, '{}'::bigint + "
+        "n "
+        "* '{}'::bigint FROM generate_series(1, 64) n) next_values (tallydb_step_count, {}) WHERE "
+        "{}",
+        state.last_value, sequence.increment, sql::QuoteRemoteName(column_name), row_filter));
+    if (!source.IsConnected()) return count.GetStatus();
+    if (count.IsOk()) even_excess_count += std::stoll(*count);
+  }
+  return absl::int128(state.last_value) + (even_excess_count > 1 ? sequence.increment : 0);
+}
+
 // The target gets half of the source's series, so it also avoids the values of earlier splits.
 // Each of the transactions can be repeated.
 Status DivideSequence(MigrationSide& source, MigrationSide& target, const SequencePair& pair) {
@@ -229,8 +256,12 @@ Status DivideSequence(MigrationSide& source, MigrationSide& target, const Sequen
       is_source_divided && target.GetRecord().divided_sequences.contains(pair.target.oid);
   const int64_t source_increment =
       pair.source.increment != step || are_disjoint ? pair.source.increment : doubled_step;
+  std::optional<absl::int128> series_value;
+  if (source_increment != pair.source.increment) {
+    ASSIGN_OR_RETURN(series_value, SelectStayingSeries(source, pair.source));
+  }
   ASSIGN_OR_RETURN(const int64_t source_value,
-                   AdvanceSequence(source, pair.source, source_increment, {}, {}, step));
+                   AdvanceSequence(source, pair.source, source_increment, series_value, {}, step));
   ASSIGN_OR_RETURN(
       const int64_t target_value,
       are_disjoint

@@ -26,6 +26,8 @@ struct SideSequence {
   std::set<std::string> column_names;  // Of its owner and its defaults, with their tables.
   // One query for the extreme value of each of these, or none if the sequence has other uses.
   std::vector<std::string> extreme_value_queries;
+  // The integer columns among them whose table has a row filter, each with that filter.
+  std::set<std::pair<std::string, std::string>> filtered_columns;
   bool is_migrated = false;  // Whether a migrated table uses it.
   bool can_move = false;
 };
