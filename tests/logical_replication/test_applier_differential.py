@@ -13,6 +13,9 @@ import psycopg
 import pytest
 
 from logical_replication.subscriptions import create_subscription, execute_sql
+from support.paths import POSTGRESQL_BIN_DIRECTORY
+from support.postgresql_18 import install_postgresql_18
+from support.postgresql_server import PostgresqlServer
 from support.waiting import wait_until
 
 TRANSACTION_COUNT = 30
@@ -148,17 +151,26 @@ def wait_for_outcome(source, target):
 
 
 @pytest.fixture(scope="module")
-def groups(start_module_group):
-    """The source, the subscriber and the reference."""
-    groups = [start_module_group(node_count=1) for _ in range(3)]
-    execute_sql(groups[0], f"{SOURCE_SETUP}; CREATE PUBLICATION capture FOR ALL TABLES")
-    for group in groups[1:]:
-        execute_sql(group, SUBSCRIBER_SETUP)
-    return groups
+def groups(request, start_module_group):
+    """The source, which is a group or a major version of PostgreSQL, the subscriber and the reference."""
+    with contextlib.ExitStack() as stack:
+        if request.param == "tallydb":
+            source = start_module_group(node_count=1)
+        else:
+            bin_directory = install_postgresql_18() if request.param == "18" else POSTGRESQL_BIN_DIRECTORY
+            source = stack.enter_context(contextlib.closing(PostgresqlServer(bin_directory)))
+            source.start("-c wal_level=logical")
+        execute_sql(source, f"{SOURCE_SETUP}; CREATE PUBLICATION capture FOR ALL TABLES")
+        groups = [start_module_group(node_count=1) for _ in range(2)]
+        for group in groups:
+            execute_sql(group, SUBSCRIBER_SETUP)
+        yield [source, *groups]
 
 
-@pytest.mark.parametrize("seed", [pytest.param(seed, marks=[pytest.mark.long] * (seed >= 12))
-                                  for seed in range(200)])
+@pytest.mark.parametrize("groups, seed", [
+    pytest.param(kind, seed, marks=[pytest.mark.long] * (seed >= 12 or kind != "tallydb"))
+    for kind, seed_count in [("tallydb", 200), ("15", 20), ("18", 20)] for seed in range(seed_count)
+], indirect=["groups"], scope="module")
 def test_applier_agrees_with_statements(groups, seed):
     generator = random.Random(seed)
     with contextlib.ExitStack() as stack:
