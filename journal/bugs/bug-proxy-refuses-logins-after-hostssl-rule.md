@@ -1,4 +1,4 @@
-# A proxy keeps its plaintext connection after a new `hostssl` rule
+# A proxy kept its plaintext connection after a new `hostssl` rule
 
 ## Found by
 
@@ -6,20 +6,24 @@ An independent model tester (plans).
 
 ## Symptom
 
-After a reload from `tls_mode = "off"` with such a rule, new logins fail while an older session is open.
+After a reload from `tls_mode = "off"` with such a rule, new logins failed while an older session was open.
 
 ## Cause
 
-Only the refusal for `tls_mode` retires the connection.
+Only the refusal for `tls_mode` retired the connection.
 
 ## Fix
 
-Open. Retiring it after each refusal by a rule would open a connection for every rejected login. Restart the proxy.
+After any refusal with 28000 on a plaintext connection, the proxy probes whether the node now offers TLS, and retires the connection if it does.
+
+## Rejected options
+
+Retiring the connection after each refusal would keep one open for every rejected login that a session follows.
 
 ## Cost
 
-None.
+One probe at a time for each plaintext connection, while logins are refused.
 
 ## Tests
 
-`access/proxy_refuses_logins_after_hostssl_rule`, an expected failure.
+`access/proxy_refuses_logins_after_hostssl_rule`.

@@ -82,10 +82,10 @@ Status CommandProcessor::ProcessMessage(const FrontendMessage& message) {
     if (is_canceled_by_disconnect_) return status;
     SendReport(BackendType::kErrorResponse, "ERROR", status.GetFields());
     is_skipping_to_sync_ = !ends_cycle;
-    has_refused_write_ = status.GetCode() == StatusCode::kReadOnlySqlTransaction;
+    if (status.GetCode() == StatusCode::kReadOnlySqlTransaction) RecordRefusedWrite();
   }
   if (ends_cycle) SendReadyForQuery();
-  if (has_refused_write_ && ends_cycle && stale_routing_end_ != nullptr &&
+  if (ends_cycle && std::exchange(has_refused_write_, false) && stale_routing_end_ != nullptr &&
       stale_routing_end_->load() != MonotonicTime()) [[unlikely]] {
     return MakeFormerPrimaryError();
   }

@@ -60,11 +60,14 @@ class CommandProcessor final : public sql::ClientConnection {
   void SendCommandComplete(std::string_view tag) override;
   void SendEmptyQueryResponse() override { Send(BackendType::kEmptyQueryResponse); }
   void SendPortalSuspended() override { Send(BackendType::kPortalSuspended); }
-  // After a 25006, the connection ends with that command cycle, unless `stale_routing_end` is zero
-  // by then. That variable must outlive this object.
+  // After a refused write, the connection ends with that command cycle, unless `stale_routing_end`
+  // is zero by then. That variable must outlive this object.
   void CloseAfterRefusedWrite(const std::atomic<MonotonicTime>& stale_routing_end) {
     stale_routing_end_ = &stale_routing_end;
   }
+
+  void RecordRefusedWrite() override { has_refused_write_ = true; }
+  void EndConnection(const Status& error) override { std::ignore = FailConnection(error); }
 
   void SendNotice(sql::NoticeSeverity severity, const ErrorFields& fields) override;
   Status FlushNotices() override;

@@ -18,6 +18,7 @@ constexpr auto kQueuedRetryDelay = std::chrono::milliseconds(10);
 constexpr auto kMinimumBacklogDelay = std::chrono::milliseconds(2);
 constexpr size_t kMinimumBacklogConnectionCount = 8;
 constexpr auto kBackgroundFlushDelay = std::chrono::milliseconds(2);
+constexpr auto kSocketCheckInterval = std::chrono::milliseconds(500);
 
 }  // namespace
 
@@ -84,6 +85,20 @@ void Connection::HandleIoEvents(uint32_t epoll_events) {
     // The client is gone; its statement must not keep locks while it waits for another one.
     processor_.CancelForDisconnect();
   }
+  ScheduleSocketCheck();
+}
+
+// The cancellation of HandleIoEvents misses a statement that starts after the disconnection.
+void Connection::ScheduleSocketCheck() {
+  if (state_ != State::kActive || !(stream_.IsReadable() || stream_.HasPeerClosed()) ||
+      socket_check_timer_ || !is_logged_in_ || is_closing_)
+    return;
+  socket_check_timer_ = loop_.AddTimer(GetSystemMonotonicTime() + kSocketCheckInterval, [this] {
+    socket_check_timer_.reset();
+    if (state_ != State::kActive) return;
+    stream_.HasPeerClosed() ? processor_.CancelForDisconnect() : stream_.ReadAhead();
+    ScheduleSocketCheck();
+  });
 }
 
 void Connection::HandleNotifications() {
@@ -150,6 +165,7 @@ void Connection::ActivateFiber() {
   });
   if (!is_started) [[unlikely]]
     HandleStackAllocationFailure();
+  ScheduleSocketCheck();
 }
 
 // A session waits for a stack. A new client is refused, so that it cannot take the next one.
@@ -184,8 +200,10 @@ Status Connection::LogIn() {
     context_.sessions.CancelStatement(*cancel_request);
     return MakeNormalClosure();
   }
-  is_multiplexed_ = std::holds_alternative<MultiplexRequest>(request);
-  if (is_multiplexed_) return MakeNormalClosure();
+  if (std::holds_alternative<MultiplexRequest>(request)) {
+    is_multiplexed_ = deferred_termination_reason_.IsOk();
+    return MakeNormalClosure();
+  }
   has_startup_request_ = true;
   RETURN_IF_ERROR(deferred_termination_reason_);
   const auto terminate = [&loop = loop_, weak_self = std::weak_ptr(self_)](std::string message) {
@@ -226,6 +244,7 @@ void Connection::AuditLogin(const sql::SettingList& parameters, const Status& ou
 Status Connection::OpenAuthenticatedSession(const WireOptions& options,
                                             const sql::SessionOptions& session_options) {
   RETURN_IF_ERROR(CheckTlsRequirement(stream_, options.tls_requirement, is_loopback_));
+  login_catalog_version_ = context_.database.GetCatalogVersion();
   RETURN_IF_ERROR(AuthenticateClient(stream_, options, session_options, context_.database));
   stream_.SetDeadline(kNoDeadline);
 
@@ -238,7 +257,22 @@ Status Connection::OpenAuthenticatedSession(const WireOptions& options,
     return status;
   }
   is_logged_in_ = true;
+  ScheduleSocketCheck();
   return MakeOkStatus();
+}
+
+// A replica can lack a new role, password or privilege. libpq tries its next host only for 57P03.
+Status Connection::ConfirmLoginRefusal(Status refusal) {
+  const StatusCode code = refusal.GetCode();
+  if (!login_catalog_version_ || (code != StatusCode::kInvalidPassword &&
+                                  code != StatusCode::kInvalidAuthorizationSpecification &&
+                                  code != StatusCode::kInsufficientPrivilege))
+    return refusal;
+  const Status status = context_.database.ConfirmCatalogVersion(*login_catalog_version_);
+  if (status.IsOk()) return refusal;
+  return MakeError(StatusCode::kCannotConnectNow,
+                   "{}, but the roles of this replica can be outdated: {}", refusal.GetMessage(),
+                   status.GetMessage());
 }
 
 // Returns when the input is consumed. Replies that remain buffered wait for the reply barrier.
@@ -295,13 +329,15 @@ void Connection::ScheduleBackgroundFlush() {
 }
 
 void Connection::Close(Status reason) {
+  is_closing_ = true;
+  if (socket_check_timer_) loop_.CancelTimer(*socket_check_timer_);
   // After a role change or a shutdown during the login, libpq tries its next host only for 57P03.
   if (!is_logged_in_ && sql::IsFatalError(reason)) {
     reason.GetMutableFields().code = StatusCode::kCannotConnectNow;
   }
   const StatusCode code = reason.GetCode();
   if (flush_timer_) loop_.CancelTimer(*flush_timer_);
-  processor_.SendFinalReplies(reason);
+  processor_.SendFinalReplies(is_logged_in_ ? reason : ConfirmLoginRefusal(reason));
   if (is_logged_in_) processor_.GetSession()->DropTemporaryObjects();
   if (stream_.IsEncrypted() && !is_multiplexed_)
     stream_.GetClientStream().GetSocket().SendCloseNotify();

@@ -75,6 +75,8 @@ class Connection final : public IoHandler {
   Status ProcessAvailableInput();
   void WaitForBarrierWithoutFiber();
   void ScheduleBackgroundFlush();
+  void ScheduleSocketCheck();
+  Status ConfirmLoginRefusal(Status refusal);
   void Close(Status reason);
   void UpdateIdleDeadline();
   void HandleIdleTimer();
@@ -85,6 +87,7 @@ class Connection final : public IoHandler {
   bool has_notifications_ = false;
   bool has_priority_ = false;
   bool is_multiplexed_ = false;
+  bool is_closing_ = false;
   bool has_waited_in_backlog_ = false;           // Before the current request.
   uint32_t last_request_activation_number_ = 0;  // Counted on this loop.
   PrefetchList reply_memory_;
@@ -96,6 +99,9 @@ class Connection final : public IoHandler {
   // Armed while replies are buffered behind later messages of a pipeline.
   std::optional<EventLoop::TimerId> flush_timer_;
   std::optional<EventLoop::TimerId> termination_timer_;
+  // Armed while the fiber is suspended, and the socket has unread input or is closed.
+  std::optional<EventLoop::TimerId> socket_check_timer_;
+  std::optional<LogIndex> login_catalog_version_;  // At the start of the authentication.
   Status deferred_termination_reason_;  // From a Terminate call before has_startup_request_.
   // Posted tasks hold weak references to this.
   const std::shared_ptr<Connection*> self_ = std::make_shared<Connection*>(this);

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <list>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -51,14 +52,18 @@ class MessageStream {
   MessageStream(ClientStream socket, MemoryBudget& input_budget);
   ~MessageStream();
 
-  // HandleIoEvents and Interrupt can be called while the fiber is suspended.
+  // HandleIoEvents, Interrupt and ReadAhead can be called while the fiber is suspended.
   void HandleIoEvents(uint32_t epoll_events);
   // Makes the current and every later wait for the socket fail with `reason`.
   void Interrupt(Status reason);
+  // Reopens a full TCP window, unless the fiber has read since the last call: Linux applies the
+  // sender's TCP_USER_TIMEOUT to a zero window. Uses at most half of the input budget.
+  void ReadAhead();
 
   ClientStream& GetClientStream() { return socket_; }
   bool IsChannel() const { return socket_.IsChannel(); }
   bool IsReadable() const { return is_readable_; }
+  bool HasPeerClosed() const { return has_peer_closed_; }
   bool IsEncrypted() const { return socket_.IsEncrypted(); }
   bool IsProxyEncrypted() const { return socket_.IsProxyEncrypted(); }
   const Status& GetInterruptReason() const { return interrupt_reason_; }
@@ -112,6 +117,12 @@ class MessageStream {
     std::string output;
   };
   class BufferPool;
+  // The input that follows the buffered input.
+  struct ReadAheadInput {
+    std::list<std::string> blocks;  // Each is charged to input_budget_ with its size.
+    size_t first_block_offset = 0;
+    Status error;  // Follows the blocks.
+  };
 
   size_t GetBufferedSize() const { return input_end_ - input_begin_; }
   const char* GetBufferedInput() const { return buffers_->input.get() + input_begin_; }
@@ -125,6 +136,7 @@ class MessageStream {
   // Requires ReserveInput(size_bytes).
   Status WaitForInput(size_t size_bytes);
   Status ReadFromSocket();
+  Result<size_t> TakeReadAheadInput(std::span<char> buffer);
   Status RunTlsHandshake(const TlsContext& context);
   Status WaitForEvent(MonotonicTime deadline = kNoDeadline);
 
@@ -139,6 +151,7 @@ class MessageStream {
   std::unique_ptr<char[]> isolated_body_;  // Only under AddressSanitizer; see ConsumeBody.
   bool is_readable_ = false;               // False if the next input raises an event.
   bool has_peer_closed_ = false;
+  bool has_read_recently_ = false;  // Since the last ReadAhead.
   bool is_waiting_ = false;
   size_t released_size_bytes_ = 0;
   bool has_incomplete_flush_ = false;
@@ -147,6 +160,7 @@ class MessageStream {
   Status interrupt_reason_;
   Waiter waiter_;
   MemoryBudget& input_budget_;
+  std::unique_ptr<ReadAheadInput> read_ahead_input_;
 };
 
 }  // namespace tallydb::pgwire

@@ -116,7 +116,8 @@ Status CheckTlsRequirement(const MessageStream& stream, TlsRequirement requireme
       (requirement == TlsRequirement::kOffLoopback && is_loopback)) {
     return MakeOkStatus();
   }
-  return MakeError(StatusCode::kInvalidAuthorizationSpecification, "{}", kTlsRequiredMessage)
+  return MakeError(StatusCode::kInvalidAuthorizationSpecification,
+                   "the server requires TLS for this connection")
       .WithHint("Connect with sslmode=verify-full or sslmode=require.");
 }
 

@@ -11,9 +11,6 @@
 
 namespace tallydb::pgwire {
 
-inline constexpr std::string_view kTlsRequiredMessage =
-    "the server requires TLS for this connection";
-
 inline constexpr uint32_t kCancelRequestCode = 1234 << 16 | 5678;
 inline constexpr uint32_t kSslRequestCode = 1234 << 16 | 5679;
 inline constexpr uint32_t kGssEncryptionRequestCode = 1234 << 16 | 5680;

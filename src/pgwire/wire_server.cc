@@ -24,9 +24,18 @@ namespace {
 constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(200);
 constexpr auto kTerminationRetryDelay = std::chrono::milliseconds(5);
 constexpr int kConnectionStartBatchSize = 4;
+constexpr auto kMaximumConnectionStartDelay = std::chrono::milliseconds(5);
+constexpr uint64_t kMaximumRefusedSocketCount = 16;
+constexpr auto kRefusalRetryDelay = std::chrono::milliseconds(2);
 constexpr int kBlockedLoopPollCount = 4;
 // A load balancer can route to a former primary until its health checks have failed.
 constexpr auto kStaleRoutingPeriod = std::chrono::minutes(1);
+
+void WriteRefusal(ClientStream& client, const Status& refusal) {
+  std::string output;
+  AppendFatalError(output, refusal);
+  std::ignore = client.Write(output);
+}
 
 }  // namespace
 
@@ -63,6 +72,8 @@ struct WireServer::Shard {
   absl::flat_hash_map<Connection*, std::unique_ptr<Connection>> connections;  // Belongs to `loop`.
   absl::flat_hash_set<std::shared_ptr<Multiplexer>> multiplexers;             // Belongs to `loop`.
   std::deque<std::pair<ClientStream, SocketAddress>> unstarted_clients;       // Belongs to `loop`.
+  uint64_t started_batch_count = 0;                                           // Belongs to `loop`.
+  EventLoop::TimerId start_timer;                                             // Belongs to `loop`.
   BlockedThreadDetector blocked_loop_detector;
   EventLoop loop;
 };
@@ -97,7 +108,7 @@ WireServer::~WireServer() {
   const Status reason(StatusCode::kConnectionFailure,
                       "terminating connection because the server is shutting down");
   // A cancellation affects only a running statement, so it is repeated.
-  while (socket_count_ > 0) {
+  while (socket_count_ > 0 || refused_socket_count_ > 0) {
     for (const std::unique_ptr<Shard>& shard : shards_) {
       shard->loop.Post([&shard = *shard, reason] {
         for (const auto& [key, connection] : shard.connections) {
@@ -138,7 +149,7 @@ WireStatistics WireServer::GetStatistics() const {
 
 void WireServer::HandleRoleChange(bool is_primary) {
   accept_loop_->Post([this, is_primary] {
-    if (std::exchange(is_primary_, is_primary) == is_primary) return;
+    if (is_primary_.exchange(is_primary) == is_primary) return;
     context_->stale_routing_end =
         is_primary ? MonotonicTime() : GetSystemMonotonicTime() + kStaleRoutingPeriod;
     if (is_primary) return;
@@ -169,38 +180,44 @@ void WireServer::PollForBlockedLoops() {
 
 void WireServer::HandleIoEvents(uint32_t /*epoll_events*/) {
   while (listener_.IsOpen()) {
+    if (refused_socket_count_ >= kMaximumRefusedSocketCount)
+      return ScheduleAcceptRetry(kRefusalRetryDelay);
     SocketAddress peer_address;
     Result<UniqueDescriptor> descriptor = AcceptConnection(listener_.Get(), peer_address);
     if (!descriptor.IsOk()) {
       spdlog::warn("SQL listener: {}", descriptor.GetStatus().GetMessage());
-      EventLoop::GetCurrent()->PostAfter(kAcceptRetryDelay, [this] { HandleIoEvents(EPOLLIN); });
-      return;
+      return ScheduleAcceptRetry(kAcceptRetryDelay);
     }
     if (!descriptor->IsOpen()) return;
     AddConnection(*std::move(descriptor), peer_address);
   }
 }
 
-bool WireServer::AdmitClient(ClientStream& client, bool has_spare_descriptors) {
+void WireServer::ScheduleAcceptRetry(Duration delay) {
+  if (std::exchange(is_accept_retry_scheduled_, true)) return;
+  EventLoop::GetCurrent()->PostAfter(delay, [this] {
+    is_accept_retry_scheduled_ = false;
+    HandleIoEvents(EPOLLIN);
+  });
+}
+
+Status WireServer::AdmitClient(bool is_channel, bool has_spare_descriptors) {
   const WireOptions& options = context_->options;
   const WireStatistics statistics = GetStatistics();
   // The destructor closes the listener before it terminates the connections of admitted sockets.
-  const bool is_stopping = is_stopping_ && client.IsChannel();
+  const bool is_stopping = is_stopping_ && is_channel;
   if (!is_stopping && statistics.pending_login_count < options.maximum_pending_login_count &&
       socket_count_ < options.maximum_socket_count && has_spare_descriptors) {
     ++accepted_connection_count_;
     ++socket_count_;
-    return true;
+    return {};
   }
   ++refused_connection_count_;
-  std::string output;
-  AppendFatalError(
-      output, is_stopping ? MakeError(StatusCode::kCannotConnectNow, "the server is shutting down")
-                          : MakeError(StatusCode::kTooManyConnections,
-                                      "too many clients already: {} sessions, {} pending logins",
-                                      statistics.session_count, statistics.pending_login_count));
-  std::ignore = client.Write(output);
-  return false;
+  if (is_stopping) return {StatusCode::kCannotConnectNow, "the server is shutting down"};
+  // The client can be in search of the primary, and libpq tries its next host only for 57P03.
+  return MakeError(is_primary_ ? StatusCode::kTooManyConnections : StatusCode::kCannotConnectNow,
+                   "too many clients already: {} sessions, {} pending logins",
+                   statistics.session_count, statistics.pending_login_count);
 }
 
 void WireServer::AddConnection(UniqueDescriptor descriptor, const SocketAddress& peer_address) {
@@ -214,19 +231,28 @@ void WireServer::AddConnection(UniqueDescriptor descriptor, const SocketAddress&
   // maximum_socket_count leaves, and a commit that cannot open a file stops the node.
   const bool has_spare_descriptors = !IsReservedDescriptor(descriptor.Get());
   ClientStream client(std::move(descriptor));
-  if (!AdmitClient(client, has_spare_descriptors)) return;
+  const Status refusal = AdmitClient(/*is_channel=*/false, has_spare_descriptors);
+  if (refusal.GetCode() == StatusCode::kTooManyConnections) return WriteRefusal(client, refusal);
+  // libpq ignores the code of an error that precedes the TLS negotiation.
+  if (!refusal.IsOk()) ++refused_socket_count_;
   Shard& shard = SelectShard();
   ++shard.connection_count;
   shard.RegisterSocket(client.GetSocket().GetDescriptor());
-  shard.loop.Post([this, &shard, client = std::move(client), peer_address]() mutable {
+  shard.loop.Post([this, &shard, client = std::move(client), peer_address, refusal]() mutable {
+    if (!refusal.IsOk()) return StartConnection(shard, std::move(client), peer_address, refusal);
     shard.unstarted_clients.emplace_back(std::move(client), peer_address);
     if (shard.unstarted_clients.size() == 1) ScheduleConnectionStarts(shard);
   });
 }
 
-// After a failover, thousands of logins would advance in lock step, and none would end early.
+// After a failover, thousands of logins would advance in lock step, and none would end early. Under
+// a backlog, the low-priority queue holds a transaction of every session, so a timer bounds the
+// wait.
 void WireServer::ScheduleConnectionStarts(Shard& shard) {
-  shard.loop.PostLowPriority([this, &shard] {
+  const auto start_batch = [this, &shard, batch_number = shard.started_batch_count] {
+    if (batch_number != shard.started_batch_count) return;
+    ++shard.started_batch_count;
+    shard.loop.CancelTimer(shard.start_timer);
     auto& clients = shard.unstarted_clients;
     for (int count = 0; count < kConnectionStartBatchSize && !clients.empty(); ++count) {
       StartConnection(shard, std::move(clients.front().first), clients.front().second);
@@ -234,25 +260,34 @@ void WireServer::ScheduleConnectionStarts(Shard& shard) {
     }
     if (!clients.empty())
       shard.loop.PostAfterPoll([this, &shard] { ScheduleConnectionStarts(shard); });
-  });
+  };
+  shard.loop.PostLowPriority(start_batch);
+  shard.start_timer =
+      shard.loop.AddTimer(GetSystemMonotonicTime() + kMaximumConnectionStartDelay, start_batch);
 }
 
 void WireServer::StartConnection(Shard& shard, ClientStream client,
-                                 const SocketAddress& peer_address) {
+                                 const SocketAddress& peer_address, const Status& refusal) {
   const bool is_channel = client.IsChannel();
+  const bool is_refused = !refusal.IsOk();
   const int descriptor = is_channel ? -1 : client.GetSocket().GetDescriptor();
-  auto on_closed = [this, &shard, peer_address, is_channel, descriptor](Connection& closed) {
+  auto on_closed = [this, &shard, peer_address, is_channel, is_refused,
+                    descriptor](Connection& closed) {
     if (!is_channel) shard.UnregisterSocket(descriptor);
     std::optional<SocketStream> socket = closed.TakeMultiplexedSocket();
     shard.connections.erase(&closed);
     if (socket) return StartMultiplexer(shard, *std::move(socket), peer_address);
     if (!is_channel) --shard.connection_count;
-    --socket_count_;
+    --(is_refused ? refused_socket_count_ : socket_count_);
   };
   auto connection = std::make_unique<Connection>(*context_, shard.loop, std::move(client),
                                                  peer_address, std::move(on_closed));
   Connection* added = connection.get();
   shard.connections.emplace(added, std::move(connection));
+  if (is_refused) {
+    added->Terminate(refusal);
+    added->StartTerminationTimer();
+  }
   added->Start();
 }
 
@@ -265,7 +300,9 @@ void WireServer::StartMultiplexer(Shard& shard, SocketStream socket,
   auto on_open = [this, &shard, peer_address,
                   transport](std::unique_ptr<Multiplexer::Channel> channel) {
     ClientStream client(std::move(channel), transport);
-    if (AdmitClient(client)) StartConnection(shard, std::move(client), peer_address);
+    const Status refusal = AdmitClient(/*is_channel=*/true);
+    if (!refusal.IsOk()) return WriteRefusal(client, refusal);
+    StartConnection(shard, std::move(client), peer_address);
   };
   // The multiplexer closes its own descriptor before it calls `on_closed`.
   const auto duplicate =

@@ -45,25 +45,30 @@ class WireServer final : private IoHandler {
   struct Shard;
 
   void HandleIoEvents(uint32_t epoll_events) override;
+  void ScheduleAcceptRetry(Duration delay);
   void AddConnection(UniqueDescriptor descriptor, const SocketAddress& peer_address);
   Shard& SelectShard();
   void PollForBlockedLoops();
-  // Counts the client and returns true, or sends it the reason for its refusal.
-  bool AdmitClient(ClientStream& client, bool has_spare_descriptors = true);
+  // Counts the client, and returns the reason for its refusal.
+  Status AdmitClient(bool is_channel, bool has_spare_descriptors = true);
   // These run on the loop of `shard`.
   void ScheduleConnectionStarts(Shard& shard);
-  void StartConnection(Shard& shard, ClientStream client, const SocketAddress& peer_address);
+  // The client gets `refusal`, unless that is OK, as the answer to its StartupMessage.
+  void StartConnection(Shard& shard, ClientStream client, const SocketAddress& peer_address,
+                       const Status& refusal = {});
   void StartMultiplexer(Shard& shard, SocketStream socket, const SocketAddress& peer_address);
 
   const std::unique_ptr<ServerContext> context_;
   std::atomic<uint64_t> socket_count_ = 0;  // Includes multiplexers and their channels.
   std::atomic<uint64_t> multiplexer_count_ = 0;
+  std::atomic<uint64_t> refused_socket_count_ = 0;  // Open ones; not in socket_count_.
   std::atomic<bool> is_stopping_ = false;
+  std::atomic<bool> is_primary_ = false;
   std::atomic<uint64_t> accepted_connection_count_ = 0;
   std::atomic<uint64_t> refused_connection_count_ = 0;
   // These belong to accept_loop_.
   UniqueDescriptor listener_;
-  bool is_primary_ = false;
+  bool is_accept_retry_scheduled_ = false;
   std::vector<std::unique_ptr<Shard>> shards_;
   std::unique_ptr<EventLoop> accept_loop_;
 };

@@ -95,10 +95,20 @@ TEST_F(WireServerTest, LimitsSessionsAndPendingLogins) {
   options_.maximum_session_count = 1;
   options_.maximum_pending_login_count = 1;
   const RawClient session = LogIn();
+  server_->HandleRoleChange(/*is_primary=*/true);
   EXPECT_EQ(Connect().LogIn("alice", "secret"), "RRE(53300)$");
   WaitUntil([&] { return server_->GetStatistics().pending_login_count == 0; });
   const RawClient pending_login = Connect();
   EXPECT_EQ(Connect().ReadTranscript(), "E(53300)$");
+}
+
+TEST_F(WireServerTest, FullReplicaAnswersEveryStartupMessageOfABurst) {
+  options_.maximum_pending_login_count = 1;
+  const RawClient pending_login = Connect();
+  std::vector<RawClient> clients;
+  for (int count = 0; count < 50; ++count) clients.push_back(Connect());
+  for (RawClient& client : clients) EXPECT_EQ(client.LogIn("alice", "secret"), "E(57P03)$");
+  EXPECT_EQ(server_->GetStatistics().pending_login_count, 1);
 }
 
 TEST_F(WireServerTest, AcceptsMessagesSplitAtEveryByte) {

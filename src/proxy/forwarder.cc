@@ -15,14 +15,20 @@ constexpr auto kForwardingRetryDelay = std::chrono::milliseconds(250);
 
 }  // namespace
 
-Forwarder::Forwarder(EventLoop& loop, UniqueDescriptor descriptor, ChannelFactory open_channel,
-                     absl::AnyInvocable<void(Forwarder&)> on_closed)
+Forwarder::Forwarder(EventLoop& loop, UniqueDescriptor descriptor, Duration reply_timeout,
+                     ChannelFactory open_channel, absl::AnyInvocable<void(Forwarder&)> on_closed)
     : loop_(loop),
       socket_(std::move(descriptor)),
+      reply_timeout_(reply_timeout),
       open_channel_(std::move(open_channel)),
       on_closed_(std::move(on_closed)) {
   const uint32_t events = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET;
   if (!loop_.Watch(socket_.GetDescriptor(), events, *this).IsOk()) Close();
+}
+
+Forwarder::~Forwarder() {
+  loop_.CancelTimer(retry_timer_);
+  loop_.CancelTimer(reply_timer_);
 }
 
 void Forwarder::HandleIoEvents(uint32_t epoll_events) {
@@ -75,6 +81,14 @@ Status Forwarder::ReadStartupHeader() {
     }
     channel_ = open_channel_();
     channel_->SetHandler(&channel_handler_);
+    // The kernel of a paused server answers keepalives, and the answer to SSLRequest has ended the
+    // only default timeout of pgJDBC.
+    reply_timer_ = loop_.AddTimer(GetSystemMonotonicTime() + reply_timeout_, [this] {
+      if (is_closed_) return;
+      RefuseLogin(fmt::format("the server has not answered within {} s",
+                              std::chrono::duration<double>(reply_timeout_).count()));
+      Close();
+    });
     RETURN_IF_ERROR(channel_->Write({startup_header_.data(), startup_header_.size()}).GetStatus());
   }
   return MakeOkStatus();
@@ -92,22 +106,27 @@ Status Forwarder::ForwardRequests() {
 
 Status Forwarder::ForwardReplies() {
   if (!channel_->GetInput().empty()) {
-    if (!std::exchange(has_server_replied_, true))
-      needs_tls_ = channel_->GetInput().find(pgwire::kTlsRequiredMessage) != std::string_view::npos;
+    if (!std::exchange(has_server_replied_, true)) {
+      constexpr std::string_view kSqlStateField("\0C28000\0", 8);
+      loop_.CancelTimer(reply_timer_);
+      is_unauthorized_ = channel_->GetInput().find(kSqlStateField) != std::string_view::npos;
+    }
     ASSIGN_OR_RETURN(const size_t size_bytes, socket_.Write(channel_->GetInput()));
     channel_->ConsumeInput(size_bytes);
     if (!channel_->GetInput().empty()) return MakeOkStatus();
   }
   const Status& cause = channel_->GetCloseCause();
-  const auto code = LoadBigEndian<uint32_t>(startup_header_.data() + sizeof(uint32_t));
-  if (!cause.IsOk() && !has_server_replied_ && code != pgwire::kCancelRequestCode) {
-    // libpq tries its next host only for 57P03.
-    std::string output;
-    pgwire::AppendFatalError(
-        output, MakeError(StatusCode::kCannotConnectNow, "proxy: {}", cause.GetMessage()));
-    std::ignore = socket_.Write(output);
-  }
+  if (!cause.IsOk() && !has_server_replied_) RefuseLogin(cause.GetMessage());
   return cause;
+}
+
+// libpq tries its next host only for 57P03.
+void Forwarder::RefuseLogin(std::string_view cause) {
+  const auto code = LoadBigEndian<uint32_t>(startup_header_.data() + sizeof(uint32_t));
+  if (code == pgwire::kCancelRequestCode) return;
+  std::string output;
+  pgwire::AppendFatalError(output, MakeError(StatusCode::kCannotConnectNow, "proxy: {}", cause));
+  std::ignore = socket_.Write(output);
 }
 
 void Forwarder::Close() {

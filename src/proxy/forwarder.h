@@ -17,13 +17,14 @@ class Forwarder final : private IoHandler {
   using ChannelFactory = absl::AnyInvocable<std::unique_ptr<Multiplexer::Channel>()>;
 
   // `open_channel` is called when the client's startup packet begins. `on_closed` is posted to
-  // `loop` when either side has closed, and must destroy the forwarder.
-  Forwarder(EventLoop& loop, UniqueDescriptor descriptor, ChannelFactory open_channel,
-            absl::AnyInvocable<void(Forwarder&)> on_closed);
-  ~Forwarder() override { loop_.CancelTimer(retry_timer_); }
+  // `loop` when either side has closed or the server has not answered that packet within
+  // `reply_timeout`, and must destroy the forwarder.
+  Forwarder(EventLoop& loop, UniqueDescriptor descriptor, Duration reply_timeout,
+            ChannelFactory open_channel, absl::AnyInvocable<void(Forwarder&)> on_closed);
+  ~Forwarder() override;
 
-  // True if the server has refused the login because the proxy's connection is not encrypted.
-  bool NeedsTls() const { return needs_tls_; }
+  // True if the server has refused the login with 28000, as for a connection without TLS.
+  bool IsUnauthorized() const { return is_unauthorized_; }
 
  private:
   // Passes the events of the channel on without their flags, which describe only the socket.
@@ -40,6 +41,7 @@ class Forwarder final : private IoHandler {
   Status ForwardReplies();
   bool HasBlockedFinalRequests() const;
   void ScheduleRetry();
+  void RefuseLogin(std::string_view cause);
   void Close();
 
   EventLoop& loop_;
@@ -51,11 +53,13 @@ class Forwarder final : private IoHandler {
   bool is_readable_ = false;
   bool has_client_closed_ = false;
   bool has_server_replied_ = false;
-  bool needs_tls_ = false;
+  bool is_unauthorized_ = false;
   bool is_closed_ = false;
   bool has_forwarded_requests_ = false;  // Since retry_timer_ was set.
   bool is_retry_scheduled_ = false;
   EventLoop::TimerId retry_timer_;
+  const Duration reply_timeout_;
+  EventLoop::TimerId reply_timer_;
   ChannelFactory open_channel_;
   absl::AnyInvocable<void(Forwarder&)> on_closed_;
 };

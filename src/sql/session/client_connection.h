@@ -66,6 +66,11 @@ class ClientConnection {
   // While a flush waits for the client, `callback` runs after each event and second, in place of
   // the write timeout. It can read CopyData, but must send nothing. Its error ends the connection.
   virtual void SetWriteWaitCallback(const std::function<Status()>* /*callback*/) {}
+
+  // Reports that the current statement fails because the node is not the primary.
+  virtual void RecordRefusedWrite() {}
+  // Makes `error` end the connection when the current message has been handled.
+  virtual void EndConnection(const Status& /*error*/) {}
 };
 
 }  // namespace tallydb::sql

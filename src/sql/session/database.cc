@@ -16,6 +16,7 @@
 #include "sql/session/protocol_session.h"
 #include "sql/system/system_objects.h"
 #include "sql/types/time_zone.h"
+#include "transaction/node_context.h"
 
 namespace tallydb::sql {
 namespace {
@@ -227,6 +228,26 @@ class NodeDatabase final : public Database {
     const Role* user = catalog->FindRole(user_name);
     const Role* role = catalog->FindRole(role_name);
     return user != nullptr && role != nullptr && catalog->IsMemberOfRole(user->id, role->id);
+  }
+
+  LogIndex GetCatalogVersion() override {
+    return node_.transaction_manager.GetNodeContext().catalog_version;
+  }
+
+  Status ConfirmCatalogVersion(LogIndex version) override {
+    constexpr auto kCatchUpTimeout = std::chrono::seconds(1);
+    TransactionManager& manager = node_.transaction_manager;
+    if (manager.GetRole() == NodeRole::kPrimary || !node_.options.fetch_read_index) return {};
+    if (!node_.options.get_log_state().is_receiving)
+      return {StatusCode::kCannotConnectNow, "it hears from no primary"};
+    ASSIGN_OR_RETURN(const LogIndex index, node_.options.fetch_read_index());
+    TransactionConnection connection(manager, manager.AllocateConnectionId());
+    const StatementOptions options{.deadline = GetSystemMonotonicTime() + kCatchUpTimeout};
+    if (!StatementWaiter(connection, options).WaitForIndex(index).IsOk())
+      return MakeError(StatusCode::kCannotConnectNow, "it has not applied log entry {}", index);
+    ASSIGN_OR_RETURN(const auto view, connection.GetPublishedView());
+    if (view->catalog_index == version) return {};
+    return {StatusCode::kCannotConnectNow, "its catalog has changed during the login"};
   }
 
   ReplicationSlots* FindReplicationSlots() override { return &node_.replication_slots; }

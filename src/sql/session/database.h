@@ -108,6 +108,12 @@ class Database {
   // True for the role itself, and for its direct and indirect members. Fails as the above does.
   virtual Result<bool> IsMemberOfRole(std::string_view user_name, std::string_view role_name) = 0;
 
+  // Returns a version that is at most that of the catalog which later calls read.
+  virtual LogIndex GetCatalogVersion() { return {}; }
+  // Fails on a replica unless the primary confirms within about two seconds that `version` is the
+  // latest one.
+  virtual Status ConfirmCatalogVersion(LogIndex /*version*/) { return {}; }
+
   // Returns null if the database has no replication slots.
   virtual ReplicationSlots* FindReplicationSlots() { return nullptr; }
 

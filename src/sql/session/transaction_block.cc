@@ -58,8 +58,10 @@ Status TransactionBlock::CheckOutsideTransaction(std::string_view command_name) 
 Status TransactionBlock::Begin() {
   Status status = EnsureStarted();
   if (notifications_) notifications_->BeginBlock();
-  // If a script ignores a failed BEGIN, its statements must not commit one by one.
   state_ = status.IsOk() ? BlockState::kExplicit : BlockState::kFailed;
+  // In an idle session, the statements of a script that ignores the error would commit one by one.
+  // A failed block would never end, because psycopg2 sends no ROLLBACK after a failed BEGIN.
+  if (!status.IsOk()) context_.GetConnection().EndConnection(status);
   return status;
 }
 
@@ -234,6 +236,7 @@ void TransactionBlock::RestoreLastSavepoint() {
 
 Status TransactionBlock::SetReadOnly(bool is_read_only) {
   if (!is_read_only && !transactions_.IsOnPrimary()) {
+    context_.GetConnection().RecordRefusedWrite();
     return {StatusCode::kFeatureNotSupported,
             "cannot set transaction read-write mode on a replica"};
   }

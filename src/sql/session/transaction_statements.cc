@@ -88,13 +88,18 @@ class TransactionStatement {
   }
 
   Result<std::string_view> Begin(std::string_view tag) {
+    const bool was_idle = block_.GetState() == BlockState::kIdle;
     if (block_.IsInBlock()) {
       context_.SendNotice(NoticeSeverity::kWarning, {StatusCode::kActiveSqlTransaction,
                                                      "there is already a transaction in progress"});
-    } else if (block_.GetState() == BlockState::kIdle) {
+    } else if (was_idle) {
       RETURN_IF_ERROR(block_.Begin());
     }
-    RETURN_IF_ERROR(SetTransactionModes(context_, PARSE_LIST(statement_, options)));
+    if (Status status = SetTransactionModes(context_, PARSE_LIST(statement_, options));
+        !status.IsOk()) {
+      if (was_idle) block_.Rollback();  // As in PostgreSQL, a refused mode leaves no failed block.
+      return status;
+    }
     if (!block_.IsInBlock()) RETURN_IF_ERROR(block_.Begin());
     return tag;
   }

@@ -1,4 +1,3 @@
-# flags: open
 """After a reload turns TLS on and requires it by a `hostssl` rule, a proxy with `--sslmode prefer` refuses every new login while an old session is open.
 
 It is proxy_refuses_logins_after_tls_is_required with an access rule instead of `tls_mode = "required"`. A direct client with `prefer` logs in.

@@ -1,4 +1,3 @@
-# flags: open
 """A replica without a free socket answers before the TLS negotiation, after which libpq does not try the primary.
 
 Cause: WireServer::AdmitClient writes 53300 at once. libpq tries the next host only after 57P03 or a failed connect.

@@ -1,0 +1,29 @@
+# The documented TCP timeout aborted a waiting COPY
+
+## Found by
+
+An independent model tester (clients).
+
+## Symptom
+
+With `tcp_user_timeout=3000`, a `COPY` of 2 MB that waited for a lock lost its connection.
+
+## Cause
+
+Linux applies that timeout to a zero window, and the node read nothing while a statement waited.
+
+## Fix
+
+Every 500 ms without a read, the connection buffers a twelfth of the socket's queue, and at least 128 KiB. That reopens the window. These buffers use at most half of the input budget, so a message of the maximum size still fits.
+
+## Rejected options
+
+A recommended timeout above `lock_timeout` would delay the detection of a machine without power from 3 to over 30 s.
+
+## Cost
+
+Up to 1 MB for each second of a wait. With that half exhausted, or behind the proxy, the timeout still applies.
+
+## Tests
+
+`protocol/documented_tcp_timeout_aborts_waiting_copy`, `protocol/waiting_copy_loses_buffered_input`.

@@ -1,0 +1,25 @@
+# A replica without a free socket hid the primary
+
+## Found by
+
+An independent model tester.
+
+## Symptom
+
+libpq stopped at the replica's 53300.
+
+## Cause
+
+The error preceded the TLS negotiation, and libpq tries its next host only after 57P03 in answer to the startup message.
+
+## Fix
+
+A node that is not the primary completes the negotiation, and answers 57P03. It holds at most 16 such sockets, each for at most 3 s; further clients wait in the listen queue. The limit `max_connections` still gives 53300, as in PostgreSQL.
+
+## Cost
+
+A TLS handshake for each refused client of a replica.
+
+## Tests
+
+`protocol/full_replica_hides_primary`, `WireServerTest.FullReplicaAnswersEveryStartupMessageOfABurst`.
