@@ -1,4 +1,4 @@
-# A temporary index blocks a pipelined VACUUM
+# A temporary index blocked a pipelined VACUUM
 
 ## Found by
 
@@ -6,19 +6,15 @@ An independent model tester (portals and dumps).
 
 ## Symptom
 
-`VACUUM` fails with 25001 after a `CONCURRENTLY` command on a temporary table, without Sync between them. PostgreSQL accepts it.
+`VACUUM` failed with 25001 after a `CONCURRENTLY` command on a temporary table, without Sync between them. PostgreSQL accepts it.
 
 ## Cause
 
-`RunSchemaCommand` calls `RecordMaintenanceCommand`, although PostgreSQL runs such a command in one transaction.
+The command ran in several transactions. PostgreSQL ignores `CONCURRENTLY` for a temporary table.
 
 ## Fix
 
-None; the bug is open.
-
-## Failed attempts
-
-None.
+`CREATE INDEX`, `REINDEX` and `DROP INDEX` do the same.
 
 ## Cost
 
@@ -26,4 +22,4 @@ None.
 
 ## Tests
 
-`record/temporary_index_blocks_pipelined_vacuum`.
+`protocol/temporary_index_blocks_pipelined_vacuum`.

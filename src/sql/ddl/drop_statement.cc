@@ -204,7 +204,8 @@ Status DropNamedObjects(SchemaEditor& editor, const PgQuery__DropStmt& statement
       return MakeUnsupportedError("DROP INDEX CONCURRENTLY on a partitioned table");
     RETURN_IF_ERROR(CheckIndexHasNoConstraint(relation));
   }
-  if (statement.concurrent && !targets.empty())
+  if (statement.concurrent && !targets.empty() &&
+      !editor.GetCatalog().FindRelation(targets[0].part_id).table->IsTemporary())
     return DropIndexConcurrently(editor, targets[0].id, targets[0].part_id);
   return DropObjects(editor, targets, IsCascade(statement.behavior));
 }

@@ -39,10 +39,12 @@ Result<Index> MakeIndex(const Table& table, const PgQuery__IndexStmt& statement,
                         const SchemaEditor& editor) {
   if (*statement.table_space != '\0') return MakeUnsupportedError("TABLESPACE");
 
+  // As in PostgreSQL, CONCURRENTLY has no effect on a temporary table.
+  const bool is_concurrent = statement.concurrent && !table.IsTemporary();
   Index index{.name = statement.idxname,
               .is_unique = statement.unique != 0,
-              .is_valid = !statement.concurrent,
-              .is_unmaintained = statement.concurrent != 0,
+              .is_valid = !is_concurrent,
+              .is_unmaintained = is_concurrent,
               .has_equal_nulls = statement.unique && statement.nulls_not_distinct};
   RETURN_IF_ERROR(SetStorageParameters(RelationKind::kIndex, PARSE_LIST(statement, options),
                                        index.storage_parameters));
@@ -103,6 +105,7 @@ Status RebuildIndex(SchemaEditor& editor, ObjectId table_id, ObjectId index_id, 
                    LockIndex(editor, table_id, index_id,
                              is_concurrent ? TableLockMode::kShareUpdateExclusive
                                            : TableLockMode::kAccessExclusive));
+  is_concurrent = is_concurrent && !relation.table->IsTemporary();
   // Between two transactions of a concurrent command, USING INDEX can adopt any valid index.
   if (IsRowKey(*relation.table, index_id)) return MakeOkStatus();
   Index copy = *relation.index;
@@ -164,9 +167,10 @@ Status CreateIndex(SchemaEditor& editor, const PgQuery__IndexStmt& statement) {
                       StatusCode::kDuplicateTable);
     return MakeOkStatus();
   }
+  const bool is_concurrent = index.is_unmaintained;
   ASSIGN_OR_RETURN(const ObjectId index_id,
                    IndexEditor(editor, table_id).AddIndex(std::move(index), "idx"));
-  if (!statement.concurrent) return MakeOkStatus();
+  if (!is_concurrent) return MakeOkStatus();
   RETURN_IF_ERROR(BuildIndexConcurrently(editor, table_id, index_id));
   IndexEditor(editor, table_id).MarkIndexValid(index_id);
   return MakeOkStatus();

@@ -1,4 +1,3 @@
-# flags: open
 """A pipeline refuses VACUUM with 25001 after a CONCURRENTLY command on a temporary table. PostgreSQL accepts it.
 
 Cause: RunSchemaCommand calls RecordMaintenanceCommand, although PostgreSQL runs such a command in one transaction.
