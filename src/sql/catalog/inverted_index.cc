@@ -36,7 +36,7 @@ void AppendPathTokens(std::string_view json, uint64_t path_hash, std::vector<Ind
   if (kind == JsonKind::kNumber)
     return tokens.push_back(HashTokenPart(TrimJsonNumbers(json), path_hash));
   if (kind < JsonKind::kArray) return tokens.push_back(HashTokenPart(json, path_hash));
-  for (const JsonMember& member : SplitJsonContainer(json))
+  for (const JsonMember& member : JsonMemberRange(json))
     AppendPathTokens(member.value,
                      member.key.empty() ? path_hash : HashTokenPart(member.key, path_hash), tokens);
 }
@@ -48,7 +48,7 @@ void AppendNameTokens(std::string_view json, size_t position, std::vector<IndexT
       tokens.push_back(MakeNameToken(UnescapeJsonString(part, arena), position));
   };
   if (GetJsonKind(json) < JsonKind::kArray) return append_if_string(json);
-  for (const JsonMember& member : SplitJsonContainer(json))
+  for (const JsonMember& member : JsonMemberRange(json))
     append_if_string(member.key.empty() ? member.value : member.key);
 }
 

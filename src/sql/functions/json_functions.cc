@@ -1,3 +1,5 @@
+#include <absl/functional/function_ref.h>
+
 #include <charconv>
 #include <set>
 
@@ -14,31 +16,22 @@ namespace {
 
 using enum TypeId;
 using Text = std::string_view;
-using Members = std::vector<JsonMember>;
 
 constexpr TypeId kTextArray = MakeArrayType(kText);
 
 bool IsContainer(Text json) { return GetJsonKind(json) >= JsonKind::kArray; }
 bool IsObject(Text json) { return GetJsonKind(json) == JsonKind::kObject; }
 
-// A scalar counts as an array of itself.
-Members GetMembers(Text json) {
-  return IsContainer(json) ? SplitJsonContainer(json) : Members{{.value = json}};
+// Appends to a container that lacks its closing bracket.
+void AppendMember(const JsonMember& member, std::string& json) {
+  if (json.size() > 1) json += ',';
+  if (!member.key.empty()) json.append(member.key) += ':';
+  json += member.value;
 }
 
-std::string JoinMembers(const Members& members, bool is_object) {
-  std::string json = is_object ? "{" : "[";
-  for (const JsonMember& member : members) {
-    if (json.size() > 1) json += ',';
-    if (is_object) json.append(member.key) += ':';
-    json += member.value;
-  }
-  return json += is_object ? '}' : ']';
-}
-
-// Returns the 0-based position that `step`, an integer or its text, names in an array. A negative
-// step counts from the end. The position can be out of bounds.
-std::optional<int64_t> GetArrayIndex(const Value& step, int64_t element_count) {
+// Returns the array subscript in `step`, an integer or its text. A negative one counts from the
+// end.
+std::optional<int32_t> GetArrayIndex(const Value& step) {
   auto index = static_cast<int32_t>(step.GetInteger());
   if (step.HasBytes()) {
     Text text = step.GetBytes();
@@ -47,31 +40,50 @@ std::optional<int64_t> GetArrayIndex(const Value& step, int64_t element_count) {
     const auto [end, error] = std::from_chars(text.begin(), text.end(), index);
     if (error != std::errc() || end != text.end()) return std::nullopt;
   }
-  return index < 0 ? index + element_count : index;
+  return index;
 }
 
-// Returns the index in `members` of the last member with the key `step`, or of that array element.
-std::optional<size_t> FindMember(const Members& members, bool is_object, const Value& step,
-                                 Arena& arena) {
-  if (!is_object) {
-    const std::optional<int64_t> index = GetArrayIndex(step, std::ssize(members));
-    if (index && *index >= 0 && *index < std::ssize(members)) return *index;
+// Returns the value of the last member with the key `step`, or of that array element, as a view
+// into the container `json`.
+std::optional<Text> FindMember(Text json, const Value& step, Arena& arena) {
+  if (!IsObject(json)) {
+    std::optional<int64_t> index = GetArrayIndex(step);
+    if (!index) return std::nullopt;
+    if (*index < 0) *index += static_cast<int64_t>(CountJsonMembers(json));
+    for (const JsonMember& member : JsonMemberRange(json)) {
+      if ((*index)-- == 0) return member.value;
+    }
     return std::nullopt;
   }
-  for (size_t index = members.size(); step.HasBytes() && index-- > 0;) {
-    if (UnescapeJsonString(members[index].key, arena) == step.GetBytes()) return index;
+  std::optional<Text> value;
+  for (const JsonMember& member : JsonMemberRange(json)) {
+    if (step.HasBytes() && UnescapeJsonString(member.key, arena) == step.GetBytes())
+      value = member.value;
   }
-  return std::nullopt;
+  return value;
+}
+
+std::string CopyMembers(Text json, absl::FunctionRef<bool(const JsonMember&)> is_omitted) {
+  std::string output(1, json.front());
+  for (const JsonMember& member : JsonMemberRange(json)) {
+    if (!is_omitted(member)) AppendMember(member, output);
+  }
+  return output += json.back();
+}
+
+// `value` is a result of FindMember.
+std::string RemoveMember(Text json, Text value) {
+  return CopyMembers(json,
+                     [&](const JsonMember& member) { return member.value.data() == value.data(); });
 }
 
 std::optional<Text> FollowPath(Text json, Arguments path, Arena& arena) {
   json = TrimWhitespace(json);
   for (const Value& step : path) {
     if (step.IsNull() || !IsContainer(json)) return std::nullopt;
-    const Members members = SplitJsonContainer(json);
-    const std::optional<size_t> index = FindMember(members, IsObject(json), step, arena);
-    if (!index) return std::nullopt;
-    json = members[*index].value;
+    const std::optional<Text> value = FindMember(json, step, arena);
+    if (!value) return std::nullopt;
+    json = *value;
   }
   return json;
 }
@@ -86,9 +98,9 @@ Result<Value> MakeExtractedValue(TypeId type, std::optional<Text> json, Arena& a
   return Value::MakeText(text);
 }
 
-Result<Members> SplitExpected(Text json, JsonKind expected_kind) {
+Result<Text> RequireJsonKind(Text json, JsonKind expected_kind) {
   json = TrimWhitespace(json);
-  if (GetJsonKind(json) == expected_kind) return SplitJsonContainer(json);
+  if (GetJsonKind(json) == expected_kind) return json;
   return MakeError(StatusCode::kInvalidParameterValue, "expected a JSON {} but found a JSON {}",
                    GetJsonKindName(expected_kind), GetJsonKindName(GetJsonKind(json)));
 }
@@ -96,9 +108,9 @@ Result<Members> SplitExpected(Text json, JsonKind expected_kind) {
 // Generates the key of each member if it has one, and its value unless kValueType is kVoid.
 template <JsonKind kKind, TypeId kValueType>
 GeneratorResult CreateMemberRows(EvaluationContext& context, Arguments arguments) {
-  ASSIGN_OR_RETURN(const Members members, SplitExpected(arguments[0].GetBytes(), kKind));
+  ASSIGN_OR_RETURN(const Text container, RequireJsonKind(arguments[0].GetBytes(), kKind));
   std::string rows;
-  for (const JsonMember& member : members) {
+  for (const JsonMember& member : JsonMemberRange(container)) {
     for (const auto& [type, json] : {std::pair(kText, member.key), {kValueType, member.value}}) {
       if (json.empty() || type == kVoid) continue;
       ASSIGN_OR_RETURN(const Value value, MakeExtractedValue(type, json, *context.arena));
@@ -116,7 +128,7 @@ void RegisterExtraction(FunctionRegistry& registry, const std::string& prefix) {
     json = TrimWhitespace(json);
     std::optional<Text> member;
     if (kType == kJsonb && !IsContainer(json) && !step.HasBytes()) {
-      if (GetArrayIndex(step, 1) == 0) member = json;
+      if (GetArrayIndex(step) == 0 || GetArrayIndex(step) == -1) member = json;
     } else if (IsObject(json) == step.HasBytes()) {
       member = FollowPath(json, {&step, 1}, *context.arena);
     }
@@ -165,8 +177,8 @@ void RegisterCommonFunctions(FunctionRegistry& registry, const std::string& pref
   registry.Add<kText>(prefix + "_typeof", {kType},
                       [](Text json) { return GetJsonKindName(GetJsonKind(TrimWhitespace(json))); });
   registry.Add<kInt4>(prefix + "_array_length", {kType}, [](Text json) -> Result<size_t> {
-    ASSIGN_OR_RETURN(const Members members, SplitExpected(json, JsonKind::kArray));
-    return members.size();
+    ASSIGN_OR_RETURN(const Text array, RequireJsonKind(json, JsonKind::kArray));
+    return CountJsonMembers(array);
   });
   registry.AddSetReturning(prefix + "_object_keys", {kType}, kText,
                            CreateMemberRows<JsonKind::kObject, kVoid>);
@@ -194,23 +206,25 @@ Result<bool> ContainsNested(Text json, Text probe, WorkMeter& meter) {
   if (GetJsonKind(json) == JsonKind::kNumber)
     return TrimJsonNumbers(json) == TrimJsonNumbers(probe);
   if (!IsContainer(json)) return json == probe;
-  // jsonb stores its keys in the order of GetJsonKeyRank. Those of an array are all empty.
+  // jsonb stores its keys in the order of GetJsonKeyRank, so one pass finds all of an object.
+  const bool is_object = IsObject(json);
   Arena arena;
-  Members members = SplitJsonContainer(json);
-  Members expected_members = SplitJsonContainer(probe);
-  for (Members* const list : {&members, &expected_members}) {
-    for (JsonMember& member : *list) {
-      if (member.key.empty()) break;
-      RETURN_IF_ERROR(meter.AddSteps(member.key.size()));
-      member.key = UnescapeJsonString(member.key, arena);
+  JsonMemberReader reader(json);
+  for (JsonMember expected : JsonMemberRange(probe)) {
+    if (is_object) {
+      expected.key = UnescapeJsonString(expected.key, arena);
+    } else {
+      reader = JsonMemberReader(json);
     }
-  }
-  for (const JsonMember& expected : expected_members) {
     bool is_contained = false;
-    for (const JsonMember& member :
-         std::ranges::equal_range(members, GetJsonKeyRank(expected), {}, GetJsonKeyRank)) {
+    for (JsonMember member; !is_contained && reader.ReadNext(member);) {
+      if (is_object) {
+        RETURN_IF_ERROR(meter.AddSteps(member.key.size()));
+        member.key = UnescapeJsonString(member.key, arena);
+        if (GetJsonKeyRank(member) > GetJsonKeyRank(expected)) return false;
+        if (member.key != expected.key) continue;
+      }
       ASSIGN_OR_RETURN(is_contained, ContainsNested(member.value, expected.value, meter));
-      if (is_contained) break;
     }
     if (!is_contained) return false;
   }
@@ -246,9 +260,14 @@ template <bool kRequiresAll>
 Status CallHasNames(EvaluationContext& context, Arguments arguments, Value& result) {
   std::set<Text> missing_names = ListNames(arguments[1]);
   size_t match_count = 0;
-  for (const JsonMember& member : GetMembers(arguments[0].GetBytes())) {
+  const auto match_name = [&](const JsonMember& member) {
     if (const auto name = FindMemberName(member, *context.arena))
       match_count += missing_names.erase(*name);
+  };
+  if (const Text json = arguments[0].GetBytes(); IsContainer(json)) {
+    for (const JsonMember& member : JsonMemberRange(json)) match_name(member);
+  } else {
+    match_name({.value = json});
   }
   result = Value::MakeBool(kRequiresAll ? missing_names.empty() : match_count > 0);
   return MakeOkStatus();
@@ -256,13 +275,15 @@ Status CallHasNames(EvaluationContext& context, Arguments arguments, Value& resu
 
 Status CallConcatenate(EvaluationContext& context, Arguments arguments, Value& result) {
   const bool is_object = IsObject(arguments[0].GetBytes()) && IsObject(arguments[1].GetBytes());
-  Members members;
+  std::string output = is_object ? "{" : "[";
   for (const Value& argument : arguments) {
     const Text json = argument.GetBytes();
-    std::ranges::copy(IsObject(json) && !is_object ? Members{{.value = json}} : GetMembers(json),
-                      std::back_inserter(members));
+    // Anything but an array counts as an array of itself, unless two objects are merged.
+    const bool has_members = is_object || GetJsonKind(json) == JsonKind::kArray;
+    const Text members = has_members ? json.substr(1, json.size() - 2) : json;
+    if (!members.empty()) AppendMember({.value = members}, output);
   }
-  return StoreJson(context, kJsonb, JoinMembers(members, is_object), result);
+  return StoreJson(context, kJsonb, output += is_object ? '}' : ']', result);
 }
 
 Status CheckIsContainer(Text json) {
@@ -278,33 +299,40 @@ Result<std::string> EditPath(Text json, Arguments path, std::optional<Text> repl
   if (path[0].IsNull()) return Status(StatusCode::kNullValueNotAllowed, "path element is null");
   if (!IsContainer(json)) return std::string(json);
   const bool is_object = IsObject(json);
-  Members members = SplitJsonContainer(json);
-  const std::optional<int64_t> position = GetArrayIndex(path[0], std::ssize(members));
-  if (!is_object && !position) {
+  const std::optional<int32_t> index = GetArrayIndex(path[0]);
+  if (!is_object && !index) {
     return MakeError(StatusCode::kInvalidTextRepresentation,
                      "path element is not an integer: \"{}\"", path[0].GetBytes());
   }
-  const std::optional<size_t> index = FindMember(members, is_object, path[0], arena);
-  std::string new_text;
-  if (index && path.size() > 1) {
-    ASSIGN_OR_RETURN(new_text, EditPath(members[*index].value, path.subspan(1), replacement,
-                                        creates_missing, insertion, arena));
-    members[*index].value = new_text;
-  } else if (index && replacement && insertion != JsonInsertion::kNone) {
-    if (is_object) return Status(StatusCode::kInvalidParameterValue, "cannot replace existing key");
-    members.insert(members.begin() + static_cast<ptrdiff_t>(*index) +
-                       (insertion == JsonInsertion::kAfter ? 1 : 0),
-                   {"", *replacement});
-  } else if (index && replacement) {
-    members[*index].value = *replacement;
-  } else if (index) {
-    members.erase(members.begin() + static_cast<ptrdiff_t>(*index));
-  } else if (path.size() == 1 && creates_missing) {
-    if (is_object) AppendJsonString(path[0].GetBytes(), new_text);
-    members.insert(!is_object && *position < 0 ? members.begin() : members.end(),
-                   {new_text, *replacement});
+  const std::optional<Text> value = FindMember(json, path[0], arena);
+  if (!value) {
+    if (path.size() > 1 || !creates_missing) return std::string(json);
+    std::string key;
+    if (is_object) AppendJsonString(path[0].GetBytes(), key);
+    const JsonMember old_members{.value = json.substr(1, json.size() - 2)};
+    const bool is_prepended = !is_object && *index < 0;
+    std::string output(1, json.front());
+    if (!is_prepended) output += old_members.value;
+    AppendMember({key, *replacement}, output);
+    if (is_prepended && !old_members.value.empty()) AppendMember(old_members, output);
+    return output += json.back();
   }
-  return JoinMembers(members, is_object);
+  std::string new_value;
+  if (path.size() > 1) {
+    ASSIGN_OR_RETURN(new_value, EditPath(*value, path.subspan(1), replacement, creates_missing,
+                                         insertion, arena));
+  } else if (!replacement) {
+    return RemoveMember(json, *value);
+  } else if (insertion == JsonInsertion::kNone) {
+    new_value = *replacement;
+  } else if (is_object) {
+    return Status(StatusCode::kInvalidParameterValue, "cannot replace existing key");
+  } else {
+    new_value = insertion == JsonInsertion::kAfter ? fmt::format("{},{}", *value, *replacement)
+                                                   : fmt::format("{},{}", *replacement, *value);
+  }
+  return fmt::format("{}{}{}", Text(json.begin(), value->begin()), new_value,
+                     Text(value->end(), json.end()));
 }
 
 // Implements #- (two arguments) and jsonb_set, or else jsonb_insert.
@@ -321,7 +349,7 @@ Status CallEditPath(EvaluationContext& context, Arguments arguments, Value& resu
                                       ? JsonInsertion::kAfter
                                       : JsonInsertion::kBefore;
   result = arguments[0];
-  if (path.empty() || (SplitJsonContainer(json).empty() && !creates_missing)) return MakeOkStatus();
+  if (path.empty() || ((json == "[]" || json == "{}") && !creates_missing)) return MakeOkStatus();
   ASSIGN_OR_RETURN(
       const std::string edited,
       EditPath(json, path, is_set ? std::optional(arguments[2].GetBytes()) : std::nullopt,
@@ -332,19 +360,18 @@ Status CallEditPath(EvaluationContext& context, Arguments arguments, Value& resu
 Status CallDelete(EvaluationContext& context, Arguments arguments, Value& result) {
   const Text json = arguments[0].GetBytes();
   RETURN_IF_ERROR(CheckIsContainer(json));
-  Members members = SplitJsonContainer(json);
   if (arguments[1].HasBytes()) {
     const std::set<Text> names = ListNames(arguments[1]);
-    std::erase_if(members, [&](const JsonMember& member) {
+    const auto has_listed_name = [&](const JsonMember& member) {
       const std::optional<Text> name = FindMemberName(member, *context.arena);
       return name && names.contains(*name);
-    });
-  } else if (IsObject(json)) {
-    return {StatusCode::kInvalidParameterValue, "cannot delete from object using integer index"};
-  } else if (const auto index = FindMember(members, false, arguments[1], *context.arena)) {
-    members.erase(members.begin() + static_cast<ptrdiff_t>(*index));
+    };
+    return StoreJson(context, kJsonb, CopyMembers(json, has_listed_name), result);
   }
-  return StoreJson(context, kJsonb, JoinMembers(members, IsObject(json)), result);
+  if (IsObject(json))
+    return {StatusCode::kInvalidParameterValue, "cannot delete from object using integer index"};
+  const std::optional<Text> value = FindMember(json, arguments[1], *context.arena);
+  return StoreJson(context, kJsonb, value ? RemoveMember(json, *value) : std::string(json), result);
 }
 
 // The result has no white space, and minimal escapes.
@@ -353,7 +380,7 @@ void AppendWithoutNulls(Text json, Arena& arena, std::string& output) {
     return AppendJsonString(UnescapeJsonString(json, arena), output);
   output += IsContainer(json) ? json.substr(0, 1) : json;
   if (!IsContainer(json)) return;
-  for (const char* separator = ""; const JsonMember& member : SplitJsonContainer(json)) {
+  for (const char* separator = ""; const JsonMember& member : JsonMemberRange(json)) {
     if (!member.key.empty() && member.value == "null") continue;
     output += std::exchange(separator, ",");
     if (!member.key.empty()) {
@@ -375,7 +402,7 @@ Status AppendIndentedJson(Text json, const std::string& line_prefix, std::string
   output += IsContainer(json) ? json.substr(0, 1) : json;
   if (!IsContainer(json)) return CheckValueSize(output.size());
   const std::string member_prefix = line_prefix + "    ";
-  for (const char* separator = ""; const JsonMember& member : SplitJsonContainer(json)) {
+  for (const char* separator = ""; const JsonMember& member : JsonMemberRange(json)) {
     output += std::exchange(separator, ",") + member_prefix;
     if (!member.key.empty()) output.append(member.key).append(": ");
     RETURN_IF_ERROR(AppendIndentedJson(member.value, member_prefix, output));

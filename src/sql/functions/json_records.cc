@@ -7,6 +7,7 @@
 #include "sql/functions/row_list.h"
 #include "sql/types/array.h"
 #include "sql/types/json.h"
+#include "sql/types/large_values.h"
 #include "sql/types/session_services.h"
 #include "sql/types/strings.h"
 #include "sql/types/text_format.h"
@@ -28,8 +29,8 @@ Result<std::vector<Field>> ReadRecordLayout(EvaluationContext& context, const Va
   return fields;
 }
 
-Result<std::vector<JsonMember>> SplitRecordSource(std::string_view json, JsonKind expected_kind) {
-  if (GetJsonKind(json) == expected_kind) return SplitJsonContainer(json);
+Result<JsonMemberRange> SplitRecordSource(std::string_view json, JsonKind expected_kind) {
+  if (GetJsonKind(json) == expected_kind) return JsonMemberRange(json);
   return MakeError(StatusCode::kInvalidParameterValue,
                    "cannot populate a record from a JSON {}: expected an {}",
                    GetJsonKindName(GetJsonKind(json)), GetJsonKindName(expected_kind));
@@ -51,8 +52,12 @@ Result<Value> PopulateField(EvaluationContext& context, const Type& type, const 
   } else if (IsArrayType(type.id)) {
     if (kind != JsonKind::kArray)
       return Status(StatusCode::kInvalidTextRepresentation, "expected JSON array");
+    const size_t element_count = CountJsonMembers(json);
+    LargeValueCharge charge;
+    RETURN_IF_ERROR(charge.GrowTo(element_count * sizeof(Value)));
     std::vector<Value> elements;
-    for (const JsonMember& member : SplitJsonContainer(json)) {
+    elements.reserve(element_count);
+    for (const JsonMember& member : JsonMemberRange(json)) {
       if (GetJsonKind(member.value) == JsonKind::kArray)
         return Status(StatusCode::kFeatureNotSupported,
                       "a multidimensional array is not supported");
@@ -72,14 +77,18 @@ Result<Value> PopulateRecord(EvaluationContext& context, const std::vector<Field
                              const Value& base, std::string_view json) {
   ASSIGN_OR_RETURN(const auto members, SplitRecordSource(json, JsonKind::kObject));
   absl::flat_hash_map<std::string_view, std::string_view> members_by_name;
-  for (const JsonMember& member : members)
-    members_by_name[UnescapeJsonString(member.key, *context.arena)] = member.value;
+  members_by_name.reserve(fields.size());
+  for (const Field& field : fields) members_by_name.try_emplace(field.name);
+  for (const JsonMember& member : members) {
+    const auto entry = members_by_name.find(UnescapeJsonString(member.key, *context.arena));
+    if (entry != members_by_name.end()) entry->second = member.value;
+  }
   std::vector<Value> values = GetElements(base);
   values.resize(fields.size());
   for (size_t i = 0; i < fields.size(); ++i) {
-    const auto member = members_by_name.find(fields[i].name);
-    if (member == members_by_name.end()) continue;
-    ASSIGN_OR_RETURN(values[i], PopulateField(context, fields[i].type, values[i], member->second));
+    const std::string_view member = members_by_name[fields[i].name];
+    if (member.empty()) continue;
+    ASSIGN_OR_RETURN(values[i], PopulateField(context, fields[i].type, values[i], member));
   }
   RETURN_IF_ERROR(CheckElementLimits(values));
   return MakeArray(TypeId::kRecord, values, *context.arena);

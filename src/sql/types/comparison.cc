@@ -41,13 +41,14 @@ int CompareJson(std::string_view left, std::string_view right, Arena& arena) {
     return CompareNumerics(left_number, right_number);
   }
   if (kind != JsonKind::kArray && kind != JsonKind::kObject) return left.compare(right);
-  const std::vector<JsonMember> left_members = SplitJsonContainer(left);
-  const std::vector<JsonMember> right_members = SplitJsonContainer(right);
-  int order = CompareOrdered(left_members.size(), right_members.size());
-  for (size_t index = 0; order == 0 && index < left_members.size(); ++index) {
-    order = CompareJson(left_members[index].key, right_members[index].key, arena);
-    if (order == 0)
-      order = CompareJson(left_members[index].value, right_members[index].value, arena);
+  int order = CompareOrdered(CountJsonMembers(left), CountJsonMembers(right));
+  JsonMemberReader left_reader(left);
+  JsonMemberReader right_reader(right);
+  JsonMember left_member;
+  JsonMember right_member;
+  while (order == 0 && left_reader.ReadNext(left_member) && right_reader.ReadNext(right_member)) {
+    order = CompareJson(left_member.key, right_member.key, arena);
+    if (order == 0) order = CompareJson(left_member.value, right_member.value, arena);
   }
   return order;
 }

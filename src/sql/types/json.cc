@@ -2,9 +2,12 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <span>
+#include <vector>
 
 #include "sql/types/errors.h"
+#include "sql/types/large_values.h"
 #include "sql/types/numeric.h"
 #include "sql/types/strings.h"
 
@@ -44,12 +47,10 @@ class JsonCanonicalizer {
       case JsonKind::kNumber:
         return AppendNumber(json);
       case JsonKind::kArray:
-        return AppendMembers(SplitJsonContainer(json), /*is_object=*/false);
-      case JsonKind::kObject: {
-        std::vector<JsonMember> members = SplitJsonContainer(json);
-        RETURN_IF_ERROR(SortMembers(members));
-        return AppendMembers(members, /*is_object=*/true);
-      }
+        return AppendMembers(json);
+      case JsonKind::kObject:
+        // Only jsonb is trimmed, and its keys are sorted.
+        return trims_numbers_ ? AppendMembers(json) : AppendSortedMembers(json);
       default:
         output_ += json;
         return MakeOkStatus();
@@ -108,18 +109,43 @@ class JsonCanonicalizer {
     return status;
   }
 
-  Status AppendMembers(const std::vector<JsonMember>& members, bool is_object) {
-    output_ += is_object ? '{' : '[';
-    for (const JsonMember& member : members) {
-      RETURN_IF_ERROR(CheckInterrupts());
-      if (&member != members.data()) output_ += ", ";
-      if (is_object) {
-        RETURN_IF_ERROR(AppendString(member.key));
-        output_ += ": ";
-      }
-      RETURN_IF_ERROR(AppendValue(member.value));
+  Status AppendMember(std::optional<std::string_view> key, std::string_view value, bool is_first) {
+    RETURN_IF_ERROR(CheckInterrupts());
+    if (!is_first) output_ += ", ";
+    if (key) {
+      RETURN_IF_ERROR(AppendString(*key));
+      output_ += ": ";
     }
-    output_ += is_object ? '}' : ']';
+    return AppendValue(value);
+  }
+
+  Status AppendMembers(std::string_view json) {
+    output_ += json.front();
+    bool is_first = true;
+    for (const auto& [key, value] : JsonMemberRange(json)) {
+      RETURN_IF_ERROR(
+          AppendMember(key.empty() ? std::nullopt : std::optional(UnescapeJsonString(key, arena_)),
+                       value, std::exchange(is_first, false)));
+    }
+    output_ += json.back();
+    return MakeOkStatus();
+  }
+
+  Status AppendSortedMembers(std::string_view json) {
+    constexpr size_t kUsualMemberCount = 8;
+    constexpr size_t kMinimumChargedSizeBytes = 32 << 10;
+    const size_t capacity =
+        json.size() < kMinimumChargedSizeBytes ? kUsualMemberCount : CountJsonMembers(json);
+    LargeValueCharge charge;
+    RETURN_IF_ERROR(charge.GrowTo(capacity * sizeof(JsonMember)));
+    std::vector<JsonMember> members;
+    members.reserve(capacity);
+    for (const JsonMember& member : JsonMemberRange(json)) members.push_back(member);
+    RETURN_IF_ERROR(SortMembers(members));
+    output_ += '{';
+    for (const JsonMember& member : members)
+      RETURN_IF_ERROR(AppendMember(member.key, member.value, &member == members.data()));
+    output_ += '}';
     return MakeOkStatus();
   }
 
@@ -190,28 +216,29 @@ std::string_view GetJsonKindName(JsonKind kind) {
   return kNames[static_cast<int>(kind) - static_cast<int>(JsonKind::kNull)];
 }
 
-std::vector<JsonMember> SplitJsonContainer(std::string_view json) {
-  constexpr size_t kUsualMemberCount = 8;
-  std::vector<JsonMember> members;
-  members.reserve(kUsualMemberCount);
-  std::string_view key;
-  size_t begin = 1;
-  int depth = 0;
-  for (size_t offset = 0; offset < json.size();) {
-    const char character = json[offset];
-    const size_t next_offset = SkipToken(json, offset, depth);
+bool JsonMemberReader::ReadNext(JsonMember& member) {
+  member.key = {};
+  size_t begin = offset_;
+  int depth = 1;
+  for (size_t offset = begin; offset < json_.size();) {
+    const char character = json_[offset];
+    const size_t next_offset = SkipToken(json_, offset, depth);
     if (depth == 0 || (depth == 1 && (character == ',' || character == ':'))) {
-      const std::string_view item = TrimWhitespace(json.substr(begin, offset - begin));
-      begin = next_offset;
-      if (character == ':') {
-        key = item;
-      } else if (!item.empty()) {
-        members.push_back({key, item});
-      }
+      member.value = TrimWhitespace(json_.substr(begin, offset - begin));
+      offset_ = begin = next_offset;
+      if (character != ':') return !member.value.empty();
+      member.key = member.value;
     }
     offset = next_offset;
   }
-  return members;
+  return false;
+}
+
+size_t CountJsonMembers(std::string_view json) {
+  size_t member_count = 0;
+  JsonMember member;
+  for (JsonMemberReader reader(json); reader.ReadNext(member);) ++member_count;
+  return member_count;
 }
 
 std::string_view UnescapeJsonString(std::string_view json, Arena& arena) {

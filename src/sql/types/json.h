@@ -4,10 +4,10 @@
 // their accessors. Except for the two checks, every function requires valid JSON without
 // surrounding white space.
 
+#include <iterator>
 #include <string>
 #include <string_view>
 #include <utility>
-#include <vector>
 
 #include "base/status.h"
 #include "sql/types/arena.h"
@@ -47,8 +47,39 @@ std::string TrimJsonNumbers(std::string_view json);
 JsonKind GetJsonKind(std::string_view json);
 std::string_view GetJsonKindName(JsonKind kind);
 
+// The members of an array or an object, for one pass. A list of them would need 32 bytes for a
+// member of two.
+class JsonMemberReader {
+ public:
+  explicit JsonMemberReader(std::string_view json) : json_(json) {}
+
+  // Returns false after the last member.
+  bool ReadNext(JsonMember& member);
+
+ private:
+  std::string_view json_;
+  size_t offset_ = 1;
+};
+
+// The same members for a range-based loop.
+class JsonMemberRange {
+ public:
+  explicit JsonMemberRange(std::string_view json) : reader_(json) { ++*this; }
+
+  JsonMemberRange begin() const { return *this; }
+  static std::default_sentinel_t end() { return {}; }
+  const JsonMember& operator*() const { return member_; }
+  void operator++() { has_member_ = reader_.ReadNext(member_); }
+  bool operator==(std::default_sentinel_t /*end*/) const { return !has_member_; }
+
+ private:
+  JsonMemberReader reader_;
+  JsonMember member_;
+  bool has_member_ = false;
+};
+
 // Requires an array or an object.
-std::vector<JsonMember> SplitJsonContainer(std::string_view json);
+size_t CountJsonMembers(std::string_view json);
 
 // Returns the contents of the string `json`, as a view into it or into `arena`.
 std::string_view UnescapeJsonString(std::string_view json, Arena& arena);

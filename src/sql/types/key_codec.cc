@@ -155,9 +155,8 @@ void AppendJsonSortKey(std::string& key, std::string_view json, Arena& arena) {
     AppendNumeric(key, number);
   }
   if (kind != JsonKind::kArray && kind != JsonKind::kObject) return;
-  const std::vector<JsonMember> members = SplitJsonContainer(json);
-  AppendInteger(key, std::ssize(members));
-  for (const JsonMember& member : members) {
+  AppendInteger(key, static_cast<int64_t>(CountJsonMembers(json)));
+  for (const JsonMember& member : JsonMemberRange(json)) {
     if (kind == JsonKind::kObject) AppendJsonSortKey(key, member.key, arena);
     AppendJsonSortKey(key, member.value, arena);
   }
