@@ -1,5 +1,7 @@
 #include "bench/benchmark.h"
 
+#include <absl/functional/function_ref.h>
+
 #include <csignal>
 #include <future>
 
@@ -10,6 +12,8 @@ namespace {
 
 constexpr int64_t kAccountsPerTransaction = 5000;
 constexpr int kLoaderCount = 4;
+constexpr int kMaximumAttemptCount = 20;
+constexpr auto kReconnectionDelay = std::chrono::milliseconds(100);
 constexpr int64_t kAccountsPerMerchant = 100;
 constexpr uint64_t kSpareDescriptorCount = 100;
 
@@ -23,15 +27,40 @@ void InstallInterruptHandler() {
   sigaction(SIGTERM, &action, nullptr);
 }
 
-Status LoadTables(const GroupMonitor& monitor, client::Connection& primary, const Schema& schema,
-                  int64_t account_count) {
-  RETURN_IF_ERROR(CreateTables(primary, schema));
+// Repeats `step` on the next primary until its outcome is known. An earlier attempt can have
+// committed, which makes a repetition fail with `duplicate_code`.
+Status RunOnPrimary(const GroupMonitor& monitor, std::unique_ptr<client::Connection>& primary,
+                    absl::FunctionRef<Status(client::Connection&)> step,
+                    StatusCode duplicate_code = StatusCode::kSuccessfulCompletion) {
+  for (int attempt_number = 1;; ++attempt_number) {
+    if (!primary) {
+      ASSIGN_OR_RETURN(primary, monitor.ConnectToPrimary());
+    }
+    Status status = step(*primary);
+    if (status.IsOk() || (attempt_number > 1 && status.GetCode() == duplicate_code)) return {};
+    const bool has_lost_primary = !primary->IsOpen() ||
+                                  FormatSqlState(status.GetCode()).starts_with("08") ||
+                                  status.GetCode() == StatusCode::kReadOnlySqlTransaction;
+    if (!has_lost_primary || attempt_number == kMaximumAttemptCount) return status;
+    primary.reset();
+    SleepFor(kReconnectionDelay);
+  }
+}
+
+Status LoadTables(const GroupMonitor& monitor, std::unique_ptr<client::Connection>& primary,
+                  const Schema& schema, int64_t account_count) {
+  RETURN_IF_ERROR(RunOnPrimary(
+      monitor, primary, [&](auto& connection) { return CreateTables(connection, schema); },
+      StatusCode::kDuplicateTable));
   std::atomic<int64_t> next_id = 1;
   const auto load_accounts = [&]() -> Status {
-    ASSIGN_OR_RETURN(const std::unique_ptr<client::Connection> loader, monitor.ConnectToPrimary());
+    std::unique_ptr<client::Connection> loader;
     for (int64_t id = 0; (id = next_id.fetch_add(kAccountsPerTransaction)) <= account_count;) {
-      RETURN_IF_ERROR(LoadAccounts(*loader, schema, id,
-                                   std::min(id + kAccountsPerTransaction - 1, account_count)));
+      const int64_t last_id = std::min(id + kAccountsPerTransaction - 1, account_count);
+      RETURN_IF_ERROR(RunOnPrimary(
+          monitor, loader,
+          [&](auto& connection) { return LoadAccounts(connection, schema, id, last_id); },
+          StatusCode::kUniqueViolation));
     }
     return MakeOkStatus();
   };
@@ -50,28 +79,41 @@ Status LoadTables(const GroupMonitor& monitor, client::Connection& primary, cons
 
 // Loads the tables if necessary. An existing table is dropped only with options.reloads_tables.
 Status PrepareTables(const BenchmarkOptions& options, GroupMonitor& monitor, const Schema& schema) {
-  ASSIGN_OR_RETURN(const std::unique_ptr<client::Connection> primary, monitor.ConnectToPrimary());
-  Status status = primary->RunQuery(
-      schema.ExpandSql("SELECT version FROM {accounts} WHERE id = '" + schema.format_key(1) + "'"));
-  if (options.reloads_tables) RETURN_IF_ERROR(DropTables(*primary, schema));
-  if (options.reloads_tables || status.GetCode() == StatusCode::kUndefinedTable) {
+  std::unique_ptr<client::Connection> primary;
+  const auto run_query = [&](const std::string& sql) {
+    return RunOnPrimary(monitor, primary,
+                        [&](auto& connection) { return connection.RunQuery(sql); });
+  };
+  Status status =
+      options.reloads_tables
+          ? RunOnPrimary(monitor, primary,
+                         [&](auto& connection) { return DropTables(connection, schema); })
+          : run_query(schema.ExpandSql("SELECT version FROM {accounts} WHERE id = '" +
+                                       schema.format_key(1) + "'"));
+  if (options.reloads_tables ? status.IsOk() : status.GetCode() == StatusCode::kUndefinedTable) {
     status =
-        LoadTables(monitor, *primary, schema, options.account_count.value_or(kDefaultAccountCount));
+        LoadTables(monitor, primary, schema, options.account_count.value_or(kDefaultAccountCount));
   }
   RETURN_IF_ERROR(status);
   if (schema.has_random_keys &&
-      primary->RunQuery("SELECT created_at FROM ledger_postings LIMIT 0").GetCode() ==
+      run_query("SELECT created_at FROM ledger_postings LIMIT 0").GetCode() ==
           StatusCode::kUndefinedColumn) {
     return {StatusCode::kInvalidParameterValue,
             "the ledger tables belong to another workload; --reload replaces them"};
   }
-  return monitor.StartHeartbeats(*primary);
+  return RunOnPrimary(monitor, primary,
+                      [&](auto& connection) { return monitor.StartHeartbeats(connection); });
 }
 
 Result<std::string> ApplyRowLocking(const BenchmarkOptions& options, const GroupMonitor& monitor,
                                     const Schema& schema) {
-  ASSIGN_OR_RETURN(const std::unique_ptr<client::Connection> primary, monitor.ConnectToPrimary());
-  return SetRowLocking(*primary, schema, options.row_locking);
+  std::unique_ptr<client::Connection> primary;
+  std::string mode;
+  RETURN_IF_ERROR(RunOnPrimary(monitor, primary, [&](auto& connection) -> Status {
+    ASSIGN_OR_RETURN(mode, SetRowLocking(connection, schema, options.row_locking));
+    return {};
+  }));
+  return mode;
 }
 
 // Without the ledger check, a given account count is trusted, so that no table is scanned.
@@ -80,8 +122,12 @@ Result<LedgerTotals> ReadInitialTotals(const BenchmarkOptions& options, const Gr
   if (!options.checks_ledger && options.account_count) {
     return LedgerTotals{.account_count = *options.account_count};
   }
-  ASSIGN_OR_RETURN(const std::unique_ptr<client::Connection> primary, monitor.ConnectToPrimary());
-  ASSIGN_OR_RETURN(const LedgerTotals totals, ReadTotals(*primary, schema));
+  std::unique_ptr<client::Connection> primary;
+  LedgerTotals totals;
+  RETURN_IF_ERROR(RunOnPrimary(monitor, primary, [&](auto& connection) -> Status {
+    ASSIGN_OR_RETURN(totals, ReadTotals(connection, schema));
+    return {};
+  }));
   if (totals.account_count == options.account_count.value_or(totals.account_count)) return totals;
   return MakeError(StatusCode::kInvalidParameterValue,
                    "--accounts is {}, but the table has {} accounts; --reload replaces it",

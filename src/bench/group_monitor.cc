@@ -72,8 +72,8 @@ Result<std::unique_ptr<client::Connection>> GroupMonitor::ConnectToPrimary() con
 Status GroupMonitor::StartHeartbeats(client::Connection& primary) {
   RETURN_IF_ERROR(primary.RunQuery(
       "CREATE TABLE IF NOT EXISTS bench_heartbeats (id bigint PRIMARY KEY, number bigint)"));
-  RETURN_IF_ERROR(primary.RunQuery(
-      fmt::format("INSERT INTO bench_heartbeats VALUES ({}, 0)", heartbeat_row_id_)));
+  RETURN_IF_ERROR(primary.RunQuery(fmt::format(
+      "INSERT INTO bench_heartbeats VALUES ({}, 0) ON CONFLICT DO NOTHING", heartbeat_row_id_)));
   are_heartbeats_started_ = true;
   return MakeOkStatus();
 }
