@@ -5,7 +5,8 @@ install(TARGETS tallydb)
 install(FILES tallydb@.service DESTINATION lib/systemd/system)
 install(FILES alert_rules.yml grafana_dashboard.json DESTINATION ${CMAKE_INSTALL_DATADIR}/tallydb)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/workloads DESTINATION ${CMAKE_INSTALL_DATADIR}/tallydb)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs DESTINATION ${CMAKE_INSTALL_DOCDIR})
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/examples
+        DESTINATION ${CMAKE_INSTALL_DOCDIR} PATTERN __pycache__ EXCLUDE)
 install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md
         DESTINATION ${CMAKE_INSTALL_DOCDIR} OPTIONAL)
 if(EXISTS /etc/debian_version)

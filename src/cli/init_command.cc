@@ -42,6 +42,21 @@ Status CheckInitialPeerAddresses(const std::vector<std::string>& addresses,
                    kMaximumMemberCount - 1, own_address);
 }
 
+// Assumes that each peer's SQL port is as far from its peer port as that of `self`.
+Result<std::vector<std::string>> DeriveSqlAddresses(
+    const Member& self, const std::vector<std::string>& peer_addresses) {
+  ASSIGN_OR_RETURN(const HostAndPort own_sql_address, HostAndPort::Parse(self.sql_address));
+  ASSIGN_OR_RETURN(const HostAndPort own_peer_address, HostAndPort::Parse(self.peer_address));
+  std::vector<std::string> sql_addresses{self.sql_address};
+  for (const std::string& text : peer_addresses) {
+    ASSIGN_OR_RETURN(const HostAndPort peer, HostAndPort::Parse(text));
+    const int port = peer.port - own_peer_address.port + own_sql_address.port;
+    if (port > 0 && port <= UINT16_MAX)
+      sql_addresses.push_back(HostAndPort{peer.host, static_cast<uint16_t>(port)}.ToString());
+  }
+  return sql_addresses;
+}
+
 Status FoundNewGroup(const InitOptions& options, SettingTexts settings) {
   std::string password = GeneratePassword();
   if (!options.password_path.empty()) {
@@ -58,10 +73,12 @@ Status FoundNewGroup(const InitOptions& options, SettingTexts settings) {
     bootstrap.membership.members = {self};
     if (settings.contains("zone")) bootstrap.membership.members[0].zone = settings.at("zone");
   }
+  ASSIGN_OR_RETURN(const auto sql_addresses,
+                   DeriveSqlAddresses(self, options.initial_peer_addresses));
   RETURN_IF_ERROR(CreateNodeDirectory(options.data_directory, settings, credentials, bootstrap));
   RETURN_IF_ERROR(CreateNodeArchive(options.data_directory, options.allows_local_repository));
   const std::string environment_path = JoinPath(options.data_directory, kClientEnvironmentFileName);
-  RETURN_IF_ERROR(WriteClientEnvironment(environment_path, {self.sql_address}, password));
+  RETURN_IF_ERROR(WriteClientEnvironment(environment_path, sql_addresses, password));
   fmt::print(
       "Created the first node of a new group. The administrator's password is in {}.\n"
       "To add a node, copy {} to its machine and run there:\n"

@@ -24,6 +24,7 @@ def test_debian_package_runs_the_demo(work_directory, base_port):
     assert output.count("OK: checksums are valid") == 4
     assert "libssl3" in run_command("dpkg-deb", "--field", package_path, "Depends").stdout
     assert (root / "usr/lib/systemd/system/tallydb@.service").exists()
+    assert (root / "usr/share/doc/tallydb/examples/ledger.py").exists()
     notices = (root / "usr/share/doc/tallydb/THIRD_PARTY_NOTICES").read_text()
     assert "== librocksdb-dev ==" in notices and "== libgnutls30 ==" in notices
 
