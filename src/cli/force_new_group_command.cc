@@ -101,10 +101,8 @@ Status AppendFromArchives(const ForceOptions& options, SurvivorRepositories& rep
   }
 }
 
-// Appends the logs from the oldest to the newest, so that each can bridge the gap to the next. The
-// archive can bridge one too.
-Status AppendLaterEntries(const ForceOptions& options, SurvivorRepositories& repositories,
-                          Membership checked_membership) {
+// From the oldest log to the newest, so that each can bridge the gap to the next.
+std::vector<std::string> SortLogSources(const ForceOptions& options) {
   std::vector<std::pair<LogPosition, std::string>> sources;
   for (const std::string& directory : options.log_source_directories) {
     // AppendSurvivorLog can read some logs that are damaged, and reports the others.
@@ -113,7 +111,16 @@ Status AppendLaterEntries(const ForceOptions& options, SurvivorRepositories& rep
                          directory);
   }
   std::ranges::sort(sources);
-  for (const auto& [position, directory] : sources) {
+  std::vector<std::string> directories;
+  directories.reserve(sources.size());
+  for (auto& [position, directory] : sources) directories.push_back(std::move(directory));
+  return directories;
+}
+
+// The archive can bridge a gap between two logs too.
+Status AppendLaterEntries(const ForceOptions& options, SurvivorRepositories& repositories,
+                          Membership checked_membership) {
+  for (const std::string& directory : SortLogSources(options)) {
     RETURN_IF_ERROR(AppendFromArchives(options, repositories, checked_membership));
     ASSIGN_OR_RETURN(const SurvivorState state, ReadSurvivorState(options.data_directory));
     RETURN_IF_ERROR(AppendSurvivorLog(options.data_directory, state, directory,
@@ -202,6 +209,13 @@ Status InspectAndForce(const ForceOptions& options) {
         "other survivor holds can be lost.\n");
   } else {
     ReportLostEndMarker(options.data_directory);
+  }
+  ASSIGN_OR_RETURN(const bool has_retained_copy,
+                   DataDirectory(GetPosixFileSystem(), options.data_directory).HasRetainedCopy());
+  if (has_retained_copy && options.is_confirmed) {
+    RETURN_IF_ERROR(RestoreRetainedEngine(options.data_directory, SortLogSources(options),
+                                          options.accepts_missing_end_marker));
+    fmt::print("The engine from before the seed is restored, and the log continues it.\n");
   }
   std::fflush(stdout);
   ASSIGN_OR_RETURN(const SurvivorState state, ReadSurvivorState(options.data_directory));

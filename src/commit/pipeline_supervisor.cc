@@ -21,11 +21,14 @@ WallTime FindNewestEntryTime(const Log& log) {
   return time;
 }
 
+bool HasIntactEngine(const NodeContext& context, const Pipeline& pipeline) {
+  return pipeline.HasEngine() && !context.damage.HasEngineDamage();
+}
+
 // Fails unless `pipeline` needs a checkpoint at `position`, and its log can follow it.
 Status CheckCheckpointIsUseful(const NodeContext& context, const Pipeline& pipeline,
                                LogPosition position) {
-  const bool has_intact_engine = pipeline.HasEngine() && !context.damage.HasEngineDamage();
-  const bool is_useful = has_intact_engine
+  const bool is_useful = HasIntactEngine(context, pipeline)
                              ? !pipeline.HoldsPosition(position)
                              : position.index >= pipeline.GetLog().GetStartPosition().index;
   if (is_useful) return MakeOkStatus();
@@ -353,8 +356,11 @@ Status PipelineSupervisor::RepairEngine(Pipeline& pipeline) {
                : seeder_.GetOversizedSeedBytes();
   const MonotonicTime now = context_.GetTime();
   if (pipeline.HasEngine() || missing_size_bytes) donor_search_start_time_ = now;
-  if (!is_damaged) is_damage_stored_ = accepts_damaged_engine_ = is_discard_refused_ = false;
-  if (pipeline.HasEngine() && !is_damaged) return MakeOkStatus();
+  if (!is_damaged) is_damage_stored_ = accepts_damaged_engine_ = false;
+  if (pipeline.HasEngine() && !is_damaged) {
+    is_discard_refused_ = false;
+    return MakeOkStatus();
+  }
 
   // The disk that holds a damaged engine can fail every request, which must not keep it in service.
   Status store_status = StoreRepairState(pipeline);
@@ -404,10 +410,11 @@ Status PipelineSupervisor::StoreCommittedPoint(const Pipeline& pipeline) {
 }
 
 Status PipelineSupervisor::FreeSpaceForSeed(Pipeline& pipeline) {
-  ASSIGN_OR_RETURN(const bool is_discarded, context_.directory.IsWaitingForSeed());
+  ASSIGN_OR_RETURN(const bool has_former_engine, context_.directory.HasAnyEngine());
+  ASSIGN_OR_RETURN(const bool has_retained_copy, context_.directory.HasRetainedCopy());
   ASSIGN_OR_RETURN(const DiskSpace space,
                    context_.environment.file_system.GetDiskSpace(context_.directory.GetPath()));
-  if (is_discarded || space.available_bytes >= required_seed_space_bytes_) {
+  if (!has_former_engine || space.available_bytes >= required_seed_space_bytes_) {
     is_discard_refused_ = false;
     return MakeOkStatus();
   }
@@ -416,9 +423,19 @@ Status PipelineSupervisor::FreeSpaceForSeed(Pipeline& pipeline) {
           [&](Raft& raft, MonotonicTime) { membership = raft.GetMembership(); })) {
     return MakeOkStatus();
   }
-  engine_discard_coordinator_.RequestPermission(
-      ListOtherVoterAddresses(context_, std::move(membership)),
-      [this](const Status& permission) { HandleDiscardPermission(permission); });
+  const auto callback = [this](const Status& permission) { HandleDiscardPermission(permission); };
+  if (!has_retained_copy) {
+    engine_discard_coordinator_.RequestPermission(
+        ListOtherVoterAddresses(context_, std::move(membership)), callback);
+    return MakeOkStatus();
+  }
+  FileSystem& file_system = context_.environment.file_system;
+  const std::optional<LogEndMarker> marker = Log::ReadEndMarker(
+      file_system,
+      DataDirectory(file_system, context_.directory.GetRetainedCopyPath()).GetLogPath());
+  engine_discard_coordinator_.RequestOutdatedEnginePermission(
+      std::move(membership),
+      (marker ? marker->last_position : pipeline.GetLog().GetStartPosition()).index, callback);
   return MakeOkStatus();
 }
 
@@ -430,14 +447,15 @@ void PipelineSupervisor::HandleDiscardPermission(const Status& permission) {
     return;
   if (is_discard_refused_) {
     if (!was_refused) {
-      spdlog::warn("the seed needs the space of the damaged engine, which must stay for now: {}",
+      spdlog::warn("the seed needs the space of the former engine, which must stay for now: {}",
                    permission.GetMessage());
     }
     return seeder_.CancelAttempt();
   }
-  spdlog::info("removing the damaged engine: the seed needs {} MiB",
+  spdlog::info("removing the former engine: the seed needs {} MiB",
                required_seed_space_bytes_ >> 20);
-  const Status status = context_.directory.DiscardEngine();
+  Status status = context_.directory.DiscardEngine();
+  if (status.IsOk()) status = context_.directory.DiscardRetainedCopy();
   if (!status.IsOk()) return HandlePipelineFailure(status);
   RemoveDiscardedEngine();
 }
@@ -446,14 +464,24 @@ void PipelineSupervisor::HandleDiscardPermission(const Status& permission) {
 void PipelineSupervisor::RemoveDiscardedEngine() {
   constexpr size_t kFilesPerStep = 16;
   FileSystem& file_system = context_.environment.file_system;
-  const std::string directory = context_.directory.GetDiscardedEnginePath();
+  // A discarded retained copy has its engine and its log in subdirectories.
+  const DataDirectory discarded(file_system, context_.directory.GetDiscardedEnginePath());
   const Status status = [&]() -> Status {
-    ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system.ListDirectory(directory));
-    if (names.size() <= kFilesPerStep) return file_system.Remove(directory);
-    for (const std::string& name : std::span(names).first(kFilesPerStep)) {
-      RETURN_IF_ERROR(file_system.Remove(JoinPath(directory, name)));
+    for (const std::string& directory :
+         {discarded.GetEnginePath(), discarded.GetLogPath(), discarded.GetPath()}) {
+      ASSIGN_OR_RETURN(const bool has_directory, file_system.HasPath(directory));
+      if (!has_directory) continue;
+      ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system.ListDirectory(directory));
+      if (names.size() <= kFilesPerStep) {
+        RETURN_IF_ERROR(file_system.Remove(directory));
+        continue;
+      }
+      for (const std::string& name : std::span(names).first(kFilesPerStep)) {
+        RETURN_IF_ERROR(file_system.Remove(JoinPath(directory, name)));
+      }
+      executor_->PostAfter(std::chrono::milliseconds(1), [this] { RemoveDiscardedEngine(); });
+      break;
     }
-    executor_->PostAfter(std::chrono::milliseconds(1), [this] { RemoveDiscardedEngine(); });
     return MakeOkStatus();
   }();
   if (status.IsOk() || status.GetCode() == StatusCode::kUndefinedFile) return;
@@ -465,9 +493,11 @@ void PipelineSupervisor::RequestSeed(Pipeline& pipeline, const std::string& sour
   if (context_.options.is_log_only) return RequestLogStart(source_address);
   SeedRequest request{.source_address = source_address,
                       .is_behind_purge_point = !source_address.empty()};
+  Membership membership;
   const bool is_running = pipeline.GetDriver().HandleInput([&](Raft& raft, MonotonicTime) {
-    request.peer_addresses = ListPeerAddresses(context_, raft.GetMembership());
-    const Member* primary = raft.GetMembership().FindMember(raft.GetPrimaryId());
+    membership = raft.GetMembership();
+    request.peer_addresses = ListPeerAddresses(context_, membership);
+    const Member* primary = membership.FindMember(raft.GetPrimaryId());
     if (source_address.empty() && primary != nullptr && primary->id != context_.node_id) {
       request.source_address = primary->peer_address;
     }
@@ -476,7 +506,26 @@ void PipelineSupervisor::RequestSeed(Pipeline& pipeline, const std::string& sour
   const bool expects_primary =
       request.source_address.empty() &&
       context_.GetTime() - open_time_ < 2 * context_.options.election_timeout;
-  if (is_running && !expects_primary) seeder_.RequestSeed(std::move(request));
+  if (!is_running || expects_primary) return;
+  if (!request.is_behind_purge_point || !HasIntactEngine(context_, pipeline) ||
+      context_.disk_space_fitness == NodeFitness::kFit) {
+    if (HasIntactEngine(context_, pipeline)) discards_outdated_engine_ = false;
+    return seeder_.RequestSeed(std::move(request));
+  }
+  // Beside a retained copy, the volume can lack the space even for the new log.
+  auto start_seed = [this, number = pipeline_number_.load(),
+                     request = std::move(request)](const Status& permission) {
+    if (number != pipeline_number_) return;
+    discards_outdated_engine_ = permission.IsOk();
+    if (!std::exchange(is_seed_refused_, !permission.IsOk()) && is_seed_refused_) {
+      spdlog::warn("the seed needs the space of the engine, which must stay for now: {}",
+                   permission.GetMessage());
+    }
+    permission.IsOk() ? seeder_.RequestSeed(request) : seeder_.CancelAttempt();
+  };
+  if (!membership.HasLogOnlyVoter()) return start_seed(MakeOkStatus());
+  engine_discard_coordinator_.RequestOutdatedEnginePermission(
+      std::move(membership), pipeline.GetLog().GetLastPosition().index, std::move(start_seed));
 }
 
 void PipelineSupervisor::RequestLogStart(const std::string& source_address) {
@@ -526,7 +575,12 @@ Status PipelineSupervisor::PrepareForSeed(const ExportedCheckpoint& checkpoint,
   return RestartPipeline([&](Pipeline& stopped) {
     // If another primary has sent the entries meanwhile, the log can hold later acknowledged ones.
     if (!is_behind_purge_point || stopped.HoldsPosition(point.position)) return MakeOkStatus();
+    // The logs of log-only voters can continue this engine if the donor is lost.
+    const bool retains_engine = point.membership.membership.HasLogOnlyVoter() &&
+                                HasIntactEngine(context_, stopped) && !discards_outdated_engine_ &&
+                                stopped.GetLog().GetLastPosition().index != LogIndex{};
     stopped.CloseStorage();
+    if (retains_engine) RETURN_IF_ERROR(context_.directory.RetainEngine());
     return context_.directory.RestartLogAt(point);
   });
 }

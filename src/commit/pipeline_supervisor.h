@@ -94,6 +94,10 @@ class PipelineSupervisor final : private SeedReceiver {
   LogPosition origin_position_;  // The end of the log at that check.
   uint64_t required_seed_space_bytes_ = 0;
   bool is_discard_refused_ = false;  // No seed starts meanwhile, because it would fill the disk.
+  // The volume has no space to retain an intact engine, and the other voters have permitted or
+  // refused its removal.
+  bool discards_outdated_engine_ = false;
+  bool is_seed_refused_ = false;
   std::optional<NeededPermission> needed_permission_;  // By the last recovery.
   MonotonicTime open_time_;
   MonotonicTime donor_search_start_time_;

@@ -39,13 +39,18 @@ Status CheckLogCoversEngine(const DataDirectory& directory, const DurablePoint& 
   }
   ASSIGN_OR_RETURN(const bool is_waiting_for_seed, directory.IsWaitingForSeed());
   if (is_waiting_for_seed) {
+    ASSIGN_OR_RETURN(const bool has_retained_copy, directory.HasRetainedCopy());
+    constexpr char kRetainedCopyHint[] =
+        "repeat it with --confirm, and with --append-log for a copy of the directory of each "
+        "log-only voter. That restores the engine from before the seed.";
     return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                      "the node stopped during a seed, so it has entries {} to {} but no engine",
                      log.GetStartPosition().index + 1, log.GetLastPosition().index)
         .WithHint(fmt::format(
             "Start this node and the other survivors, wait until `tallydb status` shows no "
             "seed, and repeat this step. That needs no primary. If the seed does not "
-            "finish, this node cannot found the group. {}",
+            "finish, {} {}",
+            has_retained_copy ? kRetainedCopyHint : "this node cannot found the group.",
             kAppendLogHint));
   }
   const Result<LogIndex> applied_index = ReadAppliedIndex(directory, point);
@@ -114,6 +119,18 @@ Status CheckSourceLogIsComplete(const DataDirectory& source, const std::string& 
             "and keep the original: its engine has their rows.");
   }
   return CheckLogHasEndMarker(source_directory, last_position, accepts_missing_end_marker);
+}
+
+// Replaces the entries after `index` by those of `source`.
+Status CopyEntriesAfter(const std::string& data_directory, const Log& source, LogIndex index) {
+  constexpr size_t kBatchSizeBytes = size_t{4} << 20;
+  const LogIndex last_index = source.GetLastPosition().index;
+  return ContinueSurvivorLog(data_directory, index, [&]() -> Result<std::vector<LogEntry>> {
+    if (index == last_index) return std::vector<LogEntry>();
+    ASSIGN_OR_RETURN(auto entries, source.ReadEntries(index + 1, last_index, kBatchSizeBytes));
+    index = entries.back().GetIndex();
+    return entries;
+  });
 }
 
 }  // namespace
@@ -220,7 +237,6 @@ Status ContinueSurvivorLog(const std::string& data_directory, LogIndex index,
 
 Status AppendSurvivorLog(const std::string& data_directory, const SurvivorState& state,
                          const std::string& source_directory, bool accepts_missing_end_marker) {
-  constexpr size_t kBatchSizeBytes = size_t{4} << 20;
   constexpr StatusCode kCode = StatusCode::kObjectNotInPrerequisiteState;
   FileSystem& file_system = GetPosixFileSystem();
   ASSIGN_OR_RETURN(const NodeId source_id,
@@ -257,13 +273,45 @@ Status AppendSurvivorLog(const std::string& data_directory, const SurvivorState&
   ASSIGN_OR_RETURN(const auto memberships, ReadMembershipsAfter(*source, index));
   if (!HasJoinedLater(source_id, state.membership, memberships)) RETURN_IF_ERROR(membership_status);
   RETURN_IF_ERROR(completeness_status);
-  return ContinueSurvivorLog(data_directory, index, [&]() -> Result<std::vector<LogEntry>> {
-    if (index == last_position.index) return std::vector<LogEntry>();
-    ASSIGN_OR_RETURN(auto entries,
-                     source->ReadEntries(index + 1, last_position.index, kBatchSizeBytes));
-    index = entries.back().GetIndex();
-    return entries;
-  });
+  return CopyEntriesAfter(data_directory, *source, index);
+}
+
+Status RestoreRetainedEngine(const std::string& data_directory,
+                             const std::vector<std::string>& source_directories,
+                             bool accepts_missing_end_marker) {
+  FileSystem& file_system = GetPosixFileSystem();
+  const DataDirectory directory(file_system, data_directory);
+  const DataDirectory copy(file_system, directory.GetRetainedCopyPath());
+  ASSIGN_OR_RETURN(const auto log, OpenLogReadOnly(file_system, data_directory));
+  ASSIGN_OR_RETURN(const bool has_retained_log, file_system.HasPath(copy.GetLogPath()));
+  if (!has_retained_log) {
+    // The node has stopped before it replaced its log.
+    ASSIGN_OR_RETURN(const DurablePoint point, copy.ReadDurablePoint());
+    if (log->FindEpoch(point.position.index) == point.position.epoch)
+      return directory.RestoreRetainedCopy();
+  }
+  const LogPosition start = log->GetStartPosition();
+  Status status =
+      MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                "the engine from before the seed needs the entries up to index {}", start.index)
+          .WithHint("Pass a copy of the directory of each log-only voter to --append-log.");
+  for (auto source = source_directories.begin();; ++source) {
+    ASSIGN_OR_RETURN(const SurvivorState state, ReadSurvivorState(copy.GetPath()));
+    ASSIGN_OR_RETURN(const auto retained_log, OpenLogReadOnly(file_system, copy.GetPath()));
+    if (retained_log->FindEpoch(start.index) == start.epoch) break;
+    if (source == source_directories.end()) return status;
+    // A log that starts too late does not matter if a later one has the entries.
+    const Status append_status =
+        AppendSurvivorLog(copy.GetPath(), state, *source, accepts_missing_end_marker);
+    if (!append_status.IsOk()) status = append_status;
+  }
+  // The node keeps exactly the entries that it has acknowledged, so it can remain a voter.
+  {
+    ASSIGN_OR_RETURN(const auto retained_log, OpenSurvivorLog(copy));
+    RETURN_IF_ERROR(retained_log->TruncateAfter(start.index));
+  }
+  RETURN_IF_ERROR(CopyEntriesAfter(copy.GetPath(), *log, start.index));
+  return directory.RestoreRetainedCopy();
 }
 
 Status ForceNewGroup(const std::string& data_directory, const GroupCredentials& credentials,

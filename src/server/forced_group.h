@@ -62,6 +62,12 @@ Status ContinueSurvivorLog(const std::string& data_directory, LogIndex index,
 Status AppendSurvivorLog(const std::string& data_directory, const SurvivorState& state,
                          const std::string& source_directory, bool accepts_missing_end_marker);
 
+// Ends the seed of a node that has a retained copy. The logs in `source_directories`, from the
+// oldest to the newest, fill the gap between the retained log and the node's present one.
+Status RestoreRetainedEngine(const std::string& data_directory,
+                             const std::vector<std::string>& source_directories,
+                             bool accepts_missing_end_marker);
+
 // Makes the node the only member of a new group, which commits the node's whole log. New
 // credentials keep the nodes of the old group out. After a crash, call it again.
 Status ForceNewGroup(const std::string& data_directory, const GroupCredentials& credentials,

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/coding.h"
+#include "commit/storage/recovery.h"
 
 namespace tallydb {
 namespace {
@@ -37,24 +38,37 @@ void DiscardCoordinator::RequestPermission(const std::vector<std::string>& voter
   required_engine_count_ =
       std::clamp<size_t>(voter_addresses.size(), 1, kRequiredIntactEngineCount);
   intact_engine_indexes_.clear();
+  lowest_log_start_index_ = LogIndex{UINT64_MAX};
   highest_log_start_index_ = {};
   AskNextVoter();
 }
 
-void DiscardCoordinator::AskNextVoter() {
-  if (remaining_addresses_.empty())
-    return std::exchange(callback_, nullptr)(CheckRemainingEngines());
-  // The transport can call back after this object is destroyed.
-  context_.environment.transport.Call(
-      *remaining_addresses_.begin(), kEngineDiscardMethod, "", context_.options.election_timeout,
-      [this, executor = executor_](const Result<std::string>& response) {
-        executor->Post([this, response] { HandleResponse(response); });
-      });
-  remaining_addresses_.erase(remaining_addresses_.begin());
+void DiscardCoordinator::RequestOutdatedEnginePermission(Membership membership, LogIndex last_index,
+                                                         StatusCallback callback) {
+  if (callback_) return;
+  outdated_engine_ = {membership, last_index};
+  RequestPermission(ListOtherVoterAddresses(context_, std::move(membership)), std::move(callback));
 }
 
-void DiscardCoordinator::HandleResponse(const Result<std::string>& response) {
-  if (response.GetStatus().GetCode() == StatusCode::kObjectInUse)
+void DiscardCoordinator::AskNextVoter() {
+  if (remaining_addresses_.empty()) {
+    const Status status =
+        outdated_engine_ ? CheckOutdatedEngineIsRedundant() : CheckRemainingEngines();
+    outdated_engine_.reset();
+    return std::exchange(callback_, nullptr)(status);
+  }
+  const std::string address = remaining_addresses_.extract(remaining_addresses_.begin()).value();
+  // The transport can call back after this object is destroyed.
+  context_.environment.transport.Call(
+      address, kEngineDiscardMethod, "", context_.options.election_timeout,
+      [this, address, executor = executor_](const Result<std::string>& response) {
+        executor->Post([this, address, response] { HandleResponse(address, response); });
+      });
+}
+
+void DiscardCoordinator::HandleResponse(const std::string& address,
+                                        const Result<std::string>& response) {
+  if (response.GetStatus().GetCode() == StatusCode::kObjectInUse && !outdated_engine_)
     return std::exchange(callback_, nullptr)(response.GetStatus());
   if (response.IsOk()) {
     ByteReader reader(*response);
@@ -62,7 +76,8 @@ void DiscardCoordinator::HandleResponse(const Result<std::string>& response) {
     const LogIndex engine_index{reader.ReadVarint()};
     if (!reader.HasFailed()) {
       highest_log_start_index_ = std::max(highest_log_start_index_, log_start_index);
-      if (engine_index != LogIndex{}) intact_engine_indexes_.push_back(engine_index);
+      lowest_log_start_index_ = std::min(lowest_log_start_index_, log_start_index);
+      if (engine_index != LogIndex{}) intact_engine_indexes_[address] = engine_index;
     }
   }
   AskNextVoter();
@@ -73,16 +88,35 @@ Status DiscardCoordinator::CheckRemainingEngines() const {
   ASSIGN_OR_RETURN(const DurablePoint own_point, context_.directory.ReadDurablePoint());
   const LogIndex required_index = std::max(highest_log_start_index_, own_point.position.index);
   const size_t engine_count = std::ranges::count_if(
-      intact_engine_indexes_, [&](LogIndex index) { return index >= required_index; });
+      intact_engine_indexes_, [&](const auto& engine) { return engine.second >= required_index; });
   if (engine_count >= required_engine_count_) return MakeOkStatus();
   return MakeError(StatusCode::kObjectInUse,
                    "{} other voters must report an intact engine that holds entry {}, but {} did",
                    required_engine_count_, required_index, engine_count);
 }
 
+Status DiscardCoordinator::CheckOutdatedEngineIsRedundant() const {
+  const auto& [membership, last_index] = *outdated_engine_;
+  if (!intact_engine_indexes_.empty() && lowest_log_start_index_ > last_index)
+    return MakeOkStatus();
+  RETURN_IF_ERROR(CheckRemainingEngines());
+  std::set<std::string_view> zones;
+  for (const Member& member : membership.members) {
+    const auto engine = intact_engine_indexes_.find(member.peer_address);
+    if (engine != intact_engine_indexes_.end() && engine->second >= highest_log_start_index_)
+      zones.insert(member.zone);
+  }
+  const Member* self = membership.FindMember(context_.node_id);
+  if (zones.size() != 1 || self == nullptr || self->zone.empty() || zones.contains(self->zone) ||
+      zones.contains(""))
+    return MakeOkStatus();
+  return MakeError(StatusCode::kObjectInUse, "all other intact engines are in zone \"{}\"",
+                   *zones.begin());
+}
+
 Result<std::string> DiscardCoordinator::AnswerRequest() const {
   ASSIGN_OR_RETURN(const bool is_discarded, context_.directory.IsWaitingForSeed());
-  if (is_discarded || callback_) {
+  if (is_discarded || (callback_ && !outdated_engine_)) {
     return MakeError(StatusCode::kObjectInUse, "node {} replaces its own copy first",
                      context_.options.peer_address);
   }

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
@@ -27,11 +29,22 @@ class DiscardCoordinator {
   // Call on the executor, which also runs `callback`. If its status is OK, the data can be
   // discarded before the callback returns. Does nothing while another request runs.
   void RequestPermission(const std::vector<std::string>& voter_addresses, StatusCallback callback);
+  // The same for an intact engine whose log ends at `last_index`, before the primary's log starts.
+  // It must stay if a reported log continues it, and it is the last other copy or the last one
+  // outside a zone. No other request counts such an engine, so this one announces no intent.
+  void RequestOutdatedEnginePermission(Membership membership, LogIndex last_index,
+                                       StatusCallback callback);
 
  private:
+  struct OutdatedEngine {
+    Membership membership;
+    LogIndex last_index;
+  };
+
   void AskNextVoter();
-  void HandleResponse(const Result<std::string>& response);
+  void HandleResponse(const std::string& address, const Result<std::string>& response);
   Status CheckRemainingEngines() const;
+  Status CheckOutdatedEngineIsRedundant() const;
   Result<std::string> AnswerRequest() const;
 
   NodeContext& context_;
@@ -39,9 +52,11 @@ class DiscardCoordinator {
   const std::function<std::shared_ptr<Pipeline>()> get_pipeline_;
   std::set<std::string> remaining_addresses_;
   size_t required_engine_count_ = 0;
-  std::vector<LogIndex> intact_engine_indexes_;
+  std::optional<OutdatedEngine> outdated_engine_;          // Of the running request.
+  std::map<std::string, LogIndex> intact_engine_indexes_;  // By address.
+  LogIndex lowest_log_start_index_{};
   LogIndex highest_log_start_index_{};
-  StatusCallback callback_;  // Set while this node has the intent.
+  StatusCallback callback_;  // Set while a request runs.
 };
 
 }  // namespace tallydb

@@ -192,10 +192,10 @@ Status Seeder::StartDownload(const std::string& address, const Result<std::strin
 }
 
 void Seeder::FinishDownload(const ExportedCheckpoint& checkpoint, const Status& status) {
-  if (status.GetCode() == StatusCode::kDiskFull && context_.damage.HasEngineDamage()) {
+  if (status.GetCode() == StatusCode::kDiskFull) {
     // On a full volume, the node could neither write its log nor discard its engine.
-    const Result<bool> is_discarded = context_.directory.IsWaitingForSeed();
-    if (is_discarded.IsOk() && !*is_discarded && ClearSeedDirectory().IsOk()) {
+    const Result<bool> has_former_engine = context_.directory.HasAnyEngine();
+    if (has_former_engine.IsOk() && *has_former_engine && ClearSeedDirectory().IsOk()) {
       const uint64_t size_bytes = download_->GetProgress().total_size_bytes;
       AbandonAttempt(status);
       oversized_seed_bytes_ = size_bytes;

@@ -52,7 +52,7 @@ class Seeder {
   // Returns nullopt unless a download runs. Thread-safe.
   std::optional<SeedProgress> GetProgress() const;
 
-  // The size of the seed that filled the volume beside a damaged engine, until the next attempt
+  // The size of the seed that filled the volume beside the former engine, until the next attempt
   // ends or is canceled.
   std::optional<uint64_t> GetOversizedSeedBytes() const { return oversized_seed_bytes_; }
 

@@ -17,6 +17,7 @@ constexpr std::string_view kRaftStateFile = "raft_state";
 constexpr std::string_view kDurablePointFile = "durable_point";
 constexpr std::string_view kSeedPointFile = "seed_point";
 constexpr std::string_view kLogStartPointFile = "log_start_point";
+constexpr std::string_view kRestoredCopyDirectory = "restored";
 constexpr std::array kAdvisoryFileNames = {"engine_damage", "committed_point", "scrub_state",
                                            "seed_donor"};
 
@@ -182,12 +183,60 @@ Status DataDirectory::RemoveAdvisoryFile(AdvisoryFile file) const {
 Status DataDirectory::DiscardEngine() const {
   // The seed directory distinguishes a discarded engine from a lost one.
   RETURN_IF_ERROR(CreateDurableDirectory(file_system_, GetSeedPath()));
+  return MovePath(GetEnginePath(), GetDiscardedEnginePath());
+}
+
+Status DataDirectory::MovePath(const std::string& from, const std::string& to) const {
+  ASSIGN_OR_RETURN(const bool has_source, file_system_.HasPath(from));
+  if (!has_source) return MakeOkStatus();
+  RETURN_IF_ERROR(file_system_.Remove(to));
+  RETURN_IF_ERROR(file_system_.SyncDirectory(GetParentDirectory(to)));
+  RETURN_IF_ERROR(file_system_.Rename(from, to));
+  RETURN_IF_ERROR(file_system_.SyncDirectory(GetParentDirectory(to)));
+  if (GetParentDirectory(from) == GetParentDirectory(to)) return MakeOkStatus();
+  return file_system_.SyncDirectory(GetParentDirectory(from));
+}
+
+Status DataDirectory::RetainEngine() const {
+  const DataDirectory copy(file_system_, GetRetainedCopyPath());
+  ASSIGN_OR_RETURN(const std::string identity, identity_file_.ReadPayload());
+  ASSIGN_OR_RETURN(const DurablePoint point, ReadDurablePoint());
+  RETURN_IF_ERROR(CreateDurableDirectory(file_system_, GetSeedPath()));
+  RETURN_IF_ERROR(CreateDurableDirectory(file_system_, copy.GetPath()));
+  RETURN_IF_ERROR(copy.identity_file_.WritePayload(identity));
+  RETURN_IF_ERROR(copy.WriteDurablePoint(point));
+  return MovePath(GetEnginePath(), copy.GetEnginePath());
+}
+
+Result<bool> DataDirectory::HasRetainedCopy() const {
+  return file_system_.HasPath(DataDirectory(file_system_, GetRetainedCopyPath()).GetEnginePath());
+}
+
+Result<bool> DataDirectory::HasAnyEngine() const {
   ASSIGN_OR_RETURN(const bool has_engine, file_system_.HasPath(GetEnginePath()));
-  if (!has_engine) return MakeOkStatus();
-  RETURN_IF_ERROR(file_system_.Remove(GetDiscardedEnginePath()));
-  RETURN_IF_ERROR(file_system_.SyncDirectory(path_));
-  RETURN_IF_ERROR(file_system_.Rename(GetEnginePath(), GetDiscardedEnginePath()));
-  return file_system_.SyncDirectory(path_);
+  return has_engine ? true : HasRetainedCopy();
+}
+
+Status DataDirectory::DiscardRetainedCopy() const {
+  return MovePath(GetRetainedCopyPath(), GetDiscardedEnginePath());
+}
+
+Status DataDirectory::RestoreRetainedCopy() const {
+  RETURN_IF_ERROR(MovePath(GetRetainedCopyPath(), JoinPath(path_, kRestoredCopyDirectory)));
+  return FinishRestoration();
+}
+
+// Every step can be repeated after a crash.
+Status DataDirectory::FinishRestoration() const {
+  const DataDirectory copy(file_system_, JoinPath(path_, kRestoredCopyDirectory));
+  ASSIGN_OR_RETURN(const bool has_engine, file_system_.HasPath(copy.GetEnginePath()));
+  if (has_engine) {
+    ASSIGN_OR_RETURN(const DurablePoint point, copy.ReadDurablePoint());
+    RETURN_IF_ERROR(MovePath(copy.GetLogPath(), GetLogPath()));
+    RETURN_IF_ERROR(WriteDurablePoint(point));
+    RETURN_IF_ERROR(MovePath(copy.GetEnginePath(), GetEnginePath()));
+  }
+  return file_system_.Remove(copy.GetPath());
 }
 
 Status DataDirectory::RestartLogAt(const DurablePoint& point) const {
@@ -233,8 +282,11 @@ Result<bool> DataDirectory::IsWaitingForSeed() const {
 }
 
 Status DataDirectory::FinishSeedInstallation() const {
+  RETURN_IF_ERROR(FinishRestoration());
   RETURN_IF_ERROR(FinishLogReplacement(kLogStartPointFile));
-  return FinishLogReplacement(kSeedPointFile);
+  RETURN_IF_ERROR(FinishLogReplacement(kSeedPointFile));
+  ASSIGN_OR_RETURN(const bool has_engine, file_system_.HasPath(GetEnginePath()));
+  return has_engine ? DiscardRetainedCopy() : MakeOkStatus();
 }
 
 // Every step can be repeated after a crash.
@@ -246,6 +298,13 @@ Status DataDirectory::FinishLogReplacement(std::string_view intent_name) const {
   ASSIGN_OR_RETURN(const DurablePoint point, DecodeDurablePoint(*intent));
   ASSIGN_OR_RETURN(const bool has_seed, file_system_.HasPath(GetSeedPath()));
   if (has_seed && intent_name == kSeedPointFile) RETURN_IF_ERROR(MoveSeedToEngine());
+  ASSIGN_OR_RETURN(const bool has_retained_copy, HasRetainedCopy());
+  if (has_retained_copy) {
+    // Only the first log continues the retained engine.
+    const std::string path = DataDirectory(file_system_, GetRetainedCopyPath()).GetLogPath();
+    ASSIGN_OR_RETURN(const bool has_retained_log, file_system_.HasPath(path));
+    if (!has_retained_log) RETURN_IF_ERROR(MovePath(GetLogPath(), path));
+  }
   RETURN_IF_ERROR(ReplaceLog(point.position).GetStatus());
   RETURN_IF_ERROR(WriteDurablePoint(point));
   RETURN_IF_ERROR(file_system_.Remove(intent_path));

@@ -42,6 +42,8 @@ class DataDirectory {
   std::string GetSeedPath() const { return JoinPath(path_, "seed"); }
   std::string GetCheckpointsPath() const { return JoinPath(path_, "checkpoints"); }
   std::string GetDiscardedEnginePath() const { return JoinPath(path_, "discarded"); }
+  // Has the identity, engine, log and durable point from before a seed, as a data directory does.
+  std::string GetRetainedCopyPath() const { return JoinPath(path_, "retained"); }
 
   // False for a new or erased directory, and after an interrupted Initialize.
   Result<bool> IsInitialized() const;
@@ -86,6 +88,15 @@ class DataDirectory {
 
   // Moves the engine, if there is one, to GetDiscardedEnginePath.
   Status DiscardEngine() const;
+  // Moves the engine to GetRetainedCopyPath. The next RestartLogAt adds the log, and the
+  // installation of the seed discards both.
+  Status RetainEngine() const;
+  Result<bool> HasRetainedCopy() const;
+  Result<bool> HasAnyEngine() const;  // The node's own, or a retained one.
+  Status DiscardRetainedCopy() const;
+  // Replaces the log by that of the retained copy, which must hold all its entries, and puts the
+  // retained engine back.
+  Status RestoreRetainedCopy() const;
   // Discards the engine, and replaces the log by an empty one that starts at `point`.
   Status RestartLogAt(const DurablePoint& point) const;
   Status StartEmptyLogAt(const DurablePoint& point) const;  // The same for a log-only node.
@@ -95,7 +106,7 @@ class DataDirectory {
   // Completes an interrupted replacement of the log.
   Status FinishSeedInstallation() const;
   Result<bool> IsInstallingSeed() const;
-  // True between DiscardEngine and InstallSeed.
+  // True from DiscardEngine or RetainEngine until InstallSeed.
   Result<bool> IsWaitingForSeed() const;
 
  private:
@@ -104,6 +115,9 @@ class DataDirectory {
   Status WriteInitialState(Engine* engine, NodeId node_id, const Membership& initial_membership,
                            LogPosition base_position) const;
   Status MoveSeedToEngine() const;
+  // Removes `to` first. Does nothing if `from` does not exist.
+  Status MovePath(const std::string& from, const std::string& to) const;
+  Status FinishRestoration() const;
   Status FinishLogReplacement(std::string_view intent_name) const;
 
   FileSystem& file_system_;

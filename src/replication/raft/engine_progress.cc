@@ -83,11 +83,14 @@ std::optional<EngineIndexes> ComputeEngineIndexes(const RaftContext& context,
   // Release 0.3.0 reports no index.
   if (membership.group_format < GroupFormat::kVersion4) return std::nullopt;
   absl::InlinedVector<VoterEngine, kMaximumMemberCount> engines;
+  // Beside log-only voters, a voter retains its former engine during a seed. Its index is unknown.
+  const bool counts_retained_engines = membership.HasLogOnlyVoter();
   if (const Member* self = membership.FindMember(context.GetSelfId());
-      context.engine_durable_index && self != nullptr && self->IsVoter())
-    engines.push_back({self->zone, *context.engine_durable_index});
+      self != nullptr && self->IsFullVoter() &&
+      (counts_retained_engines || context.engine_durable_index))
+    engines.push_back({self->zone, context.engine_durable_index.value_or(LogIndex{})});
   for (const ReplicaProgress& replica : replicas) {
-    if (replica.member.IsFullVoter() && !replica.ReportsNoEngine())
+    if (replica.member.IsFullVoter() && (counts_retained_engines || !replica.ReportsNoEngine()))
       engines.push_back({replica.member.zone, replica.engine_durable_index.value_or(LogIndex{})});
   }
   // In a smaller group, the writers wait for the engine of each voter that a commit needs.
