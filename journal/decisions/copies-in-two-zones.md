@@ -51,7 +51,26 @@ Wrong guesses:
 - Without a link delay, the simulator missed a primary that ignores the request.
 - The model waits without limit, so the new rule hid the defect of `weakened/full_voter_ignores_hard_limit`. That variant keeps the rule of format 4, which the server also follows after a timeout.
 
-**What remains:** the seed starts in group format 4, after a timeout, and if no voter with the entries responds. The tables are then in one zone until it ends. Waiting longer would stop a group that can recover.
+The seed still starts in group format 4, after a timeout, if no voter with the entries responds, and for one election timeout after the last other engine has stopped.
+
+## A seed that starts anyway
+
+The loss of the primary during that seed [left no engine](../bugs/bug-seed-deletes-last-other-engine.md).
+
+| Option | Result |
+|---|---|
+| Download first, and keep the engine and the log in use | Not built. Recovery would be automatic, but the node acknowledges nothing meanwhile. Where this case arises, a commit usually needs it, so commits would stop for the whole seed |
+| Retain the engine, and change no purge rule | The log-only voters purge the entries that continue it (`weakened/purge_ignores_retained_engine`, 274,816 states) |
+| Report the index of the retained engine | Not built. It changes a peer message, so it would not help before `upgrade finalize` |
+| **Move the engine and its log aside, and count each full voter without an engine with index zero** | Chosen. Safe without any handover: 277,203 states with four full voters, and 1.2 million with three and a fault |
+
+The earlier claim that no recovery can use an engine beside a log with a gap was wrong: `force-new-group --append-log` fills the gap from the log-only voters, and then appends the node's own new log.
+The node ends with exactly the entries that it had acknowledged, so it can also continue as a voter if a majority is left. That step is manual. An automatic one needs a call that reads another voter's log.
+
+A first version always retained the engine, and asked for its removal only during the download. On a full volume, the new log could then not be created. So a node with little space asks first.
+A log-only voter that does not respond is assumed not to continue the engine. Otherwise a zone that is lost for good would block the seed of a node with little space.
+
+`retained/` needs no new format: release 0.4.0 ignores it, and sees a node that waits for a seed.
 
 ## Two leads that are no loss
 

@@ -1,6 +1,7 @@
 #include "commit/administration.h"
 
 #include <algorithm>
+#include <set>
 
 namespace tallydb {
 namespace {
@@ -154,7 +155,7 @@ ReplicationDriver::Condition MakeMembershipChange(
 }
 
 // Returns zero if a primary without an engine must keep its role for now.
-NodeId FindSuccessorWithData(const Raft& raft) {
+NodeId FindSuccessorWithData(const Raft& raft, const std::set<NodeId>& excluded_ids) {
   if (raft.IsServingCatchUpRequest()) return NodeId{};
   std::vector<ReplicaStatus> voters = raft.GetReplicaStatuses();
   std::erase_if(voters, [](const ReplicaStatus& replica) {
@@ -164,7 +165,8 @@ NodeId FindSuccessorWithData(const Raft& raft) {
   const bool has_reports = raft.GetMembership().group_format >= GroupFormat::kVersion4;
   // A commit can need a log-only voter whose new log only a primary with an engine starts.
   const auto holds_log = [&](const ReplicaStatus& voter) {
-    return raft.GetLastPosition() == LogPosition{raft.GetEpoch(), voter.durable_index} &&
+    return !excluded_ids.contains(voter.member.id) &&
+           raft.GetLastPosition() == LogPosition{raft.GetEpoch(), voter.durable_index} &&
            (has_reports ? !voter.has_lost_entries : raft.GetCommitIndex() == voter.durable_index);
   };
   for (const ReplicaStatus& voter : voters) {
@@ -192,14 +194,39 @@ NodeId FindSuccessorWithData(const Raft& raft) {
   return successor_id;
 }
 
+// The first voter that holds the log can be one that reaches no quorum. This node is then elected
+// again, and must give the other voters time to receive its log.
+class HandoverToEngine {
+ public:
+  explicit HandoverToEngine(Duration election_timeout)
+      : exclusion_duration_(election_timeout / 2) {}
+
+  std::optional<Status> operator()(Raft& raft, MonotonicTime now) {
+    if (raft.GetRole() != RaftRole::kPrimary) {
+      if (!unelected_ids_.empty() && raft.GetPrimaryId() != NodeId{}) unelected_ids_.clear();
+      return std::nullopt;
+    }
+    if (std::exchange(epoch_, raft.GetEpoch()) != epoch_)
+      exclusion_end_ = now + exclusion_duration_;
+    NodeId id = FindSuccessorWithData(raft, unelected_ids_);
+    if (id == NodeId{} && now >= exclusion_end_) id = FindSuccessorWithData(raft, {});
+    if (id == NodeId{}) return std::nullopt;
+    unelected_ids_.insert(id);
+    raft.ResignAsPrimary(id, now);
+    return std::nullopt;
+  }
+
+ private:
+  Duration exclusion_duration_;
+  Epoch epoch_{};
+  MonotonicTime exclusion_end_;
+  std::set<NodeId> unelected_ids_;  // The successors since this node last followed a primary.
+};
+
 }  // namespace
 
-ReplicationDriver::Condition MakeHandoverToEngine() {
-  return [](Raft& raft, MonotonicTime now) -> std::optional<Status> {
-    if (const NodeId id = FindSuccessorWithData(raft); id != NodeId{})
-      raft.ResignAsPrimary(id, now);
-    return std::nullopt;
-  };
+ReplicationDriver::Condition MakeHandoverToEngine(Duration election_timeout) {
+  return HandoverToEngine(election_timeout);
 }
 
 ReplicationDriver::Condition MakeSwitchover(NodeContext& context, NodeId successor_id,

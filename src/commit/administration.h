@@ -25,6 +25,6 @@ ReplicationDriver::Condition MakeGroupFormatChange(NodeContext& context, GroupFo
 // A node without an engine cannot serve, but it can have the only log that wins an election. It
 // then stays the primary until another voter holds that log, and while it serves a CatchUpRequest.
 // Never completes.
-ReplicationDriver::Condition MakeHandoverToEngine();
+ReplicationDriver::Condition MakeHandoverToEngine(Duration election_timeout);
 
 }  // namespace tallydb

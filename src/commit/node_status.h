@@ -79,6 +79,22 @@ struct SeedProgress {
 };
 
 struct CommitNodeStatus {
+  // On the primary: `replicas`, and the node itself.
+  std::vector<ReplicaStatus> ListMemberStatuses() const {
+    std::vector<ReplicaStatus> members = replicas;
+    if (const Member* self = membership.FindMember(node_id)) {
+      members.push_back({.member = *self,
+                         .apply_progress = {.is_rebuilding = is_rebuilding},
+                         .is_active = true,
+                         .has_caught_up = true,
+                         .is_confirmed = is_confirmed,
+                         .engine_durable_index = engine_durable_index,
+                         .log_start_index = first_log_index - 1,
+                         .is_disk_space_low = is_disk_space_low});
+    }
+    return members;
+  }
+
   NodeId node_id{};
   NodeRole role = NodeRole::kUnavailable;
   Epoch epoch{};

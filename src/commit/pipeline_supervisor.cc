@@ -490,7 +490,7 @@ void PipelineSupervisor::RemoveDiscardedEngine() {
 }
 
 void PipelineSupervisor::RequestSeed(Pipeline& pipeline, const std::string& source_address) {
-  if (context_.options.is_log_only) return RequestLogStart(source_address);
+  if (context_.options.is_log_only) return RequestLogStart(pipeline, source_address);
   SeedRequest request{.source_address = source_address,
                       .is_behind_purge_point = !source_address.empty()};
   Membership membership;
@@ -528,11 +528,20 @@ void PipelineSupervisor::RequestSeed(Pipeline& pipeline, const std::string& sour
       std::move(membership), pipeline.GetLog().GetLastPosition().index, std::move(start_seed));
 }
 
-void PipelineSupervisor::RequestLogStart(const std::string& source_address) {
+void PipelineSupervisor::RequestLogStart(Pipeline& pipeline, const std::string& source_address) {
   if (std::exchange(is_log_start_requested_, true)) return;
+  // Only a node with an engine answers. A primary without one hands over, but a donor stays.
+  std::vector<std::string> addresses = {source_address};
+  pipeline.GetDriver().HandleInput([&](Raft& raft, MonotonicTime) {
+    if (raft.GetPrimaryId() != NodeId{}) return;
+    for (const Member& member : raft.GetMembership().members) {
+      if (!member.is_log_only) addresses.emplace_back(raft.GetPeerAddress(member.id));
+    }
+  });
   // The transport can call back after this object is destroyed.
   context_.environment.transport.Call(
-      source_address, kGetLogStartMethod, "", 2 * context_.options.election_timeout,
+      addresses[log_start_request_count_++ % addresses.size()], kGetLogStartMethod, "",
+      2 * context_.options.election_timeout,
       [this, executor = executor_](const Result<std::string>& response) {
         executor->Post([this, response] {
           is_log_start_requested_ = false;

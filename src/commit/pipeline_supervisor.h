@@ -63,7 +63,7 @@ class PipelineSupervisor final : private SeedReceiver {
   // `source_address` is set if that node has purged entries that the log lacks.
   void RequestSeed(Pipeline& pipeline, const std::string& source_address);
   // A log-only node needs no seed, but a committed point after which its new log starts.
-  void RequestLogStart(const std::string& source_address);
+  void RequestLogStart(Pipeline& pipeline, const std::string& source_address);
   Result<std::string> AnswerLogStartRequest() const;
   Status RestartLog(const Result<std::string>& response);
 
@@ -86,6 +86,7 @@ class PipelineSupervisor final : private SeedReceiver {
   bool is_damage_stored_ = false;
   bool is_log_start_requested_ = false;
   bool has_log_start_failed_ = false;
+  size_t log_start_request_count_ = 0;
   bool is_directory_copy_ = false;
   bool lacks_recorded_origin_ = false;           // A commit record exists, but no origin.
   bool has_origin_ = false;                      // This process has written the origin.

@@ -36,17 +36,8 @@ void AddSeedProgress(const SeedProgress& progress, NodeReport& report) {
 }
 
 void AddFailureTolerance(const CommitNodeStatus& status, NodeReport& report) {
-  std::vector<ReplicaStatus> members = status.replicas;
-  if (const Member* self = status.membership.FindMember(status.node_id)) {
-    members.push_back({.member = *self,
-                       .apply_progress = {.is_rebuilding = status.is_rebuilding},
-                       .is_active = true,
-                       .has_caught_up = true,
-                       .is_confirmed = status.is_confirmed,
-                       .engine_durable_index = status.engine_durable_index,
-                       .log_start_index = status.first_log_index - 1});
-  }
-  FailureTolerance tolerance = ComputeFailureTolerance(status.membership, members);
+  FailureTolerance tolerance =
+      ComputeFailureTolerance(status.membership, status.ListMemberStatuses());
   report.tolerated_machine_count = static_cast<int>(tolerance.machine_count);
   report.tolerated_zones = std::move(tolerance.tolerated_zones);
   report.critical_zones = std::move(tolerance.critical_zones);

@@ -54,6 +54,9 @@ enum class Counter : uint8_t {
   kAvoidedSeeds,
   kLogOnlyCatchUps,
   kStalledCatchUps,
+  kRetainedEngines,
+  kPartialPartitions,
+  kToleratedFailures,
   kCount,
 };
 
@@ -101,7 +104,10 @@ inline constexpr std::array<std::string_view, ToInteger(Counter::kCount)> kCount
     "zone_losses_after_purge",
     "avoided_seeds",
     "log_only_catch_ups",
-    "stalled_catch_ups"};
+    "stalled_catch_ups",
+    "retained_engines",
+    "partial_partitions",
+    "tolerated_failures"};
 
 struct Coverage {
   void AddCount(Counter counter, uint64_t count = 1) { counts[ToInteger(counter)] += count; }

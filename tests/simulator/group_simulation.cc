@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "combined_faults.h"
+#include "replication/membership/failure_tolerance.h"
 
 namespace tallydb {
 namespace {
@@ -257,6 +258,31 @@ void GroupSimulation::RequireSteadyCommits(std::string_view circumstances) {
   const Duration end_time = context_.scheduler.GetElapsedTime() + 3 * kElectionTimeout;
   while (context_.scheduler.GetElapsedTime() < end_time)
     RequireCommit(circumstances, kMaximumOutage);
+}
+
+void GroupSimulation::RequireReportedTolerance() {
+  SeededRandom& random = context_.random;
+  std::vector<Machine*> voters = DrawReplicas(/*is_log_only=*/false);
+  std::ranges::copy(DrawReplicas(/*is_log_only=*/true), std::back_inserter(voters));
+  Machine& degraded = *voters[random.DrawBelow(voters.size())];
+  voters.push_back(FindPrimary(machines_));
+  const uint64_t choice = random.DrawBelow(3);
+  context_.TraceEvent("{} is degraded: choice={}", degraded.GetName(), choice);
+  if (choice == 0) degraded.GetProcess()->StallExecutor("log-write", 4 * kMaximumOutage);
+  if (choice == 1) degraded.GetProcess()->StallExecutor("apply", 4 * kMaximumOutage);
+  if (choice == 2) degraded.GetDisk().SetAvailableBytes(0);
+  RequireSteadyCommits("beside a degraded voter");
+
+  const CommitNodeStatus status = GetPrimaryStatus();
+  const size_t count =
+      ComputeFailureTolerance(status.membership, status.ListMemberStatuses()).machine_count;
+  for (size_t index = 0; index < count; ++index) {
+    std::swap(voters.back(), voters[random.DrawBelow(voters.size())]);
+    voters.back()->Crash(CrashKind::kPowerLoss, 1h);
+    voters.pop_back();
+  }
+  RequireSteadyCommits(fmt::format("without the {} voters that its status tolerates", count));
+  context_.coverage.AddCount(Counter::kToleratedFailures, count);
 }
 
 }  // namespace tallydb

@@ -37,10 +37,25 @@ class Simulation : GroupSimulation {
     if (context_.random.DrawPercent(10)) RequireRepairFromLaggingDonor(faults);
     if (machines_.size() == 1) RequireSafetyOfDirectoryCopies();
     if (context_.random.DrawPercent(20)) RequireProgressDuringSeedOfReplacement();
+    if (context_.random.DrawPercent(15)) RequireToleranceBesideDegradedVoter(faults);
     return FinishRun();
   }
 
  private:
+  void RequireToleranceBesideDegradedVoter(const FaultSchedule& faults) {
+    if (!HasConfiguredVoters() || GetPrimaryStatus().membership.GetVoterCount() < 4 ||
+        faults.HasLatentCorruption())
+      return;
+    StartLoadOnEqualMachines();
+    RequireCommit("before a voter is degraded", kMaximumOutage);
+    RequireReportedTolerance();
+    for (Machine& machine : machines_) {
+      machine.GetDisk().SetAvailableBytes(uint64_t{1} << 40);
+      machine.StartAfter(Duration::zero());
+    }
+    RequireRecovery();
+  }
+
   void RequireProgressDuringMinorityFault(FaultSchedule& faults) {
     const Duration fault_start = context_.scheduler.GetElapsedTime();
     context_.accepts_new_work = true;

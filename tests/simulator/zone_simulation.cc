@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "commit/storage/data_directory.h"
 #include "group_simulation.h"
 #include "replication/membership/failure_tolerance.h"
 
@@ -71,6 +72,16 @@ class ZoneSimulation : GroupSimulation {
         }
         FinishScenario(faults);
       }
+    }
+    if (HasConfiguredVoters() && !faults.HasLatentCorruption()) {
+      constexpr void (Self::*kLastScenarios[])() = {
+          &Self::RequireHandoverToElectableVoter, &Self::RequireElectionBesideFutilePreVotes,
+          &Self::RequireRetainedEngineDuringSeed, &Self::RequireReportedTolerance};
+      StartScenario();
+      const size_t index = random.DrawBelow(std::size(kLastScenarios));
+      context_.TraceEvent("last scenario {} starts", index);
+      (this->*kLastScenarios[index])();
+      FinishScenario(faults);
     }
     return FinishRun();
   }
@@ -170,6 +181,56 @@ class ZoneSimulation : GroupSimulation {
           "a voter has discarded an engine that another log continues:{}", DescribeMachines());
   }
 
+  // The primary reaches only one log-only voter, over a faster link than those of the other voters.
+  void RequireHandoverToElectableVoter() {
+    MemoryNetwork& network = context_.network;
+    log_only_[1]->Crash(CrashKind::kPowerLoss, 1h);
+    network.SetConditions(
+        {.minimum_delay = kElectionTimeout / 25, .maximum_delay = kElectionTimeout / 20});
+    network.SetConditionsOf(primary_->GetName(), {});
+    for (const Machine& machine : machines_) {
+      if (&machine == primary_ || &machine == log_only_[0]) continue;
+      network.BlockLink(primary_->GetName(), machine.GetName());
+      network.BlockLink(machine.GetName(), primary_->GetName());
+    }
+    RequireCommit("beside a primary that reaches one log-only voter", 2 * kMaximumOutage);
+    network.SetConditionsOf("", {});
+    context_.coverage.AddCount(Counter::kPartialPartitions);
+  }
+
+  // The messages of the primary and one more voter reach only a third, which has the newest log.
+  void RequireElectionBesideFutilePreVotes() {
+    for (const Machine& machine : machines_) {
+      if (&machine == primary_ || &machine == full_[0] || &machine == full_[1]) continue;
+      for (const Machine* sender : {primary_, full_[0]})
+        context_.network.BlockLink(sender->GetName(), machine.GetName());
+    }
+    RequireCommit("beside pre-candidates that reach no quorum", kMaximumOutage);
+    context_.coverage.AddCount(Counter::kPartialPartitions);
+  }
+
+  // The logs of the log-only voters must continue the former engine for as long as the seed runs.
+  void RequireRetainedEngineDuringSeed() {
+    if (full_.size() < 3 || options_.log_retention_size_bytes != kUnlimitedLogSizeBytes ||
+        !PromoteVoterWithPurgedLog(/*stops_zone_c=*/false))
+      return;
+    Machine& lagging = *full_[1];
+    LogIndex limit = lagging.GetNode()->GetStatus().last_log_index;
+    for (Machine* machine : log_only_) limit = std::max(limit, GetLogStartIndex(*machine));
+    lagging.GetProcess()->StallExecutor("file-download", 2 * kMaximumOutage);
+    context_.network.HealLinks();
+    context_.scheduler.RunFor(kMaximumOutage);
+    if (!lagging.GetNode()->GetStatus().seed_progress) return;
+    CHECK(*DataDirectory(lagging.GetDisk(), lagging.GetDataDirectory()).HasRetainedCopy(),
+          "{} has discarded its engine before the end of its seed", lagging.GetName());
+    for (Machine* machine : log_only_) {
+      CHECK(GetLogStartIndex(*machine) <= limit,
+            "{} has purged entry {}, which the retained engine of {} needs", machine->GetName(),
+            GetLogStartIndex(*machine), lagging.GetName());
+    }
+    context_.coverage.AddCount(Counter::kRetainedEngines);
+  }
+
   // Some engines stop syncing, and their nodes stop or keep running.
   void RequireLimitedPurge() {
     SeededRandom& random = context_.random;
@@ -235,7 +296,7 @@ class ZoneSimulation : GroupSimulation {
 
   // Promotes full_[0] after it has purged what the isolated engine of zone b needs, and stops that
   // of zone c. Returns false if the purge does not happen.
-  bool PromoteVoterWithPurgedLog() {
+  bool PromoteVoterWithPurgedLog(bool stops_zone_c = true) {
     Machine& lagging = *full_[1];
     Machine& purging = *full_[0];
     Isolate(lagging);
@@ -244,7 +305,7 @@ class ZoneSimulation : GroupSimulation {
     if (!WaitForPurge(purging, lagging.GetNode()->GetStatus().last_log_index + 2)) return false;
     SetDiskFull(purging, false);
     context_.scheduler.RunFor(2 * kElectionTimeout);  // Until then, it would hand over as unfit.
-    full_[2]->Crash(CrashKind::kPowerLoss, 1h);
+    if (stops_zone_c) full_[2]->Crash(CrashKind::kPowerLoss, 1h);
     primary_->GetNode()->TransferPrimary(purging.GetMember().id, kMaximumOutage,
                                          [](const Status&) {});
     RequireCondition("promote the voter with the purged log", kMaximumOutage,

@@ -76,7 +76,8 @@ void Pipeline::Start(uint64_t random_seed) {
   maintenance_.Start();
   scrubber_.Start();
   if (!HasEngine()) {
-    driver_.WaitForCondition(MakeHandoverToEngine(), [](const Status&) {});
+    driver_.WaitForCondition(MakeHandoverToEngine(context_.options.election_timeout),
+                             [](const Status&) {});
   }
 }
 
@@ -207,13 +208,18 @@ bool Pipeline::IsOnlyActiveHolderOfLog() {
 
 void Pipeline::WaitForStaging(LogPosition seal_position, StatusCallback callback) {
   driver_.WaitForCondition(
-      [this, seal_position](Raft& raft, MonotonicTime) -> std::optional<Status> {
+      [this, seal_position, start_time = context_.GetTime(), deadline = kNoDeadline](
+          Raft& raft, MonotonicTime now) mutable -> std::optional<Status> {
         if (raft.GetRole() != RaftRole::kPrimary || raft.GetEpoch() != seal_position.epoch) {
           return MakeNotPrimaryError(seal_position.epoch);
         }
-        const LogIndex staged_index =
-            std::min(stager_.GetStagedIndex(), raft.GetMajorityApplyProgress().staged_index);
-        if (staged_index < seal_position.index) return std::nullopt;
+        if (stager_.GetStagedIndex() < seal_position.index) return std::nullopt;
+        // Beside log-only voters, the writers do not wait for an engine that hangs at the commit.
+        // Such an engine can still apply small commits.
+        if (raft.GetMembership().HasLogOnlyVoter())
+          deadline = std::min(deadline, now + (now - start_time) + context_.options.disk_timeout);
+        if (raft.GetMajorityApplyProgress().staged_index < seal_position.index && now < deadline)
+          return std::nullopt;
         return MakeOkStatus();
       },
       std::move(callback));

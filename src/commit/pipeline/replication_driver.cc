@@ -153,7 +153,9 @@ void ReplicationDriver::UpdateRole(Completions& completions) {
     is_elected_ = is_elected;
     context_.publisher.SetConsensusState(epoch_, is_elected_);
     if (is_elected_) {
-      const LogIndex first_index = raft_->GetLastPosition().index + 1;
+      inherited_index_ = raft_->GetLastPosition().index;
+      first_commit_time_ = kNoDeadline;
+      const LogIndex first_index = inherited_index_ + 1;
       spdlog::info("elected as the primary of epoch {} at log index {}", epoch_, first_index);
       context_.sequencer.StartEpoch({epoch_, first_index}, dependencies_.wake_preparer);
     }
@@ -245,9 +247,15 @@ void ReplicationDriver::UpdateLag(MonotonicTime now) {
   }
   lag_tracker_.SetAppliedIndex(is_elected_ ? raft_->GetMajorityApplyProgress().applied_index
                                            : dependencies_.applier.GetAppliedIndex());
-  if (!is_elected_ &&
-      lag_tracker_.GetLag(now) > kBacklogFactor * context_.options.maximum_apply_lag)
-    backlog_end_index_ = commit_index_;
+  const Duration maximum_lag = kBacklogFactor * context_.options.maximum_apply_lag;
+  if (!is_elected_) {
+    if (lag_tracker_.GetLag(now) > maximum_lag) backlog_end_index_ = commit_index_;
+  } else if (commit_index_ > inherited_index_) {
+    // A node that has observed no primary since its start does not know the age of its backlog.
+    first_commit_time_ = std::min(first_commit_time_, now);
+    if (now - first_commit_time_ > maximum_lag)
+      backlog_end_index_ = std::max(backlog_end_index_, inherited_index_);
+  }
 }
 
 void ReplicationDriver::UpdateThrottle(MonotonicTime now) {

@@ -118,6 +118,9 @@ class ReplicationDriver {
   const MonotonicTime start_time_ = context_.GetTime();
   LagTracker lag_tracker_{start_time_};
   LogIndex backlog_end_index_{};  // The commit index when this replica last lagged by far.
+  // Of the last epoch as the primary: the end of the log at the election, and the first commit.
+  LogIndex inherited_index_{};
+  MonotonicTime first_commit_time_ = kNoDeadline;
   std::deque<Confirmation> confirmations_;
   std::vector<Request> requests_;
   StoppableExecutor timer_executor_;

@@ -62,12 +62,16 @@ Status Maintenance::RunOnce() {
   if (NeedsEngineSync(FindPurgeIndex(retained_index, LogIndex{UINT64_MAX})))
     RETURN_IF_ERROR(SyncEngine());
   EngineIndexes engine_indexes;
+  bool has_primary = false;
   driver_.HandleInput([&](Raft& raft, MonotonicTime) {
     raft.SetEngineDurableIndex(durable_index_);
     engine_indexes = raft.GetEngineIndexes();
+    has_primary = raft.GetPrimaryId() != NodeId{};
   });
   PurgeLog(FindPurgeIndex(std::min(retained_index, engine_indexes.lowest),
                           std::min(durable_index_.load(), engine_indexes.redundant)));
+  if (has_primary)
+    driver_.HandleInput([](Raft& raft, MonotonicTime) { raft.MarkEngineIndexesUsed(); });
   CloseIdleLog();
   return MakeOkStatus();
 }

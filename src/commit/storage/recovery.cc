@@ -256,6 +256,8 @@ void DescribeLog(RecoveredState& state) {
   raft_state.base_position = log.GetStartPosition();
   raft_state.epoch_start_positions = log.ListEpochStarts();
   raft_state.last_index = log.GetLastPosition().index;
+  for (const SegmentSummary& segment : log.ListSegments())
+    raft_state.segment_sizes.emplace_back(segment.last_index, segment.size_bytes);
   // Only committed entries reach the engine.
   raft_state.commit_index = std::clamp(state.storage.engine->GetHighestWrittenIndex(),
                                        state.committed_point.position.index, raft_state.last_index);

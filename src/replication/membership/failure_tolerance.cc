@@ -4,6 +4,7 @@
 #include <bit>
 #include <set>
 
+#include "replication/membership/apply_quorum.h"
 #include "replication/membership/quorum.h"
 
 namespace tallydb {
@@ -11,16 +12,23 @@ namespace {
 
 using VoterMask = uint32_t;  // One bit for each index of the list of voters.
 
+// Returns an empty text if the engine of `voter` is current.
+std::string_view DescribeEngineLag(const ReplicaStatus& voter) {
+  if (voter.apply_progress.is_rebuilding) return "is rebuilding its engine";
+  return voter.has_apply_backlog ? "is applying a backlog" : "";
+}
+
 // Returns an empty text if the log of `voter` counts for a commit.
 std::string_view DescribeUnavailability(const ReplicaStatus& voter, const Membership& membership,
                                         std::span<const ReplicaStatus> voters) {
   if (!voter.is_active) return "does not respond";
   if (voter.has_lost_entries || voter.needs_seed || !voter.has_caught_up)
     return "has not caught up";
+  if (voter.has_log_backlog) return "has not stored the recent entries";
+  if (voter.is_disk_space_low) return "is low on disk space";
   if (!voter.member.is_log_only && membership.HasLogOnlyVoter()) {
     // Such a voter counts for a commit, but cannot restore the data with the other logs.
-    if (voter.apply_progress.is_rebuilding) return "is rebuilding its engine";
-    if (voter.has_apply_backlog) return "is applying a backlog";
+    if (const std::string_view lag = DescribeEngineLag(voter); !lag.empty()) return lag;
     if (voter.engine_durable_index && std::ranges::any_of(voters, [&](const ReplicaStatus& other) {
           return other.log_start_index > *voter.engine_durable_index;
         }))
@@ -39,28 +47,21 @@ bool CanCommitWithout(VoterMask failed_mask, const Membership& membership, const
     }
     return nullptr;
   };
-  // Raft::GetMajorityApplyProgress exempts one rebuilding voter.
-  NodeId exempt_id{};
-  for (const ReplicaStatus& voter : voters) {
-    if (voter.apply_progress.is_rebuilding && voter.member.IsVoter() &&
-        find_survivor(voter.member.id) != nullptr &&
-        membership.GetVoterCount() >= kMinimumVoterCountForRebuildingVoter)
-      exempt_id = voter.member.id;
-  }
   const auto is_confirmed = [&](NodeId id) {
     const ReplicaStatus* voter = find_survivor(id);
     return voter != nullptr && voter->is_confirmed;
   };
-  const auto applies_entries = [&](NodeId id) {
+  const auto get_progress = [&](NodeId id) -> VoterProgress<bool> {
     const ReplicaStatus* voter = find_survivor(id);
-    return voter != nullptr && (!voter->apply_progress.is_rebuilding || id == exempt_id);
+    if (voter == nullptr) return {};
+    return {DescribeEngineLag(*voter).empty(), true, voter->apply_progress.is_rebuilding};
   };
   const auto has_engine = [&](const ReplicaStatus& voter) {
     return voter.member.IsFullVoter() && find_survivor(voter.member.id) != nullptr;
   };
   return quorum.HasQuorum([&](NodeId id) { return find_survivor(id) != nullptr; }, is_confirmed) &&
          (membership.HasLogOnlyVoter() ? std::ranges::any_of(voters, has_engine)
-                                       : quorum.HasMajority(applies_entries));
+                                       : GetMajorityApplyValue(membership, quorum, get_progress));
 }
 
 // Returns the voters after the promotions that `membership` announces.
@@ -130,8 +131,7 @@ FailureTolerance ComputeFailureTolerance(const Membership& membership,
   }
   for (const ReplicaStatus& voter : voters) {
     std::string_view cause = DescribeUnavailability(voter, membership, voters);
-    if (cause.empty() && voter.apply_progress.is_rebuilding && !voter.member.is_log_only)
-      cause = "is rebuilding its engine";
+    if (cause.empty() && !voter.member.is_log_only) cause = DescribeEngineLag(voter);
     if (cause.empty() && !voter.is_confirmed && quorum.DependsOnConfirmation())
       cause = "is unconfirmed";
     if (cause.empty() && voter.member.zone.empty() && !zones.empty()) cause = "has no zone";
@@ -190,9 +190,13 @@ Status CheckZoneLayoutChange(const Membership& current, const Membership& target
   }
   const FailureTolerance old_tolerance = ComputeLayoutTolerance(old_layout);
   const FailureTolerance new_tolerance = ComputeLayoutTolerance(new_layout);
+  // A critical zone can have a new name, unless it has absorbed a tolerated one.
+  const bool permits_new_name =
+      !old_tolerance.critical_zones.empty() &&
+      new_tolerance.tolerated_zones.size() >= old_tolerance.tolerated_zones.size();
   for (const std::string& zone : new_tolerance.critical_zones) {
-    if (old_tolerance.critical_zones.empty() ||
-        std::ranges::count(old_tolerance.tolerated_zones, zone) > 0)
+    if (std::ranges::count(old_tolerance.tolerated_zones, zone) > 0 ||
+        (std::ranges::count(old_tolerance.critical_zones, zone) == 0 && !permits_new_name))
       return MakeCriticalZoneError(new_layout, zone);
   }
   if (new_tolerance.machine_count >= old_tolerance.machine_count) return MakeOkStatus();

@@ -10,9 +10,6 @@
 
 namespace tallydb {
 
-// From this count on, a majority has two engines even if one of its voters has none.
-inline constexpr size_t kMinimumVoterCountForRebuildingVoter = 4;
-
 struct FailureTolerance {
   size_t machine_count = 0;  // Commits continue if any this many voters fail.
   // The zones of the voters, ascending, by whether commits continue without that zone. A voter

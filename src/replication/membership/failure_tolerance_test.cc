@@ -23,8 +23,9 @@ Membership MakeZonedMembership(std::string_view zones) {
   return membership;
 }
 
-// `states` has one letter for each voter: healthy, down, lost entries, unconfirmed or rebuilding.
-// Returns the machine count and the tolerated zones.
+// `states` has one letter for each voter: healthy, down, lost entries, unconfirmed, rebuilding,
+// apply backlog ('a'), log backlog ('b') or low space ('s'). Returns the machine count and the
+// tolerated zones.
 std::string DescribeTolerance(const Membership& membership, std::string_view states) {
   std::vector<ReplicaStatus> voters;
   for (const char state : states) {
@@ -33,7 +34,10 @@ std::string DescribeTolerance(const Membership& membership, std::string_view sta
                       .is_active = state != 'd',
                       .has_lost_entries = state == 'l',
                       .has_caught_up = true,
-                      .is_confirmed = state != 'u'});
+                      .is_confirmed = state != 'u',
+                      .has_apply_backlog = state == 'a',
+                      .has_log_backlog = state == 'b',
+                      .is_disk_space_low = state == 's'});
   }
   const FailureTolerance tolerance = ComputeFailureTolerance(membership, voters);
   return fmt::format("{}:{}", tolerance.machine_count, fmt::join(tolerance.tolerated_zones, ""));
@@ -46,23 +50,14 @@ std::string GetLayoutChangeError(std::string_view current, std::string_view targ
 }
 
 TEST(FailureToleranceTest, CountsMachinesAndZones) {
-  for (const auto& [zones, states, expected] : {std::tuple{"a", "h", "0:"},
-                                                {"----", "hhhh", "1:"},
-                                                {"abca", "hhhh", "1:bc"},
-                                                {"abcabc", "hhhhhh", "2:abc"},
-                                                {"abcab-", "hhhhhh", "2:c"},
-                                                {"abcabc", "hdhhhh", "1:b"},
-                                                {"abcabc", "hlhhhh", "1:b"},
-                                                {"abcabc", "hddhhh", "0:"},
-                                                {"abcabc", "uuuuuu", "2:abc"},
-                                                {"abcaBC", "hhhhrr", "2:abc"},
-                                                {"abcaBC", "hrhhrr", "1:b"},
-                                                {"abc", "hhh", "1:abc"},
-                                                {"abc", "hhu", "0:c"},
-                                                {"abcab", "hhhhu", "1:bc"},
-                                                {"abc", "hhr", "0:c"},
-                                                {"abcabc", "hrhhhh", "2:abc"},
-                                                {"abcabc", "hrrhhh", "1:bc"}}) {
+  for (const auto& [zones, states, expected] :
+       {std::tuple{"a", "h", "0:"},    {"----", "hhhh", "1:"},      {"abca", "hhhh", "1:bc"},
+        {"abcabc", "hhhhhh", "2:abc"}, {"abcab-", "hhhhhh", "2:c"}, {"abcabc", "hdhhhh", "1:b"},
+        {"abcabc", "hlhhhh", "1:b"},   {"abcabc", "hbhhhh", "1:b"}, {"abcabc", "hshhhh", "1:b"},
+        {"abcabc", "hahhhh", "1:b"},   {"abcabc", "hddhhh", "0:"},  {"abcabc", "uuuuuu", "2:abc"},
+        {"abcaBC", "hhhhrr", "2:abc"}, {"abcaBC", "hrhhrr", "1:b"}, {"abc", "hhh", "1:abc"},
+        {"abc", "hhu", "0:c"},         {"abcab", "hhhhu", "1:bc"},  {"abc", "hhr", "0:c"},
+        {"abcabc", "hrhhhh", "2:abc"}, {"abcabc", "hrrhhh", "1:bc"}}) {
     EXPECT_EQ(DescribeTolerance(MakeZonedMembership(zones), states), expected)
         << zones << " " << states;
   }
@@ -84,6 +79,8 @@ TEST(FailureToleranceTest, RefusesOnlyChangesThatLoseTolerance) {
   EXPECT_THAT(GetLayoutChangeError("----", "abca"), HasSubstr("\"a\", which has 2 of the 4"));
   EXPECT_THAT(GetLayoutChangeError("abca", "abcb"), HasSubstr("\"b\""));
   EXPECT_THAT(GetLayoutChangeError("abc", "ddd"), HasSubstr("\"d\""));
+  EXPECT_THAT(GetLayoutChangeError("aabc", "aaxx"), HasSubstr("\"x\""));
+  EXPECT_EQ(GetLayoutChangeError("aabc", "xxbc"), "");
   EXPECT_THAT(GetLayoutChangeError("abcde", "abcd"), HasSubstr("from 2 to 1"));
   EXPECT_THAT(GetLayoutChangeError("abcd", "abcd-"), HasSubstr("no zone"));
 }

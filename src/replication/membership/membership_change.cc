@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "replication/membership/apply_quorum.h"
 #include "replication/membership/failure_tolerance.h"
 
 namespace tallydb {
@@ -244,6 +245,10 @@ Result<Membership> MakeMembershipWith(Membership membership, Member member, Node
   } else if (member.id == primary_id) {
     return MakePrimaryChangeError(primary_id);
   }
+  // A successor that has voted during its seed has the vote of the named node, and is replaced.
+  if (const Member* named = membership.FindMember(member.predecessor_id);
+      named != nullptr && !named->IsVoter() && membership.IsVoter(named->successor_id))
+    member.predecessor_id = named->successor_id == member.id ? NodeId{} : named->successor_id;
   if (member.predecessor_id != NodeId{}) {
     RETURN_IF_ERROR(CheckPredecessor(membership, member, primary_id));
   }

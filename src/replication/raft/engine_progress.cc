@@ -4,7 +4,7 @@
 #include <span>
 #include <string_view>
 
-#include "replication/membership/failure_tolerance.h"
+#include "replication/membership/apply_quorum.h"
 
 namespace tallydb {
 namespace {
@@ -46,33 +46,44 @@ bool IsEngineActive(const RaftContext& context, const ReplicaProgress& replica) 
          context.now - kEngineActivityHeartbeatCount * context.GetHeartbeatInterval();
 }
 
-// Returns the index that all active engines but one have reached, or both of two.
-LogIndex GetActiveEnginesIndex(const RaftContext& context, const ReplicaSet& replicas,
-                               LogIndex ApplyProgress::*field) {
-  IndexList indexes = {context.apply_progress.*field};
-  for (const ReplicaProgress& replica : replicas) {
-    if (replica.member.IsFullVoter() && IsEngineActive(context, replica))
-      indexes.push_back(replica.apply_progress.*field + replica.exempt_entry_count);
-  }
+// Entries differ in size by orders of magnitude, so a backlog can shrink while its count grows. The
+// sizes of purged entries are unknown.
+LogIndex AddExemptBacklog(const RaftLog& log, const ReplicaProgress& replica) {
+  const LogIndex index = replica.apply_progress.applied_index;
+  if (replica.exempt_size_bytes == 0) return index + replica.exempt_entry_count;
+  const LogOffsetIndex& offsets = log.GetOffsets();
+  return std::max(index + replica.exempt_entry_count,
+                  offsets.FindIndex(offsets.GetOffset(index) + replica.exempt_size_bytes));
+}
+
+// Returns the index that all engines but one have reached, or both of two.
+LogIndex SelectRequiredIndex(IndexList& indexes) {
   std::ranges::sort(indexes);
   return indexes[indexes.size() > 2 ? 1 : 0];
 }
 
+ApplyProgress GetActiveEnginesProgress(const RaftContext& context, const ReplicaSet& replicas) {
+  IndexList applied_indexes = {context.apply_progress.applied_index};
+  IndexList staged_indexes = {context.apply_progress.staged_index};
+  for (const ReplicaProgress& replica : replicas) {
+    if (!replica.member.IsFullVoter() || !IsEngineActive(context, replica)) continue;
+    applied_indexes.push_back(AddExemptBacklog(context.log, replica));
+    // An engine stages a large write only after its backlog.
+    if (replica.exempt_entry_count == 0)
+      staged_indexes.push_back(replica.apply_progress.staged_index);
+  }
+  return {SelectRequiredIndex(applied_indexes), SelectRequiredIndex(staged_indexes)};
+}
+
 LogIndex GetMajorityIndex(const RaftContext& context, const ReplicaSet& replicas,
                           LogIndex ApplyProgress::*field) {
-  // The log of one rebuilding voter counts as applied, if a majority still has two engines.
-  const auto rebuilding_voter = std::ranges::find_if(replicas, [&](const ReplicaProgress& replica) {
-    return replica.apply_progress.is_rebuilding && replica.member.IsVoter() &&
-           replicas.IsActive(replica) &&
-           context.log.GetMembership().GetVoterCount() >= kMinimumVoterCountForRebuildingVoter;
-  });
-  const NodeId exempt_id =
-      rebuilding_voter == replicas.end() ? NodeId{} : rebuilding_voter->member.id;
-  return context.log.GetQuorum().GetMajorityValue(replicas.MakeVoterGetter(
-      context.apply_progress.*field, [field, exempt_id](const ReplicaProgress& replica) {
-        return replica.member.id == exempt_id ? replica.durable_position.index
-                                              : replica.apply_progress.*field;
-      }));
+  const auto get_progress = [&](NodeId id) -> VoterProgress<LogIndex> {
+    const ReplicaProgress* replica = replicas.FindReplica(id);
+    if (replica == nullptr) return {.applied = context.apply_progress.*field};
+    return {replica->apply_progress.*field, replica->durable_position.index,
+            replica->apply_progress.is_rebuilding && replicas.IsActive(*replica)};
+  };
+  return GetMajorityApplyValue(context.log.GetMembership(), context.log.GetQuorum(), get_progress);
 }
 
 }  // namespace
@@ -162,17 +173,23 @@ void UpdateEngineActivity(const RaftContext& context, const ReplicaSet& replicas
   if (replica.apply_progress.is_rebuilding || replica.durable_position.index < recent_index ||
       (backlog_entry_count > 0 && !has_advanced))
     return;
-  replica.exempt_entry_count = IsEngineActive(context, replica)
-                                   ? std::min(replica.exempt_entry_count, backlog_entry_count)
-                                   : backlog_entry_count;
+  if (!IsEngineActive(context, replica))
+    replica.exempt_entry_count = replica.exempt_size_bytes = UINT64_MAX;
+  replica.exempt_entry_count = std::min(replica.exempt_entry_count, backlog_entry_count);
+  if (replica.exempt_size_bytes > 0) {
+    const LogOffsetIndex& offsets = context.log.GetOffsets();
+    const uint64_t backlog_size_bytes =
+        offsets.GetOffset(recent_index) - offsets.GetOffset(std::min(applied_index, recent_index));
+    replica.exempt_size_bytes = std::min(replica.exempt_size_bytes, backlog_size_bytes);
+  }
   replica.engine_activity_time = context.now;
 }
 
 ApplyProgress ComputeRequiredApplyProgress(const RaftContext& context, const ReplicaSet& replicas) {
-  const auto get_index =
-      context.log.GetMembership().HasLogOnlyVoter() ? GetActiveEnginesIndex : GetMajorityIndex;
-  return {.applied_index = get_index(context, replicas, &ApplyProgress::applied_index),
-          .staged_index = get_index(context, replicas, &ApplyProgress::staged_index)};
+  if (context.log.GetMembership().HasLogOnlyVoter())
+    return GetActiveEnginesProgress(context, replicas);
+  return {.applied_index = GetMajorityIndex(context, replicas, &ApplyProgress::applied_index),
+          .staged_index = GetMajorityIndex(context, replicas, &ApplyProgress::staged_index)};
 }
 
 }  // namespace tallydb

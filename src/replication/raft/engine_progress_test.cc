@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "base/testing/status_assertions.h"
+#include "replication/raft/log_offset_index.h"
 #include "replication/testing/raft_test_group.h"
 
 namespace tallydb {
@@ -26,10 +27,11 @@ class EngineProgressTest : public RaftTestGroup {
 
   // Engine `i` applies `speeds[i]` entries for each new one. Returns the highest count of committed
   // entries for which the writers have waited.
-  uint64_t RunLoad(const std::array<double, 4>& speeds, Duration duration) {
+  uint64_t RunLoad(const std::array<double, 4>& speeds, Duration duration,
+                   size_t entry_size_bytes = 3) {
     uint64_t maximum_lag = 0;
     for (Duration elapsed{}; elapsed < duration; elapsed += 10ms) {
-      GetNode(0).AppendEntry("row");
+      GetNode(0).AppendEntry(std::string(entry_size_bytes, 'x'));
       scheduler_.RunFor(10ms);
       for (size_t index = 0; index < speeds.size(); ++index) {
         if (machines_[index].node == nullptr) continue;
@@ -71,6 +73,31 @@ TEST_F(EngineProgressTest, BacklogOfReturningEnginesCountsOnlyIfItGrows) {
                                   }),
             2);
   EXPECT_GT(RunLoad({1, 1, 0.5, 0.5}, 3s), kThrottledLag);
+}
+
+TEST_F(EngineProgressTest, BacklogOfLargeEntriesDoesNotCountWhileItsSizeShrinks) {
+  StopNodes({2, 3});
+  RunLoad({1, 1, 0, 0}, 3s, /*entry_size_bytes=*/20'000);
+  RestartNode(2);
+  RestartNode(3);
+  EXPECT_LT(RunLoad({1, 1, 0.5, 0.5}, 3s), kThrottledLag);
+  EXPECT_GT(RunLoad({1, 1, 0.5, 0.5}, 3s, /*entry_size_bytes=*/20'000), kThrottledLag);
+}
+
+TEST(LogOffsetIndexTest, InterpolatesAcrossTruncationAndPurge) {
+  constexpr uint64_t kMiB = 1 << 20;
+  LogOffsetIndex offsets(LogIndex{10});
+  offsets.AppendEntries(LogIndex{20}, 10 * kMiB);
+  for (uint64_t index = 21; index <= 30; ++index) offsets.AppendEntries(LogIndex{index}, 100);
+  EXPECT_EQ(offsets.GetOffset(LogIndex{5}), 0);
+  EXPECT_EQ(offsets.GetOffset(LogIndex{13}), 3 * kMiB);
+  EXPECT_EQ(offsets.FindIndex(10 * kMiB + 450), LogIndex{24});
+  EXPECT_EQ(offsets.FindIndex(UINT64_MAX), LogIndex{30});
+  offsets.TruncateAfter(LogIndex{25});
+  offsets.AppendEntries(LogIndex{26}, kMiB);
+  offsets.PurgeThrough(LogIndex{22});
+  EXPECT_EQ(offsets.GetOffset(LogIndex{13}), 10 * kMiB);
+  EXPECT_EQ(offsets.GetOffset(LogIndex{26}), 11 * kMiB + 500);
 }
 
 }  // namespace

@@ -267,6 +267,10 @@ Status Raft::DispatchMessage(const wire::Message& message, std::vector<LogEntry>
       received_engine_indexes_ = {LogIndex{request.lowest_engine_index()},
                                   LogIndex{request.redundant_engine_index()}};
     }
+    // The primary repeats the entries. On a volume that they have filled, no log can be opened.
+    if (!has_used_engine_indexes_ && !entries.empty() && GetMembership().HasLogOnlyVoter() &&
+        context_->health.disk_space_level != DiskSpaceLevel::kSufficient)
+      return MakeOkStatus();
     return replica_->HandleAppendRequest(message, std::move(entries));
   } else if (message.has_repair_offer() && replica_->GetPrimaryId() == NodeId{}) {
     repair_->HandleOffer(message);

@@ -151,6 +151,9 @@ class Raft {
   // The limits of a purge. Unlimited while every voter has an engine. A replica returns the last
   // values of a primary; before the first, zero if the group has a log-only voter.
   EngineIndexes GetEngineIndexes() const;
+  // Call once a purge with the limits of a primary precedes any further write. Until then, a
+  // replica with little disk space accepts no entry if the group has a log-only voter.
+  void MarkEngineIndexesUsed() { has_used_engine_indexes_ = true; }
   // For each field, the highest value that a majority of the voters has reached, with the value of
   // SetApplyProgress for this node. With log-only voters, all active engines but one replace the
   // majority (engine_progress.h). Zero unless kPrimary.
@@ -178,6 +181,7 @@ class Raft {
   MonotonicTime grace_end_;               // No election or step-down starts before this time.
   LogIndex received_retained_index_{};
   std::optional<EngineIndexes> received_engine_indexes_;
+  bool has_used_engine_indexes_ = false;
 };
 
 }  // namespace tallydb

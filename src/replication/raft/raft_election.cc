@@ -75,7 +75,7 @@ void RaftElection::HandlePrimaryContact(bool grants_lease) {
   blocked_round_time_ = MonotonicTime::min();
   failed_election_count_ = 0;
   late_vote_duration_ = {};
-  yield_end_ = kNoDeadline;
+  yield_end_ = pre_vote_yield_end_ = kNoDeadline;
   silence_detector_.RecordContact(context_.GetEpoch(), context_.now);
   if (grants_lease) lease_end_ = context_.now + context_.options.election_timeout;
   suspension_end_ = std::max(lease_end_, context_.now + silence_detector_.GetTimeout());
@@ -131,10 +131,9 @@ void RaftElection::HandleVoteRequest(const wire::Message& message,
       DecodePosition(request.last_position()) >= context_.log.GetLastPosition() &&
       (request.is_pre_vote() || !has_voted || has_voted_for_sender);
   if (is_granted && request.is_pre_vote()) {
-    // Of two simultaneous pre-candidates, the one with the higher id withdraws.
-    if (role_ == RaftRole::kPreCandidate && candidate_id < context_.GetSelfId()) ReturnToReplica();
-    if (role_ == RaftRole::kReplica) PostponeCampaign(context_.GetHeartbeatInterval());
+    YieldToPreCandidate(candidate_id);
   } else if (is_granted && !has_voted) {
+    pre_vote_yield_end_ = kNoDeadline;
     context_.SetVote(context_.GetEpoch(), candidate_id, message.sender_boot_nonce());
     ++failed_election_count_;
     ReturnToReplica();
@@ -167,6 +166,16 @@ void RaftElection::HandleVoteRequest(const wire::Message& message,
   }
   if (donor_condition) response.set_donor_condition(ToInteger(*donor_condition));
   context_.SendReply(message, reply);
+}
+
+// A pre-candidate that reaches no quorum repeats its request without end, so this is limited.
+void RaftElection::YieldToPreCandidate(NodeId candidate_id) {
+  const Duration interval = context_.GetHeartbeatInterval();
+  pre_vote_yield_end_ = std::min(pre_vote_yield_end_, context_.now + 2 * interval);
+  if (context_.now >= pre_vote_yield_end_) return;
+  // Of two simultaneous pre-candidates, the one with the higher id withdraws.
+  if (role_ == RaftRole::kPreCandidate && candidate_id < context_.GetSelfId()) ReturnToReplica();
+  if (role_ == RaftRole::kReplica) PostponeCampaign(interval);
 }
 
 void RaftElection::HandleVoteResponse(const wire::Message& message) {
@@ -323,6 +332,7 @@ void RaftElection::StartRound(RaftRole role) {
     context_.SetVote(Epoch{ToInteger(context_.GetEpoch()) + 1}, context_.GetSelfId(),
                      context_.boot_nonce);
     candidacy_start_time_ = context_.now;
+    pre_vote_yield_end_ = kNoDeadline;
     ++failed_election_count_;
     PostponeCampaign(GetRetryDelay());
   } else {

@@ -59,6 +59,7 @@ class RaftElection {
   bool CanBeDonor() const;
   bool LacksConfirmedVoters() const;
   void SendRepairOffers();
+  void YieldToPreCandidate(NodeId candidate_id);
   void StartRound(RaftRole role);
   void PostponeCampaign(Duration delay);
   void CampaignAfterSuspension();
@@ -76,6 +77,8 @@ class RaftElection {
   // From this time on, a voter without an engine that has refused an older log yields to no other
   // node.
   MonotonicTime yield_end_ = kNoDeadline;
+  // From this time on, a granted pre-vote postpones no campaign. Each vote and primary resets it.
+  MonotonicTime pre_vote_yield_end_ = kNoDeadline;
   SilenceDetector silence_detector_{context_.options.election_timeout};
   Epoch suspension_epoch_;  // The newest epoch whose lease the suspension can support.
   Epoch resigned_epoch_{};

@@ -39,6 +39,8 @@ RaftLog::RaftLog(RaftInitialState& initial_state)
   }
   CHECK(epoch_starts_.back().index <= last_index_, "epoch start {} follows last_index={}",
         epoch_starts_.back().index, last_index_);
+  for (const auto& [index, size_bytes] : initial_state.segment_sizes)
+    offsets_.AppendEntries(index, size_bytes);
   std::ranges::move(initial_state.memberships, std::back_inserter(memberships_));
   AdvanceCommitIndex(initial_state.commit_index);
   CHECK(checksums_.size() >= last_index_ - commit_index_,
@@ -151,6 +153,7 @@ Status RaftLog::AppendEntry(LogEntry entry) {
   if (position.epoch > last.epoch) epoch_starts_.push_back(position);
   last_index_ = position.index;
   checksums_.push_back(entry.GetChecksum());
+  offsets_.AppendEntries(last_index_, entry.GetEncoded().size());
   if (entry.GetType() == EntryType::kMembership) UpdateQuorum();
   if (untaken_writes_.empty()) BeginWrite();
   untaken_writes_.back().entries.push_back(std::move(entry));
@@ -184,6 +187,7 @@ void RaftLog::TruncateAfter(LogIndex index) {
     checksums_.pop_back();
   }
   durable_index_ = std::min(durable_index_, index);
+  offsets_.TruncateAfter(index);
   while (epoch_starts_.back().index > index) epoch_starts_.pop_back();
   while (memberships_.back().index > index) memberships_.pop_back();
   UpdateQuorum();
@@ -216,6 +220,7 @@ void RaftLog::HandlePurge(LogIndex index) {
   base_checksum_ = FindChecksum(index);
   std::erase_if(epoch_starts_, [&](LogPosition start) { return start.epoch < base.epoch; });
   epoch_starts_.front() = base;
+  offsets_.PurgeThrough(index);
 }
 
 std::vector<LogWrite> RaftLog::TakeWrites() { return std::exchange(untaken_writes_, {}); }

@@ -9,6 +9,7 @@
 #include "base/ids.h"
 #include "base/status.h"
 #include "replication/membership/quorum.h"
+#include "replication/raft/log_offset_index.h"
 #include "replication/raft/raft_types.h"
 
 namespace tallydb {
@@ -30,6 +31,7 @@ class RaftLog {
   LogIndex GetDurableIndex() const { return durable_index_; }
   // Can exceed the durable index on a replica.
   LogIndex GetCommitIndex() const { return commit_index_; }
+  const LogOffsetIndex& GetOffsets() const { return offsets_; }
   bool HasPendingWrites() const { return !pending_writes_.empty(); }
 
   // Requires `index` in [base index, last index].
@@ -109,6 +111,7 @@ class RaftLog {
   LogIndex commit_index_;
   std::deque<uint64_t> checksums_;  // Of the newest entries, ending at last_index_.
   uint64_t base_checksum_ = 0;
+  LogOffsetIndex offsets_{GetBasePosition().index};
   std::map<LogPosition, uint64_t> truncated_checksums_;  // After the committed position.
   // The committed membership, then the uncommitted ones.
   std::deque<MembershipRecord> memberships_;

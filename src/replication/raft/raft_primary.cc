@@ -246,22 +246,26 @@ std::vector<ReplicaStatus> RaftPrimary::GetReplicaStatuses() const {
   const HandoverPolicy& policy = health_monitor_.GetHandoverPolicy();
   std::vector<ReplicaStatus> statuses;
   for (const ReplicaProgress& replica : replicas_) {
-    statuses.push_back({.member = replica.member,
-                        .durable_index = replica.durable_position.index,
-                        .apply_progress = replica.apply_progress,
-                        .is_active = replicas_.IsActive(replica),
-                        .needs_seed = replica.needs_seed,
-                        .has_acceptable_delay = policy.HasAcceptableDelay(replica, replicas_),
-                        .has_lost_entries = replica.has_lost_entries,
-                        .fitness = replica.fitness,
-                        .supported_group_format = replica.supported_group_format,
-                        .has_caught_up = replica.HasCaughtUp(),
-                        .is_confirmed = replica.IsConfirmed(),
-                        .has_moved = replica.has_moved,
-                        .engine_durable_index = replica.engine_durable_index,
-                        .log_start_index = replica.log_start_index,
-                        .has_apply_backlog = replica.apply_progress.applied_index <
-                                             replicas_.GetCommitIndexBeforeTimeout()});
+    statuses.push_back(
+        {.member = replica.member,
+         .durable_index = replica.durable_position.index,
+         .apply_progress = replica.apply_progress,
+         .is_active = replicas_.IsActive(replica),
+         .needs_seed = replica.needs_seed,
+         .has_acceptable_delay = policy.HasAcceptableDelay(replica, replicas_),
+         .has_lost_entries = replica.has_lost_entries,
+         .fitness = replica.fitness,
+         .supported_group_format = replica.supported_group_format,
+         .has_caught_up = replica.HasCaughtUp(),
+         .is_confirmed = replica.IsConfirmed(),
+         .has_moved = replica.has_moved,
+         .engine_durable_index = replica.engine_durable_index,
+         .log_start_index = replica.log_start_index,
+         .has_apply_backlog =
+             replica.apply_progress.applied_index < replicas_.GetCommitIndexBeforeTimeout(),
+         .has_log_backlog =
+             replica.durable_position.index < replicas_.GetCommitIndexBeforeTimeout(),
+         .is_disk_space_low = replica.disk_space_level != DiskSpaceLevel::kSufficient});
   }
   return statuses;
 }

@@ -101,6 +101,8 @@ struct RaftInitialState {
   // The data directory is a copy. An only voter then waits for Raft::ConfirmDisk.
   bool is_directory_copy = false;
   std::optional<LogIndex> engine_durable_index;  // Unset without an engine.
+  // The last index and the size in bytes of each log segment, ascending.
+  std::vector<std::pair<LogIndex, uint64_t>> segment_sizes;
 };
 
 enum class RaftRole : uint8_t { kReplica, kPreCandidate, kCandidate, kPrimary };
@@ -234,6 +236,8 @@ struct ReplicaStatus {
   std::optional<LogIndex> engine_durable_index;  // As in wire::AppendResponse.
   LogIndex log_start_index{};
   bool has_apply_backlog = false;  // Its engine lags by more than one election timeout.
+  bool has_log_backlog = false;    // Its log does.
+  bool is_disk_space_low = false;
 };
 
 }  // namespace tallydb

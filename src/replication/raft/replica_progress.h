@@ -65,8 +65,9 @@ struct ReplicaProgress {
   // The last response at which its log was current, and its engine was current or had advanced.
   MonotonicTime engine_activity_time = MonotonicTime::min();
   // The backlog with which its engine became active, less what it has gained since. Writers wait
-  // only for the rest of its lag.
+  // only for the lag that exceeds both values.
   uint64_t exempt_entry_count = 0;
+  uint64_t exempt_size_bytes = 0;
   uint64_t confirmed_round = 0;
   MonotonicTime lease_expiry = MonotonicTime::min();
   // Of its newest response. The time is on its own clock.

@@ -1,4 +1,4 @@
-# flags: open long race
+# flags: long
 """A large transaction waits for the backlog with which a zone returns, although that backlog shrinks (C101).
 
 Both full voters of zone a return after a batch job, and apply it steadily for several seconds. A small commit proceeds.

@@ -4,7 +4,8 @@
 The logs of both log-only voters continue that engine, but their reads hang for a while. The other full voters are down.
 Cause: PrepareForSeed deleted the engine and the log before the download.
 --control does not promote the seeded node, so the founder continues the engine.
---three-full-voters leaves a majority, which must continue without a forced group. --small-volume has no space for two engines, and --low-space none for a new log.
+--three-full-voters leaves a majority, which must continue without a forced group.
+--small-volume has no space for two engines, and --low-space none for a new log.
 """
 import os
 import shutil
@@ -18,7 +19,13 @@ from zones_support import get_node_report, mount_volume, unmount_volumes
 
 SETTINGS = ["log_segment_size_mb=1", "log_retention_size_mb=4", "engine_sync_interval_ms=500", "seed_rate_mb_per_second=2", "minimum_free_space_mb=4"]
 FULL_VOTER_COUNT = 3 if "--three-full-voters" in sys.argv else 4
-FREE_SPACE_MB = 14 if "--small-volume" in sys.argv else 5 if "--low-space" in sys.argv else None
+
+
+def fill_volume(node, free_size_mb):
+    statistics = os.statvfs(node.volume_path)
+    with open(node.volume_path / "foreign_file", "wb") as file:
+        os.posix_fallocate(file.fileno(), 0, statistics.f_bavail * statistics.f_frsize - (free_size_mb << 20))
+
 
 with open_group(0, SETTINGS, assigns_group_ids=False) as group:
     nodes = [group.create_node() for _ in range(6)]
@@ -42,10 +49,8 @@ with open_group(0, SETTINGS, assigns_group_ids=False) as group:
         time.sleep(2)
         seeded_node.start_server()
         require_result(wait_until(lambda: seeded_node.query_rows("SELECT count(*) FROM payments") == [(payment_count,)], 60), "the seed does not end")
-        if FREE_SPACE_MB:
-            statistics = os.statvfs(lagging_node.volume_path)
-            with open(lagging_node.volume_path / "foreign_file", "wb") as file:
-                os.posix_fallocate(file.fileno(), 0, statistics.f_bavail * statistics.f_frsize - (FREE_SPACE_MB << 20))
+        if "--low-space" in sys.argv and not IS_CONTROL:
+            fill_volume(lagging_node, 5)
 
         if not IS_CONTROL:
             group.promote_node(seeded_node)
@@ -53,9 +58,12 @@ with open_group(0, SETTINGS, assigns_group_ids=False) as group:
                 node.stop_server()
             for node in log_only_nodes:
                 node.disk.add_rule("hang", ["read"], "*/log/*")
+            time.sleep(1.5)  # For one election timeout, the primary counts the engine of a stopped voter.
         lagging_node.start_server()
         if not IS_CONTROL:
-            require_result(wait_until(lambda: "a seed" in (text := lagging_node.log_path.read_text()) or "must stay" in text, 60), "no seed is ordered")
+            require_result(wait_until(lambda: "copying a seed" in (text := lagging_node.log_path.read_text()) or "must stay" in text, 60), "no seed is ordered")
+            if "--small-volume" in sys.argv:
+                fill_volume(lagging_node, 14)
         time.sleep(2)
         if "--low-space" not in sys.argv:
             execute_sql(group.connect([founder, seeded_node]), "INSERT INTO payments DEFAULT VALUES")

@@ -1,4 +1,4 @@
-# flags: open long race
+# flags: long
 """A voter that restarts with an apply backlog wins the election, and does not hand over (C83).
 
 A replica with slow engine writes has a current log and a backlog when all nodes restart. If it starts first, it wins, serves nothing,
