@@ -14,7 +14,10 @@ One election timeout of silence restarted both timeouts of the catch-up.
 
 ## Fix
 
-Silence suspends the total timeout instead.
+Silence suspends the total timeout instead. The tester then found two more ways to an endless catch-up:
+
+- A voter that ran for 0.5 s of every 4 s. The suspension also refunded the preceding epoch of the log-only primary. Each silence now counts with up to six election timeouts.
+- A full voter with the earlier log that reached only the primary: 97 handovers in 75 s. That path had no limit. It now has the same timeouts, and each full voter gets one handover before a log-only one is chosen.
 
 ## Cost
 
@@ -22,4 +25,4 @@ Such a voter is seeded earlier. Until then, the catch-up still pauses commits an
 
 ## Tests
 
-`replication/log_only_catch_up_pauses_commits_beyond_total_timeout`.
+`replication/log_only_catch_up_pauses_commits_beyond_total_timeout`, `intermittent_voter_avoids_catch_up_timeout` and `unelectable_full_voter_causes_endless_handovers`, and the planted bug `handover_to_full_voter_has_no_limit`.

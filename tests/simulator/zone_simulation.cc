@@ -76,7 +76,8 @@ class ZoneSimulation : GroupSimulation {
     if (HasConfiguredVoters() && !faults.HasLatentCorruption()) {
       constexpr void (Self::*kLastScenarios[])() = {
           &Self::RequireHandoverToElectableVoter, &Self::RequireElectionBesideFutilePreVotes,
-          &Self::RequireRetainedEngineDuringSeed, &Self::RequireReportedTolerance};
+          &Self::RequireRetainedEngineDuringSeed, &Self::RequireCommitsBesideUnelectableFullVoter,
+          &Self::RequireReportedTolerance};
       StartScenario();
       const size_t index = random.DrawBelow(std::size(kLastScenarios));
       context_.TraceEvent("last scenario {} starts", index);
@@ -207,6 +208,28 @@ class ZoneSimulation : GroupSimulation {
     }
     RequireCommit("beside pre-candidates that reach no quorum", kMaximumOutage);
     context_.coverage.AddCount(Counter::kPartialPartitions);
+  }
+
+  // The full voter with the earlier log reaches only the primary, and the lagging one stores
+  // nothing.
+  void RequireCommitsBesideUnelectableFullVoter() {
+    if (full_.size() < 3 || options_.log_retention_size_bytes != kUnlimitedLogSizeBytes) return;
+    AssignZones();
+    if (!PromoteVoterWithPurgedLog()) return;
+    context_.network.HealLinks();
+    for (const Machine& machine : machines_) {
+      if (&machine == full_[0]) continue;
+      context_.network.BlockLink(primary_->GetName(), machine.GetName());
+      context_.network.BlockLink(machine.GetName(), primary_->GetName());
+    }
+    full_[1]->GetProcess()->StallExecutor("log-write", 5 * kMaximumOutage);
+    context_.scheduler.RunFor(2 * kMaximumOutage);
+    RequireCommit("beside an unelectable full voter", kMaximumOutage);
+    const Epoch epoch = full_[0]->GetNode()->GetStatus().epoch;
+    context_.scheduler.RunFor(kMaximumOutage);
+    CHECK(full_[0]->GetNode()->GetStatus().epoch == epoch, "the handovers do not end:{}",
+          DescribeMachines());
+    context_.coverage.AddCount(Counter::kStalledCatchUps);
   }
 
   // The logs of the log-only voters must continue the former engine for as long as the seed runs.

@@ -144,6 +144,8 @@ const ReplicaProgress* FindVoterThatAvoidsSeed(const RaftContext& context,
   };
   if (!has_engine_in_other_zone(lagging) || std::ranges::any_of(replicas, is_current_copy))
     return nullptr;
+  const LogOnlyCatchUp& catch_up = context.log_only_catch_up;
+  if (!catch_up.PermitsHandover(lagging, context.now)) return nullptr;
   // Each handover to a full voter leads to an earlier log, so they end.
   const auto continues_engine = [&](const ReplicaProgress& replica) {
     return CanTakeOver(context, replica) && replica.log_start_index < start_index &&
@@ -153,7 +155,9 @@ const ReplicaProgress* FindVoterThatAvoidsSeed(const RaftContext& context,
   for (const ReplicaProgress& replica : replicas) {
     if (!continues_engine(replica)) continue;
     if (!replica.member.is_log_only) {
-      if (replica.boot_nonce == 0 || replica.fitness >= NodeFitness::kFit) return &replica;
+      if ((replica.boot_nonce == 0 || replica.fitness >= NodeFitness::kFit) &&
+          !catch_up.HasHandedOverBefore(lagging, replica.member.id, context.GetEpoch()))
+        return &replica;
     } else if (log_only_voter == nullptr ||
                replica.durable_position > log_only_voter->durable_position) {
       log_only_voter = &replica;
@@ -161,7 +165,7 @@ const ReplicaProgress* FindVoterThatAvoidsSeed(const RaftContext& context,
   }
   // Release 0.4.0 ignores a CatchUpRequest, and would return the role at once.
   if (membership.group_format < GroupFormat::kVersion5) return nullptr;
-  return context.log_only_catch_up.PermitsHandover(lagging, context.now) ? log_only_voter : nullptr;
+  return log_only_voter;
 }
 
 void UpdateEngineActivity(const RaftContext& context, const ReplicaSet& replicas,

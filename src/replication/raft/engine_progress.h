@@ -19,7 +19,7 @@ bool MustDeferSeeds(const RaftContext& context, const ReplicaSet& replicas);
 
 // Returns a voter whose earlier log continues the engine of `lagging`, if the seed that this
 // primary would order can leave all engines in its own zone. The primary hands over instead. The
-// voter is log-only if no full one qualifies, within the limits of LogOnlyCatchUp.
+// voter is log-only if no full one qualifies. The limits of LogOnlyCatchUp apply to both.
 const ReplicaProgress* FindVoterThatAvoidsSeed(const RaftContext& context,
                                                const ReplicaSet& replicas,
                                                const ReplicaProgress& lagging);

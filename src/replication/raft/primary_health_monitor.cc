@@ -30,14 +30,18 @@ void PrimaryHealthMonitor::HandleHeartbeat(MonotonicTime due_time) {
       context_.log_only_catch_up.SuspendAttempt(lagging.member.id);
     const ReplicaProgress* successor = FindVoterThatAvoidsSeed(context_, replicas_, lagging);
     if (successor == nullptr || !replicas_.IsActive(lagging)) continue;
-    std::optional<CatchUpRequest> request;
-    if (successor->member.is_log_only) {
-      request = {lagging.member.id, context_.log.GetBasePosition().index};
-      context_.log_only_catch_up.RecordDeferral(lagging, request->index, context_.now);
-    }
+    const LogIndex required_index = context_.log.GetBasePosition().index;
+    context_.log_only_catch_up.RecordDeferral(lagging, required_index, context_.now);
     if (!replicas_.IsActive(*successor) ||
         successor->durable_position.index < previous_commit_index)
       continue;
+    std::optional<CatchUpRequest> request;
+    if (successor->member.is_log_only) {
+      request = {lagging.member.id, required_index};
+    } else {
+      context_.log_only_catch_up.RecordHandoverToFullVoter(lagging.member.id, successor->member.id,
+                                                           context_.GetEpoch());
+    }
     context_.output.handover = {
         .successor_id = successor->member.id,
         .drain_timeout = context_.options.election_timeout,
