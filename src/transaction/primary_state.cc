@@ -156,6 +156,7 @@ Status PrimaryState::RestorePreparedTransactions(const ReadView& view) {
   RETURN_IF_ERROR(VisitKeyspace(*view.snapshot, kPreparedKeyspace, restore_transaction));
 
   std::string orphan_deletions;
+  std::vector<uint64_t> locks;
   const auto restore_lock_row = [&](std::string_view key, std::string_view value) -> Status {
     ASSIGN_OR_RETURN(const PrepareSlot slot, DecodePrepareSlot(key));
     const auto transaction = transactions_by_slot.find(slot);
@@ -164,11 +165,11 @@ Status PrimaryState::RestorePreparedTransactions(const ReadView& view) {
       AppendMutation(orphan_deletions, {MutationType::kDelete, key});
       return {};
     }
-    for (ByteReader reader(value); !reader.IsAtEnd();) {
-      const auto lock = reader.ReadBigEndian<uint64_t>();
-      rows.RestoreCompactLock(*transaction->second->owner, lock,
-                              transaction->second->record.format);
-    }
+    locks.clear();
+    for (ByteReader reader(value); !reader.IsAtEnd();)
+      locks.push_back(reader.ReadBigEndian<uint64_t>());
+    rows.RestoreCompactLocks(*transaction->second->owner, locks,
+                             transaction->second->record.format);
     return {};
   };
   RETURN_IF_ERROR(VisitKeyspace(*view.snapshot, kPreparedLocksKeyspace, restore_lock_row));

@@ -183,7 +183,8 @@ class RowTable {
   // Calls `consume` with the compact locks of one shard after another, without a mutex held.
   Status ExportCompactLocks(const LockOwner& owner,
                             absl::FunctionRef<Status(std::span<const uint64_t>)> consume);
-  void RestoreCompactLock(LockOwner& owner, uint64_t compact_lock, GroupFormat format);
+  void RestoreCompactLocks(LockOwner& owner, std::span<const uint64_t> compact_locks,
+                           GroupFormat format);
   void RestoreCompactAdvisoryLock(LockOwner& owner, const ExportedRowLock& lock);
   // A key that occurs twice was written under its first mode.
   std::vector<ExportedRowLock> ExportLocks(const LockOwner& owner);

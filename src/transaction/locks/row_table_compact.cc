@@ -29,27 +29,37 @@ bool HasWriteMode(uint64_t compact_lock) {
   return (1U << (compact_lock & CompactLockSet::kStrengthMask) & kWriteModes) != 0;
 }
 
-void MergeCompactLock(CompactLockSet& set, uint64_t compact_lock) {
+bool IsKeyWrite(uint64_t compact_lock) {
+  return (compact_lock & kCompactModeMask) ==
+         (ToInteger(RowLockMode::kUpdate) | CompactLockSet::kWriterBit);
+}
+
+CompactLockSet& FindOrAddCompactSet(std::vector<CompactLockSet>& sets, const LockOwner& owner) {
+  const auto set = FindCompactSet(sets, owner);
+  return set != sets.end() ? *set : *sets.insert(set, {.owner = &owner});
+}
+
+// Returns the lock that `set` now has for that hash.
+uint64_t MergeCompactLock(CompactLockSet& set, uint64_t compact_lock) {
   const auto [existing, is_new] = set.locks.insert(compact_lock);
-  if (is_new) return;
+  if (is_new) return compact_lock;
   const uint64_t strength = std::max(*existing & CompactLockSet::kStrengthMask,
                                      compact_lock & CompactLockSet::kStrengthMask);
   compact_lock = ((compact_lock | *existing) & ~CompactLockSet::kStrengthMask) | strength;
   set.locks.erase(existing);
   set.locks.insert(compact_lock);
+  return compact_lock;
 }
 
 // `entry` is that of the locked key, or nullptr if only the hash is known.
 void InsertCompactLock(std::vector<CompactLockSet>& sets, const LockOwner& owner,
                        uint64_t compact_lock, const RowEntry* entry = nullptr) {
-  auto set = FindCompactSet(sets, owner);
-  if (set == sets.end()) set = sets.insert(set, {.owner = &owner});
-  MergeCompactLock(*set, compact_lock);
-  if (set->GetModes(compact_lock) != (ToModeSet(RowLockMode::kUpdate) | kWriterFlag)) return;
+  CompactLockSet& set = FindOrAddCompactSet(sets, owner);
+  if (!IsKeyWrite(MergeCompactLock(set, compact_lock))) return;
   if (entry == nullptr) {
-    set->key_write_keyspaces.set();
+    set.key_write_keyspaces.set();
   } else if (entry->version.presence != RowPresence::kAbsent) {
-    set->key_write_keyspaces.set(RowCache::GetBoundIndex(entry->GetKey()));
+    set.key_write_keyspaces.set(RowCache::GetBoundIndex(entry->GetKey()));
   }
 }
 
@@ -105,15 +115,30 @@ void RowTable::UndoCompactLocks(LockOwner& owner, size_t retained_count) {
   }
 }
 
-void RowTable::RestoreCompactLock(LockOwner& owner, uint64_t compact_lock, GroupFormat format) {
-  if (format < GroupFormat::kVersion2) {
-    compact_lock &= ~CompactLockSet::kWriterBit;
-    if (HasWriteMode(compact_lock)) compact_lock |= CompactLockSet::kWriterBit;
+// No write is accepted meanwhile. The locks are stored by shard, so each set is allocated once.
+void RowTable::RestoreCompactLocks(LockOwner& owner, std::span<const uint64_t> compact_locks,
+                                   GroupFormat format) {
+  owner.compacted_lock_count += compact_locks.size();
+  while (!compact_locks.empty()) {
+    RowShard& shard = GetShard(compact_locks.front());
+    const size_t count =
+        std::ranges::find_if(compact_locks,
+                             [&](uint64_t lock) { return &GetShard(lock) != &shard; }) -
+        compact_locks.begin();
+    const ShardGuard guard(shard);
+    CompactLockSet& set = FindOrAddCompactSet(shard.compact_sets, owner);
+    set.locks.reserve(set.locks.size() + count);
+    bool has_key_write = false;
+    for (uint64_t compact_lock : compact_locks.first(count)) {
+      if (format < GroupFormat::kVersion2) {
+        compact_lock &= ~CompactLockSet::kWriterBit;
+        if (HasWriteMode(compact_lock)) compact_lock |= CompactLockSet::kWriterBit;
+      }
+      has_key_write |= IsKeyWrite(MergeCompactLock(set, compact_lock));
+    }
+    if (has_key_write) set.key_write_keyspaces.set();
+    compact_locks = compact_locks.subspan(count);
   }
-  RowShard& shard = GetShard(compact_lock);
-  const ShardGuard guard(shard);
-  InsertCompactLock(shard.compact_sets, owner, compact_lock);
-  ++owner.compacted_lock_count;
 }
 
 void RowTable::RestoreCompactAdvisoryLock(LockOwner& owner, const ExportedRowLock& lock) {
