@@ -144,6 +144,7 @@ void Client::SubmitTransaction(const GeneratedTransaction& transaction) {
     const StatusCode code = index.GetStatus().GetCode();
     CHECK(code == StatusCode::kConnectionFailure || code == StatusCode::kDiskFull,
           "Sequence failed on {}: {}", node_name_, index.GetStatus().ToString());
+    if (code == StatusCode::kDiskFull) ++context_.disk_full_error_count;
     const bool has_unnamed_write =
         transaction.large_write_id.has_value() && transaction.type <= RecordType::kPrepare;
     if (has_unnamed_write) service_.AbortLargeWrite(*transaction.large_write_id);

@@ -282,6 +282,11 @@ void GroupSimulation::RequireReportedTolerance() {
     voters.pop_back();
   }
   RequireSteadyCommits(fmt::format("without the {} voters that its status tolerates", count));
+  // Some transactions commit without disk space too.
+  const uint64_t error_count = context_.disk_full_error_count;
+  context_.scheduler.RunFor(kElectionTimeout);
+  CHECK(context_.disk_full_error_count == error_count,
+        "commits lack disk space without the {} voters that the status tolerates", count);
   context_.coverage.AddCount(Counter::kToleratedFailures, count);
 }
 

@@ -40,6 +40,7 @@ struct SimulationContext {
   // The mean time between two bursts of a client.
   Duration client_interval{};
   bool uses_read_lease = false;
+  uint64_t disk_full_error_count = 0;  // Of all clients.
   // While false, clients only decide their open prepares.
   bool accepts_new_work = true;
 };

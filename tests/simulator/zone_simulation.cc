@@ -206,7 +206,7 @@ class ZoneSimulation : GroupSimulation {
       for (const Machine* sender : {primary_, full_[0]})
         context_.network.BlockLink(sender->GetName(), machine.GetName());
     }
-    RequireCommit("beside pre-candidates that reach no quorum", kMaximumOutage);
+    RequireCommit("beside pre-candidates that reach no quorum", 4 * kElectionTimeout);
     context_.coverage.AddCount(Counter::kPartialPartitions);
   }
 
