@@ -96,6 +96,7 @@ An entry describes the source as it was then, so its file names can be outdated.
 - [Schema changes that keep the rows, and page queries](decisions/online-changes.md)
 - [Index builds and bulk loads](decisions/index-builds.md)
 - [Binding the names in index functions](decisions/index-bindings.md)
+- [The role of an index's functions](decisions/index-roles.md)
 - [Stored definitions across releases and dumps](decisions/stored-definitions.md)
 
 ### Runtime

@@ -6,6 +6,9 @@
 
 **Cause.** The role of an index is derived from the parent, which `DETACH PARTITION` removes.
 
-**Open.** The index must store its role, which changes the catalog format. A refusal of `DETACH`, or an implicit change of the owner, would break retention jobs that PostgreSQL accepts.
+**Fix.** From group format 5, `DETACH PARTITION` and `LIKE` store the role in the index; see [the decision](../decisions/index-roles.md). Before the finalization, only a `DETACH` that would raise
+the privileges of a user's code fails.
 
-**Test.** `tests/bugs/subscriptions/detached_partition_runs_index_as_its_owner.py`.
+**Cost.** That refusal, with 55000.
+
+**Test.** `tests/bugs/subscriptions/detached_partition_runs_index_as_its_owner.py`, `upgrade/detach_before_finalization_changes_index_role.py`, `tallydb_index_roles.sql`.

@@ -71,7 +71,7 @@ DEFINE_STORED_FIELDS(Index, id, is_deferrable, is_initially_deferred, method, is
                      name, keyspace, columns, is_unique, constraint_id, predicate, is_valid,
                      included_column_indexes, comment, storage_parameters, constraint_comment,
                      has_equal_nulls, inherited_id, is_unmaintained, has_version2_entries,
-                     conversion_rules, binding, is_secondary_primary_key)
+                     conversion_rules, binding, is_secondary_primary_key, original_role_id)
 DEFINE_STORED_FIELDS(CheckConstraint, id, name, expression, is_validated, comment, inherited_id,
                      is_inheritable, conversion_rules)
 DEFINE_STORED_FIELDS(ForeignKey, id, name, column_indexes, parent_column_indexes, parent_table_id,
@@ -115,7 +115,8 @@ DEFINE_STORED_FIELDS(Role, id, name, is_superuser, can_login, password_verifier,
                      connection_limit, settings, has_password_expiry, password_expiry_timestamp,
                      can_replicate, can_create_roles, extended_memberships)
 DEFINE_STORED_FIELDS(DatabaseDefinition, name, schema_access, schema_comment, has_public_schema,
-                     comment, access, settings, has_version1_origin, catalog_format)
+                     comment, access, settings, has_version1_origin, catalog_format,
+                     has_version5_origin)
 DEFINE_STORED_FIELDS(PublicationTable, id, table_id, row_filter, column_indexes)
 DEFINE_STORED_FIELDS(PublicationSchema, id, schema_id)
 DEFINE_STORED_FIELDS(Publication, id, name, access, comment, has_all_tables, publishes_inserts,

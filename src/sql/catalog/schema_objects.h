@@ -22,6 +22,8 @@ using ObjectId = uint32_t;
 
 inline constexpr ObjectId kNoObjectId = 0;
 inline constexpr ObjectId kPublicRoleId = 0;  // The grantee PUBLIC.
+// No role has this id, so code that runs as it has only the privileges of PUBLIC.
+inline constexpr ObjectId kUnprivilegedRoleId = 1;
 inline constexpr ObjectId kBootstrapRoleId = 10;
 // The predefined roles, which are not stored and cannot be changed.
 inline constexpr ObjectId kMonitorRoleId = 3373;
@@ -243,6 +245,10 @@ struct Index {
 
   // A secondary index that implements the PRIMARY KEY. Requires GroupFormat::kVersion4.
   bool is_secondary_primary_key = false;
+
+  // The role of its functions before DETACH PARTITION or LIKE; see SelectIndexRoleId. Requires
+  // GroupFormat::kVersion5.
+  ObjectId original_role_id = kNoObjectId;
 
   bool IsDeclaredUnique() const { return is_unique || is_deferrable; }
   bool IsInverted() const { return method == IndexMethod::kGin; }
@@ -635,6 +641,8 @@ struct DatabaseDefinition {
   bool has_version1_origin = false;
   // Every step of sql/migration up to this group format has completed.
   GroupFormat catalog_format = GroupFormat::kVersion3;
+  // The group was founded with GroupFormat::kVersion5 or later, so no earlier release has run it.
+  bool has_version5_origin = false;
 
   // The properties of a database of release 0.1.0. DecodeCatalogObject sets them.
   bool has_c_ctype = false;               // lc_ctype is "C" instead of "C.UTF-8".

@@ -15,10 +15,12 @@ namespace tallydb::sql {
 namespace {
 
 std::vector<BoundName> RebindAllNames(const Catalog& catalog, const Table& table,
-                                      const IndexBinding& binding) {
-  const std::shared_ptr<const Catalog> bound_catalog = ApplyBinding(catalog, table, binding);
+                                      const Index& index) {
+  const IndexBinding& binding = *index.binding;
+  const ObjectId role_id = SelectIndexRoleId(catalog, table, index);
+  const std::shared_ptr<const Catalog> bound_catalog = ApplyBinding(catalog, role_id, binding);
   std::vector<BoundName> names = binding.names;
-  for (BoundName& name : names) name = RebindName(*bound_catalog, table, binding, name);
+  for (BoundName& name : names) name = RebindName(*bound_catalog, role_id, binding, name);
   return names;
 }
 
@@ -34,9 +36,9 @@ bool IsAffectedByTransaction(const SchemaEditor& editor, const Table& table, con
                             [&](ObjectId id) { return changed_objects.contains(id); }))
       return true;
   }
-  const std::vector<BoundName> names = RebindAllNames(catalog, table, *index.binding);
+  const std::vector<BoundName> names = RebindAllNames(catalog, table, index);
   if (names != index.binding->names)
-    return names != RebindAllNames(*transaction.GetCommitted(), table, *index.binding);
+    return names != RebindAllNames(*transaction.GetCommitted(), table, index);
   // An undefined name can have received an object outside the search path.
   return std::ranges::any_of(names, [&](const BoundName& name) {
     return name.object_ids.empty() && std::ranges::any_of(changed_objects, [&](const auto& entry) {
@@ -55,8 +57,9 @@ const BoundName* FindNameWithNewHiddenObject(const SchemaEditor& editor, const T
   if (committed.FindRelation(index.id).index == nullptr ||
       !catalog.HasPrivilegesOfRole(editor.GetRoleId(), table.access.owner_id))
     return nullptr;
+  const ObjectId role_id = SelectIndexRoleId(catalog, table, index);
   const IndexBinding unrestricted{binding.search_path, {kPublicRoleId}};
-  const auto new_catalog = ApplyBinding(catalog, table, unrestricted);
+  const auto new_catalog = ApplyBinding(catalog, role_id, unrestricted);
   for (const BoundName& name : binding.names) {
     const bool is_dynamic = name.reference.kind == ReferenceKind::kDynamicSql;
     std::vector<ObjectId> hidden_ids = ResolveReference(*new_catalog, name.reference).object_ids;
@@ -64,10 +67,11 @@ const BoundName* FindNameWithNewHiddenObject(const SchemaEditor& editor, const T
       return IsOwnedByAnyRole(catalog, id, binding.owner_ids) ||
              std::ranges::count(name.object_ids, id) != 0;
     });
-    const uint64_t digest = is_dynamic ? RebindName(*new_catalog, table, binding, name).digest : 0;
+    const uint64_t digest =
+        is_dynamic ? RebindName(*new_catalog, role_id, binding, name).digest : 0;
     if (is_dynamic ? digest == name.digest : hidden_ids.empty()) continue;
-    const auto old_catalog = ApplyBinding(committed, table, unrestricted);
-    const BoundName old_name = RebindName(*old_catalog, table, binding, name);
+    const auto old_catalog = ApplyBinding(committed, role_id, unrestricted);
+    const BoundName old_name = RebindName(*old_catalog, role_id, binding, name);
     for (const ObjectId id : old_name.object_ids) std::erase(hidden_ids, id);
     if (is_dynamic ? digest != old_name.digest : !hidden_ids.empty()) return &name;
   }
@@ -83,7 +87,8 @@ struct Rebinding {
 Status CheckNamesRemainDefined(const Catalog& catalog, const Table& table, const Index& index,
                                const IndexBinding& new_binding) {
   if (!new_binding.catches_errors) return {};
-  const std::shared_ptr<const Catalog> bound_catalog = ApplyBinding(catalog, table, new_binding);
+  const ObjectId role_id = SelectIndexRoleId(catalog, table, index);
+  const std::shared_ptr<const Catalog> bound_catalog = ApplyBinding(catalog, role_id, new_binding);
   for (const BoundName& name : index.binding->names) {
     if (name.object_ids.empty() ||
         std::ranges::count(new_binding.names, name.reference, &BoundName::reference) == 0 ||
@@ -103,7 +108,9 @@ Status CheckNamesRemainVisible(const SchemaEditor& editor, const Table& table, c
                                const IndexBinding& new_binding) {
   const auto is_defined = [&](const Catalog& catalog, const IndexBinding& binding,
                               const BoundName& name) {
-    return !ResolveReference(*ApplyBinding(catalog, table, binding), name.reference).IsUndefined();
+    const ObjectId role_id = SelectIndexRoleId(catalog, table, index);
+    return !ResolveReference(*ApplyBinding(catalog, role_id, binding), name.reference)
+                .IsUndefined();
   };
   const Catalog& catalog = editor.GetCatalog();
   for (const BoundName& name : new_binding.names) {
@@ -143,8 +150,9 @@ Result<std::optional<Rebinding>> PlanRebinding(const SchemaEditor& editor, const
   IndexBinding retained = *index.binding;
   retained.search_path = new_binding.search_path;
   retained.owner_ids = new_binding.owner_ids;
-  const std::shared_ptr<const Catalog> bound_catalog = ApplyBinding(catalog, table, retained);
-  if (const BoundName* name = FindChangedName(*bound_catalog, table, retained)) {
+  const ObjectId role_id = SelectIndexRoleId(catalog, table, index);
+  const std::shared_ptr<const Catalog> bound_catalog = ApplyBinding(catalog, role_id, retained);
+  if (const BoundName* name = FindChangedName(*bound_catalog, role_id, retained)) {
     RETURN_IF_ERROR(CheckNamesRemainDefined(catalog, table, index, new_binding));
     return Rebinding{std::move(new_binding), name->reference};
   }

@@ -14,6 +14,7 @@
 #include "sql/ddl/table_rewriter.h"
 #include "sql/deparser/version1_text.h"
 #include "sql/executor/index_builds/table_operations.h"
+#include "sql/names/index_binding.h"
 
 namespace tallydb::sql {
 namespace {
@@ -168,6 +169,15 @@ bool CanIndexRunUserCode(const Catalog& catalog, const Table& table, const Index
   };
   return !text.empty() && (std::ranges::any_of(ListBoundReferences(text), can_run_code) ||
                            std::ranges::any_of(table.columns, can_contain_domain));
+}
+
+ObjectId FindLessPrivilegedIndexRole(const Catalog& catalog, const Table& table, const Index& index,
+                                     ObjectId owner_id) {
+  const ObjectId role_id = SelectIndexRoleId(catalog, table, index);
+  return !catalog.HasPrivilegesOfRole(role_id, owner_id) &&
+                 CanIndexRunUserCode(catalog, table, index)
+             ? role_id
+             : kNoObjectId;
 }
 
 Column MakeInheritedColumn(const Column& parent_column) {

@@ -216,12 +216,33 @@ Status AttachTable(SchemaEditor& editor, const Table& parent, const Table& table
   return AddPartition(editor, parent, partition.GetTable(), bound, /*is_new=*/false);
 }
 
+// The owner of the partitioned table can still replace the functions of a detached partition.
+Status StoreIndexRoles(const SchemaEditor& editor, Table& table) {
+  for (Index& index : table.indexes) {
+    const ObjectId role_id =
+        FindLessPrivilegedIndexRole(editor.GetCatalog(), table, index, table.access.owner_id);
+    if (role_id == kNoObjectId) continue;
+    if (Status status = RequireGroupFormat(
+            editor.GetGroupFormat(), GroupFormat::kVersion5,
+            fmt::format(
+                "detaching a partition whose index \"{}\" runs as another role than its owner",
+                index.name));
+        !status.IsOk()) {
+      return std::move(status).WithHint(
+          "Give the partition to the owner of the partitioned table first, or drop the partition.");
+    }
+    index.original_role_id = role_id;
+  }
+  return {};
+}
+
 Status DetachTable(SchemaEditor& editor, const Table& parent, Table table) {
   if (table.partition_bound.parent_id != parent.id) {
     return MakeError(StatusCode::kUndefinedTable,
                      "relation \"{}\" is not a partition of relation \"{}\"", table.name,
                      parent.name);
   }
+  RETURN_IF_ERROR(StoreIndexRoles(editor, table));
   table.partition_column_index = -1;
   table.partition_bound = {};
   for (const Index* index : table.ListIndexes())

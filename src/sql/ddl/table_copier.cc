@@ -5,6 +5,7 @@
 #include "sql/ddl/column_editor.h"
 #include "sql/ddl/constraint_editor.h"
 #include "sql/ddl/index_editor.h"
+#include "sql/ddl/inheritance_editor.h"
 #include "sql/ddl/sequence_statements.h"
 
 namespace tallydb::sql {
@@ -45,7 +46,12 @@ Status TableCopier::CopyIndexes(const Table& source, uint32_t options) {
   for (const Index* source_index : source.ListIndexes()) {
     Index index = *source_index;
     index.inherited_id = kNoObjectId;
-
+    // A role that copies the index of an unrelated role trusts its functions, as with CREATE INDEX.
+    const Catalog& catalog = editor_.GetCatalog();
+    if (const ObjectId owner_id = GetTable().access.owner_id;
+        editor_.GetGroupFormat() >= GroupFormat::kVersion5 &&
+        catalog.HasPrivilegesOfRole(owner_id, source.access.owner_id))
+      index.original_role_id = FindLessPrivilegedIndexRole(catalog, source, index, owner_id);
     if ((options & kLikeComments) == 0) index.comment.clear();
     for (IndexColumn& column : index.columns) translate(column.column_index);
     std::ranges::for_each(index.included_column_indexes, translate);

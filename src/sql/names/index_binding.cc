@@ -113,11 +113,12 @@ void AddDynamicTargets(const Catalog& catalog, const IndexBinding& binding, Obje
   }
 }
 
-uint64_t ComputeNameDigest(const Catalog& catalog, const Table& table, const IndexBinding& binding,
-                           const BoundName& name, const NameResolution& resolution) {
+uint64_t ComputeNameDigest(const Catalog& catalog, ObjectId index_role_id,
+                           const IndexBinding& binding, const BoundName& name,
+                           const NameResolution& resolution) {
   const NameReference& reference = name.reference;
   const ObjectId role_id =
-      reference.definer_id != kNoObjectId ? reference.definer_id : table.access.owner_id;
+      reference.definer_id != kNoObjectId ? reference.definer_id : index_role_id;
   DefinitionDigest digest(catalog, role_id, binding.catches_errors);
   if (reference.kind == ReferenceKind::kDynamicSql)
     AddDynamicTargets(*ApplyRoutineSettings(catalog, reference), binding, role_id, digest);
@@ -137,11 +138,27 @@ uint64_t ComputeNameDigest(const Catalog& catalog, const Table& table, const Ind
   return digest.GetValue();
 }
 
+// Returns a role whose privileges both `left_id` and `right_id` have.
+ObjectId SelectLessPrivilegedRoleId(const Catalog& catalog, ObjectId left_id, ObjectId right_id) {
+  if (catalog.HasPrivilegesOfRole(left_id, right_id)) return right_id;
+  return catalog.HasPrivilegesOfRole(right_id, left_id) ? left_id : kUnprivilegedRoleId;
+}
+
 }  // namespace
 
-std::shared_ptr<const Catalog> ApplyBinding(const Catalog& catalog, const Table& table,
+ObjectId SelectIndexRoleId(const Catalog& catalog, const Table& table, const Index& index) {
+  ObjectId role_id = table.access.owner_id;
+  if (index.original_role_id != kNoObjectId)
+    role_id = SelectLessPrivilegedRoleId(catalog, role_id, index.original_role_id);
+  const Table* parent =
+      table.IsPartition() ? catalog.FindTable(table.partition_bound.parent_id) : nullptr;
+  return parent != nullptr ? SelectLessPrivilegedRoleId(catalog, role_id, parent->access.owner_id)
+                           : role_id;
+}
+
+std::shared_ptr<const Catalog> ApplyBinding(const Catalog& catalog, ObjectId role_id,
                                             const IndexBinding& binding) {
-  SearchPath path = ResolveSearchPath(catalog, binding.search_path, table.access.owner_id,
+  SearchPath path = ResolveSearchPath(catalog, binding.search_path, role_id,
                                       catalog.GetSearchPath().temporary_schema_id);
   path.name_trust.visible_owner_ids = binding.owner_ids;
   return catalog.ShareWithSearchPath(path);
@@ -177,20 +194,20 @@ NameResolution ResolveReference(const Catalog& catalog, const NameReference& ref
   return ResolveInSearchPath(*ApplyRoutineSettings(catalog, reference), reference);
 }
 
-BoundName RebindName(const Catalog& catalog, const Table& table, const IndexBinding& binding,
+BoundName RebindName(const Catalog& catalog, ObjectId role_id, const IndexBinding& binding,
                      BoundName name) {
   NameResolution resolution = ResolveReference(catalog, name.reference);
-  name.digest = ComputeNameDigest(catalog, table, binding, name, resolution);
+  name.digest = ComputeNameDigest(catalog, role_id, binding, name, resolution);
   name.object_ids = std::move(resolution.object_ids);
   return name;
 }
 
-const BoundName* FindChangedName(const Catalog& catalog, const Table& table,
+const BoundName* FindChangedName(const Catalog& catalog, ObjectId role_id,
                                  const IndexBinding& binding) {
   for (const BoundName& name : binding.names) {
     const NameResolution resolution = ResolveReference(catalog, name.reference);
     if (resolution.IsUndefined() && !binding.catches_errors) continue;
-    if (ComputeNameDigest(catalog, table, binding, name, resolution) != name.digest) return &name;
+    if (ComputeNameDigest(catalog, role_id, binding, name, resolution) != name.digest) return &name;
   }
   return nullptr;
 }
@@ -199,7 +216,8 @@ bool MatchesBinding(const Catalog& catalog, const Table& table, const Index& ind
   if (!index.binding) return true;
   if (!table.IsPartitioned()) {
     return !index.binding->has_stale_entries &&
-           FindChangedName(catalog, table, *index.binding) == nullptr;
+           FindChangedName(catalog, SelectIndexRoleId(catalog, table, index), *index.binding) ==
+               nullptr;
   }
   // Most partitions have equal bindings and owners, which give equal results.
   const Index* matching_index = nullptr;
@@ -208,6 +226,7 @@ bool MatchesBinding(const Catalog& catalog, const Table& table, const Index& ind
     const Index* inherited = partition->FindInheritedIndex(index.id);
     if (inherited == nullptr ||
         (matching_index != nullptr && partition->access.owner_id == matching_owner_id &&
+         inherited->original_role_id == matching_index->original_role_id &&
          inherited->binding == matching_index->binding))
       continue;
     if (!MatchesBinding(catalog, *partition, *inherited)) return false;
@@ -224,7 +243,8 @@ Status CheckBindingAllowsWrite(const Catalog& catalog, const Table& table, const
                      "unique index \"{}\" has other entries than its functions return", index.name)
         .WithHint("Run REINDEX on the index. If that finds duplicates, drop it and remove them.");
   }
-  const BoundName* name = FindChangedName(catalog, table, *index.binding);
+  const BoundName* name =
+      FindChangedName(catalog, SelectIndexRoleId(catalog, table, index), *index.binding);
   if (name == nullptr) return {};
   return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                    "index \"{}\" was built with another definition of {}", index.name,

@@ -19,8 +19,13 @@ struct NameResolution {
   bool IsUndefined() const { return object_ids.empty() && !is_builtin; }
 };
 
-// Returns `catalog` as the functions of an index of `table` see it.
-std::shared_ptr<const Catalog> ApplyBinding(const Catalog& catalog, const Table& table,
+// Returns the role as which the functions of `index` run. The owner of `table`, the owner of its
+// partitioned table and Index::original_role_id can each define them, so the result has no
+// privilege that one of those roles lacks.
+ObjectId SelectIndexRoleId(const Catalog& catalog, const Table& table, const Index& index);
+
+// Returns `catalog` as the functions of an index see it, which run as `role_id`.
+std::shared_ptr<const Catalog> ApplyBinding(const Catalog& catalog, ObjectId role_id,
                                             const IndexBinding& binding);
 // Returns `catalog` as the body that contains `reference` sees it.
 std::shared_ptr<const Catalog> ApplyRoutineSettings(const Catalog& catalog,
@@ -31,12 +36,12 @@ std::shared_ptr<const Catalog> ApplyRoutineSettings(const Catalog& catalog,
 NameResolution ResolveReference(const Catalog& catalog, const NameReference& reference);
 
 // Returns `name` with the objects and the digest that it has in `catalog`.
-BoundName RebindName(const Catalog& catalog, const Table& table, const IndexBinding& binding,
+BoundName RebindName(const Catalog& catalog, ObjectId role_id, const IndexBinding& binding,
                      BoundName name);
 
 // Returns a name because of which the functions can return other results than the stored ones, or
 // null. Without an EXCEPTION clause, a name that has become undefined can only cause an error.
-const BoundName* FindChangedName(const Catalog& catalog, const Table& table,
+const BoundName* FindChangedName(const Catalog& catalog, ObjectId role_id,
                                  const IndexBinding& binding);
 
 // False if `index`, or its index in a partition, can have other entries than a query computes.

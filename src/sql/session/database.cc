@@ -139,9 +139,11 @@ class NodeDatabase final : public Database {
                                           {kBootstrapRoleId, kPrivilegeUsage | kPrivilegeCreate},
                                           {kPublicRoleId, kPrivilegeUsage},
                                       }};
-    catalog.Put(DatabaseDefinition{.name = std::string(database_name),
-                                   .schema_access = schema_access,
-                                   .catalog_format = connection.GetGroupFormat()});
+    catalog.Put(DatabaseDefinition{
+        .name = std::string(database_name),
+        .schema_access = schema_access,
+        .catalog_format = connection.GetGroupFormat(),
+        .has_version5_origin = connection.GetGroupFormat() >= GroupFormat::kVersion5});
     catalog.Put(Role{.id = kBootstrapRoleId,
                      .name = std::string(user_name),
                      .is_superuser = true,

@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """An administrator creates a partition of an ordinary role's table, whose index calls that role's function, and later detaches it.
 The role then replaces the function. The rebuild of the index runs the new body as the superuser, and copies a table that the role
 cannot read.

@@ -32,17 +32,6 @@ bool ReadsAssignedColumn(const WriteRules& rules, const ExpressionList& values,
   });
 }
 
-// The owner of a partitioned table chooses the indexes of its future partitions, so their functions
-// must not get the privileges of an administrator who creates one.
-ObjectId SelectIndexRoleId(const Catalog& catalog, const Table& table) {
-  const Table* parent =
-      table.IsPartition() ? catalog.FindTable(table.partition_bound.parent_id) : nullptr;
-  if (parent == nullptr || parent->access.owner_id == table.access.owner_id ||
-      !catalog.HasPrivilegesOfRole(table.access.owner_id, parent->access.owner_id))
-    return table.access.owner_id;
-  return parent->access.owner_id;
-}
-
 }  // namespace
 
 TableWriter::TableWriter(Execution& execution, const WriteRules& rules,
@@ -239,7 +228,8 @@ Result<bool> TableWriter::EvaluateIndex(const Index& index, RowView row, bool is
     if (is_indexed) RETURN_IF_ERROR(TryAppendRow(keys, key_values_));
     return keys;
   };
-  const ObjectId role_id = SelectIndexRoleId(*execution_.GetEnvironment().catalog->Get(), table_);
+  const ObjectId role_id =
+      SelectIndexRoleId(*execution_.GetEnvironment().catalog->Get(), table_, index);
   std::string session_keys;
   if (!index.binding || index.binding->is_provisional) {
     RETURN_IF_ERROR(caller.RunAsRole(role_id, evaluate));

@@ -1,0 +1,13 @@
+# A revoked membership ran an index function as the partition's owner
+
+**Found by** an independent model tester (logical replication).
+
+**Symptom.** After `REVOKE`, the owner of a partitioned table replaced its index function, and read a table of the partition's owner.
+
+**Cause.** Between unrelated roles, the function ran as the partition's owner.
+
+**Fix.** It then has only the privileges of `PUBLIC`; see [the decision](../decisions/index-roles.md).
+
+**Cost.** In such a partition, a function that needs another privilege fails until both tables have one owner.
+
+**Test.** `tests/bugs/subscriptions/revoked_membership_runs_index_as_partition_owner.py`, `tallydb_index_roles.sql`.
