@@ -385,6 +385,8 @@ void RegisterFleetCommand(CLI::App& app) {
       .add_option("--maximum-age-seconds", options.maximum_age_seconds,
                   "Only report a payment with an older prepare; default: no limit")
       ->check(CLI::Range(0, 1'000'000'000));
+  reconcile.add_flag("--never-ran-first-release", options.reconciliation.trusts_upgraded_groups,
+                     "No group has ever run release 0.1.0, which deleted outcomes without a trace");
   reconcile.add_option("--coordinator-role", options.reconciliation.coordinator_roles,
                        "Every role that coordinators use, in any group");
   AddTimeoutOption(reconcile, options.timeout_seconds);

@@ -293,7 +293,8 @@ Result<std::vector<PaymentReport>> ReconcileFleet(const Topology& topology,
   RETURN_IF_ERROR(RunForEachGroup(topology, [&](size_t index) -> Status {
     ASSIGN_OR_RETURN(snapshots[index], OpenCurrentSnapshot(*primaries[index], options.timeout));
     const GroupFormat format{primaries[index]->report.group_format};
-    ASSIGN_OR_RETURN(sync_points[index], GroupSyncPoints::Read(*snapshots[index], format));
+    ASSIGN_OR_RETURN(sync_points[index], GroupSyncPoints::Read(*snapshots[index], format,
+                                                               options.trusts_upgraded_groups));
     return MakeOkStatus();
   }));
   // The merge can take hours, during which it reads no page of a group with few outcomes.

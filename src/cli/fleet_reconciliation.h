@@ -23,6 +23,9 @@ struct ReconciliationOptions {
   std::optional<Duration> maximum_age;
   // If not empty, every role with which a coordinator prepares a branch.
   std::vector<std::string> coordinator_roles;
+  // The operator states that no group has run release 0.1.0, which deleted outcomes without a
+  // trace.
+  bool trusts_upgraded_groups = false;
   Duration timeout{};
 };
 

@@ -27,11 +27,15 @@ void CreateFleetSyncPoint(const Topology& topology,
   }
 }
 
-Result<GroupSyncPoints> GroupSyncPoints::Read(const EngineSnapshot& snapshot, GroupFormat format) {
+Result<GroupSyncPoints> GroupSyncPoints::Read(const EngineSnapshot& snapshot, GroupFormat format,
+                                              bool trusts_upgraded_group) {
   GroupSyncPoints points;
   ASSIGN_OR_RETURN(const bool has_every_commit, HasEveryCommitOutcome(snapshot));
   ASSIGN_OR_RETURN(const sql::Catalog catalog, sql::ReadSnapshotCatalog(snapshot, format));
-  points.has_every_commit_ = has_every_commit && !catalog.GetDatabase().has_version1_origin;
+  // Neither the deletions of release 0.1.0 nor a finalization by release 0.2.0 have left a trace.
+  const sql::DatabaseDefinition& database = catalog.GetDatabase();
+  points.has_every_commit_ = has_every_commit && !database.has_version1_origin &&
+                             (database.has_version5_origin || trusts_upgraded_group);
   ASSIGN_OR_RETURN(const std::vector<SyncPointRow> rows, ReadSyncPointRows(snapshot));
   for (const SyncPointRow& row : rows) {
     if (row.step == SyncPointStep::kStart) points.started_point_ids_.insert(row.point_id);

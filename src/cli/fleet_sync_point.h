@@ -18,7 +18,9 @@ void CreateFleetSyncPoint(const Topology& topology,
 // What a snapshot of one group proves about its expired commits.
 class GroupSyncPoints {
  public:
-  static Result<GroupSyncPoints> Read(const EngineSnapshot& snapshot, GroupFormat format);
+  // With `trusts_upgraded_group`, a group without a trace of release 0.1.0 has never run it.
+  static Result<GroupSyncPoints> Read(const EngineSnapshot& snapshot, GroupFormat format,
+                                      bool trusts_upgraded_group);
 
   // True if this group has deleted no commit that was requested after `preparing_group` prepared
   // the transaction with `transaction_id`, whose prepare record has `record_format`.

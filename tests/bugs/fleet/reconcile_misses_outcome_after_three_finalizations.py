@@ -1,4 +1,4 @@
-# flags: open long 0.1.0 0.2.0 0.4.0
+# flags: long 0.1.0 0.2.0 0.4.0
 """`--after-restore` rolls back half of a payment whose outcome release 0.1.0 deleted, after releases 0.2.0 and 0.4.0 have finalized its group.
 
 Cause: neither finalization stores a trace of that deletion. --control omits both releases.
