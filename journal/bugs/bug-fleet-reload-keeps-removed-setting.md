@@ -22,9 +22,8 @@ None.
 
 ## Cost
 
-A setting that was removed from the topology before this release first wrote the file has no comment, and stays
-(`upgrade/upgraded_fleet_keeps_removed_setting`, open). The file and the topology are then the same as if an operator had added that line to one
-node, which must stay. Deleting every unmarked line could remove such a node's `log_archive_directory` or `tls_` settings.
+A setting that was removed from the topology before this release first wrote the file has no comment, and stays. The file and the topology are then the same as if an operator had added that line to one
+node, which must stay. Deleting every unmarked line could remove such a node's `log_archive_directory` or `tls_` settings. So `fleet reload` lists those lines (`cli/upgraded_fleet_keeps_removed_setting`).
 
 ## Tests
 

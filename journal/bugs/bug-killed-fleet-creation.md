@@ -14,11 +14,11 @@ The files are created in the final directory, and `tallydb.toml` is not the firs
 
 ## Fix
 
-None: the bug is open.
+The creation first syncs the file `creation-incomplete`, and removes it after `tallydb.toml`, as does each start of a server. A repetition that finds it without `tallydb.toml` deletes the node's files.
 
 ## Failed attempts
 
-None was made.
+A temporary directory and a rename were rejected: the directory can be a mount point.
 
 ## Cost
 
@@ -26,4 +26,4 @@ None.
 
 ## Tests
 
-`storage/sigkill_interrupts_fleet_creation`, marked `open`.
+`storage/sigkill_interrupts_fleet_creation`.

@@ -14,12 +14,13 @@ A node that can found the group copied no settings. It cannot wait for them, bec
 
 ## Fix
 
-The command asks the other machines once, before it starts that node. If none answers then, the node still joins later without the rules; that case is open.
+The first fix asked the other machines once, and missed paused members. Now that node waits like any other, and a waiting node answers a probe on its peer port. The node stops waiting when a member
+has sent the settings, or when every other node has answered the probe, which shows that no group exists.
 
 ## Cost
 
-A founding waits for the timeout of each machine that drops packets.
+The first node answers no status request until all nodes of its group run.
 
 ## Tests
 
-`access/replaced_first_machine_lacks_access_rules`; `access/replaced_first_machine_of_paused_group_lacks_access_rules` is an expected failure.
+`access/replaced_first_machine_lacks_access_rules`, `access/replaced_first_machine_of_paused_group_lacks_access_rules`.

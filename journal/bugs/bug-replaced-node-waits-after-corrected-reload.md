@@ -14,7 +14,7 @@ A member sends no settings while its last reload has failed.
 
 ## Fix
 
-Open. The node's log names the cause, and `tallydb reload` on a member ends the wait. The member should send the texts that it has loaded.
+A member keeps the texts of its files at its start and at each successful reload, and sends those after a failed one.
 
 ## Cost
 
@@ -22,4 +22,4 @@ None.
 
 ## Tests
 
-`access/replaced_node_waits_after_corrected_reload`, an expected failure.
+`access/replaced_node_waits_after_corrected_reload`.

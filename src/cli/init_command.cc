@@ -65,7 +65,8 @@ Status FoundNewGroup(const InitOptions& options, SettingTexts settings) {
   ASSIGN_OR_RETURN(const GroupCredentials credentials, GenerateGroupCredentials());
   const Member self{GenerateNodeId(), settings.at("peer_address"), settings.at("sql_address")};
   GroupBootstrap bootstrap{.administrator_verifier = MakeAdministratorVerifier(password),
-                           .is_bootstrap_node = !options.initial_peer_addresses.empty()};
+                           .is_bootstrap_node = !options.initial_peer_addresses.empty(),
+                           .has_new_credentials = true};
   if (bootstrap.is_bootstrap_node) {
     RETURN_IF_ERROR(CheckInitialPeerAddresses(options.initial_peer_addresses, self.peer_address));
     settings["join_addresses"] = fmt::to_string(fmt::join(options.initial_peer_addresses, ","));

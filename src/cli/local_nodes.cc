@@ -23,11 +23,11 @@
 #include "cli/founding_record.h"
 #include "cli/ownership.h"
 #include "cli/repository_creation.h"
-#include "cli/settings_inheritance.h"
 #include "cli/systemd_units.h"
 #include "server/component_options.h"
 #include "server/node_directory.h"
 #include "server/pid_file.h"
+#include "server/toml_file.h"
 
 namespace tallydb::cli {
 namespace {
@@ -98,6 +98,21 @@ Status ReplaceGroupSettings(const GroupSpec& group, const NodeSpec& node) {
 Status WriteGroupSettings(const GroupSpec& group, const NodeSpec& node) {
   return RunPreservingOwner(node.data_directory, [&] { return ReplaceGroupSettings(group, node); },
                             {std::string(kConfigFileName)});
+}
+
+// Such a line is the operator's, or was written by release 0.2.0 or earlier, which marked none.
+Status PrintSettingsOutsideTopology(const GroupSpec& group, const NodeSpec& node) {
+  const std::string path = JoinPath(node.data_directory, kConfigFileName);
+  ASSIGN_OR_RETURN(const std::string text, ReadWholeFile(GetPosixFileSystem(), path));
+  ASSIGN_OR_RETURN(const toml::table table, ParseToml(text, path));
+  ASSIGN_OR_RETURN(SettingTexts settings, ParseSettingTable(table));
+  for (const auto& [name, value] : MakeNodeSettings(group, node)) settings.erase(name);
+  if (settings.empty()) return MakeOkStatus();
+  std::vector<std::string> names;
+  for (const auto& [name, value] : settings) names.push_back(name);
+  fmt::print(stderr, "{} keeps settings that the topology lacks: {}\n", path,
+             fmt::join(names, ", "));
+  return MakeOkStatus();
 }
 
 // Validates the configuration file in `data_directory` for a node that does not answer.
@@ -306,12 +321,8 @@ Status FoundLocalNodes(const GroupSpec& group, BootstrapMode mode, const Foundin
     }
     bootstrap.is_bootstrap_node = needs_handshake && &node == &group.nodes.front();
     RETURN_IF_ERROR(RunPreservingOwner(node.data_directory, [&] {
-      RETURN_IF_ERROR(CreateNodeDirectory(node.data_directory, MakeNodeSettings(group, node),
-                                          credentials, bootstrap));
-      if (!bootstrap.is_bootstrap_node) return MakeOkStatus();
-      // A member answers only if the group exists. The other founders wait for this node.
-      const Status status = InheritGroupSettings(node.data_directory);
-      return status.GetCode() == StatusCode::kConnectionFailure ? MakeOkStatus() : status;
+      return CreateNodeDirectory(node.data_directory, MakeNodeSettings(group, node), credentials,
+                                 bootstrap);
     }));
     RETURN_IF_ERROR(CreateNodeArchive(node.data_directory, options.allows_local_repository));
   }
@@ -382,6 +393,7 @@ Result<std::vector<std::string>> ReloadLocalNodes(const GroupSpec& group, Durati
           {std::string(kConfigFileName)}));
       return status;
     }
+    RETURN_IF_ERROR(PrintSettingsOutsideTopology(group, node));
     pending_names.insert(pending_names.end(), names->begin(), names->end());
   }
   return pending_names;

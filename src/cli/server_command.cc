@@ -93,6 +93,7 @@ Result<bool> WaitForGroupSettings(const std::string& data_directory,
   if (!config.http_address.empty()) {
     ASSIGN_OR_RETURN(http_server, HttpServer::Start(config.http_address, HandleRequestBeforeStart));
   }
+  ASSIGN_OR_RETURN(const auto transport, StartWaitingNodeService(data_directory, config));
   for (int attempt = 0;; ++attempt) {
     const Status status = InheritGroupSettings(data_directory);
     if (status.IsOk()) return true;

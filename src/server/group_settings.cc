@@ -17,9 +17,8 @@ struct ConfigFile {
   SettingTexts settings;
 };
 
-Result<ConfigFile> LoadConfigFile(const std::string& data_directory) {
-  ConfigFile file{JoinPath(data_directory, kConfigFileName)};
-  ASSIGN_OR_RETURN(file.text, ReadWholeFile(GetPosixFileSystem(), file.path));
+Result<ConfigFile> ParseConfigFile(const std::string& data_directory, std::string text) {
+  ConfigFile file{JoinPath(data_directory, kConfigFileName), std::move(text)};
   ASSIGN_OR_RETURN(const toml::table table, ParseToml(file.text, file.path));
   ASSIGN_OR_RETURN(file.settings, ParseSettingTable(table));
   return file;
@@ -38,11 +37,10 @@ bool IsPlainFileName(const std::string& path) {
 }  // namespace
 
 Result<GroupSettings> CollectGroupSettings(const NodeComponents& node, const std::string& host) {
-  const std::string& directory = node.config_reloader.GetDataDirectory();
-  if (node.config_reloader.HasLastReloadFailed())
-    return MakeError(StatusCode::kCannotConnectNow, "the last reload of \"{}\" has failed",
-                     directory);
-  ASSIGN_OR_RETURN(const ConfigFile file, LoadConfigFile(directory));
+  const ConfigReloader& reloader = node.config_reloader;
+  ASSIGN_OR_RETURN(std::string text, reloader.ReadValidFile(std::string(kConfigFileName)));
+  ASSIGN_OR_RETURN(const ConfigFile file,
+                   ParseConfigFile(reloader.GetDataDirectory(), std::move(text)));
   GroupSettings group{.settings = file.settings};
   for (const std::string& line : SplitConfigLines(file.text)) {
     if (line.ends_with(kGroupSettingComment)) group.topology_names.push_back(GetSettingName(line));
@@ -52,15 +50,14 @@ Result<GroupSettings> CollectGroupSettings(const NodeComponents& node, const std
            setting.first == "zone" || setting.first == "is_log_only";
   });
   const auto tls_context = node.wire_server.GetTlsContext();
-  const auto config = node.config_reloader.GetConfig();
+  const auto config = reloader.GetConfig();
   std::vector<std::string> file_names = {config->hba_file, config->tls_client_ca_file,
                                          config->tls_client_crl_file};
   if (tls_context && IsValidForHost(tls_context->GetCertificate(), host))
     file_names.insert(file_names.end(), {config->tls_certificate_file, config->tls_key_file});
   for (const std::string& name : file_names) {
     if (!IsPlainFileName(name)) continue;
-    ASSIGN_OR_RETURN(group.files[name],
-                     ReadWholeFile(GetPosixFileSystem(), JoinPath(directory, name)));
+    ASSIGN_OR_RETURN(group.files[name], reloader.ReadValidFile(name));
   }
   return group;
 }
@@ -72,7 +69,9 @@ Status InstallGroupSettings(const std::string& data_directory, const GroupSettin
     if (!exists && IsPlainFileName(name))
       RETURN_IF_ERROR(ReplaceFileAtomically(GetPosixFileSystem(), path, content));
   }
-  ASSIGN_OR_RETURN(const ConfigFile file, LoadConfigFile(data_directory));
+  ASSIGN_OR_RETURN(std::string old_text,
+                   ReadWholeFile(GetPosixFileSystem(), JoinPath(data_directory, kConfigFileName)));
+  ASSIGN_OR_RETURN(const ConfigFile file, ParseConfigFile(data_directory, std::move(old_text)));
   SettingTexts settings = file.settings;
   // The key of another certificate would not match.
   if (settings.contains("tls_certificate_file")) settings.try_emplace("tls_key_file");

@@ -36,6 +36,7 @@
 #include "server/publication_service.h"
 #include "server/read_index.h"
 #include "server/service_monitor.h"
+#include "sql/publication/writer_barrier.h"
 #include "sql/session/thread_statement_cache.h"
 #include "sql/types/large_values.h"
 
@@ -320,6 +321,7 @@ class ServerNode final : public Node {
   Status OpenDatabase(const ComponentOptions& options) {
     TransactionManagerOptions transaction_options = options.transaction;
     transaction_options.history_id = ComputeChecksum(group_id_);
+    transaction_options.can_publish_unlocked_table = sql::CanPublishUnlockedTable;
     transaction_manager_ = std::make_unique<TransactionManager>(*commit_node_, transaction_options);
     sql::DatabaseOptions database_options = options.database;
     database_options.is_log_only = config_.is_log_only;
@@ -447,6 +449,7 @@ class ServerNode final : public Node {
 Result<std::unique_ptr<Node>> Node::Start(const std::string& data_directory) {
   ASSIGN_OR_RETURN(NodeConfig config, LoadNodeConfig(data_directory));
   ASSIGN_OR_RETURN(PidFile pid_file, PidFile::Acquire(data_directory));
+  RETURN_IF_ERROR(RemoveCreationMarker(data_directory));
   auto node = std::make_unique<ServerNode>(data_directory, std::move(config), std::move(pid_file));
   RETURN_IF_ERROR(node->Open());
   return node;

@@ -41,6 +41,24 @@ Status FoundGroup(const DataDirectory& directory, const NodeConfig& config,
   return bootstrap.is_bootstrap_node ? directory.MarkBootstrapNode() : MakeOkStatus();
 }
 
+// Removes the files of an interrupted CreateNodeDirectory. No server has used them, because a
+// server removes the marker first. Other files stay, and ClaimEmptyDirectory refuses them.
+Status RemoveIncompleteNode(const std::string& path) {
+  constexpr std::string_view kNodeFileStems[] = {"bootstrap", "durable_point", "engine",
+                                                 "identity",  "log",           "raft_state"};
+  FileSystem& file_system = GetPosixFileSystem();
+  ASSIGN_OR_RETURN(const bool is_incomplete,
+                   file_system.HasPath(JoinPath(path, kCreationMarkerFileName)));
+  if (!is_incomplete) return MakeOkStatus();
+  ASSIGN_OR_RETURN(const auto names, file_system.ListDirectory(path));
+  for (const std::string& name : names) {
+    if (std::ranges::count(kNodeFileStems, name.substr(0, name.find('.'))) != 0)
+      RETURN_IF_ERROR(file_system.Remove(JoinPath(path, name)));
+  }
+  RETURN_IF_ERROR(file_system.SyncDirectory(path));
+  return RemoveCreationMarker(path);
+}
+
 }  // namespace
 
 NodeId GenerateNodeId() {
@@ -107,18 +125,34 @@ Status CreateNodeDirectory(const std::string& path, const SettingTexts& settings
   ASSIGN_OR_RETURN(const NodeConfig config, ParseNodeConfig(config_text, "settings"));
   const DataDirectory directory(GetPosixFileSystem(), path);
   ASSIGN_OR_RETURN(const bool has_config, HasNodeConfig(path));
+  if (!has_config) RETURN_IF_ERROR(RemoveIncompleteNode(path));
   ASSIGN_OR_RETURN(const bool has_data, directory.IsInitialized());
   if (has_config || has_data) {
     return MakeError(StatusCode::kDuplicateFile, "\"{}\" already holds a node", path);
   }
   RETURN_IF_ERROR(ClaimEmptyDirectory(path));
-  if (bootstrap) RETURN_IF_ERROR(FoundGroup(directory, config, *bootstrap));
-  // A node that waits for a founder's handshake can also find that the group exists.
-  if (!bootstrap || (bootstrap->membership.members.empty() && !bootstrap->is_bootstrap_node)) {
-    RETURN_IF_ERROR(
-        ReplaceFileAtomically(GetPosixFileSystem(), JoinPath(path, kPendingSettingsFileName), ""));
+  FileSystem& file_system = GetPosixFileSystem();
+  if (bootstrap) {
+    RETURN_IF_ERROR(WriteSyncedFile(file_system, JoinPath(path, kCreationMarkerFileName), ""));
+    RETURN_IF_ERROR(file_system.SyncDirectory(path));
+    RETURN_IF_ERROR(FoundGroup(directory, config, *bootstrap));
   }
-  return WriteNodeFiles(path, settings, credentials);
+  // Each node of a founding handshake can also find that the group exists.
+  if (!bootstrap || (bootstrap->membership.members.empty() && !bootstrap->has_new_credentials)) {
+    RETURN_IF_ERROR(
+        ReplaceFileAtomically(file_system, JoinPath(path, kPendingSettingsFileName),
+                              bootstrap && bootstrap->is_bootstrap_node ? kFounderMarkerText : ""));
+  }
+  RETURN_IF_ERROR(WriteNodeFiles(path, settings, credentials));
+  return RemoveCreationMarker(path);
+}
+
+Status RemoveCreationMarker(const std::string& path) {
+  const std::string marker_path = JoinPath(path, kCreationMarkerFileName);
+  ASSIGN_OR_RETURN(const bool exists, GetPosixFileSystem().HasPath(marker_path));
+  if (!exists) return MakeOkStatus();
+  RETURN_IF_ERROR(GetPosixFileSystem().Remove(marker_path));
+  return GetPosixFileSystem().SyncDirectory(path);
 }
 
 Status WriteNodeFiles(const std::string& path, const SettingTexts& settings,

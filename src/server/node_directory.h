@@ -23,6 +23,10 @@ inline constexpr std::string_view kCredentialsFileName = "group.pem";
 inline constexpr std::string_view kBootstrapFileName = "bootstrap.verifier";
 // Exists until a joining node has copied the settings of its group.
 inline constexpr std::string_view kPendingSettingsFileName = "group-settings-pending";
+// The content of that file on a node that founds the group if every other node waits too.
+inline constexpr std::string_view kFounderMarkerText = "founder\n";
+// Exists while CreateNodeDirectory writes the data of a founding node.
+inline constexpr std::string_view kCreationMarkerFileName = "creation-incomplete";
 inline constexpr std::string_view kDatabaseName = "tallydb";
 inline constexpr std::string_view kAdministratorName = "tallydb";
 
@@ -32,7 +36,8 @@ struct GroupBootstrap {
   // the one founder forms the group of the nodes at its join_addresses (raft_bootstrap.h).
   Membership membership;
   std::string administrator_verifier;
-  bool is_bootstrap_node = false;  // Only with an empty membership.
+  bool is_bootstrap_node = false;    // Only with an empty membership.
+  bool has_new_credentials = false;  // No group with these credentials can exist yet.
 };
 
 // An id has 53 bits, which are exact in every JSON parser.
@@ -55,6 +60,9 @@ Status ClaimEmptyDirectory(const std::string& path);
 Status CreateNodeDirectory(const std::string& path, const SettingTexts& settings,
                            const GroupCredentials& credentials,
                            const std::optional<GroupBootstrap>& bootstrap);
+
+// Call before a node stores anything. Its creation can have ended just after the configuration.
+Status RemoveCreationMarker(const std::string& path);
 
 // Writes only the configuration, the credentials and the origin, for a directory that has its data.
 // The configuration is written last, so a directory that has one is complete.

@@ -5,6 +5,7 @@
 
 #include "transaction/engine_reads.h"
 #include "transaction/locks/row_shard.h"
+#include "transaction/transaction_manager.h"
 #include "transaction/two_phase/version1_locks.h"
 #include "transaction/writes/change_list.h"
 
@@ -79,20 +80,25 @@ PrimaryState::~PrimaryState() {
 namespace {
 
 // Release 0.4.0 can have prepared a new member of a publication without that lock.
-bool NeedsPublicationBarrier(const PrepareRecord& record) {
+bool NeedsPublicationBarrier(const PrepareRecord& record,
+                             const TransactionManagerOptions& options) {
   if (record.format != GroupFormat::kVersion4 ||
       std::ranges::count(record.table_locks, kPublicationBarrierLockId, &HeldTableLock::table_id) >
           0)
     return false;
   for (ByteReader reader(record.mutation_list); const auto mutation = ReadMutation(reader);) {
-    if (GetKeyspace(mutation->key) == kCatalogKeyspace) return true;
+    if (GetKeyspace(mutation->key) == kCatalogKeyspace && mutation->type == MutationType::kPut &&
+        (!options.can_publish_unlocked_table ||
+         options.can_publish_unlocked_table(mutation->value)))
+      return true;
   }
   return false;
 }
 
 }  // namespace
 
-Status PrimaryState::RestorePreparedTransactions(const ReadView& view) {
+Status PrimaryState::RestorePreparedTransactions(const ReadView& view,
+                                                 const TransactionManagerOptions& options) {
   std::map<PrepareSlot, PreparedTransaction*> transactions_by_slot;
   const auto restore_transaction = [&](std::string_view key, std::string_view value) -> Status {
     auto transaction = std::make_unique<PreparedTransaction>();
@@ -105,7 +111,7 @@ Status PrimaryState::RestorePreparedTransactions(const ReadView& view) {
     owner.gid = record.info.gid;
     tables.AddOwner(owner);
     for (const HeldTableLock& lock : record.table_locks) tables.RestoreLock(owner, lock);
-    if (NeedsPublicationBarrier(record))
+    if (NeedsPublicationBarrier(record, options))
       tables.RestoreLock(owner, {kPublicationBarrierLockId, TableLockMode::kShare});
     for (const HeldTableLock& lock : ListRestoredVersion1Locks(record)) {
       tables.RestoreLock(owner, lock);

@@ -22,6 +22,8 @@
 
 namespace tallydb {
 
+struct TransactionManagerOptions;
+
 // An open external transaction. Only the holder of its gid's lock accesses it.
 struct PreparedTransaction {
   PrepareSlot slot = 0;
@@ -65,7 +67,8 @@ struct PrimaryState {
 
   // Puts the locks of the prepare records of `view` in force, and deletes the lock rows of
   // prepares that were never logged.
-  Status RestorePreparedTransactions(const ReadView& view);
+  Status RestorePreparedTransactions(const ReadView& view,
+                                     const TransactionManagerOptions& options);
 
   // Commit stage 1. `row_removals` are those that the record commits.
   Result<LogIndex> Sequence(const TransactionRecord& record, RemovalList* row_removals = nullptr);

@@ -99,7 +99,7 @@ void TransactionManager::StartPrimary(Epoch epoch, uint64_t role_change_count) {
                                               view->applied_index, options_.row_cache_size_bytes);
   Status status = state->uptime_clock.Load(*view, *options_.clock);
   if (status.IsOk()) status = state->transaction_ids.Load(*view);
-  if (status.IsOk()) status = state->RestorePreparedTransactions(*view);
+  if (status.IsOk()) status = state->RestorePreparedTransactions(*view, options_);
   if (!status.IsOk()) {
     spdlog::error("refusing writes: cannot restore prepared transactions: {}", status.ToString());
     executor_->PostAfter(kRestoreRetryInterval, [this, epoch, role_change_count] {

@@ -51,6 +51,9 @@ struct TransactionManagerOptions {
   Duration outcome_retention = std::chrono::days(7);
   // Called on the manager's thread after GetRole has changed. Must not block.
   std::function<void(NodeRole)> role_change_callback;
+  // True if release 0.4.0 can have published a table that it did not lock by writing this catalog
+  // row. If it is empty, that holds for every row.
+  std::function<bool(std::string_view row_value)> can_publish_unlocked_table;
   // The simulator replaces these.
   const Clock* clock = &GetSystemClock();
   ExecutorFactory* executor_factory = &GetThreadExecutorFactory();

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/fiber.h"
+#include "sql/catalog/catalog_codec.h"
 #include "sql/publication/change_history.h"
 #include "transaction/engine_reads.h"
 #include "transaction/locks/connection_locks.h"
@@ -80,6 +81,14 @@ Status WaitForUnlistedWriters(StatementScope& statement, TransactionCatalog& cat
   if (table_id != kNoObjectId)
     connection.GetTransaction().GetChangeList().SetFlag(ChangeListFlag::kPassesIncompletePrepare);
   return {};
+}
+
+bool CanPublishUnlockedTable(std::string_view row_value) {
+  const Result<CatalogObject> object = DecodeCatalogObject(row_value);
+  if (!object.IsOk() || std::holds_alternative<Publication>(*object)) return true;
+  // SET SCHEMA of release 0.4.0 does not lock the partitions.
+  const Table* table = std::get_if<Table>(&*object);
+  return table != nullptr && table->IsPartitioned();
 }
 
 Status MarkCompleteTables(TransactionCatalog& catalog, TransactionConnection& connection) {

@@ -14,6 +14,9 @@ namespace tallydb::sql {
 Status WaitForUnlistedWriters(StatementScope& statement, TransactionCatalog& catalog,
                               const Publication& publication);
 
+// See TransactionManagerOptions::can_publish_unlocked_table.
+bool CanPublishUnlockedTable(std::string_view row_value);
+
 // Call before PREPARE TRANSACTION.
 Status MarkCompleteTables(TransactionCatalog& catalog, TransactionConnection& connection);
 

@@ -1,4 +1,3 @@
-# flags: open
 """A replaced first machine that runs `fleet start --create` while the other members are paused joins without the group's access rules.
 
 Promises: O148 (a joining node copies hba_file), O34 (a node without data joins, even with --create).

@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """A replaced fleet node does not start after the members have refused an edit of their access rules, although the files are valid again.
 
 The operator copies an invalid pg_hba.conf to each machine, sees `tallydb reload` refuse it, and restores the former file. Every member

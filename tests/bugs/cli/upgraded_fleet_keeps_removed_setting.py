@@ -1,4 +1,4 @@
-# flags: open long 0.2.0
+# flags: long 0.2.0
 """In a fleet that release 0.2.0 created, a setting that is deleted from the topology after the upgrade stays
 in force, and `fleet reload` exits with 0.
 

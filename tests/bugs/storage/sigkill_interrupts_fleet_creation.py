@@ -1,4 +1,4 @@
-# flags: open long race
+# flags: long
 """SIGKILL during `fleet start --create` leaves a node directory without tallydb.toml, which a repetition refuses."""
 import subprocess
 import tempfile
