@@ -14,7 +14,7 @@ It observes the archive for the longest interval of any progress record without 
 
 ## Fix
 
-Open. It could skip the record of a node that is no member and is behind the survivor.
+It skips the record of a node that is no member and has not archived the end of the survivor's log.
 
 ## Cost
 
@@ -22,4 +22,4 @@ None.
 
 ## Tests
 
-`backup/force_new_group_waits_for_interval_of_removed_member`, an expected failure.
+`backup/force_new_group_waits_for_interval_of_removed_member`.

@@ -18,7 +18,7 @@ It polls every archive for the whole interval plus 1.5 s, and refuses at the fir
 
 ## Cost
 
-A group of one with an archive now waits too, 2.5 s by default. A long interval delays the recovery by that long. Before group format 5, a primary with a longer interval than the survivor's can still be missed.
+A group of one with an archive now waits too, 2.5 s by default. A long interval delays the recovery by that long.
 
 ## Tests
 

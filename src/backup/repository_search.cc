@@ -33,7 +33,8 @@ SearchStep ExamineRepository(const std::string& path, const std::string& group_i
   if (!repository.IsOk()) repository = Repository::OpenWithoutKey(path);
   if (!repository.IsOk() || repository->GetGroupId() != group_id) return {};
   // The records are read first, so that a running archiver cannot make a file look lost.
-  FoundRepository found{*repository, {}, ListReadableProgress(*repository)};
+  FoundRepository found{*repository};
+  found.records = ListReadableProgress(*repository, &found.has_unreadable_record);
   if (const HistoryEnd end = FindArchiveEnd(*repository); end.position.index != LogIndex{})
     found.ends.push_back(end);
   SearchStep step;
@@ -106,9 +107,11 @@ LogIndex FoundRepository::FindLaterIndex(
       return !AreChecksumsKnown(own_checksum, end.checksum) || own_checksum != end.checksum;
     }
     if (end.time == WallTime{} || end.time >= own_end.time) return true;
-    // Either a clock went back, or this repository has an abandoned history.
+    // Either a clock went back, or this repository has an abandoned history. Only a lower epoch or
+    // another checksum proves the latter.
+    if (end.position.epoch < own_end.position.epoch) return false;
     const auto checksum = repository.GetArchive().FindChecksum(own_end.position.index);
-    return checksum.IsOk() && AreChecksumsKnown(*checksum, own_end.checksum) &&
+    return !checksum.IsOk() || !AreChecksumsKnown(*checksum, own_end.checksum) ||
            *checksum == own_end.checksum;
   };
   LogIndex index{};
@@ -150,13 +153,17 @@ std::vector<FoundRepository> FindGroupRepositories(const std::set<std::string>& 
   return repositories;
 }
 
-std::vector<ArchiveProgress> ListReadableProgress(const Repository& repository) {
+std::vector<ArchiveProgress> ListReadableProgress(const Repository& repository,
+                                                  bool* has_unreadable_record) {
   std::vector<ArchiveProgress> records;
-  if (const auto results = ListArchiveProgress(repository); results.IsOk()) {
+  const auto results = ListArchiveProgress(repository);
+  if (results.IsOk()) {
     for (const Result<ArchiveProgress>& record : *results) {
       if (record.IsOk()) records.push_back(*record);
     }
   }
+  if (has_unreadable_record != nullptr)
+    *has_unreadable_record = !results.IsOk() || records.size() < results->size();
   return records;
 }
 

@@ -30,6 +30,7 @@ struct FoundRepository {
   // Of the archive and the newest backup. That of an unreadable or lost file has only an index.
   std::vector<HistoryEnd> ends;
   std::vector<ArchiveProgress> records;  // The readable ones.
+  bool has_unreadable_record = false;
 };
 
 // Examines `paths`, each path that the newest backup or a record of a found repository names, and
@@ -39,7 +40,8 @@ std::vector<FoundRepository> FindGroupRepositories(const std::set<std::string>& 
                                                    const std::string& group_id,
                                                    const RepositoryKey& key);
 
-// Omits the records that cannot be read.
-std::vector<ArchiveProgress> ListReadableProgress(const Repository& repository);
+// Omits the records that cannot be read, and then sets `has_unreadable_record` unless it is null.
+std::vector<ArchiveProgress> ListReadableProgress(const Repository& repository,
+                                                  bool* has_unreadable_record = nullptr);
 
 }  // namespace tallydb::backup

@@ -363,6 +363,12 @@ Status TakeBackup(const BackupCommandOptions& options, AdminTarget& target,
   if (options.abandons_other_repositories ||
       registration.GetStatus().GetCode() == StatusCode::kInsufficientPrivilege)
     RETURN_IF_ERROR(registration.GetStatus());
+  if (!registration.IsOk()) {
+    // The search for the primary reports only its timeout.
+    if (Status status = target.client.GetReport(peer_address).GetStatus();
+        status.GetCode() == StatusCode::kInvalidAuthorizationSpecification)
+      return std::move(status).WithHint("Repeat the backup with current credentials.");
+  }
   if (registration.IsOk() && !registration->repository_status.IsOk()) {
     return Status(registration->repository_status)
         .WithHint("Repeat the backup. A restore of this one needs --archive or a target.");

@@ -29,6 +29,7 @@ struct ForceOptions {
   bool accepts_missing_end_marker = false;
   bool accepts_missing_commits = false;
   bool accepts_running_group = false;
+  bool accepts_unverified_archive = false;
   bool allows_local_repository = false;
   std::string archive_path;
   std::vector<std::string> log_source_directories;
@@ -79,8 +80,12 @@ Status CheckMajorityIsLost(const ForceOptions& options, const SurvivorState& sta
   }
   if (options.accepts_running_group) return MakeOkStatus();
   Status status = CheckNoNodeRefusesCredentials(addresses, reports);
-  if (status.IsOk()) status = repositories.CheckNoOtherGroupRuns();
-  if (status.IsOk()) return status;
+  if (status.IsOk()) status = repositories.CheckNoOtherGroupRuns(state.membership);
+  if (status.IsOk()) {
+    return options.accepts_unverified_archive
+               ? status
+               : repositories.CheckArchivesAreObservable(state.membership);
+  }
   return std::move(status).WithHint(
       "Let this node join that group instead. If no client can reach that group, pass "
       "--accept-running-group.");
@@ -287,6 +292,8 @@ void RegisterForceNewGroupCommand(CLI::App& app) {
   command.add_flag(
       "--accept-running-group", options.accepts_running_group,
       "For a drill: ignore signs of a running group, and record nothing in its repositories");
+  command.add_flag("--accept-unverified-archive", options.accepts_unverified_archive,
+                   "Continue although an archive cannot show whether a primary still runs");
   AddLocalRepositoryFlag(command, options.allows_local_repository);
   command.add_flag("--confirm", options.is_confirmed,
                    "Make the change; without it, only print where the log ends");

@@ -131,6 +131,7 @@ Result<SurvivorRepositories> SurvivorRepositories::Find(const std::string& data_
   result.node_id_ = state.node_id;
   result.applied_index_ = state.applied_index;
   result.archive_interval_ = std::chrono::milliseconds(config.log_archive_interval_ms);
+  result.minimum_free_space_bytes_ = static_cast<uint64_t>(config.minimum_free_space_mb) << 20;
   ASSIGN_OR_RETURN(result.group_id_, GetGroupId(credentials));
   // Neither a lost key nor a damaged engine may prevent the recovery.
   if (auto key = backup::RepositoryKey::Load(config.GetRepositoryKeyPath(data_directory));
@@ -211,7 +212,51 @@ Status SurvivorRepositories::CheckNoNodeWasForced() const {
   return MakeOkStatus();
 }
 
-Status SurvivorRepositories::CheckNoOtherGroupRuns() const {
+Result<std::vector<backup::ArchiveProgress>> SurvivorRepositories::ListActiveRecords(
+    const backup::FoundRepository& found, const Membership& membership) const {
+  ASSIGN_OR_RETURN(const LogPosition log_end, ReadLastLogPosition(data_directory_));
+  std::vector<backup::ArchiveProgress> records = found.records;
+  // A node that was down at its removal has not ended its record. One that has joined after the end
+  // of the log is no member either, but has archived that end.
+  std::erase_if(records, [&](const backup::ArchiveProgress& record) {
+    return record.end_reason != backup::ArchiveEndReason::kNone ||
+           (membership.FindMember(record.node_id) == nullptr &&
+            record.archived_index < log_end.index);
+  });
+  return records;
+}
+
+Status SurvivorRepositories::CheckArchivesAreObservable(const Membership& membership) const {
+  const auto refuse = [](const backup::FoundRepository& found, std::string_view reason) {
+    return MakeError(StatusCode::kObjectNotInPrerequisiteState,
+                     "cannot verify that no primary archives to \"{}\": {}",
+                     found.repository.GetPath(), reason)
+        .WithHint(
+            "Make sure that every other node of the group is down, and that no other survivor has "
+            "been forced. Then pass --accept-unverified-archive.");
+  };
+  // A former archive keeps the record from before the finalization.
+  std::set<NodeId> ids_with_interval;
+  for (const backup::FoundRepository& found : repositories_) {
+    for (const backup::ArchiveProgress& record : found.records) {
+      if (record.interval != Duration{}) ids_with_interval.insert(record.node_id);
+    }
+  }
+  for (const backup::FoundRepository& found : repositories_) {
+    if (found.has_unreadable_record)
+      return refuse(found, "a progress record is unreadable, as without its repository_key_file");
+    ASSIGN_OR_RETURN(const auto records, ListActiveRecords(found, membership));
+    for (const backup::ArchiveProgress& record : records) {
+      if (ids_with_interval.contains(record.node_id)) continue;
+      return refuse(found, fmt::format("the record of node {} precedes format version 5, so it "
+                                       "lacks that node's log_archive_interval_ms",
+                                       record.node_id));
+    }
+  }
+  return MakeOkStatus();
+}
+
+Status SurvivorRepositories::CheckNoOtherGroupRuns(const Membership& membership) const {
   RETURN_IF_ERROR(CheckNoNodeWasForced());
   // The writer can have this node's id, because this node can be a copy.
   std::vector<const backup::FoundRepository*> archives;
@@ -221,10 +266,9 @@ Status SurvivorRepositories::CheckNoOtherGroupRuns() const {
         kOldArchiveTimeout,
         [path = found.repository.GetArchivePath()] { return GetPosixFileSystem().HasPath(path); });
     if (is_archive.IsOk() && *is_archive) archives.push_back(&found);
-    for (const backup::ArchiveProgress& record : found.records) {
-      if (record.end_reason == backup::ArchiveEndReason::kNone)
-        interval = std::max(interval, record.interval);
-    }
+    ASSIGN_OR_RETURN(const auto records, ListActiveRecords(found, membership));
+    for (const backup::ArchiveProgress& record : records)
+      interval = std::max(interval, record.interval);
   }
   const Duration duration = kMinimumProgressTimeout + interval;
   if (!archives.empty() && duration > kOldArchiveTimeout) {
@@ -250,7 +294,8 @@ Status SurvivorRepositories::CheckNoOtherGroupRuns() const {
   return MakeOkStatus();
 }
 
-Status SurvivorRepositories::AppendArchivedEntries() const {
+Status SurvivorRepositories::AppendArchivedEntries() {
+  lacks_disk_space_ = false;
   ASSIGN_OR_RETURN(const auto indexes, ListLaterIndexes());
   std::vector<backup::EntryFiles> archives;
   for (const backup::FoundRepository& found : repositories_) {
@@ -267,12 +312,26 @@ Status SurvivorRepositories::AppendArchivedEntries() const {
       end = *shared_end;
   }
   const LogIndex original_index = end.position.index;
-  // CheckLogIsNewest reports a gap, a damaged file or another history.
+  // The engine can grow by the size of each entry that it has not applied.
+  uint64_t replay_size_bytes = 0;
+  RETURN_IF_ERROR(
+      VisitEntries(*log, applied_index_ + 1, original_index, [&](const LogEntry& entry) {
+        replay_size_bytes += entry.GetEncoded().size();
+        return MakeOkStatus();
+      }));
+  // CheckLogIsNewest reports a gap, a damaged file, another history or the lack of space.
   const auto read_next_entries = [&]() -> Result<std::vector<LogEntry>> {
     for (backup::EntryFiles& archive : archives) {
       auto entries = archive.ReadEntries(end.position.index + 1, end.checksum);
       if (!entries.IsOk() || entries->empty() || entries->front().GetEpoch() < end.position.epoch)
         continue;
+      uint64_t size_bytes = 0;
+      for (const LogEntry& entry : *entries) size_bytes += entry.GetEncoded().size();
+      replay_size_bytes += size_bytes;
+      ASSIGN_OR_RETURN(const DiskSpace space, GetPosixFileSystem().GetDiskSpace(data_directory_));
+      lacks_disk_space_ =
+          space.available_bytes < minimum_free_space_bytes_ + size_bytes + replay_size_bytes;
+      if (lacks_disk_space_) break;
       end = backup::GetHistoryEnd(entries->back());
       return entries;
     }
@@ -289,6 +348,15 @@ Status SurvivorRepositories::CheckLogIsNewest() const {
   if (indexes.empty()) return MakeOkStatus();
   const auto& [path, index] =
       *std::ranges::max_element(indexes, {}, [](const auto& entry) { return entry.second; });
+  if (lacks_disk_space_) {
+    return MakeError(StatusCode::kDiskFull,
+                     "the repository \"{}\" has commits up to index {}, but the volume of \"{}\" "
+                     "lacks the space for them, for their replay and for minimum_free_space_mb",
+                     path, index, data_directory_)
+        .WithHint(
+            "Enlarge the volume, or use `tallydb restore`. To continue without those commits, pass "
+            "--accept-missing-commits.");
+  }
   return MakeError(StatusCode::kObjectNotInPrerequisiteState,
                    "the repository \"{}\" has commits up to index {}, but no registered archive "
                    "continues "

@@ -27,9 +27,12 @@ class SurvivorRepositories {
   Status PrintLaterCommits() const;
   // Fails if a primary still writes to an archive, or if another node has been forced. Waits for
   // one round of the archivers.
-  Status CheckNoOtherGroupRuns() const;
+  Status CheckNoOtherGroupRuns(const Membership& membership) const;
+  // Fails if a running primary or a forced group could be invisible to CheckNoOtherGroupRuns.
+  Status CheckArchivesAreObservable(const Membership& membership) const;
   // Appends the archived entries that continue the node's log, or replace its uncommitted tail.
-  Status AppendArchivedEntries() const;
+  // Stops while the volume has enough space for the node to replay the log and to commit.
+  Status AppendArchivedEntries();
   // Fails if a repository has commits that the node's log lacks.
   Status CheckLogIsNewest() const;
   // Records that a new group continues after `last_index` and archives to `new_path`, which can be
@@ -40,6 +43,9 @@ class SurvivorRepositories {
   // Returns whether the node's engine or log has a path that `registered_paths_` lacked.
   bool AddRegisteredPaths();
   Status CheckNoNodeWasForced() const;
+  // Returns the records in `found` of the nodes that can be a running primary.
+  Result<std::vector<backup::ArchiveProgress>> ListActiveRecords(
+      const backup::FoundRepository& found, const Membership& membership) const;
   // Returns the index of FoundRepository::FindLaterIndex by path, where it is not 0.
   Result<std::map<std::string, LogIndex>> ListLaterIndexes() const;
 
@@ -48,6 +54,8 @@ class SurvivorRepositories {
   NodeId node_id_{};
   LogIndex applied_index_{};
   Duration archive_interval_{};
+  uint64_t minimum_free_space_bytes_ = 0;
+  bool lacks_disk_space_ = false;  // AppendArchivedEntries has stopped for that reason.
   backup::RepositoryKey key_;
   std::set<std::string> registered_paths_;
   std::vector<backup::FoundRepository> repositories_;

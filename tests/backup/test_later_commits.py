@@ -267,6 +267,26 @@ def test_backup_is_registered_after_a_key_rotation(start_archiving_group, reposi
     assert list_restored_events(group, repository) == [0, 1]
 
 
+def test_backup_fails_if_a_key_rotation_revokes_its_credentials(start_archiving_group, repository):
+    group, credentials = start_archiving_group(3), repository.with_name("reader.pem")
+    commit_events(group, [0], repository)
+    group.wait_for_replicas()
+    primary, (node, other_node) = group.wait_for_primary(), group.get_replicas()
+    run_tallydb("credentials", "issue-reader", "--data-dir", node.data_directory,
+                "--name", "backup", "--output", credentials)
+    primary.kill()
+    other_node.kill()
+    command = [TALLYDB_EXECUTABLE, "backup", "--peer", f"{HOST}:{node.sql_port + 10}",
+               "--credentials", credentials, "--repository", repository]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as backup:
+        wait_until(lambda: list(repository.glob("backups/0*")), "the backup waits for a primary")
+        with pause_process(backup):
+            group.start()
+            wait_until(lambda: run_tallydb("credentials", "rotate-key", "--dir", group.directory),
+                       "the rotation", ignored_errors=AssertionError)
+        assert backup.wait() == 1 and "with current credentials" in backup.stderr.read()
+
+
 def test_restore_refuses_for_a_repository_that_only_the_registry_names(start_group, repository, tmp_path):
     group, other_repository = start_group(1), tmp_path / "other_volume" / "repository"
     other_repository.parent.mkdir()

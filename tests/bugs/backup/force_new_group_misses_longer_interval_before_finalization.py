@@ -1,4 +1,4 @@
-# flags: open race long 0.4.0
+# flags: long 0.4.0
 """Before group format 5, `force-new-group` on a partitioned copy misses a primary whose log_archive_interval_ms is longer than the copy's.
 
 Cause: the command observes the archive for the intervals that it knows, and a progress record has its node's interval only from format 5.

@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """`force-new-group` waits for the `log_archive_interval_ms` of a node that was removed from the group, here an hour, while every member has 100 ms.
 
 The only override, --accept-running-group, omits the fork record, so `restore` then returns the abandoned history with exit code 0.
