@@ -3,7 +3,6 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
-#include <absl/strings/str_replace.h>
 #include <fmt/ranges.h>
 
 #include "cli/migration_fence.h"
@@ -85,9 +84,8 @@ Status CheckRowFilter(const CheckedSide& side, const MigratedTable& migrated) {
   if (has_table && side.server.IsTallyDb()) return {};
   std::vector<std::string> columns;
   if (has_table) columns.push_back("LIKE " + migrated.table->FormatName());
-  for (const SideColumn& column : migrated.table->columns) {
-    const std::string escaped_name = absl::StrReplaceAll(column.name, {{"\"", "\"\""}});
-    if (has_table || !absl::StrContains(migrated.row_filter, escaped_name)) continue;
+  for (const SideColumn& column : ListFilterColumns(migrated, /*omits_collated=*/false)) {
+    if (has_table) break;
     // The server gets an enum or a composite type only with the schema, and is checked again then.
     if (absl::StrContains(column.type, '.')) return {};
     columns.push_back(sql::QuoteRemoteName(column.name) + ' ' + column.type +
@@ -107,6 +105,27 @@ Status CheckRowFilter(const CheckedSide& side, const MigratedTable& migrated) {
                 "the row filter of table {} depends on the collation in {}, so the sides would "
                 "select different rows; add COLLATE \"C\" to its text columns",
                 migrated.table->FormatName(), function_names));
+}
+
+// CheckRowFilter proves byte order on each side, but only COLLATE "C" restricts the case and the
+// classes of characters to ASCII. Requires equal columns.
+Status CheckFilterCollations(const CheckedSide& side, const MigratedTable& migrated,
+                             const SideTable& other_table) {
+  constexpr std::array kCaseOperations = {"lower(", "upper(",  "initcap(", "casefold(",
+                                          "ilike",  "similar", "regexp",   "~"};
+  const std::string filter = absl::AsciiStrToLower(migrated.row_filter);
+  if (std::ranges::none_of(kCaseOperations,
+                           [&](const char* text) { return absl::StrContains(filter, text); }))
+    return {};
+  for (const SideColumn& column : ListFilterColumns(migrated, /*omits_collated=*/true)) {
+    const auto other = std::ranges::find(other_table.columns, column.name, &SideColumn::name);
+    if (column.has_c_collation == other->has_c_collation) continue;
+    return RefuseTable(side, *migrated.table,
+                       fmt::format("has a row filter on column {}, which has COLLATE \"C\" on only "
+                                   "one side; add it on both sides, or in the filter",
+                                   sql::QuoteRemoteName(column.name)));
+  }
+  return {};
 }
 
 Status CheckPublishedTable(const CheckedSide& side, const MigratedTable& migrated) {
@@ -297,6 +316,8 @@ Status CheckTables(const CheckedSide& origin, const CheckedSide& destination) {
     RETURN_IF_ERROR(CheckColumns(origin, *origin.schema.GetMigratedTables()[index].table,
                                  destination, *migrated.table));
     RETURN_IF_ERROR(CheckPublishedTable(destination, migrated));
+    RETURN_IF_ERROR(CheckFilterCollations(destination, migrated,
+                                          *origin.schema.GetMigratedTables()[index].table));
   }
   RETURN_IF_ERROR(CheckSideTables(origin, destination));
   return CheckSideTables(destination, origin);

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_join.h>
 
+#include "cli/migration_filters.h"
 #include "sql/types/text_format.h"
 
 namespace tallydb::cli {
@@ -23,14 +24,26 @@ std::string FormatTriggerFunction(const MigrationSide& side, std::string_view fu
           condition, side.GetName(), message, sqlstate)));
 }
 
+// Returns the select list of the filter's columns in `record_name`. In a group of release 0.4.0,
+// the fields of OLD and NEW have no collation.
+std::string FormatFilterFields(const MigratedTable& migrated, std::string_view record_name) {
+  return absl::StrJoin(ListFilterColumns(migrated, /*omits_collated=*/false), ", ",
+                       [&](std::string* output, const SideColumn& column) {
+                         *output += fmt::format("{0}.{1}{2} AS {1}", record_name,
+                                                sql::QuoteRemoteName(column.name),
+                                                column.has_c_collation ? R"( COLLATE "C")" : "");
+                       });
+}
+
 std::string FormatFenceFunction(const MigrationSide& side, std::string_view function_name,
-                                std::string_view row_filter) {
+                                const MigratedTable& migrated = {}) {
   std::string condition = fmt::format(R"("{}".is_refused(TG_OP))", side.GetName());
-  if (!row_filter.empty()) {
+  if (!migrated.row_filter.empty()) {
     condition = fmt::format(
-        "(TG_OP <> 'INSERT' AND EXISTS (SELECT FROM (SELECT OLD.*) AS fenced WHERE {0}) OR "
-        "TG_OP <> 'DELETE' AND EXISTS (SELECT FROM (SELECT NEW.*) AS fenced WHERE {0})) AND {1}",
-        row_filter, condition);
+        "(TG_OP <> 'INSERT' AND EXISTS (SELECT FROM (SELECT {2}) AS fenced WHERE {0}) OR "
+        "TG_OP <> 'DELETE' AND EXISTS (SELECT FROM (SELECT {3}) AS fenced WHERE {0})) AND {1}",
+        migrated.row_filter, condition, FormatFilterFields(migrated, "OLD"),
+        FormatFilterFields(migrated, "NEW"));
   }
   return FormatTriggerFunction(
       side, function_name, condition,
@@ -64,7 +77,7 @@ std::string FormatTrigger(const MigrationSide& side, std::string_view suffix,
 // Returns one script for each table, after one that defines the functions that they share.
 std::vector<std::string> FormatFenceScripts(const SideSchema& schema) {
   const MigrationSide& side = schema.GetSide();
-  std::vector<std::string> scripts = {FormatFenceFunction(side, "fence", "")};
+  std::vector<std::string> scripts = {FormatFenceFunction(side, "fence")};
   if (!side.IsTallyDb()) scripts.front() += FormatSequenceFenceFunction(side);
   std::set<sql::Oid> fenced_oids;
   for (const auto& [table, row_filter] : schema.GetMigratedTables()) {
@@ -76,7 +89,7 @@ std::vector<std::string> FormatFenceScripts(const SideSchema& schema) {
       members.insert(members.begin(), ancestors.begin(), ancestors.end());
     } else {
       const std::string function_name = fmt::format("fence_{}", table->oid);
-      scripts.push_back(FormatFenceFunction(side, function_name, row_filter) +
+      scripts.push_back(FormatFenceFunction(side, function_name, {table, row_filter}) +
                         FormatTrigger(side, "_row", "AFTER INSERT OR UPDATE OR DELETE", *table,
                                       "ROW", function_name));
     }

@@ -262,6 +262,27 @@ class OverlapSearch {
 
 }  // namespace
 
+std::vector<SideColumn> ListFilterColumns(const MigratedTable& migrated, bool omits_collated) {
+  std::vector<SideColumn> columns = migrated.table->columns;
+  const auto tree = sql::ParseTree::ParseExpression(migrated.FormatCondition());
+  if (!tree.IsOk()) return columns;
+  std::set<const ProtobufCMessage*> omitted_messages;
+  std::set<std::string_view> names;
+  sql::VisitParseMessages((*tree)->GetExpression().base, [&](const ProtobufCMessage& message) {
+    if (omits_collated && message.descriptor == &pg_query__collate_clause__descriptor)
+      sql::VisitParseMessages(
+          message, [&](const ProtobufCMessage& inner) { omitted_messages.insert(&inner); });
+    if (message.descriptor != &pg_query__column_ref__descriptor ||
+        omitted_messages.contains(&message))
+      return;
+    for (const ParseNode* field :
+         PARSE_LIST(reinterpret_cast<const PgQuery__ColumnRef&>(message), fields))
+      names.insert(sql::GetStringValue(*field));
+  });
+  std::erase_if(columns, [&](const SideColumn& column) { return !names.contains(column.name); });
+  return columns;
+}
+
 Result<bool> ProveFiltersDisjoint(MigrationSide& side, const SideTable& table,
                                   std::string_view first_filter, std::string_view second_filter) {
   const Result<bool> can_overlap =

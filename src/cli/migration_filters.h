@@ -4,6 +4,10 @@
 
 namespace tallydb::cli {
 
+// Returns the columns of `migrated` that its row filter reads. With `omits_collated`, a use below a
+// COLLATE clause does not count.
+std::vector<SideColumn> ListFilterColumns(const MigratedTable& migrated, bool omits_collated);
+
 // Returns true only if no possible row of `table` satisfies both row filters. It knows AND, OR,
 // NOT, IS NULL and the comparisons of an expression with constants, and treats different
 // expressions as independent. `side` has the table, and orders the constants.

@@ -117,6 +117,16 @@ std::string FormatInvalidCheckQuery(const SideSchema& schema, std::string_view c
       columns, FormatOidList(schema.ListMigratedOids(/*includes_ancestors=*/true)));
 }
 
+Status CheckTargetHasNoMigratedRow(const SideSchema& schema) {
+  for (const MigratedTable& migrated : schema.GetMigratedTables()) {
+    RETURN_IF_ERROR(schema.GetSide().RefuseListedObjects(
+        fmt::format("SELECT {} FROM {} LIMIT 1", sql::QuoteLiteral(migrated.table->FormatName()),
+                    migrated.FormatRows()),
+        "migrated rows of its own in table"));
+  }
+  return {};
+}
+
 // `target.schema` is that of the source if the schema will be copied.
 Status CheckStart(const SideSchema& source, const CheckedSide& target,
                   bool assumes_disjoint_filters) {
@@ -133,11 +143,8 @@ Status CheckStart(const SideSchema& source, const CheckedSide& target,
       "SELECT conname FROM pg_constraint WHERE contypid <> 0 AND NOT convalidated",
       "NOT VALID constraints of domains, which can refuse copied rows (validate or drop them)"));
   if (&target.schema != &source) {
+    RETURN_IF_ERROR(CheckTargetHasNoMigratedRow(target.schema));
     for (const MigratedTable& migrated : target.schema.GetMigratedTables()) {
-      const std::string name = sql::QuoteLiteral(migrated.table->FormatName());
-      RETURN_IF_ERROR(definer.RefuseListedObjects(
-          fmt::format("SELECT {} FROM {} LIMIT 1", name, migrated.FormatRows()),
-          "migrated rows of its own in table"));
       if (migrated.row_filter.empty()) continue;
       RETURN_IF_ERROR(definer.RefuseListedObjects(
           fmt::format("{} AND conrelid = {} AND EXISTS (SELECT FROM {})",
@@ -255,6 +262,11 @@ Status Subscribe(MigrationSide& source, MigrationSide& target, const MigrationSt
   RETURN_IF_ERROR(
       StoreInitialRecord(published, MakeInitialRecord(source, target, id, /*is_origin=*/true)));
   RETURN_IF_ERROR(CreateFence(subscribed));
+  // A client can have written before the fence, which would keep the operator from deleting that.
+  if (Status status = CheckTargetHasNoMigratedRow(subscribed); !status.IsOk()) {
+    RETURN_IF_ERROR(DropMigrationTriggers(target));
+    return status;
+  }
   ASSIGN_OR_RETURN(const auto sequences, MatchSequences(published, subscribed));
   RETURN_IF_ERROR(FenceSequences(target, sequences, &SequencePair::target));
   RETURN_IF_ERROR(DeferInvalidChecks(subscribed));
