@@ -16,7 +16,7 @@ A decoded element has 16 bytes, and a key range 32, where the array needs one.
 
 Loops read the encoded array (`ElementRange`). Code that needs all elements at once checks their size against the limit of large values first. The highest peak of the test is 143 MB.
 
-The members of a large JSON container are still decoded without a check.
+The members of a large JSON container have [their own entry](bug-json-members-exceed-memory-bound.md).
 
 ## Cost
 

@@ -18,7 +18,7 @@ Functions read the members from the text (`JsonMemberReader`), and edits splice 
 
 ## Cost
 
-A `jsonb` object with very many keys can fail with 53200: from about 300,000 keys with a budget of 128 MB.
+A `jsonb` object with very many keys can fail with 53200: from about 300,000 keys with a budget of 128 MB. `@>` of two arrays of 4,000 strings takes 301 instead of 127 ms; six operations on small documents are within 27% of their earlier time. 34,500 random calls gave the results of the earlier code.
 
 ## Tests
 

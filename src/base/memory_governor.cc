@@ -7,6 +7,7 @@
 #include <array>
 #include <sstream>
 
+#include "base/eager_purge.h"
 #include "base/fiber_memory.h"
 #include "base/stack_usage.h"
 
@@ -59,6 +60,12 @@ size_t MemoryGovernor::ScaleThreadCacheSize(size_t size_bytes) {
                   static_cast<size_t>(static_cast<double>(size_bytes) * thread_cache_fraction));
 }
 
+void MemoryGovernor::SetWideRowBacklog(bool has_backlog) {
+  constexpr auto kBacklogLifetime = std::chrono::seconds(5);
+  wide_row_backlog_end_ =
+      has_backlog ? GetSystemMonotonicTime() + kBacklogLifetime : MonotonicTime();
+}
+
 bool MemoryGovernor::IsExhausted() const {
   return IsAboveLimit() && cache_fraction_ <= kMinimumCacheFraction;
 }
@@ -90,6 +97,10 @@ void MemoryGovernor::RequestAdjustment() {
 }
 
 void MemoryGovernor::AdjustPeriodically() {
+  // Each thread's arena would keep its copies of wide rows for seconds.
+  if (const auto size_bytes = static_cast<size_t>(budget_bytes_ / 64);
+      size_bytes < kDefaultEagerPurgeSizeBytes)
+    SetEagerPurgeSize(size_bytes);
   AdjustCaches();
   executor_->PostAfter(kCacheAdjustmentInterval, [this] { AdjustPeriodically(); });
 }

@@ -7,6 +7,7 @@
 #include <memory>
 #include <mutex>
 
+#include "base/clock.h"
 #include "base/executor.h"
 #include "base/status.h"
 
@@ -41,6 +42,11 @@ class MemoryGovernor {
 
   // See MemoryAccount::AdmitRowWrite. Call it before any statement runs.
   void SetRowSizeLimit(int64_t size_bytes) { row_size_limit_bytes_ = size_bytes; }
+
+  // The engine reports whether further wide rows would make its next compaction exceed the budget.
+  // A report expires, because the engine can have stopped its compactions.
+  void SetWideRowBacklog(bool has_backlog);
+  bool HasWideRowBacklog() const { return GetSystemMonotonicTime() < wide_row_backlog_end_.load(); }
 
   double GetCacheFraction() const { return cache_fraction_; }
   uint64_t GetRefusalCount() const { return refusal_count_; }
@@ -84,6 +90,7 @@ class MemoryGovernor {
   // Its value at the last refusal. One refusal can free enough for the other waiters.
   std::atomic<uint64_t> refused_exhaustion_count_ = 0;
   std::atomic<uint64_t> refusal_count_ = 0;
+  std::atomic<MonotonicTime> wide_row_backlog_end_{};
 
   alignas(64) std::atomic<int64_t> usage_bytes_ = 0;
   alignas(64) std::atomic<int64_t> charged_bytes_ = 0;

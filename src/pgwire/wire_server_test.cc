@@ -105,8 +105,10 @@ TEST_F(WireServerTest, LimitsSessionsAndPendingLogins) {
 TEST_F(WireServerTest, FullReplicaAnswersEveryStartupMessageOfABurst) {
   options_.maximum_pending_login_count = 1;
   const RawClient pending_login = Connect();
+  constexpr int kClientCount = 50;
   std::vector<RawClient> clients;
-  for (int count = 0; count < 50; ++count) clients.push_back(Connect());
+  clients.reserve(kClientCount);
+  for (int count = 0; count < kClientCount; ++count) clients.push_back(Connect());
   for (RawClient& client : clients) EXPECT_EQ(client.LogIn("alice", "secret"), "E(57P03)$");
   EXPECT_EQ(server_->GetStatistics().pending_login_count, 1);
 }

@@ -144,12 +144,14 @@ Status VisitPreparedChunks(const EngineSnapshot& snapshot,
 
 Status StagedFileBuilder::AppendChunks(const EngineSnapshot& snapshot, uint32_t chunk_count,
                                        absl::FunctionRef<Status()> before_chunk) {
+  constexpr size_t kWideChunkSizeBytes = 2 << 20;
   if (!writer_) {
     ASSIGN_OR_RETURN(writer_, engine_.CreateStagingWriter(id_));
   }
   for (; next_chunk_number_ < chunk_count; ++next_chunk_number_) {
     RETURN_IF_ERROR(before_chunk());
     ASSIGN_OR_RETURN(const std::string chunk, ReadChunk(snapshot, id_, next_chunk_number_));
+    has_wide_chunk_ |= chunk.size() > kWideChunkSizeBytes;
     RETURN_IF_ERROR(writer_->AppendMutations(chunk));
   }
   return MakeOkStatus();

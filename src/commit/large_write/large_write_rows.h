@@ -66,11 +66,15 @@ class StagedFileBuilder {
   // Adds the remaining chunks of the sealed write, and makes the files durable.
   Status FinishFiles(const EngineSnapshot& snapshot, absl::FunctionRef<Status()> before_chunk);
 
+  // True if the open file holds copies of a wide row.
+  bool HasWideChunk() const { return has_wide_chunk_; }
+
  private:
   Engine& engine_;
   const LargeWriteId id_;
   std::unique_ptr<StagingWriter> writer_;
   uint32_t next_chunk_number_ = 0;
+  bool has_wide_chunk_ = false;
 };
 
 }  // namespace tallydb

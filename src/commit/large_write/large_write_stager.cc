@@ -1,5 +1,6 @@
 #include "commit/large_write/large_write_stager.h"
 
+#include <algorithm>
 #include <thread>
 
 #include "base/hang_detector.h"
@@ -63,6 +64,10 @@ Status LargeWriteStager::AppendUploadedChunks(LargeWriteId id) {
   if (const std::lock_guard lock(mutex_); uploads_.contains(id))
     upload = std::exchange(uploads_[id], {});
   if (!upload.snapshot) return MakeOkStatus();
+  // Each build keeps three copies of its widest row, so the others wait for their seal.
+  if (!builders_.contains(id) &&
+      std::ranges::any_of(builders_, [](const auto& entry) { return entry.second.HasWideChunk(); }))
+    return MakeOkStatus();
   MonotonicTime resume_time = clock_.GetMonotonicTime();
   return builders_.try_emplace(id, engine_, id)
       .first->second.AppendChunks(*upload.snapshot, upload.chunk_count,

@@ -16,6 +16,7 @@
 #include "engine/rocks/space_reclamation.h"
 #include "engine/rocks/table_factory.h"
 #include "engine/rocks/tree_memtable.h"
+#include "engine/rocks/wide_value_limiter.h"
 
 namespace tallydb::rocks {
 namespace {
@@ -118,6 +119,8 @@ rocksdb::Options MakeOptions(const RocksDbOptions& settings) {
   options.compression = rocksdb::kLZ4Compression;
   EnableCompactionPacing(options);
   EnableSpaceReclamation(options);
+  if (settings.memory_governor)
+    LimitCompactionsOfWideValues(options, settings.memory_budget_bytes, *settings.memory_governor);
   EnableLevel0FileDeletion(options);
   EnableFileChecksums(options);
   return options;

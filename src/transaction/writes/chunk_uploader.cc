@@ -67,8 +67,10 @@ Status ChunkUploader::AppendChunk(std::string mutation_list) {
   const MonotonicTime now = clock_.GetMonotonicTime();
   const LogIndex last_index = primary_.last_sequenced_index.load();
   if (std::exchange(observed_index_, last_index) != last_index) other_commit_time_ = now;
+  // A chunk with a wide row counts as several.
+  const size_t size_ratio = std::max<size_t>(mutation_list.size() / kChunkSizeBytes, 1);
   const bool is_idle = now - other_commit_time_ >= kMinimumIdleDuration;
-  RETURN_IF_ERROR(WaitForChunks(is_idle ? kIdleInFlightChunkCount - 1 : 0));
+  RETURN_IF_ERROR(WaitForChunks(is_idle ? (kIdleInFlightChunkCount - 1) / size_ratio : 0));
   if (!is_idle) YieldToOtherCommits();
   {
     const MutexLock lock(window_->mutex);

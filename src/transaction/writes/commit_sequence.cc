@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/memory_governor.h"
 #include "transaction/locks/connection_locks.h"
 #include "transaction/node_context.h"
 #include "transaction/writes/chunk_uploader.h"
@@ -30,6 +31,18 @@ size_t GetLargeWriteThresholdBytes(const Transaction& transaction, bool is_prepa
   if (!is_prepare || changes == nullptr) return threshold_bytes;
   return threshold_bytes + std::min<size_t>(changes->GetSegmentSizeBytes(),
                                             kSegmentToThresholdRatio * threshold_bytes);
+}
+
+// Bounds the memory of compactions, which no client can be refused for.
+Status WaitForWideRowBacklog(const Transaction& transaction, StatementWaiter& waiter,
+                             size_t row_size_bytes) {
+  constexpr auto kPollInterval = std::chrono::milliseconds(5);
+  if (row_size_bytes < MemoryAccount::kWideRowSizeBytes) [[likely]]
+    return {};
+  const MemoryGovernor* governor = transaction.GetConnection().GetNode().options.memory_governor;
+  while (governor != nullptr && governor->HasWideRowBacklog())
+    RETURN_IF_ERROR(waiter.Sleep(kPollInterval));
+  return {};
 }
 
 // Streams a write set that can be larger than memory into `staged`.
@@ -68,6 +81,7 @@ Status StageWritesWithCursor(Transaction& transaction, StatementWaiter& waiter,
     ASSIGN_OR_RETURN(const Mutation* mutation, cursor->ReadMutation());
     if (!mutation) break;
     if (!IsStaged(transaction, *mutation)) continue;
+    RETURN_IF_ERROR(WaitForWideRowBacklog(transaction, waiter, mutation->value.size()));
     // The commit pipeline must see catalog writes, to advance ReadView::catalog_index.
     const bool is_system_row = GetKeyspace(mutation->key) < kFirstUserKeyspace &&
                                GetKeyspace(mutation->key) != kChangeSegmentKeyspace;
@@ -161,8 +175,10 @@ Status StageWrites(Transaction& transaction, StatementWaiter& waiter, bool is_pr
     transaction.GetWriteSet().ListMutations(staged.mutations);
     std::erase_if(staged.mutations,
                   [&](const Mutation& mutation) { return !IsStaged(transaction, mutation); });
-    for (const Mutation& mutation : staged.mutations)
+    for (const Mutation& mutation : staged.mutations) {
+      RETURN_IF_ERROR(WaitForWideRowBacklog(transaction, waiter, mutation.value.size()));
       AppendMutation(staged.mutation_list, mutation);
+    }
   } else {
     // No pending version is installed, so cached versions must be hidden by compact locks.
     connection.GetPrimary().rows.CompactLocks(connection.GetLocks().GetOwner());

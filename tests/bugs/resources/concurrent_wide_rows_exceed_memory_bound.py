@@ -1,4 +1,4 @@
-# flags: open long race
+# flags: long
 """Sessions that each commit a few rows of nearly max_message_size_mb take a node above its memory bound (C66).
 
 The budget is 24 times max_message_size_mb. --control writes the same amount in rows of 50 KB.
