@@ -195,7 +195,7 @@ def test_restored_fleet_has_no_half_applied_payment(tmp_path, round_count):
             client.result()
 
     newest_point = run_runbook(fleet, "Restore a fleet", tmp_path, 1, REPOSITORIES=fleet.repositories)
-    assert json.loads(newest_point) == list(gids_by_point)[-1]
+    assert newest_point.strip() == list(gids_by_point)[-1]
     for number, (point, earlier_gids) in enumerate(gids_by_point.items()):
         with restore_fleet(fleet, tmp_path / f"restored-{number}", point) as restored:
             assert sum(map(int, run_runbook(restored, "Total over several groups", tmp_path).split())) == 0
