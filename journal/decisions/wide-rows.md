@@ -28,6 +28,8 @@ Every variant counts a wide chunk as several in flight.
 - Not built: no compaction readahead would halve the copies, but the option covers all files, which would then be read in blocks of 4 KiB. Blob files would remove
   the cause, but backups, seeds and the scrub do not know them.
 
+Eager purging left the CPU time of a load, of sorts and joins, and of 24,000 updates within the spread of three alternating runs (updates: 6.2 to 6.7 s against 4.9 to 7.0 s).
+
 ## Limits
 
 Load B reaches the bound. A node knows of wide rows only from the files that it has written since its start, and the primary does not wait for a replica's backlog.
