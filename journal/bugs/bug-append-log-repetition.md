@@ -14,11 +14,11 @@ The log already ends with the membership of the new group.
 
 ## Fix
 
-None: the bug is open.
+A former member's log is accepted if only memberships of the new group follow the old group's last entry, and the source ends at or before that entry.
 
 ## Failed attempts
 
-None was made.
+Accepting every former member was rejected: a newer log that only the repetition names would be ignored, because the new membership has a higher epoch.
 
 ## Cost
 
@@ -26,4 +26,4 @@ None.
 
 ## Tests
 
-`consensus/append_log_refuses_repetition`, marked `open`.
+`replication/append_log_refuses_repetition`.

@@ -121,6 +121,31 @@ Status CheckSourceLogIsComplete(const DataDirectory& source, const std::string& 
   return CheckLogHasEndMarker(source_directory, last_position, accepts_missing_end_marker);
 }
 
+// True if `log` ends with the membership of an interrupted ForceNewGroup, and had reached
+// `source_position` before it, in a group with `source_id`.
+Result<bool> WasAppendedBeforeForcing(const DataDirectory& directory, const Log& log,
+                                      const SurvivorState& state, NodeId source_id,
+                                      LogPosition source_position) {
+  ASSIGN_OR_RETURN(const DurablePoint point, directory.ReadDurablePoint());
+  bool was_member = point.membership.membership.FindMember(source_id) != nullptr;
+  LogPosition old_group_end = point.position;
+  RETURN_IF_ERROR(VisitEntries(
+      log, point.position.index + 1, log.GetLastPosition().index,
+      [&](const LogEntry& entry) -> Status {
+        if (entry.GetType() == EntryType::kMembership) {
+          ASSIGN_OR_RETURN(const Membership membership, DecodeMembership(entry.GetPayload()));
+          if (membership.members.size() == 1 && membership.FindMember(state.node_id) != nullptr)
+            return MakeOkStatus();
+          was_member |= membership.FindMember(source_id) != nullptr;
+        }
+        // A later entry shows that the new group has run.
+        was_member &= entry.GetIndex() == old_group_end.index + 1;
+        old_group_end = {entry.GetEpoch(), entry.GetIndex()};
+        return MakeOkStatus();
+      }));
+  return was_member && old_group_end < log.GetLastPosition() && source_position <= old_group_end;
+}
+
 // Replaces the entries after `index` by those of `source`.
 Status CopyEntriesAfter(const std::string& data_directory, const Log& source, LogIndex index) {
   constexpr size_t kBatchSizeBytes = size_t{4} << 20;
@@ -257,8 +282,13 @@ Status AppendSurvivorLog(const std::string& data_directory, const SurvivorState&
   const Status completeness_status = CheckSourceLogIsComplete(
       DataDirectory(file_system, source_directory), source_directory,
       std::max(last_position, log->GetLastPosition()), accepts_missing_end_marker);
-  if (last_position <= log->GetLastPosition())
-    return membership_status.IsOk() ? completeness_status : membership_status;
+  if (last_position <= log->GetLastPosition()) {
+    if (membership_status.IsOk()) return completeness_status;
+    ASSIGN_OR_RETURN(const bool is_repetition,
+                     WasAppendedBeforeForcing(DataDirectory(file_system, data_directory), *log,
+                                              state, source_id, last_position));
+    return is_repetition ? completeness_status : membership_status;
+  }
 
   LogIndex index = log->GetLastPosition().index;
   while (index > state.applied_index && source->FindEpoch(index) != log->FindEpoch(index))

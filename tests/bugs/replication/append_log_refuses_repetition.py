@@ -1,4 +1,4 @@
-# flags: open long
+# flags: long
 """After one of its last syncs has failed, a repetition of `force-new-group --append-log` is refused.
 
 Cause: the log already ends with the membership of the new group, of which the source is no member. --control injects no error.
