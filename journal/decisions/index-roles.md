@@ -16,6 +16,10 @@ model testers gained the privileges of a partition's owner through `DETACH PARTI
 A binding resolved its names as the table's owner, while the writers of a partition resolved them as the parent's owner. A schema that only one could use gave other keys than the
 digests described. Both now use `SelectIndexRoleId`.
 
+The first version also computed the digests for that role. An index of release 0.4.0 with an `EXCEPTION` clause or dynamic SQL then refused writes until `REINDEX`
+(`upgrade/partition_index_role_changes_binding`). A digest therefore stays that of the table's owner, and changes only where the other role has other privileges that a function can catch.
+Dynamic SQL can reach every object, so such an index still needs `REINDEX` if only the partition's owner can use one of them: its keys can have depended on that.
+
 ## What cannot be decided
 
 Run 1: under release 0.4.0, a superuser detaches its partition, whose index calls an ordinary role's function. Run 2: the superuser creates that table and that index itself, and so trusts the function.

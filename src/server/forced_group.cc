@@ -279,7 +279,7 @@ Status AppendSurvivorLog(const std::string& data_directory, const SurvivorState&
                                                               .is_read_only = true,
                                                               .reference_log = log.get()}));
   const LogPosition last_position = source->GetLastPosition();
-  const Status completeness_status = CheckSourceLogIsComplete(
+  Status completeness_status = CheckSourceLogIsComplete(
       DataDirectory(file_system, source_directory), source_directory,
       std::max(last_position, log->GetLastPosition()), accepts_missing_end_marker);
   if (last_position <= log->GetLastPosition()) {

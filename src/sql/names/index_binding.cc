@@ -85,8 +85,32 @@ bool CanDefineResult(const CatalogObject& object) {
   return std::holds_alternative<UserType>(object);
 }
 
-// Adds everything that a computed name can select. The functions of the index run as `role_id`.
-void AddDynamicTargets(const Catalog& catalog, const IndexBinding& binding, ObjectId role_id,
+// Release 0.4.0 computed each digest for the table's owner. So a digest remains that of `owner_id`,
+// and also covers where an EXCEPTION clause could observe other privileges of `role_id`.
+struct DigestRoles {
+  ObjectId owner_id = kNoObjectId;
+  ObjectId role_id = kNoObjectId;  // The function runs as this role.
+};
+
+void AddPrivilegeDifference(const Catalog& catalog, const IndexBinding& binding, DigestRoles roles,
+                            ObjectId id, DefinitionDigest& digest) {
+  if (!binding.catches_errors || roles.role_id == roles.owner_id) return;
+  const CatalogObject& object = *catalog.FindObject(id);
+  const AccessControl* access = FindObjectAccess(object);
+  if (access == nullptr || std::holds_alternative<UserType>(object)) return;
+  const PrivilegeSet difference = catalog.GetPrivileges(roles.owner_id, *access) ^
+                                  catalog.GetPrivileges(roles.role_id, *access);
+  if ((difference &
+       (std::holds_alternative<Routine>(object) ? kPrivilegeExecute : kPrivilegeSelect)) != 0)
+    digest.AddText("other privileges");
+  const Schema* schema = catalog.FindSchema(GetObjectSchemaId(object));
+  if (schema != nullptr &&
+      catalog.CanUseSchema(roles.owner_id, *schema) != catalog.CanUseSchema(roles.role_id, *schema))
+    digest.AddText("other schema privileges");
+}
+
+// Adds everything that a computed name can select.
+void AddDynamicTargets(const Catalog& catalog, const IndexBinding& binding, DigestRoles roles,
                        DefinitionDigest& digest) {
   const std::vector<ObjectId> schema_ids = *ListSearchedSchemas(catalog, {});
   for (const ObjectId id : schema_ids) {
@@ -98,7 +122,7 @@ void AddDynamicTargets(const Catalog& catalog, const IndexBinding& binding, Obje
     return !catalog.IsTemporarySchema(schema_id) &&
            (IsOwnedByAnyRole(catalog, id, binding.owner_ids) ||
             (schema != nullptr && IsObjectVisible(catalog, {}, id) &&
-             catalog.CanUseSchema(role_id, *schema)));
+             catalog.CanUseSchema(roles.owner_id, *schema)));
   };
   for (const auto& [id, object] : catalog.GetObjects()) {
     if (!CanDefineResult(*object)) continue;
@@ -110,6 +134,7 @@ void AddDynamicTargets(const Catalog& catalog, const IndexBinding& binding, Obje
     digest.AddText(GetSchemaName(catalog, schema_id));
     digest.AddText(GetObjectName(*object));
     digest.AddObject(id);
+    AddPrivilegeDifference(catalog, binding, roles, id, digest);
   }
 }
 
@@ -117,11 +142,12 @@ uint64_t ComputeNameDigest(const Catalog& catalog, ObjectId index_role_id,
                            const IndexBinding& binding, const BoundName& name,
                            const NameResolution& resolution) {
   const NameReference& reference = name.reference;
-  const ObjectId role_id =
-      reference.definer_id != kNoObjectId ? reference.definer_id : index_role_id;
-  DefinitionDigest digest(catalog, role_id, binding.catches_errors);
+  const DigestRoles roles = reference.definer_id != kNoObjectId
+                                ? DigestRoles{reference.definer_id, reference.definer_id}
+                                : DigestRoles{binding.owner_ids.front(), index_role_id};
+  DefinitionDigest digest(catalog, roles.owner_id, binding.catches_errors);
   if (reference.kind == ReferenceKind::kDynamicSql)
-    AddDynamicTargets(*ApplyRoutineSettings(catalog, reference), binding, role_id, digest);
+    AddDynamicTargets(*ApplyRoutineSettings(catalog, reference), binding, roles, digest);
   const std::vector<ObjectId>& path = catalog.GetSearchPath().schema_ids;
   const auto builtin_schema = std::ranges::find(path, kCatalogSchemaOid);
   for (const ObjectId id : resolution.object_ids) {
@@ -130,6 +156,7 @@ uint64_t ComputeNameDigest(const Catalog& catalog, ObjectId index_role_id,
       continue;
     }
     digest.AddObject(id, name.member_count);
+    AddPrivilegeDifference(catalog, binding, roles, id, digest);
     // The digest of the routine that has a SET clause covers the order of that path.
     if (resolution.is_builtin && !reference.search_path && builtin_schema != path.end() &&
         std::ranges::find(path, GetObjectSchemaId(*catalog.FindObject(id))) < builtin_schema)

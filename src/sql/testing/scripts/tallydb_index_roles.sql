@@ -72,3 +72,16 @@ REVOKE USAGE ON SCHEMA pricing FROM tenant;
 INSERT INTO payments VALUES (1);
 SELECT id FROM payments_1 WHERE get_total(id) = 2;
 > 1
+-- A function can catch the loss of a privilege that only the index's role has lost.
+RESET search_path;
+CREATE FUNCTION get_rate() RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
+SET ROLE tenant;
+CREATE TABLE refunds (id int) PARTITION BY RANGE (id);
+CREATE FUNCTION get_refund(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1 + get_rate(); EXCEPTION WHEN insufficient_privilege THEN RETURN 0; END';
+CREATE UNIQUE INDEX ON refunds (id, get_refund(id));
+RESET ROLE;
+CREATE TABLE refunds_1 PARTITION OF refunds DEFAULT;
+INSERT INTO refunds VALUES (1);
+REVOKE EXECUTE ON FUNCTION get_rate FROM PUBLIC;
+INSERT INTO refunds VALUES (1);
+> ERROR 23505
