@@ -22,7 +22,7 @@ Only the pass was built. `StabilizeRowOrders` passes two facts down each tree: w
 
 | Operator | Becomes |
 |---|---|
-| Adaptive lookup | Unchanged if both methods have the order of the table, as with an index on only the looked-up columns. Otherwise its hash table gets the order of the index. If that is not one of columns, it is followed by a sort by the primary key. Below a `LIMIT`, which a sort would defeat, its index scan |
+| Adaptive lookup | Unchanged if both methods have the order of the table, as with an index on only the looked-up columns. Otherwise its hash table gets the order of the index. If that needs a routine of the index, it is followed by a sort by the primary key. Below a `LIMIT`, which a sort would defeat, its index scan |
 | Hash aggregate | Followed by a sort of its keys |
 | Full join | Always in the order of its spill file |
 | Join | Never sorts its outer rows |
@@ -51,11 +51,41 @@ the cached plan. Both choices then depend only on the rows. Other queries, such 
 
 A fourth tester (plans) found three gaps within 8 minutes: calls from `unnest` and loops, estimates that changed with the caller's own writes, and needless planning below a sort by the primary key. Each is fixed.
 
-The cost is one planning for each such call: a factor of 5 to 80 for a small query, the most with 365 partitions, and of 9 for one with optional filters that always restarts.
-The choice still rests on estimates, which concurrent writes can change between two calls; that was not reproduced. Loops over integers or arrays use the history, as their statements are separate.
-PostgreSQL also changes a PL/pgSQL query's plan between calls.
+That cost one planning for each call, and the choice still rested on estimates that concurrent writes change. We had called that "not reproduced"; one insert between two calls reproduces it in every run.
 
-Two testers proposed one order in every plan, by a sort on the primary key. That is the only complete answer. It was not built, because `LIMIT 1` would then read every row of a large merchant.
+### Stored estimates
+
+| Option | Verdict |
+|---|---|
+| One order in every plan, by a sort on the primary key | Complete, but `LIMIT 1` would read every row of a large merchant |
+| The order of the cached plan in every plan | Not built: each join, union and aggregate would need its order as sort keys |
+| Store one plan for the outermost statement | Not built: it is quadratic for a large merchant or an optional filter, and DDL or another dynamic text loses its identity |
+| Store the inputs of the choice | Chosen |
+
+The outermost statement or loop owns a `StoredEstimates`, which keeps the first result of each measurement. Its key is the key range, so it is the same for 5 and 5.00, for a whole row, for dynamic text and after DDL.
+Probes now see the writes that their statement sees, and no longer those of its caller. Each call then selects, from stored results only:
+
+1. The cached plan, without a probe, if it has one scan and neither filters nor sorts.
+2. With competing indexes or an optional filter: the cached plan if it reads fewer than 64 rows, and otherwise a plan by cost.
+3. Otherwise the cached plan, with a restart if it reads much.
+
+A count that never changed would make an import loop quadratic, as it keeps the plan for an empty table. So a small count is replaced once the transaction's own writes fill the probe, and a commit discards all results.
+The results are charged as work memory. Without memory, a small range is counted again, which gives the same result in one snapshot, and every further large range has 64 entries.
+
+CPU microseconds for each of 10,000 calls, in three alternating runs on a saturated 32-core machine:
+
+| Query | 0.4.0 | Planned at each call | Stored estimates |
+|---|---|---|---|
+| Two indexes, one row in each | 10 to 13 | 63 to 66 | 17 to 26 |
+| The latest rate, in the order of an index | 11 to 14 | 72 | 11 to 17 |
+| A join of three tables | 8 to 12 | 198 to 203 | 14 to 23 |
+| One of 365 partitions | 11 to 15 | 801 to 822 | 16 to 29 |
+| A large merchant | 81 | 76 to 86 | 64 to 102 |
+| An optional filter | 419 to 499 | 1,623 to 2,206 | 37 to 59 |
+| An import loop, for each of 20,000 rows | 1,791 to 1,987 | 69 to 97 | 47 to 48 |
+
+Three dependences remain, none of them reproduced. A `VOLATILE` function reads a new snapshot, in which the rows that it reads can grow past the limit of a restart. A join inside the function
+changes to a hash table, or spills, according to the free memory. Loops over integers or arrays use the history, as their statements are separate. PostgreSQL also changes a PL/pgSQL query's plan between calls.
 
 ## Tests
 

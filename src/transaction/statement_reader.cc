@@ -246,7 +246,8 @@ Result<bool> StatementReader::ReadLatestRow(std::string_view key, std::string& v
 }
 
 uint64_t StatementReader::GetWriteLimit(ReadScope scope) const {
-  if (scope == ReadScope::kStatement) return statement_.GetVisibleWriteCount();
+  if (scope == ReadScope::kStatement || scope == ReadScope::kEstimate)
+    return statement_.GetVisibleWriteCount();
   if (scope == ReadScope::kLatest)
     return std::min(statement_.GetWriteCount(), progress_.latest_write_limit);
   return scope == ReadScope::kSnapshotOnly ? 0 : statement_.GetWriteCount();

@@ -49,7 +49,7 @@ enum class ReadScope : uint8_t {
   kSnapshotAndAllWrites,
   // The statement's snapshot, without any own write.
   kSnapshotOnly,
-  // As kSnapshotAndAllWrites, for a Scan that only selects a plan. It is no serializable read.
+  // As kStatement, for a Scan that only selects a plan. It is no serializable read.
   kEstimate,
 };
 

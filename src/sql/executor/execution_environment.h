@@ -1,7 +1,6 @@
 #pragma once
 
 #include <string_view>
-#include <utility>
 
 #include "base/memory_budget.h"
 #include "sql/types/evaluation_context.h"
@@ -13,6 +12,7 @@ class StatementScope;
 namespace tallydb::sql {
 
 class DeferredChecks;
+class StoredEstimates;
 class TransactionCatalog;
 
 // What the executor needs from the session. Everything must outlive the execution.
@@ -28,24 +28,9 @@ struct ExecutionEnvironment {
   DeferredChecks* deferred_checks = nullptr;
   // Required by statements that use a partitioned table or a partition.
   TransactionCatalog* catalog = nullptr;
-  // True in a plan with calls_routine_per_row, and in the body of a loop over a query. Can be null.
-  bool* is_calling_per_row = nullptr;
-};
-
-// Sets ExecutionEnvironment::is_calling_per_row for its lifetime.
-class ScopedPerRowCalls {
- public:
-  explicit ScopedPerRowCalls(const ExecutionEnvironment& environment)
-      : flag_(environment.is_calling_per_row),
-        was_set_(flag_ != nullptr && std::exchange(*flag_, true)) {}
-  ScopedPerRowCalls(const ScopedPerRowCalls&) = delete;
-  ~ScopedPerRowCalls() {
-    if (flag_ != nullptr) *flag_ = was_set_;
-  }
-
- private:
-  bool* const flag_;
-  const bool was_set_;
+  // The pointer is set in a plan with calls_routine_per_row, and in the body of a loop over a
+  // query; see ScopedPerRowCalls. Can be null.
+  StoredEstimates** caller_estimates = nullptr;
 };
 
 }  // namespace tallydb::sql

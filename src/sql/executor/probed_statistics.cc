@@ -1,5 +1,7 @@
 #include "sql/executor/probed_statistics.h"
 
+#include <absl/hash/hash.h>
+
 #include <algorithm>
 #include <cmath>
 #include <numeric>
@@ -36,6 +38,14 @@ std::string_view GetLeadingColumns(std::string_view key, size_t column_count, Ar
 
 }  // namespace
 
+ProbedStatistics::ProbedStatistics(StatementScope& statement,
+                                   std::shared_ptr<const Catalog> catalog,
+                                   StoredEstimates* stored_estimates)
+    : statement_(statement), catalog_(std::move(catalog)), stored_estimates_(stored_estimates) {
+  if (stored_estimates != nullptr)
+    stored_estimates->SetTransactionNumber(statement.GetConnection().GetTransactionNumber());
+}
+
 ProbedStatistics::Probe ProbedStatistics::ReadEntries(const KeyRange& range,
                                                       ScanDirection direction, EntryVisitor visit) {
   Probe probe;
@@ -59,7 +69,8 @@ ProbedStatistics::Probe ProbedStatistics::ReadEntries(const KeyRange& range,
     }
     return {};
   }();
-  has_unmeasured_writes_ |= own_write_count > kProbeSize / 2 && probe.entry_count == kProbeSize;
+  probe.has_unmeasured_writes = own_write_count > kProbeSize / 2 && probe.entry_count == kProbeSize;
+  has_unmeasured_writes_ |= probe.has_unmeasured_writes;
   probe.entry_size_bytes =
       static_cast<double>(size_bytes) / static_cast<double>(std::max<size_t>(probe.entry_count, 1));
   return probe;
@@ -79,15 +90,51 @@ double ProbedStatistics::EstimateEntryCount(const KeyRange& range, double entry_
 TableStatistics::ScanSize ProbedStatistics::MeasureRange(const Table& table, const Index* index,
                                                          const KeyRange& range) {
   const auto [entry, is_new] = range_sizes_.try_emplace({range.begin, range.end});
-  ScanSize& size = entry->second;
-  if (!is_new) return size;
+  if (!is_new) return entry->second;
+  return entry->second = stored_estimates_ != nullptr ? MeasureStoredRange(table, index, range)
+                                                      : MeasureCurrentRange(table, index, range);
+}
+
+TableStatistics::ScanSize ProbedStatistics::MeasureStoredRange(const Table& table,
+                                                               const Index* index,
+                                                               const KeyRange& range) {
+  const uint64_t key = absl::HashOf(range.begin, range.end);
+  if (!stored_estimates_->HasEstimate(key)) {
+    const Probe probe =
+        ReadEntries(range, ScanDirection::kForward, [](std::string_view, std::string_view) {});
+    if (!status_.IsOk()) return {};
+    std::optional<size_t> entry_count = stored_estimates_->FindExactCount(key);
+    if (!entry_count && probe.entry_count < kProbeSize) {
+      entry_count = probe.entry_count;
+      stored_estimates_->AddExactCount(key, *entry_count);
+    }
+    // A loop that fills a range must not keep the plan for the empty range.
+    if (entry_count && !probe.has_unmeasured_writes)
+      return {.entry_count = static_cast<double>(*entry_count),
+              .entry_size_bytes = probe.entry_size_bytes};
+  }
+  return stored_estimates_->GetEstimate(key, {.entry_count = kProbeSize, .entry_size_bytes = 1},
+                                        [&] { return MeasureCurrentRange(table, index, range); });
+}
+
+double ProbedStatistics::MeasureCount(uint64_t key, absl::FunctionRef<double()> measure) {
+  if (stored_estimates_ == nullptr) return measure();
+  return stored_estimates_
+      ->GetEstimate(key, {.entry_count = 1}, [&] { return ScanSize{.entry_count = measure()}; })
+      .entry_count;
+}
+
+TableStatistics::ScanSize ProbedStatistics::MeasureCurrentRange(const Table& table,
+                                                                const Index* index,
+                                                                const KeyRange& range) {
+  const std::pair key(range.begin, range.end);
   const auto& cached_sizes = GetCache().range_sizes;
-  if (const auto cached = cached_sizes.find(entry->first); cached != cached_sizes.end())
-    return size = cached->second;
-  size = ProbeRange(table, index, range);
+  if (const auto cached = cached_sizes.find(key); cached != cached_sizes.end())
+    return cached->second;
+  const ScanSize size = ProbeRange(table, index, range);
   if (size.entry_count >= StatisticsCache::kMinimumEntryCount && CanCacheResults()) {
     StatisticsCache& cache = GetCache();
-    cache.range_sizes.insert(*entry);
+    cache.range_sizes.emplace(key, size);
     cache.size_bytes += range.begin.size() + range.end.size();
   }
   return size;
@@ -136,9 +183,12 @@ ProbedStatistics::PartitionSample ProbedStatistics::SamplePartitions(
   double total_size = 0;
   for (const Table* partition : partitions) {
     double& size = partition_sizes_[partition->id];
-    if (size == 0)
-      size =
-          1 + EstimateEntryCount(MakeKeyspaceRange(partition->keyspace), /*entry_size_bytes=*/64);
+    if (size == 0) {
+      size = MeasureCount(absl::HashOf(partition->keyspace), [&] {
+        return 1 +
+               EstimateEntryCount(MakeKeyspaceRange(partition->keyspace), /*entry_size_bytes=*/64);
+      });
+    }
     total_size += size;
     YieldIfTimeSliceExpired();
   }
@@ -257,9 +307,19 @@ double ProbedStatistics::EstimateEntriesPerKey(const Table& table, const Index* 
   const KeyspaceId keyspace = index != nullptr ? index->keyspace : table.keyspace;
   const auto [entry, is_new] = entries_per_key_.try_emplace({keyspace, column_count}, 1);
   if (!is_new) return entry->second;
+  // A stored result is replaced once, if a loop fills the table.
+  const bool is_small = stored_estimates_ != nullptr && IsSmall(table);
+  return entry->second = MeasureCount(absl::HashOf(keyspace, column_count, is_small), [&] {
+           return MeasureEntriesPerKey(table, keyspace, column_count);
+         });
+}
+
+double ProbedStatistics::MeasureEntriesPerKey(const Table& table, KeyspaceId keyspace,
+                                              size_t column_count) {
+  const std::pair key(keyspace, column_count);
   const auto& cached_counts = GetCache().entries_per_key;
-  if (const auto cached = cached_counts.find(entry->first); cached != cached_counts.end())
-    return entry->second = cached->second;
+  if (const auto cached = cached_counts.find(key); cached != cached_counts.end())
+    return cached->second;
   KeyRange range = MakeKeyspaceRange(keyspace);
   std::vector<double> sizes;
   for (const ScanDirection direction : {ScanDirection::kForward, ScanDirection::kBackward}) {
@@ -267,16 +327,17 @@ double ProbedStatistics::EstimateEntriesPerKey(const Table& table, const Index* 
     while (sizes.size() < group_count && range.begin < range.end)
       MeasureGroups(range, direction, column_count, sizes);
   }
-  if (sizes.empty()) return entry->second;
+  if (sizes.empty()) return 1;
   // Unless every group has been seen, the largest is dropped: it is often that of NULL or of a
   // house account.
   if (range.begin < range.end) sizes.erase(std::ranges::max_element(sizes));
-  entry->second = std::reduce(sizes.begin(), sizes.end()) / static_cast<double>(sizes.size());
+  const double entry_count =
+      std::reduce(sizes.begin(), sizes.end()) / static_cast<double>(sizes.size());
   if (MeasureRange(table, nullptr, MakeKeyspaceRange(table.keyspace)).entry_count >=
           StatisticsCache::kMinimumEntryCount &&
       CanCacheResults())
-    GetCache().entries_per_key.insert(*entry);
-  return entry->second;
+    GetCache().entries_per_key.emplace(key, entry_count);
+  return entry_count;
 }
 
 std::string ProbedStatistics::FindMiddleKey(const KeyRange& range, double entry_size_bytes) {
@@ -332,8 +393,12 @@ const std::vector<TableStatistics::Row>& ProbedStatistics::GetSampleRows(const T
     for (Row& row : rows) row.resize(table.columns.size());
     return rows;
   }
-  for (const std::string& value :
-       ReadSample(table, MeasureRange(table, nullptr, MakeKeyspaceRange(table.keyspace)))) {
+  const ScanSize size = MeasureRange(table, nullptr, MakeKeyspaceRange(table.keyspace));
+  const auto read_sample = [&] { return ReadSample(table, size); };
+  const uint64_t key = absl::HashOf(table.keyspace, size.entry_count < kProbeSize);
+  for (const std::string& value : stored_estimates_ != nullptr
+                                      ? stored_estimates_->GetSample(key, read_sample)
+                                      : read_sample()) {
     if (!DecodeTableRow(table, arena_.CopyBytes(value), rows.emplace_back(table.columns.size()))
              .IsOk())
       rows.pop_back();

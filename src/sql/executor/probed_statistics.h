@@ -4,21 +4,21 @@
 #include <string>
 
 #include "sql/executor/statistics_cache.h"
+#include "sql/executor/stored_estimates.h"
 #include "sql/planner/table_statistics.h"
 #include "transaction/statement_scope.h"
 
 namespace tallydb::sql {
 
 // Derives statistics from the first entries of key ranges in a statement's snapshot, and from the
-// engine's estimate of their sizes. Nothing is stored, so they are at most a second old on every
-// node.
+// engine's estimate of their sizes. Without StoredEstimates, they are at most a second old on
+// every node.
 class ProbedStatistics final : public TableStatistics {
  public:
-  ProbedStatistics(StatementScope& statement, std::shared_ptr<const Catalog> catalog)
-      : statement_(statement), catalog_(std::move(catalog)) {}
-
-  // Keeps the estimates reliable however much the transaction has written.
-  void IgnoreOwnWrites() { ignores_own_writes_ = true; }
+  // With `stored_estimates`, each measurement repeats the result that is stored there, and is
+  // reliable however much the transaction has written.
+  ProbedStatistics(StatementScope& statement, std::shared_ptr<const Catalog> catalog,
+                   StoredEstimates* stored_estimates = nullptr);
 
   void RestrictPartitions(const Table& table, const AccessPath& pruning,
                           Evaluator& evaluator) override;
@@ -28,7 +28,7 @@ class ProbedStatistics final : public TableStatistics {
                                size_t column_count) override;
   const std::vector<Row>& GetSampleRows(const Table& table) override;
   bool IsReliable() const override {
-    return status_.IsOk() && (!has_unmeasured_writes_ || ignores_own_writes_);
+    return status_.IsOk() && (!has_unmeasured_writes_ || stored_estimates_ != nullptr);
   }
 
   bool IsSmall(const Table& table);
@@ -41,6 +41,7 @@ class ProbedStatistics final : public TableStatistics {
   struct Probe {
     size_t entry_count = 0;
     double entry_size_bytes = 0;  // See EngineSnapshot::EstimateRowCount.
+    bool has_unmeasured_writes = false;
   };
 
   struct PartitionSample {
@@ -57,6 +58,11 @@ class ProbedStatistics final : public TableStatistics {
   double EstimateEntryCount(const KeyRange& range, double entry_size_bytes);
   // `index` is null for the keyspace of the rows.
   ScanSize MeasureRange(const Table& table, const Index* index, const KeyRange& range);
+  ScanSize MeasureStoredRange(const Table& table, const Index* index, const KeyRange& range);
+  ScanSize MeasureCurrentRange(const Table& table, const Index* index, const KeyRange& range);
+  // Returns the result of `measure`, or its stored result for `key`, which is at least 1.
+  double MeasureCount(uint64_t key, absl::FunctionRef<double()> measure);
+  double MeasureEntriesPerKey(const Table& table, KeyspaceId keyspace, size_t column_count);
   ScanSize ProbeRange(const Table& table, const Index* index, const KeyRange& range);
   // Returns a key that divides the rows of `range` about evenly.
   std::string FindMiddleKey(const KeyRange& range, double entry_size_bytes);
@@ -69,9 +75,9 @@ class ProbedStatistics final : public TableStatistics {
 
   StatementScope& statement_;
   const std::shared_ptr<const Catalog> catalog_;
+  StoredEstimates* const stored_estimates_;
   std::map<ScanDirection, std::unique_ptr<RowCursor>> cursors_;  // For their reuse.
   Status status_;
-  bool ignores_own_writes_ = false;
   bool has_unmeasured_writes_ = false;  // The engine does not know the transaction's own rows.
   Arena arena_;
   std::map<std::pair<std::string, std::string>, ScanSize> range_sizes_;

@@ -56,6 +56,51 @@ PlanShape DescribePlanShape(const StatementPlan& plan) {
   return shape;
 }
 
+// Returns true if `plan` has one scan, and neither rejects nor sorts its rows.
+bool ReadsOnlyResultRows(const StatementPlan& plan) {
+  return std::ranges::count_if(plan.nodes, &PlanNode::Is<TableScanPlan>) == 1 &&
+         std::ranges::all_of(plan.nodes, [](const PlanNode& node) {
+           return node.Is<TableScanPlan>() || node.Is<ProjectPlan>() || node.Is<LimitPlan>() ||
+                  (node.Is<ValuesPlan>() && node.As<ValuesPlan>().source == nullptr);
+         });
+}
+
+// Returns true if `plan` scans a whole table for a condition such as `$1 IS NULL OR column = $1`.
+bool HasOptionalFilter(const StatementPlan& plan) {
+  return std::ranges::any_of(plan.nodes, [](const PlanNode& node) {
+    if (!node.Is<FilterPlan>() || !node.inputs[0]->Is<TableScanPlan>()) return false;
+    const TableScanPlan& scan = node.inputs[0]->As<TableScanPlan>();
+    return scan.access.GetRelationId(*scan.source->table) == scan.source->table->id &&
+           std::ranges::any_of(node.As<FilterPlan>().conditions, [](Expression* condition) {
+             return condition->kind == ExpressionKind::kOr &&
+                    std::ranges::any_of(condition->arguments, CanEvaluateBeforeExecution);
+           });
+  });
+}
+
+// Returns an upper estimate of the rows that one run of `node` reads from one table.
+double EstimateReadRowCount(const PlanNode& node, Estimator& estimator) {
+  if (node.Is<TableScanPlan>()) {
+    const TableScanPlan& scan = node.As<TableScanPlan>();
+    if (scan.source->reads_latest || (scan.access.is_point && !scan.access.HasArray())) return 1;
+    return std::max(1.0, estimator.EstimateNodeRowCount(node));
+  }
+  if (node.Is<HashLookupPlan>()) return EstimateReadRowCount(*node.inputs.back(), estimator);
+  double row_count = 1;
+  for (const PlanNode* input : node.inputs) row_count *= EstimateReadRowCount(*input, estimator);
+  return row_count;
+}
+
+// Returns true if the execution of `plan` costs less than planning by cost would.
+bool ReadsFewRows(const StatementPlan& plan, const CostInputs& inputs) {
+  Estimator estimator(plan.statement, inputs);
+  double row_count = 1;
+  for (const PlanNode* root : plan.query_plans) {
+    if (root != nullptr) row_count *= EstimateReadRowCount(*root, estimator);
+  }
+  return row_count < static_cast<double>(SelectThreshold<size_t>(TableStatistics::kProbeSize, 3));
+}
+
 }  // namespace
 
 uint64_t Replanner::GetOperationNumber() const {
@@ -75,20 +120,21 @@ void Replanner::WatchReadCost(uint64_t limit) {
 void Replanner::StartReplacement(const StatementPlan& cached_plan) {
   cached_plan_ = &cached_plan;
   initial_operation_number_ = GetOperationNumber();
-  needs_repeatable_plan_ = is_watching_ = has_returned_row_ = can_plan_early_ = can_learn_ = false;
+  caller_estimates_ = nullptr;
+  is_watching_ = has_returned_row_ = can_plan_early_ = can_learn_ = false;
   if (execution_.GetPlan().is_learned)
     WatchReadCost(
         std::max<int64_t>(kUnplannedReadCost, execution_.GetPlan().unverified_read_budget));
 }
 
-Status Replanner::Start(bool delays_rows, bool is_called_per_row) {
+Status Replanner::Start(bool delays_rows, StoredEstimates* caller_estimates) {
   const StatementPlan& plan = execution_.GetPlan();
   StartReplacement(plan);
   if (!CanRestart()) return {};  // The check of a literal has called a volatile function.
-  // Equal calls must read their rows in one order, so no earlier execution selects the plan.
-  needs_repeatable_plan_ = is_called_per_row && plan.depends_on_scan_order && !plan.is_explain;
-  if (needs_repeatable_plan_) {
-    if (plan.has_guessed) return PlanByCost(/*has_read_much=*/false);
+  if (caller_estimates != nullptr && !plan.is_explain) {
+    caller_estimates_ = caller_estimates;
+    if (ReadsOnlyResultRows(plan)) return {};
+    if (plan.has_guessed || HasOptionalFilter(plan)) return PlanByCost(/*has_read_much=*/false);
     WatchReadCost(kUnplannedReadCost);
     return {};
   }
@@ -144,14 +190,14 @@ Status Replanner::PlanByCost(bool has_read_much) {
   const StatementPlan& plan = execution_.GetPlan();
   StatementScope& statement = execution_.GetStatement();
   Evaluator& evaluator = execution_.GetEvaluator();
-  ProbedStatistics statistics(statement, plan.catalog);
-  if (needs_repeatable_plan_) statistics.IgnoreOwnWrites();  // The caller can be writing the table.
+  ProbedStatistics statistics(statement, plan.catalog, caller_estimates_);
   const auto scans_large_table = [&](const PlanNode& node) {
     return node.Is<TableScanPlan>() && !node.As<TableScanPlan>().source->reads_latest &&
            !statistics.IsSmall(*node.As<TableScanPlan>().source->table);
   };
-  const bool keeps_rules = !has_read_much && !(plan.has_range_scan &&
-                                               std::ranges::any_of(plan.nodes, scans_large_table));
+  const bool keeps_rules =
+      !has_read_much && caller_estimates_ == nullptr &&
+      !(plan.has_range_scan && std::ranges::any_of(plan.nodes, scans_large_table));
   if (keeps_rules && !plan.explains_estimates) return statistics.GetStatus();
   const CostInputs inputs{
       .statistics = statistics,
@@ -161,6 +207,8 @@ Status Replanner::PlanByCost(bool has_read_much) {
       .hash_table_limit_bytes =
           MemoryReservation::GetLimitBytes(*execution_.GetEnvironment().memory_budget),
       .keeps_rules = keeps_rules};
+  if (caller_estimates_ != nullptr && !has_read_much && ReadsFewRows(plan, inputs))
+    return statistics.GetStatus();
   auto new_plan = cached_plan_->plan_by_cost(inputs);
   if (new_plan.IsOk() && can_learn_ && !has_read_much && plan.early_planning_count <= 0)
     LearnPlan(inputs, **new_plan);

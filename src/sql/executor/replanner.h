@@ -16,8 +16,9 @@ class Replanner final : private Execution::ReadCostObserver {
 
   // Call before the execution opens its operators. `delays_rows` is true if its first rows are
   // withheld while IsUndecided. If this call or the execution fails, call TakeReplacement.
-  // `is_called_per_row` is true for a routine's query below a plan with calls_routine_per_row.
-  Status Start(bool delays_rows, bool is_called_per_row);
+  // With `caller_estimates`, equal calls must read their rows in one order, so the plan follows
+  // from those estimates and not from earlier executions.
+  Status Start(bool delays_rows, StoredEstimates* caller_estimates);
   // As Start, for a plan that TakeReplacement has returned in place of `cached_plan`.
   void StartReplacement(const StatementPlan& cached_plan);
   // True while the execution can still be asked to stop.
@@ -44,13 +45,13 @@ class Replanner final : private Execution::ReadCostObserver {
 
   Execution& execution_;
   const StatementPlan* cached_plan_ = nullptr;
+  StoredEstimates* caller_estimates_ = nullptr;
   std::shared_ptr<const StatementPlan> replacement_;
   uint64_t initial_operation_number_ = 0;
   bool is_watching_ = false;
   bool has_returned_row_ = false;
   bool can_plan_early_ = false;
   bool can_learn_ = false;
-  bool needs_repeatable_plan_ = false;
 };
 
 // Returns true if `error` can result from a condition on a row that another plan would not test.

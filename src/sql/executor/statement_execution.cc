@@ -7,6 +7,7 @@
 #include "sql/executor/partition_access.h"
 #include "sql/executor/replanner.h"
 #include "sql/executor/statement.h"
+#include "sql/executor/stored_estimates.h"
 #include "sql/planner/explain_format.h"
 #include "sql/types/row_codec.h"
 #include "sql/types/session_services.h"
@@ -32,8 +33,9 @@ class StatementExecution::State {
   void Begin(const ExecutionEnvironment& environment, std::span<const Value> parameters,
              bool is_read_to_end) {
     execution_.Begin(environment, parameters, is_read_to_end);
-    is_called_per_row_ =
-        environment.is_calling_per_row != nullptr && *environment.is_calling_per_row;
+    if (plan_.depends_on_scan_order && environment.caller_estimates != nullptr &&
+        *environment.caller_estimates != nullptr)
+      caller_estimates_ = (*environment.caller_estimates)->shared_from_this();
     may_replan_ = static_cast<bool>(plan_.plan_by_cost);
     phase_ = Phase::kInitial;
     row_count_ = 0;
@@ -50,7 +52,7 @@ class StatementExecution::State {
 
   Result<bool> FetchRow() {
     if (!plan_.calls_routine_per_row) return ComputeRow();
-    const ScopedPerRowCalls per_row_calls(execution_.GetEnvironment());
+    const ScopedPerRowCalls per_row_calls(execution_.GetEnvironment(), own_estimates_);
     return ComputeRow();
   }
 
@@ -145,6 +147,8 @@ class StatementExecution::State {
   void End() {
     replanner_.Finish();
     execution_.End();
+    caller_estimates_.reset();
+    own_estimates_.reset();
     if (may_replan_ || cached_plan_ != nullptr) delayed_rows_.Clear();
     if (stored_rows_.IsEmpty()) return;
     stored_rows_.Clear();
@@ -166,7 +170,7 @@ class StatementExecution::State {
     if (plan_.uses_composite_type)
       execution_.GetEvaluator().GetContext().session->GetRoutineCaller().RecordCompositeTypeUse();
     if (may_replan_)
-      RETURN_IF_ERROR(replanner_.Start(execution_.IsReadToEnd(), is_called_per_row_));
+      RETURN_IF_ERROR(replanner_.Start(execution_.IsReadToEnd(), caller_estimates_.get()));
     if (cached_plan_ != nullptr) replanner_.StartReplacement(*cached_plan_);
     if (plan_.is_explain) return Explain();
     if (plan_.has_modification) return RunToEnd(plan_.statement.description.returns_rows);
@@ -264,7 +268,8 @@ class StatementExecution::State {
   bool may_replan_ = false;
   bool has_new_settings_ = false;  // RefreshSettings was called after the last row.
   bool is_new_statement_ = false;  // The same, for another statement of the client.
-  bool is_called_per_row_ = false;
+  std::shared_ptr<StoredEstimates> caller_estimates_;  // A cursor can outlive its caller.
+  std::shared_ptr<StoredEstimates> own_estimates_;     // For the routines that plan_ calls.
   Replanner replanner_{execution_};
   DelayedRows delayed_rows_;
   Result<bool> result_after_delay_ = false;  // Of the root's Next call after delayed_rows_.

@@ -1,5 +1,6 @@
 // The part of Interpreter that executes loops.
 
+#include "sql/executor/stored_estimates.h"
 #include "sql/plpgsql/assignment.h"
 #include "sql/plpgsql/interpreter.h"
 #include "sql/routines/prefetched_rows.h"
@@ -68,6 +69,7 @@ Result<bool> Interpreter::Iterate(const Loop& loop, const QueryRange& range) {
 Result<bool> Interpreter::IterateOverQuery(const Loop& loop, const RowTarget& target,
                                            const QuerySource& source) {
   bool has_iterated = false;
+  std::shared_ptr<StoredEstimates> estimates;
   const auto iterate = [&](RowSource& rows) -> Status {
     if (!rows.ReturnsRows()) {
       return {StatusCode::kInvalidCursorDefinition, "cannot loop over a query without result rows"};
@@ -84,7 +86,7 @@ Result<bool> Interpreter::IterateOverQuery(const Loop& loop, const RowTarget& ta
       if (!has_row)
         return has_iterated ? Status() : AssignRow(frame_, target, rows.GetRowType(), {});
       RETURN_IF_ERROR(AssignRow(frame_, target, rows.GetRowType(), row));
-      const ScopedPerRowCalls per_row_calls(host_.GetEnvironment());
+      const ScopedPerRowCalls per_row_calls(host_.GetEnvironment(), estimates);
       ASSIGN_OR_RETURN(should_continue, RunIteration(loop));
       rows.RefreshSettings();
     }
@@ -118,11 +120,13 @@ Result<bool> Interpreter::IterateOverQuery(const Loop& loop, const RowTarget& ta
 Result<bool> Interpreter::IterateOverCursor(const Loop& loop, const RowTarget& target,
                                             const std::string& cursor_name) {
   bool has_iterated = false;
+  std::shared_ptr<StoredEstimates> estimates;
   RETURN_IF_ERROR(host_.RunCursorLoop(cursor_name, [&]() -> Status {
     for (bool should_continue = true; should_continue; has_iterated = true) {
       ASSIGN_OR_RETURN(const bool has_row,
                        FetchInto(cursor_name, target, /*assigns_nulls=*/!has_iterated));
       if (!has_row) break;
+      const ScopedPerRowCalls per_row_calls(host_.GetEnvironment(), estimates);
       ASSIGN_OR_RETURN(should_continue, RunIteration(loop));
     }
     return {};

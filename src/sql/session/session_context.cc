@@ -47,7 +47,7 @@ SessionContext::SessionContext(NodeState& node, ClientConnection& connection,
                    .memory_budget = &node.transaction_manager.GetWorkMemoryBudget(),
                    .spill_directory = node.transaction_manager.GetOptions().temporary_directory},
       block_(*this) {
-  environment_.is_calling_per_row = &is_calling_per_row_;
+  environment_.caller_estimates = &caller_estimates_;
   ApplyChangedSettings();
   audit_.ReloadAccessOptions();
   environment_.catalog = &catalog_;

@@ -182,7 +182,7 @@ class SessionContext final : public SessionServices {
   const std::function<void()> wake_;
 
   TransactionConnection transactions_;
-  bool is_calling_per_row_ = false;
+  StoredEstimates* caller_estimates_ = nullptr;
   StatementScope idle_scope_{transactions_};  // Never begins.
   ActiveStatement* current_statement_ = nullptr;
   std::vector<ActiveStatement*> open_statements_;  // Between their Begin and End.
