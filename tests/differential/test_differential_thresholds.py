@@ -25,7 +25,8 @@ CREATE INDEX ON payments ({index_columns})"""
 PARTITIONS = """PARTITION BY LIST (day); CREATE TABLE early PARTITION OF payments FOR VALUES IN (0);
 CREATE TABLE late PARTITION OF payments DEFAULT"""
 INDEX_COLUMNS = ["account", "account, created DESC", "account, amount", "created", "day, account, created",
-                 "account, (created % 7)"]
+                 "account, (created % 7)", "account, (100 / nullif(amount, 0)) DESC",
+                 "account, day, (-created)"]
 CONDITIONS = ["account = r.account", "account = r.account AND created > r.account",
               "account = r.account AND day IN (2, 0)", "account = r.account AND amount < 4"]
 INPUTS = [
@@ -49,6 +50,42 @@ CONSUMERS = [
     "(WITH stored AS MATERIALIZED ({input}) SELECT array_agg(id) FROM stored)",
 ]
 QUERY_COUNT = 12
+
+RECONCILIATION_SCHEMA = """
+CREATE TABLE transfers AS SELECT i AS id, nullif(i % 9, 8) AS account, i * 7 % 60 AS reference, i AS day
+    FROM generate_series(1, 90) i;
+CREATE TABLE lines (id int PRIMARY KEY, account int, reference int, day int, amount numeric, note text);
+INSERT INTO lines SELECT i, nullif(i * i % 11, 9), nullif(i % 70, 3), i % 100, i % 7 - 3,
+    repeat('x', 100) || i FROM generate_series(1, 500) i;
+CREATE TABLE reversals AS SELECT i * 3 AS line_id, i % 9 AS account, i % 4 AS fee
+    FROM generate_series(1, 100) i;
+CREATE VIEW balances AS SELECT *, sum(amount) OVER (PARTITION BY account ORDER BY id) AS balance FROM lines;
+CREATE VIEW totals AS SELECT account, reference, min(id) AS id, min(day) AS day, max(note) AS note,
+    sum(amount) AS amount FROM lines GROUP BY 1, 2;
+CREATE TEMPORARY SEQUENCE calls;
+SET test.minimum = '0'"""
+RECONCILIATION_INDEXES = ["day", "account", "account, day"]
+SOURCES = [
+    "lines l", "balances l", "totals l", "(SELECT * FROM balances WHERE balance < 2) l",
+    "lines l LEFT JOIN reversals r ON r.line_id = l.id",
+    "lines l LEFT JOIN reversals r ON r.line_id = l.id AND r.account = t.account",
+    "lines l JOIN reversals r ON r.line_id = l.id AND r.account = t.account",
+    "lines l JOIN reversals r ON r.line_id = l.id LEFT JOIN reversals s ON s.line_id = l.id + 3",
+    "lines l LEFT JOIN reversals r ON r.line_id = l.id "
+    "LEFT JOIN totals s ON s.id = r.line_id AND s.account = t.account",
+    "lines l FULL JOIN reversals r ON r.line_id = l.id",
+    "reversals r LEFT JOIN balances l ON l.id = r.line_id",
+]
+CORRELATIONS = ["l.reference = t.reference", "l.account = t.account",
+                "l.account = t.account AND l.id = t.id + 1", "l.account = t.account AND l.day = t.day",
+                "coalesce(r.fee, l.reference) = t.reference"]
+FILTERS = ["true", "l.amount < 1", "l.day BETWEEN t.day - 40 AND t.day + 40",
+           "l.day >= current_setting('test.minimum')::int"]
+TESTS = ["EXISTS (SELECT FROM {rows})", "(SELECT count(*) FROM {rows})",
+         "(SELECT sum(l.amount) || max(l.note) FROM {rows})"]
+SIDE_EFFECTS = ["true", "nextval('calls') > 0",
+                "set_config('test.minimum', (t.id / 30 * 20)::text, false) > ''"]
+RECONCILIATION_COUNT = 60
 
 
 @pytest.fixture(scope="module")
@@ -78,6 +115,24 @@ def test_reopened_subplan_has_one_result_for_each_key(connection, seed, index_co
             f"SELECT account, value FROM requests r, LATERAL (SELECT {value}) l (value)"])
         query = f"SELECT count(*) FROM (SELECT DISTINCT account, value::text FROM ({results}) v) d"
         assert query_value(connection, query) == 8, query
+
+
+@pytest.mark.parametrize("index_columns", RECONCILIATION_INDEXES)
+@pytest.mark.parametrize("isolation_level", ["READ COMMITTED", "SERIALIZABLE"])
+def test_random_reconciliations(servers, seed, index_columns, isolation_level):
+    generator = Random(f"{seed} {index_columns} {isolation_level}")
+    servers.execute(f"{RECONCILIATION_SCHEMA}; CREATE INDEX ON lines ({index_columns})")
+    for _ in range(RECONCILIATION_COUNT):
+        source, condition = generator.choice(SOURCES), generator.choice(FILTERS)
+        correlation = generator.choice(CORRELATIONS if "reversals" in source else CORRELATIONS[:-1])
+        # PostgreSQL keeps the hash table of a join when a setting changes.
+        keeps_settings = "JOIN" in source and "current_setting" in condition
+        side_effect = generator.choice(SIDE_EFFECTS[:-1] if keeps_settings else SIDE_EFFECTS)
+        test = generator.choice(TESTS).format(rows=f"{source} WHERE {correlation} AND {condition}")
+        servers.execute(f"BEGIN ISOLATION LEVEL {isolation_level}")
+        servers.compare(f"SELECT id, CASE WHEN {side_effect} THEN {test} END FROM transfers t")
+        servers.execute("ROLLBACK")
+    servers.assert_no_differences(RECONCILIATION_COUNT)
 
 
 def test_join_with_a_spilled_table_stops_its_side_effects_at_the_limit(connection):

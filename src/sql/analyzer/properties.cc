@@ -158,7 +158,7 @@ bool CanCacheForExecution(const AnalyzedStatement& statement, const Expression* 
 bool CanStoreForAllOuterRows(const AnalyzedStatement& statement, const Source& source,
                              const ExpressionList& conditions) {
   if (!statement.calls_volatile_function || HasSideEffects(source)) return true;
-  bool has_subquery = !source.subqueries.empty();
+  bool has_subquery = !source.subqueries.empty() || source.IsJoin();
   bool has_stable_call = false;
   const auto inspect_expressions = [&](const ExpressionList& expressions) {
     for (const Expression* expression : expressions) {

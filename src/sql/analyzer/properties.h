@@ -29,7 +29,7 @@ bool CanEvaluateOncePerScan(const Expression* expression);
 // Returns true if the first value of `expression` is valid until the execution of `statement` ends.
 bool CanCacheForExecution(const AnalyzedStatement& statement, const Expression* expression);
 // Returns true if the rows of the FROM item `source` that pass `conditions` can be stored for all
-// outer rows of a correlated query.
+// outer rows of a correlated query, whatever settings the statement changes.
 bool CanStoreForAllOuterRows(const AnalyzedStatement& statement, const Source& source,
                              const ExpressionList& conditions);
 // Returns true if some values in the slots `row` could make `expression` fail, so that it must not

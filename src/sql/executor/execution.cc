@@ -26,7 +26,9 @@ OperatorPointer CreateOperatorOfKind(const PlanNode& node, Execution& execution)
       [](const ProjectPlan&) { return &CreateProject; },
       [](const JoinPlan&) { return &CreateJoin; },
       [](const FullJoinPlan&) { return &CreateFullJoin; },
-      [](const HashLookupPlan&) { return &CreateHashLookup; },
+      [](const HashLookupPlan& plan) {
+        return plan.caches_runs ? &CreateRunCache : &CreateHashLookup;
+      },
       [](const AggregatePlan&) { return &CreateAggregate; },
       [](const SortPlan&) { return &CreateSort; }, [](const WindowPlan&) { return &CreateWindow; },
       [](const UniquePlan&) { return &CreateUnique; },

@@ -267,6 +267,8 @@ class PlanPrinter {
           return "Full Join: " + FormatList(plan.conditions, " AND ");
         },
         [&](const HashLookupPlan& plan) {
+          if (plan.caches_runs)
+            return plan.keys.empty() ? "Run Cache" : "Run Cache by " + FormatKeys(plan.keys);
           if (node.inputs.size() > 1) return "Adaptive Lookup by " + FormatKeys(plan.keys);
           return plan.keys.empty() ? "Materialize" : "Hash Lookup by " + FormatKeys(plan.keys);
         },

@@ -61,6 +61,7 @@ struct JoinStep {
   bool has_single_outer_row = false;  // By the estimate.
   bool is_correlated =
       false;  // The outer rows are those of an enclosing query, so their number is unknown.
+  bool follows_settings = false;  // See HashLookupPlan.
   bool is_cross_product = false;
   Estimate estimate;  // Of the join so far.
   // In a plan by cost: the estimates for the operators of an inner step.
@@ -116,10 +117,9 @@ class JoinPlanner {
           std::min(1.0, kLimitSafetyFactor * order_.row_limit.value_or(row_count) / row_count);
     }
     std::vector<JoinStep> best = ChooseOrder(inputs, conditions);
-    ConsiderHashingCorrelatedInput(best[0], outer_slots);
-    ASSIGN_OR_RETURN(PlannedSource result, PlanStep(best[0], order_));
+    ASSIGN_OR_RETURN(PlannedSource result, PlanFirstStep(best[0], order_, outer_slots));
     for (const JoinStep& step : std::span(best).subspan(1)) {
-      ASSIGN_OR_RETURN(const PlannedSource inner, PlanInnerStep(step));
+      ASSIGN_OR_RETURN(const PlannedSource inner, PlanInnerStep(step, outer_slots));
       result.node = MakeJoin(result.node, inner.node, !result.HasUsefulOrder(order_));
     }
     return result;
@@ -132,6 +132,12 @@ class JoinPlanner {
     for (const Source* source : sources) {
       if (source != excluded) extents.push_back(source->extent);
     }
+    return extents;
+  }
+
+  static std::vector<SlotRange> MakeExtents(std::span<const SlotIndex> slots) {
+    std::vector<SlotRange> extents;
+    for (const SlotIndex slot : slots) extents.push_back({slot, slot + 1});
     return extents;
   }
 
@@ -268,17 +274,32 @@ class JoinPlanner {
 
   // A correlated subquery without a useful index would scan its table for every outer row.
   void ConsiderHashingCorrelatedInput(JoinStep& step, std::span<const SlotIndex> outer_slots) {
-    if (outer_slots.empty() || step.source->IsJoin() ||
-        !CanStoreForAllOuterRows(planner_.GetStatementBuilder().GetStatement(), *step.source,
-                                 step.conditions))
-      return;
-    std::vector<SlotRange> outer_extents;
-    for (const SlotIndex slot : outer_slots) outer_extents.push_back({slot, slot + 1});
-    JoinStep hashed = MakeInnerStep(*step.source, step.conditions, outer_extents, {});
-    hashed.is_correlated = true;
+    if (outer_slots.empty()) return;
+    JoinStep hashed = MakeInnerStep(*step.source, step.conditions, MakeExtents(outer_slots), {});
     if (std::ranges::none_of(hashed.probe_conditions, IsEquality)) return;
-    if (hashed.uses_hash_lookup) DeferFallibleConditions(hashed);
     step = std::move(hashed);
+    MarkCorrelated(step);
+  }
+
+  // The hash table of an inner `step` would be built again for each outer row of its subquery.
+  void ProbeByCorrelatedConditions(JoinStep& step, std::span<const SlotIndex> outer_slots) {
+    if (outer_slots.empty() || !step.uses_hash_lookup) return;
+    ExpressionList correlated = step.local_conditions;
+    ExpressionList local = ExtractConditions(correlated, MakeExtents(outer_slots));
+    if (MatchHashKeys(correlated, step.source->extent).keys.empty() ||
+        planner_.EstimateSource(*step.source, step.local_conditions).cost <
+            planner_.EstimateSource(*step.source, local).cost)
+      return;
+    step.local_conditions = std::move(local);
+    std::ranges::copy(correlated, std::back_inserter(step.probe_conditions));
+    MarkCorrelated(step);
+  }
+
+  void MarkCorrelated(JoinStep& step) {
+    step.is_correlated = true;
+    step.follows_settings = !CanStoreForAllOuterRows(planner_.GetStatementBuilder().GetStatement(),
+                                                     *step.source, step.conditions);
+    if (step.uses_hash_lookup) DeferFallibleConditions(step);
   }
 
   // The hash table is built from all rows, including those that the correlation always rejects.
@@ -312,6 +333,7 @@ class JoinPlanner {
     PlanNode* lookup = planner_.MakeHashLookup(scan, step.probe_conditions, source.extent);
     if (lookup->As<HashLookupPlan>().keys.empty()) return probe;
     lookup->inputs.push_back(probe.node);
+    lookup->As<HashLookupPlan>().follows_settings = step.follows_settings;
     lookup->As<HashLookupPlan>().conditions = input.node->GetFilterConditions();
     if (!step.is_correlated) {
       lookup->As<HashLookupPlan>().estimate = {step.outer_row_count, step.build_cost};
@@ -330,7 +352,30 @@ class JoinPlanner {
     return planner_.MakeNode(std::move(join), {outer, inner});
   }
 
-  Result<PlannedSource> PlanInnerStep(const JoinStep& step) {
+  // Returns true if the left join of `step` has correlated equalities, and each reads its right
+  // side.
+  static bool IsCorrelatedAfterJoin(const JoinStep& step, std::span<const SlotIndex> outer_slots) {
+    if (outer_slots.empty()) return false;
+    ExpressionList correlated = step.conditions;
+    ExtractConditions(correlated, MakeExtents(outer_slots));
+    std::erase_if(correlated, std::not_fn(IsEquality));
+    return !correlated.empty() &&
+           ExtractConditions(correlated, {{step.source->right->extent}}).empty();
+  }
+
+  // The result is reopened with new values in `outer_slots`, if there are any.
+  Result<PlannedSource> PlanFirstStep(JoinStep step, RequestedOrder order,
+                                      std::span<const SlotIndex> outer_slots) {
+    if (step.source->kind == SourceKind::kInnerJoin)
+      return planner_.PlanJoin({step.source}, step.conditions, order, outer_slots);
+    if (step.source->kind == SourceKind::kLeftJoin && !IsCorrelatedAfterJoin(step, outer_slots))
+      return PlanLeftJoin(*step.source, step.conditions, order, outer_slots);
+    ConsiderHashingCorrelatedInput(step, outer_slots);
+    return PlanStep(step, order);
+  }
+
+  Result<PlannedSource> PlanInnerStep(JoinStep step, std::span<const SlotIndex> outer_slots) {
+    ProbeByCorrelatedConditions(step, outer_slots);
     if (!step.uses_hash_lookup) MarkReopened(*step.source);
     ASSIGN_OR_RETURN(const PlannedSource inner, PlanStep(step, {}));
     if (estimator_ != nullptr) {
@@ -352,6 +397,7 @@ class JoinPlanner {
         planner_.MakeHashLookup(input.node, step.probe_conditions, step.source->extent);
     lookup->As<HashLookupPlan>().is_lazy =
         step.has_single_outer_row && step.source->kind == SourceKind::kTable;
+    lookup->As<HashLookupPlan>().follows_settings = step.follows_settings;
     ExpressionList conditions = step.probe_conditions;
     std::ranges::copy(step.deferred_conditions, std::back_inserter(conditions));
     return PlannedSource{planner_.MakeFilter(lookup, std::move(conditions))};
@@ -361,19 +407,21 @@ class JoinPlanner {
                                    RequestedOrder order) {
     if (source.kind == SourceKind::kInnerJoin)
       return planner_.PlanJoin({&source}, conditions, order);
-    if (source.kind == SourceKind::kLeftJoin) return PlanLeftJoin(source, conditions, order);
+    if (source.kind == SourceKind::kLeftJoin) return PlanLeftJoin(source, conditions, order, {});
     if (source.kind == SourceKind::kFullJoin) return PlanFullJoin(source, conditions);
     return PlanJoinInput(planner_, source, conditions, order);
   }
 
   Result<PlannedSource> PlanLeftJoin(Source& source, ExpressionList conditions,
-                                     RequestedOrder order) {
+                                     RequestedOrder order, std::span<const SlotIndex> outer_slots) {
     const ExpressionList left_conditions = ExtractConditions(conditions, {{source.right->extent}});
     const JoinStep step = MakeRightStep(
         source, planner_.EstimateSource(*source.left, left_conditions,
                                         estimator_ != nullptr ? order : RequestedOrder()));
-    ASSIGN_OR_RETURN(const PlannedSource left, PlanSource(*source.left, left_conditions, order));
-    ASSIGN_OR_RETURN(const PlannedSource right, PlanInnerStep(step));
+    ASSIGN_OR_RETURN(
+        const PlannedSource left,
+        PlanFirstStep({.source = source.left, .conditions = left_conditions}, order, outer_slots));
+    ASSIGN_OR_RETURN(const PlannedSource right, PlanInnerStep(step, outer_slots));
     PlanNode* join = MakeJoin(left.node, right.node, !left.HasUsefulOrder(order));
     join->As<JoinPlan>().nullable_slots = ListColumnSlots(*source.right);
     join->As<JoinPlan>().is_left_join = true;

@@ -54,6 +54,8 @@ struct AccessPath {
   const Index* index = nullptr;  // Null for the keyspace of the rows.
   // The index columns and, in a secondary index, the primary key columns that follow them.
   std::vector<IndexColumn> key_columns;
+  // Parallel to Index::columns if one is an expression, and empty if they call a routine.
+  ExpressionList key_expressions;
   std::vector<KeyEquality> equalities;  // On the leading key columns.
   KeyBound lower_bound;                 // The bounds and like_pattern: on the next key column.
   KeyBound upper_bound;
@@ -214,6 +216,9 @@ struct HashLookupPlan {
   ExpressionList conditions;
   std::vector<SortKey> order;  // If set, the rows of a key have this order, as in inputs[1].
   bool is_lazy = false;        // The first time, it passes its input through.
+  // Keeps the rows for each value of `outer_slots` that recurs. Its input sorts or groups.
+  bool caches_runs = false;
+  bool follows_settings = false;  // A change of a setting or of the role discards the stored rows.
   bool needs_one_row_per_key = false;
   bool matches_nulls = false;  // A NULL on either side matches every key.
   // If set, it is expected to be opened once per row of this table. Only a cost hint.

@@ -1,5 +1,7 @@
 // Plans one query level: FROM and WHERE, then the operators above them.
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -33,6 +35,33 @@ bool IsSemiJoin(const Expression& condition) {
                   test->comparison == Comparison::kEqual && CanRepeat(test) &&
                   ReadsSlotIn(*test->arguments[1], outputs);
          });
+}
+
+// Returns true if a condition on `column` can fail once subqueries have replaced it by its value.
+bool HasFallibleDefinition(const AnalyzedStatement& statement, Expression* column) {
+  absl::flat_hash_set<SlotIndex> visited_slots;
+  for (ExpressionList pending = {column}; !pending.empty();) {
+    Expression* value = pending.back();
+    pending.pop_back();
+    if (CanFailForSomeRow(value, {0, INT32_MAX})) return true;
+    VisitSlots(*value, [&](SlotIndex slot) {
+      if (!visited_slots.insert(slot).second) return;
+      const auto add_definition = [&](const ExpressionList& values, SlotRange slots) {
+        if (slots.Contains(slot) && slot - slots.begin < std::ssize(values))
+          pending.push_back(values[slot - slots.begin]);
+      };
+      for (const Source& source : statement.sources) {
+        if (source.kind != SourceKind::kSubqueries) continue;
+        for (const ExpressionList& row : source.rows) add_definition(row, source.columns);
+      }
+      for (const Query& query : statement.queries) {
+        add_definition(query.outputs, query.output_slots);
+        const auto key = std::ranges::find(query.group_keys, slot, &GroupKey::slot);
+        if (key != query.group_keys.end()) pending.push_back(key->value);
+      }
+    });
+  }
+  return false;
 }
 
 class QueryPlanner {
@@ -163,7 +192,10 @@ class QueryPlanner {
     Expression* column = StripOrderPreservingCasts(order.value);
     const auto has_null_entries = [&](const Source* source) {
       if (source->IsJoin() || !source->columns.Contains(column->index)) return false;
-      if (source->kind != SourceKind::kTable) return source->kind == SourceKind::kSubqueries;
+      if (source->kind != SourceKind::kTable) {
+        return source->kind == SourceKind::kSubqueries &&
+               !HasFallibleDefinition(builder_.GetStatement(), column);
+      }
       const int column_index = column->index - source->columns.begin;
       return !source->table->columns[column_index].is_not_null &&
              std::ranges::any_of(source->table->indexes, [&](const Index& index) {

@@ -111,7 +111,7 @@ class RowOrderStabilizer {
   }
 
   // Gives the hash table of the adaptive `lookup` the order of its index scan, so that no lookup
-  // needs a sort. Returns false if that order is not one of columns.
+  // needs a sort. Returns false if that order is unknown, or needs the routine of an index.
   bool StoreInIndexOrder(PlanNode& lookup) {
     PlanNode& index_scan = *lookup.inputs[1]->SkipFilter();
     if (!index_scan.Is<TableScanPlan>()) return false;
@@ -122,17 +122,26 @@ class RowOrderStabilizer {
     const bool has_equal_ties =
         table.primary_key ||
         (!table.IsPartitioned() && HasLocatorOrder(lookup.inputs[0]->As<TableScanPlan>().access));
-    if (!has_equal_ties || path.is_backward || path.HasArray() || !path.token_conditions.empty() ||
-        path.key_columns.empty() ||
-        std::ranges::any_of(path.key_columns, &IndexColumn::IsExpression)) {
+    if (!has_equal_ties || path.is_backward || !path.token_conditions.empty() ||
+        path.key_columns.empty()) {
       return false;
     }
-    std::vector<SortKey>& order = lookup.As<HashLookupPlan>().order;
-    for (const IndexColumn& column : path.key_columns) {
-      order.push_back({builder_.MakeSlot(scan.source->columns.begin + column.column_index),
-                       {column.is_descending, column.is_nulls_first}});
+    std::vector<SortKey> order;
+    for (size_t position = 0; position < path.key_columns.size(); ++position) {
+      const IndexColumn& column = path.key_columns[position];
+      const KeyOrder key_order{column.is_descending, column.is_nulls_first};
+      if (!column.IsExpression()) {
+        order.push_back(
+            {builder_.MakeSlot(scan.source->columns.begin + column.column_index), key_order});
+      } else if (!path.key_expressions.empty()) {
+        order.push_back({path.key_expressions[position], key_order});
+      } else if (position >= path.equalities.size() ||
+                 path.equalities[position].kind == KeyEquality::Kind::kAnyElement) {
+        return false;
+      }
     }
     if (table.IsPartitioned()) scan.partitions.merge_keys = order;
+    lookup.As<HashLookupPlan>().order = std::move(order);
     has_new_sort_ = true;
     return true;
   }

@@ -97,6 +97,17 @@ RequestedOrder PushOrder(StatementBuilder& builder, const Source& source, Reques
   return order;
 }
 
+// Returns true if `query`, a subquery of `source`, computes a whole window partition or group for
+// each outer row: one of `conditions` that is not among `remaining` reads that row.
+bool ShouldCacheRuns(const Source& source, const Query& query, const ExpressionList& conditions,
+                     const ExpressionList& remaining) {
+  return (!query.window_calls.empty() || query.is_grouped) && !HasSideEffects(source) &&
+         !source.branch_slot && std::ranges::any_of(conditions, [&](Expression* condition) {
+           return !ReadsOnlySlotsIn(*condition, source.extent) &&
+                  std::ranges::count(remaining, condition) == 0;
+         });
+}
+
 // `indexes` is parallel to those of the partitioned `table`.
 void MarkNewerPartitionIndexes(const Catalog& catalog, const Table& table,
                                std::span<IndexExpressions> indexes) {
@@ -190,6 +201,11 @@ PlannedSource PlanBuilder::PlanTable(const Source& source, const ExpressionList&
         .partitions = SelectPartitions(source, conditions,
                                        scans.size() == 1 ? order : RequestedOrder(), scan)};
     table_scan.access = std::move(scan.path);
+    if (const Index* index = table_scan.access.index; index != nullptr && index->HasExpression()) {
+      const IndexExpressions& expressions =
+          index_expressions_.at(&source)[index - source.table->indexes.data()];
+      if (!expressions.calls_routine) table_scan.access.key_expressions = expressions.keys;
+    }
     PlanNode* node = MakeNode(std::move(table_scan));
     inputs.push_back(MakeFilter(node, std::move(scan.residual_conditions)));
     if (chooses_by_cost_ && inputs.back() != node)
@@ -227,6 +243,14 @@ Result<PlannedSource> PlanBuilder::PlanSubqueries(const Source& source,
     PlanNode* rows = MakeProject(result.node, source.rows[index], ListSlots(source.columns));
     if (source.is_distinct && source.recursive_table == nullptr)
       rows = MakeDistinct(rows, source.columns);
+    if (ShouldCacheRuns(source, *source.subqueries[index], conditions, remaining)) {
+      // A key must not reveal a row that a condition of a higher level hides.
+      const bool has_one_level =
+          std::ranges::adjacent_find(remaining, std::not_equal_to(), &Expression::security_level) ==
+          remaining.end();
+      rows = MakeHashLookup(rows, has_one_level ? remaining : ExpressionList(), source.columns);
+      rows->As<HashLookupPlan>().caches_runs = true;
+    }
     inputs.push_back(FilterSourceRows(source, rows, std::move(remaining)));
   }
   if (source.recursive_table != nullptr) {

@@ -1,4 +1,3 @@
--- flags: open
 -- min or max of a view's column evaluates it for rows that the view's own join, EXISTS or HAVING excludes, and fails.
 -- The query has no condition, and reading the whole view succeeds. Release 0.3.0 returned the result. Promises: S1, S4.
 -- Cause: planner/query_planner.cc, ListExtremumConditions adds "column IS NOT NULL" for every subquery source. PushCondition
@@ -12,7 +11,7 @@ SELECT sum(number) FROM cheques;
 -- expected: SELECT 1 [('2016',)]
 SELECT max(number) FROM cheques;
 -- expected: SELECT 1 [('1009',)]
--- actual: ERROR 22P02
+SELECT max(value) FROM (SELECT number AS value FROM cheques UNION ALL SELECT 1) numbers;
+-- expected: SELECT 1 [('1009',)]
 SELECT min(rate) FROM (SELECT 100 * fee / amount AS rate FROM payments GROUP BY fee, amount HAVING sum(amount) > 0) rates;
 -- expected: SELECT 1 [('2',)]
--- actual: ERROR 22012

@@ -3,6 +3,7 @@
 #include "base/coding.h"
 #include "base/test_thresholds.h"
 #include "sql/executor/operators/operators.h"
+#include "sql/executor/probed_statistics.h"
 #include "sql/executor/records/record_index.h"
 
 namespace tallydb::sql {
@@ -16,11 +17,17 @@ class HashLookup final : public BasicOperator<HashLookupPlan> {
   }
 
   Status Open() override {
+    if (node_.follows_settings) {
+      const uint64_t version = execution_.GetEnvironment().evaluation->settings_version;
+      if (std::exchange(settings_version_, version) != version) outer_values_.reset();
+    }
     if (execution_.RefreshSlotValues(node_.outer_slots, outer_values_)) {
       build_state_ = BuildState::kNotStarted;
       index_cost_ = 0;
       build_cost_ = kFreeIndexCost;
       lookup_count_ = 0;
+      match_count_ = 0;
+      table_row_count_.reset();
       counted_row_count_ = 0;
       driving_cursor_.reset();
       is_count_complete_ = node_.driving_table == nullptr;
@@ -48,6 +55,7 @@ class HashLookup final : public BasicOperator<HashLookupPlan> {
       const uint64_t initial_cost = execution_.GetLookupCost();
       Result<bool> has_row = passed_input_->Next();
       index_cost_ += execution_.GetLookupCost() - initial_cost;
+      if (has_row.IsOk() && *has_row) ++match_count_;
       return has_row;
     }
     if (phase_ == Phase::kEmpty) return false;
@@ -85,6 +93,8 @@ class HashLookup final : public BasicOperator<HashLookupPlan> {
   static constexpr std::string_view kNullKey{&kNullsLastKeyByte, 1};
   // Index lookups up to this cost never start a build.
   static inline const uint64_t kFreeIndexCost = SelectThreshold(4096, 40);
+  // A lookup in a spill file costs less than this.
+  static inline const uint64_t kSpilledLookupCost = SelectThreshold(2400, 200);
   // Bounds the wasted build if the first lookups cost more than the later ones.
   static constexpr uint64_t kMaximumProjectionFactor = 8;
 
@@ -118,15 +128,36 @@ class HashLookup final : public BasicOperator<HashLookupPlan> {
            std::max(estimate.build_cost, static_cast<double>(build_cost_));
   }
 
+  // A scan makes a serializable transaction conflict with every write to the table. Returns true
+  // once the lookups have read and rejected as many rows as that table has.
+  Result<bool> HasRejectedWholeTable() {
+    constexpr uint64_t kRowCost = kLookupCost + 1;
+    const uint64_t necessary_cost =
+        lookup_count_ * (kSeekCost + kRowCost) + match_count_ * kRowCost;
+    if (index_cost_ <= necessary_cost + kFreeIndexCost) return false;
+    if (!table_row_count_) {
+      StoredEstimates** const estimates = execution_.GetEnvironment().caller_estimates;
+      ProbedStatistics statistics(execution_.GetStatement(), execution_.GetPlan().catalog,
+                                  estimates != nullptr ? *estimates : nullptr);
+      const Table& table = *input_nodes_[0]->As<TableScanPlan>().source->table;
+      table_row_count_ = statistics.MeasureScan(table, {}, evaluator_).entry_count;
+      RETURN_IF_ERROR(statistics.GetStatus());
+    }
+    return static_cast<double>(index_cost_ - necessary_cost) > *table_row_count_ * kRowCost;
+  }
+
+  // Returns true if the hash table has filled its memory, and the index is cheaper than a spill.
+  bool ShouldAvoidSpill() const {
+    return rows_.IsFull() && index_cost_ <= lookup_count_ * kSpilledLookupCost;
+  }
+
   // With an index, the build may cost as much as the lookups have, or are expected to for the rows
   // of the driving table, so the total is at most about twice that of the better method.
   Result<bool> MayContinueBuild() {
     if (index_scan_ == nullptr) return true;
-    // A scan would make a serializable transaction conflict with every write to the table.
-    if (index_cost_ <= kFreeIndexCost || build_state_ == BuildState::kAbandoned ||
-        execution_.GetStatement().GetIsolationLevel() == IsolationLevel::kSerializable) {
-      return false;
-    }
+    if (index_cost_ <= kFreeIndexCost || build_state_ == BuildState::kAbandoned) return false;
+    if (execution_.GetStatement().GetIsolationLevel() == IsolationLevel::kSerializable)
+      return HasRejectedWholeTable();
     const LookupEstimate estimate = execution_.GetLookupEstimate(node_);
     if (estimate.build_cost > 0) return IsBuildCheaper(estimate);
     if (build_cost_ < index_cost_) return true;
@@ -156,7 +187,7 @@ class HashLookup final : public BasicOperator<HashLookupPlan> {
       // The build evaluates conditions on rows that the lookups may never read.
       ASSIGN_OR_RETURN(const bool is_stored,
                        evaluator_.RunSpeculatively([&] { return StoreRow(); }));
-      if (!is_stored || rows_.IsFull()) AbandonBuild();
+      if (!is_stored || ShouldAvoidSpill()) AbandonBuild();
     }
   }
 
@@ -173,7 +204,7 @@ class HashLookup final : public BasicOperator<HashLookupPlan> {
   Status FinishBuild() {
     if (!node_.order.empty()) {
       RETURN_IF_ERROR(MoveRowsInOrder());
-      if (rows_.IsFull()) {
+      if (ShouldAvoidSpill()) {
         AbandonBuild();
         return {};
       }
@@ -185,7 +216,7 @@ class HashLookup final : public BasicOperator<HashLookupPlan> {
   Status MoveRowsInOrder() {
     RETURN_IF_ERROR(unordered_rows_.Finish());
     Record record;
-    while (!rows_.IsFull()) {
+    while (!ShouldAvoidSpill()) {
       RETURN_IF_ERROR(CheckInterrupts());
       ASSIGN_OR_RETURN(const bool has_record, unordered_rows_.ReadNext(record));
       if (!has_record) break;
@@ -228,6 +259,9 @@ class HashLookup final : public BasicOperator<HashLookupPlan> {
   uint64_t index_cost_ = 0;  // See Execution::GetReadCost.
   uint64_t build_cost_ = 0;
   uint64_t lookup_count_ = 0;
+  uint64_t match_count_ = 0;  // Of those lookups.
+  std::optional<double> table_row_count_;
+  uint64_t settings_version_ = 0;
   std::unique_ptr<RowCursor> driving_cursor_;  // Counts the rows of node_.driving_table.
   uint64_t counted_row_count_ = 0;
   bool is_count_complete_ = true;

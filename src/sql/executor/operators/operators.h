@@ -58,6 +58,7 @@ OperatorPointer CreateJoin(const PlanNode& node, Execution& execution);
 OperatorPointer CreateFullJoin(const PlanNode& node, Execution& execution);
 OperatorPointer CreateSort(const PlanNode& node, Execution& execution);
 OperatorPointer CreateHashLookup(const PlanNode& node, Execution& execution);
+OperatorPointer CreateRunCache(const PlanNode& node, Execution& execution);
 OperatorPointer CreateMemoize(const PlanNode& node, Execution& execution);
 OperatorPointer CreateAggregate(const PlanNode& node, Execution& execution);
 OperatorPointer CreateWindow(const PlanNode& node, Execution& execution);

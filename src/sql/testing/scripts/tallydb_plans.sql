@@ -98,11 +98,12 @@ EXPLAIN SELECT a.code FROM accounts a LEFT JOIN transfers t ON t.credit = a.id W
 EXPLAIN SELECT * FROM accounts a JOIN (SELECT debit, count(*) FROM transfers GROUP BY debit) t ON t.debit = a.id WHERE a.id = 1;
 > Join
 >  -> Index Lookup using accounts_pkey on accounts a: id = 1
->  -> Aggregate: count() by transfers.debit
->      -> Filter: (transfers.debit = a.id)
->          -> Adaptive Lookup by transfers.debit
->              -> Table Scan on transfers
->              -> Index Only Scan using by_debit on transfers: debit = a.id
+>  -> Run Cache
+>      -> Aggregate: count() by transfers.debit
+>          -> Filter: (transfers.debit = a.id)
+>              -> Adaptive Lookup by transfers.debit
+>                  -> Table Scan on transfers
+>                  -> Index Only Scan using by_debit on transfers: debit = a.id
 EXPLAIN SELECT id FROM transfers WHERE id = 1 AND debit IN (SELECT id FROM accounts WHERE balance > 0);
 > Join
 >  -> Index Lookup using transfers_pkey on transfers: id = 1

@@ -1,0 +1,25 @@
+# A view with a window is computed again for each outer row
+
+## Found by
+
+An independent model tester (schema).
+
+## Symptom
+
+A correlated `EXISTS` needed minutes if one partition of the window had 100,000 rows. Release 0.3.0 needed 0.3 s.
+
+## Cause
+
+The correlated condition was pushed below the window, and nothing kept the result for a repeated key. A grouped view had the same cost.
+
+## Fix
+
+A run cache above the view stores a long run when its key recurs, in a hash table by the remaining equalities. Two options were rejected. `Memoize` replays a whole run, which is still quadratic. An adaptive lookup would plan the view twice, although planning changes its tree, and both plans would share their slots.
+
+## Cost
+
+A long run is computed twice. After 32 spill files, further runs are not stored.
+
+## Tests
+
+`queries/window_view_is_recomputed_for_each_row`, and `test_random_reconciliations` in `tests/differential/test_differential_thresholds.py`.
